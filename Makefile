@@ -116,7 +116,7 @@ soak-lasting: can-run
 	$(GO_TEST) -v -timeout 0 ./test/inprocess -run TestAServiceOutlivesFaultsThatAreNeverMended -seeds 280
 	$(STORMS) -run TestFaultsThatAreNeverMended -lasting -rounds 15
 
-## soak-operations: each disk operation of a founding, a move, a restart and a recovery fails in turn, in four ways
+## soak-operations: each disk operation of a founding, a move, a restart, a purge and a recovery fails in turn, in four ways
 soak-operations: can-run
 	$(GO_TEST) -v -timeout 0 ./test/inprocess -run TestEveryOperationInTurn -sweep .
 

@@ -18,6 +18,8 @@ The probe writes one block in place and syncs it. A sync alone would not do: on 
 Between the timer and the closing of the connections nothing touches the disk, or takes a lock that a user of the disk holds. The
 log was the exception, since one handler's mutex is held while it writes to standard error. It now goes through a queue.
 
+A part of a disk can hang by itself, so the calls of the logs and volumes [are timed too](bugs/one-file-that-hung-stopped-a-service.md).
+
 ## The timeout
 
 The same write and sync, five times a second, on a development cluster's disk. The machine was shared, with a load average of 55.

@@ -10,6 +10,9 @@ import (
 // windowBytes is a multiple of any disk's block. Go gives so large an allocation pages of its own, and so aligns it.
 const windowBytes = 256 << 10
 
+// pageBytes is the alignment that any disk takes.
+const pageBytes = 4 << 10
+
 // DirectReader reads one file after another without putting them in the page cache.
 type DirectReader struct {
 	file   *os.File

@@ -38,6 +38,8 @@ type File interface {
 	io.Closer
 	// ReadOnceAt is ReadAt, but leaves in the cache only what was there.
 	ReadOnceAt(p []byte, offset int64) (int, error)
+	// ReadDiskAt is ReadOnceAt, but reads the disk even if the cache has the range, and leaves that as it is. The range must be of whole pages.
+	ReadDiskAt(p []byte, offset int64) (int, error)
 	// Uncache advises that a range need not be kept in memory.
 	Uncache(offset, length int64)
 	Size() (int64, error)

@@ -3,6 +3,8 @@ package disk
 import (
 	"errors"
 	"os"
+	"strconv"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -87,6 +89,32 @@ func (f osFile) ReadOnceAt(p []byte, offset int64) (n int, err error) {
 		return f.ReadAt(p, offset)
 	}
 	return n, nil
+}
+
+// ReadDiskAt is ReadOnceAt on a filesystem that has no direct reads, and past the end of the file.
+func (f osFile) ReadDiskAt(p []byte, offset int64) (n int, err error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	aligned := p
+	if uintptr(unsafe.Pointer(&p[0]))%pageBytes != 0 {
+		aligned = make([]byte, max(len(p), windowBytes))[:len(p)]
+	}
+	err = f.control("read directly", func(fd int) error {
+		direct, err := unix.Open("/proc/self/fd/"+strconv.Itoa(fd), unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = unix.Close(direct) }() // nothing was written
+		n, err = unix.Pread(direct, aligned, offset)
+		return err
+	})
+	if errors.Is(err, unix.EIO) {
+		return 0, err
+	} else if err != nil || n < len(p) {
+		return f.ReadOnceAt(p, offset)
+	}
+	return copy(p, aligned), nil
 }
 
 func (f osFile) Uncache(offset, length int64) {

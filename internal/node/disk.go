@@ -12,9 +12,9 @@ import (
 // watchDisk takes the node out of the cluster for as long as its disk hangs. Its
 // members would otherwise count as up, and keep their places, while they do nothing.
 func (n *node) watchDisk(ctx context.Context) {
-	why := fmt.Errorf("its disk has not finished a write in %v", n.DiskTimeout)
+	why := fmt.Errorf("its disk has not finished a read or a write in %v", n.DiskTimeout)
 	watchdog.Run(ctx, watchdog.Config{
-		FS: disk.OS{}, Path: filepath.Join(n.Dir, "disk-probe"), Timeout: n.DiskTimeout, Logger: n.Logger,
+		FS: disk.OS{}, Path: filepath.Join(n.Dir, "disk-probe"), Calls: &n.diskCalls, Timeout: n.DiskTimeout, Logger: n.Logger,
 		OnSlow: func(slow bool) {
 			if n.host.DiskIsSlow.Store(slow); slow {
 				n.events.Record("", "disk-slow", "the disk takes seconds for each write, so the node's members are replaced where that is possible")

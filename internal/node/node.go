@@ -32,6 +32,8 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/control/traffic"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/disk/watchdog"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/gateway"
@@ -102,7 +104,8 @@ type Config struct {
 
 type node struct {
 	Config
-	name id.Node
+	diskCalls watchdog.Calls
+	name      id.Node
 	// closers are in the order of opening.
 	closers []func() error
 
@@ -219,7 +222,7 @@ func (n *node) openHost() error {
 		return err
 	}
 	n.host, err = replica.NewHost(member.Config{
-		Self: n.name, Site: n.Site, Dir: n.Dir, Peers: n.peers, Runtime: runtime, Images: n.images,
+		Self: n.name, Site: n.Site, Dir: n.Dir, Disk: n.diskCalls.Watch(disk.OS{}), Peers: n.peers, Runtime: runtime, Images: n.images,
 		Spool: n.spool, Vault: vault, Catalog: n.catalog, Events: n.events, Logger: n.Logger,
 		Heap: heapShare(runtime.Shares.Memory), ImageBytes: n.tenantsImageBytes,
 	})

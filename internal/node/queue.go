@@ -16,7 +16,7 @@ import (
 // newQueue returns a queue that delivers through n.gateway, which must be set before the node serves.
 func (n *node) newQueue() *queue.Queue {
 	return queue.New(queue.Config{
-		FS: disk.OS{}, Dir: filepath.Join(n.Dir, "queue"), ReserveBytes: diskspace.QueueReserveBytes,
+		FS: n.diskCalls.Watch(disk.OS{}), Dir: filepath.Join(n.Dir, "queue"), ReserveBytes: diskspace.QueueReserveBytes,
 		Peers: n.peers, Clock: bootclock.Now, Boot: bootclock.ID(), Logger: n.Logger,
 		Nodes: func() (nodes []queue.Node) {
 			for _, node := range n.catalog.Nodes() {

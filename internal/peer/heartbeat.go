@@ -168,7 +168,9 @@ func (p *heartbeats) hear() error {
 	var samples [rttSamples]time.Duration
 	pong := make([]byte, pongBytes)
 	for n := 0; ; n++ {
-		if _, err := io.ReadFull(p.conn, pong); err != nil {
+		if got, err := io.ReadFull(p.conn, pong); string(pong[:got]) == withdrawnNotice {
+			return errWithdrawn
+		} else if err != nil {
 			return err
 		}
 		sent := time.Duration(binary.BigEndian.Uint64(pong) &^ hearingBit)

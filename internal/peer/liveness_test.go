@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // watch returns a function that lists what Alive said at each change.
@@ -70,6 +71,15 @@ func TestANodeThatHasWithdrawnIsDownAtBothEndsUntilItReturns(t *testing.T) {
 	c.Mesh("a").Return()
 	c.Await("a", "b", true)
 	c.Await("b", "a", true)
+}
+
+func TestANodeThatHasWithdrawnSaysSo(t *testing.T) {
+	t.Parallel()
+	c := peertest.New(t, "a", "b")
+	c.Mesh("a").Withdraw(errors.New("a test"))
+	testkit.Await(t, "b to know why a is down", func() bool {
+		return slices.ContainsFunc(c.Mesh("b").Stats(), func(s peer.Stats) bool { return s.Node == "a" && strings.Contains(s.Problem, "withdrawn") })
+	})
 }
 
 func TestRoundTripLongerThanTheTimeoutIsNotDown(t *testing.T) {

@@ -166,8 +166,12 @@ func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		return nil, nil, err
 	}
 	stranger.Leave()
-	in.track(raw, nodeOf(auth))
 	info, _ := auth.(credentials.TLSInfo)
+	if info.State.NegotiatedProtocol == heartbeatProtocol && in.hasWithdrawn() {
+		tellOfWithdrawal(conn)
+		_ = raw.Close()
+	}
+	in.track(raw, nodeOf(auth))
 	if answer := in.bare[info.State.NegotiatedProtocol]; answer != nil {
 		if tcp, ok := raw.(*socket.Conn); ok {
 			tcp.PreferSteadyDelay()

@@ -2,7 +2,10 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 )
 
 // presence lasts from one [Mesh.Return] to the next [Mesh.Withdraw].
@@ -24,4 +27,22 @@ func (m *Mesh) Return() {
 	ctx, end := context.WithCancelCause(m.ctx)
 	m.presence.Store(&presence{ctx, end})
 	m.server.inbound.acceptOnly("")
+}
+
+// withdrawnNotice takes the place of the first pong. It is shorter than one, so a node that does not know it only sees the connection end.
+const withdrawnNotice = "withdrawn"
+
+var errWithdrawn = errors.New("that node has withdrawn, as one does while its disk hangs")
+
+func (in *inbound) hasWithdrawn() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.only != ""
+}
+
+// tellOfWithdrawal reads a ping first, since closing a connection with unread bytes would reset it.
+func tellOfWithdrawal(conn net.Conn) {
+	if _, err := io.ReadFull(conn, make([]byte, pingBytes)); err == nil { // The handshake's deadline still holds.
+		_, _ = io.WriteString(conn, withdrawnNotice) // It is only an explanation.
+	}
 }

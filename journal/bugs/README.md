@@ -100,3 +100,6 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A restarted primary replaced no voter](a-restarted-primary-replaced-no-voter.md)
 - [Nobody was told of a log that was set aside](nobody-was-told-of-a-log-that-was-set-aside.md)
 - [A refused write came back after one flipped bit](a-refused-write-came-back-after-one-flipped-bit.md)
+- [One file that hung stopped a service](one-file-that-hung-stopped-a-service.md)
+- [Rot waited for the next restart](rot-waited-for-the-next-restart.md)
+- [Repairing an image destroyed it](repairing-an-image-destroyed-it.md)

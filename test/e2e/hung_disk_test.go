@@ -2,11 +2,18 @@ package e2e_test
 
 import (
 	"errors"
+	"path/filepath"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -69,6 +76,30 @@ func TestAPrimaryWhoseDiskHangsWithNothingUncommittedIsReplaced(t *testing.T) {
 			b.Verify()
 		})
 	}
+}
+
+// Whoever opens the primary's volume waits for ever, while the rest of its disk works.
+func TestAPrimaryWithOneFileThatHangsIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	b := &bounded{Service: c.Deploy(rig.Hostile("blobs").With(rig.Spec{"sleep": "2s"})), t: t}
+	primary, backup := b.Primary(), nodeWithRole(b.Service, status.RoleBackup)
+	b.succeed(b.write(primary, "POST /blobs/before?bytes=1000"))
+	awaitShelved(c, b.Name)
+
+	machine := c.Nodes()[slices.IndexFunc(c.Nodes(), func(m devcluster.Machine) bool { return m.Name == primary })]
+	blocks := testkit.Must(filepath.Glob(filepath.Join(machine.Dir, "services", "*", "volume", "blocks")))[0]
+	gate := testkit.Must(unix.FanotifyInit(unix.FAN_CLASS_CONTENT|unix.FAN_CLOEXEC, unix.O_RDONLY))
+	release := sync.OnceFunc(func() { _ = unix.Close(gate) })
+	defer release()
+	c.Must(unix.FanotifyMark(gate, unix.FAN_MARK_ADD, unix.FAN_OPEN_PERM, unix.AT_FDCWD, blocks))
+
+	b.succeed(b.write(backup, "POST /blobs/during?bytes=1000"))
+	awaitHealth(b.Service, primary, "503 disk-hung")
+	release()
+	awaitHealth(b.Service, primary, "200")
+	b.succeed(b.write(primary, "POST /blobs/after?bytes=1000"))
+	b.Verify()
 }
 
 // More is written during the hang than the log can hold, so only a new copy lets it all be saved.

@@ -8,7 +8,7 @@ const purgeRestFactor = 10
 // data, and on a quiet node nothing else would ever push them out. It is guarded
 // by the WAL's lock.
 type purge struct {
-	wanted bool     // a log has been removed since the last one began
+	wanted bool     // a log has been removed, or the scrub has found damage, since the last one began
 	before position // the segments before this must go
 	rest   int      // calls of Reclaim until another may begin
 }

@@ -24,6 +24,9 @@ func (w *WAL) Reclaim() error {
 	if err == nil {
 		stop, err = w.sealIfQuiet()
 	}
+	if err == nil {
+		w.scrub()
+	}
 	for first := true; err == nil; first = false {
 		end, due := w.oldestIsDue(first)
 		if !due || end > stop {

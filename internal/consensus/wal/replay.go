@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math"
@@ -22,9 +23,16 @@ type replay struct {
 // span is the place of a frame in its segment.
 type span struct{ start, end int }
 
+// unwritten is what most of the last segment is like. A log that was set aside is searched again and again.
+var unwritten [1 << 10]byte
+
 // findFrames returns the frames in a segment whose headers are intact.
 func findFrames(s *segment, content []byte) (frames []span) {
 	for offset := 0; offset < len(content); {
+		if bytes.HasPrefix(content[offset:], unwritten[:]) { // No header is all zeros.
+			offset += len(unwritten) - frameHeaderBytes
+			continue
+		}
 		length := frameLength(content[offset:], s.start+position(offset), s.salt)
 		if length == 0 {
 			offset++

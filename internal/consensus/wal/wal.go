@@ -71,7 +71,8 @@ type WAL struct {
 	// remnants is nil unless the WAL is only being inspected.
 	remnants map[string][]event
 
-	hasBallast bool // guarded by reclaiming
+	hasBallast bool     // guarded by reclaiming
+	scrubNext  position // likewise
 	hasSpare   atomic.Bool
 	// readFailed spares reads the lock until one has failed.
 	readFailed atomic.Bool

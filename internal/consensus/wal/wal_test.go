@@ -330,3 +330,27 @@ func TestARemovedLogLeavesTheDisk(t *testing.T) {
 		}
 	}
 }
+
+// Nothing reads a log's state again, or the records that have been dropped, until the node restarts. That may be months later.
+func TestRotThatNoOwnerReadsIsMended(t *testing.T) {
+	for name, test := range map[string]struct {
+		text   string
+		offset int
+	}{"an idle log's state": {"the state", 0}, "the header of another's dropped entry": {"dropped", -10}} {
+		t.Run(name, func(t *testing.T) {
+			d := crashdisk.New(1)
+			w := open(t, d)
+			idle, busy := w.Log("idle"), w.Log("busy")
+			check(t, add(idle, []byte("kept")), idle.SetState([]byte("the state")), add(busy, []byte("dropped")), w.Sync(), busy.Compact(1), w.Sync())
+			path := d.Files()[0]
+			check(t, d.FlipBit(path, int64(bytes.Index(fileBytes(t, d, path), []byte(test.text))+test.offset), 0))
+			for range 120 {
+				check(t, w.Reclaim())
+			}
+			check(t, w.Close())
+			if got := observe(t, open(t, d))["idle"]; got.state != "the state" || len(got.entries) != 1 {
+				t.Errorf("the idle log is %+v", got)
+			}
+		})
+	}
+}

@@ -3,10 +3,12 @@ package image
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
@@ -63,4 +65,41 @@ func TestAnImageIsWholeOrAbsentAfterAPowerLoss(t *testing.T) {
 	img, err := reboot().Get(digest)
 	check(t, err)
 	wantFiles(t, img.Root, want)
+}
+
+// One of an image's files is damaged, and cannot be removed either. No other node has the image.
+func TestARepairThatCannotRemoveAFileKeepsTheImage(t *testing.T) {
+	digest, pack := packOf(t, imageOf(t, v1.Config{}, tarOf(t, file("app", "hello"))))
+	disk := loopdisk.Disk(t.TempDir())
+	t.Cleanup(func() { check(t, disk.Unmount()) })
+	check(t, disk.Format(64<<20))
+	check(t, disk.Remount())
+	dir := filepath.Join(disk.Root(), "images")
+	check(t, openStore(t, dir, Limits{}).Put(digest, bytes.NewReader(pack)))
+	stuck, err := os.Create(filepath.Join(dir, strings.TrimPrefix(digest, "sha256:"), rootName, "app"))
+	check(t, err)
+	const immutable = 0x10
+	flags, err := unix.IoctlGetUint32(int(stuck.Fd()), unix.FS_IOC_GETFLAGS)
+	check(t, errors.Join(err, unix.IoctlSetPointerInt(int(stuck.Fd()), unix.FS_IOC_SETFLAGS, int(flags|immutable)), stuck.Close()))
+	for range 2 { // The node must start again, too.
+		img, err := openStore(t, dir, Limits{}).Get(digest)
+		check(t, err)
+		wantFiles(t, img.Root, map[string]string{"app": "hello"})
+	}
+}
+
+// The pack is damaged, so the files are all that is left. For a moment one of them cannot be read.
+func TestAnImageThatCannotBeReadForAMomentIsNotErased(t *testing.T) {
+	digest, pack := packOf(t, imageOf(t, v1.Config{}, tarOf(t, file("app", "hello"))))
+	dir := t.TempDir()
+	check(t, openStore(t, dir, Limits{}).Put(digest, bytes.NewReader(pack)))
+	image := filepath.Join(dir, strings.TrimPrefix(digest, "sha256:"))
+	sum := filepath.Join(image, unpackedSumName)
+	check(t, errors.Join(os.WriteFile(filepath.Join(image, packName), nil, 0o600), os.Rename(sum, dir+"/sum"), os.Symlink("/proc/self/mem", sum))) // whose start gives EIO
+	store := openStore(t, dir, Limits{})
+	store.Has(digest)
+	check(t, os.Rename(dir+"/sum", sum))
+	if store.Has(digest); store.Unpacked(digest) == nil {
+		t.Error("the image cannot be run any more")
+	}
 }

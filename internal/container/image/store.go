@@ -60,7 +60,8 @@ func OpenStore(dir string, limits Limits) (*Store, error) {
 	}
 	staging := filepath.Join(dir, stagingName)
 	// Images hold set-user-ID files, so nobody else may reach them.
-	if err := errors.Join(os.RemoveAll(staging), os.MkdirAll(staging, 0o700), os.Chmod(dir, 0o700)); err != nil {
+	_ = os.RemoveAll(staging) // What a bad sector keeps there is in nobody's way.
+	if err := errors.Join(os.MkdirAll(staging, 0o700), os.Chmod(dir, 0o700)); err != nil {
 		return nil, fmt.Errorf("open image store: %w", err)
 	}
 	limits.MaxBytes, limits.MaxFiles = cmp.Or(limits.MaxBytes, defaultMaxBytes), cmp.Or(limits.MaxFiles, defaultMaxFiles)
@@ -187,9 +188,9 @@ func (s *Store) Get(digest string) (*Image, error) {
 		err = slot.load()
 	} else if err = s.repair(slot); err != nil {
 		// No other node may have the image, so the half that may be sound stays until it is replaced or pruned.
-		if slot.matches(unpackedSumName) {
+		if sound, unread := slot.matches(unpackedSumName); sound {
 			slot.packless, _ = load(slot.dir)
-		} else {
+		} else if unread == nil || errors.Is(unread, fs.ErrNotExist) { // Otherwise the disk may come back.
 			err = errors.Join(err, os.RemoveAll(filepath.Join(slot.dir, rootName)), os.RemoveAll(filepath.Join(slot.dir, sidecarsName)))
 		}
 		err = fmt.Errorf("%w: %s is damaged, and cannot be repaired: %w", ErrNotFound, digest, err)
@@ -256,7 +257,8 @@ func (s *Store) withStaging(work func(path string) error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(work(filepath.Join(dir, "image")), os.RemoveAll(dir))
+	defer func() { _ = os.RemoveAll(dir) }() // The next start tries again.
+	return work(filepath.Join(dir, "image"))
 }
 
 // build makes a whole, durable image directory at dir.
@@ -304,10 +306,15 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 }
 
 func (s *Store) install(slot *slot, staged string) error {
-	if err := s.discard(slot); err != nil {
-		return err
+	// What is there may have the only pack, so it stays until the new one has its place.
+	slot.verified, slot.packless = nil, nil
+	err := unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, slot.dir, unix.RENAME_EXCHANGE)
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINVAL) { // Nothing is, or the filesystem cannot exchange.
+		if err = s.discard(slot); err == nil {
+			err = os.Rename(staged, slot.dir)
+		}
 	}
-	if err := os.Rename(staged, slot.dir); err != nil {
+	if err != nil {
 		return err
 	}
 	if err := (disk.OS{}).SyncDir(s.dir); err != nil {
@@ -360,12 +367,15 @@ func writeSums(dir string, names ...string) error {
 	return err
 }
 
-func (s *slot) intact() bool { return s.matches(sumName) }
+func (s *slot) intact() bool {
+	sound, _ := s.matches(sumName)
+	return sound
+}
 
-func (s *slot) matches(name string) bool {
+func (s *slot) matches(name string) (bool, error) {
 	want, err := os.ReadFile(filepath.Join(s.dir, name))
 	if err != nil {
-		return false
+		return false, err
 	}
 	var direct bool
 	if s.verified != nil { // a sidecar's image is uncached only after its app's
@@ -374,7 +384,7 @@ func (s *slot) matches(name string) bool {
 		defer done()
 	}
 	got, err := checksums(s.dir, direct, name == sumName)
-	return err == nil && bytes.Equal(got[name], want)
+	return err == nil && bytes.Equal(got[name], want), err
 }
 
 func (s *slot) load() (err error) {

@@ -28,6 +28,8 @@ func (f *file) do(op string, run func() error) error {
 
 func (f *file) ReadOnceAt(b []byte, offset int64) (int, error) { return f.ReadAt(b, offset) }
 
+func (f *file) ReadDiskAt(b []byte, offset int64) (int, error) { return f.ReadAt(b, offset) }
+
 func (f *file) Uncache(_, _ int64) {}
 
 func (f *file) ReadAt(b []byte, offset int64) (n int, err error) {

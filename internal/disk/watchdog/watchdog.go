@@ -1,7 +1,8 @@
 // Package watchdog tells a disk that has stopped from one that is busy.
 //
 // A disk that hangs returns no error: whoever touches it waits, perhaps for ever. So the
-// watchdog writes and syncs one block now and then, and times that from another goroutine.
+// watchdog writes, syncs and reads back one block now and then, and times that from another goroutine.
+// It times the disk's other users too, through [Calls], since a part of a disk can hang by itself.
 // A write that fails is no hang, since every other user of the disk is told of such errors too.
 //
 // [Run] owns both goroutines.
@@ -28,6 +29,8 @@ type Config struct {
 	// Path names a file of the watchdog's own.
 	FS   disk.FS
 	Path string
+	// Calls, if set, are those of the disk's other users.
+	Calls *Calls
 	// Timeout is how long one write may take. All of it is added to the failover
 	// from a hung disk; too little takes a busy disk for a hung one.
 	Timeout time.Duration
@@ -47,23 +50,29 @@ func Run(ctx context.Context, config Config) {
 	ticker := time.NewTicker(config.Timeout / ticksUntilHung)
 	defer ticker.Stop()
 	var speed pace
-	for hung := false; notify.Await(ctx, ticker.C); {
+	hung, stuck := false, false
+	tick := func(probeIsOverdue bool) {
+		if stuck = config.Calls.tick(); (stuck || probeIsOverdue) && !hung {
+			hung = true
+			config.OnChange(hung)
+		}
+	}
+	for notify.Await(ctx, ticker.C) {
+		tick(false)
 		began, ticks, done := time.Now(), 0, make(chan error, 1)
 		go func() { done <- probe(config.FS, config.Path) }()
 		for waiting := true; waiting; {
 			select {
 			case <-ticker.C:
-				if ticks++; ticks == ticksUntilHung && !hung {
-					hung = true
-					config.OnChange(hung)
-				}
+				ticks++
+				tick(ticks >= ticksUntilHung)
 			case err := <-done:
 				if speed.changesWith(ticks > 0) && config.OnSlow != nil {
 					config.OnSlow(speed.slow)
 				}
 				if waiting = false; ticks > 0 {
 					config.Logger.Warn("the disk is slow", "write_took", time.Since(began).Round(time.Millisecond), "error", err)
-				} else if hung {
+				} else if hung && !stuck {
 					hung = false
 					config.OnChange(hung)
 				}
@@ -99,6 +108,9 @@ func probe(fs disk.FS, path string) error {
 	}
 	if _, err = f.WriteAt(block[:], 0); err == nil {
 		err = f.Sync()
+	}
+	if err == nil {
+		_, err = f.ReadDiskAt(make([]byte, len(block)), 0)
 	}
 	return errors.Join(err, f.Close())
 }

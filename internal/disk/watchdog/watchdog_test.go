@@ -61,3 +61,80 @@ func TestOnlyADiskThatStopsIsHung(t *testing.T) {
 		}
 	})
 }
+
+// stalledFiles holds up one kind of call to the files of one name, for as long as it is told to.
+type stalledFiles struct {
+	disk.FS
+	name, call string
+	stall      time.Duration
+}
+
+type stalledFile struct {
+	disk.File
+	*stalledFiles
+}
+
+func (d *stalledFiles) Create(path string) (disk.File, error) {
+	f, err := d.FS.Create(path)
+	if path != d.name {
+		return f, err
+	}
+	return stalledFile{f, d}, err
+}
+
+func (d *stalledFiles) wait(call string) {
+	if call == d.call {
+		time.Sleep(d.stall)
+	}
+}
+
+func (f stalledFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.wait("read")
+	return f.File.ReadAt(p, offset)
+}
+
+func (f stalledFile) ReadDiskAt(p []byte, offset int64) (int, error) { return f.ReadAt(p, offset) }
+
+func (f stalledFile) Sync() error {
+	f.wait("sync")
+	return f.File.Sync()
+}
+
+func TestAHangOfOneFileOrOnlyOfReadsIsNoticed(t *testing.T) {
+	const timeout = 10 * time.Second
+	for name, test := range map[string]struct {
+		stalledFiles
+		writeBytes int
+		hung       bool
+	}{
+		"all reads, on an idle node": {stalledFiles{name: "probe", call: "read", stall: 5 * timeout}, 1, true},
+		"one file's reads":           {stalledFiles{name: "log", call: "read", stall: 5 * timeout}, 1, true},
+		"one file's syncs":           {stalledFiles{name: "log", call: "sync", stall: 5 * timeout}, 1, true},
+		"a slow read":                {stalledFiles{name: "log", call: "read", stall: timeout}, 1, false},
+		"a sync with much to write":  {stalledFiles{name: "log", call: "sync", stall: 5 * timeout}, 32 << 20, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Bubble(t, func(t *testing.T) {
+				d, calls := &test.stalledFiles, new(Calls)
+				d.FS = crashdisk.New(1)
+				var hung atomic.Bool
+				defer testkit.Run(t, func(ctx context.Context) {
+					Run(ctx, Config{FS: d, Path: "probe", Calls: calls, Timeout: timeout, Logger: slog.New(slog.DiscardHandler), OnChange: hung.Store})
+				})()
+				time.Sleep(timeout / 4)
+				go func() {
+					f := testkit.Must(calls.Watch(d).Create("log"))
+					testkit.Must(f.WriteAt(make([]byte, test.writeBytes), 0))
+					_ = f.Sync()
+					_, _ = f.ReadAt(make([]byte, 1), 0)
+				}()
+				if time.Sleep(4 * timeout); hung.Load() != test.hung {
+					t.Errorf("the disk counts as hung: %t", hung.Load())
+				}
+				if time.Sleep(2 * timeout); hung.Load() && test.name == "log" {
+					t.Error("the call has ended, and the disk still counts as hung")
+				}
+			})
+		})
+	}
+}

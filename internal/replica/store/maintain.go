@@ -23,6 +23,8 @@ const (
 	scrubStepBytes    = 4 << 20
 	ScrubStepInterval = 250 * time.Millisecond
 	ScrubRest         = 15 * time.Second
+	// One pass in diskScrubInterval goes past the kernel's cache.
+	diskScrubInterval = 10 * time.Minute
 )
 
 func (s *Store) maintain(prepared id.Release) {
@@ -115,8 +117,14 @@ func (s *Store) keepScrubbing() error {
 
 // Scrub reads the whole volume once, to find damage in the blocks that nothing else reads (I5).
 func (s *Store) Scrub(ctx context.Context) {
+	step := s.Volume.Scrub
+	// The only copy could not be rebuilt, so it is better off with what the cache has.
+	if last := s.diskScrubbedAt.Load(); !s.cfg.Sole && (last == nil || time.Since(*last) >= diskScrubInterval) {
+		step = s.Volume.ScrubDisk
+		defer func() { s.diskScrubbedAt.Store(new(time.Now())) }()
+	}
 	for {
-		wrapped, err := s.Volume.Scrub(scrubStepBytes)
+		wrapped, err := step(scrubStepBytes)
 		if err != nil && s.ctx.Err() == nil {
 			s.cfg.Fail(fmt.Errorf("scrub: %w", err))
 		}

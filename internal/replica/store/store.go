@@ -21,6 +21,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
@@ -92,6 +93,8 @@ type Store struct {
 	version, quietVersion atomic.Uint64
 	releases              atomic.Pointer[Releases]
 	retired, indexing     atomic.Bool
+	// diskScrubbedAt is when the last scrub that went past the cache ended.
+	diskScrubbedAt atomic.Pointer[time.Time]
 	// committed is broadcast after each entry, and released when releases changes.
 	committed, released notify.Signal
 }

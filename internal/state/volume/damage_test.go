@@ -1,15 +1,20 @@
 package volume
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path"
+	"path/filepath"
 	"syscall"
 	"testing"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/disk/loop"
 )
 
 func failing(kind crashdisk.Op) crashdisk.Fault {
@@ -203,5 +208,30 @@ func TestACutThatNoCopyCouldApplyIsFoundAtItsSource(t *testing.T) {
 	head.amend(ino, 1, func(m *meta) { m.size = MaxFileBytes + 1 })
 	if must(head.Seal()).Check() == nil {
 		t.Error("a size that every copy refuses has passed")
+	}
+}
+
+// The disk rots under a block that is in constant use, and so never leaves the kernel's cache.
+func TestAScrubFindsRotBehindTheCache(t *testing.T) {
+	image, dir := must(os.Create(filepath.Join(t.TempDir(), "image"))), t.TempDir()
+	defer image.Close()
+	check(loop.Format(image, 32<<20))
+	check(loop.Mount(image, dir, 0))
+	defer func() { check(syscall.Unmount(dir, 0)) }()
+	v := must(Create(disk.OS{}, filepath.Join(dir, "volume"), Options{}))
+	head, block := must(v.Head()), randomBytes(rand.New(rand.NewPCG(1, 1)), BlockSize)
+	writeFile(head, RootInode, "file", block)
+	commit(v, head)
+	must(v.Checkpoint())
+	check(v.Close())
+	v = must(Open(disk.OS{}, filepath.Join(dir, "volume"), Options{}))
+	defer v.Close()
+	must(os.ReadFile(filepath.Join(dir, "volume", blocksName)))
+	must(v.ScrubDisk(1 << 20))
+
+	must(image.WriteAt([]byte{^block[0]}, int64(bytes.Index(must(os.ReadFile(image.Name())), block))))
+	check(image.Sync())
+	if _, err := v.ScrubDisk(1 << 20); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the scrub gives %v", err)
 	}
 }

@@ -64,6 +64,15 @@ func (w *View) Digest(ctx context.Context) (digest [sha256.Size]byte, err error)
 // call stopped. On reaching the end it verifies the index too, and reports that
 // it has wrapped around. Damage fails the volume.
 func (v *Volume) Scrub(maxBytes int64) (wrapped bool, err error) {
+	return v.scrub(maxBytes, v.store.file.ReadOnceAt) // Or the scrub would in time bring all of the state into memory.
+}
+
+// ScrubDisk is [Volume.Scrub], but also finds damage to blocks of which the kernel has a sound copy in its cache.
+func (v *Volume) ScrubDisk(maxBytes int64) (wrapped bool, err error) {
+	return v.scrub(maxBytes, v.store.file.ReadDiskAt)
+}
+
+func (v *Volume) scrub(maxBytes int64, read readAt) (wrapped bool, err error) {
 	v.scrubbing.Lock()
 	defer v.scrubbing.Unlock()
 	view := v.View()
@@ -73,8 +82,7 @@ func (v *Volume) Scrub(maxBytes int64) (wrapped bool, err error) {
 	for e := range view.base.extents(v.scrubbed.Inode, v.scrubbed.First+v.scrubbed.Count) {
 		var refs [batchBlocks]ref
 		view.base.locate(e.Inode, e.First, refs[:e.Count])
-		// Or the scrub would in time bring all of the state into memory.
-		err := v.store.readWith(v.store.file.ReadOnceAt, refs[:e.Count], buffer[:])
+		err := v.store.readWith(read, refs[:e.Count], buffer[:])
 		if err = (frozen{v, view.base}).judge(e.Inode, e.First, err); err != nil {
 			return false, fmt.Errorf("scrub: %w", err)
 		}

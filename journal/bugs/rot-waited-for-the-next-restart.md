@@ -1,0 +1,13 @@
+# Rot waited for the next restart
+
+**How it showed.** A bit flipped in the record of an idle service's state, or in the header of an entry that another service had long dropped. Nothing noticed until the node restarted, and then the idle service's log was lost or damaged.
+Nor was rot found under a block that stayed in the kernel's cache. So such faults could gather on more than f disks, and all show after one power cut.
+
+**Cause.** The scrub read only live entries and blocks, and read those through the cache.
+
+**Fix.** Once a minute a log reads one of its segments from the disk, all of it. If that is damaged, and every entry can still be read, it writes all that is live anew, and nothing is lost.
+A volume's scrub goes past the cache once in ten minutes, and in its first pass. The only copy, at f = 0, is left out: it could not be rebuilt, so it is better off with what the cache has. A volume's index is still read through the cache.
+
+**Cost.** Up to 16 MiB read each minute for a node's log. A state that is wholly cached is read from its disk once in ten minutes, at the scrub's usual pace.
+
+**Tests.** `TestRotThatNoOwnerReadsIsMended`, `TestAScrubFindsRotBehindTheCache`.
