@@ -51,6 +51,8 @@ func TestNothingElseErasesACopy(t *testing.T) {
 		"member/found.go":       2, // a first deploy that failed
 		"member/fetch.go":       1, // a copy that was already being overwritten
 		"member/actions.go":     1, // what is left once the group has dropped the copy (I7)
+		"member/remains.go":     1, // half of a duplicate
+		"member/unread.go":      3, // half of a duplicate, or of a log that is still where it was
 		"diskspace/retained.go": 2, // copies that their group has dropped
 		"store/files.go":        1, // a marker
 	}

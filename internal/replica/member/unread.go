@@ -127,9 +127,6 @@ func (n *Node) keepLate(log *wal.Log, name, scratch string) error {
 		return err
 	}
 	err := n.keep(r, read, scratch, "a log that could not be read during a recovery has come back")
-	if record, _ := n.Catalog.Service(service.Name); record.ShowsDeleted(service) { // meanwhile
-		err = errors.Join(err, n.SetAside.Erase(service))
-	}
 	return errors.Join(err, n.Disk.RemoveAll(scratch))
 }
 
