@@ -129,7 +129,7 @@ func (r Remains) ownHistory(all []Remains) []Remains {
 	})
 }
 
-// lastShared returns the last entry from before the histories parted, or zero if that is too long ago to tell.
+// lastShared returns the last entry from before the histories parted, or zero if their restarts do not show that.
 // One of them began with a restart, before which its leader had only what was on the old disks.
 func lastShared(all []Remains) group.Position {
 	var ends []group.Position
@@ -138,8 +138,8 @@ func lastShared(all []Remains) group.Position {
 			if !forked(a, b) {
 				continue
 			}
-			restart, known := lineage.Parting(a.Configuration.Lineage(), b.Configuration.Lineage())
-			if !known {
+			x, y := a.Configuration.Lineage(), b.Configuration.Lineage()
+			if restart, known := lineage.Parting(x, y); !known || lineage.Compare(x, y) != lineage.Forked {
 				return group.Position{}
 			} else if restart.Term != 0 {
 				ends = append(ends, lastBefore(restart, all))
