@@ -103,3 +103,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [One file that hung stopped a service](one-file-that-hung-stopped-a-service.md)
 - [Rot waited for the next restart](rot-waited-for-the-next-restart.md)
 - [Repairing an image destroyed it](repairing-an-image-destroyed-it.md)
+- [A restore undid the revocation that guarded it](a-restore-undid-the-revocation-that-guarded-it.md)

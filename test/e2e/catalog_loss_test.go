@@ -216,6 +216,45 @@ func TestARevokedTokenStaysRevokedAfterTheCatalogIsRestored(t *testing.T) {
 	}
 }
 
+// These are the steps under "When something is down" in docs/operating.md, with all that it says of the time after them.
+func TestTheCatalogIsRebuiltAsTheGuideSays(t *testing.T) {
+	t.Parallel()
+	c, ctx := opsUp(t, "oslo"), t.Context()
+	s := c.Deploy(opsSpec(rig.Spec{"sites": opsEurope}), "--primary", "london")
+	c.Run("node", "drain", "oslo-1")
+	var notes []string
+	expectService := func(note, at string) {
+		t.Helper()
+		opsNote(s, at, note)
+		if notes = append(notes, note); !slices.Equal(opsNotes(s, at), notes) {
+			t.Fatalf("%s shows %q, want %q", at, opsNotes(s, at), notes)
+		}
+	}
+	expectService("before", "rome-1")
+
+	c.Must(c.Stop(ctx, devcluster.Catalog))
+	machines, err := c.Status(ctx)
+	c.Must(err)
+	for _, member := range machines.Catalog {
+		c.Must(os.RemoveAll(member.Dir))
+	}
+	expectService("meanwhile", "paris-1")
+	c.Must(c.Start(ctx, devcluster.Catalog))
+
+	opsReplaceDisk(s, "oslo-1") // which then knows only what has been written back
+	expectService("afterwards", "oslo-1")
+	c.Eventually("the nodes and the drain to be written back", func() error {
+		var nodes []struct {
+			Name     string
+			Draining bool
+		}
+		if err := c.At("oslo-1").TryJSON(&nodes, "nodes"); err != nil || fmt.Sprint(nodes) != "[{london-1 false} {oslo-1 true} {paris-1 false} {rome-1 false}]" {
+			return errors.Join(fmt.Errorf("the nodes are %v", nodes), err)
+		}
+		return nil
+	})
+}
+
 // This is the procedure in operating.md. Leaders write their services' records back, and nobody writes the tenants'.
 func TestTenantsOutliveARebuiltCatalog(t *testing.T) {
 	t.Parallel()

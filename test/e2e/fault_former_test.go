@@ -330,6 +330,33 @@ func TestMachinesAreRestoredAsTheGuideSays(t *testing.T) {
 	expectBookings(1)
 }
 
+// The guide's restore of a whole cluster, with a machine that cannot be reached to be emptied. It returns later, and knows of the abandoned future.
+func TestAMachineThatIsLeftOutOfARestoreIsRevokedAsTheGuideSays(t *testing.T) {
+	t.Parallel()
+	c, ctx := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c", "d")), t.Context()
+	s := c.Deploy(rig.Quaystall().With(rig.Spec{"placement": "manual", "sites": []string{"a", "b", "c"}}), "--primary", "a")
+	members := []string{"a-1", "b-1", "c-1"}
+	book(s, "a-1", 1, "kept")
+	saveCatalog(c)
+	faults.Together(c, c.PowerOff, members...)
+	faults.Together(c, c.SaveDisk, members...)
+	faults.Together(c, c.Start, members...)
+	s.AwaitRedundant()
+	book(s, "a-1", 1, "given up")
+	c.Must(c.Stop(ctx, "d-1"))
+
+	faults.Together(c, c.PowerOff, append(slices.Clone(members), devcluster.Catalog)...)
+	restoreCatalog(c)
+	faults.Together(c, c.RestoreDisk, members...)
+	faults.Together(c, c.Start, append(slices.Clone(members), devcluster.Catalog)...)
+	c.Eventually("the revocation", func() error { _, err := c.Try("node", "revoke", "d-1", "--yes"); return err })
+	_ = c.Start(ctx, "d-1") // it may refuse to
+	book(s, "a-1", 1, "afterwards")
+	if got := countBookings(s, "c-1", 1); got != 2 {
+		t.Errorf("there are %d bookings, want 2", got)
+	}
+}
+
 // Making sure that it has not moved must not keep a group from coming back by itself. Without the catalog,
 // or without most nodes, it cannot tell itself from former members. It then says what it is waiting for.
 func TestAWholeGroupRestartsWithTheCatalogAndMostNodes(t *testing.T) {
