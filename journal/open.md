@@ -45,12 +45,10 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 ### Requests
 
 - **An answer with neither a length nor chunks looks whole if its server gives it up,** and is saved so: `TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole`. [No fix is possible](bugs/what-was-cut-short-looked-whole.md) where no process dies.
-  A crash is missed in a process that was started for the request and dies at once, or is past a container's 64th, and mostly before Linux 6.15. To try: the kernel's task statistics, which report every exit.
+  On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md).
 - **A browser can still lose the app's cookies** if some 180 overlapping answers reach it in reverse order, or each from another gateway: `TestStreamsWhoseHeadsArriveInReverseLeaveFewCookies` ([more](bugs/sessions-logged-browsers-out.md)).
   To try, for streams: one name for the latest mark, and one for the latest that was dropped.
 - **The answers of writes that are running as a ledger fills are not saved** once they have taken an eighth more than `limits.ledger`, so a retry gets `answer-gone`: `TestEveryWriteThatWasAdmittedHasRoomForItsAnswer` ([why](bugs/a-full-ledger-dropped-answers-early.md)).
-- The search for a request hidden in a body also matches prose such as "input " or "post ". Those requests get `Connection: close`, after which some servers send no chunks, so more answers have neither a length nor chunks.
-- By reading, a worker's crash can rarely be counted twice, and a good answer is then taken for one that was cut short.
 
 ### Disks
 

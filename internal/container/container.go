@@ -50,6 +50,7 @@ type Container struct {
 	tidying  sync.WaitGroup
 	exited   chan struct{} // closed once its own processes are dead
 	fate     *fate
+	faults   faultCounter
 
 	// pid is that of process, for those who may look while it is being replaced.
 	pid atomic.Int64
@@ -202,6 +203,7 @@ func (c *Container) spawn() error {
 	c.process, c.output = process, output
 	pid, _ := process.Pid() // it fails only for a process that was never started
 	c.pid.Store(int64(pid))
+	c.faults.follow(pid)
 	// Libcontainer begins each later process in this directory of the node's, and the bundle will be gone by then.
 	isolation.Rootfs = "/"
 	return nil
@@ -410,6 +412,7 @@ func (c *Container) releaseOwn() error {
 	_ = c.network.Close() // any may be nil, and none holds data that is wanted
 	c.uncharged.close()
 	c.crashes.close()
+	c.faults.close()
 	_ = c.owner.Close()
 	_ = c.abort.Close()
 	_ = c.upper.Close()

@@ -14,6 +14,7 @@ import (
 const maxWatched = 64
 
 // crashes watches processes that are not the node's children, and counts those that die of a fault.
+// It stands in for a [faultCounter] where the kernel offers none.
 type crashes struct {
 	mu sync.Mutex
 	// watched has a descriptor for each process's ID, by which its status outlives it.
@@ -24,20 +25,30 @@ type crashes struct {
 	closed bool
 }
 
-// Crashes returns how many processes have died of a fault such as SIGSEGV, of those that were alive at an earlier call.
-// It counts each before its connections close. Before Linux 6.15 it misses one whose parent has already waited for it.
-func (c *Container) Crashes() uint64 {
-	pids, _ := c.cgroup.Pids() // Without them, those that are known are still watched.
-	return c.crashes.look(pids)
+// Crashes returns how many processes have died of a fault such as SIGSEGV. It counts each before its connections close.
+// Without the kernel's tracepoints it counts only some that were alive at an earlier call, and
+// before Linux 6.15 then misses one whose parent has already waited for it.
+func (c *Container) Crashes() (total uint64) {
+	counted := true
+	for _, each := range c.all() {
+		n, counting := each.faults.count()
+		total, counted = total+n, counted && counting
+	}
+	if !counted {
+		total += c.crashes.look(c.cgroup.Pids)
+	}
+	return total
 }
 
-func (w *crashes) look(pids []int) uint64 {
+// look lists the processes under its lock, since an older list could bring back one that has been counted.
+func (w *crashes) look(list func() ([]int, error)) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.watched == nil {
 		w.watched = map[int]int{}
 	}
-	w.dying = slices.DeleteFunc(w.dying, func(pid int) bool { return !slices.Contains(pids, pid) })
+	pids, err := list() // Without them, those that are known are still watched.
+	w.dying = slices.DeleteFunc(w.dying, func(pid int) bool { return err == nil && !slices.Contains(pids, pid) })
 	for _, pid := range pids {
 		if _, known := w.watched[pid]; !known && !w.closed && len(w.watched) < maxWatched && !slices.Contains(w.dying, pid) {
 			if fd, err := unix.PidfdOpen(pid, 0); err == nil {
@@ -47,7 +58,7 @@ func (w *crashes) look(pids []int) uint64 {
 	}
 	for pid, fd := range w.watched {
 		status, gone := exitStatus(pid, fd)
-		if isFault(status) {
+		if slices.Contains(faultSignals, status.Signal()) {
 			w.count, w.dying = w.count+1, append(w.dying, pid)
 		} else if !gone {
 			continue
@@ -72,16 +83,6 @@ func exitStatus(pid, fd int) (status unix.WaitStatus, gone bool) {
 	}
 	code, _ := strconv.ParseUint(string(fields[exitCodeField]), 10, 32)
 	return unix.WaitStatus(code), false
-}
-
-// isFault leaves out the signals with which an app ends its own helpers.
-func isFault(status unix.WaitStatus) bool {
-	switch status.Signal() {
-	case unix.SIGSEGV, unix.SIGBUS, unix.SIGABRT, unix.SIGILL, unix.SIGFPE, unix.SIGTRAP, unix.SIGSYS:
-		return true
-	default:
-		return false
-	}
 }
 
 func (w *crashes) close() {

@@ -1,7 +1,10 @@
 package container
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 )
@@ -14,11 +17,35 @@ func TestAProcessThatIsSlowToDieIsOneCrash(t *testing.T) {
 	worker.Dir = t.TempDir() // for its core
 	check(t, worker.Start())
 	defer func() { _, _ = worker.Process.Kill(), worker.Wait() }()
-	pids := []int{worker.Process.Pid}
+	pids := func() ([]int, error) { return []int{worker.Process.Pid}, nil }
 	w.look(pids)
 	check(t, worker.Process.Signal(syscall.SIGABRT))
 	eventually(t, "the crash is seen", func() bool { return w.look(pids) > 0 })
-	if w.look(pids); w.look(nil) != 1 || len(w.watched) > 0 {
+	w.look(func() ([]int, error) { return nil, syscall.EMFILE })
+	if w.look(pids); w.look(func() ([]int, error) { return nil, nil }) != 1 || len(w.watched) > 0 {
 		t.Errorf("%d crashes were counted, and %d processes are still watched", w.count, len(w.watched))
+	}
+}
+
+// A server may start a process for each request, and have any number of others.
+func TestTheCrashOfAProcessThatWasNeverSeenIsCounted(t *testing.T) {
+	config := probe("become", "33", "brood", strconv.Itoa(maxWatched+1), "child", "exit", "child", "recover", "write", "/data/began",
+		"await", "/data/go", "child", "crash", "write", "/data/crashed", "pause", "")
+	config.StateSource, config.State = t.TempDir(), wholeAtData
+	check(t, os.Chmod(config.StateSource, 0o777))
+	c := start(t, config)
+	crashesAt := func(file string) uint64 {
+		eventually(t, "the app has made "+file, func() bool {
+			_, err := os.Stat(filepath.Join(config.StateSource, file))
+			return err == nil
+		})
+		return c.Crashes()
+	}
+	if n := crashesAt("began"); n != 0 {
+		t.Errorf("an exit and a fault that was handled count as %d crashes", n)
+	}
+	check(t, os.WriteFile(filepath.Join(config.StateSource, "go"), nil, 0o644))
+	if crashesAt("crashed") == 0 {
+		t.Error("the crash was missed")
 	}
 }

@@ -134,6 +134,9 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	if !rt.limits {
 		logger.Warn("containers' resource limits are not enforced: run the node in a control group of its own, as systemd's Delegate=yes gives")
 	}
+	if _, err := signalTracepoint(); err != nil {
+		logger.Warn("some crashes of apps' workers will be missed, and an answer without a length that one cuts short then looks whole", "reason", err)
+	}
 	if !seccomp.Enabled {
 		logger.Warn("containers' system calls are not filtered and their syncs are slower: this binary was built without the tag seccomp")
 	}

@@ -104,3 +104,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [Rot waited for the next restart](rot-waited-for-the-next-restart.md)
 - [Repairing an image destroyed it](repairing-an-image-destroyed-it.md)
 - [A restore undid the revocation that guarded it](a-restore-undid-the-revocation-that-guarded-it.md)
+- [Prose in a request cost its answer the chunks](prose-cost-an-answer-its-chunks.md)
+- [A worker's crash was missed, or counted against the wrong answer](a-workers-crash-was-missed.md)

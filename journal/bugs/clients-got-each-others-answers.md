@@ -23,4 +23,4 @@ With the tag `examples`, `TestOrdinaryServersGiveEachClientItsOwnAnswer` takes D
 
 **Review.** An independent review found no way left to share a connection. But every body was sent with `Connection: close`, so such a server's broken answer passed for whole more often than before.
 An ordinary form no longer is: `TestAServerThatSendsNoChunksOnALastRequestKeepsThemForAnOrdinaryBody`. Each small body is searched once.
-A second review found that the search expected a protocol after any method but GET. NanoHTTPD, by its source, needs none: `TestABodyWithARequestThatNamesNoProtocolAsksForAClose`.
+A second review found that the search expected a protocol after any method but GET. NanoHTTPD, by its source, needs none: `TestABodyWithARequestThatNamesNoProtocolAsksForAClose`. That wider search is [kept for such servers](prose-cost-an-answer-its-chunks.md).

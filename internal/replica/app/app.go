@@ -85,7 +85,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 	return &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, client: &client{
 		dial: dial, ending: c.Ending, killed: c.Killed, deaths: func() uint64 { return c.OutOfMemoryKills() + c.Crashes() },
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor,
-		keepAlive: l.Spec.KeepAlive, unread: unread{crowded: c.SocketsCrowded},
+		keepAlive: l.Spec.KeepAlive, needsProtocol: (&parser{dial: dial}).needsProtocol, unread: unread{crowded: c.SocketsCrowded},
 	}}, nil
 }
 

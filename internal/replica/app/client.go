@@ -56,8 +56,13 @@ type client struct {
 	deaths         func() uint64
 	// knownDeaths is the most that deaths has returned.
 	knownDeaths atomic.Uint64
+	// unframed is set once an answer has had neither a length nor chunks. Until then, deaths is asked only after lookAt.
+	unframed atomic.Bool
+	lookAt   atomic.Pointer[time.Time]
 	// keepAlive lets a connection carry more than one request.
 	keepAlive bool
+	// needsProtocol, if set, reports whether the server is known to refuse a request line that names none.
+	needsProtocol func() bool
 
 	mu       sync.Mutex
 	idle     []*conn // the most recently used last
@@ -86,6 +91,7 @@ func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer
 
 // open hangs up on an answer that is a stream, unless takesStream is set.
 func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.Time, takesStream bool) (*exchange.Answer, error) {
+	last := c.announcesClose(req) // It may ask the app, whose only worker this request's connection would hold.
 	cn, err := c.get(deadline)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
@@ -96,9 +102,9 @@ func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.
 		c.put(cn)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, ErrUnread)
 	}
-	cn.deadline, cn.knownDeaths = deadline, c.knownDeaths.Load()
+	cn.deadline, cn.knownDeaths = deadline, c.deathsSoFar()
 	// An app may answer without reading the body, so a failed send proves nothing.
-	sent, last := make(chan error, 1), c.announcesClose(req)
+	sent := make(chan error, 1)
 	if req.Body.Len() <= maxInlineBytes {
 		sent <- cn.send(req, last)
 	} else {
@@ -191,7 +197,8 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 
 	crashed := c.killed // A proxy in the container may finish the answer of a server that was killed just before it.
 	if resp.ContentLength < 0 && len(resp.TransferEncoding) == 0 && req.Method != http.MethodHead {
-		c.lostWorker(cn) // The container watches a worker only once it has been asked.
+		c.unframed.Store(true)
+		c.lostWorker(cn) // The container may watch a worker only once it has been asked.
 		crashed = func() bool { return c.lostWorker(cn) || c.died() }
 	}
 	var prompt *promptPart
@@ -293,15 +300,26 @@ func (c *client) died() bool {
 }
 
 // lostWorker reports whether a process may have crashed, or been killed for its memory, during a connection's request.
-func (c *client) lostWorker(cn *conn) bool {
+func (c *client) lostWorker(cn *conn) bool { return c.countDeaths() > cn.knownDeaths }
+
+// deathsSoFar returns a count of those that cannot concern a request which has yet to be sent.
+// To ask costs some time, and few servers ever give an answer for which it matters.
+func (c *client) deathsSoFar() uint64 {
+	if at := c.lookAt.Load(); c.unframed.Load() || (at == nil || time.Now().After(*at)) && c.lookAt.CompareAndSwap(at, new(time.Now().Add(time.Second))) {
+		return c.countDeaths()
+	}
+	return c.knownDeaths.Load()
+}
+
+func (c *client) countDeaths() uint64 {
 	if c.deaths == nil {
-		return false
+		return 0
 	}
 	deaths := c.deaths()
 	if deaths > c.knownDeaths.Load() {
 		c.knownDeaths.Store(deaths)
 	}
-	return deaths > cn.knownDeaths
+	return deaths
 }
 
 // watchedReader keeps the first failure of a reader.

@@ -232,3 +232,15 @@ func TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole(t *testing.T) {
 		t.Errorf("%q passed for the whole answer", got)
 	}
 }
+
+func TestACrashBeforeARequestDoesNotSpoilItsAnswer(t *testing.T) {
+	var deaths atomic.Uint64
+	c := serve(t, func(*http.Request) (string, bool) { return "HTTP/1.0 200 OK\r\n\r\nall", true })
+	c.deaths = deaths.Load
+	for range 3 {
+		deaths.Add(1)
+		if got, err := post(c, nil); got != "200 all" {
+			t.Errorf("got %q, %v", got, err)
+		}
+	}
+}

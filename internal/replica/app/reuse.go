@@ -23,16 +23,15 @@ func (c *client) announcesClose(req *exchange.Request) bool {
 		return true // It is too long to search, or apps expect none.
 	}
 	body, err := req.Body.Bytes()
-	return err != nil || mayHoldRequest(body)
+	// The app may have read any part of the body. A request line names its protocol, except in HTTP/0.9, whose only method is GET.
+	upper := bytes.ToUpper(body)
+	return err != nil || bytes.Contains(body, []byte(http.MethodGet)) || bytes.Contains(upper, []byte("HTTP/")) ||
+		mayHoldBareRequest(upper) && (c.needsProtocol == nil || !c.needsProtocol())
 }
 
-// mayHoldRequest reports whether a lenient parser could find a request line in a body, of which the app may have
-// read any part. Some parsers need no protocol, so a path after a blank is enough, and so is a method before one.
-func mayHoldRequest(body []byte) bool {
-	upper := bytes.ToUpper(body)
-	if bytes.Contains(body, []byte(http.MethodGet)) || bytes.Contains(upper, []byte("HTTP/")) {
-		return true
-	}
+// mayHoldBareRequest reports whether a parser that needs no protocol could find a request line in a body that is
+// in upper case. A path after a blank is enough, and so is a method before one. Much prose has either.
+func mayHoldBareRequest(upper []byte) bool {
 	for i, b := range upper {
 		if b != ' ' && b != '\t' && b != '\f' {
 			continue

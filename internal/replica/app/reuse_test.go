@@ -1,6 +1,7 @@
 package app
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -164,6 +165,54 @@ func TestABodyWithARequestThatNamesNoProtocolAsksForAClose(t *testing.T) {
 	for _, body := range []string{"DELETE /orders/1\r\n\r\n", "readPOST\t%2Forders", "put orders\n\n", "MKCOL /new\n\n"} {
 		if got, err := post(c, []byte(body)); got != "200 ok" {
 			t.Errorf("with the body %q: %q, %v", body, got, err)
+		}
+	}
+}
+
+// Jetty is such a server. It refuses a request line that names no protocol, so no prose can be run as one.
+func TestAStrictServerKeepsItsChunksForProse(t *testing.T) {
+	c := serve(t, func(r *http.Request) (string, bool) {
+		if r.Close {
+			return "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nhalf", true
+		}
+		return "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n", true
+	})
+	questions := countDials(c)
+	c.needsProtocol = (&parser{dial: c.dial}).needsProtocol
+	bodies := []string{`{"text": "my post about input devices"}`, "I get it.\n\nLook in /etc.", "DELETE /orders/1\r\n\r\n"}
+	for _, body := range bodies {
+		if got, err := post(c, []byte(body)); err == nil {
+			t.Errorf("after the body %q, %q passed for a whole answer", body, got)
+		}
+	}
+	if asked := int(questions.Load()) - len(bodies); asked != 2 {
+		t.Errorf("the server was asked %d questions", asked)
+	}
+}
+
+func TestOnlyAServerThatRefusesALineForItsLackOfAProtocolIsStrict(t *testing.T) {
+	const found, malformed = "HTTP/1.1 404 Not Found\r\n\r\n", "HTTP/1.1 400 Bad Request\r\n\r\n"
+	for _, server := range []struct {
+		without, with string
+		strict        bool
+	}{
+		{malformed, found, true}, {"HTTP/1.1 505 No\r\n\r\n", ok, true},
+		{found, found, false}, {malformed, malformed, false}, {"<html>", found, false}, {"", found, false}, {malformed, "", false},
+	} {
+		p := &parser{dial: func(context.Context) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() {
+				defer func() { _ = far.Close() }()
+				answer := server.without
+				if line, _ := bufio.NewReader(far).ReadString('\n'); strings.Contains(line, "HTTP/") {
+					answer = server.with
+				}
+				_, _ = io.WriteString(far, answer)
+			}()
+			return near, nil
+		}}
+		if p.needsProtocol() != server.strict {
+			t.Errorf("%+v is taken for the opposite", server)
 		}
 	}
 }

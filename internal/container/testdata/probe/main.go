@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"runtime/debug"
 	"strconv"
 	"syscall"
 	"time"
@@ -113,6 +114,21 @@ func run(verb, arg string) {
 		for _, err := os.Stat(arg); err != nil; _, err = os.Stat(arg) {
 			time.Sleep(time.Millisecond)
 		}
+	case "brood": // so many children that only wait
+		for range number {
+			_, err := syscall.ForkExec(os.Args[0], []string{os.Args[0], "pause", ""}, nil)
+			check(err)
+		}
+	case "pause":
+		time.Sleep(time.Hour)
+	case "child": // which does what one verb says, and is waited for at once
+		_ = exec.Command(os.Args[0], arg, "1").Run()
+	case "crash":
+		debug.SetTraceback("crash") // which ends in SIGABRT
+		panic("a bug")
+	case "recover": // from a SIGSEGV
+		defer func() { _ = recover() }()
+		memory = *(*[]byte)(nil)
 	case "deaf":
 		signal.Ignore(syscall.SIGTERM)
 	case "farewell": // after SIGTERM, and after the others' if they were all told at once

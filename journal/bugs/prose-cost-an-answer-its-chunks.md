@@ -1,0 +1,14 @@
+# Prose in a request cost its answer the chunks
+
+**How it showed.** In a review. A body with "post " or "input " in it was sent with `Connection: close`. Jetty 9.4 answers that without chunks, so an answer that it gave up looked whole. At 5eba9b2 it had chunks.
+
+**Cause.** The search for a request hidden in a body had been widened for servers that take a request line without a protocol. For such a server, prose really can be a request.
+
+**Fix.** That is a property of a server's parser, so it is asked. The first time that a container gets such a body, it is sent `HEAD /.driftwell/parser` without a protocol, and if it answers 400 or 505, again with one.
+A server that refuses only the first gets `Connection: close` for no more bodies than at 5eba9b2. Any other reply, or none, leaves the wide search in force.
+
+**What remains.** A server that both takes such lines and drops its chunks has to lose one or the other. We know of none.
+
+**Cost.** Up to two requests in each container's log, for which that first body waits, for 2 s at most. A server that is too slow is asked again a minute later.
+
+**Tests.** `TestAStrictServerKeepsItsChunksForProse`, `TestOnlyAServerThatRefusesALineForItsLackOfAProtocolIsStrict`. Debian's Jetty was sent the two questions by hand, and answered 505 and 200.
