@@ -33,8 +33,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Queued writes
 
-- A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours. No clock then says how long it has waited, so it is listed and not run ([why](bugs/a-fresh-queued-write-expired-with-its-gateway.md)): `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
-  To try, where some other machine has stayed up: date the write by its clock too.
+- A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours, and every node that had read their clocks has restarted too.
+  [No clock then says how long it has waited](bugs/a-fresh-queued-write-expired-with-its-gateway.md), so it is listed and not run: `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
 - A queued write that is its holder's only delivery is listed as in doubt, and never run, if another write or a full disk ends the primary under it: `TestAWriteIsNotGivenUpForWhatAnotherDid`.
   A second try for all would double the restarts that a guilty one causes. To try: let the primary run such a write again with no other beside it.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.

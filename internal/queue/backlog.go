@@ -45,9 +45,10 @@ type entry struct {
 	released bool
 	// scheduled is set while it is in line or being delivered, and sending only for the latter.
 	scheduled, sending bool
-	// late is set once the ledger has refused it as too late. The node that accepted it may yet redate it, until its lifetime ends.
-	// unasked is set if that node could not be reached then.
-	late, unasked bool
+	// late is set once the ledger has refused it as too late. The unasked nodes, which
+	// could not be reached then, may yet redate it, until its lifetime ends.
+	late    bool
+	unasked []id.Node
 	// undone is set once a delivery has ended the primary. Another would do so again.
 	// suspect is set in its place if others were under way, any of which may be to blame. It is then delivered alone.
 	undone, suspect bool

@@ -2,10 +2,12 @@ package queue
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -55,10 +57,44 @@ func (q *Queue) redate(service id.Service, o origin) origin {
 	return o
 }
 
-// askOrigin has the node whose clock dates a request redate it, by an age that the ledger has reached.
-// That makes up for the node's having been out of touch with the catalog.
-func (q *Queue) askOrigin(service id.Service, o origin, reached time.Duration) (redated origin, err error) {
-	reply, err := q.call(q.ctx, o.node, dateMethod, &message{service: service, record: record{status: status{origin: o}}, ledgerAge: reached})
+// askAround returns the latest date that any clock can give a request, by an age that the ledger has reached.
+// That makes up for its holders' having been out of touch with the catalog. It also returns the nodes that could not be asked.
+func (q *Queue) askAround(service id.Service, o origin, reached time.Duration) (_ origin, unasked []id.Node) {
+	nodes, mu := []id.Node{o.node}, new(sync.Mutex)
+	if !q.clockStillRuns(o) { // Any node that has read that clock can stand in for it.
+		for _, node := range q.cfg.Nodes() {
+			nodes = union(nodes, []id.Node{node.Name})
+		}
+	}
+	best := o
+	atOnce(nodes, func(node id.Node) (string, error) {
+		redated, err := q.askToDate(node, service, o, reached)
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil {
+			best.ledgerAge = max(best.ledgerAge, redated.ledgerAge)
+		} else if !isUnhandled(err) {
+			unasked = append(unasked, node)
+		}
+		return "", nil
+	})
+	return best, unasked
+}
+
+// clockStillRuns reports whether the node whose clock dates a request can be reached, and its machine has not restarted.
+func (q *Queue) clockStillRuns(o origin) bool {
+	if o.node == q.self || !q.cfg.Peers.Answers(o.node) {
+		return q.dates(o)
+	}
+	r, err := q.readingOf(q.ctx, o.node, 2*readClocksEvery)
+	return err == nil && r.theirs.boot == o.boot
+}
+
+func (q *Queue) askToDate(node id.Node, service id.Service, o origin, reached time.Duration) (redated origin, err error) {
+	if node != q.self && !q.cfg.Peers.Answers(node) {
+		return o, peer.ErrNotSent
+	}
+	reply, err := q.call(q.ctx, node, dateMethod, &message{service: service, record: record{status: status{origin: o}}, ledgerAge: reached})
 	if err == nil {
 		err = decode([]byte(reply), &redated)
 	}
@@ -71,7 +107,7 @@ func (q *Queue) date(_ context.Context, _ id.Node, m *message) (string, error) {
 		q.heard[m.service.Name] = heardAge{m.service.Incarnation, m.ledgerAge}
 	}
 	q.heardMu.Unlock()
-	o := q.redate(m.service, m.record.origin)
+	o := q.redate(m.service, q.onOwnClock(m.record.origin))
 	return string(encode(&o)), nil
 }
 
@@ -92,19 +128,23 @@ const (
 	readClocksEvery = 5 * time.Minute
 	// Two machines' clocks drift apart by less than one part in driftPart.
 	driftPart = 500
+	// maxEarlierBoots is of how many of a machine's boots a reading is kept, beside the latest.
+	maxEarlierBoots = 8
 )
 
-// reading says that another node's clock had passed theirs.at by the time that this node's showed mine.
+// reading says that another node's clock showed theirs.at while this node's went from asked to mine.
 type reading struct {
-	theirs  origin // empty if that node is of a version that does not tell
-	mine    time.Duration
-	process uint64
+	theirs      origin // empty if that node is of a version that does not tell
+	asked, mine time.Duration
+	process     uint64
 }
 
 // clocks has a reading of each other node's clock.
 type clocks struct {
 	mu       sync.Mutex
 	readings map[id.Node]reading
+	// earlier has the last reading of each clock that a restart has since stopped, oldest first.
+	earlier map[id.Node][]reading
 }
 
 func (q *Queue) clock(context.Context, id.Node, *message) (string, error) {
@@ -120,8 +160,9 @@ func (q *Queue) readingOf(ctx context.Context, node id.Node, maxAge time.Duratio
 	if ok && r.process == process && q.cfg.Clock()-r.mine < maxAge {
 		return r, nil
 	}
+	asked := q.cfg.Clock()
 	reply, err := q.call(ctx, node, clockMethod, new(message))
-	r = reading{mine: q.cfg.Clock(), process: process}
+	r = reading{asked: asked, mine: q.cfg.Clock(), process: process}
 	if err == nil {
 		err = decode([]byte(reply), &r.theirs)
 	}
@@ -130,8 +171,26 @@ func (q *Queue) readingOf(ctx context.Context, node id.Node, maxAge time.Duratio
 	}
 	q.clocks.mu.Lock()
 	defer q.clocks.mu.Unlock()
+	if last := q.clocks.readings[node]; last.theirs.boot != 0 && last.theirs.boot != r.theirs.boot {
+		kept := append(q.clocks.earlier[node], last)
+		q.clocks.earlier[node] = kept[max(len(kept)-maxEarlierBoots, 0):]
+	}
 	q.clocks.readings[node] = r
 	return r, nil
+}
+
+// onOwnClock turns an origin into one of this node's clock that is no later, if the node has ever read the origin's.
+func (q *Queue) onOwnClock(o origin) origin {
+	q.clocks.mu.Lock()
+	defer q.clocks.mu.Unlock()
+	for _, r := range slices.Concat([]reading{q.clocks.readings[o.node]}, q.clocks.earlier[o.node]) {
+		if r.theirs.node == o.node && r.theirs.boot == o.boot {
+			apart := o.at - r.theirs.at
+			o.node, o.boot, o.at = q.self, q.cfg.Boot, r.asked+apart-apart.Abs()/driftPart
+			break
+		}
+	}
+	return o
 }
 
 // originFor returns an origin by which another node can date a request, even if this one is lost.

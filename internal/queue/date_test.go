@@ -65,7 +65,58 @@ func TestARetryOfAWriteThatHasLongWaitedBeginsANewLifetime(t *testing.T) {
 	})
 }
 
-// The holders have not heard the ledger's age for an hour, and lose the clocks by which they could make up for that.
+// cutOff keeps a node from the others while its process runs on.
+func (c *cluster) cutOff(node id.Node, off bool) { c.change(func() { c.machines[node].up = !off }) }
+
+// The holders have been cut off for an hour, and lose their clocks. Another node read those before that.
+func TestAFreshWriteIsDatedByAMachineThatDidNotRestart(t *testing.T) {
+	for name, returnsLate := range map[string]bool{"it is there": false, "it returns later": true} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "abc", shortKeys, func(c *cluster) {
+				c.settle()
+				c.cutOff("c", true)
+				time.Sleep(time.Hour)
+				c.expect(202, "a", "one", "x")
+				c.restartMachines("a", "b")
+				c.cutOff("c", returnsLate)
+				c.heal()
+				c.cutOff("c", false)
+				c.settle()
+				c.expectRuns("one", 1)
+			})
+		})
+	}
+}
+
+// A retry ran while the holders were off, and its key has been forgotten, or nearly.
+func TestAnotherMachineNeverDatesAWriteTooLate(t *testing.T) {
+	for off := time.Duration(0); off < 5*time.Minute; off += 20 * time.Second {
+		inCluster(t, "abcd", shortKeys, func(c *cluster) {
+			time.Sleep(20 * time.Minute)
+			c.expect(202, "a", "one", "x")
+			c.crash("a")
+			c.crash("b")
+			c.change(func() { c.primaryUp = true })
+			c.expect(202, "d", "one", "x")
+			time.Sleep(off)
+			c.boot("a")
+			c.boot("b")
+			time.Sleep(2 * time.Minute)
+			c.expectRuns("one", 1)
+		})
+	}
+}
+
+func (c *cluster) restartMachines(nodes ...id.Node) {
+	for _, node := range nodes {
+		c.crash(node)
+	}
+	for _, node := range nodes {
+		c.boot(node)
+	}
+}
+
+// The holders have not heard the ledger's age for an hour, and lose the clocks by which they could make up for that. There is no other machine.
 func TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines(t *testing.T) {
 	if testkit.KnownBug(t, "the write one ran 0 times") {
 		return

@@ -19,10 +19,10 @@ const (
 	maxUnreported = 1 << 16
 )
 
-var (
-	errTooLate = errors.New("the ledger may have forgotten the request's key")
-	errUnasked = fmt.Errorf("%w, and the node that accepted it cannot be reached", errTooLate)
-)
+// tooLate is the error of a delivery that no node could redate. Those that are unasked may yet.
+type tooLate struct{ unasked []id.Node }
+
+func (*tooLate) Error() string { return "the ledger may have forgotten the request's key" }
 
 // TurnedAway is the error of a delivery that the app answered with a status which [AsksForAnotherTry].
 type TurnedAway struct{ Status int }
@@ -92,10 +92,9 @@ func (b *backlog) deliver(e *entry, undone bool) (waited time.Duration, err erro
 		if !ok || refused.Code != exchange.TooLate {
 			return waited, err
 		}
-		if o, err = b.q.askOrigin(b.service, r.origin, refused.LedgerAge); err != nil {
-			return 0, errUnasked
-		} else if o.ledgerAge <= req.AcceptedAt {
-			return 0, errTooLate
+		var unasked []id.Node
+		if o, unasked = b.q.askAround(b.service, r.origin, refused.LedgerAge); o.ledgerAge <= req.AcceptedAt {
+			return 0, &tooLate{unasked}
 		}
 		req.Header = req.Header.Clone() // a member may still hold the old one
 	}
@@ -108,6 +107,7 @@ func (b *backlog) finish(e *entry, dated origin, began, waited time.Duration, er
 	final, isFinal := errors.AsType[*exchange.Final](err)
 	turnedAway, isTurnedAway := errors.AsType[*TurnedAway](err)
 	refused, isRefusal := errors.AsType[*exchange.Refused](err)
+	late, isLate := errors.AsType[*tooLate](err)
 	failed := false
 	switch {
 	case b.closed || e.gone:
@@ -123,11 +123,11 @@ func (b *backlog) finish(e *entry, dated origin, began, waited time.Duration, er
 		failed = b.end(e, State(final.Code)) != nil
 	case isRefusal && refused.Code == exchange.Undone:
 		e.undone, e.suspect = b.schedule.wasAlone(e), true
-	case errors.Is(err, errTooLate) && e.origin != dated:
-	case errors.Is(err, errTooLate) && e.outlived(began):
+	case isLate && e.origin != dated:
+	case isLate && e.outlived(began):
 		b.expire(e)
-	case errors.Is(err, errTooLate):
-		e.late, e.unasked = true, errors.Is(err, errUnasked)
+	case isLate:
+		e.late, e.unasked = true, late.unasked
 	default:
 		failed = true
 	}

@@ -147,7 +147,7 @@ type Queue struct {
 func New(cfg Config) *Queue {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	q := &Queue{cfg: cfg, self: cfg.Peers.Self(), wake: make(chan struct{}, 1), heard: map[string]heardAge{}}
-	q.clocks.readings = map[id.Node]reading{}
+	q.clocks.readings, q.clocks.earlier = map[id.Node]reading{}, map[id.Node][]reading{}
 	q.room, q.memory, q.listing = fair.NewPool(maxNodeBytes), fair.NewPool(maxMemoryBytes), semaphore.NewWeighted(maxListings)
 	q.ctx, q.stop = context.WithCancel(context.Background())
 	q.reopen()

@@ -276,7 +276,7 @@ func TestANodeCountsBackOnlyWithinAWritesLifetime(t *testing.T) {
 		o := origin{ledgerAge: time.Second, node: "a", boot: q.cfg.Boot, lifetime: time.Minute}
 		for _, want := range []time.Duration{time.Hour - 40*time.Second, o.ledgerAge} {
 			time.Sleep(40 * time.Second)
-			if got := testkit.Must(q.askOrigin(c.service.ID, o, time.Hour)); got.ledgerAge != want {
+			if got := testkit.Must(q.askToDate("a", c.service.ID, o, time.Hour)); got.ledgerAge != want {
 				c.t.Errorf("it dates the write at %v, want %v", got.ledgerAge, want)
 			}
 		}

@@ -180,7 +180,7 @@ func (b *backlog) sweep(svc Service, now time.Duration) {
 		case e.state != Waiting || e.sending:
 		case svc.ID != b.service: // A later incarnation has another history, in which the request may have no place.
 			b.expire(e)
-		case e.late && (e.outlived(now) || e.unasked && b.q.cfg.Peers.Answers(e.origin.node)):
+		case e.late && (e.outlived(now) || slices.ContainsFunc(e.unasked, b.q.cfg.Peers.Answers)):
 			// Even before it expires the ledger is asked once more, since another holder may have delivered it.
 			e.late = false
 			b.schedule.add(e)
