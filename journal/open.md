@@ -35,8 +35,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours, and every node that had read their clocks has restarted too.
   [No clock then says how long it has waited](bugs/a-fresh-queued-write-expired-with-its-gateway.md), so it is listed and not run: `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
-- A queued write that is its holder's only delivery is listed as in doubt, and never run, if another write or a full disk ends the primary under it: `TestAWriteIsNotGivenUpForWhatAnotherDid`.
-  A second try for all would double the restarts that a guilty one causes. To try: let the primary run such a write again with no other beside it.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
   It does not record which keys it forgets either, so I13 holds only if no such primary runs between a write's first run and a later delivery.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
@@ -48,7 +46,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md).
 - **A browser can still lose the app's cookies** if some 180 overlapping answers reach it in reverse order, or each from another gateway: `TestStreamsWhoseHeadsArriveInReverseLeaveFewCookies` ([more](bugs/sessions-logged-browsers-out.md)).
   To try, for streams: one name for the latest mark, and one for the latest that was dropped.
-- **The answers of writes that are running as a ledger fills are not saved** once they have taken an eighth more than `limits.ledger`, so a retry gets `answer-gone`: `TestEveryWriteThatWasAdmittedHasRoomForItsAnswer` ([why](bugs/a-full-ledger-dropped-answers-early.md)).
 
 ### Disks
 

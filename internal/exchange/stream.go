@@ -29,7 +29,9 @@ const (
 	InheritedKey Flag = "Driftwell-Inherited-Key"
 	// NoStreams says that the primary had no stream open when the request arrived.
 	NoStreams Flag = "Driftwell-No-Streams"
-	// GivenUp is on a queued write that has been [Undone]. Unless it has run since, the ledger records it as in doubt, and the app is not given it.
+	// RunsAlone is on a queued write that has been [Undone] once. No other is to run beside it, so that a second time shows whose doing that was.
+	RunsAlone Flag = "Driftwell-Runs-Alone"
+	// GivenUp is on one that has been undone twice. Unless it has run since, the ledger records it as in doubt, and the app is not given it.
 	GivenUp Flag = "Driftwell-Given-Up"
 )
 

@@ -49,11 +49,8 @@ type entry struct {
 	// could not be reached then, may yet redate it, until its lifetime ends.
 	late    bool
 	unasked []id.Node
-	// undone is set once a delivery has ended the primary. Another would do so again.
-	// suspect is set in its place if others were under way, any of which may be to blame. It is then delivered alone.
-	undone, suspect bool
-	// turn is the number of its latest delivery, or zero if others were under way as that began.
-	turn uint64
+	// undone counts the deliveries under which the primary has ended. The first time, any write may have been to blame.
+	undone int
 	// gone is set once it is no longer held, and delivered if that is because the ledger has its answer.
 	gone, delivered bool
 }

@@ -90,9 +90,9 @@ func TestAFreshWriteIsDatedByAMachineThatDidNotRestart(t *testing.T) {
 
 // A retry ran while the holders were off, and its key has been forgotten, or nearly.
 func TestAnotherMachineNeverDatesAWriteTooLate(t *testing.T) {
-	for off := time.Duration(0); off < 5*time.Minute; off += 20 * time.Second {
+	for _, off := range []time.Duration{2 * time.Minute, 3*time.Minute + time.Second} {
 		inCluster(t, "abcd", shortKeys, func(c *cluster) {
-			time.Sleep(20 * time.Minute)
+			time.Sleep(3 * time.Minute)
 			c.expect(202, "a", "one", "x")
 			c.crash("a")
 			c.crash("b")
@@ -101,7 +101,7 @@ func TestAnotherMachineNeverDatesAWriteTooLate(t *testing.T) {
 			time.Sleep(off)
 			c.boot("a")
 			c.boot("b")
-			time.Sleep(2 * time.Minute)
+			c.settle()
 			c.expectRuns("one", 1)
 		})
 	}

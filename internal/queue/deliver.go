@@ -65,8 +65,8 @@ func (b *backlog) pump() {
 }
 
 // deliver gives a request to the primary. If that finds it too late, it tries again for as long as the request can be redated.
-// One that has been undone is only recorded there, so that no holder runs it again.
-func (b *backlog) deliver(e *entry, undone bool) (waited time.Duration, err error) {
+// One that has been undone once is run alone. After a second time it is only recorded there, so that no holder runs it again.
+func (b *backlog) deliver(e *entry, undone int) (waited time.Duration, err error) {
 	giveBack, err := b.q.reserve(b.owner, e.bytes)
 	if err != nil {
 		return 0, err
@@ -82,8 +82,10 @@ func (b *backlog) deliver(e *entry, undone bool) (waited time.Duration, err erro
 	}
 	req := &c.Request
 	req.Service, req.Write, req.Body = b.service, true, exchange.NewBody(c.body)
-	if undone {
+	if undone > 1 {
 		exchange.GivenUp.Set(req.Header)
+	} else if undone > 0 {
+		exchange.RunsAlone.Set(req.Header)
 	}
 	for o := b.q.redate(b.service, r.origin); ; {
 		req.Queued, req.AcceptedAt = true, o.ledgerAge
@@ -122,7 +124,7 @@ func (b *backlog) finish(e *entry, dated origin, began, waited time.Duration, er
 	case isFinal:
 		failed = b.end(e, State(final.Code)) != nil
 	case isRefusal && refused.Code == exchange.Undone:
-		e.undone, e.suspect = b.schedule.wasAlone(e), true
+		e.undone++
 	case isLate && e.origin != dated:
 	case isLate && e.outlived(began):
 		b.expire(e)

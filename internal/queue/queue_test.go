@@ -745,9 +745,6 @@ func TestOnlyTheWriteThatEndsThePrimaryIsGivenUp(t *testing.T) {
 
 // The primary ends once under the holder's only delivery, because of a live write. The queued one would run at the next try.
 func TestAWriteIsNotGivenUpForWhatAnotherDid(t *testing.T) {
-	if testkit.KnownBug(t, "the write one ran 0 times") {
-		return
-	}
 	inCluster(t, "ab", nil, func(c *cluster) {
 		c.expect(202, "a", "one", "x")
 		var ended atomic.Bool

@@ -34,8 +34,7 @@ type schedule struct {
 
 	sending      int
 	sendingBytes int64
-	// turns counts the deliveries, and solo is set while that of a suspect is under way.
-	turns    uint64
+	// solo is set while a request that has been undone is under way.
 	solo     bool
 	window   float64
 	longWait time.Duration
@@ -87,24 +86,18 @@ func (s *schedule) next(now time.Duration) *entry {
 		for len(l.entries) > 0 && !l.entries[0].needsPrimary() {
 			l.pop().scheduled = false
 		}
-		if mayBegin && len(l.entries) > 0 && l.due(first == s.self, now) && (chosen == nil || l.entries[0].suspect) {
+		if mayBegin && len(l.entries) > 0 && l.due(first == s.self, now) && (chosen == nil || l.entries[0].undone > 0) {
 			chosen = l
 		}
 	}
-	if chosen == nil || chosen.entries[0].suspect && s.sending > 0 {
+	if chosen == nil || chosen.entries[0].undone > 0 && s.sending > 0 {
 		return nil
 	}
 	e := chosen.pop()
-	s.turns, s.solo, e.turn = s.turns+1, e.suspect, 0
-	if s.sending == 0 {
-		e.turn = s.turns
-	}
+	s.solo = e.undone > 0
 	s.sending, s.sendingBytes, e.sending = s.sending+1, s.sendingBytes+e.bytes, true
 	return e
 }
-
-// wasAlone reports whether no other delivery has overlapped with that of e, which is under way.
-func (s *schedule) wasAlone(e *entry) bool { return e.turn == s.turns }
 
 func (l *line) pop() *entry {
 	e := l.entries[0]

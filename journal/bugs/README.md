@@ -106,3 +106,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A restore undid the revocation that guarded it](a-restore-undid-the-revocation-that-guarded-it.md)
 - [Prose in a request cost its answer the chunks](prose-cost-an-answer-its-chunks.md)
 - [A worker's crash was missed, or counted against the wrong answer](a-workers-crash-was-missed.md)
+- [A queued write was given up for another's doing](a-queued-write-was-given-up-for-anothers-doing.md)
+- [A write was admitted with no room for its answer](a-write-had-no-room-for-its-answer.md)

@@ -6,11 +6,10 @@
 
 **Fix.** Answers count too, and nothing is dropped. A client is refused with 503 `full` once it holds four times what is still free. The overflow, a series of answers that went first, is still read but no longer written.
 
-**What remains.** An answer's size is not known until its write has run. Writes that are running as the room ends may take an eighth more, which is 1 GiB by default. Past that their answers are not saved.
-To reserve `limits.saved_answer` for each would close that, but a small ledger would then run one write at a time, or none.
+Writes that were running as the room ended could still lose their answers, [until room was set aside for each](a-write-had-no-room-for-its-answer.md).
 
 **Cost.** Availability. A service whose answers fill its ledger refuses writes until they expire, which takes up to 19 minutes. With the defaults that is from about 6 MB of answers a second, and strangers with many addresses can bring it about for everybody. A ledger that an earlier version had filled with answers refuses writes in the same way once its primary is upgraded.
 
-**Tests.** `TestAFullLedgerKeepsItsAnswersAndRefusesWritesUntilTheyExpire`, `TestOneClientsLargeAnswersDisplaceNone`, `TestWritesThatAreAlreadyRunningCannotTakeALedgerFarPastItsBudget`. Expected to fail: `TestEveryWriteThatWasAdmittedHasRoomForItsAnswer`.
+**Tests.** `TestAFullLedgerKeepsItsAnswersAndRefusesWritesUntilTheyExpire`, `TestOneClientsLargeAnswersDisplaceNone`, `TestWritesThatAreAlreadyRunningCannotTakeALedgerFarPastItsBudget`.
 
 **Review.** An independent review read the fix and found nothing that it forgets early, and no way for a full ledger to stop ageing. The changed tests are as strict as before, apart from the answers that are no longer dropped.

@@ -11,4 +11,4 @@
 **Test.** `TestOneQueuedWriteCannotKeepEndingThePrimary`.
 
 **Review.** An independent review put one such write into a backlog of 200, and 23 others were given up with it. Writes that were undone together are now tried again one at a time (`TestOnlyTheWriteThatEndsThePrimaryIsGivenUp`).
-A second review gave the last of the costs a test, which is expected to fail: `TestAWriteIsNotGivenUpForWhatAnotherDid`.
+A second review gave the last of the costs a test, and [it is gone](a-queued-write-was-given-up-for-anothers-doing.md).

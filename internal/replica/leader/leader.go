@@ -77,6 +77,8 @@ type Memory struct {
 	steppedDownAt time.Time
 	// opensStateAtStart says whether the last app to serve here opened its state before it was healthy.
 	opensStateAtStart, findsStateAtStart atomic.Bool
+
+	suspects primary.Suspects
 }
 
 // Leader is the leading role of one member. It is safe for concurrent use.

@@ -92,7 +92,7 @@ func (l *Leader) launch(launcher app.Launcher, head store.Head) (*primary.Primar
 		Group: l, Proven: promote, Head: head.View, Mount: mount, Encoder: l.cfg.Store.Encoder, Unquiet: !head.Quiet, Locks: head.Locks,
 		Launch:       l.watchedLaunch(launcher, mount, succession),
 		RoomForWrite: l.cfg.RoomForWrite, RoomForEntry: l.cfg.Space.ForProposal, Report: l.report, OldestProgram: l.cfg.OldestProgram,
-		Spool: l.cfg.Sandbox.Spool.For(l.cfg.Sandbox.Service.Name), Streams: l.cfg.Streams,
+		Spool: l.cfg.Sandbox.Spool.For(l.cfg.Sandbox.Service.Name), Streams: l.cfg.Streams, Suspects: &l.cfg.Memory.suspects,
 	})
 }
 

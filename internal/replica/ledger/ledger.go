@@ -166,15 +166,12 @@ func (l *Ledger) record(s slot) (Record, error) {
 }
 
 // Put records that key is Running, Answered or AnswerGone. It does so even when
-// the ledger is full, because the write has by then reached the app.
+// the ledger is full, because the write has by then reached the app. See [Ledger.RoomForAnswers].
 func (l *Ledger) Put(key Key, record Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := slot{hash: hashKey(l.header.salt, key.Text), fingerprint: record.Fingerprint}
 	from := l.accountOf(key.Client)
-	if record.State == Answered && l.overrun() {
-		record.State = AnswerGone
-	}
 	switch record.State {
 	case Running:
 		s.outcome = outcomeRunning

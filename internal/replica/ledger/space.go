@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/zeebo/xxh3"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
 )
 
@@ -74,7 +75,9 @@ func (l *Ledger) Admits(client string) bool {
 	return free > 0 && fair.Allows(held, free)
 }
 
-// overrun reports whether the writes that were running as the budget ran out have taken an eighth more.
-func (l *Ledger) overrun() bool {
-	return l.header.bytes()-l.options.BudgetBytes > l.options.BudgetBytes/8
+// RoomForAnswers returns how many writes may be running at once. If all their answers
+// are of the largest size, the ledger is then at most an eighth over its budget.
+func (l *Ledger) RoomForAnswers() int64 {
+	budget := l.options.BudgetBytes
+	return (budget - l.Bytes() + budget/8) / (l.options.AnswerBytes + exchange.MaxHeadBytes)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -51,14 +52,19 @@ func TestAFullLedgerKeepsItsAnswersAndRefusesWritesUntilTheyExpire(t *testing.T)
 	}
 }
 
-// overrun puts the answers of writes that were all admitted while the ledger was empty.
-func overrun(t *testing.T) (r *rig, last Key) {
+// overrun lets as many of 100 writes run at once as a ledger allows, and puts their answers, until it refuses the rest.
+func overrun(t *testing.T) (r *rig, admitted []Key) {
+	const answerBytes = 64 << 10
 	r = newRig(t, 1<<20)
-	for i := range 100 {
-		last = Key{Text: fmt.Sprint(i)}
-		r.must(r.Put(last, Record{State: Answered, Answer: testkit.Noise(64 << 10)}))
+	r.options.AnswerBytes = answerBytes
+	r.failOver()
+	for len(admitted) < 100 && r.Admits(fmt.Sprint(len(admitted))) {
+		for range min(max(r.RoomForAnswers(), 1), 100) {
+			admitted = append(admitted, Key{Text: fmt.Sprint(len(admitted))})
+			r.must(r.Put(admitted[len(admitted)-1], Record{State: Answered, Answer: testkit.Noise(answerBytes + exchange.MaxHeadBytes)}))
+		}
 	}
-	return r, last
+	return r, admitted
 }
 
 func TestWritesThatAreAlreadyRunningCannotTakeALedgerFarPastItsBudget(t *testing.T) {
@@ -69,11 +75,10 @@ func TestWritesThatAreAlreadyRunningCannotTakeALedgerFarPastItsBudget(t *testing
 }
 
 func TestEveryWriteThatWasAdmittedHasRoomForItsAnswer(t *testing.T) {
-	if testkit.KnownBug(t, `key "99" is in state 3, want 2`) {
-		return
+	r, admitted := overrun(t)
+	for _, key := range admitted {
+		r.expect(key, Answered)
 	}
-	r, last := overrun(t)
-	r.expect(last, Answered)
 }
 
 // No version of the restored service can show that a key of its source is later than those which were forgotten.

@@ -40,7 +40,7 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 		case pipeline.Flush:
 			p.cfg.Mount.WriteBackEarly()
 		case pipeline.WriteLedger:
-			err = task.WriteTo(p.ledger, p.now(), p.cfg.Head.Version()+1)
+			err = p.writeLedger(task)
 		case pipeline.Seal:
 			if err = p.cut(task, sealed); err == nil {
 				p.writes.Add(uint64(finished))
@@ -64,13 +64,20 @@ func (p *Primary) wantCut(within time.Duration) {
 	p.update(func(now time.Duration) { p.pipeline.WantCut(now + within) })
 }
 
+func (p *Primary) writeLedger(task pipeline.Task) error {
+	err := task.WriteTo(p.ledger, p.now(), p.cfg.Head.Version()+1)
+	room := p.ledger.RoomForAnswers()
+	p.update(func(now time.Duration) { p.pipeline.SetAnswerRoom(now, room) })
+	return err
+}
+
 func (p *Primary) cut(task pipeline.Task, sealed chan<- sealedCut) error {
 	if p.mustAge.Swap(false) {
 		if err := p.ledger.Tick(p.now(), p.cfg.Head.Version()+1); err != nil {
 			return err
 		}
 	}
-	if err := task.WriteTo(p.ledger, p.now(), p.cfg.Head.Version()+1); err != nil {
+	if err := p.writeLedger(task); err != nil {
 		return err
 	}
 	s, due, err := p.seal(task.Quiet)

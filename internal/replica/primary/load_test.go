@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,6 +149,35 @@ func TestOverlappingSlowWritesLeaveQuietCutsForReaders(t *testing.T) {
 			if <-a.done; a.err != nil {
 				r.t.Fatal(a.err)
 			}
+		}
+	})
+}
+
+// All the writes arrive while the ledger is empty, and their answers would fill it five times.
+func TestWritesThatArriveTogetherAreRefusedOrCanBeReplayed(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const budget = 2 << 20
+		r.limits = func(l *spec.Limits) { l.LedgerBytes, l.SavedAnswerBytes = budget, 256<<10 }
+		r.failOver()
+		var calls []*call
+		for i := range 50 {
+			calls = append(calls, r.post(fmt.Sprint(i), "/huge"))
+		}
+		time.Sleep(time.Second)
+		close(r.finishSlow)
+		answered := 0
+		for i, c := range calls {
+			if got := c.outcome(); c.err == nil {
+				answered++
+				if again := r.post(fmt.Sprint(i), "/huge").outcome(); !strings.HasPrefix(again, "replayed ") {
+					r.t.Fatalf("the retry of write %d got %.20s", i, again)
+				}
+			} else if got != "refused full" {
+				r.t.Fatalf("write %d got %s", i, got)
+			}
+		}
+		if used := r.primary.Stats().LedgerBytes; answered < 7 || used > budget*9/8 {
+			r.t.Errorf("%d writes ran, and the ledger has %d bytes", answered, used)
 		}
 	})
 }

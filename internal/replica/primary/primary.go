@@ -110,6 +110,8 @@ type Config struct {
 	// RoomForEntry why its log cannot take such an entry now, which brings its cut to cutBytes. They must be cheap.
 	RoomForWrite func(req *exchange.Request, stateBytes int64) error
 	RoomForEntry func(entryBytes int, cutBytes int64) error
+	// Suspects is shared with the member's earlier and later primaries.
+	Suspects *Suspects
 	// Streams is the node's room for streams.
 	Streams *stream.Room
 	// Report tells the tenant of something that the primary did by itself.
@@ -176,6 +178,7 @@ func Start(cfg Config) (*Primary, error) {
 		taskDue: make(chan struct{}, 1), long: map[*attempt]chan struct{}{},
 		lookUps: make(chan struct{}, max(2, maxLookUpBytes/max(cfg.Spec.Limits.SavedAnswerBytes, 1))),
 	}
+	p.pipeline.SetAnswerRoom(0, keys.RoomForAnswers())
 	p.work.inherit(cfg.Locks, cfg.Release)
 	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Spool.Holder, Limit: maxStreams(cfg.Spec)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -57,5 +58,61 @@ func TestAQueuedWriteThatIsGivenUpIsInDoubtAndNeverRuns(t *testing.T) {
 		r.expect(r.send(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Queued: true, Key: "a", Header: givenUp}), "in-doubt")
 		r.expect(r.post("a", "/"), "in-doubt")
 		r.expect(r.post("b", "/"), "1")
+	})
+}
+
+func (r *rig) deliver(key, uri string) *call {
+	return r.send(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: uri, Write: true, Queued: true, Key: key})
+}
+
+// The deliveries may each be another holder's first.
+func TestAQueuedWriteEndsThePrimaryOnlyTwice(t *testing.T) {
+	withRig(t, func(r *rig) {
+		for range 2 {
+			r.expect(r.deliver("a", "/greedy"), "refused undone")
+			r.failOver()
+		}
+		r.expect(r.deliver("a", "/greedy"), "in-doubt")
+		r.expect(r.post("b", "/"), "1")
+	})
+}
+
+func TestAQueuedWriteThatWasUndoneIsKeptApartFromOthers(t *testing.T) {
+	for name, greedyFirst := range map[string]bool{"one that follows it": false, "one that is running": true} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				r.expect(r.get(), "0")
+				innocent := r.deliver("a", "/")
+				r.post("first", "/greedy")
+				r.expect(innocent, "refused undone")
+				r.failOver()
+				r.expect(r.get(), "0")
+				if greedyFirst {
+					r.post("second", "/greedy")
+					synctest.Wait()
+					r.expect(r.deliver("a", "/"), "refused not-primary")
+					r.failOver()
+				}
+				innocent = r.deliver("a", "/")
+				synctest.Wait()
+				r.post("third", "/greedy")
+				r.expect(innocent, "1")
+			})
+		})
+	}
+}
+
+func TestAWriteThatRunsAloneHoldsUpOthersOnlyBriefly(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.suspects.note("a", 1)
+		r.post("before", "/slow")
+		r.expect(r.get(), "1")
+		alone := r.deliver("a", "/slow")
+		synctest.Wait()
+		after := r.post("after", "/")
+		time.Sleep(2 * time.Second)
+		r.expect(after, "3")
+		close(r.finishSlow)
+		r.expect(alone, "2")
 	})
 }

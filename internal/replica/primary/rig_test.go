@@ -56,10 +56,14 @@ type rig struct {
 	// lastLocks is the report of the last entry.
 	lastLocks []byte
 	files     int
+	suspects  Suspects
+	// limits, if set, changes those of the next primary.
+	limits func(*spec.Limits)
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
 
 	full       atomic.Bool
+	overQuota  atomic.Bool // until the next cut, which fails
 	locked     atomic.Bool
 	tookLock   atomic.Bool // since the last report
 	deposed    atomic.Bool
@@ -107,13 +111,16 @@ func (r *rig) failOver() {
 	s.Health = r.health
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
 	s.Limits.SavedAnswerBytes, s.Resources.Files = largeAnswerBytes-1, r.files
+	if r.limits != nil {
+		r.limits(&s.Limits)
+	}
 	r.primary, err = Start(Config{
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool, Streams: stream.NewRoom(),
-		Unquiet: r.unquiet, Locks: r.lastLocks, Release: r.release,
+		Unquiet: r.unquiet, Locks: r.lastLocks, Release: r.release, Suspects: &r.suspects,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{
-				view: head, inApp: &r.inApp, appEnds: r.appEnds, finishSlow: r.finishSlow, startTime: startTime,
+				view: head, inApp: &r.inApp, overQuota: &r.overQuota, appEnds: r.appEnds, finishSlow: r.finishSlow, startTime: startTime,
 				turn: make(chan struct{}, 1), stopping: make(chan struct{}), dead: make(chan struct{}),
 			}, nil
 		},
@@ -175,7 +182,7 @@ func (r *rig) Confirm(context.Context) error {
 }
 
 func (r *rig) Cut(_ context.Context, _ capture.Freezer, seal func() error) error {
-	if r.full.Load() {
+	if r.full.Load() || r.overQuota.Swap(false) {
 		return syscall.ENOSPC
 	}
 	return seal()
@@ -193,6 +200,7 @@ type counter struct {
 	nobody
 	view        *volume.View
 	inApp       *atomic.Int32
+	overQuota   *atomic.Bool
 	finishSlow  <-chan struct{}
 	appEnds     chan<- net.Conn
 	startTime   time.Duration
@@ -267,6 +275,11 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		return nil, app.ErrEndless
 	case "/broken":
 		return nil, io.ErrUnexpectedEOF
+	case "/greedy":
+		c.overQuota.Store(true)
+	case "/huge":
+		<-c.finishSlow
+		count = strings.Repeat("x", 200<<10)
 	case "/large":
 		count = strings.Repeat(count, largeAnswerBytes)
 	}

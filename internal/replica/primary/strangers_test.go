@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -63,6 +64,26 @@ func TestAStrangersLongPollsCostOnlyThatClient(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStrangersLongWritesLeaveOthersRoomForTheirAnswers(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.limits = func(l *spec.Limits) { l.LedgerBytes, l.SavedAnswerBytes = 256<<20, 1<<20 }
+		r.failOver()
+		defer func() { r.primary.Stop(); <-time.After(2 * time.Second) }()
+		r.expectService(5 * time.Second) // The app is no longer new.
+		go func() {
+			for i := range 1000 {
+				r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/slow", fmt.Sprint(i))
+				<-time.After(10 * time.Millisecond)
+			}
+		}()
+		<-time.After(2 * time.Second)
+		r.expectService(20 * time.Second)
+		if polls := r.inApp.Load(); polls < 200 {
+			t.Errorf("only %d polls were let in", polls)
+		}
+	})
 }
 
 func TestOneClientGetsOnlyItsShareOfLongPolls(t *testing.T) {

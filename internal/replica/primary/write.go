@@ -67,7 +67,11 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 		}
 	}
 	atWork := record.State == ledger.Stale && p.mayBeAtWork(req.Key) // If not, the refusal's cut has all that the write did.
-	p.update(func(now time.Duration) { p.pipeline.LookedUp(now, &a.Attempt, record.State) })
+	undone := p.cfg.Suspects.timesUndone(req)
+	p.update(func(now time.Duration) {
+		a.Alone = undone == 1
+		p.pipeline.LookedUp(now, &a.Attempt, record.State)
+	})
 	switch step, err := a.waitTurn(ctx); {
 	case err != nil:
 		if refused, ok := errors.AsType[*exchange.Refused](err); ok && atWork && refused.Code == exchange.StaleKey {
@@ -77,13 +81,30 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 	case step == pipeline.Replay:
 		return p.replay(ctx, a, req, sum, record)
 	}
-	if req.Queued && exchange.GivenUp.In(req.Header) {
-		a.finish(ledger.Record{State: ledger.Running})
-		return p.release(a, nil, exchange.InDoubt)
+	if req.Queued {
+		return p.runQueued(a, req, undone)
 	}
-	answer, err := p.runWrite(a, req)
-	if refused, ok := errors.AsType[*exchange.Refused](err); ok && req.Queued && refused.Reason == errNoSpace.Error() {
-		refused.Code = exchange.Undone // Its holders would send it again for ever.
+	return p.runWrite(a, req)
+}
+
+// runQueued is runWrite for a queued write that has been undone so many times. See [Suspects].
+func (p *Primary) runQueued(a *attempt, req *exchange.Request, undone int) (answer *exchange.Answer, err error) {
+	if undone > 1 {
+		a.finish(ledger.Record{State: ledger.Running})
+		answer, err = p.release(a, nil, exchange.InDoubt)
+	} else {
+		answer, err = p.runWrite(a, req)
+	}
+	refused, isRefusal := errors.AsType[*exchange.Refused](err)
+	_, isUnknown := errors.AsType[*exchange.Unknown](err)
+	switch {
+	case isRefusal && refused.Reason == errNoSpace.Error():
+		refused.Code = exchange.Undone
+		p.cfg.Suspects.note(req.Key, undone+1)
+	case isUnknown && errors.Is(p.Err(), syscall.ENOSPC): // It was in a cut, which may not commit.
+		p.cfg.Suspects.note(req.Key, undone+1)
+	case !isRefusal && !isUnknown:
+		p.cfg.Suspects.note(req.Key, 0)
 	}
 	return answer, err
 }

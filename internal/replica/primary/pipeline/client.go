@@ -35,7 +35,7 @@ type clients struct {
 
 // poller is a client that has long polls, or lately had.
 type poller struct {
-	aside int
+	aside, asideWrites int
 	// unanswered counts those that ended without an answer, and falls by one at each look for polls.
 	// Without it, a client that hung up on its polls would never have many.
 	unanswered int
@@ -75,6 +75,9 @@ func (p *Pipeline) objection(now time.Duration, a *Attempt) error {
 		return ErrBarred
 	}
 	client := p.pollers[a.Key.Client]
+	if a.Write && (a.MayPoll || !a.Unbarrable) && p.crowdsLedger(client) {
+		return ErrManyPolls
+	}
 	if client == nil || !a.MayPoll && a.Unbarrable || client.aside+client.unanswered < manyPolls {
 		return nil
 	}
@@ -92,11 +95,17 @@ func (c *clients) beganPoll(a *Attempt) {
 	if c.pollers[a.Key.Client] == nil {
 		c.pollers[a.Key.Client] = &poller{}
 	}
-	c.pollers[a.Key.Client].aside++
+	client := c.pollers[a.Key.Client]
+	if client.aside++; a.Write {
+		client.asideWrites++
+	}
 }
 
 func (c *clients) endedPoll(a *Attempt, answered bool) {
 	client := c.pollers[a.Key.Client]
+	if a.Write {
+		client.asideWrites--
+	}
 	if client.aside--; !answered {
 		client.unanswered = min(client.unanswered+1, 2*manyPolls)
 	}

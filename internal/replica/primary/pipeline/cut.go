@@ -154,10 +154,6 @@ func (p *Pipeline) TaskAt() time.Duration {
 	return Never
 }
 
-func (p *Pipeline) gateOpen(now time.Duration) bool {
-	return p.phase == open && p.drains == 0 && now >= p.pausedUntil
-}
-
 // cutAt returns when the gate is to shut for the next cut.
 func (p *Pipeline) cutAt() time.Duration {
 	switch running := len(p.writing); {
@@ -222,6 +218,7 @@ func (p *Pipeline) stopAwaiting(a *Attempt) {
 func (p *Pipeline) wrote(now time.Duration, a *Attempt, record ledger.Record) {
 	record.Fingerprint = a.Fingerprint
 	p.results, a.recordedIn = append(p.results, Record{a.Key, record}), cmp.Or(a.recordedIn, p.next)
+	p.lastWrite, p.unwritten = p.next, p.unwritten+1
 	if a.aside {
 		return // Its time says nothing of the app's speed.
 	}
@@ -241,7 +238,7 @@ func (p *Pipeline) slowestWrite(now time.Duration) time.Duration {
 
 func (p *Pipeline) takeResults(kind TaskKind) Task {
 	task := Task{Kind: kind, Records: p.results, Finished: len(p.results), Quiet: len(p.writing) == 0 && p.asideWrites == 0}
-	p.results = nil
+	p.results, p.unwritten = nil, 0
 	return task
 }
 

@@ -26,14 +26,16 @@
 //     sealed. So no effect commits without its ID (I3).
 //   - A claim lasts until its record is committed. So whatever the next holder finds in
 //     the ledger is safe to show, and a key runs at most once.
+//   - A write is admitted only if the ledger will have room for its answer.
 //   - An attempt that is refused was in no cut, and never reached the app.
 //
-// This file has the stages of an attempt, cut.go those of a cut, poll.go the rules for long polls,
-// and client.go those that keep one client from costing the others their service.
+// This file has the stages of an attempt, cut.go those of a cut, gate.go the rules for when a write may begin,
+// poll.go those for long polls, and client.go those that keep one client from costing the others their service.
 package pipeline
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -87,6 +89,8 @@ type Attempt struct {
 	SpareFiles int64
 	// Unbarrable marks a write that is run whatever its client has done, since a refusal would cost others too.
 	Unbarrable bool
+	// Alone marks a write that is to have a cut to itself, but for writes that are slow. It may be set until [Pipeline.LookedUp].
+	Alone bool
 	// Tell is given each next step, and TellAside, if set, is called when the attempt is set aside.
 	// Neither may block or call the Pipeline.
 	Tell      func(Step)
@@ -129,8 +133,8 @@ type Config struct {
 
 // Pipeline is the state of one primary. Times are on a monotonic clock that starts with it.
 type Pipeline struct {
-	// The requests of clients with many polls have lanes of their own.
-	writes, reads, writesApart, readsApart *lane
+	// The requests of clients with many polls have lanes of their own, and so have writes that run alone.
+	writes, reads, writesApart, readsApart, writesAlone *lane
 	// writing has the writes that are running and not set aside, oldest first.
 	writing []*Attempt
 	// claims has the attempts at each key, of which the first holds the claim.
@@ -140,6 +144,7 @@ type Pipeline struct {
 	places map[string]time.Duration
 	left   []string
 
+	gate
 	cutter
 	polls
 	clients
@@ -152,8 +157,9 @@ type lane = admission.Controller[*Attempt]
 func New(cfg Config) *Pipeline {
 	newLane := func() *lane { return admission.New[*Attempt](cfg.RequestTimeout) }
 	return &Pipeline{
-		writes: newLane(), reads: newLane(), writesApart: newLane(), readsApart: newLane(),
+		writes: newLane(), reads: newLane(), writesApart: newLane(), readsApart: newLane(), writesAlone: newLane(),
 		claims: map[string][]*Attempt{}, places: map[string]time.Duration{},
+		gate:    gate{answerRoom: math.MaxInt64},
 		cutter:  cutter{next: &cut{}, dueAt: Never, shutAt: -cutInterval, hasReaders: cfg.HasReaders},
 		polls:   polls{pollPaths: map[string]*pollPath{}, pollCheckAt: Never},
 		clients: clients{pollers: map[string]*poller{}, hangs: map[string]hang{}},
@@ -222,7 +228,9 @@ func (p *Pipeline) Cancel(now time.Duration, a *Attempt) bool {
 		}
 	}
 	a.stage = ended
-	p.dropClaim(a)
+	if p.dropClaim(a); a.Alone { // The others were waiting for it.
+		p.Tick(now)
+	}
 	return true
 }
 
@@ -253,7 +261,9 @@ func (p *Pipeline) TurnBack(now time.Duration, a *Attempt) (refusable bool) {
 		p.Hold(a)
 		return false
 	}
-	a.stage = ended
+	if a.stage = ended; p.alone == a {
+		p.alone = nil
+	}
 	p.dropClaim(a)
 	return true
 }
@@ -286,24 +296,26 @@ func (p *Pipeline) release(c *cut) {
 // Tick admits and refuses the requests whose time has come.
 func (p *Pipeline) Tick(now time.Duration) {
 	p.findPolls(now)
-	p.admit(now, p.writes, p.gateOpen(now))
-	p.admit(now, p.reads, true)
-	p.admit(now, p.writesApart, p.gateOpen(now))
-	p.admit(now, p.readsApart, true)
+	for _, lane := range p.lanes() {
+		p.admit(now, lane)
+	}
 }
 
 // TickAt returns when Tick must be called, if nothing else happens first.
 func (p *Pipeline) TickAt(now time.Duration) time.Duration {
-	open := p.gateOpen(now)
-	at := min(p.writes.NextAt(open), p.reads.NextAt(true), p.writesApart.NextAt(open), p.readsApart.NextAt(true), p.pollCheckAt)
-	if now < p.pausedUntil {
-		return min(at, p.pausedUntil)
+	at := p.pollCheckAt
+	for _, lane := range p.lanes() {
+		opensAt := p.opensAt(lane)
+		if at = min(at, lane.NextAt(now >= opensAt)); now < opensAt {
+			at = min(at, opensAt)
+		}
 	}
 	return at
 }
 
-func (p *Pipeline) admit(now time.Duration, lane *lane, open bool) {
-	for t, admitted := lane.Next(now, open); t != nil; t, admitted = lane.Next(now, open) {
+func (p *Pipeline) admit(now time.Duration, lane *lane) {
+	next := func() (*admission.Ticket[*Attempt], bool) { return lane.Next(now, now >= p.opensAt(lane)) }
+	for t, admitted := next(); t != nil; t, admitted = next() {
 		switch a := t.Request; {
 		case !admitted:
 			p.refuse(a, a.noRoom())
@@ -313,6 +325,9 @@ func (p *Pipeline) admit(now time.Duration, lane *lane, open bool) {
 		default:
 			if a.Write {
 				p.beganWrite(now, a)
+			}
+			if a.Alone {
+				p.beginAlone(now, a)
 			}
 			p.watchForPoll(now, a)
 			a.tell(running, Run)
@@ -338,12 +353,14 @@ func (p *Pipeline) MissedDeadline(now time.Duration, a *Attempt, toBlame bool) {
 // primary ends, none holds its effects either (I3).
 func (a *Attempt) Sealed() bool { return a.recordedIn != nil && a.recordedIn.sealed }
 
-func (p *Pipeline) lanes() [4]*lane {
-	return [...]*lane{p.writes, p.reads, p.writesApart, p.readsApart}
+func (p *Pipeline) lanes() [5]*lane {
+	return [...]*lane{p.writesAlone, p.writes, p.reads, p.writesApart, p.readsApart}
 }
 
 func (p *Pipeline) lane(a *Attempt) *lane {
 	switch {
+	case a.Alone:
+		return p.writesAlone
 	case a.Write && a.apart:
 		return p.writesApart
 	case a.Write:

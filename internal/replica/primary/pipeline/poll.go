@@ -61,7 +61,7 @@ func (p *Pipeline) findPolls(now time.Duration) {
 		return
 	}
 	p.pollCheckAt = Never
-	for _, t := range slices.Concat(p.writes.Running(), p.reads.Running(), p.writesApart.Running(), p.readsApart.Running()) {
+	for _, t := range slices.Concat(p.writesAlone.Running(), p.writes.Running(), p.reads.Running(), p.writesApart.Running(), p.readsApart.Running()) {
 		a, lane := t.Request, p.lane(t.Request)
 		if !a.MayPoll {
 			continue

@@ -75,6 +75,11 @@ func (p *Pipeline) progress(now time.Duration) {
 	if p.phase == stalled && p.withinBounds(now) {
 		p.phase, p.openedAt, p.stalledFor = open, now, p.stalledFor+now-p.stalledAt
 		p.Tick(now)
+	} else if p.writesAlone.Waiting() > 0 || p.alone != nil {
+		p.Tick(now)
+	}
+	if p.alone != nil && p.hasCommitted(p.alone.recordedIn) {
+		p.alone = nil
 	}
 }
 
