@@ -95,8 +95,9 @@ func TestAQueuedWriteThatWasUndoneIsKeptApartFromOthers(t *testing.T) {
 				}
 				innocent = r.deliver("a", "/")
 				synctest.Wait()
-				r.post("third", "/greedy")
+				greedy := r.post("third", "/greedy")
 				r.expect(innocent, "1")
+				r.expect(greedy, "refused full")
 			})
 		})
 	}
@@ -105,14 +106,15 @@ func TestAQueuedWriteThatWasUndoneIsKeptApartFromOthers(t *testing.T) {
 func TestAWriteThatRunsAloneHoldsUpOthersOnlyBriefly(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.suspects.note("a", 1)
-		r.post("before", "/slow")
-		r.expect(r.get(), "1")
+		r.expect(r.post("before", "/slow"), "held")
+		r.post("just before", "/slow")
+		synctest.Wait()
 		alone := r.deliver("a", "/slow")
 		synctest.Wait()
 		after := r.post("after", "/")
 		time.Sleep(2 * time.Second)
-		r.expect(after, "3")
+		r.expect(after, "4")
 		close(r.finishSlow)
-		r.expect(alone, "2")
+		r.expect(alone, "3")
 	})
 }
