@@ -44,8 +44,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - **An answer with neither a length nor chunks looks whole if its server gives it up,** and is saved so: `TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole`. [No fix is possible](bugs/what-was-cut-short-looked-whole.md) where no process dies.
   On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md).
-- **A browser can still lose the app's cookies** if some 180 overlapping answers reach it in reverse order, or each from another gateway: `TestStreamsWhoseHeadsArriveInReverseLeaveFewCookies` ([more](bugs/sessions-logged-browsers-out.md)).
-  To try, for streams: one name for the latest mark, and one for the latest that was dropped.
+- **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
+  `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md).
 
 ### Disks
 
@@ -118,7 +118,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   Placement does not know of the shares, so a repair may choose a node at which the copy then stops. A release that takes over an hour outlasts its reservation as a large service ([why](abuse.md#the-heap-of-all-of-a-tenants-services)).
 - The catalog's ports do not limit strangers' handshakes.
 - Stalled bodies are cut off by the spool's budget, and not by its disk's free space. If the disk has less than 2 GiB of room, they can get other bodies and answers of over 4 KiB refused for as long as they trickle.
-- Headers such as `Client-IP` and `True-Client-IP` reach the app, and a named proxy is believed about `X-Original-URL` even if it only passed that on.
+- A named proxy is believed about `Forwarded`, `X-Real-IP` and most of `X-Forwarded-*` even if it only passed them on, which a gateway cannot tell. An app may also take a field that [no list of ours](bugs/a-client-could-choose-its-address.md) has for its client's address.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
 - A command that has never heard of a revocation, and can reach too few other nodes, still sends its token to the revoked machine.

@@ -99,7 +99,7 @@ type trail struct{ versions, marks [trailLength]id.Version }
 
 // overtaken returns the cookies that an answer replaces, though its request did not carry them. To take one
 // browser for another does no harm: any version replaces a lower one, and a new mark any that is older.
-func (all *bursts) overtaken(client, userAgent string, hasOwnName bool, s *session) (names []string) {
+func (all *bursts) overtaken(client, userAgent string, hasOwnName, hasNewMarkName bool, s *session) (names []string) {
 	key := maphash.Comparable(burstSeed, struct {
 		service           id.Service
 		client, userAgent string
@@ -127,7 +127,7 @@ func (all *bursts) overtaken(client, userAgent string, hasOwnName bool, s *sessi
 	if hasOwnName && !slices.Contains(t.versions[:], s.token.Version) {
 		add(t.versions[:], s.token.Version)
 	}
-	if s.newMark { // A mark that is only repeated may be dropped by an answer that is already on its way.
+	if hasNewMarkName { // A mark that is only repeated may be dropped by an answer that is already on its way.
 		look(t.marks[:], id.Service{}, func(mark id.Version) bool { return mark != s.streamMark })
 		add(t.marks[:], s.streamMark)
 	}

@@ -41,12 +41,21 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request) {
 			plain = http.CanonicalHeaderKey(plain)
 		}
 		// Under CGI a Proxy field becomes HTTP_PROXY, which redirects the app's own calls.
-		if isReserved(plain) || plain == "Proxy" || isFromProxy(plain) && (alias || !trusted) || alias && isInterpreted(plain) {
+		if isReserved(plain) || plain == "Proxy" || replacesPath(plain) ||
+			(isFromProxy(plain) || namesClient(plain)) && (alias || !trusted) || alias && isInterpreted(plain) {
 			delete(h, name)
 		}
 	}
 	if sender.IsValid() {
 		h["X-Forwarded-For"] = []string{p.chain(h["X-Forwarded-For"], sender)}
+	}
+	if trusted { // A proxy passes on such fields as it does not know.
+		client, _, _ := strings.Cut(h.Get("X-Forwarded-For"), ",")
+		for name := range h {
+			if namesClient(name) {
+				h[name] = []string{client}
+			}
+		}
 	}
 	h["X-Forwarded-Host"] = []string{r.Host}
 	if p.isSecure(r) {
@@ -85,10 +94,26 @@ func (p Proxies) chain(claimed []string, sender netip.Addr) string {
 // isFromProxy reports whether apps take a field for the word of a proxy in front of them.
 func isFromProxy(canonicalName string) bool {
 	switch canonicalName {
-	case "Forwarded", "X-Real-Ip", "X-Original-Url", "X-Rewrite-Url":
+	case "Forwarded", "X-Forwarded", "X-Real-Ip", "X-Original-Host", "X-Url-Scheme", "Front-End-Https":
 		return true
 	}
 	return strings.HasPrefix(canonicalName, "X-Forwarded-")
+}
+
+// namesClient reports whether some apps take a field for the client's address, though few proxies set or remove it.
+func namesClient(canonicalName string) bool {
+	switch canonicalName {
+	case "Client-Ip", "X-Client-Ip", "True-Client-Ip", "X-Cluster-Client-Ip", "Cf-Connecting-Ip", "Fastly-Client-Ip", "Fly-Client-Ip",
+		"X-Azure-Clientip", "X-Appengine-User-Ip", "X-Envoy-External-Address", "Proxy-Client-Ip", "Wl-Proxy-Client-Ip",
+		"Forwarded-For", "X-Original-Forwarded-For", "X-Originating-Ip", "X-Remote-Ip", "X-Remote-Addr":
+		return true
+	}
+	return false
+}
+
+// replacesPath reports whether some apps route by a field in place of the request's path, which would pass by the spec's routes.
+func replacesPath(canonicalName string) bool {
+	return canonicalName == "X-Original-Url" || canonicalName == "X-Rewrite-Url"
 }
 
 // isInterpreted reports whether the app must see a field only as the gateway did.

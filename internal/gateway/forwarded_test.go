@@ -37,3 +37,19 @@ func TestOnlyNamedProxiesAreBelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestNoClientChoosesItsAddressOrPathByAFieldThatAProxyPassesOn(t *testing.T) {
+	w := newWorld(t, func(cfg *Config) { cfg.Proxies = Proxies{netip.MustParsePrefix("10.0.0.0/8")} })
+	w.set("a", primaryAt("a", 1))
+	for sender, address := range map[string]string{"198.51.100.7:1": "", "10.0.0.1:1": "203.0.113.9"} {
+		for field, want := range map[string]string{
+			"Client-IP": address, "True-Client-IP": address, "CF-Connecting-IP": address, "Client_IP": "", "X-Original-URL": "", "X-Rewrite-URL": "",
+		} {
+			r := request("GET", "/", "", "X-Forwarded-For", "127.0.0.1, 203.0.113.9", field, "127.0.0.1")
+			r.RemoteAddr, w.attempts = sender, nil
+			if w.do(r); w.attempts[0].req.Header.Get(field) != want {
+				t.Errorf("from %s the app got %v", sender, w.attempts[0].req.Header)
+			}
+		}
+	}
+}

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -21,6 +23,9 @@ const (
 	cookiePrefix = headerSession
 	// ceilingInfix comes before a last number, in the name of a cookie that several versions share. See [bursts].
 	ceilingInfix = ".upto."
+	// markCookie has the mark of whichever stream's head arrived last, and is never repeated or expired. That mark is dropped
+	// only for a request that carried it, and so left after all earlier heads had come too. droppedCookie then names it.
+	markCookie, droppedCookie = cookiePrefix + ".stream", cookiePrefix + ".no-stream"
 	// maxExpired keeps an answer's head small. Later answers expire the rest.
 	maxExpired = 32
 	// blankToken covers nothing, so it needs no signature and suits every service.
@@ -39,12 +44,14 @@ type session struct {
 	// beginning of the service's incarnation: an earlier one counts as absent.
 	token consistency.Token
 	// streamMark, unless zero, says that the client may have a stream open. It travels as the version
-	// of a second token, of incarnation zero. A new value gives its cookie a new name, so that a
-	// slow answer which drops one mark cannot expire a later one.
+	// of a second token, of incarnation zero. Where markCookie cannot be used, a new value gives
+	// its cookie a new name, so that a slow answer which drops one mark cannot expire a later one.
 	streamMark id.Version
 	// newMark is set if this answer opens a stream, and markCookies counts the marks that came in cookies.
 	newMark     bool
 	markCookies int
+	// toDrop is the value of droppedCookie that would drop the markCookie which was sent. It is empty if there is none, or that is done.
+	toDrop string
 	// ceiling is the highest version that a shared cookie stands for. Until token reaches it, the client may have seen more than token says.
 	ceiling id.Version
 	cookies []string // the names of those that were sent
@@ -60,10 +67,15 @@ func readSession(svc Service, r *http.Request) session {
 			s.forged = !s.add(strings.TrimSpace(text)) || s.forged
 		}
 	}
+	var marks, dropped []string // A neighbour may have set more of each, for the whole domain.
 	for _, line := range r.Header["Cookie"] {
 		for pair := range strings.SplitSeq(line, ";") {
-			if isSessionCookie(pair) {
-				name, text, _ := strings.Cut(strings.TrimSpace(pair), "=")
+			switch name, text, _ := strings.Cut(strings.TrimSpace(pair), "="); {
+			case name == markCookie:
+				marks = append(marks, text)
+			case name == droppedCookie:
+				dropped = append(dropped, text)
+			case isSessionCookie(name):
 				s.cookies = append(s.cookies, name)
 				if !s.add(text) {
 					s.foreign = true
@@ -74,7 +86,20 @@ func readSession(svc Service, r *http.Request) session {
 			}
 		}
 	}
+	if len(marks) > 0 {
+		s.addMarks(marks, dropped)
+	}
 	return s
+}
+
+func (s *session) addMarks(marks, dropped []string) {
+	sum := sha256.Sum256([]byte(strings.Join(marks, ";")))
+	if name := hex.EncodeToString(sum[:8]); !slices.Contains(dropped, name) {
+		s.toDrop = name
+		for _, text := range marks {
+			s.foreign = !s.add(text) || s.foreign
+		}
+	}
 }
 
 func (s *session) add(text string) (verified bool) {
@@ -147,14 +172,18 @@ func (v *clientRequest) writeSession() {
 	}
 	s.setCookie(h, name, text)
 	// Several marks stay as they are, since each set of them would give their sum another name.
-	markName, keepsMarks := "", s.streamMark != 0 && s.markCookies > 1 && !s.newMark
+	markName, keepsMarks := "", s.streamMark != 0 && (s.markCookies > 1 || s.toDrop != "") && !s.newMark
 	if s.streamMark != 0 {
 		mark := consistency.Token{Service: id.Service{Name: s.service.Name}, Version: s.streamMark}
 		markText := mark.Sign(s.key)
 		if text += "," + markText; !keepsMarks {
-			markName = cookieName(mark)
+			if markName = cookieName(mark); s.newMark && mayShare {
+				markName = markCookie
+			}
 			s.setCookie(h, markName, markText)
 		}
+	} else if s.toDrop != "" {
+		s.setCookie(h, droppedCookie, s.toDrop)
 	}
 	var sharedName string
 	if s.ceiling > s.token.Version { // A slow answer may yet set it to a later version than this.
@@ -163,7 +192,7 @@ func (v *clientRequest) writeSession() {
 	h[headerSession] = []string{text}
 	var replaced []string
 	if v.r.Header["Cookie"] != nil && s.token.Service == s.service {
-		replaced = v.bursts.overtaken(v.cfg.Proxies.clientOf(v.r), v.r.UserAgent(), name == cookieName(s.token), s)
+		replaced = v.bursts.overtaken(v.cfg.Proxies.clientOf(v.r), v.r.UserAgent(), name == cookieName(s.token), s.newMark && markName != markCookie, s)
 	}
 	unsent := len(replaced)
 	for _, old := range s.cookies {
@@ -207,7 +236,7 @@ func echoToken(answer http.Header, r *http.Request) { answer.Set(headerSession, 
 func sentTokens(r *http.Request) string {
 	tokens := slices.Clone(r.Header[headerSession])
 	for _, cookie := range r.Cookies() {
-		if isSessionCookie(cookie.Name) {
+		if isSessionCookie(cookie.Name) && cookie.Name != droppedCookie {
 			tokens = append(tokens, cookie.Value)
 		}
 	}

@@ -214,9 +214,6 @@ func TestOldTokensAreTakenAfterARestoreFromABackupWithoutTheirKey(t *testing.T) 
 }
 
 func TestStreamsWhoseHeadsArriveInReverseLeaveFewCookies(t *testing.T) {
-	if testkit.KnownBug(t, "the browser has 20. cookies") {
-		return
-	}
 	w, jar, shop := newWorld(t), testkit.Must(cookiejar.New(nil)), testkit.Must(url.Parse("http://shop/"))
 	w.set("a", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
 		app := newAppEnd()
@@ -228,6 +225,78 @@ func TestStreamsWhoseHeadsArriveInReverseLeaveFewCookies(t *testing.T) {
 	}
 	for _, head := range slices.Backward(heads) {
 		jar.SetCookies(shop, head.Cookies())
+	}
+	if len(jar.Cookies(shop)) > 150 {
+		t.Errorf("the browser has %d cookies", len(jar.Cookies(shop)))
+	}
+}
+
+// Heads and answers arrive in any order, and streams end at any time.
+func TestABrowserKeepsAMarkForAsLongAsItHasAStream(t *testing.T) {
+	w, jar, shop := newWorld(t), testkit.Must(cookiejar.New(nil)), testkit.Must(url.Parse("http://shop/"))
+	// The streams up to ended have ended, and the browser has the head of the one that is heard.
+	var opened, ended, heard int
+	var fresh bool
+	w.set("a", func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		answer := &exchange.Answer{Status: 200, Version: 1, Header: http.Header{}}
+		if fresh = req.Need.Linearizable; req.URI == "/events" {
+			app := newAppEnd()
+			opened, answer.Stream = opened+1, app
+			return answer, app.send.Close()
+		} else if opened == ended && exchange.AsksForStreams.In(req.Header) {
+			exchange.NoStreams.Set(answer.Header)
+		}
+		return answer, nil
+	})
+	var onTheirWay []func()
+	browse := func(path string) {
+		r := request(http.MethodGet, path, "")
+		for _, cookie := range jar.Cookies(shop) {
+			r.AddCookie(cookie)
+		}
+		answer, stream := w.do(r), map[string]int{"/events": opened}[path]
+		onTheirWay = append(onTheirWay, func() { jar.SetCookies(shop, answer.Cookies()); heard = max(heard, stream) })
+	}
+	random, unmarked := rand.New(rand.NewPCG(1, 0)), 0
+	for range 5000 {
+		switch n := random.IntN(20); {
+		case n == 0:
+			browse("/events")
+		case n < 4:
+			ended = opened
+		case n < 10:
+			if browse("/session"); !fresh && heard > ended {
+				t.Fatalf("a browser with an open stream has only the cookies %v", jar.Cookies(shop))
+			} else if !fresh {
+				unmarked++
+			}
+		case len(onTheirWay) > 0:
+			i := random.IntN(len(onTheirWay))
+			onTheirWay[i]()
+			onTheirWay = slices.Delete(onTheirWay, i, i+1)
+		}
+	}
+	if unmarked < 100 {
+		t.Errorf("only %d reads were without a mark", unmarked)
+	}
+}
+
+// No gateway sees a burst, and each answer has a version of its own.
+func TestAnswersFromManyGatewaysInReverseLeaveFewCookies(t *testing.T) {
+	if testkit.KnownBug(t, "the browser has 20. cookies") {
+		return
+	}
+	jar, shop := testkit.Must(cookiejar.New(nil)), testkit.Must(url.Parse("http://shop/"))
+	var answers []*http.Response
+	for range 20 {
+		w := newWorld(t)
+		for range 10 {
+			w.set("a", primaryAt("a", id.Version(len(answers)+1)))
+			answers = append(answers, w.do(request(http.MethodGet, "/session", "", "Cookie", "login=alice")))
+		}
+	}
+	for _, answer := range slices.Backward(answers) {
+		jar.SetCookies(shop, answer.Cookies())
 	}
 	if len(jar.Cookies(shop)) > 150 {
 		t.Errorf("the browser has %d cookies", len(jar.Cookies(shop)))

@@ -12,7 +12,12 @@ The browser's cookies are then just what they would be without the newer, so no 
 So a gateway counts the answers to requests with the same address and session cookies. The first 16 versions get a name each. Later ones share a name with a ceiling in it, each
 twice as far from the first, so 800 answers leave about 25 cookies. Reads at the session levels are linearizable until the session has reached the ceiling, and only then is that cookie expired.
 
-**What remains.** A browser still gets a cookie for each of many overlapping answers if they arrive in the reverse of the order in which they left, or each from another gateway. Requests without any session cookie are counted anew every 2 s.
+**Streams.** Each also had a cookie of its own, for its mark, and 200 heads in reverse order left 200 (`TestStreamsWhoseHeadsArriveInReverseLeaveFewCookies`). Marks need no order, though. They now share one cookie, which only a stream's head sets,
+and a second names the mark that was last dropped (`TestABrowserKeepsAMarkForAsLongAsItHasAStream`). Both stay until the browser closes. A 5eba9b2 gateway would expire them, so they wait for the end of the upgrade.
+
+**What remains.** A browser still gets a cookie for each of many overlapping answers if so many gateways give them that none sees a burst, and each one's arrive in reverse (`TestAnswersFromManyGatewaysInReverseLeaveFewCookies`).
+A gateway cannot tell such a request from the only one of a browser that has been idle for a moment. So it could only give every answer a ceiling, and then nearly all reads of a busy service would go to its primary.
+Requests without any session cookie are counted anew every 2 s.
 
 **Cost.** After a burst, that browser's reads go to the primary for as many versions as the burst spanned, at most. A backup holds one more key, and a service's record one more field.
 
