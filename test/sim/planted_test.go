@@ -55,7 +55,7 @@ var mutations = map[string]mutation{
 		file: pipelineDir + "cut.go", old: "a.recordedIn == nil {", new: "false {", want: "I3",
 	},
 	"the gate is open while a cut is sealed": {
-		file: pipelineDir + "cut.go", old: "return p.phase == open && p.drains == 0", new: "return p.drains == 0", want: "I3",
+		file: pipelineDir + "gate.go", old: "case p.phase != open, p.drains > 0", new: "case p.drains > 0", want: "I3",
 	},
 	"a retry runs again": {
 		file: pipelineDir + "pipeline.go", old: "case ledger.Absent:", new: "case ledger.Absent, ledger.Answered:", want: "at most once",

@@ -304,6 +304,9 @@ func (p *Pipeline) Tick(now time.Duration) {
 // TickAt returns when Tick must be called, if nothing else happens first.
 func (p *Pipeline) TickAt(now time.Duration) time.Duration {
 	at := p.pollCheckAt
+	if now < p.pausedUntil {
+		at = min(at, p.pausedUntil)
+	}
 	for _, lane := range p.lanes() {
 		opensAt := p.opensAt(lane)
 		if at = min(at, lane.NextAt(now >= opensAt)); now < opensAt {
