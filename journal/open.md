@@ -27,16 +27,14 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - **A revoked token works after the catalog is restored, at a node that missed the revocation, while no node that knows of it can be reached:** `TestATokenStaysRevokedWhileAllWhoKnowThatAreDown`.
   [That node sees just what it would see had the token never been revoked](bugs/a-rebuilt-catalog-forgot-who-owns-what.md), so it could only refuse all tenants whenever any node is down.
-- By reading, **a restore that a node of 5eba9b2 carries out records no sources,** and no later upgrade supplies them ([more](bugs/a-restored-service-forgot-its-source.md)). The source's session tokens then count as forged,
-  and a write that is retried with the key which a 504 named can run twice. That node runs the old code, and the other nodes never see the backup. Restore through an upgraded node, or once the upgrade has finished.
-  It has no test, since the fault is in the old program alone.
+- A restore records no sources if both the command and the node that carries it out are of 5eba9b2, and no later upgrade supplies them. No new code runs then, and [an upgraded one of either refuses](bugs/a-restored-service-forgot-its-source.md).
 
 ### Queued writes
 
 - A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours, and every node that had read their clocks has restarted too.
   [No clock then says how long it has waited](bugs/a-fresh-queued-write-expired-with-its-gateway.md), so it is listed and not run: `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
-  It does not record which keys it forgets either, so I13 holds only if no such primary runs between a write's first run and a later delivery.
+  It does not record which keys it forgets either. Upgraded gateways [queue nothing while there is such a node](bugs/a-write-was-queued-beside-a-node-that-forgets-unrecorded.md), but those of 5eba9b2 do.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
   ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.
 

@@ -339,3 +339,17 @@ func TestEverythingNeedsTheToken(t *testing.T) {
 		}
 	}
 }
+
+// The command of 5eba9b2 sends no sources.
+func TestARestoreMustNameItsSource(t *testing.T) {
+	f := start(t)
+	request := admin.Deployment{Spec: shop, ImageDigest: digest, Restore: true}
+	restore := func() error {
+		image := io.NewSectionReader(strings.NewReader(packed), 0, int64(len(packed)))
+		_, err := f.client.Deploy(t.Context(), "shop", request, image, strings.NewReader(""), func(operator.Progress) {})
+		return err
+	}
+	wantError(t, restore(), admin.Invalid, "too old")
+	request.Sources.Incarnations = []id.Incarnation{7}
+	check(t, restore())
+}

@@ -32,6 +32,9 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")
 	}
+	if request.Restore && len(request.Sources.Incarnations) == 0 {
+		return declared, "", errorf(Invalid, "this driftwell command is too old to say which service the backup is of, so a retried write could run twice; restore with the cluster's version")
+	}
 	caller := callerOf(ctx)
 	owner := cmp.Or(request.Tenant, caller.Tenant)
 	if !caller.is(owner) {

@@ -161,6 +161,8 @@ type plan struct {
 	Existing *Summary     `json:"existing,omitempty"`
 	// WantsImage asks for the image even though the service runs it already.
 	WantsImage bool `json:"wants_image,omitempty"`
+	// RecordsSources is set by a node that would record a restore's sources, which 5eba9b2 does not.
+	RecordsSources bool `json:"records_sources,omitempty"`
 }
 
 // update is one line of a stream. It has exactly one of its fields.

@@ -43,8 +43,8 @@ func (s *Server) plan(r *http.Request, request Deployment) (plan, error) {
 		wanted := existing.ImageDigest == request.ImageDigest && s.imageIsDamaged(r.Context(), declared.Name)
 		return plan{Existing: &summary, WantsImage: wanted}, s.checkSuccessor(existing, request, declared)
 	}
-	founder, err := s.awaitFounder(r.Context(), declared, request.Primary)
-	return plan{Founder: catalog.Node{Name: founder.Name, Site: founder.Site, Admin: founder.Admin}}, err
+	founder, err := s.awaitFounder(r.Context(), declared, request.Primary, request.Restore)
+	return plan{Founder: catalog.Node{Name: founder.Name, Site: founder.Site, Admin: founder.Admin}, RecordsSources: true}, err
 }
 
 func (s *Server) imageIsDamaged(ctx context.Context, name string) bool {
@@ -52,9 +52,9 @@ func (s *Server) imageIsDamaged(ctx context.Context, name string) bool {
 	return err == nil && reported.ImageDamaged
 }
 
-func (s *Server) awaitFounder(ctx context.Context, declared spec.Spec, wanted id.Site) (founder catalog.Node, err error) {
+func (s *Server) awaitFounder(ctx context.Context, declared spec.Spec, wanted id.Site, restore bool) (founder catalog.Node, err error) {
 	err = settle(ctx, errTooFewUp, func() (err error) {
-		founder, err = s.chooseFounder(ctx, declared, wanted)
+		founder, err = s.chooseFounder(ctx, declared, wanted, restore)
 		return err
 	})
 	return founder, err
@@ -82,8 +82,9 @@ func (d Deployment) parseSpec() (spec.Spec, error) {
 var errTooFewUp = errorf(Unavailable, "too few nodes are up")
 
 // chooseFounder returns the live node with the fewest primaries for its capacity, at the wanted site
-// if there is one. It passes over nodes that are at their limit of open files or memory.
-func (s *Server) chooseFounder(ctx context.Context, declared spec.Spec, wanted id.Site) (catalog.Node, error) {
+// if there is one. It passes over nodes that are at their limit of open files or memory, and if it can,
+// over those that are too old to carry out a restore.
+func (s *Server) chooseFounder(ctx context.Context, declared spec.Spec, wanted id.Site, restore bool) (catalog.Node, error) {
 	nodes := s.Catalog.Nodes()
 	if wanted != "" {
 		if err := checkSite(declared, nodes, wanted); err != nil {
@@ -102,6 +103,9 @@ func (s *Server) chooseFounder(ctx context.Context, declared spec.Spec, wanted i
 	nodes = slices.DeleteFunc(nodes, func(n catalog.Node) bool { return wanted != "" && n.Site != wanted })
 	if len(nodes) == 0 {
 		return catalog.Node{}, fmt.Errorf("%w: all at %s are down or draining", errTooFewUp, wanted)
+	}
+	if upgraded := func(n catalog.Node) bool { return n.Protocol > 1 }; restore && slices.ContainsFunc(nodes, upgraded) {
+		nodes = slices.DeleteFunc(nodes, func(n catalog.Node) bool { return !upgraded(n) })
 	}
 	// Between equals, the spec's sites go first in their order, or else this node's.
 	self, _ := s.Catalog.Node(s.self)

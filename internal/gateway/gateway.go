@@ -123,6 +123,9 @@ type Config struct {
 	Queue Queue
 	// HasOldGateways, if set, reports whether some node may run a program that does not know of shared cookies.
 	HasOldGateways func() bool
+	// HasUnnumberedNodes, if set, reports whether some node runs a program from before 0.2.0. As
+	// a primary that would forget keys without recording it, so no write may be queued meanwhile (I13).
+	HasUnnumberedNodes func() bool
 
 	// Deadline is for how long a request is tried again. If it is shorter than a
 	// failover and the app's start, clients see errors; the longer it is, the

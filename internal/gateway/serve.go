@@ -37,7 +37,7 @@ func (v *clientRequest) serve() *problem {
 	}
 	if isLocation(v.r) {
 		return v.serveLocation()
-	} else if route.Queue != "" && !opensWebSocket(v.r) {
+	} else if route.Queue != "" && !opensWebSocket(v.r) && (v.cfg.HasUnnumberedNodes == nil || !v.cfg.HasUnnumberedNodes()) {
 		return v.serveQueued(route)
 	}
 	throttle := v.state.throttle(route.Write)

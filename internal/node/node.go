@@ -257,6 +257,9 @@ func (n *node) openServers() {
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.name, Directory: n.directory(), Peers: n.peers, Local: n.host, Spool: n.spool, Proxies: n.TrustedProxies, Queue: n.queue,
 		HasOldGateways: func() bool { return !n.peers.Upgraded() },
+		HasUnnumberedNodes: func() bool {
+			return !n.peers.Upgraded() && slices.ContainsFunc(n.catalog.Nodes(), catalog.Node.Unnumbered)
+		},
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
 			return exchange.Forward(ctx, n.peers, n.spool, to, request)
 		},

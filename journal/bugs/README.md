@@ -109,3 +109,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A queued write was given up for another's doing](a-queued-write-was-given-up-for-anothers-doing.md)
 - [A write was admitted with no room for its answer](a-write-had-no-room-for-its-answer.md)
 - [A client could choose its address, or pass by the routes](a-client-could-choose-its-address.md)
+- [A write was queued beside a node that forgets keys unrecorded](a-write-was-queued-beside-a-node-that-forgets-unrecorded.md)

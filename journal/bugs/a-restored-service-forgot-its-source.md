@@ -6,7 +6,10 @@
 
 **Fix.** A mirror keeps a service's sources, and writes them back to a record that lacks them, under the same revision.
 
-**Cost.** One more write to the catalog for each change by an older node. A restore that an older node carries out still records no sources.
+**Cost.** One more write to the catalog for each change by an older node.
+
+**Old nodes and commands.** A node of 5eba9b2 recorded no sources for a restore that it carried out, and that version's command sent none. An upgraded node now plans a restore on an upgraded one where it can, and refuses an old command's.
+The new command asks the chosen node itself, and refuses if that is old. So a restore needs a command and a node of the same version (`TestARestoreMustNameItsSource`, and `TestMidUpgradeARestoreIsLeftToAnUpgradedNode` by `make upgrade`).
 
 **Test.** `TestARestoredServiceKeepsItsSourcesThoughAnOlderNodeDropsThem`.
 
