@@ -41,7 +41,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 ### Requests
 
 - **An answer with neither a length nor chunks looks whole if its server gives it up,** and is saved so: `TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole`. [No fix is possible](bugs/what-was-cut-short-looked-whole.md) where no process dies.
-  On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md).
+  On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md), and so is [a worker that is killed at once](bugs/a-killed-workers-answer-looked-whole.md).
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md).
 
@@ -75,7 +75,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   Streams that are opened by `POST` after long polls can still use up the app's descriptors, if they come from a private address, or from another than the polls.
 - **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second, and more if that client has many in progress.
 - A public address that many share is barred for the hanging writes of any of them. Private addresses and queued writes are never barred, so they can have the app restarted once in each `request_timeout`.
-  By reading, a write that waits for a lock which a stranger's `GET` holds is blamed for the restart.
+  A write that waits for a lock which a stranger's `GET` holds [is blamed for the restart](bugs/a-write-is-blamed-for-a-strangers-lock.md): `TestAWriteThatWaitsForAStrangersGetIsNotBlamed`.
 - An idle stream whose last burst exactly filled a read buffer keeps 32 KiB for it, uncharged. An app that echoes lets its client arrange that, for up to three buffers at the primary.
 - A streamed answer to a write is never ended for the room that it takes, since the app may still be working. So stalled clients of a large `POST` download without a length can use up their service's share of the spool.
 - **Tenants' shares of memory can be outrun.** Two or more tenants that allocate gigabytes within a tenth of a second, or one on a machine that is nearly full, make the kernel choose

@@ -71,6 +71,8 @@ type Container struct {
 	freezer   freezer
 	uncharged uncharged
 	crashes   crashes
+	searching sync.Mutex    // for a connection's [Handlers]
+	handled   atomic.Int32  // how many of those are open
 	commands  atomic.Uint64 // how many have been started by Exec
 	closeOnce sync.Once
 	closeErr  error

@@ -21,7 +21,7 @@
 //
 // Each container owns two goroutines, which end with it: one copies its output and
 // one waits for its exit. With sidecars, a third starts them in order. A tenant's container or
-// command has one more, for the process that answers its sendfile. While there are
+// command has one more, for the process that answers its sendfile, and so has each [Handlers] until its search is over. While there are
 // tenants' containers, the runtime owns one that watches them.
 package container
 

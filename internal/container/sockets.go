@@ -152,11 +152,15 @@ type diagRequest struct {
 	Header                 unix.NlMsghdr
 	Family, Protocol, _, _ uint8
 	States                 uint32
-	_                      [48]byte
+	// The rest names one socket. Its ports and addresses are in the network's order.
+	LocalPort, RemotePort [2]byte
+	Local, Remote         [16]byte
+	_                     uint32
+	Cookie                uint64
 }
 
-// diagQueueOffset is where an inet_diag_msg has the length of a listener's queue.
-const diagQueueOffset = 56
+// These are where an inet_diag_msg has the length of a listener's queue, and a socket's inode.
+const diagQueueOffset, diagInodeOffset = 56, 68
 
 // countUnaccepted counts the TCP listeners of the thread's network, and the connections in their queues.
 func countUnaccepted(enough int64) (count int64, err error) {

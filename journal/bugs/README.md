@@ -110,3 +110,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A write was admitted with no room for its answer](a-write-had-no-room-for-its-answer.md)
 - [A client could choose its address, or pass by the routes](a-client-could-choose-its-address.md)
 - [A write was queued beside a node that forgets keys unrecorded](a-write-was-queued-beside-a-node-that-forgets-unrecorded.md)
+- [The answer of a worker that its supervisor killed looked whole](a-killed-workers-answer-looked-whole.md)
+- [A write is blamed for a stranger's lock](a-write-is-blamed-for-a-strangers-lock.md)

@@ -14,7 +14,7 @@ Seven ways in which part of an answer passed for all of it.
 
 **What remains.** A server may give up an answer that has neither a length nor chunks, and go on or exit with a status, as after an uncaught exception. No fix is possible short of refusing every such answer, and so `php -S`:
 a server that has nothing more to say makes the same system calls and sends the same bytes. A client that spoke to the app directly would be misled too.
-The watch on crashes missed some, and [the kernel now counts them](a-workers-crash-was-missed.md).
+The watch on crashes missed some, and [the kernel now counts them](a-workers-crash-was-missed.md). A worker that its supervisor kills [is noticed too](a-killed-workers-answer-looked-whole.md).
 
 **Cost.** An answer without a length, or a command, that really finished just as the app was being stopped counts as cut short. So does the first such answer after any process was killed for its memory, or crashed. Each such answer costs two looks at the processes, which were not timed, and its container up to 64 descriptors in the node. A client of HTTP/1.0 may lose the last bytes before a reset.
 

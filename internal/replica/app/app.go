@@ -84,6 +84,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
 	return &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, client: &client{
 		dial: dial, ending: c.Ending, killed: c.Killed, deaths: func() uint64 { return c.OutOfMemoryKills() + c.Crashes() },
+		watch: func(conn net.Conn) handlers { return c.WatchHandlers(conn) },
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor,
 		keepAlive: l.Spec.KeepAlive, needsProtocol: (&parser{dial: dial}).needsProtocol, unread: unread{crowded: c.SocketsCrowded},
 	}}, nil

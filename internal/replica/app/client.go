@@ -51,9 +51,10 @@ type client struct {
 	spool        *exchange.Spool
 	maxBodyBytes int64
 	heldFor      func() time.Duration // nil if the app is never held
-	// ending, killed and deaths are the container's, and nil if there is none to ask.
+	// ending, killed, deaths and watch are the container's, and nil if there is none to ask.
 	ending, killed func() bool
 	deaths         func() uint64
+	watch          func(net.Conn) handlers
 	// knownDeaths is the most that deaths has returned.
 	knownDeaths atomic.Uint64
 	// unframed is set once an answer has had neither a length nor chunks. Until then, deaths is asked only after lookAt.
@@ -83,6 +84,31 @@ type conn struct {
 	deadline    time.Time // of the present request
 	knownDeaths uint64    // the client's, as that began
 	idleSince   time.Time
+	// handlers is set if the answer has neither a length nor chunks.
+	handlers atomic.Pointer[handlers]
+}
+
+// handlers are the app's processes that hold a connection. See [container.Handlers].
+type handlers interface {
+	Killed() bool
+	Close()
+}
+
+func (cn *conn) Close() error {
+	if h := cn.handlers.Load(); h != nil {
+		(*h).Close()
+	}
+	return cn.Conn.Close()
+}
+
+// watchHandlers returns a function that reports whether they have been killed.
+func (c *client) watchHandlers(cn *conn) (killed func() bool) {
+	if c.watch == nil {
+		return func() bool { return false }
+	}
+	h := c.watch(cn.socket)
+	cn.handlers.Store(&h)
+	return h.Killed
 }
 
 func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer, error) {
@@ -199,7 +225,8 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 	if resp.ContentLength < 0 && len(resp.TransferEncoding) == 0 && req.Method != http.MethodHead {
 		c.unframed.Store(true)
 		c.lostWorker(cn) // The container may watch a worker only once it has been asked.
-		crashed = func() bool { return c.lostWorker(cn) || c.died() }
+		killed := c.watchHandlers(cn)
+		crashed = func() bool { return c.lostWorker(cn) || killed() || c.died() }
 	}
 	var prompt *promptPart
 	source := io.Reader(resp.Body)

@@ -244,3 +244,16 @@ func TestACrashBeforeARequestDoesNotSpoilItsAnswer(t *testing.T) {
 		}
 	}
 }
+
+type killedHandlers struct{ closed atomic.Bool }
+
+func (h *killedHandlers) Killed() bool { return !h.closed.Load() }
+func (h *killedHandlers) Close()       { h.closed.Store(true) }
+
+func TestAnAnswerWhoseWorkerIsKilledIsNotWhole(t *testing.T) {
+	c, worker := serve(t, func(*http.Request) (string, bool) { return "HTTP/1.0 200 OK\r\n\r\nhalf", true }), new(killedHandlers)
+	c.watch = func(net.Conn) handlers { return worker }
+	if got, err := post(c, nil); !errors.Is(err, errDied) || !worker.closed.Load() {
+		t.Errorf("got %q, %v, and the watch was closed: %v", got, err, worker.closed.Load())
+	}
+}

@@ -200,6 +200,23 @@ func TestAClientWhoseWritesKeepHangingIsBarred(t *testing.T) {
 	})
 }
 
+// The primary sees just the same if the GET is a long poll, and the write hangs by itself.
+func TestAWriteThatWaitsForAStrangersGetIsNotBlamed(t *testing.T) {
+	if testkit.KnownBug(t, `outcome "refused full"`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		for i := range 2 {
+			r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/hang", "")
+			<-time.After(2 * time.Second)
+			<-r.sendFrom(r.t.Context(), customer, http.MethodPost, "/hang", fmt.Sprint(i)).done
+		}
+		again := r.sendFrom(r.t.Context(), customer, http.MethodPost, "/hang", "again")
+		defer func() { <-again.done }()
+		r.expect(again, "held")
+	})
+}
+
 func TestNobodyIsBarredForAnAppThatHangsAltogether(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.expectService(time.Second)

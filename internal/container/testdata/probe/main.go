@@ -119,6 +119,9 @@ func run(verb, arg string) {
 			_, err := syscall.ForkExec(os.Args[0], []string{os.Args[0], "pause", ""}, nil)
 			check(err)
 		}
+	case "worker": // a child that echoes
+		_, err := syscall.ForkExec(os.Args[0], []string{os.Args[0], "echo", arg}, nil)
+		check(err)
 	case "pause":
 		time.Sleep(time.Hour)
 	case "child": // which does what one verb says, and is waited for at once

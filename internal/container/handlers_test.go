@@ -1,0 +1,47 @@
+package container
+
+import (
+	"io"
+	"net"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestOnlyTheKillingOfAConnectionsOwnHandlerCounts(t *testing.T) {
+	for _, address := range []string{":8080", "127.0.0.1:8080", "[::1]:8080"} {
+		t.Run(address, func(t *testing.T) {
+			c := start(t, probe("brood", "1", "worker", address, "pause", ""))
+			var conn net.Conn
+			eventually(t, "the worker listens", func() bool {
+				conn, _ = c.Dial(t.Context(), 8080)
+				return conn != nil
+			})
+			defer func() { _ = conn.Close() }()
+			_, err := conn.Write([]byte{1})
+			check(t, err)
+			_, err = io.ReadFull(conn, make([]byte, 1))
+			check(t, err)
+			h, worker := c.WatchHandlers(conn), 0
+			defer h.Close()
+			eventually(t, "the worker is found", func() bool {
+				h.mu.Lock()
+				defer h.mu.Unlock()
+				for worker = range h.pidfds {
+				}
+				return worker != 0
+			})
+			pids, err := c.cgroup.Pids()
+			check(t, err)
+			helper := pids[slices.IndexFunc(pids, func(pid int) bool { return pid != worker && pid != int(c.pid.Load()) })]
+			if check(t, unix.Kill(helper, unix.SIGKILL)); h.Killed() {
+				t.Error("a helper's death counts")
+			}
+			check(t, unix.Kill(worker, unix.SIGKILL))
+			if _, err := conn.Read(make([]byte, 1)); err == nil || !h.Killed() {
+				t.Errorf("the connection ended with %v, and its handler's death does not count", err)
+			}
+		})
+	}
+}
