@@ -40,7 +40,7 @@ type File interface {
 	ReadOnceAt(p []byte, offset int64) (int, error)
 	// ReadDiskAt is ReadOnceAt, but reads the disk even if the cache has the range, and leaves that as it is. The range must be of whole pages.
 	ReadDiskAt(p []byte, offset int64) (int, error)
-	// Uncache advises that a range need not be kept in memory.
+	// Uncache advises that a range need not be kept in memory. A length of zero reaches to the end.
 	Uncache(offset, length int64)
 	Size() (int64, error)
 	Truncate(size int64) error

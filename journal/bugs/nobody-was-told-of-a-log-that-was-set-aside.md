@@ -17,4 +17,4 @@ A node keeps at most eight.
 While `queue.unread` is there, a `Location` that would have answered `in-doubt` answers 503.
 
 **Tests.** `TestStatusAndARecoverysPlanTellOfALogThatWasSetAside`, `TestADeletionErasesAServiceFromALogThatWasSetAside`, `TestALogThatComesBackAfterARecoveryCanBeSalvaged`, `TestALogThatWasSetAsideGoesOnceNoServiceNeedsIt`,
-`TestPruningErasesOneLogAndKeepsAnother`, `TestAFailingDiskCollectsOnlySoManyLogs`, `TestOneBadSectorHoldsBackOnlyItsOwnQueuedWrite`, `TestAHolderWithALogThatWasSetAsideDoesNotSayThatItHasNothing`, `TestADrainTellsOfWhatTheNodeHasSetAside`.
+`TestAnOldCopyThatWasSetAsideKeepsNoLaterLog`, `TestPruningErasesOneLogAndKeepsAnother`, `TestAFailingDiskCollectsOnlySoManyLogs`, `TestOneBadSectorHoldsBackOnlyItsOwnQueuedWrite`, `TestAHolderWithALogThatWasSetAsideDoesNotSayThatItHasNothing`, `TestADrainTellsOfWhatTheNodeHasSetAside`.

@@ -317,6 +317,19 @@ func TestALogThatWasSetAsideGoesOnceNoServiceNeedsIt(t *testing.T) {
 	})
 }
 
+// A copy that was set aside earlier has all of its own log, and so no use for one that fails later.
+func TestAnOldCopyThatWasSetAsideKeepsNoLaterLog(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		d, old := c.machines[0].disk, id.Service{Name: "old", Incarnation: 7}
+		testkit.Check(t, d.MkdirAll("copy"), c.machines[0].host.SetAside.Keep(old, "copy", "a test"))
+		c.setTheOnlyLogAside()
+		if host := c.machines[0].host; len(host.SetAside.Dirs(old)) != 1 || len(host.UnreadNotices(old.Name)) > 0 {
+			t.Errorf("the node keeps %q, and says %q", host.SetAside.Dirs(old), host.UnreadNotices(old.Name))
+		}
+	})
+}
+
 func TestTheUnfitMemberOfASleepingServiceIsReplaced(t *testing.T) {
 	for _, role := range []status.Role{status.RolePrimary, status.RoleBackup, status.RoleWitness} {
 		t.Run(string(role), func(t *testing.T) {

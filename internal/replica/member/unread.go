@@ -18,7 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/tail"
 )
 
 // TendUnread erases the logs that were set aside once no service needs them, and reports whether any are left. If read is set it
@@ -33,6 +33,7 @@ func (n *Node) TendUnread(read bool) (left bool, _ error) {
 	// Files move from the first of these to the second, so they are listed in that order.
 	members, membersErr := n.lacking(n.ServicesDir(), current)
 	ended, endedErr := n.lacking(n.SetAside.Dir(), current)
+	ended = slices.DeleteFunc(ended, n.keepsAllOf)
 	if err == nil {
 		err = current.Sync() // What has taken their place must last.
 	} else {
@@ -85,6 +86,13 @@ func (n *Node) lacking(dir string, current *wal.WAL) ([]string, error) {
 	}), err
 }
 
+// keepsAllOf reports whether what the node has set aside of an incarnation is known to lack nothing for a bad sector.
+func (n *Node) keepsAllOf(name string) bool {
+	dir := filepath.Join(n.SetAside.Dir(), name)
+	kept, err := n.Disk.List(dir)
+	return err == nil && !slices.ContainsFunc(kept, func(one string) bool { return tail.MayBeShort(n.Disk, filepath.Join(dir, one)) })
+}
+
 // takeBack does nothing unless all of the directory can be read. It then leaves there only the logs of members.
 func (n *Node) takeBack(dir string, members, ended []string) error {
 	old, err := wal.Inspect(n.Disk, dir)
@@ -134,7 +142,7 @@ func (n *Node) keepLate(log *wal.Log, name, scratch string) error {
 // On a disk that has no room for that it saves nothing, as the recovery's plan has said.
 func (n *Node) duplicateCopy(service id.Service, to string) error {
 	from := n.Files(service).VolumeDir()
-	if n.FreeBytes()-disk.UsedBytes(from) < diskspace.WriteReserveBytes {
+	if n.FreeBytes()-disk.UsedBytes(from) < n.WantedFreeBytes() {
 		return nil
 	}
 	names, err := n.Disk.List(from)

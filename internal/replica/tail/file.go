@@ -71,6 +71,12 @@ func IsSaved(fsys disk.FS, dir string, log operator.Remains) bool {
 	return err == nil && reflect.DeepEqual(saved, log)
 }
 
+// MayBeShort reports whether dir's log may have been saved while a part of it could not be read.
+func MayBeShort(fsys disk.FS, dir string) bool {
+	saved, err := scan(fsys, filepath.Join(dir, LogName), nil)
+	return saved.Unread != "" || err != nil && !errors.Is(err, fs.ErrNotExist)
+}
+
 // Open returns a copy that was set aside, with all that its own log and the other files add to it. The caller must
 // not checkpoint it. unused says why some of their entries were left out, for each file of which that is so.
 func Open(fsys disk.FS, dir string, otherLogs ...string) (v *volume.Volume, unused []string, err error) {

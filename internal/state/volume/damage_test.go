@@ -234,4 +234,7 @@ func TestAScrubFindsRotBehindTheCache(t *testing.T) {
 	if _, err := v.ScrubDisk(1 << 20); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the scrub gives %v", err)
 	}
+	if bytes.Contains(must(os.ReadFile(filepath.Join(dir, "volume", blocksName))), block) {
+		t.Error("a rebuild would find the block in the cache, and keep it as it is on the disk")
+	}
 }

@@ -69,7 +69,10 @@ func (v *Volume) Scrub(maxBytes int64) (wrapped bool, err error) {
 
 // ScrubDisk is [Volume.Scrub], but also finds damage to blocks of which the kernel has a sound copy in its cache.
 func (v *Volume) ScrubDisk(maxBytes int64) (wrapped bool, err error) {
-	return v.scrub(maxBytes, v.store.file.ReadDiskAt)
+	if wrapped, err = v.scrub(maxBytes, v.store.file.ReadDiskAt); err != nil && !errors.Is(err, ErrClosed) {
+		v.store.file.Uncache(0, 0) // Or the rebuild would take such blocks for sound, and keep them.
+	}
+	return wrapped, err
 }
 
 func (v *Volume) scrub(maxBytes int64, read readAt) (wrapped bool, err error) {
