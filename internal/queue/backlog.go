@@ -87,6 +87,8 @@ type backlog struct {
 	// The scrub goes on from the record scrubNext, once scrubAt has come.
 	scrubNext id.Index
 	scrubAt   time.Duration
+	// rotten is the last record that has been found damaged. The next start would lose all that is before it.
+	rotten id.Index
 	// deletedAt is when the node learnt that the service was deleted, or zero.
 	deletedAt time.Duration
 }
@@ -131,8 +133,17 @@ func loadBacklog(q *Queue, logs *wal.WAL, service id.Service) *backlog {
 			b.remember(r, index)
 		}
 		if err != nil {
-			b.noteDamage(err)
+			b.noteDamage(index, err)
 		}
+	}
+	if logs.UnreadPages() > 0 && b.log.Damaged() != nil {
+		// Those pages may have withdrawn a request. If not, its other holders have it, and so has the log that was set aside.
+		for e := range b.inOrder {
+			if len(e.holders) > 1 {
+				b.drop(e)
+			}
+		}
+		q.announceLoss()
 	}
 	if q.room.Take(b.owner, b.bytes) {
 		b.pooledBytes = b.bytes
@@ -284,14 +295,15 @@ func (b *backlog) load(e *entry) (r record, err error) {
 		err = decode(stored[0].Data, &r)
 	}
 	if errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrCompacted) {
-		b.noteDamage(err)
+		b.noteDamage(e.index, err)
 		b.drop(e)
 	}
 	r.status = e.status
 	return r, err
 }
 
-func (b *backlog) noteDamage(err error) {
+func (b *backlog) noteDamage(index id.Index, err error) {
+	b.rotten = max(b.rotten, index)
 	b.q.cfg.Logger.Error("a queued write is damaged at this node", "service", b.service.Name, "error", err)
 	b.q.announceLoss()
 }
@@ -375,7 +387,7 @@ func (b *backlog) inOrder(yield func(*entry) bool) {
 }
 
 // compact drops the beginning of the log. A few requests that stay for long would keep
-// all that came after them, so they are written again at the end, a bounded amount at a time.
+// all that came after them, so they are written again at the end, a bounded amount at a time. So are those before a rotten record.
 func (b *backlog) compact() {
 	const slackBytes, maxMovedBytes = 1 << 20, 4 << 20
 	for i := 0; i < len(b.records) && b.first+id.Index(i) < b.log.First(); i++ {
@@ -392,7 +404,7 @@ func (b *backlog) compact() {
 			return
 		}
 		b.records, b.first = b.records[unused:], b.first+id.Index(unused)
-		if len(b.records) == 0 || movedBytes > maxMovedBytes || b.log.Bytes(0) <= 2*b.bytes+slackBytes {
+		if len(b.records) == 0 || movedBytes > maxMovedBytes || b.first > b.rotten && b.log.Bytes(0) <= 2*b.bytes+slackBytes {
 			return
 		}
 		e := b.records[0]

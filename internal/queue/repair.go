@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
@@ -59,6 +61,10 @@ func (b *backlog) scrub(now time.Duration) {
 		if e := *b.slot(b.scrubNext); e != nil {
 			_, _ = b.load(e) // which deals with damage
 			read += e.bytes
+		} else if stored, err := b.log.Entries(b.scrubNext, b.scrubNext+1, 0); err == nil {
+			read += int64(len(stored[0].Data)) + entryBytes
+		} else if read += entryBytes; errors.Is(err, wal.ErrDamaged) {
+			b.noteDamage(b.scrubNext, err)
 		}
 	}
 }

@@ -112,3 +112,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A write was queued beside a node that forgets keys unrecorded](a-write-was-queued-beside-a-node-that-forgets-unrecorded.md)
 - [The answer of a worker that its supervisor killed looked whole](a-killed-workers-answer-looked-whole.md)
 - [A write is blamed for a stranger's lock](a-write-is-blamed-for-a-strangers-lock.md)
+- [A holder that was repaired lost its earlier writes](a-holder-that-was-repaired-lost-its-earlier-writes.md)

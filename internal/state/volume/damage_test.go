@@ -213,14 +213,20 @@ func TestACutThatNoCopyCouldApplyIsFoundAtItsSource(t *testing.T) {
 
 // The disk rots under a block that is in constant use, and so never leaves the kernel's cache.
 func TestAScrubFindsRotBehindTheCache(t *testing.T) {
+	block, name := randomBytes(rand.New(rand.NewPCG(1, 1)), BlockSize), "a name that only the index has"
+	t.Run(blocksName, func(t *testing.T) { rotBehindTheCache(t, name, block, block) })
+	t.Run(indexName, func(t *testing.T) { rotBehindTheCache(t, name, block, []byte(name)) })
+}
+
+func rotBehindTheCache(t *testing.T, name string, block, rots []byte) {
 	image, dir := must(os.Create(filepath.Join(t.TempDir(), "image"))), t.TempDir()
 	defer image.Close()
 	check(loop.Format(image, 32<<20))
 	check(loop.Mount(image, dir, 0))
 	defer func() { check(syscall.Unmount(dir, 0)) }()
 	v := must(Create(disk.OS{}, filepath.Join(dir, "volume"), Options{}))
-	head, block := must(v.Head()), randomBytes(rand.New(rand.NewPCG(1, 1)), BlockSize)
-	writeFile(head, RootInode, "file", block)
+	head := must(v.Head())
+	writeFile(head, RootInode, name, block)
 	commit(v, head)
 	must(v.Checkpoint())
 	check(v.Close())
@@ -229,12 +235,12 @@ func TestAScrubFindsRotBehindTheCache(t *testing.T) {
 	must(os.ReadFile(filepath.Join(dir, "volume", blocksName)))
 	must(v.ScrubDisk(1 << 20))
 
-	must(image.WriteAt([]byte{^block[0]}, int64(bytes.Index(must(os.ReadFile(image.Name())), block))))
+	must(image.WriteAt([]byte{^rots[0]}, int64(bytes.Index(must(os.ReadFile(image.Name())), rots))))
 	check(image.Sync())
 	if _, err := v.ScrubDisk(1 << 20); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the scrub gives %v", err)
 	}
-	if bytes.Contains(must(os.ReadFile(filepath.Join(dir, "volume", blocksName))), block) {
+	if bytes.Contains(must(os.ReadFile(filepath.Join(dir, "volume", blocksName))), rots) {
 		t.Error("a rebuild would find the block in the cache, and keep it as it is on the disk")
 	}
 }

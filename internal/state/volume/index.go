@@ -259,12 +259,15 @@ func (x *index) settle(file disk.File, floor int64) error {
 }
 
 // verify checks that the file still holds all that was written to it.
-func (x *index) verify() error {
+func (x *index) verify(pastCache bool) error {
 	file, err := x.fs.Open(x.path(indexName))
 	if err != nil {
 		return err
 	}
 	defer closeSynced(file)
+	if pastCache {
+		file.Uncache(0, 0)
+	}
 	if _, err := readHeader(file); err != nil {
 		return err
 	}

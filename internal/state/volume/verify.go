@@ -64,18 +64,22 @@ func (w *View) Digest(ctx context.Context) (digest [sha256.Size]byte, err error)
 // call stopped. On reaching the end it verifies the index too, and reports that
 // it has wrapped around. Damage fails the volume.
 func (v *Volume) Scrub(maxBytes int64) (wrapped bool, err error) {
-	return v.scrub(maxBytes, v.store.file.ReadOnceAt) // Or the scrub would in time bring all of the state into memory.
+	return v.scrub(maxBytes, false)
 }
 
 // ScrubDisk is [Volume.Scrub], but also finds damage to blocks of which the kernel has a sound copy in its cache.
 func (v *Volume) ScrubDisk(maxBytes int64) (wrapped bool, err error) {
-	if wrapped, err = v.scrub(maxBytes, v.store.file.ReadDiskAt); err != nil && !errors.Is(err, ErrClosed) {
+	if wrapped, err = v.scrub(maxBytes, true); err != nil && !errors.Is(err, ErrClosed) {
 		v.store.file.Uncache(0, 0) // Or the rebuild would take such blocks for sound, and keep them.
 	}
 	return wrapped, err
 }
 
-func (v *Volume) scrub(maxBytes int64, read readAt) (wrapped bool, err error) {
+func (v *Volume) scrub(maxBytes int64, pastCache bool) (wrapped bool, err error) {
+	read := v.store.file.ReadOnceAt // Or the scrub would in time bring all of the state into memory.
+	if pastCache {
+		read = v.store.file.ReadDiskAt
+	}
 	v.scrubbing.Lock()
 	defer v.scrubbing.Unlock()
 	view := v.View()
@@ -95,19 +99,19 @@ func (v *Volume) scrub(maxBytes int64, read readAt) (wrapped bool, err error) {
 		}
 	}
 	v.scrubbed = Extent{}
-	if err := v.verifyIndex(); err != nil {
+	if err := v.verifyIndex(pastCache); err != nil {
 		return false, fmt.Errorf("scrub: %w", err)
 	}
 	return true, nil
 }
 
-func (v *Volume) verifyIndex() error {
+func (v *Volume) verifyIndex(pastCache bool) error {
 	v.checkpointing.Lock()
 	defer v.checkpointing.Unlock()
 	if v.closed.Load() {
 		return ErrClosed
 	}
-	err := v.index.verify()
+	err := v.index.verify(pastCache)
 	if errors.Is(err, ErrDamaged) {
 		return v.fail(err)
 	}
