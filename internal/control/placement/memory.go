@@ -34,6 +34,8 @@ type Memory struct {
 	// Regrets counts the moves that were soon undone, the last of them at Regretted.
 	Regrets   int       `json:"regrets,omitempty"`
 	Regretted time.Time `json:"regretted,omitzero"`
+	// MovedFrom is the site that the last move left, unless demand has swung back there.
+	MovedFrom id.Site `json:"moved_from,omitempty"`
 
 	// MovedTo is where the last move went, for as long as the primary stays there.
 	// Bounces counts the moves in a row that failed or did not last, and the site

@@ -71,7 +71,7 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 	p.moves = p.moves.renew(s, gains, max(least, movePrice/time.Hour.Seconds()))
 
 	to := present.best(candidates, -1)
-	step := Step{Kind: Move, Node: s.holder[to].Name, Site: s.Network.sites[to]}
+	step := Step{Kind: Move, Node: s.holder[to].Name, Site: s.Network.sites[to], from: s.Network.sites[s.primary]}
 	if to != s.primary && to == s.pin {
 		step.Reason = fmt.Sprintf("the primary is pinned to %s", step.Site)
 		return step
@@ -80,6 +80,7 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 	if !wished {
 		return Step{}
 	}
+	m.noteSwing(s, to)
 	step.Reason = w.demand(present, to) + "; " + change(present.mean(s.primary, s.ready), present.mean(to, s.ready))
 	price := movePrice + cmp.Or(m.MoveCost, assumedMoveCost)*present.total.trips() + streamPrice*float64(s.Streams)
 	chance := significance * present.deviation(s.primary, to) * math.Sqrt(max(w.age(), minWait).Seconds())
@@ -97,11 +98,20 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 }
 
 // moved notes that a move begins.
-func (m *Memory) moved(now time.Time, to id.Site) {
+func (m *Memory) moved(now time.Time, from, to id.Site) {
 	if now.Sub(m.LastMove) < shortestStay {
 		m.Regrets, m.Regretted = min(m.regrets(now)+1, maxRegrets), now
 	}
-	m.LastMove, m.MovedTo, m.Measured = now, to, false
+	m.LastMove, m.MovedFrom, m.MovedTo, m.Measured = now, from, to, false
+}
+
+// noteSwing is told of a wish to move. One that would take the primary back, when it has only just
+// come, shows a swing too fast to follow. No further moves are needed to learn that.
+func (m *Memory) noteSwing(s *survey, to int) {
+	from, known := s.Network.index[m.MovedFrom]
+	if known && s.Now.Sub(m.LastMove) < shortestStay && s.Network.rtt[to][from] < s.Network.rtt[to][s.primary] {
+		m.MovedFrom, m.Regrets, m.Regretted = "", maxRegrets, s.Now
+	}
 }
 
 // regrets is the count, less one for each time that demand could have settled since the last.

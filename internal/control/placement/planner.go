@@ -48,6 +48,8 @@ type Step struct {
 	// Copy is the permit that must be obtained first, if the step makes a copy or drops one in
 	// exchange for it. The caller fills in its service and source.
 	Copy Permit `json:"-"`
+	// from is the site that a move leaves.
+	from id.Site
 }
 
 func (s Step) String() string {
@@ -156,7 +158,7 @@ func (p *Planner) obstacle(s *survey) string {
 func (p *Planner) Took(now time.Time, step Step) {
 	switch {
 	case step.Kind == Move:
-		p.Memory.moved(now, step.Site)
+		p.Memory.moved(now, step.from, step.Site)
 		p.moves = nil
 	case step.Copy.Node != "":
 		p.Memory.LastCopy, p.refusal = now, refusal{}

@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // Sites with the same first letter are neighbours. Each has one node, of its name.
@@ -190,7 +190,8 @@ func TestRegretOutlivesItsPlanner(t *testing.T) {
 			t.Fatalf("%s: %v", logged, err)
 		}
 	}
-	if waits[3] <= waits[2] || waits[4] <= waits[3] {
+	// The planner is as patient as it gets from the first swing back, and no successor is less so.
+	if waits[1] <= 2*waits[0] || waits[2] <= waits[1] || !slices.IsSorted(waits) {
 		t.Errorf("moves that were each undone at once waited %v", waits)
 	}
 }
@@ -374,24 +375,25 @@ func TestAClockThatWasAheadHoldsUpNoLaterPlanner(t *testing.T) {
 
 // The bound is that of the scenario swing in test/promises.
 func TestDemandThatSwingsEveryFiveSecondsIsChasedOnlyBriefly(t *testing.T) {
-	if testkit.KnownBug(t, "moves and new copies in 16 swings") {
-		return
-	}
-	const swings = 16
-	w, changes := newWorld(t, "a1", "a2"), 0
-	for second := range 5 * swings {
-		site := []id.Site{"b1", "a1"}[second/5%2]
-		step, outlook := w.run(map[id.Site]placement.Demand{site: {Writes: 400}}, time.Second)
-		if _, due := outlook.Due(); !due || step.Kind != placement.AddCopy && step.Kind != placement.Move {
-			continue
+	for _, stay := range []int{5, 3, 4, 6, 7} {
+		for _, writes := range [][2]float64{{400, 400}, {100, 400}, {400, 100}, {100, 100}, {350, 400}, {400, 350}} {
+			const swings = 16
+			w, changes := newWorld(t, "a1", "a2"), []string{}
+			for second := range stay * swings {
+				side := second / stay % 2
+				step, outlook := w.run(map[id.Site]placement.Demand{[]id.Site{"b1", "a1"}[side]: {Writes: writes[side]}}, time.Second)
+				if _, due := outlook.Due(); !due || step.Kind != placement.AddCopy && step.Kind != placement.Move {
+					continue
+				}
+				w.planner.Took(w.Now, step)
+				if w.node(step.Node).Holds = placement.Ready; step.Kind == placement.Move {
+					w.Primary = step.Node
+				}
+				changes = append(changes, fmt.Sprintf("at %d s: %s at %s", second, step.Kind, step.Node))
+			}
+			if len(changes) > swings/4 {
+				t.Errorf("%d moves and new copies in %d swings of %d s, with %v writes a second: %q", len(changes), swings, stay, writes, changes)
+			}
 		}
-		w.planner.Took(w.Now, step)
-		if w.node(step.Node).Holds, changes = placement.Ready, changes+1; step.Kind == placement.Move {
-			w.Primary = step.Node
-		}
-		t.Logf("at %d s: %s at %s", second, step.Kind, step.Node)
-	}
-	if changes > swings/4 {
-		t.Errorf("%d moves and new copies in %d swings", changes, swings)
 	}
 }
