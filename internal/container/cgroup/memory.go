@@ -52,14 +52,27 @@ func (g Group) SocketBytes() int64 {
 }
 
 // MemoryLimit returns the lowest limit on the memory of g and the groups above it.
-func (g Group) MemoryLimit() int64 {
+func (g Group) MemoryLimit() int64 { return g.leastOfLimits(func(Group) int64 { return 0 }) }
+
+// AvailableBytes returns how much more g can take before it, or a group above it, is out of memory.
+func (g Group) AvailableBytes() int64 {
+	return max(0, g.leastOfLimits(func(limited Group) int64 {
+		// Version 1 does not say how much of the kernel's own memory is cache, and most of it is.
+		kernelCacheBytes := limited.memoryStat()["slab_reclaimable"] + number(limited.Dir("memory"), "memory.kmem.usage_in_bytes")
+		return max(0, limited.HeldBytes()-kernelCacheBytes)
+	}))
+}
+
+// leastOfLimits returns the least that is left of any limit on g and the groups above it.
+func (g Group) leastOfLimits(usedBytes func(Group) int64) int64 {
+	const unlimited = 1 << 62 // Version 1 gives a huge number for none.
 	file, lowest := "memory.limit_in_bytes", int64(math.MaxInt64)
 	if cgroups.IsCgroup2UnifiedMode() {
 		file = "memory.max"
 	}
 	for dir := g.Dir("memory"); strings.HasPrefix(dir, fs2.UnifiedMountpoint); dir = filepath.Dir(dir) {
-		if limit := number(dir, file); limit > 0 {
-			lowest = min(lowest, limit)
+		if limit := number(dir, file); limit > 0 && limit < unlimited {
+			lowest = min(lowest, limit-usedBytes(Group{"memory": dir}))
 		}
 	}
 	return lowest

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
@@ -127,7 +128,7 @@ func (c *TopologyCache) vitals(context.Context, id.Node, struct{}) (vitals, erro
 	return v, nil
 }
 
-// freeOfMachine leaves at zero whatever the kernel will not say.
+// freeOfMachine leaves at zero whatever the kernel will not say. It heeds a limit on the memory of the node's own control group.
 func freeOfMachine() (free placement.Resources) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
@@ -135,6 +136,9 @@ func freeOfMachine() (free placement.Resources) {
 	}
 	if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
 		free.MemoryBytes = int64(*memory.MemAvailableBytes)
+		if own, err := cgroup.ForContainers("."); err == nil {
+			free.MemoryBytes = min(free.MemoryBytes, max(1, own.AvailableBytes()))
+		}
 	}
 	if load, err := proc.LoadAvg(); err == nil {
 		free.CPUs = max(0, float64(runtime.NumCPU())-load.Load1)
