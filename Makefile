@@ -69,7 +69,7 @@ e2e: can-test
 	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/inprocess ./test/e2e/... ./test/soak
 
 ### Longer trials
-.PHONY: promises test-examples upgrade moves soak soak-deploys soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
+.PHONY: promises test-examples upgrade moves soak soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
 ## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour in series; SCENARIOS chooses some)
 JOBS ?= $(AT_ONCE)
@@ -119,6 +119,10 @@ soak-lasting: can-run
 ## soak-operations: each disk operation of a founding, a move, a restart, a purge and a recovery fails in turn, in four ways
 soak-operations: can-run
 	$(GO_TEST) -v -timeout 0 ./test/inprocess -run TestEveryOperationInTurn -sweep .
+
+## soak-placement: moves, drains, deploys and the planner, while nodes are lost, flap, fill up or change sites
+soak-placement: can-run
+	$(GO_TEST) -timeout 0 ./test/inprocess -run TestAGroupComesToRest -placement-seeds 200
 
 ## soak-former: the same storms, and between them the service leaves its nodes, which return on old or empty disks
 soak-former: can-run

@@ -172,4 +172,4 @@ An app that looked up missing names without end, beside a working set of 48 MiB 
 
 ## After the fixes since 5eba9b2
 
-`make promises JOBS=10` was run once at b2917a5, with new seeds, and took 8 minutes. Of its 79 scenarios 78 held. `swing` (seed 974565) broke P58, with five moves and new copies where four are allowed. That is [open](open.md#nodes-and-apps).
+`make promises JOBS=10` was run once at b2917a5, with new seeds, and took 8 minutes. Of its 79 scenarios 78 held. `swing` (seed 974565) broke P58, with five moves and new copies where four are allowed. That has since been [fixed](bugs/the-planner-chased-quick-swings.md).

@@ -56,8 +56,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Nodes and apps
 
-- **The planner chases demand that swings every five seconds.** The scenario `swing` allows four moves and new copies in 16 swings, and saw five, all in the first 33 s: `TestDemandThatSwingsEveryFiveSecondsIsChasedOnlyBriefly`.
-  It slows down only from the second move that it regrets, as at 5eba9b2. No fix has been tried. To try: count the first regret, and see what that costs in `make placesim-days`.
 - By reasoning about the kernel, a store through `mmap` that races a truncation, or a clock that is put back just after one, could still leave a file [an older mtime](bugs/a-truncated-file-kept-its-old-mtime.md) at its copies.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
@@ -143,7 +141,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ## Failovers and moves
 
-- Between sites that are equally far, a repair can add and remove a new witness several times before one gets its vote, which cost one drain about 2 s. Only a voter is preferred to a site that is a little nearer.
 - **A [standby](standby.md) cannot learn of reads that hit the primary's cache.** A first primary caches the imported files that its app opens, so with no readers its successor is
   warmed only with what is written. A standby also pins at most 1,024 files, moves the ctime of those that change, and has no container for a service with `scratch` or several directories, whose failover must also create the containers.
   Its gain at 8 GiB has been measured in one run, and not in turn with ee1446f.
@@ -202,14 +199,12 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A copy answers no reads until it is whole.** A new service's first 85 s are 0.9% of an overseas continent's reads on the reference day, so they set its p99 if
   a few more are slow. [A model](partial-copies.md) says that a partial copy would answer over 90% of them within 10 s. It is not built.
 - A crowd from a region that was silent waits for a whole copy.
-- A node declines members by the machine's free memory, and does not look at a limit on its own control group. Only the limit on open files has a test.
 
 ## Streams
 
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds. A poll on a write route stays in the app until its deadline, even if its client has left.
-- **One client's long write delays a move or a shutdown,** by up to twice `limits.request_timeout` for each try, and can have all other writes held for one. The group's repairs wait behind a move.
-  A node whose tries add up to more than its unit's 120 s is killed, and its services fail over. This is by reading.
+- **One client's long write delays a move,** by up to twice `limits.request_timeout` for each try, and can have all other writes held for one. `plan` and `placement` wait meanwhile.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
   ([streams.md](streams.md#what-it-costs)). Next: read the app's sockets from a few goroutines, so that a cut does not queue behind a thousand.

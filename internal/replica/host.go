@@ -92,6 +92,7 @@ func (h *Host) Run(ctx context.Context) error {
 	background.Go(func() { h.followNodes(ctx) })
 	h.followServices(ctx)
 
+	h.Shutdown.Begin()
 	h.mu.Lock()
 	h.stopped = true
 	h.mu.Unlock()
@@ -164,6 +165,7 @@ func (h *Host) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answ
 // StepDown hands over every service whose primary is here, as far as it can. It
 // spares the clients a failover when the node is about to stop.
 func (h *Host) StepDown() {
+	h.Shutdown.Begin()
 	var leaving sync.WaitGroup
 	for _, m := range h.allMembers() {
 		leaving.Go(func() { m.StepDown() })

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -111,10 +112,13 @@ func (h *Host) report(_ context.Context, service id.Service) (r status.Report, e
 	}
 	r.SetAside, r.SetAsideAt = append(h.SetAside.Notices(service.Name), h.UnreadNotices(service.Name)...), h.SetAside.Elsewhere(service.Name)
 	r.CopyNeedsBytes = diskspace.ForCopy(r.StateBytes + r.LedgerBytes)
-	headroomBytes := h.HeadroomOf(record.Tenant)
-	r.FreeBytes, r.RoomBytes, r.RTTs = max(0, h.FreeBytes()-headroomBytes), max(0, h.RoomFor(service)-headroomBytes), map[id.Node]time.Duration{}
+	voter := slices.ContainsFunc(r.Group.Members, func(m driver.MemberStatus) bool { return m.Node == h.Self && m.Voter })
+	r.FreeBytes, r.RoomBytes = max(0, h.FreeBytes()-h.HeadroomOf(record.Tenant)), h.RoomOfTenant(record.Tenant, h.RoomFor(service), voter)
+	r.RTTs = map[id.Node]time.Duration{}
 	for _, n := range h.Catalog.Nodes() {
-		r.RTTs[n.Name] = h.Peers.RTT(n.Name)
+		if r.RTTs[n.Name] = h.Peers.RTT(n.Name); h.Peers.Alive(n.Name) {
+			r.Alive = append(r.Alive, n.Name)
+		}
 	}
 	return r, nil
 }

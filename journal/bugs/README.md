@@ -113,3 +113,13 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [The answer of a worker that its supervisor killed looked whole](a-killed-workers-answer-looked-whole.md)
 - [A write is blamed for a stranger's lock](a-write-is-blamed-for-a-strangers-lock.md)
 - [A holder that was repaired lost its earlier writes](a-holder-that-was-repaired-lost-its-earlier-writes.md)
+- [The planner chased quick swings](the-planner-chased-quick-swings.md)
+- [A shutdown outlasted its unit](a-shutdown-outlasted-its-unit.md)
+- [A repair waited behind a move](a-repair-waited-behind-a-move.md)
+- [A witness was added and removed again and again](a-witness-was-added-and-removed-again-and-again.md)
+- [A node took what it had no room for](a-node-took-what-it-had-no-room-for.md)
+- [A node that came and went kept its copy](a-node-that-came-and-went-kept-its-copy.md)
+- [A primary stayed where it reached too few sites](a-primary-stayed-where-it-reached-too-few-sites.md)
+- [A copy that could not be mounted passed for sound](a-copy-that-could-not-be-mounted-passed-for-sound.md)
+- [A member stayed at the site that its node had left](a-member-stayed-at-the-site-that-its-node-had-left.md)
+- [A group kept more copies than its spec allows](a-group-kept-more-copies-than-its-spec-allows.md)

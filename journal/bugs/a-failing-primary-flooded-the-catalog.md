@@ -6,7 +6,7 @@
 
 **Fix.** A member hands over for that reason once in five minutes, as it does for an app that keeps failing.
 
-**Cost.** A primary that is handed back to a member at which it cannot run stays there for up to five minutes.
+**Cost.** A primary that is handed back to a member at which it cannot run stays there for up to five minutes, [unless it is the mount that fails](a-copy-that-could-not-be-mounted-passed-for-sound.md).
 
 **Test.** `TestAFailingAppCannotFloodTheCatalog`.
 

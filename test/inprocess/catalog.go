@@ -13,10 +13,10 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 )
 
-// registry is a catalog of one service, and of nodes that never change.
+// registry is a catalog of one service.
 type registry struct {
-	nodes   []catalog.Node
-	changed notify.Signal
+	nodes                 []catalog.Node
+	changed, nodesChanged notify.Signal
 	// writeTime is how long a write takes. It must be set before there is a service.
 	writeTime time.Duration
 
@@ -134,7 +134,7 @@ func (m mirror) ConnectedFor() time.Duration {
 func (*registry) Unstored(string) bool                            { return false }
 func (m mirror) Connected() bool                                  { return m.connected() }
 func (r *registry) Changed() <-chan struct{}                      { return r.changed.Wait() }
-func (*registry) NodesChanged() <-chan struct{}                   { return nil }
+func (r *registry) NodesChanged() <-chan struct{}                 { return r.nodesChanged.Wait() }
 func (*registry) Revoked(id.Node) bool                            { return false }
 func (*registry) ListsNodesFor(id.Service) bool                   { return true }
 func (*registry) Draining() bool                                  { return false }

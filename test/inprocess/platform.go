@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,6 +31,8 @@ const (
 	brokenEnv = "BROKEN"
 	// steadyEnv makes all its requests quick.
 	steadyEnv = "STEADY"
+	// pollPath is answered after as long as its query says.
+	pollPath = "/poll"
 )
 
 var errKilled = errors.New("the app was killed")
@@ -39,9 +43,15 @@ type platform struct {
 	mu          sync.Mutex
 	mountsFail  bool
 	lastPrimary *process
+	// graces counts those that its apps were given. They use all of each.
+	graces      atomic.Int32
+	lacksImages atomic.Bool
 }
 
-func (*platform) Get(digest string) (*image.Image, error) {
+func (p *platform) Get(digest string) (*image.Image, error) {
+	if p.lacksImages.Load() {
+		return nil, image.ErrNotFound
+	}
 	return &image.Image{Root: "/nonexistent"}, nil
 }
 func (*platform) PutLeaving(string, io.Reader, int64) error { return errors.ErrUnsupported }
@@ -64,7 +74,7 @@ func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Stan
 }
 
 func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
-	started := &process{mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
+	started := &process{graces: &p.graces, mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
 	started.alive, started.kill = context.WithCancelCause(context.Background())
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -128,6 +138,7 @@ func (*mount) Close() error                { return nil }
 // process is one run of the app.
 type process struct {
 	mount   *mount
+	graces  *atomic.Int32
 	broken  bool
 	steady  bool
 	alive   context.Context
@@ -210,6 +221,12 @@ func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answ
 	if p.alive.Err() != nil {
 		return nil, app.ErrNotSent
 	}
+	if query, polls := strings.CutPrefix(req.URI, pollPath+"?"); polls {
+		if wait, _ := time.ParseDuration(query); !notify.Sleep(p.alive, wait) {
+			return nil, errKilled
+		}
+		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Body: exchange.NewBody(nil)}, nil
+	}
 	takes := 2 * time.Millisecond
 	if !p.steady && rand.N(30) == 0 {
 		takes = 150 * time.Millisecond
@@ -231,9 +248,14 @@ func (p *process) Close() error {
 	return nil
 }
 
-func (p *process) Done() <-chan struct{}                     { return p.alive.Done() }
-func (p *process) Err() error                                { return context.Cause(p.alive) }
-func (p *process) Stop(context.Context, time.Duration) error { return p.Close() }
+func (p *process) Done() <-chan struct{} { return p.alive.Done() }
+func (p *process) Err() error            { return context.Cause(p.alive) }
+
+func (p *process) Stop(ctx context.Context, grace time.Duration) error {
+	p.graces.Add(1)
+	notify.Sleep(ctx, grace)
+	return p.Close()
+}
 
 func (*process) Responsive() bool { return true }
 func (*process) Ending() bool     { return false }

@@ -7,7 +7,11 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -88,4 +92,90 @@ func (r *registry) editNode(i int, edit func(*catalog.Node)) {
 	defer r.nodesMu.Unlock()
 	r.nodes = slices.Clone(r.nodes)
 	edit(&r.nodes[i])
+	r.nodesChanged.Broadcast()
+}
+
+// relocate restarts a machine at another site.
+func (c *cluster) relocate(m *machine, site id.Site) {
+	m.stop()
+	<-m.stopped
+	m.Site = site
+	c.registry.editNode(int(m.Name[0]-'a'), func(n *catalog.Node) { n.Site = site })
+	c.boot(m)
+}
+
+func TestAMemberWhoseNodeHasMovedIsFoundAtItsNewSite(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		primary, moved := c.machines[0], c.machines[1]
+		c.create(awakeSpec(""))
+		c.awaitRedundant()
+		c.relocate(moved, "z")
+		time.Sleep(5 * time.Second)
+		if primary.operator.Change(t.Context(), serviceName, mover.Request{Verb: mover.MovePrimary, Site: "b"}, func(operator.Progress) {}) == nil {
+			t.Error("the primary is said to have moved to a site that has no node")
+		}
+		c.change(primary, mover.MovePrimary, "z")
+		if c.awaitRedundant() != moved {
+			t.Error("the primary is not at z")
+		}
+	})
+}
+
+// The backup is never away for the minute after which a copy is replaced, and is nearest whenever it is back.
+func TestAMemberThatComesAndGoesIsReplaced(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		primary, backup := c.machines[0], c.machines[1]
+		c.create(testkit.Must(spec.Parse("market.yaml", []byte(marketSpec))))
+		c.awaitRedundant()
+		for range 6 {
+			c.isolate(backup, false)
+			time.Sleep(12 * time.Second)
+			c.isolate(backup, true)
+			time.Sleep(5 * time.Second)
+		}
+		if copies, voters := c.liveCopies(primary); copies < 2 || voters < 3 {
+			t.Errorf("in the sixth outage of one node there are %d copies and %d voters", copies, voters)
+		}
+	})
+}
+
+func TestAPrimaryThatIsCutOffFromTheOnlyWitnessHandsOver(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c.create(awakeSpec(""))
+		c.sever(c.machines[2], c.awaitRedundant(), true)
+		time.Sleep(10 * time.Second)
+		c.awaitRedundantAt(c.machines[1])
+		time.Sleep(90 * time.Second)
+		if n := c.count("handover-started"); n != 1 {
+			t.Errorf("there have been %d handovers", n)
+		}
+	})
+}
+
+func TestAMemberThatCannotMountItsCopyIsNoRedundancyAndGivesWayAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(awakeSpec(""))
+		broken := c.awaitRedundant()
+		c.powerOff(broken)
+		c.boot(broken)
+		broken.platform.failMounts(true)
+		other := c.awaitRedundant()
+		for range 2 { // The shutdown of each primary hands over to it.
+			other.stop()
+			<-other.stopped
+			c.boot(other)
+			time.Sleep(20 * time.Second)
+			if s := testkit.Must(other.operator.Status(t.Context(), serviceName)); s.Primary.Node == broken.Name {
+				t.Fatalf("the primary stays where it cannot run: %s", s.Problem)
+			}
+		}
+		time.Sleep(time.Minute)
+		if s := c.awaitRedundantAt(other); s.Member(broken.Name).Role != status.RoleWitness {
+			t.Errorf("the service is called redundant with a copy that cannot take over: %+v", s)
+		}
+	})
 }

@@ -133,6 +133,11 @@ func (d *Driver) Add(ctx context.Context, node id.Node, site id.Site, kind Kind)
 	return d.change(ctx, group.Change{Op: group.Add, Node: node, Site: site, Kind: kind})
 }
 
+// Relocate records that a member's node has moved to a site where there is no other member.
+func (d *Driver) Relocate(ctx context.Context, node id.Node, site id.Site) error {
+	return d.change(ctx, group.Change{Op: group.Relocate, Node: node, Site: site})
+}
+
 // Promote waits until a member has its copy and has caught up, and gives it a
 // vote (I10). Other changes go ahead meanwhile.
 func (d *Driver) Promote(ctx context.Context, node id.Node) error {

@@ -21,9 +21,10 @@ const (
 	Promote               // once it has caught up
 	Demote
 	Remove
+	Relocate // to the site where its node now is, if no other member is there
 )
 
-// Change asks for something to be done to the member on one node. Site and Kind are for [Add].
+// Change asks for something to be done to the member on one node. Site and Kind are for [Add], and Site for [Relocate].
 type Change struct {
 	Op   Op
 	Node id.Node
@@ -76,7 +77,7 @@ func (g *Group) plan(c Change) (*Configuration, error) {
 	m := next.On(c.Node)
 	var err error
 	switch {
-	case c.Op == Add && c.Kind != Full && c.Kind != Witness, c.Op < Add || c.Op > Remove:
+	case c.Op == Add && c.Kind != Full && c.Kind != Witness, c.Op < Add || c.Op > Relocate:
 		err = refuse("no such change")
 	case m == nil && c.Op == Promote:
 		err = refuse("%s is not a member", c.Node)
@@ -86,6 +87,12 @@ func (g *Group) plan(c Change) (*Configuration, error) {
 		next.Members = append(next.Members, Member{ID: next.newID(), Node: c.Node, Site: c.Site, Kind: c.Kind})
 	case m == nil, c.Op == Add && m.Kind == c.Kind, c.Op == Promote && m.Voter, c.Op == Demote && !m.Voter && !m.Returning:
 		return nil, nil
+	case c.Op == Relocate && m.Site == c.Site:
+		return nil, nil
+	case c.Op == Relocate && slices.ContainsFunc(next.Members, func(o Member) bool { return o.Site == c.Site }):
+		err = refuse("there is another member at %s", c.Site)
+	case c.Op == Relocate:
+		m.Site = c.Site
 	case c.Op == Promote:
 		err = g.promote(next, m)
 	case c.Op == Add && c.Kind == Full:

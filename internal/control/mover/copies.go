@@ -23,6 +23,11 @@ func (g Group) CannotRepair() bool {
 	return !possible && len(g.sites(func(n Node) bool { return g.staying(n) || n.HasCopy && n.Down == 0 })) <= g.F
 }
 
+// HasSitesEnough reports whether the nodes within reach are at as many sites as there should be voters.
+func (g Group) HasSitesEnough(withinReach func(Node) bool) bool {
+	return len(g.sites(func(n Node) bool { return withinReach(n) && (n.Voter || !n.Draining) })) > 2*g.F
+}
+
 // UseTightDisks counts the nodes where a copy barely fits as having room, if no other repair is possible.
 func (g Group) UseTightDisks() {
 	if g.CannotRepair() {
@@ -98,9 +103,23 @@ func (g Group) whyShed(n Node, wanted []Node) string {
 		return "its disk has no room for a copy"
 	case n.Down >= ForgetCopyAfter, n.Down >= ReplaceCopyAfter && g.count(Node.isFull) > g.MaxCopies:
 		return fmt.Sprintf("it has been unreachable for %v", n.Down.Round(time.Second))
-	case !n.Voter && n.Name != g.Plan.Add && n.Name != g.Plan.Primary &&
+	case (!n.Voter || g.lastOfVotingCopies(n)) && n.Name != g.Plan.Add && n.Name != g.Plan.Primary &&
 		g.count(g.staying) > g.MaxCopies && g.sparable(n, g.staying):
 		return fmt.Sprintf("the spec allows only %d full copies", g.MaxCopies)
 	}
 	return ""
+}
+
+// lastOfVotingCopies reports whether all the copies vote, and n's is the farthest that can be spared.
+func (g Group) lastOfVotingCopies(n Node) bool {
+	var last Node
+	for _, o := range g.Nodes {
+		if g.staying(o) && !o.Voter {
+			return false
+		}
+		if g.staying(o) && o.Name != g.Primary && g.sparable(o, g.staying) {
+			last = o
+		}
+	}
+	return last.Name == n.Name
 }

@@ -158,6 +158,19 @@ func (g Group) failed(action Action, n Node) bool {
 	return slices.ContainsFunc(g.Failed, func(s Step) bool { return s.Action == action && s.Node.Name == n.Name })
 }
 
+// Interrupts reports whether a handover that is waiting should give up, because
+// its transferee is lost, or a repair has a step to take.
+func (g Group) Interrupts(transferee id.Node) bool {
+	if n, _ := g.node(transferee); n.Down > 0 {
+		return true
+	}
+	g.Failed = slices.Clone(g.Failed)
+	for _, n := range g.Nodes {
+		g.Failed = append(g.Failed, Step{Action: HandOver, Node: n})
+	}
+	return !g.Redundant() && Next(g).Action != Wait
+}
+
 // CanRest reports whether nothing is left to do that cannot wait for hours: the
 // group is as it should be, or only has yet to forget a copy that it has replaced.
 func CanRest(g Group) bool {
@@ -198,10 +211,10 @@ func (g Group) arranging() (Node, bool) {
 func fromPrimary(n Node) time.Duration    { return n.RTT }
 func fromTransferee(n Node) time.Duration { return n.TransfereeRTT }
 
-// nearestFirst favours a voter a little, so that noise in round trips moves nothing.
+// nearestFirst favours a voter a little, and a witness that is to become one, so that noise in round trips moves nothing.
 func (g Group) nearestFirst(rtt func(Node) time.Duration) []Node {
 	distance := func(n Node) time.Duration {
-		if n.Voter {
+		if n.Voter || n.newWitness() {
 			return rtt(n)*4/5 - 2*time.Millisecond
 		}
 		return rtt(n)
@@ -220,9 +233,11 @@ func (n Node) choice() float64 {
 }
 
 func (n Node) isVoter() bool    { return n.Voter }
+func (n Node) liveVoter() bool  { return n.Voter && n.Down == 0 }
 func (n Node) isFull() bool     { return n.Full }
 func (n Node) current() bool    { return n.Down == 0 && n.CaughtUp }
 func (n Node) readyCopy() bool  { return n.Full && n.HasCopy && n.current() }
+func (n Node) newWitness() bool { return n.Member && !n.Full && !n.Voter }
 func (n Node) promotable() bool { return n.current() && (!n.Full || n.HasCopy) }
 func (n Node) unsettled() bool {
 	return n.Member && (n.Draining || !n.current() || n.Full && !n.HasCopy)
@@ -269,6 +284,10 @@ func (g Group) abandon([]Node) (Step, bool) {
 			continue
 		}
 		return step, true
+	}
+	dropped, _ := g.node(g.Plan.Drop)
+	if _, possible := g.repairCopy(); dropped.HasCopy && !possible && len(g.sites(g.staying)) <= g.F {
+		return Step{Action: Abandon, Node: dropped, Reason: fmt.Sprintf("the copy at %s is now needed, and no other node can take one", dropped.Name)}, true
 	}
 	return Step{}, false
 }

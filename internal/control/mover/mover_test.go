@@ -392,3 +392,80 @@ func TestAFillingLogHastensTheReplacementOfALostCopy(t *testing.T) {
 	}
 	w.expect("a1:P b1:V c1:V")
 }
+
+func TestALowerLimitOnCopiesHoldsForVotersToo(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "d1")
+	w.settle()
+	w.ask(AddCopyAt, "c")
+	w.settle()
+	w.ask(AddCopyAt, "d")
+	w.expect("a1:P b1:V c1:V d1:C")
+	w.MaxCopies = 3
+	w.expect("a1:P b1:V c1:V")
+	w.MaxCopies = 2
+	w.expect("a1:P b1:V c1:W")
+}
+
+// Faults are never mended here. Whatever can be repaired must be, and no step may cost a site that the group needs.
+func TestAnyLastingFaultsLeaveTheBestGroupThatIsPossible(t *testing.T) {
+	names := []id.Node{"a1", "a2", "b1", "c1", "c2", "d1", "e1", "x1", "y1", "y2"}
+	rapid.Check(t, func(t *rapid.T) {
+		w := newWorld(t, rapid.IntRange(0, 2).Draw(t, "f"), names...)
+		w.settle()
+		pick := func(t *rapid.T) *Node { return w.at(rapid.SampledFrom(names).Draw(t, "node")) }
+		step := func() Action {
+			copies, voters := len(w.sites(Node.readyCopy)), len(w.sites(func(n Node) bool { return n.Voter && n.current() }))
+			action := w.step()
+			if len(w.sites(Node.readyCopy)) < min(copies, w.F+1) || len(w.sites(func(n Node) bool { return n.Voter && n.current() })) < min(voters, 2*w.F+1) {
+				t.Fatalf("a step cost a site, and left %q with %+v, after:\n%s", w.shape(), w.Nodes, strings.Join(w.steps, "\n"))
+			}
+			return action
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"step":     func(*rapid.T) { step() },
+			"steps":    func(*rapid.T) { step(); w.catchUp(); step(); step() },
+			"catch up": func(*rapid.T) { w.catchUp() },
+			"drain":    func(t *rapid.T) { pick(t).Draining = w.count(func(n Node) bool { return n.Draining }) < 3 },
+			"fill":     func(t *rapid.T) { n := pick(t); n.NoRoom = !n.HasCopy },
+			"limit":    func(t *rapid.T) { w.MaxCopies = w.F + rapid.IntRange(1, 3).Draw(t, "copies") },
+			"cool":     func(*rapid.T) { w.TransfereeCold = !w.TransfereeCold },
+			"lose": func(t *rapid.T) {
+				if n := pick(t); n.Name != w.Primary && w.count(func(n Node) bool { return n.Down > 0 }) < w.F {
+					n.Down = rapid.SampledFrom([]time.Duration{1, ReplaceVoterAfter, ReplaceCopyAfter}).Draw(t, "for")
+				}
+			},
+			"request": func(t *rapid.T) {
+				verb := rapid.SampledFrom([]Verb{MovePrimary, AddCopyAt, DropCopyAt}).Draw(t, "verb")
+				if plan, err := w.Resolve(Request{Verb: verb, Site: pick(t).Site}); err == nil {
+					w.Plan = plan
+				}
+			},
+		})
+		for i := range w.Nodes {
+			if w.Nodes[i].Down > 0 {
+				w.Nodes[i].Down = ReplaceCopyAfter
+			}
+		}
+		w.TransfereeCold = false
+		w.settle()
+		w.TransfereeWaited = ArrangeFor
+		w.settle()
+		sound := func(n Node) bool { return n.Down == 0 && !n.Draining }
+		possible := len(w.sites(sound)) > 2*w.F && len(w.sites(func(n Node) bool { return sound(n) && !n.NoRoom })) > w.F
+		if possible && (!w.Redundant() || w.Plan != Plan{} || w.count(Node.readyCopy) > w.MaxCopies || w.count(func(n Node) bool { return n.Member && n.Draining }) > 0) {
+			t.Fatalf("stuck as %q with plan %+v, %d copies allowed, nodes %+v, after:\n%s", w.shape(), w.Plan, w.MaxCopies, w.Nodes, strings.Join(w.steps, "\n"))
+		}
+	})
+}
+
+func TestADropIsAbandonedOnceItsCopyIsNeeded(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "d1")
+	w.settle()
+	w.ask(AddCopyAt, "d")
+	w.settle()
+	w.ask(DropCopyAt, "b")
+	w.at("c1").NoRoom, w.at("d1").Down = true, ForgetCopyAfter
+	if w.settle(); w.Plan != (Plan{}) || !w.at("b1").HasCopy {
+		t.Errorf("the group is %q with plan %+v", w.shape(), w.Plan)
+	}
+}

@@ -33,8 +33,10 @@ func (g Group) LevelSites() {
 			}
 		}
 		for i := range g.Nodes {
-			if nearest, known := least[g.Nodes[i].Site]; known {
-				*rtt(&g.Nodes[i]) = nearest
+			// A member that has only just been added counts as down, and must not then seem farther than when it was chosen.
+			n := &g.Nodes[i]
+			if nearest, known := least[n.Site]; known && (!n.Member || *rtt(n) == 0 || nearest < *rtt(n)) {
+				*rtt(n) = nearest
 			}
 		}
 	}

@@ -30,11 +30,17 @@ func (g Group) wantedVoters() []Node {
 	short := g.count(func(n Node) bool { return n.Voter && n.readyCopy() && !g.leaving(n) }) <= g.F
 	take(g.F+1, func(n Node) bool { return fit(n) && n.Full && !g.leaving(n) && (n.HasCopy || n.Voter && short) })
 	// A site whose node is to hold a copy votes through that node, when it is ready.
-	take(2*g.F+1, func(n Node) bool {
+	mayVote := func(n Node) bool {
 		return fit(n) && (n.Voter || n.Full || g.count(func(o Node) bool { return o.sharesSite(n) && o.Full && fit(o) }) == 0) &&
 			(n.Voter || !n.Full || n.HasCopy || g.count(Node.isVoter) < 2*g.F+1)
-	})
-	// With nobody to replace it, a lost voter keeps its place, and may yet return.
+	}
+	// A repair goes on with the witness that it has begun with, even if another site now seems much nearer.
+	if !arranging && g.count(Node.liveVoter) <= 2*g.F && slices.ContainsFunc(g.Nodes, func(n Node) bool { return n.newWitness() && mayVote(n) }) {
+		take(2*g.F+1, func(n Node) bool { return n.Member && mayVote(n) })
+	}
+	take(2*g.F+1, mayVote)
+	// With nobody to replace it, a voter that is being drained keeps its place. So does a lost one, which may yet return.
+	take(2*g.F+1, Node.liveVoter)
 	take(2*g.F+1, Node.isVoter)
 	return wanted
 }
@@ -91,11 +97,14 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 	voters := g.count(Node.isVoter)
 	if voters > 2*g.F+1 {
 		n, ok := g.worstVoter(wanted)
+		// A voter that has only just gone down may be the one to go, which is known in a second.
+		others := g.sites(func(o Node) bool { return o.liveVoter() && o.Name != n.Name })
+		ok = ok && len(others) >= min(len(g.sites(Node.liveVoter)), 2*g.F+1)
 		return Step{Action: Demote, Node: n, Reason: "another votes in its place"}, ok
 	}
-	// No vote moves until the handover can follow at once, since the group is in an odd shape meanwhile.
+	// No vote moves until the handover can follow at once, since the group is in an odd shape meanwhile. But a lost voter is replaced.
 	_, arranging := g.arranging()
-	early := arranging && voters > 2*g.F &&
+	early := arranging && g.count(Node.liveVoter) > 2*g.F &&
 		(g.TransfereeCold || slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() }))
 	for _, n := range wanted {
 		if !early && !n.Voter && n.promotable() && !g.failed(Promote, n) {
@@ -118,8 +127,10 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 // site must not both stay, and otherwise one that is down goes first.
 func (g Group) worstVoter(wanted []Node) (Node, bool) {
 	spare := func(n Node) bool { return n.Voter && !contains(wanted, n) }
+	shares := func(n Node) bool { return g.count(func(o Node) bool { return o.Voter && o.sharesSite(n) }) > 1 }
 	for _, worse := range []func(Node) bool{
-		func(n Node) bool { return g.count(func(o Node) bool { return o.Voter && o.sharesSite(n) }) > 1 },
+		func(n Node) bool { return shares(n) && n.Down > 0 },
+		shares,
 		func(n Node) bool { return n.Down > 0 },
 		func(Node) bool { return true },
 	} {

@@ -89,11 +89,13 @@ type Report struct {
 	Recorded catalog.Voting
 	// Indexing is set while a copy is on its way, or its delta index is being built.
 	Indexing bool
+	// Alive lists the nodes that this one can reach.
+	Alive []id.Node `json:",omitempty"`
 	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.
 	FreeBytes, RoomBytes int64
 	// Site is where the node is now, which need not be where it joined the group.
 	Site id.Site
-	// Unfit says why the member should be replaced though it may be up, and LacksImage that its copy could not run the app.
+	// Unfit says why the member should be replaced though it may be up, and LacksImage that its copy could not run the app, for want of that or of a mount.
 	Unfit      string
 	LacksImage bool
 	// MissesImage is set if the node has no whole image of the current release, and no other has sent it one.

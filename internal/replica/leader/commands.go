@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/primary/admission"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
 )
 
 // DrainTimeouts are how long successive attempts hold new writes for the sake of
@@ -34,6 +35,9 @@ const (
 
 // ErrUndrained means that a command did nothing, because writes were still running.
 var ErrUndrained = errors.New("the running writes did not finish")
+
+// errGaveWay is the same, for one that could have waited longer.
+var errGaveWay = errors.New("something more urgent cannot wait for the app's long writes")
 
 // inTurn runs a command when it is the only one.
 func (l *Leader) inTurn(ctx context.Context, kind lifecycle.Kind, run func() error) (err error) {
@@ -62,16 +66,29 @@ func drain(ctx context.Context, p *primary.Primary, timeout time.Duration) (resu
 // like long polls. They may be half done, so it waits for as long as they may take, past ctx's deadline. It returns the context to go on with.
 //
 // It first waits for those that are running with the gate open, so that one long write costs other clients nothing.
-func (l *Leader) drainStreamed(ctx context.Context, p *primary.Primary, timeout time.Duration) (_ context.Context, resume func(), err error) {
-	if p.AwaitLongWrites(l.ctx) {
-		ctx = l.ctx
+// It waits for none once patience has ended.
+func (l *Leader) drainStreamed(ctx, patience context.Context, p *primary.Primary, timeout time.Duration) (_ context.Context, resume func(), err error) {
+	awaitLongWrites := func() (waited bool) {
+		waiting, stop := notify.Either(patience, l.ctx)
+		defer stop()
+		waited = p.AwaitLongWrites(waiting)
+		if _, hurried := ctx.Deadline(); waited && hurried {
+			ctx = l.ctx
+		}
+		return waited
+	}
+	gaveWay := func() bool { return patience.Err() != nil && p.Stats().LongWrites > 0 }
+	if awaitLongWrites(); gaveWay() {
+		return ctx, func() {}, errGaveWay
 	}
 	resume, err = drain(ctx, p, timeout)
-	for err != nil && p.AwaitLongWrites(l.ctx) { // The gate stays shut, so they run out.
+	for err != nil && awaitLongWrites() { // The gate stays shut, so they run out.
 		earlier := resume
-		ctx = l.ctx
 		resume, err = drain(ctx, p, timeout)
 		earlier()
+	}
+	if err != nil && gaveWay() {
+		err = errGaveWay
 	}
 	return ctx, resume, err
 }
@@ -81,6 +98,7 @@ func (l *Leader) drainStreamed(ctx context.Context, p *primary.Primary, timeout 
 func (l *Leader) finish(p *primary.Primary, resume func()) (func(), error) {
 	l.finishing.Store(true)
 	restart, err := p.Finish()
+	l.finishedInShutdown.Store(l.cfg.Shutdown.begun.Err() != nil)
 	return func() {
 		l.finishing.Store(false)
 		restart()
@@ -92,23 +110,36 @@ func (l *Leader) finish(p *primary.Primary, resume func()) (func(), error) {
 func (l *Leader) Finishing() bool { return l.finishing.Load() }
 
 // HandOver makes another full copy the primary. If it succeeds, the term is about to end.
-func (l *Leader) HandOver(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
-	return l.inTurn(ctx, lifecycle.HandOver, func() error { return l.handOver(ctx, to, swap, why, drainTimeout) })
+// It waits for long writes past ctx's deadline, but only until patience ends or the node begins to stop.
+func (l *Leader) HandOver(ctx, patience context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
+	patience, stop := notify.Either(patience, l.cfg.Shutdown.begun)
+	defer stop()
+	return l.inTurn(ctx, lifecycle.HandOver, func() error { return l.handOver(ctx, patience, to, swap, why, drainTimeout) })
 }
 
 // StepDown hands over to the nearest full copy that can lead now, and that fits unless that is nil.
-func (l *Leader) StepDown(ctx context.Context, why error, fits func(id.Node) bool) error {
+func (l *Leader) StepDown(ctx, patience context.Context, why error, fits func(id.Node) bool) error {
+	patience, stop := notify.Either(patience, l.cfg.Shutdown.begun)
+	defer stop()
+	return l.stepDown(ctx, patience, why, fits)
+}
+
+func (l *Leader) stepDown(ctx, patience context.Context, why error, fits func(id.Node) bool) error {
 	to, err := l.nearestCopy(fits)
 	if err != nil {
 		return err
 	}
-	return l.HandOver(ctx, to, driver.Swap{}, why.Error(), longestDrain)
+	return l.inTurn(ctx, lifecycle.HandOver, func() error { return l.handOver(ctx, patience, to, driver.Swap{}, why.Error(), longestDrain) })
 }
 
 // stepDownAfter hands over a primary that keeps failing. One that fails everywhere is not passed round
 // without end, since each new leader writes the service's record to the catalog.
 func (l *Leader) stepDownAfter(failure error) error {
-	if time.Since(l.cfg.Memory.steppedDownAt) < giveUpInterval {
+	interval := giveUpInterval
+	if errors.Is(failure, sandbox.ErrNoMount) { // No app can bring that about, and another node is likely to do better.
+		interval = noMountInterval
+	}
+	if time.Since(l.cfg.Memory.steppedDownAt) < interval {
 		return errors.New("it has been handed over for that already")
 	}
 	to, err := l.nearestCopy(nil)
@@ -116,7 +147,7 @@ func (l *Leader) stepDownAfter(failure error) error {
 		return err
 	}
 	// A handover that succeeds may end the context before it returns.
-	if err = l.handOver(l.ctx, to, driver.Swap{}, fmt.Sprintf("the primary keeps failing here: %v", failure), longestDrain); err == nil || l.ctx.Err() != nil {
+	if err = l.handOver(l.ctx, l.cfg.Shutdown.begun, to, driver.Swap{}, fmt.Sprintf("the primary keeps failing here: %v", failure), longestDrain); err == nil || l.ctx.Err() != nil {
 		l.cfg.Memory.steppedDownAt = time.Now()
 	}
 	return err
@@ -137,12 +168,12 @@ func (l *Leader) nearestCopy(fits func(id.Node) bool) (id.Node, error) {
 
 // handOver is the body of a handover. The log is the fence (I10): the group asks the
 // transferee to lead only once the last cut that was made here is committed.
-func (l *Leader) handOver(ctx context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
+func (l *Leader) handOver(ctx, patience context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
 	l.cfg.Sandbox.Record("handover-started", fmt.Sprintf("handing over to %s: %s", to, why))
 	if p := l.Primary(); p != nil {
 		var resume func()
 		var err error
-		ctx, resume, err = l.drainStreamed(ctx, p, drainTimeout)
+		ctx, resume, err = l.drainStreamed(ctx, patience, p, drainTimeout)
 		defer func() {
 			// A deposed primary is about to be stopped. Held writes that ran before that could no longer be sent on.
 			if l.cfg.Group.Status().Leader == l.cfg.Self {
@@ -173,7 +204,12 @@ func (l *Leader) WindDown(ctx context.Context) error {
 		if p == nil {
 			return nil
 		}
-		_, resume, err := l.drainStreamed(ctx, p, longestDrain)
+		_, resume, err := l.drainStreamed(ctx, l.cfg.Shutdown.overdue, p, longestDrain)
+		if errors.Is(err, errGaveWay) { // The other writes can still finish.
+			earlier := resume
+			resume, err = drain(l.ctx, p, longestDrain)
+			earlier()
+		}
 		if p.HasStopGrace() { // The node stops in any case, so a write that is still running must not cost the app its grace.
 			_, err = l.finish(p, resume)
 		} else if err != nil {
@@ -204,10 +240,16 @@ func (l *Leader) sleep() error {
 
 // Replace lets the running writes finish and commit, so that none is left in doubt, and
 // then has the primary replaced by a trial start. The caller must keep the member awake.
+// If the node begins to stop meanwhile, the deploy is left to the next leader.
 func (l *Leader) Replace(ctx context.Context, next *Trial, drainTimeout time.Duration) error {
-	return l.inTurn(ctx, lifecycle.Deploy, func() error {
+	err := l.inTurn(ctx, lifecycle.Deploy, func() error {
 		return l.drainAndStop(ctx, drainTimeout, next, func(p *primary.Primary) error { return p.AwaitCommits(ctx) })
 	})
+	if err != nil && l.cfg.Shutdown.begun.Err() != nil {
+		<-ctx.Done()
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *Trial, awaitLastCut func(*primary.Primary) error) error {
@@ -218,7 +260,9 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	var resume func()
 	var err error
 	if next != nil {
-		_, resume, err = l.drainStreamed(ctx, p, timeout)
+		draining, stop := notify.Either(ctx, l.cfg.Shutdown.begun)
+		_, resume, err = l.drainStreamed(draining, l.cfg.Shutdown.begun, p, timeout)
+		stop()
 	} else if p.Stats().LongWrites > 0 { // Sleep can wait.
 		return ErrUndrained
 	} else {

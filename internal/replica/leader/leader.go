@@ -67,6 +67,7 @@ type Config struct {
 	// Imported says that the state has just been imported, so nothing is known of which parts the app uses.
 	Imported bool
 	Memory   *Memory
+	Shutdown *Shutdown
 }
 
 // Memory is what a member's leaders pass on to each other.
@@ -89,6 +90,8 @@ type Leader struct {
 	primary    atomic.Pointer[primary.Primary]
 	finishing  atomic.Bool
 	watcher    atomic.Pointer[statecheck.Watcher]
+	// finishedInShutdown is set once the app has had a stop_grace that ended after the node began to stop.
+	finishedInShutdown atomic.Bool
 	// appFailed wakes the supervisor.
 	appFailed chan struct{}
 

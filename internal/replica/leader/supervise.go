@@ -24,6 +24,9 @@ const (
 // copy for ever, which would also start its back-off afresh each time.
 const giveUpInterval = 5 * time.Minute
 
+// noMountInterval replaces that for a primary whose mount cannot be made.
+const noMountInterval = 15 * time.Second
+
 // maxTurn is how long one container's start may keep others waiting. A longer one goes on beside them.
 const maxTurn = time.Second
 
@@ -43,7 +46,7 @@ func (l *Leader) supervise() {
 			l.cfg.Sandbox.CheckImage(l.ctx, l.cfg.Store.Releases().Current.ImageDigest)
 		case stats.AppFailures >= giveUpAfter && stats.AppError != nil && time.Since(l.cfg.Memory.gaveUpAt) >= giveUpInterval:
 			// A handover that succeeds may end the context before it returns.
-			if err := l.StepDown(l.ctx, fmt.Errorf("the app keeps failing here: %w", stats.AppError), nil); err != nil && l.ctx.Err() == nil {
+			if err := l.StepDown(l.ctx, l.ctx, fmt.Errorf("the app keeps failing here: %w", stats.AppError), nil); err != nil && l.ctx.Err() == nil {
 				l.cfg.Sandbox.Logger.Info("no other copy can try the app", "error", err)
 			} else {
 				l.cfg.Memory.gaveUpAt = time.Now()

@@ -9,6 +9,9 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
+// graceBytes is what a tenant may add to a disk that is short.
+const graceBytes = 32 << 20
+
 // headrooms are in bytes, and never change.
 type headrooms struct {
 	byTenant map[id.Tenant]int64
@@ -46,7 +49,6 @@ func (n *Node) ShareDisk(members []*Member) {
 
 // stopGrowth makes a short disk look full to each tenant that has added to it since it last had room, as package container does for scratch files.
 func (n *Node) stopGrowth(held map[id.Tenant]int64, next *headrooms) {
-	const graceBytes = 32 << 20
 	kept, freeBytes := n.heldWithRoom, n.FreeBytes()
 	n.heldWithRoom = maps.Clone(held)
 	if kept == nil || freeBytes >= retainedReserveBytes+next.largest {
@@ -58,6 +60,17 @@ func (n *Node) stopGrowth(held map[id.Tenant]int64, next *headrooms) {
 			next.byTenant[tenant] = max(next.byTenant[tenant], freeBytes-diskspace.WriteReserveBytes+graceBytes)
 		}
 	}
+}
+
+// RoomOfTenant returns how much of roomBytes a new copy of a tenant's can count on. A voter's copy
+// has a smaller reserve, and so goes on where [Node.stopGrowth] ends any other.
+func (n *Node) RoomOfTenant(tenant id.Tenant, roomBytes int64, voter bool) int64 {
+	ownBytes := max(0, roomBytes-n.HeadroomOf(tenant))
+	if tenant == "" || voter {
+		return ownBytes
+	}
+	// The copy may itself add an eighth of its size to what is wanted.
+	return min(ownBytes, diskspace.ForCopy(max(0, roomBytes-n.WantedFreeBytes())*8/9+graceBytes))
 }
 
 // FileHeadroomOf returns how much more than [diskspace.ImageReserveBytes] a tenant's images and scratch

@@ -72,3 +72,27 @@ func TestATenantsImagesAndSmallServicesLeaveALargeNeighbourItsRoom(t *testing.T)
 		t.Error("others' images and scratch files pay for it")
 	}
 }
+
+func TestACopyThatIsPromisedRoomIsNotStoppedForItsTenantsShare(t *testing.T) {
+	const mib = 1 << 20
+	for _, stateBytes := range []int64{16 * mib, 100 * mib, 1000 * mib, 4000 * mib} {
+		promised := 0
+		for freeBytes := diskspace.ForCopy(stateBytes); freeBytes < stateBytes*5/4+1200*mib; freeBytes += 100 * mib {
+			space := &diskWith{freeBytes: freeBytes}
+			node := &Node{Config: Config{Logger: slog.Default(), Disk: space}}
+			m := New(node, catalog.Service{Tenant: "alice"})
+			m.volumeMeasured = true
+			if node.ShareDisk(nil); node.RoomOfTenant("alice", freeBytes, false) < diskspace.ForCopy(stateBytes) {
+				continue
+			}
+			for promised++; m.volumeBytes < stateBytes; m.volumeBytes, space.freeBytes = m.volumeBytes+4*mib, space.freeBytes-4*mib {
+				if node.ShareDisk([]*Member{m}); m.FreeBytes() < diskspace.CopyReserveBytes {
+					t.Fatalf("with %d MiB free, a copy of %d MiB stops after %d", freeBytes/mib, stateBytes/mib, m.volumeBytes/mib)
+				}
+			}
+		}
+		if promised == 0 {
+			t.Errorf("no disk has room for %d MiB", stateBytes/mib)
+		}
+	}
+}

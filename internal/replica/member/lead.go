@@ -32,6 +32,7 @@ type Lead struct {
 func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	if r.term != term {
 		r.term, r.downSince, r.avoidUntil = term, map[id.Node]time.Time{}, map[id.Node]time.Time{}
+		r.outages = map[id.Node]reconcile.Outages{}
 	}
 	n := m.node
 	ctx, cancel := context.WithCancelCause(context.Background())
@@ -40,14 +41,14 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	parts := leader.Parts{Self: n.Self, Group: r.driver, Store: s, Sandbox: m.Sandbox, Space: r.space, Awake: m.awake, Changed: &m.changed}
 	l.Leader = leader.New(ctx, leader.Config{
 		Parts: parts, Term: term, Flood: &m.flood, Clock: n.Clock, Streams: n.streams, OldestProgram: n.oldestProgram,
-		KeepAwake: func() { m.Use(1) }, RoomForWrite: r.roomForWrite, Imported: r.imported, Memory: &m.leaderMemory,
+		KeepAwake: func() { m.Use(1) }, RoomForWrite: r.roomForWrite, Imported: r.imported, Memory: &m.leaderMemory, Shutdown: n.Shutdown,
 		TakeTurn: func(ctx context.Context) func() { return n.starts.Enter(ctx, m.busyness.Load) },
 		OnOffer:  func(transferee id.Node) { r.offer.Store(&offer{transferee, term + 1}) },
 	})
 	l.Rollout = rollout.New(ctx, rollout.Config{Parts: parts, Leader: l.Leader, Catalog: n.Catalog, Engage: m.Engage, Busy: l.successors.Busy})
 	l.Reconciler = reconcile.New(ctx, reconcile.Config{
 		Parts: parts, Service: m.ID, Site: n.Site, Leader: l.Leader, Catalog: n.Catalog, Peers: n.Peers,
-		Topology: n.topology.Topology, Demand: &m.demand, DownSince: r.downSince, AvoidUntil: r.avoidUntil, Warm: l.successors.Ready,
+		Topology: n.topology.Topology, Demand: &m.demand, DownSince: r.downSince, AvoidUntil: r.avoidUntil, Outages: r.outages, Warm: l.successors.Ready,
 		Spec: m.Spec, PublishRelease: l.Rollout.Publish, Record: m.Record, Logger: m.logger,
 	})
 	r.imported = false
@@ -89,7 +90,7 @@ func (m *Member) StepDown() (handedOver bool) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), stepDownTimeout)
 	defer cancel()
-	err := v.lead.StepDown(ctx, ErrStopping, nil)
+	err := v.lead.Leave(ctx, ErrStopping)
 	if err != nil {
 		m.logger.Warn("stopping without a handover", "error", err)
 	}

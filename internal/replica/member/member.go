@@ -95,6 +95,8 @@ type Member struct {
 	setbacks setbacks
 	// noImage is set while the copy cannot run the current release, and noRoom while the node's disk is below its floor.
 	noImage, noRoom atomic.Pointer[lack]
+	// noMount is set from when a primary's mount has failed until any succeeds.
+	noMount atomic.Pointer[lack]
 	// noHeap is why no run may begin, if so. It and heapBytes are set by [Node.ShareHeap].
 	noHeap    atomic.Pointer[error]
 	heapBytes int64
@@ -134,6 +136,7 @@ func New(node *Node, record catalog.Service) *Member {
 	}
 	m.overload.Usage, m.overload.Report, m.Gateways.Report = m.usage, m.Record, m.Record
 	m.Sandbox = &sandbox.Sandbox{
+		OnMount: func(err error) { m.noteLack(&m.noMount, err) },
 		Service: m.ID, Tenant: record.Tenant, Dir: node.MountsDir(m.ID), Platform: node.Platform, Runtime: node.Runtime, Images: node.Images, Spool: node.Spool,
 		Vault: node.Vault, Peers: node.Peers, ImageSources: m.imageSources, Record: m.Record, Logger: m.logger,
 		ImageHeadroom: func() int64 { return node.FileHeadroomOf(record.Tenant) },

@@ -22,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/inquiry"
+	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/rollout"
@@ -85,6 +86,7 @@ type Node struct {
 	Limits    telemetry.Limits
 	Inquiries *inquiry.Service
 	SetAside  *setaside.Register
+	Shutdown  *leader.Shutdown
 	// DiskIsSlow is for the node's owner to set. Its members are then replaced, where that is possible.
 	DiskIsSlow    atomic.Bool
 	retained      diskspace.RetainedCopies
@@ -110,7 +112,7 @@ func NewNode(cfg Config) (*Node, error) {
 	}
 	cpus := threads.Most()
 	n := &Node{
-		Config: cfg, Logs: Logs{disk: cfg.Disk, clock: cfg.Clock, dir: filepath.Join(cfg.Dir, "log")},
+		Config: cfg, Shutdown: leader.NewShutdown(), Logs: Logs{disk: cfg.Disk, clock: cfg.Clock, dir: filepath.Join(cfg.Dir, "log")},
 		retained: diskspace.RetainedCopies{Disk: cfg.Disk, Dir: filepath.Join(cfg.Dir, "spares")}, // so named in the disk's format
 		opens:    fair.NewPrioritySemaphore(max(4, cpus)), starts: fair.NewPrioritySemaphore(max(2, cpus)), fetches: fair.NewPrioritySemaphore(maxFetches),
 	}

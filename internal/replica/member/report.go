@@ -17,7 +17,7 @@ import (
 // Report describes the member, without waking it or opening its copy.
 func (m *Member) Report() (r status.Report) {
 	r.Service, r.Overload = m.ID, m.overload.Bottleneck()
-	r.Unfit, r.LacksImage = m.whyUnfit(), m.noImage.Load() != nil
+	r.Unfit, r.LacksImage = m.whyUnfit(), m.noImage.Load() != nil || m.noMount.Load() != nil
 	v := m.view.Load()
 	if v.run == nil {
 		if failure := m.failure.Load(); failure != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/reader"
+	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/state/transfer"
 )
@@ -59,6 +60,7 @@ type run struct {
 	imported              bool
 	term                  id.Term
 	downSince, avoidUntil map[id.Node]time.Time
+	outages               map[id.Node]reconcile.Outages
 	// Only Tick uses these.
 	retainedBytes  int64
 	keepsLittleLog bool

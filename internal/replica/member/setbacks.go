@@ -2,12 +2,16 @@ package member
 
 import (
 	"cmp"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
 const (
@@ -78,11 +82,33 @@ func (m *Member) noteLack(of *atomic.Pointer[lack], err error) {
 	}
 }
 
+// retryMount finds out whether a member that could not lead for want of a mount now could.
+func (m *Member) retryMount() {
+	if m.noMount.Load() == nil {
+		return
+	}
+	err := m.WithStore(func(s *store.Store) error {
+		view := s.Volume.View()
+		defer view.Close()
+		mount, err := m.Sandbox.Mount("probe", view, capture.Options{})
+		if err != nil {
+			return err
+		}
+		return mount.Close()
+	})
+	if errors.Is(err, lifecycle.ErrNoCopy) { // A witness needs none.
+		m.noMount.Store(nil)
+	}
+}
+
 // whyUnfit is [status.Report.Unfit].
 func (m *Member) whyUnfit() string {
 	now := m.node.Clock()
 	if l := m.noImage.Load(); l != nil && now-l.since >= oneOutage {
 		return "it cannot run the current release: " + l.err.Error()
+	}
+	if l := m.noMount.Load(); l != nil && now-l.since >= oneOutage {
+		return l.err.Error()
 	}
 	if l := m.noRoom.Load(); l != nil && now-l.since >= mover.ReplaceCopyAfter {
 		return l.err.Error()

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ const (
 	undrainableFor = 30 * time.Second
 )
 
+var errCutOff = errors.New("it reaches sites that this node cannot, and the group needs them")
+
 // Catalog is the node's mirror of the catalog. Its reads never block.
 type Catalog interface {
 	Service(name string) (catalog.Service, bool)
@@ -74,8 +77,9 @@ type Config struct {
 	Peers    *peer.Mesh
 	Topology func(context.Context) telemetry.Topology
 	Demand   *Demand
-	// DownSince and AvoidUntil are the [Surveyor]'s.
+	// DownSince, AvoidUntil and Outages are the [Surveyor]'s.
 	DownSince, AvoidUntil map[id.Node]time.Time
+	Outages               map[id.Node]Outages
 	// Warm is [Facts.Warm].
 	Warm func(id.Node) bool
 
@@ -95,6 +99,8 @@ type Reconciler struct {
 	permits permits
 	// settled is set while the group needs nothing, and published while the catalog's hints are known to be right.
 	settled, published atomic.Bool
+	// requests counts the operators' that are waiting for their turn.
+	requests atomic.Int32
 	// unfit is [Facts.Unfit].
 	unfit atomic.Pointer[map[id.Node]string]
 
@@ -106,11 +112,13 @@ type Reconciler struct {
 	undrainedAt time.Time
 	// cannotRepair is the mover's last word on that, so that each change is recorded once.
 	cannotRepair bool
+	// shortSince is since when too few sites have been within reach, or when the other copies were last asked about that.
+	shortSince time.Time
 }
 
 // New returns a Reconciler that lasts until ctx ends or the service is deleted. It must then be run.
 func New(ctx context.Context, cfg Config) *Reconciler {
-	r := &Reconciler{cfg: cfg, calls: make(chan func()), surveyor: Surveyor{DownSince: cfg.DownSince, AvoidUntil: cfg.AvoidUntil}}
+	r := &Reconciler{cfg: cfg, calls: make(chan func()), surveyor: Surveyor{DownSince: cfg.DownSince, AvoidUntil: cfg.AvoidUntil, Outages: cfg.Outages}}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.permits = permits{cfg: &r.cfg, held: map[id.Node]heldPermit{}}
 	r.unfit.Store(new(map[id.Node]string))
@@ -212,25 +220,28 @@ func (r *Reconciler) betweenSteps(ctx context.Context, f func(context.Context) e
 }
 
 func (r *Reconciler) step() (mover.Action, error) {
+	if errors.Is(r.cfg.Space.ForWrite(0), diskspace.ErrDiskFull) && r.leaveFullDisk() == nil {
+		return mover.Wait, nil
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
 	defer cancel()
-	if errors.Is(r.cfg.Space.ForWrite(0), diskspace.ErrDiskFull) {
-		hasSpace := func(node id.Node) bool { return r.ask(ctx, node).FreeBytes >= 2*diskspace.WriteReserveBytes }
-		if r.cfg.Leader.StepDown(ctx, diskspace.ErrDiskFull, hasSpace) == nil {
-			return mover.Wait, nil
-		}
-	}
 	// Nodes are asked about themselves only when it matters, and an answer may change the step.
 	for {
 		g := r.survey()
 		if !r.cfg.Group.Status().Established {
 			return mover.Wait, nil // a step that was chosen before the members have answered would hold up a better one
 		}
+		if r.relocate(ctx) {
+			continue
+		}
 		step := mover.Next(g)
 		r.settled.Store(mover.CanRest(g) && (!r.automatic() || r.plannerIdle(g)))
 		node, ok := r.surveyor.ToAsk(time.Now(), g, step, r.cfg.Peers.Alive)
 		if !ok || ctx.Err() != nil {
 			r.extendLog(ctx, g)
+			if r.leaveIfCutOff(ctx, g) {
+				return mover.Wait, nil
+			}
 			began := time.Now()
 			err := r.take(ctx, step)
 			if err != nil {
@@ -239,6 +250,82 @@ func (r *Reconciler) step() (mover.Action, error) {
 			return step.Action, err
 		}
 		r.ask(ctx, node)
+	}
+}
+
+// relocate reports whether it has told the group of a member whose node has moved. One that has moved to another member's site is replaced instead.
+func (r *Reconciler) relocate(ctx context.Context) bool {
+	members, nodes := r.cfg.Group.Status().Members, r.cfg.Catalog.Nodes()
+	for _, m := range members {
+		site := PresentSite(nodes, m)
+		if site == m.Site {
+			continue
+		}
+		taken := slices.ContainsFunc(members, func(o driver.MemberStatus) bool {
+			return o.Node != m.Node && (o.Site == site || PresentSite(nodes, o) == site)
+		})
+		if !taken && r.cfg.Group.Relocate(ctx, m.Node, site) == nil {
+			r.cfg.Record("relocated", fmt.Sprintf("%s has moved from %s to %s", m.Node, m.Site, site))
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Reconciler) leaveFullDisk() error {
+	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
+	defer cancel()
+	hasSpace := map[id.Node]bool{}
+	for _, m := range r.cfg.Group.Status().Members {
+		if m.Node != r.cfg.Self && m.Voter && m.Up && m.HasCopy {
+			report := r.ask(ctx, m.Node)
+			hasSpace[m.Node] = report.FreeBytes >= 2*diskspace.WriteReserveBytes && !report.LacksImage
+		}
+	}
+	return r.handOver("", func(patience context.Context) error {
+		return r.cfg.Leader.StepDown(ctx, patience, diskspace.ErrDiskFull, func(node id.Node) bool { return hasSpace[node] })
+	})
+}
+
+// leaveIfCutOff hands over if this node has long reached too few sites for the group's voters, and another copy reaches enough.
+func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left bool) {
+	short := !g.Redundant() && !g.HasSitesEnough(func(n mover.Node) bool { return n.Name == g.Primary || r.cfg.Peers.Alive(n.Name) })
+	if !short || r.shortSince.IsZero() {
+		r.shortSince = time.Now()
+	}
+	if time.Since(r.shortSince) < mover.ReplaceCopyAfter || g.DataAtRisk != "" {
+		return false
+	}
+	r.shortSince = time.Now()
+	reachesEnough := map[id.Node]bool{}
+	for _, other := range g.Nodes {
+		if other.Name != g.Primary && other.Voter && other.HasCopy && other.Down == 0 && !other.Draining {
+			report := r.ask(ctx, other.Name)
+			reachesEnough[other.Name] = !report.LacksImage &&
+				g.HasSitesEnough(func(n mover.Node) bool { return n.Name == other.Name || slices.Contains(report.Alive, n.Name) })
+		}
+	}
+	return r.handOver("", func(patience context.Context) error {
+		return r.cfg.Leader.StepDown(ctx, patience, errCutOff, func(node id.Node) bool { return reachesEnough[node] })
+	}) == nil
+}
+
+// handOver runs a handover, which may wait for minutes for a client's long write. That wait
+// gives way to a repair or an operator's request, and the handover begins again afterwards (I11).
+func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) error) error {
+	patience, giveWay := context.WithCancel(r.ctx)
+	defer giveWay()
+	done := make(chan error)
+	go func() { done <- run(patience) }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(asleepPoll):
+		}
+		if p := r.cfg.Leader.Primary(); p != nil && p.Stats().LongWrites > 0 && (r.requests.Load() > 0 || r.survey().Interrupts(to)) {
+			giveWay()
+		}
 	}
 }
 
@@ -298,7 +385,10 @@ func (r *Reconciler) take(ctx context.Context, step mover.Step) error {
 		r.surveyor.Removing(time.Now(), step.Node, r.cfg.Peers.Alive(node))
 		kind, did, err = "removed", "removed "+string(node), group.Remove(ctx, node)
 	case mover.HandOver:
-		err = r.cfg.Leader.HandOver(ctx, node, driver.Swap{In: step.In, Out: step.Out}, step.Reason, leader.DrainTimeouts[r.undrained])
+		drainTimeout := leader.DrainTimeouts[r.undrained]
+		err = r.handOver(node, func(patience context.Context) error {
+			return r.cfg.Leader.HandOver(ctx, patience, node, driver.Swap{In: step.In, Out: step.Out}, step.Reason, drainTimeout)
+		})
 		if errors.Is(err, leader.ErrUndrained) {
 			r.undrained, r.undrainedAt = r.undrained+1, time.Now()
 		}
@@ -319,6 +409,8 @@ func (r *Reconciler) Request(ctx context.Context, request mover.Request) (reply 
 	if spec := r.cfg.Spec(); !spec.AllowsSite(request.Site) {
 		return operator.PlanReply{Refusal: fmt.Sprintf("%s is not among the sites that the spec allows, %v", request.Site, spec.Sites)}, nil
 	}
+	r.requests.Add(1)
+	defer r.requests.Add(-1)
 	err = r.betweenSteps(ctx, func(ctx context.Context) (refusal error) {
 		r.undrained = 0
 		r.surveyor.Forget()

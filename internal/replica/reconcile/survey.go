@@ -25,7 +25,7 @@ const (
 	avoidFor = time.Minute
 	// avoidUnfitFor replaces that for one whose member was unfit, which took longer to find out.
 	avoidUnfitFor = 10 * time.Minute
-	// A member is unfit after maxCrashes, each within steadyAfter of the last. Its own count does not outlast its process.
+	// A member is unfit after maxCrashes, each within steadyAfter of the last, or as many outages. Its own count does not outlast its process.
 	maxCrashes, steadyAfter = 5, 30 * time.Second
 )
 
@@ -61,6 +61,8 @@ type Surveyor struct {
 	DownSince map[id.Node]time.Time
 	// AvoidUntil should last as long, or else a node whose member was unfit would be given another at the next waking.
 	AvoidUntil map[id.Node]time.Time
+	// Outages should last as long too.
+	Outages map[id.Node]Outages
 
 	laggingSince    map[id.Node]time.Time
 	crashes         map[id.Node]crashes
@@ -97,6 +99,36 @@ func (s *Surveyor) keepsCrashing(now time.Time, m driver.MemberStatus) bool {
 	c.member = m.ID
 	s.crashes[m.Node] = c
 	return c.count >= maxCrashes
+}
+
+// Outages counts the times in a row that a node has soon been unreachable again.
+type Outages struct {
+	count int
+	// down says how it was last seen, which it has been since then. counted is set once that is an outage.
+	down, counted bool
+	since         time.Time
+}
+
+// comesAndGoes reports whether a node is lost again and again, each time too briefly to be replaced for good.
+func (s *Surveyor) comesAndGoes(now time.Time, node id.Node, alive bool) bool {
+	o, known := s.Outages[node]
+	if alive && !known {
+		return false
+	}
+	if !o.down && now.Sub(o.since) >= steadyAfter {
+		o.count = 0
+	}
+	if o.down == alive {
+		o.down, o.counted, o.since = !alive, false, now
+	}
+	if o.down && !o.counted && now.Sub(o.since) >= mover.ReplaceNearVoterAfter {
+		o.count, o.counted = o.count+1, true
+	}
+	if s.Outages == nil {
+		s.Outages = map[id.Node]Outages{}
+	}
+	s.Outages[node] = o
+	return o.count >= maxCrashes
 }
 
 type datedReport struct {
@@ -160,9 +192,11 @@ func (s *Surveyor) nodes(now time.Time, f Facts) (nodes []mover.Node) {
 // doing what it can until another has taken its place, and none gives up a copy that the group needs.
 func (s *Surveyor) markUnfit(now time.Time, f Facts, nodes []mover.Node) {
 	lagging := s.holdingTheLogBack(now, f)
+	flapping := 0
 	for i, m := range f.Members {
 		n := &nodes[i]
 		site := PresentSite(f.Nodes, m)
+		flaps := m.Node != f.Self && s.comesAndGoes(now, m.Node, f.Peers.Alive(m.Node))
 		switch {
 		case s.keepsCrashing(now, m):
 			n.Unfit = "it keeps crashing"
@@ -170,6 +204,8 @@ func (s *Surveyor) markUnfit(now time.Time, f Facts, nodes []mover.Node) {
 			n.Unfit = fmt.Sprintf("it has moved to %s, where there is another member", site)
 		case slices.Contains(lagging, m.Node):
 			n.Unfit = "it does not keep up with the log, which is filling"
+		case flaps && flapping < max(f.Spec.F, 1): // If more seem to, the fault may be here.
+			n.Unfit, flapping = "it keeps becoming unreachable", flapping+1
 		default:
 			n.Unfit = f.Unfit[m.Node]
 		}
@@ -177,7 +213,7 @@ func (s *Surveyor) markUnfit(now time.Time, f Facts, nodes []mover.Node) {
 	}
 }
 
-// PresentSite returns where a member's node is now. The group goes by where it was when it joined.
+// PresentSite returns where a member's node is now. The group goes by where it was when it joined, until it is told.
 func PresentSite(nodes []catalog.Node, m driver.MemberStatus) id.Site {
 	if i := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == m.Node }); i >= 0 {
 		return nodes[i].Site
@@ -301,4 +337,5 @@ func (s *Surveyor) Failed(now time.Time, step mover.Step, took time.Duration) {
 func (s *Surveyor) Forget() {
 	s.reports, s.crashes = nil, nil
 	clear(s.AvoidUntil)
+	clear(s.Outages)
 }

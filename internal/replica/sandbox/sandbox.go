@@ -42,6 +42,9 @@ const (
 	Rehearsal = "rehearsal"
 )
 
+// ErrNoMount is wrapped by the failure to make a mount, which is the node's and not the app's.
+var ErrNoMount = errors.New("the state cannot be mounted")
+
 // ErrorLines is how much of an app's output goes with the report of its failure.
 const ErrorLines = 20
 
@@ -111,8 +114,10 @@ type Sandbox struct {
 	ImageHeadroom func() int64
 	// Creating reports whether the service's first deploy is under way.
 	Creating func() bool
-	Record   func(kind, message string)
-	Logger   *slog.Logger
+	// OnMount, if set, is told the outcome of each try at a mount, other than a rehearsal's.
+	OnMount func(error)
+	Record  func(kind, message string)
+	Logger  *slog.Logger
 
 	// Output holds what the service's containers have printed lately.
 	Output app.Output
@@ -125,7 +130,14 @@ type Sandbox struct {
 // Mount mounts a view for a kind of container.
 func (s *Sandbox) Mount(kind string, view *volume.View, options capture.Options) (Mount, error) {
 	options.Logger = s.Logger
-	return s.Platform.Mount(filepath.Join(s.Dir, kind), view, options)
+	mount, err := s.Platform.Mount(filepath.Join(s.Dir, kind), view, options)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrNoMount, err)
+	}
+	if s.OnMount != nil && kind != Rehearsal {
+		s.OnMount(err)
+	}
+	return mount, err
 }
 
 // BareLauncher returns a launcher that still lacks the release's image and secrets.

@@ -1,0 +1,160 @@
+package inprocess
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// polled is a service at a, where a poll on a write route may take an hour.
+type polled struct {
+	*cluster
+	spec                     spec.Spec
+	primary, backup, witness *machine
+}
+
+func newPolled(t *testing.T, more string) *polled {
+	text := strings.NewReplacer("sleep: 3s", "sleep: never", `"GET /"`, `"GET /stalls"`).Replace(marketSpec) + "limits: {request_timeout: 1h}\n" + more
+	c := &polled{cluster: newCluster(t, 1, 4), spec: testkit.Must(spec.Parse("market.yaml", []byte(text)))}
+	c.create(c.spec)
+	c.primary = c.awaitRedundant()
+	for _, m := range c.awaitRedundantAt(c.primary).Members {
+		if m.Role == status.RoleBackup {
+			c.backup = c.machines[m.Node[0]-'a']
+		} else if m.Role == status.RoleWitness {
+			c.witness = c.machines[m.Node[0]-'a']
+		}
+	}
+	return c
+}
+
+// poll returns once the primary has taken it for a long write.
+func (c *polled) poll(length time.Duration) {
+	request := testkit.Must(http.NewRequestWithContext(c.t.Context(), http.MethodGet, fmt.Sprintf("http://%s%s?%v", c.backup.Gateway, pollPath, length), nil))
+	request.Host = serviceName
+	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
+		return port{c.net, "", c.t.Context()}.Dial(ctx, addr)
+	}
+	client := &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
+	c.processes.Go(func() {
+		if answer, err := client.Do(request); err == nil {
+			_ = answer.Body.Close()
+		}
+	})
+	time.Sleep(3 * time.Second)
+}
+
+func (c *polled) beginMove() {
+	from := c.backup.operator
+	c.processes.Go(func() {
+		_ = from.Change(c.t.Context(), serviceName, mover.Request{Verb: mover.MovePrimary, Site: c.backup.Site}, func(operator.Progress) {})
+	})
+	testkit.Polling{Every: time.Second, For: patience}.Await(c.t, "the handover", func() bool { return c.count("handover-started") > 0 })
+}
+
+// shutDown does to the primary what package node does, and returns how long that took.
+func (c *polled) shutDown() time.Duration {
+	began := time.Now()
+	c.primary.host.StepDown()
+	time.Sleep(10 * time.Second) // for requests in flight
+	c.primary.host.StepDown()
+	c.primary.stop()
+	<-c.primary.stopped
+	return time.Since(began)
+}
+
+func TestARepairDoesNotWaitBehindAMoveThatALongWriteDelays(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, "")
+		c.poll(time.Minute)
+		c.beginMove()
+		c.powerOff(c.witness)
+		time.Sleep(20 * time.Second)
+		if s := testkit.Must(c.primary.operator.Status(t.Context(), serviceName)); !s.Redundant || s.Primary.Node != c.primary.Name {
+			t.Errorf("20 s after the witness was lost, and before the write has ended: %+v", s)
+		}
+		c.await("the move", func(s status.Service) bool { return s.Primary.Node == c.backup.Name })
+	})
+}
+
+func TestAMoveThatALongWriteDelaysCanBeCalledOff(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, "")
+		c.poll(30 * time.Second)
+		c.beginMove()
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		testkit.Check(t, c.primary.operator.Change(ctx, serviceName, mover.Request{Verb: mover.MovePrimary, Site: c.primary.Site}, func(operator.Progress) {}))
+		time.Sleep(35 * time.Second)
+		if c.awaitRedundant() != c.primary {
+			t.Error("the primary has moved all the same")
+		}
+	})
+}
+
+func TestAShutdownGivesAnAppItsGraceThoughALongWriteGoesOn(t *testing.T) {
+	for _, during := range []string{"nothing", "a move", "a deploy"} {
+		t.Run(during, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newPolled(t, "stop_grace: 5s\n")
+				c.poll(3 * time.Minute)
+				switch next := c.spec; during {
+				case "a move":
+					c.beginMove()
+				case "a deploy":
+					next.Env = map[string]string{"NUMBER": "2"}
+					request := release.Request{ID: "second", Code: &release.Code{Spec: next, ImageDigest: "sha256:0"}, Unrehearsed: true}
+					c.processes.Go(func() { _, _ = c.backup.operator.Deploy(t.Context(), serviceName, request, func(operator.Progress) {}) })
+					time.Sleep(5 * time.Second)
+				}
+				if took, graces := c.shutDown(), c.primary.platform.graces.Load(); took > 2*time.Minute || graces != 1 {
+					t.Errorf("the shutdown took %v, and the app was given %d graces", took, graces)
+				}
+				c.boot(c.primary)
+				c.await("the service", func(s status.Service) bool {
+					return s.Redundant && s.Problem == "" && (s.Release == 2 || during != "a deploy")
+				})
+			})
+		})
+	}
+}
+
+// Each handover fails once the app has stopped, because the backup is then cut off for a moment.
+func TestAShutdownEndsBeforeItsUnitKillsIt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, fmt.Sprintf("stop_grace: %v\n", spec.MaxStopGrace))
+		c.poll(50 * time.Second)
+		graces := &c.primary.platform.graces
+		c.processes.Go(func() {
+			for seen := int32(0); t.Context().Err() == nil; time.Sleep(time.Second) {
+				if graces.Load() > seen {
+					seen++
+					time.Sleep(spec.MaxStopGrace - 2*time.Second)
+					c.isolate(c.backup, true)
+					time.Sleep(2500 * time.Millisecond)
+					c.isolate(c.backup, false)
+				}
+			}
+		})
+		took := c.shutDown()
+		took += time.Duration(graces.Load()) * spec.MaxStopGrace // which sidecars could have added
+		unit := regexp.MustCompile(`TimeoutStopSec=(\d+)`).FindSubmatch(testkit.Must(os.ReadFile("../../packaging/systemd/driftwell-node.service")))
+		if allowed := time.Duration(testkit.Must(strconv.Atoi(string(unit[1])))) * time.Second; took > allowed || graces.Load() > 2 {
+			t.Errorf("the shutdown could take %v with its %d graces, and the unit allows %v", took, graces.Load(), allowed)
+		}
+	})
+}
