@@ -107,9 +107,10 @@ func (m *Memory) moved(now time.Time, from, to id.Site) {
 
 // noteSwing is told of a wish to move. One that would take the primary back, when it has only just
 // come, shows a swing too fast to follow. No further moves are needed to learn that.
+// But a planner that is patient already moves late, and so makes a slower swing look like that.
 func (m *Memory) noteSwing(s *survey, to int) {
 	from, known := s.Network.index[m.MovedFrom]
-	if known && s.Now.Sub(m.LastMove) < shortestStay && s.Network.rtt[to][from] < s.Network.rtt[to][s.primary] {
+	if known && m.patience(s.Now) == 0 && s.Now.Sub(m.LastMove) < shortestStay && s.Network.rtt[to][from] < s.Network.rtt[to][s.primary] {
 		m.MovedFrom, m.Regrets, m.Regretted = "", maxRegrets, s.Now
 	}
 }
