@@ -9,7 +9,7 @@ Taking a failed read for damage was rejected: a disk that is away for a moment w
 
 **Cost.** The leader of a service that is awake asks each member for a report every 5 s.
 
-**Tests.** `TestACopyWithAnUnreadableSectorIsRebuiltOrReplaced`, `TestAVerySlowDiskIsReplaced`, `TestTheScrubReportsALogThatCannotBeRead`, `TestACopyThatHoldsTheLogBackIsReplaced`, `TestAMemberWhoseNodeKeepsCrashingIsReplaced`, `TestAServiceOutlivesFaultsThatAreNeverMended`.
+**Tests.** `TestACopyWithAnUnreadableSectorIsRebuiltOrReplaced`, `TestAVerySlowDiskIsReplaced`, `TestTheScrubReportsALogThatCannotBeRead`, `TestTheScrubOfALogReportsAReadThatFails`, `TestACopyThatHoldsTheLogBackIsReplaced`, `TestAMemberWhoseNodeKeepsCrashingIsReplaced`, `TestAServiceOutlivesFaultsThatAreNeverMended`.
 
 **Review.** An independent review made every disk slow, which moves nothing (`TestAServiceStaysWhereItIsWhileEveryDiskIsSlow`). It found that a sleeping service kept an unfit member, and forgot between wakings which nodes to avoid.
 Its leader now asks the members at each scrub, which is at most every 15 s, and remembers for its whole term (`TestTheUnfitMemberOfASleepingServiceIsReplaced`).

@@ -8,4 +8,4 @@
 
 **Cost.** On such a disk, a tenant's copy of over 32 MiB goes only to a voter.
 
-**Tests.** `TestACopyThatIsPromisedRoomIsNotStoppedForItsTenantsShare`, `TestANodeDeclinesMembersNearTheMemoryLimitOfItsControlGroup`.
+**Tests.** `TestACopyThatIsPromisedRoomIsNotStoppedForItsTenantsShare`, `TestThePlannerHearsThatANodeHasNoRoomForItsService`, `TestANodeDeclinesMembersNearTheMemoryLimitOfItsControlGroup`.

@@ -8,4 +8,4 @@
 
 **Cost.** A change that has timed out is tried again after 10 s, and not after one.
 
-**Tests.** `TestALostCopyIsReplacedWhileARemovalWaitsForTheCatalog`, `TestARefusedStepDoesNotHoldUpARepair`, `TestAGroupReplacesMembersThatNeverReturn`, `TestARepairPassesOverANodeThatCannotStoreTheImage`.
+**Tests.** `TestALostCopyIsReplacedThoughItsVoteCannotBeTaken`, `TestALostCopyIsReplacedWhileARemovalWaitsForTheCatalog`, `TestARefusedStepDoesNotHoldUpARepair`, `TestAGroupReplacesMembersThatNeverReturn`, `TestARepairPassesOverANodeThatCannotStoreTheImage`.

@@ -179,3 +179,28 @@ func TestAMemberThatCannotMountItsCopyIsNoRedundancyAndGivesWayAgain(t *testing.
 		}
 	})
 }
+
+// Without the catalog a group replaces only f voters. So the second that is lost keeps its vote, and each try to take it waits in vain.
+func TestALostCopyIsReplacedThoughItsVoteCannotBeTaken(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 5, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
+		c.create(awakeSpec(""))
+		c.awaitRedundant()
+		time.Sleep(5 * time.Second)
+		record, _ := c.registry.Service(serviceName)
+		for _, m := range c.machines {
+			m.oldRecord.Store(&record)
+		}
+		c.powerOff(witness)
+		time.Sleep(15 * time.Second)
+		c.powerOff(backup)
+		time.Sleep(2 * time.Minute)
+		if s := testkit.Must(primary.operator.Status(t.Context(), serviceName)); !s.Member(backup.Name).Voter {
+			t.Fatalf("no step is held up, since the backup has lost its vote: %+v", s)
+		}
+		if copies, _ := c.liveCopies(primary); copies < 2 {
+			t.Errorf("two minutes after the backup was lost there is %d copy", copies)
+		}
+	})
+}

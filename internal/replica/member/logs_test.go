@@ -47,3 +47,22 @@ func TestARecoveryGetsAllOfALogWhicheverFileWasUnreadable(t *testing.T) {
 		})
 	}
 }
+
+// The node's log looks for bad sectors too, so only here does it show that a member's own scrub does.
+func TestTheScrubOfALogReportsAReadThatFails(t *testing.T) {
+	d := crashdisk.New(1)
+	w := testkit.Must(wal.Open(d, "log", wal.Options{}))
+	testkit.Check(t, w.Log("one").Append([]wal.Entry{{Index: 1, Term: 1, Data: make([]byte, 2<<10)}}))
+	testkit.Check(t, w.Close())
+	w = testkit.Must(wal.Open(d, "log", wal.Options{}))
+	defer func() { _ = w.Close() }() // its disk has failed
+	d.SetFault(func(op crashdisk.Op, _ string) error {
+		if op == crashdisk.Read {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if scrubLog(t.Context(), w.Log("one")) == nil {
+		t.Error("the scrub finds nothing wrong")
+	}
+}

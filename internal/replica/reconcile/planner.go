@@ -171,16 +171,18 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 		s.Streams = p.Streams()
 	}
 	for _, n := range g.Nodes {
-		free, known := topology.Free[n.Name]
-		full := known && free.DiskBytes < 2*diskspace.WriteReserveBytes
-		if n.NoRoom { // The node has said so of this service, whose tenant may not have all that is free.
-			free.DiskBytes = 0
-		}
-		s.Nodes = append(s.Nodes, placement.Node{
-			Name: n.Name, Site: n.Site, Holds: holding(n, stateBytes), Usable: n.Down == 0 && !n.Draining && !full, Free: free,
-		})
+		s.Nodes = append(s.Nodes, forPlanner(n, topology, stateBytes))
 	}
 	return s
+}
+
+func forPlanner(n mover.Node, topology telemetry.Topology, stateBytes int64) placement.Node {
+	free, known := topology.Free[n.Name]
+	full := known && free.DiskBytes < 2*diskspace.WriteReserveBytes
+	if n.NoRoom { // The node has said so of this service, whose tenant may not have all that is free.
+		free.DiskBytes = 0
+	}
+	return placement.Node{Name: n.Name, Site: n.Site, Holds: holding(n, stateBytes), Usable: n.Down == 0 && !n.Draining && !full, Free: free}
 }
 
 func holding(n mover.Node, stateBytes int64) placement.Holding {
