@@ -9,7 +9,7 @@ unfit at once. A real leader would then avoid it for ten minutes. The simulation
 
 **Cost.** After such a request, a member that keeps crashing has five more crashes before it is replaced.
 
-**Tests.** `TestTheSeedsThatOnceFailed`.
+**Tests.** `TestAnOperatorsRequestForgivesAMembersCrashes`, `TestTheSeedsThatOnceFailed`.
 
 **A sibling.** `TestFormerMembersDoNotReviveTheGroup` once waited ten minutes for a drain. The leader had added and removed witnesses at two equally distant sites three times each, counted their new IDs
 as crashes, and avoided both. A member that is removed only because it is not needed now loses its count: `TestAWitnessThatIsRemovedAndAddedAgainHasNotCrashed`.

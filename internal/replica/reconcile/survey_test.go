@@ -89,3 +89,16 @@ func TestAWitnessThatIsRemovedAndAddedAgainHasNotCrashed(t *testing.T) {
 		s.Removing(now, witness, true)
 	}
 }
+
+func TestAnOperatorsRequestForgivesAMembersCrashes(t *testing.T) {
+	f := Facts{Self: "a", Spec: &spec.Spec{F: 1, Copies: 5}, Revoked: func(id.Node) bool { return false }, Peers: allAlive{}}
+	f.Members = []driver.MemberStatus{{Member: group.Member{Node: "b", Site: "b", Kind: driver.Witness}, Up: true}}
+	s, now := Surveyor{DownSince: map[id.Node]time.Time{}}, time.Now()
+	for s.Survey(now, f).Nodes[0].Unfit == "" && f.Members[0].ID < 2*maxCrashes {
+		f.Members[0].ID++
+	}
+	s.Forget()
+	if f.Members[0].ID++; s.Survey(now, f).Nodes[0].Unfit != "" {
+		t.Error("it is still unfit")
+	}
+}
