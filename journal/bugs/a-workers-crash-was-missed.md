@@ -8,6 +8,6 @@
 given such an answer, and otherwise once a second. The old watch stands in where the kernel has no tracepoints, which the node's log then says, and lists the processes under its lock.
 Task statistics and the process connector would not do, since the kernel keeps both from a node that has a pid namespace of its own.
 
-**Cost.** A descriptor for each container, and a kernel object for each of its threads. What that adds to a fork or a switch of threads was not timed.
+**Cost.** A descriptor for each container, and a kernel object for each of its threads. A container's start takes 0.3 ms longer. A shell's fork, exit and wait took about 0.4 ms in place of 0.3, in three runs each on a busy machine. A switch of threads was not timed.
 
 **Tests.** `TestTheCrashOfAProcessThatWasNeverSeenIsCounted`, `TestAProcessThatIsSlowToDieIsOneCrash`, `TestACrashBeforeARequestDoesNotSpoilItsAnswer`.

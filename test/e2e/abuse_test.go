@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/rig"
@@ -39,6 +40,7 @@ func TestInputThatCostsMoreThanItsSizeIsRefusedAndTheNeighboursGoOn(t *testing.T
 		t.Helper()
 		var packed bytes.Buffer
 		request := admin.Deployment{Spec: "name: costly\nimage: x\nport: 80\nstate: /data\n" + more, Primary: "london", Restore: restore && state != nil}
+		request.Sources.Incarnations = []id.Incarnation{1}
 		request.ImageDigest = testkit.Must(image.Pack(t.Context(), imageWith(s.Cluster, nil, layer...), nil, &packed))
 		img := io.NewSectionReader(bytes.NewReader(packed.Bytes()), 0, int64(packed.Len()))
 		var stream io.Reader
