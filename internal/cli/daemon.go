@@ -23,6 +23,7 @@ import (
 	"github.com/driftwell/driftwell/internal/node/datadir"
 	"github.com/driftwell/driftwell/internal/node/logqueue"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/threads"
 )
 
@@ -208,6 +209,10 @@ func newCatalogCommand() *cobra.Command {
 	flags.StringVar(&config.Listen, "listen", "0.0.0.0:"+catalogPort, "the `address` on which to listen for nodes")
 	flags.StringVar(&config.Peer, "peer", "0.0.0.0:"+catalogPeerPort, "the `address` on which to listen for other members")
 	flags.StringToStringVar(&config.Cluster, "cluster", nil, "every member, as `NAME=ADDRESS,...`, with the address at which the others reach it")
+	flags.Func("quota", "the largest `size` of etcd's file (default 2GiB)", func(text string) (err error) {
+		config.QuotaBytes, err = spec.ParseSize(text)
+		return err
+	})
 	flags.StringSliceVar(&config.EnterThrough, "enter-through", nil, "to replace a lost member or add one, the `addresses` at which the others listen for nodes")
 	log.register(cmd)
 	requireFlags(cmd, "cluster")

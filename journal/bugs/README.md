@@ -123,3 +123,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A copy that could not be mounted passed for sound](a-copy-that-could-not-be-mounted-passed-for-sound.md)
 - [A member stayed at the site that its node had left](a-member-stayed-at-the-site-that-its-node-had-left.md)
 - [A group kept more copies than its spec allows](a-group-kept-more-copies-than-its-spec-allows.md)
+- [A full catalog could not be read, and seemed to be down](a-full-catalog-could-not-be-read.md)

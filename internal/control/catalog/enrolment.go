@@ -112,7 +112,10 @@ func (c *Catalog) enforceRevocations(s *session) {
 			err = c.publishRevocations(ctx, s.client)
 			cancel()
 		}
-		if err != nil {
+		if isFull(err) {
+			notify.Sleep(s.ctx, fullPause)
+			continue
+		} else if err != nil {
 			s.end(err)
 		}
 		notify.Await(s.ctx, came)

@@ -41,9 +41,20 @@ const (
 	// maxProbesPerSecond is for all of a cluster's nodes together.
 	maxProbesPerSecond = 100
 	reconnectPause     = 200 * time.Millisecond
+	// fullPause is how often a write is tried again while etcd has no room.
+	fullPause = time.Second
 )
 
 var errConnectionLost = errors.New("the connection was lost")
+
+// errFull is an [ErrUnavailable] from an etcd that answers, and has no room.
+type errFull struct{}
+
+func (errFull) Error() string {
+	return "the catalog is full, and takes no changes; an operator must restart its members, one at a time, with a larger --quota"
+}
+
+func (errFull) Is(target error) bool { return target == ErrUnavailable }
 
 // session is a connection to one etcd member that was in a quorum.
 //
@@ -193,6 +204,7 @@ func (c *Catalog) mirror(s *session) error {
 	s.began = time.Now()
 	c.session.Store(s)
 	c.connected.Broadcast()
+	probing.Go(func() { c.keepPaying(s) })
 	c.config.Logger.Info("following the catalog", "endpoint", s.client.Endpoints()[0])
 	watch := s.client.Watch(clientv3.WithRequireLeader(s.ctx), recordsPrefix, clientv3.WithPrefix(), clientv3.WithRev(c.reached.revision+1), clientv3.WithFilterDelete())
 	for changes := range watch {
@@ -259,14 +271,9 @@ func (b bookmark) holdsAt(ctx context.Context, kv clientv3.KV) (bool, error) {
 func (c *Catalog) load(s *session) error {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
-	err := updateNode(ctx, s.client, c.config.Self.Name, func(n *Node) error {
-		known, _ := c.Node(c.config.Self.Name)
-		marked := cmp.Or(*n, known).withDrainOf(known)
-		*n = c.config.Self
-		n.Draining, n.Drains = marked.Draining, marked.Drains
-		return nil
-	})
-	if err != nil {
+	if listed, err := c.register(ctx, s); listed && isFull(err) {
+		c.owe(owedRegistration)
+	} else if err != nil {
 		return err
 	}
 	if holds, err := c.reached.holdsAt(ctx, s.client); err != nil {
@@ -278,6 +285,7 @@ func (c *Catalog) load(s *session) error {
 	var read bookmark
 	lacking := c.snapshot()
 	for from, more := recordsPrefix, true; more; {
+		var err error
 		if from, more, err = c.loadPage(s, from, &read, lacking); err != nil {
 			return err
 		}
@@ -296,6 +304,23 @@ func (c *Catalog) load(s *session) error {
 	c.setLoaded()
 	return nil
 }
+
+// register also reports whether etcd had any record of this node.
+func (c *Catalog) register(ctx context.Context, s *session) (listed bool, err error) {
+	err = updateNode(ctx, s.client, c.config.Self.Name, func(n *Node) error {
+		listed = n.Name != ""
+		known, _ := c.Node(c.config.Self.Name)
+		marked := cmp.Or(*n, known).withDrainOf(known)
+		*n = c.config.Self
+		n.Draining, n.Drains = marked.Draining, marked.Drains
+		return nil
+	})
+	return listed, err
+}
+
+// isFull reports whether etcd refused a write for want of room. That never ends a session,
+// since etcd still answers reads, and a group that has restarted waits for one.
+func isFull(err error) bool { return errors.Is(err, rpctypes.ErrNoSpace) }
 
 // markIfWhole may be called only once all of etcd's records have been read.
 func (c *Catalog) markIfWhole() {
@@ -352,10 +377,10 @@ func (c *Catalog) awaitSession(ctx context.Context) (s *session, err error) {
 func (c *Catalog) do(caller context.Context, op func(context.Context, *clientv3.Client) error) error {
 	ctx, cancel := context.WithTimeout(caller, changeTimeout)
 	defer cancel()
-	for {
+	for failure := ErrUnavailable; ; {
 		s, err := c.awaitSession(ctx)
 		if err != nil {
-			return cmp.Or(caller.Err(), ErrUnavailable)
+			return cmp.Or(caller.Err(), failure)
 		}
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err = op(attempt, s.client)
@@ -363,7 +388,10 @@ func (c *Catalog) do(caller context.Context, op func(context.Context, *clientv3.
 		if err == nil || errors.Is(err, ErrConflict) {
 			return err
 		}
-		if ctx.Err() == nil && !errors.Is(err, errRaced) {
+		if isFull(err) {
+			failure = errFull{}
+			notify.Sleep(ctx, fullPause) // its members may be making room
+		} else if ctx.Err() == nil && !errors.Is(err, errRaced) {
 			c.endSession(s, err)
 		}
 	}

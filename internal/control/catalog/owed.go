@@ -14,6 +14,13 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+// These stand among the keys for other writes that a full etcd has refused. A service's name follows owedLeaderless.
+const (
+	owedRegistration = "registration"
+	owedLeaderless   = "leaderless."
 )
 
 // owed holds the keys of those records, while the mirror may have more than etcd.
@@ -87,15 +94,38 @@ func (c *Catalog) amend(key string, stored []byte) ([]byte, error) {
 	return nil, nil
 }
 
+// payOwed leaves owing what etcd has no room for.
 func (c *Catalog) payOwed(s *session) error {
 	for _, key := range c.owed.list() {
 		c.owed.set(key, false)
-		ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
-		err := compareAndSwap(ctx, s.client, recordsPrefix+key, func(stored []byte) ([]byte, error) { return c.amend(key, stored) })
-		if cancel(); err != nil {
-			c.owe(key)
+		if err := c.pay(s, key); err != nil {
+			if c.owe(key); isFull(err) {
+				return nil
+			}
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *Catalog) pay(s *session, key string) error {
+	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
+	defer cancel()
+	if key == owedRegistration {
+		_, err := c.register(ctx, s)
+		return err
+	}
+	if name, ok := strings.CutPrefix(key, owedLeaderless); ok {
+		return c.writeBackLeaderless(s, recordSet{name: c.record(name)})
+	}
+	return compareAndSwap(ctx, s.client, recordsPrefix+key, func(stored []byte) ([]byte, error) { return c.amend(key, stored) })
+}
+
+// keepPaying pays what is left owing, while a session lasts.
+func (c *Catalog) keepPaying(s *session) {
+	for notify.Sleep(s.ctx, fullPause) {
+		if err := c.payOwed(s); err != nil {
+			s.end(err)
+		}
+	}
 }

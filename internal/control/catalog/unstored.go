@@ -130,7 +130,9 @@ func (c *Catalog) writeBackLeaderless(s *session, lacking recordSet) error {
 			continue
 		}
 		write := change{catalog: c, name: name, key: recordsPrefix + serviceKind + name}
-		if err := write.restore(s, record.service()); err != nil {
+		if err := write.restore(s, record.service()); isFull(err) {
+			c.owe(owedLeaderless + name)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ const (
 // keepSpace gives the catalog its room back. Once its file has reached the quota, etcd
 // refuses all writes until it is told otherwise, however little of that file is in use.
 func (c Config) keepSpace(ctx context.Context, server *etcdserver.EtcdServer) {
-	for notify.Sleep(ctx, alarmPause) {
+	for shrunkAt := int64(0); notify.Sleep(ctx, alarmPause); {
 		var alarms []*etcdserverpb.AlarmMember
 		for _, alarm := range server.Alarms() {
 			if alarm.Alarm == etcdserverpb.AlarmType_NOSPACE {
@@ -30,22 +30,33 @@ func (c Config) keepSpace(ctx context.Context, server *etcdserver.EtcdServer) {
 		if len(alarms) == 0 {
 			continue
 		}
-		before := server.Backend().Size()
-		if err := reclaim(ctx, server, alarms); ctx.Err() == nil {
+		// Shrinking holds up reads, so it is not done again until there is something to gain.
+		before, revision := server.Backend().Size(), server.KV().Rev()
+		err := reclaim(ctx, server, alarms, revision != shrunkAt)
+		switch {
+		case ctx.Err() != nil:
+		case revision == shrunkAt:
+			c.Logger.Error("the catalog is full, and has no history to drop; restart its members with a larger --quota", "bytes", before, "error", err)
+		default:
 			c.Logger.Warn("the catalog was full, so its history has been dropped", "bytes_before", before, "bytes", server.Backend().Size(), "error", err)
+		}
+		if err == nil {
+			shrunkAt = revision
 		}
 		notify.Sleep(ctx, reclaimPause)
 	}
 }
 
 // reclaim clears all members' alarms, since one may be gone. Any that is still full raises its own again.
-func reclaim(ctx context.Context, server *etcdserver.EtcdServer, alarms []*etcdserverpb.AlarmMember) error {
+func reclaim(ctx context.Context, server *etcdserver.EtcdServer, alarms []*etcdserverpb.AlarmMember, shrink bool) error {
 	ctx, cancel := context.WithTimeout(ctx, reclaimTimeout)
 	defer cancel()
-	// This fails if another member has just done it.
-	_, _ = server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: server.KV().Rev(), Physical: true})
-	if err := server.Defragment(); err != nil {
-		return err
+	if shrink {
+		// This fails if another member has just done it.
+		_, _ = server.Compact(ctx, &etcdserverpb.CompactionRequest{Revision: server.KV().Rev(), Physical: true})
+		if err := server.Defragment(); err != nil {
+			return err
+		}
 	}
 	for _, alarm := range alarms {
 		if _, err := server.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm}); err != nil {
