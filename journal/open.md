@@ -25,8 +25,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Recoveries and the catalog
 
-- **A revoked token works after the catalog is restored, at a node that missed the revocation, while no node that knows of it can be reached:** `TestATokenStaysRevokedWhileAllWhoKnowThatAreDown`.
-  [That node sees just what it would see had the token never been revoked](bugs/a-rebuilt-catalog-forgot-who-owns-what.md), so it could only refuse all tenants whenever any node is down.
 - A restore records no sources if both the command and the node that carries it out are of 5eba9b2, and no later upgrade supplies them. No new code runs then, and [an upgraded one of either refuses](bugs/a-restored-service-forgot-its-source.md).
 
 ### Queued writes

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -13,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 )
 
@@ -28,6 +30,9 @@ const (
 // peerTimeout bounds a call to a node that is alive but slow.
 const peerTimeout = 5 * time.Second
 
+// connectPatience allows for a node that has only just started, and is still connecting to its peers.
+const connectPatience = 2 * time.Second
+
 type eventsQuery struct {
 	Service string `json:"service"`
 	Limit   int    `json:"limit"`
@@ -42,7 +47,10 @@ func (s *Server) handlePeers() {
 		return s.self, s.Catalog.Learn(record)
 	})
 	peer.HandleJSON(s.Peers, methodLearnTenant, func(_ context.Context, _ id.Node, record tenant.Tenant) (struct{}, error) {
-		return struct{}{}, s.Catalog.LearnTenant(record)
+		if err := s.Catalog.LearnTenant(record); err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, s.Catalog.Save()
 	})
 	peer.HandleJSON(s.Peers, methodTenant, func(_ context.Context, _ id.Node, name id.Tenant) (tenant.Tenant, error) {
 		record, _ := s.Catalog.Tenant(name) // a tombstone is news too
@@ -79,27 +87,32 @@ func (s *Server) announce(ctx context.Context, record catalog.Service) (aware []
 	return askAll[id.Node](context.WithoutCancel(ctx), s, peerTimeout, methodLearn, record)
 }
 
-// compareTenant learns what the live nodes know of a tenant, until most nodes have said since the catalog last returned.
-// This node may have missed a revocation, and a catalog that has been restored would not tell it.
-func (s *Server) compareTenant(ctx context.Context, name id.Tenant) {
+// compareTenant learns what the live nodes know of a tenant. This node may have missed a revocation, and a catalog that has been
+// restored would not tell it. A revocation succeeds only once most nodes have it, so any half of them include one that does.
+// What they have said holds for as long as the connection to the catalog.
+func (s *Server) compareTenant(ctx context.Context, name id.Tenant) error {
 	isOld := func(n catalog.Node) bool { return !s.Peers.Upgraded() && n.Protocol == 0 } // it would never answer
 	began := time.Now()
 	stored, _ := s.compared.Load(name)
 	last, done := stored.(time.Time)
-	if connected := s.Catalog.ConnectedFor(); connected > 0 && time.Since(last) > connected {
-		done = false
+	if done && time.Since(last) < cmp.Or(s.Catalog.ConnectedFor(), tokenRecheck) || slices.ContainsFunc(s.Catalog.Nodes(), isOld) {
+		return nil
 	}
-	if done || slices.ContainsFunc(s.Catalog.Nodes(), isOld) {
-		return
-	}
-	records := askAll[tenant.Tenant](context.WithoutCancel(ctx), s, peerTimeout, methodTenant, name)
-	for _, record := range records {
-		if known, _ := s.Catalog.Tenant(name); record.Name == name && !known.With(record).Equal(known) {
-			_ = s.Catalog.LearnTenant(record) // its name is a known one
+	for {
+		records := askAll[tenant.Tenant](context.WithoutCancel(ctx), s, peerTimeout, methodTenant, name)
+		for _, record := range records {
+			if known, _ := s.Catalog.Tenant(name); record.Name == name && !known.With(record).Equal(known) {
+				_ = s.Catalog.LearnTenant(record) // its name is a known one
+			}
 		}
-	}
-	if 2*len(records) > len(s.Catalog.Nodes()) {
-		s.compared.Store(name, began)
+		nodes := len(s.Catalog.Nodes())
+		if 2*len(records) >= nodes {
+			s.compared.Store(name, began)
+			return nil
+		}
+		if time.Since(began) > connectPatience || !notify.Sleep(ctx, connectPatience/10) {
+			return errorf(Unavailable, "%s hears only %d of the cluster's %d nodes, so it cannot tell whether the token has been revoked; try again when half of them are up", s.self, len(records), nodes)
+		}
 	}
 }
 

@@ -64,9 +64,12 @@ func (s *Server) serveTenant(w http.ResponseWriter, r *http.Request, handler htt
 		return
 	}
 	defer s.shares.end(token, call)
-	s.compareTenant(r.Context(), callerOf(r.Context()).Tenant)
+	unsure := s.compareTenant(r.Context(), callerOf(r.Context()).Tenant)
 	if _, err := s.Identify(token); err != nil {
 		s.serveStranger(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, Caller{})), handler)
+		return
+	} else if unsure != nil {
+		s.serveStranger(w, r, refuse(unsure))
 		return
 	}
 	ctx, cancel := context.WithCancelCause(r.Context())

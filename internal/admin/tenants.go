@@ -79,7 +79,7 @@ func (s *Server) setTerms(r *http.Request, terms tenant.Terms) (tenant.Tenant, e
 
 func (s *Server) deleteTenant(r *http.Request) (tenant.Tenant, error) {
 	return s.editTenant(r, "tenant-deleted", "closed the account", func(t *tenant.Tenant) error {
-		if !t.Exists {
+		if !t.Exists && len(t.Revoked) == 0 { // or else too few nodes may have heard the first time
 			return unknownTenant(t.Name)
 		}
 		if live, _ := s.holdings(t.Name, ""); live > 0 {
@@ -100,7 +100,11 @@ func (s *Server) createToken(r *http.Request, request TokenRequest) (IssuedToken
 		if !t.Exists {
 			return unknownTenant(t.Name)
 		}
-		t.Tokens = slices.DeleteFunc(slices.Clone(t.Tokens), func(old tenant.Token) bool { return old.Expired(now) || old.ID == token.ID })
+		t.Tokens = slices.DeleteFunc(slices.Clone(t.Tokens), func(old tenant.Token) bool { return old.ID == token.ID })
+		// This node's clock may be ahead, so one that has expired goes only to make room.
+		if i := slices.IndexFunc(t.Tokens, func(old tenant.Token) bool { return old.Expired(now) }); i >= 0 && len(t.Tokens) >= tenant.MaxTokens {
+			t.Tokens = slices.Delete(t.Tokens, i, i+1)
+		}
 		if len(t.Tokens) >= tenant.MaxTokens {
 			return errorf(Conflict, "%s has %d tokens already; revoke one", t.Name, tenant.MaxTokens)
 		}
@@ -115,7 +119,7 @@ func (s *Server) revokeToken(r *http.Request) (tenant.Tenant, error) {
 	revoked := r.PathValue("token")
 	return s.editTenant(r, "token-revoked", "revoked the token "+revoked, func(t *tenant.Tenant) error {
 		kept := slices.DeleteFunc(slices.Clone(t.Tokens), func(token tenant.Token) bool { return token.ID == revoked })
-		if len(kept) == len(t.Tokens) {
+		if len(kept) == len(t.Tokens) && !slices.Contains(t.Revoked, revoked) {
 			return errorf(NotFound, "%s has no token %q; `driftwell token list %[1]s` shows those there are", t.Name, revoked)
 		}
 		t.Tokens = kept
@@ -124,7 +128,7 @@ func (s *Server) revokeToken(r *http.Request) (tenant.Tenant, error) {
 }
 
 // editTenant changes the tenant that a request's path names. When it returns,
-// every live node has the new record.
+// every live node has the new record. What takes tokens away succeeds only once most nodes have it on their disks.
 func (s *Server) editTenant(r *http.Request, kind, deed string, edit func(*tenant.Tenant) error) (tenant.Tenant, error) {
 	name := r.PathValue("tenant")
 	if err := spec.CheckName(name); err != nil {
@@ -135,8 +139,11 @@ func (s *Server) editTenant(r *http.Request, kind, deed string, edit func(*tenan
 	if err != nil {
 		return record, err
 	}
-	askAll[struct{}](ctx, s, peerTimeout, methodLearnTenant, record)
+	told := len(askAll[struct{}](ctx, s, peerTimeout, methodLearnTenant, record))
 	s.Events.Record("", kind, callerOf(ctx).String()+" "+deed+" of "+name)
+	if nodes := len(s.Catalog.Nodes()); r.Method == http.MethodDelete && len(record.Revoked) > 0 && 2*told <= nodes {
+		return tenant.Tenant{}, errorf(Unavailable, "the change is made, but only %d of %d nodes have saved it, so a restore of the catalog could undo it; repeat it when most nodes are up", told, nodes)
+	}
 	return withoutHashes(record), nil
 }
 
@@ -174,7 +181,7 @@ func (c *Client) CreateToken(ctx context.Context, name id.Tenant, request TokenR
 	return issued, credentials.ClientConfig{Endpoints: c.config.Endpoints, CA: c.config.CA, Token: issued.Secret, Revoked: c.trust.Load().revoked}, err
 }
 
-// RevokeToken returns once no live node admits the token of that ID.
+// RevokeToken returns once no live node admits the token of that ID, and most nodes have saved that.
 func (c *Client) RevokeToken(ctx context.Context, name id.Tenant, token string) error {
 	_, err := order[tenant.Tenant](ctx, c, "DELETE", tenantPath(name)+"/tokens/"+url.PathEscape(token), nil)
 	return err

@@ -150,16 +150,16 @@ func TestATokenEndsAtEveryNodeAndEndsItsCalls(t *testing.T) {
 // revokeBehindTheCatalog leaves the cluster as a restore does, if only the first node remembers the revocation and it cannot reach the catalog.
 func (f fixture) revokeBehindTheCatalog() (secret string) {
 	_, token := f.asTenant("alice", tenant.DefaultTerms())
-	f.revokeAtFirstNode()
+	f.revokeAt("a")
 	return token.Secret
 }
 
-func (f fixture) revokeAtFirstNode() {
-	f.Nodes["a"].LoseCatalog()
-	before, _ := f.Nodes["a"].Catalog.Tenant("alice")
+func (f fixture) revokeAt(node id.Node) {
+	f.Nodes[node].LoseCatalog()
+	before, _ := f.Nodes[node].Catalog.Tenant("alice")
 	after := before
 	after.Tokens = nil
-	check(f.t, f.Nodes["a"].Catalog.LearnTenant(after.Succeeding(before)))
+	check(f.t, f.Nodes[node].Catalog.LearnTenant(after.Succeeding(before)))
 }
 
 func TestANodeAsksItsPeersBeforeItBelievesARestoredCatalog(t *testing.T) {
@@ -178,7 +178,7 @@ func TestANodeAsksItsPeersAgainOnceItHasBeenWithoutTheCatalog(t *testing.T) {
 	asked := f.Nodes["b"].Catalog
 	f.Etcd.Stop(0)
 	testkit.Await(t, "the catalog is lost", func() bool { return !asked.Connected() })
-	f.revokeAtFirstNode()
+	f.revokeAt("a")
 	f.Etcd.Start(0)
 	testkit.Await(t, "the catalog is back", asked.Connected)
 	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusUnauthorized {
@@ -186,16 +186,52 @@ func TestANodeAsksItsPeersAgainOnceItHasBeenWithoutTheCatalog(t *testing.T) {
 	}
 }
 
+// A revocation succeeds once most nodes have it. Here those are all down, and the catalog has gone back.
 func TestATokenStaysRevokedWhileAllWhoKnowThatAreDown(t *testing.T) {
-	if testkit.KnownBug(t, "a revoked token got 200") {
-		return
-	}
 	f := start(t)
-	secret := f.revokeBehindTheCatalog()
-	f.Nodes["a"].Kill()
-	if got, _ := f.call(1, secret, "GET /v1/services"); got == http.StatusOK {
+	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	for _, node := range []id.Node{"a", "c", "d"} {
+		f.revokeAt(node)
+		f.Nodes[node].Kill()
+	}
+	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusServiceUnavailable {
 		t.Errorf("a revoked token got %d", got)
 	}
+}
+
+// Half of the nodes are enough to admit a token, so they are too few to revoke one.
+func TestARevocationThatTooFewNodesHaveDoesNotSucceed(t *testing.T) {
+	f := start(t)
+	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	revoke := func() (int, string) { return f.call(0, f.Config.Token, "DELETE /v1/tenants/alice/tokens/"+token.ID) }
+	f.Network.Isolate("c")
+	f.Network.Isolate("d")
+	if got, body := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusOK {
+		t.Errorf("a valid token got %d: %s", got, body)
+	}
+	if got, body := revoke(); got != http.StatusServiceUnavailable {
+		t.Errorf("the revocation got %d: %s", got, body)
+	}
+	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusUnauthorized {
+		t.Errorf("a node that was told answered %d", got)
+	}
+	f.Network.Heal()
+	testkit.Await(t, "the revocation succeeds when it is repeated", func() bool { got, _ := revoke(); return got == http.StatusOK })
+}
+
+// The node was cut off from everything during the revocation, and has since found only its peers.
+func TestANodeWithoutTheCatalogLearnsOfARevocationFromItsPeers(t *testing.T) {
+	f := start(t)
+	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusOK {
+		t.Fatalf("a valid token got %d", got)
+	}
+	f.Nodes["b"].LoseCatalog()
+	f.revokeAt("a")
+	testkit.Await(t, "the token is refused", func() bool {
+		got, _ := f.call(1, token.Secret, "GET /v1/services")
+		return got == http.StatusUnauthorized
+	})
 }
 
 // A service answers to NAME.DOMAIN and may claim the hosts under that, so its name is a claim on a host too.
@@ -209,5 +245,23 @@ func TestAServicesNameCannotTakeAReservedDomain(t *testing.T) {
 	check(t, mallory.deployNamed("stall", ""))
 	if err := mallory.deployNamed("acme", ""); err == nil {
 		t.Error("mallory now serves acme.localhost, which is reserved for acme, and can set cookies for www.acme.localhost")
+	}
+}
+
+// The node's clock may be far ahead, and a token that is dropped is gone for good.
+func TestANewTokenDropsNoneThatOnlySeemsToHaveExpired(t *testing.T) {
+	f := start(t)
+	f.asTenant("alice", tenant.DefaultTerms())
+	create := func(lifetime time.Duration) {
+		_, _, err := f.client.CreateToken(t.Context(), "alice", admin.TokenRequest{Lifetime: lifetime})
+		check(t, err)
+	}
+	create(time.Nanosecond)
+	create(time.Nanosecond)
+	if tokens := testkit.Must(f.client.Tenant(t.Context(), "alice")).Tokens; len(tokens) != 3 {
+		t.Errorf("of three tokens, %d are left", len(tokens))
+	}
+	for range tenant.MaxTokens - 1 {
+		create(0) // the last two need the room
 	}
 }

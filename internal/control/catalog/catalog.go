@@ -139,10 +139,15 @@ func (c *Catalog) Learn(s Service) error {
 
 // Flush returns once the cache holds all that the mirror has shown so far,
 // unless the disk refuses.
-func (c *Catalog) Flush() {
-	if c.cache.flush() != nil {
+func (c *Catalog) Flush() { _ = c.Save() }
+
+// Save is [Catalog.Flush] for a caller that must know whether the disk refused.
+func (c *Catalog) Save() error {
+	err := c.cache.flush()
+	if err != nil {
 		notify.Wake(c.cache.wake) // Run reports the failure, and tries again
 	}
+	return err
 }
 
 func (c *Catalog) remember(s Service) error {
