@@ -124,3 +124,6 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A member stayed at the site that its node had left](a-member-stayed-at-the-site-that-its-node-had-left.md)
 - [A group kept more copies than its spec allows](a-group-kept-more-copies-than-its-spec-allows.md)
 - [A full catalog could not be read, and seemed to be down](a-full-catalog-could-not-be-read.md)
+- [A revoked token worked while all who knew of that were down](a-revoked-token-worked-while-all-who-knew-were-down.md)
+- [A clock that had been years ahead shut a node out](a-clock-that-was-years-ahead-shut-a-node-out.md)
+- [A wrong clock stopped HTTPS at its node](a-wrong-clock-stopped-https.md)

@@ -32,6 +32,11 @@ type Cluster struct {
 func NewCluster(t testing.TB, members int) *Cluster {
 	authority, err := credentials.OpenAuthority(t.TempDir())
 	testkit.Check(t, err)
+	return NewClusterOf(t, authority, members)
+}
+
+// NewClusterOf is [NewCluster] for a given authority.
+func NewClusterOf(t testing.TB, authority *credentials.Authority, members int) *Cluster {
 	c := &Cluster{Authority: authority, t: t, stops: make([]func(), members)}
 	peers := make(map[string]string)
 	for i := range members {

@@ -190,7 +190,11 @@ func (g *Registrar) sign(ctx context.Context, request Request) (Grant, error) {
 	if err != nil {
 		return Grant{}, err
 	}
-	cert, err := g.Credentials.Signer.Certify(pki.Identity{Role: pki.Node, Name: name}, key, g.Lifetime, credentials.ClusterName)
+	certify := g.Credentials.Signer.CertifyFromStart
+	if !g.Peers.Upgraded() { // an earlier version takes the start of a certificate's validity for its age
+		certify = g.Credentials.Signer.Certify
+	}
+	cert, err := certify(pki.Identity{Role: pki.Node, Name: name}, key, g.Lifetime, credentials.ClusterName)
 	if err != nil {
 		return Grant{}, err
 	}

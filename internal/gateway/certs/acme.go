@@ -34,9 +34,10 @@ func (s *Source) openACME() {
 		GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { <-opened; return s.magic, nil },
 		Logger:           logger,
 	})
+	s.storage = newStorage(acme.Store)
 	s.magic = certmagic.New(s.cache, certmagic.Config{
 		OnDemand: &certmagic.OnDemandConfig{DecisionFunc: func(_ context.Context, host string) error { return s.mayOrder(host) }},
-		Storage:  newStorage(acme.Store),
+		Storage:  s.storage,
 		// A key and its certificate are two writes, and a failure between them must
 		// not leave a pair that does not match.
 		ReusePrivateKeys:    true,

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/caddyserver/certmagic"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -42,10 +44,13 @@ type storage struct {
 
 	mu   sync.Mutex
 	held map[string]func() // what unlocks each
+	// written has when this process last stored each certificate, by the key of its description, and wrote tells of that.
+	written map[string]time.Time
+	wrote   notify.Signal
 }
 
 func newStorage(store Store) *storage {
-	return &storage{store: store, fetches: make(chan struct{}, maxFetches), held: map[string]func(){}}
+	return &storage{store: store, fetches: make(chan struct{}, maxFetches), held: map[string]func(){}, written: map[string]time.Time{}}
 }
 
 func (s *storage) Lock(ctx context.Context, name string) error {
@@ -102,7 +107,25 @@ func (s *storage) Load(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (s *storage) Store(ctx context.Context, key string, value []byte) error {
-	return s.store.WriteFile(ctx, key, value)
+	if err := s.store.WriteFile(ctx, key, value); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A certificate is whole once its description has followed it. That is also written alone, with advice on when to renew.
+	if name, ok := strings.CutSuffix(key, ".crt"); ok {
+		s.written[name+".json"] = time.Time{}
+	} else if at, awaited := s.written[key]; awaited && at.IsZero() {
+		s.written[key] = time.Now()
+		s.wrote.Broadcast()
+	}
+	return nil
+}
+
+func (s *storage) writtenAt(key string) time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.written[key]
 }
 
 func (s *storage) Delete(ctx context.Context, key string) error {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 )
@@ -53,6 +54,9 @@ func (c *Credentials) Authority() *x509.Certificate { return c.authority }
 // Term returns when the certificate was issued, and when it expires.
 func (c *Credentials) Term() (issued, expires time.Time) {
 	cert := c.Certificate()
+	if seconds, err := strconv.ParseInt(cert.Subject.SerialNumber, 10, 64); err == nil {
+		return time.Unix(seconds, 0), cert.NotAfter
+	}
 	return cert.NotBefore.Add(backdate), cert.NotAfter
 }
 

@@ -18,6 +18,7 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"net"
+	"strconv"
 	"time"
 )
 
@@ -104,10 +105,23 @@ func (a *Authority) Issue(role Role, name string, hosts ...string) (*Credentials
 // Certify makes a certificate that serves for both ends of a connection. hosts
 // are IP addresses and DNS names, for clients such as etcd's that check those.
 func (a *Authority) Certify(holder Identity, key *ecdsa.PublicKey, lifetime time.Duration, hosts ...string) (*x509.Certificate, error) {
+	return a.certifyHolder(false, holder, key, lifetime, hosts)
+}
+
+// CertifyFromStart is [Authority.Certify] for a signer, whose clock may be years ahead. The certificate is valid from when the
+// authority's is, so it stays valid once that clock is put right. Its subject's serial number says when it was issued.
+func (a *Authority) CertifyFromStart(holder Identity, key *ecdsa.PublicKey, lifetime time.Duration, hosts ...string) (*x509.Certificate, error) {
+	return a.certifyHolder(true, holder, key, lifetime, hosts)
+}
+
+func (a *Authority) certifyHolder(fromStart bool, holder Identity, key *ecdsa.PublicKey, lifetime time.Duration, hosts []string) (*x509.Certificate, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: holder.Name, OrganizationalUnit: []string{string(holder.Role)}},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if fromStart {
+		template.NotBefore, template.Subject.SerialNumber = a.cert.NotBefore, strconv.FormatInt(time.Now().Unix(), 10)
 	}
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
@@ -125,7 +139,10 @@ func (a *Authority) Certify(holder Identity, key *ecdsa.PublicKey, lifetime time
 
 func (a *Authority) certify(template *x509.Certificate, key *ecdsa.PublicKey, lifetime time.Duration) (*x509.Certificate, error) {
 	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-backdate), now.Add(lifetime)
+	template.NotAfter = now.Add(lifetime)
+	if template.NotBefore.IsZero() {
+		template.NotBefore = now.Add(-backdate)
+	}
 	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key, a.key)
 	if err != nil {
 		return nil, err
