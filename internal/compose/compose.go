@@ -21,6 +21,9 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
+// defaultStopGrace is Compose's. A spec's is none, and some stores save their data only at SIGTERM.
+const defaultStopGrace = 10 * time.Second
+
 // Options overrule what the file says, or settle what it does not. Only Inspect is required.
 type Options struct {
 	// Web names the service that becomes the app, and Port is where that speaks HTTP.
@@ -39,12 +42,12 @@ type Options struct {
 // Draft holds the parts of a spec that a Compose file can give.
 type Draft struct {
 	// Project is the Compose project's name, which need not be valid as a service's.
-	Project  string
-	App      Container
-	Sidecars []Container
-	Health   string
-	// StopGrace, CPUs and MemoryBytes are zero if the file does not settle them.
-	StopGrace   time.Duration
+	Project   string
+	App       Container
+	Sidecars  []Container
+	Health    string
+	StopGrace time.Duration
+	// CPUs and MemoryBytes are zero if the file does not settle them.
 	CPUs        float64
 	MemoryBytes int64
 	// Notes are sentences on what was not carried over, and on what was chosen. They may quote any text of the file's.
@@ -150,7 +153,7 @@ func (c *conversion) inspect(ctx context.Context, s *service) error {
 		s.Image = ref
 	case s.Build != nil:
 		s.Image = cmp.Or(c.localImage(s.Image), c.project.Name+"-"+s.Name)
-		c.notef(s, "build is not carried over. Build the image, save it with `docker save`, and give the file with --image %s=FILE.", s.Name)
+		c.notef(s, "build is not carried over. Build the image, save it with `docker save`, and give the file with --image %s=FILE. Until then, any volume that only the image declares is missing.", s.Name)
 		return nil
 	case s.Image == "":
 		return fmt.Errorf("the service %s has no image", s.Name)
@@ -196,10 +199,10 @@ func (c *conversion) command(s *service) []string {
 
 func (c *conversion) combineStopGrace(kept []*service) {
 	for _, s := range kept {
-		if s.StopGracePeriod == nil {
-			continue
+		grace := defaultStopGrace
+		if s.StopGracePeriod != nil {
+			grace = time.Duration(*s.StopGracePeriod)
 		}
-		grace := time.Duration(*s.StopGracePeriod)
 		if grace > spec.MaxStopGrace {
 			c.notef(s, "stop_grace_period is cut from %v to %v, which is the most that a spec allows.", grace, spec.MaxStopGrace)
 		}

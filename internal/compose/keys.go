@@ -76,5 +76,7 @@ func (c *conversion) noteCommonDifferences() {
 		c.Notes = append(c.Notes, "The spec now holds the values of "+strings.Join(slices.Compact(secrets), ", ")+
 			". A cluster stores specs unencrypted, so move passwords to `driftwell secrets set`.")
 	}
-	c.Notes = append(c.Notes, "Unlike Compose's, these containers reach the internet only with `outbound: true`, and stop when idle unless you add `sleep: never`.")
+	c.Notes = append(c.Notes, "A failover kills the containers, so each must write its data to its files before it answers. Redis, for one, needs `--appendonly yes`. `driftwell check` tests that.",
+		"A planned stop sends SIGTERM, as Compose's does. A container that ignores that delays each move and deploy by `stop_grace`.",
+		"Unlike Compose's, these containers reach the internet only with `outbound: true`, and stop when idle unless you add `sleep: never`.")
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/compose-spec/compose-go/v2/types"
 )
 
+// maxComparedMounts bounds the work of comparing each mount with the others. It is far more than a spec can have.
+const maxComparedMounts = 128
+
 // state returns the directories that Docker would have kept for the container: its volumes, those
 // that its image declares, and the host's directories to which it can write.
 func (c *conversion) state(s *service) (state []string) {
@@ -51,9 +54,9 @@ func (c *conversion) keeps(s *service, v types.ServiceVolumeConfig) bool {
 		c.notef(s, "The mount at %s is not carried over, because its type is %s.", v.Target, v.Type)
 	case bound && belongsToKernel(v.Source) || belongsToKernel(v.Target):
 		c.notef(s, "The mount at %s is not carried over. A container cannot reach its machine's devices, sockets or processes.", v.Target)
-	case bound && isFile(v.Source) && !v.ReadOnly:
+	case s.mountsFile(v) && !v.ReadOnly:
 		c.notef(s, "The file mounted at %s is not carried over. If the app only reads it, put it in the image. What it writes there would be lost, so such a file must be in a `state` directory.", v.Target)
-	case bound && isFile(v.Source):
+	case s.mountsFile(v):
 		c.notef(s, "The file mounted at %s is not carried over. If the app needs it, put it in the image.", v.Target)
 	case v.ReadOnly:
 		c.notef(s, "The read-only mount at %s is not carried over. If the app needs its files, put them in the image.", v.Target)
@@ -73,26 +76,55 @@ func belongsToKernel(name string) bool {
 	return name == "/" || path.Ext(name) == ".sock" || within(name, "/dev") || within(name, "/proc") || within(name, "/sys")
 }
 
-// isFile guesses from the extension if the path does not exist yet. Names such as conf.d and .config count as directories.
-func isFile(name string) bool {
-	if info, err := os.Stat(name); err == nil {
+// mountsFile guesses from the names if the host's path does not exist yet. A file is called one on both sides,
+// whereas a directory of data may well be named after a domain or a version.
+func (s *service) mountsFile(v types.ServiceVolumeConfig) bool {
+	if v.Type != types.VolumeTypeBind {
+		return false
+	}
+	if info, err := os.Stat(v.Source); err == nil {
 		return !info.IsDir()
 	}
+	declared := s.declared != nil && slices.ContainsFunc(s.declared.Volumes, func(dir string) bool { return path.Clean(dir) == path.Clean(v.Target) })
+	return !declared && hasExtension(v.Source) && hasExtension(v.Target)
+}
+
+// hasExtension is false for names such as conf.d and .config.
+func hasExtension(name string) bool {
 	extension := path.Ext(strings.TrimPrefix(path.Base(name), "."))
 	return extension != "" && extension != ".d"
 }
 
+// noteSharedVolumes names each mount that showed the same files as an earlier one, or some of them.
 func (c *conversion) noteSharedVolumes(kept []*service) {
-	users := map[string]*service{}
+	type mount struct {
+		user           *service
+		source, target string
+	}
+	var earlier []mount
 	for _, s := range kept {
 		for _, v := range s.Volumes {
-			if v.Source == "" || v.Type == types.VolumeTypeBind && (isFile(v.Source) || belongsToKernel(v.Source)) {
+			if v.Source == "" || s.mountsFile(v) || v.Type == types.VolumeTypeBind && belongsToKernel(v.Source) {
 				continue
 			}
-			if first, used := users[v.Source]; !used {
-				users[v.Source] = s
-			} else if first != s {
-				c.notef(s, "%s is no longer shared with %s, because no container sees another's directories. If they need the same files, run both from one image.", v.Target, first.Name)
+			m := mount{s, path.Clean(v.Source), path.Clean(v.Target)}
+			if v.Volume != nil {
+				m.source = path.Join(m.source, v.Volume.Subpath)
+			}
+			// One mount may lie inside another just where it does at the source.
+			leadsTo := func(outer, inner mount) bool {
+				return outer.user == inner.user && outer.target+strings.TrimPrefix(inner.source, outer.source) == inner.target
+			}
+			i := slices.IndexFunc(earlier, func(other mount) bool {
+				return within(m.source, other.source) && !leadsTo(other, m) || within(other.source, m.source) && !leadsTo(m, other)
+			})
+			if i >= 0 && earlier[i].user != s {
+				c.notef(s, "%s is no longer shared with %s, because no container sees another's directories. If they need the same files, run both from one image.", v.Target, earlier[i].user.Name)
+			} else if i >= 0 {
+				c.notef(s, "%s no longer shows the same files as %s, because each directory is kept by itself.", v.Target, earlier[i].target)
+			}
+			if len(earlier) < maxComparedMounts {
+				earlier = append(earlier, m)
 			}
 		}
 	}
