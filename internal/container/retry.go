@@ -38,6 +38,13 @@ func (c *Container) Retried() error {
 	return c.fate.retried
 }
 
+// SteadyFor returns for how long none of the containers has been started, or started again.
+func (c *Container) SteadyFor() time.Duration {
+	c.fate.mu.Lock()
+	defer c.fate.mu.Unlock()
+	return time.Since(c.fate.lastStart)
+}
+
 // retries is for all but the first to start, which has nothing to wait for.
 func (c *Container) retries() bool {
 	app := cmp.Or(c.app, c)
@@ -57,6 +64,9 @@ func (c *Container) executeFirst() error {
 	c.executing.Lock()
 	defer c.executing.Unlock()
 	c.hadItsTurn.Store(true)
+	c.fate.mu.Lock()
+	c.fate.lastStart = time.Now()
+	c.fate.mu.Unlock()
 	return c.execute()
 }
 
@@ -99,6 +109,7 @@ func (c *Container) retry(exit error, pause time.Duration) error {
 	c.fate.mu.Lock()
 	defer c.fate.mu.Unlock()
 	c.fate.restarting--
+	c.fate.lastStart = time.Now()
 	return nil
 }
 

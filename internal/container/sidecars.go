@@ -52,6 +52,8 @@ type fate struct {
 	retried  error
 	// restarting counts those that have exited so, and have no new process yet.
 	restarting int
+	// lastStart is when any of them was last started.
+	lastStart time.Time
 }
 
 // all returns the app's container and its sidecars, in the order in which they are stopped.

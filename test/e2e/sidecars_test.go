@@ -174,3 +174,27 @@ func TestSidecarsStartAfterAFailover(t *testing.T) {
 		})
 	}
 }
+
+// Nothing waits for a worker, so the app is healthy before the worker exits.
+func TestADatabaseRecoversThoughAWorkerExitsOnceTheAppIsHealthy(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t)
+	s := c.Deploy(opsSpec(rig.Spec{"sidecars": map[string]rig.Spec{
+		"db":     {"image": opsImage, "command": []string{"/notes", "db"}, "state": "/data", "port": 7001, "env": map[string]string{"RECOVERY": "4s"}},
+		"worker": {"image": opsImage, "command": []string{"/notes", "worker"}},
+	}}), "--primary", "london")
+	works := func() error {
+		if logs, err := c.Try("logs", s.Name); err != nil || !strings.Contains(string(logs), "the db serves") {
+			return fmt.Errorf("the logs are (%w):\n%s", err, logs)
+		}
+		return nil
+	}
+	c.Eventually("the worker to work", works)
+	primary, backup, _ := opsRoles(s)
+	opsNote(s, primary, "before")
+	c.Must(c.Kill(t.Context(), primary))
+	c.Eventually("the worker to work after the failover", works)
+	if notes := opsNotes(s, backup); len(notes) != 1 {
+		t.Errorf("the notes are %q", notes)
+	}
+}

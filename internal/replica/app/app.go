@@ -14,6 +14,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
@@ -55,6 +56,8 @@ type Launcher struct {
 	// HeldFor, if set, returns how long the app's writes have been held back in all.
 	// A request's deadline does not count that time.
 	HeldFor func() time.Duration
+	// EarlyExits, if set, is shared by the runs of one primary.
+	EarlyExits *EarlyExits
 }
 
 // App is a container of a service, with its sidecars. It is safe for concurrent use.
@@ -64,6 +67,9 @@ type App struct {
 	spec    spec.Spec
 	outputs []*lineWriter
 	untried bool
+	exits   *EarlyExits
+	// healthy is set from the end of WaitHealthy until Close.
+	healthy atomic.Bool
 }
 
 // Start runs the app with stateDir as its state. The caller must close it.
@@ -82,7 +88,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 		return nil, err
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
-	return &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, client: &client{
+	return &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits, client: &client{
 		dial: dial, ending: c.Ending, killed: c.Killed, deaths: func() uint64 { return c.OutOfMemoryKills() + c.Crashes() },
 		watch: func(conn net.Conn) handlers { return c.WatchHandlers(conn) },
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor,
@@ -128,10 +134,14 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 	search := portSearch{app: a, lookedAt: time.Now()}
 	for interval := firstProbeInterval; ; interval = min(interval+interval/8, maxProbeInterval) {
 		err := a.probe(ctx)
+		if settle := min(a.exits.settleTime(), a.longestSettling()); err == nil && a.SteadyFor() < settle {
+			err = fmt.Errorf("its containers have not all run for %v, within which one has been exiting", settle)
+		}
 		if err == nil {
 			err = a.Ready()
 		}
 		if err == nil {
+			a.healthy.Store(true)
 			return nil
 		}
 		if err := search.mistake(); err != nil {
@@ -154,6 +164,8 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 		}
 	}
 }
+
+func (a *App) longestSettling() time.Duration { return a.spec.Limits.StartTimeout / 2 }
 
 func (a *App) probe(ctx context.Context) error {
 	if err := a.Awaited(); err != nil {
@@ -199,6 +211,9 @@ func (a *App) ask(method, uri string) (status int, err error) {
 
 // Close kills the container, and returns when it is dead.
 func (a *App) Close() error {
+	if a.healthy.Swap(false) && len(a.spec.Sidecars) > 0 {
+		a.exits.note(a.Err(), a.SteadyFor(), a.longestSettling())
+	}
 	defer a.client.close()
 	for _, output := range a.outputs {
 		defer output.flush()

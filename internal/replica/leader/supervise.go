@@ -73,6 +73,7 @@ func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succe
 		},
 	})
 	l.watcher.Store(watcher)
+	launcher.EarlyExits = new(app.EarlyExits)
 	return func() (primary.App, error) {
 		leave := sync.OnceFunc(l.cfg.TakeTurn(l.ctx))
 		defer leave()

@@ -1,8 +1,9 @@
-// Notes is a small app, with two sidecars, for the tests of ordinary operation in test/e2e.
+// Notes is a small app, with sidecars, for the tests of ordinary operation in test/e2e.
 //
 //	notes app   keeps notes in $NOTES, or /data. For $WARMUP after its start it answers 503, as many servers do.
 //	notes db    opens :7001 at once. If it has run before, it turns its clients away for $RECOVERY.
 //	notes pool  exits unless the db serves it, and then opens :7002.
+//	notes worker  does the same after a second, and says so.
 package main
 
 import (
@@ -23,7 +24,7 @@ import (
 )
 
 func main() {
-	log.Fatal(map[string]func() error{"app": app, "db": db, "pool": pool}[os.Args[1]]())
+	log.Fatal(map[string]func() error{"app": app, "db": db, "pool": pool, "worker": worker}[os.Args[1]]())
 }
 
 func serve(addr string, readyAfter time.Duration, h http.Handler) error {
@@ -119,6 +120,11 @@ func db() error {
 	}))
 }
 
+func worker() error {
+	time.Sleep(time.Second)
+	return pool()
+}
+
 func pool() error {
 	answer, err := http.Get("http://localhost:7001/")
 	if err != nil {
@@ -127,5 +133,6 @@ func pool() error {
 	if err := answer.Body.Close(); err != nil || answer.StatusCode != http.StatusOK {
 		return fmt.Errorf("the db says %s", answer.Status)
 	}
+	log.Print("the db serves")
 	return serve(":7002", 0, http.NotFoundHandler())
 }

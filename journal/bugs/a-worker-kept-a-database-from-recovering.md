@@ -1,0 +1,11 @@
+# A worker kept a database from recovering
+
+**How it showed.** After a failover, a service with a database and a worker that has no port was restarted without end.
+
+**Cause.** Containers are started again singly only until the app is healthy. Nothing waits for a worker, so it found the database still recovering, and exited, only after that. All were killed, and the recovery began again.
+
+**Fix.** After two runs in a row that the app's exit has ended within ten seconds, or a sidecar's within half of `limits.start_timeout`, the service is ready only once no container has been started for a second longer than those runs lasted (`app/settle.go`).
+
+**Cost.** A service with sidecars whose app keeps crashing soon after its start is ready up to 11 s later each time. A worker that takes longer to give up needs a longer `limits.start_timeout`.
+
+**Tests.** `TestADatabaseRecoversThoughAWorkerExitsOnceTheAppIsHealthy`.
