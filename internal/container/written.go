@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These bound the work of one listing, whatever the app has written.
+// These bound the work of listing one container, whatever the app has written.
 const (
 	maxListedEntries   = 10_000
 	maxListedPathBytes = 1 << 20
@@ -20,6 +20,9 @@ const (
 	maxSummedBytes     = 32 << 20
 	maxSummedFileHead  = 4 << 20
 )
+
+// Unlisted stands in a listing for the files that it had no room for.
+const Unlisted = "more-files-than-can-be-listed"
 
 // Stamp differs between two listings if a file has changed in between.
 type Stamp struct {
@@ -30,11 +33,12 @@ type Stamp struct {
 
 // Written returns the files that the app has made or changed in its throw-away
 // root, by path. Its state is not among them, nor are empty files, nor the files
-// and directories that skip names. A very large tree is listed only in part.
+// and directories that skip names. A very large tree is listed only in part, with [Unlisted].
 // A sidecar's files are listed as NAME:PATH.
 func (c *Container) Written(skip func(path string) bool) (map[string]Stamp, error) {
-	l := listing{skip: skip, files: map[string]Stamp{}, entriesLeft: maxListedEntries, pathBytesLeft: maxListedPathBytes, bytesLeft: maxSummedBytes}
+	l := listing{skip: skip, files: map[string]Stamp{}}
 	for _, each := range c.all() {
+		l.entriesLeft, l.pathBytesLeft, l.bytesLeft = maxListedEntries, maxListedPathBytes, maxSummedBytes
 		if each.app != nil {
 			l.prefix = each.config.Name + ":"
 		}
@@ -56,7 +60,9 @@ func (l *listing) add(upper *os.File) error {
 	if err = errors.Join(held, err); err != nil {
 		return err
 	}
-	l.visit("/")
+	if l.visit("/"); l.entriesLeft <= 0 || l.pathBytesLeft < 0 {
+		l.files[Unlisted] = Stamp{Size: 1}
+	}
 	return l.root.Close()
 }
 

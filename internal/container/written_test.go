@@ -50,3 +50,19 @@ func TestAListingOfLongPathsTakesLittleMemory(t *testing.T) {
 		t.Errorf("it listed %d files, and went through %d bytes of paths", len(files), judgedBytes)
 	}
 }
+
+func TestAListingSaysThatItIsPartialAndHidesNoSidecar(t *testing.T) {
+	crowded, db := t.TempDir(), t.TempDir()
+	c := &Container{upper: testkit.Must(os.Open(crowded))}
+	c.sidecars = []*Container{{upper: testkit.Must(os.Open(db)), app: c, config: Config{Name: "db"}}}
+	defer c.upper.Close()
+	defer c.sidecars[0].upper.Close()
+	testkit.Check(t, os.WriteFile(filepath.Join(db, "rows"), []byte("x"), 0o600))
+	for i := range maxListedEntries + 1 {
+		testkit.Check(t, os.Link(filepath.Join(db, "rows"), filepath.Join(crowded, strconv.Itoa(i))))
+	}
+	files := testkit.Must(c.Written(func(string) bool { return false }))
+	if files["db:/rows"].Size == 0 || files[Unlisted].Size == 0 {
+		t.Errorf("the sidecar's file is %v, and the mark %v", files["db:/rows"], files[Unlisted])
+	}
+}

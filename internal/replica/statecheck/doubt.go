@@ -47,6 +47,7 @@ func (w *Watcher) beginDoubting(written lister) {
 	atStart, _ := written(transient.MatchString) // it fails only once the container is gone
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	delete(atStart, container.Unlisted) // so those files always seem to have changed
 	w.doubting = doubting{written: written, atStart: atStart, writesAtStart: writes, writes: writes}
 }
 

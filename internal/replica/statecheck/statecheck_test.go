@@ -158,3 +158,12 @@ func TestWhichStartsIgnoreTheState(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesThatAreTooManyToListAreInDoubt(t *testing.T) {
+	f, _, _ := play("tick state write "+container.Unlisted, true)
+	f.watcher.beginDoubting(f.list)
+	f.writes++
+	if !f.watcher.Doubt(0).Found() {
+		t.Error("a write may have changed any of them")
+	}
+}
