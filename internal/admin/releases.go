@@ -199,7 +199,7 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	now, _ := outcome.History.Find(outcome.Number)
 	matters := outcome.History.MayBeUndercut(now.Number)
 	if matters && len(unaware) > 0 {
-		return Deployed{}, errorf(Unavailable, "release %d is serving, but these nodes have not heard of it: %v. One that is cut off may answer reads "+
+		return Deployed{}, errorf(Unavailable, "release %d is serving, but these nodes have not heard of it: %v. One that is cut off may answer requests "+
 			"by the old spec until it has. Deploy again to see whether all have heard", now.Number, unaware)
 	}
 	if matters {

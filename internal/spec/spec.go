@@ -204,10 +204,11 @@ func (s Spec) HasWeakReads() bool {
 }
 
 // MayUndercut reports whether a site that still goes by s could answer, without
-// the primary, a request that next routes differently.
+// the primary, a request that next routes differently, or could serve a host that next gives up.
 func (s Spec) MayUndercut(next Spec) bool {
 	alike := slices.Equal(s.Reads, next.Reads) && slices.Equal(s.Writes, next.Writes) && s.Staleness <= next.Staleness
-	return s.HasWeakReads() && s.Readers != ReadersNone && !alike
+	losesHost := slices.ContainsFunc(s.Hosts, func(host string) bool { return !slices.Contains(next.Hosts, host) })
+	return losesHost || s.HasWeakReads() && s.Readers != ReadersNone && !alike
 }
 
 // Equal reports whether two specs declare the same service. Where the images

@@ -22,6 +22,8 @@ func TestWhenASiteThatHasNotHeardMayUndercutARelease(t *testing.T) {
 		{lax, lax + "env: {A: b}", false},
 		{"reads: [GET /]\nconsistency: eventual", strict, false},
 		{strict, "", false},
+		{"hosts: [a.example, b.example]", "hosts: [b.example]", true},
+		{"hosts: [b.example]", "hosts: [a.example, b.example]", false},
 	} {
 		old, oldErr := spec.Parse("old", []byte(minimal+tc.old))
 		next, nextErr := spec.Parse("next", []byte(minimal+tc.next))
