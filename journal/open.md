@@ -115,7 +115,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - A named proxy is believed about `Forwarded`, `X-Real-IP` and most of `X-Forwarded-*` even if it only passed them on, which a gateway cannot tell. An app may also take a field that [no list of ours](bugs/a-client-could-choose-its-address.md) has for its client's address.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
-- A command that has never heard of a revocation, and can reach too few other nodes, still sends its token to the revoked machine.
+- **A command that has never heard of a revocation, and can reach too few other nodes, still sends its token to the revoked machine:** `TestATokenGoesToNoRevokedMachineThoughNoOtherAnswers`.
+  [It sees just what it would see were that the last node alive](bugs/a-command-cannot-tell-a-revoked-machine-from-a-survivor.md), which is when `recover` is needed.
 
 ## Overload
 
@@ -210,11 +211,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ## Sidecars, Compose files and commands
 
-- **A sidecar that exits because an earlier one has opened its port, but does not serve yet, restarts them all,** and may never start. Only the app is started again alone. To try: do the same for sidecars.
-  With sidecars, a release whose app always exits is refused only after `start_timeout`.
+- With sidecars, a release whose app always exits is refused only after `start_timeout`.
 - **The release that adds a second directory cannot be rolled back,** since a service cannot go back to one in place ([why](sidecars.md)).
 - Each release stores all of a service's images again. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM.
-  The alarm for a wrong `state` stays silent once any container's writes reach the volume.
 - `init --compose` has no equivalent for a volume that two services share, a mounted file, a job that runs once, `user` or `working_dir`. It says so. It was never run against a registry.
 - **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. The planner does not know of a running command, and may move the
   primary under it. It was tested only on the hybrid of cgroup v1 and v2.

@@ -234,10 +234,9 @@ func TestAStolenTokensStalledCallsLockNobodyOutAndEndWithIt(t *testing.T) {
 	wantAnswers(t, answers, admitted, "revoked")
 }
 
-func TestATenantsTokenNeverGoesToARevokedMachine(t *testing.T) {
-	f := start(t)
-	_, token := f.asTenant("alice", tenant.DefaultTerms())
-	var leaked atomic.Bool
+// revokedThief starts a machine that all nodes know to be revoked, and that notes whether it is shown a token.
+func (f fixture) revokedThief() (_ credentials.Endpoint, leaked *atomic.Bool) {
+	leaked = new(atomic.Bool)
 	thief := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		leaked.CompareAndSwap(false, r.Header.Get("Authorization") != "")
 		_, _ = io.WriteString(w, `[{"name": "a", "signature": "Zm9yZ2Vk"}]`)
@@ -245,7 +244,7 @@ func TestATenantsTokenNeverGoesToARevokedMachine(t *testing.T) {
 	stolen := testkit.Must(credentials.LoadNode(f.Etcd.Issue("stolen")))
 	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	thief.TLSConfig = stolen.OpenTLS()
-	testkit.Run(t, func(ctx context.Context) {
+	testkit.Run(f.t, func(ctx context.Context) {
 		context.AfterFunc(ctx, func() { _ = thief.Close() })
 		_ = thief.ServeTLS(listener, "", "") // it ends only by being closed
 	})
@@ -253,14 +252,37 @@ func TestATenantsTokenNeverGoesToARevokedMachine(t *testing.T) {
 	for _, node := range f.Nodes {
 		testkit.Must(node.Credentials.Honour(revocation))
 	}
+	return credentials.Endpoint{Node: "stolen", Address: listener.Addr().String()}, leaked
+}
+
+func TestATenantsTokenNeverGoesToARevokedMachine(t *testing.T) {
+	f := start(t)
+	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	thief, leaked := f.revokedThief()
 
 	// The thief answers at most of the addresses, and first.
-	endpoints := slices.Repeat([]credentials.Endpoint{{Node: "stolen", Address: listener.Addr().String()}}, 6)
+	endpoints := slices.Repeat([]credentials.Endpoint{thief}, 6)
 	client := admin.NewClient(credentials.ClientConfig{Endpoints: append(endpoints, f.Config.Endpoints...), CA: f.Config.CA, Token: token.Secret})
 	defer client.Close()
 	var learned []id.Node
 	client.OnRevoked = func(nodes []id.Node) { learned = nodes }
 	if _, err := client.List(t.Context()); err != nil || leaked.Load() || !slices.Equal(learned, []id.Node{"stolen"}) {
 		t.Errorf("got %v; the token leaked: %v; the client learned of %v", err, leaked.Load(), learned)
+	}
+}
+
+func TestATokenGoesToNoRevokedMachineThoughNoOtherAnswers(t *testing.T) {
+	if testkit.KnownBug(t, "the token leaked") {
+		return
+	}
+	f := start(t)
+	thief, leaked := f.revokedThief()
+	for _, node := range f.Nodes {
+		node.Kill()
+	}
+	client := admin.NewClient(credentials.ClientConfig{Endpoints: append(f.Config.Endpoints, thief), CA: f.Config.CA, Token: f.Config.Token})
+	defer client.Close()
+	if _, _ = client.List(t.Context()); leaked.Load() {
+		t.Error("the token leaked")
 	}
 }

@@ -127,3 +127,8 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A revoked token worked while all who knew of that were down](a-revoked-token-worked-while-all-who-knew-were-down.md)
 - [A clock that had been years ahead shut a node out](a-clock-that-was-years-ahead-shut-a-node-out.md)
 - [A wrong clock stopped HTTPS at its node](a-wrong-clock-stopped-https.md)
+- [A worker kept a database from recovering](a-worker-kept-a-database-from-recovering.md)
+- [Many files hid a wrong `state`](many-files-hid-a-wrong-state.md)
+- [A host that was given up was still served](a-host-that-was-given-up-was-still-served.md)
+- [A Compose file lost data in translation](a-compose-file-lost-data-in-translation.md)
+- [A command cannot tell a revoked machine from a survivor](a-command-cannot-tell-a-revoked-machine-from-a-survivor.md)

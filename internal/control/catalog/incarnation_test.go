@@ -108,3 +108,14 @@ func TestARecordOfAnEarlierVersionEndsTheIncarnationsThatItCounted(t *testing.T)
 		t.Error("want 3 to end 1 and 2, and its successor to end 1 to 3")
 	}
 }
+
+func TestADeployThatWasAbandonedCanStillBeDeleted(t *testing.T) {
+	t.Parallel()
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	await(t, "the catalog answers", c.Connected)
+	service := testkit.Must(c.Create(t.Context(), "", declare("shop"), "sha256:0", "a")).ID
+	testkit.Must(c.Abandon(t.Context(), service))
+	if record := testkit.Must(c.Withdraw(t.Context(), service)); !record.ShowsDeleted(service) {
+		t.Errorf("the record is %+v", record)
+	}
+}

@@ -20,7 +20,7 @@ import (
 
 // A member that replaced another keeps --enter-through in its catalog.env.
 func TestACatalogIsRebuiltAfterItsMembersWereReplaced(t *testing.T) {
-	for replaced := range 3 {
+	for replaced := range 4 {
 		t.Run(fmt.Sprint(replaced, " replaced"), func(t *testing.T) {
 			t.Parallel()
 			c := controltest.NewCluster(t, 3)
