@@ -58,8 +58,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - The alarm about a wrong `state` is the running primary's, so after a failover it returns with the next write. It passes over empty files, `/run`, locks and pid files.
-- **PostgreSQL can fail to start again once it has reached its quota** (`TestRoomThatWasWrittenWithZerosCanBeFilled`). It makes room for pages by writing zeros, which are not stored and so not charged. If it has
-  made more such room than the 64 MiB of overdraft, it cannot write the pages. Nothing is lost, and a deploy with a larger `resources.disk` brings it back. To try: charge for zeros that were written, which needs a block that is a hole and yet counted.
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. `backup` has no such limit.
 
 ## Security
@@ -84,8 +82,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   Any client's WebSockets count even after they have closed, so one that has sent 256 KiB on each of 16 has its bodies refused until the crowding ends.
 - By reading, a write with `O_DIRECT` from a mapped file still pins those pages for as long as it takes, which is long only while the app's own mount is slow. They may be [a neighbour's](bugs/a-tenant-pinned-its-neighbours-pages.md), if both run one image. To try: an unpacked image for each tenant.
 - The process that answers a tenant's `sendfile` has not run with cgroup v2's controllers, nor on a kernel that [can lose an answer](bugs/a-signal-could-make-sendfile-send-bytes-twice.md). That its remedy works there is known from the kernel's source alone.
-- **One app's threads can make a neighbour's lookups fail with `ENFILE`:** `TestOneAppsThreadsAndLinksFailNoNeighboursLookup`. The flusher keeps a file with several names open for each thread that last looked one up.
-  Once three quarters of its descriptors are in use, no mount gets more than 32 of those. With the packaged unit's limit that takes over 100,000 threads. To try: give each mount a share.
 - **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
   Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limit on terminals, and about fifty containers can use it up.
 - **A tenant can still fill a disk until it is short,** by reading. Writes go on then, but [each tenant may add only 32 MiB](../docs/security.md#fair-shares), its logs included, and others' images are refused. That needs a disk

@@ -132,3 +132,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A host that was given up was still served](a-host-that-was-given-up-was-still-served.md)
 - [A Compose file lost data in translation](a-compose-file-lost-data-in-translation.md)
 - [A command cannot tell a revoked machine from a survivor](a-command-cannot-tell-a-revoked-machine-from-a-survivor.md)
+- [Room that was made with zeros was not there](room-made-with-zeros-was-not-there.md)
+- [One app's threads failed a neighbour's lookups](one-apps-threads-failed-a-neighbours-lookups.md)

@@ -16,5 +16,5 @@ is left, after some 15 starts, with only what it frees, as on a disk of its own.
 **Tests.** `TestAFullStateLetsAnAppStartAndGrowsNoFurther`, `TestAMigrationThatADiskCannotTakeFailsWithoutARehearsalToo`, and all of `test/e2e/full_test.go`.
 
 **Review.** An independent review took PostgreSQL past its quota. A full app had no room for what it saves during `stop_grace`, and now gets the same 4 MiB (`TestKioskPastItsQuotaSavesWhatItWritesAsItStops`).
-After a move PostgreSQL did not start until a deploy raised the quota, and then had every row. That [is open](../open.md#nodes-and-apps).
+After a move PostgreSQL did not start until a deploy raised the quota, and then had every row. That [has its own fix](room-made-with-zeros-was-not-there.md).
 Six writers at a full state, with `writev`, `pwrite` and a store through mmap, had exactly what was accepted saved. A write that is let in just as a flush begins is not counted, so they passed the level by up to 0.7 MiB. Larger ones could pass the overdraft, which fails the mount and loses nothing that was answered.

@@ -12,4 +12,4 @@
 
 **Review.** An independent review found, by reading, one more way to take descriptors: each of an app's threads can have one file with several names kept open. Those may fill the limit to three quarters,
 after which a mount that has 32 kept files fails such lookups with `ENFILE`. With the limit that the packaged unit sets, that takes over 100,000 threads.
-It [stays open](../open.md#security): `TestOneAppsThreadsAndLinksFailNoNeighboursLookup`.
+That [has its own fix](one-apps-threads-failed-a-neighbours-lookups.md).

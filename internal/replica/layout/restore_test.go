@@ -207,6 +207,9 @@ func listTree(view *volume.View, plain bool) (lines []string) {
 		if a.IsSymlink() {
 			content.Write([]byte(testkit.Must(view.Readlink(inode))))
 		}
+		if !plain {
+			_, _ = fmt.Fprint(content, slices.Collect(view.Reserved(inode)))
+		}
 		for at, block := int64(0), make([]byte, volume.BlockSize); a.IsRegular(); at += volume.BlockSize {
 			start, end, err := view.NextData(inode, at)
 			if at = testkit.Must(start, err); start >= end {

@@ -12,11 +12,12 @@
 // there. A stream that is cut short is an error, even between two entries. After
 // an error the target holds part of the tree, and is the caller's to discard.
 //
-// The stream is ordinary PAX but for two extensions. A file with large holes is an
+// The stream is ordinary PAX but for three extensions. A file with large holes is an
 // empty entry that states its size, followed by an entry of the same name for
 // each run of data. And a file whose path is longer than PATH_MAX is called
 // "../N/name", where N counts the directories that came before its own. So a tree
 // may have any depth, and costs memory only in proportion to its names.
+// A record lists the holes that a volume has reserved for the app, so that it still has that room after a restore.
 //
 // No goroutine outlives the call that started it.
 package archive
@@ -33,6 +34,8 @@ import (
 const (
 	sizeRecord   = "DRIFTWELL.size"
 	offsetRecord = "DRIFTWELL.offset"
+	// reservedRecord has the first block and the count of each run, all parted by spaces.
+	reservedRecord = "DRIFTWELL.reserved"
 )
 
 const (

@@ -114,6 +114,29 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
+// The first file has so few holes that they travel as zeros, and the second more runs than one record lists.
+func TestReservedRoomIsCarriedAndNoMore(t *testing.T) {
+	roomy := volume.Options{QuotaBytes: 1 << 30}
+	from, to := newView(roomy), newView(roomy)
+	for name, runs := range map[string]int64{"few": 3, "many": maxListedRuns + 3} {
+		file := must(from.Create(volume.RootInode, name, volume.NewFile{Mode: 0o644}, 1)).Inode
+		for i := range runs {
+			must(from.WriteAt(file, []byte{0, 0, 1}, (4*i+2)*volume.BlockSize-2, 1))
+		}
+	}
+	var first, second bytes.Buffer
+	check(Export(t.Context(), from, volume.RootInode, &first), Import(t.Context(), to, bytes.NewReader(first.Bytes()), Options{}))
+	check(Export(t.Context(), to, volume.RootInode, &second))
+	if got, want := to.ReservedBytes(), int64(maxListedRuns+6)*volume.BlockSize; got != want || !bytes.Equal(first.Bytes(), second.Bytes()) {
+		t.Errorf("%d bytes of %d are reserved, or others", got, want)
+	}
+	for _, list := range []string{"0", "0 2", "-1 1", "0 0", "0 1 0 1", "x 1", "9223372036854775807 1"} {
+		if err := Import(t.Context(), newView(roomy), bytes.NewReader(stream(withRecord(file("f"), reservedRecord, list))), Options{}); err == nil {
+			t.Errorf("%q was accepted", list)
+		}
+	}
+}
+
 func stream(headers ...tar.Header) []byte {
 	var b bytes.Buffer
 	w := tar.NewWriter(&b)

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -131,6 +130,8 @@ func (f diskFile) nextData(offset int64) (start, end int64, err error) {
 	return disk.NextData(f.file, offset)
 }
 
+func (f diskFile) reserved() []volume.Range { return nil }
+
 // UnpackDir writes a stream's files into a directory, which it makes if need be.
 // A user who may not give files away keeps them. No file gets a set-ID bit: those
 // do nothing in a container, but here they would let a tenant run a program as root.
@@ -196,22 +197,12 @@ func (t *diskTree) makeDir(d *directory) error {
 	return err
 }
 
-var zeroBlock [volume.BlockSize]byte
-
-// writeAt leaves out the blocks that are all zeros, so that they stay holes.
 func (t *diskTree) writeAt(p []byte, offset int64) error {
-	for start := 0; start < len(p); {
-		end := start
-		for end < len(p) && !bytes.HasPrefix(zeroBlock[:], p[end:min(end+len(zeroBlock), len(p))]) {
-			end = min(end+len(zeroBlock), len(p))
-		}
-		if _, err := t.current.WriteAt(p[start:end], offset+int64(start)); err != nil {
-			return err
-		}
-		start = end + len(zeroBlock)
-	}
-	return nil
+	_, err := t.current.WriteAt(p, offset)
+	return err
 }
+
+func (t *diskTree) reserve(int64, int64) error { return nil }
 
 func (t *diskTree) link(from, to place) error {
 	return t.linked.at(from, func(fromDir int) error {

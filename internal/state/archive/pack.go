@@ -5,13 +5,19 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 // Smaller holes travel as zeros, which keeps most streams plain tar.
 const minHoleBytes = 1 << 20
+
+// maxListedRuns bounds one record of reserved blocks. A file with more has so many holes that it has further entries anyway.
+const maxListedRuns = 4096
 
 // entry describes one name in a tree.
 type entry struct {
@@ -32,6 +38,7 @@ type contents interface {
 	io.ReaderAt
 	// nextData returns the first run of data at or after offset, or an empty one.
 	nextData(offset int64) (start, end int64, err error)
+	reserved() []volume.Range
 }
 
 // source is a tree that can be packed.
@@ -110,6 +117,9 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 	case e.size-e.storedBytes >= minHoleBytes:
 		return p.addSparse(ctx, h, e.size, data)
 	default:
+		if runs := data.reserved(); len(runs) > 0 {
+			h.PAXRecords = map[string]string{reservedRecord: listRuns(runs)}
+		}
 		return p.addRun(ctx, h, data, 0, e.size)
 	}
 	return p.out.WriteHeader(h)
@@ -119,6 +129,12 @@ func (p *packer) addSparse(ctx context.Context, h *tar.Header, size int64, data 
 	h.PAXRecords = map[string]string{sizeRecord: strconv.FormatInt(size, 10)}
 	if err := p.addRun(ctx, h, data, 0, 0); err != nil {
 		return err
+	}
+	for runs := range slices.Chunk(data.reserved(), maxListedRuns) {
+		h.PAXRecords = map[string]string{offsetRecord: "0", reservedRecord: listRuns(runs)}
+		if err := p.addRun(ctx, h, data, 0, 0); err != nil {
+			return err
+		}
 	}
 	for offset := int64(0); ; {
 		start, end, err := data.nextData(offset)
@@ -131,6 +147,14 @@ func (p *packer) addSparse(ctx context.Context, h *tar.Header, size int64, data 
 		}
 		offset = end
 	}
+}
+
+func listRuns(runs []volume.Range) string {
+	var text []byte
+	for _, run := range runs {
+		text = fmt.Appendf(text, " %d %d", run.First, run.Count)
+	}
+	return string(text[1:])
 }
 
 func (p *packer) addRun(ctx context.Context, h *tar.Header, data contents, start, end int64) error {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"archive/tar"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type tree interface {
 	create(e entry) error
 	// writeAt writes to the current file, where it is still all zeros.
 	writeAt(p []byte, offset int64) error
+	// reserve keeps room for bytes of the current file, if the tree has a quota.
+	reserve(offset, length int64) error
 	link(from, to place) error
 	// setAttrs applies e's mode, owner and time.
 	setAttrs(e entry) error
@@ -58,6 +61,8 @@ type unpacker struct {
 	numbers map[place]int
 	skipped int   // of those directories
 	current entry // a regular file that may get more data
+	// reservedEnd is the block after the last that it has had reserved.
+	reservedEnd int64
 }
 
 // maxSkippedDirs bounds the directories that are left out, which take memory and no quota.
@@ -162,7 +167,7 @@ func (u *unpacker) add(ctx context.Context, h *tar.Header, data io.Reader) error
 		return u.read(ctx, h.Size, data, func([]byte, int64) error { return nil })
 	}
 	if offset, ok := h.PAXRecords[offsetRecord]; ok {
-		return u.addRun(ctx, at, offset, h.Size, data)
+		return u.addRun(ctx, at, offset, h, data)
 	}
 	if err := u.finishFile(); err != nil {
 		return err
@@ -191,8 +196,8 @@ func (u *unpacker) add(ctx context.Context, h *tar.Header, data io.Reader) error
 	if !e.is(syscall.S_IFREG) {
 		return u.tree.setAttrs(e)
 	}
-	u.current = e
-	return u.fill(ctx, 0, h.Size, data)
+	u.current, u.reservedEnd = e, 0
+	return u.fill(ctx, 0, h, data)
 }
 
 func describe(at place, h *tar.Header) (e entry, err error) {
@@ -253,7 +258,7 @@ func (u *unpacker) addLink(target string, at place) error {
 	return u.tree.link(from, at)
 }
 
-func (u *unpacker) addRun(ctx context.Context, at place, offsetText string, length int64, data io.Reader) error {
+func (u *unpacker) addRun(ctx context.Context, at place, offsetText string, h *tar.Header, data io.Reader) error {
 	offset, err := strconv.ParseInt(offsetText, 10, 64)
 	if err != nil {
 		return err
@@ -261,14 +266,53 @@ func (u *unpacker) addRun(ctx context.Context, at place, offsetText string, leng
 	if at != u.current.place {
 		return errors.New("data comes apart from its file")
 	}
-	return u.fill(ctx, offset, length, data)
+	return u.fill(ctx, offset, h, data)
 }
 
-func (u *unpacker) fill(ctx context.Context, offset, length int64, data io.Reader) error {
-	if offset < 0 || length > u.current.size || offset > u.current.size-length {
+func (u *unpacker) fill(ctx context.Context, offset int64, h *tar.Header, data io.Reader) error {
+	if offset < 0 || h.Size > u.current.size || offset > u.current.size-h.Size {
 		return errors.New("data lies outside its file")
 	}
-	return u.read(ctx, length, data, func(p []byte, done int64) error { return u.tree.writeAt(p, offset+done) })
+	if err := u.reserve(h.PAXRecords[reservedRecord]); err != nil {
+		return err
+	}
+	return u.read(ctx, h.Size, data, func(p []byte, done int64) error { return u.writeData(p, offset+done) })
+}
+
+// reserve takes runs only in order, so that a short stream cannot ask for the same work again and again.
+func (u *unpacker) reserve(list string) error {
+	blocks := u.current.size/volume.BlockSize + min(u.current.size%volume.BlockSize, 1)
+	for run := range slices.Chunk(strings.Fields(list), 2) {
+		first, firstErr := strconv.ParseInt(run[0], 10, 64)
+		count, countErr := strconv.ParseInt(run[len(run)-1], 10, 64)
+		if firstErr != nil || countErr != nil || len(run) != 2 || first < u.reservedEnd || count <= 0 || count > blocks-first {
+			return errors.New("reserved room is out of order, or lies outside its file")
+		}
+		if err := u.tree.reserve(first*volume.BlockSize, count*volume.BlockSize); err != nil {
+			return err
+		}
+		u.reservedEnd = first + count
+	}
+	return nil
+}
+
+var zeroBlock [volume.BlockSize]byte
+
+// writeData leaves out the blocks that are all zeros, so that they stay holes and take no quota.
+func (u *unpacker) writeData(p []byte, offset int64) error {
+	for start := 0; start < len(p); {
+		end := start
+		for end < len(p) && !bytes.HasPrefix(zeroBlock[:], p[end:min(end+len(zeroBlock), len(p))]) {
+			end = min(end+len(zeroBlock), len(p))
+		}
+		if end > start {
+			if err := u.tree.writeAt(p[start:end], offset+int64(start)); err != nil {
+				return err
+			}
+		}
+		start = end + len(zeroBlock)
+	}
+	return nil
 }
 
 func (u *unpacker) read(ctx context.Context, length int64, data io.Reader, use func(p []byte, done int64) error) error {

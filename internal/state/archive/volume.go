@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -106,6 +107,10 @@ func (t *volumeTree) writeAt(p []byte, offset int64) error {
 	return err
 }
 
+func (t *volumeTree) reserve(offset, length int64) error {
+	return t.view.Fallocate(t.current, volume.FallocateKeepSize, offset, length, 0)
+}
+
 func (t *volumeTree) link(from, to place) error {
 	attr, err := t.lookup(from)
 	if err == nil {
@@ -182,6 +187,8 @@ func (f volumeFile) ReadAt(p []byte, offset int64) (int, error) {
 	}
 	return n, err
 }
+
+func (f volumeFile) reserved() []volume.Range { return slices.Collect(f.view.Reserved(f.ino)) }
 
 func (f volumeFile) nextData(offset int64) (start, end int64, err error) {
 	return f.view.NextData(f.ino, offset)

@@ -305,7 +305,7 @@ func fuseAttr(a volume.Attr) fuse.Attr {
 	out := fuse.Attr{
 		Ino:     uint64(a.Inode),
 		Size:    uint64(a.Size),
-		Blocks:  uint64(a.Blocks) * (volume.BlockSize / 512),
+		Blocks:  uint64(a.Blocks+a.Reserved) * (volume.BlockSize / 512),
 		Mode:    a.Mode,
 		Nlink:   a.Nlink,
 		Owner:   fuse.Owner{Uid: a.UID, Gid: a.GID},

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -30,12 +31,14 @@ const minSweep = 16
 type keeper struct {
 	due signal // raised when there is a file to let go
 
-	// link is not the one that makes passes, since those can wait for a thread that waits for a lookup.
+	// The links are not the one that makes passes, since those can wait for a thread that waits for a lookup.
+	// The first is to the node's flusher. Once that has no descriptors to spare, a second is to one of the mount's own.
 	linkMu sync.Mutex
-	link   *flusher.Link
+	links  []*flusher.Link
+	dir    string
 
 	mu       sync.Mutex
-	thread   uint32 // the link's
+	threads  []uint32 // the links'
 	files    map[volume.Inode]*keptFile
 	byThread map[uint64]volume.Inode // the file of each thread's last lookup, if it had to be kept
 	sweepAt  int
@@ -46,6 +49,7 @@ type keeper struct {
 type keptFile struct {
 	uses    int // threads and listings
 	open    bool
+	link    int  // through which it is open
 	refused bool // the flusher could not open it
 	orphan  bool
 }
@@ -64,20 +68,26 @@ func (k *keeper) attach(dir string) error {
 	}
 	k.linkMu.Lock()
 	defer k.linkMu.Unlock()
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.link, k.thread = link, link.Thread()
+	k.dir = dir
+	k.addLink(link)
 	return nil
 }
 
-func (k *keeper) close() error {
+// The caller of addLink holds linkMu.
+func (k *keeper) addLink(link *flusher.Link) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.links, k.threads = append(k.links, link), append(k.threads, link.Thread())
+}
+
+func (k *keeper) close() (err error) {
 	k.linkMu.Lock()
 	defer k.linkMu.Unlock()
-	link := k.link
-	if k.link = nil; link == nil {
-		return nil
+	for _, link := range k.links {
+		err = errors.Join(err, link.Close())
 	}
-	return link.Close()
+	k.links = nil
+	return err
 }
 
 // unnamedThread marks the askers of another PID namespace, which all have the number zero.
@@ -173,7 +183,7 @@ func (k *keeper) isOpen(inode volume.Inode) bool {
 func (k *keeper) mayLookUp(in *fuse.InHeader) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return in.Pid != 0 && in.Pid == k.thread && k.wanted[volume.Inode(in.NodeId)]
+	return in.Pid != 0 && slices.Contains(k.threads, in.Pid) && k.wanted[volume.Inode(in.NodeId)]
 }
 
 // beginListing makes a listing a user of files, and keeps those of known that the kernel still has.
@@ -198,24 +208,28 @@ func (k *keeper) endListing(all []volume.Inode) {
 func (k *keeper) update(others []volume.Inode) error {
 	k.linkMu.Lock()
 	defer k.linkMu.Unlock()
-	if k.link == nil {
+	if k.links == nil {
 		return ErrClosed
 	}
 	unused, wanted, missing := k.takeWork(others)
-	if len(unused) > 0 {
-		if err := k.link.Unpin(nodesOf(unused...)); err != nil {
+	for link, inodes := range unused {
+		if err := k.links[link].Unpin(nodesOf(inodes...)); err != nil {
 			return err
 		}
 	}
 	if len(missing) == 0 {
 		return nil
 	}
-	opened, err := k.link.TryPin(nodesOf(missing...))
+	err := k.open(missing)
+	if refused := slices.DeleteFunc(slices.Clone(wanted), k.isOpen); err == nil && len(k.links) == 1 && len(refused) > 0 {
+		// If there can be no further process, the lookups fail, and the next ones try again.
+		if link, attachErr := flusher.AttachAlone(k.dir, flusher.IgnoreLocks); attachErr == nil {
+			k.addLink(link)
+			err = k.open(refused)
+		}
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for _, f := range opened {
-		k.files[volume.Inode(f.Node)].open = true
-	}
 	for _, inode := range wanted {
 		k.files[inode].refused = !k.files[inode].open
 		delete(k.wanted, inode)
@@ -223,14 +237,29 @@ func (k *keeper) update(others []volume.Inode) error {
 	return err
 }
 
-func (k *keeper) takeWork(others []volume.Inode) (unused, wanted, missing []volume.Inode) {
+// open opens as many of the files as the newest link can. The caller holds linkMu.
+func (k *keeper) open(inodes []volume.Inode) error {
+	link := len(k.links) - 1
+	opened, err := k.links[link].TryPin(nodesOf(inodes...))
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, f := range opened {
+		kept := k.files[volume.Inode(f.Node)]
+		kept.open, kept.link = true, link
+	}
+	return err
+}
+
+// takeWork returns the unused files by their links.
+func (k *keeper) takeWork(others []volume.Inode) (unused map[int][]volume.Inode, wanted, missing []volume.Inode) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.sweep()
+	unused = map[int][]volume.Inode{}
 	for inode := range k.idle {
 		f := k.files[inode]
 		if f.open && (f.uses == 0 || f.orphan) {
-			f.open, unused = false, append(unused, inode)
+			f.open, unused[f.link] = false, append(unused[f.link], inode)
 		}
 		if f.uses == 0 {
 			delete(k.files, inode)

@@ -226,12 +226,9 @@ func mountLinkedFiles(t *testing.T, files int) (p *primary, lookUp func() error)
 }
 
 func TestOneAppsThreadsAndLinksFailNoNeighboursLookup(t *testing.T) {
-	if testkit.KnownBug(t, "the neighbour's lookup failed: .*too many open files in system") {
-		return
-	}
 	const limit = 200
 	p, crowd := mountLinkedFiles(t, limit)
-	_, neighbour := mountLinkedFiles(t, limit/5)
+	q, neighbour := mountLinkedFiles(t, limit/5)
 	var usual unix.Rlimit
 	check(t, unix.Prlimit(int(p.link.Thread()), unix.RLIMIT_NOFILE, nil, &usual))
 	check(t, unix.Prlimit(int(p.link.Thread()), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: usual.Max}, nil))
@@ -240,4 +237,10 @@ func TestOneAppsThreadsAndLinksFailNoNeighboursLookup(t *testing.T) {
 	if err := neighbour(); err != nil {
 		t.Errorf("the neighbour's lookup failed: %v", err)
 	}
+
+	own := q.fs.keeper.threads[1]
+	q.must(call{Op: "unlink", Path: fmt.Sprint("f", limit/5-1)}, call{Op: "unlink", Path: fmt.Sprint("second", limit/5-1)})
+	eventually(t, "a file that its own flusher kept is freed", func() bool { _, _, files := q.head.Usage(); return files == limit/5 })
+	q.stop()
+	eventually(t, "its own flusher ends", func() bool { return unix.Kill(int(own), 0) != nil })
 }

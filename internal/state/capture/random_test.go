@@ -98,16 +98,20 @@ func (w *twins) restartPlain() {
 	w.plain = startApp(w.t, "puppet", w.plainDir)
 }
 
-func (w *twins) cutAndCompare() {
-	t, p := w.t, w.primary
+func (w *twins) cut() {
 	var cut *volume.Cut
-	check(t, p.Cut(t.Context(), p, func() (err error) {
-		cut, err = p.head.Seal()
+	check(w.t, w.primary.Cut(w.t.Context(), w.primary, func() (err error) {
+		cut, err = w.primary.head.Seal()
 		return err
 	}))
 	if cut != nil {
 		w.replicate(cut)
 	}
+}
+
+func (w *twins) cutAndCompare() {
+	t, p := w.t, w.primary
+	w.cut()
 	for i, c := range w.pending {
 		if c == crashApp {
 			w.restartPlain()

@@ -89,7 +89,7 @@ func (fs *fileSystem) checkRoom() (full bool) {
 }
 
 func (fs *fileSystem) crowded(used int64) bool {
-	return fs.opts.Crowded != nil && fs.opts.Crowded(used)
+	return fs.opts.Crowded != nil && fs.opts.Crowded(used-fs.view.ReservedBytes())
 }
 
 // watchRoom is told of each writeback, and of how much has been written with it.
@@ -151,15 +151,9 @@ func (fs *fileSystem) growth(in *fuse.GetAttrIn) (bytes int64, intoHoles bool) {
 		return 0, false
 	}
 	var count uint64
-	switch call, args := callOf(in.Pid); call {
-	case unix.SYS_PWRITE64:
-		start := int64(min(args[3], volume.MaxFileBytes))
-		end := start + int64(min(args[2], volume.MaxFileBytes))
-		if bytes = fs.view.HoleBytes(attr.Inode, start, end); end <= attr.Size {
-			return bytes, true
-		}
-		return max(1, bytes), false
-	case unix.SYS_WRITE:
+	call, args := callOf(in.Pid)
+	switch call {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
 		count = args[2]
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
 		count = vectorBytes(in.Pid, args[1], args[2])
@@ -169,11 +163,40 @@ func (fs *fileSystem) growth(in *fuse.GetAttrIn) (bytes int64, intoHoles bool) {
 			count = math.MaxUint64
 		}
 	}
-	// The file's position is not known, so this is taken for an append.
-	if bytes = int64(min(count, volume.MaxFileBytes)); bytes > 0 {
-		bytes = max(bytes, wholeBlocks(attr.Size+bytes)-wholeBlocks(attr.Size))
+	if bytes = int64(min(count, volume.MaxFileBytes)); bytes == 0 {
+		return 0, false
 	}
-	return bytes, false
+	start, known := startOf(in.Pid, call, args)
+	if !known { // so it is taken for an append
+		return max(bytes, wholeBlocks(attr.Size+bytes)-wholeBlocks(attr.Size)), false
+	}
+	holes := fs.view.HoleBytes(attr.Inode, start, start+bytes)
+	if start+bytes <= attr.Size {
+		return holes, true
+	}
+	return max(1, holes), false
+}
+
+// startOf returns where in its file a thread's call writes, unless it appends or that cannot be told.
+func startOf(thread uint32, call int, args [6]uint64) (start int64, known bool) {
+	info, err := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", thread, uint32(args[0])))
+	var position, flags uint64
+	if err == nil {
+		_, err = fmt.Sscanf(string(info), "pos: %d\nflags: %o", &position, &flags)
+	}
+	if err != nil || flags&unix.O_APPEND != 0 || call == unix.SYS_PWRITEV2 && args[5]&unix.RWF_APPEND != 0 {
+		return 0, false
+	}
+	switch call {
+	case unix.SYS_WRITE, unix.SYS_WRITEV:
+	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		if args[3] != math.MaxUint64 { // which stands for the file's position
+			position = args[3]
+		}
+	default:
+		return 0, false
+	}
+	return int64(min(position, volume.MaxFileBytes)), true
 }
 
 func wholeBlocks(bytes int64) int64 {

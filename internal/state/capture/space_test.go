@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAnAppWithoutRoomIsToldAndLosesNothing(t *testing.T) {
@@ -101,9 +100,6 @@ func TestWhatIsFreedPastTheOverdraftIsNotRoom(t *testing.T) {
 
 // PostgreSQL makes room for a table's pages by writing zeros, and cannot start again if it is then refused that room.
 func TestRoomThatWasWrittenWithZerosCanBeFilled(t *testing.T) {
-	if testkit.KnownBug(t, "the room was not there") {
-		return
-	}
 	const quotaBytes, pieceBytes = 1 << 20, 64 << 10
 	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: quotaBytes}), Options{OverdraftBytes: 2 << 20})
 	p.must(create(0, "table"))
@@ -116,6 +112,42 @@ func TestRoomThatWasWrittenWithZerosCanBeFilled(t *testing.T) {
 			t.Fatalf("the room was not there at byte %d of %d: %v", fill.Offset, write.Offset, errno)
 		}
 		p.commit()
+	}
+}
+
+// However the room was made, it is there after a failover, for every kind of write, and when even the overdraft is gone.
+func TestRoomThatWasMadeCanBeFilledAfterAFailover(t *testing.T) {
+	const quotaBytes, overdraftBytes, roomBytes = 8 << 20, 2 << 20, 6 << 20
+	for name, makeRoom := range map[string][]call{
+		"zeros":          {{Op: "writev", Text: string(make([]byte, roomBytes/12)), Repeat: 6}},
+		"fallocate":      {{Op: "fallocate", Len: roomBytes}},
+		"within a file":  {{Op: "ftruncate", Len: roomBytes}, {Op: "fallocate", Mode: unix.FALLOC_FL_KEEP_SIZE, Len: roomBytes}},
+		"a zeroed range": {{Op: "write", Len: roomBytes, Seed: 1}, {Op: "fallocate", Mode: unix.FALLOC_FL_ZERO_RANGE, Len: roomBytes}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			opts := volume.Options{QuotaBytes: quotaBytes}
+			w := &twins{t: t, opts: Options{OverdraftBytes: overdraftBytes}, backup: newVolume(t, opts)}
+			w.primary = startPrimary(t, newVolume(t, opts), w.opts)
+			p := w.primary
+			p.must(create(0, "table"), create(1, "rest"), call{Op: "ftruncate", Slot: 1, Len: 1 << 30})
+			p.must(makeRoom...)
+			for rest := (call{Op: "write", Slot: 1, Len: 256 << 10, Seed: 2}); p.try(rest).Errno == 0; rest.Offset += rest.Len {
+				w.cut()
+			}
+			w.cut()
+
+			p = startPrimary(t, w.backup, w.opts)
+			p.must(create(0, "table"))
+			p.must(call{Op: "writev", Len: roomBytes / 6, Seed: 3}, call{Op: "writev", Len: roomBytes / 6, Seed: 4})
+			p.must(call{Op: "write", Offset: roomBytes / 3 * 2, Len: roomBytes / 3, Seed: 5})
+			p.commit()
+
+			// With O_APPEND, pwrite takes no notice of its offset.
+			p.must(call{Op: "open", Path: "table", Flags: os.O_WRONLY | os.O_APPEND})
+			p.mustFail(syscall.ENOSPC, call{Op: "write", Len: roomBytes, Seed: 6})
+			p.commit()
+		})
 	}
 }
 

@@ -49,6 +49,8 @@ func (in *decoder) operation(op byte) {
 		in.draft.punch(in.ino, r.First, r.First+r.Count)
 	case op == opBlocks && in.detail != holesOnly:
 		in.blocks()
+	case op == opReserved:
+		in.reserved()
 	default:
 		in.Fail()
 	}
@@ -109,6 +111,14 @@ func (in *decoder) blocks() {
 			return
 		}
 		in.draft.setBlock(in.ino, span.First+i, r)
+	}
+}
+
+func (in *decoder) reserved() {
+	first := in.atMost(maxFileWords)
+	count, set := in.atMost(min(maxRunWords, maxFileWords-first)), in.Fixed64()
+	for word := first; word < first+count && in.Err() == nil; word++ {
+		in.draft.setReserved(in.ino, word, set)
 	}
 }
 

@@ -27,6 +27,9 @@
 // [Options.MemoryBytes]; past that they go straight to their slots. Either way a
 // block is written at most once. The tree takes about 5 MB per GB of state.
 //
+// Blocks of zeros are never stored. Under a quota, those that the head is given are
+// reserved: they are holes for which the file is charged, on every copy.
+//
 // # Concurrency
 //
 // The package starts no goroutines and reads no clock. All types are safe for

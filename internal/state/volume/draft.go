@@ -2,7 +2,7 @@ package volume
 
 import "syscall"
 
-// draft is a state being edited. Its four setters are the only code that changes
+// draft is a state being edited. Its five setters are the only code that changes
 // a state, and they keep the Sum and the counts right. Each does nothing if
 // nothing would change.
 type draft struct {
@@ -62,6 +62,7 @@ func (d *draft) setMeta(ino Inode, m meta) {
 	}
 	if m.size < old.size {
 		d.punch(ino, blocksFor(m.size), maxFileBlocks)
+		d.unreserve(ino, blocksFor(m.size), maxFileBlocks)
 	}
 	d.edit(ino).meta = m
 	d.terms += metaTerm(ino, &m) - metaTerm(ino, &old)
@@ -113,6 +114,7 @@ func (d *draft) remove(ino Inode) {
 		return
 	}
 	d.punch(ino, 0, maxFileBlocks)
+	d.unreserve(ino, 0, maxFileBlocks)
 	f := d.file(ino)
 	f.entries.walk("", func(name string, child Inode) bool {
 		d.terms -= entryTerm(ino, name, child)

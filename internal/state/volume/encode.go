@@ -9,14 +9,15 @@ import (
 // metadata, a copy's manifest and the index file all use it, and differ only in
 // how much they say about blocks.
 const (
-	opSerial byte = iota + 1 // the newest inode's serial
-	opSelect                 // the inode to which the next operations apply
-	opRemove                 // no operands
-	opMeta                   // a mask, then each numeric field in it as a difference, then the target
-	opEntry                  // a name and its inode, or 0
-	opHoles                  // the first block and a count
-	opBlocks                 // the first block, a count and that many refs
-	opEnd                    // version, Sum and mark
+	opSerial   byte = iota + 1 // the newest inode's serial
+	opSelect                   // the inode to which the next operations apply
+	opRemove                   // no operands
+	opMeta                     // a mask, then each numeric field in it as a difference, then the target
+	opEntry                    // a name and its inode, or 0
+	opHoles                    // the first block and a count
+	opBlocks                   // the first block, a count and that many refs
+	opEnd                      // version, Sum and mark
+	opReserved                 // the first word of reserved blocks, a count and the bits that each has
 )
 
 // detail is how much an encoding says about the blocks that changed.
@@ -34,6 +35,7 @@ const (
 	MaxFrameBytes = 1 << 20
 	maxMarkBytes  = MaxFrameBytes - 2*frameBytes
 	maxRunBlocks  = 1024
+	maxRunWords   = 32
 
 	metaFields = 9
 	targetBit  = 1 << metaFields
@@ -142,7 +144,31 @@ func (e *encoder) changes(from, to *state) {
 			}
 		})
 		e.endRun()
+		e.reserved(before, after)
 	})
+}
+
+func (e *encoder) reserved(before, after *file) {
+	var first, count, bits uint64
+	endRun := func() {
+		if count > 0 {
+			e.begin(opReserved)
+			e.out.Uint(first)
+			e.out.Uint(count)
+			e.out.Fixed64(bits)
+		}
+	}
+	diffTries(before.reserved, after.reserved, func(word, _, set uint64) {
+		if int64(word)*wordBlocks >= blocksFor(after.size) { // The new size implies this.
+			return
+		}
+		if word != first+count || set != bits || count == maxRunWords {
+			endRun()
+			first, count, bits = word, 0, set
+		}
+		count++
+	})
+	endRun()
 }
 
 func (e *encoder) meta(before, after *meta) {

@@ -57,7 +57,7 @@ type index struct {
 func (x *index) path(name string) string { return filepath.Join(x.dir, name) }
 
 func freshIndexBytes(s *state) int64 {
-	return s.totalBlocks()*indexBytesPerBlock + (s.fileCount[0]+s.fileCount[1])*indexBytesPerFile
+	return (s.chargedBlocks(0)+s.chargedBlocks(1))*indexBytesPerBlock + (s.fileCount[0]+s.fileCount[1])*indexBytesPerFile
 }
 
 // add makes to the last checkpoint, in place of from. Unless the error is

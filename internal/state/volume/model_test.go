@@ -64,7 +64,7 @@ func TestRandomUseWithFaults(t *testing.T) {
 
 func newWorld(t *testing.T, rng *rand.Rand) *world {
 	w := &world{
-		t: t, rng: rng, options: Options{MemoryBytes: pick[int64](rng, 1, 16*BlockSize, 100*BlockSize, 0)},
+		t: t, rng: rng, options: Options{MemoryBytes: pick[int64](rng, 1, 16*BlockSize, 100*BlockSize, 0), QuotaBytes: pick[int64](rng, 0, 1<<30)},
 		disk: crashdisk.New(rng.Uint64()), backupDisk: crashdisk.New(rng.Uint64()), marks: map[string]id.Version{"": 0},
 	}
 	w.primary, w.head = newHead(t, w.disk, w.options)

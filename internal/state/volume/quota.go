@@ -34,6 +34,13 @@ func (w *View) Usage() (usedBytes, quotaBytes, inodes int64) {
 	return w.draft.usedBytes(RootInode), w.quota(), w.draft.fileCount[RootInode.tree()]
 }
 
+// ReservedBytes returns how much of [View.Usage] is [Attr.Reserved], and so takes no disk.
+func (w *View) ReservedBytes() int64 {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.draft.reservedCount[RootInode.tree()] * BlockSize
+}
+
 // Fits reports whether the tree under RootInode is within a quota, in its size and in its number of files.
 func (w *View) Fits(quotaBytes int64) bool {
 	w.mu.RLock()
@@ -70,7 +77,7 @@ func (w *View) checkOverdraft(ino Inode, bytes, allowedBytes int64) error {
 	if overdraft := w.room.overdraftBytes.Load(); w.room.restoring.Load() {
 		// The block lists may be as large as scatterBytes allows beside the most blocks and files that there can be.
 		maxTrieBytes := 2*(quota/quotaPerMemory+overdraft/quotaPerMemory) + w.metaLimit(quota)/fileBytes*usualPerFile
-		fits = w.draft.blockCount[tree]*BlockSize+bytes-overdraft <= quota && w.draft.trieBytes[tree] <= maxTrieBytes
+		fits = w.draft.chargedBlocks(tree)*BlockSize+bytes-overdraft <= quota && w.draft.trieBytes[tree] <= maxTrieBytes
 	}
 	if !fits {
 		return syscall.ENOSPC
@@ -108,13 +115,5 @@ func (w *View) checkLongerNames(dir Inode, bytes int64) error {
 func (w *View) HoleBytes(ino Inode, start, end int64) int64 {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	first, last := start/BlockSize, blocksFor(end)
-	holes := last - first
-	for n := range w.draft.file(ino).blocks.from(uint64(first)) {
-		if int64(n) >= last {
-			break
-		}
-		holes--
-	}
-	return holes * BlockSize
+	return w.draft.file(ino).unchargedBlocks(start/BlockSize, blocksFor(end)) * BlockSize
 }

@@ -61,6 +61,9 @@ type file struct {
 	blocks     trie[ref]
 	blockCount int64
 	entries    *entries
+
+	reserved      trie[uint64] // see wordBlocks
+	reservedCount int64
 }
 
 // absent stands in for a file that a state does not have.
@@ -76,7 +79,7 @@ func orAbsent(f *file) *file {
 func (f *file) attr(ino Inode) Attr {
 	return Attr{
 		Inode: ino, Mode: f.mode, UID: f.uid, GID: f.gid, Nlink: f.nlink,
-		Size: f.size, Blocks: f.blockCount,
+		Size: f.size, Blocks: f.blockCount, Reserved: f.reservedCount,
 		Atime: f.atime, Mtime: f.mtime, Ctime: f.ctime, Parent: f.parent,
 	}
 }
@@ -88,7 +91,7 @@ type state struct {
 	lastSerial uint64 // of the newest inode
 	terms      Sum    // the terms of all files, entries and blocks, added up
 
-	fileCount, blockCount, metaBytes [2]int64 // by Inode.tree
+	fileCount, blockCount, reservedCount, metaBytes [2]int64 // by Inode.tree
 	// trieBytes is the memory that locates files' blocks. It may differ a little between copies.
 	trieBytes [2]int64
 	// writtenBytes grows with every change. It is local to this process, and
@@ -119,9 +122,11 @@ func (s *state) totalBlocks() int64   { return s.blockCount[0] + s.blockCount[1]
 
 func (s *state) block(ino Inode, n int64) ref { return s.file(ino).blocks.get(uint64(n)) }
 
-// usedBytes returns the size of the tree under root.
+func (s *state) chargedBlocks(tree int) int64 { return s.blockCount[tree] + s.reservedCount[tree] }
+
+// usedBytes returns how much of a quota the tree under root takes.
 func (s *state) usedBytes(root Inode) int64 {
-	return s.blockCount[root.tree()]*BlockSize + s.metaBytes[root.tree()] + s.scatterBytes(root.tree())
+	return s.chargedBlocks(root.tree())*BlockSize + s.metaBytes[root.tree()] + s.scatterBytes(root.tree())
 }
 
 // How much memory may locate blocks free of charge.
@@ -131,7 +136,7 @@ const usualPerBlock, usualPerFile = 64, 128
 // those takes up to a hundred times the memory of one that has neighbours. It is
 // zero for ordinary files, and otherwise keeps that memory to 1/quotaPerMemory of the quota.
 func (s *state) scatterBytes(tree int) int64 {
-	return quotaPerMemory * max(0, s.trieBytes[tree]-usualPerBlock*s.blockCount[tree]-usualPerFile*s.fileCount[tree])
+	return quotaPerMemory * max(0, s.trieBytes[tree]-usualPerBlock*s.chargedBlocks(tree)-usualPerFile*s.fileCount[tree])
 }
 
 // locate fills refs with those of a file's blocks from first on.

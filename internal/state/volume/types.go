@@ -75,6 +75,8 @@ type Attr struct {
 	Mtime  int64
 	Ctime  int64
 	Parent Inode // of a directory; a root is its own
+	// Reserved counts the holes that were written with zeros or allocated, and so count against the quota.
+	Reserved int64
 }
 
 // IsDir reports whether the file is a directory.

@@ -33,7 +33,7 @@ type Options struct {
 	// it says no, the write fails as on a full disk. Checkpoints do not ask.
 	MaySpill func() bool
 	// HasOldCopies, if set, reports whether a copy may be run by a program that takes
-	// every block whose hash is zero for a hole. Writing such a block then fails.
+	// every block whose hash is zero for a hole. Writing such a block then fails, and no block is reserved.
 	HasOldCopies func() bool
 	// MaySpillPrivate, if set, must agree too for any view but the head.
 	MaySpillPrivate func() bool
@@ -238,7 +238,7 @@ type Stats struct {
 	Version id.Version // the committed one
 	Newest  id.Version
 
-	StateBytes  int64 // committed, under RootInode
+	StateBytes  int64 // committed, under RootInode, without reserved blocks
 	DataBytes   int64 // of those, the contents of files
 	SystemBytes int64 // committed, under SystemInode
 
@@ -264,7 +264,7 @@ func (v *Volume) Stats() Stats {
 	slots := v.store.usage()
 	s := Stats{
 		Version: committed.version, Newest: newest.version,
-		StateBytes:     committed.usedBytes(RootInode),
+		StateBytes:     committed.usedBytes(RootInode) - committed.reservedCount[RootInode.tree()]*BlockSize,
 		DataBytes:      committed.blockCount[RootInode.tree()] * BlockSize,
 		SystemBytes:    committed.usedBytes(SystemInode),
 		DirtyBytes:     committed.writtenBytes - durable.writtenBytes,

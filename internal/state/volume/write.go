@@ -15,6 +15,7 @@ const (
 
 // WriteAt writes to a file, and returns how much it wrote before any error.
 // Writing the bytes that are there already changes nothing, not even the times.
+// Blocks of zeros are not stored, but are reserved: see [Attr.Reserved].
 func (w *View) WriteAt(ino Inode, p []byte, offset, now int64) (int, error) {
 	var b batch
 	defer b.empty()
@@ -61,7 +62,7 @@ func (w *View) writePart(ino Inode, offset int64, p []byte, minSize, now int64) 
 // clearWithinBlock zeroes a range that lies in one block, and leaves the size
 // and the times alone.
 func (w *View) clearWithinBlock(ino Inode, start, end int64) error {
-	if start >= end {
+	if start >= end || w.draft.block(ino, start/BlockSize).isHole() {
 		return nil
 	}
 	return w.writePart(ino, start, zeroBlock[:end-start], 0, 0)
@@ -70,7 +71,8 @@ func (w *View) clearWithinBlock(ino Inode, start, end int64) error {
 // writeBatch replaces at most batchBlocks whole blocks, all or none, and makes
 // the file at least minSize long. The caller holds writing.
 func (w *View) writeBatch(ino Inode, first int64, b *batch, minSize, now int64) error {
-	grownBlocks, err := w.planBatch(ino, first, b)
+	reserves := w.reserves(ino)
+	grownBlocks, err := w.planBatch(ino, first, b, reserves)
 	if err == nil {
 		err = w.checkOverdraft(ino, grownBlocks*BlockSize, w.room.overdraftBytes.Load())
 	}
@@ -86,7 +88,12 @@ func (w *View) writeBatch(ino Inode, first int64, b *batch, minSize, now int64) 
 	defer w.mu.Unlock()
 	before := w.draft.writtenBytes
 	for i, r := range b.refs() {
-		w.draft.setBlock(ino, first+int64(i), r)
+		n := first + int64(i)
+		if w.draft.setBlock(ino, n, r); !r.isHole() {
+			w.draft.unreserve(ino, n, n+1)
+		} else if reserves {
+			w.draft.reserve(ino, n, n+1)
+		}
 	}
 	if m := w.draft.file(ino).meta; minSize > m.size || w.draft.writtenBytes != before {
 		m.size = max(m.size, minSize)
@@ -97,18 +104,21 @@ func (w *View) writeBatch(ino Inode, first int64, b *batch, minSize, now int64) 
 }
 
 // planBatch gives a batch the old refs where the bytes are the same. It returns
-// how many blocks the file will gain.
-func (w *View) planBatch(ino Inode, first int64, b *batch) (grownBlocks int64, err error) {
+// how many more blocks the file will be charged for.
+func (w *View) planBatch(ino Inode, first int64, b *batch, reserves bool) (grownBlocks int64, err error) {
 	for i, r := range b.refs() {
 		old := w.draft.block(ino, first+int64(i))
 		switch {
 		case r.checksum == standIn && w.volume.hasOldCopies != nil && w.volume.hasOldCopies():
 			return 0, errors.New("a block cannot be replicated until every node has been upgraded")
-		case r.isHole() && old.isHole():
-		case r.isHole():
-			grownBlocks--
 		case old.isHole():
-			grownBlocks++
+			if (reserves || !r.isHole()) && !w.draft.file(ino).isReserved(first+int64(i)) {
+				grownBlocks++
+			}
+		case r.isHole():
+			if !reserves {
+				grownBlocks--
+			}
 		case r.checksum == old.checksum:
 			// The checksum is not built to resist an enemy, and the app's users choose its bytes.
 			if same, err := w.holdsBytes(ino, first+int64(i), blockAt(b.data, i)); err != nil {
@@ -129,7 +139,7 @@ func (w *View) holdsBytes(ino Inode, n int64, want []byte) (bool, error) {
 }
 
 // Fallocate extends a file, or zeroes a range of it, as fallocate(2) does. It
-// checks the quota but reserves nothing: zeros are never stored.
+// reserves the holes that lie within the file's size, unless it is to punch them.
 func (w *View) Fallocate(ino Inode, mode uint32, offset, length, now int64) error {
 	w.writing.Lock()
 	defer w.writing.Unlock()
@@ -144,13 +154,17 @@ func (w *View) Fallocate(ino Inode, mode uint32, offset, length, now int64) erro
 		return syscall.EINVAL
 	case zeroes && mode != FallocatePunchHole|FallocateKeepSize && mode&^FallocateKeepSize != FallocateZeroRange:
 		return syscall.EOPNOTSUPP
-	case grows:
-		if err := w.checkQuota(ino, end-max(size, offset)); err != nil {
-			return err
-		}
-		size = end
-	case !zeroes:
-		return nil
+	}
+	var neededBytes int64
+	if grows {
+		neededBytes, size = end-max(size, offset), end
+	}
+	reserves := mode&FallocatePunchHole == 0 && offset < size && w.reserves(ino)
+	if reserves {
+		neededBytes = f.unchargedBlocks(offset/BlockSize, blocksFor(min(end, size))) * BlockSize
+	}
+	if err := w.checkQuota(ino, neededBytes); err != nil {
+		return err
 	}
 
 	firstWhole, endWhole := blocksFor(offset), end/BlockSize
@@ -168,9 +182,16 @@ func (w *View) Fallocate(ino Inode, mode uint32, offset, length, now int64) erro
 	if zeroes {
 		w.draft.punch(ino, firstWhole, endWhole)
 	}
-	w.amend(ino, now, func(m *meta) {
-		m.size = size
-		m.touch(now)
-	})
+	if reserves {
+		w.draft.reserve(ino, offset/BlockSize, blocksFor(min(end, size)))
+	} else if mode&FallocatePunchHole != 0 {
+		w.draft.unreserve(ino, firstWhole, endWhole)
+	}
+	if zeroes || grows {
+		w.amend(ino, now, func(m *meta) {
+			m.size = size
+			m.touch(now)
+		})
+	}
 	return nil
 }

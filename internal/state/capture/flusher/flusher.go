@@ -10,7 +10,7 @@
 //
 // One flusher serves the whole node. It is started by the first [Attach], again
 // by the next one if it dies, and ends with the node. One goroutine of the node
-// waits for it.
+// waits for it. A mount that needs more descriptors than that one can spare gets another, by [AttachAlone].
 package flusher
 
 import (
@@ -68,17 +68,35 @@ type Link struct {
 	conn   conn
 	mode   Mode
 	thread uint32
+	// control is set if the link has a flusher to itself, which ends when this is closed.
+	control *os.File
 }
 
 // Attach makes the flusher open the mount at dir, which must be being served.
-func Attach(dir string, mode Mode) (*Link, error) {
+func Attach(dir string, mode Mode) (*Link, error) { return attach(dir, mode, sendLink) }
+
+// AttachAlone is [Attach] with a flusher that serves no other link, and so shares its descriptors with none.
+func AttachAlone(dir string, mode Mode) (*Link, error) {
+	control, err := start()
+	if err != nil {
+		return nil, fmt.Errorf("start a flusher: %w", err)
+	}
+	l, err := attach(dir, mode, func(dir string, link *os.File) error { return sendTo(control, dir, link) })
+	if err != nil {
+		return nil, errors.Join(err, control.Close())
+	}
+	l.control = control
+	return l, nil
+}
+
+func attach(dir string, mode Mode, send func(dir string, link *os.File) error) (*Link, error) {
 	ours, theirs, err := socketPair(unix.SOCK_STREAM)
 	if err != nil {
 		return nil, err
 	}
 	l := &Link{conn: newConn(ours), mode: mode}
 	var hello reply
-	if err = errors.Join(sendLink(dir, theirs), theirs.Close()); err == nil {
+	if err = errors.Join(send(dir, theirs), theirs.Close()); err == nil {
 		hello, err = l.conn.readReply()
 	}
 	if err != nil {
@@ -136,7 +154,12 @@ func (l *Link) Prefetch(f File, spans []Span) error {
 func (l *Link) WriteBackEarly() error { return l.conn.writeRequest(request{op: opWriteBackEarly}) }
 
 // Close makes the flusher abort the mount, if it still exists, and let go of it.
-func (l *Link) Close() error { return l.conn.file.Close() }
+func (l *Link) Close() error {
+	if l.control != nil {
+		defer func() { _ = l.control.Close() }() // nothing is waiting to be sent on it
+	}
+	return l.conn.file.Close()
+}
 
 func (l *Link) send(r request) error {
 	r.mode = l.mode
@@ -158,12 +181,8 @@ func (l *Link) call(r request) ([]locks.Lock, error) {
 func sendLink(dir string, link *os.File) error {
 	shared.Lock()
 	defer shared.Unlock()
-	send := func() error {
-		rights := unix.UnixRights(int(link.Fd()))
-		return unix.Sendmsg(int(shared.control.Fd()), []byte(dir), rights, nil, unix.MSG_NOSIGNAL)
-	}
 	if shared.control != nil {
-		if send() == nil {
+		if sendTo(shared.control, dir, link) == nil {
 			return nil
 		}
 		_ = shared.control.Close() // its flusher has died
@@ -172,7 +191,11 @@ func sendLink(dir string, link *os.File) error {
 	if shared.control, err = start(); err != nil {
 		return fmt.Errorf("start the flusher: %w", err)
 	}
-	return send()
+	return sendTo(shared.control, dir, link)
+}
+
+func sendTo(control *os.File, dir string, link *os.File) error {
+	return unix.Sendmsg(int(control.Fd()), []byte(dir), unix.UnixRights(int(link.Fd())), nil, unix.MSG_NOSIGNAL)
 }
 
 func start() (*os.File, error) {
