@@ -54,7 +54,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Nodes and apps
 
-- By reasoning about the kernel, a store through `mmap` that races a truncation, or a clock that is put back just after one, could still leave a file [an older mtime](bugs/a-truncated-file-kept-its-old-mtime.md) at its copies.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - The alarm about a wrong `state` is the running primary's, so after a failover it returns with the next write. It passes over empty files, `/run`, locks and pid files.

@@ -134,3 +134,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A command cannot tell a revoked machine from a survivor](a-command-cannot-tell-a-revoked-machine-from-a-survivor.md)
 - [Room that was made with zeros was not there](room-made-with-zeros-was-not-there.md)
 - [One app's threads failed a neighbour's lookups](one-apps-threads-failed-a-neighbours-lookups.md)
+- [A punched range kept its bytes at the copies](a-punched-range-kept-its-bytes-at-the-copies.md)
+- [A directory kept its old mtime](a-directory-kept-its-old-mtime.md)

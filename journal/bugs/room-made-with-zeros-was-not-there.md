@@ -11,4 +11,5 @@ A backup lists them in a PAX record, and a restore reserves those and no other z
 **Cost.** An app that preallocates reaches its quota sooner, as it would on a disk. A new operation in cuts and indexes, which is written only once every node has been upgraded; 5eba9b2 passes over the PAX record.
 Zeros from before then, from an import, or from a time without a quota stay uncharged, and have only the overdraft. So does room that is allocated past a file's end.
 
-**Tests.** `TestRoomThatWasWrittenWithZerosCanBeFilled`, `TestRoomThatWasMadeCanBeFilledAfterAFailover`, `TestAFileIsChargedForWhatWasWrittenOrAllocated`, `TestReservedRoomIsCarriedAndNoMore`.
+**Tests.** `TestRoomThatWasWrittenWithZerosCanBeFilled`, `TestRoomThatWasMadeCanBeFilledAfterAFailover`, `TestAFileIsChargedForWhatWasWrittenOrAllocated`, `TestReservedRoomIsCarriedAndNoMore`,
+and `TestPostgreSQLStartsAgainAtItsQuota` among the examples.

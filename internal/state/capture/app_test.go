@@ -52,6 +52,24 @@ type fileState struct {
 
 func checksum(b []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(b)) }
 
+// checksumOfFile reads all of a file, and asks for a byte more. Of a huge one it reads the parts that rareCall can reach.
+func checksumOfFile(size int64, readAt func(p []byte, offset int64) (int, error)) (sums string, err error) {
+	starts, b := []int64{0}, []byte(nil)
+	if size < 1<<30 {
+		b = make([]byte, size+1)
+	} else {
+		starts, b = []int64{0, 1<<32 - 4096, 1 << 40, size - mappingBytes}, make([]byte, mappingBytes)
+	}
+	for _, start := range starts {
+		n, err := readAt(b, start)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return "", err
+		}
+		sums += checksum(b[:n])
+	}
+	return sums, nil
+}
+
 func (c call) data() []byte {
 	if c.Text != "" {
 		return []byte(c.Text)
@@ -125,6 +143,10 @@ func (p puppet) do(c call, o *outcome) (err error) {
 	case "utimes":
 		t := unix.NsecToTimespec(c.Offset)
 		return unix.UtimesNanoAt(unix.AT_FDCWD, c.Path, []unix.Timespec{t, t}, unix.AT_SYMLINK_NOFOLLOW)
+	case "mtime":
+		return unix.UtimesNanoAt(unix.AT_FDCWD, c.Path, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(c.Offset)}, unix.AT_SYMLINK_NOFOLLOW)
+	case "race":
+		return p.race(c, o)
 	case "cat":
 		b, err := os.ReadFile(c.Path)
 		o.Text = string(b)
@@ -194,6 +216,24 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 		return unix.Ftruncate(fd, c.Len)
 	case "fallocate":
 		return unix.Fallocate(fd, c.Mode, c.Offset, c.Len)
+	case "copy_file_range", "sendfile": // from the start of the file in slot Flags
+		from, open := p.fds[c.Flags]
+		if !open {
+			return unix.EBADF
+		}
+		var source, target unix.Stat_t
+		if unix.Fstat(from, &source) != nil || unix.Fstat(fd, &target) != nil || source.Ino == target.Ino {
+			return unix.EINVAL // what a file is sent of itself depends on how it is cached
+		}
+		var n int
+		var err error
+		if c.Op == "sendfile" {
+			n, err = unix.Sendfile(fd, from, new(int64), int(c.Len))
+		} else {
+			n, err = unix.CopyFileRange(from, new(int64), fd, &c.Offset, int(c.Len), 0)
+		}
+		o.Text = fmt.Sprint(n)
+		return err
 	case "fsync":
 		return unix.Fsync(fd)
 	case "mmap":
@@ -269,9 +309,12 @@ func readTree() (tree, error) {
 		state := fileState{Mode: st.Mode, UID: st.Uid, GID: st.Gid, Nlink: uint32(st.Nlink), Mtime: st.Mtim.Nano()}
 		switch st.Mode & unix.S_IFMT {
 		case unix.S_IFREG:
-			var b []byte
-			b, err = os.ReadFile(path)
-			state.Size, state.Content = st.Size, checksum(b)
+			var f *os.File
+			if f, err = os.Open(path); err == nil {
+				state.Size = st.Size
+				state.Content, err = checksumOfFile(st.Size, f.ReadAt)
+				err = errors.Join(err, f.Close())
+			}
 		case unix.S_IFLNK:
 			state.Content, err = os.Readlink(path)
 		}

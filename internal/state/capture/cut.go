@@ -74,26 +74,33 @@ func (m *Mount) trySeal(ctx context.Context, passes int, maxBytes uint64, seal f
 		}
 		m.passes.Add(1)
 		changes := m.fs.changes.Load()
-		if err := m.flush(); err != nil {
+		mend, err := m.askAboutDoubts()
+		if err == nil {
+			err = m.flush()
+		}
+		if err != nil {
 			return false, err
 		}
 		if m.fs.changes.Load() != changes {
 			continue
 		}
-		if sealed, err := m.sealIfUnchanged(changes, seal); sealed || err != nil {
+		if sealed, err := m.sealIfUnchanged(changes, mend, seal); sealed || err != nil {
 			return sealed, err
 		}
 	}
 	return false, nil
 }
 
-func (m *Mount) sealIfUnchanged(changes uint64, seal func() error) (sealed bool, err error) {
+func (m *Mount) sealIfUnchanged(changes uint64, mend, seal func() error) (sealed bool, err error) {
 	if !m.server.Connected() {
 		m.fs.fail(errAborted)
 	}
 	m.fs.gate.Lock()
 	defer m.fs.gate.Unlock()
 	if err := m.fs.err(); err != nil || m.fs.changes.Load() != changes {
+		return false, err
+	}
+	if err := mend(); err != nil {
 		return false, err
 	}
 	m.cuts.Add(1)

@@ -48,7 +48,7 @@
 // The kernel uses an answer whenever the thread that asked runs again, and under the writeback
 // cache it believes the first size that it hears of a file. So no answer may make an inode after
 // the file has changed. The comment on keeper says how that is ensured.
-// The kernel's own requests can be old too: applyAttrs drops times that a truncation has overtaken.
+// The kernel's own writeback can be old too, and overtaking.go says what is done about that.
 //
 // # Failure
 //

@@ -45,6 +45,7 @@ type fileSystem struct {
 	changes   atomic.Uint64 // counts them, each before the kernel hears that it is done
 	cutting   atomic.Bool   // a cut will cover them, so they are no news
 	timesMu   sync.Mutex    // see applyAttrs
+	zeroingMu sync.RWMutex  // shared by each writeback; the zeroing of a range excludes them
 	activity  signal
 	writeGate writeGate
 	failure   atomic.Pointer[error]
@@ -90,7 +91,7 @@ func (fs *fileSystem) String() string { return "driftwell" }
 // then for a lock that every other change needs.
 func (fs *fileSystem) MayWait(op fusedev.Op) bool {
 	switch op {
-	case fusedev.OpReadDir, fusedev.OpReadDirPlus, fusedev.OpSetLk, fusedev.OpSetLkw:
+	case fusedev.OpReadDir, fusedev.OpReadDirPlus, fusedev.OpSetLk, fusedev.OpSetLkw, fusedev.OpFallocate:
 		return true
 	case fusedev.OpGetAttr:
 		return fs.full.Load() // it may read the app's memory, which may be a file's

@@ -66,7 +66,11 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 				return nil
 			}
 		}
-		n, err = fs.view.WriteAt(inode, data, int64(in.Offset), fs.dataTime(now))
+		if writeback && !fs.opts.Follow {
+			n, err = fs.writeBack(inode, data, int64(in.Offset))
+		} else {
+			n, err = fs.view.WriteAt(inode, data, int64(in.Offset), fs.dataTime(now))
+		}
 		if err != nil && writeback {
 			// Wrapped, the error is a fault. The app's write succeeded long ago.
 			return fmt.Errorf("write back inode %d: %w", inode, err)
@@ -80,6 +84,9 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 }
 
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	if in.Mode&(volume.FallocatePunchHole|volume.FallocateZeroRange) != 0 && !fs.opts.Follow {
+		return fs.zeroRange(in)
+	}
 	inode := volume.Inode(in.NodeId)
 	return fs.change(func(now int64) error {
 		fs.noteTampering("allocated or freed space in", inode)

@@ -85,6 +85,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 		if err != nil {
 			return err
 		}
+		fs.outdateAttrs(volume.Inode(in.NodeId))
 		fs.firstMade.CompareAndSwap(0, uint64(attr.Inode))
 		defer fs.noteCreation(attr.Inode)
 		defer fs.nodes.touch(attr.Inode)
@@ -131,6 +132,7 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 		if err != nil {
 			return err
 		}
+		fs.outdateAttrs(volume.Inode(in.NodeId))
 		defer fs.noteNameChange("linked", attr)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
 	})
@@ -153,6 +155,7 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) f
 func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
 	fromDir, toDir := volume.Inode(in.NodeId), volume.Inode(in.Newdir)
 	return fs.change(func(now int64) error {
+		defer fs.outdateAttrs(toDir)
 		return fs.displace(fromDir, from, func() error {
 			return fs.displace(toDir, to, func() error { return fs.view.Rename(fromDir, from, toDir, to, in.Flags, now) })
 		})
@@ -171,6 +174,9 @@ func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) e
 	if err := op(); err != nil {
 		return err
 	}
+	if fs.outdateAttrs(dir); !attr.IsRegular() { // the kernel keeps a regular file's ctime itself
+		fs.outdateAttrs(attr.Inode)
+	}
 	if after, err := fs.view.GetAttr(attr.Inode); err != nil || after.Nlink > 0 {
 		fs.noteNameChange(displacedVerb, attr)
 	} else {
@@ -180,6 +186,12 @@ func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) e
 		fs.tampering.noteRemoved(attr.Inode)
 	}
 	return nil
+}
+
+// outdateAttrs must come between a change to a directory and its answer. The kernel then forgets the directory's attributes
+// by itself, but would still accept older ones that are on their way to another thread. After a notification it drops those.
+func (fs *fileSystem) outdateAttrs(inode volume.Inode) {
+	fs.server.InodeNotify(uint64(inode), attributesOnly, 0) // it fails only if the kernel has forgotten the file
 }
 
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

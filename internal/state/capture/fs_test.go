@@ -6,10 +6,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestUnprivilegedApp(t *testing.T) {
@@ -94,4 +96,23 @@ func TestUnlinkedFileLivesUntilClosed(t *testing.T) {
 func TestNoNameLeadsToAFileThatIsNotInTheVolume(t *testing.T) {
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
 	p.mustFail(unix.EINVAL, create(0, ".go-fuse-epoll-hack"))
+}
+
+// One thread is given a directory's attributes, and uses that answer only after another has changed the directory.
+func TestAnOldAnswerDoesNotHideAChangeToADirectory(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.must(call{Op: "mkdir", Path: "d", Mode: 0o755}, call{Op: "mkdir", Path: "e", Mode: 0o755})
+	startApp(t, "looker", p.Dir())
+	for range 600 {
+		for _, c := range []call{{Op: "put", Path: "d/x"}, {Op: "rename", Path: "d/x", To: "e/x"}, {Op: "link", Path: "e/x", To: "d/x"}, {Op: "unlink", Path: "d/x"}} {
+			p.must(c)
+			time.Sleep(200 * time.Microsecond)
+			for name, seen := range p.must(call{Op: "stats"}).Stats {
+				if attr := testkit.Must(p.head.GetAttr(volume.Inode(seen.Ino))); attr.IsDir() && attr.Mtime != seen.Mtim.Nano() {
+					t.Fatalf("after %s, %s has an old mtime", c.Op, name)
+				}
+			}
+		}
+	}
 }

@@ -197,9 +197,8 @@ func committedTree(t testing.TB, v *volume.Volume) tree {
 		state := fileState{Mode: a.Mode, UID: a.UID, GID: a.GID, Nlink: a.Nlink, Mtime: a.Mtime}
 		switch {
 		case a.IsRegular():
-			b := make([]byte, a.Size)
-			_, err = view.ReadAt(inode, b, 0)
-			state.Size, state.Content = a.Size, checksum(b)
+			state.Size = a.Size
+			state.Content, err = checksumOfFile(a.Size, func(p []byte, offset int64) (int, error) { return view.ReadAt(inode, p, offset) })
 		case a.IsSymlink():
 			state.Content, err = view.Readlink(inode)
 		case a.IsDir():

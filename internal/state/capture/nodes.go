@@ -39,7 +39,7 @@ type node struct {
 	staleAttrs bool      // it has been closed since the kernel was last told them
 	pinned     bool      // by the flusher, when the mount was a standby
 	cursor     dirCursor // of a directory
-	timesSetAt int64     // the ctime of the last call that set its mtime, until times are next written back
+	calls      lastCalls
 }
 
 // handle is an open file or directory.
@@ -63,6 +63,7 @@ type nodeTable struct {
 	listed     int                   // the entries in all handles
 	tracked    map[volume.Inode]bool // the files for the flusher; true if they can have dirty pages
 	changed    bool                  // tracked has, since takeTracked
+	doubts     doubts
 }
 
 func newNodeTable(trackAll bool) *nodeTable {
@@ -73,6 +74,7 @@ func newNodeTable(trackAll bool) *nodeTable {
 		nodes:       map[volume.Inode]*node{volume.RootInode: {name: "."}},
 		handles:     make(map[uint64]*handle),
 		tracked:     make(map[volume.Inode]bool),
+		doubts:      doubts{},
 	}
 }
 

@@ -1,15 +1,21 @@
 package capture
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // randomCall needs no knowledge of the tree, so many calls fail: they must do
@@ -113,6 +119,9 @@ func (w *twins) cutAndCompare() {
 	t, p := w.t, w.primary
 	w.cut()
 	for i, c := range w.pending {
+		if c.Op == "open" {
+			c.Flags &^= unix.O_DIRECT // a disk would refuse what is not aligned
+		}
 		if c == crashApp {
 			w.restartPlain()
 		} else if got, want := w.outcomes[i], w.plain.try(c); got.Errno != want.Errno || got.Text != want.Text {
@@ -211,4 +220,89 @@ func TestBackupMatchesPlainDirectoryUnderMemoryPressure(t *testing.T) {
 		}
 	}
 	w.cutAndCompare()
+}
+
+// rareCall is randomCall with what fewer apps do.
+func rareCall(r *rand.Rand) call {
+	c := randomCall(r)
+	if r.IntN(6) == 0 {
+		odd := pick(r, " ", "-\n", "é", `\`, "...", "PaxHeaders.0", strings.Repeat("n", 255), strings.Repeat("n", 256))
+		*pick(r, &c.Path, &c.To) = pick(r, "", "d/") + odd
+	}
+	switch n := r.IntN(20); {
+	case c.Op == "open" && n < 8:
+		c.Flags = pick(r, os.O_RDWR|unix.O_DIRECT, os.O_RDWR|unix.O_DIRECT, os.O_RDWR|os.O_SYNC, os.O_RDONLY, os.O_WRONLY, os.O_RDWR|os.O_APPEND) | os.O_CREATE
+	case c.Op == "fallocate" && n < 8:
+		c.Mode = pick[uint32](r, unix.FALLOC_FL_ZERO_RANGE, unix.FALLOC_FL_ZERO_RANGE|unix.FALLOC_FL_KEEP_SIZE)
+	case c.Op == "chmod":
+		c.Mode = r.Uint32N(0o10000) | pick[uint32](r, 0, 0o777, 0o777)
+	case c.Op == "write" && n < 3:
+		c.Text = string(make([]byte, c.Len))
+	case c.Op == "write" && n < 6:
+		c.Op, c.Flags = pick(r, "copy_file_range", "sendfile"), r.IntN(4)
+	case c.Op == "write" && n < 7:
+		c.Op = "writev"
+	case c.Op == "symlink" && n < 8:
+		c.Op, c.Mode = "mknod", pick[uint32](r, unix.S_IFIFO, unix.S_IFSOCK, unix.S_IFREG)|0o644
+		c.Path = pick(r, "p", "d/p")
+	case c.Op == "utimes" && n < 10:
+		c.Op = "mtime"
+	}
+	if r.IntN(60) == 0 && c.Op != "store" && c.Op != "utimes" && c.Op != "chown" {
+		c.Offset += pick[int64](r, 1<<32-4096, 1<<40)
+	}
+	return c
+}
+
+// expectArchived restores the backup's files from their archive.
+func (w *twins) expectArchived(opts volume.Options) {
+	view, restored := w.backup.View(), newVolume(w.t, opts)
+	defer view.Close()
+	head := testkit.Must(restored.Head())
+	var stream bytes.Buffer
+	check(w.t, archive.Export(w.t.Context(), view, volume.RootInode, &stream))
+	check(w.t, archive.Import(w.t.Context(), head, &stream, archive.Options{}))
+	check(w.t, sealAndCommit(restored, head))
+	want := committedTree(w.t, w.backup)
+	maps.DeleteFunc(want, func(_ string, f fileState) bool { return f.Mode&unix.S_IFMT == unix.S_IFSOCK })
+	sameTree(w.t, "the restored state", committedTree(w.t, restored), want)
+}
+
+func TestRareCallsMatchAPlainDirectoryAtEveryCopy(t *testing.T) {
+	t.Parallel()
+	for _, squeezed := range []bool{false, true} {
+		t.Run(fmt.Sprint("squeezed=", squeezed), func(t *testing.T) {
+			t.Parallel()
+			r, opts := newRand(t), volume.Options{QuotaBytes: 1 << 30}
+			w := &twins{t: t, backup: newVolume(t, opts), plainDir: t.TempDir()}
+			check(t, os.Chmod(w.plainDir, 0o755))
+			w.primary, w.plain = startPrimary(t, newVolume(t, opts), Options{}), startApp(t, "puppet", w.plainDir)
+			if squeezed {
+				w.squeezer = new(startSqueezer(t))
+				w.restartApp()
+			}
+			var reader *follower
+			for step := range 4000 {
+				switch n := r.IntN(1000); {
+				case step%1000 == 0:
+					w.failOver()
+					m := mountView(t, w.backup.View(), Options{Follow: true})
+					reader = &follower{Mount: m, app: startApp(t, "puppet", m.Dir())}
+				case n < 5:
+					w.do(crashApp)
+				case n < 30:
+					w.cutAndCompare()
+					view := w.backup.View()
+					sameTimes(t, view, w.primary.app)
+					check(t, reader.Advance(view, locks.Report{}))
+					view.Close()
+					sameTree(t, "a reader", reader.must(call{Op: "tree"}).Tree, committedTree(t, w.backup))
+					w.expectArchived(opts)
+				default:
+					w.do(rareCall(r))
+				}
+			}
+			w.cutAndCompare()
+		})
+	}
 }

@@ -39,6 +39,8 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 		err = m.unpin(r.files)
 	case opSetMtime:
 		answer.time, err = m.setMtime(r.files[0].Node, r.time)
+	case opCached:
+		answer, err = m.cached(r.files[0].Node, r.spans)
 	case opTrack:
 		m.files.track(r.files)
 		fallthrough
@@ -49,10 +51,9 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 }
 
 func (m *mount) pass(mode Mode) ([]locks.Lock, error) {
-	open := func(node uint64) (int, error) { return m.open(node, unix.O_RDONLY) }
 	var openRest opener
-	if err := m.files.openAll(open); errors.Is(err, errNoDescriptor) {
-		openRest = open
+	if err := m.files.openAll(m.openToRead); errors.Is(err, errNoDescriptor) {
+		openRest = m.openToRead
 	} else if err != nil {
 		return nil, err
 	}
@@ -62,6 +63,8 @@ func (m *mount) pass(mode Mode) ([]locks.Lock, error) {
 	}
 	return held, m.flush(openRest)
 }
+
+func (m *mount) openToRead(node uint64) (int, error) { return m.open(node, unix.O_RDONLY) }
 
 // open finds a file by its node ID, whatever it is called by now.
 func (m *mount) open(node uint64, flags int) (int, error) {

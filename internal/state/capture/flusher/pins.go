@@ -81,5 +81,5 @@ func (m *mount) setMtime(node uint64, mtime int64) (ctime int64, err error) {
 	}
 	var stat unix.Statx_t
 	err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_CTIME, &stat)
-	return stat.Ctime.Sec*1e9 + int64(stat.Ctime.Nsec), err
+	return unixNanos(stat.Ctime), err
 }

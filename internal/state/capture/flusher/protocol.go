@@ -30,6 +30,7 @@ const (
 	opTryPin
 	opUnpin
 	opSetMtime
+	opCached
 )
 
 type request struct {
@@ -45,6 +46,7 @@ type reply struct {
 	locks  []locks.Lock
 	time   int64
 	files  []File
+	cached Cached
 }
 
 // conn carries messages, each after its length, between two copies of one
@@ -118,6 +120,12 @@ func (c conn) writeReply(r reply, failure error) error {
 	locks.WriteList(&w, r.locks)
 	w.Int(r.time)
 	writeFiles(&w, r.files)
+	w.Int(r.cached.Mtime)
+	w.Int(r.cached.Ctime)
+	w.Uint(uint64(len(r.cached.Data)))
+	for _, data := range r.cached.Data {
+		w.Bytes(data)
+	}
 	return c.write(w)
 }
 
@@ -129,7 +137,10 @@ func (c conn) readReply() (reply, error) {
 	if errno := syscall.Errno(in.Uint()); errno != 0 {
 		return reply{}, fmt.Errorf("flusher: %w", errno)
 	}
-	r := reply{uint32(in.Uint()), locks.ReadList(in), in.Int(), readFiles(in)}
+	r := reply{uint32(in.Uint()), locks.ReadList(in), in.Int(), readFiles(in), Cached{Mtime: in.Int(), Ctime: in.Int()}}
+	for range in.Count() {
+		r.cached.Data = append(r.cached.Data, in.Bytes())
+	}
 	return r, in.Finish()
 }
 

@@ -14,6 +14,7 @@ const (
 	OpReadDir     Op = 28
 	OpSetLk       Op = 32
 	OpSetLkw      Op = 33
+	OpFallocate   Op = 43
 	OpReadDirPlus Op = 44
 
 	opUnlink, opRename, opRead, opCreate Op = 10, 12, 15, 35
@@ -24,7 +25,7 @@ var opNames = [...]string{
 	0: "other", OpLookup: "lookup", 2: "forget", 3: "getattr", 4: "setattr", 5: "readlink", 6: "symlink", 8: "mknod", 9: "mkdir",
 	opUnlink: "unlink", 11: "rmdir", opRename: "rename", 13: "link", OpOpen: "open", opRead: "read", OpWrite: "write",
 	17: "statfs", 18: "release", 25: "flush", 27: "opendir", OpReadDir: "readdir", 29: "releasedir", OpSetLk: "setlk",
-	OpSetLkw: "setlkw", opCreate: "create", 42: "batch_forget", 43: "fallocate", OpReadDirPlus: "readdirplus", 45: "rename2",
+	OpSetLkw: "setlkw", opCreate: "create", 42: "batch_forget", OpFallocate: "fallocate", OpReadDirPlus: "readdirplus", 45: "rename2",
 }
 
 type opCounts [len(opNames)]atomic.Uint64

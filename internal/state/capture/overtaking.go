@@ -1,0 +1,190 @@
+package capture
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/driftwell/driftwell/internal/state/capture/flusher"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// A call that sets a file's times, or zeroes a range of it, changes the view when we answer, and the kernel's
+// cache only when its thread runs again. Neither stores through mmap nor writeback take the file's lock. So
+// what the kernel is about to replace can reach the view after the call has. The kernel then counts the file
+// as clean, and no flush would mend the view.
+//
+// Writeback that is known to be older than the call is therefore dropped. Any other that may have overlapped
+// the call puts the file in doubt, and the next cut asks the kernel what it has, once the call has ended.
+
+// lastCalls is what a node remembers of such calls.
+type lastCalls struct {
+	// timesBy is the thread that set the times, and ctime what it set if it set the mtime too. Both last until the next writeback of times.
+	timesSet bool
+	timesBy  uint32
+	ctime    int64
+
+	zeroed  flusher.Span
+	zeroing bool // that call has not been answered
+}
+
+// doubts has the files in doubt, each with the numbers of any blocks that are.
+type doubts map[volume.Inode]map[int64]bool
+
+func (d doubts) add(inode volume.Inode) (blocks map[int64]bool) {
+	if d[inode] == nil {
+		d[inode] = map[int64]bool{}
+	}
+	return d[inode]
+}
+
+// applyAttrs makes an update, unless it is a writeback of times that a call of the app's has overtaken.
+// A file has one writeback at a time, so only the first after the call can be older than it.
+func (fs *fileSystem) applyAttrs(in *fuse.SetAttrIn, update volume.Update) (volume.Attr, error) {
+	const times = fuse.FATTR_MTIME | fuse.FATTR_CTIME
+	inode := volume.Inode(in.NodeId)
+	if in.Valid&fuse.FATTR_CTIME == 0 { // only the writeback cache sends it
+		return fs.view.SetAttr(inode, update)
+	}
+	fs.timesMu.Lock()
+	defer fs.timesMu.Unlock()
+	var overtaken bool
+	if in.Valid&^fuse.FATTR_FH == times {
+		fs.nodes.withCalls(inode, func(c *lastCalls, d doubts) {
+			if c.timesSet && (in.Pid == 0 || in.Pid != c.timesBy) { // a thread that asks again has ended its call
+				d.add(inode)
+				// If the clock has been put back since, then an earlier time may be the newer one.
+				overtaken = update.Ctime < c.ctime && c.ctime <= time.Now().UnixNano()
+			}
+			// Without a handle, it looks just like a call that sets the mtime alone.
+			c.timesSet, c.timesBy, c.ctime = in.Valid == times, in.Pid, 0
+		})
+		if overtaken {
+			return fs.view.GetAttr(inode)
+		}
+		return fs.view.SetAttr(inode, update)
+	}
+	attr, err := fs.view.SetAttr(inode, update)
+	if err == nil {
+		fs.nodes.withCalls(inode, func(c *lastCalls, _ doubts) {
+			if c.timesSet, c.timesBy = true, in.Pid; in.Valid&times == times {
+				c.ctime = update.Ctime
+			}
+		})
+	}
+	return attr, err
+}
+
+// zeroRange carries out a fallocate that zeroes bytes of the primary's. It has the kernel drop their pages,
+// which waits for their writeback, so that none with the old bytes is left by the time of the answer.
+func (fs *fileSystem) zeroRange(in *fuse.FallocateIn) fuse.Status {
+	inode, zeroed := volume.Inode(in.NodeId), flusher.Span{Offset: int64(in.Offset), Length: int64(in.Length)}
+	status := fs.change(func(int64) error {
+		fs.zeroingMu.Lock()
+		defer fs.zeroingMu.Unlock()
+		err := fs.view.Fallocate(inode, in.Mode, zeroed.Offset, zeroed.Length, 0)
+		if err == nil {
+			fs.nodes.withCalls(inode, func(c *lastCalls, _ doubts) { c.zeroed, c.zeroing = zeroed, true })
+		}
+		return err
+	})
+	if !status.Ok() {
+		return status
+	}
+	defer fs.nodes.withCalls(inode, func(c *lastCalls, _ doubts) { c.zeroing = false })
+	if err := notified(fs.server.InodeNotify(in.NodeId, zeroed.Offset, zeroed.Length)); err != nil {
+		return fs.status(err)
+	}
+	return fuse.OK
+}
+
+// writeBack writes the kernel's pages to the primary's view. It may change data.
+func (fs *fileSystem) writeBack(inode volume.Inode, data []byte, offset int64) (int, error) {
+	fs.zeroingMu.RLock()
+	defer fs.zeroingMu.RUnlock()
+	fs.nodes.withCalls(inode, func(c *lastCalls, d doubts) {
+		within := func(start, end int64) []byte {
+			start, end = max(start, c.zeroed.Offset, offset), min(end, c.zeroed.Offset+c.zeroed.Length, offset+int64(len(data)))
+			if start >= end {
+				return nil
+			}
+			return data[start-offset : end-offset]
+		}
+		if c.zeroing {
+			clear(within(0, volume.MaxFileBytes))
+		}
+		// The kernel drops the whole pages, and zeroes the parts at either end where they lie.
+		for _, edge := range [...]int64{c.zeroed.Offset, c.zeroed.Offset + c.zeroed.Length} {
+			block := edge / volume.BlockSize
+			if edge%volume.BlockSize != 0 && len(bytes.TrimLeft(within(block*volume.BlockSize, (block+1)*volume.BlockSize), "\x00")) > 0 {
+				d.add(inode)[block] = true
+			}
+		}
+	})
+	return fs.view.WriteAt(inode, data, offset, 0)
+}
+
+func (t *nodeTable) withCalls(inode volume.Inode, use func(*lastCalls, doubts)) {
+	t.withNode(inode, func(n *node) { use(&n.calls, t.doubts) })
+}
+
+// listDoubts returns the blocks in doubt, by file. Files that the kernel has forgotten, or that have no name, need no answer.
+func (t *nodeTable) listDoubts() map[volume.Inode][]int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.doubts) == 0 {
+		return nil
+	}
+	list := map[volume.Inode][]int64{}
+	for inode, blocks := range t.doubts {
+		if n := t.nodes[inode]; n == nil || n.orphan || !n.isFile {
+			delete(t.doubts, inode)
+		} else {
+			list[inode] = slices.Collect(maps.Keys(blocks))
+		}
+	}
+	return list
+}
+
+// askAboutDoubts begins a pass. If the pass then turns out empty, what the kernel said was clean and is still so,
+// and mend gives it to the view. The caller holds flushMu, and holds the gate for mend.
+func (m *Mount) askAboutDoubts() (mend func() error, err error) {
+	fs := m.fs
+	var mends []func() error
+	for inode, blocks := range fs.nodes.listDoubts() {
+		spans := make([]flusher.Span, len(blocks))
+		for i, block := range blocks {
+			spans[i] = flusher.Span{Offset: block * volume.BlockSize, Length: volume.BlockSize}
+		}
+		cached, known, err := m.link.Cached(uint64(inode), spans)
+		if err != nil {
+			fs.fail(fmt.Errorf("ask the kernel about inode %d: %w", inode, err))
+			return nil, fs.err()
+		}
+		mends = append(mends, func() error {
+			fs.nodes.withCalls(inode, func(c *lastCalls, d doubts) { *c = lastCalls{}; delete(d, inode) })
+			if !known {
+				return nil
+			}
+			_, err := fs.view.SetAttr(inode, volume.Update{Fields: volume.SetMtime | volume.SetCtime, Mtime: cached.Mtime, Ctime: cached.Ctime})
+			for i, data := range cached.Data {
+				_, writeErr := fs.view.WriteAt(inode, data, spans[i].Offset, 0)
+				err = errors.Join(err, writeErr)
+			}
+			return err
+		})
+	}
+	return func() error {
+		for _, mend := range mends {
+			if err := mend(); err != nil {
+				fs.fail(fmt.Errorf("take what the kernel has of a file: %w", err))
+			}
+		}
+		return fs.err()
+	}, nil
+}
