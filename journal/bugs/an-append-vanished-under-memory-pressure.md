@@ -20,3 +20,5 @@ and `TestBackupMatchesPlainDirectoryUnderMemoryPressure`, which compares random 
 
 **Review.** An independent review traced each way in which the kernel can reach a file, the evidence that an answer was used, and the death of the flusher, which fails the mount before another cut.
 It ran git, `rsync -H`, `cp -al` and `rm -r` on new mounts beside two `find` loops, with appends through hard links, constant reclaim and a cut every 50 ms. It found nothing.
+
+**The random tests.** With this fix taken out, `TestBackupMatchesPlainDirectoryUnderMemoryPressure` still passed. `TestRareCallsMatchAPlainDirectoryAtEveryCopy` has appends that race lookups, and failed five times of five.

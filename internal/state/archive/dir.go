@@ -182,7 +182,10 @@ func (t *diskTree) create(e entry) (err error) {
 	if t.current, err = t.open(e.place, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL); err != nil {
 		return err
 	}
-	return t.current.Truncate(e.size)
+	if err = t.current.Truncate(e.size); errors.Is(err, syscall.EFBIG) {
+		return fmt.Errorf("with its holes it has %d bytes, which is more than a file may have there; choose a directory on a filesystem such as XFS or tmpfs: %w", e.size, err)
+	}
+	return err
 }
 
 func (t *diskTree) makeDir(d *directory) error {

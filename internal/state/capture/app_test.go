@@ -11,10 +11,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -145,6 +149,14 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		return unix.UtimesNanoAt(unix.AT_FDCWD, c.Path, []unix.Timespec{t, t}, unix.AT_SYMLINK_NOFOLLOW)
 	case "mtime":
 		return unix.UtimesNanoAt(unix.AT_FDCWD, c.Path, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(c.Offset)}, unix.AT_SYMLINK_NOFOLLOW)
+	case "appendWatched":
+		var files errgroup.Group
+		for i := range 8 {
+			files.Go(func() error {
+				return appendWatched(call{Path: fmt.Sprint(c.Path, i), To: fmt.Sprint(c.To, i), Len: c.Len})
+			})
+		}
+		return files.Wait()
 	case "race":
 		return p.race(c, o)
 	case "cat":
@@ -252,6 +264,34 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 		return err
 	}
 	return fmt.Errorf("unknown call %q", c.Op)
+}
+
+// appendWatched appends to a file again and again, while another thread looks at it by a second name.
+func appendWatched(c call) error {
+	if err := errors.Join(os.WriteFile(c.Path, nil, 0o644), os.Link(c.Path, c.To)); err != nil {
+		return err
+	}
+	var done atomic.Bool
+	defer done.Store(true)
+	go func() {
+		runtime.LockOSThread()
+		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 19) // so that it is slow to use its answers
+		for ; !done.Load(); time.Sleep(rand.N(2 * time.Millisecond)) {
+			_, _ = os.Stat(c.To)
+		}
+	}()
+	for range c.Len {
+		f, err := os.OpenFile(c.Path, os.O_WRONLY|os.O_APPEND, 0)
+		if err == nil {
+			_, err = f.WriteString("line\n")
+			err = errors.Join(err, f.Close())
+		}
+		if err != nil {
+			return err
+		}
+		time.Sleep(rand.N(2 * time.Millisecond))
+	}
+	return os.Remove(c.To)
 }
 
 // touchMapping answers EFAULT where the page is past the end of the file.

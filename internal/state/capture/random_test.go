@@ -288,6 +288,9 @@ func TestRareCallsMatchAPlainDirectoryAtEveryCopy(t *testing.T) {
 					w.failOver()
 					m := mountView(t, w.backup.View(), Options{Follow: true})
 					reader = &follower{Mount: m, app: startApp(t, "puppet", m.Dir())}
+				case squeezed && step%500 == 250:
+					w.do(call{Op: "appendWatched", Path: "log", To: "watched", Len: 150})
+					w.cutAndCompare()
 				case n < 5:
 					w.do(crashApp)
 				case n < 30:
