@@ -41,6 +41,9 @@ func (b backupSummary) print(cmd *cobra.Command, verdict string, asJSON bool) er
 	}
 	note(cmd, "%s %s: %s, of %s at version %d and release %d, taken %s.",
 		b.Location, verdict, spec.FormatSize(b.Bytes), printable(b.Service.Name), b.Version, b.Release, b.Time.Local().Format(time.DateTime))
+	if b.Unquiet {
+		note(cmd, "A write, a command or a job was running throughout, so it may hold part of one, as kill -9 would have left it.")
+	}
 	return nil
 }
 

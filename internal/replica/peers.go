@@ -52,6 +52,7 @@ func (h *Host) handlePeers() {
 	handleAsLeader(h, readindex.Method, (*member.Lead).ReadIndex)
 	handle(h, operator.MethodPin, h.pinCopies)
 	handleAsLeader(h, operator.MethodRetire, func(l *member.Lead, ctx context.Context) (nothing, error) { return nothing{}, l.Retire(ctx) })
+	handleAsLeader(h, operator.MethodPause, func(l *member.Lead, ctx context.Context) (nothing, error) { return nothing{}, l.Pause(ctx) })
 	handle(h, operator.MethodPlan, h.requestPlan)
 	handle(h, operator.MethodPlacement, h.placement)
 	handle(h, operator.MethodRelease, h.acceptRelease)

@@ -32,8 +32,9 @@ func (h *Host) sendExport(ctx context.Context, subject string, stream io.ReadWri
 		if err := l.Confirm(ctx); err != nil {
 			return nothing{}, err
 		}
-		view, w := l.Store.QuietView(ctx), bufio.NewWriterSize(stream, streamBufferBytes)
+		view, _ := l.Store.QuietView(ctx, l.Pause)
 		defer view.Close()
+		w := bufio.NewWriterSize(stream, streamBufferBytes)
 		if err := archive.Export(ctx, view, volume.RootInode, w); err != nil {
 			return nothing{}, err
 		}
@@ -55,9 +56,10 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadW
 		if err := s.Await(ctx, func() bool { return s.Version() >= request.AtLeast }); err != nil {
 			return err
 		}
-		view, w := s.QuietView(ctx), bufio.NewWriterSize(stream, streamBufferBytes)
+		view, quiet := s.QuietView(ctx, m.AskToPause)
 		defer view.Close()
-		if err := writeCode(ctx, m.Sandbox, view, request.Sources, w); err != nil {
+		w := bufio.NewWriterSize(stream, streamBufferBytes)
+		if err := writeCode(ctx, m.Sandbox, view, quiet, request.Sources, w); err != nil {
 			return err
 		}
 		// The view's layer is private, so this hides the release history and its secrets from the snapshot alone.
@@ -75,7 +77,7 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadW
 }
 
 // writeCode writes the manifest and the image of the release that goes with a view.
-func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, sources catalog.Sources, w io.Writer) (err error) {
+func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, quiet bool, sources catalog.Sources, w io.Writer) (err error) {
 	history, err := release.Load(view)
 	if err != nil {
 		return err
@@ -98,7 +100,7 @@ func writeCode(ctx context.Context, box *sandbox.Sandbox, view *volume.View, sou
 	manifest, err := json.Marshal(operator.Manifest{
 		Service: box.Service, Version: view.Version(), Release: current.Number, Time: time.Now(), Spec: current.Source,
 		ImageDigest: current.ImageDigest, ImageBytes: info.Size(), StateBytes: stateBytes - view.ReservedBytes(), Secrets: current.SecretNames(), Sources: sources,
-		Callers: release.CallersBeside(current.Spec.Idempotency.Caller, history.Callers()),
+		Callers: release.CallersBeside(current.Spec.Idempotency.Caller, history.Callers()), Unquiet: !quiet,
 	})
 	if err != nil {
 		return err

@@ -136,3 +136,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [One app's threads failed a neighbour's lookups](one-apps-threads-failed-a-neighbours-lookups.md)
 - [A punched range kept its bytes at the copies](a-punched-range-kept-its-bytes-at-the-copies.md)
 - [A directory kept its old mtime](a-directory-kept-its-old-mtime.md)
+- [A backup held part of a write](a-backup-held-part-of-a-write.md)

@@ -15,3 +15,5 @@ and up to every 10 s under writes.
 **Review.** The first fix still excused names like `tmp` and `log` beside changes to `state`, and sleep erased three acknowledged writes of three. Two apps can make the same calls and differ only in what they do
 once a file is gone, so no rule can tell litter from data. An independent review removed the excuse, and ran the six example apps under load: none has a warning. It also found that the advice named a spec that is refused,
 since `scratch` must lie inside a `state` directory (`TestDataThatIsNamedLikeLitterIsNoticedBesideTheState`, `TestAnAppThatLittersSleepsOnceItsSpecSaysSo`).
+
+A second review found that an app which is written to only through WebSockets raised no doubt, since that needed a write request, and so lost its files at its first sleep. A WebSocket now counts as one (`TestWhichFilesAreInDoubt`).

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/backup/backuptest"
@@ -102,6 +105,35 @@ func TestABackupWaitsForARunningWrite(t *testing.T) {
 	c.Run("restore", file)
 	if again := book(); again.Outcome() != "201" || again.Body != first.Body {
 		t.Errorf("the retry got %s: %s", again.Outcome(), again.Body)
+	}
+}
+
+// Each booking takes a second, and begins before the last has ended.
+func TestABackupHoldsNoPartOfWritesThatOverlap(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s, file := c.Deploy(rig.Hostile("renames").With(rig.Spec{"readers": "none"})), filepath.Join(t.TempDir(), "backup")
+	s.AwaitRedundant()
+	book := func(key int, headers ...string) rig.Answer {
+		return s.Send("paris-1", fmt.Sprintf("POST /stalls/%d/bookings", 1+key%2), aBooking, append(headers, "Idempotency-Key", fmt.Sprint("k", key))...)
+	}
+	var booking sync.WaitGroup
+	saved, keys := make(chan error, 1), 0
+	for ticks := time.Tick(250 * time.Millisecond); len(saved) == 0; <-ticks {
+		key := keys
+		booking.Go(func() { book(key, "X-Fault", "dawdle") })
+		if keys++; keys == 3 {
+			go func() { _, err := c.Try("backup", s.Name, file); saved <- err }()
+		}
+	}
+	booking.Wait()
+	c.Must(<-saved)
+	c.Run("delete", s.Name, "--yes")
+	c.Run("restore", file)
+	for key := range keys {
+		if again := book(key); strings.Contains(again.Outcome(), "in-doubt") {
+			t.Errorf("the retry of write %d of %d got %s", key, keys, again.Outcome())
+		}
 	}
 }
 

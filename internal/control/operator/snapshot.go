@@ -30,6 +30,8 @@ type Manifest struct {
 	ImageDigest string `json:"image_digest"`
 	ImageBytes  int64  `json:"image_bytes"`
 	StateBytes  int64  `json:"state_bytes"`
+	// Unquiet says that the version may hold part of a write or a command, as kill -9 would have left it.
+	Unquiet bool `json:"unquiet,omitempty"`
 	// Callers are the values of idempotency.caller, beside the spec's, by which the ledger's writes were told apart.
 	Callers [][]string `json:"callers,omitempty"`
 	// Secrets are only named. No snapshot holds their values, in any form.

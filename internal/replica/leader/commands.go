@@ -1,6 +1,6 @@
 package leader
 
-// Handover, sleep and deploy each drain the primary, so they take turns in the state machine's queue.
+// Handover, sleep, deploy and pause each drain the primary, so they take turns in the state machine's queue.
 
 import (
 	"cmp"
@@ -215,6 +215,19 @@ func (l *Leader) WindDown(ctx context.Context) error {
 		} else if err != nil {
 			resume()
 		}
+		return err
+	})
+}
+
+// Pause holds new writes until the running ones have finished, so that a quiet cut follows although they overlap.
+func (l *Leader) Pause(ctx context.Context) error {
+	return l.inTurn(ctx, lifecycle.Pause, func() error {
+		p := l.Primary()
+		if p == nil || p.Stats().LongWrites > 0 { // Holding the others would not end those.
+			return ErrUndrained
+		}
+		resume, err := drain(ctx, p, longestDrain)
+		resume()
 		return err
 	})
 }

@@ -63,14 +63,16 @@ func (l *Leader) report(kind, message string) {
 
 // watchedLaunch returns how a primary starts its app: under a watcher that notices a wrong `state`.
 func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succession statecheck.Succession) func() (primary.App, error) {
+	stats := func() (s primary.Stats) {
+		if p := l.Primary(); p != nil {
+			s = p.Stats()
+		}
+		return s
+	}
 	watcher := statecheck.New(statecheck.Config{
 		Spec: launcher.Spec, Mount: mount, HasData: l.hasData, Report: l.cfg.Sandbox.Record,
-		Writes: func() (writes uint64) {
-			if p := l.Primary(); p != nil {
-				writes = p.Stats().Writes
-			}
-			return writes
-		},
+		Writes:  func() uint64 { return stats().Writes },
+		Sockets: func() uint64 { return stats().Sockets },
 	})
 	l.watcher.Store(watcher)
 	launcher.EarlyExits = new(app.EarlyExits)

@@ -45,6 +45,8 @@ const (
 	HandOver Kind = "hand over"
 	// Deploy is like Sleep, but the primary is then followed by a trial start.
 	Deploy Kind = "deploy"
+	// Pause drains the primary for the sake of one quiet cut.
+	Pause Kind = "pause"
 )
 
 // Command is one place in a Leader's queue.
@@ -191,7 +193,7 @@ func (l *Leader) BarrierApplied() {
 // Retire reports that the service has been deleted.
 func (l *Leader) Retire() { l.finished = true }
 
-// Enqueue asks for a HandOver or a Deploy. The caller carries it out once
+// Enqueue asks for a HandOver, a Deploy or a Pause. The caller carries it out once
 // [Leader.Running], and must call [Leader.Finish] whether or not it got that far.
 func (l *Leader) Enqueue(kind Kind) *Command {
 	l.queue = append(l.queue, &Command{kind})

@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/overload"
 	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/primary/admission"
 )
 
 // minLocalWait is the least that a read on the primary's node waits for the
@@ -220,6 +221,24 @@ func (v *view) readCopy(ctx context.Context, req *exchange.Request) (*exchange.A
 	}
 	return v.store.Reader.Serve(ctx, req, atLeast)
 }
+
+// AskToPause asks the leader for a [leader.Leader.Pause].
+func (m *Member) AskToPause(ctx context.Context) error {
+	v := m.view.Load()
+	if v.lead != nil {
+		return v.lead.Pause(ctx)
+	}
+	if v.run == nil || v.run.group() == nil {
+		return leader.ErrNotPrimary
+	}
+	ctx, cancel := context.WithTimeout(ctx, pauseTimeout)
+	defer cancel()
+	_, err := peer.CallJSON[struct{}](ctx, m.node.Peers, v.run.group().Status().Leader, operator.MethodPause, m.ID)
+	return err
+}
+
+// pauseTimeout allows for the longest drain.
+const pauseTimeout = admission.MaxWait + status.Timeout
 
 // askCommitted asks the leader for its [leader.Leader.CommittedVersion].
 func (r *run) askCommitted() (id.Version, error) {

@@ -155,7 +155,7 @@ type Primary struct {
 	// progress is broadcast when a cut has been sealed, proposed or committed.
 	progress notify.Signal
 
-	bytesWritten, bytesShipped, cuts, unquietCuts, writes atomic.Uint64
+	bytesWritten, bytesShipped, cuts, unquietCuts, writes, sockets atomic.Uint64
 }
 
 // Start takes up the role. The group must have applied every entry of earlier
@@ -251,6 +251,8 @@ type Stats struct {
 	LedgerBytes                int64
 	// Writes counts the write requests that have ended, and whose effects have been cut.
 	Writes uint64
+	// Sockets counts the WebSockets that reads have opened. Their messages may write too.
+	Sockets uint64
 	// LongWrites counts the running ones that are streaming their answers or look like long polls.
 	LongWrites int
 	// Queued counts the requests that wait for their turn. Stalled is the time for which
@@ -264,7 +266,7 @@ func (p *Primary) Stats() Stats {
 	s := Stats{
 		BytesWritten: p.bytesWritten.Load(), BytesShipped: p.bytesShipped.Load(),
 		Cuts: p.cuts.Load(), UnquietCuts: p.unquietCuts.Load(),
-		LedgerBytes: p.ledger.Bytes(), Writes: p.writes.Load(), NoLiveReaders: p.liveReadersBarred(),
+		LedgerBytes: p.ledger.Bytes(), Writes: p.writes.Load(), Sockets: p.sockets.Load(), NoLiveReaders: p.liveReadersBarred(),
 	}
 	p.mu.Lock()
 	s.LongWrites = len(p.long)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -60,6 +61,9 @@ func (p *Primary) read(ctx context.Context, req *exchange.Request) (*exchange.An
 		return nil, p.readFailed(current, err)
 	}
 
+	if answer.Status == http.StatusSwitchingProtocols {
+		p.sockets.Add(1)
+	}
 	p.gateStream(current, req, answer)
 	a.finish(ledger.Record{})
 	step, err := a.next(ctx)

@@ -37,31 +37,33 @@ type doubting struct {
 	atStart map[string]container.Stamp
 	// writesAtStart and writes count the write requests before that listing, and before the last.
 	writesAtStart, writes uint64
+	socketsAtStart        uint64
 	listedAt              time.Time
 	last                  Doubt
 	reported              bool
 }
 
 func (w *Watcher) beginDoubting(written lister) {
-	writes := w.cfg.Writes()
+	writes, sockets := w.cfg.Writes(), w.cfg.Sockets()
 	atStart, _ := written(transient.MatchString) // it fails only once the container is gone
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(atStart, container.Unlisted) // so those files always seem to have changed
-	w.doubting = doubting{written: written, atStart: atStart, writesAtStart: writes, writes: writes}
+	w.doubting = doubting{written: written, atStart: atStart, writesAtStart: writes, writes: writes, socketsAtStart: sockets}
 }
 
-// Doubt returns what was known at most maxAge ago. There is none beside a [Finding], or before the first write.
+// Doubt returns what was known at most maxAge ago. There is none beside a [Finding], or before the first write or WebSocket.
 func (w *Watcher) Doubt(maxAge time.Duration) Doubt {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.look()
 	d, writes := &w.doubting, w.cfg.Writes()
-	if w.finding.Found() || d.written == nil || writes == d.writesAtStart {
+	hadSocket := w.cfg.Sockets() != d.socketsAtStart
+	if w.finding.Found() || d.written == nil || writes == d.writesAtStart && !hadSocket {
 		return Doubt{}
 	}
 	// A write can change a file after its answer, so the last look before a stop is always made.
-	if maxAge > 0 && (writes == d.writes && !d.last.Found() || time.Since(d.listedAt) < maxAge) {
+	if maxAge > 0 && (writes == d.writes && !hadSocket && !d.last.Found() || time.Since(d.listedAt) < maxAge) {
 		return d.last
 	}
 	// A listing is bounded, so the first leaves out the caches that could crowd out the rest.

@@ -71,7 +71,9 @@ type Config struct {
 	HasData func() bool
 	// Writes counts the write requests whose effects the mount has been given.
 	Writes func() uint64
-	Report func(kind, message string)
+	// Sockets counts the WebSockets that have been opened, whose messages may write at any time.
+	Sockets func() uint64
+	Report  func(kind, message string)
 }
 
 // Watcher watches the app of one primary, across its restarts. It is safe for concurrent use.

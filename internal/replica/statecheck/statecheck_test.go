@@ -13,10 +13,10 @@ import (
 
 // fake is a primary's app and mount.
 type fake struct {
-	files           map[string]container.Stamp
-	writes, changes uint64
-	listings        int
-	watcher         *Watcher
+	files                    map[string]container.Stamp
+	writes, sockets, changes uint64
+	listings                 int
+	watcher                  *Watcher
 }
 
 func (f *fake) Stats() capture.Stats { return capture.Stats{Changes: f.changes} }
@@ -33,12 +33,12 @@ func (f *fake) list(skip func(string) bool) (map[string]container.Stamp, error) 
 }
 
 // play follows a script. A path changes that file outside `state`, "state" changes something
-// in it, "write" ends a write request, and "tick" lets a second pass.
+// in it, "write" ends a write request, "socket" opens a WebSocket, and "tick" lets a second pass.
 func play(script string, hasData bool) (f *fake, found Finding, events []string) {
 	f = &fake{files: map[string]container.Stamp{"/etc/generated.conf": {Size: 1}}}
 	w := New(Config{
 		Mount: f, HasData: func() bool { return hasData }, Writes: func() uint64 { return f.writes },
-		Report: func(kind, _ string) { events = append(events, kind) },
+		Sockets: func() uint64 { return f.sockets }, Report: func(kind, _ string) { events = append(events, kind) },
 	})
 	w.begin(f.written)
 	f.watcher = w
@@ -49,6 +49,8 @@ func play(script string, hasData bool) (f *fake, found Finding, events []string)
 			f.changes++
 		case "write":
 			f.writes++
+		case "socket":
+			f.sockets++
 		case "tick":
 			w.tick()
 		default:
@@ -100,6 +102,8 @@ func TestWhichFilesAreInDoubt(t *testing.T) {
 		{"tick state /db write", true},
 		{"tick state write tick /db write", true},
 		{"/db tick", false},
+		{"socket tick /db", true},
+		{"socket tick state", false},
 		{"/run/lock /app.pid write", false},
 		{"tick state /run/lock /app.pid write", false},
 		{"tick state /var/log/segment write", true},

@@ -88,11 +88,13 @@ type Store struct {
 	applied  id.Index
 	primary  *primary.Primary
 	pins     map[string]*volume.View
+	// quietWanted has a channel for each call of QuietView that waits.
+	quietWanted []chan *volume.View
 
-	// version is the committed one, and quietVersion the last at which no write request was running.
-	version, quietVersion atomic.Uint64
-	releases              atomic.Pointer[Releases]
-	retired, indexing     atomic.Bool
+	// version is the committed one.
+	version           atomic.Uint64
+	releases          atomic.Pointer[Releases]
+	retired, indexing atomic.Bool
 	// diskScrubbedAt is when the last scrub that went past the cache ended.
 	diskScrubbedAt atomic.Pointer[time.Time]
 	// committed is broadcast after each entry, and released when releases changes.
@@ -187,7 +189,7 @@ func (s *Store) publish() error {
 	}
 	version, moment := s.follower.Version(), s.follower.Moment()
 	if moment.Quiet {
-		s.quietVersion.Store(uint64(version))
+		s.giveQuietViews()
 	}
 	s.version.Store(uint64(version))
 	s.Reader.Committed(version, moment.Quiet, moment.Locks)

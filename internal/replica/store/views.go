@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
@@ -15,7 +16,7 @@ const (
 	pinLifetime = 15 * time.Second
 	// catchUpTimeout is how long a caller waits for the copy to reach a version.
 	catchUpTimeout = 30 * time.Second
-	// quietTimeout is how long a snapshot or an export waits for running writes to finish.
+	// quietTimeout is how long a snapshot or an export waits for running writes to finish, before a pause and after one.
 	quietTimeout = 5 * time.Second
 )
 
@@ -33,21 +34,39 @@ func (s *Store) Await(ctx context.Context, reached func() bool) error {
 	return nil
 }
 
-// QuietView returns the committed version, if possible one that holds no part of an
-// unfinished write. Any other is still a state that kill -9 could have left (I1).
-func (s *Store) QuietView(ctx context.Context) (view *volume.View) {
-	ctx, cancel := context.WithTimeout(ctx, quietTimeout)
-	defer cancel()
-	if s.Await(ctx, func() bool {
-		if view = s.Volume.View(); uint64(view.Version()) == s.quietVersion.Load() {
-			return true
-		}
-		view.Close()
-		return false
-	}) != nil {
-		return s.Volume.View()
+// QuietView returns the committed version, if possible one that holds no part of an unfinished write,
+// and reports whether it is such a one. If writes leave no gap for that, it has the primary pause them.
+func (s *Store) QuietView(ctx context.Context, pause func(context.Context) error) (view *volume.View, quiet bool) {
+	// The next entry may follow a quiet one at once, so the view is taken as that is applied.
+	found := make(chan *volume.View, 1)
+	s.mu.Lock()
+	if s.quietWanted = append(s.quietWanted, found); s.follower.Moment().Quiet {
+		s.giveQuietViews()
 	}
-	return view
+	s.mu.Unlock()
+	await := func() bool {
+		ctx, cancel := context.WithTimeout(ctx, quietTimeout)
+		defer cancel()
+		return s.Await(ctx, func() bool { return len(found) > 0 }) == nil
+	}
+	if !await() && pause(ctx) == nil {
+		await()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.quietWanted = slices.DeleteFunc(s.quietWanted, func(c chan *volume.View) bool { return c == found })
+	if len(found) > 0 {
+		return <-found, true
+	}
+	return s.Volume.View(), false
+}
+
+// giveQuietViews is for a committed version that is quiet. The caller holds mu.
+func (s *Store) giveQuietViews() {
+	for _, found := range s.quietWanted {
+		found <- s.Volume.View()
+	}
+	s.quietWanted = nil
 }
 
 // PinnedView waits for the Verify entry of that name, and returns the version at that point in the log.
