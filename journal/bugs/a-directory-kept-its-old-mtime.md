@@ -10,3 +10,4 @@ An app that lists a directory only when its mtime has changed would miss the fil
 **Cost.** One system call for each name that is made or removed, and two for a rename.
 
 **Tests.** `TestAnOldAnswerDoesNotHideAChangeToADirectory`.
+It also failed `TestBackupMatchesPlainDirectoryUnderMemoryPressure` now and then.
