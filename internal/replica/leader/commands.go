@@ -223,7 +223,7 @@ func (l *Leader) WindDown(ctx context.Context) error {
 func (l *Leader) Pause(ctx context.Context) error {
 	return l.inTurn(ctx, lifecycle.Pause, func() error {
 		p := l.Primary()
-		if p == nil || p.Stats().LongWrites > 0 { // Holding the others would not end those.
+		if p == nil {
 			return ErrUndrained
 		}
 		resume, err := drain(ctx, p, longestDrain)
