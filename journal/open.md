@@ -11,8 +11,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - Four kinds of app mislead a reader, and [cannot be told from sound ones](../docs/consistency.md#readers) from outside. They are the tenant's word. A job that holds no lock costs
   its release the live readers once it is seen, but [half of it can show until then](bugs/a-live-reader-showed-half-of-a-job.md): `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`.
-- **A locked job that begins and dies between two cuts while a write is running is shown half done by live readers:** `TestALockedJobThatDiesDuringAWriteIsNotShown` ([more](bugs/a-live-reader-showed-half-of-work-that-was-killed.md)).
-  Its lock and its changes pass for the write's, so `health` is not asked. To try: ask after every cut in which a lock was taken, which would delay the readers of most apps.
 
 ### Former members
 

@@ -137,3 +137,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A punched range kept its bytes at the copies](a-punched-range-kept-its-bytes-at-the-copies.md)
 - [A directory kept its old mtime](a-directory-kept-its-old-mtime.md)
 - [A backup held part of a write](a-backup-held-part-of-a-write.md)
+- [A lock that died during a write passed for one that was released](a-lock-that-died-during-a-write-passed-for-released.md)
+- [Jobs with no lock went unseen](jobs-with-no-lock-went-unseen.md)
+- [A live reader kept a file whose directory was replaced](a-live-reader-kept-a-file-whose-directory-was-replaced.md)
+- [A reader answered without its sidecar](a-reader-answered-without-its-sidecar.md)

@@ -13,4 +13,8 @@ no write running, and no write lock held or taken, bars live readers from that v
 
 **Tests.** `TestAReaderShowsNoHalfOfAJobThatHoldsNoLock`, `TestLiveReadersGiveWayToAJobThatHoldsNoLock`, `TestWhatOnlyAStartUndoesRulesOutLiveReaders`, `TestAJobThatHoldsNoLockBarsLiveReadersForItsRelease`, `TestAppsWithNoJobKeepTheirLiveReaders`.
 
-**Review.** An independent review showed what remains, in `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`, which is expected to fail. By reading, a job's first change is also missed if it is the first after a write that took a lock.
+**Review.** An independent review showed what remains, in `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`, which is expected to fail. [Three other ways to miss a job](jobs-with-no-lock-went-unseen.md) have been closed since.
+
+**Why that test cannot pass.** Take two apps. In one, a write changes some files and is whole. In the other, it changes the same bytes by the same calls and answers, and a thread that holds a mutex makes the other half 20 s later.
+For those 20 s the files, the locks, the port, `health` and the processes are the same, so a live reader is shown the cut in both or in neither. Only the second half tells them apart, and that bars live readers.
+"Neither" would mean no live readers for any app that writes without a lock, such as one that replaces a file by rename. It would not end the class either, since each half can be a transaction of SQLite's, with the same mutex around both.

@@ -6,7 +6,7 @@
 
 **Fix.** A command that is killed bars live readers until the app's next start, as a write with no answer does. When a write lock that was held with no write running has gone, nothing more is shown until `health` has succeeded.
 
-**What remains.** A job that begins and dies between two cuts, during a write or a check of `health` or just after one, or that dies in a spec with no `health`, is [the tenant's word](../../docs/consistency.md#readers). Only a probe at every cut would find the first, whose test is expected to fail: `TestALockedJobThatDiesDuringAWriteIsNotShown`.
+**What remains.** A job that died during a write was [still missed](a-lock-that-died-during-a-write-passed-for-released.md).
 
 **Cost.** Interrupting a command, even a harmless one, leaves snapshots in place of live readers until the app next starts. A job's work is shown one health check later, and so is a read that changes a file under a lock. An app that does so after each answer to `health` is checked again and again.
 

@@ -47,6 +47,13 @@ func TestAReaderShowsNoHalfOfALockedJobWhoseServerDiedBehindASupervisor(t *testi
 	purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=dying-job", "") })
 }
 
+// The write succeeds, and the worker's lock comes and goes while it runs.
+func TestAReaderShowsNoHalfOfALockedJobThatDiesDuringAWrite(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec())
+	purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=dying-worker", "") })
+}
+
 func TestAReaderShowsNoHalfOfAWriteWhoseConnectionTheAppDropped(t *testing.T) {
 	t.Parallel()
 	s := purseDeploy(t, purseSpec())

@@ -22,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/test/apps"
 )
@@ -134,6 +135,8 @@ func (*mount) Changes() uint64             { return 0 }
 func (*mount) LastChanged() string         { return "" }
 func (*mount) Dir() string                 { return "" }
 func (*mount) Close() error                { return nil }
+
+func (*mount) LockOwners() (locks.Owners, bool) { return locks.Owners{}, false }
 
 // process is one run of the app.
 type process struct {

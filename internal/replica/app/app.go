@@ -105,7 +105,17 @@ func (a *App) Do(req *exchange.Request) (*exchange.Answer, error) {
 
 // DoAtCopy is Do for a reader. A long poll would wait there in vain, since no write reaches that
 // container. So a read that gets no answer for long fails with [ErrEndless] too, if it may go to the primary.
+// An answer that may only be an account of a death in this copy's containers is dropped.
 func (a *App) DoAtCopy(req *exchange.Request) (*exchange.Answer, error) {
+	answer, err := a.doPromptly(req)
+	if err == nil && (len(a.spec.Sidecars) > 0 || answer.Status >= http.StatusInternalServerError) && a.client.ending() {
+		answer.Close()
+		return nil, errDied
+	}
+	return answer, err
+}
+
+func (a *App) doPromptly(req *exchange.Request) (*exchange.Answer, error) {
 	timeout := a.spec.Limits.RequestTimeout
 	patience := max(minCopyPatience, timeout/copyPatienceShare)
 	if patience >= timeout || !exchange.TakesStream.In(req.Header) {

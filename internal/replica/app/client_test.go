@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -255,5 +256,21 @@ func TestAnAnswerWhoseWorkerIsKilledIsNotWhole(t *testing.T) {
 	c.watch = func(net.Conn) handlers { return worker }
 	if got, err := post(c, nil); !errors.Is(err, errDied) || !worker.closed.Load() {
 		t.Errorf("got %q, %v, and the watch was closed: %v", got, err, worker.closed.Load())
+	}
+}
+
+// The primary's sidecar is likely to be well, so its app would answer otherwise.
+func TestAReadersAnswerIsDroppedIfItsContainersWereEnding(t *testing.T) {
+	withSidecar := spec.Default()
+	withSidecar.Sidecars = []spec.Sidecar{{Name: "db"}}
+	for answer, s := range map[string]spec.Spec{ok: withSidecar, "HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n": spec.Default()} {
+		for _, ending := range []bool{false, true} {
+			a := App{spec: s, client: serve(t, func(*http.Request) (string, bool) { return answer, false })}
+			a.client.ending = func() bool { return ending }
+			got, err := a.DoAtCopy(&exchange.Request{Method: http.MethodGet, URI: "/", Host: "app"})
+			if got.Close(); ending != (err != nil) {
+				t.Errorf("%q, with ending %v, gave the error %v", answer, ending, err)
+			}
+		}
 	}
 }

@@ -112,13 +112,14 @@ func (p *Primary) seal(noWrites bool) (s sealedCut, due bool, err error) {
 	watch := p.watchCut(noWrites)
 	// A write that ended without a change would hide its version from readers until the next.
 	due = p.showable(watch) && p.cfg.Unquiet || p.barHasChanged()
-	var changes uint64
+	var seen sighting
 	err = p.app.withContainer(func(container capture.Freezer) error {
 		return p.cfg.Mount.Cut(p.ctx, container, func() (err error) {
 			if s.cut, err = p.cfg.Head.Seal(); err != nil {
 				return err
 			}
-			changes = p.cfg.Mount.Changes()
+			seen.changes = p.cfg.Mount.Changes()
+			seen.owners, seen.held = p.cfg.Mount.LockOwners()
 			if due = due || s.cut != nil || p.cfg.Mount.LocksDue(); due {
 				s.moment.Locks = p.cfg.Mount.Locks()
 			}
@@ -126,10 +127,10 @@ func (p *Primary) seal(noWrites bool) (s sealedCut, due bool, err error) {
 		})
 	})
 	if due {
-		p.concludeCut(watch, changes, &s.moment)
+		p.concludeCut(watch, seen, &s.moment)
 		p.cfg.Unquiet = !s.moment.Quiet
 	} else {
-		p.concludeCut(watch, changes, nil)
+		p.concludeCut(watch, seen, nil)
 	}
 	if err != nil && s.cut != nil {
 		s.cut.Release()

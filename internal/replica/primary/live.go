@@ -27,6 +27,8 @@ var (
 	errUnanswered = errors.New("a write got no whole answer, and the app may still be working on it; they return when the app next starts")
 	errKilled     = errors.New("a command was killed, and may have left its work half done; they return when the app next starts")
 	errNoHealth   = errors.New("the app failed a write, and the spec has no `health` to show that it has recovered; they return when the app next starts")
+	errOwnerGone  = errors.New("a process that had taken a write lock has ended, and the spec has no `health` to show that it left nothing half done; they return when the app next starts")
+	errWebSocket  = errors.New("the app has had a WebSocket, whose messages may begin work at any time, and changes its files with no file lock held; they return when the app next starts")
 	errBackground = errors.New("the app changes its files with no write running and no file lock held, so they could show half of its work; " +
 		"set `readers: snapshot`, or have it take a lock")
 )
@@ -37,6 +39,8 @@ type doubts struct {
 	lasting atomic.Pointer[error]
 	// failed counts the writes that were answered with a 5xx, and the jobs that let go of a lock, since the app last began to show itself healthy.
 	failed atomic.Int32
+	// webSocket is set once the run has had one. What a message makes it do cannot be told from the work of a write that overlaps it.
+	webSocket atomic.Bool
 }
 
 // work follows what changes the app's files: writes, commands, and whatever the app does unasked.
@@ -49,7 +53,7 @@ type work struct {
 	changesAtCut uint64
 	// unasked is set if it has changed a file all the same, before it was given work again.
 	unasked bool
-	// locked says that the last report had a write lock, held or taken. What is written under it may come in the next cut.
+	// locked says that a write lock was held at the last cut. What is written under it may come in the next.
 	locked bool
 	// jobHasLock says that a write lock is held, and was so at a time when no write or command was running.
 	jobHasLock bool
@@ -87,14 +91,20 @@ func (p *Primary) endCommand() {
 // doubt must come before a write is finished. status is that of its answer, or zero if it has no whole one.
 // A 5xx may come from a proxy whose server has died. The app must then be healthy anew, which is all that a start would prove.
 func (p *Primary) doubt(current *run, status int) {
-	switch d := &current.doubts; {
+	switch {
 	case !p.hasLiveReaders():
 	case status == 0:
-		d.lasting.CompareAndSwap(nil, &errUnanswered)
-	case status < http.StatusInternalServerError:
-	case p.cfg.Spec.Health == "":
-		d.lasting.CompareAndSwap(nil, &errNoHealth)
-	case d.failed.Add(1) == 1:
+		current.doubts.lasting.CompareAndSwap(nil, &errUnanswered)
+	case status >= http.StatusInternalServerError:
+		p.demandHealth(current, &errNoHealth)
+	}
+}
+
+// demandHealth keeps cuts from live readers until `health` has succeeded. If the spec has none it bars them, for the reason given.
+func (p *Primary) demandHealth(current *run, withoutHealth *error) {
+	if d := &current.doubts; p.cfg.Spec.Health == "" {
+		d.lasting.CompareAndSwap(nil, withoutHealth)
+	} else if d.failed.Add(1) == 1 {
 		go p.awaitRecovery(current)
 	}
 }
@@ -164,26 +174,45 @@ func (p *Primary) reasonToBar(last *run) error {
 	return nil
 }
 
-// concludeCut corrects a sealed cut's moment by what has happened since it began. The moment is nil if
-// nothing is to be proposed. changes is the mount's count at the seal.
-func (p *Primary) concludeCut(c cutWatch, changes uint64, moment *entry.Moment) {
+// A sighting is what the mount said at a seal: its count of changes, who has taken write locks since the last, and whether one is held.
+type sighting struct {
+	changes uint64
+	owners  locks.Owners
+	held    bool
+}
+
+// concludeCut corrects a sealed cut's moment by what has happened since it began. The moment is nil if nothing is to be proposed.
+func (p *Primary) concludeCut(c cutWatch, seen sighting, moment *entry.Moment) {
+	var report locks.Report
+	if moment != nil {
+		report, _ = locks.ParseReport(moment.Locks) // without live readers there is none
+	}
+	ownerGone := p.owners.diedAtWork(seen, moment != nil)
 	// An app that dies loses its locks before the news of its death arrives. Asking can wait for the mount, so it comes after the cut.
 	c.sound = c.sound && p.hasLiveReaders() && p.app.isServing(c.run) && (moment == nil || !c.run.Ending())
 	w := &p.work
 	w.mu.Lock()
 	c.quiet = c.quiet && w.begun == c.begun
-	unasked := c.sound && (w.unasked || w.idle == c.run && changes != w.changesAtCut)
-	if moment != nil && w.jobLetGo(moment.Locks, c.quiet, unasked) && p.app.isServing(c.run) && p.cfg.Spec.Health != "" {
-		p.doubt(c.run, http.StatusInternalServerError) // It may have died behind a supervisor, with no write to show that.
-		c.sound = false
+	changed, locked := seen.changes != w.changesAtCut, w.locked || seen.held || !seen.owners.Empty()
+	w.locked = seen.held
+	unasked := c.sound && (w.unasked || w.idle == c.run && changed)
+	jobLetGo := moment != nil && w.jobLetGo(report, c.quiet, unasked) && p.cfg.Spec.Health != ""
+	if p.app.isServing(c.run) {
+		if ownerGone || jobLetGo { // It may have died behind a supervisor, with no write to show that.
+			p.demandHealth(c.run, &errOwnerGone)
+			c.sound = c.sound && p.cfg.Spec.Health == "" // Snapshots may show what a bar covers.
+		}
+		if changed && !locked && c.run.doubts.webSocket.Load() {
+			c.run.doubts.lasting.CompareAndSwap(nil, &errWebSocket)
+		}
 	}
-	if w.idle, w.changesAtCut, w.unasked = nil, changes, false; c.quiet && c.sound && c.run.doubts.lasting.Load() == nil {
+	if w.idle, w.changesAtCut, w.unasked = nil, seen.changes, false; c.quiet && c.sound && c.run.doubts.lasting.Load() == nil {
 		w.idle = c.run
 	}
 	var news error
 	if moment != nil {
 		if moment.Quiet = p.showable(c); p.hasLiveReaders() {
-			news = p.barIfNeeded(moment, c.run, unasked)
+			news = p.barIfNeeded(moment, report, c.run, unasked && !locked)
 		}
 	}
 	w.mu.Unlock()
@@ -194,26 +223,23 @@ func (p *Primary) concludeCut(c cutWatch, changes uint64, moment *entry.Moment) 
 
 // jobLetGo takes each report, and says whether a job's write lock has gone since the last. It may also have come since
 // then, which only an unasked change shows. The caller holds w.mu.
-func (w *work) jobLetGo(lockReport []byte, quiet, unasked bool) bool {
-	report, _ := locks.ParseReport(lockReport) // without live readers there is none
+func (w *work) jobLetGo(report locks.Report, quiet, unasked bool) bool {
 	had, held := w.jobHasLock || unasked && !report.Taken.Empty(), report.WriteHeld()
 	w.jobHasLock = held && (had || quiet)
 	return had && !held
 }
 
 // barIfNeeded puts a bar into a moment's report, and returns its reason if that is news. The caller holds p.work.mu.
-func (p *Primary) barIfNeeded(moment *entry.Moment, last *run, unasked bool) (news error) {
+func (p *Primary) barIfNeeded(moment *entry.Moment, report locks.Report, last *run, unlockedJob bool) (news error) {
 	w := &p.work
-	report, err := locks.ParseReport(moment.Locks)
-	locked := err != nil || report.WriteHeld() || !report.Taken.Empty()
-	if unasked && !locked && !w.locked && !w.background {
+	if unlockedJob && !w.background {
 		w.background, news = true, fmt.Errorf("%w (it changed %.200q)", errBackground, p.cfg.Mount.LastChanged())
 	}
 	why := p.reasonToBar(last)
 	if news == nil && !w.barred {
 		news = why
 	}
-	if w.locked, w.barred = locked, why != nil; w.background {
+	if w.barred = why != nil; w.background {
 		moment.Locks = report.WithBar(uint64(p.cfg.Release)).Encode()
 	} else if w.barred {
 		moment.Locks = report.WithBar(0).Encode()

@@ -53,6 +53,14 @@ func (r *rig) changeUnasked(name string) {
 	r.primary.wantCut(0)
 }
 
+func (r *rig) changeDuringWrite(name string, locked bool) {
+	write := r.post(name, "/call-out")
+	<-time.After(aMoment / 2)
+	r.tookLock.Store(locked)
+	r.changeUnasked(name)
+	<-write.done
+}
+
 func TestNothingOfAStartUpIsShownToLiveReaders(t *testing.T) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		r.expect(r.post("a", "/"), "1")
@@ -159,11 +167,8 @@ func TestAJobWhoseLockComesAndGoesBetweenTwoCutsIsShownOnlyAfterHealth(t *testin
 	})
 }
 
-// The job's lock and its change pass for the write's, so nobody asks for `health`, which would fail.
+// The job's lock and its change pass for the write's, and only the end of its process gives it away.
 func TestALockedJobThatDiesDuringAWriteIsNotShown(t *testing.T) {
-	if testkit.KnownBug(t, "the last cut is for all readers, want no reader") {
-		return
-	}
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		write := r.post("a", "/slow")
 		<-time.After(aMoment)
@@ -174,5 +179,51 @@ func TestALockedJobThatDiesDuringAWriteIsNotShown(t *testing.T) {
 		r.expect(write, "1")
 		<-time.After(2 * slowStart)
 		r.expectShown(toNone)
+	})
+}
+
+func TestWithoutHealthALockThatWentWithItsProcessBarsLiveReaders(t *testing.T) {
+	withLiveReaders(t, "", func(r *rig) {
+		r.tookLock.Store(true)
+		r.expect(r.post("a", "/"), "1")
+		r.expectShown(toAll)
+		r.tookLock.Store(true)
+		r.ownerExited.Store(true)
+		r.changeUnasked("half")
+		r.expectShown(toSnapshots)
+		testkit.Check(r.t, r.primary.app.current().Close())
+		<-time.After(2 * slowStart)
+		r.changeDuringWrite("whole", false)
+		r.expectShown(toAll)
+	})
+}
+
+// A script that runs for each request may well take a lock to answer `health`.
+func TestAProcessThatEndsAndHasChangedNothingAsksForNoCheck(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.tookLock.Store(true)
+		r.ownerExited.Store(true)
+		r.expect(r.post("a", "/"), "1") // which changes only the ledger, as far as the mount counts
+		r.expectShown(toAll)
+	})
+}
+
+func TestAnEarlierLockDoesNotHideAJobThatHoldsNone(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.tookLock.Store(true)
+		r.expect(r.post("a", "/"), "1")
+		r.expectShown(toAll)
+		r.changeUnasked("half")
+		r.expectShown(toSnapshots)
+	})
+}
+
+func TestWhatAWebSocketsMessageDoesDuringAWriteIsNotShown(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.subscribe(r.getAt("/socket"))
+		r.changeDuringWrite("whole", true)
+		r.expectShown(toAll) // An app that takes locks keeps its readers.
+		r.changeDuringWrite("half", false)
+		r.expectShown(toSnapshots)
 	})
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/stream"
 )
@@ -53,6 +54,7 @@ type Mount interface {
 	Activity() <-chan struct{}
 	Locks() []byte
 	LocksDue() bool
+	LockOwners() (owners locks.Owners, held bool)
 	Changes() uint64
 	LastChanged() string
 }
@@ -137,6 +139,7 @@ type Primary struct {
 	// mustAge has the next cut let the ledger forget, even if it records no write.
 	mustAge atomic.Bool
 	work    work
+	owners  lockOwners
 	// leftUnanswered is set once any run has outlived a write that it did not answer.
 	leftUnanswered atomic.Bool
 	// lookUps has an item for each write that is reading the ledger, or holds a saved answer from it.
@@ -183,6 +186,7 @@ func Start(cfg Config) (*Primary, error) {
 	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Spool.Holder, Limit: maxStreams(cfg.Spec)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() {
+		p.owners.forgetTheDead()
 		if p.update(p.pipeline.AppStarted); cfg.Unquiet || p.hasLiveReaders() {
 			p.wantCut(0) // Readers are not shown what an earlier primary or run left half done until a quiet cut follows it.
 		}

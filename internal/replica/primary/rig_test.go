@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -62,16 +64,17 @@ type rig struct {
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
 
-	full       atomic.Bool
-	overQuota  atomic.Bool // until the next cut, which fails
-	locked     atomic.Bool
-	tookLock   atomic.Bool // since the last report
-	deposed    atomic.Bool
-	launches   atomic.Int32
-	inApp      atomic.Int32
-	confirms   atomic.Int32
-	changes    atomic.Uint64
-	finishSlow chan struct{}
+	full        atomic.Bool
+	overQuota   atomic.Bool // until the next cut, which fails
+	locked      atomic.Bool
+	tookLock    atomic.Bool // since the last report
+	ownerExited atomic.Bool // of that lock
+	deposed     atomic.Bool
+	launches    atomic.Int32
+	inApp       atomic.Int32
+	confirms    atomic.Int32
+	changes     atomic.Uint64
+	finishSlow  chan struct{}
 	// appEnds has the app's end of each stream.
 	appEnds chan net.Conn
 
@@ -321,6 +324,19 @@ func (c *counter) Close() error {
 
 func (c *counter) Exec(container.Command) (*container.Process, error) {
 	return nil, errors.ErrUnsupported
+}
+
+// LockOwners has a living process take each lock, unless the app is unhealthy: then its server has died behind a supervisor.
+func (r *rig) LockOwners() (owners locks.Owners, held bool) {
+	if !r.tookLock.Load() {
+		return owners, r.locked.Load()
+	}
+	if c, _ := r.primary.app.container.(*counter); r.ownerExited.Swap(false) || c != nil && c.unhealthy.Load() {
+		owners.Add(math.MaxInt32)
+	} else {
+		owners.Add(os.Getpid())
+	}
+	return owners, r.locked.Load()
 }
 
 func (r *rig) Locks() []byte {

@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"math"
+	"net/http"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -84,6 +85,9 @@ func (p *Primary) Streams() int { return p.streams.Len() }
 // gateStream makes the rest of an answer that is a stream pass through the gate.
 func (p *Primary) gateStream(current *run, req *exchange.Request, answer *exchange.Answer) {
 	if answer.Stream != nil {
+		if answer.Status == http.StatusSwitchingProtocols {
+			current.doubts.webSocket.Store(true)
+		}
 		// A file is sent to one client, so the app keeps no other waiting for it.
 		isFile := answer.Header.Get("Content-Disposition") != ""
 		answer.Stream = p.streams.Add(current.streams, answer.Stream, req.Client(), isFile)

@@ -31,7 +31,7 @@ var (
 	// ErrLockTaken means that the app relies on a lock to keep something from changing,
 	// which has changed. The mount has not moved, and never can beneath this app.
 	ErrLockTaken = errors.New("the primary may have taken a write lock where the reader holds a lock")
-	// ErrFileReplaced means that the mount has moved, and a file that the app has open has lost a name.
+	// ErrFileReplaced means that the mount has moved, and a file that the app has open has lost a name, or what led to it has.
 	ErrFileReplaced = errors.New("a file was removed or replaced while the reader had it open")
 )
 
@@ -159,30 +159,28 @@ func (m *Mount) advanceView(to *volume.View) ([]volume.Change, error) {
 	return m.fs.view.Advance(to)
 }
 
-// checkOpenFiles fails if the app has a file open that has lost a name.
+// checkOpenFiles fails if the app has a file open that may no longer be at the path by which it was opened.
 func (m *Mount) checkOpenFiles(changes []volume.Change) error {
-	deadline := time.Now().Add(releaseGrace)
-	check := func(inode volume.Inode) error {
+	displaced := map[volume.Inode]bool{}
+	note := func(inode volume.Inode) {
+		displaced[inode] = true
 		m.fs.nodes.withNode(inode, func(n *node) { n.displaced = true })
-		for {
-			if n, _ := m.fs.nodes.get(inode); n.handles == 0 {
-				return nil
-			} else if time.Now().After(deadline) {
-				return fmt.Errorf("%w: %q", ErrFileReplaced, n.name)
-			}
-			time.Sleep(releaseGrace / 200)
-		}
 	}
-	var err error
 	for _, c := range changes {
 		if c.After.Mode == 0 {
-			err = cmp.Or(err, check(c.Inode))
+			note(c.Inode)
 		}
 		for _, e := range c.Entries {
-			err = cmp.Or(err, check(e.Before))
+			note(e.Before)
 		}
 	}
-	return err
+	for deadline := time.Now().Add(releaseGrace); ; time.Sleep(releaseGrace / 200) {
+		if name, used := m.fs.nodes.leadsToOpenFile(displaced); !used {
+			return nil
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("%w: %q", ErrFileReplaced, name)
+		}
+	}
 }
 
 // errLookAgain makes the kernel resolve the app's path afresh, and repeat the call.

@@ -113,6 +113,32 @@ func TestAdvanceRefusesAnUnsafeReader(t *testing.T) {
 	}
 }
 
+// An app that publishes by switching a directory or a link opens its file anew at the primary, and nowhere else.
+func TestAnOpenFileIsReplacedWithWhateverLeadsToIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		opened  string
+		primary []call
+		want    error
+	}{
+		"directory exchanged":     {"old/in/f", []call{{Op: "rename", Path: "new", To: "old", Flags: unix.RENAME_EXCHANGE}}, ErrFileReplaced},
+		"link switched":           {"current/in/f", []call{{Op: "rename", Path: "next", To: "current"}}, ErrFileReplaced},
+		"other directory renamed": {"current/in/f", []call{{Op: "rename", Path: "new", To: "newer"}}, nil},
+		"unused link switched":    {"old/in/f", []call{{Op: "rename", Path: "next", To: "current"}}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mkdir := func(path string) call { return call{Op: "mkdir", Path: path, Mode: 0o755} }
+			p, f := startPair(t, mkdir("old"), mkdir("old/in"), mkdir("new"), call{Op: "put", Path: "old/in/f"},
+				call{Op: "symlink", Path: "current", To: "old"}, call{Op: "symlink", Path: "next", To: "new"})
+			f.must(create(0, test.opened))
+			f.mustFail(unix.ENOENT, call{Op: "cat", Path: "new/f"})
+			p.must(test.primary...)
+			if err := f.advance(); !errors.Is(err, test.want) {
+				t.Fatalf("got %v, want %v", err, test.want)
+			}
+		})
+	}
+}
+
 // runAuditor is a background job. It reads a file under a lock until it finds
 // "." or bytes that differ, and prints the first and the last.
 func runAuditor() error {

@@ -240,7 +240,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		if update.Fields&volume.SetSize != 0 {
 			fs.nodes.touch(inode)
 		}
-		if fs.opts.Follow {
+		if fs.opts.Follow || fs.opts.Locks {
 			fs.noteUpdate(inode, &update)
 		}
 		attr, err := fs.applyAttrs(in, update)

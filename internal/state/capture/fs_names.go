@@ -122,6 +122,9 @@ func (fs *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name
 }
 
 func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	if fs.opts.Follow && fs.opts.Locks {
+		fs.nodes.follow(volume.Inode(in.NodeId))
+	}
 	target, err := fs.view.Readlink(volume.Inode(in.NodeId))
 	return []byte(target), fs.status(err)
 }

@@ -24,6 +24,7 @@ type lockState struct {
 	// Later it may have finished and unlocked, with its writes still in the cache.
 	report   locks.Report
 	reported []locks.Lock    // held, by the last report
+	owners   locks.Owners    // see [Mount.LockOwners]
 	watch    *locks.Watch    // on a primary's mount
 	proxies  []locks.Lock    // on a reader's
 	locker   *flusher.Locker // which holds them
@@ -36,15 +37,26 @@ func (m *Mount) watchLocks() {
 		m.locks.watch, err = locks.NewWatch(root.Dev_major, root.Dev_minor)
 	}
 	if err != nil {
-		m.fs.opts.Logger.Warn("file locks cannot be traced, so live readers that hold any will restart at each change", "error", err)
+		m.fs.opts.Logger.Warn("file locks cannot be traced, so live readers will wait for `health` after each change, and restart if they hold any", "error", err)
 	}
 }
 
 func (m *Mount) noteTakenLocks() {
 	if m.fs.opts.Locks && !m.fs.opts.Follow {
-		m.locks.report.Taken.Merge(m.locks.watch.Taken())
-		m.locks.report.Taken.Merge(m.fs.flocks.Taken())
+		m.locks.note(m.locks.watch.Taken())
+		m.locks.note(m.fs.flocks.Taken())
 	}
+}
+
+func (s *lockState) note(taken locks.History, by locks.Owners) {
+	s.report.Taken.Merge(taken)
+	s.owners.Merge(by)
+}
+
+// LockOwners returns the processes that have taken write locks since the last call, and whether any such lock is held. Call it inside seal.
+func (m *Mount) LockOwners() (owners locks.Owners, held bool) {
+	owners, m.locks.owners = m.locks.owners, locks.Owners{}
+	return owners, m.locks.report.WriteHeld()
 }
 
 // Locks returns the encoded [locks.Report] of the cut being sealed, or nil
@@ -108,5 +120,5 @@ func (fs *fileSystem) flock(in *fuse.LkIn) (retry <-chan struct{}) {
 	}
 	fs.entryGate.RLock()
 	defer fs.entryGate.RUnlock()
-	return fs.flocks.Acquire(in.NodeId, in.Fh, in.Lk.Typ == syscall.F_WRLCK)
+	return fs.flocks.Acquire(in.NodeId, in.Fh, int(in.Lk.Pid), in.Lk.Typ == syscall.F_WRLCK)
 }

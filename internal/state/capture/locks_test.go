@@ -133,3 +133,33 @@ func TestProxyLocksExcludeWriters(t *testing.T) {
 	check(t, f.advance())
 	f.must(lock(unix.F_WRLCK, 12, 1), call{Op: "flock", Flags: unix.LOCK_EX | unix.LOCK_NB})
 }
+
+func TestCutsTellALockThatWasReleasedFromOneThatDiedWithItsOwner(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	ofd := lock(unix.F_WRLCK, 0, 1)
+	ofd.Flags = unix.F_OFD_SETLK
+	for _, take := range []call{lock(unix.F_WRLCK, 0, 1), ofd, {Op: "flock", Flags: unix.LOCK_EX}} {
+		worker := startApp(t, "puppet", p.Dir())
+		worker.must(create(0, "f"), take, call{Op: "close"})
+		var owners locks.Owners
+		check(t, p.Cut(t.Context(), p, func() error { owners, _ = p.LockOwners(); return nil }))
+		if owners.Empty() || owners.Prune() {
+			t.Errorf("%+v: its owner lives, and the cut leaves %+v", take, owners)
+		}
+		check(t, worker.cmd.Process.Kill())
+		eventually(t, "its death is seen before anybody has waited for it", owners.Prune)
+	}
+}
+
+func TestAPrimaryCountsTruncationsAndChangesOfAttributes(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.must(create(0, "f"))
+	for _, c := range []call{{Op: "truncate", Path: "f", Len: 9}, {Op: "chmod", Path: "f", Mode: 0o400}} {
+		p.commit()
+		before := p.Changes()
+		p.must(c)
+		if p.commit(); p.Changes() == before {
+			t.Errorf("%s was not counted", c.Op)
+		}
+	}
+}

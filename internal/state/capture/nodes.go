@@ -60,9 +60,10 @@ type nodeTable struct {
 	nodes      map[volume.Inode]*node
 	handles    map[uint64]*handle
 	lastHandle uint64
-	listed     int                   // the entries in all handles
-	tracked    map[volume.Inode]bool // the files for the flusher; true if they can have dirty pages
-	changed    bool                  // tracked has, since takeTracked
+	listed     int                     // the entries in all handles
+	tracked    map[volume.Inode]bool   // the files for the flusher; true if they can have dirty pages
+	followed   map[volume.Inode]string // the names of the symbolic links that a reader has followed, even if the kernel has forgotten them
+	changed    bool                    // tracked has, since takeTracked
 	doubts     doubts
 }
 
@@ -74,6 +75,7 @@ func newNodeTable(trackAll bool) *nodeTable {
 		nodes:       map[volume.Inode]*node{volume.RootInode: {name: "."}},
 		handles:     make(map[uint64]*handle),
 		tracked:     make(map[volume.Inode]bool),
+		followed:    make(map[volume.Inode]string),
 		doubts:      doubts{},
 	}
 }
@@ -159,6 +161,42 @@ func (t *nodeTable) path(inode volume.Inode) string {
 		found = path.Join(n.name, found)
 	}
 	return found
+}
+
+func (t *nodeTable) follow(link volume.Inode) {
+	t.withNode(link, func(n *node) { t.followed[link] = n.name })
+}
+
+// leadsToOpenFile returns the name of one of the inodes, if that is open, or is a directory above what is. Where a
+// symbolic link has led is not known, so one that the app has followed counts while any file is open.
+func (t *nodeTable) leadsToOpenFile(inodes map[volume.Inode]bool) (name string, found bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	onlyFiles := true
+	for inode := range inodes {
+		if name, isLink := t.followed[inode]; isLink && len(t.tracked) > 0 {
+			return name, true
+		}
+		delete(t.followed, inode)
+		if n := t.nodes[inode]; n != nil {
+			if n.handles > 0 {
+				return n.name, true
+			}
+			onlyFiles = onlyFiles && n.isFile
+		}
+	}
+	if onlyFiles {
+		return "", false
+	}
+	passed := map[volume.Inode]bool{}
+	for _, h := range t.handles {
+		for at := h.inode; t.nodes[at] != nil && !passed[at]; at = t.nodes[at].dir {
+			if passed[at] = true; inodes[at] {
+				return t.nodes[at].name, true
+			}
+		}
+	}
+	return "", false
 }
 
 func (t *nodeTable) touch(inode volume.Inode) { t.withNode(inode, func(n *node) { n.touched = true }) }

@@ -89,7 +89,7 @@ func (fs *fileSystem) countChange(inode volume.Inode) {
 	}
 }
 
-// Changes counts the changes to names and bytes that have reached a primary's mount, other than to disposable files.
+// Changes counts the changes to names, bytes and attributes that have reached a primary's mount, other than to disposable files.
 // Inside seal that is all of them. It needs [Options.Locks].
 func (m *Mount) Changes() uint64 { return m.fs.dataChanges.Load() }
 
@@ -107,11 +107,12 @@ func (l *tamperLog) noteRemoved(inode volume.Inode) {
 }
 
 // noteUpdate records a change of attributes. Setting one to what it is already is none. A truncation
-// to the same size, as when a lock file is opened, is made none by leaving the file's times alone.
+// to the same size, as when a lock file is opened, is made none at a reader by leaving the file's times alone.
+// A primary's kernel sends the mtime of a write whenever it likes, so that by itself is none there.
 func (fs *fileSystem) noteUpdate(inode volume.Inode, u *volume.Update) {
 	before, err := fs.view.GetAttr(inode)
 	sets := func(field volume.Field) bool { return err == nil && u.Fields&field != 0 }
-	if sets(volume.SetSize) && u.Size == before.Size {
+	if fs.opts.Follow && sets(volume.SetSize) && u.Size == before.Size {
 		u.Fields &^= volume.SetMtime | volume.SetCtime
 	}
 	switch {
@@ -120,7 +121,7 @@ func (fs *fileSystem) noteUpdate(inode volume.Inode, u *volume.Update) {
 	case sets(volume.SetMode) && u.Mode != before.Mode&0o7777,
 		sets(volume.SetUID) && u.UID != before.UID,
 		sets(volume.SetGID) && u.GID != before.GID,
-		sets(volume.SetAtime | volume.SetMtime):
+		sets(volume.SetAtime), sets(volume.SetMtime) && fs.opts.Follow:
 		fs.noteTampering("changed the mode, owner or times of", inode)
 	}
 }

@@ -15,6 +15,7 @@ type Table struct {
 	files   map[uint64]map[uint64]bool // by inode and handle; true for a write lock
 	proxies []Lock
 	taken   History
+	owners  Owners        // of taken
 	freed   notify.Signal // when a lock goes
 }
 
@@ -24,7 +25,7 @@ func wholeFile(inode uint64, write bool) Lock {
 
 // Acquire locks a file, and returns nil if it could, or else a channel that is closed when it
 // is worth trying again. As in the kernel, a handle's old lock is gone even if it could not.
-func (t *Table) Acquire(inode, handle uint64, write bool) (retry <-chan struct{}) {
+func (t *Table) Acquire(inode, handle uint64, pid int, write bool) (retry <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.release(inode, handle)
@@ -45,6 +46,7 @@ func (t *Table) Acquire(inode, handle uint64, write bool) (retry <-chan struct{}
 	t.files[inode][handle] = write
 	if write {
 		t.taken.add(wholeFile(inode, true))
+		t.owners.Add(pid)
 	}
 	return nil
 }
@@ -86,11 +88,11 @@ func (t *Table) Held() (held []Lock) {
 	return held
 }
 
-// Taken returns the write locks granted since the last call.
-func (t *Table) Taken() History {
+// Taken returns the write locks granted since the last call, and to whom.
+func (t *Table) Taken() (taken History, by Owners) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	taken := t.taken
-	t.taken = History{}
-	return taken
+	taken, by = t.taken, t.owners
+	t.taken, t.owners = History{}, Owners{}
+	return taken, by
 }

@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	// ringBytes holds some 700 locks for each CPU between two calls of Taken.
+	// ringBytes holds some 600 locks for each CPU between two calls of Taken.
 	ringBytes = 64 << 10
 	// maxRecordBytes is more than a record takes, with any note of losses before it.
 	maxRecordBytes = 512
-	// sampleOffset is where a tracepoint's fields begin: after a header and a length.
-	sampleOffset = 12
+	// A record has a header, the IDs of a process and a thread, a length, and then the tracepoint's fields.
+	pidOffset, sampleOffset = 8, 20
 
 	allProcesses, noGroup = -1, -1
 )
@@ -76,7 +76,7 @@ var errNoSuchCPU = errors.New("no such CPU")
 func openRing(tracepointID uint64, cpu int, filter string) (ring, error) {
 	attr := unix.PerfEventAttr{
 		Type: unix.PERF_TYPE_TRACEPOINT, Size: uint32(unsafe.Sizeof(unix.PerfEventAttr{})), Config: tracepointID,
-		Sample: 1, Sample_type: unix.PERF_SAMPLE_RAW,
+		Sample: 1, Sample_type: unix.PERF_SAMPLE_TID | unix.PERF_SAMPLE_RAW,
 	}
 	fd, err := unix.PerfEventOpen(&attr, allProcesses, cpu, noGroup, unix.PERF_FLAG_FD_CLOEXEC)
 	if errors.Is(err, unix.EINVAL) {
@@ -97,11 +97,11 @@ func openRing(tracepointID uint64, cpu int, filter string) (ring, error) {
 	return ring{memory, (*unix.PerfEventMmapPage)(unsafe.Pointer(&memory[0])), memory[page:]}, nil
 }
 
-// Taken returns the write locks granted since the last call. A nil or closed
+// Taken returns the write locks granted since the last call, and to whom. A nil or closed
 // Watch, or one that may have missed some, returns [Everything].
-func (w *Watch) Taken() (taken History) {
+func (w *Watch) Taken() (taken History, by Owners) {
 	if w == nil || w.rings == nil {
-		return Everything()
+		return Everything(), Owners{unknown: true}
 	}
 	var record [maxRecordBytes]byte
 	for _, r := range w.rings {
@@ -113,6 +113,7 @@ func (w *Watch) Taken() (taken History) {
 				taken = Everything()
 			}
 			taken.add(w.tracepoint.parse(record[sampleOffset:]))
+			by.Add(int(binary.NativeEndian.Uint32(record[pidOffset:])))
 			at += uint64(binary.NativeEndian.Uint16(record[6:]))
 		}
 		atomic.StoreUint64(&r.control.Data_tail, head)
@@ -121,7 +122,8 @@ func (w *Watch) Taken() (taken History) {
 			taken = Everything()
 		}
 	}
-	return taken
+	by.unknown = by.unknown || taken.all
+	return taken, by
 }
 
 // Close stops watching.

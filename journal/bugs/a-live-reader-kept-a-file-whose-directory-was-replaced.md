@@ -1,0 +1,13 @@
+# A live reader kept a file whose directory was replaced
+
+**How it showed.** By reading, and then in a test. An app keeps `current/index` open, and a write builds another, switches `current` to it and opens that. A live reader went on answering from the old one, under the new version.
+
+**Cause.** The reader was restarted only if an open file itself lost a name.
+
+**Fix.** It is also restarted if a directory above an open file loses its name, or if a symbolic link that it has followed does so while any file is open.
+
+**What remains.** An app that goes on to a file of another name, or that only has the old directory as its working directory, answers from memory. That is [the tenant's word](../../docs/consistency.md#readers).
+
+**Cost.** An app that switches a link at each write, and keeps some other file open, has its live readers restarted as often.
+
+**Tests.** `TestAnOpenFileIsReplacedWithWhateverLeadsToIt`.
