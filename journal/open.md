@@ -61,7 +61,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. Each address takes four fifths of what is left, so eight of them, one after
   another, leave 3 KiB of a holder's 1 GiB. Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
-- **With readers, one client's long polls at ever new paths keep a reader full and restarting.** Other reads there then wait for about a second and go to the primary, and some are refused in the first seconds. To try: let a reader's clients queue apart, as the primary's do.
+- **With readers, long polls at ever new paths can still fill a reader and restart it,** once in five minutes from each public address and without limit from a private one ([more](bugs/one-clients-long-polls-kept-a-reader-restarting.md)). Other reads there then wait for about a second and go to the primary.
 - Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Their overload is refused as `full`, which no gateway throttles, and that includes all reads from an unnamed load balancer.
   Streams that are opened by `POST` after long polls can still use up the app's descriptors, if they come from a private address, or from another than the polls.
 - **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second, and more if that client has many in progress.
@@ -219,7 +219,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   The allowance was not measured on real apps.
 - Writes that overlap and each take over a second still stop readers. The primary then answers their reads.
 - `driftwell check` tests nothing behind a login whose session is kept outside `state`. It could log in again at each fresh process.
-  It takes recovery that shows, but changes no file, for lost data. Without sample requests it calls even Quaystall unsafe under `readers: live`, where "untested" would be true.
+  It takes recovery that shows, but changes no file, for lost data: an app that keeps half of a write in memory gives the same answers and the same files.
+  Without samples it turns `readers: live` down if no guessed read, nor `health`, shows stored data, since an app with a cache looks the same. Its report says that it may be either.
 
 ## Code and tests
 

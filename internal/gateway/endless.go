@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/fair"
 )
 
 const (
@@ -22,6 +23,8 @@ var pathSeed = maphash.MakeSeed()
 // there go straight to the primary, since a reader takes seconds to find that out.
 type endlessPaths struct {
 	any atomic.Bool
+	// clients has those that keep finding new ones. All their reads go to the primary, where pollers queue apart.
+	clients fair.Strikes
 
 	mu sync.Mutex
 	// promptAnswers is by the hash of each path.
@@ -34,6 +37,9 @@ func pathHash(req *exchange.Request) uint64 {
 }
 
 func (e *endlessPaths) add(req *exchange.Request) {
+	if client := req.Client(); !exchange.IsPrivateClient(client) { // which is likely to be a load balancer
+		e.clients.Add(client)
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if !e.any.Swap(true) || len(e.promptAnswers) >= maxEndlessPaths {
@@ -45,6 +51,8 @@ func (e *endlessPaths) add(req *exchange.Request) {
 func (e *endlessPaths) has(req *exchange.Request) bool {
 	if !e.any.Load() {
 		return false
+	} else if e.clients.Out(req.Client()) {
+		return true
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -11,13 +12,16 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
 
+	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -179,6 +183,37 @@ func TestAReadThatAReaderAnswersWithAStreamGoesToThePrimary(t *testing.T) {
 		read("/eventual?3", "b")
 		if w.do(request("GET", "/eventual", "", "Accept", "text/event-stream")); w.path() != "a" {
 			t.Error("a subscription was tried at a reader")
+		}
+	})
+}
+
+func TestAClientThatPollsAtEverNewPathsIsKeptFromReaders(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.svc.Spec.Reads = []spec.Read{{Match: "GET /", Consistency: consistency.Eventual}}
+		w.svc.Router = testkit.Must(w.svc.Spec.Router())
+		w.rtt["a"], w.rtt["c"] = 100*ms, 200*ms
+		w.set("a", primaryAt("a", 1))
+		w.set("b", refusing(exchange.Endless))
+		paths := 0
+		read := func(address string) string {
+			paths++
+			r := request("GET", fmt.Sprint("/", paths), "")
+			r.RemoteAddr = address + ":1234"
+			expect(t, w.do(r), 200, "")
+			return w.path()
+		}
+		for range 8 {
+			read("192.0.2.66")
+			read("10.0.0.1")
+		}
+		for address, want := range map[string]string{"192.0.2.66": "a", "192.0.2.1": "b a", "10.0.0.1": "b a"} {
+			if got := read(address); got != want {
+				t.Errorf("a read from %s went to %s, want %s", address, got, want)
+			}
+		}
+		if <-time.After(5 * time.Minute); read("192.0.2.66") != "b a" {
+			t.Error("the client is never forgiven")
 		}
 	})
 }

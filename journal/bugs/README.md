@@ -141,3 +141,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [Jobs with no lock went unseen](jobs-with-no-lock-went-unseen.md)
 - [A live reader kept a file whose directory was replaced](a-live-reader-kept-a-file-whose-directory-was-replaced.md)
 - [A reader answered without its sidecar](a-reader-answered-without-its-sidecar.md)
+- [One client's long polls kept a reader restarting](one-clients-long-polls-kept-a-reader-restarting.md)

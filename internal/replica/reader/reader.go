@@ -44,6 +44,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
@@ -111,6 +112,7 @@ type Reader struct {
 	goroutines sync.WaitGroup
 	wake       chan struct{}
 	gate       *gate
+	pollers    fair.Strikes  // the clients whose long polls have ended containers
 	settled    notify.Signal // when a start has ended
 
 	mu        sync.Mutex

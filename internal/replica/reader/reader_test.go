@@ -146,6 +146,29 @@ func TestSlowReadHoldsUpNobodyAndIsNotDropped(t *testing.T) {
 	})
 }
 
+// Its gateway does not hear of the polls on which it hangs up.
+func TestAClientWhosePollsKeepEndingReadersIsSentToThePrimary(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, imageOf(t, sqlApp), spec.ReadersLive, "JOURNAL=delete")
+	g.wantRead("/sleep?for=0s", 0, "")
+	read := func(client, uri string) error {
+		req := &exchange.Request{Method: http.MethodGet, URI: uri, Host: "test", MaxWait: patience, Header: http.Header{"X-Forwarded-For": {client}}}
+		exchange.TakesStream.Set(req.Header)
+		answer, err := g.Serve(t.Context(), req, 0)
+		answer.Close()
+		return err
+	}
+	var polls sync.WaitGroup
+	for range 8 {
+		polls.Go(func() { _ = read("192.0.2.66", "/sleep?for=1h") })
+	}
+	polls.Wait()
+	eventually(t, "another client is served", func() bool { return read("192.0.2.1", "/sleep?for=0s") == nil })
+	if err := read("192.0.2.66", "/sleep?for=0s"); !exchange.IsEndless(err) {
+		t.Errorf("the client's next read gave %v", err)
+	}
+}
+
 func TestCrashedReaderIsReplaced(t *testing.T) {
 	bothKinds(t, func(_ *testing.T, g *rig) {
 		g.wantRefusal("/exit", 0, patience)

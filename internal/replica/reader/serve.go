@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// of primary, and then the primary is in no state to take a reader's reads.
 	liveWait = 100 * time.Millisecond
 )
+
+var errPoller = fmt.Errorf("this client's reads have lately been long polls: %w", app.ErrEndless)
 
 // read is a request's turn in a container, which shows one version until it ends.
 type read struct {
@@ -56,12 +59,18 @@ func (d *demand) add(version id.Version) {
 // than the container can answer, they queue as at a primary, and the excess is refused as
 // [exchange.Overloaded]. Those must not go elsewhere, or the overload would spread.
 func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Version) (*exchange.Answer, error) {
-	arrived := time.Now()
+	arrived, client := time.Now(), req.Client()
+	if r.pollers.Out(client) && exchange.TakesStream.In(req.Header) {
+		return nil, r.refuseAnswer(errPoller)
+	}
 	rd, t, err := r.admit(ctx, req, atLeast)
 	if err != nil {
 		return nil, err
 	}
 	answer, err := rd.in.app.DoAtCopy(req)
+	if errors.Is(err, app.ErrTimeout) && !exchange.IsPrivateClient(client) { // which is likely to be a load balancer
+		r.pollers.Add(client)
+	}
 	r.gate.leave(t, err == nil)
 	// Another read may have made a change that this one saw, so every answer is checked.
 	verdict := judge(rd.in.mount.Tamperings())
