@@ -76,9 +76,9 @@ JOBS ?= $(AT_ONCE)
 promises: can-run build
 	test/promises/run -jobs $(JOBS) bin/driftwell $(SCENARIOS)
 
-## test-examples: other people's apps through a power loss and a move (about 10 minutes, and 5 more to build their images; TENANT=1 runs them as a tenant)
+## test-examples: other people's apps through a power loss and a move (about 15 minutes, and 5 more to build their images; TENANT=1 runs them as a tenant)
 test-examples: example-images
-	go test $(TAGS),examples -count 1 -timeout 30m -parallel $$((($$(nproc) + 7) / 8)) ./test/examples $(if $(TENANT),-tenant)
+	go test $(TAGS),examples -count 1 -timeout 1h -parallel $$((($$(nproc) + 7) / 8)) ./test/examples $(if $(TENANT),-tenant)
 
 ## upgrade: a cluster that runs the commit FROM is upgraded node by node, under load and through failovers (about 6 minutes; FROM=ee1446f for the last version before 0.2.0)
 FROM ?= 5eba9b2

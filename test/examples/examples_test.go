@@ -6,11 +6,13 @@ package examples_test
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -164,6 +166,31 @@ func TestNotesSurviveAPowerLossAndAMove(t *testing.T) {
 			})
 		}
 	}
+}
+
+// So whatever `driftwell check` tells a tenant to use has been through the trial above.
+func TestCheckRecommendsAKindOfReaderThatIsTried(t *testing.T) {
+	for _, e := range examples {
+		t.Run(e.name, func(t *testing.T) {
+			t.Parallel()
+			kind := e.recommendedReaders(rig.Up(t, rig.Sites(0, "london")))
+			if t.Logf("it recommends %q", kind); !slices.ContainsFunc(e.trials, func(tr trial) bool { return tr.readers == kind && (tr.local || kind == "none") }) {
+				t.Error("no trial has such readers answer")
+			}
+		})
+	}
+}
+
+func (e example) recommendedReaders(c *rig.Cluster) string {
+	args := []string{"check", c.WriteSpec(e.spec(c)), "--json"}
+	if samples := filepath.Join("..", "..", "examples", e.name, "driftwell.requests.yaml"); disk.Exists(samples) {
+		args = append(args, "--requests", samples)
+	}
+	var report struct {
+		Readers string `json:"recommended_readers"`
+	}
+	c.Must(json.Unmarshal(c.Run(args...), &report))
+	return report.Readers
 }
 
 func (e example) try(t *testing.T, tr trial) {
