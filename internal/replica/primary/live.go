@@ -187,7 +187,8 @@ func (p *Primary) concludeCut(c cutWatch, seen sighting, moment *entry.Moment) {
 	if moment != nil {
 		report, _ = locks.ParseReport(moment.Locks) // without live readers there is none
 	}
-	ownerGone := p.owners.diedAtWork(seen, moment != nil)
+	serving := p.app.isServing(c.run)
+	ownerGone := p.owners.diedAtWork(seen, moment != nil && serving)
 	// An app that dies loses its locks before the news of its death arrives. Asking can wait for the mount, so it comes after the cut.
 	c.sound = c.sound && p.hasLiveReaders() && p.app.isServing(c.run) && (moment == nil || !c.run.Ending())
 	w := &p.work
@@ -197,7 +198,7 @@ func (p *Primary) concludeCut(c cutWatch, seen sighting, moment *entry.Moment) {
 	w.locked = seen.held
 	unasked := c.sound && (w.unasked || w.idle == c.run && changed)
 	jobLetGo := moment != nil && w.jobLetGo(report, c.quiet, unasked) && p.cfg.Spec.Health != ""
-	if p.app.isServing(c.run) {
+	if serving {
 		if ownerGone || jobLetGo { // It may have died behind a supervisor, with no write to show that.
 			p.demandHealth(c.run, &errOwnerGone)
 			c.sound = c.sound && p.cfg.Spec.Health == "" // Snapshots may show what a bar covers.

@@ -227,3 +227,17 @@ func TestWhatAWebSocketsMessageDoesDuringAWriteIsNotShown(t *testing.T) {
 		r.expectShown(toSnapshots)
 	})
 }
+
+// Such as a migration that an entry point runs.
+func TestAProcessThatEndedDuringTheStartCostsNoLiveReaders(t *testing.T) {
+	for _, health := range []string{"", "/healthz"} {
+		withLiveReaders(t, health, func(r *rig) {
+			r.failOver()
+			r.tookLock.Store(true)
+			r.ownerExited.Store(true)
+			r.changeUnasked("migration")
+			<-time.After(3 * slowStart)
+			r.expectShown(toAll)
+		})
+	}
+}

@@ -19,11 +19,11 @@ type lockOwners struct {
 }
 
 // diedAtWork takes every cut, and says whether files have changed under a lock that may have gone with its process.
-// It waits for one that is reported and has no lock held, since a lock may be held for longer than the process that took it lives.
-func (o *lockOwners) diedAtWork(seen sighting, reported bool) bool {
+// It waits for one that could be shown and has no lock held, since a lock may be held for longer than the process that took it lives.
+func (o *lockOwners) diedAtWork(seen sighting, showable bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.recent.Merge(seen.owners); !reported || seen.held {
+	if o.recent.Merge(seen.owners); !showable || seen.held {
 		return false
 	}
 	lostRecent := o.recent.Prune()
@@ -33,7 +33,7 @@ func (o *lockOwners) diedAtWork(seen sighting, reported bool) bool {
 	return died
 }
 
-// forgetTheDead is for an app that has just become healthy.
+// forgetTheDead is for an app that has just started, and has no `health` by which to answer for them.
 func (o *lockOwners) forgetTheDead() {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -186,7 +186,9 @@ func Start(cfg Config) (*Primary, error) {
 	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Spool.Holder, Limit: maxStreams(cfg.Spec)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() {
-		p.owners.forgetTheDead()
+		if cfg.Spec.Health == "" {
+			p.owners.forgetTheDead()
+		}
 		if p.update(p.pipeline.AppStarted); cfg.Unquiet || p.hasLiveReaders() {
 			p.wantCut(0) // Readers are not shown what an earlier primary or run left half done until a quiet cut follows it.
 		}
