@@ -48,6 +48,7 @@ The ledger keeps one number for this, its **horizon**: the last age at which any
 has not been found. That covers a late retry as well as a second holder. For a write to be able to wait at all, keys must outlast their promise, so a service with a queued route keeps them half as long again.
 
 - **Only committed ages are used,** since a failover can take back any other. `recover` and a restore begin a new incarnation, whose record has no age until its own leader publishes one.
+  A write from before a recovery is [dated afresh](bugs/a-recovery-made-queued-writes-expire.md).
 - **An old age is safe, but makes a write expire early.** With nothing more, a site that had been cut off for 12 hours would accept only writes that are doomed. So a refusal tells the ledger's age, and the
   node that accepted the write counts back from that by its boot clock, since a ledger ages no faster than time passes. Other holders ask it to. No age passes from clock to clock, as a pause on the way would falsify it.
 - **An idle ledger's age stands still, and used to leap at the next write.** The first delivery would then have expired all the others. With a queued route it now advances by at most an eighth of a write's lifetime at once.

@@ -26,7 +26,11 @@ func (n *node) newQueue() *queue.Queue {
 		},
 		Service: func(name string) queue.Service {
 			record, _ := n.catalog.Service(name)
-			return queue.Service{ID: record.ID, Tenant: record.Tenant, Deleted: record.State == catalog.Deleted, ShowsDeleted: record.ShowsDeleted, Spec: &record.Spec, LedgerAge: record.LedgerAge}
+			svc := queue.Service{ID: record.ID, Tenant: record.Tenant, Deleted: record.State == catalog.Deleted, ShowsDeleted: record.ShowsDeleted, Spec: &record.Spec, LedgerAge: record.LedgerAge}
+			if n.peers.Upgraded() { // An older holder would say that these writes have expired, and will never run.
+				svc.RecoveredFrom, svc.Contested = record.RecoveredFrom(), record.Contested()
+			}
+			return svc
 		},
 		Deliver: func(ctx context.Context, req *exchange.Request, within time.Duration) (time.Duration, error) {
 			return n.gateway.DeliverQueued(ctx, req, within)

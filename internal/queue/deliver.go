@@ -80,14 +80,18 @@ func (b *backlog) deliver(e *entry, undone int) (waited time.Duration, err error
 	if err != nil {
 		return 0, err
 	}
-	req := &c.Request
-	req.Service, req.Write, req.Body = b.service, true, exchange.NewBody(c.body)
+	req, service := &c.Request, b.service
+	if svc := b.q.cfg.Service(service.Name); svc.continues(service) {
+		// A recovery may have taken the ledger's age back, so only the new ledger's ages can date the request.
+		service, r.origin.ledgerAge = svc.ID, 0
+	}
+	req.Service, req.Write, req.Body = service, true, exchange.NewBody(c.body)
 	if undone > 1 {
 		exchange.GivenUp.Set(req.Header)
 	} else if undone > 0 {
 		exchange.RunsAlone.Set(req.Header)
 	}
-	for o := b.q.redate(b.service, r.origin); ; {
+	for o := b.q.redate(service, r.origin); ; {
 		req.Queued, req.AcceptedAt = true, o.ledgerAge
 		waited, err = b.q.cfg.Deliver(b.q.ctx, req, maxAttemptTime)
 		refused, ok := errors.AsType[*exchange.Refused](err)
@@ -95,7 +99,7 @@ func (b *backlog) deliver(e *entry, undone int) (waited time.Duration, err error
 			return waited, err
 		}
 		var unasked []id.Node
-		if o, unasked = b.q.askAround(b.service, r.origin, refused.LedgerAge); o.ledgerAge <= req.AcceptedAt {
+		if o, unasked = b.q.askAround(service, r.origin, refused.LedgerAge); o.ledgerAge <= req.AcceptedAt {
 			return 0, &tooLate{unasked}
 		}
 		req.Header = req.Header.Clone() // a member may still hold the old one

@@ -81,9 +81,17 @@ type Service struct {
 	Deleted bool
 	// ShowsDeleted reports whether an incarnation of the name is known to have been deleted, even if the name is in use again.
 	ShowsDeleted func(id.Service) bool
-	Spec         *spec.Spec
+	// RecoveredFrom lists the incarnations whose history this one goes on with.
+	RecoveredFrom []id.Incarnation
+	// Contested is set while an operator has yet to choose among services of this name.
+	Contested bool
+	Spec      *spec.Spec
 	// LedgerAge is one that the service's ledger has committed.
 	LedgerAge time.Duration
+}
+
+func (s Service) continues(old id.Service) bool {
+	return slices.Contains(s.RecoveredFrom, old.Incarnation)
 }
 
 func (s Service) owner(name string) fair.Holder {

@@ -493,6 +493,51 @@ func TestAnotherIncarnationListsWritesAndADeletionErasesThem(t *testing.T) {
 	})
 }
 
+// recoverTo begins an incarnation whose ledger has gone back to an age.
+func (c *cluster) recoverTo(age time.Duration) {
+	c.change(func() {
+		c.service.RecoveredFrom = append(c.service.RecoveredFrom, c.service.ID.Incarnation)
+		c.service.ID.Incarnation, c.service.LedgerAge, c.began = c.service.ID.Incarnation+1, 0, time.Now().Add(-age)
+	})
+}
+
+func TestAWriteThatWaitsOutlivesARecovery(t *testing.T) {
+	for name, age := range map[string]time.Duration{"of a young ledger": 0, "of one that has forgotten keys": 100 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "ab", nil, func(c *cluster) {
+				c.expect(202, "a", "one", "x")
+				c.change(func() { c.service.ID.Incarnation, c.service.Contested = 2, true }) // a rival, which is not chosen
+				c.settle()
+				c.change(func() { c.service.ID.Incarnation, c.service.Contested = 1, false })
+				c.recoverTo(age)
+				c.settle()
+				c.heal()
+				c.expectRuns("one", 1)
+				c.expectHolders("")
+			})
+		})
+	}
+}
+
+// The write carries an age that the recovered ledger reaches only after it has forgotten the write's key.
+func TestARecoveryThatTakesTheLedgerBackRunsNoWriteTwice(t *testing.T) {
+	inCluster(t, "ab", func(s *spec.Spec) { s.Idempotency.Keys = time.Minute }, func(c *cluster) {
+		time.Sleep(10 * time.Minute)
+		c.publishAge()
+		c.expect(202, "a", "one", "x")
+		c.crash("b")
+		c.recoverTo(0)
+		c.heal()
+		c.expectRuns("one", 1)
+		c.destroy("a")
+		time.Sleep(3 * time.Minute)
+		c.start("b")
+		c.settle()
+		c.expectRuns("one", 1)
+		c.expectEnded("b", Expired, "x")
+	})
+}
+
 func TestWritesThatAreKeptDoNotKeepTheLog(t *testing.T) {
 	inCluster(t, "ab", nil, func(c *cluster) {
 		c.heal()

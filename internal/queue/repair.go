@@ -184,7 +184,7 @@ func (b *backlog) sweep(svc Service, now time.Duration) {
 	for e := range b.inOrder {
 		switch {
 		case e.state != Waiting || e.sending:
-		case svc.ID != b.service: // A later incarnation has another history, in which the request may have no place.
+		case svc.ID != b.service && !svc.continues(b.service) && !svc.Contested: // It is another service, in which the request has no place.
 			b.expire(e)
 		case e.late && (e.outlived(now) || slices.ContainsFunc(e.unasked, b.q.cfg.Peers.Answers)):
 			// Even before it expires the ledger is asked once more, since another holder may have delivered it.

@@ -142,3 +142,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A live reader kept a file whose directory was replaced](a-live-reader-kept-a-file-whose-directory-was-replaced.md)
 - [A reader answered without its sidecar](a-reader-answered-without-its-sidecar.md)
 - [One client's long polls kept a reader restarting](one-clients-long-polls-kept-a-reader-restarting.md)
+- [A recovery made queued writes expire](a-recovery-made-queued-writes-expire.md)

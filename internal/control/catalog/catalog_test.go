@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -92,7 +93,7 @@ func TestLifeOfAName(t *testing.T) {
 	if check(t, err); second.LedgerAge != 0 {
 		t.Error("a new incarnation has the age of another's ledger")
 	}
-	if second.ShowsDeleted(first.ID) {
+	if second.ShowsDeleted(first.ID) || !slices.Equal(second.RecoveredFrom(), []id.Incarnation{first.ID.Incarnation}) {
 		t.Error("a recovery counts as a deletion")
 	}
 	_, err = a.Reincarnate(ctx, first.ID, "a")
@@ -109,7 +110,7 @@ func TestLifeOfAName(t *testing.T) {
 	if s, _ := b.Service("shop"); s.State != catalog.Deleted {
 		t.Errorf("a late record took the mirror back to %+v", s)
 	}
-	if third := deploy(t, b, declare("shop")); third.ID.Incarnation <= second.ID.Incarnation || !third.ShowsDeleted(first.ID) || !third.ShowsDeleted(second.ID) || !bytes.Equal(third.TokenKey, first.TokenKey) {
+	if third := deploy(t, b, declare("shop")); third.ID.Incarnation <= second.ID.Incarnation || !third.ShowsDeleted(first.ID) || !third.ShowsDeleted(second.ID) || third.RecoveredFrom() != nil || !bytes.Equal(third.TokenKey, first.TokenKey) {
 		t.Errorf("the name was reused as %+v", third)
 	}
 }

@@ -45,6 +45,14 @@ func (s Service) ShowsDeleted(service id.Service) bool {
 	return slices.Contains(s.Ancestors, service.Incarnation) && (s.State == Deleted || service.Incarnation < s.DeployedAs)
 }
 
+// RecoveredFrom lists the earlier incarnations of this very service. An earlier version did not say where those begin.
+func (s Service) RecoveredFrom() []id.Incarnation {
+	if i := slices.Index(s.Ancestors, s.DeployedAs); i >= 0 && s.State != Deleted {
+		return s.Ancestors[i:]
+	}
+	return nil
+}
+
 // Supersedes reports whether the record is known to come after an incarnation's last.
 func (s Service) Supersedes(service id.Service) bool {
 	return s.Ends(service) || slices.Contains(s.Displaced, service.Incarnation)

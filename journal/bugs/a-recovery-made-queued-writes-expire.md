@@ -1,0 +1,14 @@
+# A recovery made queued writes expire
+
+**How it showed.** In the scenario `fork` an operator chose the history that had every write. 279 queued writes, some 14 s old and good for twelve hours, were then listed as expired and never ran.
+The documents admitted it.
+
+**Cause.** A holder gave up a write as soon as its service had another incarnation, without asking whether that was the same service, recovered. It did so too while a rival of that name awaited the operator's choice.
+
+**Fix.** A holder delivers to an incarnation that was recovered from the write's own, and waits while the name is contested. The recovered ledger may be younger than the age that the write carries, and would
+then run it again after forgetting its key. So that age is dropped, and the write is dated by counting back from the new ledger's, as for a site that was cut off (I13).
+
+**Cost.** A write that had run in what the recovery lost, and that a holder still has, runs again, as a retry of it would. One more refusal before a delivery, if the catalog has no age of the new ledger yet.
+Writes still expire at a recovery until every node is upgraded, since an older holder would tell clients that they will never run.
+
+**Tests.** `TestAWriteThatWaitsOutlivesARecovery`, `TestARecoveryThatTakesTheLedgerBackRunsNoWriteTwice`, and the scenario `fork`.
