@@ -59,9 +59,10 @@ lint: setup $(LINT)
 	$(LINT) run
 
 ## unit: every package but the cluster tests, under the race detector
-# The slowest package goes first. Three of its tests take minutes each under that detector, and are left to e2e, which runs them without it.
+# The slowest package goes first. Three of its tests take minutes each under that detector, and are left to e2e, which runs them without it, and to soak.
+SLOW_UNDER_RACE := TestASecondGroupThatKeepsRestarting|TestACopyThatIsTooOldToPlace
 unit: can-test
-	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m -skip 'TestASecondGroupThatKeepsRestarting|TestACopyThatIsTooOldToPlace' \
+	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m -skip '$(SLOW_UNDER_RACE)' \
 		./test/inprocess $$(go list ./... | grep -Ev "/test/(e2e|soak)")
 
 ## e2e: clusters of real processes, with every kind of fault, and the hosts in one process again, on many threads
@@ -69,12 +70,12 @@ e2e: can-test
 	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/inprocess ./test/e2e/... ./test/soak
 
 ### Longer trials
-.PHONY: promises test-examples upgrade moves soak soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
+.PHONY: promises test-examples upgrade old-program moves soak soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
 ## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour in series; SCENARIOS chooses some)
 JOBS ?= $(AT_ONCE)
-promises: can-run build
-	test/promises/run -jobs $(JOBS) bin/driftwell $(SCENARIOS)
+promises: can-run build old-program
+	test/promises/run -jobs $(JOBS) -old build/driftwell-old bin/driftwell $(SCENARIOS)
 
 ## test-examples: other people's apps through a power loss and a move (about 15 minutes, and 5 more to build their images; TENANT=1 runs them as a tenant)
 test-examples: example-images
@@ -82,10 +83,12 @@ test-examples: example-images
 
 ## upgrade: a cluster that runs the commit FROM is upgraded node by node, under load and through failovers (about 6 minutes; FROM=ee1446f for the last version before 0.2.0)
 FROM ?= 5eba9b2
-upgrade: can-run
+upgrade: can-run old-program
+	go test $(TAGS),upgrade -count 1 -timeout 30m -v ./test/e2e -run Upgrade -old-binary $(CURDIR)/build/driftwell-old
+
+old-program: can-run
 	rm -rf build/old && mkdir -p build/old && git archive $(FROM) | tar -x -C build/old
 	go build -C build/old $(TAGS) -o ../driftwell-old ./cmd/driftwell && rm -rf build/old
-	go test $(TAGS),upgrade -count 1 -timeout 30m -v ./test/e2e -run Upgrade -old-binary $(CURDIR)/build/driftwell-old
 
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run
@@ -102,6 +105,7 @@ soak: can-run build
 	$(STORMS) -run TestStormsWithImpatientClients -rounds 16 -faults 15
 	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$|TestFormerMembers' -seeds 100000
 	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestASecondGroupNeeds|TestTwoGroups|LostForGood|WhileReadsFail' -seeds 10000
+	$(GO_TEST) -race -timeout 0 ./test/inprocess -run '$(SLOW_UNDER_RACE)'
 
 ## soak-deploys: the same storms with deploys, good and ruinous, among them (about 5 minutes on 8 cores)
 soak-deploys: can-run

@@ -105,7 +105,14 @@ func (h hops) measure(mix load.Mix, share float64, name string) (c cost) {
 	c.entered, c.mountRequests = counts()
 	c.entered, c.mountRequests = c.entered-entered, c.mountRequests-mountRequests
 	restore()
-	clients.Check(check.Options{Timeout: checkTimeout, MinWrites: 1, MinReads: 1})
+	options := check.Options{Timeout: checkTimeout}
+	switch { // A run of one kind alone has only a few of the other.
+	case mix.Writes <= readersMix.Writes:
+		options.MinWrites = 1
+	case mix.Writes >= 0.99:
+		options.MinReads = 1
+	}
+	clients.Check(options)
 	c.requests = newSpread(h.b, clients.Path, h.Spec["consistency"].(string), from, until, func(*check.Wait) {}).steady
 	return c
 }

@@ -173,3 +173,20 @@ An app that looked up missing names without end, beside a working set of 48 MiB 
 ## After the fixes since 5eba9b2
 
 `make promises JOBS=10` was run once at b2917a5, with new seeds, and took 8 minutes. Of its 79 scenarios 78 held. `swing` (seed 974565) broke P58, with five moves and new copies where four are allowed. That has since been [fixed](bugs/the-planner-chased-quick-swings.md).
+
+## A review of checks that had become easier
+
+Somebody who had changed none of these read each against its earlier form.
+
+| Check | Verdict |
+|---|---|
+| `BenchmarkCost` accepted a run with one write, or one read. | Put back. Only the run of reads alone may have few writes, and the reverse. |
+| `TestThePrimaryFollowsACrowdAndSaysWhy` allowed any second copy. | Narrowed. It must be the one for the other western site, whose clients ask from the start. |
+| `BenchmarkOverload` fails over at 80% of the capacity that remains. | Warranted. 80% of three nodes is 120% of two, which must be refused, while that row allows no refusal. |
+| No test asserts that a restarted reader keeps its cache. | It does not keep it. Since 9b87549 the old reader answers while its successor starts on a mount of its own, and the test that replaced this one checks each of those answers. The cold mount is a missed speed in [open.md](open.md#failovers-and-moves). |
+| `BenchmarkMove`'s excuses | Put back by f4314bf: as at ee1446f, no request that is due after the fault is excused. It has not been run since. |
+| The examples' repeated `GET` | Warranted as f4314bf left it. A `GET` that is a write may be in doubt only if its attempt overlapped the power loss, and what it shows when repeated is judged as before. |
+| The group's scripts, and the tests of inquiries | As strict. Indexes rose by one for each restart's entry, and each way to go on now needs more. An empty catalog vouches with a whole list of nodes, which is the new rule. |
+| The tests of two groups | The one in one process had lost its demands for a warning and an event for each copy that is set aside. Both are back. That of the catalog rightly demands a noticed fork in place of a winner. |
+| `make unit` leaves out three tests of forks. | `make e2e` runs them, but nothing did under the race detector. `make soak` now does. Its longer timeout judges nothing. |
+| b2917a5, the lock on the list of nodes | It changes no step and no demand. |

@@ -234,7 +234,5 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
 - `BenchmarkMove` again requires an answer to every request that is due after a power loss, and has not been run since. Expect it to miss that row, as 34 requests once did:
   a write with no key cannot be sent again, and its client may choose the dead gateway for 1.5 s.
-- Three checks that are not fault tests became easier: a region may have one or two copies before its crowd comes, `BenchmarkOverload` fails over at 80% of the capacity
-  that remains, and `BenchmarkCost` accepts a run with one write. No test asserts any more that a restarted reader keeps its cache.
 - The counts for each client, and the watch on sockets, add about 0.8 µs and 8 allocations to a read at the primary, and more at the gateway. They have not been timed on a cluster.
 - The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.

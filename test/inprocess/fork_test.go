@@ -80,10 +80,17 @@ func TestTwoGroupsBothStopAndKeepTheirWrites(t *testing.T) {
 					t.Errorf("the bookings are %q, want %q", customers, want)
 				}
 				time.Sleep(time.Minute)
+				s, copies := testkit.Must(at.operator.Status(t.Context(), serviceName)), 0
 				for _, m := range c.machines {
 					if was := other.Member(m.Name); was.Up && was.Role != status.RoleWitness {
 						c.expectSetAside(m, other)
+						if copies++; !warnsOf(s, string(m.Name)+" keeps it in") {
+							t.Errorf("no warning tells of the copy at %s: %q", m.Name, s.Warnings)
+						}
 					}
+				}
+				if events := c.count("set-aside"); copies < 2 || events < copies {
+					t.Errorf("%d copies are set aside, with %d events", copies, events)
 				}
 			})
 		})
