@@ -28,6 +28,7 @@ const (
 
 var (
 	app     = flag.String("app", "", "the static `program` that is built from ./app")
+	old     = flag.String("old", "", "the `program` of the last release, from which the scenarios upgrade-* begin")
 	seed    = flag.Uint64("seed", 0, "the seed of the faults (default: a new one for each scenario)")
 	verbose = flag.Bool("v", false, "print each fault as it is struck, and each rule that held")
 	jobs    = flag.Int("jobs", 1, "how many scenarios to play side by side; each needs three or four cores")
@@ -58,7 +59,7 @@ func playAll(ctx context.Context, chosen []scenario.Scenario, driftwell string) 
 			<-turns
 			continue
 		}
-		setting := scenario.Setting{Driftwell: driftwell, App: *app, Seed: *seed}
+		setting := scenario.Setting{Driftwell: driftwell, Old: *old, App: *app, Seed: *seed}
 		if setting.Seed == 0 {
 			setting.Seed = 1 + rand.Uint64N(1e6)
 		}

@@ -6,12 +6,14 @@
 //	app supervisor       does that too, and answers for it as a reverse proxy
 //	app prefork          does that too, and keeps the listening socket open meanwhile
 //	app proxy            only the proxy, for a server that is a sidecar
+//	app tally            the proxy, which also notes each write in a directory of its own, before and after
 //	app sloppy           the server, behind an HTTP implementation that frames some answers wrongly
 //	app call ATTEMPT ORDER   makes a write through the server, and prints the view
 //
 // RELEASE numbers the release, LOCKS=1 guards the files with flock, and BAD=1 makes a release
 // that spoils the data and exits. VISITS=1 has reads store into a mapped file, CACHE=1 has them answer
 // from memory, PIDFILE=1 needs a write to start, FAREWELL=1 makes one at SIGTERM, and SECRET is printed.
+// SPLIT=1 keeps the log in a second directory, and DAWDLE=1 rests in the middle of each write on a WebSocket.
 package main
 
 import (
@@ -58,6 +60,8 @@ func main() {
 		log.Fatal(proxy())
 	case "proxy":
 		log.Fatal(proxy())
+	case "tally":
+		log.Fatal(http.ListenAndServe(":"+frontPort, tally(backend())))
 	case "call":
 		if err := call(os.Args[2], os.Args[3]); err != nil {
 			log.Fatal(err)
@@ -67,7 +71,7 @@ func main() {
 
 func serve(port string) error {
 	release, _ := strconv.Atoi(os.Getenv("RELEASE"))
-	s := &store{dir: "/data", release: release, locks: os.Getenv("LOCKS") != ""}
+	s := &store{dir: "/data", release: release, locks: os.Getenv("LOCKS") != "", split: os.Getenv("SPLIT") != ""}
 	if err := s.recover(); err != nil {
 		return err
 	}
@@ -117,12 +121,35 @@ func keepRunning(port string, files ...*os.File) {
 	}
 }
 
-func proxy() error {
-	return http.ListenAndServe(":"+frontPort, &httputil.ReverseProxy{
+func proxy() error { return http.ListenAndServe(":"+frontPort, backend()) }
+
+func backend() *httputil.ReverseProxy {
+	return &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(&url.URL{Scheme: "http", Host: "127.0.0.1:" + backPort})
 		},
 		Transport: &http.Transport{DisableKeepAlives: true}, // so that it never sends a request twice
+	}
+}
+
+// tally adds a write's attempt to /front/sent before the server gets it, and to /front/done once the server has made it.
+func tally(server *httputil.ReverseProxy) http.Handler {
+	note := func(name, attempt string) {
+		f := must(os.OpenFile("/front/"+name, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644))
+		must(f.WriteString(attempt + "\n"))
+		check(f.Close())
+	}
+	server.ModifyResponse = func(resp *http.Response) error {
+		if attempt := resp.Header.Get(chain.HeaderRanAs); attempt != "" {
+			note("done", attempt)
+		}
+		return nil
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			note("sent", r.Header.Get(chain.HeaderAttempt))
+		}
+		server.ServeHTTP(w, r)
 	})
 }
 

@@ -32,6 +32,8 @@ func routes(s *store) http.Handler {
 	mux.HandleFunc("POST /fill", s.serveFill)
 	mux.HandleFunc("DELETE /fill", s.serveEmpty)
 	mux.HandleFunc("POST /append", s.serveAppend)
+	mux.HandleFunc("/broken/{how}", serveBroken)
+	mux.HandleFunc("GET /meddle/{how}", s.serveMeddling)
 	mux.HandleFunc("POST /hog", serveHog)
 	mux.HandleFunc("POST /nest", s.serveNest)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -59,6 +61,9 @@ func (s *store) serveRead(w http.ResponseWriter, r *http.Request) {
 	view := s.view()
 	if cached := s.cache.Load(); cached != nil {
 		view = *cached
+	}
+	if pause, err := time.ParseDuration(r.URL.Query().Get("pause")); err == nil {
+		time.Sleep(pause)
 	}
 	http.SetCookie(w, &http.Cookie{Name: "seen", Value: strconv.Itoa(view.Length), Path: "/"})
 	_ = json.NewEncoder(w).Encode(view)
@@ -147,6 +152,10 @@ func (s *store) serveSocket(w http.ResponseWriter, r *http.Request) {
 	defer conn.Close()
 	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: %s\r\n\r\n",
 		socket.Accept(r.Header.Get("Sec-WebSocket-Key")))
+	halfway := func() {}
+	if os.Getenv("DAWDLE") != "" {
+		halfway = func() { time.Sleep(50 * time.Millisecond) }
+	}
 	for err == nil {
 		kind, message, failed := socket.Read(buffered.Reader)
 		if failed != nil || kind != socket.Text {
@@ -154,6 +163,6 @@ func (s *store) serveSocket(w http.ResponseWriter, r *http.Request) {
 		}
 		var write, attempt string
 		must(fmt.Sscan(string(message), &write, &attempt))
-		err = socket.Write(conn, must(json.Marshal(s.add(write, attempt, func() {}))), false)
+		err = socket.Write(conn, must(json.Marshal(s.add(write, attempt, halfway))), false)
 	}
 }

@@ -27,6 +27,7 @@ type store struct {
 	dir     string
 	release int
 	locks   bool
+	split   bool
 
 	mu    sync.RWMutex
 	count *atomic.Uint64 // mapped by the first write, so never in a reader
@@ -49,7 +50,12 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func (s *store) path(name string) string { return filepath.Join(s.dir, name) }
+func (s *store) path(name string) string {
+	if s.split && name == "log" {
+		return "/journal/log"
+	}
+	return filepath.Join(s.dir, name)
+}
 
 // flock locks the files, if the store is one that does, and returns what unlocks them.
 func (s *store) flock(how int) (unlock func()) {

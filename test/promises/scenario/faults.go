@@ -103,6 +103,16 @@ func (s *Stage) Heal() {
 	}
 }
 
+// mended notes that the scenario has itself undone every fault.
+func (s *Stage) mended() {
+	for _, f := range s.faults {
+		if f.undo != nil {
+			f.undo = func() {}
+		}
+	}
+	s.Heal()
+}
+
 // Members returns the service's status, once it has a primary.
 func (s *Stage) Members() (status cluster.Service) {
 	s.Must(s.Poll(recoveryBound, func() (err error) {

@@ -31,7 +31,7 @@ var (
 	damageIsSeen   = Promise{"a damaged backup is never served", 62}
 	appendsLast    = Promise{"a saved append is in its file", 1}
 	graceIsSaved   = Promise{"what the app writes during its stop_grace is saved", 10}
-	ledgerRefuses  = Promise{"a full ledger refuses writes, and forgets no key", 86}
+	ledgerRefuses  = Promise{"a full ledger refuses writes, and forgets no key and no answer", 86}
 	deleteErases   = Promise{"delete erases a service everywhere", 64}
 )
 
@@ -130,8 +130,7 @@ func stopGrace(s *Stage) {
 	}
 }
 
-// ledgerFull leaves its retries out of the record, since the spec's own limit has cost them their answers.
-// One that ran would still be in the log.
+// ledgerFull leaves its retries out of the record. One that ran would still be in the log.
 func ledgerFull(s *Stage) {
 	var mu sync.Mutex
 	var saved []*load.Request
@@ -162,7 +161,7 @@ func ledgerFull(s *Stage) {
 	c.Patience = load.Patient
 	for _, r := range saved {
 		a := c.Resend(r)
-		s.Claim(ledgerRefuses, a.Replayed || a.Code == "answer-gone", "(%v)", a)
+		s.Claim(ledgerRefuses, a.Replayed, "(%v)", a)
 	}
 	s.Play(4, 10*ms, load.Reader(record.Linearizable))
 	s.Wait(2 * time.Second)

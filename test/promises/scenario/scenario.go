@@ -23,6 +23,8 @@ type Scenario struct {
 	// Play starts the clients and strikes the faults. The service has been deployed, with its
 	// primary at a. Afterwards every fault is healed, and the service must recover.
 	Play func(*Stage)
+	// Old starts the cluster on the last release. See [Stage.Install].
+	Old bool
 	// MustBreak lists promises that the scenario breaks on purpose, to show that the check sees it.
 	MustBreak []int
 }
@@ -30,15 +32,16 @@ type Scenario struct {
 // All lists the scenarios.
 func All() []Scenario {
 	return slices.Concat(storms(), requestScenarios(), formerScenarios(), queueScenarios(), diskScenarios(), lossScenarios(),
-		answerScenarios(), lastingScenarios(), loadScenarios(), commandScenarios(), securityScenarios(), otherScenarios())
+		answerScenarios(), lastingScenarios(), loadScenarios(), commandScenarios(), securityScenarios(), otherScenarios(),
+		upgradeScenarios(), mixedScenarios(), edgeScenarios())
 }
 
 // Setting is what a run needs.
 type Setting struct {
-	Driftwell, App string // programs
-	Dir            string
-	Seed           uint64
-	Logf           func(format string, args ...any)
+	Driftwell, Old, App string // programs
+	Dir                 string
+	Seed                uint64
+	Logf                func(format string, args ...any)
 }
 
 // Stage is a scenario's cluster, service and clients. Its methods end the scenario if they fail.
@@ -87,7 +90,16 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 		ctx: ctx, setting: setting, recorder: record.NewRecorder(), down: map[string]bool{}}
 	s.recorder.With(func(r *record.Record) { r.Staleness, r.KeyLife, result = staleness, s.Service.keyLife(), r })
 
-	s.Cluster, err = cluster.Up(setting.Driftwell, setting.Dir, scenario.Nodes)
+	program := setting.Driftwell
+	if scenario.Old {
+		if program = s.path(installed); setting.Old == "" {
+			return result, errors.New("it needs the last release: see -old")
+		}
+		if err := install(setting.Old, program); err != nil {
+			return result, err
+		}
+	}
+	s.Cluster, err = cluster.Up(program, setting.Dir, scenario.Nodes)
 	defer func() { err = errors.Join(err, s.Down()) }()
 	if err != nil {
 		return result, err

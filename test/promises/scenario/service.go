@@ -233,6 +233,9 @@ func (s *Stage) export(service string, a *record.Attempt) error {
 	}
 	a.View = &chain.View{}
 	head, _ := os.ReadFile(filepath.Join(state, "head"))
+	if s.Service.Env["SPLIT"] != "" {
+		state = filepath.Join(state, "..", "journal")
+	}
 	log, _ := os.ReadFile(filepath.Join(state, "log"))
 	_, err := fmt.Sscan(string(head), &a.View.Length, &a.View.Hash)
 	if extra := len(log) - a.View.Length*chain.EntrySize; err != nil || extra != 0 && extra != chain.EntrySize {

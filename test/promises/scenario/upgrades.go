@@ -1,0 +1,87 @@
+package scenario
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/cluster"
+	"github.com/driftwell/driftwell/test/promises/load"
+	"github.com/driftwell/driftwell/test/promises/record"
+)
+
+const installed = "driftwell"
+
+var upgrades = Promise{"after each node's upgrade, all nodes are up and the service is redundant", 84}
+
+// upgradeScenarios leave out the kinds of request at which the last release is known to break a promise.
+func upgradeScenarios() []Scenario {
+	live := Service{F: 1, Level: record.Session, Readers: "live", Locks: true}
+	return []Scenario{
+		{Name: "upgrade-moves", About: "each node is upgraded in turn, and the primary goes back and forth between old and new", Nodes: 4, Service: live, Old: true, Play: func(s *Stage) {
+			s.upgrade(func(upgraded, rest []string) {
+				s.MoveCalmly(upgraded[len(upgraded)-1])
+				s.Recover()
+				if len(rest) > 0 {
+					s.MoveCalmly(rest[0])
+				}
+			})
+		}},
+		{Name: "upgrade-faults", About: "the same, with a failover, a lost disk and a blackout in the middle", Nodes: 3, Service: live, Old: true, Play: func(s *Stage) {
+			s.Do("save-disk", s.Names()...)
+			s.upgrade(func(upgraded, rest []string) {
+				s.MoveCalmly(upgraded[0])
+				for _, verb := range []string{"power-off", "restore-disk"} { // Its old disk is of the old program.
+					s.Recover()
+					s.Strike(verb, upgraded[0])
+					s.GoesOn(upgraded[0])
+				}
+				s.Recover()
+				s.Strike("power-off", append(s.Names(), cluster.Catalog)...)
+				s.Install(s.setting.Old)
+				s.Do("start", rest...)
+				s.Install(s.setting.Driftwell)
+				s.Do("start", append([]string{cluster.Catalog}, upgraded...)...)
+				s.mended()
+			})
+		}},
+	}
+}
+
+// install replaces a program as a package manager would, so that running processes keep theirs.
+func install(program, path string) error {
+	data, err := os.ReadFile(program)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(path+".new", data, 0o755), os.Rename(path+".new", path))
+}
+
+// Install changes the program that commands and restarted machines run, in a scenario that began with the old one.
+func (s *Stage) Install(program string) { s.Must(install(program, s.path(installed))) }
+
+// upgrade takes the machines through the loop of docs/operating.md under load, and calls between after each node.
+func (s *Stage) upgrade(between func(upgraded, rest []string)) {
+	s.Bustle()
+	s.Play(1, 200*ms, load.Queuer(chain.Order{PauseMillis: 20}, "always"))
+	s.Wait(3 * time.Second)
+	s.Install(s.setting.Driftwell)
+	nodes := s.Shuffled(s.Names())
+	for i, node := range nodes {
+		machines := []string{node}
+		if i < len(s.Catalog) {
+			machines = append(machines, s.Catalog[i].Name)
+		}
+		s.Strike("stop", machines...)
+		s.Heal()
+		err := s.Operate("nodes", "--wait")
+		s.Claim(upgrades, err == nil, "%v", err)
+		between(slices.Clone(nodes[:i+1]), nodes[i+1:])
+		s.Recover()
+	}
+	s.Await(deploysAreTrue, recoveryBound, s.Deploy)
+	err := s.Backup()
+	s.Claim(restores, err == nil, "%v", err)
+}
