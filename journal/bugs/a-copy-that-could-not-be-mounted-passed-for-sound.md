@@ -4,8 +4,8 @@
 
 **Cause.** Nothing remembered the failure, except the limit on how often a member may give up.
 
-**Fix.** Until a mount succeeds, which each scrub tries, `status` does not count the copy, and after 15 s it is unfit. For this failure, which no app can cause, the limit is 15 s.
+**Fix.** Until a mount succeeds, which each scrub tries, `status` does not count the copy, and after 15 s it is unfit. For this failure, which no app can cause, the limit is 15 s. A move waits while its target lacks a mount or its image.
 
 **Cost.** If no node can mount, the lead goes round every 15 s.
 
-**Tests.** `TestAMemberThatCannotMountItsCopyIsNoRedundancyAndGivesWayAgain`.
+**Tests.** `TestAMemberThatCannotMountItsCopyIsNoRedundancyAndGivesWayAgain`, `TestNoMoveGoesToACopyThatCouldNotRunTheApp`.

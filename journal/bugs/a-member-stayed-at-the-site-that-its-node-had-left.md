@@ -4,8 +4,8 @@
 
 **Cause.** A group knew only where each member had joined.
 
-**Fix.** The leader records the new site, if no other member is there. Otherwise the member is replaced, as before. Two members that swap sites still go by their old ones.
+**Fix.** The leader records the new site, if no other member is there. Otherwise the member is replaced, as before.
 
 **Cost.** One change of configuration, in the old format.
 
-**Tests.** `TestAMemberWhoseNodeHasMovedIsFoundAtItsNewSite`.
+**Tests.** `TestAMemberWhoseNodeHasMovedIsFoundAtItsNewSite`, `TestMembersThatSwapSitesAreFoundAtTheirNewOnes`.

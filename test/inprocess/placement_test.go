@@ -113,7 +113,7 @@ func (u *upheaval) rearrange(number int) {
 		u.relocate(m, site)
 	case kind == 5:
 		next := u.spec
-		next.Copies, next.Sites, next.Env = 2+u.rng.IntN(3), nil, map[string]string{"NUMBER": fmt.Sprint(number)}
+		next.Copies, next.Sites, next.Env = next.F+1+u.rng.IntN(3), nil, map[string]string{"NUMBER": fmt.Sprint(number)}
 		for _, other := range u.machines {
 			if spared && other.Site != m.Site {
 				next.Sites = append(next.Sites, other.Site)
@@ -200,6 +200,9 @@ func runUpheaval(t *testing.T, seed uint64) {
 	u.relocate(u.machines[6], u.machines[u.rng.IntN(7)].Site)
 	time.Sleep(5 * time.Second)
 	text := strings.NewReplacer("3s", []string{"3s", "never"}[u.rng.IntN(2)], "manual", []string{"manual", "auto"}[u.rng.IntN(2)]).Replace(marketSpec)
+	if seed%4 == 0 {
+		text += "f: 2\n"
+	}
 	u.spec = testkit.Must(spec.Parse("market.yaml", []byte(text)))
 	u.note("", "SPEC", text)
 	u.create(u.spec)

@@ -204,3 +204,18 @@ func TestALostCopyIsReplacedThoughItsVoteCannotBeTaken(t *testing.T) {
 		}
 	})
 }
+
+func TestMembersThatSwapSitesAreFoundAtTheirNewOnes(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(awakeSpec(""))
+		c.awaitRedundant()
+		c.relocate(c.machines[1], "c")
+		c.relocate(c.machines[2], "b")
+		time.Sleep(5 * time.Second)
+		c.change(c.machines[0], mover.MovePrimary, "b")
+		if s := c.awaitRedundantAt(c.machines[0]); s.Primary.Site != "b" {
+			t.Errorf("the primary is at %+v", s.Primary)
+		}
+	})
+}

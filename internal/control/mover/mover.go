@@ -97,7 +97,7 @@ type Group struct {
 	// TransfereeWaited is how long there has been a [Group.Transferee].
 	TransfereeWaited time.Duration
 	// TransfereeCold says that it is still building its delta index, without which its cuts would be many times larger,
-	// or still warming its cache.
+	// or still warming its cache, or cannot run the app yet.
 	TransfereeCold bool
 	// Undrainable says that handovers keep failing, because writes run for too long.
 	Undrainable bool

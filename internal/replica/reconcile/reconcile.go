@@ -258,14 +258,16 @@ func (r *Reconciler) relocate(ctx context.Context) bool {
 	members, nodes := r.cfg.Group.Status().Members, r.cfg.Catalog.Nodes()
 	for _, m := range members {
 		site := PresentSite(nodes, m)
-		if site == m.Site {
+		if site == m.Site || slices.ContainsFunc(members, func(o driver.MemberStatus) bool { return o.Node != m.Node && PresentSite(nodes, o) == site }) {
 			continue
 		}
-		taken := slices.ContainsFunc(members, func(o driver.MemberStatus) bool {
-			return o.Node != m.Node && (o.Site == site || PresentSite(nodes, o) == site)
-		})
-		if !taken && r.cfg.Group.Relocate(ctx, m.Node, site) == nil {
-			r.cfg.Record("relocated", fmt.Sprintf("%s has moved from %s to %s", m.Node, m.Site, site))
+		// A member that has left that site may be waiting for this one's, so this one first goes to a site of its own.
+		if slices.ContainsFunc(members, func(o driver.MemberStatus) bool { return o.Site == site }) {
+			if between := id.Site("moving-" + m.Node); m.Site != between && r.cfg.Group.Relocate(ctx, m.Node, between) == nil {
+				return true
+			}
+		} else if r.cfg.Group.Relocate(ctx, m.Node, site) == nil {
+			r.cfg.Record("relocated", fmt.Sprintf("%s has moved to %s", m.Node, site))
 			return true
 		}
 	}

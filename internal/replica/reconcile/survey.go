@@ -256,7 +256,7 @@ func (s *Surveyor) describeTransferee(now time.Time, g *mover.Group, warm func(i
 		return
 	}
 	r := s.reports[transferee.Name]
-	g.TransfereeCold = warm != nil && !warm(transferee.Name) || r.answered && r.Indexing
+	g.TransfereeCold = warm != nil && !warm(transferee.Name) || r.answered && (r.Indexing || r.LacksImage)
 	if g.TransfereeCold || transferee.Name != s.transferee {
 		s.transferee, s.transfereeSince = transferee.Name, now
 	}
@@ -288,7 +288,7 @@ func (s *Surveyor) ToAsk(now time.Time, g mover.Group, step mover.Step, alive fu
 		_, avoidedBefore := s.AvoidUntil[n.Name]
 		matters := (step.Action == mover.AddCopy || step.Action == mover.AddWitness && avoidedBefore) && n.Name == step.Node.Name ||
 			step.Action == mover.Wait && n.Full && !n.HasCopy ||
-			handingOver && n.Name == transferee.Name && (!r.answered || r.Indexing)
+			handingOver && n.Name == transferee.Name
 		if matters && alive(n.Name) && r.overdue(now) {
 			return n.Name, true
 		}

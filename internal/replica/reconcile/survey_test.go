@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -100,5 +101,29 @@ func TestAnOperatorsRequestForgivesAMembersCrashes(t *testing.T) {
 	s.Forget()
 	if f.Members[0].ID++; s.Survey(now, f).Nodes[0].Unfit != "" {
 		t.Error("it is still unfit")
+	}
+}
+
+// It is unfit only after a while, and a handover meanwhile would stop the service.
+func TestNoMoveGoesToACopyThatCouldNotRunTheApp(t *testing.T) {
+	f := Facts{Self: "a", Spec: &spec.Spec{F: 0, Copies: 5}, Plan: mover.Plan{Primary: "b"}, Revoked: func(id.Node) bool { return false }, Peers: allAlive{}}
+	for _, node := range []id.Node{"a", "b"} {
+		f.Members = append(f.Members, driver.MemberStatus{
+			Member: group.Member{Node: node, Site: id.Site(node), Kind: driver.Full, Voter: node == "a"}, Up: true, HasCopy: true, CaughtUp: true,
+		})
+	}
+	s, now := Surveyor{DownSince: map[id.Node]time.Time{}}, time.Now()
+	report := status.Report{}
+	report.Group.HasCopy = true
+	s.Heard(now, "b", report, true)
+	for _, report.LacksImage = range []bool{true, false} {
+		now = now.Add(reportTTL)
+		g := s.Survey(now, f)
+		if node, due := s.ToAsk(now, g, mover.Next(g), f.Peers.Alive); due {
+			s.Heard(now, node, report, true)
+		}
+		if step := mover.Next(s.Survey(now, f)); (step.Action == mover.Wait) != report.LacksImage {
+			t.Errorf("with LacksImage = %t, the step is %+v", report.LacksImage, step)
+		}
 	}
 }
