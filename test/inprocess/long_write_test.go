@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -35,7 +36,8 @@ func newPolled(t *testing.T, more string) *polled {
 	for _, m := range c.awaitRedundantAt(c.primary).Members {
 		if m.Role == status.RoleBackup {
 			c.backup = c.machines[m.Node[0]-'a']
-		} else if m.Role == status.RoleWitness {
+		}
+		if m.Role == status.RoleWitness {
 			c.witness = c.machines[m.Node[0]-'a']
 		}
 	}
@@ -98,6 +100,9 @@ func TestAMoveThatALongWriteDelaysCanBeCalledOff(t *testing.T) {
 		c.beginMove()
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
+		if _, err := c.primary.operator.Placement(ctx, serviceName, placement.Order{}); err != nil {
+			t.Fatalf("the plan cannot be seen meanwhile: %v", err)
+		}
 		testkit.Check(t, c.primary.operator.Change(ctx, serviceName, mover.Request{Verb: mover.MovePrimary, Site: c.primary.Site}, func(operator.Progress) {}))
 		time.Sleep(35 * time.Second)
 		if c.awaitRedundant() != c.primary {

@@ -116,13 +116,13 @@ func copies(g mover.Group) (places []status.Place) {
 // Placement gives the planner an operator's order, unless that is zero, and returns what it then sees.
 func (r *Reconciler) Placement(ctx context.Context, order placement.Order) (seen operator.Placement, err error) {
 	if order != (placement.Order{}) {
-		if err := r.betweenSteps(ctx, func(ctx context.Context) error { return r.commitOrders(ctx, order.Apply) }); err != nil {
+		if err := r.sendTo(ctx, r.looks, func(ctx context.Context) error { return r.commitOrders(ctx, order.Apply) }); err != nil {
 			return seen, err
 		}
 		r.cfg.Record("placement-ordered", order.String())
 	}
 	topology := r.cfg.Topology(ctx)
-	err = r.betweenSteps(ctx, func(context.Context) error { seen = r.look(topology); return nil })
+	err = r.sendTo(ctx, r.looks, func(context.Context) error { seen = r.look(topology); return nil })
 	return seen, err
 }
 

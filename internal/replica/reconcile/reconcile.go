@@ -92,11 +92,12 @@ type Config struct {
 
 // Reconciler looks after one leader's group. It is safe for concurrent use.
 type Reconciler struct {
-	cfg     Config
-	ctx     context.Context
-	stop    context.CancelCauseFunc
-	calls   chan func()
-	permits permits
+	cfg  Config
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	// looks are the calls that change no plan, and so can run while a handover waits.
+	calls, looks chan func()
+	permits      permits
 	// settled is set while the group needs nothing, and published while the catalog's hints are known to be right.
 	settled, published atomic.Bool
 	// requests counts the operators' that are waiting for their turn.
@@ -118,7 +119,7 @@ type Reconciler struct {
 
 // New returns a Reconciler that lasts until ctx ends or the service is deleted. It must then be run.
 func New(ctx context.Context, cfg Config) *Reconciler {
-	r := &Reconciler{cfg: cfg, calls: make(chan func()), surveyor: Surveyor{DownSince: cfg.DownSince, AvoidUntil: cfg.AvoidUntil, Outages: cfg.Outages}}
+	r := &Reconciler{cfg: cfg, calls: make(chan func()), looks: make(chan func()), surveyor: Surveyor{DownSince: cfg.DownSince, AvoidUntil: cfg.AvoidUntil, Outages: cfg.Outages}}
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.permits = permits{cfg: &r.cfg, held: map[id.Node]heldPermit{}}
 	r.unfit.Store(new(map[id.Node]string))
@@ -166,6 +167,8 @@ func (r *Reconciler) keepStepping() {
 		select {
 		case call := <-r.calls:
 			call()
+		case look := <-r.looks:
+			look()
 		case <-groupChanged:
 		case <-nodesChanged:
 		case <-due:
@@ -208,11 +211,15 @@ func (r *Reconciler) AskMembers() {
 
 // betweenSteps runs f on the goroutine that takes the steps, and returns its error.
 func (r *Reconciler) betweenSteps(ctx context.Context, f func(context.Context) error) error {
+	return r.sendTo(ctx, r.calls, f)
+}
+
+func (r *Reconciler) sendTo(ctx context.Context, calls chan<- func(), f func(context.Context) error) error {
 	ctx, stop := notify.Either(ctx, r.ctx)
 	defer stop()
 	done := make(chan error)
 	select {
-	case r.calls <- func() { done <- f(ctx) }:
+	case calls <- func() { done <- f(ctx) }:
 		return <-done
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -325,8 +332,16 @@ func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) err
 			return err
 		case <-time.After(asleepPoll):
 		}
-		if p := r.cfg.Leader.Primary(); p != nil && p.Stats().LongWrites > 0 && (r.requests.Load() > 0 || r.survey().Interrupts(to)) {
+		if p := r.cfg.Leader.Primary(); p == nil || p.Stats().LongWrites == 0 {
+			continue
+		}
+		if r.requests.Load() > 0 || r.survey().Interrupts(to) {
 			giveWay()
+		}
+		select {
+		case look := <-r.looks:
+			look()
+		default:
 		}
 	}
 }
