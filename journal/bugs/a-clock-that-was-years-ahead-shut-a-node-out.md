@@ -7,6 +7,8 @@ was not valid for another year, and the node could neither connect nor renew. If
 
 **Fix.** What a signer issues is valid from when the authority's own certificate is. The time of issue, by which renewals go, is in the subject's serial number.
 
+A node also asked only its nearest signer, so one with a wrong clock kept it from renewing until it expired. It now draws one at each try.
+
 **Cost.** A new form of certificate, which is issued only once every node is upgraded. One that a fast clock has issued lasts as much longer.
 
-**Tests.** `TestARenewalByAClockThatWasAheadIsValidOnceThatIsPutRight`.
+**Tests.** `TestARenewalByAClockThatWasAheadIsValidOnceThatIsPutRight`, `TestASignerWhoseClockIsWrongIsNotAskedForEveryRenewal`.

@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -118,13 +119,13 @@ func NewRegistrar(config Config) *Registrar {
 	return g
 }
 
-// Enrol has the nearest signer answer a request, which may come from anyone.
+// Enrol has a signer answer a request, which may come from anyone. It draws one, since the nearest may have a wrong clock, and grant nothing of use.
 func (g *Registrar) Enrol(ctx context.Context, request Request) (Grant, error) {
 	if _, _, err := g.vet(request); err != nil {
 		return Grant{}, err
 	}
 	signers := slices.DeleteFunc(g.Catalog.Nodes(), func(n catalog.Node) bool { return !n.Signer || !g.Peers.Alive(n.Name) })
-	slices.SortFunc(signers, func(a, b catalog.Node) int { return cmp.Compare(g.Peers.RTT(a.Name), g.Peers.RTT(b.Name)) })
+	rand.Shuffle(len(signers), func(i, j int) { signers[i], signers[j] = signers[j], signers[i] })
 	failure := ErrNoSigner
 	for _, signer := range signers {
 		attempt, cancel := context.WithTimeout(ctx, signTimeout)

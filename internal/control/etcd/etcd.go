@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -183,6 +184,8 @@ func (c Config) askSigners(store *clientv3.Client) func(context.Context, enrol.R
 				addresses = append(addresses, node.Admin)
 			}
 		}
+		// One whose clock is ahead would refuse every time.
+		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 		return enrol.Ask(ctx, addresses, c.Credentials.ClientTLS(pki.Node, ""), request)
 	}
 }
