@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -285,4 +287,26 @@ func TestATokenGoesToNoRevokedMachineThoughNoOtherAnswers(t *testing.T) {
 	if _, _ = client.List(t.Context()); leaked.Load() {
 		t.Error("the token leaked")
 	}
+}
+
+// To a node whose clock is ahead, a token seems to have expired.
+func TestACommandGoesOnPastANodeThatRefusesItsToken(t *testing.T) {
+	f := start(t)
+	ahead := &http.Server{TLSConfig: f.Etcd.Load("ahead").OpenTLS(), Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusUnauthorized)
+		_ = json.NewEncoder(w).Encode(admin.Error{Code: admin.Unauthorized, Message: "the token has expired"})
+	})}
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	testkit.Run(t, func(ctx context.Context) {
+		context.AfterFunc(ctx, func() { _ = ahead.Close() })
+		_ = ahead.ServeTLS(listener, "", "") // it ends only by being closed
+	})
+	config := f.Config
+	config.Endpoints = append([]credentials.Endpoint{{Node: "ahead", Address: listener.Addr().String()}}, config.Endpoints...)
+	client := admin.NewClient(config)
+	defer client.Close()
+	testkit.Polling{Every: time.Second, For: 20 * time.Second}.Await(t, "another node answers", func() bool {
+		_, err := client.List(t.Context())
+		return err == nil
+	})
 }

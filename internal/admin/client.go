@@ -93,11 +93,13 @@ func (c *Client) pick(ctx context.Context, except []string) (string, error) {
 	}
 
 	var best entrant
-	var failure error
+	var failure, refusal error
 	for range running {
 		switch e := <-entrants; {
 		case isCode(e.err, Unauthorized):
-			return "", e.err
+			// By this node's clock alone, the token may have expired.
+			defer time.AfterFunc(raceGrace, cancel).Stop()
+			refusal = e.err
 		case e.err != nil:
 			failure = cmp.Or(failure, e.err)
 		case e.fitness.InTouch && e.fitness.Catalog:
@@ -109,7 +111,9 @@ func (c *Client) pick(ctx context.Context, except []string) (string, error) {
 			best = e
 		}
 	}
-	if best.address == "" {
+	if best.address == "" && refusal != nil {
+		return "", refusal
+	} else if best.address == "" {
 		return "", noNodeAnswers(ctx, failure)
 	}
 	return best.address, nil

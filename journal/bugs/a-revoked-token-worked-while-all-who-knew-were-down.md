@@ -11,6 +11,7 @@ or in the last second if it has none. The two sets overlap. As with groups, that
 **Cost.** With most nodes down, a revocation takes effect but exits 4, and a node that has restarted or lost the catalog refuses tenants' commands. Operators' commands and requests to services are as before.
 Without the catalog, a tenant's call can take one more round trip.
 
-**A sibling.** To create a token dropped all that had expired by that node's clock, for good. Now one is dropped only to make room.
+**Siblings.** A command gave up at the first node that refused its token, though only that node's clock might be ahead. It now tries others for a moment, so a wrong token fails a little later.
+To create a token dropped all that had expired by that node's clock, for good. Now one is dropped only to make room.
 
-**Tests.** `TestATokenStaysRevokedWhileAllWhoKnowThatAreDown`, `TestARevocationThatTooFewNodesHaveDoesNotSucceed`, `TestANodeWithoutTheCatalogLearnsOfARevocationFromItsPeers`, `TestANewTokenDropsNoneThatOnlySeemsToHaveExpired`.
+**Tests.** `TestATokenStaysRevokedWhileAllWhoKnowThatAreDown`, `TestARevocationThatTooFewNodesHaveDoesNotSucceed`, `TestANodeWithoutTheCatalogLearnsOfARevocationFromItsPeers`, `TestANewTokenDropsNoneThatOnlySeemsToHaveExpired`, `TestACommandGoesOnPastANodeThatRefusesItsToken`.
