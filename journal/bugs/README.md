@@ -143,3 +143,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A reader answered without its sidecar](a-reader-answered-without-its-sidecar.md)
 - [One client's long polls kept a reader restarting](one-clients-long-polls-kept-a-reader-restarting.md)
 - [A recovery made queued writes expire](a-recovery-made-queued-writes-expire.md)
+- [A write that was cut short got `answer-gone`](a-write-that-was-cut-short-got-answer-gone.md)

@@ -238,6 +238,8 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 	switch {
 	case prompt != nil && prompt.unfinished && err != nil:
 		return nil, false, ErrEndless // Its beginning is lost.
+	case errors.Is(err, ErrAnswerDropped) && crashed != nil && crashed():
+		return nil, false, errDied
 	case err != nil:
 		return nil, false, err
 	case prompt != nil && prompt.unfinished:

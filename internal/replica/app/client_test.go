@@ -274,3 +274,14 @@ func TestAReadersAnswerIsDroppedIfItsContainersWereEnding(t *testing.T) {
 		}
 	}
 }
+
+// Its client would be told answer-gone, which says that the write has run to its end.
+func TestAWriteThatIsCutShortIsNotFinishedForHavingTooLongAnAnswer(t *testing.T) {
+	c := serve(t, func(*http.Request) (string, bool) {
+		return "HTTP/1.0 200 OK\r\n\r\n" + strings.Repeat("x", 2*testBodyLimit), true
+	})
+	c.ending = func() bool { return true }
+	if got, err := post(c, nil); !errors.Is(err, errDied) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
