@@ -8,7 +8,8 @@ in between. The kernel then changed its cache and counted it as clean. [The firs
 
 **Fix.** Before a zeroing is answered the kernel is made to drop the range, and writeback that arrives meanwhile has it zeroed. Any later writeback that may still have overlapped such a call puts the file in doubt.
 The next cut then waits for the call to end, reads the times and any such page from the kernel, and seals those if its pass is empty (`state/capture/overtaking.go`).
+Found on the way: a truncation to a file's present size changed its ctime at the copies alone. It now keeps the one that the kernel keeps.
 
 **Cost.** A further round trip to the flusher in each pass, for each file that was truncated and then written back by another thread. A notification for each punch, and a goroutine for each `fallocate`.
 
-**Tests.** `TestACutHasWhatTheAppSeesOfCallsThatRaceItsStores`, `TestACutHasTheKernelsTimesWhateverOverlappedTheCall`.
+**Tests.** `TestACutHasWhatTheAppSeesOfCallsThatRaceItsStores`, `TestACutHasTheKernelsTimesWhateverOverlappedTheCall`, `TestATruncationThatChangesNothingLeavesTheCopiesWithTheAppsTimes`.

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -157,6 +158,8 @@ func (p puppet) do(c call, o *outcome) (err error) {
 			})
 		}
 		return files.Wait()
+	case "relinkWatched":
+		return relinkWatched(c)
 	case "race":
 		return p.race(c, o)
 	case "cat":
@@ -292,6 +295,32 @@ func appendWatched(c call) error {
 		time.Sleep(rand.N(2 * time.Millisecond))
 	}
 	return os.Remove(c.To)
+}
+
+// relinkWatched gives a file a second name and removes that, again and again. Meanwhile other threads ask for its attributes.
+func relinkWatched(c call) error {
+	for range c.Len {
+		if err := os.Link(c.Path, c.To); err != nil {
+			return err
+		}
+		var watchers sync.WaitGroup
+		for range 2 {
+			watchers.Go(func() {
+				for range 3 {
+					_ = unix.Statx(unix.AT_FDCWD, c.Path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+				}
+			})
+		}
+		err := os.Remove(c.To)
+		watchers.Wait()
+		var st unix.Statx_t
+		if err = errors.Join(err, unix.Statx(unix.AT_FDCWD, c.Path, c.Flags, unix.STATX_NLINK, &st)); err != nil {
+			return err
+		} else if st.Nlink != 1 {
+			return fmt.Errorf("a file with one name has %d links: %w", st.Nlink, unix.EBADMSG)
+		}
+	}
+	return nil
 }
 
 // touchMapping answers EFAULT where the page is past the end of the file.

@@ -225,6 +225,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	}
 	out.Attr = fuseAttr(attr)
 	out.SetTimeout(timeout)
+	fs.guardLinks(attr.Inode)
 	return fs.status(err)
 }
 

@@ -84,10 +84,15 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 }
 
 func (fs *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	inode := volume.Inode(in.NodeId)
+	if in.Mode&volume.FallocatePunchHole == 0 && fs.stillFull() { // the view does not know what cached writes have been promised
+		if bytes := fs.view.HoleBytes(inode, int64(in.Offset), int64(in.Offset+in.Length)); bytes > 0 && !fs.grant(bytes, false) {
+			return fuse.Status(syscall.ENOSPC)
+		}
+	}
 	if in.Mode&(volume.FallocatePunchHole|volume.FallocateZeroRange) != 0 && !fs.opts.Follow {
 		return fs.zeroRange(in)
 	}
-	inode := volume.Inode(in.NodeId)
 	return fs.change(func(now int64) error {
 		fs.noteTampering("allocated or freed space in", inode)
 		return fs.view.Fallocate(inode, in.Mode, int64(in.Offset), int64(in.Length), fs.dataTime(now))

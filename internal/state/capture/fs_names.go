@@ -174,6 +174,9 @@ func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) e
 	} else if err != nil {
 		return err
 	}
+	if attr.Nlink > 1 && !attr.IsDir() && !fs.opts.Follow {
+		fs.nodes.withCalls(attr.Inode, func(c *lastCalls, _ doubts) { c.unlinked = true })
+	}
 	if err := op(); err != nil {
 		return err
 	}

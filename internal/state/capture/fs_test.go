@@ -116,3 +116,14 @@ func TestAnOldAnswerDoesNotHideAChangeToADirectory(t *testing.T) {
 		}
 	}
 }
+
+// The kernel takes a name off its own count when it hears that the name is gone, even if another thread has brought the new count by then.
+func TestALostNameIsCountedOnce(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.must(call{Op: "put", Path: "a"})
+	for _, flags := range []int{unix.AT_STATX_SYNC_AS_STAT, unix.AT_STATX_DONT_SYNC} { // link goes by the second
+		p.must(call{Op: "relinkWatched", Path: "a", To: "b", Len: 1000, Flags: flags})
+		p.commit()
+	}
+}

@@ -322,6 +322,7 @@ func (fs *fileSystem) enterFound(attr volume.Attr, dir volume.Inode, name string
 		}
 	}
 	status := fs.status(fs.enter(attr, dir, name, out))
+	fs.guardLinks(attr.Inode)
 	if !attr.IsRegular() { // of which the kernel believes every answer, so it need only ask again
 		out.SetAttrTimeout(0)
 	}

@@ -31,6 +31,8 @@ type lastCalls struct {
 
 	zeroed  flusher.Span
 	zeroing bool // that call has not been answered
+
+	unlinked bool // it has lost one of several names
 }
 
 // doubts has the files in doubt, each with the numbers of any blocks that are.
@@ -49,6 +51,9 @@ func (fs *fileSystem) applyAttrs(in *fuse.SetAttrIn, update volume.Update) (volu
 	const times = fuse.FATTR_MTIME | fuse.FATTR_CTIME
 	inode := volume.Inode(in.NodeId)
 	if in.Valid&fuse.FATTR_CTIME == 0 { // only the writeback cache sends it
+		if n, _ := fs.nodes.get(inode); n.isFile && !fs.opts.Follow {
+			update.Fields &^= volume.SetCtime // so the kernel is keeping the old one
+		}
 		return fs.view.SetAttr(inode, update)
 	}
 	fs.timesMu.Lock()
@@ -127,6 +132,21 @@ func (fs *fileSystem) writeBack(inode volume.Inode, data []byte, offset int64) (
 		}
 	})
 	return fs.view.WriteAt(inode, data, offset, 0)
+}
+
+// guardLinks must come between reading a file's attributes and answering with them. When the kernel hears that a name is gone, it lowers
+// the count of links that it has by then, which another thread's answer may just have lowered. So until a cut has seen that call end, it
+// is made to keep no answer. The thread that asked still gets it.
+func (fs *fileSystem) guardLinks(inode volume.Inode) {
+	var unlinked bool
+	fs.nodes.withCalls(inode, func(c *lastCalls, d doubts) {
+		if unlinked = c.unlinked; unlinked {
+			d.add(inode)
+		}
+	})
+	if unlinked {
+		fs.outdateAttrs(inode)
+	}
 }
 
 func (t *nodeTable) withCalls(inode volume.Inode, use func(*lastCalls, doubts)) {

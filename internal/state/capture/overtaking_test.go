@@ -147,3 +147,10 @@ func TestACutHasWhatTheAppSeesOfCallsThatRaceItsStores(t *testing.T) {
 		})
 	}
 }
+
+func TestATruncationThatChangesNothingLeavesTheCopiesWithTheAppsTimes(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.must(call{Op: "put", Path: "f", Len: 100}, call{Op: "truncate", Path: "f", Len: 100})
+	p.commit()
+	sameTimes(t, p.head, p.app)
+}

@@ -259,6 +259,8 @@ func (w *twins) expectArchived(opts volume.Options) {
 	view, restored := w.backup.View(), newVolume(w.t, opts)
 	defer view.Close()
 	head := testkit.Must(restored.Head())
+	head.AllowOverdraft(UsualOverdraftBytes)
+	defer head.Restoring()()
 	var stream bytes.Buffer
 	check(w.t, archive.Export(w.t.Context(), view, volume.RootInode, &stream))
 	check(w.t, archive.Import(w.t.Context(), head, &stream, archive.Options{}))

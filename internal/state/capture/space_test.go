@@ -151,6 +151,22 @@ func TestRoomThatWasMadeCanBeFilledAfterAFailover(t *testing.T) {
 	}
 }
 
+// Otherwise the same room would be promised twice, and the mount would fail.
+func TestRoomThatCachedWritesWerePromisedCannotBeAllocated(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: 1 << 20}), Options{OverdraftBytes: 8 << 20})
+	p.must(create(0, "f"), create(1, "g"), call{Op: "write", Len: 7 << 20, Seed: 1})
+	p.commit()
+	p.must(call{Op: "ftruncate", Len: 1 << 20})
+	func() {
+		p.flushMu.Lock() // keeps the probe from flushing first
+		defer p.flushMu.Unlock()
+		p.must(call{Op: "write", Offset: 1 << 20, Len: 5 << 20, Seed: 1})
+		p.mustFail(syscall.ENOSPC, call{Op: "fallocate", Slot: 1, Len: 5 << 20})
+	}()
+	p.commit()
+	p.must(call{Op: "fallocate", Slot: 1, Len: 1 << 19})
+}
+
 func TestAnAppCannotUseUpTheFlushersDescriptors(t *testing.T) {
 	nodes := newNodeTable(false)
 	var last uint64
@@ -195,4 +211,32 @@ func TestOpenDirectoriesCannotUseUpTheNodesMemory(t *testing.T) {
 	if nodes.release(handles[0]); !nodes.keepListing(handles[len(handles)-1], listing) {
 		t.Error("closing one made no room")
 	}
+}
+
+// The state keeps reaching its quota. Calls may then be refused, but the mount must last, and copies and backups must have what the app sees.
+func TestRandomCallsAtTheQuotaLoseNothing(t *testing.T) {
+	t.Parallel()
+	r, opts := newRand(t), volume.Options{QuotaBytes: 256 << 10}
+	w := &twins{t: t, opts: Options{OverdraftBytes: UsualOverdraftBytes}, backup: newVolume(t, opts)}
+	w.primary = startPrimary(t, newVolume(t, opts), w.opts)
+	refused := 0
+	for step := range 3000 {
+		c := rareCall(r)
+		if c.Offset %= 1 << 20; w.primary.try(c).Errno == syscall.ENOSPC {
+			refused++
+		}
+		if step%50 != 49 {
+			continue
+		}
+		w.cut()
+		sameTree(t, "the backup", committedTree(t, w.backup), w.primary.must(call{Op: "tree"}).Tree)
+		w.expectArchived(opts)
+		if step%1000 == 999 {
+			old := w.primary
+			old.stop()
+			old.volume.Rollback()
+			w.primary, w.backup = startPrimary(t, w.backup, w.opts), old.volume
+		}
+	}
+	t.Log(refused, "calls were refused")
 }
