@@ -71,8 +71,11 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	if service, err = s.Catalog.Activate(steady, service.ID); err != nil {
 		return Deployed{}, fmt.Errorf("the deploy could not be confirmed, and is undone unless `driftwell list` shows it as ready: %w", err)
 	}
-	s.announce(steady, service)
+	unaware := s.nodesOtherThan(s.announce(steady, service))
 	s.Events.Record(declared.Name, "deployed", fmt.Sprintf("incarnation %d runs the image %s", service.ID.Incarnation, service.ImageDigest))
+	if err := s.confirmHosts(steady, declared.Name, declared.Hosts, nil, unaware); err != nil {
+		return Deployed{}, err
+	}
 	return Deployed{Summary: s.summarize(service)}, nil
 }
 

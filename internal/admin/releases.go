@@ -202,6 +202,17 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 		return Deployed{}, errorf(Unavailable, "release %d is serving, but these nodes have not heard of it: %v. One that is cut off may answer requests "+
 			"by the old spec until it has. Deploy again to see whether all have heard", now.Number, unaware)
 	}
+	var former []string
+	if matters {
+		for _, earlier := range outcome.History {
+			if earlier.Number < now.Number {
+				former = append(former, earlier.Spec.Hosts...)
+			}
+		}
+	}
+	if err := s.confirmHosts(ctx, name, now.Spec.Hosts, former, unaware); err != nil {
+		return Deployed{}, err
+	}
 	if matters {
 		if err := s.Host.MarkHeard(ctx, name, now.Number); err != nil {
 			s.Logger.Info("the next deploy will wait for all nodes too", "service", service.ID, "error", err)
@@ -225,5 +236,30 @@ func (s *Server) spread(ctx context.Context, service catalog.Service, number id.
 	}) == nil {
 		service, aware = record, s.announce(ctx, record)
 	}
-	return service, slices.DeleteFunc(catalog.Names(s.Catalog.Nodes()), func(node id.Node) bool { return slices.Contains(aware, node) })
+	return service, s.nodesOtherThan(aware)
+}
+
+func (s *Server) nodesOtherThan(some []id.Node) []id.Node {
+	return slices.DeleteFunc(catalog.Names(s.Catalog.Nodes()), func(node id.Node) bool { return slices.Contains(some, node) })
+}
+
+// confirmHosts fails if a node that has not heard of a deploy may lead one of its hosts to the service that had it before.
+func (s *Server) confirmHosts(ctx context.Context, name string, hosts, former []string, unaware []id.Node) error {
+	if len(unaware) == 0 {
+		if err := s.Catalog.SettleHosts(ctx, name, hosts, former); err != nil {
+			s.Logger.Info("a later deploy may wait for all nodes needlessly", "service", name, "error", err)
+		}
+		return nil
+	}
+	if len(hosts) == 0 {
+		return nil
+	}
+	host, err := s.Catalog.Vacated(ctx, name, hosts)
+	if err != nil {
+		return fmt.Errorf("%s is serving, but it is not known whether all nodes lead its hosts to it; deploy again: %w", name, err)
+	} else if host != "" {
+		return errorf(Unavailable, "%s is serving, but these nodes have not heard of it: %v. One that is cut off may lead %s to the service that had it before. "+
+			"Deploy again to see whether all have heard", name, unaware, host)
+	}
+	return nil
 }

@@ -265,3 +265,23 @@ func TestANewTokenDropsNoneThatOnlySeemsToHaveExpired(t *testing.T) {
 		create(0) // the last two need the room
 	}
 }
+
+func TestTakingAHostThatWasGivenUpSucceedsOnlyOnceAllNodesHaveHeard(t *testing.T) {
+	f := start(t)
+	mirror := f.Nodes["a"].Catalog
+	check(t, f.deployNamed("shop", "hosts: [one.example, two.example]"))
+	shop := testkit.Must(mirror.Fetch(t.Context(), "shop"))
+	shop.Release, shop.Spec.Hosts = shop.Release+1, nil
+	check(t, mirror.PublishRelease(t.Context(), shop.ID, shop.Publication))
+	check(t, f.deployNamed("first", "hosts: [one.example]"))
+
+	f.Nodes["d"].Kill()
+	f.Network.Await("a", "d", false)
+	check(t, f.deployNamed("other", "hosts: [new.example]"))
+	if err := f.deployNamed("second", "hosts: [two.example]"); err == nil || !strings.Contains(err.Error(), "have not heard") {
+		t.Errorf("a node may still lead the host to its former service, and the deploy gave %v", err)
+	}
+	if host := testkit.Must(mirror.Vacated(t.Context(), "first", []string{"one.example"})); host != "" {
+		t.Error("a host of which all nodes have heard still needs them all")
+	}
+}
