@@ -98,6 +98,22 @@ func TestARebuiltCopyStaysTrusted(t *testing.T) {
 	}
 }
 
+// Half of it could come back otherwise, and be reported as damage.
+func TestACopyThatLeftItsGroupStaysErasedAfterAPowerCut(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		s := &strike{cluster: newCluster(t, 1, 2)}
+		a, b := s.machines[0], s.machines[1]
+		testkit.Check(t, s.create("f: 0\n"))
+		s.ask(b, mover.MovePrimary, b.Site)
+		s.ask(b, mover.DropCopyAt, a.Site)
+		time.Sleep(7 * time.Second)
+		s.powerOff(a)
+		if left := testkit.Must(a.disk.List("services")); len(left) > 0 {
+			t.Errorf("%q has come back", left)
+		}
+	})
+}
+
 // A disk reports a bad sector as an error, and not as wrong bytes. The scrub must not pass over that in silence.
 func TestTheScrubReportsALogThatCannotBeRead(t *testing.T) {
 	for name, unreadable := range map[string]bool{"reads fail": true, "control, a bit flips": false} {

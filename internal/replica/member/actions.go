@@ -236,7 +236,8 @@ func (m *Member) exit(removed bool) {
 	defer close(m.done)
 	if m.cancel(); removed {
 		// The log stays: its last configuration keeps former members from reviving an old group.
-		if err := errors.Join(m.node.retained.Keep(m.ID, m.files.VolumeDir()), m.node.Disk.RemoveAll(m.files.Dir)); err != nil {
+		err := errors.Join(m.node.retained.Keep(m.ID, m.files.VolumeDir()), m.node.Disk.RemoveAll(m.files.Dir))
+		if err := errors.Join(err, m.node.Disk.SyncDir(m.node.ServicesDir())); err != nil {
 			m.logger.Warn("erasing a copy that left its group", "error", err)
 		}
 	}
