@@ -147,3 +147,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A file with a name had no links](a-file-with-a-name-had-no-links.md)
 - [Half of an erased copy came back](half-of-an-erased-copy-came-back.md)
 - [Large uploads seemed to delay a recovery](large-uploads-seemed-to-delay-a-recovery.md)
+- [A primary was passed to and from a full disk](a-primary-was-passed-to-and-from-a-full-disk.md)

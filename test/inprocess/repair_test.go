@@ -219,3 +219,29 @@ func TestMembersThatSwapSitesAreFoundAtTheirNewOnes(t *testing.T) {
 		}
 	})
 }
+
+// A primary whose disk is full hands over at once, and must not be sent straight back.
+func TestAPrimaryIsNotPassedToAndFromAFullDisk(t *testing.T) {
+	for _, cause := range []string{"a move", "a drain"} {
+		t.Run(cause, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+				c.create(awakeSpec(""))
+				primary, full := c.awaitRedundant(), c.machines[1]
+				full.disk.SetCapacity(full.disk.Used() + 200<<20)
+				if cause == "a drain" {
+					c.registry.editNode(0, func(n *catalog.Node) { n.Draining = true })
+				} else {
+					c.processes.Go(func() {
+						_ = primary.operator.Change(t.Context(), serviceName, mover.Request{Verb: mover.MovePrimary, Site: full.Site}, func(operator.Progress) {})
+					})
+				}
+				time.Sleep(20 * time.Second)
+				if n := c.count("handover-started"); n > 3 {
+					t.Fatalf("there have been %d handovers", n)
+				}
+				c.book(primary, "afterwards")
+			})
+		})
+	}
+}

@@ -284,11 +284,17 @@ func (r *Reconciler) relocate(ctx context.Context) bool {
 func (r *Reconciler) leaveFullDisk() error {
 	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
 	defer cancel()
-	hasSpace := map[id.Node]bool{}
-	for _, m := range r.cfg.Group.Status().Members {
-		if m.Node != r.cfg.Self && m.Voter && m.Up && m.HasCopy {
-			report := r.ask(ctx, m.Node)
-			hasSpace[m.Node] = report.FreeBytes >= 2*diskspace.WriteReserveBytes && !report.LacksImage
+	// The next primary must have no reason to hand straight back: neither a plan, nor that it is leaving.
+	g, hasSpace := r.survey(), map[id.Node]bool{}
+	if g.Plan.Primary == r.cfg.Self {
+		if err := r.commitPlan(ctx, mover.Plan{}); err == nil {
+			r.cfg.Record("plan-abandoned", fmt.Sprintf("abandoned the plan: the disk of %s is too full for it to be the primary", r.cfg.Self))
+		}
+	}
+	for _, n := range g.Nodes {
+		if n.Name != r.cfg.Self && n.Voter && n.Down == 0 && n.HasCopy && !n.Draining && n.Name != g.Plan.Drop {
+			report := r.ask(ctx, n.Name)
+			hasSpace[n.Name] = report.FreeBytes >= 2*diskspace.WriteReserveBytes && !report.LacksImage && report.Unfit == ""
 		}
 	}
 	return r.handOver("", func(patience context.Context) error {
