@@ -45,9 +45,9 @@ type file struct {
 	openedAt time.Duration
 	closed   bool
 	closedAt time.Duration
-	closedIn id.Version
-	start    int64 // a segment's first address, or in the oldest table of clients' keys, [header.keyHorizon]
-	records  int64 // roughly how many a table holds
+	closedIn id.Version // or in a table of clients' keys, [file.owedUntil]
+	start    int64      // a segment's first address, or in the oldest table of clients' keys, [header.keyHorizon]
+	records  int64      // roughly how many a table holds
 
 	// These come from the volume and are not saved.
 	inode volume.Inode

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -46,6 +47,34 @@ func (h *header) keyHorizon() time.Duration {
 	return time.Duration(h.keys[0].start)
 }
 
+// owedUntil is the age before which a retry of a closed table's keys may have been accepted, under any spec that has been
+// in force. It too is in a field that such a table does not otherwise use. What an older program left there is far lower.
+func (f *file) owedUntil() time.Duration { return time.Duration(f.closedIn) }
+
+// endOldDebts is for a new primary, whose spec may keep keys for less long. What is owed to retries that already wait stays owed.
+func (l *Ledger) endOldDebts() {
+	for _, f := range l.header.keys {
+		f.closedIn = min(f.closedIn, id.Version(l.header.age+1))
+	}
+}
+
+// renewDebts owes each key for as long as the present spec says.
+func (l *Ledger) renewDebts() {
+	for _, f := range l.header.keys {
+		if f.closed {
+			f.closedIn = max(f.closedIn, id.Version(f.closedAt+l.options.KeepKeys))
+		}
+	}
+}
+
+// keptUntil returns the age at which a closed file is removed.
+func (l *Ledger) keptUntil(files *series, f *file, keep time.Duration) time.Duration {
+	if files == &l.header.keys {
+		return max(f.closedAt+keep, f.owedUntil()+l.options.QueueLifetime)
+	}
+	return f.closedAt + keep
+}
+
 // raiseKeyHorizon follows the removal of the oldest table of clients' keys.
 func (l *Ledger) raiseKeyHorizon(removed *file) error {
 	if len(l.header.keys) == 0 {
@@ -53,6 +82,6 @@ func (l *Ledger) raiseKeyHorizon(removed *file) error {
 			return err
 		}
 	}
-	l.header.keys[0].start = max(removed.start, int64(removed.closedAt+l.options.KeepKeys))
+	l.header.keys[0].start = max(removed.start, int64(removed.owedUntil()))
 	return nil
 }

@@ -22,6 +22,7 @@ func TestAForgottenKeyIsNeverCovered(t *testing.T) {
 		type retry struct {
 			key                   Key
 			ranAt, sentAt, sentIn time.Duration // the last is the ledger's age
+			lapsed                bool          // once its key need not have been kept, whatever a later deploy says
 		}
 		r := newRig(t, 1<<30)
 		var retries []retry
@@ -32,7 +33,7 @@ func TestAForgottenKeyIsNeverCovered(t *testing.T) {
 				r.pass(0)
 				r.must(r.Put(key, Record{State: AnswerGone}))
 				r.commit()
-				retries = append(retries, retry{key, now, now, r.committedAge()})
+				retries = append(retries, retry{key, now, now, r.committedAge(), false})
 			},
 			"pass": func(t *rapid.T) {
 				d := rapid.SampledFrom([]time.Duration{time.Second, time.Hour, 7 * time.Hour}).Draw(t, "d")
@@ -44,17 +45,19 @@ func TestAForgottenKeyIsNeverCovered(t *testing.T) {
 			"commit": func(*rapid.T) { r.commit() },
 			"retry": func(*rapid.T) {
 				for i := range retries {
-					if now-retries[i].ranAt < r.options.KeepKeys {
+					if !retries[i].lapsed {
 						retries[i].sentAt, retries[i].sentIn = now, r.committedAge()
 					}
 				}
 			},
 			"fail over, or deploy": func(t *rapid.T) {
 				r.options.QueueLifetime = rapid.SampledFrom([]time.Duration{0, 12 * time.Hour}).Draw(t, "lifetime")
+				r.options.KeepKeys = rapid.SampledFrom([]time.Duration{time.Hour, 16 * time.Hour, 24 * time.Hour}).Draw(t, "keys")
 				r.failOver()
 			},
 			"": func(t *rapid.T) {
-				for _, q := range retries {
+				for i, q := range retries {
+					retries[i].lapsed = q.lapsed || now-q.ranAt >= r.options.KeepKeys
 					covers, _ := r.Covers(max(q.sentIn, r.committedAge()-(now-q.sentAt)))
 					if covers && testkit.Must(r.Lookup(q.key)).State == Absent {
 						t.Fatalf("%+v could run again at %v", q, now)
@@ -81,5 +84,37 @@ func TestAQueuedWriteIsCoveredForItsLifetime(t *testing.T) {
 	r.pass(100 * time.Hour)
 	if covers, _ := r.Covers(acceptedAt); !covers {
 		t.Error("the first write after an idle time expires the others that were accepted with it")
+	}
+}
+
+// A retry is accepted while its key must be remembered, and waits in a queue while a deploy shortens that time.
+func TestARetryThatWaitsWhileKeysAreShortenedDoesNotRunAgain(t *testing.T) {
+	for _, shorter := range []Options{
+		{KeepKeys: time.Hour, QueueLifetime: time.Hour / 2}, {KeepKeys: 12 * time.Hour, QueueLifetime: 6 * time.Hour}, {KeepKeys: time.Hour},
+	} {
+		r, key := newRig(t, 1<<30), Key{Text: "retried"}
+		r.options.QueueLifetime = 12 * time.Hour
+		r.failOver()
+		r.must(r.Put(key, Record{State: AnswerGone}))
+		for range 23 {
+			r.pass(time.Hour)
+		}
+		r.commit()
+		acceptedAt := r.committedAge()
+		r.options.KeepKeys, r.options.QueueLifetime = shorter.KeepKeys, shorter.QueueLifetime
+		for testkit.Must(r.Lookup(key)).State != Absent {
+			r.failOver()
+			r.pass(time.Minute)
+			r.commit()
+			if covers, _ := r.Covers(r.committedAge() - shorter.QueueLifetime); !covers {
+				t.Fatalf("with keys of %v, a write that is within its lifetime expires", shorter.KeepKeys)
+			}
+		}
+		if covers, _ := r.Covers(acceptedAt); covers {
+			t.Errorf("with keys of %v, the retry runs again", shorter.KeepKeys)
+		}
+		if took := r.committedAge() - acceptedAt; took > shorter.QueueLifetime+5*time.Minute {
+			t.Errorf("with keys of %v, the key was kept for another %v", shorter.KeepKeys, took)
+		}
 	}
 }

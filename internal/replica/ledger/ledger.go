@@ -121,6 +121,7 @@ func Open(view *volume.View, options Options) (*Ledger, error) {
 		return nil, fmt.Errorf("open ledger: %w", err)
 	}
 	l.opened, l.savedAt = l.header.age, l.header.age
+	l.endOldDebts()
 	return l, nil
 }
 
@@ -203,6 +204,7 @@ func (l *Ledger) Tick(elapsed time.Duration, next id.Version) error {
 		l.opened = min(l.opened, l.header.age+AgeStep(l.options.QueueLifetime)-elapsed)
 	}
 	l.header.age, l.version = l.opened+elapsed, next
+	l.renewDebts()
 	for _, kind := range []struct {
 		files *series
 		keep  time.Duration
@@ -234,7 +236,7 @@ func (l *Ledger) expire(files *series, keep time.Duration) error {
 		l.close(f)
 		changed = true
 	}
-	for len(*files) > 0 && (*files)[0].closed && l.header.age-(*files)[0].closedAt >= keep {
+	for len(*files) > 0 && (*files)[0].closed && l.header.age >= l.keptUntil(files, (*files)[0], keep) {
 		oldest := (*files)[0]
 		if err := l.dir.remove(oldest.name()); err != nil {
 			return err
