@@ -7,7 +7,10 @@
 **Fix.** The ledger saves every answer that it is given. The gate lets in only as many writes as would fit in `limits.ledger` and an eighth, if each had an answer of `limits.saved_answer` with the longest head. The rest wait, and one may always run.
 A long poll or a streamed answer keeps its share until it ends, so a client that holds four times what is still free is refused with 503 `full`.
 
-**Cost.** Availability. With the defaults, 8,600 writes can be in the app at once, long polls on write routes included, and about 1,000 when the ledger is nearly full. With a ledger of 16 MiB it is 16, and a few long polls
-on write routes can then keep all other writes waiting. The cure is a lower `limits.saved_answer`, or to list the polls under `reads`.
+**Cost.** Availability. With the defaults, 8,600 writes can be in the app at once, long polls on write routes included, and about 1,000 when the ledger is nearly full. With a ledger of 16 MiB it is 16.
+
+**Review.** An independent review found that 16 long polls then kept all other writes waiting, though the ledger was empty, and so also the write that they were waiting for (`TestLongPollsDoNotKeepWritesFromASmallLedger`).
+No limit on polls, a tight bound on the ledger, and room for every answer cannot all be had. The bound gave way: while a write is set aside or has run for 2 s, any ledger has room for 1 GiB of answers,
+as the default one has when it is nearly full. That is 963 writes by default. A small ledger can so go up to 1 GiB over its budget until those answers expire, if they really are that large. The disk's own guards still apply.
 
 **Tests.** `TestEveryWriteThatWasAdmittedHasRoomForItsAnswer`, `TestWritesThatArriveTogetherAreRefusedOrCanBeReplayed`, `TestAStrangersLongWritesLeaveOthersRoomForTheirAnswers`.

@@ -81,3 +81,12 @@ func (l *Ledger) RoomForAnswers() int64 {
 	budget := l.options.BudgetBytes
 	return (budget - l.Bytes() + budget/8) / (l.options.AnswerBytes + exchange.MaxHeadBytes)
 }
+
+// maxOverrunBytes is an eighth of the default budget.
+const maxOverrunBytes = 1 << 30
+
+// RoomBesideLongWrites is [Ledger.RoomForAnswers] for a default budget that is nearly used up. Long polls
+// would take all of a small one's room, though their answers are seldom large.
+func (l *Ledger) RoomBesideLongWrites() int64 {
+	return maxOverrunBytes / (l.options.AnswerBytes + exchange.MaxHeadBytes)
+}

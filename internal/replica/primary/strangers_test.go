@@ -258,3 +258,24 @@ func TestABarredClientsQueuedWritesAreDelivered(t *testing.T) {
 		r.expect(r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/", "live"), "refused full")
 	})
 }
+
+// The ledger is empty, but has room for only 16 answers of the largest size. The polls wait for another client's write.
+func TestLongPollsDoNotKeepWritesFromASmallLedger(t *testing.T) {
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		withRig(t, func(r *rig) {
+			r.limits = func(l *spec.Limits) { l.LedgerBytes, l.SavedAnswerBytes = 16<<20, 1<<20 }
+			r.failOver()
+			defer func() { r.primary.Stop(); <-time.After(2 * time.Second) }()
+			r.expectService(5 * time.Second) // The app is no longer new.
+			const polls = 20
+			for i := range polls {
+				r.sendFrom(r.t.Context(), fmt.Sprint("198.51.100.", i), method, "/slow", fmt.Sprint(i))
+				<-time.After(50 * time.Millisecond)
+			}
+			<-time.After(3 * time.Second)
+			if r.expectService(5 * time.Second); r.inApp.Load() != polls {
+				r.t.Errorf("%d polls by %s are in the app", r.inApp.Load(), method)
+			}
+		})
+	}
+}
