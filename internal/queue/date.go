@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -145,6 +146,8 @@ type clocks struct {
 	readings map[id.Node]reading
 	// earlier has the last reading of each clock that a restart has since stopped, oldest first.
 	earlier map[id.Node][]reading
+	// unsaved is set while a reading is not in the [clockFile].
+	unsaved atomic.Bool
 }
 
 func (q *Queue) clock(context.Context, id.Node, *message) (string, error) {
@@ -169,14 +172,19 @@ func (q *Queue) readingOf(ctx context.Context, node id.Node, maxAge time.Duratio
 	if err != nil && !isUnhandled(err) {
 		return r, err
 	}
-	q.clocks.mu.Lock()
-	defer q.clocks.mu.Unlock()
-	if last := q.clocks.readings[node]; last.theirs.boot != 0 && last.theirs.boot != r.theirs.boot {
-		kept := append(q.clocks.earlier[node], last)
-		q.clocks.earlier[node] = kept[max(len(kept)-maxEarlierBoots, 0):]
-	}
-	q.clocks.readings[node] = r
+	q.clocks.keep(node, r)
+	q.clocks.unsaved.Store(true)
 	return r, nil
+}
+
+func (c *clocks) keep(node id.Node, r reading) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := c.readings[node]; last.theirs.boot != 0 && last.theirs.boot != r.theirs.boot {
+		kept := append(c.earlier[node], last)
+		c.earlier[node] = kept[max(len(kept)-maxEarlierBoots, 0):]
+	}
+	c.readings[node] = r
 }
 
 // onOwnClock turns an origin into one of this node's clock that is no later, if the node has ever read the origin's.

@@ -90,7 +90,11 @@ func TestAFreshWriteIsDatedByAMachineThatDidNotRestart(t *testing.T) {
 
 // A retry ran while the holders were off, and its key has been forgotten, or nearly.
 func TestAnotherMachineNeverDatesAWriteTooLate(t *testing.T) {
-	for _, off := range []time.Duration{2 * time.Minute, 3*time.Minute + time.Second} {
+	offs := []time.Duration{3*time.Minute + time.Second}
+	for off := time.Duration(0); off < 5*time.Minute; off += 20 * time.Second {
+		offs = append(offs, off)
+	}
+	for _, off := range offs {
 		inCluster(t, "abcd", shortKeys, func(c *cluster) {
 			time.Sleep(3 * time.Minute)
 			c.expect(202, "a", "one", "x")
@@ -129,6 +133,40 @@ func TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines(t *testing.T) {
 		c.boot("a")
 		c.boot("b")
 		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+// As when the whole cluster is upgraded, the node that read the holders' clocks has restarted, but its machine has not.
+func TestAFreshWriteIsDatedByANodeThatRestartedOnARunningMachine(t *testing.T) {
+	inCluster(t, "abc", shortKeys, func(c *cluster) {
+		c.settle()
+		c.cutOff("c", true)
+		time.Sleep(time.Hour)
+		c.expect(202, "a", "one", "x")
+		c.restartMachines("a", "b")
+		c.machines["c"].stop()
+		c.start("c")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+// A retry ran while the holders were off. The readings on the disk of another machine are by a clock that has since begun again.
+func TestReadingsFromBeforeAMachineRestartedDateNothing(t *testing.T) {
+	inCluster(t, "abcd", shortKeys, func(c *cluster) {
+		time.Sleep(time.Hour)
+		c.expect(202, "a", "one", "x")
+		c.crash("a")
+		c.crash("b")
+		c.change(func() { c.primaryUp = true })
+		c.expect(202, "d", "one", "x")
+		time.Sleep(10 * time.Minute)
+		c.machines["c"].stop()
+		for _, node := range []id.Node{"c", "a", "b"} {
+			c.boot(node)
+		}
+		c.settle()
 		c.expectRuns("one", 1)
 	})
 }

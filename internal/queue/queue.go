@@ -158,6 +158,7 @@ func New(cfg Config) *Queue {
 	q.clocks.readings, q.clocks.earlier = map[id.Node]reading{}, map[id.Node][]reading{}
 	q.room, q.memory, q.listing = fair.NewPool(maxNodeBytes), fair.NewPool(maxMemoryBytes), semaphore.NewWeighted(maxListings)
 	q.ctx, q.stop = context.WithCancel(context.Background())
+	q.loadClocks()
 	q.reopen()
 	q.handlePeers()
 	return q
@@ -171,6 +172,7 @@ func (q *Queue) Run(ctx context.Context) {
 	upkeep.Go(func() {
 		for notify.Sleep(ctx, idleTick) {
 			q.maintainLog()
+			q.saveClocks()
 		}
 	})
 	for ctx.Err() == nil {

@@ -15,7 +15,10 @@
 **Holders that restart.** A write also expired if all its holders' machines restarted, though others had stayed up. A node now keeps its readings of each machine's last nine boots. A holder whose write is refused as too late, and whose clock is gone,
 asks all nodes, and any that read that clock counts back by its own. That costs one call to each node for each such write (`TestAFreshWriteIsDatedByAMachineThatDidNotRestart`, `TestAnotherMachineNeverDatesAWriteTooLate`).
 
-**What remains.** A fresh write still expires if all its holders' machines restart, and every other node too, after over eight hours without the catalog (`TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`).
+**What remains.** A fresh write still expires if all its holders' machines restart, and every other machine too, after over eight hours without the catalog (`TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`).
 They then know an old age of the ledger, and not for how long they were off. Either the ledger aged before the write was accepted, and it is safe. Or it aged while they were off, after one of them had delivered the write,
 and its key is forgotten. Only a clock that ran throughout tells those apart, and if every machine has restarted there is none. For the holders to record that they never delivered it would not help, since its client's retry may have run through others.
-Readings are kept in memory, so another node's restart ends its help even if its machine stays up. To keep them on disk would cover that.
+Readings on disk cannot help then either: each ties two clocks together, and both have stopped.
+
+**Readings on disk.** They do help where only a node's process has restarted, so each node keeps them in `queue.clocks`, which counts only in the boot that wrote it. That is one small write, never synced, after each reading
+(`TestAFreshWriteIsDatedByANodeThatRestartedOnARunningMachine`, `TestReadingsFromBeforeAMachineRestartedDateNothing`). An independent review read `onOwnClock` for a date that is too late, and found none.
