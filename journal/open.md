@@ -27,7 +27,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Queued writes
 
-- A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours, and every node that had read their clocks has restarted too.
+- A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours, and every machine that had read their clocks has restarted too.
   [No clock then says how long it has waited](bugs/a-fresh-queued-write-expired-with-its-gateway.md), so it is listed and not run: `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
   It does not record which keys it forgets either. Upgraded gateways [queue nothing while there is such a node](bugs/a-write-was-queued-beside-a-node-that-forgets-unrecorded.md), but those of 5eba9b2 do.
@@ -37,7 +37,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 ### Requests
 
 - **An answer with neither a length nor chunks looks whole if its server gives it up,** and is saved so: `TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole`. [No fix is possible](bugs/what-was-cut-short-looked-whole.md) where no process dies.
-  On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md), and so is [a worker that is killed at once](bugs/a-killed-workers-answer-looked-whole.md).
+  On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md), and so is [a worker that is killed at once](bugs/a-killed-workers-answer-looked-whole.md): `TestAWorkerThatIsKilledAtOnceCounts`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md).
 

@@ -5,24 +5,18 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestOnlyTheKillingOfAConnectionsOwnHandlerCounts(t *testing.T) {
 	for _, address := range []string{":8080", "127.0.0.1:8080", "[::1]:8080"} {
 		t.Run(address, func(t *testing.T) {
 			c := start(t, probe("brood", "1", "worker", address, "pause", ""))
-			var conn net.Conn
-			eventually(t, "the worker listens", func() bool {
-				conn, _ = c.Dial(t.Context(), 8080)
-				return conn != nil
-			})
-			defer func() { _ = conn.Close() }()
-			_, err := conn.Write([]byte{1})
-			check(t, err)
-			_, err = io.ReadFull(conn, make([]byte, 1))
-			check(t, err)
+			conn := dialWorker(t, c)
 			h, worker := c.WatchHandlers(conn), 0
 			defer h.Close()
 			eventually(t, "the worker is found", func() bool {
@@ -44,4 +38,36 @@ func TestOnlyTheKillingOfAConnectionsOwnHandlerCounts(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Its supervisor kills the worker as soon as it has begun to answer.
+func TestAWorkerThatIsKilledAtOnceCounts(t *testing.T) {
+	if testkit.KnownBug(t, "its handler's death does not count") {
+		return
+	}
+	c := start(t, probe("worker", ":8080", "pause", ""))
+	conn := dialWorker(t, c)
+	pids, err := c.cgroup.Pids()
+	check(t, err)
+	check(t, unix.Kill(pids[slices.IndexFunc(pids, func(pid int) bool { return pid != int(c.pid.Load()) })], unix.SIGKILL))
+	_, err = conn.Read(make([]byte, 1))
+	h := c.WatchHandlers(conn) // The node has only now come to read the answer's head.
+	defer h.Close()
+	if time.Sleep(2 * searchAfter); !h.Killed() {
+		t.Errorf("the connection ended with %v, and its handler's death does not count", err)
+	}
+}
+
+// dialWorker returns a connection that a worker has accepted.
+func dialWorker(t *testing.T, c *Container) (conn net.Conn) {
+	eventually(t, "the worker listens", func() bool {
+		conn, _ = c.Dial(t.Context(), 8080)
+		return conn != nil
+	})
+	t.Cleanup(func() { _ = conn.Close() })
+	_, err := conn.Write([]byte{1})
+	check(t, err)
+	_, err = io.ReadFull(conn, make([]byte, 1))
+	check(t, err)
+	return conn
 }

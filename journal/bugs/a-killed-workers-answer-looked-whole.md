@@ -12,3 +12,6 @@ An exit with a status does not count, since a script may well answer in full and
 **Cost.** A descriptor in the node for each such answer, and at most a twentieth of a processor for each container's searches.
 
 **Tests.** `TestOnlyTheKillingOfAConnectionsOwnHandlerCounts`, `TestAnAnswerWhoseWorkerIsKilledIsNotWhole`. uWSGI was run by hand, with the fix and without.
+
+**Review.** An independent review added `TestAWorkerThatIsKilledAtOnceCounts`, as an expected failure. To search sooner only narrows the gap, since the worker can be dead before the node has read the head, and its socket then has no holder.
+To count every `SIGKILL` would fail the whole answers of an app that kills its helpers. What is left to try is to find the holder before each request is sent, at the price of a search for every request. It has not been tried.

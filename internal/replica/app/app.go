@@ -58,6 +58,8 @@ type Launcher struct {
 	HeldFor func() time.Duration
 	// EarlyExits, if set, is shared by the runs of one primary.
 	EarlyExits *EarlyExits
+	// Parsers, if set, is shared by all of the service's runs at this node.
+	Parsers *Parsers
 }
 
 // App is a container of a service, with its sidecars. It is safe for concurrent use.
@@ -88,11 +90,12 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 		return nil, err
 	}
 	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
+	parser := &parser{dial: dial, memory: l.Parsers, release: l.Release}
 	return &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits, client: &client{
 		dial: dial, ending: c.Ending, killed: c.Killed, deaths: func() uint64 { return c.OutOfMemoryKills() + c.Crashes() },
 		watch: func(conn net.Conn) handlers { return c.WatchHandlers(conn) },
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor,
-		keepAlive: l.Spec.KeepAlive, needsProtocol: (&parser{dial: dial}).needsProtocol, unread: unread{crowded: c.SocketsCrowded},
+		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},
 	}}, nil
 }
 

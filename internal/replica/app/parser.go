@@ -9,7 +9,10 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 const (
@@ -19,20 +22,34 @@ const (
 	parserTimeout, parserPause = time.Second, time.Minute
 )
 
+// Parsers remembers the last release whose server was not strict. It may have died of the question, so it is not asked again.
+// The zero value is ready, and safe for concurrent use.
+type Parsers struct{ lenient atomic.Pointer[id.Release] }
+
+func (m *Parsers) isLenient(release id.Release) bool {
+	if m == nil {
+		return false
+	}
+	last := m.lenient.Load()
+	return last != nil && *last == release
+}
+
 // parser finds out whether a server takes a request line that names no protocol. It asks only when that first matters.
 type parser struct {
-	dial func(context.Context) (net.Conn, error)
+	dial    func(context.Context) (net.Conn, error)
+	memory  *Parsers // nil if there is none
+	release id.Release
 
 	mu            sync.Mutex
 	known, strict bool
 	askAt         time.Time
 }
 
-// needsProtocol reports whether the server has refused such a line as malformed, and taken the same with a protocol.
+// needsProtocol reports whether the server has refused such a line as malformed, with or without another word in its place, and taken the same with a protocol.
 func (p *parser) needsProtocol() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.known || time.Now().Before(p.askAt) {
+	if p.known || time.Now().Before(p.askAt) || p.memory.isLenient(p.release) {
 		return p.strict
 	}
 	malformed := func(status int) bool {
@@ -40,10 +57,16 @@ func (p *parser) needsProtocol() bool {
 	}
 	status, err := p.ask("")
 	if malformed(status) {
+		status, err = p.ask(" x") // Some servers want a third word, and take any.
+	}
+	if malformed(status) {
 		status, err = p.ask(" HTTP/1.1")
 		p.strict = status != 0 && !malformed(status)
 	}
 	p.known, p.askAt = err == nil, time.Now().Add(parserPause)
+	if p.known && !p.strict && p.memory != nil {
+		p.memory.lenient.Store(new(p.release))
+	}
 	return p.strict
 }
 

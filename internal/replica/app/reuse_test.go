@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -185,7 +186,7 @@ func TestAStrictServerKeepsItsChunksForProse(t *testing.T) {
 			t.Errorf("after the body %q, %q passed for a whole answer", body, got)
 		}
 	}
-	if asked := int(questions.Load()) - len(bodies); asked != 2 {
+	if asked := int(questions.Load()) - len(bodies); asked != 3 {
 		t.Errorf("the server was asked %d questions", asked)
 	}
 }
@@ -214,5 +215,46 @@ func TestOnlyAServerThatRefusesALineForItsLackOfAProtocolIsStrict(t *testing.T) 
 		if p.needsProtocol() != server.strict {
 			t.Errorf("%+v is taken for the opposite", server)
 		}
+	}
+}
+
+// askOf returns a parser of a server that gives the answer for each request line's words, and hangs up.
+func askOf(answer func(words []string) string) *parser {
+	return &parser{dial: func(context.Context) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			defer func() { _ = far.Close() }()
+			line, _ := bufio.NewReader(far).ReadString('\n')
+			_, _ = io.WriteString(far, answer(strings.Fields(line)))
+		}()
+		return near, nil
+	}}
+}
+
+// Many small servers split the line in three, and never look at the last part.
+func TestABodyCannotHideARequestFromAServerThatTakesAnyProtocol(t *testing.T) {
+	c := &client{needsProtocol: askOf(func(words []string) string {
+		if len(words) != 3 {
+			return "HTTP/1.1 400 Bad Request\r\n\r\n"
+		}
+		return ok
+	}).needsProtocol}
+	if !c.announcesClose(&exchange.Request{Method: http.MethodPost, Body: exchange.NewBody([]byte("DELETE /orders/1 x\r\n\r\n"))}) {
+		t.Error("the server may go on to run the body")
+	}
+}
+
+// Otherwise each body with prose would end such an app, however often it was started.
+func TestAServerThatDiesOfTheQuestionIsNotAskedAtItsNextStart(t *testing.T) {
+	var memory Parsers
+	var deaths atomic.Int32
+	for _, release := range []id.Release{1, 1, 1, 2} {
+		p := askOf(func([]string) string { deaths.Add(1); return "" })
+		if p.memory, p.release = &memory, release; p.needsProtocol() {
+			t.Error("it is taken for strict")
+		}
+	}
+	if deaths.Load() != 2 {
+		t.Errorf("two releases died %d times", deaths.Load())
 	}
 }

@@ -122,6 +122,7 @@ type Sandbox struct {
 	// Output holds what the service's containers have printed lately.
 	Output app.Output
 
+	parsers      app.Parsers
 	fetchedBytes atomic.Int64
 	// missed has the digests of the images that were not whole here, and that no node sent, when they were last needed.
 	missed sync.Map
@@ -144,7 +145,7 @@ func (s *Sandbox) Mount(kind string, view *volume.View, options capture.Options)
 func (s *Sandbox) BareLauncher(r release.Release, kind string) app.Launcher {
 	return app.Launcher{
 		Runtime: s.Runtime, Release: r.Number, Spec: r.Spec, Tenant: s.Tenant, Spool: s.Spool,
-		Output: s.Output.From(kind), Primary: kind == Primary,
+		Output: s.Output.From(kind), Primary: kind == Primary, Parsers: &s.parsers,
 	}
 }
 
