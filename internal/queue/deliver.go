@@ -82,8 +82,8 @@ func (b *backlog) deliver(e *entry, undone int) (waited time.Duration, err error
 	}
 	req, service := &c.Request, b.service
 	if svc := b.q.cfg.Service(service.Name); svc.continues(service) {
-		// A recovery may have taken the ledger's age back, so only the new ledger's ages can date the request.
-		service, r.origin.ledgerAge = svc.ID, 0
+		// A recovery may have taken the ledger's age back, and the request may have run at any age since.
+		service, r.origin.ledgerAge = svc.ID, min(r.origin.ledgerAge, svc.leastAgeSince(service))
 	}
 	req.Service, req.Write, req.Body = service, true, exchange.NewBody(c.body)
 	if undone > 1 {

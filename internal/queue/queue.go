@@ -83,6 +83,8 @@ type Service struct {
 	ShowsDeleted func(id.Service) bool
 	// RecoveredFrom lists the incarnations whose history this one goes on with.
 	RecoveredFrom []id.Incarnation
+	// RecoveredAge is at most the age that the ledger had when this incarnation took over from the last of those.
+	RecoveredAge time.Duration
 	// Contested is set while an operator has yet to choose among services of this name.
 	Contested bool
 	Spec      *spec.Spec
@@ -92,6 +94,14 @@ type Service struct {
 
 func (s Service) continues(old id.Service) bool {
 	return slices.Contains(s.RecoveredFrom, old.Incarnation)
+}
+
+// leastAgeSince returns an age below which no recovery has taken the ledger of an incarnation that the service continues.
+func (s Service) leastAgeSince(old id.Service) time.Duration {
+	if s.RecoveredFrom[len(s.RecoveredFrom)-1] != old.Incarnation {
+		return 0
+	}
+	return s.RecoveredAge
 }
 
 func (s Service) owner(name string) fair.Holder {

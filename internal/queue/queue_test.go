@@ -497,6 +497,7 @@ func TestAnotherIncarnationListsWritesAndADeletionErasesThem(t *testing.T) {
 func (c *cluster) recoverTo(age time.Duration) {
 	c.change(func() {
 		c.service.RecoveredFrom = append(c.service.RecoveredFrom, c.service.ID.Incarnation)
+		c.service.RecoveredAge = age
 		c.service.ID.Incarnation, c.service.LedgerAge, c.began = c.service.ID.Incarnation+1, 0, time.Now().Add(-age)
 	})
 }
@@ -517,6 +518,44 @@ func TestAWriteThatWaitsOutlivesARecovery(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The ledger has forgotten keys, and no clock can date the write: what led to the recovery has stopped them all, or lasted for longer than a write's lifetime.
+func TestAWriteOutlivesARecoveryThoughNoClockCanDateIt(t *testing.T) {
+	for name, outage := range map[string]func(*cluster){
+		"a loss of power": func(c *cluster) { c.restartMachines("a", "b") },
+		"a long one":      func(*cluster) { time.Sleep(5 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "ab", shortKeys, func(c *cluster) {
+				time.Sleep(10 * time.Minute)
+				c.publishAge()
+				c.expect(202, "a", "one", "x")
+				outage(c)
+				c.recoverTo(9 * time.Minute)
+				c.heal()
+				c.expectRuns("one", 1)
+			})
+		})
+	}
+}
+
+// The first recovery took the ledger back, and the second began where that one had got to.
+func TestTwoRecoveriesRunNoWriteTwice(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(10 * time.Minute)
+		c.publishAge()
+		c.expect(202, "a", "one", "x")
+		c.crash("b")
+		c.recoverTo(0)
+		c.heal()
+		c.destroy("a")
+		time.Sleep(10 * time.Minute)
+		c.recoverTo(time.Since(c.began))
+		c.start("b")
+		c.settle()
+		c.expectRuns("one", 1)
+	})
 }
 
 // The write carries an age that the recovered ledger reaches only after it has forgotten the write's key.

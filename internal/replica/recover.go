@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
@@ -93,6 +94,7 @@ func (h *Host) surveyForOldNode(ctx context.Context, service id.Service) (oldRem
 // refound carries out a recovery, in which the service goes on as a new incarnation.
 func (h *Host) refound(ctx context.Context, plan operator.Recovery) (nothing, error) {
 	m, err := h.found(plan.Service.Name, func() (*member.Member, error) {
+		before, _ := h.Catalog.Service(plan.Service.Name)
 		record, err := h.Catalog.Reincarnate(ctx, plan.Service, h.Self)
 		if err != nil {
 			return nil, err
@@ -105,13 +107,30 @@ func (h *Host) refound(ctx context.Context, plan operator.Recovery) (nothing, er
 			return nil, err
 		}
 		m := member.New(h.Node, record)
-		return m, m.Salvage(plan, logs, func(leg operator.Leg, visit func(driver.Entry) error) error { return h.readLeg(ctx, leg, visit) })
+		err = m.Salvage(plan, logs, func(leg operator.Leg, visit func(driver.Entry) error) error { return h.readLeg(ctx, leg, visit) })
+		if err == nil && record.Spec.QueueLifetime() > 0 && !before.Voting.Forked { // One history's ages say nothing of the other's.
+			h.publishRecoveredAge(ctx, m)
+		}
+		return m, err
 	})
 	if err != nil {
 		return nothing{}, err
 	}
 	m.Record("recovered", "an operator accepted a possible loss: "+plan.Warning)
 	return nothing{}, m.AwaitHealthy(ctx)
+}
+
+// publishRecoveredAge lets queued writes keep their dates (I13). Without it, those that no clock can date expire.
+func (h *Host) publishRecoveredAge(ctx context.Context, m *member.Member) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	age, err := m.SalvagedAge()
+	if err == nil {
+		err = h.Catalog.PublishRecoveredAge(ctx, m.ID, age)
+	}
+	if err != nil {
+		h.Logger.Warn("queued writes may expire early, since the recovered ledger's age is not in the catalog", "service", m.ID.Name, "error", err)
+	}
 }
 
 func (h *Host) readLeg(ctx context.Context, leg operator.Leg, visit func(driver.Entry) error) error {

@@ -12,3 +12,8 @@ then run it again after forgetting its key. So that age is dropped, and the writ
 Writes still expire at a recovery until every node is upgraded, since an older holder would tell clients that they will never run.
 
 **Tests.** `TestAWriteThatWaitsOutlivesARecovery`, `TestARecoveryThatTakesTheLedgerBackRunsNoWriteTwice`, and the scenario `fork`.
+
+**Review.** An independent review read the ways in which a write could now run twice or in another service, and found none. It did find that a write still expired if no clock could date it: when its holders' machines had restarted,
+or the operator took longer than its lifetime, in any service old enough to have forgotten a key. So the founder now puts the salvaged ledger's age in the catalog, and a write keeps its own age up to that
+(`TestAWriteOutlivesARecoveryThoughNoClockCanDateIt`, `TestTwoRecoveriesRunNoWriteTwice`, `TestARecoveryTellsTheAgeFromWhichItsLedgerGoesOn`).
+It still needs a clock after a second recovery, after a choice between two histories, and if the catalog did not take that age.

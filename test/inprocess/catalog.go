@@ -114,6 +114,13 @@ func (m mirror) PublishLedgerAge(_ context.Context, _ id.Service, age time.Durat
 	})
 }
 
+func (m mirror) PublishRecoveredAge(_ context.Context, _ id.Service, age time.Duration) error {
+	return m.write(func(s *catalog.Service) bool {
+		s.RecoveredAge, s.LedgerAge = age, age
+		return true
+	})
+}
+
 func (m mirror) PublishRelease(_ context.Context, _ id.Service, p catalog.Publication) error {
 	return m.write(func(s *catalog.Service) bool {
 		current := p.Release >= s.Release

@@ -40,3 +40,21 @@ func TestTheCatalogFollowsTheLedgersAgeOnlyIfARouteHasAQueue(t *testing.T) {
 		t.Run(name, func(t *testing.T) { inBubble(t, follow) })
 	}
 }
+
+func TestARecoveryTellsTheAgeFromWhichItsLedgerGoesOn(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(specWith("never", "writes: [{match: POST /events, consistency: eventual, queue: always}]\n"))
+		backup, began := c.machines[1], time.Now()
+		time.Sleep(5 * time.Second)
+		c.bookMany(backup, "saved", 1)
+		c.powerOff(c.machines[0])
+		c.powerOff(c.machines[2])
+		most := time.Since(began) + 10*time.Second
+		time.Sleep(20 * time.Second)
+		testkit.Check(t, c.recoverNow(backup))
+		if record, _ := c.registry.Service(serviceName); record.RecoveredAge < 5*time.Second || record.RecoveredAge > most {
+			t.Errorf("the catalog has the age %v", record.RecoveredAge)
+		}
+	})
+}

@@ -141,6 +141,15 @@ func (c *Catalog) PublishLedgerAge(ctx context.Context, service id.Service, age 
 	return err
 }
 
+// PublishRecoveredAge sets a service's RecoveredAge. It is for the founder, before the incarnation has taken any write.
+func (c *Catalog) PublishRecoveredAge(ctx context.Context, service id.Service, age time.Duration) error {
+	_, err := c.updateLive(ctx, service, func(s *Service) error {
+		s.RecoveredAge, s.LedgerAge = age, age
+		return nil
+	})
+	return err
+}
+
 // PublishRelease records what a service now runs, and claims its hosts. It never
 // goes back to an earlier release.
 func (c *Catalog) PublishRelease(ctx context.Context, service id.Service, p Publication) error {
@@ -191,7 +200,7 @@ func (s *Service) refound(founder id.Node) {
 		s.Ancestors = append(slices.Clone(kept), s.ID.Incarnation)
 	}
 	s.ID.Incarnation = nextIncarnation(slices.Max(append([]id.Incarnation{s.ID.Incarnation}, s.Displaced...)))
-	s.Revision, s.LedgerAge, s.Abandoned = 0, 0, false
+	s.Revision, s.LedgerAge, s.RecoveredAge, s.Abandoned = 0, 0, 0, false
 	s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, Voting{}
 }
 

@@ -50,6 +50,7 @@ type Catalog interface {
 	Changed() <-chan struct{}
 	ChangedSince(seen uint64) (names []string, now uint64)
 	Reincarnate(ctx context.Context, old id.Service, founder id.Node) (catalog.Service, error)
+	PublishRecoveredAge(ctx context.Context, service id.Service, age time.Duration) error
 }
 
 // Config is what a node's members work with.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
@@ -17,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/replica/tail"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -146,6 +148,18 @@ func (m *Member) Salvage(plan operator.Recovery, logs []operator.Remains, read t
 		return err
 	}
 	return errors.Join(follow.Found(v, driver.FoundingMark()), v.Close())
+}
+
+// SalvagedAge returns the age of the ledger in the copy that [Member.Salvage] has made. The member must not have started.
+func (m *Member) SalvagedAge() (time.Duration, error) {
+	v, err := m.files.Open(m.volumeOptions())
+	if err != nil {
+		return 0, err
+	}
+	view := v.View()
+	age, err := ledger.Age(view)
+	view.Close()
+	return age, errors.Join(err, v.Close())
 }
 
 // applyTail takes a copy as far as the logs reach, durably. If it cannot, the next plan will say so.
