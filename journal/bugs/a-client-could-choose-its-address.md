@@ -10,3 +10,5 @@ so an app that routes by it could run a write under a read's route.
 **Cost.** A service that a proxy asks for authorisation no longer gets `X-Original-URL`, and must use `X-Forwarded-Uri`. A CDN in front of the load balancer must be named too, or its own address is given.
 
 **Test.** `TestNoClientChoosesItsAddressOrPathByAFieldThatAProxyPassesOn`.
+
+**Review.** An independent review took out each of the three rules, and saw the test fail.

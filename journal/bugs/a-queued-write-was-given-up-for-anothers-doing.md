@@ -12,3 +12,5 @@ The member counts the tries for all holders, so a guilty write ends its primary 
 **Cost.** Other writes wait for two commits and that write, and for about 2 s at most. A primary of 5eba9b2 ignores the new flag.
 
 **Tests.** `TestAWriteIsNotGivenUpForWhatAnotherDid`, `TestAQueuedWriteThatWasUndoneIsKeptApartFromOthers`, `TestAQueuedWriteEndsThePrimaryOnlyTwice`, `TestAWriteThatRunsAloneHoldsUpOthersOnlyBriefly`.
+
+**Review.** An independent review read the second run for a double effect, and found none: it too begins with a look in the ledger.

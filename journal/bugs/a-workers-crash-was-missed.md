@@ -11,3 +11,5 @@ Task statistics and the process connector would not do, since the kernel keeps b
 **Cost.** A descriptor for each container, and a kernel object for each of its threads. A container's start takes 0.3 ms longer. A shell's fork, exit and wait took about 0.4 ms in place of 0.3, in three runs each on a busy machine. A switch of threads was not timed.
 
 **Tests.** `TestTheCrashOfAProcessThatWasNeverSeenIsCounted`, `TestAProcessThatIsSlowToDieIsOneCrash`, `TestACrashBeforeARequestDoesNotSpoilItsAnswer`.
+
+**Review.** An independent review ran the containers' tests of crashes, handlers and sidecars with the tracepoint made unavailable. Only the test of the counter failed. It read the filter for runtimes that handle `SIGSEGV`, which are not counted.

@@ -9,3 +9,5 @@
 **Cost.** Until the last such node is upgraded or removed, those routes wait for the primary, and give the app's answer in place of 202.
 
 **Test.** `TestNoWriteIsQueuedWhileAPrimaryCouldForgetItsKeyUnrecorded`.
+
+**Review.** An independent review saw the gateway's test fail without the fix.
