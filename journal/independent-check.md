@@ -174,6 +174,9 @@ An app that looked up missing names without end, beside a working set of 48 MiB 
 
 `make promises JOBS=10` was run once at b2917a5, with new seeds, and took 8 minutes. Of its 79 scenarios 78 held. `swing` (seed 974565) broke P58, with five moves and new copies where four are allowed. That has since been [fixed](bugs/the-planner-chased-quick-swings.md).
 
+Somebody who wrote none of the product ran those 79 again at 85bcca7, with the same result, and added 18. Three of those broke a promise there: `fork`, `host-moved` and `busy-export`.
+All three are fixed. At af9f046 with [the fix for the first](bugs/a-recovery-made-queued-writes-expire.md), all 97 held in one run with new seeds, which took 27 minutes with three at a time.
+
 ## A review of checks that had become easier
 
 Somebody who had changed none of these read each against its earlier form.

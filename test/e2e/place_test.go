@@ -86,8 +86,11 @@ func TestThePrimaryFollowsACrowdAndSaysWhy(t *testing.T) {
 				}
 			}
 			copies, moves := f.events("planned-add-copy"), f.events("planned-move")
-			// The west's few early requests may have earned a copy at its other site.
-			if len(copies) == 0 || len(copies) > 2 || len(moves) < 2 {
+			// The west's few early requests may have earned a copy at its other site. No other is excused, and none is made twice.
+			at := func(node string) int {
+				return len(slices.DeleteFunc(slices.Clone(copies), func(e event.Event) bool { return !strings.Contains(e.Message, "a copy at "+node) }))
+			}
+			if len(copies) == 0 || len(copies) > 1 && (len(copies) > 2 || at("west1-1") != 1 || at("west2-1") != 1) || len(moves) < 2 {
 				t.Fatalf("the planner made the copies %v and the moves %v", copies, moves)
 			}
 			for _, e := range append(copies, moves...) {
