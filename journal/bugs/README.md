@@ -149,3 +149,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [Large uploads seemed to delay a recovery](large-uploads-seemed-to-delay-a-recovery.md)
 - [A primary was passed to and from a full disk](a-primary-was-passed-to-and-from-a-full-disk.md)
 - [A queued retry ran again after keys were shortened](a-retry-ran-again-after-keys-were-shortened.md)
+- [A handover took away a vote, and gave none](a-handover-took-away-a-vote-and-gave-none.md)

@@ -12,7 +12,7 @@ import (
 func (w *world) outlast() {
 	w.awaitWrites()
 	w.runUntil("repair its disks", func() bool {
-		return w.staffed() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.harmed && !w.isFormer(n) })
+		return w.staffed() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.harmed && !w.isFormer(n) || w.hasCrashedUnseen(n) })
 	})
 	if w.err != nil {
 		return
@@ -39,6 +39,12 @@ func (w *world) outlast() {
 	}
 	w.unmanaged = false
 	w.heal()
+}
+
+// hasCrashedUnseen reports whether a voter has lost its ID, which its leader may not know yet. That is a fault beside the f that are to come.
+func (w *world) hasCrashedUnseen(n *node) bool {
+	m := w.checker.configuration.On(n.name)
+	return m != nil && m.Voter && (n.group == nil || n.group.Summary().Self != m.ID)
 }
 
 func (w *world) awaitWritesWithoutTheLost() {

@@ -185,6 +185,20 @@ func TestAHandoverCarriesTheQuorumAcrossInOneTrip(t *testing.T) {
 	s.expect("elected", 1)
 }
 
+// The swap is chosen before the primary drains, and its incoming voter may have got its vote since.
+func TestASwapThatAddsNoVoterTakesNoneAway(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	s.clients = false
+	s.until("fall silent", func() bool { return s.converged() && s.asleep() })
+	s.backup.powerOff() // which nobody has noticed yet
+	s.network.link(s.primary, s.witness).alive = false
+	s.handOver(s.primary, s.backup.name, group.Swap{In: s.backup.name, Out: s.witness.name})
+	s.network.link(s.primary, s.witness).alive, s.clients = true, true
+	s.wait(10 * time.Second)
+	s.expectWrites()
+}
+
 func TestANewCopyIsRememberedAsWhole(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)

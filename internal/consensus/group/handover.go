@@ -85,10 +85,11 @@ func (g *Group) advanceHandover() {
 
 // advanceSwap proposes the next half of a handover's swap, once the last change has
 // committed (I11). Writes are held meanwhile, so a half that is not safe now is dropped.
+// So is one that would leave too few voters: the swap was chosen earlier, and may have added none.
 func (g *Group) advanceSwap() {
 	for l := g.lead; l.transferee != 0 && len(l.swap) > 0 && g.established() && len(g.pending) == 0; {
 		next, err := g.plan(l.swap[0])
-		if l.swap = l.swap[1:]; err != nil {
+		if l.swap = l.swap[1:]; err != nil || next != nil && next.voters() < min(g.configuration.voters(), 2*next.F+1) {
 			l.swap = nil
 		} else if next != nil {
 			g.proposeConfiguration(next)
