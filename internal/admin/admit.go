@@ -16,6 +16,9 @@ import (
 // namesPerService bounds the names that a tenant can hold by having used them.
 const namesPerService = 10
 
+// maxVacancies is twice the most hosts that a spec can have.
+const maxVacancies = 100
+
 var digestPattern = regexp.MustCompile(`^sha256:[0-9a-f]{64}$`)
 
 // numberPattern matches a host that browsers read as an IPv4 address.
@@ -57,7 +60,22 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if declared, err = s.confine(ctx, record, existing, declared); err != nil {
 		return declared, "", err
 	}
-	return declared, owner, cmp.Or(s.checkHosts(record, declared), s.checkCount(owner, declared.Name))
+	if err := cmp.Or(s.checkHosts(record, declared), s.checkCount(owner, declared.Name)); err != nil {
+		return declared, owner, err
+	}
+	return declared, owner, s.checkVacancies(ctx, existing, declared)
+}
+
+// checkVacancies bounds what a tenant's record keeps of the hosts that it has lost. They go with its next change, once all nodes have heard.
+func (s *Server) checkVacancies(ctx context.Context, existing catalog.Service, declared spec.Spec) error {
+	isNew := func(host string) bool { return !slices.Contains(existing.Spec.Hosts, host) }
+	if len(existing.Vacancies) <= maxVacancies || !slices.ContainsFunc(declared.Hosts, isNew) {
+		return nil
+	}
+	if unaware := s.nodesOtherThan(s.announce(ctx, existing)); len(unaware) > 0 {
+		return errorf(Unavailable, "%s has given up %d hosts, and can take no other until these nodes have heard of that: %v", declared.Name, len(existing.Vacancies), unaware)
+	}
+	return s.Catalog.SettleHosts(ctx, existing)
 }
 
 // checkHosts returns an error if a spec claims a host that is not its tenant's to claim.

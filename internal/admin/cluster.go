@@ -100,8 +100,10 @@ func (s *Server) compareTenant(ctx context.Context, name id.Tenant) error {
 	}
 	for {
 		records := askAll[tenant.Tenant](context.WithoutCancel(ctx), s, peerTimeout, methodTenant, name)
+		// One that knows nothing of the tenant may have lost a revocation with its disk.
+		records = slices.DeleteFunc(records, func(record tenant.Tenant) bool { return record.Name != name })
 		for _, record := range records {
-			if known, _ := s.Catalog.Tenant(name); record.Name == name && !known.With(record).Equal(known) {
+			if known, _ := s.Catalog.Tenant(name); !known.With(record).Equal(known) {
 				_ = s.Catalog.LearnTenant(record) // its name is a known one
 			}
 		}

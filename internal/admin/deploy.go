@@ -73,7 +73,7 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	}
 	unaware := s.nodesOtherThan(s.announce(steady, service))
 	s.Events.Record(declared.Name, "deployed", fmt.Sprintf("incarnation %d runs the image %s", service.ID.Incarnation, service.ImageDigest))
-	if err := s.confirmHosts(steady, declared.Name, declared.Hosts, nil, unaware); err != nil {
+	if err := s.confirmHosts(steady, service, declared.Hosts, unaware); err != nil {
 		return Deployed{}, err
 	}
 	return Deployed{Summary: s.summarize(service)}, nil

@@ -189,6 +189,12 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 		return Deployed{}, err
 	}
 	if owner, ok := s.Catalog.Tenant(service.Tenant); ok {
+		// Other releases may have come and gone while this one's image was being sent.
+		if latest, _ := s.Catalog.Service(name); request.Code != nil {
+			if err := s.checkVacancies(ctx, latest, request.Code.Spec); err != nil {
+				return Deployed{}, err
+			}
+		}
 		request.DropOldImages = owner.ShortOfImageRoom(s.namedImages(owner.Name), time.Now())
 	}
 	outcome, err := s.Host.Deploy(ctx, name, request, progress)
@@ -202,16 +208,11 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 		return Deployed{}, errorf(Unavailable, "release %d is serving, but these nodes have not heard of it: %v. One that is cut off may answer requests "+
 			"by the old spec until it has. Deploy again to see whether all have heard", now.Number, unaware)
 	}
-	var former []string
-	if matters {
-		for _, earlier := range outcome.History {
-			if earlier.Number < now.Number {
-				former = append(former, earlier.Spec.Hosts...)
-			}
+	// A change of secrets takes no host, and needs no catalog.
+	if request.Code != nil || len(unaware) == 0 {
+		if err := s.confirmHosts(ctx, service, now.Spec.Hosts, unaware); err != nil {
+			return Deployed{}, err
 		}
-	}
-	if err := s.confirmHosts(ctx, name, now.Spec.Hosts, former, unaware); err != nil {
-		return Deployed{}, err
 	}
 	if matters {
 		if err := s.Host.MarkHeard(ctx, name, now.Number); err != nil {
@@ -244,14 +245,10 @@ func (s *Server) nodesOtherThan(some []id.Node) []id.Node {
 }
 
 // confirmHosts fails if a node that has not heard of a deploy may lead one of its hosts to the service that had it before.
-func (s *Server) confirmHosts(ctx context.Context, name string, hosts, former []string, unaware []id.Node) error {
+func (s *Server) confirmHosts(ctx context.Context, record catalog.Service, hosts []string, unaware []id.Node) error {
+	name := record.ID.Name
 	if len(unaware) == 0 {
-		if err := s.Catalog.SettleHosts(ctx, name, hosts, former); err != nil {
-			s.Logger.Info("a later deploy may wait for all nodes needlessly", "service", name, "error", err)
-		}
-		return nil
-	}
-	if len(hosts) == 0 {
+		s.settleHosts(ctx, record)
 		return nil
 	}
 	host, err := s.Catalog.Vacated(ctx, name, hosts)
@@ -262,4 +259,11 @@ func (s *Server) confirmHosts(ctx context.Context, name string, hosts, former []
 			"Deploy again to see whether all have heard", name, unaware, host)
 	}
 	return nil
+}
+
+// settleHosts is for a record that all nodes have.
+func (s *Server) settleHosts(ctx context.Context, record catalog.Service) {
+	if err := s.Catalog.SettleHosts(ctx, record); err != nil {
+		s.Logger.Info("a later deploy may wait for all nodes needlessly", "service", record.ID, "error", err)
+	}
 }

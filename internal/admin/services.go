@@ -221,7 +221,9 @@ func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force
 	} else if err != nil {
 		return fmt.Errorf("%s has stopped, but its name is not free yet, so delete it again: %w", name, err)
 	}
-	s.announce(ctx, tombstone)
+	if len(s.nodesOtherThan(s.announce(ctx, tombstone))) == 0 {
+		s.settleHosts(ctx, tombstone)
+	}
 	s.Events.Record(name, "deleted", callerOf(ctx).String()+" deleted the service")
 	return nil
 }

@@ -285,3 +285,114 @@ func TestTakingAHostThatWasGivenUpSucceedsOnlyOnceAllNodesHaveHeard(t *testing.T
 		t.Error("a host of which all nodes have heard still needs them all")
 	}
 }
+
+// publish has a service's record say that it runs a later release with these hosts, and has reserved others.
+func (f fixture) publish(name string, hosts, reserved []string) {
+	mirror := f.Nodes["a"].Catalog
+	s := testkit.Must(mirror.Fetch(f.t.Context(), name))
+	s.Release, s.Spec.Hosts, s.ReservedHosts = s.Release+1, hosts, reserved
+	check(f.t, mirror.PublishRelease(f.t.Context(), s.ID, s.Publication))
+}
+
+// A node that is cut off goes on leading a host to a service, and its copy of that goes on answering weak reads.
+func TestEveryWayOfLosingAHostMakesItsNextHolderWaitForAllNodes(t *testing.T) {
+	f := start(t)
+	check(t, f.deployNamed("deleted", "hosts: [deleted.example]"))
+	check(t, f.deployNamed("shop", "hosts: [blog.localhost, twice.example]"))
+	f.publish("shop", []string{"blog.localhost", "twice.example"}, []string{"reserved.example"})
+	f.Nodes["d"].Kill()
+	f.Network.Await("a", "d", false)
+
+	check(t, f.client.Delete(t.Context(), "deleted", false))
+	f.publish("shop", nil, nil)
+	wantError(t, f.deployNamed("fickle", "hosts: [twice.example]"), admin.Unavailable, "have not heard")
+	f.publish("fickle", nil, nil)
+	check(t, f.client.Delete(t.Context(), "fickle", false))
+	for name, hosts := range map[string]string{"heir": "deleted.example", "second": "reserved.example", "blog": "", "fickle": "twice.example"} {
+		if err := f.deployNamed(name, "hosts: ["+hosts+"]"); !strings.Contains(fmt.Sprint(err), "have not heard") {
+			t.Errorf("a node may still lead a host of %s to another service, and its deploy gave %v", name, err)
+		}
+	}
+	check(t, f.deployNamed("deleted", "")) // as a restore does
+}
+
+func TestAHostIsFreeOnceAllNodesHaveHeardThatItWasGivenUp(t *testing.T) {
+	f := start(t)
+	check(t, f.deployNamed("deleted", "hosts: [deleted.example]"))
+	check(t, f.deployNamed("shop", "hosts: [shop.example]"))
+	check(t, f.client.Delete(t.Context(), "deleted", false))
+	f.publish("shop", nil, nil)
+	check(t, f.Nodes["a"].Catalog.SettleHosts(t.Context(), testkit.Must(f.Nodes["a"].Catalog.Fetch(t.Context(), "shop"))))
+	f.Nodes["d"].Kill()
+	f.Network.Await("a", "d", false)
+	check(t, f.deployNamed("heir", "hosts: [deleted.example, shop.example]"))
+}
+
+func TestATenantCannotFillTheCatalogWithHostsThatItGaveUp(t *testing.T) {
+	f := start(t)
+	mallory, _ := f.asTenant("mallory", tenant.DefaultTerms())
+	mallory.mustDeploy("a")
+	f.Nodes["d"].Kill()
+	f.Network.Await("a", "d", false)
+	for round := range 6 {
+		var hosts []string
+		for i := range 50 {
+			hosts = append(hosts, fmt.Sprintf("h%d.r%d.example", i, round))
+		}
+		f.publish("shop", hosts, nil)
+	}
+	wantError(t, mallory.deployNamed("shop", "hosts: [more.example]"), admin.Unavailable, "can take no other")
+	check(t, mallory.client.Delete(t.Context(), "shop", false))
+	wantError(t, mallory.deployNamed("shop", "hosts: [more.example]"), admin.Unavailable, "can take no other")
+	mallory.mustDeploy("a")
+}
+
+// It may have saved a revocation before it lost its disk.
+func TestANodeThatKnowsNothingOfATenantVouchesForNoToken(t *testing.T) {
+	f := start(t)
+	for _, node := range f.Nodes {
+		node.LoseCatalog()
+	}
+	token, secret := tenant.NewToken("alice", "", time.Now(), 0)
+	check(t, f.Nodes["b"].Catalog.LearnTenant(tenant.Tenant{Name: "alice", Revision: 1, Exists: true, Tokens: []tenant.Token{token}}))
+	f.Nodes["a"].Kill()
+	f.Nodes["c"].Kill()
+	if got, _ := f.call(1, secret, "GET /v1/services"); got != http.StatusServiceUnavailable {
+		t.Errorf("a token that may have been revoked got %d", got)
+	}
+}
+
+// This is TestATokenStaysRevokedWhileAllWhoKnowThatAreDown with the real command, for each number of nodes that it can tell.
+func TestARevocationEitherFailsOrBindsTheNodesThatMissedIt(t *testing.T) {
+	t.Parallel()
+	nodes := []id.Node{"a", "b", "c", "d"}
+	for told := 1; told < len(nodes); told++ {
+		t.Run(fmt.Sprint(told), func(t *testing.T) {
+			f := start(t)
+			_, token := f.asTenant("alice", tenant.DefaultTerms())
+			for _, node := range nodes[told:] {
+				f.Nodes[node].LoseCatalog()
+				f.Network.Isolate(node)
+			}
+			revoked, _ := f.call(0, f.Config.Token, "DELETE /v1/tenants/alice/tokens/"+token.ID)
+			for _, node := range nodes[:told] {
+				f.Nodes[node].LoseCatalog()
+			}
+			f.Network.Heal()
+			for _, node := range nodes[:told] {
+				f.Nodes[node].Kill()
+			}
+			if got, _ := f.call(3, token.Secret, "GET /v1/services"); (revoked == http.StatusOK) != (told == 3) || revoked == http.StatusOK && got == http.StatusOK {
+				t.Errorf("the revocation got %d, and then the token %d", revoked, got)
+			}
+		})
+	}
+}
+
+func TestAChangeOfSecretsNeedsNoCatalog(t *testing.T) {
+	f := start(t)
+	check(t, f.deployNamed("shop", "hosts: [shop.example]"))
+	f.Etcd.Stop(0)
+	_, err := f.client.ChangeSecrets(t.Context(), "shop", admin.SecretsChange{Rollout: admin.Rollout{Secrets: map[string]string{"A": "b"}}}, func(operator.Progress) {})
+	check(t, err)
+}

@@ -12,3 +12,5 @@ A node also asked only its nearest signer, so one with a wrong clock kept it fro
 **Cost.** A new form of certificate, which is issued only once every node is upgraded. One that a fast clock has issued lasts as much longer.
 
 **Tests.** `TestARenewalByAClockThatWasAheadIsValidOnceThatIsPutRight`, `TestASignerWhoseClockIsWrongIsNotAskedForEveryRenewal`.
+
+**Review.** An independent review read it for members of the catalog that still run 5eba9b2, which the upgrade does not wait for. They take the new form to be older than it is, and only renew too often.

@@ -11,3 +11,6 @@ A certificate that lasts hours would close the gap by expiry, and would stop a c
 **What is left to try.** Refuse unless the operator names the node that is to be trusted. That moves the question to a person, and adds a step to every command in an outage.
 
 **Test.** `TestATokenGoesToNoRevokedMachineThoughNoOtherAnswers`, as an expected failure.
+
+**Review.** An independent review found the proof sound for what a command sends and believes. It does not show that the token itself must go: a signature over the connection would keep it.
+That needs a public key for each token, which cannot be made from the hashes that are kept, and commands that never fall back to the token, since X could pose as an old node. It was not tried.

@@ -11,3 +11,5 @@ Nothing said either that one volume at two paths, or a directory inside another 
 **Cost.** A container that ignores SIGTERM delays each planned stop by ten seconds, until its spec is changed. Specs that were written earlier are as they were.
 
 **Tests.** `TestComposeFilesBecomeSpecs`, with `hosting`.
+
+**Review.** An independent review read the guess about files. A directory that does not exist yet, and has a dot on both sides, is still taken for one, and a note says that it is not carried over.

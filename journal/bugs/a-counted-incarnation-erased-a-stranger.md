@@ -10,3 +10,5 @@ Their groups also [tell each other apart by their members](a-second-group-went-u
 **Cost.** A node that has missed a deletion by ee1446f, and the next one too, sets that copy aside for an operator to remove.
 
 **Tests.** `TestUnrelatedServicesThatWereCountedAlikeEraseNothingOfEachOther`.
+
+**Review.** An independent review read the order of records for tombstones, rivals and lost keys, and found no fault.

@@ -10,3 +10,5 @@ waited for a catalog that could have answered. Commands said that it was unreach
 **Cost.** None.
 
 **Tests.** `TestAFullCatalogCanStillBeRead`, `TestWhatAFullCatalogRefusedIsWrittenOnceItHasRoom`.
+
+**Review.** An independent review read what stays owed while it is full, and found no fault.

@@ -4,9 +4,15 @@
 
 **Cause.** Only a change of routes or levels made a deploy wait for all nodes.
 
-**Fix.** So does the loss of a host (`Spec.MayUndercut`). The next holder may be another tenant, who never sees that failure. So the catalog marks the host until all nodes have heard, and a deploy that takes a marked one needs them all too (`catalog/vacated.go`).
-A deletion leaves no mark, since its members have stopped. Nor does a leader of 5eba9b2, and a rebuilt catalog loses the marks.
+**Fix.** So does the loss of a host (`Spec.MayUndercut`). The next holder may be another tenant, who never sees that failure. So the service's record lists the host until all nodes have heard, and a deploy that takes a listed one needs them all too (`catalog/vacated.go`).
+A node of 5eba9b2 lists none, and drops the list if it writes the record.
 
-**Cost.** Such a deploy exits 4 while any node is down, though its release is serving. A deploy with `hosts` makes one more call to the catalog.
+**Cost.** Such a deploy exits 4 while any node is down, though its release is serving. A record has one more field, and a deletion makes one more write to the catalog. After a rebuild of that, deleted services' hosts need all nodes once more.
 
 **Tests.** `TestWhenASiteThatHasNotHeardMayUndercutARelease`, `TestTakingAHostThatWasGivenUpSucceedsOnlyOnceAllNodesHaveHeard`.
+
+**Review.** An independent review found five ways in which the next holder's deploy still succeeded. The first fix kept one mark for each host, in etcd alone, and only for a release's own hosts.
+A deletion stops only a quorum, so a copy that is cut off goes on answering. A release that fails has had its hosts led to it. A service's name may have been another's host. A service that took a host, and gave it up, overwrote the first one's mark.
+And a rebuild lost all marks. Besides, a tenant could leave marks without end, and `secrets set` had come to need the catalog. The list is now in the record, has every claim that it loses, and is bounded
+(`TestEveryWayOfLosingAHostMakesItsNextHolderWaitForAllNodes`, `TestARebuiltCatalogKnowsWhichHostsWereGivenUp`, `TestATenantCannotFillTheCatalogWithHostsThatItGaveUp`, `TestAChangeOfSecretsNeedsNoCatalog`).
+A name that is deployed again after its deletion waits for nobody, since that is how a backup is restored when nodes are lost. A copy that is cut off answers weak reads from the old state meanwhile, as after `recover`.

@@ -15,3 +15,7 @@ Without the catalog, a tenant's call can take one more round trip.
 To create a token dropped all that had expired by that node's clock, for good. Now one is dropped only to make room.
 
 **Tests.** `TestATokenStaysRevokedWhileAllWhoKnowThatAreDown`, `TestARevocationThatTooFewNodesHaveDoesNotSucceed`, `TestANodeWithoutTheCatalogLearnsOfARevocationFromItsPeers`, `TestANewTokenDropsNoneThatOnlySeemsToHaveExpired`, `TestACommandGoesOnPastANodeThatRefusesItsToken`.
+
+**Review.** An independent review ran the real command with one, two and three of four nodes told, and then killed those. It failed, or else the token was refused (`TestARevocationEitherFailsOrBindsTheNodesThatMissedIt`).
+It found that a node with an empty disk counted towards the half, though it knew nothing of the tenant. It no longer does (`TestANodeThatKnowsNothingOfATenantVouchesForNoToken`), until it has read the restored catalog.
+The refusal is wider than was said: it meets any tenant whom the node has not served since it connected. Operators are never refused, and can revoke the nodes that are gone, so nobody is shut out for good.

@@ -9,3 +9,6 @@
 **Cost.** A service with sidecars whose app keeps crashing soon after its start is ready up to 11 s later each time. A worker that takes longer to give up needs a longer `limits.start_timeout`.
 
 **Tests.** `TestADatabaseRecoversThoughAWorkerExitsOnceTheAppIsHealthy`.
+
+**Review.** An independent review read it for crashes that clients cause. One who can make a sidecar exit, twice in a row, delays the next start by up to half of `limits.start_timeout`, and the first longer run ends that.
+A worker that gives up by a signal, as with `abort`, is not counted.

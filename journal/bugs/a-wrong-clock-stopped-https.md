@@ -10,3 +10,5 @@ A handshake still waits for an order if the stored one seems to have expired.
 **Cost.** A goroutine for each handshake, and a second parsed copy of each certificate.
 
 **Tests.** `TestANodeWhoseClockIsAheadDoesNotOrderACertificateForEveryHandshake`, `TestANodeShowsARenewedCertificateThoughItsOwnSeemsYoung`.
+
+**Review.** An independent review read it for a pair that is half written, a catalog that is down, and the authority's rate limits, and found no fault.

@@ -58,6 +58,9 @@ type Catalog struct {
 	// whole is set if the cache was whole, or etcd has made up for what it may have lost.
 	whole atomic.Bool
 
+	// followed is the revision of reached, for other goroutines.
+	followed atomic.Int64
+
 	// Only the goroutine that follows etcd uses these two.
 	reached bookmark
 	// unconfirmed has the keys of the services that came from a cache that was not whole, and

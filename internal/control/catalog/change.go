@@ -282,6 +282,9 @@ func (c *change) try(ctx context.Context, kv *clientv3.Client) error {
 		return err
 	}
 	c.result.Revision++
+	if err := c.vacate(ctx, kv, before); err != nil {
+		return err
+	}
 	return c.swap(ctx, kv, before, modified)
 }
 
@@ -309,11 +312,7 @@ func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modif
 		if !slices.Contains(wanted, claim) {
 			// A catalog that has gone back may have let another service claim it too.
 			key := claimsPrefix + claim
-			release := []clientv3.Op{clientv3.OpDelete(key)}
-			if c.result.State != Deleted && slices.ContainsFunc(before.Spec.Hosts, func(host string) bool { return c.catalog.claim(host) == claim }) {
-				release = append(release, clientv3.OpPut(vacatedPrefix+claim, c.name))
-			}
-			writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", c.name)}, release, nil))
+			writes = append(writes, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", c.name)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
 		}
 	}
 

@@ -223,6 +223,7 @@ func (c *Catalog) mirror(s *session) error {
 				return err
 			}
 			c.reached = bookmark{change.Kv.ModRevision, change.Kv}
+			c.followed.Store(c.reached.revision)
 		}
 		c.markIfWhole()
 		if err := c.payOwed(s); err != nil {
@@ -299,6 +300,7 @@ func (c *Catalog) load(s *session) error {
 		return err
 	}
 	c.reached = read
+	c.followed.Store(read.revision)
 	c.markUnstored(lacking)
 	c.markIfWhole()
 	c.setLoaded()

@@ -30,7 +30,8 @@ type Brief struct {
 	Consistency      consistency.Level
 	DiskBytes        int64
 	// Images are all that the service needs kept.
-	Images []string
+	Images    []string
+	Vacancies []Vacancy
 }
 
 // Brief returns that part of s.
@@ -41,7 +42,7 @@ func (s Service) Brief() Brief {
 	}
 	return Brief{
 		ID: s.ID, State: s.State, Tenant: s.Tenant, Founder: s.Founder, Primary: s.Primary, Members: s.Members,
-		Consistency: s.Spec.Consistency, DiskBytes: s.Spec.Resources.DiskBytes, Images: images,
+		Consistency: s.Spec.Consistency, DiskBytes: s.Spec.Resources.DiskBytes, Images: images, Vacancies: s.Vacancies,
 	}
 }
 

@@ -69,6 +69,8 @@ type Service struct {
 	// Tenant is empty for a service of the operator's own. A tombstone keeps it.
 	Tenant id.Tenant `json:"tenant,omitempty"`
 	Publication
+	// Vacancies are the claims that it has lost, of which some node may not have heard. They stay with the name across incarnations.
+	Vacancies []Vacancy `json:"vacancies,omitempty"`
 	// TokenKey signs session tokens. It stays with the name across incarnations,
 	// so that a token from an earlier one is seen as old rather than forged.
 	TokenKey []byte `json:"token_key"`

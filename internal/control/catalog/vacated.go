@@ -1,32 +1,115 @@
 package catalog
 
-// A node that has not heard that a service gave up a host still leads that host's clients to it.
-// So the host is marked as vacated until all nodes have heard, of that or of its next holder.
+// A node that has not heard that a service lost a host still leads that host's clients to it, and may have a copy that answers them.
+// So the service's record lists what it has lost, until all nodes are known to have heard. Only that knowledge is kept in etcd
+// alone, since a rebuilt etcd that has lost it merely makes a deploy wait.
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
-// vacatedPrefix is outside recordsPrefix, since no mirror needs the marks. Each names the service that gave its host up.
-const vacatedPrefix = "/driftwell/vacated/"
+// heardPrefix is outside recordsPrefix. Under a service's name it lists those of its vacancies of which all nodes have heard.
+const heardPrefix = "/driftwell/heard/"
 
-// Vacated returns one of a service's hosts that some node may still take to be another's, or nothing.
-func (c *Catalog) Vacated(ctx context.Context, name string, hosts []string) (vacated string, err error) {
-	var reads []clientv3.Op
-	for _, host := range hosts {
-		reads = append(reads, clientv3.OpGet(vacatedPrefix+c.claim(host)))
+const watchPoll = 10 * time.Millisecond
+
+// Vacancy is the loss of one claim, by one revision of a record.
+type Vacancy struct {
+	// Claim is hashed, to keep tombstones small.
+	Claim       uint64         `json:"claim"`
+	Incarnation id.Incarnation `json:"incarnation"`
+	Revision    uint64         `json:"revision"`
+}
+
+func hashClaim(claim string) uint64 {
+	sum := sha256.Sum256([]byte(claim))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// vacate gives a change's result the vacancies that still matter, and those that the change makes.
+func (c *change) vacate(ctx context.Context, kv clientv3.KV, before Service) error {
+	open, err := unheard(ctx, kv, c.name, before.Vacancies)
+	if err != nil {
+		return err
 	}
+	wanted := c.catalog.claims(c.result)
+	for _, claim := range c.catalog.claims(before) {
+		if before.State == Ready && !slices.Contains(wanted, claim) {
+			open = slices.DeleteFunc(open, func(v Vacancy) bool { return v.Claim == hashClaim(claim) })
+			open = append(open, Vacancy{hashClaim(claim), c.result.ID.Incarnation, c.result.Revision})
+		}
+	}
+	c.result.Vacancies = open
+	return nil
+}
+
+// unheard returns those of a service's vacancies of which some node may not have heard.
+func unheard(ctx context.Context, kv clientv3.KV, name string, vacancies []Vacancy) (open []Vacancy, err error) {
+	if len(vacancies) == 0 {
+		return nil, nil
+	}
+	reply, err := kv.Get(ctx, heardPrefix+name)
+	if err != nil {
+		return nil, err
+	}
+	var heard []Vacancy
+	for _, stored := range reply.Kvs {
+		_ = json.Unmarshal(stored.Value, &heard) // what cannot be read counts as lost
+	}
+	for _, v := range vacancies {
+		if !slices.Contains(heard, v) {
+			open = append(open, v)
+		}
+	}
+	return open, nil
+}
+
+// othersVacancies returns other services' vacancies of a service's name and hosts, by service, and the host of each claim.
+func (m *Mirror) othersVacancies(name string, hosts []string) (map[string][]Vacancy, map[uint64]string) {
+	claimed := map[uint64]string{hashClaim(name): name + m.domainSuffix}
+	for _, host := range hosts {
+		claimed[hashClaim(m.claim(host))] = host
+	}
+	found := map[string][]Vacancy{}
+	for other := range m.All() {
+		for _, v := range other.Vacancies {
+			if claimed[v.Claim] != "" && other.ID.Name != name {
+				found[other.ID.Name] = append(found[other.ID.Name], v)
+			}
+		}
+	}
+	return found, claimed
+}
+
+// Vacated returns one of a service's hosts, its own name included, that some node may still take to be another's, or nothing.
+func (c *Catalog) Vacated(ctx context.Context, name string, hosts []string) (vacated string, err error) {
 	err = c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
-		reply, err := kv.Txn(ctx).Then(reads...).Commit()
+		// A host was lost before this service could claim it, so the mirror knows of that once it has come as far as the claim.
+		reply, err := kv.Get(ctx, recordsPrefix+serviceKind+name, clientv3.WithKeysOnly())
 		if err != nil {
 			return err
 		}
-		for i, response := range reply.Responses {
-			if marks := response.GetResponseRange().Kvs; len(marks) > 0 && string(marks[0].Value) != name {
-				vacated = hosts[i]
+		for len(reply.Kvs) > 0 && c.followed.Load() < reply.Kvs[0].ModRevision {
+			if !notify.Sleep(ctx, watchPoll) {
+				return ctx.Err()
+			}
+		}
+		found, claimed := c.othersVacancies(name, hosts)
+		for other, vacancies := range found {
+			if open, err := unheard(ctx, kv, other, vacancies); err != nil {
+				return err
+			} else if len(open) > 0 {
+				vacated = claimed[open[0].Claim]
 			}
 		}
 		return nil
@@ -34,21 +117,28 @@ func (c *Catalog) Vacated(ctx context.Context, name string, hosts []string) (vac
 	return vacated, err
 }
 
-// SettleHosts says that all nodes have a service's record, by which it has the present hosts and has given up the former.
-func (c *Catalog) SettleHosts(ctx context.Context, name string, present, former []string) error {
-	const maxOps = 32 // well within etcd's limit
-	var ops []clientv3.Op
-	for _, host := range present {
-		ops = append(ops, clientv3.OpDelete(vacatedPrefix+c.claim(host)))
+// SettleHosts says that all nodes have a record. None of them then leads to its service a host that it has lost, or to another one that it holds.
+func (c *Catalog) SettleHosts(ctx context.Context, record Service) error {
+	name := record.ID.Name
+	settled := map[string][]Vacancy{}
+	if record.State == Ready {
+		settled, _ = c.othersVacancies(name, record.Spec.Hosts)
 	}
-	for _, host := range slices.Compact(slices.Sorted(slices.Values(former))) {
-		key := vacatedPrefix + c.claim(host)
-		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value(key), "=", name)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
+	if len(record.Vacancies) > 0 {
+		settled[name] = record.Vacancies
 	}
-	for some := range slices.Chunk(ops, maxOps) {
+	for service, vacancies := range settled {
 		if err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
-			_, err := kv.Txn(ctx).Then(some...).Commit()
-			return err
+			return compareAndSwap(ctx, kv, heardPrefix+service, func(stored []byte) ([]byte, error) {
+				var heard []Vacancy
+				_ = json.Unmarshal(stored, &heard) // what cannot be read counts as lost
+				if !slices.ContainsFunc(vacancies, func(v Vacancy) bool { return !slices.Contains(heard, v) }) {
+					return nil, nil
+				}
+				listed := c.record(service).service().Vacancies
+				heard = slices.DeleteFunc(heard, func(v Vacancy) bool { return !slices.Contains(listed, v) || slices.Contains(vacancies, v) })
+				return json.Marshal(append(heard, vacancies...))
+			})
 		}); err != nil {
 			return err
 		}
