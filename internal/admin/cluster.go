@@ -44,7 +44,10 @@ func (s *Server) handlePeers() {
 	peer.HandleJSON(s.Peers, methodBusiest, s.reportBusiest)
 	peer.HandleJSON(s.Peers, methodTraffic, s.reportTraffic)
 	peer.HandleJSON(s.Peers, methodLearn, func(_ context.Context, _ id.Node, record catalog.Service) (id.Node, error) {
-		return s.self, s.Catalog.Learn(record)
+		if err := s.Catalog.Learn(record); err != nil {
+			return "", err
+		}
+		return s.self, s.Catalog.Save() // or it would forget at a restart
 	})
 	peer.HandleJSON(s.Peers, methodLearnTenant, func(_ context.Context, _ id.Node, record tenant.Tenant) (struct{}, error) {
 		if err := s.Catalog.LearnTenant(record); err != nil {

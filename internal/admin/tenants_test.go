@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -395,4 +397,16 @@ func TestAChangeOfSecretsNeedsNoCatalog(t *testing.T) {
 	f.Etcd.Stop(0)
 	_, err := f.client.ChangeSecrets(t.Context(), "shop", admin.SecretsChange{Rollout: admin.Rollout{Secrets: map[string]string{"A": "b"}}}, func(operator.Progress) {})
 	check(t, err)
+}
+
+// It may restart while it is cut off, and go by what its disk has.
+func TestANodeThatCannotSaveARecordHasNotHeardOfIt(t *testing.T) {
+	f := start(t)
+	check(t, f.deployNamed("shop", "hosts: [shop.example]"))
+	f.Nodes["d"].LoseCatalog()
+	records := filepath.Join(f.Nodes["d"].CacheDir, "records")
+	check(t, os.Remove(records))
+	check(t, os.Mkdir(records, 0o700))
+	check(t, f.client.Delete(t.Context(), "shop", false))
+	wantError(t, f.deployNamed("heir", "hosts: [shop.example]"), admin.Unavailable, "have not heard of it: [d]")
 }

@@ -15,4 +15,5 @@ A node of 5eba9b2 lists none, and drops the list if it writes the record.
 A deletion stops only a quorum, so a copy that is cut off goes on answering. A release that fails has had its hosts led to it. A service's name may have been another's host. A service that took a host, and gave it up, overwrote the first one's mark.
 And a rebuild lost all marks. Besides, a tenant could leave marks without end, and `secrets set` had come to need the catalog. The list is now in the record, has every claim that it loses, and is bounded
 (`TestEveryWayOfLosingAHostMakesItsNextHolderWaitForAllNodes`, `TestARebuiltCatalogKnowsWhichHostsWereGivenUp`, `TestATenantCannotFillTheCatalogWithHostsThatItGaveUp`, `TestAChangeOfSecretsNeedsNoCatalog`).
+A node whose disk refused a record also counted as having heard, of a raised level too, though a restart would undo that (`TestANodeThatCannotSaveARecordHasNotHeardOfIt`).
 A name that is deployed again after its deletion waits for nobody, since that is how a backup is restored when nodes are lost. A copy that is cut off answers weak reads from the old state meanwhile, as after `recover`.

@@ -46,6 +46,7 @@ type Cluster struct {
 type Node struct {
 	Credentials *credentials.Node
 	Catalog     *catalog.Catalog
+	CacheDir    string
 	Images      *Images
 	Server      *admin.Server
 	Traffic     traffic.Meter
@@ -80,7 +81,8 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	events := event.Open(t.TempDir(), name, quiet)
 	t.Cleanup(events.Close)
 
-	node := &Node{Credentials: issued, Catalog: catalog.Open(c.Etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Admin: address})), Images: new(Images)}
+	config := c.Etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Admin: address})
+	node := &Node{Credentials: issued, Catalog: catalog.Open(config), CacheDir: config.CacheDir, Images: new(Images)}
 	node.LoseCatalog = testkit.Run(t, node.Catalog.Run)
 	vault, err := release.NewVault(issued.SecretsKey)
 	testkit.Check(t, err)
