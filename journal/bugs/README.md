@@ -150,3 +150,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A primary was passed to and from a full disk](a-primary-was-passed-to-and-from-a-full-disk.md)
 - [A queued retry ran again after keys were shortened](a-retry-ran-again-after-keys-were-shortened.md)
 - [A handover took away a vote, and gave none](a-handover-took-away-a-vote-and-gave-none.md)
+- [A recovery amid a removal waits for one voter](a-recovery-amid-a-removal-waits-for-one-voter.md)

@@ -5,9 +5,12 @@
 **Cause.** A configuration listed only the last 32 restarts. One from before those passed for the other's past.
 
 **Fix.** A configuration also keeps a 12-byte outline of each of the 1,000 restarts before, which is enough to show a fork. No list of bounded size can place every old disk, so beyond those
-a voter no longer gives way at all: both groups stop, as for any fork.
+a voter takes no part until more than f of its voters agree. If they are as old, both groups stop, as for any fork. If they are up to date, it gives way.
 
-**Cost.** Up to 12 KB more in the configuration and the catalog's record of a service that has restarted a thousand times. One voter's disk that has missed over 1,032 restarts stops its service until `recover --from`.
+**Cost.** Up to 12 KB more in the configuration and the catalog's record of a service that has restarted a thousand times. The disks of f+1 voters that have missed over 1,032 restarts stop their service until `recover --from`.
+One whose fellows have all left stays out until it is replaced or emptied.
 Inquiries and news go in calls of 500 services.
 
 **Tests.** `TestASecondGroupThatKeepsRestartingDoesNotDisplaceOneThatIsDown`, `TestAVoterNeverGivesWayToAHistoryThatHasForgottenIt`, `TestTwoHistoriesAreNeverInOrder`, and the simulation's forks.
+
+**Review.** An independent review found that the first fix let one such disk stop a sound service, at any f: `TestOneDiskThatTheGroupHasForgottenStopsNothing`. It read the limits on entries, messages and calls, which 12 KB is far below.

@@ -9,3 +9,5 @@
 **Cost.** About 14 bytes in each such message, once the group has restarted. A member that is two restarts behind waits for a ping.
 
 **Tests.** `TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories`.
+
+**Review.** An independent review read it for a member that drops its own leader's messages for good, and found none: a ping's configuration is adopted before its stamp is judged.

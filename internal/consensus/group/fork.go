@@ -69,12 +69,43 @@ func (g *Group) advanceDoubt() {
 }
 
 // giveWay ends a member's part in the group, for a configuration that is too many restarts ahead. If nothing at all
-// shows that it came from this one's, a voter may be of another history, which only an operator may give up.
+// shows that it came from this one's, a voter may be of another history, or on one old disk. It asks its fellows which.
 func (g *Group) giveWay(to lineage.Lineage) {
-	if lineage.Forgotten(g.configuration.Lineage(), to) && slices.Contains(g.configuration.VoterNodes(), g.options.Self) {
-		g.stopForFork()
-	} else {
+	switch {
+	case g.forgottenBy != nil:
+	case lineage.Forgotten(g.configuration.Lineage(), to) && slices.Contains(g.configuration.VoterNodes(), g.options.Self):
+		g.forgottenBy, g.doubt = &to, nil
+		g.dropID()
+		g.beginRejoin()
+	default:
 		g.fail(ErrTooOld)
+	}
+}
+
+// advanceForgotten keeps a member out of both histories, with its log and its copy, until more than f of its voters agree. If they are
+// forgotten too, they may be a group that was down. If they are in the other history, it takes more than f old disks for that to be a second one.
+func (g *Group) advanceForgotten() {
+	behind, ahead := 0, 0
+	for _, node := range g.configuration.VoterNodes() {
+		switch r := g.rejoin.reports[node]; {
+		case node == g.options.Self:
+			behind++
+		case r == nil || r.configuration.On(node) == nil:
+		case lineage.Forgotten(r.configuration.Lineage(), *g.forgottenBy):
+			behind++
+		default:
+			ahead++
+		}
+	}
+	switch {
+	case behind > g.configuration.F:
+		g.stopForFork()
+	case ahead > g.configuration.F:
+		g.fail(ErrTooOld)
+	case g.retryDue(&g.rejoin.resend, g.longestRTT()):
+		for _, to := range g.knownPeers() {
+			g.sendHello(to.node)
+		}
 	}
 }
 
@@ -174,14 +205,31 @@ func (g *Group) owesRestart() bool {
 // restarting reports whether a leader has yet to commit its restart. It takes no proposal until then,
 // so each disk that holds one also knows that the restart has committed.
 func (g *Group) restarting() bool {
+	return g.listsRestart() || g.configuration.At.Term/termsInEra < g.term/termsInEra
+}
+
+func (g *Group) listsRestart() bool {
 	return g.lead.owesRestart && g.configuration.Restarts.Latest().Term != g.term
+}
+
+// termsInEra is more elections than a group ever holds.
+const termsInEra = 1 << 20
+
+// beginEra stands in for a restart while none may be listed. The term is a mark that earlier versions carry on, and the next leader
+// commits its configuration again with it. A group that has only held elections meanwhile has a lower term, so this one cannot pass for its past.
+func (g *Group) beginEra() {
+	if !g.options.Upgraded() {
+		g.term, g.vote = (g.term/termsInEra+1)*termsInEra, 0
+	}
 }
 
 // advanceRestart comes before any other change of the configuration.
 func (g *Group) advanceRestart() {
 	if g.restarting() && g.established() && len(g.pending) == 0 {
 		next, from := g.configuration.clone(), g.configuration.At
-		next.Restarts = next.Restarts.With(lineage.Restart{Nonce: uint64(g.options.Boot), Term: g.term, FromIndex: from.Index, FromTerm: from.Term})
+		if g.listsRestart() {
+			next.Restarts = next.Restarts.With(lineage.Restart{Nonce: uint64(g.options.Boot), Term: g.term, FromIndex: from.Index, FromTerm: from.Term})
+		}
 		g.proposeConfiguration(next)
 	}
 }

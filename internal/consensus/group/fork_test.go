@@ -3,6 +3,7 @@ package group
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,21 +153,43 @@ func TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories(t *testing.T) {
 	}
 }
 
-// While some node runs an earlier version, nothing marks where a second group has left the present one's history.
-func TestASecondGroupThatFormsDuringAnUpgradeIsSeenToBeOne(t *testing.T) {
-	if testkit.KnownBug(t, "the second group passes for the present one's history") {
-		return
-	}
+// meetDuringAnUpgrade has a second group go on from before a change, after which the present one restarts some times.
+func meetDuringAnUpgrade(t *testing.T, restarts int, cleanly bool) {
 	nodes := []id.Node{"a", "b", "c"}
 	present, second := &cluster{t: t, mixed: true}, &cluster{t: t, mixed: true}
 	present.form(1, nodes, nil, []id.Node{"d"})
 	present.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
 	present.runFor(time.Second, present.settle)
-	second.form(1, nodes, nil, nil)
+	for range restarts {
+		present.cutPower(nodes)
+	}
+	if second.form(1, nodes, nil, nil); cleanly {
+		for _, n := range second.nodes {
+			n.step(func(g *Group) { g.Leave(second.now) })
+		}
+		second.settle()
+	}
 	leader := second.cutPower(nodes)
-	if leader.copy.led != 0 && lineage.Compare(leader.configuration.Lineage(), present.node("a").group.configuration.Lineage()) != lineage.Forked {
+	if leader.copy.led == 0 {
+		t.Fatal("the second group has no primary, so the test shows nothing")
+	}
+	if lineage.Compare(leader.configuration.Lineage(), present.node("a").group.configuration.Lineage()) != lineage.Forked {
 		t.Error("the second group passes for the present one's history, though it has had a primary")
 	}
+}
+
+// While some node runs an earlier version, only the term marks where a second group has left the present one's history.
+func TestASecondGroupThatFormsDuringAnUpgradeIsSeenToBeOne(t *testing.T) {
+	meetDuringAnUpgrade(t, 0, false)
+	meetDuringAnUpgrade(t, 0, true)
+}
+
+// The present group has put the same mark on its term.
+func TestASecondGroupIsSeenThoughBothRestartDuringAnUpgrade(t *testing.T) {
+	if testkit.KnownBug(t, "the second group passes for the present one's history") {
+		return
+	}
+	meetDuringAnUpgrade(t, 1, false)
 }
 
 // A second group that formed now could not be told from the first, so all that can expose it must answer.
@@ -175,7 +198,7 @@ func TestAWholeGroupWaitsForAllNodesDuringAnUpgrade(t *testing.T) {
 	c.form(0, []id.Node{"a"}, nil, nil)
 	findings := &Findings{CatalogRead: true, Answered: 3, Silent: []id.Node{"d"}}
 	for _, c.mixed = range []bool{false, true} {
-		if objection := c.node("a").group.objection(findings); (objection != "") != c.mixed {
+		if objection := c.node("a").group.objection(findings); (objection != "") != c.mixed || strings.Contains(objection, "node revoke") != c.mixed {
 			t.Errorf("mixed is %v, and the objection %q", c.mixed, objection)
 		}
 	}
@@ -217,7 +240,46 @@ func TestAVoterNeverGivesWayToAHistoryThatHasForgottenIt(t *testing.T) {
 		far.Restarts = far.Restarts.With(lineage.Restart{Nonce: 1, Term: 10 + i, FromIndex: 500 + id.Index(i), FromTerm: 9 + i})
 	}
 	testkit.Check(t, g.Receive(c.now, "a", encode(&message{body: &configurationNotice{far}})))
-	if !g.forked || g.Err() != nil || !g.copy.present {
-		t.Errorf("forked is %v, and the error %v", g.forked, g.Err())
+	if c.runFor(time.Minute, c.settle); g.self != 0 || g.Err() != nil || !g.copy.present || g.configuration.At == far.At {
+		t.Errorf("the error is %v: %s", g.Err(), c.node("c").describe())
+	}
+	c.start([]id.Node{"b"}, "")
+	c.runFor(time.Minute, c.settle)
+	for _, g := range []*Group{g, c.node("b").group} {
+		if !g.forked || !g.copy.present {
+			t.Errorf("more than f voters are up, and %s", c.node(g.options.Self).describe())
+		}
+	}
+}
+
+// It is one fault, however old the disk is.
+func TestOneDiskThatTheGroupHasForgottenStopsNothing(t *testing.T) {
+	c := &cluster{t: t}
+	c.form(1, []id.Node{"a", "b", "c"}, nil, nil)
+	c.crash([]id.Node{"c"})
+	for range lineage.MaxRestarts + lineage.MaxOutlines + 1 {
+		c.node("a").step(func(g *Group) { // stands for a restart
+			next := g.configuration.clone()
+			next.Restarts = next.Restarts.With(lineage.Restart{Nonce: next.Restarts.Count + 1, Term: g.term, FromIndex: next.At.Index, FromTerm: next.At.Term})
+			g.run(c.now, func() { g.proposeConfiguration(next) })
+		})
+		c.settle()
+	}
+	c.start([]id.Node{"c"}, "")
+	old := c.node("c").group
+	c.node("c").group = nil // so that its error is not the test's
+	for range 3 {
+		old.Tick(c.now)
+		for _, p := range old.Outbox() {
+			c.deliver([]envelope{{"c", p}})
+		}
+		c.node("a").sync()
+		c.node("b").sync()
+		for _, e := range c.take(func(e envelope) bool { return e.To == "c" }) {
+			testkit.Check(t, old.Receive(c.now, e.from, e.Data))
+		}
+	}
+	if c.runFor(time.Minute, c.settle); c.node("a").group.lead == nil || !errors.Is(old.Err(), ErrTooOld) {
+		t.Errorf("want c to give way, and got %v; %s", old.Err(), c.node("a").describe())
 	}
 }

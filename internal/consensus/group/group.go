@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -101,6 +102,7 @@ type Group struct {
 	// restartAfter, unless it is zero, is a term after which a restart must commit before this member serves. See fork.go.
 	restartAfter id.Term
 	doubt        *doubt
+	forgottenBy  *lineage.Lineage // see [Group.advanceForgotten]
 }
 
 type contact struct {
@@ -198,7 +200,12 @@ func (g *Group) run(now time.Duration, input func()) {
 		return
 	}
 	if g.doubt != nil {
-		g.advanceDoubt()
+		if g.advanceDoubt(); g.forgottenBy == nil {
+			return
+		}
+	}
+	if g.forgottenBy != nil {
+		g.advanceForgotten()
 		return
 	}
 	g.advanceRejoin()

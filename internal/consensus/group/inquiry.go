@@ -36,6 +36,7 @@ const (
 	idleInquiryInterval = 30 * time.Second
 
 	mustMakeSure = "after a restart it must make sure that the group has not moved, and "
+	orRevoke     = "; `driftwell node revoke` ends the wait for a node that is gone for good"
 	// catalogYoung is the one objection that passes by itself.
 	catalogYoung = mustMakeSure + "is giving the other nodes a few seconds to find the catalog"
 )
@@ -146,9 +147,9 @@ func (g *Group) objection(f *Findings) string {
 	case f.NodesUnknown:
 		return mustMakeSure + "cannot count the cluster's nodes, because the catalog has lost its record and no node has a whole list of them"
 	case f.Answered <= len(f.Silent):
-		return mustMakeSure + fmt.Sprintf("is waiting for most nodes: %d of %d have answered, and not %s", f.Answered, f.Answered+len(f.Silent), listNodes(f.Silent))
+		return mustMakeSure + fmt.Sprintf("is waiting for most nodes: %d of %d have answered, and not %s", f.Answered, f.Answered+len(f.Silent), listNodes(f.Silent)) + orRevoke
 	case len(f.Silent) > 0 && !g.options.Upgraded():
-		return mustMakeSure + "is waiting for all nodes, because the cluster's upgrade has not finished: " + listNodes(f.Silent)
+		return mustMakeSure + "is waiting for all nodes, because the cluster's upgrade has not finished: " + listNodes(f.Silent) + orRevoke
 	case f.CatalogYoung:
 		return catalogYoung
 	}

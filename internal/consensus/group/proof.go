@@ -183,6 +183,7 @@ func (g *Group) advanceClaim() {
 	}
 	silent := anyHolder(func(r *report) bool { return r == nil })
 	denied := anyHolder(func(r *report) bool { return r != nil && !r.vouches })
+	restartedToo := !silent && anyHolder(func(r *report) bool { return !r.votes })
 	// With a leader about, a new ID is quicker than a silent holder or a slow inquiry. Without one
 	// there is nothing to gain by giving up, since a recovery would need the holders too.
 	overdue := g.due(s.began+claimTimeout) && s.leader != "" && g.alive(s.leader)
@@ -194,8 +195,10 @@ func (g *Group) advanceClaim() {
 	case g.foundLater(): // its voters may be others
 		g.confirmCurrent()
 	// A holder that has restarted too may be a former member on an old disk.
-	case !anyHolder(func(r *report) bool { return !r.votes }) || g.confirmCurrent():
-		g.oweRestart()
+	case !restartedToo || g.confirmCurrent():
+		if g.oweRestart(); restartedToo && s.leader == "" {
+			g.beginEra()
+		}
 		g.takeID(m.ID)
 		g.event("resumed", "%s has proved that it stopped cleanly, and resumes as member %d", g.options.Self, m.ID)
 	}

@@ -168,7 +168,7 @@ func (g *Group) adopt(r *Configuration) {
 	if r == nil || !g.isLater(r.Lineage()) {
 		return
 	}
-	if old != nil && !g.removed && lineage.TooOld(old.Lineage(), r.Lineage()) {
+	if g.forgottenBy != nil || old != nil && !g.removed && lineage.TooOld(old.Lineage(), r.Lineage()) {
 		g.giveWay(r.Lineage())
 		return
 	}

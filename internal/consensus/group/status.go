@@ -85,6 +85,8 @@ func (g *Group) problem() (problem string, stuck bool) {
 		return "it is stopping", false
 	case g.forked:
 		return "it has stopped, because the service has two histories", true
+	case g.forgottenBy != nil:
+		return "its disk is too old to tell whether it is of the group's history, so it takes no part", true
 	case g.removed:
 		return "it is not a member", false
 	case g.self == 0 && (g.rejoin.problem == "" || g.rejoin.leaderSeen > max(g.rejoin.began, g.now-stuckAfter)):
