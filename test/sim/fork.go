@@ -170,6 +170,7 @@ func (w *world) historyOf(nodes []*node, in *world) history {
 // meet gives the second group's disks to their nodes, lets it start again by itself, and then wakes the present group.
 func (w *world) meet(other *world, present, second history) {
 	w.split, w.clients = true, false
+	w.splitMembers = slices.Concat(membersOf(present.configuration), membersOf(second.configuration))
 	for _, n := range present.nodes {
 		if n.paused = true; w.oneIn(3) {
 			n.powerOff()
@@ -255,10 +256,13 @@ func (n *node) reaches(h history) bool {
 }
 
 // tooOld takes an error, and reports whether it ends a member that the group has truly left that many restarts behind.
-// While there are two groups, [world.meet] demands that no member of either ends so.
+// While there are two groups, no member of either may end so.
 func (n *node) tooOld(err error) bool {
 	if !errors.Is(err, group.ErrTooOld) {
 		return false
 	}
-	return n.w.split || n.w.checker.configuration.Restarts.Count >= n.group.Summary().Configuration.Restarts.Count+lineage.MaxRestarts
+	if n.w.split {
+		return !slices.Contains(n.w.splitMembers, n.name)
+	}
+	return n.w.checker.configuration.Restarts.Count >= n.group.Summary().Configuration.Restarts.Count+lineage.MaxRestarts
 }

@@ -106,6 +106,7 @@ type world struct {
 	catalog      catalog
 	publishAfter time.Duration // until then no leader notices that the catalog has gone back
 	upgradedAt   time.Duration // until then no new form may be written
+	splitMembers []id.Node     // of both groups, while there are two
 
 	now     time.Duration
 	agenda  agenda
