@@ -12,3 +12,4 @@ Their groups also [tell each other apart by their members](a-second-group-went-u
 **Tests.** `TestUnrelatedServicesThatWereCountedAlikeEraseNothingOfEachOther`.
 
 **Review.** An independent review read the order of records for tombstones, rivals and lost keys, and found no fault.
+Another read for a key that changes within one service, which would be a false fork, and found none. A tombstone keeps its key.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestACopyFromBeforeAForkIsTakenAsFarAsBothHistoriesAgree`, `TestACopyFromBeforeAForkTakesAllThatTheOldDisksHeld`.
+
+**Review.** An independent review tried three histories. A copy from between two forks was taken on into one of the later two, which nobody had chosen. It now stops at the second fork: `TestACopyBetweenTwoForksIsTakenOnlyAsFarAsTheSecond`.

@@ -110,3 +110,19 @@ func TestACopyFromBeforeAForkTakesAllThatTheOldDisksHeld(t *testing.T) {
 		t.Errorf("the copy is taken to %v", reach)
 	}
 }
+
+// The copy is on one side of the first fork, and from before the second.
+func TestACopyBetweenTwoForksIsTakenOnlyAsFarAsTheSecond(t *testing.T) {
+	side := func(node id.Node, from, end group.Position) Remains {
+		r, restart := logOf(node, at(1, 1), from, end), lineage.Restart{Nonce: uint64(end.Index), Term: end.Term, FromIndex: from.Index, FromTerm: from.Term}
+		r.Configuration = &group.Configuration{At: at(end.Term, from.Index+2), Restarts: lineage.Restarts{}.With(restart)}
+		return r
+	}
+	fork, chosen := at(1, 20), logOf("chosen", at(1, 1), at(1, 10))
+	chosen.Copy, chosen.Configuration = at(1, 5), &group.Configuration{At: at(1, 8)}
+	all := []Remains{chosen, side("early", at(1, 6), at(2, 50)), side("one", fork, at(2, 30)), side("other", fork, at(2, 40))}
+	all[1].Log = logOf("early", at(2, 45), at(2, 50)).Log // so that only its configuration shows where it has left
+	if _, reach := chosen.Route(all); reach != fork {
+		t.Errorf("the copy is taken to %v, and the two histories that it could be of part at %v", reach, fork)
+	}
+}

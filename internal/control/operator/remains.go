@@ -123,10 +123,14 @@ func (r Remains) ownHistory(all []Remains) []Remains {
 		}
 		return all
 	}
-	return slices.DeleteFunc(all, func(other Remains) bool {
+	all = slices.DeleteFunc(all, func(other Remains) bool {
 		sameSide := len(opposed) > 0 && !slices.ContainsFunc(opposed, func(o Remains) bool { return !forked(other, o) })
 		return other.Node != r.Node && !sameSide
 	})
+	if slices.ContainsFunc(all, func(other Remains) bool { return other.Node != r.Node }) {
+		return r.ownHistory(all) // its side may have forked again
+	}
+	return all
 }
 
 // lastShared returns the last entry from before the histories parted, or zero if their restarts do not show that.
