@@ -13,3 +13,5 @@ Found on the way: a truncation to a file's present size changed its ctime at the
 **Cost.** A further round trip to the flusher in each pass, for each file that was truncated and then written back by another thread. A notification for each punch, and a goroutine for each `fallocate`.
 
 **Tests.** `TestACutHasWhatTheAppSeesOfCallsThatRaceItsStores`, `TestACutHasTheKernelsTimesWhateverOverlappedTheCall`, `TestATruncationThatChangesNothingLeavesTheCopiesWithTheAppsTimes`.
+
+**Review.** An independent review ran 32 threads of punches, stores, links and renames under memory pressure, with a cut every 30 ms. Each comparison of bytes and times held, once [a hang](a-signal-stopped-a-mount.md) with another cause was fixed.

@@ -22,3 +22,4 @@ and `TestBackupMatchesPlainDirectoryUnderMemoryPressure`, which compares random 
 It ran git, `rsync -H`, `cp -al` and `rm -r` on new mounts beside two `find` loops, with appends through hard links, constant reclaim and a cut every 50 ms. It found nothing.
 
 **The random tests.** With this fix taken out, `TestBackupMatchesPlainDirectoryUnderMemoryPressure` still passed. `TestRareCallsMatchAPlainDirectoryAtEveryCopy` has appends that race lookups, and failed five times of five.
+An independent review repeated that, and it failed two times of three. Those appends run at the primary under memory pressure, after each of four failovers.

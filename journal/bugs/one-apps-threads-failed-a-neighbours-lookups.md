@@ -10,3 +10,5 @@ Shares of one limit were the first idea. But a kept file cannot be taken back, s
 **Cost.** One more process for each such mount, and its start for one lookup. None unless three quarters of the shared descriptors are in use.
 
 **Tests.** `TestOneAppsThreadsAndLinksFailNoNeighboursLookup`.
+
+**Review.** An independent review found, by reading, at most one such process for each mount, which ends with it. The test had a data race of its own, now gone.

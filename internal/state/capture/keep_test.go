@@ -238,9 +238,50 @@ func TestOneAppsThreadsAndLinksFailNoNeighboursLookup(t *testing.T) {
 		t.Errorf("the neighbour's lookup failed: %v", err)
 	}
 
+	q.fs.keeper.mu.Lock()
 	own := q.fs.keeper.threads[1]
+	q.fs.keeper.mu.Unlock()
 	q.must(call{Op: "unlink", Path: fmt.Sprint("f", limit/5-1)}, call{Op: "unlink", Path: fmt.Sprint("second", limit/5-1)})
 	eventually(t, "a file that its own flusher kept is freed", func() bool { _, _, files := q.head.Usage(); return files == limit/5 })
 	q.stop()
 	eventually(t, "its own flusher ends", func() bool { return unix.Kill(int(own), 0) != nil })
+}
+
+// A signal or a freeze has the kernel ask us to interrupt a request, and it sends those before any other, such as the flusher's.
+func TestSignalsToLookupsThatWaitDoNotStopTheMount(t *testing.T) {
+	const threads = 8
+	p, _ := mountLinkedFiles(t, threads)
+	k, apps := p.fs.keeper, make([]*app, threads)
+	for i := range apps {
+		apps[i] = startApp(t, "puppet", p.Dir())
+	}
+	k.linkMu.Lock() // so the lookups wait
+	unlock := sync.OnceFunc(k.linkMu.Unlock)
+	defer unlock()
+	for i, a := range apps {
+		a.send(call{Op: "cat", Path: fmt.Sprint("second", i)})
+	}
+	eventually(t, "all lookups wait", func() bool {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		return len(k.wanted) == threads
+	})
+	for _, a := range apps {
+		check(t, a.Freeze())
+	}
+	time.Sleep(100 * time.Millisecond) // A slower signal only misses the lookup.
+	before := p.server.Requests()["other"]
+	time.Sleep(100 * time.Millisecond)
+	unlock()
+	if again := p.server.Requests()["other"] - before; again > 10*threads {
+		t.Errorf("the interruptions came %d more times", again)
+		check(t, p.Close())
+		return
+	}
+	for i, a := range apps {
+		check(t, a.Thaw())
+		if got := a.receive(); got.Text != fmt.Sprint("file ", i) {
+			t.Errorf("lookup %d gave %+v", i, got)
+		}
+	}
 }

@@ -17,7 +17,7 @@ const (
 	OpFallocate   Op = 43
 	OpReadDirPlus Op = 44
 
-	opUnlink, opRename, opRead, opCreate Op = 10, 12, 15, 35
+	opUnlink, opRename, opRead, opCreate, opInterrupt Op = 10, 12, 15, 35, 36
 )
 
 // opNames lists the kinds that are counted separately. Number 0 stands for all others.

@@ -51,6 +51,9 @@ type server struct {
 	busyPoll   busyPoll
 	streak     streak
 
+	// waiting has the numbers of the requests that may be awaiting their turn, and that no signal ends.
+	waiting sync.Map
+
 	helpers    atomic.Int32
 	quickReads atomic.Int64 // in a row
 }
@@ -147,18 +150,31 @@ func (s *server) dispatch(request []byte) {
 	switch {
 	case op == OpLookup && isReserved(request):
 		s.send(-int32(unix.EINVAL), headerOf(request).Unique)
+	case op == opInterrupt && s.isWaiting(request):
+		// go-fuse does not know of that one, and would ask for the interruption again. The kernel sends
+		// those at once and before all else, so whatever the request waits for would never be taken.
 	case op == opRead:
 		s.dispatchRead(request)
 	case !s.fs.MayWait(op) && s.answer(request):
 		s.busyPoll.answered(op)
 	default:
 		request := bytes.Clone(request)
+		unique := headerOf(request).Unique
+		if op != OpSetLkw {
+			s.waiting.Store(unique, nil)
+		}
 		s.handOff(op, func() {
+			defer s.waiting.Delete(unique)
 			for answered := false; !answered; answered = s.answer(request) {
 				s.fs.AwaitTurn(op)
 			}
 		})
 	}
+}
+
+func (s *server) isWaiting(interrupt []byte) bool {
+	_, waiting := s.waiting.Load((*fuse.InterruptIn)(unsafe.Pointer(&interrupt[0])).Unique)
+	return waiting
 }
 
 // isReserved reports whether a lookup is of the name for which go-fuse makes up a file of its own, which loses what is written to it.
