@@ -151,3 +151,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A queued retry ran again after keys were shortened](a-retry-ran-again-after-keys-were-shortened.md)
 - [A handover took away a vote, and gave none](a-handover-took-away-a-vote-and-gave-none.md)
 - [A recovery amid a removal waits for one voter](a-recovery-amid-a-removal-waits-for-one-voter.md)
+- [A signal stopped a mount](a-signal-stopped-a-mount.md)
+- [Filled room could not be restored](filled-room-could-not-be-restored.md)

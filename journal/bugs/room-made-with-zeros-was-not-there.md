@@ -15,3 +15,5 @@ Zeros from before then, from an import, or from a time without a quota stay unch
 **Tests.** `TestRoomThatWasWrittenWithZerosCanBeFilled`, `TestRoomThatWasMadeCanBeFilledAfterAFailover`, `TestAFileIsChargedForWhatWasWrittenOrAllocated`, `TestReservedRoomIsCarriedAndNoMore`,
 `TestRoomThatCachedWritesWerePromisedCannotBeAllocated`, `TestRandomCallsAtTheQuotaLoseNothing`,
 and `TestPostgreSQLStartsAgainAtItsQuota` among the examples.
+
+**Review.** An independent review tried scattered zeros and huge allocations, and found [two bugs](filled-room-could-not-be-restored.md). Imported and older zeros [stay open](../open.md#nodes-and-apps).

@@ -278,3 +278,20 @@ func TestARestoreIsBounded(t *testing.T) {
 		}
 	}
 }
+
+// A block takes more memory to locate once it is stored than while it is reserved.
+func TestScatteredRoomThatWasFilledCanBeRestored(t *testing.T) {
+	const gapBytes = 1024 * volume.BlockSize
+	v := &vandal{Rand: rand.New(rand.NewPCG(1, 0)), t: t, view: newHead(t, tightLimits)}
+	v.view.AllowOverdraft(capture.UsualOverdraftBytes)
+	file := v.make(volume.RootInode, "scattered", syscall.S_IFREG)
+	for _, fill := range []byte{0, 1} {
+		for at, accepted := int64(gapBytes-1), true; accepted; at += gapBytes {
+			_, err := v.view.WriteAt(file, []byte{fill}, at, 1)
+			accepted = v.allowed(err)
+		}
+	}
+	var stream bytes.Buffer
+	testkit.Check(t, archive.Export(t.Context(), v.view, volume.RootInode, &stream))
+	testkit.Check(t, Check(t.Context(), newHead(t, tightLimits), specWith("state: /data"), &stream))
+}

@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAnAppWithoutRoomIsToldAndLosesNothing(t *testing.T) {
@@ -239,4 +241,33 @@ func TestRandomCallsAtTheQuotaLoseNothing(t *testing.T) {
 		}
 	}
 	t.Log(refused, "calls were refused")
+}
+
+// Zeros that were imported, or written before blocks could be reserved, cannot be told from a sparse file's holes.
+func TestRoomThatWasImportedAsZerosCanBeFilled(t *testing.T) {
+	if testkit.KnownBug(t, "the room was not there") {
+		return
+	}
+	const quotaBytes, roomBytes, pieceBytes = 8 << 20, 6 << 20, 256 << 10
+	dir, v := t.TempDir(), newVolume(t, volume.Options{QuotaBytes: quotaBytes})
+	check(t, os.Chmod(dir, 0o755))
+	check(t, os.WriteFile(dir+"/table", make([]byte, roomBytes), 0o644))
+	stream, stop := archive.Packed(t.Context(), dir, false)
+	defer stop()
+	head := testkit.Must(v.Head())
+	check(t, archive.Import(t.Context(), head, stream, archive.Options{}))
+	check(t, sealAndCommit(v, head))
+	v.Rollback()
+
+	p := startPrimary(t, v, Options{OverdraftBytes: 2 << 20})
+	p.must(create(0, "table"), create(1, "rest"))
+	for rest := (call{Op: "write", Slot: 1, Len: pieceBytes, Seed: 2}); p.try(rest).Errno == 0; rest.Offset += rest.Len {
+		p.commit()
+	}
+	for fill := (call{Op: "write", Len: pieceBytes, Seed: 1}); fill.Offset < roomBytes; fill.Offset += pieceBytes {
+		if errno := p.try(fill).Errno; errno != 0 {
+			t.Fatalf("the room was not there at byte %d: %v", fill.Offset, errno)
+		}
+		p.commit()
+	}
 }

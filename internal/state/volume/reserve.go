@@ -11,11 +11,29 @@ import (
 const (
 	wordBlocks   = 64
 	maxFileWords = maxFileBlocks / wordBlocks
+	// maxAllocatedBytes bounds what fallocate reserves, since that takes memory and no disk, and a quota may be of any size.
+	maxAllocatedBytes = 1 << 40
 )
 
 // reserves reports whether the view reserves blocks of a file. Without a quota nothing would bound them.
 func (w *View) reserves(ino Inode) bool {
 	return w.isWriter && ino.UnderRoot() && w.quota() > 0 && (w.volume.hasOldCopies == nil || !w.volume.hasOldCopies())
+}
+
+// isScattered reports whether the tree that holds ino is charged for scattered blocks. It can then grow
+// when a reserved block is stored or a stored one reserved, since the two take different memory.
+func (w *View) isScattered(ino Inode) bool { return w.draft.scatterBytes(ino.tree()) > 0 }
+
+// movesReserved reports whether a batch does either.
+func (w *View) movesReserved(ino Inode, first int64, b *batch, reserves bool) bool {
+	f := w.draft.file(ino)
+	for i, r := range b.refs() {
+		n := first + int64(i)
+		if !r.isHole() && f.isReserved(n) || r.isHole() && reserves && !w.draft.block(ino, n).isHole() {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *file) isReserved(n int64) bool {

@@ -101,3 +101,12 @@ func TestNoBlockIsReservedWhileAnOlderProgramMayHaveToReadIt(t *testing.T) {
 		t.Errorf("%d bytes are reserved", reserved)
 	}
 }
+
+// Any spec may name such a quota, even the one in a backup that is only being checked.
+func TestAHugeQuotaDoesNotLetOneCallTakeTheHeap(t *testing.T) {
+	_, head := newHead(t, crashdisk.New(1), Options{QuotaBytes: 1 << 60})
+	check(head.Fallocate(writeFile(head, RootInode, "f", nil), 0, 0, 2<<40, 1))
+	if reserved := head.ReservedBytes(); reserved > 1<<40 {
+		t.Errorf("%d GiB are reserved", reserved>>30)
+	}
+}

@@ -74,7 +74,11 @@ func (w *View) writeBatch(ino Inode, first int64, b *batch, minSize, now int64) 
 	reserves := w.reserves(ino)
 	grownBlocks, err := w.planBatch(ino, first, b, reserves)
 	if err == nil {
-		err = w.checkOverdraft(ino, grownBlocks*BlockSize, w.room.overdraftBytes.Load())
+		neededBytes := grownBlocks * BlockSize
+		if grownBlocks == 0 && w.isScattered(ino) && w.movesReserved(ino, first, b, reserves) {
+			neededBytes = 1
+		}
+		err = w.checkOverdraft(ino, neededBytes, w.room.overdraftBytes.Load())
 	}
 	if err == nil {
 		b.private = !w.isWriter
@@ -162,6 +166,9 @@ func (w *View) Fallocate(ino Inode, mode uint32, offset, length, now int64) erro
 	reserves := mode&FallocatePunchHole == 0 && offset < size && w.reserves(ino)
 	if reserves {
 		neededBytes = f.unchargedBlocks(offset/BlockSize, blocksFor(min(end, size))) * BlockSize
+		if reserves = w.draft.reservedCount[ino.tree()]*BlockSize+neededBytes <= maxAllocatedBytes; zeroes && w.isScattered(ino) {
+			neededBytes = max(neededBytes, 1)
+		}
 	}
 	if err := w.checkQuota(ino, neededBytes); err != nil {
 		return err
