@@ -24,6 +24,8 @@ import (
 const placeHelp = "A path names a file, and s3://BUCKET/KEY an object. The store is found by AWS_ENDPOINT_URL and\n" +
 	"AWS_REGION, and entered with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials."
 
+const unquietNote = "A write, a command or a job was running throughout, so it may hold part of one, as kill -9 would have left it."
+
 // maxManifestBytes allows for a spec of which every byte needs escaping.
 const maxManifestBytes = 8 * spec.MaxFileBytes
 
@@ -42,7 +44,7 @@ func (b backupSummary) print(cmd *cobra.Command, verdict string, asJSON bool) er
 	note(cmd, "%s %s: %s, of %s at version %d and release %d, taken %s.",
 		b.Location, verdict, spec.FormatSize(b.Bytes), printable(b.Service.Name), b.Version, b.Release, b.Time.Local().Format(time.DateTime))
 	if b.Unquiet {
-		note(cmd, "A write, a command or a job was running throughout, so it may hold part of one, as kill -9 would have left it.")
+		note(cmd, unquietNote)
 	}
 	return nil
 }

@@ -70,18 +70,22 @@ func unpackState(cmd *cobra.Command, source, dir string, export func(unpack func
 	if err != nil && !absent || len(entries) > 0 {
 		return usagef("%s must be a new or empty directory", dir)
 	}
-	progress := newDisplay(cmd)
+	progress, unquiet := newDisplay(cmd), false
 	err = export(func(tar io.Reader) error {
 		if err := os.MkdirAll(dir, 0o755); err != nil {
 			return err
 		}
-		metered := io.TeeReader(tar, progress.meter("receiving the state", 0))
-		return archive.UnpackDir(cmd.Context(), bufio.NewReaderSize(metered, streamBufferBytes), dir)
+		stream := bufio.NewReaderSize(io.TeeReader(tar, progress.meter("receiving the state", 0)), streamBufferBytes)
+		unquiet = archive.IsUnquiet(stream)
+		return archive.UnpackDir(cmd.Context(), stream, dir)
 	})
 	progress.close()
 	switch {
 	case err == nil:
 		note(cmd, "Exported %s to %s.", source, dir)
+		if unquiet {
+			note(cmd, unquietNote)
+		}
 		return nil
 	case absent: // part of an export could be taken for a whole one
 		return errors.Join(err, os.RemoveAll(dir))

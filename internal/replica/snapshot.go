@@ -32,9 +32,14 @@ func (h *Host) sendExport(ctx context.Context, subject string, stream io.ReadWri
 		if err := l.Confirm(ctx); err != nil {
 			return nothing{}, err
 		}
-		view, _ := l.Store.QuietView(ctx, l.Pause)
+		view, quiet := l.Store.QuietView(ctx, l.Pause)
 		defer view.Close()
 		w := bufio.NewWriterSize(stream, streamBufferBytes)
+		if !quiet {
+			if err := archive.MarkUnquiet(w); err != nil {
+				return nothing{}, err
+			}
+		}
 		if err := archive.Export(ctx, view, volume.RootInode, w); err != nil {
 			return nothing{}, err
 		}

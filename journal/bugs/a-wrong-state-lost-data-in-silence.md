@@ -17,3 +17,4 @@ once a file is gone, so no rule can tell litter from data. An independent review
 since `scratch` must lie inside a `state` directory (`TestDataThatIsNamedLikeLitterIsNoticedBesideTheState`, `TestAnAppThatLittersSleepsOnceItsSpecSaysSo`).
 
 A second review found that an app which is written to only through WebSockets raised no doubt, since that needed a write request, and so lost its files at its first sleep. A WebSocket now counts as one (`TestWhichFilesAreInDoubt`).
+`TestFilesOutsideTheStateAreNoticedThoughAllWritesComeByWebSocket` shows that on a cluster.

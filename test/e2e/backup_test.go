@@ -170,3 +170,21 @@ func TestABackupThatLosesItsSourceLeavesNothing(t *testing.T) {
 	c.Must(c.TryJSON(&saved, args...))
 	c.Run("restore", saved.Location, "--check")
 }
+
+// Some services are never quiet, so to refuse them would leave them with no backup at all.
+func TestAServiceThatIsNeverQuietIsBackedUpAndExportedAndBothSaySo(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	var commands sync.WaitGroup
+	for _, command := range []string{"backup", "export"} {
+		s := c.Deploy(rig.Hostile("journal").With(rig.Spec{"name": command}))
+		openShell(c, s.Name).expect("write /data/half done", "written")
+		commands.Go(func() {
+			out, err := c.Command(t.Context(), command, s.Name, filepath.Join(t.TempDir(), command)).CombinedOutput()
+			if err != nil || !bytes.Contains(out, []byte("may hold part of one")) {
+				t.Errorf("%s: %v: %s", command, err, out)
+			}
+		})
+	}
+	commands.Wait()
+}

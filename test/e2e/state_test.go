@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
@@ -249,5 +251,17 @@ func TestAnAppThatLittersSleepsOnceItsSpecSaysSo(t *testing.T) {
 	s.Await("sleep", func(seen status.Service) bool { return seen.Asleep && len(seen.Warnings) == 0 })
 	if count := countBookings(s, "london-1", 1); count != 2 {
 		t.Errorf("there are %d bookings", count)
+	}
+}
+
+func TestFilesOutsideTheStateAreNoticedThoughAllWritesComeByWebSocket(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(rig.Hostile("journal").With(drowsy).WithEnv(apps.EnvLitter, "/srv/notes"), "--primary", "london")
+	socket, _, err := websocket.Dial(t.Context(), c.Gateway("london-1")+"/live/socket", &websocket.DialOptions{Host: s.Name})
+	c.Must(err)
+	c.Must(socket.CloseNow())
+	if seen := s.Await("sleep or a warning", func(seen status.Service) bool { return seen.Asleep || len(seen.Warnings) > 0 }); seen.Asleep {
+		t.Error("it fell asleep, which erased the file")
 	}
 }

@@ -220,11 +220,16 @@ func (l *Leader) WindDown(ctx context.Context) error {
 }
 
 // Pause holds new writes until the running ones have finished, so that a quiet cut follows although they overlap.
+// Callers share one pause: all but the first get [ErrUndrained] at once, and may wait for that cut.
 func (l *Leader) Pause(ctx context.Context) error {
+	if l.pausing.Swap(true) {
+		return ErrUndrained
+	}
+	defer l.pausing.Store(false)
 	return l.inTurn(ctx, lifecycle.Pause, func() error {
 		p := l.Primary()
-		if p == nil {
-			return ErrUndrained
+		if p == nil { // so no write is running
+			return nil
 		}
 		resume, err := drain(ctx, p, longestDrain)
 		resume()

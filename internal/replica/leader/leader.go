@@ -89,6 +89,7 @@ type Leader struct {
 	goroutines sync.WaitGroup
 	primary    atomic.Pointer[primary.Primary]
 	finishing  atomic.Bool
+	pausing    atomic.Bool
 	watcher    atomic.Pointer[statecheck.Watcher]
 	// finishedInShutdown is set once the app has had a stop_grace that ended after the node began to stop.
 	finishedInShutdown atomic.Bool

@@ -18,6 +18,8 @@ const (
 	catchUpTimeout = 30 * time.Second
 	// quietTimeout is how long a snapshot or an export waits for running writes to finish, before a pause and after one.
 	quietTimeout = 5 * time.Second
+	// longWriteTimeout takes its place after a pause that failed. With the first wait, it is the usual request_timeout.
+	longWriteTimeout = 25 * time.Second
 )
 
 var errBehind = errors.New("the copy is too far behind")
@@ -44,13 +46,17 @@ func (s *Store) QuietView(ctx context.Context, pause func(context.Context) error
 		s.giveQuietViews()
 	}
 	s.mu.Unlock()
-	await := func() bool {
-		ctx, cancel := context.WithTimeout(ctx, quietTimeout)
+	await := func(timeout time.Duration) bool {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		return s.Await(ctx, func() bool { return len(found) > 0 }) == nil
 	}
-	if !await() && pause(ctx) == nil {
-		await()
+	switch {
+	case await(quietTimeout):
+	case pause(ctx) == nil:
+		await(quietTimeout)
+	default:
+		await(longWriteTimeout)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -30,12 +30,14 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// PAX records of the extension for files with holes.
+// PAX records of the extensions.
 const (
 	sizeRecord   = "DRIFTWELL.size"
 	offsetRecord = "DRIFTWELL.offset"
 	// reservedRecord has the first block and the count of each run, all parted by spaces.
 	reservedRecord = "DRIFTWELL.reserved"
+	// unquietRecord is in a global header, before any entry.
+	unquietRecord = "DRIFTWELL.unquiet"
 )
 
 const (
