@@ -12,10 +12,16 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - Four kinds of app mislead a reader, and [cannot be told from sound ones](../docs/consistency.md#readers) from outside. They are the tenant's word. A job that holds no lock costs
   its release the live readers once it is seen, but [half of it can show until then](bugs/a-live-reader-showed-half-of-a-job.md): `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`.
 
+### Leases
+
+- **A lease outlasts its time if all of a machine's clocks stop,** and so does a staleness bound: `TestALeaseRunsOutWhileAllOfAMachinesClocksAreStopped`. [Only doing without leases would end that](bugs/a-lease-outlasted-a-stopped-clock.md).
+
 ### Former members
 
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
-  Both groups serve until they meet, and nothing merges their writes. A machine that is restored with its memory asks nobody.
+  Both groups serve until they meet, and nothing merges their writes.
+- **A machine that is restored with its memory, unannounced, asks nobody.** One can lose a write, and a quorum serves a second history: `TestAMemberWhoseMemoryIsRestoredUnannouncedLosesNothing`,
+  `TestFormerMembersWhoseMemoryIsRestoredUnannouncedDoNotServe`. [It cannot tell that from a pause](bugs/a-machine-was-restored-with-its-memory.md).
 - **A second group that forms from snapshots of *all* nodes, taken before the upgrade from 5eba9b2 had finished, may pass for the present one's past or future,** and one of them then loses its copies:
   `TestASecondGroupIsSeenThoughBothRestartDuringAnUpgrade`. Either the restored voters run the old program, which cannot be helped, or the present group is on nodes that joined later and has itself restarted in mid-upgrade ([the attempts](bugs/a-second-group-went-unseen-during-an-upgrade.md)).
 - With f of 2 or more, [a recovery in the middle of a removal](bugs/a-recovery-amid-a-removal-waits-for-one-voter.md) may wait for one voter: `TestARecoveryInTheMiddleOfARemovalOutlivesOneVoter`.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -22,6 +24,7 @@ import (
 	"github.com/driftwell/driftwell/internal/node"
 	"github.com/driftwell/driftwell/internal/node/datadir"
 	"github.com/driftwell/driftwell/internal/node/logqueue"
+	"github.com/driftwell/driftwell/internal/node/rewind"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/threads"
@@ -43,6 +46,14 @@ type nodeFlags struct {
 	name, credentialsDir, catalogCredentialsDir string
 	front                                       frontFlags
 	log                                         logFlags
+}
+
+// crashAfterRestore ends a node that has forgotten what it did after a snapshot. A clean stop would vouch for
+// its disk, whereas after a crash no member trusts that (I8).
+func crashAfterRestore(stderr io.Writer) {
+	time.AfterFunc(10*time.Millisecond, func() { os.Exit(1) }) // The log may hang.
+	_, _ = fmt.Fprintln(stderr, "driftwell: this machine was restored with its memory, so the node must start again")
+	os.Exit(1)
 }
 
 func newNodeCommand() *cobra.Command {
@@ -75,6 +86,11 @@ func newNodeCommand() *cobra.Command {
 			defer tuneCollector()()
 			defer threads.Fit(leastThreads)()
 			f.Version = buildInfo().Version
+			if stop, err := rewind.Watch(rewind.KernelLog, func() { crashAfterRestore(cmd.ErrOrStderr()) }); err != nil {
+				f.Logger.Info("the node will not notice if this machine is restored with its memory", "error", err)
+			} else {
+				defer stop()
+			}
 			return node.Run(cmd.Context(), f.Config)
 		},
 	}

@@ -153,3 +153,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A recovery amid a removal waits for one voter](a-recovery-amid-a-removal-waits-for-one-voter.md)
 - [A signal stopped a mount](a-signal-stopped-a-mount.md)
 - [Filled room could not be restored](filled-room-could-not-be-restored.md)
+- [A machine was restored with its memory](a-machine-was-restored-with-its-memory.md)
+- [A lease outlasted a stopped clock](a-lease-outlasted-a-stopped-clock.md)

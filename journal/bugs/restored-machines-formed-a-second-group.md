@@ -15,7 +15,7 @@ Rosters of member IDs then guessed which group was the real one. The guess also 
 **What cannot be fixed.** Restore a quorum of the catalog, the old voters and most nodes to one moment, and cut them off. Each process has the same disk and gets the same messages as after a power cut
 at that moment, from which the others have not returned. That case must serve, so this one does. Nor can the right group be picked afterwards: let the restored group move on too, and the two histories
 are mirror images that differ only in wall-clock time (I9).
-The same holds if a quorum is restored with its memory. It is then the very group that it was, cut off from the rest, and that must serve (P51). Only the hypervisor knows better.
+The same holds if a quorum is restored with its memory. It is then the very group that it was, cut off from the rest, and that must serve (P51). Only the hypervisor knows better, and [is now heeded](a-machine-was-restored-with-its-memory.md).
 
 **Cost.** A whole group, and so every restart with f = 0, waits while the catalog or half of the nodes are out of reach. If the catalog or all nodes have restarted too, it waits a further 8 s.
 A leader commits one more entry before it serves, and writes to the catalog, if it has taken its old ID back and no restart has been committed since. That adds up to two round trips to that election,

@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/test/promises/wallclock"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -264,6 +265,23 @@ func TestACutOffSiteServesWithinItsStalenessBound(t *testing.T) {
 			awaitLocalRead(s, node, "", 1)
 		}
 	})
+}
+
+// So it looks to a machine whose boot clock was stopped for two hours.
+func TestAJumpOfTheWallClockCountsAgainstAStalenessBound(t *testing.T) {
+	t.Parallel()
+	const node = "tokyo-1"
+	c := upImpatient(t)
+	s := deployEverywhere(c, rig.Quaystall().With(rig.Spec{"consistency": "bounded-staleness", "staleness": "1h"}))
+	awaitLocalRead(s, node, "", 0)
+	c.Must(c.Isolate(t.Context(), node, false))
+	awaitLocalRead(s, node, "", 0)
+	machines, err := c.Status(t.Context())
+	c.Must(err)
+	c.Must(wallclock.Skew(machines.Node(node).Pid, 2*time.Hour))
+	if answer := s.Send(node, readStall, ""); answer.Status != http.StatusServiceUnavailable {
+		t.Errorf("got %s, want a refusal", answer.Outcome())
+	}
 }
 
 func TestAPausedLeaseholderAnswersNothingStale(t *testing.T) {

@@ -91,6 +91,8 @@ type Config struct {
 	Machine Machine
 	// Clock times leases (I9). Default [bootclock.Now].
 	Clock func() time.Duration
+	// Gaps, if set, watches Clock. No lease is relied on across a gap.
+	Gaps *bootclock.Gaps
 	// Speculate, if set, is shown a follower's entries in order before they commit, which they
 	// may never do, at the same time as any call to the Machine. previous is the mark that
 	// the entry before has if it is of the same term. After false the entry may be shown again.

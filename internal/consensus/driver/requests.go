@@ -63,7 +63,7 @@ func (d *Driver) Propose(term id.Term, data []byte) error {
 func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
 	// The clock is read after the lease, so that a pause between them is safe.
 	lease, began := d.lease.Load(), d.config.Clock()
-	if lease.Term == term && began < lease.Until {
+	if lease.Term == term && began < lease.Until && d.timedWhole(lease) {
 		if began >= lease.RenewAt {
 			d.renewLease()
 		}
@@ -76,7 +76,7 @@ func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
 		if lease.Term != term || term == 0 {
 			return ErrNotLeader
 		}
-		if lease.Confirms(term, began, d.config.Clock()) {
+		if lease.Confirms(term, began, d.config.Clock()) && (lease.Asked > began || d.timedWhole(lease)) {
 			return nil
 		}
 		// The lease that answered the first request may have run out already.
@@ -85,6 +85,12 @@ func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
 			return err
 		}
 	}
+}
+
+// timedWhole reports whether the clock has run ever since a lease was asked for, as far as can be told.
+func (d *Driver) timedWhole(lease *group.Lease) bool {
+	missed, noticedAt := d.config.Gaps.Check()
+	return missed == 0 || lease.Asked > noticedAt
 }
 
 // AwaitApplied returns once the Machine has applied all that this member knew to be committed

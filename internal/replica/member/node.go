@@ -78,6 +78,8 @@ type Config struct {
 	Disk     disk.FS
 	Platform sandbox.Platform
 	Clock    func() time.Duration
+	// Gaps watches Clock. It has a default only if Clock has.
+	Gaps *bootclock.Gaps
 }
 
 // Node is what all the members on one node share. It does not know them.
@@ -109,7 +111,7 @@ func NewNode(cfg Config) (*Node, error) {
 	cfg.Disk = cmp.Or[disk.FS](cfg.Disk, disk.OS{})
 	cfg.Platform = cmp.Or[sandbox.Platform](cfg.Platform, sandbox.Linux{})
 	if cfg.Clock == nil {
-		cfg.Clock = bootclock.Now
+		cfg.Clock, cfg.Gaps = bootclock.Now, bootclock.NewGaps(bootclock.Now, time.Now)
 	}
 	cpus := threads.Most()
 	n := &Node{

@@ -211,7 +211,8 @@ func (v *view) readCopy(ctx context.Context, req *exchange.Request) (*exchange.A
 	}
 	atLeast := req.Need.MinVersion
 	if bound := req.Need.MaxStaleness; bound > 0 {
-		version, ok := v.run.freshness.Within(v.run.node.Clock(), bound, v.run.askCommitted)
+		missed, _ := v.run.node.Gaps.Check()
+		version, ok := v.run.freshness.Within(v.run.node.Clock()+missed, bound, v.run.askCommitted)
 		if !ok {
 			return nil, &exchange.Refused{
 				Code: exchange.Behind, Reason: "this copy has not heard from the primary within the staleness bound", Version: v.store.Version(),

@@ -1,0 +1,52 @@
+// Package rewind notices that the machine has been restored together with its memory.
+//
+// A hypervisor announces that by changing the VM generation ID. Linux, from 5.18, tells programs of it only in its log.
+package rewind
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"syscall"
+)
+
+// KernelLog gives one record for each read.
+const KernelLog = "/dev/kmsg"
+
+// announcement is a whole record, since others can quote a tenant's words. Only the kernel has a priority below 8.
+var announcement = regexp.MustCompile(`^[0-7],[^;]*;random: crng reseeded due to virtual machine fork\n`)
+
+const maxRecordBytes = 8192
+
+// Watch calls restored, once, at the first announcement that the log gains from now until stop has returned.
+func Watch(log string, restored func()) (stop func(), err error) {
+	fd, err := syscall.Open(log, syscall.O_RDONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", log, err)
+	}
+	record := make([]byte, maxRecordBytes)
+	for { // What is there already came before this process read its disk.
+		if n, err := syscall.Read(fd, record); n <= 0 && !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.EINTR) {
+			break
+		}
+	}
+	file, done := os.NewFile(uintptr(fd), log), make(chan struct{})
+	go func() {
+		defer close(done)
+		for {
+			switch n, err := file.Read(record); {
+			case errors.Is(err, syscall.EPIPE): // Some records were overwritten, and the rest follow.
+			case err != nil:
+				return
+			case announcement.Match(record[:n]):
+				restored()
+				return
+			}
+		}
+	}()
+	return func() {
+		_ = file.Close() // It was only read.
+		<-done
+	}, nil
+}

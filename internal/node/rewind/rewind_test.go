@@ -1,0 +1,57 @@
+package rewind
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+const announced = "5,812,5200311,-;random: crng reseeded due to virtual machine fork\n"
+
+// watch returns the writing end of a log that already holds an announcement.
+func watch(t *testing.T, restored func()) (log *os.File, stop func()) {
+	path := filepath.Join(t.TempDir(), "kmsg")
+	testkit.Check(t, syscall.Mkfifo(path, 0o600))
+	log, err := os.OpenFile(path, os.O_RDWR, 0)
+	testkit.Check(t, err)
+	t.Cleanup(func() { _ = log.Close() })
+	_, err = log.WriteString(announced)
+	testkit.Check(t, err)
+	stop, err = Watch(path, restored)
+	testkit.Check(t, err)
+	return log, stop
+}
+
+func TestARestoreIsNoticed(t *testing.T) {
+	noticed := make(chan struct{})
+	log, stop := watch(t, func() { close(noticed) })
+	defer stop()
+	_, err := log.WriteString(announced)
+	testkit.Check(t, err)
+	<-noticed
+}
+
+// The node that is started afterwards would otherwise end too, for ever.
+func TestAnEarlierRestoreIsNotNoticedAgain(t *testing.T) {
+	log, stop := watch(t, func() { t.Error("it was noticed") })
+	defer stop()
+	var unread [1]byte
+	raw, err := log.SyscallConn()
+	testkit.Check(t, err)
+	testkit.Check(t, raw.Control(func(fd uintptr) {
+		if n, _ := syscall.Read(int(fd), unread[:]); n > 0 {
+			t.Error("it is still to be read")
+		}
+	}))
+}
+
+func TestOnlyTheKernelCanAnnounceARestore(t *testing.T) {
+	for _, forged := range []string{"1" + announced, "6,813,5200312,-;app[7]: segfault in " + announced, "6,813,5200312,-;app\n" + announced} {
+		if announcement.MatchString(forged) {
+			t.Errorf("it heeds %q", forged)
+		}
+	}
+}
