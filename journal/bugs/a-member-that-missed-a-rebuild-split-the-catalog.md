@@ -14,3 +14,6 @@ that finds most members in another generation sets its data aside and joins them
 
 **Review.** An independent review founded 60 catalogs of three and five members, with staggered starts and restarts, and all formed. It upgraded members on 5eba9b2's data (`TestAnUpgradeKeepsTheCatalogsData`).
 It found that two founders of five kept each other waiting for a third that had gone, while two others waited for them. A founder now begins again unless most members follow (`TestFoundersWhoAreTooFewBeginAgain`).
+
+**Partitions.** An independent review cut and healed the links between three members at random, for 25 s from their start, while clients wrote at each. In 24 foundings, and 12 rebuilds that the third member joined late with its old data,
+no acknowledged write was lost, and one generation served within 4 s of the last healing. In 12 more the old member was running from the start, against the guide, and the empty ones refused to start. The trial is not in the suite.
