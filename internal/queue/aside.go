@@ -17,6 +17,28 @@ const (
 	maxAsideGap = 600
 )
 
+// dropDoubtful is for a log that replaces one with unreadable pages, which may have withdrawn a
+// request. If they have not, its other holders have it, and so has the log that is set aside.
+func (q *Queue) dropDoubtful(logs *wal.WAL) error {
+	for _, name := range logs.Names() {
+		service, notOne := id.ParseService(name)
+		if notOne != nil || logs.Log(name).Damaged() == nil {
+			continue
+		}
+		b := loadBacklog(q, logs, service)
+		for e := range b.inOrder {
+			if len(e.holders) > 1 {
+				b.drop(e)
+			}
+		}
+		if b.close(); b.unread != nil {
+			return b.unread
+		}
+	}
+	q.announceLoss()
+	return nil
+}
+
 // readSetAside takes back the requests of logs that were set aside, as far as they can be read. It
 // tries ever less often, since a sector may be bad for good. Only maintainLog calls it.
 func (q *Queue) readSetAside() {

@@ -136,15 +136,6 @@ func loadBacklog(q *Queue, logs *wal.WAL, service id.Service) *backlog {
 			b.noteDamage(index, err)
 		}
 	}
-	if logs.UnreadPages() > 0 && b.log.Damaged() != nil {
-		// Those pages may have withdrawn a request. If not, its other holders have it, and so has the log that was set aside.
-		for e := range b.inOrder {
-			if len(e.holders) > 1 {
-				b.drop(e)
-			}
-		}
-		q.announceLoss()
-	}
 	if q.room.Take(b.owner, b.bytes) {
 		b.pooledBytes = b.bytes
 	}

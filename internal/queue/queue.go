@@ -279,7 +279,7 @@ func (q *Queue) reopen() {
 // open needs q.mu.
 func (q *Queue) open() error {
 	q.backlogs = map[id.Service]*backlog{}
-	log, err := q.opener.Open(q.cfg.Clock(), q.cfg.FS, q.cfg.Dir, wal.Options{SegmentBytes: 4 << 20})
+	log, err := q.opener.Open(q.cfg.Clock(), q.cfg.FS, q.cfg.Dir, wal.Options{SegmentBytes: 4 << 20, Mend: q.dropDoubtful})
 	if err != nil {
 		return fmt.Errorf("open the log of queued writes: %w", err)
 	}

@@ -141,6 +141,9 @@ func (w *WAL) setAside(found *findings) error {
 	original := w.dir
 	w.dir = copied
 	err := w.resume(found)
+	if err == nil && w.options.Mend != nil {
+		err = errors.Join(w.options.Mend(w), w.Sync())
+	}
 	if w.dir = original; err != nil {
 		return errors.Join(err, w.fs.RemoveAll(copied))
 	}

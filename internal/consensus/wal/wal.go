@@ -57,6 +57,9 @@ type Options struct {
 	// Salt keeps tenants from forging frames inside their entries, for recovery
 	// to find. Zero draws it at random; a fixed one makes the files repeatable.
 	Salt uint32
+	// Mend, if set, may change the logs that replace those with a sector that cannot be read. No crash leaves them in
+	// place without those changes, although only this Open will know of the sector.
+	Mend func(*WAL) error
 	// patient makes Open fail with [ErrUnreadable], rather than take a sector that cannot be read for damage.
 	patient bool
 }
