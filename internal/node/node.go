@@ -212,6 +212,7 @@ func (n *node) openHost() error {
 	if n.images, err = image.OpenStore(filepath.Join(n.Dir, "images"), image.Limits{ReserveBytes: diskspace.ImageReserveBytes}); err != nil {
 		return fmt.Errorf("open the image store: %w", err)
 	}
+	n.images.Calls = &n.diskCalls
 	if n.spool, err = exchange.NewSpool(exchange.SpoolConfig{
 		Dir: filepath.Join(n.Dir, "spool"), ReserveBytes: diskspace.SpoolReserveBytes, Owner: n.catalog.Owner,
 	}); err != nil {

@@ -11,3 +11,6 @@ It tells a peer that dials it so, in place of the first pong.
 **Cost.** Two atomic additions for a read or a write, and a lock for a sync. One file takes down all of its node's members. An older node takes the notice for a connection that has ended, as before.
 
 **Tests.** `TestAPrimaryWithOneFileThatHangsIsReplaced`, `TestAHangOfOneFileOrOnlyOfReadsIsNoticed`, `TestANodeThatHasWithdrawnSaysSo`.
+
+**Review.** An independent review hung the files of the primary's image, and no write was answered for the two minutes that it waited. The app could not start, and the primary checks its image before it gives way, which hung too.
+The reads of that check are now timed like the others: `TestAnImageFileThatHangsIsNoticed`. The failover then takes three times `limits.start_timeout` and half a minute more. Reading the code found no call that a tenant could make hang.

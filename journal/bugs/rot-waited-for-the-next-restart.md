@@ -11,3 +11,5 @@ A volume's scrub goes past the cache once in ten minutes, and in its first pass.
 **Cost.** Up to 16 MiB read each minute for a node's log. A state that is wholly cached is read from its disk once in ten minutes, at the scrub's usual pace.
 
 **Tests.** `TestRotThatNoOwnerReadsIsMended`, `TestAScrubFindsRotBehindTheCache`.
+
+**Review.** An independent review read the direct reads, and found nothing. Any error but `EIO` falls back to the cache, and they cover only blocks that are pinned and frames that are synced.

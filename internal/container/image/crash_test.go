@@ -2,19 +2,25 @@ package image
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/devcluster/loopdisk"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/disk/watchdog"
 )
 
 // tripwire is an empty reader that acts when it is reached.
@@ -101,5 +107,30 @@ func TestAnImageThatCannotBeReadForAMomentIsNotErased(t *testing.T) {
 	check(t, os.Rename(dir+"/sum", sum))
 	if store.Has(digest); store.Unpacked(digest) == nil {
 		t.Error("the image cannot be run any more")
+	}
+}
+
+// A primary checks its image before it lets another copy try an app that will not start. It would wait for that for ever.
+func TestAnImageFileThatHangsIsNoticed(t *testing.T) {
+	digest, pack := packOf(t, imageOf(t, v1.Config{}, tarOf(t, file("app", "hello"))))
+	dir := t.TempDir()
+	check(t, openStore(t, dir, Limits{}).Put(digest, bytes.NewReader(pack)))
+	store := openStore(t, dir, Limits{})
+	store.Calls = new(watchdog.Calls)
+	gate, err := unix.FanotifyInit(unix.FAN_CLASS_CONTENT|unix.FAN_CLOEXEC, unix.O_RDONLY)
+	check(t, err)
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	defer func() { _ = unix.Close(gate) }()
+	check(t, unix.FanotifyMark(gate, unix.FAN_MARK_ADD, unix.FAN_OPEN_PERM, unix.AT_FDCWD, filepath.Join(dir, strings.TrimPrefix(digest, "sha256:"), rootName, "app")))
+	checking.Go(func() { store.Doubt(digest) })
+
+	ctx, noticed := context.WithTimeout(t.Context(), 30*time.Second)
+	defer noticed()
+	watchdog.Run(ctx, watchdog.Config{
+		FS: crashdisk.New(1), Path: "probe", Calls: store.Calls, Timeout: 250 * time.Millisecond, OnChange: func(bool) { noticed() }, Logger: slog.New(slog.DiscardHandler),
+	})
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		t.Error("the disk does not count as hung")
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/disk/watchdog"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -35,6 +36,9 @@ const (
 // Store holds a node's images. It is safe for concurrent use, and work on one
 // image never waits for another.
 type Store struct {
+	// Calls, if it is set before the store is used, times the reads that check an image. An app that fails to start leads to those.
+	Calls *watchdog.Calls
+
 	dir    string
 	limits Limits
 
@@ -46,6 +50,7 @@ type Store struct {
 type slot struct {
 	sync.Mutex
 	digest, dir string
+	calls       *watchdog.Calls
 	verified    *Image // nil until the files have been read back by this process
 	// packless is set in its place if only the pack is damaged.
 	packless *Image
@@ -77,7 +82,7 @@ func (s *Store) slot(digest string) (*slot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.slots[digest] == nil {
-		s.slots[digest] = &slot{digest: digest, dir: filepath.Join(s.dir, hash.Hex)}
+		s.slots[digest] = &slot{digest: digest, dir: filepath.Join(s.dir, hash.Hex), calls: s.Calls}
 	}
 	s.slots[digest].users++
 	return s.slots[digest], nil
@@ -358,7 +363,7 @@ func (s *slot) replacePack(from string) error {
 }
 
 func writeSums(dir string, names ...string) error {
-	sums, err := checksums(dir, false, slices.Contains(names, sumName))
+	sums, err := checksums(nil, dir, false, slices.Contains(names, sumName))
 	for _, name := range names {
 		if err == nil {
 			err = os.WriteFile(filepath.Join(dir, name), sums[name], 0o600)
@@ -373,8 +378,9 @@ func (s *slot) intact() bool {
 }
 
 func (s *slot) matches(name string) (bool, error) {
+	end := s.calls.Begin()
 	want, err := os.ReadFile(filepath.Join(s.dir, name))
-	if err != nil {
+	if end(); err != nil {
 		return false, err
 	}
 	var direct bool
@@ -383,7 +389,7 @@ func (s *slot) matches(name string) (bool, error) {
 		direct, done = s.verified.Reading()
 		defer done()
 	}
-	got, err := checksums(s.dir, direct, name == sumName)
+	got, err := checksums(s.calls, s.dir, direct, name == sumName)
 	return err == nil && bytes.Equal(got[name], want), err
 }
 
@@ -394,7 +400,7 @@ func (s *slot) load() (err error) {
 
 // checksums cover the names, owners, modes and content of an image directory, and are given by the names of their files.
 // direct bypasses the page cache. Without withPack, only the one that leaves the pack out is of use.
-func checksums(dir string, direct, withPack bool) (map[string][]byte, error) {
+func checksums(calls *watchdog.Calls, dir string, direct, withPack bool) (map[string][]byte, error) {
 	whole, unpacked := xxh3.New(), xxh3.New()
 	var uncached disk.DirectReader
 	err := filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
@@ -414,15 +420,16 @@ func checksums(dir string, direct, withPack bool) (map[string][]byte, error) {
 			_, _ = io.WriteString(hash, target)
 			return err
 		case 0:
+			end := calls.Begin()
 			file, err := os.Open(path)
-			if err != nil {
+			if end(); err != nil {
 				return err
 			}
 			var content io.Reader = file
 			if direct {
 				content = io.NewSectionReader(uncached.Of(file), 0, info.Size())
 			}
-			_, err = io.Copy(hash, content)
+			_, err = io.Copy(hash, calls.Reader(content))
 			return errors.Join(err, file.Close())
 		}
 		return nil

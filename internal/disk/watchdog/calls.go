@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,27 @@ func (c *Calls) tick() (overdue bool) {
 	c.batches = append(c.batches, next)
 	c.brief.Store(next)
 	return overdue
+}
+
+// Begin counts a brief call that goes through no [disk.FS], until end is called. c may be nil.
+func (c *Calls) Begin() (end func()) {
+	if c == nil {
+		return func() {}
+	}
+	return c.beginBrief().end
+}
+
+// Reader returns a reader of a file, with its reads counted. c may be nil.
+func (c *Calls) Reader(file io.Reader) io.Reader { return watchedReader{file, c} }
+
+type watchedReader struct {
+	file  io.Reader
+	calls *Calls
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	defer r.calls.Begin()()
+	return r.file.Read(p)
 }
 
 // Watch returns fs, with its calls counted. Only RemoveAll is left out, which may have any amount to do.
