@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -15,8 +16,9 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/member"
 )
 
-// stallTimeout is how long a first deploy goes on without any progress towards full redundancy.
-const stallTimeout = time.Minute
+// stallTimeout is how long a first deploy goes on without any progress towards full redundancy. Unless it is a copy that has
+// stalled, it then has stallGrace more, to outlast the minute for which a node is passed over after a mishap. There may be no other.
+const stallTimeout, stallGrace = time.Minute, 30 * time.Second
 
 // Create founds a service's group on this node. It returns when the app is healthy and the group has full
 // redundancy. After an error the caller deletes the record, which erases the rest.
@@ -89,6 +91,9 @@ func (h *Host) awaitRedundant(ctx context.Context, m *member.Member, progress fu
 			if now := operator.CopyProgress(other, reports); other.Role == status.RoleCopying && stall.Advances(now) {
 				progress(now)
 			}
+		}
+		if stall.Over() && !slices.ContainsFunc(service.Members, func(o status.MemberStatus) bool { return o.Role == status.RoleCopying }) {
+			stall.Patience = stallTimeout + stallGrace
 		}
 		if stall.Over() {
 			if !serving {

@@ -396,3 +396,58 @@ func TestAServiceStaysWhereItIsWhileEveryDiskIsSlow(t *testing.T) {
 		}
 	})
 }
+
+// Some disks are full for the first 3 s of a deploy with a state to import, as a restore is. No other node could take their place.
+func TestAFirstDeployOutlastsDisksThatAreFullForAMoment(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		s := &strike{cluster: newCluster(t, 1, 3)}
+		for _, m := range s.machines[1:] {
+			m.disk.SetCapacity(m.disk.Used() + 100<<20)
+			time.AfterFunc(3500*time.Millisecond, func() { m.disk.SetCapacity(1 << 40) })
+		}
+		testkit.Check(t, s.create(""))
+	})
+}
+
+// The founder's disk fills before its app is ready, so it hands the service over.
+func TestAFirstDeploySucceedsThoughItsFounderHandsOver(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		s := &strike{cluster: newCluster(t, 1, 3)}
+		d := s.machines[0].disk
+		time.AfterFunc(10*time.Millisecond, func() { d.SetCapacity(d.Used() + 1) })
+		time.AfterFunc(3*time.Second, func() { d.SetCapacity(1 << 40) })
+		testkit.Check(t, s.create(""))
+	})
+}
+
+// The group takes a member back, and its other disk with the last writes is lost before the member has them again.
+func TestALogThatWasSetAsideStaysUntilItsMemberHasCaughtUp(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		a, b, w := c.machines[0], c.machines[1], c.machines[2]
+		c.create(specWith("never", ""))
+		c.awaitRedundantAt(a)
+		c.bookMany(a, "saved", 5)
+		c.powerOff(w)
+		c.isolate(w, true)
+		w.disk.SetFault(func(op crashdisk.Op, path string) error {
+			if op == crashdisk.Read && strings.HasSuffix(path, ".wal") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		c.boot(w)
+		time.Sleep(40 * time.Second)
+		keepUnreadable(w.disk)
+		joined := c.count("joined")
+		for c.isolate(w, false); c.count("joined") == joined; {
+			time.Sleep(100 * time.Microsecond)
+		}
+		c.powerOff(a)
+		c.powerOff(b)
+		time.Sleep(20 * time.Second)
+		if len(testkit.Must(wal.SetAside(w.disk, "log"))) == 0 {
+			t.Error("the only log with the last writes has been erased")
+		}
+	})
+}

@@ -203,6 +203,13 @@ func Saved(state []byte) (_ *Configuration, forked bool) {
 	return saved.configuration, saved.forked
 }
 
+// IsRestored reports whether a log, with that state and last index, has every committed entry that its node can have acknowledged before
+// it lost them. A log that has just been given anew has not. All of those came before the configuration that took the node back.
+func IsRestored(state []byte, last id.Index) bool {
+	var saved durable
+	return decode(state, &saved) == nil && saved.configuration != nil && !saved.lost && last >= saved.configuration.At.Index
+}
+
 // SavedConfiguration is [Saved] for a caller that wants only the configuration.
 func SavedConfiguration(state []byte) *Configuration {
 	r, _ := Saved(state)

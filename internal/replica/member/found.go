@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/layout"
@@ -103,7 +104,8 @@ func RestoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budget
 	return nil
 }
 
-// AwaitHealthy gives the app of a member that has just founded its group one chance to start.
+// AwaitHealthy gives the app of a member that has just founded its group one chance to start. If the member hands over
+// meanwhile, as it does when its disk fills, it is the new primary's app that counts.
 func (m *Member) AwaitHealthy(ctx context.Context) error {
 	defer m.Engage()()
 	for deadline := time.Now().Add(m.Spec().Limits.StartTimeout + startSlack); time.Now().Before(deadline); {
@@ -116,12 +118,23 @@ func (m *Member) AwaitHealthy(ctx context.Context) error {
 			} else if stats.Healthy {
 				return nil
 			}
+		} else if m.servesElsewhere(ctx) {
+			return nil
 		}
 		if !notify.Sleep(ctx, operator.ProgressPoll/10) {
 			return context.Cause(ctx)
 		}
 	}
 	return m.AppError(errors.New("the app could not be started"))
+}
+
+func (m *Member) servesElsewhere(ctx context.Context) bool {
+	n := m.node
+	if leader := m.Report().Group.Leader; leader == "" || leader == n.Self {
+		return false
+	}
+	reports, err := status.Collect(ctx, n.Peers, n.Catalog, n.Self, m.ID.Name)
+	return err == nil && reports.Record.ID == m.ID && reports.Reports[reports.Best].Serving
 }
 
 // AppError adds the last that the app printed to an error.

@@ -48,9 +48,13 @@ func (k *Logs) Get() (*wal.WAL, error) {
 	return k.current, nil
 }
 
-// isSound reports whether the node has a log of that name that has lost nothing, or that its group has given it anew.
+// isSound reports whether the node has a log of that name that has lost nothing, or that its group has given it anew, in full.
 func isSound(w *wal.WAL, name string) bool {
-	return slices.Contains(w.Names(), name) && w.Log(name).Damaged() == nil && w.Log(name).Last() > 0
+	if !slices.Contains(w.Names(), name) {
+		return false
+	}
+	log := w.Log(name)
+	return log.Damaged() == nil && log.Last() > 0 && group.IsRestored(log.State(), log.Last())
 }
 
 // furthest returns the log of that name that has most to give to a recovery, or nil if there is none. If the current
