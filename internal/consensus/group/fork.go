@@ -230,6 +230,7 @@ func (g *Group) advanceRestart() {
 		if g.listsRestart() {
 			next.Restarts = next.Restarts.With(lineage.Restart{Nonce: uint64(g.options.Boot), Term: g.term, FromIndex: from.Index, FromTerm: from.Term})
 		}
+		g.lead.restartAt = g.log.Last() + 1
 		g.proposeConfiguration(next)
 	}
 }

@@ -139,11 +139,12 @@ func (g *Group) canLead(m *Member) bool {
 }
 
 // readyToLead does not wait to hear that the last entries have arrived, if the
-// member is keeping up: the offer travels behind them.
+// member is keeping up: the offer travels behind them. But until it has
+// this leader's restart, it may be ignoring them: see sharesHistory.
 func (g *Group) readyToLead(m *Member) bool {
 	f, last := g.lead.followers[m.ID], g.log.Last()
 	return g.canLead(m) && (g.commit == last || g.needsOnlyAckOf(m)) &&
-		(f.match == last || f.replicating && f.sent == last && f.progress.caughtUp)
+		(f.match == last || f.replicating && f.sent == last && f.progress.caughtUp && f.match >= g.lead.restartAt)
 }
 
 // needsOnlyAckOf reports whether the only uncommitted entry is a change of voters, and needs

@@ -20,6 +20,7 @@ type leadership struct {
 	first       id.Index // of the term's first entry
 	inherited   bool     // all entries before first were known to be committed when it was elected
 	owesRestart bool     // see [Group.restarting]
+	restartAt   id.Index // of that entry, once it is proposed
 	followers   map[id.Member]*follower
 	lease       leaseState
 	transferee  id.Member // nonzero while a handover holds up proposals
