@@ -11,3 +11,6 @@
 **Cost.** An app that switches a link at each write, and keeps some other file open, has its live readers restarted as often.
 
 **Tests.** `TestAnOpenFileIsReplacedWithWhateverLeadsToIt`.
+
+**Review.** An independent review found three more routes: a directory that is held open behind a link, a link in a directory that is replaced, and a file that has also been seen under a second name. Each restarts the reader now, and a mapping already did:
+`TestWhatIsOpenIsReplacedByWhateverRouteItWasReached`. The kernel tells the mount nothing of a working directory or of a handle made with `O_PATH`.

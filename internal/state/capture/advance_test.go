@@ -139,6 +139,31 @@ func TestAnOpenFileIsReplacedWithWhateverLeadsToIt(t *testing.T) {
 	}
 }
 
+func TestWhatIsOpenIsReplacedByWhateverRouteItWasReached(t *testing.T) {
+	exchange := call{Op: "rename", Path: "new", To: "old", Flags: unix.RENAME_EXCHANGE}
+	for name, test := range map[string]struct {
+		reader  []call
+		primary call
+	}{
+		"a directory behind a link": {[]call{{Op: "open", Path: "current", Flags: unix.O_DIRECTORY}}, call{Op: "rename", Path: "next", To: "current"}},
+		"a link in a directory":     {[]call{create(0, "old/link")}, exchange},
+		"a file with a second name": {[]call{create(0, "old/twin"), {Op: "cat", Path: "twin"}}, exchange},
+		"a mapping":                 {[]call{create(0, "old/mapped"), {Op: "mmap", Len: 1}, {Op: "close"}}, exchange},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, f := startPair(t, call{Op: "mkdir", Path: "old", Mode: 0o755}, call{Op: "mkdir", Path: "new", Mode: 0o755},
+				call{Op: "put", Path: "f"}, call{Op: "symlink", Path: "old/link", To: "../f"}, call{Op: "put", Path: "old/mapped", Len: 1},
+				call{Op: "put", Path: "twin"}, call{Op: "link", Path: "twin", To: "old/twin"},
+				call{Op: "symlink", Path: "current", To: "old"}, call{Op: "symlink", Path: "next", To: "new"})
+			f.must(test.reader...)
+			p.must(test.primary)
+			if err := f.advance(); !errors.Is(err, ErrFileReplaced) {
+				t.Fatalf("got %v", err)
+			}
+		})
+	}
+}
+
 // runAuditor is a background job. It reads a file under a lock until it finds
 // "." or bytes that differ, and prints the first and the last.
 func runAuditor() error {

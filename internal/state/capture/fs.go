@@ -76,7 +76,7 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		view:          view,
 		opts:          opts,
-		nodes:         newNodeTable(opts.Locks),
+		nodes:         newNodeTable(opts),
 		keeper:        newKeeper(),
 		activity:      newSignal(),
 		warming:       newWarming(opts.Hot, opts.MaxHotBytes),

@@ -53,6 +53,7 @@ type handle struct {
 // nodeTable is what the kernel holds of a mount. It is safe for concurrent use.
 type nodeTable struct {
 	trackAll    bool   // files that are open only for reading matter too, for their locks
+	notesRoutes bool   // it is a live reader's
 	opened      signal // raised when a file is first tracked
 	pinOrphaned signal // raised when a pinned file loses its last name
 
@@ -62,14 +63,15 @@ type nodeTable struct {
 	lastHandle uint64
 	listed     int                     // the entries in all handles
 	tracked    map[volume.Inode]bool   // the files for the flusher; true if they can have dirty pages
-	followed   map[volume.Inode]string // the names of the symbolic links that a reader has followed, even if the kernel has forgotten them
+	followed   map[volume.Inode]string // the names of what has led a reader to files that may now be known by other paths, even if the kernel has forgotten it
 	changed    bool                    // tracked has, since takeTracked
 	doubts     doubts
 }
 
-func newNodeTable(trackAll bool) *nodeTable {
+func newNodeTable(opts Options) *nodeTable {
 	return &nodeTable{
-		trackAll:    trackAll,
+		trackAll:    opts.Locks,
+		notesRoutes: opts.Locks && opts.Follow,
 		opened:      newSignal(),
 		pinOrphaned: newSignal(),
 		nodes:       map[volume.Inode]*node{volume.RootInode: {name: "."}},
@@ -107,6 +109,9 @@ func (t *nodeTable) count(attr volume.Attr, dir volume.Inode, name string) (firs
 		t.nodes[attr.Inode] = n
 	}
 	if name != "" {
+		if t.notesRoutes && known && n.isFile && attr.Nlink > 1 && n.dir != dir {
+			t.noteRoute(n.dir) // It can still be opened there, with no further lookup.
+		}
 		n.dir, n.name, n.displaced = dir, name, false
 	}
 	n.lookups++
@@ -164,17 +169,29 @@ func (t *nodeTable) path(inode volume.Inode) string {
 }
 
 func (t *nodeTable) follow(link volume.Inode) {
-	t.withNode(link, func(n *node) { t.followed[link] = n.name })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.noteRoute(link)
+}
+
+// noteRoute adds a link or a directory to followed, with the directories above it. The caller holds mu.
+func (t *nodeTable) noteRoute(inode volume.Inode) {
+	// Renames can make a loop of the places where directories were last found.
+	for depth := 0; t.nodes[inode] != nil && depth < syscall.PathMax; depth++ {
+		t.followed[inode], inode = t.nodes[inode].name, t.nodes[inode].dir
+	}
 }
 
 // leadsToOpenFile returns the name of one of the inodes, if that is open, or is a directory above what is. Where a
-// symbolic link has led is not known, so one that the app has followed counts while any file is open.
+// symbolic link has led is not known, so one that the app has followed counts while anything is open. So does a directory
+// that holds such a link, or another name of a file.
 func (t *nodeTable) leadsToOpenFile(inodes map[volume.Inode]bool) (name string, found bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	onlyFiles := true
+	anyOpen := len(t.handles) > t.nodes[volume.RootInode].handles // The flusher has the root open.
 	for inode := range inodes {
-		if name, isLink := t.followed[inode]; isLink && len(t.tracked) > 0 {
+		if name, followed := t.followed[inode]; followed && anyOpen {
 			return name, true
 		}
 		delete(t.followed, inode)

@@ -170,7 +170,7 @@ func TestRoomThatCachedWritesWerePromisedCannotBeAllocated(t *testing.T) {
 }
 
 func TestAnAppCannotUseUpTheFlushersDescriptors(t *testing.T) {
-	nodes := newNodeTable(false)
+	nodes := newNodeTable(Options{})
 	var last uint64
 	for inode := volume.RootInode + 1; !nodes.crowded(); inode++ {
 		nodes.remember(volume.Attr{Inode: inode, Mode: syscall.S_IFREG}, volume.RootInode, "f")
@@ -203,7 +203,7 @@ func TestACutCoversFilesForWhichTheFlusherHasNoDescriptors(t *testing.T) {
 }
 
 func TestOpenDirectoriesCannotUseUpTheNodesMemory(t *testing.T) {
-	nodes, listing := newNodeTable(false), make([]volume.Entry, maxListed/4+1)
+	nodes, listing := newNodeTable(Options{}), make([]volume.Entry, maxListed/4+1)
 	var handles []uint64
 	for kept := true; kept; kept = nodes.keepListing(handles[len(handles)-1], listing) {
 		if handles = append(handles, nodes.open(volume.RootInode, false)); len(handles) > 5 {
