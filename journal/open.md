@@ -75,7 +75,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. Each address takes four fifths of what is left, so eight of them, one after
   another, leave 3 KiB of a holder's 1 GiB. Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
-- **With readers, long polls at ever new paths can still fill a reader and restart it,** once in five minutes from each public address and without limit from a private one ([more](bugs/one-clients-long-polls-kept-a-reader-restarting.md)). Other reads there then wait for about a second and go to the primary.
+- **With readers, long polls at ever new paths can still fill a reader and restart it,** once in five minutes from each public address and without limit from a private one ([more](bugs/one-clients-long-polls-kept-a-reader-restarting.md)). Other reads there then wait for about a second and go to the primary, or are refused: `TestABurstOfLongPollsLeavesAReaderRoomForOthers`.
 - Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Their overload is refused as `full`, which no gateway throttles, and that includes all reads from an unnamed load balancer.
   Streams that are opened by `POST` after long polls can still use up the app's descriptors, if they come from a private address, or from another than the polls.
 - **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second, and more if that client has many in progress.

@@ -7,7 +7,11 @@
 **Fix.** After eight, a gateway sends all of that client's reads to the primary for five minutes, where pollers queue apart. A reader counts too and then refuses the client, since a gateway does not hear of a poll whose client has hung up.
 
 **What remains.** The first burst still fills the reader, and may come again after five minutes or from another address. A private address is never counted, since it is likely to be a load balancer's.
+`TestABurstOfLongPollsLeavesAReaderRoomForOthers` is expected to fail. Counting strikes was the attempt, and it acts only after the harm. To try: let a reader's clients queue apart, as the primary's do.
 
 **Cost.** A client that fetches streams at many paths has its other reads answered by the primary for a while. So has a load balancer at a public address.
 
 **Tests.** `TestAClientThatPollsAtEverNewPathsIsKeptFromReaders`, `TestAClientWhosePollsKeepEndingReadersIsSentToThePrimary`.
+
+**Review.** An independent review found that the fix refused an honest client at a cut-off site. There its polls go to the reader for want of a primary, and after eight its `eventual` reads were refused too.
+A reader now neither counts nor refuses a read that has no primary to go to: `TestACutOffSiteStillAnswersTheOtherReadsOfAClientThatPolls`. So polls can still restart the reader of a cut-off site.

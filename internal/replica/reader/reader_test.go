@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/images"
 )
 
@@ -151,22 +153,64 @@ func TestAClientWhosePollsKeepEndingReadersIsSentToThePrimary(t *testing.T) {
 	t.Parallel()
 	g := newRig(t, imageOf(t, sqlApp), spec.ReadersLive, "JOURNAL=delete")
 	g.wantRead("/sleep?for=0s", 0, "")
-	read := func(client, uri string) error {
-		req := &exchange.Request{Method: http.MethodGet, URI: uri, Host: "test", MaxWait: patience, Header: http.Header{"X-Forwarded-For": {client}}}
-		exchange.TakesStream.Set(req.Header)
-		answer, err := g.Serve(t.Context(), req, 0)
-		answer.Close()
-		return err
-	}
 	var polls sync.WaitGroup
 	for range 8 {
-		polls.Go(func() { _ = read("192.0.2.66", "/sleep?for=1h") })
+		polls.Go(func() { _ = g.readAs("192.0.2.66", "/sleep?for=1h") })
 	}
 	polls.Wait()
-	eventually(t, "another client is served", func() bool { return read("192.0.2.1", "/sleep?for=0s") == nil })
-	if err := read("192.0.2.66", "/sleep?for=0s"); !exchange.IsEndless(err) {
+	eventually(t, "another client is served", func() bool { return g.readAs("192.0.2.1", "/sleep?for=0s") == nil })
+	if err := g.readAs("192.0.2.66", "/sleep?for=0s"); !exchange.IsEndless(err) {
 		t.Errorf("the client's next read gave %v", err)
 	}
+	if err := g.readAs("192.0.2.66", "/sleep?for=0s", exchange.SkipsReader); exchange.IsEndless(err) {
+		t.Errorf("with no primary to go to, it gave %v", err)
+	}
+}
+
+// A gateway sends a reader what should skip it only if there is no primary.
+func TestACutOffSiteStillAnswersTheOtherReadsOfAClientThatPolls(t *testing.T) {
+	t.Parallel()
+	g := newRig(t, imageOf(t, sqlApp), spec.ReadersLive, "JOURNAL=delete")
+	g.wantRead("/sleep?for=0s", 0, "")
+	var polls sync.WaitGroup
+	for range 8 {
+		polls.Go(func() { _ = g.readAs("192.0.2.66", "/sleep?for=1h", exchange.SkipsReader) })
+	}
+	polls.Wait()
+	eventually(t, "another client is served", func() bool { return g.readAs("192.0.2.1", "/sleep?for=0s") == nil })
+	if err := g.readAs("192.0.2.66", "/sleep?for=0s"); exchange.IsEndless(err) {
+		t.Errorf("the client's next read gave %v", err)
+	}
+}
+
+// A client's first polls are not foreseen, and nor are any from a private address.
+func TestABurstOfLongPollsLeavesAReaderRoomForOthers(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, `another client's read`) {
+		return
+	}
+	g := newRig(t, imageOf(t, sqlApp), spec.ReadersLive, "JOURNAL=delete")
+	g.wantRead("/sleep?for=0s", 0, "")
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	var ended atomic.Int32
+	for range maxRunning + 1 {
+		polls.Go(func() { _ = g.readAs("10.0.0.1", "/sleep?for=1h"); ended.Add(1) })
+	}
+	eventually(t, "the polls have arrived", func() bool { return g.gate.hasQueue() || ended.Load() > 0 })
+	if err := g.readAs("192.0.2.1", "/sleep?for=0s"); err != nil || g.Stats().Starts > 1 {
+		t.Errorf("another client's read gave %v, with %d starts", err, g.Stats().Starts)
+	}
+}
+
+func (g *rig) readAs(client, uri string, flags ...exchange.Flag) error {
+	req := &exchange.Request{Method: http.MethodGet, URI: uri, Host: "test", MaxWait: patience, Header: http.Header{"X-Forwarded-For": {client}}}
+	for _, flag := range append(flags, exchange.TakesStream) {
+		flag.Set(req.Header)
+	}
+	answer, err := g.Serve(context.Background(), req, 0)
+	answer.Close()
+	return err
 }
 
 func TestCrashedReaderIsReplaced(t *testing.T) {

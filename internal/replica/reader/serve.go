@@ -60,7 +60,9 @@ func (d *demand) add(version id.Version) {
 // [exchange.Overloaded]. Those must not go elsewhere, or the overload would spread.
 func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Version) (*exchange.Answer, error) {
 	arrived, client := time.Now(), req.Client()
-	if r.pollers.Out(client) && exchange.TakesStream.In(req.Header) {
+	// A read that was to skip readers comes here only for want of a primary.
+	hasPrimary := exchange.TakesStream.In(req.Header) && !exchange.SkipsReader.In(req.Header)
+	if hasPrimary && r.pollers.Out(client) {
 		return nil, r.refuseAnswer(errPoller)
 	}
 	rd, t, err := r.admit(ctx, req, atLeast)
@@ -68,7 +70,7 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 		return nil, err
 	}
 	answer, err := rd.in.app.DoAtCopy(req)
-	if errors.Is(err, app.ErrTimeout) && !exchange.IsPrivateClient(client) { // which is likely to be a load balancer
+	if hasPrimary && errors.Is(err, app.ErrTimeout) && !exchange.IsPrivateClient(client) { // which is likely to be a load balancer
 		r.pollers.Add(client)
 	}
 	r.gate.leave(t, err == nil)
