@@ -18,3 +18,6 @@ no write running, and no write lock held or taken, bars live readers from that v
 **Why that test cannot pass.** Take two apps. In one, a write changes some files and is whole. In the other, it changes the same bytes by the same calls and answers, and a thread that holds a mutex makes the other half 20 s later.
 For those 20 s the files, the locks, the port, `health` and the processes are the same, so a live reader is shown the cut in both or in neither. Only the second half tells them apart, and that bars live readers.
 "Neither" would mean no live readers for any app that writes without a lock, such as one that replaces a file by rename. It would not end the class either, since each half can be a transaction of SQLite's, with the same mutex around both.
+
+A second review agrees, on one condition: the proof is about what the mount, the port and `health` show. Putting each read to the primary too would tell the two apart, and that is `readers: none`.
+The test's own app writes with no lock, so barring all such apps would pass it. That is a choice, and the last sentence above is what shows that no rule closes the class.

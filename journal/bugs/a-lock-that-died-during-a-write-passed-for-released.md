@@ -15,3 +15,8 @@ So do all apps' on a kernel that cannot trace locks.
 
 **Tests.** `TestALockedJobThatDiesDuringAWriteIsNotShown`, `TestAReaderShowsNoHalfOfALockedJobThatDiesDuringAWrite`, `TestCutsTellALockThatWasReleasedFromOneThatDiedWithItsOwner`,
 `TestWithoutHealthALockThatWentWithItsProcessBarsLiveReaders`, `TestAProcessThatEndsAndHasChangedNothingAsksForNoCheck`.
+
+**Review.** An independent review found two ways in which an app with no `health` lost its live readers for nothing, and both are fixed. A process that ended within 50 ms of the app's being ready, such as a migration, had been seen by no cut
+when the dead were forgotten (`TestAProcessThatEndedAtTheLastMomentOfTheStartCostsNoLiveReaders`). Locks on more than 256 ranges made their owner unknown (`TestTheOwnerOfManyRangesIsStillKnown`).
+By reading, the same cost still falls on an app that takes some 600 write locks with no cut between them, or whose first thread has ended. A lock that a living parent takes and leaves to its child is not tied to that child.
+Quaystall with no `health` kept its readers through checkpoints, a move, a power loss, and sleep. So it did beside nodes of 5eba9b2: `TestMidUpgradeReadersFollowAPrimaryOfTheOtherProgram`.

@@ -137,6 +137,7 @@ func (*mount) Dir() string                 { return "" }
 func (*mount) Close() error                { return nil }
 
 func (*mount) LockOwners() (locks.Owners, bool) { return locks.Owners{}, false }
+func (*mount) LockOwnersSoFar() locks.Owners    { return locks.Owners{} }
 
 // process is one run of the app.
 type process struct {

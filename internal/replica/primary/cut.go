@@ -109,6 +109,8 @@ func (p *Primary) waitOutStall() error {
 
 // seal makes the next version of the volume. due says whether there is anything to propose.
 func (p *Primary) seal(noWrites bool) (s sealedCut, due bool, err error) {
+	p.owners.mu.Lock()
+	defer p.owners.mu.Unlock()
 	watch := p.watchCut(noWrites)
 	// A write that ended without a change would hide its version from readers until the next.
 	due = p.showable(watch) && p.cfg.Unquiet || p.barHasChanged()

@@ -241,3 +241,17 @@ func TestAProcessThatEndedDuringTheStartCostsNoLiveReaders(t *testing.T) {
 		})
 	}
 }
+
+// The app serves before any cut has taken in its migration.
+func TestAProcessThatEndedAtTheLastMomentOfTheStartCostsNoLiveReaders(t *testing.T) {
+	withLiveReaders(t, "", func(r *rig) {
+		r.failOver()
+		<-time.After(aMoment)
+		r.tookLock.Store(true)
+		r.ownerExited.Store(true)
+		r.changes.Add(1)
+		<-time.After(3 * slowStart)
+		r.changeDuringWrite("whole", false)
+		r.expectShown(toAll)
+	})
+}

@@ -9,6 +9,7 @@ import (
 // lockOwners follows the processes that take write locks, whatever they work for. One that has ended may have
 // left its work half done, with no lock to hide that. Others come and go all the time, and are not watched.
 type lockOwners struct {
+	// mu is held throughout a cut, so that no owner is on its way here from the mount while the dead are forgotten.
 	mu sync.Mutex
 	// recent have taken a lock since the last report in which none was held. A lock can be noted
 	// a moment before that report and used after it, so earlier has those of the stretch before.
@@ -19,10 +20,8 @@ type lockOwners struct {
 }
 
 // diedAtWork takes every cut, and says whether files have changed under a lock that may have gone with its process.
-// It waits for one that could be shown and has no lock held, since a lock may be held for longer than the process that took it lives.
+// It waits for one that could be shown and has no lock held, since a lock may be held for longer than the process that took it lives. The caller holds o.mu.
 func (o *lockOwners) diedAtWork(seen sighting, showable bool) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
 	if o.recent.Merge(seen.owners); !showable || seen.held {
 		return false
 	}
@@ -34,9 +33,15 @@ func (o *lockOwners) diedAtWork(seen sighting, showable bool) bool {
 }
 
 // forgetTheDead is for an app that has just started, and has no `health` by which to answer for them.
-func (o *lockOwners) forgetTheDead() {
+// Some may have been seen by no cut yet.
+func (p *Primary) forgetTheDead() {
+	if !p.hasLiveReaders() || p.cfg.Spec.Health != "" {
+		return
+	}
+	o := &p.owners
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.recent.Merge(p.cfg.Mount.LockOwnersSoFar())
 	o.earlier.Prune()
 	o.recent.Prune()
 	o.gone = false

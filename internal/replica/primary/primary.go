@@ -55,6 +55,7 @@ type Mount interface {
 	Locks() []byte
 	LocksDue() bool
 	LockOwners() (owners locks.Owners, held bool)
+	LockOwnersSoFar() locks.Owners
 	Changes() uint64
 	LastChanged() string
 }
@@ -186,10 +187,7 @@ func Start(cfg Config) (*Primary, error) {
 	p.work.inherit(cfg.Locks, cfg.Release)
 	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Spool.Holder, Limit: maxStreams(cfg.Spec)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
-	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, started: func() {
-		if cfg.Spec.Health == "" {
-			p.owners.forgetTheDead()
-		}
+	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, endStart: p.forgetTheDead, started: func() {
 		if p.update(p.pipeline.AppStarted); cfg.Unquiet || p.hasLiveReaders() {
 			p.wantCut(0) // Readers are not shown what an earlier primary or run left half done until a quiet cut follows it.
 		}

@@ -339,6 +339,11 @@ func (r *rig) LockOwners() (owners locks.Owners, held bool) {
 	return owners, r.locked.Load()
 }
 
+func (r *rig) LockOwnersSoFar() locks.Owners {
+	owners, _ := r.LockOwners()
+	return owners
+}
+
 func (r *rig) Locks() []byte {
 	if r.locked.Load() {
 		return locks.Report{Held: []locks.Lock{{Inode: 7, Write: true}}}.Encode()

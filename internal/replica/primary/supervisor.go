@@ -98,8 +98,8 @@ func (r *run) answersPromptly() bool {
 type supervisor struct {
 	launch func() (App, error)
 	report func(kind, message string)
-	// started is called as each run becomes healthy.
-	started func()
+	// As each run becomes healthy, endStart is called before any cut can know that, and started after.
+	endStart, started func()
 
 	// launching is held while a container comes or goes and during a cut, so
 	// that a cut never has to freeze a container that it does not know.
@@ -173,6 +173,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	if err := started.WaitHealthy(ctx); err != nil {
 		return err
 	}
+	s.endStart()
 	s.recovered.Store(current)
 	s.started()
 	s.setHealthy(current)

@@ -59,6 +59,15 @@ func (m *Mount) LockOwners() (owners locks.Owners, held bool) {
 	return owners, m.locks.report.WriteHeld()
 }
 
+// LockOwnersSoFar takes the same processes between cuts.
+func (m *Mount) LockOwnersSoFar() locks.Owners {
+	m.flushMu.Lock()
+	defer m.flushMu.Unlock()
+	m.noteTakenLocks()
+	owners, _ := m.LockOwners()
+	return owners
+}
+
 // Locks returns the encoded [locks.Report] of the cut being sealed, or nil
 // without [Options.Locks]. Call it inside seal, and only if the report will be
 // sent, because the next one starts where this one ends.

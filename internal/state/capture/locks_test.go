@@ -163,3 +163,25 @@ func TestAPrimaryCountsTruncationsAndChangesOfAttributes(t *testing.T) {
 		}
 	}
 }
+
+// Such as a store that locks each record.
+func TestTheOwnerOfManyRangesIsStillKnown(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.must(create(0, "f"))
+	for i := range int64(300) {
+		p.must(lock(unix.F_WRLCK, 2*i, 1))
+	}
+	var owners locks.Owners
+	check(t, p.Cut(t.Context(), p, func() error { owners, _ = p.LockOwners(); return nil }))
+	if owners.Empty() || owners.Prune() {
+		t.Errorf("their owner lives, and the cut leaves %+v", owners)
+	}
+}
+
+func TestLockOwnersCanBeTakenBeforeAnyCut(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.must(create(0, "f"), lock(unix.F_WRLCK, 0, 1), call{Op: "close"})
+	if p.LockOwnersSoFar().Empty() || !p.LockOwnersSoFar().Empty() {
+		t.Error("the owner must be given once")
+	}
+}

@@ -98,7 +98,7 @@ func openRing(tracepointID uint64, cpu int, filter string) (ring, error) {
 }
 
 // Taken returns the write locks granted since the last call, and to whom. A nil or closed
-// Watch, or one that may have missed some, returns [Everything].
+// Watch, or one that may have missed some, returns [Everything], and owners that are not all known.
 func (w *Watch) Taken() (taken History, by Owners) {
 	if w == nil || w.rings == nil {
 		return Everything(), Owners{unknown: true}
@@ -106,11 +106,11 @@ func (w *Watch) Taken() (taken History, by Owners) {
 	var record [maxRecordBytes]byte
 	for _, r := range w.rings {
 		head, tail := atomic.LoadUint64(&r.control.Data_head), atomic.LoadUint64(&r.control.Data_tail)
-		for at := tail; at < head && !taken.all; {
+		for at := tail; at < head && !by.unknown; {
 			wrapped := copy(record[:], r.data[at%ringBytes:])
 			copy(record[wrapped:], r.data)
 			if binary.NativeEndian.Uint32(record[:]) != unix.PERF_RECORD_SAMPLE {
-				taken = Everything()
+				by.unknown = true
 			}
 			taken.add(w.tracepoint.parse(record[sampleOffset:]))
 			by.Add(int(binary.NativeEndian.Uint32(record[pidOffset:])))
@@ -119,10 +119,12 @@ func (w *Watch) Taken() (taken History, by Owners) {
 		atomic.StoreUint64(&r.control.Data_tail, head)
 		// The kernel tells of a loss only with the next record, which may be too late.
 		if atomic.LoadUint64(&r.control.Data_head)-tail > ringBytes-maxRecordBytes {
-			taken = Everything()
+			by.unknown = true
 		}
 	}
-	by.unknown = by.unknown || taken.all
+	if by.unknown {
+		taken = Everything()
+	}
 	return taken, by
 }
 
