@@ -192,14 +192,16 @@ func TestABurstOfLongPollsLeavesAReaderRoomForOthers(t *testing.T) {
 	g := newRig(t, imageOf(t, sqlApp), spec.ReadersLive, "JOURNAL=delete")
 	g.wantRead("/sleep?for=0s", 0, "")
 	var polls sync.WaitGroup
-	defer polls.Wait()
 	var ended atomic.Int32
 	for range maxRunning + 1 {
 		polls.Go(func() { _ = g.readAs("10.0.0.1", "/sleep?for=1h"); ended.Add(1) })
 	}
 	eventually(t, "the polls have arrived", func() bool { return g.gate.hasQueue() || ended.Load() > 0 })
-	if err := g.readAs("192.0.2.1", "/sleep?for=0s"); err != nil || g.Stats().Starts > 1 {
-		t.Errorf("another client's read gave %v, with %d starts", err, g.Stats().Starts)
+	err := g.readAs("192.0.2.1", "/sleep?for=0s")
+	polls.Wait()
+	eventually(t, "the reader serves", func() bool { return g.readAs("192.0.2.1", "/sleep?for=0s") == nil })
+	if starts := g.Stats().Starts; err != nil || starts > 1 {
+		t.Errorf("another client's read gave %v, and the reader was started %d times", err, starts)
 	}
 }
 
