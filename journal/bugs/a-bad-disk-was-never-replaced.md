@@ -13,3 +13,4 @@ Taking a failed read for damage was rejected: a disk that is away for a moment w
 
 **Review.** An independent review made every disk slow, which moves nothing (`TestAServiceStaysWhereItIsWhileEveryDiskIsSlow`). It found that a sleeping service kept an unfit member, and forgot between wakings which nodes to avoid.
 Its leader now asks the members at each scrub, which is at most every 15 s, and remembers for its whole term (`TestTheUnfitMemberOfASleepingServiceIsReplaced`).
+Another review ran `TestAServiceOutlivesFaultsThatAreNeverMended` with no member ever unfit, and with no handover from a full disk. It failed both times.

@@ -9,3 +9,5 @@
 **Cost.** If no node can mount, the lead goes round every 15 s.
 
 **Tests.** `TestAMemberThatCannotMountItsCopyIsNoRedundancyAndGivesWayAgain`, `TestNoMoveGoesToACopyThatCouldNotRunTheApp`.
+
+**Review.** An independent review made every mount fail for four minutes, and moved to a node that could not mount. Each command ended, and the service was redundant afterwards.

@@ -9,3 +9,5 @@
 **Cost.** One change of configuration, in the old format.
 
 **Tests.** `TestAMemberWhoseNodeHasMovedIsFoundAtItsNewSite`, `TestMembersThatSwapSitesAreFoundAtTheirNewOnes`.
+
+**Review.** An independent review moved both copies to one new site, and one was replaced. By reading, a leader whose mirror of the catalog is stale may record a node's former site, until the mirror is fresh.

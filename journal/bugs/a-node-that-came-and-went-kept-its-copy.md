@@ -9,3 +9,6 @@
 **Cost.** A copy is made elsewhere, and the node is passed over for ten minutes.
 
 **Tests.** `TestAMemberThatComesAndGoesIsReplaced`.
+
+**Review.** An independent review made the primary's own link flap, and then every link alike. The service was redundant afterwards, and in the second case nothing had moved.
+Any move or change of copies that an operator asks for forgives every node, so one that still flaps can have a vote again until five more outages. Seed 5045 of `make soak-placement` loses a second voter in that time, which is more than its f, and fails.

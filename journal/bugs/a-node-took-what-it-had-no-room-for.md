@@ -9,3 +9,5 @@
 **Cost.** On such a disk, a tenant's copy of over 32 MiB goes only to a voter.
 
 **Tests.** `TestACopyThatIsPromisedRoomIsNotStoppedForItsTenantsShare`, `TestThePlannerHearsThatANodeHasNoRoomForItsService`, `TestANodeDeclinesMembersNearTheMemoryLimitOfItsControlGroup`.
+
+**Review.** An independent review only read this. Cached files do not count as used, and a group without a limit changes nothing, in either version of control groups.

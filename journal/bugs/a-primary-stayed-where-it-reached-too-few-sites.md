@@ -9,3 +9,6 @@
 **Cost.** A report lists those nodes. One of 5eba9b2 does not, so no such handover goes to it.
 
 **Tests.** `TestAPrimaryThatIsCutOffFromTheOnlyWitnessHandsOver`.
+
+**Review.** An independent review found that it [handed over to a full disk](a-primary-was-passed-to-and-from-a-full-disk.md), which handed back, once a minute.
+A pin to the site that is cut off still brings the primary back, after pauses that double.

@@ -4,8 +4,12 @@
 
 **Cause.** A primary whose disk is full hands over before it looks at its plan. The next one still had that plan, or was still being drained, and handed back.
 
-**Fix.** The full one first abandons a plan that names it, and hands over to no member that is leaving or unfit.
+**Fix.** A move to a copy whose disk would refuse writes is abandoned before any handover, and a drain waits for a better copy if the group needs a new one anyway.
+A primary that is full all the same first abandons a plan that names it, and hands over to no member that is unfit, or that is free to leave.
 
-**Cost.** Such a move costs two handovers before it fails. After such a drain, writes are refused until the new copy is ready to lead.
+**Cost.** If every copy that stays is that full, and they are f+1, a drain ends with writes refused.
 
-**Test.** `TestAPrimaryIsNotPassedToAndFromAFullDisk`.
+**Tests.** `TestAPrimaryIsNotPassedToAndFromAFullDisk`, `TestAPrimaryThatWorksIsNotHandedToAFullDisk`, `TestAFullPrimaryHandsOverToABackupThatHasYetToBeDrained`.
+
+**Review.** An independent review found that the first fix, which acted only once the full node led, left it refusing writes beside a draining copy with room: for good, if no other node could take a copy.
+It also found the same loop, once a minute, from a primary that reaches too few sites. A pin to a full disk, and every disk full alike, moved nothing to and fro.

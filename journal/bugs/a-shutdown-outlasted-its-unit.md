@@ -9,3 +9,5 @@
 **Cost.** A write that runs for over a minute of a shutdown is in doubt. A node that hangs as it stops is killed after eight minutes, and not two.
 
 **Tests.** `TestAShutdownGivesAnAppItsGraceThoughALongWriteGoesOn`, `TestAShutdownEndsBeforeItsUnitKillsIt`.
+
+**Review.** An independent review stopped a real node during a streamed write that outlasted the minute, with and without `stop_grace`. The node ended by itself after 63 s, the answer broke off visibly, and a retry got `in-doubt`.

@@ -245,3 +245,59 @@ func TestAPrimaryIsNotPassedToAndFromAFullDisk(t *testing.T) {
 		})
 	}
 }
+
+// The backup's disk is too full for it to take writes, and the witness has no room for a copy. The primary has room.
+func TestAPrimaryThatWorksIsNotHandedToAFullDisk(t *testing.T) {
+	for _, cause := range []string{"a move", "a drain", "a lost link"} {
+		t.Run(cause, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+				c.create(awakeSpec(""))
+				primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
+				backup.disk.SetCapacity(backup.disk.Used() + 200<<20)
+				witness.disk.SetCapacity(witness.disk.Used() + 140<<20)
+				time.Sleep(5 * time.Second)
+				switch cause {
+				case "a move":
+					if primary.operator.Change(t.Context(), serviceName, mover.Request{Verb: mover.MovePrimary, Site: backup.Site}, func(operator.Progress) {}) == nil {
+						t.Error("the move is said to have succeeded")
+					}
+				case "a drain":
+					c.registry.editNode(0, func(n *catalog.Node) { n.Draining = true })
+				case "a lost link":
+					c.sever(witness, primary, true)
+				}
+				time.Sleep(70 * time.Second)
+				if n := c.count("handover-started"); n > 0 {
+					t.Fatalf("there have been %d handovers", n)
+				}
+				c.book(primary, "afterwards")
+				if cause == "a drain" {
+					witness.disk.SetCapacity(100 << 30)
+					time.Sleep(70 * time.Second)
+					if s := c.awaitRedundantAt(witness); s.Primary.Node != witness.Name {
+						t.Errorf("once another node has room, the primary is at %v", s.Primary)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The backup cannot leave until another node has a copy, and none has room.
+func TestAFullPrimaryHandsOverToABackupThatHasYetToBeDrained(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c.create(awakeSpec(""))
+		primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
+		witness.disk.SetCapacity(witness.disk.Used() + 140<<20)
+		time.Sleep(5 * time.Second)
+		c.registry.editNode(1, func(n *catalog.Node) { n.Draining = true })
+		primary.disk.SetCapacity(primary.disk.Used() + 200<<20)
+		time.Sleep(70 * time.Second)
+		if n := c.count("handover-started"); n != 1 {
+			t.Fatalf("there have been %d handovers", n)
+		}
+		c.book(backup, "afterwards")
+	})
+}

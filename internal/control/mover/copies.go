@@ -37,7 +37,8 @@ func (g Group) UseTightDisks() {
 	}
 }
 
-func (g Group) staying(n Node) bool { return n.Full && !g.leaving(n) }
+func (g Group) staying(n Node) bool  { return n.Full && !g.leaving(n) }
+func (g Group) reliable(n Node) bool { return n.readyCopy() && !g.leaving(n) }
 
 // sites returns where the nodes that fit are. Copies are counted by site, as I7 counts them.
 func (g Group) sites(fits func(Node) bool) map[id.Site]bool {
@@ -72,11 +73,10 @@ func (g Group) roomForCopy() bool {
 
 // shed gives up the members and copies that are no longer needed.
 func (g Group) shed(wanted []Node) (Step, bool) {
-	reliable := func(n Node) bool { return n.readyCopy() && !g.leaving(n) }
 	for _, n := range g.Nodes {
 		reason := g.whyShed(n, wanted)
 		switch {
-		case reason == "" || n.Name == g.Primary || n.HasCopy && !g.sparable(n, reliable):
+		case reason == "" || n.Name == g.Primary || n.HasCopy && !g.sparable(n, g.reliable):
 		case g.failed(Remove, n) || g.failed(AddWitness, n):
 		case !n.Voter:
 			return Step{Action: Remove, Node: n, Reason: reason}, true

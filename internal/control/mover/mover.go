@@ -72,6 +72,8 @@ type Node struct {
 	Unfit string
 	// BarelyFits says that it could take one after all, with no room to grow. See [Group.UseTightDisks].
 	BarelyFits bool
+	// RefusesWrites marks a node whose disk is so full that a primary there would take none.
+	RefusesWrites bool
 
 	// The rest is its part in the group. Full marks a member that is meant to hold
 	// a copy, HasCopy one that does, and CaughtUp one that keeps up with the log.
@@ -194,10 +196,17 @@ func (g Group) Transferee() (Node, bool) {
 	self, _ := g.node(g.Primary)
 	transferee, _ := g.node(g.Plan.Primary)
 	if (g.Plan.Primary == "" || g.Plan.Primary == g.Primary) && (self.Draining || self.Name == g.Plan.Drop) {
-		transferee, _ = g.first(func(n Node) bool { return n.readyCopy() && !g.leaving(n) })
+		// A copy that would refuse writes is chosen only if the group needs no further copy, which might do better.
+		var found bool
+		if transferee, found = g.first(func(n Node) bool { return g.reliable(n) && !n.RefusesWrites }); !found && g.sparable(self, g.reliable) {
+			transferee, _ = g.first(g.reliable)
+		}
 	}
 	return transferee, transferee.Name != g.Primary && transferee.readyCopy() && !g.Undrainable && !g.heldOff()
 }
+
+// WouldHandBack reports whether n, if it were the primary, would hand over even to a copy that refuses writes.
+func (g Group) WouldHandBack(n Node) bool { return g.leaving(n) && g.sparable(n, g.reliable) }
 
 func (g Group) heldOff() bool { return g.DataAtRisk != "" && !g.Plan.Forced }
 
@@ -272,6 +281,8 @@ func (g Group) abandon([]Node) (Step, bool) {
 			step.Reason = fmt.Sprintf("%s has been unreachable for %v", name, ReplaceCopyAfter)
 		case n.NoRoom && !n.HasCopy:
 			step.Reason = fmt.Sprintf("the disk of %s has no room for a copy", name)
+		case n.RefusesWrites && name == g.Plan.Primary:
+			step.Reason = fmt.Sprintf("the disk of %s is too full for it to be the primary", name)
 		case g.Undrainable && name == g.Plan.Primary:
 			step.Reason = "the app's running writes never finished in time for a handover"
 		case g.heldOff() && name == g.Plan.Primary:

@@ -284,7 +284,7 @@ func (r *Reconciler) relocate(ctx context.Context) bool {
 func (r *Reconciler) leaveFullDisk() error {
 	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
 	defer cancel()
-	// The next primary must have no reason to hand straight back: neither a plan, nor that it is leaving.
+	// The next primary must have no reason to hand straight back: neither a plan, nor that it is free to leave.
 	g, hasSpace := r.survey(), map[id.Node]bool{}
 	if g.Plan.Primary == r.cfg.Self {
 		if err := r.commitPlan(ctx, mover.Plan{}); err == nil {
@@ -292,7 +292,9 @@ func (r *Reconciler) leaveFullDisk() error {
 		}
 	}
 	for _, n := range g.Nodes {
-		if n.Name != r.cfg.Self && n.Voter && n.Down == 0 && n.HasCopy && !n.Draining && n.Name != g.Plan.Drop {
+		// An older program hands back whenever it is leaving.
+		stays := !n.Draining && n.Name != g.Plan.Drop || n.Unfit == "" && !g.WouldHandBack(n) && r.cfg.Peers.Upgraded()
+		if n.Name != r.cfg.Self && n.Voter && n.Down == 0 && n.HasCopy && stays {
 			report := r.ask(ctx, n.Name)
 			hasSpace[n.Name] = report.FreeBytes >= 2*diskspace.WriteReserveBytes && !report.LacksImage && report.Unfit == ""
 		}
@@ -314,9 +316,9 @@ func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left boo
 	r.shortSince = time.Now()
 	reachesEnough := map[id.Node]bool{}
 	for _, other := range g.Nodes {
-		if other.Name != g.Primary && other.Voter && other.HasCopy && other.Down == 0 && !other.Draining {
+		if other.Name != g.Primary && other.Voter && other.HasCopy && other.Down == 0 && !other.Draining && other.Name != g.Plan.Drop {
 			report := r.ask(ctx, other.Name)
-			reachesEnough[other.Name] = !report.LacksImage &&
+			reachesEnough[other.Name] = !report.LacksImage && report.FreeBytes >= diskspace.WriteReserveBytes &&
 				g.HasSitesEnough(func(n mover.Node) bool { return n.Name == other.Name || slices.Contains(report.Alive, n.Name) })
 		}
 	}

@@ -151,6 +151,7 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		n.RTT, n.Unrecorded = f.Peers.RTT(n.Name), f.CatalogConnected && !recorded
 		if r := s.reports[n.Name]; r.answered && now.Sub(r.askedAt) < reportMemory {
 			n.NoRoom = !r.Group.HasCopy && r.RoomBytes < diskspace.ForCopy(f.StateBytes)
+			n.RefusesWrites = r.Running && r.FreeBytes < diskspace.WriteReserveBytes
 			n.BarelyFits = n.Voter && diskspace.BarelyFits(f.StateBytes, r.RoomBytes, r.LogBytes)
 		}
 	}
