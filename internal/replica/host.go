@@ -118,6 +118,7 @@ func (h *Host) keepTime(ctx context.Context) {
 		}
 		h.ShareHeap(members)
 		h.ShareDisk(members)
+		h.Flaps.Look(time.Now(), h.Catalog.Nodes(), h.Peers.Alive)
 		if err := h.Logs.Reclaim(); err != nil {
 			h.Logger.Warn("reclaiming the log's space", "error", err)
 		}

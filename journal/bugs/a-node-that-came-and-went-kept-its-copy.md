@@ -11,4 +11,5 @@
 **Tests.** `TestAMemberThatComesAndGoesIsReplaced`.
 
 **Review.** An independent review made the primary's own link flap, and then every link alike. The service was redundant afterwards, and in the second case nothing had moved.
-Any move or change of copies that an operator asks for forgives every node, so one that still flaps can have a vote again until five more outages. Seed 5045 of `make soak-placement` loses a second voter in that time, which is more than its f, and fails.
+In seeds 5045 and 6081 of `make soak-placement`, a new primary or an operator's request gave such a node its vote back, because it was near, and one more fault then stopped the service.
+Every node now counts these outages for itself, and such a node is the last choice until it has been steady for 30 s: `TestANodeThatComesAndGoesTakesNoVoteFromASoundOne`.

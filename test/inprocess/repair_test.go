@@ -301,3 +301,30 @@ func TestAFullPrimaryHandsOverToABackupThatHasYetToBeDrained(t *testing.T) {
 		c.book(backup, "afterwards")
 	})
 }
+
+// A new primary has not seen the witness's outages as a leader, and an operator's request forgives them.
+func TestANodeThatComesAndGoesTakesNoVoteFromASoundOne(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(1+max(from, to)/'d'*50) * time.Millisecond })
+		primary, flapping := c.machines[0], c.machines[2]
+		c.create(awakeSpec(""))
+		backup := c.machines[1]
+		if c.awaitRedundantAt(primary).Member(backup.Name).Role != status.RoleBackup {
+			backup, flapping = flapping, backup
+		}
+		for range 7 {
+			c.isolate(flapping, true)
+			time.Sleep(4 * time.Second)
+			c.isolate(flapping, false)
+			time.Sleep(4 * time.Second)
+		}
+		votes := func() bool { return c.awaitRedundantAt(primary).Member(flapping.Name).Voter }
+		if votes() {
+			t.Fatal("it has not been replaced")
+		}
+		c.change(primary, mover.MovePrimary, backup.Site)
+		if time.Sleep(5 * time.Second); votes() {
+			t.Error("it has its vote back")
+		}
+	})
+}

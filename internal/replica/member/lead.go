@@ -49,7 +49,7 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	l.Reconciler = reconcile.New(ctx, reconcile.Config{
 		Parts: parts, Service: m.ID, Site: n.Site, Leader: l.Leader, Catalog: n.Catalog, Peers: n.Peers,
 		Topology: n.topology.Topology, Demand: &m.demand, DownSince: r.downSince, AvoidUntil: r.avoidUntil, Outages: r.outages, Warm: l.successors.Ready,
-		Spec: m.Spec, PublishRelease: l.Rollout.Publish, Record: m.Record, Logger: m.logger,
+		Flapping: n.Flaps.Flapping, Spec: m.Spec, PublishRelease: l.Rollout.Publish, Record: m.Record, Logger: m.logger,
 	})
 	r.imported = false
 	l.running.Go(l.Run)

@@ -90,6 +90,7 @@ type Node struct {
 	Inquiries *inquiry.Service
 	SetAside  *setaside.Register
 	Shutdown  *leader.Shutdown
+	Flaps     reconcile.FlapWatch
 	// DiskIsSlow is for the node's owner to set. Its members are then replaced, where that is possible.
 	DiskIsSlow    atomic.Bool
 	retained      diskspace.RetainedCopies

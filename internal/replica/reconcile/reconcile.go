@@ -80,6 +80,8 @@ type Config struct {
 	// DownSince, AvoidUntil and Outages are the [Surveyor]'s.
 	DownSince, AvoidUntil map[id.Node]time.Time
 	Outages               map[id.Node]Outages
+	// Flapping is [FlapWatch.Flapping].
+	Flapping func() []id.Node
 	// Warm is [Facts.Warm].
 	Warm func(id.Node) bool
 
@@ -363,7 +365,7 @@ func (r *Reconciler) survey() mover.Group {
 	g := r.surveyor.Survey(time.Now(), Facts{
 		Self: r.cfg.Self, Spec: r.cfg.Spec(), Plan: r.cfg.Store.Plan(), StateBytes: r.stateBytes(), LogFilling: r.cfg.Space.Filling(),
 		Members: group.Members, Nodes: r.cfg.Catalog.Nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers, Warm: r.cfg.Warm,
-		Floor: group.Configuration.Floor.Index, CatalogConnected: r.cfg.Catalog.Connected(), Unfit: *r.unfit.Load(),
+		Floor: group.Configuration.Floor.Index, CatalogConnected: r.cfg.Catalog.Connected(), Unfit: *r.unfit.Load(), Flapping: r.cfg.Flapping(),
 	})
 	g.Undrainable, g.DataAtRisk = r.undrained >= len(leader.DrainTimeouts), r.cfg.Leader.OutsideState().String()
 	return g

@@ -1,8 +1,10 @@
 package reconcile
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
@@ -25,6 +27,8 @@ const (
 	avoidFor = time.Minute
 	// avoidUnfitFor replaces that for one whose member was unfit, which took longer to find out.
 	avoidUnfitFor = 10 * time.Minute
+	// flappingRTT makes a node that comes and goes the last choice, so that it takes no vote merely because it is near.
+	flappingRTT = time.Minute
 	// A member is unfit after maxCrashes, each within steadyAfter of the last, or as many outages. Its own count does not outlast its process.
 	maxCrashes, steadyAfter = 5, 30 * time.Second
 )
@@ -39,6 +43,8 @@ type Facts struct {
 	Members    []driver.MemberStatus
 	// Unfit has what each member last gave as its [status.Report.Unfit].
 	Unfit map[id.Node]string
+	// Flapping lists the nodes that keep becoming unreachable, members or not.
+	Flapping []id.Node
 	// Floor is the entry up to which logs may be truncated.
 	Floor id.Index
 	// CatalogConnected says that it is worth waiting for the catalog to record a voter.
@@ -131,6 +137,27 @@ func (s *Surveyor) comesAndGoes(now time.Time, node id.Node, alive bool) bool {
 	return o.count >= maxCrashes
 }
 
+// FlapWatch finds the nodes that keep becoming unreachable from this one, whether or not it leads anything.
+// The zero FlapWatch is ready to use.
+type FlapWatch struct {
+	surveyor Surveyor
+	flapping atomic.Pointer[[]id.Node]
+}
+
+// Look must be called about once a second, by one goroutine.
+func (w *FlapWatch) Look(now time.Time, nodes []catalog.Node, alive func(id.Node) bool) {
+	var flapping []id.Node
+	for _, n := range nodes {
+		if w.surveyor.comesAndGoes(now, n.Name, alive(n.Name)) {
+			flapping = append(flapping, n.Name)
+		}
+	}
+	w.flapping.Store(&flapping)
+}
+
+// Flapping is [Facts.Flapping]. It is safe for concurrent use.
+func (w *FlapWatch) Flapping() []id.Node { return *cmp.Or(w.flapping.Load(), new([]id.Node)) }
+
 type datedReport struct {
 	status.Report
 	askedAt  time.Time
@@ -162,6 +189,11 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 	s.markUnfit(now, f, g.Nodes)
 	s.describeTransferee(now, &g, f.Warm)
 	g.LevelSites()
+	for i := range g.Nodes {
+		if n := &g.Nodes[i]; !n.Voter && slices.Contains(f.Flapping, n.Name) {
+			n.RTT, n.TransfereeRTT = n.RTT+flappingRTT, n.TransfereeRTT+flappingRTT
+		}
+	}
 	g.UseTightDisks()
 	return g
 }
