@@ -37,7 +37,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours, and every machine that had read their clocks has restarted too.
   [No clock then says how long it has waited](bugs/a-fresh-queued-write-expired-with-its-gateway.md), so it is listed and not run: `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
-  One that has waited through two recoveries, or a choice between two histories, needs such a clock however fresh its date, and lasts only for its lifetime ([why](bugs/a-recovery-made-queued-writes-expire.md)).
+  One that has waited through `recover --from`, or a recovery that failed half way, needs such a clock however fresh its date, and lasts only for its lifetime: `TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt`.
+  [The cure that was tried ran a write twice](bugs/a-recovery-made-queued-writes-expire.md).
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
   It does not record which keys it forgets either. Upgraded gateways [queue nothing while there is such a node](bugs/a-write-was-queued-beside-a-node-that-forgets-unrecorded.md), but those of 5eba9b2 do.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second

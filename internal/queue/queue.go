@@ -83,8 +83,8 @@ type Service struct {
 	ShowsDeleted func(id.Service) bool
 	// RecoveredFrom lists the incarnations whose history this one goes on with.
 	RecoveredFrom []id.Incarnation
-	// RecoveredAge is at most the age that the ledger had when this incarnation took over from the last of those.
-	RecoveredAge time.Duration
+	// RecoveredAges has at most the age that the ledger had when each of those, or this one, took over.
+	RecoveredAges map[id.Incarnation]time.Duration
 	// Contested is set while an operator has yet to choose among services of this name.
 	Contested bool
 	Spec      *spec.Spec
@@ -98,10 +98,11 @@ func (s Service) continues(old id.Service) bool {
 
 // leastAgeSince returns an age below which no recovery has taken the ledger of an incarnation that the service continues.
 func (s Service) leastAgeSince(old id.Service) time.Duration {
-	if s.RecoveredFrom[len(s.RecoveredFrom)-1] != old.Incarnation {
-		return 0
+	least := s.RecoveredAges[s.ID.Incarnation]
+	for _, between := range s.RecoveredFrom[slices.Index(s.RecoveredFrom, old.Incarnation)+1:] {
+		least = min(least, s.RecoveredAges[between])
 	}
-	return s.RecoveredAge
+	return least
 }
 
 func (s Service) owner(name string) fair.Holder {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -497,7 +498,9 @@ func TestAnotherIncarnationListsWritesAndADeletionErasesThem(t *testing.T) {
 func (c *cluster) recoverTo(age time.Duration) {
 	c.change(func() {
 		c.service.RecoveredFrom = append(c.service.RecoveredFrom, c.service.ID.Incarnation)
-		c.service.RecoveredAge = age
+		ages := map[id.Incarnation]time.Duration{c.service.ID.Incarnation + 1: age}
+		maps.Copy(ages, c.service.RecoveredAges)
+		c.service.RecoveredAges = ages
 		c.service.ID.Incarnation, c.service.LedgerAge, c.began = c.service.ID.Incarnation+1, 0, time.Now().Add(-age)
 	})
 }
@@ -538,6 +541,58 @@ func TestAWriteOutlivesARecoveryThoughNoClockCanDateIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWriteOutlivesTwoRecoveriesThoughNoClockCanDateIt(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(10 * time.Minute)
+		c.publishAge()
+		c.expect(202, "a", "one", "x")
+		c.restartMachines("a", "b")
+		c.recoverTo(9*time.Minute + 30*time.Second)
+		c.recoverTo(9 * time.Minute)
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+// chooseHistory is a recovery that goes on with one of two histories, and so tells of no age.
+func (c *cluster) chooseHistory() {
+	c.recoverTo(time.Since(c.began))
+	c.change(func() { c.service.RecoveredAges = nil })
+}
+
+func TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt(t *testing.T) {
+	if testkit.KnownBug(t, "ran 0 times") {
+		return
+	}
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(10 * time.Minute)
+		c.publishAge()
+		c.expect(202, "a", "one", "x")
+		c.restartMachines("a", "b")
+		c.chooseHistory()
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+// The write was dated in one history. It ran in another, whose ledger was younger, and which has forgotten it.
+func TestAChoiceOfHistoryRunsNoWriteTwice(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(10 * time.Minute)
+		c.publishAge()
+		c.expect(202, "a", "one", "x")
+		c.crash("b")
+		c.change(func() { c.service.LedgerAge, c.began = 0, time.Now() })
+		c.heal()
+		c.destroy("a")
+		time.Sleep(10 * time.Minute)
+		c.chooseHistory()
+		c.start("b")
+		c.settle()
+		c.expectRuns("one", 1)
+	})
 }
 
 // The first recovery took the ledger back, and the second began where that one had got to.

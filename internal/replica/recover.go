@@ -94,7 +94,6 @@ func (h *Host) surveyForOldNode(ctx context.Context, service id.Service) (oldRem
 // refound carries out a recovery, in which the service goes on as a new incarnation.
 func (h *Host) refound(ctx context.Context, plan operator.Recovery) (nothing, error) {
 	m, err := h.found(plan.Service.Name, func() (*member.Member, error) {
-		before, _ := h.Catalog.Service(plan.Service.Name)
 		record, err := h.Catalog.Reincarnate(ctx, plan.Service, h.Self)
 		if err != nil {
 			return nil, err
@@ -108,7 +107,8 @@ func (h *Host) refound(ctx context.Context, plan operator.Recovery) (nothing, er
 		}
 		m := member.New(h.Node, record)
 		err = m.Salvage(plan, logs, func(leg operator.Leg, visit func(driver.Entry) error) error { return h.readLeg(ctx, leg, visit) })
-		if err == nil && record.Spec.QueueLifetime() > 0 && !before.Voting.Forked { // One history's ages say nothing of the other's.
+		// A copy may have been chosen among two histories, of which the catalog need not know. One's ages say nothing of the other's.
+		if err == nil && record.Spec.QueueLifetime() > 0 && !plan.Chosen {
 			h.publishRecoveredAge(ctx, m)
 		}
 		return m, err

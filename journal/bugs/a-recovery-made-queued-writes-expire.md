@@ -16,4 +16,10 @@ Writes still expire at a recovery until every node is upgraded, since an older h
 **Review.** An independent review read the ways in which a write could now run twice or in another service, and found none. It did find that a write still expired if no clock could date it: when its holders' machines had restarted,
 or the operator took longer than its lifetime, in any service old enough to have forgotten a key. So the founder now puts the salvaged ledger's age in the catalog, and a write keeps its own age up to that
 (`TestAWriteOutlivesARecoveryThoughNoClockCanDateIt`, `TestTwoRecoveriesRunNoWriteTwice`, `TestARecoveryTellsTheAgeFromWhichItsLedgerGoesOn`).
-It still needs a clock after a second recovery, after a choice between two histories, and if the catalog did not take that age.
+
+A second review found that the age was also told after a choice between two histories that only their members knew of, so that a write could run twice. No recovery with `--from` now tells one (`TestARecoveryFromAChosenCopyTellsOfNoAge`).
+The catalog also keeps the ages of earlier recoveries, and a write goes by the least since it was accepted (`TestAWriteOutlivesTwoRecoveriesThoughNoClockCanDateIt`).
+
+**What remains.** A write still needs a clock after a recovery with `--from`, or one that failed before the catalog had taken its age. Without one it is listed as expired (`TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt`).
+We tried telling the chosen ledger's age there too. That passed this test, and ran a write twice in `TestAChoiceOfHistoryRunsNoWriteTwice`. The holder and the chosen ledger are alike in both: the write may have been dated in one history,
+and have run in the other at any age since they parted. Nothing records that age, and nobody knows at the time that they are parting.

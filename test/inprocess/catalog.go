@@ -116,7 +116,7 @@ func (m mirror) PublishLedgerAge(_ context.Context, _ id.Service, age time.Durat
 
 func (m mirror) PublishRecoveredAge(_ context.Context, _ id.Service, age time.Duration) error {
 	return m.write(func(s *catalog.Service) bool {
-		s.RecoveredAge, s.LedgerAge = age, age
+		s.RecoveredAges, s.LedgerAge = map[id.Incarnation]time.Duration{s.ID.Incarnation: age}, age
 		return true
 	})
 }

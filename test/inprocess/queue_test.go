@@ -53,8 +53,27 @@ func TestARecoveryTellsTheAgeFromWhichItsLedgerGoesOn(t *testing.T) {
 		most := time.Since(began) + 10*time.Second
 		time.Sleep(20 * time.Second)
 		testkit.Check(t, c.recoverNow(backup))
-		if record, _ := c.registry.Service(serviceName); record.RecoveredAge < 5*time.Second || record.RecoveredAge > most {
-			t.Errorf("the catalog has the age %v", record.RecoveredAge)
+		record, _ := c.registry.Service(serviceName)
+		if age := record.RecoveredAges[record.ID.Incarnation]; age < 5*time.Second || age > most {
+			t.Errorf("the catalog has the age %v", age)
+		}
+	})
+}
+
+// The members may know of two histories though the catalog does not. One history's ages say nothing of the other's.
+func TestARecoveryFromAChosenCopyTellsOfNoAge(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(specWith("never", "writes: [{match: POST /events, consistency: eventual, queue: always}]\n"))
+		backup := c.machines[1]
+		c.bookMany(backup, "saved", 1)
+		c.powerOff(c.machines[0])
+		c.powerOff(c.machines[2])
+		time.Sleep(20 * time.Second)
+		plan := testkit.Must(backup.operator.PlanRecoveryFrom(t.Context(), serviceName, backup.Name))
+		testkit.Check(t, backup.operator.Recover(t.Context(), serviceName, plan))
+		if record, _ := c.registry.Service(serviceName); len(record.RecoveredAges) > 0 {
+			t.Errorf("the catalog has the ages %v", record.RecoveredAges)
 		}
 	})
 }

@@ -141,10 +141,16 @@ func (c *Catalog) PublishLedgerAge(ctx context.Context, service id.Service, age 
 	return err
 }
 
-// PublishRecoveredAge sets a service's RecoveredAge. It is for the founder, before the incarnation has taken any write.
+// PublishRecoveredAge adds to a service's RecoveredAges. It is for the founder, before the incarnation has taken any write.
 func (c *Catalog) PublishRecoveredAge(ctx context.Context, service id.Service, age time.Duration) error {
 	_, err := c.updateLive(ctx, service, func(s *Service) error {
-		s.RecoveredAge, s.LedgerAge = age, age
+		ages := map[id.Incarnation]time.Duration{service.Incarnation: age}
+		for _, ancestor := range s.RecoveredFrom() {
+			if then, ok := s.RecoveredAges[ancestor]; ok {
+				ages[ancestor] = then
+			}
+		}
+		s.RecoveredAges, s.LedgerAge = ages, age
 		return nil
 	})
 	return err
@@ -200,7 +206,7 @@ func (s *Service) refound(founder id.Node) {
 		s.Ancestors = append(slices.Clone(kept), s.ID.Incarnation)
 	}
 	s.ID.Incarnation = nextIncarnation(slices.Max(append([]id.Incarnation{s.ID.Incarnation}, s.Displaced...)))
-	s.Revision, s.LedgerAge, s.RecoveredAge, s.Abandoned = 0, 0, 0, false
+	s.Revision, s.LedgerAge, s.Abandoned = 0, 0, false
 	s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, Voting{}
 }
 

@@ -85,8 +85,8 @@ type Service struct {
 	Voting Voting `json:"voting,omitzero"`
 	// LedgerAge is one that this incarnation's ledger has committed, for dating queued writes. It is kept up only if a route has a queue.
 	LedgerAge time.Duration `json:"ledger_age_ns,omitempty"`
-	// RecoveredAge is the age of the ledger from which a recovery founded this incarnation, or zero if that is not known.
-	RecoveredAge time.Duration `json:"recovered_age_ns,omitempty"`
+	// RecoveredAges has the age of the ledger from which a recovery founded this incarnation, and each of its ancestors, if that is known.
+	RecoveredAges map[id.Incarnation]time.Duration `json:"recovered_ages_ns,omitempty"`
 	// Router is compiled from Spec by the mirror. It is nil in a tombstone.
 	Router *spec.Router `json:"-"`
 }
