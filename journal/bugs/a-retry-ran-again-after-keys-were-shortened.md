@@ -11,3 +11,5 @@ The table is kept for a queued write's lifetime beyond that, and a retry that co
 A primary of 5eba9b2 neither keeps it nor goes by it.
 
 **Tests.** `TestARetryThatWaitsWhileKeysAreShortenedDoesNotRunAgain`, and `TestAForgottenKeyIsNeverCovered`, whose deploys now change the keys too.
+
+**Review.** An independent review read how 5eba9b2 and ee1446f use that field, which is only in tables of gateways' keys, and read failovers between a table's closing and the next cut. It found no way to run a write twice.

@@ -13,4 +13,8 @@ A long poll or a streamed answer keeps its share until it ends, so a client that
 No limit on polls, a tight bound on the ledger, and room for every answer cannot all be had. The bound gave way: while a write is set aside or has run for 2 s, any ledger has room for 1 GiB of answers,
 as the default one has when it is nearly full. That is 963 writes by default. A small ledger can so go up to 1 GiB over its budget until those answers expire, if they really are that large. The disk's own guards still apply.
 
+A second review found that this let a tenant, or strangers at its service, pass its terms, and that a backup of that time could then not be restored (`TestLongWritesCannotTakeALedgerPastTwiceItsDisk`).
+Writes that waited at the gate also went on past that gigabyte. The room now shrinks as the ledger fills, and ends where the ledger would be twice `resources.disk` or its budget, whichever is more.
+So a service with a disk of 16 MiB has room for 30 long polls on write routes, and needs a larger disk or a lower `limits.saved_answer` for more.
+
 **Tests.** `TestEveryWriteThatWasAdmittedHasRoomForItsAnswer`, `TestWritesThatArriveTogetherAreRefusedOrCanBeReplayed`, `TestAStrangersLongWritesLeaveOthersRoomForTheirAnswers`.

@@ -85,8 +85,13 @@ func (l *Ledger) RoomForAnswers() int64 {
 // maxOverrunBytes is an eighth of the default budget.
 const maxOverrunBytes = 1 << 30
 
-// RoomBesideLongWrites is [Ledger.RoomForAnswers] for a default budget that is nearly used up. Long polls
-// would take all of a small one's room, though their answers are seldom large.
-func (l *Ledger) RoomBesideLongWrites() int64 {
-	return maxOverrunBytes / (l.options.AnswerBytes + exchange.MaxHeadBytes)
+// RoomBesideLongWrites returns how many more writes than [Ledger.RoomForAnswers] may run if some are long. Long polls would take
+// all of a small budget's room, though their answers are seldom large. If the service's disk has a quota, the ledger
+// stays within twice that or its budget, which is what a tenant may restore.
+func (l *Ledger) RoomBesideLongWrites(quotaBytes int64) int64 {
+	budget, overrun := l.options.BudgetBytes, int64(maxOverrunBytes)
+	if quotaBytes > 0 {
+		overrun = min(overrun, budget+2*min(max(quotaBytes-budget, 0), overrun))
+	}
+	return max(overrun-budget/8, 0) / (l.options.AnswerBytes + exchange.MaxHeadBytes)
 }

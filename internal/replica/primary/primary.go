@@ -178,7 +178,7 @@ func Start(cfg Config) (*Primary, error) {
 		cfg: cfg, ledger: keys, started: time.Now(),
 		pipeline: pipeline.New(pipeline.Config{
 			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.ReaderKind() != spec.ReadersNone,
-			LongRoom: keys.RoomBesideLongWrites(),
+			LongRoom: keys.RoomBesideLongWrites(cfg.Spec.Resources.DiskBytes),
 		}),
 		taskDue: make(chan struct{}, 1), long: map[*attempt]chan struct{}{},
 		lookUps: make(chan struct{}, max(2, maxLookUpBytes/max(cfg.Spec.Limits.SavedAnswerBytes, 1))),

@@ -60,7 +60,8 @@ type rig struct {
 	files     int
 	suspects  Suspects
 	// limits, if set, changes those of the next primary.
-	limits func(*spec.Limits)
+	limits    func(*spec.Limits)
+	diskBytes int64
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
 
@@ -114,6 +115,7 @@ func (r *rig) failOver() {
 	s.Health = r.health
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
 	s.Limits.SavedAnswerBytes, s.Resources.Files = largeAnswerBytes-1, r.files
+	s.Resources.DiskBytes = r.diskBytes
 	if r.limits != nil {
 		r.limits(&s.Limits)
 	}

@@ -279,3 +279,24 @@ func TestLongPollsDoNotKeepWritesFromASmallLedger(t *testing.T) {
 		})
 	}
 }
+
+// A tenant's terms allow its ledger twice its disk, and a backup that has more cannot be restored.
+func TestLongWritesCannotTakeALedgerPastTwiceItsDisk(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.diskBytes = 2 << 20
+		r.limits = func(l *spec.Limits) { l.LedgerBytes, l.SavedAnswerBytes = r.diskBytes, 256<<10 }
+		r.failOver()
+		var calls []*call
+		for i := range 50 {
+			calls = append(calls, r.post(fmt.Sprint(i), "/huge"))
+		}
+		time.Sleep(5 * time.Second)
+		close(r.finishSlow)
+		for _, c := range calls {
+			c.outcome()
+		}
+		if used := r.primary.Stats().LedgerBytes; used <= r.diskBytes || used > 2*r.diskBytes {
+			r.t.Errorf("the ledger has %d bytes", used)
+		}
+	})
+}

@@ -13,7 +13,7 @@ const longAfter = 2 * pollAfter
 type gate struct {
 	// answerRoom is how many more answers the ledger is sure to have room for.
 	answerRoom int64
-	// longRoom is the least that counts for that while a write is long. It may be waiting for one that the gate would hold back.
+	// longRoom is added to that while a write is long. It may be waiting for one that the gate would hold back.
 	longRoom int64
 	// unwritten counts the writes that have finished, and whose results no task has taken.
 	unwritten int
@@ -24,16 +24,16 @@ type gate struct {
 }
 
 // SetAnswerRoom says how many more answers of the largest size the ledger can save, given the records of all tasks so far.
-// No more writes than that are in the app at once, but one always may be, and [Config.LongRoom] beside a long one.
+// No more writes than that are in the app at once, but one always may be, and [Config.LongRoom] more beside a long one.
 func (p *Pipeline) SetAnswerRoom(now time.Duration, answers int64) {
 	if p.answerRoom = answers; p.phase == open {
 		p.Tick(now)
 	}
 }
 
-// spareAnswers returns what is left of that room, or of the least, once each write that has been admitted has its share.
-func (p *Pipeline) spareAnswers(least int64) int64 {
-	return max(p.answerRoom, least, 1) - int64(len(p.writing)+p.asideWrites+p.unwritten)
+// spareAnswers returns what is left of that room and an extra, once each write that has been admitted has its share.
+func (p *Pipeline) spareAnswers(extra int64) int64 {
+	return max(p.answerRoom+extra, 1) - int64(len(p.writing)+p.asideWrites+p.unwritten)
 }
 
 // roomAt returns when there is room for one more write's answer.

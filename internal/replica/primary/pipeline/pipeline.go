@@ -124,7 +124,7 @@ const (
 
 // Config describes a primary as it starts.
 type Config struct {
-	// LongRoom is how many writes may be in the app while one of them is long, however small the ledger.
+	// LongRoom is how many more writes than the ledger has room for may be in the app while one of them is long.
 	LongRoom  int64
 	Committed id.Version
 	// RequestTimeout is how long the app may take over a request.
@@ -161,7 +161,7 @@ func New(cfg Config) *Pipeline {
 	return &Pipeline{
 		writes: newLane(), reads: newLane(), writesApart: newLane(), readsApart: newLane(), writesAlone: newLane(),
 		claims: map[string][]*Attempt{}, places: map[string]time.Duration{},
-		gate:    gate{answerRoom: math.MaxInt64, longRoom: cfg.LongRoom},
+		gate:    gate{answerRoom: math.MaxInt32, longRoom: cfg.LongRoom},
 		cutter:  cutter{next: &cut{}, dueAt: Never, shutAt: -cutInterval, hasReaders: cfg.HasReaders},
 		polls:   polls{pollPaths: map[string]*pollPath{}, pollCheckAt: Never},
 		clients: clients{pollers: map[string]*poller{}, hangs: map[string]hang{}},
