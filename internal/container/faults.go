@@ -101,6 +101,15 @@ var signalTracepoint = sync.OnceValues(func() (uint64, error) {
 	return tracepoint, err
 })
 
+// CheckFaults reports why this machine's kernel cannot count the crashes of apps' processes.
+func CheckFaults() error {
+	event, err := openFaultEvent(os.Getpid())
+	if err != nil {
+		return err
+	}
+	return event.Close()
+}
+
 // readTraceFile uses a mount that is attached nowhere, since the machine need not have one.
 func readTraceFile(name string) (string, error) {
 	setup, err := unix.Fsopen("tracefs", unix.FSOPEN_CLOEXEC)

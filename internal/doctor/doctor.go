@@ -47,7 +47,8 @@ func Examine(ctx context.Context, c Config) (findings []Finding) {
 		run  func() Finding
 	}{
 		{"root", checkRoot}, {"fuse", checkFUSE}, {"cgroups", checkCgroups}, {"seccomp", checkSeccomp},
-		{"lock tracing", checkLockTracing}, {"open files", checkOpenFiles}, {"tenants' shares", checkShares}, {"TCP memory", checkTCPMemory},
+		{"lock tracing", checkLockTracing}, {"crash tracing", checkCrashTracing},
+		{"open files", checkOpenFiles}, {"tenants' shares", checkShares}, {"TCP memory", checkTCPMemory},
 		{"directory", c.checkDirectory}, {"filesystem", c.inScratch(checkFilesystem)}, {"overlays", c.inScratch(checkOverlays)},
 		{"user namespaces", c.inScratch(checkUserNamespaces)}, {"scratch disks", checkScratchDisks},
 		{"free space", c.inScratch(checkSpace)}, {"disk syncs", c.inScratch(checkSyncs)},

@@ -47,6 +47,7 @@ func TestEachFaultIsFound(t *testing.T) {
 		{"credentials", doctor.Failure, lasting(-time.Hour)},
 		{"credentials", doctor.Warning, func(c *doctor.Config) { c.CredentialsDir = t.TempDir() }},
 		{"credentials", doctor.Warning, func(c *doctor.Config) { check(t, os.Chmod(filepath.Join(c.CredentialsDir, pki.KeyFile), 0o644)) }},
+		{"crash tracing", doctor.OK, func(*doctor.Config) {}},
 		{"ports", doctor.Failure, func(c *doctor.Config) { c.Listen = append(c.Listen, taken.Addr().String()) }},
 		{"filesystem", doctor.Failure, func(c *doctor.Config) { c.Dir = "/dev/shm/driftwell/node" }},
 		{"directory", doctor.Failure, func(c *doctor.Config) { check(t, os.MkdirAll(filepath.Join(c.Dir, "format-999"), 0o700)) }},

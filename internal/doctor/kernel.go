@@ -87,6 +87,13 @@ func checkLockTracing() Finding {
 	return okf("live readers can see an app's file locks")
 }
 
+func checkCrashTracing() Finding {
+	if err := container.CheckFaults(); err != nil {
+		return warning(fmt.Sprint("an answer with neither a length nor chunks may look whole though its worker crashed: ", err), "use a kernel with tracefs and perf events, or only apps that give one or the other")
+	}
+	return okf("the crashes of apps' workers are counted")
+}
+
 func checkOpenFiles() Finding {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil || limit.Max < wantedOpenFiles {

@@ -13,3 +13,4 @@ Task statistics and the process connector would not do, since the kernel keeps b
 **Tests.** `TestTheCrashOfAProcessThatWasNeverSeenIsCounted`, `TestAProcessThatIsSlowToDieIsOneCrash`, `TestACrashBeforeARequestDoesNotSpoilItsAnswer`.
 
 **Review.** An independent review ran the containers' tests of crashes, handlers and sidecars with the tracepoint made unavailable. Only the test of the counter failed. It read the filter for runtimes that handle `SIGSEGV`, which are not counted.
+A second ran the counter's test on a machine where tracefs is mounted nowhere, and it passed. `doctor` now checks for the counter, and says what is lost without it.
