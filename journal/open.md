@@ -47,7 +47,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 ### Requests
 
 - **An answer with neither a length nor chunks looks whole if its server gives it up,** and is saved so: `TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole`. [No fix is possible](bugs/what-was-cut-short-looked-whole.md) where no process dies.
-  On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md), and so is [a worker that is killed at once](bugs/a-killed-workers-answer-looked-whole.md): `TestAWorkerThatIsKilledAtOnceCounts`.
+  On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md), and so is [a worker that was not known beforehand and is killed at once](bugs/a-killed-workers-answer-looked-whole.md): `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCounts`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md).
 

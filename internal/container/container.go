@@ -71,6 +71,7 @@ type Container struct {
 	freezer   freezer
 	uncharged uncharged
 	crashes   crashes
+	workers   workers
 	searching sync.Mutex    // for a connection's [Handlers]
 	handled   atomic.Int32  // how many of those are open
 	commands  atomic.Uint64 // how many have been started by Exec
@@ -414,6 +415,7 @@ func (c *Container) releaseOwn() error {
 	_ = c.network.Close() // any may be nil, and none holds data that is wanted
 	c.uncharged.close()
 	c.crashes.close()
+	c.workers.close()
 	c.faults.close()
 	_ = c.owner.Close()
 	_ = c.abort.Close()

@@ -22,6 +22,8 @@ const (
 	searchAfter = 20 * time.Millisecond
 	// A search reads up to maxSearched descriptors, and a container's searches take one part in searchShare of a processor.
 	maxSearched, searchShare = 1 << 14, 20
+	// maxSearchedAtOnce is for a search that a request waits for.
+	maxSearchedAtOnce = 1 << 12
 	// maxHandlers bounds the descriptors that are kept for one connection, and maxHandled the connections of one container.
 	maxHandlers, maxHandled = 4, 256
 )
@@ -29,6 +31,9 @@ const (
 // Handlers watches the processes that hold the app's end of one connection. It is safe for concurrent use.
 type Handlers struct {
 	timer *time.Timer
+	// workers stands in until the processes have been found, and killedBefore is its count as the request began.
+	workers      *workers
+	killedBefore uint64
 
 	mu sync.Mutex
 	// pidfds has a descriptor for each process's ID, once they have been found.
@@ -37,9 +42,10 @@ type Handlers struct {
 	leave func()
 }
 
-// WatchHandlers takes a connection from [Container.Dial]. The caller must close the result.
-func (c *Container) WatchHandlers(conn net.Conn) *Handlers {
-	h := new(Handlers)
+// WatchHandlers takes a connection from [Container.Dial], and what [Container.KilledWorkers]
+// returned before its request was sent. The caller must close the result.
+func (c *Container) WatchHandlers(conn net.Conn, killedBefore uint64) *Handlers {
+	h := &Handlers{workers: &c.workers, killedBefore: killedBefore}
 	ours, isTCP := conn.LocalAddr().(*net.TCPAddr)
 	if c.handled.Add(1) > maxHandled || !isTCP {
 		c.handled.Add(-1)
@@ -59,8 +65,8 @@ func (c *Container) WatchHandlers(conn net.Conn) *Handlers {
 	return h
 }
 
-// Killed reports whether a signal has ended them all. It misses a death that came before they were
-// found, and before Linux 6.15 one whose parent has already waited for it.
+// Killed reports whether a signal has ended them all. If they have not been found, it reports whether any
+// worker has been killed. Before Linux 6.15 it misses one whose parent has already waited for it.
 func (h *Handlers) Killed() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -69,7 +75,7 @@ func (h *Handlers) Killed() bool {
 			return false
 		}
 	}
-	return len(h.pidfds) > 0
+	return len(h.pidfds) > 0 || h.workers.count() > h.killedBefore
 }
 
 // Close ends the watch. It may be called again.
@@ -108,11 +114,7 @@ func closePidfds(pidfds map[int]int) {
 
 // handlersOf returns all the processes that hold the app's end of a connection, or none.
 func (c *Container) handlersOf(theirs, ours *net.TCPAddr) map[int]int {
-	var inode uint32
-	err := inNetwork(c.network, func() (err error) {
-		inode, err = socketInode(theirs, ours)
-		return err
-	})
+	inode, err := c.socketInode(theirs, ours)
 	if err != nil || inode == 0 {
 		return nil
 	}
@@ -147,6 +149,14 @@ func holds(pid int, link string, left *int) bool {
 		}
 	}
 	return false
+}
+
+func (c *Container) socketInode(local, remote *net.TCPAddr) (inode uint32, err error) {
+	err = inNetwork(c.network, func() (err error) {
+		inode, err = socketInode(local, remote)
+		return err
+	})
+	return inode, err
 }
 
 // socketInode looks up one socket of the calling thread's network. It is zero if no process holds that.

@@ -17,7 +17,7 @@ func TestOnlyTheKillingOfAConnectionsOwnHandlerCounts(t *testing.T) {
 		t.Run(address, func(t *testing.T) {
 			c := start(t, probe("brood", "1", "worker", address, "pause", ""))
 			conn := dialWorker(t, c)
-			h, worker := c.WatchHandlers(conn), 0
+			h, worker := c.WatchHandlers(conn, c.KilledWorkers(conn)), 0
 			defer h.Close()
 			eventually(t, "the worker is found", func() bool {
 				h.mu.Lock()
@@ -42,19 +42,58 @@ func TestOnlyTheKillingOfAConnectionsOwnHandlerCounts(t *testing.T) {
 
 // Its supervisor kills the worker as soon as it has begun to answer.
 func TestAWorkerThatIsKilledAtOnceCounts(t *testing.T) {
+	for _, address := range []string{":8080", "127.0.0.1:8080", "[::1]:8080"} {
+		t.Run(address, func(t *testing.T) {
+			c := start(t, probe("worker", address, "pause", ""))
+			conn := dialWorker(t, c)
+			expectKillingCounts(t, c, conn, c.KilledWorkers(conn))
+			if h := c.WatchHandlers(conn, c.KilledWorkers(conn)); h.Killed() {
+				t.Error("it counts against a later request too")
+			} else {
+				h.Close()
+			}
+		})
+	}
+}
+
+// It was started for the request, or the server has never before given an answer without a length.
+func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCounts(t *testing.T) {
 	if testkit.KnownBug(t, "its handler's death does not count") {
 		return
 	}
 	c := start(t, probe("worker", ":8080", "pause", ""))
-	conn := dialWorker(t, c)
+	expectKillingCounts(t, c, dialWorker(t, c), 0)
+}
+
+func expectKillingCounts(t *testing.T, c *Container, conn net.Conn, killedBefore uint64) {
 	pids, err := c.cgroup.Pids()
 	check(t, err)
 	check(t, unix.Kill(pids[slices.IndexFunc(pids, func(pid int) bool { return pid != int(c.pid.Load()) })], unix.SIGKILL))
 	_, err = conn.Read(make([]byte, 1))
-	h := c.WatchHandlers(conn) // The node has only now come to read the answer's head.
+	h := c.WatchHandlers(conn, killedBefore) // The node has only now come to read the answer's head.
 	defer h.Close()
 	if time.Sleep(2 * searchAfter); !h.Killed() {
 		t.Errorf("the connection ended with %v, and its handler's death does not count", err)
+	}
+}
+
+func TestAHelperThatIsKilledIsNoWorker(t *testing.T) {
+	c := start(t, probe("brood", "1", "echo", ":8080"))
+	conn := dialWorker(t, c)
+	before := c.KilledWorkers(conn)
+	pids, err := c.cgroup.Pids()
+	check(t, err)
+	helper := pids[slices.IndexFunc(pids, func(pid int) bool { return pid != int(c.pid.Load()) })]
+	fd, err := unix.PidfdOpen(helper, 0)
+	check(t, err)
+	defer func() { _ = unix.Close(fd) }()
+	check(t, unix.Kill(helper, unix.SIGKILL))
+	eventually(t, "the helper is dead", func() bool {
+		status, gone := exitStatus(helper, fd)
+		return gone || status.Signaled()
+	})
+	if c.KilledWorkers(conn) != before || c.Crashes() != 0 {
+		t.Error("its death counts")
 	}
 }
 

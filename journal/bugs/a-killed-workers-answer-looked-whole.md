@@ -7,11 +7,17 @@
 **Fix.** Once an answer without a length has lasted 20 ms, the node finds the processes that hold the app's end of its connection. It is not whole if a signal has ended them all.
 An exit with a status does not count, since a script may well answer in full and then exit with 1.
 
-**What remains.** A worker is missed if it is killed before it has been found, if its container has over 256 such answers or 16,384 descriptors, and before Linux 6.15 if its parent has already waited for it.
+**What remains.** A worker is missed if it is killed before it has been found, unless it was known beforehand (`TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCounts`). So it is if it was started for the request,
+is past the 64th or has a listening socket of its own, or gives its container's first such answer. None is searched for beyond 256 such answers or 16,384 descriptors. Before Linux 6.15 it is also missed if its parent has already waited for it.
 
 **Cost.** A descriptor in the node for each such answer, and at most a twentieth of a processor for each container's searches.
 
 **Tests.** `TestOnlyTheKillingOfAConnectionsOwnHandlerCounts`, `TestAnAnswerWhoseWorkerIsKilledIsNotWhole`. uWSGI was run by hand, with the fix and without.
 
-**Review.** An independent review added `TestAWorkerThatIsKilledAtOnceCounts`, as an expected failure. To search sooner only narrows the gap, since the worker can be dead before the node has read the head, and its socket then has no holder.
-To count every `SIGKILL` would fail the whole answers of an app that kills its helpers. What is left to try is to find the holder before each request is sent, at the price of a search for every request. It has not been tried.
+**Review.** An independent review found that a worker can be dead before the node has read the head, and its socket then has no holder (`TestAWorkerThatIsKilledAtOnceCounts`, `TestAnAnswerWhoseWorkerIsKilledAtOnceIsNotWhole`).
+So once a server has given an answer without a length, the node watches the processes that hold its listening socket, and looks for new ones before each request. If an answer's own handlers were not found,
+it is not whole if `SIGKILL` has ended any of those during its request. A helper holds no such socket unless it was forked and has run no other program (`TestAHelperThatIsKilledIsNoWorker`).
+That costs such a server about 50 µs for each request, and 40 more for each worker. One worker's death can leave the others' quick answers of that moment in doubt, as a crash does.
+
+**The attempt at the rest.** We had the kernel count every `SIGKILL` in the container, as it counts faults, which needs no worker to be known. It then counted a helper that was killed, and even the plain exit of any process
+with threads, which the kernel ends by that signal. So an app that runs such a program for a request would never get its answer through. The count does not say who held the connection.

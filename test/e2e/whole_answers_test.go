@@ -158,3 +158,21 @@ func TestAnAnswerWhoseWorkerCrashesIsNotWhole(t *testing.T) {
 		}
 	}
 }
+
+// The worker is dead before anybody could ask who holds its connection.
+func TestAnAnswerWhoseWorkerIsKilledAtOnceIsNotWhole(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec().With(rig.Spec{"command": []string{"/till", "prefork"}}), "--primary", "london")
+	for i := range 3 {
+		s.Expect("200", "paris-1", "POST /?name=a", "")
+		key := fmt.Sprint(i)
+		answer := tillOpen(s, "paris-1", "POST /killed HTTP/1.1", "Idempotency-Key: "+key)
+		if body, err := io.ReadAll(answer.Body); err == nil && answer.StatusCode == http.StatusOK {
+			t.Errorf("%q passed for the whole answer", body)
+		}
+		if retry := s.Send("rome-1", "POST /killed", "", "Idempotency-Key", key); retry.Status != http.StatusConflict {
+			t.Errorf("its retry got %s %q", retry.Outcome(), retry.Body)
+		}
+	}
+}

@@ -93,7 +93,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 	parser := &parser{dial: dial, memory: l.Parsers, release: l.Release}
 	return &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits, client: &client{
 		dial: dial, ending: c.Ending, killed: c.Killed, deaths: func() uint64 { return c.OutOfMemoryKills() + c.Crashes() },
-		watch: func(conn net.Conn) handlers { return c.WatchHandlers(conn) },
+		watch: func(conn net.Conn, killed uint64) handlers { return c.WatchHandlers(conn, killed) }, killedWorkers: c.KilledWorkers,
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor,
 		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},
 	}}, nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -51,10 +52,11 @@ type client struct {
 	spool        *exchange.Spool
 	maxBodyBytes int64
 	heldFor      func() time.Duration // nil if the app is never held
-	// ending, killed, deaths and watch are the container's, and nil if there is none to ask.
+	// ending, killed, deaths, killedWorkers and watch are the container's, and nil if there is none to ask.
 	ending, killed func() bool
 	deaths         func() uint64
-	watch          func(net.Conn) handlers
+	killedWorkers  func(net.Conn) uint64
+	watch          func(conn net.Conn, killedWorkers uint64) handlers
 	// knownDeaths is the most that deaths has returned.
 	knownDeaths atomic.Uint64
 	// unframed is set once an answer has had neither a length nor chunks. Until then, deaths is asked only after lookAt.
@@ -77,13 +79,14 @@ type client struct {
 
 type conn struct {
 	net.Conn
-	socket      net.Conn
-	limit       headLimit
-	r           *bufio.Reader
-	w           *bufio.Writer
-	deadline    time.Time // of the present request
-	knownDeaths uint64    // the client's, as that began
-	idleSince   time.Time
+	socket        net.Conn
+	limit         headLimit
+	r             *bufio.Reader
+	w             *bufio.Writer
+	deadline      time.Time // of the present request
+	knownDeaths   uint64    // the client's, as that began
+	killedWorkers uint64    // the container's, as that began
+	idleSince     time.Time
 	// handlers is set if the answer has neither a length nor chunks.
 	handlers atomic.Pointer[handlers]
 }
@@ -106,7 +109,7 @@ func (c *client) watchHandlers(cn *conn) (killed func() bool) {
 	if c.watch == nil {
 		return func() bool { return false }
 	}
-	h := c.watch(cn.socket)
+	h := c.watch(cn.socket, cn.killedWorkers)
 	cn.handlers.Store(&h)
 	return h.Killed
 }
@@ -129,6 +132,9 @@ func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, ErrUnread)
 	}
 	cn.deadline, cn.knownDeaths = deadline, c.deathsSoFar()
+	if cn.killedWorkers = math.MaxUint64; c.unframed.Load() && c.killedWorkers != nil { // Other servers need not pay for it.
+		cn.killedWorkers = c.killedWorkers(cn.socket)
+	}
 	// An app may answer without reading the body, so a failed send proves nothing.
 	sent := make(chan error, 1)
 	if req.Body.Len() <= maxInlineBytes {

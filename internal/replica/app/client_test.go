@@ -253,9 +253,23 @@ func (h *killedHandlers) Close()       { h.closed.Store(true) }
 
 func TestAnAnswerWhoseWorkerIsKilledIsNotWhole(t *testing.T) {
 	c, worker := serve(t, func(*http.Request) (string, bool) { return "HTTP/1.0 200 OK\r\n\r\nhalf", true }), new(killedHandlers)
-	c.watch = func(net.Conn) handlers { return worker }
+	c.watch = func(net.Conn, uint64) handlers { return worker }
 	if got, err := post(c, nil); !errors.Is(err, errDied) || !worker.closed.Load() {
 		t.Errorf("got %q, %v, and the watch was closed: %v", got, err, worker.closed.Load())
+	}
+}
+
+func TestWorkersAreKnownBeforeARequestToAServerThatGivesNoLength(t *testing.T) {
+	var killed atomic.Uint64
+	c := serve(t, func(*http.Request) (string, bool) { killed.Add(1); return "HTTP/1.0 200 OK\r\n\r\nhalf", true })
+	var before []uint64
+	c.killedWorkers = func(net.Conn) uint64 { return killed.Load() }
+	c.watch = func(_ net.Conn, n uint64) handlers { before = append(before, n); return new(killedHandlers) }
+	for range 2 {
+		_, _ = post(c, nil)
+	}
+	if len(before) != 2 || before[1] != 1 {
+		t.Errorf("the answers were judged by the counts %v", before)
 	}
 }
 

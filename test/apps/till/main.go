@@ -143,6 +143,9 @@ func work() {
 			if pause(r); r.URL.Path == "/crash" {
 				debug.SetTraceback("crash") // which ends in SIGABRT
 				panic("a bug")
+			} else if r.URL.Path == "/killed" {
+				must(0, must(os.FindProcess(os.Getpid())).Kill())
+				time.Sleep(time.Hour)
 			} else if r.Method == http.MethodPost {
 				order(r.FormValue("name"))
 				_, _ = io.WriteString(conn, "saved\n")
