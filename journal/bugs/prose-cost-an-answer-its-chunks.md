@@ -16,3 +16,4 @@ A server that refuses only the first two gets `Connection: close` for no more bo
 **Review.** An independent review found two faults. A server that splits the line in three and ignores the last part passed for strict, so a body could hide `DELETE /orders/1 x` from it. Hence the second question.
 And an app that dies of a malformed line would have been sent one again after each start. A member now remembers a release whose server was not strict, so that can happen once at each, until its node restarts
 (`TestABodyCannotHideARequestFromAServerThatTakesAnyProtocol`, `TestAServerThatDiesOfTheQuestionIsNotAskedAtItsNextStart`).
+A second review read both changes. A strict server that hangs up on the question for another reason, such as a restart, keeps the wide search for the rest of its release at that member. One that takes over a second to die of it is asked again.
