@@ -157,3 +157,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A lease outlasted a stopped clock](a-lease-outlasted-a-stopped-clock.md)
 - [A moment of full disks failed a first deploy](a-moment-of-full-disks-failed-a-first-deploy.md)
 - [A witness handed over for ever](a-witness-handed-over-for-ever.md)
+- [A recovered service showed what one disk held](a-recovered-service-showed-what-one-disk-held.md)

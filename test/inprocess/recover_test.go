@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -230,6 +231,39 @@ func TestARecoveredServiceAcknowledgesNothingOnOneCopyAfterARestart(t *testing.T
 		c.boot(c.machines[1])
 		c.awaitRedundantAt(founder)
 		c.bookMany(founder, "saved", 1)
+	})
+}
+
+// The founder's log may end in a write that no other disk has. If a read showed it, the loss of that one disk would undo what was read.
+func TestARecoveredServiceShowsNothingThatOneDiskCouldLose(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		founder, others := c.machines[0], c.machines[1:]
+		c.create(specWith("never", ""))
+		saved := c.bookMany(founder, "saved", 1)
+		for _, m := range others {
+			c.powerOff(m)
+		}
+		// With more than f sites down there is no second copy to wait for.
+		c.recoverIfStuck(founder)
+		if lost := c.missing(founder, saved); len(lost) > 0 {
+			t.Errorf("%q are lost", lost)
+		}
+		for _, m := range others {
+			m.disk = crashdisk.New(1)
+			m.disk.SetFault(failSome(crashdisk.Write, "/blocks", 0, math.MaxInt))
+			c.boot(m)
+		}
+		time.Sleep(5 * time.Second)
+		if code, answer := c.send(founder, http.MethodGet, "/bookings", ""); code == http.StatusOK {
+			t.Errorf("a read is answered with one copy: %s", answer)
+		}
+		for _, m := range others {
+			m.disk.SetFault(nil)
+		}
+		if lost := c.missing(founder, saved); len(lost) > 0 {
+			t.Errorf("%q are lost", lost)
+		}
 	})
 }
 

@@ -61,10 +61,8 @@ func (m *Member) serve(ctx context.Context, req *exchange.Request) (*exchange.An
 			return nil, err
 		}
 		if p := v.primary(); p != nil && p != ended {
-			if req.Write || req.Subscribes() {
-				if err := v.run.checkSpread(); err != nil {
-					return nil, err
-				}
+			if err := v.run.checkSpread(); err != nil && (req.Write || req.Subscribes() || v.run.maySpread()) {
+				return nil, err
 			}
 			noStreams := p.Streams() == 0
 			answer, err := v.serveAsPrimary(ctx, p, req)
@@ -208,6 +206,9 @@ func (v *view) readCopy(ctx context.Context, req *exchange.Request) (*exchange.A
 	}
 	if v.run == nil || v.store == nil || !v.standing.mayAnswer || req.Need.Linearizable || req.Write {
 		return nil, errNoReader
+	}
+	if err := v.run.checkSpread(); err != nil && v.run.maySpread() {
+		return nil, err
 	}
 	atLeast := req.Need.MinVersion
 	if bound := req.Need.MaxStaleness; bound > 0 {

@@ -31,8 +31,20 @@ func (r *run) checkSpread() error {
 		f = status.Configuration.F
 	}
 	if f > 0 && (quorumSites <= f || len(copied) <= f) {
-		return &exchange.Refused{Code: exchange.Starting, Reason: fmt.Sprintf("the service takes no writes until it has copies at %d sites and voters at %d", f+1, max(f+1, 2*f))}
+		return &exchange.Refused{Code: exchange.Starting, Reason: fmt.Sprintf("the service takes no writes, nor reads while enough sites are up, until it has copies at %d sites and voters at %d", f+1, max(f+1, 2*f))}
 	}
 	r.spread.Store(true)
 	return nil
+}
+
+// maySpread reports whether enough sites are up. Reads then wait too, since the founder's log may have ended in a write that no
+// other disk has. Otherwise more than f sites have failed, and a service that only reads is better than none.
+func (r *run) maySpread() bool {
+	up := map[id.Site]bool{r.node.Site: true}
+	for _, node := range r.node.Catalog.Nodes() {
+		if r.node.Peers.Alive(node.Name) {
+			up[node.Site] = true
+		}
+	}
+	return len(up) >= 2*r.Spec().F
 }
