@@ -25,7 +25,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A second group that forms from snapshots of *all* nodes, taken before the upgrade from 5eba9b2 had finished, may pass for the present one's past or future,** and one of them then loses its copies:
   `TestASecondGroupIsSeenThoughBothRestartDuringAnUpgrade`. Either the restored voters run the old program, which cannot be helped, or the present group is on nodes that joined later and has itself restarted in mid-upgrade ([the attempts](bugs/a-second-group-went-unseen-during-an-upgrade.md)).
 - With f of 2 or more, [a recovery in the middle of a removal](bugs/a-recovery-amid-a-removal-waits-for-one-voter.md) may wait for one voter: `TestARecoveryInTheMiddleOfARemovalOutlivesOneVoter`.
-- With f = 0, a former member's disk that has missed over 1,032 restarts stops its service until `recover --from`. [No bounded list can tell it from a group that was down](bugs/a-group-that-kept-restarting-displaced-another.md).
+- With f = 0, a former member's disk that has missed over 1,032 restarts stops its service until `recover --from`: `TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing`. [No bounded list can tell it from a group that was down](bugs/a-group-that-kept-restarting-displaced-another.md).
 - A node of ee1446f drops a record's ancestors when it writes it, so a node that then returns with an older record can make the name seem to have been deployed twice. The fault is in the old program alone.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so.
 

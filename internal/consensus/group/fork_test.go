@@ -283,3 +283,24 @@ func TestOneDiskThatTheGroupHasForgottenStopsNothing(t *testing.T) {
 		t.Errorf("want c to give way, and got %v; %s", old.Err(), c.node("a").describe())
 	}
 }
+
+// With f = 0, a former member's one disk is all of its voters, so it looks like a group that was down.
+func TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing(t *testing.T) {
+	if testkit.KnownBug(t, "it declares a fork") {
+		return
+	}
+	c := &cluster{t: t}
+	c.form(0, []id.Node{"a"}, nil, []id.Node{"b"})
+	c.crash([]id.Node{"a"})
+	c.start([]id.Node{"a"}, "")
+	a := c.node("a")
+	far := a.group.configuration.clone()
+	far.At, far.Members[0].Node, far.Members[0].ID = Position{1 << 20, 1 << 20}, "b", far.newID()
+	for i := range id.Term(lineage.MaxRestarts + lineage.MaxOutlines + 1) {
+		far.Restarts = far.Restarts.With(lineage.Restart{Nonce: 1, Term: 10 + i, FromIndex: 500 + id.Index(i), FromTerm: 9 + i})
+	}
+	testkit.Check(t, a.group.Receive(c.now, "b", encode(&message{body: &configurationNotice{far}})))
+	if a.group.forked {
+		t.Error("it declares a fork, though the configuration has come from its own")
+	}
+}
