@@ -12,3 +12,4 @@
 
 **Review.** An independent review found that it [handed over to a full disk](a-primary-was-passed-to-and-from-a-full-disk.md), which handed back, once a minute.
 A pin to the site that is cut off still brings the primary back, after pauses that double.
+In seed 7062 a node that answered counted as a site, though its member could not start: `TestAPrimaryThatIsCutOffCountsNoSiteWhoseMemberIsDown`.

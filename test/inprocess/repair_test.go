@@ -328,3 +328,22 @@ func TestANodeThatComesAndGoesTakesNoVoteFromASoundOne(t *testing.T) {
 		}
 	})
 }
+
+// The backup's node answers, but its member cannot start. So its site does not help a primary that is cut off from the only spare one.
+func TestAPrimaryThatIsCutOffCountsNoSiteWhoseMemberIsDown(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		primary, backup := c.machines[0], c.machines[1]
+		c.create(awakeSpec(""))
+		c.awaitRedundant()
+		c.sever(c.machines[3], primary, true)
+		backup.stop()
+		<-backup.stopped
+		c.boot(backup)
+		backup.platform.lacksImages.Store(true)
+		time.Sleep(3 * time.Minute)
+		if s := testkit.Must(c.machines[2].operator.Status(t.Context(), serviceName)); !s.Redundant || c.count("handover-started") > 1 {
+			t.Errorf("after %d handovers: %+v", c.count("handover-started"), s)
+		}
+	})
+}

@@ -308,7 +308,9 @@ func (r *Reconciler) leaveFullDisk() error {
 
 // leaveIfCutOff hands over if this node has long reached too few sites for the group's voters, and another copy reaches enough.
 func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left bool) {
-	short := !g.Redundant() && !g.HasSitesEnough(func(n mover.Node) bool { return n.Name == g.Primary || r.cfg.Peers.Alive(n.Name) })
+	// A node that answers, but whose member does not run, is of no use to any primary.
+	broken := func(n mover.Node) bool { return n.Member && n.Down > 0 && r.cfg.Peers.Alive(n.Name) }
+	short := !g.Redundant() && !g.HasSitesEnough(func(n mover.Node) bool { return n.Name == g.Primary || r.cfg.Peers.Alive(n.Name) && !broken(n) })
 	if !short || r.shortSince.IsZero() {
 		r.shortSince = time.Now()
 	}
@@ -321,7 +323,9 @@ func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left boo
 		if other.Name != g.Primary && other.Voter && other.HasCopy && other.Down == 0 && !other.Draining && other.Name != g.Plan.Drop {
 			report := r.ask(ctx, other.Name)
 			reachesEnough[other.Name] = !report.LacksImage && report.FreeBytes >= diskspace.WriteReserveBytes &&
-				g.HasSitesEnough(func(n mover.Node) bool { return n.Name == other.Name || slices.Contains(report.Alive, n.Name) })
+				g.HasSitesEnough(func(n mover.Node) bool {
+					return n.Name == other.Name || slices.Contains(report.Alive, n.Name) && !broken(n)
+				})
 		}
 	}
 	return r.handOver("", func(patience context.Context) error {
