@@ -9,4 +9,7 @@ A handover's offer travels behind the last entries, without waiting to hear that
 
 **Cost.** One more round trip for a witness's handover, straight after a whole group has restarted.
 
-**Test.** The seed, in `TestTheSeedsThatOnceFailed`.
+**Tests.** `TestAnOfferDoesNotTravelBehindARestartThatIsIgnored`, and the seed, in `TestTheSeedsThatOnceFailed`.
+
+**Review.** An independent review read the other things that a leader takes for heeded. Pings make up for entries and commit notices, an ask for a lease is repeated, and only a member that has answered is left idle.
+It found one case that no ping mends: [a leader that is two restarts ahead of its own configuration](a-leader-with-two-restarts-was-never-heeded.md).

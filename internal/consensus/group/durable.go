@@ -76,9 +76,23 @@ func (g *Group) load() {
 	}
 	g.commit = max(min(g.commit, g.log.Last()), g.base())
 	g.prunePending()
+	g.commitBeforeRestart()
 	g.history.after = max(g.configuration.At.Index, g.base())
 	for _, r := range g.pending {
 		g.history.add(r)
+	}
+}
+
+// commitBeforeRestart makes up for a crash between the writing of a second restart and of the commit that came with it. A restart is proposed
+// only once all before it has committed. Nobody would heed a leader that is two restarts ahead of its own configuration: see sharesHistory.
+func (g *Group) commitBeforeRestart() {
+	for i := len(g.pending) - 1; i > 0; i-- {
+		before, count := g.pending[i-1], g.pending[i].Restarts.Count
+		if count > before.Restarts.Count && count > g.configuration.Restarts.Count+1 {
+			g.configuration, g.commit = before, max(g.commit, before.At.Index)
+			g.prunePending()
+			return
+		}
 	}
 }
 
