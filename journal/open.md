@@ -15,6 +15,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 ### Leases
 
 - **A lease outlasts its time if all of a machine's clocks stop,** and so does a staleness bound: `TestALeaseRunsOutWhileAllOfAMachinesClocksAreStopped`. [Only doing without leases would end that](bugs/a-lease-outlasted-a-stopped-clock.md).
+- **A queued write can run twice if its holder's boot clock stops for longer than keys are kept:** `TestAQueuedWriteDoesNotRunAgainAfterItsHoldersClockWasStopped`. [What to try](bugs/a-write-ran-again-after-a-clock-had-missed-time.md).
 
 ### Former members
 

@@ -86,10 +86,11 @@ func newNodeCommand() *cobra.Command {
 			defer tuneCollector()()
 			defer threads.Fit(leastThreads)()
 			f.Version = buildInfo().Version
-			if stop, err := rewind.Watch(rewind.KernelLog, func() { crashAfterRestore(cmd.ErrOrStderr()) }); err != nil {
+			if generation, stop, err := rewind.Watch(rewind.KernelLog, func() { crashAfterRestore(cmd.ErrOrStderr()) }); err != nil {
 				f.Logger.Info("the node will not notice if this machine is restored with its memory", "error", err)
 			} else {
 				defer stop()
+				f.Generation = generation
 			}
 			return node.Run(cmd.Context(), f.Config)
 		},

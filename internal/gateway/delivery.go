@@ -87,11 +87,17 @@ func (d *delivery) skipReaders() {
 	exchange.SkipsReader.Set(d.req.Header)
 }
 
+// keyClock times a key. It counts what the boot clock may have missed, since the ledger goes on forgetting meanwhile.
+func (d *delivery) keyClock() time.Duration {
+	missed, _ := d.cfg.Gaps.Check()
+	return d.cfg.Clock() + missed
+}
+
 func (d *delivery) mintKey() {
 	if d.attempts > 0 {
 		d.req.Header = d.req.Header.Clone() // the member may still hold the old one
 	}
-	d.mintedAt, d.unknown = d.cfg.Clock(), false
+	d.mintedAt, d.unknown = d.keyClock(), false
 	d.req.Key = exchange.OwnKey(d.svc.ID.Incarnation, max(d.route.latestVersion(), d.req.Need.MinVersion))
 	d.req.Header.Set(headerKey, d.req.Key)
 }
@@ -214,7 +220,7 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 	case refused.Code == exchange.StaleKey:
 		// A new key is a new write, so it is safe only if the old key never ran. Had an
 		// attempt of unknown fate run so lately, the ledger would still have its record.
-		if !d.ownKey || d.unknown && d.cfg.Clock()-d.mintedAt > exchange.KeepOwnKeys/2 {
+		if !d.ownKey || d.unknown && d.keyClock()-d.mintedAt > exchange.KeepOwnKeys/2 {
 			if d.shown = refused.Version; refused.Reason == exchange.StillAtWork {
 				return settled(exchange.NoAnswer, d.req.Key)
 			}

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -469,5 +471,20 @@ func TestARequestIsRoutedAnewByTheReleaseThatAMemberNames(t *testing.T) {
 		if len(seen) != 2 || !seen[1].Write || seen[1].Key != seen[0].Key {
 			t.Errorf("a write that has become a read arrived as %+v", seen)
 		}
+	})
+}
+
+// The first attempt may have run, and the ledger has forgotten it while this machine's boot clock stood still.
+func TestAWriteGetsNoNewKeyAfterAStopOfTheBootClock(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		var stopped atomic.Int64
+		w := newWorld(t, func(cfg *Config) {
+			cfg.Gaps = bootclock.NewGaps(cfg.Clock, func() time.Time { return time.Now().Add(time.Duration(stopped.Load())) })
+		})
+		w.set("a", inTurn(func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+			stopped.Store(int64(time.Hour))
+			return nil, &exchange.Unknown{Reason: "the connection broke"}
+		}, refusing(exchange.StaleKey), primaryAt("a", 50)))
+		expect(t, w.do(request("POST", "/", "body")), 409, exchange.InDoubt)
 	})
 }

@@ -157,6 +157,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Clock is monotonic, and runs on while the machine is suspended. Default [bootclock.Now].
 	Clock func() time.Duration
+	// Gaps watches Clock. It has a default only if Clock has.
+	Gaps *bootclock.Gaps
 }
 
 // Observation describes a finished request.
@@ -234,7 +236,7 @@ func New(cfg Config) *Gateway {
 	cfg.MaxNodeRequests = cmp.Or(cfg.MaxNodeRequests, DefaultMaxNodeRequests)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Clock == nil {
-		cfg.Clock = bootclock.Now
+		cfg.Clock, cfg.Gaps = bootclock.Now, bootclock.NewGaps(bootclock.Now, time.Now)
 	}
 	g := &Gateway{
 		cfg: cfg, room: room{fair.NewPool(cfg.MaxNodeRequests), fair.NewPool(cmp.Or(cfg.MaxNodeHeadBytes, 1<<30))},

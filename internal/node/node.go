@@ -63,6 +63,8 @@ type Config struct {
 	Location catalog.Location
 	// Version is the program's, for operators to see.
 	Version string
+	// Generation changes each time the machine is restored with its memory, and is zero before that.
+	Generation uint64
 	// Capacity weighs the node against the others at its site.
 	Capacity float64
 	// Dir holds all that the node stores. No two nodes can share one.

@@ -170,3 +170,33 @@ func TestReadingsFromBeforeAMachineRestartedDateNothing(t *testing.T) {
 		c.expectRuns("one", 1)
 	})
 }
+
+// resumeLater has a retry run while the holders are away. They return when its key has been forgotten, and their clocks have missed that time.
+func resumeLater(t *testing.T, announced bool) {
+	inCluster(t, "abcd", shortKeys, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		c.crash("a")
+		c.crash("b")
+		c.change(func() { c.primaryUp = true })
+		c.expect(202, "d", "one", "x")
+		time.Sleep(time.Hour)
+		for _, node := range []id.Node{"a", "b"} {
+			m := c.machines[node]
+			if m.booted = m.booted.Add(time.Hour); announced {
+				m.machine++
+			}
+			c.start(node)
+		}
+		c.settle()
+		c.expectRuns("one", 1)
+	})
+}
+
+func TestAQueuedWriteDoesNotRunAgainInANewGenerationOfItsMachine(t *testing.T) { resumeLater(t, true) }
+
+func TestAQueuedWriteDoesNotRunAgainAfterItsHoldersClockWasStopped(t *testing.T) {
+	if testkit.KnownBug(t, "the write one ran 2 times") {
+		return
+	}
+	resumeLater(t, false)
+}

@@ -158,3 +158,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A moment of full disks failed a first deploy](a-moment-of-full-disks-failed-a-first-deploy.md)
 - [A witness handed over for ever](a-witness-handed-over-for-ever.md)
 - [A recovered service showed what one disk held](a-recovered-service-showed-what-one-disk-held.md)
+- [A leader with two restarts was never heeded](a-leader-with-two-restarts-was-never-heeded.md)
+- [A write ran again after a clock had missed time](a-write-ran-again-after-a-clock-had-missed-time.md)

@@ -22,3 +22,5 @@ as time against a staleness bound. Promises not to vote still run on the boot cl
 
 **Tests.** `TestNoLeaseOutlastsAStopOfTheBootClockThatTheWallClockShows`, `TestAStepOfTheWallClockCostsOnlyANewLease`, `TestAJumpOfTheWallClockCountsAgainstAStalenessBound`, `TestALeaseRunsOutDuringAPause`.
 Expected to fail: `TestALeaseRunsOutWhileAllOfAMachinesClocksAreStopped`.
+
+**Review.** An independent review read it for reads that wait for good after a step, and for gaps that a busy machine or slewing makes up, and found none. It found that [writes rest on that clock too](a-write-ran-again-after-a-clock-had-missed-time.md).

@@ -21,3 +21,6 @@ Package `node/rewind` reads the log, and the node exits at once, with no clean s
 
 **Tests.** `TestANodeEndsWhenTheKernelAnnouncesARestore`, `TestMembersThatAreToldOfARestoreOfTheirMemoryLoseNothing`, and those of `node/rewind`. A pipe stands for the kernel's log: no real hypervisor was tried.
 Expected to fail: `TestAMemberWhoseMemoryIsRestoredUnannouncedLosesNothing`, `TestFormerMembersWhoseMemoryIsRestoredUnannouncedDoNotServe`.
+
+**Review.** An independent review read it for a forged announcement and for a loop of restarts, and found neither. Without systemd, or another supervisor, the node stays down. A catalog member does not read the log.
+It found that [the queue still trusted the boot clock](a-write-ran-again-after-a-clock-had-missed-time.md) after the node had started again.

@@ -9,6 +9,8 @@ import (
 	"os"
 	"regexp"
 	"syscall"
+
+	"github.com/zeebo/xxh3"
 )
 
 // KernelLog gives one record for each read.
@@ -20,15 +22,22 @@ var announcement = regexp.MustCompile(`^[0-7],[^;]*;random: crng reseeded due to
 const maxRecordBytes = 8192
 
 // Watch calls restored, once, at the first announcement that the log gains from now until stop has returned.
-func Watch(log string, restored func()) (stop func(), err error) {
+//
+// generation stands for the last announcement that is there already, and is zero if there is none. The boot clock has gone back
+// with the memory, though the boot's ID is the same. So its readings can be compared only within one generation.
+func Watch(log string, restored func()) (generation uint64, stop func(), err error) {
 	fd, err := syscall.Open(log, syscall.O_RDONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", log, err)
+		return 0, nil, fmt.Errorf("open %s: %w", log, err)
 	}
 	record := make([]byte, maxRecordBytes)
 	for { // What is there already came before this process read its disk.
-		if n, err := syscall.Read(fd, record); n <= 0 && !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.EINTR) {
+		n, err := syscall.Read(fd, record)
+		if n <= 0 && !errors.Is(err, syscall.EPIPE) && !errors.Is(err, syscall.EINTR) {
 			break
+		}
+		if n > 0 && announcement.Match(record[:n]) {
+			generation = xxh3.Hash(record[:n]) // It has a number and a time.
 		}
 	}
 	file, done := os.NewFile(uintptr(fd), log), make(chan struct{})
@@ -45,7 +54,7 @@ func Watch(log string, restored func()) (stop func(), err error) {
 			}
 		}
 	}()
-	return func() {
+	return generation, func() {
 		_ = file.Close() // It was only read.
 		<-done
 	}, nil

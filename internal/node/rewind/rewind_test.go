@@ -3,6 +3,7 @@ package rewind
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -20,7 +21,7 @@ func watch(t *testing.T, restored func()) (log *os.File, stop func()) {
 	t.Cleanup(func() { _ = log.Close() })
 	_, err = log.WriteString(announced)
 	testkit.Check(t, err)
-	stop, err = Watch(path, restored)
+	_, stop, err = Watch(path, restored)
 	testkit.Check(t, err)
 	return log, stop
 }
@@ -53,5 +54,20 @@ func TestOnlyTheKernelCanAnnounceARestore(t *testing.T) {
 		if announcement.MatchString(forged) {
 			t.Errorf("it heeds %q", forged)
 		}
+	}
+}
+
+func TestEachRestoreBeginsAGeneration(t *testing.T) {
+	generation := func(records string) uint64 {
+		path := filepath.Join(t.TempDir(), "kmsg")
+		testkit.Check(t, os.WriteFile(path, []byte(records), 0o600))
+		generation, stop, err := Watch(path, func() {})
+		testkit.Check(t, err)
+		stop()
+		return generation
+	}
+	none, first, again, second := generation("6,1,5,-;other\n"), generation(announced), generation(announced), generation(strings.Replace(announced, "812", "900", 1))
+	if none != 0 || first == 0 || again != first || second == first {
+		t.Errorf("got %d without a restore, %d and %d after one, and %d after another", none, first, again, second)
 	}
 }
