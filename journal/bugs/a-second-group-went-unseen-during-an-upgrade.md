@@ -26,3 +26,5 @@ and in a form that a node of 5eba9b2 can join and lead. Two ways to mark the res
 **Review.** An independent review added the term's mark. It read every change of members for a false contradiction, and found none, since only committed configurations are compared.
 It stranded a service with f = 0 behind a dead node, and `status` sent the operator to `recover`, which old nodes refuse. It now names the way that works (`TestMidUpgradeALoneMemberSaysHowToGoOnWithoutADeadNode`).
 The wait stays, because the bug that it prevents loses writes in silence.
+
+**Review.** An independent review read the jump of the term for overflow. Terms are 64 bits in the log and in messages, and nothing narrows or packs them.
