@@ -57,8 +57,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A deleted service's entries stay in a log that was [set aside as unreadable](bugs/nobody-was-told-of-a-log-that-was-set-aside.md)** while a sector of it still fails and another service may need it.
   Nobody can tell whose that sector is, so to erase it could lose the other's only copy of a write. `queue.unread` stays for as long as any sector fails, unless an operator removes it:
   `TestADeletionErasesQueuedWritesBesideASectorThatStillFails`. Meanwhile every `Location` that no node knows answers 503, for any service, and only that node's log and its drain say why.
-- **A queued write that was refused with 503 can still run,** if a holder had taken it, and then forgets only its withdrawal: its disk is put back to that moment, or all 4 KiB of the withdrawal read back wrong.
-  `TestAWriteThatWasRefusedDoesNotComeBackWithAnOldDisk`. [The holder cannot tell](bugs/a-refused-write-came-back-after-one-flipped-bit.md). To try: answer 504 whenever any holder has taken the write.
 - **A hung disk costs 10 to 13 s, and a very slow one about half a minute.** One file that hangs costs 20 s or more, and takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`

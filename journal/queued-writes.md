@@ -20,8 +20,8 @@ A 503 must never have an effect, and a 202 should cost one round trip. Take a ho
 Either the gateway had the confirmation, said 202 and died, or it never had it and is only cut off. The holder cannot tell which, so it must deliver.
 A gateway that has sent the request and heard nothing therefore may not say 503. A second round, to tell holders that the request was accepted, doubles the wait and has the same gap at its end.
 
-So the gateway says 503 when it sent nothing, or when every holder has either refused or durably given the request back. A holder gives it back only if it
-has not begun to deliver it, copied it, or been sent it a second time. In all other cases the answer is 504. In practice that is the half second in which a site is being cut off.
+So the gateway says 503 when it sent nothing, or when every holder has refused. One that took the request is asked to give it back, but [may forget that it has](bugs/a-refused-write-came-back-after-one-flipped-bit.md).
+In all other cases the answer is 504. In practice that is the half second in which a site is being cut off, and the first write to find a site full.
 
 ## Who answers a `Location`
 

@@ -16,7 +16,8 @@ import (
 // arrived is on the boot clock, and before any attempt at the write. The error is an [*exchange.Refused] or an [*exchange.Unknown].
 //
 // That takes one round trip, so a holder cannot know whether the others have confirmed, and must deliver
-// what it has if this node dies. The write can therefore be refused only once every holder has given it back.
+// what it has if this node dies. One that has given the write back may forget that it has, if its disk goes back
+// in time. The write can therefore be refused only if no node has taken it.
 func (q *Queue) Accept(svc Service, req *exchange.Request, arrived time.Duration) (ID, error) {
 	var r record
 	giveBack, err := q.reserve(svc.owner(svc.ID.Name), req.Body.Len())
@@ -39,7 +40,7 @@ func (q *Queue) Accept(svc Service, req *exchange.Request, arrived time.Duration
 			firstChoice = r.holders
 		}
 		lacking := slices.DeleteFunc(slices.Clone(r.holders), func(node id.Node) bool { return slices.Contains(all.holding, node) })
-		result := q.offer(q.ctx, lacking, message{service: svc.ID, record: r, fresh: true})
+		result := q.offer(q.ctx, v.firstToAsk(lacking), message{service: svc.ID, record: r, fresh: true})
 		if all.add(result); len(result.holding) == len(lacking) {
 			changed := !slices.Equal(firstChoice, r.holders)
 			q.release(svc.ID, r.id, union(r.holders, slices.Concat(all.holding, all.unsure)), changed)
@@ -51,8 +52,12 @@ func (q *Queue) Accept(svc Service, req *exchange.Request, arrived time.Duration
 	if all.full {
 		code, why = exchange.Full, "the service's queue is full at too many sites"
 	}
-	if len(all.unsure) == 0 && q.withdrawFrom(all.holding, svc.ID, r.id) {
-		return r.id, &exchange.Refused{Code: code, Reason: "The write cannot be queued: " + why + ". This attempt changed nothing."}
+	if len(all.unsure) == 0 {
+		if len(all.holding) == 0 {
+			return r.id, &exchange.Refused{Code: code, Reason: "The write cannot be queued: " + why + ". This attempt changed nothing."}
+		}
+		// It must not use up the room that they have left.
+		q.callAll(q.ctx, all.holding, withdrawMethod, &message{service: svc.ID, record: record{status: status{id: r.id}}})
 	}
 	return r.id, &exchange.Unknown{Reason: why}
 }
@@ -151,12 +156,6 @@ func (q *Queue) released(_ context.Context, _ id.Node, m *message) (reply string
 		b.release(m.record.id, m.record.holders)
 	}
 	return "", nil
-}
-
-// withdrawFrom reports whether all the holders have dropped a request, with nothing having come of it.
-func (q *Queue) withdrawFrom(holders []id.Node, service id.Service, request ID) bool {
-	replies := q.callAll(q.ctx, holders, withdrawMethod, &message{service: service, record: record{status: status{id: request}}})
-	return !slices.ContainsFunc(replies, func(r reply) bool { return r.err != nil })
 }
 
 func (q *Queue) withdraw(_ context.Context, _ id.Node, m *message) (reply string, err error) {

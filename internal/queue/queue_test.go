@@ -133,7 +133,8 @@ func TestARefusedWriteNeverRuns(t *testing.T) {
 	inCluster(t, "ab", nil, func(c *cluster) {
 		c.machines["b"].disk.SetCapacity(0)
 		c.heal()
-		c.expect(503, "a", "taken back", "x")
+		c.expect(504, "a", "taken back", "x")
+		c.expect(503, "a", "taken by none", "x")
 		c.crash("a")
 		c.start("a")
 		c.crash("b")
@@ -141,6 +142,7 @@ func TestARefusedWriteNeverRuns(t *testing.T) {
 		c.start("b")
 		c.settle()
 		c.expectRuns("taken back", 0)
+		c.expectRuns("taken by none", 0)
 		c.expectRuns("alone", 0)
 	})
 }

@@ -77,6 +77,18 @@ func (v view) choose(holders, except []id.Node) (chosen []id.Node) {
 	return chosen
 }
 
+// firstToAsk returns those of the nodes that have lately not taken a request, or else all. If they do not take this one, no other need have it.
+func (v view) firstToAsk(nodes []id.Node) []id.Node {
+	avoided := slices.DeleteFunc(slices.Clone(nodes), func(node id.Node) bool {
+		c, _ := v.find(node)
+		return !c.avoided
+	})
+	if len(avoided) == 0 {
+		return nodes
+	}
+	return avoided
+}
+
 // stamp sums up which runs of which nodes have a request. While it stays the same, none can have lost it. It is never zero.
 func (v view) stamp(holders []id.Node) (sum uint64) {
 	for _, node := range holders {
