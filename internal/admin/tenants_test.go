@@ -18,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -316,6 +317,39 @@ func TestEveryWayOfLosingAHostMakesItsNextHolderWaitForAllNodes(t *testing.T) {
 		}
 	}
 	check(t, f.deployNamed("deleted", "")) // as a restore does
+}
+
+// A copy that is cut off has not heard of the deletion, and answers weak reads from the old state, whatever the new spec says.
+func TestANameWhoseCopiesAnsweredAloneIsDeployedAgainOnlyOnceAllNodesHaveHeard(t *testing.T) {
+	const weak = "consistency: eventual\nreaders: live\nreads: [GET /]\n"
+	f, ctx := start(t), t.Context()
+	for _, name := range []string{"heard", "unheard", "raised", "kept"} {
+		check(t, f.deployNamed(name, weak))
+	}
+	check(t, f.client.Delete(ctx, "heard", false))
+	f.Nodes["d"].Kill()
+	f.Network.Await("a", "d", false)
+
+	mirror := f.Nodes["a"].Catalog
+	for _, name := range []string{"raised", "kept"} {
+		s := testkit.Must(mirror.Fetch(ctx, name))
+		s.Release, s.Spec.Readers = s.Release+1, spec.ReadersNone
+		check(t, mirror.PublishRelease(ctx, s.ID, s.Publication))
+	}
+	if host := testkit.Must(mirror.Vacated(ctx, "kept", nil)); host != "" {
+		t.Errorf("a service that was never deleted waits for %s", host)
+	}
+	check(t, f.deployNamed("heard", weak))
+	for _, name := range []string{"unheard", "raised"} {
+		for range 2 { // The second deletion is of a service whose copies never answered.
+			check(t, f.client.Delete(ctx, name, false))
+			wantError(t, f.deployNamed(name, ""), admin.Unavailable, "have not heard")
+		}
+	}
+	check(t, mirror.SettleHosts(ctx, testkit.Must(mirror.Fetch(ctx, "unheard"))))
+	if host := testkit.Must(mirror.Vacated(ctx, "unheard", nil)); host != "" {
+		t.Errorf("all nodes have heard, and a deploy still waits for %s", host)
+	}
 }
 
 func TestAHostIsFreeOnceAllNodesHaveHeardThatItWasGivenUp(t *testing.T) {

@@ -203,12 +203,15 @@ func (s Spec) HasWeakReads() bool {
 	return slices.ContainsFunc(s.Reads, func(r Read) bool { return r.Consistency != consistency.Linearizable })
 }
 
+// AnswersAlone reports whether a copy that is cut off may go on answering some reads.
+func (s Spec) AnswersAlone() bool { return s.HasWeakReads() && s.Readers != ReadersNone }
+
 // MayUndercut reports whether a site that still goes by s could answer, without
 // the primary, a request that next routes differently, or could serve a host that next gives up.
 func (s Spec) MayUndercut(next Spec) bool {
 	alike := slices.Equal(s.Reads, next.Reads) && slices.Equal(s.Writes, next.Writes) && s.Staleness <= next.Staleness
 	losesHost := slices.ContainsFunc(s.Hosts, func(host string) bool { return !slices.Contains(next.Hosts, host) })
-	return losesHost || s.HasWeakReads() && s.Readers != ReadersNone && !alike
+	return losesHost || s.AnswersAlone() && !alike
 }
 
 // Equal reports whether two specs declare the same service. Where the images

@@ -160,3 +160,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A recovered service showed what one disk held](a-recovered-service-showed-what-one-disk-held.md)
 - [A leader with two restarts was never heeded](a-leader-with-two-restarts-was-never-heeded.md)
 - [A write ran again after a clock had missed time](a-write-ran-again-after-a-clock-had-missed-time.md)
+- [A deleted service answered for the next of its name](a-deleted-service-answered-for-the-next-of-its-name.md)

@@ -16,4 +16,4 @@ A deletion stops only a quorum, so a copy that is cut off goes on answering. A r
 And a rebuild lost all marks. Besides, a tenant could leave marks without end, and `secrets set` had come to need the catalog. The list is now in the record, has every claim that it loses, and is bounded
 (`TestEveryWayOfLosingAHostMakesItsNextHolderWaitForAllNodes`, `TestARebuiltCatalogKnowsWhichHostsWereGivenUp`, `TestATenantCannotFillTheCatalogWithHostsThatItGaveUp`, `TestAChangeOfSecretsNeedsNoCatalog`).
 A node whose disk refused a record also counted as having heard, of a raised level too, though a restart would undo that (`TestANodeThatCannotSaveARecordHasNotHeardOfIt`).
-A name that is deployed again after its deletion waits for nobody, since that is how a backup is restored when nodes are lost. A copy that is cut off answers weak reads from the old state meanwhile, as after `recover`.
+A second review found that [a name which was deployed again](a-deleted-service-answered-for-the-next-of-its-name.md) waited for nobody. It read the rest for needless waits, growth without bound and nodes of 5eba9b2, and found nothing new.

@@ -31,6 +31,13 @@ type Vacancy struct {
 	Revision    uint64         `json:"revision"`
 }
 
+// ownCopies stands in a vacancy for no host, but for the right of the service's copies to answer alone. It matters to the next service of that name.
+const ownCopies = 0
+
+func answersAlone(s Service) bool {
+	return s.State == Ready && slices.ContainsFunc(s.heads(), func(head Service) bool { return head.Spec.AnswersAlone() })
+}
+
 func hashClaim(claim string) uint64 {
 	sum := sha256.Sum256([]byte(claim))
 	return binary.BigEndian.Uint64(sum[:])
@@ -47,6 +54,14 @@ func (c *change) vacate(ctx context.Context, kv clientv3.KV, before Service) err
 		if before.State == Ready && !slices.Contains(wanted, claim) {
 			open = slices.DeleteFunc(open, func(v Vacancy) bool { return v.Claim == hashClaim(claim) })
 			open = append(open, Vacancy{hashClaim(claim), c.result.ID.Incarnation, c.result.Revision})
+		}
+	}
+	if answersAlone(before) && !answersAlone(c.result) {
+		lost := Vacancy{ownCopies, before.ID.Incarnation, c.result.Revision}
+		if i := slices.IndexFunc(open, func(v Vacancy) bool { return v.Claim == ownCopies }); i < 0 {
+			open = append(open, lost)
+		} else if c.result.State == Deleted { // Until then, that of an earlier service counts for more.
+			open[i] = lost
 		}
 	}
 	c.result.Vacancies = open
@@ -92,6 +107,7 @@ func (m *Mirror) othersVacancies(name string, hosts []string) (map[string][]Vaca
 }
 
 // Vacated returns one of a service's hosts, its own name included, that some node may still take to be another's, or nothing.
+// A deleted service of the same name is another, if its copies could answer alone.
 func (c *Catalog) Vacated(ctx context.Context, name string, hosts []string) (vacated string, err error) {
 	err = c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		// A host was lost before this service could claim it, so the mirror knows of that once it has come as far as the claim.
@@ -105,6 +121,12 @@ func (c *Catalog) Vacated(ctx context.Context, name string, hosts []string) (vac
 			}
 		}
 		found, claimed := c.othersVacancies(name, hosts)
+		own, _ := c.Service(name)
+		for _, v := range own.Vacancies {
+			if v.Claim == ownCopies && v.Incarnation < own.DeployedAs {
+				found[name], claimed[ownCopies] = []Vacancy{v}, name+c.domainSuffix
+			}
+		}
 		for other, vacancies := range found {
 			if open, err := unheard(ctx, kv, other, vacancies); err != nil {
 				return err
