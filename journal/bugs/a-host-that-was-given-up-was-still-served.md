@@ -16,4 +16,5 @@ A deletion stops only a quorum, so a copy that is cut off goes on answering. A r
 And a rebuild lost all marks. Besides, a tenant could leave marks without end, and `secrets set` had come to need the catalog. The list is now in the record, has every claim that it loses, and is bounded
 (`TestEveryWayOfLosingAHostMakesItsNextHolderWaitForAllNodes`, `TestARebuiltCatalogKnowsWhichHostsWereGivenUp`, `TestATenantCannotFillTheCatalogWithHostsThatItGaveUp`, `TestAChangeOfSecretsNeedsNoCatalog`).
 A node whose disk refused a record also counted as having heard, of a raised level too, though a restart would undo that (`TestANodeThatCannotSaveARecordHasNotHeardOfIt`).
-A second review found that [a name which was deployed again](a-deleted-service-answered-for-the-next-of-its-name.md) waited for nobody. It read the rest for needless waits, growth without bound and nodes of 5eba9b2, and found nothing new.
+A second review found that [a name which was deployed again](a-deleted-service-answered-for-the-next-of-its-name.md) waited for nobody. And a node that had cached a record while it ran 5eba9b2 never took that revision's list,
+so a deploy through it waited for nobody even after its upgrade (`TestAMirrorTakesTheVacanciesThatAnOlderProgramLeftOutOfItsCache`). It read the rest for needless waits and growth without bound, and found neither.

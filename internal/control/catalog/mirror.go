@@ -236,6 +236,10 @@ func (m *Mirror) putService(s Service) (bool, error) {
 		} else if both.lacksSourcesOf(given) && given.Revision >= both.Revision {
 			both.RestoredFrom, news = given.RestoredFrom, true
 		}
+		// A node of 5eba9b2 caches records, and passes them on, without these.
+		if len(both.Vacancies) == 0 && len(given.Vacancies) > 0 && given.ID == both.ID && given.Revision == both.Revision {
+			both.Vacancies, news = given.Vacancies, true
+		}
 		if !news {
 			return false, nil
 		}
