@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -261,9 +262,16 @@ func (s *Server) confirmHosts(ctx context.Context, record catalog.Service, hosts
 	return nil
 }
 
-// settleHosts is for a record that all nodes have.
+// settleHosts is for a record that all nodes have. They are told of those that had its hosts before, or they might lead the hosts back there later.
 func (s *Server) settleHosts(ctx context.Context, record catalog.Service) {
-	if err := s.Catalog.SettleHosts(ctx, record); err != nil {
+	former, err := s.Catalog.FormerHolders(ctx, record)
+	for name, lost := range former {
+		if other, _ := s.Catalog.Service(name); err == nil && len(s.nodesOtherThan(s.announce(ctx, other))) == 0 {
+			other.Vacancies = lost
+			err = s.Catalog.SettleHosts(ctx, other)
+		}
+	}
+	if err = cmp.Or(err, s.Catalog.SettleHosts(ctx, record)); err != nil {
 		s.Logger.Info("a later deploy may wait for all nodes needlessly", "service", record.ID, "error", err)
 	}
 }

@@ -352,6 +352,22 @@ func TestANameWhoseCopiesAnsweredAloneIsDeployedAgainOnlyOnceAllNodesHaveHeard(t
 	}
 }
 
+// A node that has heard only of a host's second holder leads it to the first again, once the second is gone.
+func TestNewsOfAHostsNextHolderDoesNotPassForNewsOfItsLoss(t *testing.T) {
+	f := start(t)
+	check(t, f.deployNamed("shop", "hosts: [shop.example]"))
+	f.Nodes["d"].LoseCatalog()
+	f.publish("shop", nil, nil)
+	check(t, f.deployNamed("fickle", "hosts: [shop.example]"))
+	check(t, f.client.Delete(t.Context(), "fickle", false))
+	f.Nodes["d"].Kill()
+	f.Network.Await("a", "d", false)
+	err := f.deployNamed("heir", "hosts: [shop.example]")
+	if shop, _ := f.Nodes["d"].Catalog.Service("shop"); (err == nil) == (len(shop.Spec.Hosts) > 0) {
+		t.Errorf("by what d knows shop has the hosts %v, and the deploy gave %v", shop.Spec.Hosts, err)
+	}
+}
+
 func TestAHostIsFreeOnceAllNodesHaveHeardThatItWasGivenUp(t *testing.T) {
 	f := start(t)
 	check(t, f.deployNamed("deleted", "hosts: [deleted.example]"))

@@ -17,4 +17,5 @@ And a rebuild lost all marks. Besides, a tenant could leave marks without end, a
 (`TestEveryWayOfLosingAHostMakesItsNextHolderWaitForAllNodes`, `TestARebuiltCatalogKnowsWhichHostsWereGivenUp`, `TestATenantCannotFillTheCatalogWithHostsThatItGaveUp`, `TestAChangeOfSecretsNeedsNoCatalog`).
 A node whose disk refused a record also counted as having heard, of a raised level too, though a restart would undo that (`TestANodeThatCannotSaveARecordHasNotHeardOfIt`).
 A second review found that [a name which was deployed again](a-deleted-service-answered-for-the-next-of-its-name.md) waited for nobody. And a node that had cached a record while it ran 5eba9b2 never took that revision's list,
-so a deploy through it waited for nobody even after its upgrade (`TestAMirrorTakesTheVacanciesThatAnOlderProgramLeftOutOfItsCache`). It read the rest for needless waits and growth without bound, and found neither.
+so a deploy through it waited for nobody even after its upgrade (`TestAMirrorTakesTheVacanciesThatAnOlderProgramLeftOutOfItsCache`). News of a host's second holder also passed for news of the first one's loss,
+so a node without the catalog led the host back to the first once the second was gone. All nodes are now given the first one's record too (`TestNewsOfAHostsNextHolderDoesNotPassForNewsOfItsLoss`). It read the rest for needless waits and growth without bound, and found neither.

@@ -139,31 +139,39 @@ func (c *Catalog) Vacated(ctx context.Context, name string, hosts []string) (vac
 	return vacated, err
 }
 
-// SettleHosts says that all nodes have a record. None of them then leads to its service a host that it has lost, or to another one that it holds.
-func (c *Catalog) SettleHosts(ctx context.Context, record Service) error {
-	name := record.ID.Name
-	settled := map[string][]Vacancy{}
-	if record.State == Ready {
-		settled, _ = c.othersVacancies(name, record.Spec.Hosts)
-	}
-	if len(record.Vacancies) > 0 {
-		settled[name] = record.Vacancies
-	}
-	for service, vacancies := range settled {
-		if err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
-			return compareAndSwap(ctx, kv, heardPrefix+service, func(stored []byte) ([]byte, error) {
-				var heard []Vacancy
-				_ = json.Unmarshal(stored, &heard) // what cannot be read counts as lost
-				if !slices.ContainsFunc(vacancies, func(v Vacancy) bool { return !slices.Contains(heard, v) }) {
-					return nil, nil
-				}
-				listed := c.record(service).service().Vacancies
-				heard = slices.DeleteFunc(heard, func(v Vacancy) bool { return !slices.Contains(listed, v) || slices.Contains(vacancies, v) })
-				return json.Marshal(append(heard, vacancies...))
-			})
-		}); err != nil {
+// FormerHolders returns other services' losses of a record's hosts, by service, of which some node may not have heard.
+func (c *Catalog) FormerHolders(ctx context.Context, record Service) (map[string][]Vacancy, error) {
+	found, _ := c.othersVacancies(record.ID.Name, record.Spec.Hosts)
+	for other, vacancies := range found {
+		if err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) (err error) {
+			found[other], err = unheard(ctx, kv, other, vacancies)
 			return err
+		}); err != nil {
+			return nil, err
+		}
+		if len(found[other]) == 0 {
+			delete(found, other)
 		}
 	}
-	return nil
+	return found, nil
+}
+
+// SettleHosts says that all nodes have a record. None of them then leads to its service a host that it has lost.
+func (c *Catalog) SettleHosts(ctx context.Context, record Service) error {
+	name, vacancies := record.ID.Name, record.Vacancies
+	if len(vacancies) == 0 {
+		return nil
+	}
+	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
+		return compareAndSwap(ctx, kv, heardPrefix+name, func(stored []byte) ([]byte, error) {
+			var heard []Vacancy
+			_ = json.Unmarshal(stored, &heard) // what cannot be read counts as lost
+			if !slices.ContainsFunc(vacancies, func(v Vacancy) bool { return !slices.Contains(heard, v) }) {
+				return nil, nil
+			}
+			listed := c.record(name).service().Vacancies
+			heard = slices.DeleteFunc(heard, func(v Vacancy) bool { return !slices.Contains(listed, v) || slices.Contains(vacancies, v) })
+			return json.Marshal(append(heard, vacancies...))
+		})
+	})
 }
