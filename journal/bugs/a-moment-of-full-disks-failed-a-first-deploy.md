@@ -10,3 +10,5 @@ And a founder whose own disk filled handed the service over before its app was r
 **Cost.** A first deploy that cannot reach full redundancy takes 30 s longer to say so.
 
 **Tests.** `TestAFirstDeployOutlastsDisksThatAreFullForAMoment`, `TestAFirstDeploySucceedsThoughItsFounderHandsOver`.
+
+**Review.** An independent review read the longer wait and the case of a founder that has handed over, and found nothing.

@@ -22,3 +22,4 @@ While `queue.unread` is there, a `Location` that would have answered `in-doubt` 
 **Review.** An independent review found that the log was erased as soon as the group had taken its member back, before that had been sent a single entry. If the others were then lost, so were writes that only this log had.
 It is now kept, and offered to `recover`, until the new log reaches the configuration that took the member back (`group.IsRestored`): `TestALogThatWasSetAsideStaysUntilItsMemberHasCaughtUp`.
 The tests of pruning, of the bound and of the drain each fail without their code. What cannot be fixed has `TestADeletionErasesQueuedWritesBesideASectorThatStillFails`, an expected failure.
+A second review read the rule for when a log has caught up, with each way in which a member stops counting as lost, and found nothing.
