@@ -37,10 +37,15 @@ type reader struct {
 	want picture
 }
 
-func TestRandomUseWithFaults(t *testing.T) {
+func TestRandomUseWithFaults(t *testing.T) { useAtRandomWithFaults(t, 0) }
+
+// Only under a quota are blocks reserved.
+func TestRandomUseWithFaultsUnderAQuota(t *testing.T) { useAtRandomWithFaults(t, 1<<30) }
+
+func useAtRandomWithFaults(t *testing.T, quotaBytes int64) {
 	forSeeds(t, 12, func(t *testing.T, rng *rand.Rand) {
 		t.Parallel()
-		w := newWorld(t, rng)
+		w := newWorld(t, rng, quotaBytes)
 		steps := []func(){
 			w.write, w.write, w.write, w.write, w.seal, w.seal, w.seal, w.commit, w.commit, w.hold,
 			w.openReader, w.useReader, w.useReader, w.checkpoint,
@@ -62,9 +67,9 @@ func TestRandomUseWithFaults(t *testing.T) {
 	})
 }
 
-func newWorld(t *testing.T, rng *rand.Rand) *world {
+func newWorld(t *testing.T, rng *rand.Rand, quotaBytes int64) *world {
 	w := &world{
-		t: t, rng: rng, options: Options{MemoryBytes: pick[int64](rng, 1, 16*BlockSize, 100*BlockSize, 0), QuotaBytes: pick[int64](rng, 0, 1<<30)},
+		t: t, rng: rng, options: Options{MemoryBytes: pick[int64](rng, 1, 16*BlockSize, 100*BlockSize, 0), QuotaBytes: quotaBytes},
 		disk: crashdisk.New(rng.Uint64()), backupDisk: crashdisk.New(rng.Uint64()), marks: map[string]id.Version{"": 0},
 	}
 	w.primary, w.head = newHead(t, w.disk, w.options)
