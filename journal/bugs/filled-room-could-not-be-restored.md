@@ -10,3 +10,7 @@ And under a quota of many terabytes, which even a backup's own spec can name, ea
 **Cost.** Room that is that scattered is not certain. To fill it past the overdraft fails the mount, as before blocks were reserved, and loses nothing that was answered. Room past 1 TiB is uncharged.
 
 **Tests.** `TestScatteredRoomThatWasFilledCanBeRestored`, `TestAHugeQuotaDoesNotLetOneCallTakeTheHeap`.
+
+**Review.** An independent review found that this fix took away room that was not scattered at all. The charge is the whole tree's, so beside one large file with a block in every four, as compressed pages can leave it,
+to fill a plain preallocated file was refused, which fails the mount. Files without holes are never charged so. The check now begins only when the memory is twice what growth may take, which filling a run does not reach
+(`TestRoomCanBeFilledBesideAScatteredFile`). The cost is that a tenant's block lists can take 1/32 of its quota in memory, and 1/16 from a restore, which is twice as much as before.

@@ -75,8 +75,8 @@ func (w *View) checkOverdraft(ino Inode, bytes, allowedBytes int64) error {
 	}
 	fits := w.draft.usedBytes(RootInode)+bytes-allowedBytes <= quota || w.draft.usedBytes(RootInode)+bytes <= w.room.levelBytes.Load()
 	if overdraft := w.room.overdraftBytes.Load(); w.room.restoring.Load() {
-		// The block lists may be as large as scatterBytes allows beside the most blocks and files that there can be.
-		maxTrieBytes := 2*(quota/quotaPerMemory+overdraft/quotaPerMemory) + w.metaLimit(quota)/fileBytes*usualPerFile
+		// The block lists may be as large as filling allows beside the most files that there can be. Made in another order, they can take twice that.
+		maxTrieBytes := 2*w.filledTrieBytes() + w.metaLimit(quota)/fileBytes*usualPerFile
 		fits = w.draft.chargedBlocks(tree)*BlockSize+bytes-overdraft <= quota && w.draft.trieBytes[tree] <= maxTrieBytes
 	}
 	if !fits {

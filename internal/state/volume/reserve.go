@@ -20,9 +20,18 @@ func (w *View) reserves(ino Inode) bool {
 	return w.isWriter && ino.UnderRoot() && w.quota() > 0 && (w.volume.hasOldCopies == nil || !w.volume.hasOldCopies())
 }
 
-// isScattered reports whether the tree that holds ino is charged for scattered blocks. It can then grow
-// when a reserved block is stored or a stored one reserved, since the two take different memory.
-func (w *View) isScattered(ino Inode) bool { return w.draft.scatterBytes(ino.tree()) > 0 }
+// isTooScattered reports whether the tree that holds ino must be kept to its quota when a reserved block is stored
+// or a stored one reserved, which can take more memory. Room that was made in runs never takes a tree that far.
+func (w *View) isTooScattered(ino Inode) bool {
+	tree := ino.tree()
+	return w.draft.scatterBytes(tree) > 0 && w.draft.trieBytes[tree] > w.filledTrieBytes()+usualPerFile*w.draft.fileCount[tree]
+}
+
+// filledTrieBytes is how much memory may locate blocks once reserved ones have been filled: twice what growth may
+// take. To fill a run takes little more than half of usualPerBlock for each block.
+func (w *View) filledTrieBytes() int64 {
+	return 2 * (w.quota()/quotaPerMemory + w.room.overdraftBytes.Load()/quotaPerMemory)
+}
 
 // movesReserved reports whether a batch does either.
 func (w *View) movesReserved(ino Inode, first int64, b *batch, reserves bool) bool {

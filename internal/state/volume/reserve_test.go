@@ -110,3 +110,23 @@ func TestAHugeQuotaDoesNotLetOneCallTakeTheHeap(t *testing.T) {
 		t.Errorf("%d GiB are reserved", reserved>>30)
 	}
 }
+
+// One sparse file, such as a table of compressed pages, must not take away the room that was made in others.
+func TestRoomCanBeFilledBesideAScatteredFile(t *testing.T) {
+	const quotaBytes, roomBlocks = 16 << 20, 1024
+	for _, gap := range []int64{4, 16, 1024} {
+		_, head := newHead(t, crashdisk.New(1), Options{QuotaBytes: quotaBytes})
+		head.AllowOverdraft(1 << 20)
+		room, sparse := writeFile(head, RootInode, "room", nil), writeFile(head, RootInode, "sparse", nil)
+		check(head.Fallocate(room, 0, 0, roomBlocks*BlockSize, 1))
+		for n, err := int64(0), error(nil); err == nil; n += gap {
+			_, err = head.WriteAt(sparse, filled(1, 1), n*BlockSize, 1)
+		}
+		for n := range int64(roomBlocks) {
+			if _, err := head.WriteAt(room, filled(2, 1), n*37%roomBlocks*BlockSize, 1); err != nil {
+				t.Errorf("with gaps of %d blocks, the room was not there after %d: %v", gap, n, err)
+				break
+			}
+		}
+	}
+}

@@ -75,7 +75,7 @@ func (w *View) writeBatch(ino Inode, first int64, b *batch, minSize, now int64) 
 	grownBlocks, err := w.planBatch(ino, first, b, reserves)
 	if err == nil {
 		neededBytes := grownBlocks * BlockSize
-		if grownBlocks == 0 && w.isScattered(ino) && w.movesReserved(ino, first, b, reserves) {
+		if grownBlocks == 0 && w.isTooScattered(ino) && w.movesReserved(ino, first, b, reserves) {
 			neededBytes = 1
 		}
 		err = w.checkOverdraft(ino, neededBytes, w.room.overdraftBytes.Load())
@@ -166,7 +166,7 @@ func (w *View) Fallocate(ino Inode, mode uint32, offset, length, now int64) erro
 	reserves := mode&FallocatePunchHole == 0 && offset < size && w.reserves(ino)
 	if reserves {
 		neededBytes = f.unchargedBlocks(offset/BlockSize, blocksFor(min(end, size))) * BlockSize
-		if reserves = w.draft.reservedCount[ino.tree()]*BlockSize+neededBytes <= maxAllocatedBytes; zeroes && w.isScattered(ino) {
+		if reserves = w.draft.reservedCount[ino.tree()]*BlockSize+neededBytes <= maxAllocatedBytes; zeroes && w.isTooScattered(ino) {
 			neededBytes = max(neededBytes, 1)
 		}
 	}
