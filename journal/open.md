@@ -67,8 +67,10 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - The alarm about a wrong `state` is the running primary's, so after a failover, which has lost those files, it returns with the next write, and before any sleep. It passes over empty files, `/run`, locks and pid files.
-- **Zeros that were imported, or written before the upgrade from 5eba9b2, are not charged** (`TestRoomThatWasImportedAsZerosCanBeFilled`). At its quota an app can fill only 64 MiB of them, so such a PostgreSQL may not start
-  until a deploy raises `resources.disk`. Nothing is lost. The older ones were stored as holes, and cannot be told from a sparse file's. To try for imports: have the stream say which zeros were no holes on the disk.
+- **Zeros that were written before the upgrade from 5eba9b2 are not charged** (`TestRoomThatWasMadeBeforeTheUpgradeCanBeFilled`). At its quota an app can fill only 64 MiB of them, so such a PostgreSQL may not start
+  until a deploy raises `resources.disk`. Nothing is lost. They were stored as holes, so [no fix can tell them from a sparse file's](bugs/imported-zeros-were-not-room.md). `export` also writes zeros as holes; a backup keeps them.
+- **A backup or an export can hold part of a write or a command that outlasts two pauses and the 25 seconds between them** (`TestASnapshotHoldsNoPartOfAWriteThatNeverEnds`). It is one committed version, as a failover would find it,
+  and the command says so. [There is then no whole version to give](bugs/a-backup-held-part-of-a-write.md), and the only other answer is no backup.
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 
 ## Security

@@ -161,3 +161,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A leader with two restarts was never heeded](a-leader-with-two-restarts-was-never-heeded.md)
 - [A write ran again after a clock had missed time](a-write-ran-again-after-a-clock-had-missed-time.md)
 - [A deleted service answered for the next of its name](a-deleted-service-answered-for-the-next-of-its-name.md)
+- [Imported zeros were not room](imported-zeros-were-not-room.md)

@@ -15,3 +15,10 @@ or a job outlasts the drain, the backup is made all the same, since it is a stat
 `export` now says so too, by a header that earlier versions pass over. Neither refuses: a service with a long poll on a write route, an open shell or an app that cannot start may never be quiet
 (`TestAServiceThatIsNeverQuietIsBackedUpAndExportedAndBothSaySo`). Each backup also queued a pause of its own, and a handover waited behind them all. They now share one (`TestBackupsShareOnePause`).
 By reading, every path out of a pause opens the gate, and it takes turns with moves and deploys.
+
+A second review found that the 25 seconds bring no quiet version while short writes overlap. So one write of ten seconds in a busy service, or a shared pause that its own backup gave up, still left a part.
+The copy now pauses once more after them (`TestASnapshotPausesAgainOnceALongWriteHasHadItsTime`), so a service that is never quiet has its writes held twice.
+
+**What is left, and why.** Let write A be half done and never end, and let B be acknowledged after that half was committed. Versions are in one order, and nothing says which bytes are A's, so every version with B has the half.
+A backup must have B (P62). It can therefore only hold the half, or not be made. To refuse would leave a service whose clients always have a long poll open on a write route with no backup, and would let any such client prevent them all.
+The version that it holds is committed, and is what the app would start from after a failover. `TestASnapshotHoldsNoPartOfAWriteThatNeverEnds` is an expected failure.

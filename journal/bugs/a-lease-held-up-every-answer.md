@@ -11,3 +11,4 @@
 **Tests.** `TestALeaseOnAFileHoldsUpNoAnswer`.
 
 **Review.** An independent review looked for other ways to the call. The filter admits no 32-bit calls and no io_uring, and denies fanotify and userfaultfd, which could hold up the flusher too.
+A second review ran the test with its app as first written, which answers 500 unless the lease is granted. That fails: the answer is prompt, but an app that cannot do without leases does not work here. The test's app now accepts `EINVAL`.

@@ -10,3 +10,6 @@ The kernel repeats interruptions at once and before all else. With a few of thos
 **Cost.** None.
 
 **Tests.** `TestSignalsToLookupsThatWaitDoNotStopTheMount`. The storm hung in its first run, and passed three of three with the fix. It is not among the tests.
+
+**Review.** An independent review looked for a process that can no longer be killed. Only a wait for a lock ever ended at an interruption, and it still does. Any other request was already waited for, even after `SIGKILL`.
+Processes that were killed while their lookups waited ended once the lookups did.

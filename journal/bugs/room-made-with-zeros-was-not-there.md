@@ -10,10 +10,10 @@ A backup lists them in a PAX record, and a restore reserves those and no other z
 There `fallocate` is counted with the writes that are still cached, or both could be given the same room.
 
 **Cost.** An app that preallocates reaches its quota sooner, as it would on a disk. A new operation in cuts and indexes, which is written only once every node has been upgraded; 5eba9b2 passes over the PAX record.
-Zeros from before then, from an import, or from a time without a quota stay uncharged, and have only the overdraft. So does room that is allocated past a file's end.
+Zeros from before then, or from a time without a quota stay uncharged, and have only the overdraft. So does room that is allocated past a file's end.
 
 **Tests.** `TestRoomThatWasWrittenWithZerosCanBeFilled`, `TestRoomThatWasMadeCanBeFilledAfterAFailover`, `TestAFileIsChargedForWhatWasWrittenOrAllocated`, `TestReservedRoomIsCarriedAndNoMore`,
 `TestRoomThatCachedWritesWerePromisedCannotBeAllocated`, `TestRandomCallsAtTheQuotaLoseNothing`,
 and `TestPostgreSQLStartsAgainAtItsQuota` among the examples.
 
-**Review.** An independent review tried scattered zeros and huge allocations, and found [two bugs](filled-room-could-not-be-restored.md). Imported and older zeros [stay open](../open.md#nodes-and-apps).
+**Review.** An independent review tried scattered zeros and huge allocations, and found [two bugs](filled-room-could-not-be-restored.md). Imported zeros are [now reserved, and older ones cannot be](imported-zeros-were-not-room.md).

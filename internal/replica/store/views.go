@@ -55,8 +55,9 @@ func (s *Store) QuietView(ctx context.Context, pause func(context.Context) error
 	case await(quietTimeout):
 	case pause(ctx) == nil:
 		await(quietTimeout)
-	default:
-		await(longWriteTimeout)
+	case await(longWriteTimeout):
+	case pause(ctx) == nil: // the long write may have ended amid short ones
+		await(quietTimeout)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

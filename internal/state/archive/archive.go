@@ -18,6 +18,7 @@
 // "../N/name", where N counts the directories that came before its own. So a tree
 // may have any depth, and costs memory only in proportion to its names.
 // A record lists the holes that a volume has reserved for the app, so that it still has that room after a restore.
+// For a file on a disk it lists all that is no hole, so that imported zeros are reserved too.
 //
 // No goroutine outlives the call that started it.
 package archive

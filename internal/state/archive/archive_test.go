@@ -21,6 +21,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // must is for calls that fail only if the code is broken.
@@ -273,5 +274,34 @@ func TestSystemFilesMustFitTheirBudget(t *testing.T) {
 	err := ImportSystem(t.Context(), newView(volume.Options{}), bytes.NewReader(stream(sparse("a"), sparse("b"))), 1000)
 	if !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("files of 1,200 bytes in all gave %v", err)
+	}
+}
+
+func TestAnImportReservesWhatTookRoomOnTheDisk(t *testing.T) {
+	const size = 4 << 20
+	for name, c := range map[string]struct {
+		zeros, allocated, reserved int64
+	}{
+		"zeros":         {zeros: size, reserved: size},
+		"allocated":     {allocated: size, reserved: size},
+		"holes":         {},
+		"a small hole":  {zeros: size - 64<<10, reserved: size - 64<<10},
+		"mostly a hole": {zeros: 64 << 10, reserved: 64 << 10},
+	} {
+		dir := t.TempDir()
+		file := testkit.Must(os.Create(dir + "/f"))
+		testkit.Must(file.Write(make([]byte, c.zeros)))
+		if c.allocated > 0 {
+			testkit.Check(t, syscall.Fallocate(int(file.Fd()), 0, 0, c.allocated))
+		}
+		testkit.Check(t, errors.Join(file.Truncate(size), file.Close()))
+		v := testkit.Must(volume.Create(crashdisk.New(1), "/volume", volume.Options{QuotaBytes: 2 * size}))
+		head := testkit.Must(v.Head())
+		stream, stop := Packed(t.Context(), dir, false)
+		testkit.Check(t, Import(t.Context(), head, stream, Options{}))
+		if stop(); head.ReservedBytes() != c.reserved {
+			t.Errorf("%s: %d bytes are reserved, not %d", name, head.ReservedBytes(), c.reserved)
+		}
+		testkit.Check(t, v.Close())
 	}
 }

@@ -34,7 +34,10 @@ func packDir(ctx context.Context, dir string, w io.Writer, direct bool) error {
 		if err != nil {
 			return err
 		}
-		content := diskFile{file, file}
+		content := diskFile{ReaderAt: file, file: file}
+		if content.room, err = roomOf(file, e); err != nil {
+			return errors.Join(err, file.Close())
+		}
 		if direct {
 			content.ReaderAt = uncached.Of(file)
 		}
@@ -124,13 +127,40 @@ func (c *cursor) describe(at place) (e entry, err error) {
 type diskFile struct {
 	io.ReaderAt
 	file *os.File
+	room []volume.Range
+}
+
+// roomOf returns the blocks that a file has on its disk, zeros included, which its app takes for granted.
+func roomOf(file *os.File, e entry) (runs []volume.Range, err error) {
+	add := func(start, end int64) {
+		first, after := start/volume.BlockSize, (end+volume.BlockSize-1)/volume.BlockSize
+		if last := len(runs) - 1; last >= 0 && first <= runs[last].First+runs[last].Count {
+			runs[last].Count = after - runs[last].First
+		} else if after > first {
+			runs = append(runs, volume.Range{First: first, Count: after - first})
+		}
+	}
+	if e.storedBytes >= e.size { // SEEK_DATA would pass over what was allocated and never written
+		add(0, e.size)
+		return runs, nil
+	}
+	// A file that travels whole has one record for them all.
+	for offset := int64(0); e.size-e.storedBytes >= minHoleBytes || len(runs) < maxListedRuns; {
+		start, end, err := disk.NextData(file, offset)
+		if end = min(end, e.size); err != nil || start >= end {
+			return runs, err
+		}
+		add(start, end)
+		offset = end
+	}
+	return runs, nil
 }
 
 func (f diskFile) nextData(offset int64) (start, end int64, err error) {
 	return disk.NextData(f.file, offset)
 }
 
-func (f diskFile) reserved() []volume.Range { return nil }
+func (f diskFile) reserved() []volume.Range { return f.room }
 
 // UnpackDir writes a stream's files into a directory, which it makes if need be.
 // A user who may not give files away keeps them. No file gets a set-ID bit: those

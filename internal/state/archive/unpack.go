@@ -298,7 +298,7 @@ func (u *unpacker) reserve(list string) error {
 
 var zeroBlock [volume.BlockSize]byte
 
-// writeData leaves out the blocks that are all zeros, so that they stay holes and take no quota.
+// writeData leaves out the blocks that are all zeros, so that they stay holes, which take quota only if they are reserved.
 func (u *unpacker) writeData(p []byte, offset int64) error {
 	for start := 0; start < len(p); {
 		end := start

@@ -243,28 +243,45 @@ func TestRandomCallsAtTheQuotaLoseNothing(t *testing.T) {
 	t.Log(refused, "calls were refused")
 }
 
-// Zeros that were imported, or written before blocks could be reserved, cannot be told from a sparse file's holes.
 func TestRoomThatWasImportedAsZerosCanBeFilled(t *testing.T) {
-	if testkit.KnownBug(t, "the room was not there") {
-		return
-	}
-	const quotaBytes, roomBytes, pieceBytes = 8 << 20, 6 << 20, 256 << 10
-	dir, v := t.TempDir(), newVolume(t, volume.Options{QuotaBytes: quotaBytes})
+	dir, v := t.TempDir(), newVolume(t, volume.Options{QuotaBytes: tableQuotaBytes})
 	check(t, os.Chmod(dir, 0o755))
-	check(t, os.WriteFile(dir+"/table", make([]byte, roomBytes), 0o644))
+	check(t, os.WriteFile(dir+"/table", make([]byte, tableBytes), 0o644))
 	stream, stop := archive.Packed(t.Context(), dir, false)
 	defer stop()
 	head := testkit.Must(v.Head())
 	check(t, archive.Import(t.Context(), head, stream, archive.Options{}))
 	check(t, sealAndCommit(v, head))
 	v.Rollback()
+	fillTableAtTheQuota(t, v)
+}
 
+// Zeros that were written before blocks could be reserved cannot be told from a sparse file's holes.
+func TestRoomThatWasMadeBeforeTheUpgradeCanBeFilled(t *testing.T) {
+	if testkit.KnownBug(t, "the room was not there") {
+		return
+	}
+	var upgraded atomic.Bool
+	v := newVolume(t, volume.Options{QuotaBytes: tableQuotaBytes, HasOldCopies: func() bool { return !upgraded.Load() }})
+	head := testkit.Must(v.Head())
+	table := testkit.Must(head.Create(volume.RootInode, "table", volume.NewFile{Mode: 0o644}, 1))
+	testkit.Must(head.WriteAt(table.Inode, make([]byte, tableBytes), 0, 1))
+	check(t, sealAndCommit(v, head))
+	v.Rollback()
+	upgraded.Store(true)
+	fillTableAtTheQuota(t, v)
+}
+
+const tableQuotaBytes, tableBytes = 8 << 20, 6 << 20
+
+func fillTableAtTheQuota(t *testing.T, v *volume.Volume) {
+	const pieceBytes = 256 << 10
 	p := startPrimary(t, v, Options{OverdraftBytes: 2 << 20})
 	p.must(create(0, "table"), create(1, "rest"))
 	for rest := (call{Op: "write", Slot: 1, Len: pieceBytes, Seed: 2}); p.try(rest).Errno == 0; rest.Offset += rest.Len {
 		p.commit()
 	}
-	for fill := (call{Op: "write", Len: pieceBytes, Seed: 1}); fill.Offset < roomBytes; fill.Offset += pieceBytes {
+	for fill := (call{Op: "write", Len: pieceBytes, Seed: 1}); fill.Offset < tableBytes; fill.Offset += pieceBytes {
 		if errno := p.try(fill).Errno; errno != 0 {
 			t.Fatalf("the room was not there at byte %d: %v", fill.Offset, errno)
 		}
