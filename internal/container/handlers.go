@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -121,7 +122,7 @@ func (c *Container) handlersOf(theirs, ours *net.TCPAddr) map[int]int {
 	pids, _ := c.cgroup.Pids()
 	found, link, left := map[int]int{}, fmt.Sprintf("socket:[%d]", inode), maxSearched
 	for _, pid := range pids {
-		if holds(pid, link, &left) {
+		if len(descriptorsOf(pid, link, &left)) > 0 {
 			if fd, err := unix.PidfdOpen(pid, 0); err == nil {
 				found[pid] = fd
 			}
@@ -134,21 +135,19 @@ func (c *Container) handlersOf(theirs, ours *net.TCPAddr) map[int]int {
 	return found
 }
 
-// holds counts the descriptors that it reads against left. To read a link asks nothing of the file's own mount.
-func holds(pid int, link string, left *int) bool {
+// descriptorsOf returns those that have a link, and counts all that it reads against left. To read a link asks nothing of the file's own mount.
+func descriptorsOf(pid int, link string, left *int) []string {
 	dir, err := os.Open("/proc/" + strconv.Itoa(pid) + "/fd")
 	if err != nil {
-		return false
+		return nil
 	}
 	defer func() { _ = dir.Close() }()
 	names, _ := dir.Readdirnames(*left)
 	*left -= len(names) + 1
-	for _, name := range names {
-		if target, _ := os.Readlink(dir.Name() + "/" + name); target == link {
-			return true
-		}
-	}
-	return false
+	return slices.DeleteFunc(names, func(name string) bool {
+		target, _ := os.Readlink(dir.Name() + "/" + name)
+		return target != link
+	})
 }
 
 func (c *Container) socketInode(local, remote *net.TCPAddr) (inode uint32, err error) {

@@ -4,18 +4,33 @@ package container
 // [Handlers] can find it. But it could have been any process that accepts connections, and those can be known beforehand.
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"net"
+	"os"
 	"slices"
+	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+const (
+	// A new process may be about to run another program, or to listen. It is examined whenever its age has doubled, up to settledAfter.
+	settledAfter = time.Second
+	// maxSearchDebt lets a burst of examinations take more than their share of a processor.
+	maxSearchDebt = 4 * time.Second
+)
+
+type examinations struct{ first, last time.Time }
+
 // workers watches the processes that hold the app's listening socket, and counts those that SIGKILL ends.
 type workers struct {
 	finding  sync.Mutex
-	examined []int // all the processes of the last look, in order
+	examined map[int]examinations // all the processes of the last look
+	paidAt   time.Time            // when the examinations so far will have taken one part in searchShare of a processor
 
 	mu     sync.RWMutex
 	pidfds map[int]int // a descriptor for each process's ID
@@ -32,34 +47,82 @@ func (c *Container) KilledWorkers(conn net.Conn) uint64 {
 	return c.workers.count()
 }
 
-// findWorkers examines each process once.
+// findWorkers examines the processes that are due.
 func (c *Container) findWorkers(address *net.TCPAddr) {
 	w := &c.workers
 	w.finding.Lock()
 	defer w.finding.Unlock()
+	now := time.Now()
+	if w.paidAt.Sub(now) > maxSearchDebt {
+		return
+	}
 	pids, err := c.cgroup.Pids()
 	if err != nil {
 		return
 	}
-	slices.Sort(pids)
-	fresh := slices.DeleteFunc(slices.Clone(pids), func(pid int) bool {
-		_, examined := slices.BinarySearch(w.examined, pid)
-		return examined
-	})
-	if len(fresh) > 0 {
+	examined, due := make(map[int]examinations, len(pids)), []int(nil)
+	for _, pid := range pids {
+		e := w.examined[pid]
+		if age := e.last.Sub(e.first); age < settledAfter && now.Sub(e.last) > age {
+			e, due = examinations{cmp.Or(e.first, now), now}, append(due, pid)
+		}
+		examined[pid] = e
+	}
+	if len(due) > 0 {
+		defer func() { w.paidAt = now.Add(max(w.paidAt.Sub(now), 0) + min(searchShare*time.Since(now), time.Second)) }()
 		// No connection comes from port 0, so the kernel answers with the socket that would accept one.
 		inode, err := c.socketInode(address, &net.TCPAddr{IP: address.IP})
 		if err != nil {
 			return
 		}
 		link, left := fmt.Sprintf("socket:[%d]", inode), maxSearchedAtOnce
-		for _, pid := range fresh {
-			if left > 0 && holds(pid, link, &left) {
-				w.watch(pid)
-			}
+		for i := 0; i < len(due) && left > 0; i++ {
+			w.examine(due[i], link, &left)
 		}
 	}
-	w.examined = pids
+	w.examined = examined
+}
+
+// examine takes a process for a worker if it was forked with the listener, or has made that its own.
+// Many servers leave theirs open in the programs that they run, which then hold it without knowing.
+func (w *workers) examine(pid int, listener string, left *int) {
+	forked := onlyForked(pid)
+	if slices.ContainsFunc(descriptorsOf(pid, listener, left), func(fd string) bool { return forked || closesOnExec(pid, fd) }) {
+		w.watch(pid)
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if fd, watched := w.pidfds[pid]; watched && !forked && *left > 0 {
+		if status, gone := exitStatus(pid, fd); status == 0 && !gone { // One that is dying holds nothing, and has yet to be counted.
+			_ = unix.Close(fd)
+			delete(w.pidfds, pid)
+		}
+	}
+}
+
+// onlyForked reports whether a process still runs the program that it was forked from.
+func onlyForked(pid int) bool {
+	const flagsField, forkNoExec = 9 - 3, 0x40 // counted from the one after the name, and PF_FORKNOEXEC
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= flagsField {
+		return false
+	}
+	flags, _ := strconv.ParseUint(string(fields[flagsField]), 10, 32)
+	return flags&forkNoExec != 0
+}
+
+// closesOnExec reports whether a descriptor has a flag that none has which came through an exec untouched.
+func closesOnExec(pid int, fd string) bool {
+	info, err := os.Open(fmt.Sprintf("/proc/%d/fdinfo/%s", pid, fd))
+	if err != nil {
+		return false
+	}
+	defer func() { _ = info.Close() }()
+	var position, flags int
+	_, _ = fmt.Fscanf(info, "pos: %d\nflags: %o", &position, &flags)
+	return flags&unix.O_CLOEXEC != 0
 }
 
 func (w *workers) watch(pid int) {

@@ -19,6 +19,7 @@ or the operator took longer than its lifetime, in any service old enough to have
 
 A second review found that the age was also told after a choice between two histories that only their members knew of, so that a write could run twice. No recovery with `--from` now tells one (`TestARecoveryFromAChosenCopyTellsOfNoAge`).
 The catalog also keeps the ages of earlier recoveries, and a write goes by the least since it was accepted (`TestAWriteOutlivesTwoRecoveriesThoughNoClockCanDateIt`).
+A third review read those ages for missing, abandoned and repeated recoveries. An age that is missing counts as zero, so none dates a write too late.
 
 **What remains.** A write still needs a clock after a recovery with `--from`, or one that failed before the catalog had taken its age. Without one it is listed as expired (`TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt`).
 We tried telling the chosen ledger's age there too. That passed this test, and ran a write twice in `TestAChoiceOfHistoryRunsNoWriteTwice`. The holder and the chosen ledger are alike in both: the write may have been dated in one history,

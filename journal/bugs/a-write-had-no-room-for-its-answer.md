@@ -16,5 +16,6 @@ as the default one has when it is nearly full. That is 963 writes by default. A 
 A second review found that this let a tenant, or strangers at its service, pass its terms, and that a backup of that time could then not be restored (`TestLongWritesCannotTakeALedgerPastTwiceItsDisk`).
 Writes that waited at the gate also went on past that gigabyte. The room now shrinks as the ledger fills, and ends where the ledger would be twice `resources.disk` or its budget, whichever is more.
 So a service with a disk of 16 MiB has room for 30 long polls on write routes, and needs a larger disk or a lower `limits.saved_answer` for more.
+A third review read that bound against what a restore accepts, and found that they agree.
 
 **Tests.** `TestEveryWriteThatWasAdmittedHasRoomForItsAnswer`, `TestWritesThatArriveTogetherAreRefusedOrCanBeReplayed`, `TestAStrangersLongWritesLeaveOthersRoomForTheirAnswers`.

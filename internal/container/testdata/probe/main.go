@@ -122,6 +122,14 @@ func run(verb, arg string) {
 	case "worker": // a child that echoes
 		_, err := syscall.ForkExec(os.Args[0], []string{os.Args[0], "echo", arg}, nil)
 		check(err)
+	case "bequeath": // a listener that is never used, to later children, as PHP and uWSGI do theirs
+		listener, err := net.Listen("tcp", arg)
+		check(err)
+		file, err := listener.(*net.TCPListener).File()
+		check(err)
+		kept = append(kept, listener, file)
+		_, err = syscall.Dup(int(file.Fd()))
+		check(err)
 	case "pause":
 		time.Sleep(time.Hour)
 	case "child": // which does what one verb says, and is waited for at once
