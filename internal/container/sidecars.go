@@ -151,6 +151,9 @@ func (c *Container) Ending() bool {
 	return c.fate.ending() || !retrying && c.exiting() || c.LostSidecar()
 }
 
+// Pids lists the processes of the app and its sidecars.
+func (c *Container) Pids() ([]int, error) { return c.cgroup.Pids() }
+
 // Killed reports whether the runtime has begun to kill the containers. Their processes die one by one,
 // so what one says from then on may be only its account of another's death.
 func (c *Container) Killed() bool { return c.fate.killed.Load() }

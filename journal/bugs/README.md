@@ -162,3 +162,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A write ran again after a clock had missed time](a-write-ran-again-after-a-clock-had-missed-time.md)
 - [A deleted service answered for the next of its name](a-deleted-service-answered-for-the-next-of-its-name.md)
 - [Imported zeros were not room](imported-zeros-were-not-room.md)
+- [A live reader kept a working directory that was replaced](a-live-reader-kept-a-working-directory-that-was-replaced.md)
+- [A lock that died with a child passed for one that was released](a-lock-that-died-with-a-child-passed-for-released.md)

@@ -6,11 +6,11 @@
 
 **Fix.** It is also restarted if a directory above an open file loses its name, or if a symbolic link that it has followed does so while any file is open.
 
-**What remains.** An app that goes on to a file of another name, or that only has the old directory as its working directory, answers from memory. That is [the tenant's word](../../docs/consistency.md#readers).
+**What remains.** An app that goes on to a file or a directory of another name answers from memory. That is [the tenant's word](../../docs/consistency.md#readers).
 
 **Cost.** An app that switches a link at each write, and keeps some other file open, has its live readers restarted as often.
 
 **Tests.** `TestAnOpenFileIsReplacedWithWhateverLeadsToIt`.
 
 **Review.** An independent review found three more routes: a directory that is held open behind a link, a link in a directory that is replaced, and a file that has also been seen under a second name. Each restarts the reader now, and a mapping already did:
-`TestWhatIsOpenIsReplacedByWhateverRouteItWasReached`. The kernel tells the mount nothing of a working directory or of a handle made with `O_PATH`.
+`TestWhatIsOpenIsReplacedByWhateverRouteItWasReached`. A second review found [two more](a-live-reader-kept-a-working-directory-that-was-replaced.md).

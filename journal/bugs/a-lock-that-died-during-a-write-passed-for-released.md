@@ -18,5 +18,7 @@ So do all apps' on a kernel that cannot trace locks.
 
 **Review.** An independent review found two ways in which an app with no `health` lost its live readers for nothing, and both are fixed. A process that ended within 50 ms of the app's being ready, such as a migration, had been seen by no cut
 when the dead were forgotten (`TestAProcessThatEndedAtTheLastMomentOfTheStartCostsNoLiveReaders`). Locks on more than 256 ranges made their owner unknown (`TestTheOwnerOfManyRangesIsStillKnown`).
-By reading, the same cost still falls on an app that takes some 600 write locks with no cut between them, or whose first thread has ended. A lock that a living parent takes and leaves to its child is not tied to that child.
+By reading, the same cost still falls on an app that takes some 600 write locks with no cut between them, or whose first thread has ended.
 Quaystall with no `health` kept its readers through checkpoints, a move, a power loss, and sleep. So it did beside nodes of 5eba9b2: `TestMidUpgradeReadersFollowAPrimaryOfTheOtherProgram`.
+A second review read those two fixes for half-done work that they might let show, and found none: the dead are forgotten before the first write is admitted, and every record's owner is still noted.
+It did find that [a lock can die with a child](a-lock-that-died-with-a-child-passed-for-released.md).

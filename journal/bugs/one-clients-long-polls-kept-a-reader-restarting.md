@@ -15,3 +15,4 @@
 
 **Review.** An independent review found that the fix refused an honest client at a cut-off site. There its polls go to the reader for want of a primary, and after eight its `eventual` reads were refused too.
 A reader now neither counts nor refuses a read that has no primary to go to: `TestACutOffSiteStillAnswersTheOtherReadsOfAClientThatPolls`. So polls can still restart the reader of a cut-off site.
+A second review read that change, and found that it decides only who is refused, never what is shown.

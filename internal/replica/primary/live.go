@@ -27,7 +27,7 @@ var (
 	errUnanswered = errors.New("a write got no whole answer, and the app may still be working on it; they return when the app next starts")
 	errKilled     = errors.New("a command was killed, and may have left its work half done; they return when the app next starts")
 	errNoHealth   = errors.New("the app failed a write, and the spec has no `health` to show that it has recovered; they return when the app next starts")
-	errOwnerGone  = errors.New("a process that had taken a write lock has ended, and the spec has no `health` to show that it left nothing half done; they return when the app next starts")
+	errOwnerGone  = errors.New("a process that had taken a write lock has ended, or a child that may have had it, and the spec has no `health` to show that it left nothing half done; they return when the app next starts")
 	errWebSocket  = errors.New("the app has had a WebSocket, whose messages may begin work at any time, and changes its files with no file lock held; they return when the app next starts")
 	errBackground = errors.New("the app changes its files with no write running and no file lock held, so they could show half of its work; " +
 		"set `readers: snapshot`, or have it take a lock")

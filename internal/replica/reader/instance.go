@@ -106,6 +106,7 @@ func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
 func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []locks.Lock) (err error) {
 	if in.mount, err = capture.New(dir, view, capture.Options{
 		Follow: true, Locks: in.live, Disposable: in.launcher.Spec.Disposable, MaxPrivateBytes: maxPrivateBytes, Reads: r.cfg.Reads, Logger: r.cfg.Logger,
+		Processes: func() ([]int, error) { return in.app.Pids() },
 	}); err != nil {
 		return err
 	}

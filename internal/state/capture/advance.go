@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/reuse"
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
@@ -175,12 +177,46 @@ func (m *Mount) checkOpenFiles(changes []volume.Change) error {
 		}
 	}
 	for deadline := time.Now().Add(releaseGrace); ; time.Sleep(releaseGrace / 200) {
-		if name, used := m.fs.nodes.leadsToOpenFile(displaced); !used {
+		var held []volume.Inode
+		if m.fs.opts.Processes != nil && m.fs.nodes.knowsAny(displaced) {
+			var err error
+			if held, err = m.heldByProcesses(); err != nil {
+				return fmt.Errorf("find what the reader has open: %w", err)
+			}
+		}
+		if name, used := m.fs.nodes.leadsToOpenFile(displaced, held); !used {
 			return nil
 		} else if time.Now().After(deadline) {
 			return fmt.Errorf("%w: %q", ErrFileReplaced, name)
 		}
 	}
+}
+
+// heldByProcesses returns the app's working directories and what its descriptors refer to, within the mount and apart from its root.
+func (m *Mount) heldByProcesses() (held []volume.Inode, err error) {
+	var root, found unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, m.dir, unix.AT_STATX_DONT_SYNC, 0, &root); err != nil { // asks the server nothing
+		return nil, err
+	}
+	look := func(link string) {
+		err := unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &found)
+		if err == nil && found.Dev_major == root.Dev_major && found.Dev_minor == root.Dev_minor && found.Ino != root.Ino {
+			held = append(held, volume.Inode(found.Ino))
+		}
+	}
+	pids, err := m.fs.opts.Processes()
+	for _, pid := range pids {
+		dir := fmt.Sprintf("/proc/%d/", pid)
+		look(dir + "cwd")
+		descriptors, err := os.ReadDir(dir + "fd")
+		if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESRCH) {
+			return nil, err
+		}
+		for _, d := range descriptors {
+			look(dir + "fd/" + d.Name())
+		}
+	}
+	return held, err
 }
 
 // errLookAgain makes the kernel resolve the app's path afresh, and repeat the call.

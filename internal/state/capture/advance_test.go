@@ -27,9 +27,12 @@ func follow(t *testing.T, p *primary) *follower {
 
 func followWith(t *testing.T, p *primary, opts Options) *follower {
 	report := parseReport(t, p.commit())
+	var puppet *app
+	opts.Processes = func() ([]int, error) { return []int{puppet.cmd.Process.Pid}, nil }
 	m := mountView(t, p.volume.View(), opts)
 	check(t, m.HoldLocks(report.Held))
-	return &follower{Mount: m, app: startApp(t, "puppet", m.Dir()), advance: func() error {
+	puppet = startApp(t, "puppet", m.Dir())
+	return &follower{Mount: m, app: puppet, advance: func() error {
 		report := parseReport(t, p.commit())
 		view := p.volume.View()
 		defer view.Close()
@@ -159,6 +162,36 @@ func TestWhatIsOpenIsReplacedByWhateverRouteItWasReached(t *testing.T) {
 			p.must(test.primary)
 			if err := f.advance(); !errors.Is(err, ErrFileReplaced) {
 				t.Fatalf("got %v", err)
+			}
+		})
+	}
+}
+
+// The mount is told of neither.
+func TestAWorkingDirectoryOrAPathHandleIsReplacedLikeAnOpenFile(t *testing.T) {
+	exchange, relink := call{Op: "rename", Path: "new", To: "old", Flags: unix.RENAME_EXCHANGE}, call{Op: "rename", Path: "next", To: "current"}
+	for name, test := range map[string]struct {
+		reader, primary call
+		want            error
+	}{
+		"working directory":           {call{Op: "chdir", Path: "old"}, exchange, ErrFileReplaced},
+		"working below it":            {call{Op: "chdir", Path: "old/in"}, exchange, ErrFileReplaced},
+		"working behind a link":       {call{Op: "chdir", Path: "current"}, relink, ErrFileReplaced},
+		"handle of a directory":       {call{Op: "open", Path: "old", Flags: unix.O_PATH}, exchange, ErrFileReplaced},
+		"handle behind a link":        {call{Op: "open", Path: "current", Flags: unix.O_PATH}, relink, ErrFileReplaced},
+		"handle of a file":            {call{Op: "open", Path: "f", Flags: unix.O_PATH}, call{Op: "rename", Path: "old/f", To: "f"}, ErrFileReplaced},
+		"working above what changes":  {call{Op: "chdir", Path: "old"}, call{Op: "rmdir", Path: "old/in"}, nil},
+		"working at the state's root": {call{Op: "cat", Path: "current/f"}, relink, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mkdir := func(path string) call { return call{Op: "mkdir", Path: path, Mode: 0o755} }
+			p, f := startPair(t, mkdir("old"), mkdir("old/in"), mkdir("new"), call{Op: "put", Path: "f"}, call{Op: "put", Path: "old/f"},
+				call{Op: "symlink", Path: "current", To: "old"}, call{Op: "symlink", Path: "next", To: "new"})
+			f.must(test.reader)
+			p.must(test.primary)
+			if err := f.advance(); !errors.Is(err, test.want) {
+				t.Fatalf("got %v, want %v", err, test.want)
 			}
 		})
 	}

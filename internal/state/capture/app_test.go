@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	ossignal "os/signal"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -125,6 +126,14 @@ func (p puppet) do(c call, o *outcome) (err error) {
 			p.fds[c.Slot] = fd
 		}
 		return err
+	case "chdir":
+		return unix.Chdir(c.Path)
+	case "ignoreChildren":
+		ossignal.Ignore(unix.SIGCHLD)
+		return nil
+	case "wait":
+		_, err := unix.Wait4(-1, nil, 0, nil)
+		return err
 	case "mkdir":
 		return unix.Mkdir(c.Path, c.Mode)
 	case "mknod":
@@ -216,6 +225,10 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 	case "close":
 		delete(p.fds, c.Slot)
 		return unix.Close(fd)
+	case "fork": // a child that has the file open, and lives until it is killed
+		pid, err := syscall.ForkExec("/bin/sleep", []string{"sleep", "60"}, &syscall.ProcAttr{Dir: "/", Files: []uintptr{uintptr(fd)}})
+		o.Text = fmt.Sprint(pid)
+		return err
 	case "write":
 		_, err := unix.Pwrite(fd, pageAligned(c.data()), c.Offset)
 		return err

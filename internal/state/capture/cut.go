@@ -117,6 +117,7 @@ func (m *Mount) flush() error {
 	defer m.fs.flushed(m.fs.room.grantedBytes.Load())
 	m.noteTakenLocks()
 	flocks := m.fs.flocks.Held()
+	m.locks.owners.Merge(m.fs.flocks.Closed())
 	var held []locks.Lock
 	var err error
 	if files, changed := m.fs.nodes.takeTracked(); changed {

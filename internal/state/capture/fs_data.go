@@ -38,7 +38,7 @@ func (fs *fileSystem) open(inode volume.Inode, flags uint32) fuse.OpenOut {
 func (fs *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
 
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	fs.flocks.Release(in.NodeId, in.Fh)
+	fs.flocks.Close(in.NodeId, in.Fh)
 	fs.nodes.release(in.Fh)
 	if !fs.opts.Follow {
 		fs.nodes.withNode(volume.Inode(in.NodeId), func(n *node) { n.staleAttrs = true })

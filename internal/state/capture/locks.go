@@ -64,6 +64,7 @@ func (m *Mount) LockOwnersSoFar() locks.Owners {
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
 	m.noteTakenLocks()
+	m.locks.owners.Merge(m.fs.flocks.Closed())
 	owners, _ := m.LockOwners()
 	return owners
 }

@@ -3,6 +3,7 @@ package capture
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -149,6 +150,58 @@ func TestCutsTellALockThatWasReleasedFromOneThatDiedWithItsOwner(t *testing.T) {
 		check(t, worker.cmd.Process.Kill())
 		eventually(t, "its death is seen before anybody has waited for it", owners.Prune)
 	}
+}
+
+func TestALockThatWasLeftToAChildIsSeenToDieWithIt(t *testing.T) {
+	ofd := lock(unix.F_WRLCK, 0, 1)
+	ofd.Flags = unix.F_OFD_SETLK
+	for kind, take := range map[string]call{"flock": {Op: "flock", Flags: unix.LOCK_EX}, "fcntl": ofd} {
+		for _, fate := range []string{"a zombie", "waited for", "ignored"} {
+			t.Run(kind+", "+fate, func(t *testing.T) {
+				p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+				if fate == "ignored" {
+					p.must(call{Op: "ignoreChildren"})
+				}
+				p.must(create(0, "f"), take)
+				child, err := strconv.Atoi(p.must(call{Op: "fork"}).Text)
+				check(t, err)
+				p.must(call{Op: "close"})
+				check(t, unix.Kill(child, unix.SIGKILL))
+				if fate == "waited for" {
+					p.must(call{Op: "wait"})
+				}
+				if owners := ownersOnceUnlocked(t, p); !owners.Prune() {
+					t.Error("the lock passes for released")
+				}
+			})
+		}
+	}
+}
+
+func TestChildrenAreNoReasonToDoubtALockThatTheyCannotHaveTakenAlong(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	child, err := strconv.Atoi(p.must(create(1, "other"), call{Op: "fork", Slot: 1}).Text)
+	check(t, err)
+	p.must(create(0, "f"), call{Op: "flock", Flags: unix.LOCK_EX}, call{Op: "close"})
+	if owners := ownersOnceUnlocked(t, p); owners.Prune() {
+		t.Error("a child that lives is taken for dead")
+	}
+	check(t, unix.Kill(child, unix.SIGKILL))
+	p.must(call{Op: "wait"}, create(0, "f"), call{Op: "flock", Flags: unix.LOCK_EX}, call{Op: "flock", Flags: unix.LOCK_UN}, lock(unix.F_WRLCK, 0, 1), call{Op: "close"})
+	if owners := ownersOnceUnlocked(t, p); owners.Prune() {
+		t.Error("a lock that was let go, or that no child inherits, is taken to have died")
+	}
+}
+
+func ownersOnceUnlocked(t *testing.T, p *primary) (all locks.Owners) {
+	eventually(t, "the lock is gone", func() bool {
+		var owners locks.Owners
+		var held bool
+		check(t, p.Cut(t.Context(), p, func() error { owners, held = p.LockOwners(); return nil }))
+		all.Merge(owners)
+		return !held
+	})
+	return all
 }
 
 func TestAPrimaryCountsTruncationsAndChangesOfAttributes(t *testing.T) {

@@ -43,6 +43,8 @@ type Options struct {
 	MaxPrivateBytes int64
 	// Locks keeps track of the app's file locks. Live readers need it at both ends.
 	Locks bool
+	// Processes, if set, lists those of a live reader's app. The kernel tells the mount nothing of their working directories, or of handles made with O_PATH.
+	Processes func() ([]int, error)
 	// OverdraftBytes is how far writes that were cached may pass the quota. With less
 	// than [UsualOverdraftBytes] the mount may fail before the app has been told.
 	OverdraftBytes int64

@@ -3,6 +3,7 @@ package capture
 import (
 	"fmt"
 	"path"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -182,21 +183,33 @@ func (t *nodeTable) noteRoute(inode volume.Inode) {
 	}
 }
 
+// knowsAny reports whether the app can have used one of the inodes to reach something that it still has.
+func (t *nodeTable) knowsAny(inodes map[volume.Inode]bool) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for inode := range inodes {
+		if _, followed := t.followed[inode]; followed || t.nodes[inode] != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // leadsToOpenFile returns the name of one of the inodes, if that is open, or is a directory above what is. Where a
 // symbolic link has led is not known, so one that the app has followed counts while anything is open. So does a directory
-// that holds such a link, or another name of a file.
-func (t *nodeTable) leadsToOpenFile(inodes map[volume.Inode]bool) (name string, found bool) {
+// that holds such a link, or another name of a file. What is held counts as open, though it has no handle.
+func (t *nodeTable) leadsToOpenFile(inodes map[volume.Inode]bool, held []volume.Inode) (name string, found bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	onlyFiles := true
-	anyOpen := len(t.handles) > t.nodes[volume.RootInode].handles // The flusher has the root open.
+	anyOpen := len(held) > 0 || len(t.handles) > t.nodes[volume.RootInode].handles // The flusher has the root open.
 	for inode := range inodes {
 		if name, followed := t.followed[inode]; followed && anyOpen {
 			return name, true
 		}
 		delete(t.followed, inode)
 		if n := t.nodes[inode]; n != nil {
-			if n.handles > 0 {
+			if n.handles > 0 || slices.Contains(held, inode) {
 				return n.name, true
 			}
 			onlyFiles = onlyFiles && n.isFile
@@ -207,7 +220,10 @@ func (t *nodeTable) leadsToOpenFile(inodes map[volume.Inode]bool) (name string, 
 	}
 	passed := map[volume.Inode]bool{}
 	for _, h := range t.handles {
-		for at := h.inode; t.nodes[at] != nil && !passed[at]; at = t.nodes[at].dir {
+		held = append(held, h.inode)
+	}
+	for _, inode := range held {
+		for at := inode; t.nodes[at] != nil && !passed[at]; at = t.nodes[at].dir {
 			if passed[at] = true; inodes[at] {
 				return t.nodes[at].name, true
 			}

@@ -16,11 +16,18 @@ type tracepoint struct {
 	id                uint64
 	typeField         string // was renamed in Linux 6.9
 	inode, start, end int    // offsets of 8-byte fields
+	flags             int    // and of one with 4 bytes
 }
 
 func (t tracepoint) parse(fields []byte) Lock {
 	field := func(offset int) uint64 { return binary.NativeEndian.Uint64(fields[offset:]) }
 	return Lock{Inode: field(t.inode), Start: field(t.start), End: field(t.end), Write: true}
+}
+
+// ofOpenFile reports whether a lock belongs to an open file, which children inherit, and not to a process.
+func (t tracepoint) ofOpenFile(fields []byte) bool {
+	const flagOFD = 1024 // the kernel's FL_OFDLCK
+	return binary.NativeEndian.Uint32(fields[t.flags:])&flagOFD != 0
 }
 
 // findTracepoint uses a mount of tracefs that is attached nowhere, as the
@@ -61,6 +68,7 @@ func parseFormat(format string) (t tracepoint, err error) {
 	}
 	t.id, _ = strconv.ParseUint(find(`ID: (\d{1,9})`), 10, 64)
 	t.typeField = find(` ((?:fl_)?type);`)
+	t.flags, _ = strconv.Atoi(find(` (?:fl_)?flags;\s+offset:(\d\d?);\s+size:4;`))
 	t.inode, t.start, t.end = offset("i_ino"), offset("fl_start"), offset("fl_end")
 	return t, err
 }

@@ -113,7 +113,10 @@ func (w *Watch) Taken() (taken History, by Owners) {
 				by.unknown = true
 			}
 			taken.add(w.tracepoint.parse(record[sampleOffset:]))
-			by.Add(int(binary.NativeEndian.Uint32(record[pidOffset:])))
+			pid := int(binary.NativeEndian.Uint32(record[pidOffset:]))
+			if by.Add(pid); w.tracepoint.ofOpenFile(record[sampleOffset:]) {
+				by.addParent(pid)
+			}
 			at += uint64(binary.NativeEndian.Uint16(record[6:]))
 		}
 		atomic.StoreUint64(&r.control.Data_tail, head)
