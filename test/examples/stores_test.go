@@ -47,7 +47,7 @@ func storeSpecs() map[string]rig.Spec {
 	}
 	for _, store := range []string{
 		"sqlite delete", "sqlite truncate mmap", "sqlite persist reopen", "sqlite delete killed",
-		"sqlite wal", "sqlite wal mmap", "sqlite wal reopen", "sqlite wal killed", "names", "mapped",
+		"sqlite wal", "sqlite wal mmap", "sqlite wal reopen", "sqlite wal killed", "names", "mapped", "inside cwd", "inside handle",
 	} {
 		specs[strings.ReplaceAll(store, " ", "-")] = rig.Spec{"command": []string{"python3", "-c", storesScript}}.WithEnv("STORE", store)
 	}
@@ -78,13 +78,21 @@ func TestReadersOfOrdinaryStoresAnswerRightly(t *testing.T) {
 				running.Go(func() { n.run(ctx, newBrowser(ctx, http.DefaultTransport, s.Name, gateways...)) })
 			}
 			use := func() { n.await(40) }
+			ofLive := []string{"served", "advances"}
+			if strings.HasPrefix(name, "inside") {
+				ofLive = nil // Each write ends its live reader.
+			}
 			use()
+			awaitReaders(s, ofLive...)
 			c.Run("exec", s.Name, "--", "sh", "-c", "flock /data/lock ls /data")
 			losePowerAndMove(s, new(power), use)
+			awaitReaders(s, ofLive...)
 			c.Deploy(spec.With(rig.Spec{"readers": "snapshot"}))
 			use()
+			awaitReaders(s, "served")
 			c.Run("rollback", s.Name)
 			use()
+			awaitReaders(s, ofLive...)
 			stop()
 			running.Wait()
 			t.Logf("%d writes, and %d reads, of which %d were answered outside London", n.saved.Load(), n.reads.Load(), n.elsewhere.Load())
@@ -93,6 +101,26 @@ func TestReadersOfOrdinaryStoresAnswerRightly(t *testing.T) {
 					t.Logf("%s: %s", e.Kind, e.Message)
 				}
 			}
+		})
+	}
+}
+
+// awaitReaders returns once each of these counts of the readers has grown. Only a live reader advances.
+func awaitReaders(s *rig.Service, counts ...string) {
+	s.Cluster.T.Helper()
+	for _, count := range counts {
+		sum := func() (sum float64) {
+			for _, node := range s.Cluster.Nodes() {
+				sum += s.Cluster.Metrics(node.Name).Sum("driftwell_reader_" + count + "_total")
+			}
+			return sum
+		}
+		before := sum()
+		s.Cluster.Eventually("the readers' count of "+count+" to grow", func() error {
+			if sum() < before+5 && !s.Cluster.T.Failed() {
+				return errors.New("it has not")
+			}
+			return nil
 		})
 	}
 }

@@ -86,6 +86,29 @@ class Names:
         return n
 
 
+class Inside(Names):
+    """Has the newest of those directories as its working directory, or holds it with O_PATH, so a live reader cannot follow it."""
+
+    def __init__(self):
+        super().__init__()
+        self.enter()
+
+    def enter(self):
+        if "cwd" in OPTIONS:
+            os.chdir("current")
+        self.dir = None if "cwd" in OPTIONS else os.open("current", os.O_PATH)
+
+    def read(self):
+        return [os.stat("text", dir_fd=self.dir).st_mtime_ns // 10**9]
+
+    def add(self):
+        n = self.read()[0] + 1
+        os.chdir("/data")
+        self.publish(n)
+        self.enter()
+        return n
+
+
 class Mapped:
     """Keeps a file mapped for good, and stores the number into one of two pages before it points to that."""
 
@@ -131,7 +154,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         pass
 
 
-store = {"sqlite": SQLite, "names": Names, "mapped": Mapped}[STORE]()
+store = {"sqlite": SQLite, "names": Names, "inside": Inside, "mapped": Mapped}[STORE]()
 if sys.argv[-1] == "die":
     store.change(store.kept, lambda: os.kill(os.getpid(), signal.SIGKILL))
 http.server.ThreadingHTTPServer(("", 8080), Handler).serve_forever()
