@@ -81,6 +81,11 @@ func TestATenantsProgramCopiesWithoutSplice(t *testing.T) {
 	wantOutput(t, of("alice", "copy-around", ""), "<nil> true")
 }
 
+func TestOnlyTheOperatorsAppsHaveLeases(t *testing.T) {
+	wantOutput(t, probe("lease", "/leased"), "0")
+	wantOutput(t, of("alice", "lease", "/leased"), "22") // EINVAL
+}
+
 func TestSignalsAndFreezesMakeSendfileRepeatNothing(t *testing.T) {
 	c := start(t, of("alice", "sendfile-under-signals", "16"))
 	for c.Err() == nil {

@@ -88,10 +88,11 @@ func syscallFilter(config Config) *specs.LinuxSeccomp {
 	for _, request := range []uint64{unix.PTRACE_SEIZE, unix.PTRACE_SETOPTIONS, oldSetOptions} {
 		rules = append(rules, returning(unix.EPERM, []string{"ptrace"}, argumentIs(0, math.MaxUint32, request), argumentIs(3, unix.PTRACE_O_TRACEEXIT, unix.PTRACE_O_TRACEEXIT)))
 	}
-	// A lease would hold up the flusher's opening of the file, and so every answer. The error is that of a file system without them.
+	// The flusher gets past a lease by reading /proc/locks, which stalls every lock on the machine. The error is that of a file system without them.
 	const setDelegation = 1040 // F_SETDELEG, of Linux 6.19
-	for _, command := range []uint64{unix.F_SETLEASE, setDelegation} {
-		rules = append(rules, returning(unix.EINVAL, []string{"fcntl"}, argumentIs(1, math.MaxUint32, command)))
+	rules = append(rules, returning(unix.EINVAL, []string{"fcntl"}, argumentIs(1, math.MaxUint32, setDelegation)))
+	if config.Tenant != "" {
+		rules = append(rules, returning(unix.EINVAL, []string{"fcntl"}, argumentIs(1, math.MaxUint32, unix.F_SETLEASE)))
 	}
 	// The later families are where the kernel's bugs are, and no network namespace confines vsock.
 	rules = append(rules, returning(unix.EAFNOSUPPORT, socketCalls, argumentOver(0, unix.AF_NETLINK)))

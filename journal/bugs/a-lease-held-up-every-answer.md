@@ -2,13 +2,17 @@
 
 **How it showed.** An app took a write lease on one of its files, and its answers waited for 45 s.
 
-**Cause.** The flusher opens each file that is open for writing, and any open waits until a write lease has been broken. A file cannot be synced without being opened.
+**Cause.** The flusher opens each file that is open for writing, and any open waits until a write lease has been broken. A file cannot be synced without a descriptor.
 
-**Fix.** Seccomp answers `F_SETLEASE` and `F_SETDELEG` with `EINVAL`, as a file system without leases does. Pretending to grant one would have told the app that nobody else has its file open.
+**Fix.** The flusher opens without waiting. If a lease is in the way, it finds the holder in `/proc/locks`, and syncs through a duplicate of the holder's own descriptor.
+A reader that holds a lease is not moved under it, and starts again.
 
-**Cost.** Containers have no leases, even outside `state`.
+A first fix had seccomp refuse all leases, which broke an app that cannot do without them. That stays for tenants, since reading `/proc/locks` stalls every lock on the machine.
+Pretending to grant one would have told the app that nobody else has its file open.
 
-**Tests.** `TestALeaseOnAFileHoldsUpNoAnswer`.
+**Cost.** Each cut reads `/proc/locks` twice while a write lease lasts, which is 45 s at most. Answers still wait for that long if the process that took the lease has ended or closed the file, and a child or a mapping keeps it,
+or if a call on the leased file races stores to its mapping. Tenants have no leases, even outside `state`.
 
-**Review.** An independent review looked for other ways to the call. The filter admits no 32-bit calls and no io_uring, and denies fanotify and userfaultfd, which could hold up the flusher too.
-A second review ran the test with its app as first written, which answers 500 unless the lease is granted. That fails: the answer is prompt, but an app that cannot do without leases does not work here. The test's app now accepts `EINVAL`.
+**Tests.** `TestALeaseOnAFileHoldsUpNoAnswer`, `TestACutHasAllOfALeasedFileAtOnce`, `TestAReaderThatHoldsALeaseIsNotMovedUnderIt`, `TestOnlyTheOperatorsAppsHaveLeases`.
+
+**Review.** An independent review looked for a tenant's other ways to the call. The filter admits no 32-bit calls and no io_uring, and denies fanotify and userfaultfd, which could hold up the flusher too.

@@ -271,6 +271,9 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 		return err
 	case "flock":
 		return unix.Flock(fd, c.Flags)
+	case "lease":
+		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, int(c.Mode))
+		return err
 	case "fcntl":
 		lock := unix.Flock_t{Type: int16(c.Mode), Start: c.Offset, Len: c.Len}
 		err := unix.FcntlFlock(uintptr(fd), c.Flags, &lock)

@@ -1,11 +1,13 @@
 package capture
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -99,6 +101,38 @@ func TestCutsReportLocks(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// The app never gives its lease up, and the kernel would wait 45 s for that.
+func TestACutHasAllOfALeasedFileAtOnce(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	ofd := lock(unix.F_WRLCK, 0, 1)
+	ofd.Flags = unix.F_OFD_SETLK
+	p.must(create(0, "f"), call{Op: "lease", Mode: unix.F_WRLCK}, ofd, call{Op: "write", Text: "written"}, call{Op: "mmap"})
+	began := time.Now()
+	for _, stored := range []string{"W", "X"} {
+		p.must(call{Op: "store", Text: stored})
+		if !parseReport(t, p.commit()).WriteHeld() {
+			t.Error("the holder's own lock is not reported")
+		}
+		if got, err := readFile(p.head, "f"); string(got) != stored+"ritten" || time.Since(began) > 20*time.Second {
+			t.Fatalf("after %v the cut has %q: %v", time.Since(began), got, err)
+		}
+	}
+	p.must(call{Op: "munmap"}, call{Op: "close"})
+	eventually(t, "the file is released", func() bool { return p.Stats().OpenFiles == 0 })
+}
+
+func TestAReaderThatHoldsALeaseIsNotMovedUnderIt(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.must(call{Op: "put", Path: "f", Text: "old"})
+	f := follow(t, p)
+	f.must(call{Op: "open", Path: "f"}, call{Op: "lease", Mode: unix.F_RDLCK})
+	p.must(call{Op: "put", Path: "f", Text: "new"})
+	began := time.Now()
+	if err := f.advance(); !errors.Is(err, syscall.EAGAIN) || time.Since(began) > 20*time.Second {
+		t.Errorf("after %v the move ended with %v", time.Since(began), err)
+	}
 }
 
 func TestBurstOfLocksHidesNone(t *testing.T) {

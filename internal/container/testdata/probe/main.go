@@ -107,6 +107,11 @@ func run(verb, arg string) {
 		bad := ^uintptr(0)
 		_, _, errno := syscall.Syscall(uintptr(number), bad, bad, bad)
 		fmt.Println(int(errno))
+	case "lease":
+		f, err := os.Create(arg)
+		check(err)
+		_, _, errno := syscall.Syscall(syscall.SYS_FCNTL, f.Fd(), syscall.F_SETLEASE, syscall.F_WRLCK)
+		fmt.Println(int(errno))
 	case "dial":
 		_, err := net.Dial("tcp", arg)
 		check(err)

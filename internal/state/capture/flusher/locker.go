@@ -32,7 +32,7 @@ func (l *Locker) Fence() (all []locks.Lock, err error) {
 		return nil, err
 	}
 	for node, f := range l.files.opened {
-		held, err := othersLocks(f.fd, node)
+		held, err := othersLocks(f.fd, node, unix.F_OFD_GETLK)
 		if err == nil {
 			f.locked = true
 			err = setLocks(f.fd, unix.F_WRLCK, gaps(held))
@@ -117,7 +117,7 @@ func (l *Link) borrow(node uint64) (fd int, err error) {
 // lend is the flusher's side of borrow.
 func (m *mount) lend(c conn, node uint64) error {
 	var rights []byte
-	fd, err := m.open(node, unix.O_RDWR) // only so that it may take write locks
+	fd, err := m.open(node, unix.O_RDWR|unix.O_NONBLOCK) // only so that it may take write locks; a lease fails it
 	if err == nil {
 		defer func() { _ = unix.Close(fd) }()
 		rights = unix.UnixRights(fd)

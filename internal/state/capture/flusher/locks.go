@@ -16,7 +16,7 @@ const maxFileLocks = 256
 func (m *mount) listLocks(mode Mode, openRest opener) (all []locks.Lock, err error) {
 	wanted := func(*file) bool { return mode != IgnoreLocks && len(all) <= locks.MaxHeld }
 	err = m.files.visit(openRest, wanted, func(node uint64, fd int) error {
-		held, err := othersLocks(fd, node)
+		held, err := othersLocks(fd, node, unix.F_GETLK) // the descriptor may be the app's own
 		all = append(all, held...)
 		return err
 	})
@@ -25,11 +25,11 @@ func (m *mount) listLocks(mode Mode, openRest opener) (all []locks.Lock, err err
 
 // othersLocks finds locks one at a time, looking on either side of each, because
 // reading /proc/locks would stall every lock on the machine. It sorts them.
-func othersLocks(fd int, node uint64) (found []locks.Lock, err error) {
+func othersLocks(fd int, node uint64, command int) (found []locks.Lock, err error) {
 	for unsearched := gaps(nil); len(unsearched) > 0; unsearched = unsearched[1:] {
 		r := unsearched[0]
 		probe := flockOf(unix.F_WRLCK, r)
-		if err := unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &probe); err != nil {
+		if err := unix.FcntlFlock(uintptr(fd), command, &probe); err != nil {
 			return nil, err
 		} else if probe.Type == unix.F_UNLCK {
 			continue

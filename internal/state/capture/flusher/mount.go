@@ -52,8 +52,8 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 
 func (m *mount) pass(mode Mode) ([]locks.Lock, error) {
 	var openRest opener
-	if err := m.files.openAll(m.openToRead); errors.Is(err, errNoDescriptor) {
-		openRest = m.openToRead
+	if err := m.files.openAll(m.openUnlessLeased); errors.Is(err, errNoDescriptor) || errors.Is(err, errLeased) {
+		openRest = m.openOrShare
 	} else if err != nil {
 		return nil, err
 	}
