@@ -71,6 +71,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   until a deploy raises `resources.disk`. Nothing is lost. They were stored as holes, so [no fix can tell them from a sparse file's](bugs/imported-zeros-were-not-room.md). `export` also writes zeros as holes; a backup keeps them.
 - **A backup or an export can hold part of a write or a command that outlasts two pauses and the 25 seconds between them** (`TestASnapshotHoldsNoPartOfAWriteThatNeverEnds`). It is one committed version, as a failover would find it,
   and the command says so. [There is then no whole version to give](bugs/a-backup-held-part-of-a-write.md), and the only other answer is no backup.
+- **A file lease that its app does not give up can still hold up answers for 45 s,** in [two cases](bugs/a-lease-held-up-every-answer.md): `TestACutDoesNotWaitForALeaseThatAChildKeeps`.
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 
 ## Security

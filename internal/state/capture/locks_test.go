@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func lock(kind uint32, start, length int64) call {
@@ -108,7 +109,8 @@ func TestACutHasAllOfALeasedFileAtOnce(t *testing.T) {
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
 	ofd := lock(unix.F_WRLCK, 0, 1)
 	ofd.Flags = unix.F_OFD_SETLK
-	p.must(create(0, "f"), call{Op: "lease", Mode: unix.F_WRLCK}, ofd, call{Op: "write", Text: "written"}, call{Op: "mmap"})
+	takeLease(p, unix.O_RDWR)
+	p.must(ofd, call{Op: "write", Text: "written"}, call{Op: "mmap"})
 	began := time.Now()
 	for _, stored := range []string{"W", "X"} {
 		p.must(call{Op: "store", Text: stored})
@@ -121,6 +123,66 @@ func TestACutHasAllOfALeasedFileAtOnce(t *testing.T) {
 	}
 	p.must(call{Op: "munmap"}, call{Op: "close"})
 	eventually(t, "the file is released", func() bool { return p.Stats().OpenFiles == 0 })
+}
+
+// The write's times follow the truncation's, which puts the file in doubt.
+func TestACutAsksAboutALeasedFileAtOnce(t *testing.T) {
+	for _, flags := range []int{unix.O_RDWR, unix.O_WRONLY, unix.O_WRONLY | unix.O_APPEND} {
+		p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+		takeLease(p, flags)
+		p.must(call{Op: "rename", Path: "f", To: "g"}, call{Op: "ftruncate", Len: 1})
+		time.Sleep(20 * time.Millisecond) // for the kernel's clock to tick
+		p.must(call{Op: "write", Offset: 1, Text: "written"})
+		began := time.Now()
+		p.commit()
+		p.commit()
+		if got, err := readFile(p.head, "g"); string(got) != "\x00written" || time.Since(began) > 20*time.Second {
+			t.Fatalf("after %v the cut has %q: %v", time.Since(began), got, err)
+		}
+	}
+}
+
+func TestACutDoesNotWaitForALeaseThatAChildKeeps(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the cut waited for the lease") {
+		return
+	}
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	kill := time.AfterFunc(3*time.Second, leaveLeaseToChild(t, p))
+	p.commit()
+	if !kill.Stop() {
+		t.Fatal("the cut waited for the lease")
+	}
+}
+
+func TestAnAbortEndsTheWaitForALease(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	leaveLeaseToChild(t, p)
+	defer time.AfterFunc(300*time.Millisecond, func() { _ = abort(p.Dir()) }).Stop()
+	began := time.Now()
+	if err := p.Cut(t.Context(), p, func() error { return nil }); err == nil || time.Since(began) > 20*time.Second {
+		t.Errorf("after %v the cut ended with %v", time.Since(began), err)
+	}
+}
+
+func leaveLeaseToChild(t *testing.T, p *primary) (kill func()) {
+	p.flushMu.Lock()
+	defer p.flushMu.Unlock()
+	p.must(create(0, "f"), call{Op: "lease", Mode: unix.F_WRLCK})
+	child, err := strconv.Atoi(p.must(call{Op: "fork"}).Text)
+	check(t, err)
+	kill = func() { _ = unix.Kill(child, unix.SIGKILL) }
+	t.Cleanup(kill)
+	p.must(call{Op: "close"})
+	return kill
+}
+
+// takeLease makes the file "f". A probe that opened it first would have the lease refused.
+func takeLease(p *primary, flags int) {
+	p.flushMu.Lock()
+	defer p.flushMu.Unlock()
+	p.must(call{Op: "open", Path: "f", Flags: flags | unix.O_CREAT, Mode: 0o644}, call{Op: "lease", Mode: unix.F_WRLCK})
 }
 
 func TestAReaderThatHoldsALeaseIsNotMovedUnderIt(t *testing.T) {

@@ -24,7 +24,11 @@ func (m *mount) cached(node uint64, spans []Span) (answer reply, err error) {
 		fd = f.fd
 	}
 	if fd == notOpen {
-		if fd, err = opener(m.openToRead).try(node); err != nil || fd == notOpen {
+		open := opener(m.openOrShare)
+		if len(spans) > 0 {
+			open = m.openToRead // the app's descriptor may be unable to read, or bypass the cache
+		}
+		if fd, err = open.try(node); err != nil || fd == notOpen {
 			return answer, err
 		}
 		defer func() { _ = unix.Close(fd) }() // the server knows of any write that it failed

@@ -27,6 +27,9 @@ func (m *mount) openOrShare(node uint64) (int, error) {
 		if fd = m.shareLeased(node); fd != notOpen {
 			return fd, nil
 		}
+		if err := unix.Fstatfs(m.root, new(unix.Statfs_t)); errors.Is(err, unix.ENOTCONN) { // a lease outlasts an abort
+			return notOpen, err
+		}
 		time.Sleep(50 * time.Millisecond) // until the holder is found, or the lease has gone
 	}
 }
