@@ -202,12 +202,16 @@ func (w *world) meet(other *world, present, second history) {
 		w.runFor(10 * time.Second)
 	}
 	w.heal()
-	for _, h := range []history{present, second} {
-		if !w.hasStopped(h) {
+	for _, h := range []*history{&present, &second} {
+		if !w.hasStopped(*h) {
 			w.failf("the group %v has gone on after the fork", h.configuration)
+			return
+		}
+		if h.keepers = slices.DeleteFunc(h.keepers, h.hasOutrun); len(h.keepers) <= w.f {
+			w.failf("the group %v has only %d copies left", h.configuration, len(h.keepers))
 		}
 		for _, n := range h.keepers {
-			if w.err == nil && !n.reaches(h) {
+			if w.err == nil && !n.reaches(*h) {
 				w.failf("the fork has cost %s its copy of the group %v", n.name, h.configuration)
 			}
 		}
@@ -216,6 +220,12 @@ func (w *world) meet(other *world, present, second history) {
 		w.note("fork", "both groups have stopped")
 		w.chooseHistory(pick(w, present, second))
 	}
+}
+
+// hasOutrun reports whether a node that was down gave its copy up for a newer one of the same history, before the groups met.
+// That takes a floor beyond the end of its log, and so checkpoints at f+1 other sites.
+func (h *history) hasOutrun(n *node) bool {
+	return n.mark == nil && n.group.Summary().Configuration.Floor.Index > h.last.Index
 }
 
 // spreadNews models what nodes tell the peers that they meet.
