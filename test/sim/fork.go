@@ -225,7 +225,12 @@ func (w *world) meet(other *world, present, second history) {
 // hasOutrun reports whether a node that was down gave its copy up for a newer one of the same history, before the groups met.
 // That takes a floor beyond the end of its log, and so checkpoints at f+1 other sites.
 func (h *history) hasOutrun(n *node) bool {
-	return n.mark == nil && n.group.Summary().Configuration.Floor.Index > h.last.Index
+	return n.mark == nil && n.outrun && n.group.Summary().Configuration.Floor.Index > h.last.Index
+}
+
+// isOutrun reports whether the node knows of no fork, and its log begins beyond its copy.
+func (n *node) isOutrun() bool {
+	return !n.group.Summary().Forked && n.log().First() > markIndex(n.mark)+1
 }
 
 // spreadNews models what nodes tell the peers that they meet.

@@ -70,6 +70,8 @@ type node struct {
 	member      *member // nil in a run of the group only
 	speculation speculation
 	mark        []byte // of the machine's checkpoint; nil if it has no state
+	// outrun is set from when it gives up a copy that its log cannot catch up, until it has fetched another.
+	outrun bool
 
 	run           int // counts Groups
 	group         *group.Group

@@ -24,6 +24,9 @@ func (n *node) scheduleTask() {
 		n.w.checker.leads(n, task.Term)
 	}
 	if task.Kind == group.Fetch {
+		if n.mark != nil {
+			n.outrun = n.isOutrun()
+		}
 		n.mark = nil
 		n.whenReady(task, func() {
 			if n.mark = nil; n.check(n.machine.close()) {
@@ -106,7 +109,7 @@ func (n *node) fetch(g *group.Group, sources []id.Node) {
 			n.fetchLater(sources, 300*time.Millisecond)
 			return
 		default:
-			n.mark, n.applied = mark, markIndex(mark)
+			n.mark, n.applied, n.outrun = mark, markIndex(mark), false
 			n.w.checker.checkDurable(n, n.applied)
 			n.w.checker.checkpointed(n)
 		}
