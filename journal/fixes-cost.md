@@ -16,4 +16,15 @@ go test -tags seccomp ./bench -run '^$' -benchtime 1x -bench 'Capacity$|Peak$' -
 
 So Driftwell takes about 5% more CPU beside the app's. The other ranges meet. Both commits miss the benchmark's aim of 1.0 for that CPU.
 
+The same command was run again for ae36bd65, after the later fixes. The highest rate of writes was not kept. In one of its three runs the host withheld its processors for 82 s in all, and that run has the worst waits.
+
+| Median, and range | 5eba9b2 | ae36bd65 |
+|---|---|---|
+| At 6,000 requests/s: a write's p99 wait beyond the network's, in ms | 26.5 (25.8-26.5) | 27.3 (26.7-46.8) |
+| A read's p99 wait, in ms | 6.5 (6.5-6.6) | 6.0 (5.7-11.5) |
+| CPU of the primary's node for each request, in µs | 585 (578-592) | 628 (619-657) |
+| Driftwell's CPU, as a multiple of the app's | 1.65 (1.64-1.67) | 1.74 (1.63-1.78) |
+
+So the primary's node takes about 7% more CPU than at 5eba9b2, and a write's p99 wait is about 1 ms longer.
+
 Moves, failovers and a state of 8 GB have not been timed since the fixes.
