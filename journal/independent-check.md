@@ -176,6 +176,7 @@ An app that looked up missing names without end, beside a working set of 48 MiB 
 
 Somebody who wrote none of the product ran those 79 again at 85bcca7, with the same result, and added 18. Three of those broke a promise there: `fork`, `host-moved` and `busy-export`.
 All three are fixed. At af9f046 with [the fix for the first](bugs/a-recovery-made-queued-writes-expire.md), all 97 held in one run with new seeds, which took 27 minutes with three at a time.
+They all held again at ae36bd65, after the reviews of those fixes, in one run with new seeds on a busy machine.
 
 ## A review of checks that had become easier
 
