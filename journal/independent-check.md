@@ -178,6 +178,9 @@ Somebody who wrote none of the product ran those 79 again at 85bcca7, with the s
 All three are fixed. At af9f046 with [the fix for the first](bugs/a-recovery-made-queued-writes-expire.md), all 97 held in one run with new seeds, which took 27 minutes with three at a time.
 They all held again at ae36bd65, after the reviews of those fixes, in one run with new seeds on a busy machine.
 
+One of the simulation's new seeds at 8976e76, 927257969173, never fell silent. A member failed just as it asked to fetch a copy, and the model stopped waiting for that turn, so never gave it back.
+The real member always waits. The model now does too, and the seed is kept.
+
 ## A review of checks that had become easier
 
 Somebody who had changed none of these read each against its earlier form.

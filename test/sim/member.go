@@ -38,6 +38,8 @@ type member struct {
 
 	leader *lifecycle.Leader // nil unless it leads with its copy open
 	term   id.Term
+
+	fetchesEnded int
 }
 
 // later runs an action unless the member or its process has ended by then. Unlike [node.later], it outlives a run.
@@ -150,14 +152,17 @@ func (m *member) prepare(task group.Task, then func()) {
 		m.life.Follow()
 		m.await(func() bool { return !m.life.HasLeader() }, proceed)
 	case group.Fetch:
+		// As the real one does, it waits for its turn even if the run has ended, since it must give that back.
 		m.life.WantFetch()
-		m.await(func() bool { return m.life.Fetching() || m.n.run != run }, proceed)
+		ended := m.fetchesEnded
+		m.await(func() bool { return m.life.Fetching() || m.fetchesEnded != ended }, proceed)
 	}
 }
 
 // fetched ends a fetch, if one is under way.
 func (m *member) fetched() {
 	if m.life.Fetching() {
+		m.fetchesEnded++
 		m.life.Fetched(m.volume != nil)
 		m.step()
 	}

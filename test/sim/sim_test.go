@@ -252,6 +252,7 @@ func TestTheSeedsThatOnceFailed(t *testing.T) {
 		"only witnesses to move to":      {Seed: 903384377120, Forks: true},
 		"an offer behind two restarts":   {Seed: 765142720568},
 		"a copy that is being fetched":   {Seed: 685810779909, Forks: true},
+		"a run that fails as it fetches": {Seed: 927257969173},
 		"a swap that adds no voter":      {Seed: 885117924318, GroupOnly: true, LosesForGood: true, Restores: true, FailsReads: true},
 		"a crash that nobody has seen":   {Seed: 885117926437, GroupOnly: true, LosesForGood: true, Restores: true, FailsReads: true},
 	} {
