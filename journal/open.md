@@ -11,6 +11,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - Four kinds of app mislead a reader, and [cannot be told from sound ones](../docs/consistency.md#readers) from outside. They are the tenant's word. A job that holds no lock costs
   its release the live readers once it is seen, but [half of it can show until then](bugs/a-live-reader-showed-half-of-a-job.md): `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`.
+- By reading, an app without `health` that takes some 600 locks between two cuts of its start-up can have a lock's owner forgotten, so that its death goes unseen. It has no test.
+- **On a very busy machine `check` once said that an app answers before it writes,** when a background job had ended between two of its looks. That failed `TestRecoveryThatShowsRulesOutReadersAndNothingElse/resumes-jobs_500ms`,
+  and has not been reproduced. To try: blame a write only if its answer differs again when the request is repeated.
 
 ### Leases
 
@@ -27,6 +30,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   `TestASecondGroupIsSeenThoughBothRestartDuringAnUpgrade`. Either the restored voters run the old program, which cannot be helped, or the present group is on nodes that joined later and has itself restarted in mid-upgrade ([the attempts](bugs/a-second-group-went-unseen-during-an-upgrade.md)).
 - With f of 2 or more, [a recovery in the middle of a removal](bugs/a-recovery-amid-a-removal-waits-for-one-voter.md) may wait for one voter: `TestARecoveryInTheMiddleOfARemovalOutlivesOneVoter`.
 - With f = 0, a former member's disk that has missed over 1,032 restarts stops its service until `recover --from`: `TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing`. [No bounded list can tell it from a group that was down](bugs/a-group-that-kept-restarting-displaced-another.md).
+- **With f = 0, the last voter can forget that the other's removal has committed, and then wait for a log that the other has given up:** `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft`.
+  It was one seed of `TestFormerMembersNeverReviveTheGroup`, and no fix has been tried. The notice of a removal waits for a sync, so the leaver probably heard by some other message. To try: make every such message wait.
 - A node of ee1446f drops a record's ancestors when it writes it, so a node that then returns with an older record can make the name seem to have been deployed twice. The fault is in the old program alone.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so.
 

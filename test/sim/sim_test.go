@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const defaultSeeds = 60
@@ -261,5 +262,15 @@ func TestTheSeedsThatOnceFailed(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// The last voter comes back without the commit of the other's removal, and the other has given up its log by then.
+func TestALoneVoterOutlivesForgettingThatTheOtherHasLeft(t *testing.T) {
+	if testkit.KnownBug(t, "did not take writes again") {
+		return
+	}
+	if _, err := Run(Config{Seed: 377770936733, GroupOnly: true, Migrates: true}); err != nil {
+		t.Error(err)
 	}
 }
