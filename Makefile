@@ -72,7 +72,7 @@ e2e: can-test
 ### Longer trials
 .PHONY: promises test-examples upgrade old-program moves soak soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
-## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour in series; SCENARIOS chooses some)
+## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour and a half in series; SCENARIOS chooses some)
 JOBS ?= $(AT_ONCE)
 promises: can-run build old-program
 	test/promises/run -jobs $(JOBS) -old build/driftwell-old bin/driftwell $(SCENARIOS)
@@ -81,7 +81,7 @@ promises: can-run build old-program
 test-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 1h -parallel $$((($$(nproc) + 7) / 8)) ./test/examples $(if $(TENANT),-tenant)
 
-## upgrade: a cluster that runs the commit FROM is upgraded node by node, under load and through failovers (about 6 minutes; FROM=ee1446f for the last version before 0.2.0)
+## upgrade: a cluster that runs the commit FROM is upgraded node by node, under load and through failovers (about 8 minutes; FROM=ee1446f for the last version before 0.2.0)
 FROM ?= 5eba9b2
 upgrade: can-run old-program
 	go test $(TAGS),upgrade -count 1 -timeout 30m -v ./test/e2e -run Upgrade -old-binary $(CURDIR)/build/driftwell-old

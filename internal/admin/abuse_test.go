@@ -3,6 +3,7 @@ package admin_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -28,6 +31,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/node/port"
+	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -274,9 +278,6 @@ func TestATenantsTokenNeverGoesToARevokedMachine(t *testing.T) {
 }
 
 func TestATokenGoesToNoRevokedMachineThoughNoOtherAnswers(t *testing.T) {
-	if testkit.KnownBug(t, "the token leaked") {
-		return
-	}
 	f := start(t)
 	thief, leaked := f.revokedThief()
 	for _, node := range f.Nodes {
@@ -287,6 +288,146 @@ func TestATokenGoesToNoRevokedMachineThoughNoOtherAnswers(t *testing.T) {
 	if _, _ = client.List(t.Context()); leaked.Load() {
 		t.Error("the token leaked")
 	}
+}
+
+// impostor serves as a revoked machine that is the only one to answer, and returns a client of it.
+func (f fixture) impostor(token string, handler http.HandlerFunc) *admin.Client {
+	server := &http.Server{TLSConfig: f.Etcd.Load("stolen").OpenTLS(), Handler: handler}
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	testkit.Run(f.t, func(ctx context.Context) {
+		context.AfterFunc(ctx, func() { _ = server.Close() })
+		_ = server.ServeTLS(listener, "", "") // it ends only by being closed
+	})
+	client := admin.NewClient(credentials.ClientConfig{Endpoints: []credentials.Endpoint{{Address: listener.Addr().String()}}, CA: f.Config.CA, Token: token})
+	f.t.Cleanup(client.Close)
+	return client
+}
+
+func TestWhatACommandShowsOneMachineOpensNoOther(t *testing.T) {
+	f := start(t)
+	_, issued := f.asTenant("alice", tenant.DefaultTerms())
+	relay := &http.Client{Transport: &http.Transport{TLSClientConfig: f.Config.TLS(), DisableKeepAlives: true}}
+	for _, token := range []string{f.Config.Token, issued.Secret} {
+		var relayed atomic.Int32
+		_, _ = f.impostor(token, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/revocations" {
+				w.WriteHeader(http.StatusNotFound) // as a node that is too old to know of proofs would
+				return
+			}
+			for _, header := range []http.Header{r.Header, {"Authorization": {"Bearer " + r.Header.Get("Driftwell-Proof")}}} {
+				request := testkit.Must(http.NewRequestWithContext(r.Context(), http.MethodGet, "https://"+f.Config.Endpoints[0].Address+"/v1/fitness", nil))
+				request.Header = header
+				response := testkit.Must(relay.Do(request))
+				if _ = response.Body.Close(); response.StatusCode != http.StatusUnauthorized {
+					t.Errorf("passing on %v gave %s", header, response.Status)
+				}
+			}
+			relayed.Add(1)
+			w.WriteHeader(http.StatusUnauthorized)
+		}).List(t.Context())
+		if relayed.Load() == 0 {
+			t.Error("the command made no call")
+		}
+
+		// The machine has seen all of the stand-in.
+		conn := testkit.Must(tls.Dial("tcp", f.Config.Endpoints[0].Address, f.Config.TLS()))
+		testkit.Must(fmt.Fprintf(conn, "GET /v1/fitness HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", pki.StandIn(token)))
+		if answer, _ := io.ReadAll(conn); !bytes.Contains(answer, []byte(" 400 ")) {
+			t.Errorf("a stand-in got %q", answer)
+		}
+		_ = conn.Close()
+	}
+}
+
+// No client of net/http would send this header.
+func TestAStandInIsNoTokenOverHTTP2(t *testing.T) {
+	f := start(t)
+	security := f.Config.TLS()
+	security.NextProtos = []string{"h2"}
+	for token, want := range map[string]bool{f.Config.Token: true, pki.StandIn(f.Config.Token): false} {
+		conn := testkit.Must(tls.Dial("tcp", f.Config.Endpoints[0].Address, security))
+		var head bytes.Buffer
+		fields, frames := hpack.NewEncoder(&head), http2.NewFramer(conn, conn)
+		for field := range slices.Chunk([]string{":method", "GET", ":scheme", "https", ":authority", "a", ":path", "/v1/fitness", "authorization", "Bearer " + token}, 2) {
+			check(t, fields.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+		}
+		testkit.Must(io.WriteString(conn, http2.ClientPreface))
+		check(t, errors.Join(frames.WriteSettings(), frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: head.Bytes(), EndStream: true, EndHeaders: true})))
+		frames.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+		frame := testkit.Must(frames.ReadFrame())
+		for frame.Header().StreamID != 1 {
+			frame = testkit.Must(frames.ReadFrame())
+		}
+		if answer, ok := frame.(*http2.MetaHeadersFrame); (ok && answer.PseudoValue("status") == "200") != want {
+			t.Errorf("%q got %v", token, frame)
+		}
+		_ = conn.Close()
+	}
+}
+
+// The transport sends a request again by itself if the node is going away, and the first connection's proof is of no use on the next.
+func TestACallThatIsSentAgainProvesItsTokenAnew(t *testing.T) {
+	f := start(t)
+	var refused, proved atomic.Bool
+	server := &http.Server{TLSConfig: f.Etcd.Load("leaving").OpenTLS(), TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+		"h2": func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+			_, _ = io.CopyN(io.Discard, conn, int64(len(http2.ClientPreface)))
+			var head bytes.Buffer
+			frames := http2.NewFramer(conn, conn)
+			frames.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+			_ = errors.Join(frames.WriteSettings(), hpack.NewEncoder(&head).WriteField(hpack.HeaderField{Name: ":status", Value: "404"}))
+			for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
+				request, ok := frame.(*http2.MetaHeadersFrame)
+				if !ok {
+					continue
+				}
+				if i := slices.IndexFunc(request.Fields, func(field hpack.HeaderField) bool { return field.Name == "driftwell-proof" }); i >= 0 {
+					if !refused.Swap(true) {
+						_ = frames.WriteGoAway(request.StreamID-2, http2.ErrCodeNo, nil)
+						continue
+					}
+					proved.Store(pki.Proven(request.Fields[i].Value, new(conn.ConnectionState())) == pki.StandIn(f.Config.Token))
+				}
+				_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: request.StreamID, BlockFragment: head.Bytes(), EndStream: true, EndHeaders: true})
+			}
+		},
+	}}
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer server.Close()
+	go func() { _ = server.ServeTLS(listener, "", "") }()
+	f.Config.Endpoints = []credentials.Endpoint{{Address: listener.Addr().String()}}
+	client := admin.NewClient(f.Config)
+	defer client.Close()
+	if _, err := client.List(t.Context()); !proved.Load() {
+		t.Errorf("the second connection was given no proof of its own: %v", err)
+	}
+}
+
+func TestACommandTellsARevokedMachineNothingThoughNoOtherAnswers(t *testing.T) {
+	if testkit.KnownBug(t, "the machine was sent") {
+		return
+	}
+	f := start(t)
+	_, _, _ = f.impostor(f.Config.Token, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/revocations" {
+			_, _ = io.WriteString(w, "[]")
+			return
+		}
+		if _, _ = io.WriteString(w, "{}"); r.Method != http.MethodGet {
+			t.Errorf("the machine was sent %s %s", r.Method, r.URL)
+		}
+	}).CreateToken(t.Context(), "alice", admin.TokenRequest{Note: "private"})
+}
+
+func TestATokenOfAnEarlierVersionStillWorks(t *testing.T) {
+	f := start(t)
+	f.Config.Token = "KQ4VZ7TXJ2M5N6PBRSDWACEFGH"
+	for _, node := range f.Nodes {
+		check(t, os.WriteFile(filepath.Join(node.Credentials.Dir, "admin-token.sha256"), fmt.Appendf(nil, "%x\n", sha256.Sum256([]byte(f.Config.Token))), 0o600))
+	}
+	client := admin.NewClient(f.Config)
+	defer client.Close()
+	testkit.Must(client.List(t.Context()))
 }
 
 // To a node whose clock is ahead, a token seems to have expired.

@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
 // Caller is who made a request. The zero Caller may do nothing.
@@ -58,7 +59,7 @@ type route struct {
 	handler  http.Handler
 }
 
-// Identify returns who a bearer token speaks for. It needs only the mirror, so
+// Identify returns who a token, or its stand-in, speaks for. It needs only the mirror, so
 // it works with the catalog down.
 func (s *Server) Identify(token string) (Caller, error) {
 	if s.Credentials.Admits(token) {
@@ -77,7 +78,8 @@ func (s *Server) Identify(token string) (Caller, error) {
 // serve is the way in for every call. It finds who the caller is, and holds the
 // call to that caller's limits.
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	caller, err := s.Identify(tokenOf(r))
+	token := tokenOf(r)
+	caller, err := s.Identify(token)
 	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, caller))
 	switch {
 	case err != nil:
@@ -85,19 +87,30 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	case caller.Operator:
 		serveKnown(w, r, s.mux)
 	default:
-		s.serveTenant(w, r, s.mux, tokenOf(r))
+		s.serveTenant(w, r, s.mux, token)
 	}
 }
 
+// headerProof carries the result of [pki.Prove].
+const headerProof = "Driftwell-Proof"
+
+// tokenOf returns the [pki.StandIn] of the token that a request has sent or proved.
 func tokenOf(r *http.Request) string {
-	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if proof := r.Header.Get(headerProof); proof != "" {
+		return pki.Proven(proof, r.TLS)
+	}
+	return pki.StandIn(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
 }
 
 // guard serves a route to those whom it is for.
 func (s *Server) guard(to route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller := callerOf(r.Context())
+		if to.audience == owners && caller != (Caller{}) {
+			s.seekUnlessReady(r.Context(), r.PathValue("name"))
+		}
 		var err error
-		switch caller := callerOf(r.Context()); {
+		switch {
 		case caller.Operator || to.audience == public:
 		case caller == Caller{}:
 			w.Header().Set("WWW-Authenticate", "Bearer")

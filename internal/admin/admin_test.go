@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/admin/admintest"
@@ -19,7 +20,11 @@ import (
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -352,4 +357,103 @@ func TestARestoreMustNameItsSource(t *testing.T) {
 	wantError(t, restore(), admin.Invalid, "too old")
 	request.Sources.Incarnations = []id.Incarnation{7}
 	check(t, restore())
+}
+
+// The service has no primary, and a repair took it to d while the catalog could not be told.
+func TestADrainDoesNotGoByTheCatalogsHintAlone(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("b")
+	f.Host.Edit(func(s *admintest.State) { s.Primary, s.Members = "", []id.Node{"b", "c"} })
+	peer.HandleJSON(f.Network.Mesh("d"), status.Method, func(context.Context, id.Node, id.Service) (status.Report, error) {
+		return status.Report{Running: true}, nil
+	})
+	for node, knownTo := range map[id.Node]string{"c": "another member", "d": "itself"} {
+		ctx, stopWaiting := context.WithCancel(t.Context())
+		if _, err := f.client.Drain(ctx, node, func(operator.Progress) { stopWaiting() }); err == nil {
+			t.Errorf("%s is said to hold nothing, though %s knows better", node, knownTo)
+		}
+		stopWaiting()
+		check(t, f.client.Undrain(t.Context(), node))
+	}
+}
+
+// The same rollback is under way already, so this one joins it, and its ID is not recorded. The release
+// gives up a host while a node is down, so the command goes on to other nodes, which must not roll back the rollback.
+func TestARollbackThatIsRepeatedAtAnotherNodeDoesNotRollForward(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("b")
+	_, err := f.deploy(t.Context(), shop+"hosts: [shop.example]\n", "", nil)
+	check(t, err)
+	f.Host.Edit(func(s *admintest.State) {
+		s.History, _, err = s.History.Begin(release.Request{ID: "interrupted", Code: &s.History[0].Code}, time.Now())
+	})
+	check(t, err)
+	f.Nodes["d"].Kill()
+	config := f.Config
+	config.Endpoints = config.Endpoints[:2]
+	client := admin.NewClient(config)
+	defer client.Close()
+	_, err = client.RollBack(t.Context(), "shop", admin.Rollback{}, func(operator.Progress) {})
+	if current := f.Host.State().History.Current(); current.Source != shop {
+		t.Fatalf("release %d (%s) is serving, and the command gave %v", current.Number, current.Reason, err)
+	}
+	wantError(t, err, admin.Unavailable, "`driftwell rollback shop --to 1`")
+}
+
+// The only copy that survived had missed the release which gave up a host, and another service has that host now.
+func TestAServiceThatIsRecoveredToAHostThatItGaveUpCanBeDeployed(t *testing.T) {
+	f := start(t)
+	const both = "hosts: [kept.example, lost.example]"
+	check(t, f.deployNamed("shop", both))
+	history, c := f.Host.State().History, f.Nodes["a"].Catalog
+	f.publish("shop", []string{"kept.example"}, nil)
+	check(t, f.deployNamed("heir", "hosts: [lost.example]"))
+	f.Host.Edit(func(s *admintest.State) { s.History = history })
+	recovered := testkit.Must(c.Reincarnate(t.Context(), testkit.Must(c.Fetch(t.Context(), "shop")).ID, "a"))
+
+	// Its primary must publish what it runs before it accepts any release.
+	old := catalog.Publication{Release: 1, Spec: history.Current().Spec, ImageDigest: digest}
+	check(t, c.PublishRelease(t.Context(), recovered.ID, old))
+	for host, want := range map[string]string{"kept.example": "shop", "lost.example": "heir"} {
+		if holder, err := c.Lookup(host); holder.ID.Name != want {
+			t.Errorf("%s leads to %q (%v)", host, holder.ID.Name, err)
+		}
+	}
+	for name, node := range f.Nodes {
+		await(t, string(name)+" has the record", func() bool { s, _ := node.Catalog.Service("shop"); return s.ID == recovered.ID && s.Release == 1 })
+	}
+	wantError(t, f.deployNamed("shop", both), admin.Conflict, "lost.example")
+	if old.ReservedHosts = old.Spec.Hosts; !errors.Is(c.PublishRelease(t.Context(), recovered.ID, old), catalog.ErrConflict) {
+		t.Error("the next release may claim another service's host")
+	}
+}
+
+// Writes go on waiting at their holders after a release has given up their route.
+func TestADrainOfADeadNodeTellsOfAServiceThatHadQueuedRoutes(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("b")
+	f.publish("shop", nil, nil)
+	f.Nodes["d"].Kill()
+	for _, node := range []id.Node{"a", "b", "c"} {
+		f.Network.Await(node, "d", false)
+		await(t, "the release is known", func() bool { s, _ := f.Nodes[node].Catalog.Service("shop"); return s.Release == 2 })
+	}
+	for want, queues := range map[string]map[string]spec.Queue{"": nil, "shop": {"POST /orders": spec.QueueAlways}} {
+		earlier := release.Release{Number: 1, State: release.Superseded, Code: release.Code{Spec: spec.Spec{Queues: queues}}}
+		f.Host.Edit(func(s *admintest.State) { s.History = release.History{earlier, {Number: 2, State: release.Current}} })
+		if drained, err := f.client.Drain(t.Context(), "d", func(operator.Progress) {}); err != nil || drained.Unasked != want {
+			t.Errorf("with %d queued routes before: %+v, %v", len(queues), drained, err)
+		}
+	}
+}
+
+// The next primary will carry it out, so the command must not pass for one that did nothing and can be run again.
+func TestARollbackThatLosesItsPrimaryWarnsAgainstARepeat(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("b")
+	_, err := f.deploy(t.Context(), shop+"hosts: [shop.example]\n", "", nil)
+	check(t, err)
+	f.Host.Edit(func(s *admintest.State) { s.LosesPrimary = true })
+	_, err = f.client.RollBack(t.Context(), "shop", admin.Rollback{}, func(operator.Progress) {})
+	wantError(t, err, admin.Unavailable, "without --to it could undo itself")
 }

@@ -43,6 +43,7 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if !caller.is(owner) {
 		return declared, "", errorf(Forbidden, "this token speaks only for %s", caller)
 	}
+	s.seekUnlessReady(ctx, declared.Name)
 	existing, err := s.Catalog.Fetch(ctx, declared.Name)
 	if err != nil {
 		return declared, "", err

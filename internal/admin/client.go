@@ -236,8 +236,7 @@ func (c *Client) send(ctx context.Context, address, method, path string, value a
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+c.config.Token)
-	response, err := c.trust.Load().http.Do(request)
+	response, err := c.trust.Load().http.Do(withToken(request, c.config.Token))
 	if err != nil {
 		return nil, lost(ctx, address, err)
 	}

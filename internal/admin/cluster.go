@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -22,9 +23,16 @@ import (
 const (
 	methodLearn       = "admin.learn"
 	methodLearnTenant = "admin.learn-tenant"
+	methodLearnDrain  = "admin.learn-drain"
+	methodLearnEnding = "admin.learn-ending"
+	methodEndings     = "admin.endings"
 	methodTenant      = "admin.tenant"
 	methodEvents      = "admin.events"
 	methodDeploying   = "admin.deploying"
+	methodKept        = "admin.kept"
+	methodListedAt    = "admin.listed-at"
+	methodRecord      = "admin.record"
+	methodUnstored    = "admin.unstored"
 )
 
 // peerTimeout bounds a call to a node that is alive but slow.
@@ -43,9 +51,13 @@ type eventsQuery struct {
 func (s *Server) handlePeers() {
 	peer.HandleJSON(s.Peers, methodBusiest, s.reportBusiest)
 	peer.HandleJSON(s.Peers, methodTraffic, s.reportTraffic)
+	peer.HandleJSON(s.Peers, methodKept, s.reportKept)
 	peer.HandleJSON(s.Peers, methodLearn, func(_ context.Context, _ id.Node, record catalog.Service) (id.Node, error) {
 		if err := s.Catalog.Learn(record); err != nil {
 			return "", err
+		}
+		if known, _ := s.Catalog.Service(record.ID.Name); known.Runs(record.ID) && known.Release < record.Release {
+			return "", fmt.Errorf("it keeps to a record of %s with later members, and release %d", record.ID, known.Release)
 		}
 		return s.self, s.Catalog.Save() // or it would forget at a restart
 	})
@@ -55,6 +67,14 @@ func (s *Server) handlePeers() {
 		}
 		return struct{}{}, s.Catalog.Save()
 	})
+	peer.HandleJSON(s.Peers, methodLearnDrain, func(_ context.Context, _ id.Node, marked catalog.Node) (bool, error) {
+		return s.Catalog.LearnDrain(marked), nil
+	})
+	peer.HandleJSON(s.Peers, methodEndings, s.chooseEndings)
+	peer.HandleJSON(s.Peers, methodLearnEnding, s.learnEnding)
+	peer.HandleJSON(s.Peers, methodRecord, s.reportRecord)
+	peer.HandleJSON(s.Peers, methodUnstored, s.reportUnstored)
+	peer.HandleJSON(s.Peers, methodListedAt, s.reportListedAt)
 	peer.HandleJSON(s.Peers, methodTenant, func(_ context.Context, _ id.Node, name id.Tenant) (tenant.Tenant, error) {
 		record, _ := s.Catalog.Tenant(name) // a tombstone is news too
 		return record, nil
@@ -85,7 +105,7 @@ func askAll[T any](ctx context.Context, s *Server, timeout time.Duration, method
 }
 
 // announce gives a changed record to every live node, whether or not that node
-// can reach the catalog. The others learn it from the catalog when they return.
+// can reach the catalog. The others learn it when they return: from the catalog, or from a peer if it ends an incarnation.
 func (s *Server) announce(ctx context.Context, record catalog.Service) (aware []id.Node) {
 	return askAll[id.Node](context.WithoutCancel(ctx), s, peerTimeout, methodLearn, record)
 }
@@ -163,6 +183,7 @@ func (s *Server) events(r *http.Request) ([]event.Event, error) {
 	caller := callerOf(r.Context())
 	query := eventsQuery{Service: r.FormValue("service"), Limit: limit, Tenant: caller.Tenant}
 	if query.Service != "" {
+		s.seekUnlessReady(r.Context(), query.Service)
 		// A deleted service has events worth reading too.
 		if service, ever := s.Catalog.Service(query.Service); !ever || !caller.is(service.Tenant) {
 			return nil, s.unknown(query.Service)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,9 +12,11 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/queue"
 	"golang.org/x/sync/errgroup"
 )
@@ -26,12 +29,14 @@ const (
 
 // Drained is what a drain that has ended could not make sure of.
 type Drained struct {
-	// Unasked names the services with queued routes, if the node cannot be reached. It may hold writes of theirs that no other node has.
+	// Unasked names the services that have or had queued routes, if the node cannot be reached. It may hold writes of theirs that no other node has.
 	Unasked string `json:"unasked,omitempty"`
 	// Unread names those services, if the node keeps a log of queued writes that it cannot read in full.
 	Unread string `json:"unread,omitempty"`
 	// SetAside names the services of which the node keeps a copy or a log that no drain moves.
 	SetAside string `json:"set_aside,omitempty"`
+	// Images names the services that have a release whose image is at no other node.
+	Images string `json:"images,omitempty"`
 }
 
 // drain marks a node, and watches its services leave. Each primary moves its own
@@ -48,6 +53,7 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	}
 	services := s.Catalog.Select(func(b catalog.Brief) bool { return b.State != catalog.Deleted })
 	held, copying, err := s.heldBy(ctx, node, services)
+	left := held
 	for stall := operator.NewStall(0); err == nil && slices.ContainsFunc(held, canLeave); {
 		copying.Phase, copying.Node = "waiting for "+names(held)+" to leave", node
 		for _, service := range held {
@@ -65,30 +71,53 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	if err == nil && len(held) > 0 {
 		return done, errorf(Conflict, "%s is draining, but %s cannot leave it for want of another site; add a node, or use --undo", node, names(held))
 	}
-	if err == nil {
-		done.SetAside = names(s.setAsideAt(ctx, node, services))
+	if err != nil {
+		return done, err
 	}
-	queueing := slices.DeleteFunc(services, func(service catalog.Service) bool { return len(service.Spec.Queues) == 0 })
-	if err == nil && len(queueing) > 0 {
-		if depths, unasked := s.depthsAt(ctx, node); unasked != nil {
-			done.Unasked = names(queueing)
-		} else if slices.ContainsFunc(queueing, func(service catalog.Service) bool { return depths[service.ID.Name].Bytes > 0 }) {
-			return s.drain(r, progress) // It has come back meanwhile.
-		} else if _, unread := depths[queue.SetAside]; unread {
-			done.Unread = names(queueing)
-		}
+	aside, err := s.checkDisk(ctx, node)
+	if err != nil {
+		return done, err
 	}
-	return done, err
+	done.SetAside = names(append(aside, those(services, func(service catalog.Service) bool {
+		status, _ := s.Host.Status(ctx, service.ID.Name)
+		return slices.Contains(status.SetAsideAt, node)
+	})...))
+	withImages, err := s.awaitImages(ctx, node, left, progress)
+	if err != nil {
+		return done, err
+	}
+	done.Images = names(withImages)
+	mayHaveQueued := func(service catalog.Service) bool { return s.mayHaveQueued(ctx, service) }
+	if depths, unasked := s.depthsAt(ctx, node); unasked != nil {
+		done.Unasked = names(those(services, mayHaveQueued))
+	} else if slices.ContainsFunc(services, func(service catalog.Service) bool { return depths[service.ID.Name].Bytes > 0 }) {
+		return s.drain(r, progress) // It has come back meanwhile.
+	} else if unknown := s.unknownAmong(depths); len(unknown) > 0 {
+		return done, errorf(Conflict, "%s is draining, but holds queued writes of %s, which %s does not find in the catalog; "+
+			"drain again once the catalog has its record back, or use `driftwell node revoke` to give them up", node, names(unknown), s.self)
+	} else if _, unread := depths[queue.SetAside]; unread {
+		done.Unread = names(those(services, mayHaveQueued))
+	}
+	return done, nil
 }
 
-// setAsideAt returns those of the services of which a node keeps what an operator has yet to look at.
-func (s *Server) setAsideAt(ctx context.Context, node id.Node, services []catalog.Service) (kept []catalog.Service) {
+// mayHaveQueued also goes by earlier releases, since writes go on waiting after their route has gone.
+func (s *Server) mayHaveQueued(ctx context.Context, service catalog.Service) bool {
+	if len(service.Spec.Queues) > 0 || service.Release == 1 {
+		return len(service.Spec.Queues) > 0
+	}
+	history, err := s.Host.Releases(ctx, service.ID.Name)
+	return err != nil || slices.ContainsFunc(history, func(r release.Release) bool { return r.State != release.Failed && len(r.Spec.Queues) > 0 })
+}
+
+// those returns the services that fit. It asks about several at once.
+func those(services []catalog.Service, fits func(catalog.Service) bool) (kept []catalog.Service) {
 	var asking errgroup.Group
 	var mu sync.Mutex
 	asking.SetLimit(maxStatusCalls)
 	for _, service := range services {
 		asking.Go(func() error {
-			if status, _ := s.Host.Status(ctx, service.ID.Name); slices.Contains(status.SetAsideAt, node) {
+			if fits(service) {
 				mu.Lock()
 				defer mu.Unlock()
 				kept = append(kept, service)
@@ -114,7 +143,31 @@ func (s *Server) setDraining(r *http.Request, draining bool) (id.Node, error) {
 		return node, err
 	}
 	s.Events.Record("", "drain", fmt.Sprintf("an operator set draining to %t for %s", draining, node))
+	marked, _ := s.Catalog.Node(node)
+	marked.Draining = draining // The mirror may not show it yet, in mid-upgrade.
+	if unaware := s.announceDrain(r.Context(), marked); len(unaware) > 0 {
+		return node, errorf(Conflict, "draining is now %t for %s, but these nodes are up and have not heard of that: %v; let them reach the catalog, and repeat the command", draining, node, unaware)
+	}
 	return node, nil
+}
+
+// announceDrain gives a node's mark to every live node, since one that cannot reach the catalog would go on placing members and
+// queued writes there. It returns those that do not have it, but for any of an earlier version, which cannot say.
+func (s *Server) announceDrain(ctx context.Context, marked catalog.Node) (unaware []id.Node) {
+	ctx, cancel := context.WithTimeout(ctx, 2*peerTimeout)
+	defer cancel()
+	for unaware = catalog.Names(s.Catalog.Nodes()); ; {
+		replies := peer.CallAll[bool](ctx, s.Peers, unaware, methodLearnDrain, marked)
+		unaware = nil
+		for _, r := range replies {
+			if !r.Value && s.Peers.Alive(r.Node) && !errors.Is(r.Err, peer.ErrUnhandled) {
+				unaware = append(unaware, r.Node)
+			}
+		}
+		if len(unaware) == 0 || !notify.Sleep(ctx, drainPoll) {
+			return unaware
+		}
+	}
 }
 
 // heldBy returns those of the services that have a member or queued writes at node, and how
@@ -146,27 +199,31 @@ func (s *Server) heldBy(ctx context.Context, node id.Node, services []catalog.Se
 	return held, copying, err
 }
 
-// holds reports whether node has a member of the service. It asks the primary, and without one uses the catalog's hint.
+// holds reports whether node has a member of the service. It asks the primary.
+// Without one, anybody's word will do: the catalog's hint may be old, and the node may have the last copy.
 func (s *Server) holds(ctx context.Context, node id.Node, name string) (bool, status.Service) {
 	record, _ := s.Catalog.Service(name)
 	if record.State == catalog.Deleted {
 		return false, status.Service{}
 	}
 	service, err := s.Host.Status(ctx, name)
-	if err != nil || service.Primary.Node == "" {
-		return slices.Contains(record.Members, node), service
+	listed := slices.ContainsFunc(service.Members, func(m status.MemberStatus) bool { return m.Node == node })
+	if err == nil && service.Primary.Node != "" {
+		return listed, service
 	}
-	return slices.ContainsFunc(service.Members, func(m status.MemberStatus) bool { return m.Node == node }), service
+	own, _ := status.Ask(ctx, s.Peers, node, record.ID)
+	return listed || own.Running || slices.Contains(record.Members, node), service
 }
 
 func names(services []catalog.Service) string {
 	const most = 3
-	if len(services) > most {
-		return fmt.Sprintf("%d services", len(services))
-	}
 	var names []string
 	for _, service := range services {
 		names = append(names, service.ID.Name)
+	}
+	slices.Sort(names)
+	if names = slices.Compact(names); len(names) > most {
+		return fmt.Sprintf("%d services", len(names))
 	}
 	return strings.Join(names, ", ")
 }

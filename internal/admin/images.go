@@ -35,8 +35,10 @@ func (s *Server) receiveImage(ctx context.Context, service catalog.Service, requ
 			}
 			return s.chargeImage(ctx, owner.Name, tenant.Image{Digest: request.ImageDigest, Bytes: diskBytes, Sent: time.Now()})
 		}}
-		if s.ImageHeadroom != nil {
-			terms.HeadroomBytes = s.ImageHeadroom(owner.Name)
+		if s.BeginImage != nil {
+			headroomBytes, end := s.BeginImage(owner.Name)
+			defer end()
+			terms.HeadroomBytes = headroomBytes
 		}
 	}
 	if err := s.Images.PutWithin(request.ImageDigest, packed, terms); err != nil {

@@ -37,6 +37,8 @@ type Rollback struct {
 	Rollout
 	// To is zero for the last release that had another image or spec.
 	To id.Release `json:"to,omitempty"`
+	// From, if To is zero, stands for the current release, so that a repeat does not roll back the rollback. A [Client] sets it.
+	From id.Release `json:"from,omitempty"`
 }
 
 // SecretsChange asks for a release that differs only in its secrets.
@@ -106,10 +108,13 @@ func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (De
 		return Deployed{}, err
 	}
 	history, err := s.Host.Releases(r.Context(), service.ID.Name)
-	if err != nil {
-		return Deployed{}, err
+	if err != nil { // An earlier try, at another node, may have been recorded.
+		return Deployed{}, errorf(Unavailable, "%v", err)
 	}
 	target, err := history.RollbackTarget(request.To)
+	if request.To == 0 && request.From != 0 {
+		target, err = history.RollbackFrom(request.From)
+	}
 	if err != nil {
 		return Deployed{}, err
 	}
@@ -117,7 +122,11 @@ func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (De
 	if err != nil {
 		return Deployed{}, err
 	}
-	return s.roll(r.Context(), service, request.Rollout, release.Request{Reason: fmt.Sprintf("rollback to %d", target.Number), Code: code}, progress)
+	deployed, err := s.roll(r.Context(), service, request.Rollout, release.Request{Reason: fmt.Sprintf("rollback to %d", target.Number), Code: code}, progress)
+	if err != nil && request.To == 0 && describe(err).Code == Unavailable {
+		err = fmt.Errorf("%w. To repeat it, use `driftwell rollback %s --to %d`, since without --to it could undo itself", err, service.ID.Name, target.Number)
+	}
+	return deployed, err
 }
 
 func (s *Server) changeSecrets(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
@@ -204,6 +213,11 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	}
 	service, unaware := s.spread(ctx, service, outcome.Number)
 	now, _ := outcome.History.Find(outcome.Number)
+	for _, host := range now.Spec.Hosts {
+		if request.Code != nil && service.Release == now.Number && !slices.Contains(service.Spec.Hosts, host) {
+			return Deployed{}, errorf(Conflict, "release %d is serving, but not at %s, which had passed to another service; deploy a spec without that host, or any change once it is free", now.Number, host)
+		}
+	}
 	matters := outcome.History.MayBeUndercut(now.Number)
 	if matters && len(unaware) > 0 {
 		return Deployed{}, errorf(Unavailable, "release %d is serving, but these nodes have not heard of it: %v. One that is cut off may answer requests "+

@@ -3,10 +3,12 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
 )
 
 // Releases returns those that a service remembers, oldest first.
@@ -16,8 +18,23 @@ func (c *Client) Releases(ctx context.Context, name string) ([]Release, error) {
 
 // RollBack returns once an earlier release's image and spec are serving again.
 func (c *Client) RollBack(ctx context.Context, name string, request Rollback, progress func(operator.Progress)) (Deployed, error) {
-	request.ID = rand.Text()
-	return c.roll(ctx, servicePath(name)+"/rollbacks", request, noImage, progress)
+	if request.ID = rand.Text(); request.To == 0 {
+		releases, err := c.Releases(ctx, name)
+		if err != nil {
+			return Deployed{}, err
+		}
+		for _, r := range releases {
+			if r.State == release.Current {
+				request.From = r.Number
+			}
+		}
+	}
+	deployed, err := c.roll(ctx, servicePath(name)+"/rollbacks", request, noImage, progress)
+	if request.To == 0 && isCode(err, Unavailable) && !strings.Contains(err.Error(), "--to") { // The last node did not get as far as the target.
+		err = fmt.Errorf("%w. The rollback from release %d may have been recorded, so see `driftwell releases %s` before you repeat it, "+
+			"since without --to it could undo itself", err, request.From, name)
+	}
+	return deployed, err
 }
 
 // ChangeSecrets returns once a release with the changed secrets is serving.

@@ -38,6 +38,7 @@ type Host interface {
 	Releases(ctx context.Context, name string) (release.History, error)
 	MarkHeard(ctx context.Context, name string, number id.Release) error
 	ImagesInUse() []string
+	Kept() (inPlace, aside []id.Service, err error)
 	Status(ctx context.Context, name string) (status.Service, error)
 	Export(ctx context.Context, name string, tar io.Writer) error
 	Snapshot(ctx context.Context, name string, w io.Writer) error
@@ -54,6 +55,7 @@ type Host interface {
 // Images is a node's store of images.
 type Images interface {
 	PutWithin(digest string, packed io.Reader, terms *image.Terms) error
+	TakesSpace(digest string) bool
 	Prune(keep func(digest string) bool) error
 }
 
@@ -70,8 +72,8 @@ type Config struct {
 	Traffic     *traffic.Meter
 	Queue       Queue
 	Metrics     prometheus.Gatherer
-	// ImageHeadroom returns how much more of the disk than the store's reserve a tenant's image must leave. It may be nil.
-	ImageHeadroom func(id.Tenant) int64
+	// BeginImage returns how much more of the disk than the store's reserve a tenant's image must leave, and what to call once it has ended. It may be nil.
+	BeginImage func(id.Tenant) (headroomBytes int64, end func())
 	// Domain is the cluster's: a service answers to NAME.Domain.
 	Domain string
 	Logger *slog.Logger
@@ -102,6 +104,7 @@ func NewServer(config Config) *Server {
 	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux()}
 	s.strangers, s.excess = fair.NewPool(maxStrangersCalls), fair.NewWaitList(maxExcessCalls)
 	s.shares = shares{tokens: map[string]running{}, tenants: map[id.Tenant]*tenantShare{}}
+	s.Events.ShareBy(s.Catalog.Owner)
 	s.handlePeers()
 	for pattern, route := range s.routes() {
 		s.mux.Handle(pattern, s.guard(route))

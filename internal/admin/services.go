@@ -88,6 +88,7 @@ func (s *Server) list(r *http.Request) ([]Summary, error) {
 	if !s.Catalog.Loaded() {
 		return nil, catalog.ErrNotLoaded
 	}
+	s.gather(r.Context(), s.livePeers())
 	// Only the caller's own records are unpacked, so the work does not grow with its neighbours'.
 	caller, summaries := callerOf(r.Context()), []Summary{}
 	for _, service := range s.Catalog.Select(func(b catalog.Brief) bool { return caller.is(b.Tenant) }) {
@@ -162,6 +163,7 @@ func mayChoose(ctx context.Context, service catalog.Service) error {
 }
 
 func (s *Server) planRecovery(r *http.Request) (operator.Recovery, error) {
+	s.seek(r.Context(), r.PathValue("name")) // A catalog that was restored may have an incarnation that has ended.
 	service, err := s.ready(r)
 	if err = cmp.Or(err, mayChoose(r.Context(), service)); err != nil {
 		return operator.Recovery{}, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -22,7 +23,12 @@ const (
 
 // Run clears up after deploys and deletes until ctx ends: it abandons deploys
 // that nobody is running, and removes the images that no service uses.
+// It also looks for services that the catalog has lost, and tells peers of those that have ended.
 func (s *Server) Run(ctx context.Context) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { s.keepGathering(ctx) })
+	background.Go(func() { s.spreadEndings(ctx) })
 	var heard map[id.Service]time.Time
 	var changed <-chan struct{}
 	var swept time.Time

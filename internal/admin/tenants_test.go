@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
@@ -202,6 +204,28 @@ func TestATokenStaysRevokedWhileAllWhoKnowThatAreDown(t *testing.T) {
 	}
 }
 
+// Most nodes have a revocation that the restored catalog lacks, and all of those lose their disks.
+func TestATokenStaysRevokedThoughAllWhoKnewOfThatAreWiped(t *testing.T) {
+	if testkit.KnownBug(t, "a revoked token got 200") {
+		return
+	}
+	f := start(t)
+	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	knew := []id.Node{"a", "c", "d"}
+	for _, node := range knew {
+		f.revokeAt(node)
+	}
+	for _, node := range knew {
+		f.Wipe(t, node)
+	}
+	for _, node := range knew {
+		f.Network.Await("b", node, true)
+	}
+	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got == http.StatusOK {
+		t.Errorf("a revoked token got %d", got)
+	}
+}
+
 // Half of the nodes are enough to admit a token, so they are too few to revoke one.
 func TestARevocationThatTooFewNodesHaveDoesNotSucceed(t *testing.T) {
 	f := start(t)
@@ -368,6 +392,29 @@ func TestNewsOfAHostsNextHolderDoesNotPassForNewsOfItsLoss(t *testing.T) {
 	}
 }
 
+// All nodes have a release whose copies answer alone. That is noted only after the next, which some node misses.
+func TestLateWordThatAllNodesHaveAReleaseDoesNotCoverTheNext(t *testing.T) {
+	const weak = "consistency: eventual\nreaders: live\nreads: [GET /]\n"
+	f, ctx := start(t), t.Context()
+	check(t, f.deployNamed("shop", weak))
+	mirror := f.Nodes["a"].Catalog
+	publish := func(readers spec.Readers) catalog.Service {
+		s := testkit.Must(mirror.Fetch(ctx, "shop"))
+		s.Release, s.Spec.Readers = s.Release+1, readers
+		check(t, mirror.PublishRelease(ctx, s.ID, s.Publication))
+		return testkit.Must(mirror.Fetch(ctx, "shop"))
+	}
+	publish(spec.ReadersNone)
+	heard := publish(spec.ReadersLive)
+	f.Nodes["d"].Kill()
+	f.Network.Await("a", "d", false)
+	publish(spec.ReadersNone)
+	check(t, mirror.SettleHosts(ctx, heard))
+
+	check(t, f.client.Delete(ctx, "shop", false))
+	wantError(t, f.deployNamed("shop", ""), admin.Unavailable, "have not heard")
+}
+
 func TestAHostIsFreeOnceAllNodesHaveHeardThatItWasGivenUp(t *testing.T) {
 	f := start(t)
 	check(t, f.deployNamed("deleted", "hosts: [deleted.example]"))
@@ -459,4 +506,20 @@ func TestANodeThatCannotSaveARecordHasNotHeardOfIt(t *testing.T) {
 	check(t, os.Mkdir(records, 0o700))
 	check(t, f.client.Delete(t.Context(), "shop", false))
 	wantError(t, f.deployNamed("heir", "hosts: [shop.example]"), admin.Unavailable, "have not heard of it: [d]")
+}
+
+func TestATenantsEventsPushOutNoOtherTenants(t *testing.T) {
+	f := start(t)
+	alice, _ := f.asTenant("alice", tenant.DefaultTerms())
+	mallory, _ := f.asTenant("mallory", tenant.DefaultTerms())
+	check(t, errors.Join(alice.deployNamed("shop", ""), mallory.deployNamed("noise", "")))
+	node := f.Nodes["a"]
+	testkit.Await(t, "both are known", func() bool { return node.Catalog.Owner("shop") != "" && node.Catalog.Owner("noise") != "" })
+	node.Server.Events.Record("shop", "set-aside", "")
+	for range 10_000 {
+		node.Server.Events.Record("noise", "primary-restarted", "")
+	}
+	if events := node.Server.Events.Recent("shop", 1); len(events) == 0 {
+		t.Error("alice's events are gone")
+	}
 }

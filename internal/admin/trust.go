@@ -3,10 +3,12 @@ package admin
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"time"
 
@@ -17,7 +19,7 @@ import (
 )
 
 // A revoked machine still has a valid certificate, and will not admit to being
-// revoked. So before a client shows its token to any node, it asks several for the
+// revoked. So before a client calls any node, it asks several for the
 // revocations that they know.
 const (
 	// surveySize is how many nodes it hears, or a majority of its endpoints if that is less.
@@ -49,6 +51,21 @@ func newTrust(config credentials.ClientConfig) *trust {
 		HTTP2:               keepAlive(),
 		IdleConnTimeout:     time.Minute,
 	}}}
+}
+
+// withToken has a request prove its token to whichever connection it gets. A plain token can only be sent.
+// Nothing that a node says changes which, since a revoked one would say it too.
+func withToken(request *http.Request, token string) *http.Request {
+	if !pki.IsProvable(token) {
+		request.Header.Set("Authorization", "Bearer "+token)
+		return request
+	}
+	return request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if conn, ok := info.Conn.(*tls.Conn); ok {
+			proof, _ := pki.Prove(token, new(conn.ConnectionState())) // without one, the node refuses
+			request.Header.Set(headerProof, proof)
+		}
+	}}))
 }
 
 // surveyRevocations brings the client's list of revoked nodes up to date.

@@ -118,8 +118,10 @@ type trial struct {
 	*stage
 	Report
 	reads, writes []Sample
-	// round numbers the times that the writes are sent.
-	round int
+	// round numbers the times that the writes are sent, up to lastRound.
+	round, lastRound int
+	// suspect is set for each write that has once seemed to be late.
+	suspect []bool
 	// shown is set for each read that some write is known to have changed.
 	shown []bool
 	// excused is set for each read that a fresh process is known to answer differently, with no data lost.
@@ -193,6 +195,7 @@ func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
 		return nil, err
 	}
 	t.shown, t.excused = make([]bool, len(t.reads)), make([]bool, len(t.reads))
+	t.suspect, t.lastRound = make([]bool, len(t.writes)), rounds
 	if t.stage, err = newStage(ctx, cfg); err != nil {
 		return nil, err
 	}

@@ -30,6 +30,11 @@ func (t *trial) tryCrashes(ctx context.Context) error {
 		t.find(Recovers, Untested, "It started again after kill -9 between requests. To be killed in mid-write it needs sample writes that a sample read shows.")
 		return nil
 	}
+	for i, now := range t.readAll(t.primary) {
+		if t.first[i] != nil && (noise{}).differ(now, t.first[i]) == nil { // A job has ended, and left nothing to show.
+			t.first[i] = nil
+		}
+	}
 	var live [][]*answer
 	moments, err := t.interruptWrites(ctx, func() { live = append(live, t.readLiveAmidWrites()) })
 	for _, moment := range moments {

@@ -2,6 +2,7 @@ package appcheck
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
@@ -15,16 +16,28 @@ const clockPatience = 1100 * time.Millisecond
 type sighting struct {
 	// primary is the running app's answer, and fresh that of a new process on its files.
 	primary, fresh *answer
-	others         []*answer
+	// others were asked in between, and later is the running app's answer after that.
+	others []*answer
+	later  *answer
 	// noise is what changes by itself. drift adds what changed in the primary's answer while the
 	// others were asked, which may be noise too, or the work of a background job.
 	noise, drift noise
 	// recovered is set if the fresh process changed its files as it started.
 	recovered bool
+	// overtaken is set if the two differ, and the files came to hold the app's answer between the cut and that answer.
+	overtaken bool
 }
 
 // lost returns what the running app shows and its files do not hold.
 func (s sighting) lost() *difference { return s.drift.differ(s.primary, s.fresh) }
+
+// contradicts returns how an answer differs from the running app's, if it does both before and after.
+func (s sighting) contradicts(other *answer) *difference {
+	if s.drift.differ(s.later, other) == nil {
+		return nil
+	}
+	return s.drift.differ(s.primary, other)
+}
 
 // compare asks the reads of the primary, of a fresh process on a version that has just been
 // cut, and of others. A source that gives no answers is taken to agree with the primary.
@@ -33,8 +46,14 @@ func (s sighting) lost() *difference { return s.drift.differ(s.primary, s.fresh)
 // whatever varies by request, by process, by start or by the clock shows as noise.
 func (t *trial) compare(ctx context.Context, at *volume.View, others ...func() ([]*answer, error)) ([]sighting, error) {
 	seen := make([]sighting, len(t.reads))
-	first, again := t.readAll(t.primary), t.readAll(t.primary)
-	err := t.withSuccessor(ctx, at, afterAnswer, func(next *successor) error {
+	first := t.readAll(t.primary)
+	answered, err := t.cut(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	defer answered.Close()
+	again := t.readAll(t.primary)
+	err = t.withSuccessor(ctx, at, afterAnswer, func(next *successor) error {
 		recovered, err := next.recovered()
 		if err != nil {
 			return err
@@ -56,10 +75,19 @@ func (t *trial) compare(ctx context.Context, at *volume.View, others ...func() (
 			}
 		}
 		for i, later := range t.readAll(t.primary) {
+			seen[i].later = later
 			seen[i].drift.learn(first[i], later)
 		}
 		return t.learnNoise(ctx, next, seen)
 	})
+	differs := func(s sighting) bool { return s.noise.differ(s.primary, s.fresh) != nil }
+	if err != nil || answered.Version() == at.Version() || !slices.ContainsFunc(seen, differs) {
+		return seen, err
+	}
+	caughtUp, err := t.readFresh(ctx, answered, afterAnswer)
+	for i, answer := range caughtUp {
+		seen[i].overtaken = differs(seen[i]) && seen[i].drift.differ(seen[i].primary, answer) == nil
+	}
 	return seen, err
 }
 

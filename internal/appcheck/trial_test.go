@@ -102,6 +102,7 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 		"memory":               {inside: "failed: only in memory", first: "untested", recovers: "untested", snapshot: "untested", live: "untested"},
 		"side-file":            {inside: "failed: /uploads"},
 		"late":                 {first: "failed: caught up later", recovers: "untested", snapshot: "untested", live: "untested"},
+		"late-until-read":      {first: "failed: caught up later", recovers: "any", snapshot: "untested", live: "any"},
 		"lock-file":            {recovers: "failed: file exists", inside: "untested", first: "untested", pure: "untested", snapshot: "untested", live: "untested"},
 		"rewrites-and-dies":    {recovers: "failed: the notes are corrupt", snapshot: "untested", live: "any"},
 		"rewrites-and-forgets": {recovers: "failed: as it did before any write", snapshot: "untested", live: "any"},
@@ -125,6 +126,18 @@ func TestRecoveryThatShowsRulesOutReadersAndNothingElse(t *testing.T) {
 		} {
 			t.Run(flaw+" "+length, func(t *testing.T) { want.check(t, testkit.Must(try(t, notesApp, flaw, "", samples))) })
 		}
+	}
+}
+
+func TestAJobThatEndsBetweenTwoLooksIsNoFlaw(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ job, read string }{
+		"before the app is asked":             {"for=1h&looks=1", "GET /job"},
+		"before the live reader is":           {"for=1h&looks=2", "GET /job?busy=1"},
+		"leaving all as it was to begin with": {"for=2s", "GET /job?busy=1"},
+	} {
+		samples := []appcheck.Sample{{Request: "POST /notes", Body: "{n}"}, {Request: "POST /job?" + test.job}, {Request: test.read}, {Request: "GET /notes"}}
+		t.Run(name, func(t *testing.T) { findings{}.check(t, testkit.Must(try(t, notesApp, "resumes-jobs", "", samples))) })
 	}
 }
 

@@ -48,10 +48,10 @@ func (t *trial) tryWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for t.round < rounds && !t.failed(StateInside) && !t.failed(WritesFirst) {
+	for t.round < t.lastRound && !t.failed(StateInside) && !t.failed(WritesFirst) {
 		t.round++
-		for _, write := range t.writes {
-			after, err := t.tryWrite(ctx, write, before)
+		for w := range t.writes {
+			after, err := t.tryWrite(ctx, w, before)
 			if after != nil {
 				before.Close()
 				before = after
@@ -64,7 +64,11 @@ func (t *trial) tryWrites(ctx context.Context) error {
 	return t.concludeWrites(before, outside)
 }
 
-func (t *trial) tryWrite(ctx context.Context, write Sample, before *volume.View) (after *volume.View, err error) {
+func (t *trial) tryWrite(ctx context.Context, w int, before *volume.View) (after *volume.View, err error) {
+	write, suspect := t.writes[w], t.suspect[w]
+	if suspect { // so that a job does not end at just that moment again
+		notify.Sleep(ctx, clockPatience) // the cut sees the end of ctx
+	}
 	reply := t.send(t.primary, write, t.round)
 	if after, err = t.cut(ctx, true); err != nil {
 		return nil, err
@@ -82,6 +86,12 @@ func (t *trial) tryWrite(ctx context.Context, write Sample, before *volume.View)
 	}
 	for i, read := range t.reads {
 		r := seen[i]
+		// A job that ends just after the answer looks like a write that is late. Only the second happens again.
+		if r.overtaken && !suspect && after.Version() != before.Version() {
+			t.suspect[w], t.lastRound = true, t.round+rounds
+			t.note(fmt.Sprintf("Once, what %s shows reached the files just after the answer to %s. A background job may have ended then.", read.Request, write.Request))
+			continue
+		}
 		if t.excused[i] || t.excuse(i, write, r) {
 			continue
 		}
@@ -96,7 +106,7 @@ func (t *trial) tryWrite(ctx context.Context, write Sample, before *volume.View)
 			return after, t.explainLoss(ctx, i, fmt.Sprintf("Straight after %s, %s",
 				write.Request, d.describe(read, "the app", "a fresh process on its files")))
 		}
-		t.compareLive(write, read, r.drift.differ(r.primary, r.others[1]))
+		t.compareLive(write, read, r.contradicts(r.others[1]))
 	}
 	return after, nil
 }
@@ -165,7 +175,7 @@ func (t *trial) concludeWrites(state *volume.View, outsideAtStart map[string]con
 		t.find(WritesFirst, Untested, needSamples)
 	}
 	t.find(StateInside, Passed, "A fresh process on its files answered as the app did.")
-	t.find(WritesFirst, Passed, fmt.Sprintf("The files held each of %d writes at the moment of its answer.", rounds*len(t.writes)))
+	t.find(WritesFirst, Passed, fmt.Sprintf("The files held each of %d writes at the moment of its answer.", t.round*len(t.writes)))
 	return nil
 }
 

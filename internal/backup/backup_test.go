@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -178,5 +179,29 @@ func TestAnUploadThatNeverBeganSparesTheLastBackup(t *testing.T) {
 			}
 			testkit.Check(t, content.Close())
 		})
+	}
+}
+
+func TestABackupGoesThroughALinkAndReplacesOnlyAFile(t *testing.T) {
+	dir := t.TempDir()
+	at := func(name string) string { return filepath.Join(dir, name) }
+	save := func(name string) error {
+		return file(at(name)).Save(t.Context(), func(w io.Writer) error { _, err := io.WriteString(w, "new"); return err })
+	}
+	testkit.Check(t, errors.Join(os.WriteFile(at("file"), []byte("old"), 0o600), syscall.Mkfifo(at("pipe"), 0o600),
+		os.Symlink("file", at("to-file")), os.Symlink("pipe", at("to-pipe")), os.Symlink("absent", at("to-nothing"))))
+	testkit.Check(t, save("to-file"))
+	if got := testkit.Must(os.ReadFile(at("file"))); string(got) != "new" {
+		t.Errorf("the link's file holds %q", got)
+	}
+	for _, name := range []string{"pipe", "to-pipe", "to-nothing"} {
+		if save(name) == nil {
+			t.Errorf("a backup to %s succeeded", name)
+		}
+	}
+	for _, entry := range testkit.Must(os.ReadDir(dir)) {
+		if entry.Type().IsRegular() && entry.Name() != "file" {
+			t.Errorf("%s has become a file", entry.Name())
+		}
 	}
 }

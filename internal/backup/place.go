@@ -33,7 +33,11 @@ func Locate(location string) (Place, error) {
 type file string
 
 func (f file) Save(_ context.Context, write func(io.Writer) error) error {
-	return disk.Replace(string(f), func(out *os.File) error { return write(out) })
+	path, err := disk.Resolve(string(f))
+	if err != nil {
+		return err
+	}
+	return disk.Replace(path, func(out *os.File) error { return write(out) })
 }
 
 func (f file) Open(context.Context) (io.ReadCloser, int64, error) {

@@ -24,7 +24,7 @@ import (
 const placeHelp = "A path names a file, and s3://BUCKET/KEY an object. The store is found by AWS_ENDPOINT_URL and\n" +
 	"AWS_REGION, and entered with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials."
 
-const unquietNote = "A write, a command or a job was running throughout, so it may hold part of one, as kill -9 would have left it."
+const unquietNote = "A write, a command or a job was running throughout, or the app has left a write unanswered since it last started. So it may hold part of one, as kill -9 would have left it."
 
 // maxManifestBytes allows for a spec of which every byte needs escaping.
 const maxManifestBytes = 8 * spec.MaxFileBytes
@@ -177,12 +177,9 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 	if err != nil {
 		return deployed, err
 	}
-	request := admin.Deployment{Spec: file.text, ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true}
+	request := admin.Deployment{Spec: file.text, ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true, Sources: r.RestoredFrom()}
 	if original, err := spec.Parse("", []byte(r.Spec)); err == nil {
 		request.Callers = append([][]string{original.Idempotency.Caller}, r.Callers...)
-	}
-	if request.Sources = r.Sources; len(r.Sources.Incarnations) == 0 { // as in a backup of an earlier version
-		request.Sources.Incarnations = []id.Incarnation{r.Service.Incarnation}
 	}
 	if request.Secrets, err = r.secrets(); err != nil {
 		return deployed, err
@@ -211,22 +208,36 @@ func (r *restoration) chooseSpec() (file specFile, err error) {
 		}
 	}
 	if file.Spec, err = spec.Parse(file.path, []byte(file.text)); err == nil && r.name != "" && r.name != file.Name {
-		if file.text, err = renameSpec(file.text, r.name); err == nil {
-			file.Spec, err = spec.Parse(file.path, []byte(file.text))
-		}
+		err = file.rename(r.name)
 	}
 	if err != nil {
 		return file, err
 	}
 	if original, err := spec.Parse("", []byte(r.Spec)); err == nil {
 		for _, dir := range original.Directories() {
-			if !slices.ContainsFunc(file.Directories(), func(kept spec.Directory) bool { return kept.InVolume == dir.InVolume }) {
+			if !slices.Contains(file.Directories(), dir) {
 				return file, usagef("the backup has its data in %s, and %s would not find it there; restore it with those directories, "+
 					"and then deploy the new spec", original.Replicated(), file.path)
 			}
 		}
 	}
 	return file, nil
+}
+
+// rename refuses a spec whose patterns would no longer match, since a write that one of them names could then run as a read.
+func (f *specFile) rename(name string) (err error) {
+	if f.text, err = renameSpec(f.text, name); err != nil {
+		return err
+	}
+	if f.Spec, err = spec.Parse(f.path, []byte(f.text)); err != nil {
+		return err
+	}
+	router, err := f.Router()
+	if err == nil && router.ForeignHost() != "" {
+		return usagef("%s has a route for the host %s, which a service named %s would not answer to; "+
+			"give --spec a file that has the new name, and the routes for its hosts", f.path, router.ForeignHost(), name)
+	}
+	return err
 }
 
 // renameSpec gives a valid spec another name, and drops its hosts. It keeps the order of all else, since that of sidecars matters.

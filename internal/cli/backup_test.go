@@ -10,3 +10,29 @@ func TestARestoreUnderAnotherNameKeepsTheOrderOfSidecars(t *testing.T) {
 		t.Errorf("got %v and:\n%s", err, file.text)
 	}
 }
+
+func TestARestoreUnderAnotherNameLosesNoRoute(t *testing.T) {
+	for routes, refused := range map[string]bool{
+		"writes: [GET shop.example/w]": true, "writes: [GET shop/w]": true, "reads: [GET shop.localhost/]": true,
+		"writes: [GET /w]": false, "writes: [GET store/w]": false,
+	} {
+		r := restoration{name: "store"}
+		r.Spec = "name: shop\nimage: a\nport: 80\nstate: /data\nhosts: [shop.example]\n" + routes
+		if _, err := r.chooseSpec(); (err != nil) != refused {
+			t.Errorf("with %s: %v", routes, err)
+		}
+	}
+}
+
+// The app would start on an empty store, and only a deploy looks whether it has found its data.
+func TestARestoreDoesNotMoveTheOnlyDirectory(t *testing.T) {
+	sh := shell{t, t.TempDir()}
+	r := restoration{specPath: sh.path("next.yaml")}
+	r.Spec = "name: shop\nimage: a\nport: 80\nstate: /data/db\n"
+	for state, moved := range map[string]bool{"/data/db": false, "/data": true, "/elsewhere": true} {
+		sh.write("next.yaml", "name: shop\nimage: a\nport: 80\nf: 2\nstate: "+state)
+		if _, err := r.chooseSpec(); (err != nil) != moved {
+			t.Errorf("with the state at %s: %v", state, err)
+		}
+	}
+}

@@ -36,10 +36,15 @@ func newChangeCommand(name, flag string, verb mover.Verb, short string) *cobra.C
 	request := mover.Request{Verb: verb}
 	cmd.Flags().StringVar((*string)(&request.Site), flag, "", "the name of the `site`")
 	if verb == mover.MovePrimary {
+		// Off by default, since those files may be all of the app's data. It lets the move go ahead, so use it when you know that they can
+		// be lost. No gain was measured. See journal/wrong-state.md.
 		cmd.Flags().BoolVar(&request.Force, "force", false, "move even if that erases data that the app keeps outside its state")
 	}
 	requireFlags(cmd, flag)
 	return withResult(cmd, printStatus, func(ctx context.Context, client *admin.Client, args []string) (status.Service, error) {
+		if verb == mover.MovePrimary {
+			warnOfErasure(cmd, client, args[0])
+		}
 		progress := newDisplay(cmd)
 		defer progress.close()
 		return client.Change(ctx, args[0], request, progress.show)
@@ -65,10 +70,11 @@ func newDrainCommand() *cobra.Command {
 			return fmt.Errorf("%s has no members left, but cannot say whether it holds queued writes of %s; "+
 				"bring it back and drain it again, or use `driftwell node remove` if it is lost for good", node, drained.Unasked)
 		} else if drained.Unread != "" {
-			return fmt.Errorf("%s has no members left, but cannot read all of queue.unread, in its directory, which may have queued writes of %s; "+
-				"bring that part of its disk back, or remove queue.unread to give them up, and drain it again", node, drained.Unread)
+			return unreadQueueError(node, drained)
 		} else if drained.SetAside != "" {
 			note(cmd, "%s has no members left, and can be stopped. But keep its disk: it has set aside data of %s, which `driftwell status` describes.", node, drained.SetAside)
+		} else if drained.Images != "" {
+			note(cmd, "%s has no members left. But keep its disk: no other node is known to have the images of some releases of %s.", node, drained.Images)
 		} else if err == nil {
 			note(cmd, "%s holds nothing, and can be stopped.", node)
 		}
@@ -77,7 +83,13 @@ func newDrainCommand() *cobra.Command {
 	return cmd
 }
 
+func unreadQueueError(node id.Node, drained admin.Drained) error {
+	return fmt.Errorf("%s has no members left, but cannot read all of queue.unread, in its directory, which may have queued writes of %s; "+
+		"bring that part of its disk back, or remove queue.unread to give them up, and drain it again", node, drained.Unread)
+}
+
 func drain(cmd *cobra.Command, client *admin.Client, node id.Node) (admin.Drained, error) {
+	warnOfErasuresAt(cmd, client, node)
 	progress := newDisplay(cmd)
 	defer progress.close()
 	return client.Drain(cmd.Context(), node, progress.show)
@@ -89,6 +101,7 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Restart a service that lost more than f members, accepting a possible loss",
 		Long: "Restart a service that lost more than f members, from the best copy that survives.\n" +
 			"Saved writes may be lost. If the missing nodes can come back with their disks, wait for them instead.\n" +
+			"It is also for a service whose members have all been restored to before its last deploy.\n" +
 			"If the service has two histories, --from chooses one. All other copies are set aside, and none is erased.",
 		Args: exactArgs("NAME"),
 	}
@@ -137,6 +150,9 @@ func newRecoverCommand() *cobra.Command {
 func newDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete NAME", Short: "Delete a service and all its data", Args: exactArgs("NAME")}
 	confirmed := addFinalityFlag(cmd, "This erases every copy of %s. `driftwell backup` keeps one.")
+	// Off by default, since members that are cut off may then serve until they hear of the deletion. Use it for a service that cannot
+	// confirm, as when its disks are full and it must go to make room. No gain was measured. journal/tenants.md mentions that use, and
+	// no entry covers the rest: see docs/cli.md.
 	force := cmd.Flags().Bool("force", false, "delete even if the service's members do not confirm that they have stopped")
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name := args[0]

@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/devcluster/loopdisk"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -136,6 +137,11 @@ func TestLifeOfAService(t *testing.T) {
 		t.Errorf("the export holds %q, %v", data, err)
 	}
 	sh.run("export shop $DIR/out", exitUsage, "empty")
+	testkit.Check(t, os.Symlink("unmounted", sh.path("link")))
+	sh.run("export shop $DIR/link", exitUsage, "empty")
+	testkit.Check(t, os.Mkdir(sh.path("unmounted"), 0o755))
+	sh.run("export shop $DIR/link", exitOK)
+	testkit.Must(os.Stat(sh.path("unmounted/db/stalls")))
 	sh.run("verify shop", exitOK)
 	sh.run("recover shop", exitUsage, "may be lost", "--yes")
 	sh.run("recover shop --dry-run --json", exitOK)
@@ -187,5 +193,21 @@ func TestBarsEndHoweverFarTheyCame(t *testing.T) {
 		if !strings.Contains(screen.String(), want) {
 			t.Errorf("the screen lacks %q:\n%s", want, &screen)
 		}
+	}
+}
+
+// Its user may go on to delete the service, or the copy that was set aside.
+func TestAnExportOutlastsAPowerLoss(t *testing.T) {
+	sh := newShell(t)
+	sh.withCluster()
+	sh.write("state/stalls", "figs")
+	sh.run("deploy $DIR/driftwell.yaml --import $DIR/state", exitOK)
+	target := loopdisk.Disk(sh.dir)
+	testkit.Check(t, target.Format(64<<20))
+	t.Cleanup(func() { testkit.Check(t, target.Unmount()) })
+	sh.run("export shop $DIR/disk/out", exitOK)
+	testkit.Check(t, errors.Join(target.CutPower(), target.Remount()))
+	if data, err := os.ReadFile(sh.path("disk/out/stalls")); string(data) != "figs" {
+		t.Errorf("the export holds %q, %v", data, err)
 	}
 }

@@ -50,6 +50,8 @@ func newCredentialsCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	dir := cmd.Flags().String("dir", "", dirUsage)
+	// Off by default, since whoever takes such a node has the authority's key. Machines can then join and renew while the operator's
+	// is off, so turn it on for two nodes, at the most trusted sites. No gain was measured. See journal/enrolment.md.
 	signer := cmd.Flags().Bool("signer", false, "also give these nodes the authority's key, so that others can join and renew through them")
 	requireFlags(cmd, "dir")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -89,7 +91,7 @@ func newChangeTokenCommand() *cobra.Command {
 			return err
 		}
 		config.Token = authority.ClientConfig(nil).Token
-		note(cmd, "Copy %s into each node's directory of credentials. It then takes only the new token, without a restart.", hashPath)
+		note(cmd, "Copy %s into each node's directory of credentials. It then takes only the new token, without a restart. Upgrade the nodes first: those of an earlier version may not know its form.", hashPath)
 		return config.Save(configPath)
 	}
 	return cmd

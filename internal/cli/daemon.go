@@ -51,9 +51,13 @@ type nodeFlags struct {
 // crashAfterRestore ends a node that has forgotten what it did after a snapshot. A clean stop would vouch for
 // its disk, whereas after a crash no member trusts that (I8).
 func crashAfterRestore(stderr io.Writer) {
-	time.AfterFunc(10*time.Millisecond, func() { os.Exit(1) }) // The log may hang.
-	_, _ = fmt.Fprintln(stderr, "driftwell: this machine was restored with its memory, so the node must start again")
-	os.Exit(1)
+	crash(stderr, 1, "this machine was restored with its memory, so the node must start again")
+}
+
+func crash(stderr io.Writer, status int, why string) {
+	time.AfterFunc(10*time.Millisecond, func() { os.Exit(status) }) // The log may hang.
+	_, _ = fmt.Fprintln(stderr, "driftwell:", why)
+	os.Exit(status)
 }
 
 func newNodeCommand() *cobra.Command {
@@ -86,8 +90,11 @@ func newNodeCommand() *cobra.Command {
 			defer tuneCollector()()
 			defer threads.Fit(leastThreads)()
 			f.Version = buildInfo().Version
-			if generation, stop, err := rewind.Watch(rewind.KernelLog, func() { crashAfterRestore(cmd.ErrOrStderr()) }); err != nil {
-				f.Logger.Info("the node will not notice if this machine is restored with its memory", "error", err)
+			f.Rewound = func() { crashAfterRestore(cmd.ErrOrStderr()) }
+			// As after a mistake in the flags, systemd leaves it down. It would otherwise take over at the other's next restart.
+			f.Doubled = func(why error) { crash(cmd.ErrOrStderr(), exitUsage, why.Error()) }
+			if generation, stop, err := rewind.Watch(rewind.KernelLog, f.Rewound); err != nil {
+				f.Logger.Info("the node will learn only from its peers if this machine is restored with its memory", "error", err)
 			} else {
 				defer stop()
 				f.Generation = generation

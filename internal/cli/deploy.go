@@ -127,6 +127,7 @@ func newDeployCommand() *cobra.Command {
 		if request.Secrets, err = secrets(); err != nil {
 			return err
 		}
+		warnOfErasure(cmd, client, file.Name)
 		progress := newDisplay(cmd)
 		deployed, err := deploy(cmd.Context(), client, file, request, *importDir, progress)
 		progress.close()

@@ -20,7 +20,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-const maxTokenBytes = 4 << 10
+const maxTokenBytes = 1 << 20
 
 const revocationWarning = "This cannot be undone: no machine will ever be %s again."
 
@@ -100,6 +100,7 @@ func newInviteCommand() *cobra.Command {
 		if err != nil {
 			return usageError{err}
 		}
+		token.Revoked = o.config.Revoked
 		if *asJSON {
 			return printJSON(cmd, map[string]any{"node": node, "site": *site, "expires": expires, "token": token.String()})
 		}
@@ -167,10 +168,18 @@ func newRemoveCommand() *cobra.Command {
 			return err
 		}
 		drained, err := drain(cmd, client, node)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		}
-		if drained.Unasked != "" {
+		case drained.Unread != "":
+			return unreadQueueError(node, drained)
+		case drained.SetAside != "":
+			return fmt.Errorf("%s has no members left, but has set aside data of %s, which `driftwell status` describes, and nothing can be recovered from a node that has been removed; "+
+				"if that data is not needed, go on with `driftwell node revoke %[1]s`", node, drained.SetAside)
+		case drained.Images != "":
+			return fmt.Errorf("%s has no members left, but no other node is known to have the images of some releases of %s; "+
+				"finish any upgrade, or make room and try again in an hour, or go on with `driftwell node revoke %[1]s` if you will not roll back", node, drained.Images)
+		case drained.Unasked != "":
 			note(cmd, "%s cannot say whether it holds queued writes of %s. Any that it has now depend on their other holders.", node, drained.Unasked)
 		}
 		return o.revoke(cmd, node)

@@ -24,17 +24,31 @@ type frontFlags struct {
 
 func (f *frontFlags) register(cmd *cobra.Command, config *node.Config) {
 	flags := cmd.Flags()
+	// Off by default, since it needs --acme or certificates of your own. Turn it on to face clients with nothing in front of the node
+	// to end TLS. No gain was measured. See journal/https-and-dns.md.
 	flags.StringVar(&config.HTTPS.Listen, "https", "", "an `address` on which to listen for clients with HTTPS, such as :443")
+	// Off by default, since it needs --https. Turn it on so that no service is served over plain HTTP. No gain was measured, and no
+	// journal entry covers it: see docs/https-and-dns.md.
 	flags.BoolVar(&config.HTTPS.Only, "https-only", false, "redirect plain HTTP to HTTPS")
 	flags.StringVar(&config.HTTPS.CertificatesDir, "https-certificates", "", "a `directory` of your own certificates, as NAME.crt and NAME.key")
+	// Off by default, since it agrees to an authority's terms for the operator. It gets and renews certificates unattended, so turn it
+	// on once the hosts lead to the cluster. No gain was measured, and no public authority has been tried. See
+	// journal/https-and-dns.md.
 	flags.BoolVar(&f.useACME, "acme", false, "order certificates for services' hosts, and agree to the authority's terms")
 	flags.StringVar(&f.acme.Email, "acme-email", "", "the `address` to which the ACME authority may write")
 	flags.StringVar(&f.acme.Directory, "acme-directory", certs.LetsEncrypt, "the ACME authority's `URL`")
 	flags.StringVar(&f.acmeRoots, "acme-roots", "", "for a private ACME authority, a PEM `file` that verifies its server")
+	// None by default, since whoever is named can choose a client's address. Name your load balancers, or all their clients count as
+	// one, and share its limits. That gain was not measured. See journal/bugs/a-client-could-choose-its-address.md.
 	flags.Func("trusted-proxies", "the `networks` of your load balancers, such as 10.0.0.0/24, whose X-Forwarded-* headers are believed",
 		appendEach(&config.TrustedProxies, netip.ParsePrefix))
+	// Off by default, since it is of use only once the domain is delegated to the nodes. It sends each client to a healthy site
+	// nearby, so turn it on at two or more sites if nothing else does that. The gain was not measured. See journal/https-and-dns.md.
 	flags.StringVar(&config.DNS.Listen, "dns", "", "an `address` on which to be a name server for --domain, such as 192.0.2.5:53")
 	flags.DurationVar(&config.DNS.TTL, "dns-ttl", 10*time.Second, "how long resolvers keep an answer, and so keep using a lost site")
+	// This table and the next are off by default, since only the operator has one: a GeoIP database cannot be shipped. They choose a
+	// site by the client's address, so give one if the name server's own site is often not the nearest. The gain was not measured. See
+	// journal/https-and-dns.md.
 	flags.StringVar(&f.networksPath, "dns-networks", "", "a `file` with a network and its sites on each line")
 	flags.StringVar(&f.geoIPPath, "dns-geoip", "", "a GeoIP city database, a `file` in MaxMind's format; nodes then need --location")
 	flags.StringSliceVar(&f.publicIPs, "public-ip", nil, "the IPv4 and IPv6 `addresses` that DNS gives out for this node (default: its gateway's)")

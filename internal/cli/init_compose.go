@@ -86,6 +86,9 @@ func composeText(d compose.Draft, name, dir string) string {
 	}
 	line("name: %s", yamlText(name))
 	container("", d.App)
+	if len(d.Scratch) > 0 {
+		line("scratch: %s", yamlList(d.Scratch))
+	}
 	if d.Health != "" {
 		line("health: %s", yamlText(d.Health))
 	}

@@ -82,6 +82,18 @@ func TestInitFromComposeNeedsSomethingToReplicate(t *testing.T) {
 	sh.run("init --compose $DIR/shop/compose.yaml -o - --state /data", exitOK, "build is not carried over")
 }
 
+func TestInitFromComposeKeepsATmpfsOutOfTheState(t *testing.T) {
+	sh := newShell(t)
+	sh.write("compose.yaml", `services:
+  web: {build: ., ports: ['80:80'], volumes: [/data, /data/run/kept], tmpfs: [/tmp, '/data/pids:size=1m', /data/pids/old, /data/run]}
+  db: {build: ., hostname: store.local, volumes: [/db, {type: tmpfs, target: /db/locks}]}`)
+	sh.run("init --compose $DIR/compose.yaml -o $DIR/driftwell.yaml", exitOK,
+		"tmpfs at /data/run is not carried over", "tmpfs at /db/locks is not carried over", "no longer store.local")
+	if file := testkit.Must(readSpec(filepath.Join(sh.dir, "driftwell.yaml"))); !slices.Equal(file.Scratch, []string{"app/data/pids"}) {
+		t.Errorf("scratch is %q, from:\n%s", file.Scratch, file.text)
+	}
+}
+
 // costlyComposeFiles are short, and would take a naive reader much time or memory.
 func costlyComposeFiles() []string {
 	const app = "services:\n  app:\n    image: app\n    volumes: [/data]\n"

@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +21,10 @@ const (
 	settlePoll = 250 * time.Millisecond
 	// maxStatusCalls bounds how many services are asked about at once.
 	maxStatusCalls = 32
+	// startPatience bounds the wait for apps that are starting, so that one which never does cannot hold up an upgrade.
+	startPatience = 10 * time.Minute
+	// lagPatience is how long a backup has to reach a version, before all is checked anew.
+	lagPatience = 5 * time.Second
 )
 
 func newNodesCommand() *cobra.Command {
@@ -51,8 +57,9 @@ func printNodes(cmd *cobra.Command, nodes []admin.NodeStatus) error {
 }
 
 func awaitSettled(cmd *cobra.Command, client *admin.Client) error {
+	starts := &starts{until: time.Now().Add(startPatience)}
 	for said := ""; ; {
-		err := checkSettled(cmd.Context(), client)
+		err := checkSettled(cmd.Context(), client, starts)
 		if err == nil || admin.IsRefusal(err) {
 			return err
 		}
@@ -66,8 +73,23 @@ func awaitSettled(cmd *cobra.Command, client *admin.Client) error {
 	}
 }
 
+// starts decides which apps' starts are waited for. In a large fleet some app is always waking,
+// so a service is not waited for once it has been seen past its start.
+type starts struct {
+	until time.Time
+	past  sync.Map
+}
+
+func (s *starts) awaits(service status.Service) bool {
+	if service.Problem != status.AppStarting {
+		s.past.Store(service.Name, true)
+	}
+	_, past := s.past.Load(service.Name)
+	return !past && time.Now().Before(s.until)
+}
+
 // checkSettled returns a reason why the loss of one more node could be felt.
-func checkSettled(ctx context.Context, client *admin.Client) error {
+func checkSettled(ctx context.Context, client *admin.Client, starts *starts) error {
 	nodes, err := client.Nodes(ctx)
 	if err != nil {
 		return fmt.Errorf("the cluster: %w", err)
@@ -85,18 +107,29 @@ func checkSettled(ctx context.Context, client *admin.Client) error {
 	asking.SetLimit(maxStatusCalls)
 	for _, service := range services {
 		if service.State == catalog.Ready && ctx.Err() == nil {
-			asking.Go(func() error { return checkRedundant(ctx, client, service.Name) })
+			asking.Go(func() error { return checkRedundant(ctx, client, service.Name, starts) })
 		}
 	}
 	return asking.Wait()
 }
 
-func checkRedundant(ctx context.Context, client *admin.Client, name string) error {
+func checkRedundant(ctx context.Context, client *admin.Client, name string, starts *starts) error {
 	service, err := client.Status(ctx, name)
+	// A status shows only after some seconds that a backup is behind, so see that each gets what had committed by now.
+	committed := service.Version
+	lacks := func(m status.MemberStatus) bool {
+		return m.Role == status.RoleBackup && m.Lag > 0 && m.Version < committed
+	}
+	for until := time.Now().Add(lagPatience); err == nil && service.Redundant && slices.ContainsFunc(service.Members, lacks); {
+		if time.Now().After(until) || !notify.Sleep(ctx, settlePoll) {
+			return fmt.Errorf("the service %s: a backup is behind", name)
+		}
+		service, err = client.Status(ctx, name)
+	}
 	if err != nil {
 		return fmt.Errorf("the service %s: %w", name, err)
 	}
-	if !service.Redundant || service.Primary == (status.Place{}) {
+	if !service.Redundant || service.Primary == (status.Place{}) || starts.awaits(service) {
 		return fmt.Errorf("the service %s: %s", name, service.Problem)
 	}
 	return nil

@@ -1,15 +1,26 @@
 package cli
 
 import (
+	"context"
+	"io"
+	"log"
+	"net"
+	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/queue"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -29,6 +40,33 @@ func TestAJoinedMachineNeedsNoFlags(t *testing.T) {
 	if f := complete(given); f.Advertise != "192.0.2.9:7400" || !slices.Equal(f.Catalog, []string{"192.0.2.2:7402"}) {
 		t.Errorf("with flags: %+v", f.Config)
 	}
+}
+
+// Nothing can be recovered from a node that has been revoked, and its machine may be handed on.
+func TestANodeThatHasSetDataAsideIsNotRemoved(t *testing.T) {
+	sh := newShell(t)
+	cluster := sh.withCluster()
+	sh.run("deploy $DIR/driftwell.yaml --primary london", exitOK)
+	cluster.Host.Edit(func(s *admintest.State) { s.SetAsideAt = []id.Node{"tokyo"} })
+	sh.run("node remove tokyo", exitFailed, "set aside data of shop", "node revoke tokyo")
+}
+
+// unreadQueues stands for the queues of nodes that have each set a log aside.
+type unreadQueues struct{ admin.Queue }
+
+func (unreadQueues) DepthsAt(_ context.Context, node id.Node) (map[string]queue.Depth, error) {
+	return map[string]queue.Depth{queue.SetAside: {Node: node}}, nil
+}
+
+func TestANodeThatCannotReadItsQueueIsNotRemoved(t *testing.T) {
+	sh := newShell(t)
+	cluster := sh.withCluster()
+	sh.write("driftwell.yaml", shopSpec+"writes: [{match: POST /orders, consistency: eventual, queue: always}]\n")
+	sh.run("deploy $DIR/driftwell.yaml --primary london", exitOK)
+	for _, node := range cluster.Nodes {
+		node.Server.Queue = unreadQueues{node.Server.Queue}
+	}
+	sh.run("node remove tokyo", exitFailed, "queue.unread", "queued writes of shop")
 }
 
 func TestOperatorsMistakes(t *testing.T) {
@@ -55,5 +93,34 @@ func TestOperatorsMistakes(t *testing.T) {
 	sh.run("files systemd $DIR/units", exitOK, "Kept")
 	if text, _ := os.ReadFile(sh.path("units/driftwell-node.service")); string(text) != "edited" {
 		t.Error("an edited unit was overwritten")
+	}
+}
+
+// Whoever is shown an invitation can join with it. This machine stands at a node's address, as it can if it controls the network.
+func TestAnInvitationIsNotShownToARevokedMachine(t *testing.T) {
+	dir := t.TempDir()
+	authority := testkit.Must(credentials.OpenAuthority(filepath.Join(dir, "authority")))
+	testkit.Check(t, authority.Issue("stolen", filepath.Join(dir, "stolen")))
+	var shown atomic.Bool
+	thief := &http.Server{
+		TLSConfig: testkit.Must(credentials.LoadNode(filepath.Join(dir, "stolen"))).OpenTLS(), ErrorLog: log.New(io.Discard, "", 0),
+		Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { shown.Store(true) }),
+	}
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer thief.Close()
+	go func() { _ = thief.ServeTLS(listener, "", "") }()
+
+	config := authority.ClientConfig([]credentials.Endpoint{{Node: "a", Address: listener.Addr().String()}})
+	for _, test := range []struct {
+		revoked []id.Node
+		shown   bool
+	}{{[]id.Node{"gone", "stolen"}, false}, {[]id.Node{"gone"}, true}} {
+		config.Revoked = test.revoked
+		testkit.Check(t, config.Save(filepath.Join(dir, "config.yaml")))
+		sh := shell{t, t.TempDir()}
+		line := sh.run("node invite b --site oslo --config "+filepath.Join(dir, "config.yaml"), exitOK)
+		if sh.run(strings.TrimPrefix(line, "driftwell ")+" --credentials $DIR/b", exitFailed); shown.Load() != test.shown {
+			t.Fatalf("with %v revoked, the machine was shown the invitation: %v", test.revoked, shown.Load())
+		}
 	}
 }

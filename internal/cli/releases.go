@@ -32,7 +32,12 @@ func newReleasesCommand() *cobra.Command {
 
 func addRolloutFlags(cmd *cobra.Command) *admin.Rollout {
 	var rollout admin.Rollout
+	// Off by default, since a bad release then holds all writes until it fails: their p99 was 5,721 ms, against 51 with a rehearsal,
+	// in one run. It saves running a migration twice, a gain that was not measured. Use it for an app that cannot start without the
+	// network. See journal/releases.md, "A bad release".
 	cmd.Flags().BoolVar(&rollout.Unrehearsed, "skip-rehearsal", false, "do not first start the release on a private copy of the state")
+	// Off by default, since a release with a wrong `state` would serve from an empty store. It gets past a false alarm, so use it if
+	// the app only opens its files later, or the change of directories is meant. No gain was measured. See journal/wrong-state.md.
 	cmd.Flags().BoolVar(&rollout.Force, "force", false, "let the release serve even if its app seems to ignore the existing state, or its spec gives up a state directory")
 	return &rollout
 }
@@ -44,6 +49,7 @@ type roller func(cmd *cobra.Command, client *admin.Client, args []string, rollou
 func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
 	rollout := addRolloutFlags(cmd)
 	return withResult(cmd, printDeployed, func(_ context.Context, client *admin.Client, args []string) (admin.Deployed, error) {
+		warnOfErasure(cmd, client, args[0])
 		progress := newDisplay(cmd)
 		defer progress.close()
 		return roll(cmd, client, args, *rollout, progress.show)

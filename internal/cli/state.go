@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -65,8 +66,9 @@ func newSalvageCommand() *cobra.Command {
 
 // unpackState fills a new or empty directory from the tar stream that export gives it.
 func unpackState(cmd *cobra.Command, source, dir string, export func(unpack func(io.Reader) error) error) error {
-	entries, err := os.ReadDir(dir)
+	_, err := os.Lstat(filepath.Clean(dir)) // A link that leads nowhere is not this command's to remove.
 	absent := errors.Is(err, fs.ErrNotExist)
+	entries, err := os.ReadDir(dir)
 	if err != nil && !absent || len(entries) > 0 {
 		return usagef("%s must be a new or empty directory", dir)
 	}
@@ -75,9 +77,16 @@ func unpackState(cmd *cobra.Command, source, dir string, export func(unpack func
 		if err := os.MkdirAll(dir, 0o755); err != nil {
 			return err
 		}
+		root, err := os.Open(dir) // now, since a sync reports only the failures that come after
+		if err != nil {
+			return err
+		}
 		stream := bufio.NewReaderSize(io.TeeReader(tar, progress.meter("receiving the state", 0)), streamBufferBytes)
 		unquiet = archive.IsUnquiet(stream)
-		return archive.UnpackDir(cmd.Context(), stream, dir)
+		if err = archive.UnpackDir(cmd.Context(), stream, dir); err == nil {
+			err = os.NewSyscallError("syncfs", unix.Syncfs(int(root.Fd()))) // the source may be deleted next
+		}
+		return errors.Join(err, root.Close())
 	})
 	progress.close()
 	switch {

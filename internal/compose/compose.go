@@ -45,6 +45,7 @@ type Draft struct {
 	Project   string
 	App       Container
 	Sidecars  []Container
+	Scratch   []string
 	Health    string
 	StopGrace time.Duration
 	// CPUs and MemoryBytes are zero if the file does not settle them.
@@ -176,6 +177,9 @@ func (c *conversion) container(s *service, name string, port int) Container {
 		}
 	}
 	converted := Container{Name: name, Image: s.Image, Port: port, Env: env, Command: c.command(s), State: c.state(s)}
+	if s.Hostname != "" && s.Hostname != name {
+		c.notef(s, "Its host name is no longer %s, but its name in the spec. That matters to a store that names its files after the host.", s.Hostname)
+	}
 	c.noteOtherKeys(s)
 	return converted
 }

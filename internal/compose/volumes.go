@@ -16,7 +16,7 @@ const maxComparedMounts = 128
 // that its image declares, and the host's directories to which it can write.
 func (c *conversion) state(s *service) (state []string) {
 	var dirs []string
-	mounted := slices.Clone([]string(s.Tmpfs))
+	mounted := s.tmpfs()
 	for _, v := range s.Volumes {
 		mounted = append(mounted, path.Clean(v.Target))
 		if c.keeps(s, v) {
@@ -40,7 +40,38 @@ func (c *conversion) state(s *service) (state []string) {
 			state = append(state, dir)
 		}
 	}
+	c.keepLocal(s, dirs)
 	return state
+}
+
+// tmpfs returns the directories that Docker would have kept in memory, each before those inside it.
+func (s *service) tmpfs() (dirs []string) {
+	for _, mount := range s.Tmpfs {
+		dir, _, _ := strings.Cut(mount, ":") // Options may follow.
+		dirs = append(dirs, path.Clean(dir))
+	}
+	for _, v := range s.Volumes {
+		if v.Type == types.VolumeTypeTmpfs {
+			dirs = append(dirs, path.Clean(v.Target))
+		}
+	}
+	slices.Sort(dirs)
+	return slices.Compact(dirs)
+}
+
+// keepLocal makes scratch of each tmpfs that lies in one of the kept directories. It may hold a pid file, beside which the app will not start.
+func (c *conversion) keepLocal(s *service, kept []string) {
+	dirs := s.tmpfs()
+	for _, dir := range dirs[:min(len(dirs), maxComparedMounts)] {
+		switch {
+		case !slices.ContainsFunc(kept, func(outer string) bool { return within(dir, outer) }):
+		case s != c.web || slices.ContainsFunc(kept, func(inner string) bool { return within(inner, dir) }):
+			c.notef(s, "The tmpfs at %s is not carried over, so its files are replicated and outlast a restart. Have the command empty it, or keep them outside `state`.", dir)
+		case !slices.ContainsFunc(c.Scratch, func(outer string) bool { return within(dir, outer) }):
+			c.Scratch = append(c.Scratch, dir)
+			c.notef(s, "The tmpfs at %s has become `scratch`, which also starts empty and stays local, but is on a disk.", dir)
+		}
+	}
 }
 
 func within(dir, outer string) bool { return strings.HasPrefix(dir+"/", outer+"/") }
@@ -49,7 +80,7 @@ func within(dir, outer string) bool { return strings.HasPrefix(dir+"/", outer+"/
 func (c *conversion) keeps(s *service, v types.ServiceVolumeConfig) bool {
 	bound := v.Type == types.VolumeTypeBind
 	switch {
-	case v.Type == types.VolumeTypeTmpfs: // all that is outside state is in memory
+	case v.Type == types.VolumeTypeTmpfs: // see keepLocal
 	case !bound && v.Type != types.VolumeTypeVolume:
 		c.notef(s, "The mount at %s is not carried over, because its type is %s.", v.Target, v.Type)
 	case bound && belongsToKernel(v.Source) || belongsToKernel(v.Target):

@@ -60,6 +60,9 @@ type Config struct {
 	// reasons for failed connections, from others. While it blocks, so may the app.
 	Output io.Writer
 	// RealSync lets fsync and its kin reach the filesystem, for state that is not replicated.
+	// It is off in every node, since a write is made durable by its cut's commit. Turn it on only for a container on a plain
+	// directory, as the comparison with a bare app does. No gain was measured. journal/containers.md, "System calls", mentions the
+	// no-op, and no entry covers this switch.
 	RealSync bool
 }
 

@@ -50,7 +50,8 @@ type Container struct {
 	tidying  sync.WaitGroup
 	exited   chan struct{} // closed once its own processes are dead
 	fate     *fate
-	faults   faultCounter
+	faults   counter
+	exits    counter
 
 	// pid is that of process, for those who may look while it is being replaced.
 	pid atomic.Int64
@@ -72,6 +73,8 @@ type Container struct {
 	uncharged uncharged
 	crashes   crashes
 	workers   workers
+	hangUps   *hangUps // nil if the kernel takes no such notes
+	ownNotes  ownHangUps
 	searching sync.Mutex    // for a connection's [Handlers]
 	handled   atomic.Int32  // how many of those are open
 	commands  atomic.Uint64 // how many have been started by Exec
@@ -136,6 +139,7 @@ func (c *Container) createAll() (err error) {
 	if err := c.create(); err != nil {
 		return err
 	}
+	c.hangUps, _ = watchHangUps() // Without it, the workers are watched.
 	if c.network, err = os.Open(c.namespace("net")); err != nil {
 		return err
 	}
@@ -206,7 +210,8 @@ func (c *Container) spawn() error {
 	c.process, c.output = process, output
 	pid, _ := process.Pid() // it fails only for a process that was never started
 	c.pid.Store(int64(pid))
-	c.faults.follow(pid)
+	c.faults.follow(pid, faultPoint)
+	c.exits.follow(pid, exitPoint)
 	// Libcontainer begins each later process in this directory of the node's, and the bundle will be gone by then.
 	isolation.Rootfs = "/"
 	return nil
@@ -417,6 +422,7 @@ func (c *Container) releaseOwn() error {
 	c.crashes.close()
 	c.workers.close()
 	c.faults.close()
+	c.exits.close()
 	_ = c.owner.Close()
 	_ = c.abort.Close()
 	_ = c.upper.Close()
@@ -428,6 +434,7 @@ func (c *Container) releaseOwn() error {
 		if c.scratch != nil {
 			c.scratch.close()
 		}
+		c.ownNotes.close(c.hangUps)
 	})
 	return err
 }

@@ -14,7 +14,7 @@ import (
 const maxWatched = 64
 
 // crashes watches processes that are not the node's children, and counts those that die of a fault.
-// It stands in for a [faultCounter] where the kernel offers none.
+// It stands in for a [counter] where the kernel offers none.
 type crashes struct {
 	mu sync.Mutex
 	// watched has a descriptor for each process's ID, by which its status outlives it.

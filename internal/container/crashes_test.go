@@ -49,3 +49,30 @@ func TestTheCrashOfAProcessThatWasNeverSeenIsCounted(t *testing.T) {
 		t.Error("the crash was missed")
 	}
 }
+
+func TestEveryExitIsCountedThoughItLeavesNoTrace(t *testing.T) {
+	// It asks about another tracepoint, so that a mistake in this one's name or filters fails.
+	if _, err := faultPoint.id(); err != nil { // Exits then says that it has not counted, and the primary assumes the worst.
+		t.Skip(err)
+	}
+	config := probe("write", "/data/began", "await", "/data/go", "traceless", "exit", "traceless", "crash", "write", "/data/ended", "pause", "")
+	config.StateSource, config.State = t.TempDir(), wholeAtData
+	check(t, os.Chmod(config.StateSource, 0o777))
+	c := start(t, config)
+	exitsAt := func(file string) uint64 {
+		eventually(t, "the app has made "+file, func() bool {
+			_, err := os.Stat(filepath.Join(config.StateSource, file))
+			return err == nil
+		})
+		n, counted := c.Exits()
+		if !counted {
+			t.Error("the kernel can count exits, and has not")
+		}
+		return n
+	}
+	before := exitsAt("began")
+	check(t, os.WriteFile(filepath.Join(config.StateSource, "go"), nil, 0o644))
+	if after := exitsAt("ended"); after < before+2 {
+		t.Errorf("two exits took the count from %d to %d", before, after)
+	}
+}

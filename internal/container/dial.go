@@ -39,6 +39,9 @@ func bindLate(_, _ string, raw syscall.RawConn) (err error) {
 
 // Dial connects to a TCP port on the container's loopback, over IPv4 or else IPv6.
 func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
+	if groups := c.hangUpGroups(); len(groups) > 0 {
+		c.ownNotes.open(c.hangUps, groups) // Any answer may come without a length, even the first.
+	}
 	var conn net.Conn
 	err := inNetwork(c.network, func() (err error) {
 		// Given one literal address, the dialer makes its socket on this thread.
@@ -46,8 +49,9 @@ func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
 		conn, err = dialer.DialContext(ctx, "tcp4", net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
 		if errors.Is(err, unix.ECONNREFUSED) {
 			dialer.LocalAddr = &net.TCPAddr{IP: nodeAddress6}
-			if six, err6 := dialer.DialContext(ctx, "tcp6", net.JoinHostPort("::1", strconv.Itoa(port))); err6 == nil {
-				conn, err = six, nil
+			six, err6 := dialer.DialContext(ctx, "tcp6", net.JoinHostPort("::1", strconv.Itoa(port)))
+			if failure, ok := errors.AsType[net.Error](err6); err6 == nil || ok && failure.Timeout() { // It listens there, perhaps with a full queue.
+				conn, err = six, err6
 			}
 		}
 		return err

@@ -16,9 +16,29 @@ import (
 // faultSignals leaves out the signals with which an app ends its own helpers.
 var faultSignals = []unix.Signal{unix.SIGSEGV, unix.SIGBUS, unix.SIGABRT, unix.SIGILL, unix.SIGFPE, unix.SIGTRAP, unix.SIGSYS}
 
-// faultCounter has the kernel count the faults that kill a process or any of its descendants, however many there are
-// and however briefly they live. It counts each as its signal is delivered, which is before any connection closes.
-type faultCounter struct {
+// A tracepoint is one of the kernel's, with the ways to pick out what is to be counted. The first that the kernel accepts is used.
+type tracepoint struct {
+	id      func() (uint64, error)
+	filters []string
+}
+
+var (
+	// A fault is counted as its signal is delivered, which is before any connection closes.
+	faultPoint = tracepoint{findTracepoint("signal/signal_deliver"), []string{faultFilter()}}
+	// An exit is counted before the process's files are closed. Before Linux 6.16 a thread's cannot be left out.
+	exitPoint = tracepoint{findTracepoint("sched/sched_process_exit"), []string{"group_dead == 1", "pid != 0"}}
+)
+
+func faultFilter() string {
+	var anyFault []string
+	for _, signal := range faultSignals {
+		anyFault = append(anyFault, fmt.Sprintf("sig == %d", signal))
+	}
+	return "sa_handler == 0 && (" + strings.Join(anyFault, " || ") + ")"
+}
+
+// counter has the kernel count what befalls a process or any of its descendants, however many there are and however briefly they live.
+type counter struct {
 	mu    sync.Mutex
 	event *os.File // nil if nothing is being counted
 	// earlier is the count of the first processes that came before the present one, and last that of all.
@@ -26,15 +46,15 @@ type faultCounter struct {
 }
 
 // follow begins to count for a process that has run nothing yet.
-func (f *faultCounter) follow(pid int) {
-	event, _ := openFaultEvent(pid) // Without one, the processes are watched.
+func (f *counter) follow(pid int, point tracepoint) {
+	event, _ := point.open(pid) // Whoever asks for the count is told that there is none.
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	_ = f.event.Close()
 	f.event, f.earlier = event, f.last
 }
 
-func (f *faultCounter) count() (n uint64, counting bool) {
+func (f *counter) count() (n uint64, counting bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var value [8]byte
@@ -44,39 +64,43 @@ func (f *faultCounter) count() (n uint64, counting bool) {
 	return f.last, f.event != nil
 }
 
-func (f *faultCounter) close() {
+func (f *counter) close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	_ = f.event.Close()
 }
 
-func openFaultEvent(pid int) (*os.File, error) {
-	tracepoint, err := signalTracepoint()
+func (t tracepoint) open(pid int) (*os.File, error) {
+	id, err := t.id()
 	if err != nil {
 		return nil, err
 	}
-	fd, err := openTracepoint(tracepoint, pid, unix.PerfBitInherit)
+	fd, err := openTracepoint(id, pid, unix.PerfBitInherit)
 	if err != nil {
 		return nil, err
 	}
-	var anyFault []string
-	for _, signal := range faultSignals {
-		anyFault = append(anyFault, fmt.Sprintf("sig == %d", signal))
-	}
-	filter, err := unix.BytePtrFromString("sa_handler == 0 && (" + strings.Join(anyFault, " || ") + ")")
-	if err == nil {
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), unix.PERF_EVENT_IOC_SET_FILTER, uintptr(unsafe.Pointer(filter))); errno != 0 {
-			err = errno
+	for _, filter := range t.filters {
+		if err = setFilter(fd, filter); err == nil {
+			err = unix.IoctlSetInt(fd, unix.PERF_EVENT_IOC_ENABLE, 0)
+			break
 		}
-	}
-	if err == nil {
-		err = unix.IoctlSetInt(fd, unix.PERF_EVENT_IOC_ENABLE, 0)
 	}
 	if err != nil {
 		_ = unix.Close(fd)
-		return nil, fmt.Errorf("filter the kernel's count of signals: %w", err)
+		return nil, fmt.Errorf("filter the kernel's count: %w", err)
 	}
-	return os.NewFile(uintptr(fd), "faults"), nil
+	return os.NewFile(uintptr(fd), "counter"), nil
+}
+
+func setFilter(fd int, text string) error {
+	filter, err := unix.BytePtrFromString(text)
+	if err != nil {
+		return err
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), unix.PERF_EVENT_IOC_SET_FILTER, uintptr(unsafe.Pointer(filter))); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // openTracepoint returns a counter that is not yet enabled.
@@ -87,40 +111,57 @@ func openTracepoint(tracepoint uint64, pid int, bits uint64) (fd int, err error)
 	return fd, os.NewSyscallError("perf_event_open", err)
 }
 
-// signalTracepoint returns the number of the kernel's tracepoint for the delivery of a signal, if it can be counted.
-var signalTracepoint = sync.OnceValues(func() (uint64, error) {
-	text, err := readTraceFile("events/signal/signal_deliver/id")
-	if err != nil {
-		return 0, fmt.Errorf("read tracefs: %w", err)
+// findTracepoint returns what gives the number of one of the kernel's tracepoints, if it can be counted.
+func findTracepoint(name string) func() (uint64, error) {
+	return sync.OnceValues(func() (uint64, error) {
+		text, err := readTraceFile("events/" + name + "/id")
+		if err != nil {
+			return 0, fmt.Errorf("read tracefs: %w", err)
+		}
+		id, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
+		if err == nil {
+			// This one stays open, since to close the last would hold up every container's start for a grace period of the kernel's.
+			_, err = openTracepoint(id, os.Getpid(), 0)
+		}
+		return id, err
+	})
+}
+
+// Exits returns how many processes of the app and its sidecars have begun to exit, and whether the kernel has counted them all.
+func (c *Container) Exits() (total uint64, counted bool) {
+	counted = true
+	for _, each := range c.all() {
+		n, counting := each.exits.count()
+		total, counted = total+n, counted && counting
 	}
-	tracepoint, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
-	if err == nil {
-		// This one stays open, since to close the last would hold up every container's start for a grace period of the kernel's.
-		_, err = openTracepoint(tracepoint, os.Getpid(), 0)
-	}
-	return tracepoint, err
-})
+	return total, counted
+}
 
 // CheckFaults reports why this machine's kernel cannot count the crashes of apps' processes.
 func CheckFaults() error {
-	event, err := openFaultEvent(os.Getpid())
+	event, err := faultPoint.open(os.Getpid())
 	if err != nil {
 		return err
 	}
 	return event.Close()
 }
 
-// readTraceFile uses a mount that is attached nowhere, since the machine need not have one.
-func readTraceFile(name string) (string, error) {
-	setup, err := unix.Fsopen("tracefs", unix.FSOPEN_CLOEXEC)
+// mountNowhere returns the root of a new mount that is attached nowhere, and lasts until that is closed.
+func mountNowhere(filesystem string, attributes int) (root int, err error) {
+	setup, err := unix.Fsopen(filesystem, unix.FSOPEN_CLOEXEC)
 	if err != nil {
-		return "", err
+		return 0, err
 	}
 	defer func() { _ = unix.Close(setup) }()
 	if err := unix.FsconfigCreate(setup); err != nil {
-		return "", err
+		return 0, err
 	}
-	root, err := unix.Fsmount(setup, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_RDONLY)
+	return unix.Fsmount(setup, unix.FSMOUNT_CLOEXEC, attributes)
+}
+
+// readTraceFile uses a mount of its own, since the machine need not have one.
+func readTraceFile(name string) (string, error) {
+	root, err := mountNowhere("tracefs", unix.MOUNT_ATTR_RDONLY)
 	if err != nil {
 		return "", err
 	}

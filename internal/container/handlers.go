@@ -32,9 +32,8 @@ const (
 // Handlers watches the processes that hold the app's end of one connection. It is safe for concurrent use.
 type Handlers struct {
 	timer *time.Timer
-	// workers stands in until the processes have been found, and killedBefore is its count as the request began.
-	workers      *workers
-	killedBefore uint64
+	// killedUnfound needs no search to have found the processes. Its caller holds mu.
+	killedUnfound func() bool
 
 	mu sync.Mutex
 	// pidfds has a descriptor for each process's ID, once they have been found.
@@ -46,8 +45,12 @@ type Handlers struct {
 // WatchHandlers takes a connection from [Container.Dial], and what [Container.KilledWorkers]
 // returned before its request was sent. The caller must close the result.
 func (c *Container) WatchHandlers(conn net.Conn, killedBefore uint64) *Handlers {
-	h := &Handlers{workers: &c.workers, killedBefore: killedBefore}
+	h := new(Handlers)
 	ours, isTCP := conn.LocalAddr().(*net.TCPAddr)
+	h.killedUnfound = func() bool { return len(h.pidfds) == 0 && c.workers.count() > killedBefore }
+	if groups := c.hangUpGroups(); isTCP && len(groups) > 0 {
+		h.killedUnfound = func() bool { return c.killedCloser(groups, conn.RemoteAddr().(*net.TCPAddr), ours) }
+	}
 	if c.handled.Add(1) > maxHandled || !isTCP {
 		c.handled.Add(-1)
 		return h
@@ -66,17 +69,20 @@ func (c *Container) WatchHandlers(conn net.Conn, killedBefore uint64) *Handlers 
 	return h
 }
 
-// Killed reports whether a signal has ended them all. If they have not been found, it reports whether any
-// worker has been killed. Before Linux 6.15 it misses one whose parent has already waited for it.
+// Killed reports whether a signal has ended them all, or the kernel has noted a killing among its [hangUps]. Where it takes no notes
+// and they have not been found, any worker's killing counts. Before Linux 6.15 it otherwise misses one whose parent has already waited for it.
 func (h *Handlers) Killed() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.killedUnfound() {
+		return true
+	}
 	for pid, fd := range h.pidfds {
 		if status, _ := exitStatus(pid, fd); !status.Signaled() {
 			return false
 		}
 	}
-	return len(h.pidfds) > 0 || h.workers.count() > h.killedBefore
+	return len(h.pidfds) > 0
 }
 
 // Close ends the watch. It may be called again.

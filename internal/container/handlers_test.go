@@ -1,12 +1,18 @@
 package container
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/cilium/ebpf"
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -40,35 +46,464 @@ func TestOnlyTheKillingOfAConnectionsOwnHandlerCounts(t *testing.T) {
 	}
 }
 
+// withoutHangUps makes a container do as it would on a kernel that cannot tell who closed a connection.
+func withoutHangUps(c *Container) *Container {
+	c.hangUps = nil
+	return c
+}
+
+// needHangUps skips a test on a machine that has no BPF, or no room for more programs.
+func needHangUps(t *testing.T) {
+	needNotes(t, CheckHangUps())
+}
+
+func needNotes(t *testing.T, err error) {
+	if rejected, ok := errors.AsType[*ebpf.VerifierError](err); ok && len(rejected.Log) > 0 {
+		t.Fatal(err)
+	} else if err != nil {
+		t.Skip(err)
+	}
+}
+
+func needWriters(t *testing.T) {
+	needHangUps(t)
+	if _, err := readTraceFile("events/" + writePoint + "/id"); err != nil {
+		t.Skip("this kernel cannot tell who writes:", err)
+	}
+}
+
+var kernels = map[string]func(*Container) *Container{"the kernel tells": func(c *Container) *Container { return c }, "it does not": withoutHangUps}
+
 // Its supervisor kills the worker as soon as it has begun to answer.
 func TestAWorkerThatIsKilledAtOnceCounts(t *testing.T) {
 	for _, address := range []string{":8080", "127.0.0.1:8080", "[::1]:8080"} {
-		t.Run(address, func(t *testing.T) {
-			c := start(t, probe("worker", address, "pause", ""))
-			conn := dialWorker(t, c)
-			expectKillingCounts(t, c, conn, c.KilledWorkers(conn))
-			if h := c.WatchHandlers(conn, c.KilledWorkers(conn)); h.Killed() {
-				t.Error("it counts against a later request too")
-			} else {
-				h.Close()
-			}
+		for name, on := range kernels {
+			t.Run(address+" "+name, func(t *testing.T) {
+				c := on(start(t, probe("worker", address, "pause", "")))
+				conn := dialWorker(t, c)
+				expectKillingCounts(t, c, conn, c.KilledWorkers(conn))
+				later := laterConn{conn}
+				if h := c.WatchHandlers(later, c.KilledWorkers(later)); h.Killed() {
+					t.Error("it counts against a later request too")
+				} else {
+					h.Close()
+				}
+			})
+		}
+	}
+}
+
+// laterConn stands for another connection to a server that no longer takes any.
+type laterConn struct{ net.Conn }
+
+func (c laterConn) LocalAddr() net.Addr {
+	address := *c.Conn.LocalAddr().(*net.TCPAddr)
+	address.Port++
+	return &address
+}
+
+// Python's multiprocessing makes such helpers, and they hold the listening socket as workers do.
+func TestAHelperThatIsOnlyForkedSpoilsNoAnswer(t *testing.T) {
+	needHangUps(t)
+	c := start(t, probe("bequeath", ":8080", "fork", "", "echo", ":8081"))
+	eventually(t, "the helper has been started", func() bool {
+		conn, err := c.Dial(t.Context(), 8081)
+		return err == nil && conn.Close() == nil
+	})
+	conn, err := c.Dial(t.Context(), 8080)
+	check(t, err)
+	defer func() { _ = conn.Close() }()
+	before := c.KilledWorkers(conn)
+	killHelper(t, c)
+	h := c.WatchHandlers(conn, before)
+	defer h.Close()
+	if h.Killed() {
+		t.Error("its death counts")
+	}
+}
+
+// A page under uWSGI that kills a helper and does not wait for it closes its connection before the helper does.
+func TestAHelperThatInheritedTheConnectionSpoilsNoAnswer(t *testing.T) {
+	needHangUps(t)
+	c := start(t, probe("disown", ":8080", "pause", ""))
+	conn := dialWorker(t, c)
+	_, _ = conn.Read(make([]byte, 1))
+	h := c.WatchHandlers(conn, 0)
+	defer h.Close()
+	if h.Killed() {
+		t.Error("its death counts")
+	}
+}
+
+// So does one that takes its signals by sigwait or signalfd.
+func TestAServerThatOutlivesASignalWithoutAHandlerIsNotKilled(t *testing.T) {
+	needHangUps(t)
+	c := start(t, probe("heedless", ":8080", "pause", ""))
+	conn := dialWorker(t, c)
+	_, _ = conn.Read(make([]byte, 1))
+	h := c.WatchHandlers(conn, 0)
+	defer h.Close()
+	if h.Killed() {
+		t.Error("the signal counts")
+	}
+}
+
+// Some servers run CGI programs so.
+func TestAChildThatAnswersWhatItsParentReadAndIsKilledAtOnceCounts(t *testing.T) {
+	needWriters(t)
+	c := start(t, probe("delegate", ":8080", "pause", ""))
+	conn := dialWorker(t, c)
+	_, _ = conn.Read(make([]byte, 1))
+	h := c.WatchHandlers(conn, 0)
+	defer h.Close()
+	if !h.Killed() {
+		t.Error("the child's death does not count")
+	}
+}
+
+// endCounts reports whether an answer is doubted that one of the probe's children gives in some manner.
+func endCounts(t *testing.T, manner string) bool {
+	c := start(t, probe("hand-off", manner, "pause", ""))
+	return isDoubted(c, dialWorker(t, c))
+}
+
+func isDoubted(c *Container, conn net.Conn) bool {
+	_, _ = conn.Read(make([]byte, 1))
+	h := c.WatchHandlers(conn, 0)
+	defer h.Close()
+	return h.Killed()
+}
+
+// Python's http.server runs CGI programs so. A script may leave the writing to its own child.
+func TestAProgramThatIsKilledCountsThoughItsServerReadsAndClosesLast(t *testing.T) {
+	t.Parallel()
+	needWriters(t)
+	for _, manner := range []string{"serving dying", "serving dying exiting", "serving dying dying"} {
+		c := start(t, probe("hand-off", manner, "pause", ""))
+		conn := dialWorker(t, c)
+		eventually(t, "the server has closed the connection too", func() bool {
+			inode, _ := c.socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
+			return inode == 0
 		})
+		if !isDoubted(c, conn) {
+			t.Errorf("%s: its death does not count", manner)
+		}
+	}
+}
+
+// A page may end with "timeout 1 tail -f log".
+func TestAScriptThatOutlivesItsLastWriterAndExitsSpoilsNoAnswer(t *testing.T) {
+	t.Parallel()
+	needHangUps(t)
+	for _, manner := range []string{"serving exiting", "serving exiting dying", "scripting dying"} {
+		if endCounts(t, manner) {
+			t.Errorf("%s: the answer is doubted", manner)
+		}
+	}
+}
+
+// busybox httpd runs CGI programs so.
+func TestAProgramThatIsKilledCountsThoughItsServerRelaysItsOutput(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "its death does not count") {
+		return
+	}
+	if !endCounts(t, "relaying dying") {
+		t.Error("its death does not count")
+	}
+}
+
+func TestAShellThatIsKilledCountsThoughItsLivingChildEndsTheConnection(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "its death does not count") {
+		return
+	}
+	if !endCounts(t, "wrapping orphaned-and-closing") {
+		t.Error("its death does not count")
+	}
+}
+
+// So it looks, too, if the kernel skips the program that notes a thread's call of exit.
+func TestAServerThatLostAThreadBeforeItReadIsNotKilled(t *testing.T) {
+	t.Parallel()
+	if needHangUps(t); endCounts(t, "bereaved") {
+		t.Error("the end of its thread counts")
+	}
+}
+
+func TestOtherConnectionsChangeNothingForASlowAnswer(t *testing.T) {
+	t.Parallel()
+	needHangUps(t)
+	cut, whole := start(t, probe("hand-off", "wrapping lingering", "converse", ":8081")), start(t, probe("hand-off", "leaving", "converse", ":8081"))
+	cutConn, wholeConn := dialWorker(t, cut), dialWorker(t, whole)
+	for _, own := range []*Container{cut, whole} {
+		converse(t, own, func(conn net.Conn) { _ = conn.Close() })
+	}
+	converse(t, start(t, probe("converse", ":8081")), func(conn net.Conn) { t.Cleanup(func() { _ = conn.Close() }) })
+	if killCommand(t, cut, "answer\x00lingering"); !isDoubted(cut, cutConn) {
+		t.Error("the worker's death does not count")
+	}
+	if killCommand(t, whole, "drain"); isDoubted(whole, wholeConn) {
+		t.Error("the helper's death counts")
+	}
+}
+
+func TestAWorkerThatIsKilledCountsAmidThousandsOfItsContainersOpenConnections(t *testing.T) {
+	t.Parallel()
+	needHangUps(t)
+	if err := CheckSocketUsers(); errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.E2BIG) { // no BTF, or no room
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	cut, whole := start(t, probe("hand-off", "wrapping lingering", "converse", ":8081")), start(t, probe("hand-off", "leaving", "converse", ":8081"))
+	cutConn, wholeConn := dialWorker(t, cut), dialWorker(t, whole)
+	for _, own := range []*Container{cut, whole} {
+		converse(t, own, func(conn net.Conn) { t.Cleanup(func() { _ = conn.Close() }) })
+		emptyTable(own.ownNotes.table) // Whether they push out a given entry depends on the processors that they use.
+	}
+	if killCommand(t, cut, "answer\x00lingering"); !isDoubted(cut, cutConn) {
+		t.Error("the worker's death does not count")
+	}
+	if killCommand(t, whole, "drain"); isDoubted(whole, wholeConn) {
+		t.Error("the helper's death counts")
+	}
+}
+
+// withoutBTF watches as a kernel would that has none. It sees only the processes that are started after its first call.
+var withoutBTF = sync.OnceValues(func() (*hangUps, error) { return newHangUps(nil) })
+
+func startWithoutBTF(t *testing.T, manner string) *Container {
+	h, _ := withoutBTF() // If that fails, there are no notes.
+	c := start(t, probe("hand-off", manner, "pause", ""))
+	c.hangUps = h
+	return c
+}
+
+func TestWithoutBTFAWorkersKillingCountsAndAHelpersDoesNot(t *testing.T) {
+	t.Parallel()
+	_, err := withoutBTF()
+	needNotes(t, err)
+	cut, whole := startWithoutBTF(t, "wrapping dying"), startWithoutBTF(t, "tidy")
+	if !isDoubted(cut, dialWorker(t, cut)) {
+		t.Error("the worker's death does not count")
+	}
+	if isDoubted(whole, dialWorker(t, whole)) {
+		t.Error("the helper's death counts")
+	}
+}
+
+// The test empties the table in their place.
+func TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "its death does not count") {
+		return
+	}
+	c := startWithoutBTF(t, "wrapping lingering")
+	conn := dialWorker(t, c)
+	forgetUsers(t, c)
+	if killCommand(t, c, "answer\x00lingering"); !isDoubted(c, conn) {
+		t.Error("its death does not count")
+	}
+}
+
+// forgetUsers empties a container's table, if it has one, once its only connection has been read and written.
+func forgetUsers(t *testing.T, c *Container) {
+	if c.ownNotes.table == nil {
+		return
+	}
+	_, writersUnknown := readTraceFile("events/" + writePoint + "/id")
+	eventually(t, "its write has been noted", func() bool {
+		var users struct{ Reader, Writer uint32 }
+		return c.ownNotes.table.Iterate().Next(new(hangUp), &users) && (users.Writer != 0 || writersUnknown != nil)
+	})
+	emptyTable(c.ownNotes.table)
+}
+
+func emptyTable(table *ebpf.Map) {
+	for oldest := new(hangUp); table.NextKey(nil, oldest) == nil; {
+		_ = table.Delete(oldest)
+	}
+}
+
+// converse has a container echo a byte on more connections than a table holds, one after another.
+func converse(t *testing.T, c *Container, then func(net.Conn)) {
+	eventually(t, "it listens", func() bool {
+		conn, err := c.Dial(t.Context(), 8081)
+		return err == nil && conn.Close() == nil
+	})
+	for range maxHangUps * 5 / 4 {
+		conn, err := c.Dial(t.Context(), 8081)
+		check(t, err)
+		_, err = conn.Write([]byte{1})
+		check(t, err)
+		_, err = io.ReadFull(conn, make([]byte, 1))
+		check(t, err)
+		then(conn)
+	}
+}
+
+// killCommand kills the process that has some text among its arguments.
+func killCommand(t *testing.T, c *Container, text string) {
+	eventually(t, "it runs", func() bool {
+		pids, err := c.cgroup.Pids()
+		check(t, err)
+		return slices.ContainsFunc(pids, func(pid int) bool {
+			arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+			return strings.Contains(string(arguments), text) && unix.Kill(pid, unix.SIGKILL) == nil
+		})
+	})
+}
+
+func TestAWorkerThatDiesOfASignalThatItHadBlockedCounts(t *testing.T) {
+	if needHangUps(t); !endCounts(t, "dying-late") {
+		t.Error("its death does not count")
+	}
+}
+
+func TestAShellThatAnswersThroughItsChildrenAndIsKilledAtOnceCounts(t *testing.T) {
+	needHangUps(t)
+	if !endCounts(t, "through-a-child") {
+		t.Error("its death does not count")
+	}
+}
+
+// uWSGI kills a worker that waits too long for a program, and that program has inherited the connection.
+func TestAWorkerThatIsKilledCountsThoughItsHelperOutlivesIt(t *testing.T) {
+	if needHangUps(t); !endCounts(t, "outlived") {
+		t.Error("its death does not count")
+	}
+}
+
+// The shell might have had more to say.
+func TestAShellThatIsKilledCountsThoughTheChildThatAnswersOutlivesIt(t *testing.T) {
+	if needHangUps(t); !endCounts(t, "wrapping orphaned") {
+		t.Error("its death does not count")
+	}
+}
+
+// A forking server may be slow to close its own copy of the connection, or keep that until the child has ended.
+func TestAWorkerThatIsKilledCountsThoughItsParentClosesLast(t *testing.T) {
+	if needHangUps(t); !endCounts(t, "wrapping dying") {
+		t.Error("its death does not count")
+	}
+}
+
+// The helper is older than the child that answers, and nobody else is alive when it closes the connection.
+func TestAShellThatExitsAndHasItsHelperKilledSpoilsNoAnswer(t *testing.T) {
+	if needHangUps(t); endCounts(t, "tidy") {
+		t.Error("the helper's death counts")
+	}
+}
+
+func TestAWorkerThatRunsAnotherProgramAndLosesItsThreadsIsNotKilled(t *testing.T) {
+	if needHangUps(t); endCounts(t, "reborn") {
+		t.Error("the end of its threads counts")
+	}
+}
+
+func TestAWorkerThatExitsWithASignalBlockedIsNotKilled(t *testing.T) {
+	needHangUps(t)
+	if endCounts(t, "heedless") {
+		t.Error("its exit counts")
+	}
+}
+
+func TestAKillingCountsOnlyInItsOwnContainer(t *testing.T) {
+	needHangUps(t)
+	c, neighbour := start(t, probe("worker", ":8080", "pause", "")), start(t, probe("pause", ""))
+	conn := dialWorker(t, c)
+	expectKillingCounts(t, c, conn, 0)
+	h := neighbour.WatchHandlers(conn, 0) // as if it had a connection with the same ports
+	defer h.Close()
+	if h.Killed() {
+		t.Error("it counts against the neighbour's answer")
+	}
+}
+
+// The kernel ends such a process's other threads by SIGKILL, and any of them may be the one that closes its connections.
+func TestAWorkerWithThreadsThatExitsIsNotKilled(t *testing.T) {
+	c := start(t, probe("worker", ":8080", "pause", ""))
+	conn := dialWorker(t, c)
+	pids, err := c.cgroup.Pids()
+	check(t, err)
+	check(t, unix.Kill(pids[slices.IndexFunc(pids, func(pid int) bool { return pid != int(c.pid.Load()) })], unix.SIGQUIT)) // Go exits with 2
+	_, _ = conn.Read(make([]byte, 1))
+	h := c.WatchHandlers(conn, 0)
+	defer h.Close()
+	if h.Killed() {
+		t.Error("its exit counts")
 	}
 }
 
 // It was started for the request, or the server has never before given an answer without a length.
 func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCounts(t *testing.T) {
-	if testkit.KnownBug(t, "its handler's death does not count") {
-		return
-	}
+	needHangUps(t)
 	c := start(t, probe("worker", ":8080", "pause", ""))
 	expectKillingCounts(t, c, dialWorker(t, c), 0)
 }
 
+func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF(t *testing.T) {
+	if testkit.KnownBug(t, "its handler's death does not count") {
+		return
+	}
+	c := withoutHangUps(start(t, probe("worker", ":8080", "pause", "")))
+	expectKillingCounts(t, c, dialWorker(t, c), 0)
+}
+
+func TestAWorkerThatIsTerminatedAtOnceCounts(t *testing.T) {
+	needHangUps(t)
+	c := start(t, probe("worker", ":8080", "pause", ""))
+	conn := dialWorker(t, c)
+	expectSignalCounts(t, c, conn, c.KilledWorkers(conn), unix.SIGTERM)
+}
+
+// Some other app's killed processes close thousands of connections before the node reads the end of this one.
+func TestAWorkerThatIsKilledAtOnceCountsAmidAFloodOfKillings(t *testing.T) {
+	needHangUps(t)
+	c := start(t, probe("worker", ":8080", "pause", ""))
+	conn := dialWorker(t, c)
+	expectKillingCounts(t, c, floodedConn{conn, c.hangUps}, c.KilledWorkers(conn))
+}
+
+func TestAWorkerThatIsKilledInItsContainersFirstAnswerCountsAmidAFloodOfKillings(t *testing.T) {
+	needHangUps(t)
+	c := start(t, probe("worker", ":8080", "pause", ""))
+	expectKillingCounts(t, c, floodedConn{dialWorker(t, c), c.hangUps}, 0)
+}
+
+func TestAContainersTableOfHangUpsEndsWithIt(t *testing.T) {
+	needHangUps(t)
+	c := start(t, probe("worker", ":8080", "pause", ""))
+	c.KilledWorkers(dialWorker(t, c))
+	group := c.hangUpGroups()[0]
+	check(t, c.hangUps.tables.Lookup(group, new(ebpf.MapID)))
+	check(t, c.Close())
+	eventually(t, "the table is gone", func() bool {
+		return errors.Is(c.hangUps.tables.Lookup(group, new(ebpf.MapID)), ebpf.ErrKeyNotExist)
+	})
+}
+
+// floodedConn loses the shared notes at each read, as such a flood would push them out.
+type floodedConn struct {
+	net.Conn
+	notes *hangUps
+}
+
+func (c floodedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	emptyTable(c.notes.connections)
+	return n, err
+}
+
 func expectKillingCounts(t *testing.T, c *Container, conn net.Conn, killedBefore uint64) {
+	expectSignalCounts(t, c, conn, killedBefore, unix.SIGKILL)
+}
+
+func expectSignalCounts(t *testing.T, c *Container, conn net.Conn, killedBefore uint64, signal unix.Signal) {
 	pids, err := c.cgroup.Pids()
 	check(t, err)
-	check(t, unix.Kill(pids[slices.IndexFunc(pids, func(pid int) bool { return pid != int(c.pid.Load()) })], unix.SIGKILL))
+	check(t, unix.Kill(pids[slices.IndexFunc(pids, func(pid int) bool { return pid != int(c.pid.Load()) })], signal))
 	_, err = conn.Read(make([]byte, 1))
 	h := c.WatchHandlers(conn, killedBefore) // The node has only now come to read the answer's head.
 	defer h.Close()
@@ -78,9 +513,16 @@ func expectKillingCounts(t *testing.T, c *Container, conn net.Conn, killedBefore
 }
 
 func TestAHelperThatIsKilledIsNoWorker(t *testing.T) {
-	c := start(t, probe("brood", "1", "echo", ":8080"))
+	c := withoutHangUps(start(t, probe("brood", "1", "echo", ":8080")))
 	conn := dialWorker(t, c)
 	before := c.KilledWorkers(conn)
+	if killHelper(t, c); c.KilledWorkers(conn) != before || c.Crashes() != 0 {
+		t.Error("its death counts")
+	}
+}
+
+// killHelper returns once the only process beside the first is dead.
+func killHelper(t *testing.T, c *Container) {
 	pids, err := c.cgroup.Pids()
 	check(t, err)
 	helper := pids[slices.IndexFunc(pids, func(pid int) bool { return pid != int(c.pid.Load()) })]
@@ -92,14 +534,11 @@ func TestAHelperThatIsKilledIsNoWorker(t *testing.T) {
 		status, gone := exitStatus(helper, fd)
 		return gone || status.Signaled()
 	})
-	if c.KilledWorkers(conn) != before || c.Crashes() != 0 {
-		t.Error("its death counts")
-	}
 }
 
 // PHP and uWSGI leave their listening socket open in every program that a script starts.
 func TestAHelperThatInheritedTheListenerIsNoWorker(t *testing.T) {
-	c := start(t, probe("bequeath", ":8080", "brood", "1", "echo", ":8081"))
+	c := withoutHangUps(start(t, probe("bequeath", ":8080", "brood", "1", "echo", ":8081")))
 	eventually(t, "the helper has been started", func() bool {
 		conn, err := c.Dial(t.Context(), 8081)
 		return err == nil && conn.Close() == nil
@@ -119,7 +558,7 @@ func TestAHelperThatInheritedTheListenerIsNoWorker(t *testing.T) {
 
 // An app can have a new process with thousands of descriptors for every request.
 func TestLooksForWorkersTakeAShareOfAProcessor(t *testing.T) {
-	c := start(t, probe("brood", "20", "echo", ":8080"))
+	c := withoutHangUps(start(t, probe("brood", "20", "echo", ":8080")))
 	conn, looks := dialWorker(t, c), 0
 	for rested := false; !rested; looks++ {
 		if looks == 5000 {

@@ -63,6 +63,9 @@ func (f *fate) unready() error {
 func (c *Container) executeFirst() error {
 	c.executing.Lock()
 	defer c.executing.Unlock()
+	if c.fate.stopping.Load() {
+		return nil
+	}
 	c.hadItsTurn.Store(true)
 	c.fate.mu.Lock()
 	c.fate.lastStart = time.Now()

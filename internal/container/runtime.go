@@ -134,9 +134,16 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	if !rt.limits {
 		logger.Warn("containers' resource limits are not enforced: run the node in a control group of its own, as systemd's Delegate=yes gives")
 	}
-	if _, err := signalTracepoint(); err != nil {
+	_, _ = exitPoint.id() // now, since the kernel is slow to switch a tracepoint on
+	if _, err := faultPoint.id(); err != nil {
 		logger.Warn("some crashes of apps' workers will be missed, and an answer without a length that one cuts short then looks whole", "reason", err)
 	}
+	if err := CheckHangUps(); err != nil {
+		logger.Warn("an answer without a length may look whole if a new worker is killed just as it begins that", "reason", err)
+	}
+	// The build tag seccomp is off in a plain `go build`, as the container library has it, since it needs libseccomp. It filters
+	// system calls and makes syncs return at once, so always turn it on, as the Makefile does. No journal entry measures that gain.
+	// See journal/containers.md, "System calls".
 	if !seccomp.Enabled {
 		logger.Warn("containers' system calls are not filtered and their syncs are slower: this binary was built without the tag seccomp")
 	}

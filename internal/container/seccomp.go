@@ -88,7 +88,7 @@ func syscallFilter(config Config) *specs.LinuxSeccomp {
 	for _, request := range []uint64{unix.PTRACE_SEIZE, unix.PTRACE_SETOPTIONS, oldSetOptions} {
 		rules = append(rules, returning(unix.EPERM, []string{"ptrace"}, argumentIs(0, math.MaxUint32, request), argumentIs(3, unix.PTRACE_O_TRACEEXIT, unix.PTRACE_O_TRACEEXIT)))
 	}
-	// The flusher gets past a lease by reading /proc/locks, which stalls every lock on the machine. The error is that of a file system without them.
+	// A lease can make the flusher wait for 45 s. The error is that of a file system without them.
 	const setDelegation = 1040 // F_SETDELEG, of Linux 6.19
 	rules = append(rules, returning(unix.EINVAL, []string{"fcntl"}, argumentIs(1, math.MaxUint32, setDelegation)))
 	if config.Tenant != "" {

@@ -200,14 +200,18 @@ func (f *fate) ended() (kill bool) {
 
 // Stop sends SIGTERM to the app and then to each sidecar, last first. Each has grace to exit, and is
 // then killed. It returns nil once all are dead. If ctx ends first, those that are left are killed at once.
+// So are any whose turn to start has not come.
 func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
 	c.fate.stopping.Store(true)
-	if c.Ready() != nil { // an app that is still starting has nothing to finish
-		return c.Kill()
-	}
 	for _, each := range c.all() {
 		if ctx.Err() != nil {
 			break
+		}
+		each.executing.Lock() // From here on it is not started, nor started again.
+		begun := len(c.sidecars) == 0 || each.hadItsTurn.Load()
+		each.executing.Unlock()
+		if !begun {
+			continue
 		}
 		_ = each.process.Signal(unix.SIGTERM) // a signal fails only for a process that is dead
 		if !each.exitsWithin(ctx, grace) && ctx.Err() == nil {

@@ -169,6 +169,20 @@ func TestStopGoesFromTheAppToTheFirstSidecar(t *testing.T) {
 	}
 }
 
+func TestStopSignalsTheSidecarsThatHaveStartedAndStartsNoOther(t *testing.T) {
+	config := probe("farewell", "app", "echo", ":8080")
+	config.StateSource, config.State, config.RetryUntilReady = t.TempDir(), wholeAtData, true
+	// The second never opens the port that is awaited.
+	config.Sidecars = []Sidecar{sidecar("a", 7001, "farewell", "a", "echo", ":7001"), sidecar("b", 7002, "farewell", "b", "echo", ":7003")}
+	config.Sidecars[0].State, config.Sidecars[1].State = wholeAtData, wholeAtData
+	c := start(t, config)
+	eventually(t, "the second sidecar runs", func() bool { return c.accepts(7003) })
+	check(t, c.Stop(t.Context(), time.Hour))
+	if order, err := os.ReadFile(filepath.Join(config.StateSource, "farewells")); string(order) != "b a " {
+		t.Errorf("they stopped in the order %q (%v)", order, err)
+	}
+}
+
 func TestStopKillsAnAppThatOutlastsItsGrace(t *testing.T) {
 	c := start(t, probe("deaf", "", "echo", ":8080"))
 	eventually(t, "the app listens", func() bool { return c.accepts(8080) })

@@ -2,6 +2,7 @@ package container
 
 // A worker that is killed just after it has begun an answer leaves nobody holding the connection, so no search for its
 // [Handlers] can find it. But it could have been any process that accepts connections, and those can be known beforehand.
+// This stands in for [hangUps] where the kernel offers none.
 
 import (
 	"bytes"
@@ -40,8 +41,9 @@ type workers struct {
 
 // KilledWorkers takes a connection from [Container.Dial]. Of the processes that held its listening socket at an earlier call,
 // it returns how many have been killed. Before Linux 6.15 it misses one whose parent has already waited for it.
+// Where the kernel takes notes it counts none.
 func (c *Container) KilledWorkers(conn net.Conn) uint64 {
-	if address, isTCP := conn.RemoteAddr().(*net.TCPAddr); isTCP {
+	if address, isTCP := conn.RemoteAddr().(*net.TCPAddr); isTCP && len(c.hangUpGroups()) == 0 {
 		c.findWorkers(address)
 	}
 	return c.workers.count()

@@ -44,6 +44,8 @@ type Options struct {
 	Extra Extra
 	// Direct lets nodes reach each other without the relay, which takes six descriptors
 	// for each ordered pair. They are then no distance apart, and no link can be cut.
+	// So it is off by default. Turn it on for a fleet whose relay would pass the limit on descriptors. No other gain was measured, and
+	// no journal entry covers it.
 	Direct bool
 	// EndWithCaller takes the cluster down when this process ends, however it does.
 	EndWithCaller bool

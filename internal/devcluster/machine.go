@@ -28,7 +28,8 @@ import (
 
 const (
 	startTimeout = time.Minute
-	stopTimeout  = time.Minute
+	// stopTimeout is what the packaged unit allows, for long writes and the longest stop_grace.
+	stopTimeout = 8 * time.Minute
 	// An app that is waiting for its frozen node never counts as frozen, but is as good as.
 	pauseTimeout = 50 * time.Millisecond
 )

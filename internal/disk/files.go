@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -29,6 +30,27 @@ func Replace(path string, write func(*os.File) error) error {
 		return errors.Join(err, os.Remove(temporary.Name()))
 	}
 	return OS{}.SyncDir(dir)
+}
+
+// Resolve returns what [Replace] must be given for a path that a user has named, so that it replaces no link, pipe or device.
+func Resolve(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	}
+	named, err := os.Stat(path) // The kernel may refuse to follow a stranger's link.
+	if err != nil {
+		return "", err
+	} else if !named.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is not a regular file", path)
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", err
+	}
+	if found, err := os.Lstat(target); err != nil || !os.SameFile(named, found) {
+		return "", fmt.Errorf("%s no longer leads to %s", path, target)
+	}
+	return target, nil
 }
 
 // WriteFile opens a file for writing with further flags, such as [os.O_EXCL], and copies content to it. It does not sync.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/doctor"
 	"github.com/driftwell/driftwell/internal/peer/pki"
@@ -17,6 +18,10 @@ import (
 var check = testkit.Check
 
 func TestEachFaultIsFound(t *testing.T) {
+	crashTracing := doctor.OK
+	if container.CheckHangUps() != nil { // This machine has no BPF, or no room for more programs.
+		crashTracing = doctor.Warning
+	}
 	cluster := controltest.NewCluster(t, 1)
 	testkit.Await(t, "the catalog listens", func() bool {
 		conn, err := tls.Dial("tcp", cluster.Members[0].Listen, cluster.Load("a").CatalogTLS())
@@ -47,7 +52,7 @@ func TestEachFaultIsFound(t *testing.T) {
 		{"credentials", doctor.Failure, lasting(-time.Hour)},
 		{"credentials", doctor.Warning, func(c *doctor.Config) { c.CredentialsDir = t.TempDir() }},
 		{"credentials", doctor.Warning, func(c *doctor.Config) { check(t, os.Chmod(filepath.Join(c.CredentialsDir, pki.KeyFile), 0o644)) }},
-		{"crash tracing", doctor.OK, func(*doctor.Config) {}},
+		{"crash tracing", crashTracing, func(*doctor.Config) {}},
 		{"ports", doctor.Failure, func(c *doctor.Config) { c.Listen = append(c.Listen, taken.Addr().String()) }},
 		{"filesystem", doctor.Failure, func(c *doctor.Config) { c.Dir = "/dev/shm/driftwell/node" }},
 		{"directory", doctor.Failure, func(c *doctor.Config) { check(t, os.MkdirAll(filepath.Join(c.Dir, "format-999"), 0o700)) }},

@@ -15,11 +15,13 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/disk"
@@ -45,6 +47,13 @@ type Event struct {
 	Message string `json:"message"`
 }
 
+// entry is an event as it is kept.
+type entry struct {
+	Event
+	// Tenant is whose room it takes. It is empty for the operator.
+	Tenant id.Tenant `json:"tenant,omitempty"`
+}
+
 // Log is one node's events. It is safe for concurrent use.
 type Log struct {
 	path   string
@@ -54,23 +63,34 @@ type Log struct {
 	// appended counts the events that the file has gained since it was last replaced. Only flush uses it.
 	appended int
 
+	owner atomic.Pointer[func(service string) id.Tenant]
+
 	mu      sync.Mutex
-	events  []Event // oldest first
-	unsaved int     // how many of the newest are not in the file
+	events  []entry // oldest first
+	counts  map[id.Tenant]int
+	unsaved int // how many of the newest are not in the file
 }
 
 // Open returns the log that is kept in dir, which must exist. Each event is
 // also told to logger.
 func Open(dir string, node id.Node, logger *slog.Logger) *Log {
-	l := &Log{path: filepath.Join(dir, "events.jsonl"), node: node, logger: logger, appended: maxEvents}
+	l := &Log{path: filepath.Join(dir, "events.jsonl"), node: node, logger: logger, appended: maxEvents, counts: map[id.Tenant]int{}}
 	l.saver = notify.NewWorker(l.flush)
 	data, err := os.ReadFile(l.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("earlier events cannot be read", "error", err)
 	}
-	l.events = decode(data)
+	for line := range bytes.Lines(data) {
+		if e := (entry{}); json.Unmarshal(line, &e) == nil && e.Kind != "" {
+			l.add(e)
+		}
+	}
+	l.unsaved = 0
 	return l
 }
+
+// ShareBy says whose each service is. Until then all events are the operator's.
+func (l *Log) ShareBy(owner func(service string) id.Tenant) { l.owner.Store(&owner) }
 
 // Record adds an event about the service of that name, or about the node if
 // the name is empty.
@@ -79,11 +99,33 @@ func (l *Log) Record(service, kind, message string) {
 		message = strings.ToValidUTF8(message[:maxMessageBytes], "") + "…"
 	}
 	l.logger.Info(message, "event", kind, "service", service)
+	var tenant id.Tenant
+	if owner := l.owner.Load(); owner != nil && service != "" {
+		tenant = (*owner)(service)
+	}
 	l.mu.Lock()
-	l.events = newest(append(l.events, Event{time.Now().UTC(), l.node, service, kind, message}), maxEvents)
-	l.unsaved = min(l.unsaved+1, maxEvents)
+	l.add(entry{Event{time.Now().UTC(), l.node, service, kind, message}, tenant})
 	l.mu.Unlock()
 	l.saver.Raise()
+}
+
+// add makes room by forgetting the oldest event of whoever has the most.
+func (l *Log) add(e entry) {
+	l.events = append(l.events, e)
+	l.counts[e.Tenant]++
+	if l.unsaved++; len(l.events) <= maxEvents {
+		return
+	}
+	most := slices.Max(slices.Collect(maps.Values(l.counts)))
+	i := slices.IndexFunc(l.events, func(e entry) bool { return l.counts[e.Tenant] == most })
+	if l.counts[l.events[i].Tenant]--; most == 1 {
+		delete(l.counts, l.events[i].Tenant)
+	}
+	if i >= len(l.events)-l.unsaved {
+		l.unsaved--
+	}
+	copy(l.events[1:], l.events[:i])
+	l.events = l.events[1:]
 }
 
 // Recent returns the latest events about a service, at most limit of them and
@@ -94,7 +136,7 @@ func (l *Log) Recent(service string, limit int) []Event {
 	var found []Event
 	for _, e := range l.events {
 		if service == "" || e.Service == service {
-			found = append(found, e)
+			found = append(found, e.Event)
 		}
 	}
 	return newest(found, limit)
@@ -119,17 +161,20 @@ func (l *Log) Close() {
 // bound, or when it may end in a torn line: at first, and after a failure.
 func (l *Log) flush() {
 	l.mu.Lock()
-	all, unsaved := l.events, l.unsaved // elements are never changed in place
-	l.unsaved = 0
+	unsaved, events := l.unsaved, l.events
+	if l.appended += unsaved; l.appended <= maxEvents {
+		events = newest(events, unsaved)
+	}
+	events, l.unsaved = slices.Clone(events), 0
 	l.mu.Unlock()
 	if unsaved == 0 {
 		return
 	}
 	var err error
-	if l.appended += unsaved; l.appended > maxEvents {
-		l.appended, err = 0, l.replace(all)
+	if l.appended > maxEvents {
+		l.appended, err = 0, l.replace(events)
 	} else {
-		err = save(l.path, os.O_APPEND, newest(all, unsaved))
+		err = save(l.path, os.O_APPEND, events)
 	}
 	if err != nil {
 		l.appended = maxEvents
@@ -137,7 +182,7 @@ func (l *Log) flush() {
 	}
 }
 
-func (l *Log) replace(events []Event) error {
+func (l *Log) replace(events []entry) error {
 	next := l.path + ".new"
 	if err := save(next, os.O_TRUNC, events); err != nil {
 		return errors.Join(err, os.Remove(next))
@@ -145,7 +190,7 @@ func (l *Log) replace(events []Event) error {
 	return os.Rename(next, l.path)
 }
 
-func save(path string, flag int, events []Event) error {
+func save(path string, flag int, events []entry) error {
 	var lines bytes.Buffer
 	for _, e := range events {
 		if err := json.NewEncoder(&lines).Encode(e); err != nil {
@@ -155,17 +200,6 @@ func save(path string, flag int, events []Event) error {
 	return disk.WriteFile(path, flag, 0o600, &lines)
 }
 
-func decode(data []byte) []Event {
-	var events []Event
-	for line := range bytes.Lines(data) {
-		var e Event
-		if json.Unmarshal(line, &e) == nil && e.Kind != "" {
-			events = append(events, e)
-		}
-	}
-	return newest(events, maxEvents)
-}
-
-func newest(events []Event, limit int) []Event {
+func newest[T any](events []T, limit int) []T {
 	return events[max(0, len(events)-max(0, limit)):]
 }

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -33,6 +35,25 @@ func TestTheLatestEventsSurviveARestart(t *testing.T) {
 	}
 	if even := log.Recent("even", 1); len(even) != 1 || even[0].Message != strconv.Itoa(total-2) {
 		t.Errorf("the last even event is %+v", even)
+	}
+}
+
+func TestATenantsEventsOutliveAnothersFloodAndARestart(t *testing.T) {
+	dir := t.TempDir()
+	for range 2 {
+		log := Open(dir, "a", quiet)
+		log.ShareBy(func(service string) id.Tenant { return id.Tenant(service[:1]) })
+		for i := range 3 * maxEvents {
+			if log.Record("m"+strconv.Itoa(i%1000), "counted", ""); i%1000 == 0 {
+				log.Record("alices", "counted", strconv.Itoa(i))
+			}
+		}
+		log.Close()
+	}
+	log := Open(dir, "a", quiet)
+	defer log.Close()
+	if all, hers := len(log.Recent("", 2*maxEvents)), len(log.Recent("alices", maxEvents)); all != maxEvents || hers != 26 {
+		t.Errorf("%d events were kept, of which %d are alice's", all, hers)
 	}
 }
 

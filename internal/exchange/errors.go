@@ -33,7 +33,7 @@ const (
 	NoReader Code = "no-reader"
 	// StaleKey means that a key from [OwnKey] is older than the ledger remembers
 	// such keys, and that it holds no record of this one. That is committed, so no
-	// attempt with the key will run from now on. The refusal carries the current Version.
+	// attempt with the key will run from now on. The refusal carries the current Version. See also [KeyAhead].
 	StaleKey Code = "stale-key"
 	// Outdated means that the request was routed by an earlier release's spec. The
 	// refusal carries the current Release and its Spec.
@@ -42,6 +42,10 @@ const (
 
 // StillAtWork is the Reason of a [StaleKey] if the app may have taken a write with that key, has not answered, and lives.
 const StillAtWork = "the request's ID is older than the ledger remembers, and the app may still be working on it"
+
+// KeyAhead is the Reason of a [StaleKey] if the key was made at a version that the group does not have, as after a restore.
+// The ledger could not tell when it had forgotten that key. Once the group has reached the version, an attempt with it may run.
+const KeyAhead = "the request's ID was made in a history that the service has lost"
 
 // Refusals that the gateway passes on to the client, as it does any code that
 // is not listed above.

@@ -142,6 +142,48 @@ func TestForwardCarriesEverything(t *testing.T) {
 	peertest.Until(t, "the member's bodies to be freed", func() bool { return far.Stats() == SpoolStats{} })
 }
 
+// collectOnAFullDisk fetches answers of 1 MiB with 8 MiB of memory, and keeps them all, as slow clients do.
+func collectOnAFullDisk(t *testing.T, answers int) (*Spool, error) {
+	near, far := newSpool(t, SpoolConfig{MemoryBytes: 8 << 20, ReserveBytes: 1 << 60}), newSpool(t, SpoolConfig{})
+	c := peertest.New(t, "a", "b")
+	Register(c.Mesh("b"), far, serverFunc(func(context.Context, *Request) (*Answer, error) {
+		return &Answer{Body: NewBody(noise(1 << 20))}, nil
+	}))
+	for range answers {
+		answer, err := Forward(t.Context(), c.Mesh("a"), near, "b", sampleRequest())
+		if err != nil {
+			return near, err
+		}
+		if t.Cleanup(answer.Body.Close); !holds(answer.Body, noise(1<<20)) {
+			t.Error("an answer has changed")
+		}
+	}
+	return near, nil
+}
+
+func TestAGatewayWithAFullDiskPassesLargeAnswersOn(t *testing.T) {
+	if _, err := collectOnAFullDisk(t, 3); err != nil {
+		t.Fatal(err)
+	}
+	spool, _ := collectOnAFullDisk(t, 8)
+	for range 4 {
+		body, err := spool.For("shop").Read(bytes.NewReader(noise(smallBytes)), smallBytes)
+		if err != nil {
+			t.Fatalf("they leave no room for small bodies: %v", err)
+		}
+		t.Cleanup(body.Close)
+	}
+}
+
+func TestAGatewayWithAFullDiskPassesOnMoreAnswersThanFitItsMemory(t *testing.T) {
+	if testkit.KnownBug(t, "no room to buffer") {
+		return
+	}
+	if _, err := collectOnAFullDisk(t, 9); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestForwardKeepsFatesApart(t *testing.T) {
 	c := peertest.New(t, "a", "b")
 	tiny := newSpool(t, SpoolConfig{DiskBytes: 1})
@@ -206,8 +248,8 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeReply(f *testing.F) {
 	var e endpoint
-	f.Add(e.reply(sampleAnswer(), nil))
-	f.Add(e.reply(nil, &Refused{Code: Behind, Members: []id.Node{"a"}}))
+	f.Add(e.reply(sampleRequest(), sampleAnswer(), nil))
+	f.Add(e.reply(sampleRequest(), nil, &Refused{Code: Behind, Members: []id.Node{"a"}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if answer, _, err := decodeReply(data); (answer == nil) == (err == nil) {
 			t.Errorf("got %+v and %v", answer, err)

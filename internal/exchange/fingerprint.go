@@ -48,7 +48,7 @@ func (b Binding) sum(req *Request, header http.Header, s *spec.Spec) (sum Sum, e
 	var w wire.Writer
 	if b.Host {
 		w.Text("") // No key is empty, so this cannot be mistaken for a sum without a host.
-		w.Text(hostOf(req, s))
+		w.Text(spec.OneSpelling(req.Host, s.Name, s.Hosts))
 	}
 	w.Text(req.Key)
 	w.Text(req.Method)
@@ -74,16 +74,6 @@ func (b Binding) Credentials(header http.Header) []byte {
 		write(callerValues(header, name))
 	}
 	return w
-}
-
-// hostOf returns the request's host in a form that is the same at every site and port.
-// The service's name is one host, with the cluster's domain or without.
-func hostOf(req *Request, s *spec.Spec) string {
-	host := spec.CanonicalHost(req.Host)
-	if strings.HasPrefix(host, s.Name+".") && !slices.Contains(s.Hosts, host) {
-		return s.Name
-	}
-	return host
 }
 
 // callerValues returns what one item of the spec's idempotency.caller names.

@@ -115,7 +115,7 @@ func collect(ctx context.Context, mesh *peer.Mesh, spool *Spool, from id.Node, p
 		return nil, err
 	}
 	defer func() { _ = stream.Close() }()
-	return readExactly(spool, stream, parked.size)
+	return spool.readAnswer(stream, parked.size)
 }
 
 // present opens a stream to the node that gave a ticket, and sends that.

@@ -18,7 +18,7 @@ import (
 const parkFor = 15 * time.Second
 
 // Register lets other nodes reach server by [Forward].
-func Register(mesh *peer.Mesh, spool *Spool, server Server) {
+func Register(mesh *peer.Mesh, spool *Spool, server Server) *Deliveries {
 	e := &endpoint{mesh: mesh, server: server, spool: spool, parked: map[uint64]parkedAnswer{}}
 	for _, method := range []string{serveMethod, recallMethod} {
 		mesh.Handle(method, func(ctx context.Context, _ id.Node, data []byte) ([]byte, error) {
@@ -29,6 +29,7 @@ func Register(mesh *peer.Mesh, spool *Spool, server Server) {
 	mesh.HandleStream(serveMethod, e.serveUpload)
 	mesh.HandleStream(collectMethod, e.serveCollect)
 	mesh.HandleStream(attachMethod, e.serveAttach)
+	return &e.deliveries
 }
 
 // endpoint is the member's end of [Forward].
@@ -36,6 +37,8 @@ type endpoint struct {
 	mesh   *peer.Mesh
 	server Server
 	spool  *Spool
+
+	deliveries Deliveries
 
 	mu     sync.Mutex
 	parked map[uint64]parkedAnswer // bounded by the spool that holds the bodies, and by the limits on streams
@@ -51,6 +54,21 @@ type ticket struct {
 type parkedAnswer struct {
 	answer *Answer
 	expiry *time.Timer
+	// delivered ends the answer's count among the [Deliveries]. It is nil for a subscription, which has no end to wait for.
+	delivered func()
+}
+
+func (p parkedAnswer) close() {
+	if p.answer.Close(); p.delivered != nil {
+		p.delivered()
+	}
+}
+
+// awaitReceipt returns when the gateway has closed its end, whose context is ctx. What was written may be queued here until then.
+func (p parkedAnswer) awaitReceipt(ctx context.Context) {
+	if p.delivered != nil {
+		<-ctx.Done()
+	}
 }
 
 // serve relays a request at most one step. What became of it beyond is what became of
@@ -60,7 +78,9 @@ func (e *endpoint) serve(ctx context.Context, req *Request) (*Answer, error) {
 	if to == "" {
 		return e.server.Serve(ctx, req)
 	}
-	req.RelayTo = ""
+	if req.RelayTo = ""; req.Write {
+		defer e.deliveries.begin(req)()
+	}
 	return Forward(ctx, e.mesh, e.spool, to, req)
 }
 
@@ -76,7 +96,7 @@ func (e *endpoint) serveCall(ctx context.Context, data []byte, recall bool) ([]b
 		// The reply may wait for a congested link, so its body keeps its room in the spool until the call ends.
 		context.AfterFunc(ctx, answer.Body.Retain().Close)
 	}
-	return e.reply(answer, err), nil
+	return e.reply(req, answer, err), nil
 }
 
 func (e *endpoint) serveUpload(ctx context.Context, _ id.Node, stream io.ReadWriter) error {
@@ -91,7 +111,7 @@ func (e *endpoint) serveUpload(ctx context.Context, _ id.Node, stream io.ReadWri
 		defer req.Body.Close()
 		answer, err = e.serve(ctx, req)
 	}
-	_, err = stream.Write(e.reply(answer, err))
+	_, err = stream.Write(e.reply(req, answer, err))
 	return err
 }
 
@@ -114,7 +134,7 @@ func readUpload(spool *Spool, stream io.Reader) (*Request, error) {
 }
 
 // reply encodes the outcome of an attempt, and takes over the answer's body.
-func (e *endpoint) reply(answer *Answer, err error) []byte {
+func (e *endpoint) reply(req *Request, answer *Answer, err error) []byte {
 	var small []byte
 	if err == nil && answer.Body.fitsCall() {
 		small, err = answer.Body.Bytes()
@@ -132,7 +152,7 @@ func (e *endpoint) reply(answer *Answer, err error) []byte {
 	}
 	answer.code(wire.Codec{W: &w})
 	if !answer.Body.fitsCall() || answer.Stream != nil {
-		w.Uint(e.park(&Answer{Body: answer.Body, Stream: answer.Stream}))
+		w.Uint(e.park(req, answer))
 		w.Int(answer.Body.Len())
 	} else {
 		w.Uint(0)
@@ -141,17 +161,22 @@ func (e *endpoint) reply(answer *Answer, err error) []byte {
 	return w
 }
 
-func (e *endpoint) park(answer *Answer) (number uint64) {
+func (e *endpoint) park(req *Request, answer *Answer) (number uint64) {
 	// Random, so that a ticket from before a restart gets nobody else's body.
 	number = rand.Uint64() | 1
+	p := parkedAnswer{answer: &Answer{Body: answer.Body, Stream: answer.Stream}}
+	if !answer.IsSubscription(req.Method) {
+		p.delivered = e.deliveries.begin(req)
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.parked[number] = parkedAnswer{answer, time.AfterFunc(parkFor, func() { e.unpark(number).Close() })}
+	p.expiry = time.AfterFunc(parkFor, func() { e.unpark(number).close() })
+	e.parked[number] = p
 	return number
 }
 
-// unpark returns nil if the answer is no longer there.
-func (e *endpoint) unpark(number uint64) *Answer {
+// unpark returns the zero value if the answer is no longer there.
+func (e *endpoint) unpark(number uint64) parkedAnswer {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	p, ok := e.parked[number]
@@ -159,27 +184,31 @@ func (e *endpoint) unpark(number uint64) *Answer {
 		p.expiry.Stop()
 		delete(e.parked, number)
 	}
-	return p.answer
+	return p
 }
 
 // redeem reads a ticket's number, and returns what was parked under it.
-func (e *endpoint) redeem(stream io.Reader) (*Answer, error) {
+func (e *endpoint) redeem(stream io.Reader) (parkedAnswer, error) {
 	var number uint64
 	if err := binary.Read(stream, binary.LittleEndian, &number); err != nil {
-		return nil, err
+		return parkedAnswer{}, err
 	}
-	if answer := e.unpark(number); answer != nil {
-		return answer, nil
+	if p := e.unpark(number); p.answer != nil {
+		return p, nil
 	}
-	return nil, errors.New("the answer is no longer kept")
+	return parkedAnswer{}, errors.New("the answer is no longer kept")
 }
 
-func (e *endpoint) serveCollect(_ context.Context, _ id.Node, stream io.ReadWriter) error {
-	answer, err := e.redeem(stream)
+func (e *endpoint) serveCollect(ctx context.Context, _ id.Node, stream io.ReadWriter) error {
+	p, err := e.redeem(stream)
 	if err != nil {
 		return err
 	}
-	defer answer.Close()
-	_, err = io.Copy(stream, answer.Body.NewReader())
-	return err
+	defer p.close()
+	if _, err := io.Copy(stream, p.answer.Body.NewReader()); err != nil {
+		return err
+	}
+	p.answer.Close()
+	p.awaitReceipt(ctx)
+	return nil
 }

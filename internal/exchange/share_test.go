@@ -86,7 +86,7 @@ func TestRepliesThatWaitForALinkKeepWithinTheSpoolsMemory(t *testing.T) {
 		waitingBytes += len(reply)
 		_, parked, err := decodeReply(reply)
 		testkit.Check(t, err)
-		e.unpark(parked.number).Close()
+		e.unpark(parked.number).close()
 	}
 	if waitingBytes > memoryBytes {
 		t.Errorf("the replies take %d bytes", waitingBytes)

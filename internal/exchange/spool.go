@@ -33,7 +33,7 @@ type SpoolConfig struct {
 	// Dir holds large bodies, as unlinked files. It is created if need be.
 	Dir string
 	// MemoryBytes bounds the small bodies in memory; past it they go to disk
-	// too, which is slower. Default 256 MiB.
+	// too, which is slower. It also holds large answers while the disk is full. Default 256 MiB.
 	MemoryBytes int64
 	// DiskBytes bounds the bodies on disk; past it requests are refused as
 	// overloaded. Default 4 GiB.
@@ -50,6 +50,7 @@ type SpoolConfig struct {
 type Spool struct {
 	dir          string
 	reserveBytes int64
+	memoryBytes  int64
 	memory, disk *fair.Pool
 	owner        func(service string) id.Tenant
 	service      string
@@ -65,8 +66,8 @@ func NewSpool(cfg SpoolConfig) (*Spool, error) {
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return nil, fmt.Errorf("create spool: %w", err)
 	}
-	s := &Spool{dir: cfg.Dir, reserveBytes: cfg.ReserveBytes, owner: cfg.Owner}
-	s.memory = fair.NewPool(cmp.Or(cfg.MemoryBytes, 256<<20))
+	s := &Spool{dir: cfg.Dir, reserveBytes: cfg.ReserveBytes, memoryBytes: cmp.Or(cfg.MemoryBytes, 256<<20), owner: cfg.Owner}
+	s.memory = fair.NewPool(s.memoryBytes)
 	s.disk = fair.NewPool(cmp.Or(cfg.DiskBytes, 4<<30))
 	return s, nil
 }
@@ -132,6 +133,25 @@ func (s *Spool) ReadAbout(r io.Reader, expectedBytes, limitBytes int64) (*Body, 
 			return nil, err
 		}
 	}
+}
+
+// readAnswer buffers an answer of a known size. Its request has run, so if the disk is too full it may
+// use memory. It leaves a quarter of that budget to its service's small bodies, which cannot spill either.
+func (s *Spool) readAnswer(r io.Reader, size int64) (*Body, error) {
+	if size <= smallBytes || size > s.memoryBytes {
+		return readExactly(s, r, size)
+	}
+	holder := s.Holder()
+	// The disk's room is shared too, so one body cannot have the last of it.
+	if free, _ := (disk.OS{}).Free(s.dir); free-s.reserveBytes >= 2*size || !s.memory.TakeLeaving(holder, size, s.memoryBytes/4) {
+		return readExactly(s, r, size)
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(r, data); err != nil {
+		s.memory.Give(holder, size)
+		return nil, err
+	}
+	return s.keep(holder, data), nil
 }
 
 func (s *Spool) keep(holder fair.Holder, data []byte) *Body {

@@ -3,6 +3,7 @@ package exchange
 import (
 	"context"
 	"io"
+	"mime"
 	"net/http"
 	"strings"
 
@@ -53,6 +54,18 @@ func (r *Request) Subscribes() bool {
 	return r.Upgrades() || len(accept) > 0 && strings.HasPrefix(accept[0], "text/event-stream")
 }
 
+// IsEvents reports whether an answer is of a type that is meant to go on for ever.
+func IsEvents(header http.Header) bool {
+	kind, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
+	return kind == "text/event-stream" || kind == "multipart/x-mixed-replace"
+}
+
+// IsSubscription reports whether the answer to a request with that method is a stream that is meant to
+// go on for ever, so that its client expects to open it again.
+func (a *Answer) IsSubscription(method string) bool {
+	return a.Stream != nil && (a.Status == http.StatusSwitchingProtocols || method == http.MethodGet && IsEvents(a.Header))
+}
+
 // Close gives up an answer's body and its stream. It does nothing to a nil answer.
 func (a *Answer) Close() {
 	if a == nil {
@@ -76,13 +89,17 @@ func attach(ctx context.Context, mesh *peer.Mesh, from id.Node, parked ticket) (
 }
 
 func (e *endpoint) serveAttach(ctx context.Context, _ id.Node, transport io.ReadWriter) error {
-	answer, err := e.redeem(transport)
+	p, err := e.redeem(transport)
 	if err != nil {
 		return err
 	}
-	defer answer.Close()
-	defer context.AfterFunc(ctx, answer.Close)() // the gateway may leave while the app is silent
-	return stream.Join(stream.NewLink(handlerEnd{transport}), answer.Stream)
+	defer p.close()
+	defer context.AfterFunc(ctx, p.answer.Close)() // the gateway may leave while the app is silent
+	if err := stream.Join(stream.NewLink(handlerEnd{transport}), p.answer.Stream); err != nil {
+		return err
+	}
+	p.awaitReceipt(ctx)
+	return nil
 }
 
 // handlerEnd is a transport that is closed by its handler's return.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -20,11 +21,18 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 	h := v.w.Header()
 	h[headerTiming] = []string{formatTiming(a.Timing, took)}
 	copyAppHeader(h, a.Header)
+	if a.Status != http.StatusSwitchingProtocols {
+		dismiss(h, v.r, v.draining)
+	}
 	// The length in an answer to HEAD is that of a body which was not sent.
 	if a.Stream != nil {
 		delete(h, "Content-Length")
 	} else if v.r.Method != http.MethodHead {
 		h.Set("Content-Length", strconv.FormatInt(a.Body.Len(), 10))
+	}
+	if (v.r.Method == http.MethodGet || v.r.Method == http.MethodHead) && mayBeCached(a.Status, h) && h.Get("Vary") != "*" {
+		// Or a cache would hand a client an earlier token than it sent. Some caches heed only one line.
+		h.Set("Vary", strings.Join(append(h["Vary"], headerSession), ", "))
 	}
 	h.Set(headerServedBy, string(a.ServedBy))
 	if a.Primary != "" {
@@ -39,6 +47,19 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 		v.session.streamMark = 0
 	}
 	v.writeSession()
+}
+
+// mayBeCached reports whether a cache may keep an answer to GET, or update what it keeps (RFC 9111, section 3).
+func mayBeCached(status int, h http.Header) bool {
+	for name := range h {
+		if strings.HasSuffix(name, "-Cache-Control") || name == "Surrogate-Control" || name == "X-Accel-Expires" {
+			return true // A CDN heeds these first (RFC 9213).
+		}
+	}
+	if control := h.Get("Cache-Control"); control != "" || h["Expires"] != nil {
+		return control != "no-store"
+	}
+	return status < http.StatusBadRequest || slices.Contains([]int{404, 405, 410, 414, 501}, status)
 }
 
 // relay sends the client a whole answer, whose head is set.

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/queue"
 )
 
 const (
@@ -32,6 +33,7 @@ type outcome struct {
 	target target
 	answer *exchange.Answer
 	err    error
+	took   time.Duration
 }
 
 // nextOutcome makes attempts until one of them ends. It returns false if no more
@@ -67,7 +69,16 @@ func (d *delivery) nextOutcome(ctx context.Context) (outcome, bool) {
 	}
 }
 
-func (d *delivery) timeLeft() time.Duration { return d.patience - time.Since(d.start) }
+func (d *delivery) timeLeft() time.Duration { return d.patience + d.polled - time.Since(d.start) }
+
+// notePoll begins a read's patience anew if the attempt that failed was a long poll: it took
+// longer than a member's wait and the network explain, and yet ended before its own time was up.
+func (d *delivery) notePoll(o outcome) {
+	limit := d.svc.Spec.Limits.RequestTimeout
+	if !d.req.Write && o.took > o.target.maxWait+attemptGrace && o.took < limit+attemptGrace {
+		d.polled = min(time.Since(d.start), limit)
+	}
+}
 
 // pick returns where to make an attempt now, if one may be made.
 func (d *delivery) pick(ctx context.Context) (target, bool) {
@@ -156,6 +167,12 @@ func (d *delivery) newAttempt(t target) *attempt {
 	a := &attempt{cfg: d.cfg, target: t, req: *d.req}
 	a.req.Nearby, a.req.MaxWait, a.req.Unreachable = t.nearby, t.maxWait, t.unreachable
 	a.timeout = max(d.timeLeft(), d.svc.Spec.Limits.RequestTimeout+attemptGrace)
+	if d.polled > 0 { // Its client is promised an answer by then.
+		a.timeout = min(a.timeout, d.patience+d.svc.Spec.Limits.RequestTimeout-time.Since(d.start))
+	}
+	if d.req.Queued { // for the way beyond a relay, where its progress cannot be seen
+		a.timeout += queue.TravelTime(d.req.Body.Len())
+	}
 	return a
 }
 
@@ -178,7 +195,11 @@ func (d *delivery) launch(ctx context.Context, t target) {
 }
 
 func (a *attempt) make(ctx context.Context) outcome {
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	within := context.WithTimeout
+	if a.req.Queued && a.target.node != a.cfg.Self { // It has been accepted, so it must get through however narrow the link.
+		within = notify.WithStallTimeout
+	}
+	ctx, cancel := within(ctx, a.timeout)
 	defer cancel()
 	if a.target.node != a.cfg.Self {
 		return a.call(ctx)
@@ -206,6 +227,7 @@ func (a *attempt) make(ctx context.Context) outcome {
 
 func (a *attempt) call(ctx context.Context) (o outcome) {
 	o.target = a.target
+	defer func(began time.Time) { o.took = time.Since(began) }(time.Now())
 	// A bug that one service's request meets must not take down the node and its other services.
 	defer func() {
 		if v := recover(); v != nil {

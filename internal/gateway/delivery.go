@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -35,6 +34,8 @@ type delivery struct {
 	// patience is for how long new attempts are made, and host is what the service is looked up by meanwhile.
 	patience time.Duration
 	host     string
+	// polled is time that does not count against patience, since a read waited in the app.
+	polled time.Duration
 
 	outcomes     chan outcome // of the attempts that choice.pending lists
 	attempts     int
@@ -70,10 +71,10 @@ func newDelivery(cfg *Config, isolation *isolation, svc Service, state *serviceS
 		d.skipReaders()
 	}
 	if d.ownKey = req.Write && req.Key == ""; d.ownKey {
-		d.mintKey()
+		d.mintKey(max(d.route.latestVersion(), req.Need.MinVersion))
 	} else if req.Write {
 		req.Header.Set(headerKey, req.Key) // even if Connection named it
-		if incarnation, _, own := exchange.ParseOwnKey(req.Key); own && slices.Contains(svc.Predecessors, incarnation) {
+		if incarnation, _, own := exchange.ParseOwnKey(req.Key); own && svc.Inherits(incarnation) {
 			exchange.InheritedKey.Set(req.Header)
 		}
 	}
@@ -93,12 +94,12 @@ func (d *delivery) keyClock() time.Duration {
 	return d.cfg.Clock() + missed
 }
 
-func (d *delivery) mintKey() {
+func (d *delivery) mintKey(committed id.Version) {
 	if d.attempts > 0 {
 		d.req.Header = d.req.Header.Clone() // the member may still hold the old one
 	}
 	d.mintedAt, d.unknown = d.keyClock(), false
-	d.req.Key = exchange.OwnKey(d.svc.ID.Incarnation, max(d.route.latestVersion(), d.req.Need.MinVersion))
+	d.req.Key = exchange.OwnKey(d.svc.ID.Incarnation, committed)
 	d.req.Header.Set(headerKey, d.req.Key)
 }
 
@@ -116,10 +117,12 @@ func (d *delivery) run(client context.Context) (*exchange.Answer, *problem) {
 		d.route.endless.add(d.req)
 		d.skipReaders()
 	}
-	ctx, abandonPending := context.WithCancel(parent)
-	defer abandonPending()
+	ctx, abandonPending := context.WithCancelCause(parent)
+	defer abandonPending(nil)
 	if d.req.Write {
-		defer context.AfterFunc(client, func() { time.AfterFunc(hangUpGrace, abandonPending) })()
+		defer context.AfterFunc(client, func() {
+			time.AfterFunc(hangUpGrace, func() { abandonPending(context.Cause(client)) })
+		})()
 	}
 	for {
 		o, ok := d.nextOutcome(ctx)
@@ -129,6 +132,7 @@ func (d *delivery) run(client context.Context) (*exchange.Answer, *problem) {
 		if o.err == nil {
 			return d.accept(o.target, o.answer)
 		}
+		d.notePoll(o)
 		if p := d.judge(ctx, o.target, o.err); p != nil {
 			return nil, p
 		}
@@ -166,6 +170,9 @@ func (d *delivery) judge(ctx context.Context, t target, err error) *problem {
 	d.choice.detoured = d.choice.detoured || t.nearby && !free
 	if isRefusal && refused.Code == exchange.Outdated {
 		return d.catchUp(refused)
+	}
+	if isRefusal && refused.Code == exchange.Starting && !t.nearby {
+		d.newestRules.doubt(d.req.Release)
 	}
 	if exchange.IsEndless(err) && (t.nearby || !d.endless) {
 		d.route.endless.add(d.req)
@@ -217,6 +224,10 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 	case refused.Code == exchange.TooLate: // The ledger has no record, whatever became of earlier attempts.
 		d.ledgerAge = refused.LedgerAge
 		return refusal(refused.Code, refused.Reason)
+	case refused.Code == exchange.StaleKey && refused.Reason == exchange.KeyAhead && (d.unknown || !d.ownKey) && !d.req.Queued:
+		// An attempt with the key can run once the group has reached its version, so nothing is settled.
+		// A queued write ends all the same, since any client can make up such a key, and its holder pauses at each refusal.
+		return d.giveUp(ctx)
 	case refused.Code == exchange.StaleKey:
 		// A new key is a new write, so it is safe only if the old key never ran. Had an
 		// attempt of unknown fate run so lately, the ledger would still have its record.
@@ -226,7 +237,7 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 			}
 			return settled(exchange.InDoubt, d.req.Key)
 		}
-		d.mintKey()
+		d.mintKey(refused.Version)
 		return nil
 	case refused.Code == exchange.Deleted && d.unknown:
 		return d.giveUp(ctx)
@@ -249,7 +260,7 @@ func (d *delivery) giveUp(ctx context.Context) *problem {
 	switch {
 	case d.unknown, d.req.Write && len(d.choice.pending) > 0:
 		return outcomeUnknown(d.req.Key, d.obstacle)
-	case ctx.Err() != nil:
+	case ctx.Err() != nil && !errors.Is(context.Cause(ctx), http.ErrServerClosed):
 		return refusal(codeClientLeft, "The client closed its connection before the request was answered.")
 	default:
 		return refusal(codeUnavailable, fmt.Sprintf("The service could not answer in time (%s). This attempt changed nothing. If it was a retry, keep its key.", d.obstacle))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -48,6 +50,7 @@ func TestOutcomes(t *testing.T) {
 		}
 	}
 	atWork := failing(&exchange.Refused{Code: exchange.StaleKey, Reason: exchange.StillAtWork})
+	ahead := failing(&exchange.Refused{Code: exchange.StaleKey, Reason: exchange.KeyAhead, Version: 40})
 	switching := func(context.Context, *exchange.Request) (*exchange.Answer, error) {
 		return &exchange.Answer{Status: 101}, nil
 	}
@@ -72,6 +75,8 @@ func TestOutcomes(t *testing.T) {
 		"unknown, much later stale":  {"POST", "", inTurn(unknown, staleAfter(exchange.KeepOwnKeys/2+time.Second), ok), 409, exchange.InDoubt, 1},
 		"client's own key is stale":  {"POST", exchange.OwnKey(2, 1), inTurn(refusing(exchange.StaleKey), ok), 409, exchange.InDoubt, 1},
 		"stale, and still at work":   {"POST", exchange.OwnKey(2, 1), atWork, 409, exchange.NoAnswer, 1},
+		"unknown, then ahead":        {"POST", "", inTurn(unknown, ahead, ok), 504, codeOutcomeUnknown, 1},
+		"client's own key is ahead":  {"POST", exchange.OwnKey(2, 99), inTurn(ahead, ok), 503, codeUnavailable, 1},
 		"answer gone":                {"POST", "k", final(exchange.AnswerGone), 409, exchange.AnswerGone, 1},
 		"key reused":                 {"POST", "k", final(exchange.KeyReused), 422, exchange.KeyReused, 1},
 		"write outlasts deadline":    {"POST", "", slow, 200, "", 1},
@@ -107,6 +112,83 @@ func TestOutcomes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// after plays a member that takes some time.
+func after(pause time.Duration, member memberFunc) memberFunc {
+	return func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		if !notify.Sleep(ctx, pause) {
+			return nil, &exchange.Unknown{Reason: ctx.Err().Error()}
+		}
+		return member(ctx, req)
+	}
+}
+
+var movedToB = failing(&exchange.Refused{Code: exchange.NotPrimary, Primary: "b"})
+
+func TestAnOldLongPollIsRunAgain(t *testing.T) {
+	const poll, bound = 25 * time.Second, DefaultDeadline + 30*time.Second
+	ok, starting := primaryAt("b", 1), after(holdFor, refusing(exchange.Starting))
+	for name, test := range map[string]struct {
+		method string
+		a, b   memberFunc
+		status int
+		within time.Duration
+	}{
+		"at a move":                   {"GET", after(21*time.Second, movedToB), after(poll, ok), 200, bound},
+		"once the app has started":    {"GET", after(19*time.Second, movedToB), inTurn(starting, starting, starting, after(poll, ok)), 200, bound},
+		"after a failure":             {"GET", inTurn(after(21*time.Second, failing(&exchange.Unknown{})), movedToB), after(poll, ok), 200, bound},
+		"after a reader held it":      {"GET", inTurn(after(21*time.Second, refusing(exchange.Endless)), ok), nil, 200, bound},
+		"but not beyond the bound":    {"GET", after(29*time.Second, movedToB), after(time.Hour, ok), 503, bound},
+		"however often it moves":      {"GET", after(21*time.Second, movedToB), after(21*time.Second, refusing(exchange.Starting)), 503, bound},
+		"and an outage is not a poll": {"GET", starting, starting, 503, DefaultDeadline + 2*holdFor},
+		"nor is a write":              {"POST", after(21*time.Second, movedToB), ok, 503, 21 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Bubble(t, func(t *testing.T) {
+				w, began := newWorld(t), time.Now()
+				w.set("a", test.a)
+				w.set("b", test.b)
+				if status := w.do(request(test.method, "/", "")).StatusCode; status != test.status || time.Since(began) > test.within {
+					t.Errorf("got %d after %v", status, time.Since(began))
+				}
+				synctest.Wait() // for probes that were abandoned
+			})
+		})
+	}
+}
+
+func TestALongPollThatIsMovedLateHasTimeToRunAgain(t *testing.T) {
+	if testkit.KnownBug(t, "got 503") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.set("a", after(27*time.Second, movedToB))
+		w.set("b", after(28*time.Second, primaryAt("b", 1)))
+		expect(t, w.do(request("GET", "/", "")), 200, "")
+	})
+}
+
+func TestALargeBodyCrossesANarrowLinkWhileItsBytesMove(t *testing.T) {
+	if testkit.KnownBug(t, "got 504") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		const bytesPerSecond = 100 << 10
+		w := newWorld(t)
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			for left := req.Body.Len(); left > 0; left -= bytesPerSecond {
+				if !notify.Sleep(ctx, time.Second) {
+					return nil, &exchange.Unknown{Reason: ctx.Err().Error()}
+				} else if progress := notify.Progress(ctx); progress != nil {
+					progress()
+				}
+			}
+			return primaryAt("a", 1)(ctx, req)
+		})
+		expect(t, w.do(request("POST", "/", strings.Repeat("x", 60*bytesPerSecond))), 200, "")
+	})
 }
 
 func TestHangingUpCancelsOnlyReads(t *testing.T) {
@@ -474,6 +556,47 @@ func TestARequestIsRoutedAnewByTheReleaseThatAMemberNames(t *testing.T) {
 	})
 }
 
+// The catalog never had the release, and then the group was restored to before it.
+func TestAGatewayForgetsAReleaseThatTheGroupHasLost(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		outdated := &exchange.Refused{Code: exchange.Outdated, Release: w.svc.Release + 1, Spec: string(testkit.Must(json.Marshal(w.svc.Spec)))}
+		current := outdated.Release
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			if req.Release < current {
+				return nil, outdated
+			} else if req.Release > current {
+				return refusing(exchange.Starting)(ctx, req)
+			}
+			return primaryAt("a", 50)(ctx, req)
+		})
+		expect(t, w.do(request("POST", "/", "")), 200, "")
+		current = w.svc.Release
+		expect(t, w.do(request("POST", "/", "")), 503, codeUnavailable)
+		expect(t, w.do(request("POST", "/", "")), 200, "")
+	})
+}
+
+// The gateway and a session have both seen versions that a restore has undone.
+func TestAGatewayMakesKeysByTheVersionThatItsGroupHasGoneBackTo(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.set("a", primaryAt("a", 1000))
+		token := w.do(request("POST", "/", "")).Header.Get(headerSession)
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			if _, born, _ := exchange.ParseOwnKey(req.Key); born > 50 {
+				return nil, &exchange.Refused{Code: exchange.StaleKey, Reason: exchange.KeyAhead, Version: 50}
+			}
+			return primaryAt("a", 50)(ctx, req)
+		})
+		expect(t, w.do(request("POST", "/", "", headerSession, token)), 200, "")
+		before := len(w.attempts)
+		if expect(t, w.do(request("POST", "/", "")), 200, ""); len(w.attempts) != before+1 {
+			t.Errorf("the next write took %d attempts", len(w.attempts)-before)
+		}
+	})
+}
+
 // The first attempt may have run, and the ledger has forgotten it while this machine's boot clock stood still.
 func TestAWriteGetsNoNewKeyAfterAStopOfTheBootClock(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
@@ -487,4 +610,33 @@ func TestAWriteGetsNoNewKeyAfterAStopOfTheBootClock(t *testing.T) {
 		}, refusing(exchange.StaleKey), primaryAt("a", 50)))
 		expect(t, w.do(request("POST", "/", "body")), 409, exchange.InDoubt)
 	})
+}
+
+func TestAClientIsNotSaidToHaveLeftWhenTheNodeStops(t *testing.T) {
+	for cause, code := range map[error]exchange.Code{context.Canceled: codeClientLeft, http.ErrServerClosed: codeUnavailable} {
+		testkit.Bubble(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.set("a", refusing(exchange.NoQuorum))
+			ctx, end := context.WithCancelCause(t.Context())
+			time.AfterFunc(time.Second, func() { end(cause) })
+			expect(t, w.do(request("GET", "/", "").WithContext(ctx)), 503, code)
+			synctest.Wait() // for probes that were abandoned
+		})
+	}
+}
+
+// A write outlives its client for a moment, and so has a context of its own.
+func TestAWriterIsNotSaidToHaveLeftWhenTheNodeStops(t *testing.T) {
+	for cause, code := range map[error]exchange.Code{context.Canceled: codeClientLeft, http.ErrServerClosed: codeUnavailable} {
+		testkit.Bubble(t, func(t *testing.T) {
+			w := newWorld(t)
+			client, end := context.WithCancelCause(t.Context())
+			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				end(cause)
+				<-ctx.Done()
+				return refusing(exchange.NoQuorum)(ctx, req)
+			})
+			expect(t, w.do(request("POST", "/", "body").WithContext(client)), 503, code)
+		})
+	}
 }

@@ -30,6 +30,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,9 +71,18 @@ type Service struct {
 	KeylessSources []id.Incarnation
 	// Predecessors are the incarnations whose ledger it may have taken over.
 	Predecessors []id.Incarnation
+	// MayPrecede is set if they are not all known, and reports whether an incarnation could be another.
+	MayPrecede func(id.Incarnation) bool
+	// LedgerAge is one that its ledger has committed. It dates queued writes.
+	LedgerAge time.Duration
 	// Members and Primary are hints, and may be out of date.
 	Members []id.Node
 	Primary id.Node
+}
+
+// Inherits reports whether the ledger may have had the keys that an incarnation's gateways made.
+func (s Service) Inherits(incarnation id.Incarnation) bool {
+	return slices.Contains(s.Predecessors, incarnation) || s.MayPrecede != nil && s.MayPrecede(incarnation)
 }
 
 // need returns what a copy must satisfy to answer a client that has seen a version.
@@ -121,6 +131,8 @@ type Config struct {
 	Proxies   Proxies
 	// Queue takes the writes whose routes have one.
 	Queue Queue
+	// IsCurrent, if set, reports whether the catalog itself, and not its mirror, says that an incarnation is its service's present one.
+	IsCurrent func(context.Context, id.Service) bool
 	// HasOldGateways, if set, reports whether some node may run a program that does not know of shared cookies.
 	HasOldGateways func() bool
 	// HasUnnumberedNodes, if set, reports whether some node runs a program from before 0.2.0. As
@@ -202,9 +214,10 @@ type Gateway struct {
 	// refusingUntil is a time since began. See [Gateway.Refusing].
 	began         time.Time
 	refusingUntil atomic.Int64
-	// streams is cancelled when the node stops, which closes every stream.
+	// streams is cancelled when the node stops, which closes every subscription. The node then waits for writes.
 	streams    context.Context
 	endStreams context.CancelFunc
+	writes     atomic.Int64
 
 	mu       sync.RWMutex
 	services map[string]*serviceState
@@ -217,6 +230,7 @@ type serviceState struct {
 	load        load
 	newestRules newestRules
 	outage      outage
+	undone      undone
 	// Reads and writes are throttled apart, since a service may have room for one kind only.
 	reads, writes throttle
 }
@@ -253,6 +267,7 @@ func New(cfg Config) *Gateway {
 func (g *Gateway) Server() *http.Server {
 	return &http.Server{
 		Handler:           g,
+		ConnContext:       noteOpened,
 		ReadHeaderTimeout: clientStallTimeout,
 		IdleTimeout:       5 * time.Minute,
 		HTTP2:             &http.HTTP2Config{WriteByteTimeout: clientStallTimeout},
@@ -267,6 +282,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	start := time.Now()
+	dismiss(w.Header(), r, &g.draining)
 	if r.ContentLength != 0 {
 		// Even a refusal makes the server read some of the body.
 		expectProgress(w)
@@ -278,8 +294,12 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		linger(w, r)
 		return
 	}
-	v := clientRequest{cfg: &g.cfg, isolation: &g.isolation, w: w, r: r, svc: svc, state: g.stateOf(svc.ID), transfers: &g.transfers, bursts: &g.bursts}
-	if p := v.serve(); p != nil {
+	v := clientRequest{cfg: &g.cfg, isolation: &g.isolation, draining: &g.draining, w: w, r: r, svc: svc, state: g.stateOf(svc.ID), transfers: &g.transfers, bursts: &g.bursts}
+	v.svc = v.state.newestRules.update(v.svc)
+	route := v.svc.Router.Route(r)
+	answered := g.countWrite(route)
+	defer answered()
+	if p := v.serve(route); p != nil {
 		g.transfers.shed() // The cause may be that another tenant has taken the spool's room since they began.
 		v.writeSession()
 		p.write(w, r)
@@ -293,9 +313,14 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		v.seen.Duration = time.Since(start)
 		g.cfg.Observe(v.seen)
 	}
-	if v.stream != nil {
-		v.relayStream(g.streams, v.stream)
+	if v.stream == nil {
+		return
 	}
+	if v.stream.IsSubscription(r.Method) {
+		answered()
+		defer context.AfterFunc(g.streams, v.stream.Close)()
+	}
+	v.relayStream(v.stream)
 }
 
 func (g *Gateway) stateOf(svc id.Service) *serviceState {

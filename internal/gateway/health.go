@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -13,6 +15,27 @@ const HealthPath = "/.driftwell/health"
 // Drain fails the health check for good, as the node stops. Requests are still
 // served, since a load balancer takes a moment to notice.
 func (g *Gateway) Drain() { g.draining.Store(true) }
+
+// youngFor is how long a new HTTP/2 connection is not dismissed. A GOAWAY refuses the requests that cross it, and a browser
+// tries those only twice more. It does so on a new connection, which leads here again for as long as DNS says so.
+const youngFor = 3 * time.Second
+
+type openedKey struct{}
+
+func noteOpened(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, openedKey{}, time.Now())
+}
+
+// dismiss asks a client to leave its connection after this answer, if the node is stopping. DNS and TCP load
+// balancers turn only new connections away. The server makes a GOAWAY of this for HTTP/2.
+func dismiss(h http.Header, r *http.Request, draining *atomic.Bool) {
+	if !draining.Load() {
+		return
+	}
+	if opened, _ := r.Context().Value(openedKey{}).(time.Time); r.ProtoMajor < 2 || time.Since(opened) >= youngFor {
+		h.Set("Connection", "close")
+	}
+}
 
 func isHealthCheck(r *http.Request) bool {
 	return r.URL.Path == HealthPath && (r.Method == http.MethodGet || r.Method == http.MethodHead)

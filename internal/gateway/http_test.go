@@ -238,6 +238,27 @@ func TestHealth(t *testing.T) {
 	expect(t, check(), 503, codeDraining)
 }
 
+// A browser whose request has crossed a GOAWAY sends it again on a new connection, but only twice.
+func TestAStoppingNodeLeavesANewHTTP2ConnectionAlone(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.set("a", primaryAt("a", 1))
+		w.Drain()
+		conn := w.Server().ConnContext(t.Context(), nil)
+		dismissed := func(protocol int) bool {
+			r := request(http.MethodGet, "/session", "").WithContext(conn)
+			r.ProtoMajor = protocol
+			return w.do(r).Header.Get("Connection") == "close"
+		}
+		if !dismissed(1) || dismissed(2) {
+			t.Errorf("a new connection is dismissed: %v in HTTP/1, %v in HTTP/2", dismissed(1), dismissed(2))
+		}
+		if <-time.After(youngFor); !dismissed(2) {
+			t.Error("an older one is kept")
+		}
+	})
+}
+
 func TestLoadIsBounded(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t, func(cfg *Config) { cfg.MaxRequests, cfg.MaxBufferedBytes = 2, 10 })
@@ -312,5 +333,52 @@ func TestASpaceInAnHTTP2PathDoesNotPassByTheRoutes(t *testing.T) {
 		r := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil))
 		r.Host, r.URL.Opaque = "shop", path
 		testkit.Check(t, testkit.Must(server.Client().Do(r)).Body.Close())
+	}
+}
+
+// A cache that gave this answer to a later request would hand its client an earlier token, which the client would then send.
+func TestACacheIsToldThatAnAnswerDependsOnTheTokenSent(t *testing.T) {
+	w := newWorld(t)
+	w.set("a", func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		query := testkit.Must(url.ParseRequestURI(req.URI)).Query()
+		return &exchange.Answer{Status: 200, Version: 9, Header: http.Header{"Cache-Control": {"max-age=3600"}, "Vary": query["vary"]}}, nil
+	})
+	send := listen(t, w)
+	for request, want := range map[string]string{
+		"GET /": "Driftwell-Session", "HEAD /": "Driftwell-Session", "GET /?vary=*": "*",
+		"GET /?vary=Cookie&vary=Origin": "Cookie, Origin, Driftwell-Session", // Some caches heed only one line.
+	} {
+		if resp, _ := send(request + " HTTP/1.1\nHost: shop\n\n"); !reflect.DeepEqual(resp.Header["Vary"], []string{want}) {
+			t.Errorf("%s varies by %q", request, resp.Header["Vary"])
+		}
+	}
+}
+
+// An app can tell browsers to keep nothing, and a CDN otherwise.
+func TestACDNIsToldTooThatAnAnswerDependsOnTheTokenSent(t *testing.T) {
+	w := newWorld(t)
+	w.set("a", func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		return &exchange.Answer{Status: 200, Version: 9, Header: http.Header{"Cache-Control": {"no-store"}, req.URI[1:]: {"max-age=3600"}}}, nil
+	})
+	send := listen(t, w)
+	for field, want := range map[string]string{
+		"CDN-Cache-Control": headerSession, "Cloudflare-CDN-Cache-Control": headerSession, "Surrogate-Control": headerSession, "X-Accel-Expires": headerSession, "X-Other": "",
+	} {
+		if resp, _ := send("GET /" + field + " HTTP/1.1\nHost: shop\n\n"); resp.Header.Get("Vary") != want {
+			t.Errorf("with %s the answer varies by %q", field, resp.Header["Vary"])
+		}
+	}
+}
+
+// Rails takes the last name in X-Forwarded-Host for the request's host.
+func TestAPortCannotNameAnotherHost(t *testing.T) {
+	w := newWorld(t)
+	w.set("a", primaryAt("a", 1))
+	send := listen(t, w)
+	resp, _ := send("GET / HTTP/1.1\nHost: shop:80,admin.example\n\n")
+	expect(t, resp, 400, codeBadRequest)
+	for _, host := range []string{"shop", "shop:", "shop:80"} {
+		resp, _ = send("GET / HTTP/1.1\nHost: " + host + "\n\n")
+		expect(t, resp, 200, "")
 	}
 }

@@ -73,7 +73,7 @@ func settled(code exchange.Code, key string) *problem {
 	case exchange.KeyReused:
 		p = newProblem(http.StatusUnprocessableEntity, code,
 			"The Idempotency-Key belongs to a different request or caller, so this one did not run. A new request needs a key of its own. "+
-				"If this is a retry whose body or credentials have changed, the first attempt may have run: send it as it first was, or read the state.")
+				"If this is a retry whose body or credentials have changed, or it follows a redirect, the first request may have run: send it as it first was, or read the state.")
 	case exchange.CallerChanged:
 		p = newProblem(http.StatusConflict, code,
 			"The same request has come before with this key and other cookies, and may have run. This attempt did not. Send it with the first cookies, or read the state to see whether it took effect.")

@@ -120,7 +120,7 @@ func (v *clientRequest) deliverOrQueue(req *exchange.Request, when spec.Queue) (
 		}
 	}
 	// An attempt that may have run does no harm, since the queue delivers with the same key. But it rules out a refusal.
-	request, err := v.cfg.Queue.Accept(queue.Service{ID: v.svc.ID, Tenant: v.svc.Tenant, Spec: v.svc.Spec}, req, arrived)
+	request, err := v.cfg.Queue.Accept(queue.Service{ID: v.svc.ID, Tenant: v.svc.Tenant, Spec: v.svc.Spec, LedgerAge: v.svc.LedgerAge}, req, arrived)
 	refused, isRefusal := errors.AsType[*exchange.Refused](err)
 	switch {
 	case err == nil:

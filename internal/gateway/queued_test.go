@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/queue"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -205,4 +206,82 @@ func TestNoWriteIsQueuedWhileAPrimaryCouldForgetItsKeyUnrecorded(t *testing.T) {
 	if expect(t, w.do(request(http.MethodPost, "/always", "x")), http.StatusOK, ""); len(q.keys) > 0 {
 		t.Errorf("%v were queued", q.keys)
 	}
+}
+
+func TestAPageThatTheAppAllowsCanReadThatItsWriteIsQueued(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the page cannot read") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		const allow, origin = "Access-Control-Allow-Origin", "https://page.example"
+		w := queueingWorld(t, new(fakeQueue))
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			answer, err := primaryAt("a", 1)(ctx, req)
+			answer.Header = http.Header{allow: {origin}}
+			return answer, err
+		})
+		allowed := func(path string) bool {
+			r := request("POST", path, "x")
+			r.Header.Set("Origin", origin)
+			return w.do(r).Header.Get(allow) == origin
+		}
+		if !allowed("/fallback") {
+			t.Fatal("the app's own answer has lost its header")
+		}
+		if !allowed("/always") {
+			t.Error("the page cannot read the 202")
+		}
+	})
+}
+
+// The holder has answered 202, so an attempt that always ends too soon leaves the write waiting for ever.
+func TestTheLargestQueuedWriteIsDeliveredOverANarrowLink(t *testing.T) {
+	deliverTheLargestWrite(t, 1.5e6/8)
+}
+
+func TestTheLargestQueuedWriteIsDeliveredOverAVeryNarrowLink(t *testing.T) {
+	deliverTheLargestWrite(t, 0.5e6/8)
+}
+
+func deliverTheLargestWrite(t *testing.T, bytesPerSecond int64) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			for left := req.Body.Len(); left > 0; left -= bytesPerSecond {
+				if !notify.Sleep(ctx, time.Second) {
+					return nil, &exchange.Unknown{Reason: ctx.Err().Error()}
+				} else if progress := notify.Progress(ctx); progress != nil {
+					progress()
+				}
+			}
+			return primaryAt("a", 1)(ctx, req)
+		})
+		req := &exchange.Request{Service: w.svc.ID, Write: true, Queued: true, Key: "a", Header: http.Header{}, Body: exchange.NewBody(make([]byte, queue.MaxBodyBytes))}
+		if _, err := w.DeliverQueued(t.Context(), req, 2*time.Second); err != nil {
+			t.Errorf("the write was not delivered: %v", err)
+		}
+	})
+}
+
+// The key is from before a restore of all members. Other writes then bring the group to its version.
+func TestAQueuedWriteWhoseKeyIsAheadDoesNotRunOnceItIsInDoubt(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "was called in doubt, and then ran") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		w, key := queueingWorld(t, new(fakeQueue)), exchange.OwnKey(2, 99)
+		send := func() int { return w.do(request("POST", "/fallback", "x", headerKey, key)).StatusCode }
+		w.set("a", failing(&exchange.Refused{Code: exchange.StaleKey, Reason: exchange.KeyAhead, Version: 40}))
+		if send() != http.StatusAccepted {
+			return
+		}
+		_, err := w.DeliverQueued(t.Context(), &exchange.Request{Service: w.svc.ID, Write: true, Queued: true, Key: key, Header: http.Header{}}, time.Minute)
+		w.set("a", primaryAt("a", 100))
+		time.Sleep(fallbackAfter)
+		if final, ok := errors.AsType[*exchange.Final](err); ok && final.Code == exchange.InDoubt && send() == http.StatusOK {
+			t.Error("the write was called in doubt, and then ran")
+		}
+	})
 }

@@ -28,6 +28,14 @@ func (l *newestRules) update(svc Service) Service {
 	return svc
 }
 
+// doubt forgets a release that a leader could not serve, since its group may have been restored to before it.
+// If the group still has it, a member tells it again.
+func (l *newestRules) doubt(release id.Release) {
+	if known := l.latest.Load(); known != nil && known.release == release {
+		l.latest.CompareAndSwap(known, nil)
+	}
+}
+
 // learn takes the spec from an [exchange.Outdated] refusal.
 func (l *newestRules) learn(refused *exchange.Refused) (err error) {
 	for {

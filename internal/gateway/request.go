@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -73,6 +74,9 @@ func newRequest(svc id.Service, r *http.Request, proxies Proxies, write bool) (*
 // HTTP URL. An app might find a path in it that the spec's routes did not see. So it might
 // after a space, which HTTP/2 lets into the target and the method.
 func malformed(r *http.Request) *problem {
+	if _, port, _ := net.SplitHostPort(r.Host); strings.Trim(port, "0123456789") != "" { // An app might find another host in it.
+		return newProblem(http.StatusBadRequest, codeBadRequest, "The port in the request's Host must be a number.")
+	}
 	isURL := (r.URL.Scheme == "http" || r.URL.Scheme == "https") && r.URL.Host != ""
 	if (isURL || strings.HasPrefix(r.RequestURI, "/")) && !strings.ContainsAny(r.RequestURI, "# ") && httpguts.ValidHeaderFieldName(r.Method) {
 		return nil

@@ -242,7 +242,9 @@ func (r *route) answered(t target, need consistency.Need, primary id.Node, versi
 func (r *route) refused(t target, refusal *exchange.Refused) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.version = max(r.version, refusal.Version)
+	if refusal.Version > r.version || refusal.Reason == exchange.KeyAhead {
+		r.version = refusal.Version
+	}
 	if len(refusal.Members) > 0 && !slices.Equal(refusal.Members, r.namedMembers) {
 		r.namedMembers = refusal.Members
 		r.listMembers()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -13,6 +14,7 @@ import (
 type clientRequest struct {
 	cfg       *Config
 	isolation *isolation
+	draining  *atomic.Bool
 	w         http.ResponseWriter
 	r         *http.Request
 	svc       Service
@@ -26,12 +28,16 @@ type clientRequest struct {
 }
 
 // serve relays the app's answer, or returns the problem to give instead.
-func (v *clientRequest) serve() *problem {
-	v.svc = v.state.newestRules.update(v.svc)
-	route := v.svc.Router.Route(v.r)
+func (v *clientRequest) serve(route spec.Route) *problem {
 	v.seen = observe(v.svc, route, v.r)
-	v.session = readSession(v.svc, v.r)
-	v.session.secure = v.cfg.Proxies.isSecure(v.r)
+	undone := &v.state.undone
+	v.session = readSession(v.svc, v.r, undone.list()...)
+	if sent := v.session.token.Service; sent != v.svc.ID && undone.learn(v.r.Context(), v.cfg, v.svc.ID, sent.Incarnation) {
+		v.session = readSession(v.svc, v.r, undone.list()...)
+	}
+	if v.cfg.Proxies.isSecure(v.r) {
+		v.session.useHTTPS()
+	}
 	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
 		return p
 	}
@@ -99,7 +105,7 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 		return nil, p
 	}
 	req.Release, req.Need = v.svc.Release, v.svc.need(route, v.session.token.Version)
-	req.Need.Linearizable = req.Need.Linearizable || v.session.mayHaveSeenMore(route.Level)
+	req.Need.Linearizable = req.Need.Linearizable || v.session.mayHaveSeenMore(route.Level, len(v.svc.Spec.Hosts) > 0)
 	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
 		// No token tells what the client's streams have shown it, but all of that is committed.
 		req.Need.Linearizable = true
@@ -119,6 +125,9 @@ func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *probl
 			v.seen.Trip = v.cfg.Peers.RTT(answer.PrimaryNode)
 		}
 		v.session.cover(d.shown)
+		if answer != nil && (req.Write || req.Need.Linearizable) {
+			v.session.caughtUp = true
+		}
 		if p != reroute {
 			return answer, p
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,10 @@ const (
 	// markCookie has the mark of whichever stream's head arrived last, and is never repeated or expired. That mark is dropped
 	// only for a request that carried it, and so left after all earlier heads had come too. droppedCookie then names it.
 	markCookie, droppedCookie = cookiePrefix + ".stream", cookiePrefix + ".no-stream"
+	// wholeCookie says that the others also cover what a browser saw before it had any. It is never repeated, so
+	// a slow answer does not bring it back once the app has cleared the cookies. Its value is blankToken if it was
+	// set over HTTP, and otherwise empty. An older gateway takes neither for a token.
+	wholeCookie = cookiePrefix + ".whole"
 	// maxExpired keeps an answer's head small. Later answers expire the rest.
 	maxExpired = 32
 	// blankToken covers nothing, so it needs no signature and suits every service.
@@ -40,6 +45,8 @@ type session struct {
 	sourceKeys [][]byte
 	// keylessSources are such services whose keys are not known.
 	keylessSources []id.Incarnation
+	// undone are later incarnations that will not come, whose tokens count as absent.
+	undone []id.Incarnation
 	// token is the latest of the valid ones that were sent, and at least the
 	// beginning of the service's incarnation: an earlier one counts as absent.
 	token consistency.Token
@@ -58,21 +65,33 @@ type session struct {
 	// forged is set by a header that cannot be verified, and foreign by such a cookie. Any page in the domain may have set that.
 	forged, foreign bool
 	secure          bool
+	// missing is set if a browser may have been given later tokens than it sent, which it would not keep.
+	// cleared is set too if it sent no wholeCookie. caughtUp says that the answer covers all that it can have seen.
+	missing, cleared, caughtUp bool
+	// inCookies is set if only cookies carry the session. Each host has its own, so they lack what was seen at the others.
+	inCookies bool
+	// orphaned is set if wholeCookie came without those that it speaks of, as it does over HTTP once they are Secure.
+	orphaned bool
+	// plainWhole is set if a browser sent a wholeCookie that is not Secure.
+	plainWhole bool
 }
 
-func readSession(svc Service, r *http.Request) session {
-	s := session{service: svc.ID, key: svc.TokenKey, sourceKeys: svc.SourceKeys, keylessSources: svc.KeylessSources, token: consistency.Token{Service: svc.ID}}
+func readSession(svc Service, r *http.Request, undone ...id.Incarnation) session {
+	s := session{service: svc.ID, key: svc.TokenKey, sourceKeys: svc.SourceKeys, keylessSources: svc.KeylessSources, undone: undone, token: consistency.Token{Service: svc.ID}}
 	for _, list := range r.Header[headerSession] {
 		for text := range strings.SplitSeq(list, ",") {
 			s.forged = !s.add(strings.TrimSpace(text)) || s.forged
 		}
 	}
 	var marks, dropped []string // A neighbour may have set more of each, for the whole domain.
+	var whole, plainWhole bool
 	for _, line := range r.Header["Cookie"] {
 		for pair := range strings.SplitSeq(line, ";") {
 			switch name, text, _ := strings.Cut(strings.TrimSpace(pair), "="); {
 			case name == markCookie:
 				marks = append(marks, text)
+			case name == wholeCookie:
+				whole, plainWhole = true, text == blankToken
 			case name == droppedCookie:
 				dropped = append(dropped, text)
 			case isSessionCookie(name):
@@ -89,7 +108,35 @@ func readSession(svc Service, r *http.Request) session {
 	if len(marks) > 0 {
 		s.addMarks(marks, dropped)
 	}
+	if r.Header[headerSession] == nil {
+		browser, crossOrigin := sentByBrowser(r)
+		s.inCookies = len(s.cookies) > 0
+		s.cleared, s.orphaned = browser && !whole, whole && !s.inCookies
+		s.missing = browser && !s.inCookies || s.cleared || crossOrigin
+		s.plainWhole = browser && plainWhole
+	}
 	return s
+}
+
+// useHTTPS makes the answer's cookies Secure. HTTP then lacks them, so it must lose wholeCookie too.
+func (s *session) useHTTPS() {
+	if s.secure = true; s.plainWhole {
+		s.missing, s.cleared, s.orphaned = true, true, true
+	}
+}
+
+// sentByBrowser reports whether a browser made a request, and whether it did so for a page of another origin.
+// It neither keeps nor sends our cookie for most of what such a page asks, and an app's Clear-Site-Data removes it.
+func sentByBrowser(r *http.Request) (browser, crossOrigin bool) {
+	if site := r.Header.Get("Sec-Fetch-Site"); site != "" { // Only HTTPS and localhost are told.
+		return true, site != "same-origin" && site != "none"
+	}
+	source := cmp.Or(r.Header.Get("Origin"), r.Referer())
+	if source == "" {
+		return r.Header["Upgrade-Insecure-Requests"] != nil, false
+	}
+	from, err := url.Parse(source)
+	return true, err != nil || from.Host != r.Host
 }
 
 func (s *session) addMarks(marks, dropped []string) {
@@ -115,6 +162,8 @@ func (s *session) add(text string) (verified bool) {
 			_, err := consistency.Verify(key, s.service.Name, text)
 			return err == nil
 		})
+	case slices.Contains(s.undone, token.Service.Incarnation):
+		s.foreign = true
 	case token.Service.Incarnation == 0 && token.Version != s.streamMark:
 		s.streamMark += token.Version // two different marks become a third
 	case token.After(s.token):
@@ -138,8 +187,8 @@ func (s *session) addCeiling(name string) {
 }
 
 // mayHaveSeenMore reports whether only a linearizable read is sure to show the client all that it has seen.
-func (s *session) mayHaveSeenMore(level consistency.Level) bool {
-	return s.foreign || s.ceiling > s.token.Version && level.HasSession()
+func (s *session) mayHaveSeenMore(level consistency.Level, hasOtherHosts bool) bool {
+	return s.foreign || (s.missing || s.inCookies && hasOtherHosts || s.ceiling > s.token.Version) && level.HasSession()
 }
 
 // markStream notes that the client is given a stream.
@@ -170,7 +219,15 @@ func (v *clientRequest) writeSession() {
 			name = s.sharedName(ceiling)
 		}
 	}
-	s.setCookie(h, name, text)
+	s.setCookie(h, name, text) // Always, since a browser that sent none may have an older one by now.
+	switch {
+	case s.cleared && s.caughtUp && s.secure:
+		s.setCookie(h, wholeCookie, "")
+	case s.cleared && s.caughtUp:
+		s.setCookie(h, wholeCookie, blankToken)
+	case s.orphaned && !s.caughtUp:
+		expireCookie(h, wholeCookie)
+	}
 	// Several marks stay as they are, since each set of them would give their sum another name.
 	markName, keepsMarks := "", s.streamMark != 0 && (s.markCookies > 1 || s.toDrop != "") && !s.newMark
 	if s.streamMark != 0 {
@@ -204,9 +261,13 @@ func (v *clientRequest) writeSession() {
 		rand.Shuffle(len(sent), func(i, j int) { sent[i], sent[j] = sent[j], sent[i] })
 	}
 	for _, old := range replaced[:min(len(replaced), maxExpired)] {
-		if expired := (http.Cookie{Name: old, Path: "/", MaxAge: -1}); expired.Valid() == nil {
-			h.Add("Set-Cookie", expired.String())
-		}
+		expireCookie(h, old)
+	}
+}
+
+func expireCookie(h http.Header, name string) {
+	if expired := (http.Cookie{Name: name, Path: "/", MaxAge: -1}); expired.Valid() == nil {
+		h.Add("Set-Cookie", expired.String())
 	}
 }
 

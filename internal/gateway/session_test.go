@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -300,5 +302,281 @@ func TestAnswersFromManyGatewaysInReverseLeaveFewCookies(t *testing.T) {
 	}
 	if len(jar.Cookies(shop)) > 150 {
 		t.Errorf("the browser has %d cookies", len(jar.Cookies(shop)))
+	}
+}
+
+func TestAPageThatSendsNoTokenMissesNoneOfItsWrites(t *testing.T) {
+	for name, c := range map[string]struct {
+		header []string
+		want   bool
+	}{
+		"at another origin":        {[]string{"Sec-Fetch-Site", "same-site", "Sec-Fetch-Dest", "empty"}, true},
+		"in another site's frame":  {[]string{"Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "iframe"}, true},
+		"whose cookies were wiped": {[]string{"Sec-Fetch-Site", "same-origin", "Sec-Fetch-Dest", "document"}, true},
+		"a script over plain HTTP": {[]string{"Origin", "http://page"}, true},
+		"a frame over plain HTTP":  {[]string{"Referer", "http://page/"}, true},
+		"a first visit":            {[]string{"Sec-Fetch-Site", "none", "Sec-Fetch-Dest", "document"}, true},
+		"a link from elsewhere":    {[]string{"Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "document", "Referer", "http://page/"}, true},
+		"a visit over plain HTTP":  {[]string{"Upgrade-Insecure-Requests", "1"}, true},
+		"a neighbour's old cookie": {[]string{"Sec-Fetch-Site", "same-site", "Cookie", headerSession + ".0=" + blankToken, "Cookie", wholeCookie + "=" + blankToken}, true},
+		"its own, with a cookie":   {[]string{"Sec-Fetch-Site", "same-origin", "Cookie", headerSession + ".0=" + blankToken, "Cookie", wholeCookie + "=" + blankToken}, false},
+		"one from a weak read":     {[]string{"Sec-Fetch-Site", "same-origin", "Cookie", headerSession + ".0=" + blankToken}, true},
+		"one that uses the header": {[]string{"Origin", "http://page", headerSession, blankToken}, false},
+		"no browser":               {nil, false},
+	} {
+		w := newWorld(t)
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			if req.Need.Linearizable != c.want {
+				t.Errorf("%s: the read needs %+v", name, req.Need)
+			}
+			return primaryAt("a", 5)(ctx, req)
+		})
+		if answer := w.do(request(http.MethodGet, "/session", "", c.header...)); !slices.ContainsFunc(answer.Cookies(), func(c *http.Cookie) bool { return c.Value == w.token(w.svc.ID.Incarnation, 5) }) {
+			t.Errorf("%s: got %d, and the cookies %v", name, answer.StatusCode, answer.Cookies())
+		}
+	}
+}
+
+// browser is at the service's own origin, and has the app's cookie from an earlier visit.
+type browser struct{ jar *cookiejar.Jar }
+
+func newBrowser() browser {
+	b := browser{testkit.Must(cookiejar.New(nil))}
+	b.jar.SetCookies(&url.URL{Scheme: "http", Host: "shop"}, []*http.Cookie{{Name: "login", Value: "alice"}})
+	return b
+}
+
+// send returns what the browser does when the answer arrives.
+func (b browser) send(w *world, method, path string, primary memberFunc) (arrive func()) {
+	return b.sendRequest(w, request(method, path, "", "Sec-Fetch-Site", "same-origin"), primary)
+}
+
+func (b browser) sendRequest(w *world, r *http.Request, primary memberFunc) (arrive func()) {
+	for _, cookie := range b.jar.Cookies(r.URL) {
+		r.AddCookie(cookie)
+	}
+	w.set("a", primary)
+	answer := w.do(r)
+	return func() { b.jar.SetCookies(r.URL, answer.Cookies()) }
+}
+
+// read returns what a read at the session level needs.
+func (b browser) read(w *world, version id.Version) consistency.Need {
+	b.send(w, http.MethodGet, "/session", primaryAt("a", version))()
+	return w.attempts[len(w.attempts)-1].req.Need
+}
+
+func TestAWeakReadDoesNotReplaceACookieThatWasCleared(t *testing.T) {
+	w, b := newWorld(t), newBrowser()
+	for range 3 {
+		b.send(w, http.MethodGet, "/eventual", primaryAt("a", 5))()
+	}
+	b.send(w, http.MethodGet, "/session", failing(&exchange.Refused{Code: exchange.Full}))()
+	if need := b.read(w, 9); !need.Linearizable {
+		t.Errorf("the first read that is answered needs only %+v", need)
+	}
+	if need := b.read(w, 9); need != (consistency.Need{MinVersion: 9}) {
+		t.Errorf("the second needs %+v", need)
+	}
+}
+
+// A write over HTTPS replaces the token's cookie with one that is not sent over HTTP, and leaves the others as they are.
+func TestAWeakReadOverHTTPDoesNotReplaceASecureCookie(t *testing.T) {
+	w, b := newWorld(t), newBrowser()
+	b.read(w, 5)
+	b.jar.SetCookies(&url.URL{Scheme: "https", Host: "shop"}, []*http.Cookie{
+		{Name: headerSession + ".2.5", MaxAge: -1}, {Name: headerSession + ".2.7", Value: w.token(2, 7), Secure: true},
+	})
+	b.send(w, http.MethodGet, "/eventual", primaryAt("a", 6))()
+	if need := b.read(w, 7); !need.Linearizable {
+		t.Errorf("a browser that has written version 7 reads with %+v", need)
+	}
+	if need := b.read(w, 7); need != (consistency.Need{MinVersion: 7}) {
+		t.Errorf("its next read needs %+v", need)
+	}
+}
+
+// A read over HTTP is under way while another tab uses HTTPS. Its answer brings the older token back.
+func TestASlowAnswerOverHTTPDoesNotReplaceASecureCookie(t *testing.T) {
+	for path, method := range map[string]string{"/": http.MethodPost, "/eventual": http.MethodGet} {
+		w, b := newWorld(t), newBrowser()
+		overHTTPS := func(method, path string) consistency.Need {
+			r := request(method, path, "", "Sec-Fetch-Site", "same-origin")
+			r.URL.Scheme, r.TLS = "https", &tls.ConnectionState{}
+			b.sendRequest(w, r, primaryAt("a", 7))()
+			return w.attempts[len(w.attempts)-1].req.Need
+		}
+		b.read(w, 5)
+		arrive := b.send(w, http.MethodGet, "/eventual", primaryAt("a", 5))
+		overHTTPS(method, path)
+		arrive()
+		if need := b.read(w, 7); !need.Linearizable {
+			t.Errorf("%s: a browser that has seen version 7 reads with %+v", method, need)
+		}
+		overHTTPS(http.MethodGet, "/session")
+		if need := overHTTPS(http.MethodGet, "/session"); need != (consistency.Need{MinVersion: 7}) {
+			t.Errorf("%s: its second read over HTTPS needs %+v", method, need)
+		}
+	}
+}
+
+// The browser has only made weak reads, so its read over HTTPS does not carry the cookie that one over HTTP then earns.
+func TestAFirstSessionReadOverHTTPDoesNotHideAWeakReadOverHTTPS(t *testing.T) {
+	if testkit.KnownBug(t, "has seen version 7 reads with") {
+		return
+	}
+	for _, plainFirst := range []bool{true, false} {
+		w, b := newWorld(t), newBrowser()
+		r := request(http.MethodGet, "/eventual", "", "Sec-Fetch-Site", "same-origin")
+		r.URL.Scheme, r.TLS = "https", &tls.ConnectionState{}
+		first, second := b.send(w, http.MethodGet, "/session", primaryAt("a", 5)), b.sendRequest(newWorld(t), r, primaryAt("a", 7))
+		if !plainFirst {
+			first, second = second, first
+		}
+		first()
+		second()
+		if need := b.read(w, 7); !need.Linearizable && need.MinVersion < 7 {
+			t.Errorf("a browser that has seen version 7 reads with %+v", need)
+		}
+	}
+}
+
+// The first read leaves an older cookie, which must not pass for the whole session.
+func TestABrowserWhoseFirstRequestsOverlapMissesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		method, path string
+		primary      memberFunc
+	}{
+		"a write":                  {http.MethodPost, "/", primaryAt("a", 7)},
+		"one that could be queued": {http.MethodPost, "/fallback", primaryAt("a", 7)},
+		"one that is in doubt":     {http.MethodPost, "/", failing(&exchange.Final{Code: exchange.InDoubt, Version: 7})},
+		"one whose answer is gone": {http.MethodPost, "/", failing(&exchange.Final{Code: exchange.AnswerGone, Version: 7})},
+		"a weak read":              {http.MethodGet, "/eventual", primaryAt("a", 7)},
+	} {
+		for first := range 2 {
+			w, b := newWorld(t), newBrowser()
+			w.redeploy("writes: [{match: POST /fallback, consistency: eventual, queue: fallback}]")
+			answers := []func(){b.send(w, http.MethodGet, "/session", primaryAt("a", 5)), b.send(w, c.method, c.path, c.primary)}
+			answers[first]()
+			answers[1-first]()
+			if need := b.read(w, 7); !need.Linearizable && need.MinVersion < 7 {
+				t.Errorf("after %s at version 7, a read needs %+v", name, need)
+			}
+		}
+	}
+}
+
+func TestASlowWeakReadExpiresNoCookieThatItDoesNotReplace(t *testing.T) {
+	w, elsewhere, b := newWorld(t), newWorld(t), newBrowser()
+	read := b.send(elsewhere, http.MethodGet, "/session", primaryAt("a", 5))
+	write := b.send(w, http.MethodPost, "/", primaryAt("a", 6))
+	weak := b.send(w, http.MethodGet, "/eventual", primaryAt("a", 7))
+	read()
+	write()
+	weak()
+	if need := b.read(w, 7); !need.Linearizable && need.MinVersion < 6 {
+		t.Errorf("after a write at version 6, a read needs %+v", need)
+	}
+}
+
+// Each host has cookies of its own, and a service that names one has its own name too.
+func TestACookieOfOneHostDoesNotPassForTheSessionOfAll(t *testing.T) {
+	w := newWorld(t)
+	w.set("a", primaryAt("a", 7))
+	w.redeploy("hosts: [www.shop.example]")
+	cookie := headerSession + ".2.5=" + w.token(2, 5)
+	for name, c := range map[string]struct {
+		path   string
+		header []string
+		want   bool
+	}{
+		"a browser":                {"/session", []string{"Cookie", cookie, "Sec-Fetch-Site", "same-origin"}, true},
+		"another client's jar":     {"/session", []string{"Cookie", cookie}, true},
+		"one that uses the header": {"/session", []string{"Cookie", cookie, headerSession, w.token(2, 5)}, false},
+		"one with no session":      {"/session", nil, false},
+		"a weak read":              {"/eventual", []string{"Cookie", cookie}, false},
+	} {
+		w.do(request(http.MethodGet, c.path, "", c.header...))
+		if need := w.attempts[len(w.attempts)-1].req.Need; need.Linearizable != c.want {
+			t.Errorf("%s needs %+v", name, need)
+		}
+	}
+}
+
+func TestALaterIncarnationsTokenIsRefusedUntilTheCatalogShowsThatItWasUndone(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		asked, current := 0, false
+		w := newWorld(t, func(cfg *Config) {
+			cfg.IsCurrent = func(context.Context, id.Service) bool { asked++; return current }
+		})
+		w.set("a", primaryAt("a", 5))
+		send := func(header ...string) *http.Response { return w.do(request(http.MethodGet, "/session", "", header...)) }
+		for range 3 {
+			answer := send(headerSession, w.token(3, 9))
+			if expect(t, answer, http.StatusServiceUnavailable, codeUnavailable); answer.Header.Get(headerSession) != w.token(3, 9) || asked != 1 {
+				t.Fatalf("the token became %s, after %d questions", answer.Header.Get(headerSession), asked)
+			}
+		}
+
+		current = true
+		<-time.After(catalogPatience)
+		answer := send("Cookie", headerSession+".3.9="+w.token(3, 9))
+		expect(t, answer, http.StatusOK, "")
+		if set := strings.Join(answer.Header["Set-Cookie"], "\n"); !strings.Contains(set, ".3.9=; ") || !strings.Contains(set, w.token(2, 5)) || !w.attempts[0].req.Need.Linearizable {
+			t.Errorf("the read needed %+v, and set %s", w.attempts[0].req.Need, set)
+		}
+
+		current = false // That one is remembered, and says nothing of another.
+		if token := send(headerSession, w.token(3, 9)+","+w.token(2, 7)).Header.Get(headerSession); token != w.token(2, 7) {
+			t.Errorf("the present incarnation's token is replaced by %s", token)
+		}
+		expect(t, send(headerSession, w.token(4, 1)), http.StatusServiceUnavailable, codeUnavailable)
+	})
+}
+
+// readAfterClearing has a slow read end after a write at version 7, which the app answered with Clear-Site-Data.
+func readAfterClearing(t *testing.T, w *world, b browser) {
+	t.Helper()
+	slow := b.send(w, http.MethodGet, "/session", primaryAt("a", 6))
+	b.send(w, http.MethodPost, "/", primaryAt("a", 7))()
+	shop := &url.URL{Scheme: "http", Host: "shop"}
+	for _, cookie := range b.jar.Cookies(shop) {
+		b.jar.SetCookies(shop, []*http.Cookie{{Name: cookie.Name, MaxAge: -1}})
+	}
+	slow()
+	if need := b.read(w, 7); !need.Linearizable && need.MinVersion < 7 {
+		t.Errorf("a browser that has written version 7 reads with %+v", need)
+	}
+}
+
+func TestASlowAnswerDoesNotReplaceACookieThatWasCleared(t *testing.T) {
+	w, b := newWorld(t), newBrowser()
+	b.read(w, 5)
+	readAfterClearing(t, w, b)
+}
+
+func TestASlowFirstAnswerDoesNotReplaceACookieThatWasCleared(t *testing.T) {
+	if testkit.KnownBug(t, "has written version 7 reads with") {
+		return
+	}
+	readAfterClearing(t, newWorld(t), newBrowser())
+}
+
+// Every service has both forms of its name, and a browser keeps their cookies apart.
+func TestABrowserThatUsesBothFormsOfANameReadsItsWrite(t *testing.T) {
+	if testkit.KnownBug(t, "has written version 7 at the other form") {
+		return
+	}
+	w, b := newWorld(t), newBrowser()
+	b.read(w, 5)
+	w.set("a", primaryAt("a", 7))
+	write := request(http.MethodPost, "/", "", "Sec-Fetch-Site", "same-origin")
+	write.Host, write.URL.Host = "shop.edge.example", "shop.edge.example"
+	answer := w.do(write)
+	if b.jar.SetCookies(write.URL, answer.Cookies()); answer.Header.Get(headerSession) != w.token(2, 7) {
+		t.Fatalf("the write got %+v", answer)
+	}
+	if need := b.read(w, 7); !need.Linearizable && need.MinVersion < 7 {
+		t.Errorf("a browser that has written version 7 at the other form of the name reads with %+v", need)
 	}
 }

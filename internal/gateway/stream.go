@@ -12,7 +12,9 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/threads"
 )
@@ -24,8 +26,23 @@ const (
 	blockedAfter = 250 * time.Millisecond
 )
 
-// EndStreams closes all streams, and any that open later, as the node stops.
+// EndStreams closes the streams that would not end by themselves, and any that open later, as the node stops.
 func (g *Gateway) EndStreams() { g.endStreams() }
+
+// AwaitWrites returns when the writes that began before [Gateway.EndStreams] have been answered in full, or ctx ends.
+func (g *Gateway) AwaitWrites(ctx context.Context) {
+	for g.writes.Load() > 0 && notify.Sleep(ctx, 10*time.Millisecond) {
+	}
+}
+
+// countWrite has [Gateway.AwaitWrites] wait for a request, until done is first called.
+func (g *Gateway) countWrite(route spec.Route) (done func()) {
+	if !route.Write || g.streams.Err() != nil {
+		return func() {}
+	}
+	g.writes.Add(1)
+	return sync.OnceFunc(func() { g.writes.Add(-1) })
+}
 
 // opensWebSocket reports whether r asks for the only upgrade that is relayed.
 // Over another protocol a client might send requests that pass by the spec's routes and the ledger.
@@ -35,10 +52,9 @@ func opensWebSocket(r *http.Request) bool {
 		r.Method == http.MethodGet && r.Proto == "HTTP/1.1" && r.ContentLength == 0
 }
 
-// relayStream passes on a stream whose head is set in the response's header, until either end closes it or serving ends.
-func (v *clientRequest) relayStream(serving context.Context, a *exchange.Answer) {
+// relayStream passes on a stream whose head is set in the response's header, until either end closes it.
+func (v *clientRequest) relayStream(a *exchange.Answer) {
 	defer a.Close()
-	defer context.AfterFunc(serving, a.Close)()
 	defer fair.PlaceOf(v.r.Context()).BeginStreaming()()
 	defer threads.JoinBurst()()
 	client := v.newStreamClient(a)

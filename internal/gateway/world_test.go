@@ -97,6 +97,12 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 	return w
 }
 
+// redeploy adds lines to the service's spec.
+func (w *world) redeploy(lines string) {
+	shop := testkit.Must(spec.Parse("shop.yaml", []byte(shopSpec+lines)))
+	w.locked(func() { w.svc.Spec, w.svc.Router = &shop, testkit.Must(shop.Router()) })
+}
+
 // locked runs fn while nothing else looks at the world.
 func (w *world) locked(fn func()) {
 	w.mu.Lock()
@@ -105,7 +111,7 @@ func (w *world) locked(fn func()) {
 }
 
 func (w *world) Lookup(host string) (svc Service, err error) {
-	if spec.CanonicalHost(host) != "shop" {
+	if host = spec.CanonicalHost(host); host != "shop" && host != "shop.edge.example" {
 		return Service{}, ErrUnknownService
 	}
 	w.locked(func() { svc, err = w.svc, w.lookupErr })

@@ -11,8 +11,8 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// errAlone keeps a node from denying a service that was deployed without it.
-var errAlone = errors.New("this node is cut off, so its list of services may be out of date")
+// errCutOff keeps a node from denying a service that was deployed without it.
+var errCutOff = errors.New("this node is cut off from the catalog or from its peers, so its list of services may be out of date")
 
 // directory is the catalog's mirror as a [gateway.Directory].
 type directory struct {
@@ -27,15 +27,19 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 	record, err := d.mirror.Lookup(host)
 	if errors.Is(err, catalog.ErrUnknownService) {
 		err = gateway.ErrUnknownService
-		if d.alone() {
-			err = errAlone
+		if !d.mirror.Current() || d.alone() {
+			err = errCutOff
 		}
 	}
-	return gateway.Service{
+	svc := gateway.Service{
 		ID: record.ID, Tenant: record.Tenant, Release: record.Release, Spec: &record.Spec, Router: record.Router, TokenKey: record.TokenKey,
 		SourceKeys: record.RestoredFrom.TokenKeys, KeylessSources: record.RestoredFrom.Keyless(), Predecessors: record.Predecessors(),
-		Members: record.Members, Primary: record.Primary,
-	}, err
+		Members: record.Members, Primary: record.Primary, LedgerAge: record.LedgerAge,
+	}
+	if before := record.RestoredFrom.UnlistedBefore; before != 0 { // A service that runs here may pass its keys on, and those must run.
+		svc.MayPrecede = func(incarnation id.Incarnation) bool { return incarnation < before && !d.mirror.InUse(incarnation) }
+	}
+	return svc, err
 }
 
 // alone reports whether there are other nodes, and none of them answers.

@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/gateway/certs"
 	"github.com/driftwell/driftwell/internal/gateway/geodns"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/node/port"
 	"github.com/driftwell/driftwell/internal/socket"
 )
@@ -122,6 +123,10 @@ func (n *node) openCertificates() (err error) {
 	}
 	if acme := n.HTTPS.ACME; acme != nil {
 		acme.Store, acme.HTTP, acme.HTTPS = n.catalog, n.front.plain.Addr().(*net.TCPAddr), n.front.secure.Addr().(*net.TCPAddr)
+		acme.Owner = func(host string) (id.Tenant, error) {
+			service, err := n.catalog.Lookup(host)
+			return service.Tenant, err
+		}
 	}
 	n.front.certificates, err = certs.Open(certs.Config{
 		Dir: n.HTTPS.CertificatesDir, ACME: n.HTTPS.ACME, Logger: n.Logger,

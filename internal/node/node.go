@@ -51,8 +51,8 @@ import (
 	"github.com/driftwell/driftwell/internal/threads"
 )
 
-// finishTimeout is how long a stopping node waits for requests in flight.
-const finishTimeout = 10 * time.Second
+// A stopping node waits for writes until writesTimeout after it was asked to stop, and then for finishTimeout for all requests in flight.
+const finishTimeout, writesTimeout = 10 * time.Second, time.Minute
 
 // adminLimits keep strangers from taking descriptors or memory through the admin port.
 var adminLimits = port.Limits{Connections: 4096, MemoryBytes: 256 << 20}
@@ -65,6 +65,10 @@ type Config struct {
 	Version string
 	// Generation changes each time the machine is restored with its memory, and is zero before that.
 	Generation uint64
+	// Rewound is [peer.Config.Rewound].
+	Rewound func()
+	// Doubled is called if another machine runs under this node's name. It must end the process, with no clean stop.
+	Doubled func(error)
 	// Capacity weighs the node against the others at its site.
 	Capacity float64
 	// Dir holds all that the node stores. No two nodes can share one.
@@ -126,6 +130,8 @@ type node struct {
 	admin     *admin.Server
 	demand    *telemetry.Demand
 	metrics   *metrics
+
+	deliveries *exchange.Deliveries
 }
 
 // Run is a node, until ctx ends and it has stopped cleanly, or until it fails.
@@ -140,12 +146,13 @@ func Run(ctx context.Context, config Config) (err error) {
 			}
 		}
 	}()
-	for _, step := range []func() error{n.claim, n.join, n.openHost, n.openCertificates} {
+	for _, step := range []func() error{n.claim, n.join, n.lookForTwin, n.openHost, n.openCertificates} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	n.openServers()
+	n.peers.Started()
 	return n.serve(ctx)
 }
 
@@ -178,10 +185,11 @@ func (n *node) join() (err error) {
 		},
 		Credentials: n.Credentials.Credentials, Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
 		Domain: n.Domain, CacheDir: filepath.Join(n.Dir, "catalog-cache"), Logger: n.Logger, Upgraded: func() bool { return n.peers.Upgraded() },
+		BeforeMoving: n.yieldTo,
 	})
 	n.peers, err = peer.New(peer.Config{
 		Credentials: n.Credentials.Credentials, Listen: n.Peer, SourceIP: n.SourceIP,
-		DownAfter: n.PeerTimeout, Mixed: !datadir.Upgraded(n.Dir, peer.Protocol), Logger: n.Logger,
+		DownAfter: n.PeerTimeout, Mixed: !datadir.Upgraded(n.Dir, peer.Protocol), Starting: true, Rewound: n.Rewound, Logger: n.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the peer port: %w", err)
@@ -234,7 +242,7 @@ func (n *node) openHost() error {
 	}
 	runtime.SpareDisk = n.host.SpareBytes
 	runtime.DiskRoomOf = func(tenant string) int64 { return n.host.FileRoomOf(id.Tenant(tenant)) }
-	exchange.Register(n.peers, n.spool, n.host)
+	n.deliveries = exchange.Register(n.peers, n.spool, n.host)
 	return nil
 }
 
@@ -259,6 +267,10 @@ func (n *node) openServers() {
 	n.queue = n.newQueue()
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.name, Directory: n.directory(), Peers: n.peers, Local: n.host, Spool: n.spool, Proxies: n.TrustedProxies, Queue: n.queue,
+		IsCurrent: func(ctx context.Context, service id.Service) bool {
+			record, err := n.catalog.FetchStored(ctx, service.Name)
+			return err == nil && record.Runs(service)
+		},
 		HasOldGateways: func() bool { return !n.peers.Upgraded() },
 		HasUnnumberedNodes: func() bool {
 			return !n.peers.Upgraded() && slices.ContainsFunc(n.catalog.Nodes(), catalog.Node.Unnumbered)
@@ -289,7 +301,7 @@ func (n *node) openServers() {
 	n.admin = admin.NewServer(admin.Config{
 		Credentials: n.Credentials, Catalog: n.catalog, Registrar: n.registrar, Peers: n.peers, Host: services, Images: n.images, Vault: n.host.Vault,
 		Events: n.events, Traffic: meter, Queue: n.queue, Metrics: n.metrics.registry, Domain: n.Domain, Logger: n.Logger,
-		ImageHeadroom: n.host.FileHeadroomOf,
+		BeginImage: n.host.BeginImage,
 	})
 }
 
@@ -307,6 +319,9 @@ func (n *node) serve(stop context.Context) error {
 	parts.Go(func() error { n.catalog.Run(cluster); return nil })
 	parts.Go(func() error { n.followNodes(cluster); return nil })
 	parts.Go(func() error { n.followUpgrade(cluster); return nil })
+	parts.Go(func() error { n.watchForTwin(cluster); return nil })
+	parts.Go(func() error { n.watchOwnAddress(cluster); return nil })
+	parts.Go(func() error { n.askPeersForTwin(cluster); return nil })
 	parts.Go(func() error { n.watchDisk(cluster); return nil })
 	parts.Go(func() error { n.registrar.Run(cluster); return nil })
 	parts.Go(func() error { giveBackMemory(cluster); return nil })
@@ -319,8 +334,10 @@ func (n *node) serve(stop context.Context) error {
 	parts.Go(func() error { return untilClosed(back.ServeTLS(callers, "", "")) })
 	n.events.Record("", "node-started", fmt.Sprintf("the gateway is at %s", n.front.plain.Addr()))
 
+	var writesUntil time.Time
 	select {
 	case <-stop.Done():
+		writesUntil = time.Now().Add(writesTimeout)
 		n.events.Record("", "node-stopping", "it was asked to stop")
 		n.gateway.Drain()
 		drained := time.After(n.Drain)
@@ -330,17 +347,35 @@ func (n *node) serve(stop context.Context) error {
 		n.events.Record("", "node-stopping", context.Cause(failed).Error())
 	}
 	n.gateway.EndStreams()
+	writing, stopWaiting := context.WithDeadline(failed, writesUntil)
+	defer stopWaiting()
+	n.gateway.AwaitWrites(writing)
+	// This begins only now, since requests have gone on arriving on connections that were idle.
 	finishing, cancel := context.WithTimeout(context.Background(), finishTimeout)
 	defer cancel()
 	if err := n.front.servers.Stop(finishing); err != nil {
 		n.Logger.Warn("some requests did not finish in time", "error", err)
 	}
 	if stop.Err() != nil {
+		n.awaitDeliveries(writing)
 		n.host.StepDown() // another node may have handed something over meanwhile
 	}
 	closed := back.Close()
 	stopMembers()
-	return errors.Join(parts.Wait(), closed)
+	err := errors.Join(parts.Wait(), closed)
+	if stop.Err() != nil { // A primary that could not hand over has gone on answering.
+		writing, stopWaiting := context.WithDeadline(context.Background(), writesUntil)
+		defer stopWaiting()
+		n.awaitDeliveries(writing)
+	}
+	return err
+}
+
+// awaitDeliveries lets other nodes' gateways take the answers that are on their way from here.
+func (n *node) awaitDeliveries(writing context.Context) {
+	finishing, cancel := context.WithTimeout(context.Background(), finishTimeout)
+	defer cancel()
+	n.deliveries.Await(finishing, writing)
 }
 
 func untilClosed(err error) error {

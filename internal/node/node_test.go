@@ -2,12 +2,19 @@ package node
 
 import (
 	"errors"
+	"io"
+	"net"
+	"strconv"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -33,5 +40,150 @@ func TestOnlyANodeInTouchDeniesAService(t *testing.T) {
 	}
 	if inTouch = false; denies() {
 		t.Error("a node that is cut off denies a service")
+	}
+}
+
+func denies(c *catalog.Catalog, host string) bool {
+	_, err := directory{c.Mirror, "a", func(id.Node) bool { return true }}.Lookup(host)
+	return errors.Is(err, gateway.ErrUnknownService)
+}
+
+func deployAt(t *testing.T, c *catalog.Catalog, name string) {
+	declared := spec.Default()
+	declared.Name = name
+	testkit.Must(c.Activate(t.Context(), testkit.Must(c.Create(t.Context(), "", declared, "sha256:0", "b")).ID))
+}
+
+func TestANodeThatWasAwayDeniesNothingUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	config := cluster.Config(catalog.Node{Name: "a", Site: "london"})
+	a, b := catalog.Open(config), catalog.Open(cluster.Config(catalog.Node{Name: "b", Site: "paris"}))
+	testkit.Run(t, b.Run)
+	// It reads everything at first, and then goes on from where it was, with news or without.
+	for _, missed := range []string{"shop", "blog", ""} {
+		if missed != "" {
+			if deployAt(t, b, missed); denies(a, missed) {
+				t.Errorf("a node that has lost the catalog denies %s", missed)
+			}
+		}
+		leave := testkit.Run(t, a.Run)
+		testkit.Await(t, "it denies what does not exist", func() bool { return denies(a, "nothing") })
+		if missed != "" && denies(a, missed) {
+			t.Errorf("a node that has returned denies %s", missed)
+		}
+		leave()
+	}
+
+	deployAt(t, b, "wiki")
+	cluster.Stop(0)
+	a = catalog.Open(config)
+	testkit.Run(t, a.Run)
+	if testkit.Await(t, "it makes do with its cache", a.Loaded); denies(a, "wiki") {
+		t.Error("a node that has only its cache denies a service")
+	}
+}
+
+// fading passes on what it reads until it is silenced, as a link does that is cut without a word.
+type fading struct {
+	io.Reader
+	silent *atomic.Bool
+}
+
+func (f fading) Read(p []byte) (int, error) {
+	n, err := f.Reader.Read(p)
+	if f.silent.Load() {
+		n = 0
+	}
+	return n, err
+}
+
+func TestANodeThatHasOnlyJustBeenCutOffDeniesNothing(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "denies a service that was deployed since") {
+		return
+	}
+	cluster := controltest.NewCluster(t, 1)
+	link := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer link.Close()
+	var silent atomic.Bool
+	go func() {
+		for near, err := link.Accept(); err == nil; near, err = link.Accept() {
+			if far, err := net.Dial("tcp", cluster.Members[0].Listen); err == nil {
+				go func() { _, _ = io.Copy(far, near); _ = far.Close() }()
+				go func() { _, _ = io.Copy(near, fading{far, &silent}); _ = near.Close() }()
+			}
+		}
+	}()
+	b := catalog.Open(cluster.Config(catalog.Node{Name: "b", Site: "paris"}))
+	testkit.Run(t, b.Run)
+	config := cluster.Config(catalog.Node{Name: "a", Site: "london"})
+	config.Endpoints = []string{link.Addr().String()}
+	a := catalog.Open(config)
+	testkit.Run(t, a.Run)
+	// The node is judged only if the deploy was quick, since it does notice within some seconds.
+	for i, start := 0, time.Now(); time.Since(start) < time.Minute; i++ {
+		name := "shop" + strconv.Itoa(i)
+		testkit.Await(t, "it follows the catalog", func() bool { return denies(a, name) })
+		silent.Store(true)
+		cut := time.Now()
+		if deployAt(t, b, name); denies(a, name) {
+			t.Fatal("it denies a service that was deployed since")
+		} else if time.Since(cut) < time.Second {
+			return
+		}
+		silent.Store(false)
+	}
+}
+
+// deployer returns a function that records a service in a new catalog, and says how that and a gateway then see it.
+func deployer(t *testing.T) func(name string, sources catalog.Sources) (catalog.Service, gateway.Service) {
+	c := catalog.Open(controltest.NewCluster(t, 1).Config(catalog.Node{Name: "a", Site: "london"}))
+	testkit.Run(t, c.Run)
+	testkit.Await(t, "the catalog answers", c.Connected)
+	return func(name string, sources catalog.Sources) (record catalog.Service, svc gateway.Service) {
+		declared := spec.Default()
+		declared.Name = name
+		service := testkit.Must(c.Create(t.Context(), "", declared, "sha256:0", "a")).ID
+		check(t, c.RecordSources(t.Context(), service, sources))
+		record = testkit.Must(c.Activate(t.Context(), service))
+		testkit.Await(t, "it is ready", func() bool {
+			var err error
+			svc, err = directory{c.Mirror, "a", func(id.Node) bool { return true }}.Lookup(name)
+			return err == nil
+		})
+		return record, svc
+	}
+}
+
+// A backup of 5eba9b2 names only its service's last incarnation, though its ledger has forgotten keys of earlier ones.
+func TestAServiceThatIsRestoredFromAnOldBackupInheritsKeysFromBeforeARecovery(t *testing.T) {
+	t.Parallel()
+	deploy := deployer(t)
+	record, _ := deploy("caller", catalog.Sources{})
+	caller := record.ID.Incarnation
+	beforeRecovery, backedUp, later := caller-1, caller+1, caller+2
+	record, restored := deploy("restored", operator.Manifest{Service: id.Service{Name: "shop", Incarnation: backedUp}}.RestoredFrom())
+	_, again := deploy("restored-again", operator.Manifest{Service: record.ID, Sources: record.AsSource()}.RestoredFrom())
+	for _, svc := range []gateway.Service{restored, again} {
+		if !svc.Inherits(beforeRecovery) || !svc.Inherits(backedUp) {
+			t.Errorf("%s would run a forgotten key again", svc.ID.Name)
+		}
+		if svc.Inherits(caller) || svc.Inherits(later) {
+			t.Errorf("%s would refuse a key that another service passes on", svc.ID.Name)
+		}
+	}
+}
+
+// That version recorded nothing of a restore, so the source looks like any service that passes its keys on.
+func TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "it would run a forgotten key again") {
+		return
+	}
+	deploy := deployer(t)
+	source, _ := deploy("shop", catalog.Sources{})
+	if _, restored := deploy("restored", catalog.Sources{}); !restored.Inherits(source.ID.Incarnation) {
+		t.Error("it would run a forgotten key again")
 	}
 }

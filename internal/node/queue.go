@@ -26,7 +26,7 @@ func (n *node) newQueue() *queue.Queue {
 		},
 		Service: func(name string) queue.Service {
 			record, _ := n.catalog.Service(name)
-			svc := queue.Service{ID: record.ID, Tenant: record.Tenant, Deleted: record.State == catalog.Deleted, ShowsDeleted: record.ShowsDeleted, Spec: &record.Spec, LedgerAge: record.LedgerAge}
+			svc := queue.Service{ID: record.ID, Tenant: record.Tenant, Deleted: record.State == catalog.Deleted, ShowsDeleted: record.ShowsDeleted, Spec: &record.Spec}
 			if n.peers.Upgraded() { // An older holder would say that these writes have expired, and will never run.
 				svc.RecoveredFrom, svc.RecoveredAges, svc.Contested = record.RecoveredFrom(), record.RecoveredAges, record.Contested()
 			}

@@ -41,7 +41,7 @@ func (m *Mesh) Handle(method string, fn func(ctx context.Context, from id.Node, 
 }
 
 // Call runs a method on a node, at most once. It fails at once if the node is
-// down, and as soon as it goes down.
+// down, and as soon as it goes down. Sending a large request counts as [notify.Progress].
 func (m *Mesh) Call(ctx context.Context, to id.Node, method string, req []byte) ([]byte, error) {
 	if len(method)+len(req) > MaxMessageBytes {
 		return nil, notSent(to, fmt.Errorf("a call of %d bytes is too large", len(req)))

@@ -59,9 +59,14 @@ func (s *server) answerCalls(from id.Node, conn net.Conn) {
 }
 
 func (c *callee) start(ctx context.Context, f callFrame) {
+	starting := c.server.starting.Load() // first, or the handler could come in between
 	c.server.mu.RLock()
 	handle := c.server.callHandlers[f.method]
 	c.server.mu.RUnlock()
+	if handle == nil && starting {
+		c.send(context.Background(), f, kindUnhandled, []byte("that node is still starting"))
+		return
+	}
 	if handle == nil {
 		c.send(context.Background(), f, kindUnhandled, []byte(ErrUnhandled.Error()+" "+f.method))
 		return

@@ -131,6 +131,11 @@ func (c *caller) enqueue(ctx context.Context, f callFrame) error {
 	if notify.Closed(c.ended) {
 		return c.err
 	}
+	if len(f.data) > frameBufferBytes {
+		if progress := notify.Progress(ctx); progress != nil {
+			defer c.writer.follow(ctx, progress)()
+		}
+	}
 	return f.sendTo(ctx, &c.writer, c.session.remote.mesh.server, f)
 }
 

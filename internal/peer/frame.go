@@ -7,7 +7,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -18,6 +22,8 @@ const (
 	frameBufferBytes = 16 << 10
 	// maxPendingBytes is the backlog at which a frameWriter makes its callers wait.
 	maxPendingBytes = 64 << 10
+	// progressPoll is how often the sender of a large frame is told that the connection moves.
+	progressPoll = time.Second
 )
 
 // receiveFrame reads one frame of a bare protocol, in which each follows its length.
@@ -47,6 +53,8 @@ type frameWriter struct {
 	hasRoom func() bool
 	// fail ends the connection, which is how senders hear of an error.
 	fail func()
+	// queuedBytes counts all that has got into pending, and writtenBytes all that has left.
+	queuedBytes, writtenBytes atomic.Uint64
 
 	mu             sync.Mutex
 	pending, spare []byte
@@ -71,7 +79,7 @@ func (w *frameWriter) send(ctx context.Context, head, body []byte, flow func() s
 		w.mu.Unlock()
 		return w.await(ctx, waiting)
 	}
-	w.pending = appendFrame(w.pending, head, body)
+	w.queue(head, body)
 	if w.writing {
 		w.mu.Unlock()
 		return nil
@@ -90,6 +98,29 @@ func (w *frameWriter) send(ctx context.Context, head, body []byte, flow func() s
 		}()
 	}
 	return nil
+}
+
+// queue needs mu.
+func (w *frameWriter) queue(head, body []byte) {
+	before := len(w.pending)
+	w.pending = appendFrame(w.pending, head, body)
+	w.queuedBytes.Add(uint64(len(w.pending) - before))
+}
+
+// follow calls progress while the connection moves, until ctx ends or a frame has been written.
+// That is the frame which is sent between now and the call of queued.
+func (w *frameWriter) follow(ctx context.Context, progress func()) (queued func()) {
+	var end atomic.Uint64
+	end.Store(math.MaxUint64)
+	go func() {
+		for seen := w.writtenBytes.Load(); seen < end.Load() && notify.Sleep(ctx, progressPoll); {
+			if written := w.writtenBytes.Load(); written > seen {
+				seen = written
+				progress()
+			}
+		}
+	}()
+	return func() { end.Store(w.queuedBytes.Load()) }
 }
 
 func (w *frameWriter) await(ctx context.Context, waiting *waiter) error {
@@ -114,7 +145,8 @@ func (w *frameWriter) take() (batch []byte) {
 			break
 		}
 		if !next.settled {
-			w.pending, next.settled = appendFrame(w.pending, next.head, next.body), true
+			w.queue(next.head, next.body)
+			next.settled = true
 			close(next.taken)
 		}
 	}
@@ -123,8 +155,12 @@ func (w *frameWriter) take() (batch []byte) {
 
 // write sends a batch and returns the next, or nil if the writer is now idle.
 func (w *frameWriter) write(batch []byte) (next []byte) {
-	if _, err := w.conn.Write(batch); err != nil {
-		w.fail()
+	for piece := range slices.Chunk(batch, maxPendingBytes) {
+		if _, err := w.conn.Write(piece); err != nil {
+			w.fail()
+			break
+		}
+		w.writtenBytes.Add(uint64(len(piece)))
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -20,7 +20,7 @@ import (
 const (
 	// heartbeatProtocol is bare TLS. Heartbeats are nearly all that an idle node
 	// does, and they need nothing of gRPC. A ping is its sender's clock, and a
-	// pong is the ping followed by the peer's boot number.
+	// pong is the ping followed by the peer's boot number, or after the first by its own number (rewound.go).
 	heartbeatProtocol = "driftwell-heartbeat/1"
 	pingBytes         = 8
 	pongBytes         = 16
@@ -44,6 +44,7 @@ type heartbeats struct {
 	session *session
 	conn    net.Conn
 	start   time.Time
+	asked   bool // the [question] has gone with the first ping
 	// beatsLeft is how many more beats may pass without a pong. It counts beats
 	// and not time because a ticker drops those that nobody was there for: when
 	// this process is paused or starved, its peers do not get the blame.
@@ -154,7 +155,11 @@ func (p *heartbeats) ping() (sent time.Duration, err error) {
 	if at := time.Duration(p.pongedAt.Load()); at > 0 && sent-at < p.interval()*3/2 {
 		ping |= hearingBit
 	}
-	if _, err := p.conn.Write(binary.BigEndian.AppendUint64(make([]byte, 0, pingBytes), ping)); err != nil {
+	out := make([]byte, 0, 2*pingBytes)
+	if !p.asked {
+		p.asked, out = true, binary.BigEndian.AppendUint64(out, question(p.session.remote.mesh.boot))
+	}
+	if _, err := p.conn.Write(binary.BigEndian.AppendUint64(out, ping)); err != nil {
 		return sent, fmt.Errorf("heartbeats: %w", err)
 	}
 	return sent, nil
@@ -167,11 +172,18 @@ func (p *heartbeats) hasAnswered(sent time.Duration) bool {
 func (p *heartbeats) hear() error {
 	var samples [rttSamples]time.Duration
 	pong := make([]byte, pongBytes)
-	for n := 0; ; n++ {
+	for n := -1; ; n++ {
 		if got, err := io.ReadFull(p.conn, pong); string(pong[:got]) == withdrawnNotice {
 			return errWithdrawn
 		} else if err != nil {
 			return err
+		}
+		if n < 0 {
+			if err := p.session.remote.checkAnswer(binary.BigEndian.Uint64(pong)); err != nil {
+				return err
+			}
+			close(p.session.answered)
+			continue
 		}
 		sent := time.Duration(binary.BigEndian.Uint64(pong) &^ hearingBit)
 		// A pause between pings is no silence of the peer's.
@@ -188,6 +200,8 @@ func (p *heartbeats) hear() error {
 		p.session.remote.latest.Store(int64(min(samples[n%rttSamples], samples[max(n-1, 0)%rttSamples])))
 		if n == 0 {
 			p.session.remote.goUp(p.session, binary.BigEndian.Uint64(pong[pingBytes:]))
+		} else {
+			p.session.remote.notePong(binary.BigEndian.Uint64(pong[pingBytes:]))
 		}
 	}
 }
@@ -221,12 +235,24 @@ func (p *heartbeats) noteSilence(of string, last *atomic.Int64, expected time.Du
 func (m *Mesh) answerHeartbeats(from id.Node, conn net.Conn) {
 	pong := binary.BigEndian.AppendUint64(make([]byte, pingBytes), m.boot)
 	err := conn.SetDeadline(time.Time{}) // the handshake's
-	for err == nil {
+	for pongs, toldBoot := &m.server.sender(from).pongs, false; err == nil; {
 		if _, err = io.ReadFull(conn, pong[:pingBytes]); err != nil {
 			return
 		}
-		if binary.BigEndian.Uint64(pong)&hearingBit != 0 {
+		ping := binary.BigEndian.Uint64(pong)
+		if ping == twinPing && m.askingTwin.Load() > 0 {
+			return
+		}
+		if ping&hearingBit != 0 {
 			m.vouchFor(from)
+		}
+		switch {
+		case ping&questionBit != 0:
+			binary.BigEndian.PutUint64(pong, m.answerQuestion(from, ping))
+		case toldBoot:
+			binary.BigEndian.PutUint64(pong[pingBytes:], pongs.Add(1))
+		default:
+			toldBoot = true
 		}
 		_, err = conn.Write(pong)
 	}

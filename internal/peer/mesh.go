@@ -13,6 +13,7 @@
 //     at once, without waiting for TCP. No session outlives the peer's process,
 //     so every restart is seen as down and then up.
 //   - A node that has withdrawn is down for all its peers ([Mesh.Withdraw]).
+//   - A process that was restored with its memory sends no message to a peer that has heard its later self.
 //   - Nothing is ever resent. A call that fails with [ErrNotSent] was not
 //     handled; after any other failure it may have been.
 //   - Messages of one topic arrive in order, or not at all.
@@ -59,6 +60,10 @@ type Config struct {
 	DownAfter time.Duration
 	// Mixed says that some nodes may still run an older program ([Mesh.Upgraded]).
 	Mixed bool
+	// Starting says that handlers are still to come, so that no call fails with [ErrUnhandled] until [Mesh.Started].
+	Starting bool
+	// Rewound, if set, is called when a peer shows that this process has been restored with its memory. It should end the process.
+	Rewound func()
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Network defaults to TCP.
@@ -75,12 +80,14 @@ type Network interface {
 type Mesh struct {
 	self        id.Node
 	boot        uint64
+	askingTwin  atomic.Int32 // see [Mesh.seekTwin]
 	credentials *pki.Credentials
 	network     Network
 	downAfter   time.Duration
 	log         *slog.Logger
 	server      *server
 	speech      speech
+	rewound     func()
 
 	started   time.Time
 	presence  atomic.Pointer[presence]
@@ -108,6 +115,7 @@ func New(cfg Config) (*Mesh, error) {
 		boot:        rand.Uint64() | 1,
 		credentials: cfg.Credentials,
 		started:     time.Now(),
+		rewound:     cfg.Rewound,
 		network:     cmp.Or[Network](cfg.Network, tcpNetwork{}),
 		downAfter:   cmp.Or(cfg.DownAfter, 600*time.Millisecond),
 		log:         cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
@@ -126,8 +134,10 @@ func New(cfg Config) (*Mesh, error) {
 	m.speech.mixed.Store(cfg.Mixed)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.server = newServer(listener, cfg.Credentials, &m.speech, m.answerHeartbeats, m.log)
+	m.server.starting.Store(cfg.Starting)
 	m.Return()
 	m.remotes = map[id.Node]*remote{m.self: m.startSelf()}
+	HandleJSON(m, twinMethod, m.answerTwinQuestion)
 	m.running.Go(m.server.serve)
 	cfg.Credentials.OnRevoke(func(name string) {
 		if r := m.remote(id.Node(name)); r != nil {
@@ -136,6 +146,9 @@ func New(cfg Config) (*Mesh, error) {
 	})
 	return m, nil
 }
+
+// Started ends [Config.Starting].
+func (m *Mesh) Started() { m.server.starting.Store(false) }
 
 // Close ends every session and stops serving. It does not wait for handlers.
 func (m *Mesh) Close() error {

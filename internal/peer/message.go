@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -61,6 +62,10 @@ func (s *session) sendMessages() error {
 		broken(err)
 	}()
 
+	if !notify.Await(ctx, s.answered) {
+		return context.Cause(ctx)
+	}
+
 	var frame wire.Writer
 	frame.Fixed64(s.remote.mesh.boot)
 	frame.Uint(s.remote.mesh.sessions.Add(1))
@@ -87,6 +92,8 @@ func (s *session) sendMessages() error {
 type sender struct {
 	// receiving is set while a frame has begun to arrive.
 	receiving atomic.Bool
+	// pongs is the number of the last pong that this process gave the node.
+	pongs atomic.Uint64
 
 	mu      sync.Mutex
 	current origin

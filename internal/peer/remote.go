@@ -37,6 +37,10 @@ type remote struct {
 	latest  atomic.Int64
 	boot    atomic.Uint64
 	downs   atomic.Uint64
+	// highestPong is the highest number that a pong of that boot has had.
+	highestPong atomic.Uint64
+	// rivalled is set when another process than the session's has asked after a twin.
+	rivalled atomic.Bool
 
 	interest interest
 	doubted  atomic.Bool // see [Mesh.Answers]
@@ -110,7 +114,7 @@ func (r *remote) runSession(ctx context.Context) error {
 	if heartbeats.err != nil {
 		return heartbeats.err
 	}
-	s := &session{ctx: ctx, remote: r}
+	s := &session{ctx: ctx, remote: r, answered: make(chan struct{})}
 	r.pongsUntilSteady.Store(pongsAfterStart)
 	s.callLane(0) // so that the first call does not wait for handshakes
 
@@ -123,9 +127,12 @@ func (r *remote) runSession(ctx context.Context) error {
 }
 
 func (r *remote) goUp(s *session, boot uint64) {
-	last := r.boot.Swap(boot)
+	last := r.boot.Load()
 	if last == boot {
 		r.pongsUntilSteady.Store(pongsAfterSilence) // it was taken for down, and was not
+	} else {
+		r.highestPong.Store(0) // first, so that the new process is never told the old one's
+		r.boot.Store(boot)
 	}
 	r.session.Store(s)
 	r.mesh.log.Info("peer is up", "peer", r.node, "rtt", time.Duration(r.rtt.Load()), "restarted", last != 0 && last != boot)

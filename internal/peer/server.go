@@ -41,6 +41,7 @@ type server struct {
 	grpc      *grpc.Server
 	inbound   *inbound
 	log       *slog.Logger
+	starting  atomic.Bool
 	onMessage atomic.Pointer[func(from id.Node, topic string, msg []byte)]
 
 	mu           sync.RWMutex

@@ -16,7 +16,8 @@ const bulkLanes = 8
 type session struct {
 	ctx        context.Context
 	remote     *remote
-	heartbeats *heartbeats // set before the peer is up; nil for a node's session with itself
+	answered   chan struct{} // closed once the peer has no sign that this process was put back: see rewound.go
+	heartbeats *heartbeats   // set before the peer is up; nil for a node's session with itself
 
 	mu                sync.Mutex
 	calls, largeCalls lane

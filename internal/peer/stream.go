@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -52,7 +53,7 @@ type Stream struct {
 
 // Stream opens a stream for bulk data, which lasts until Close, the end of ctx,
 // or the node going down. Streams that are open at once use different TCP
-// connections, as far as there are any.
+// connections, as far as there are any. Writing counts as [notify.Progress].
 func (m *Mesh) Stream(ctx context.Context, to id.Node, method string) (*Stream, error) {
 	s, err := m.sessionWith(to)
 	if err != nil {
@@ -70,7 +71,7 @@ func (m *Mesh) Stream(ctx context.Context, to id.Node, method string) (*Stream, 
 		cancel()
 		return nil, notSent(to, err)
 	}
-	stream := &Stream{ctx: ctx, session: s, client: client, pipe: pipe{frames: client, from: s.remote}}
+	stream := &Stream{ctx: ctx, session: s, client: client, pipe: pipe{frames: client, from: s.remote, progress: notify.Progress(ctx)}}
 	// Releasing at once lets the caller's next stream have this warm connection.
 	stream.cancel = func() { cancel(); release() }
 	return stream, nil
@@ -131,6 +132,8 @@ func (s *Stream) Close() error {
 type pipe struct {
 	frames frames
 	from   *remote // nil if the other end is not a peer
+	// progress, if set, is called for each chunk that is sent. gRPC takes one only when it has written nearly all of the last.
+	progress func()
 
 	mu     sync.Mutex // guards the reading side
 	unread mem.BufferSlice
@@ -173,7 +176,9 @@ func (p *pipe) Write(b []byte) (n int, err error) {
 		if err := p.frames.SendMsg(chunk); err != nil {
 			return n, err
 		}
-		n += len(chunk)
+		if n += len(chunk); p.progress != nil {
+			p.progress()
+		}
 	}
 	return n, nil
 }

@@ -13,7 +13,8 @@ import (
 )
 
 // Accept puts a write on disk at f+1 of its service's sites, the nearest that take it.
-// arrived is on the boot clock, and before any attempt at the write. The error is an [*exchange.Refused] or an [*exchange.Unknown].
+// arrived is on the boot clock. It and the service's LedgerAge were read before any attempt at the write.
+// The error is an [*exchange.Refused] or an [*exchange.Unknown].
 //
 // That takes one round trip, so a holder cannot know whether the others have confirmed, and must deliver
 // what it has if this node dies. One that has given the write back may forget that it has, if its disk goes back
@@ -40,7 +41,10 @@ func (q *Queue) Accept(svc Service, req *exchange.Request, arrived time.Duration
 			firstChoice = r.holders
 		}
 		lacking := slices.DeleteFunc(slices.Clone(r.holders), func(node id.Node) bool { return slices.Contains(all.holding, node) })
-		result := q.offer(q.ctx, v.firstToAsk(lacking), message{service: svc.ID, record: r, fresh: true})
+		// The first choice is not waited for on a very narrow link, if there is a second.
+		others := slices.DeleteFunc(slices.Clone(lacking), func(node id.Node) bool { return node == q.self })
+		patient := len(all.unsure) > 0 || len(v.choose(all.holding, slices.Concat(all.refused, others))) < v.copies
+		result := q.offer(q.ctx, v.firstToAsk(lacking), message{service: svc.ID, record: r, fresh: true, patient: patient})
 		if all.add(result); len(result.holding) == len(lacking) {
 			changed := !slices.Equal(firstChoice, r.holders)
 			q.release(svc.ID, r.id, union(r.holders, slices.Concat(all.holding, all.unsure)), changed)
@@ -69,7 +73,7 @@ func (q *Queue) newRecord(svc Service, req *exchange.Request, arrived time.Durat
 		c.body, err = req.Body.Bytes()
 	}
 	r.status = status{id: ID(sum[:]), state: Waiting, client: req.Client(), since: q.cfg.Clock()}
-	r.origin = q.redate(svc.ID, origin{node: q.self, boot: q.cfg.Boot, at: arrived, lifetime: svc.Spec.QueueLifetime()})
+	r.origin = origin{ledgerAge: svc.LedgerAge, node: q.self, boot: q.cfg.Boot, at: arrived, lifetime: svc.Spec.QueueLifetime()}
 	r.content = encode(&c)
 	return r, err
 }
@@ -89,13 +93,10 @@ func (o *outcome) add(more outcome) {
 // offer asks some nodes at once to hold a request.
 func (q *Queue) offer(ctx context.Context, nodes []id.Node, offered message) (o outcome) {
 	offered.record.since -= q.cfg.Clock()
-	replies := atOnce(nodes, func(node id.Node) (_ string, err error) {
-		m := new(offered)
-		if m.record.origin, err = q.originFor(ctx, node, m.record.origin); err != nil {
-			return "", fmt.Errorf("%w: %w", peer.ErrNotSent, err)
-		}
-		return q.call(ctx, node, holdMethod, m)
-	})
+	if !q.clockStillRuns(offered.record.origin) { // A new holder can no longer read it.
+		offered.record.origin, _ = q.onOwnClock(offered.record.origin)
+	}
+	replies := atOnce(nodes, func(node id.Node) (string, error) { return q.call(ctx, node, holdMethod, new(offered)) })
 	for i, reply := range replies {
 		switch node := nodes[i]; {
 		case reply.err == nil && reply.text == "":
@@ -115,7 +116,10 @@ func (q *Queue) offer(ctx context.Context, nodes []id.Node, offered message) (o 
 
 // hold answers an offer once the request is on disk. Its reply is empty then, or else says why the node does not have it.
 // In an offer, the time of acceptance counts from the moment of sending.
-func (q *Queue) hold(_ context.Context, _ id.Node, m *message) (refusal string, err error) {
+func (q *Queue) hold(ctx context.Context, from id.Node, m *message) (refusal string, err error) {
+	if from != q.self && from == m.record.origin.node { // This node must be able to date the request if that one is lost.
+		_, _ = q.readingOf(ctx, from, 2*readClocksEvery)
+	}
 	r, svc, now := m.record, q.cfg.Service(m.service.Name), q.cfg.Clock()
 	if svc.Deleted || svc.ID.Incarnation < m.service.Incarnation || m.fresh && svc.ID != m.service ||
 		svc.ShowsDeleted(m.service) && r.state != Orphaned || r.state == Orphaned && m.tenant != svc.Tenant {

@@ -30,7 +30,10 @@ const (
 	kindPadding
 )
 
-var errFull = errors.New("the queue is full")
+var (
+	errFull    = errors.New("the queue is full")
+	errCleared = errors.New("the request has just been cleared")
+)
 
 // entry is what a holder keeps in memory of one request.
 type entry struct {
@@ -51,6 +54,8 @@ type entry struct {
 	unasked []id.Node
 	// undone counts the deliveries under which the primary has ended. The first time, any write may have been to blame.
 	undone int
+	// hardToCopy is set once an attempt at that has had no answer. The next ones go on for as long as their bytes move.
+	hardToCopy bool
 	// gone is set once it is no longer held, and delivered if that is because the ledger has its answer.
 	gone, delivered bool
 }
@@ -164,10 +169,15 @@ func (b *backlog) hold(r record, fresh bool, svc Service, stamp uint64) error {
 	if e := b.entries[r.id]; e != nil {
 		e.private = false
 		if merged := b.q.merge(e.status, r.status, fresh); !merged.equal(e.status) {
-			e.late = e.late && merged.origin == e.origin
+			if e.late = e.late && merged.origin == e.origin; e.state.final() {
+				e.undone = 0
+			}
 			return b.update(e, merged, r.content)
 		}
 		return nil
+	}
+	if r.state != Waiting && b.q.cleared.covers(b.service.Name, r, b.q.cfg.Clock()) {
+		return errCleared
 	}
 	bytes := sizeOf(r)
 	if !b.takeRoom(r, fresh, svc) {
@@ -215,13 +225,15 @@ func (b *backlog) idle() bool {
 func (q *Queue) merge(mine, theirs status, fresh bool) status {
 	mine.holders = union(mine.holders, theirs.holders)
 	switch {
-	case mine.state.final():
+	case mine.state.final() && theirs.state == Waiting && q.mayBeNew(theirs.origin, mine.origin):
+		mine.state, mine.origin, mine.since = Waiting, theirs.origin, theirs.since
+	case mine.state.final(), theirs.state.final() && q.mayBeNew(mine.origin, theirs.origin):
 	case theirs.state.final():
 		mine.state = theirs.state
 	case fresh: // A client's retry begins a new lifetime.
-		mine.state, mine.origin, mine.since = Waiting, q.later(mine.origin, theirs.origin), theirs.since
-	case mine.state == Waiting && theirs.state == Waiting && q.dates(theirs.origin) && !q.dates(mine.origin):
-		mine.origin = q.later(mine.origin, theirs.origin)
+		mine.state, mine.origin, mine.since = Waiting, later(mine.origin, theirs.origin), theirs.since
+	case mine.state == Waiting && theirs.state == Waiting && q.canDate(theirs.origin) && !q.canDate(mine.origin):
+		mine.origin = later(mine.origin, theirs.origin)
 	}
 	return mine
 }

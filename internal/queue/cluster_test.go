@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -41,6 +42,8 @@ type cluster struct {
 	undoes func(key string) bool
 	// beforeDelivery, if set, is called when a holder has sent a request, and the primary has yet to get it.
 	beforeDelivery func(from id.Node)
+	// linkBytesPerSecond, if set, delays each call by its size. One that is given up meanwhile still arrives.
+	linkBytesPerSecond int
 	// intercept, if set, wraps each call between nodes.
 	intercept func(to id.Node, method string, call func() ([]byte, error)) ([]byte, error)
 }
@@ -180,8 +183,14 @@ func (m *machine) Call(ctx context.Context, to id.Node, method string, req []byt
 	}
 	time.Sleep(m.RTT(to) / 2)
 	m.c.mu.Lock()
-	handle, intercept := m.c.machines[to].handlers[method], m.c.intercept
+	handle, intercept, rate := m.c.machines[to].handlers[method], m.c.intercept, m.c.linkBytesPerSecond
 	m.c.mu.Unlock()
+	for left := len(req); rate > 0 && left > 0; left -= rate {
+		time.Sleep(time.Duration(min(left, rate)) * time.Second / time.Duration(rate))
+		if progress := notify.Progress(ctx); progress != nil {
+			progress()
+		}
+	}
 	if handle == nil {
 		return nil, fmt.Errorf("%w: %w", peer.ErrNotSent, peer.ErrUnhandled)
 	}
@@ -192,6 +201,8 @@ func (m *machine) Call(ctx context.Context, to id.Node, method string, req []byt
 	reply, err := call()
 	if time.Sleep(m.RTT(to) / 2); !m.Answers(to) {
 		return nil, errors.New("the node went down")
+	} else if rate > 0 && ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	return reply, err
 }

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,14 +15,13 @@ import (
 
 // origin says when a request was accepted, in ways that stay true however long a holder is paused or off.
 type origin struct {
-	// ledgerAge is at most the age that the service's ledger had then.
+	// ledgerAge is at most the age that the service's ledger had then. It was known beforehand, and rests on no clock.
 	ledgerAge time.Duration
-	// at is a reading of the clock of one boot of one node, from no later than then. It means nothing to any other.
-	// Each holder is given one of its own clock, if the node that offers it the request can tell.
+	// at is a reading of the clock of one boot of one node, from no later than then. It means something only to those that have read that clock.
 	node id.Node
 	boot uint64
 	at   time.Duration
-	// lifetime is for how long that node goes by its clock, and so how long a request waits before it can expire.
+	// lifetime is for how long clocks are gone by, and so how long a request waits before it can expire.
 	lifetime time.Duration
 }
 
@@ -33,53 +33,46 @@ func (o *origin) code(c wire.Codec) {
 	wire.Signed(c, &o.lifetime)
 }
 
-// heardAge is the latest age of one incarnation's ledger that a refusal has told of.
-type heardAge struct {
-	incarnation id.Incarnation
-	age         time.Duration
+// mayBeNew reports whether a request may have been sent again so long after one that has ended that its key counts as new.
+// A key is kept for two lifetimes. To be wrong costs only a delivery, since the ledger decides whether it runs.
+func (q *Queue) mayBeNew(sent, ended origin) bool {
+	if sent.ledgerAge-ended.ledgerAge > 2*sent.lifetime {
+		return true
+	}
+	// Its gateway may not have heard the ledger's age, so what no clock here can date is left to the ledger.
+	since := q.cfg.Clock() - 2*sent.lifetime
+	_, sentBy := q.onOwnClock(sent)
+	own, _ := q.onOwnClock(ended)
+	sameAttempt := sent.node == ended.node && sent.boot == ended.boot && sent.at == ended.at
+	return !sameAttempt && (!q.dates(own) || own.at < since) && (!q.canDate(sent) || sentBy >= since)
 }
 
-// redate raises an origin's ledgerAge, if its reading is of this node's clock, and the node has since learnt a much later age.
-// A ledger ages no faster than time passes, so the node can count back from that. The age is read
-// before the clock, so a pause at any point cannot make the result too high.
-func (q *Queue) redate(service id.Service, o origin) origin {
-	var reached time.Duration
-	if svc := q.cfg.Service(service.Name); svc.ID == service {
-		reached = svc.LedgerAge
+// askAround returns the date that the nodes' clocks give a request, by an age that the ledger has reached. That makes up for its
+// gateway's having been out of touch with the catalog. A clock may have stood still, so no date counts that any node knows to be too late.
+// It also returns the nodes that could not be asked, and may yet give a later one.
+func (q *Queue) askAround(service id.Service, o origin, reached time.Duration) (ledgerAge time.Duration, unasked []id.Node) {
+	nodes := union([]id.Node{q.self}, []id.Node{o.node})
+	for _, node := range q.cfg.Nodes() {
+		nodes = union(nodes, []id.Node{node.Name})
 	}
-	q.heardMu.Lock()
-	if heard := q.heard[service.Name]; heard.incarnation == service.Incarnation {
-		reached = max(reached, heard.age)
-	}
-	q.heardMu.Unlock()
-	if passed := q.cfg.Clock() - o.at; q.dates(o) && passed < o.lifetime {
-		o.ledgerAge = max(o.ledgerAge, reached-passed)
-	}
-	return o
-}
-
-// askAround returns the latest date that any clock can give a request, by an age that the ledger has reached.
-// That makes up for its holders' having been out of touch with the catalog. It also returns the nodes that could not be asked.
-func (q *Queue) askAround(service id.Service, o origin, reached time.Duration) (_ origin, unasked []id.Node) {
-	nodes, mu := []id.Node{o.node}, new(sync.Mutex)
-	if !q.clockStillRuns(o) { // Any node that has read that clock can stand in for it.
-		for _, node := range q.cfg.Nodes() {
-			nodes = union(nodes, []id.Node{node.Name})
+	ledgerAge, left := o.ledgerAge, o.lifetime
+	for i, reply := range atOnce(nodes, func(node id.Node) (string, error) {
+		if node != q.self && !q.cfg.Peers.Answers(node) {
+			return "", peer.ErrNotSent
+		}
+		return q.call(q.ctx, node, dateMethod, &message{service: service, record: record{status: status{origin: o}}, ledgerAge: reached})
+	}) {
+		var redated origin
+		if reply.err != nil && !isUnhandled(reply.err) {
+			unasked = append(unasked, nodes[i])
+		} else if decode([]byte(reply.text), &redated) == nil {
+			ledgerAge, left = max(ledgerAge, redated.ledgerAge), min(left, redated.lifetime)
 		}
 	}
-	best := o
-	atOnce(nodes, func(node id.Node) (string, error) {
-		redated, err := q.askToDate(node, service, o, reached)
-		mu.Lock()
-		defer mu.Unlock()
-		if err == nil {
-			best.ledgerAge = max(best.ledgerAge, redated.ledgerAge)
-		} else if !isUnhandled(err) {
-			unasked = append(unasked, node)
-		}
-		return "", nil
-	})
-	return best, unasked
+	if left <= 0 {
+		return o.ledgerAge, nil
+	}
+	return max(o.ledgerAge, min(ledgerAge, reached-(o.lifetime-left))), unasked
 }
 
 // clockStillRuns reports whether the node whose clock dates a request can be reached, and its machine has not restarted.
@@ -91,24 +84,16 @@ func (q *Queue) clockStillRuns(o origin) bool {
 	return err == nil && r.theirs.boot == o.boot
 }
 
-func (q *Queue) askToDate(node id.Node, service id.Service, o origin, reached time.Duration) (redated origin, err error) {
-	if node != q.self && !q.cfg.Peers.Answers(node) {
-		return o, peer.ErrNotSent
-	}
-	reply, err := q.call(q.ctx, node, dateMethod, &message{service: service, record: record{status: status{origin: o}}, ledgerAge: reached})
-	if err == nil {
-		err = decode([]byte(reply), &redated)
-	}
-	return redated, err
-}
-
+// date counts back from an age of the ledger, which ages no faster than time passes. That was read before the clock is, so a pause
+// at any point cannot make the result too high. In the reply, the lifetime is less the time that has surely passed.
 func (q *Queue) date(_ context.Context, _ id.Node, m *message) (string, error) {
-	q.heardMu.Lock()
-	if heard := q.heard[m.service.Name]; heard.incarnation != m.service.Incarnation || heard.age < m.ledgerAge {
-		q.heard[m.service.Name] = heardAge{m.service.Incarnation, m.ledgerAge}
+	o, latest := q.onOwnClock(m.record.origin)
+	if now := q.cfg.Clock(); q.dates(o) && now >= o.at {
+		if now-o.at < o.lifetime {
+			o.ledgerAge = max(o.ledgerAge, m.ledgerAge-(now-o.at))
+		}
+		o.lifetime -= max(now-latest, 0)
 	}
-	q.heardMu.Unlock()
-	o := q.redate(m.service, q.onOwnClock(m.record.origin))
 	return string(encode(&o)), nil
 }
 
@@ -116,8 +101,8 @@ func (q *Queue) date(_ context.Context, _ id.Node, m *message) (string, error) {
 func (q *Queue) dates(o origin) bool { return o.node == q.self && o.boot == q.cfg.Boot }
 
 // later returns the better of two origins of one request, which may be of two of its client's attempts.
-func (q *Queue) later(mine, theirs origin) origin {
-	if q.dates(mine) && q.dates(theirs) {
+func later(mine, theirs origin) origin {
+	if mine.node == theirs.node && mine.boot == theirs.boot {
 		theirs.at = max(theirs.at, mine.at)
 	}
 	theirs.ledgerAge = max(theirs.ledgerAge, mine.ledgerAge)
@@ -129,8 +114,10 @@ const (
 	readClocksEvery = 5 * time.Minute
 	// Two machines' clocks drift apart by less than one part in driftPart.
 	driftPart = 500
-	// maxEarlierBoots is of how many of a machine's boots a reading is kept, beside the latest.
-	maxEarlierBoots = 8
+	// maxEarlierReadings is how many of one machine's are kept, beside the latest.
+	maxEarlierReadings = 16
+	// minStop is the least time that counts as missed by a clock.
+	minStop = 10 * time.Second
 )
 
 // reading says that another node's clock showed theirs.at while this node's went from asked to mine.
@@ -140,11 +127,18 @@ type reading struct {
 	process     uint64
 }
 
+// stoppedBefore reports whether either clock has missed time between a reading and a later one of the same boot.
+func (r reading) stoppedBefore(next reading) bool {
+	theirs := next.theirs.at - r.theirs.at
+	slack := minStop + theirs.Abs()/driftPart
+	return theirs+slack < next.asked-r.mine || theirs-slack > next.mine-r.asked
+}
+
 // clocks has a reading of each other node's clock.
 type clocks struct {
 	mu       sync.Mutex
 	readings map[id.Node]reading
-	// earlier has the last reading of each clock that a restart has since stopped, oldest first.
+	// earlier has the last reading of each clock that a restart has since ended, and those on both sides of each stop, oldest first.
 	earlier map[id.Node][]reading
 	// unsaved is set while a reading is not in the [clockFile].
 	unsaved atomic.Bool
@@ -180,38 +174,39 @@ func (q *Queue) readingOf(ctx context.Context, node id.Node, maxAge time.Duratio
 func (c *clocks) keep(node id.Node, r reading) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if last := c.readings[node]; last.theirs.boot != 0 && last.theirs.boot != r.theirs.boot {
-		kept := append(c.earlier[node], last)
-		c.earlier[node] = kept[max(len(kept)-maxEarlierBoots, 0):]
+	switch last := c.readings[node]; {
+	case last.theirs.boot == 0:
+	case last.theirs.boot != r.theirs.boot:
+		c.earlier[node] = append(c.earlier[node], last)
+	case last.stoppedBefore(r):
+		c.earlier[node] = append(c.earlier[node], last, r)
 	}
+	c.earlier[node] = c.earlier[node][max(len(c.earlier[node])-maxEarlierReadings, 0):]
 	c.readings[node] = r
 }
 
 // onOwnClock turns an origin into one of this node's clock that is no later, if the node has ever read the origin's.
-func (q *Queue) onOwnClock(o origin) origin {
+// The origin's time is no later than latest, unless a clock has stopped unseen. Each is the earliest that any reading gives, from the last one before the origin onwards.
+func (q *Queue) onOwnClock(o origin) (own origin, latest time.Duration) {
 	q.clocks.mu.Lock()
 	defer q.clocks.mu.Unlock()
-	for _, r := range slices.Concat([]reading{q.clocks.readings[o.node]}, q.clocks.earlier[o.node]) {
-		if r.theirs.node == o.node && r.theirs.boot == o.boot {
-			apart := o.at - r.theirs.at
-			o.node, o.boot, o.at = q.self, q.cfg.Boot, r.asked+apart-apart.Abs()/driftPart
-			break
+	own, latest = o, o.at
+	for _, r := range slices.Concat(q.clocks.earlier[o.node], []reading{q.clocks.readings[o.node]}) {
+		if r.theirs.node != o.node || r.theirs.boot != o.boot {
+			continue
 		}
+		apart := o.at - r.theirs.at
+		if !q.dates(own) || apart >= 0 {
+			own.node, own.boot, own.at, latest = q.self, q.cfg.Boot, math.MaxInt64, math.MaxInt64
+		}
+		drift := apart.Abs() / driftPart
+		own.at, latest = min(own.at, r.asked+apart-drift), min(latest, r.mine+apart+drift)
 	}
-	return o
+	return own, latest
 }
 
-// originFor returns an origin by which another node can date a request, even if this one is lost.
-// It does not rest on when the offer arrives, which may be at any time.
-func (q *Queue) originFor(ctx context.Context, node id.Node, o origin) (origin, error) {
-	if node == q.self || !q.dates(o) {
-		return o, nil
-	}
-	r, err := q.readingOf(ctx, node, 2*readClocksEvery)
-	if err != nil || r.theirs.node != node {
-		return o, err
-	}
-	apart := o.at - r.mine
-	o.node, o.boot, o.at = node, r.theirs.boot, r.theirs.at+apart-apart.Abs()/driftPart
-	return o, nil
+// canDate reports whether this node has read the clock of an origin, or it is its own.
+func (q *Queue) canDate(o origin) bool {
+	own, _ := q.onOwnClock(o)
+	return q.dates(own)
 }

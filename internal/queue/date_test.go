@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -172,31 +173,160 @@ func TestReadingsFromBeforeAMachineRestartedDateNothing(t *testing.T) {
 }
 
 // resumeLater has a retry run while the holders are away. They return when its key has been forgotten, and their clocks have missed that time.
-func resumeLater(t *testing.T, announced bool) {
+func (c *cluster) resumeLater(announced bool, meanwhile func()) {
+	c.expect(202, "a", "one", "x")
+	c.crash("a")
+	c.crash("b")
+	c.change(func() { c.primaryUp = true })
+	c.expect(202, "d", "one", "x")
+	time.Sleep(time.Hour)
+	meanwhile()
+	for _, node := range []id.Node{"a", "b"} {
+		m := c.machines[node]
+		if m.booted = m.booted.Add(time.Hour); announced {
+			m.machine++
+		}
+		c.start(node)
+	}
+	c.settle()
+	c.expectRuns("one", 1)
+}
+
+func TestAQueuedWriteDoesNotRunAgainInANewGenerationOfItsMachine(t *testing.T) {
+	inCluster(t, "abcd", shortKeys, func(c *cluster) { c.resumeLater(true, func() {}) })
+}
+
+func TestAQueuedWriteDoesNotRunAgainAfterItsHoldersClockWasStopped(t *testing.T) {
+	for name, meanwhile := range map[string]func(*cluster){
+		"the others run on":          func(*cluster) {},
+		"one other machine restarts": func(c *cluster) { c.restartMachines("c") },
+		"the other nodes restart": func(c *cluster) {
+			for _, node := range []id.Node{"c", "d"} {
+				c.machines[node].stop()
+				c.start(node)
+			}
+		},
+		"the ledger's age is published": (*cluster).publishAge,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "abcd", shortKeys, func(c *cluster) {
+				c.settle()
+				c.resumeLater(false, func() { meanwhile(c) })
+				c.expect(202, "a", "two", "x")
+				c.settle()
+				c.expectRuns("two", 1)
+			})
+		})
+	}
+}
+
+// The write's first holder is lost as it wakes, and the second copies it to a machine that knows nothing of the stop.
+func TestACopyOfAQueuedWriteDoesNotRunAgainAfterItsHoldersClockWasStopped(t *testing.T) {
 	inCluster(t, "abcd", shortKeys, func(c *cluster) {
+		c.settle()
 		c.expect(202, "a", "one", "x")
 		c.crash("a")
 		c.crash("b")
 		c.change(func() { c.primaryUp = true })
 		c.expect(202, "d", "one", "x")
 		time.Sleep(time.Hour)
-		for _, node := range []id.Node{"a", "b"} {
-			m := c.machines[node]
-			if m.booted = m.booted.Add(time.Hour); announced {
-				m.machine++
-			}
-			c.start(node)
-		}
+		c.restartMachines("c")
+		c.change(func() { c.primaryUp = false })
+		c.machines["a"].booted = c.machines["a"].booted.Add(time.Hour)
+		c.start("a")
 		c.settle()
+		c.destroy("a")
+		c.heal()
 		c.expectRuns("one", 1)
 	})
 }
 
-func TestAQueuedWriteDoesNotRunAgainInANewGenerationOfItsMachine(t *testing.T) { resumeLater(t, true) }
-
-func TestAQueuedWriteDoesNotRunAgainAfterItsHoldersClockWasStopped(t *testing.T) {
+// Every machine then knows just what it would if the holders had started an hour later, and the write were fresh.
+func TestAQueuedWriteDoesNotRunAgainAfterAStopThatNoOtherMachineCanSee(t *testing.T) {
 	if testkit.KnownBug(t, "the write one ran 2 times") {
 		return
 	}
-	resumeLater(t, false)
+	inCluster(t, "abcd", shortKeys, func(c *cluster) {
+		c.resumeLater(false, func() { c.restartMachines("c", "d") })
+	})
+}
+
+// The same holds if they stop in their first second, before any other machine has read their clocks.
+func TestAQueuedWriteDoesNotRunAgainAfterAStopOfAClockThatWasNeverRead(t *testing.T) {
+	if testkit.KnownBug(t, "the write one ran 2 times") {
+		return
+	}
+	inCluster(t, "abcd", shortKeys, func(c *cluster) {
+		c.change(func() {
+			c.intercept = func(_ id.Node, method string, call func() ([]byte, error)) ([]byte, error) {
+				if method == clockMethod {
+					return nil, peer.ErrNotSent
+				}
+				return call()
+			}
+		})
+		c.resumeLater(false, func() { c.change(func() { c.intercept = nil }) })
+	})
+}
+
+// The holders were started while they were cut off, with an old copy of the catalog.
+func TestAFreshWriteIsDatedByMachinesThatNoOtherHasSeen(t *testing.T) {
+	inCluster(t, "abcd", shortKeys, func(c *cluster) {
+		c.crash("a")
+		c.crash("b")
+		time.Sleep(time.Hour)
+		c.restartMachines("c", "d")
+		c.boot("a")
+		c.boot("b")
+		c.expect(202, "a", "one", "x")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+// It costs the write only the time that was missed.
+func TestAShortStopOfAClockExpiresNoWrite(t *testing.T) {
+	inCluster(t, "abc", shortKeys, func(c *cluster) {
+		time.Sleep(time.Hour)
+		c.expect(202, "a", "one", "x")
+		c.crash("a")
+		time.Sleep(2 * minStop)
+		c.machines["a"].booted = c.machines["a"].booted.Add(2 * minStop)
+		c.start("a")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+// Another node knows the gateway's clock only by a reading that says little, and has yet to take a new one.
+func TestAPoorReadingOfAClockExpiresNoWrite(t *testing.T) {
+	for name, spoil := range map[string]func(*reading){
+		"it is very old": func(r *reading) {
+			r.theirs.at, r.asked, r.mine = r.theirs.at-100*time.Hour, r.asked-100*time.Hour, r.mine-100*time.Hour
+		},
+		"that node's own clock stopped since": func(r *reading) { r.asked, r.mine = r.asked+time.Hour, r.mine+time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "abc", shortKeys, func(c *cluster) {
+				time.Sleep(time.Hour)
+				c.expect(202, "a", "one", "x")
+				c.change(func() {
+					c.intercept = func(_ id.Node, method string, call func() ([]byte, error)) ([]byte, error) {
+						if method == clockMethod {
+							return nil, context.DeadlineExceeded
+						}
+						return call()
+					}
+				})
+				clocks := &c.machines["c"].queue.clocks
+				clocks.mu.Lock()
+				r := clocks.readings["a"]
+				spoil(&r)
+				clocks.readings["a"] = r
+				clocks.mu.Unlock()
+				c.heal()
+				c.expectRuns("one", 1)
+			})
+		})
+	}
 }

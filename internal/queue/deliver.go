@@ -91,15 +91,15 @@ func (b *backlog) deliver(e *entry, undone int) (waited time.Duration, err error
 	} else if undone > 0 {
 		exchange.RunsAlone.Set(req.Header)
 	}
-	for o := b.q.redate(service, r.origin); ; {
-		req.Queued, req.AcceptedAt = true, o.ledgerAge
+	for date := r.origin.ledgerAge; ; {
+		req.Queued, req.AcceptedAt = true, date
 		waited, err = b.q.cfg.Deliver(b.q.ctx, req, maxAttemptTime)
 		refused, ok := errors.AsType[*exchange.Refused](err)
 		if !ok || refused.Code != exchange.TooLate {
 			return waited, err
 		}
 		var unasked []id.Node
-		if o, unasked = b.q.askAround(service, r.origin, refused.LedgerAge); o.ledgerAge <= req.AcceptedAt {
+		if date, unasked = b.q.askAround(service, r.origin, refused.LedgerAge); date <= req.AcceptedAt {
 			return 0, &tooLate{unasked}
 		}
 		req.Header = req.Header.Clone() // a member may still hold the old one
@@ -130,7 +130,7 @@ func (b *backlog) finish(e *entry, dated origin, began, waited time.Duration, er
 	case isRefusal && refused.Code == exchange.Undone:
 		e.undone++
 	case isLate && e.origin != dated:
-	case isLate && e.outlived(began):
+	case isLate && e.outlived(began, b.q.cfg.Service(b.service.Name), late.unasked):
 		b.expire(e)
 	case isLate:
 		e.late, e.unasked = true, late.unasked

@@ -256,17 +256,23 @@ func (q *Queue) Clear(ctx context.Context, name string, requests []ID) (unreacha
 }
 
 func (q *Queue) clear(_ context.Context, _ id.Node, m *message) (reply string, err error) {
+	q.cleared.add(m.service.Name, m.ids, q.cfg.Clock()) // First, so that a copy is either refused or dropped.
 	for _, b := range q.named(m.service.Name) {
-		b.mu.Lock()
-		for _, request := range m.ids {
-			if e := b.entries[request]; e != nil && e.state != Waiting && !b.closed {
-				b.drop(e)
-			}
-		}
-		b.mu.Unlock()
+		b.clear(m.ids)
 		err = cmp.Or(err, b.wal.Sync())
 	}
 	return "", cmp.Or(err, q.known())
+}
+
+func (b *backlog) clear(requests []ID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, request := range requests {
+		if e := b.entries[request]; e != nil && e.state != Waiting && !b.closed {
+			b.q.cleared.addHeld(b.service.Name, request, b.q.cfg.Clock())
+			b.drop(e)
+		}
+	}
 }
 
 // Depths returns how much this node holds, for each service of which it holds anything.

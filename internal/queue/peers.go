@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/wire"
 )
@@ -25,9 +26,16 @@ const (
 	clockMethod     = "queue.clock"
 	lostMethod      = "queue.lost"
 
-	// callTimeout is for a node that answers heartbeats but not the call. It is long enough for the largest request on a slow link.
+	// callTimeout is for a node that answers heartbeats but not the call. One that carries a request also has its [TravelTime].
 	callTimeout = 10 * time.Second
+	// leastBytesPerSecond is the narrowest link on which a request of any size gets through without [message.patient].
+	leastBytesPerSecond = 128 << 10
 )
+
+// TravelTime is what to allow for sending a request of that size, beyond the time for its answer.
+func TravelTime(bytes int64) time.Duration {
+	return time.Duration(bytes) * time.Second / leastBytesPerSecond
+}
 
 // message is the argument of every call. Each uses only some of it.
 type message struct {
@@ -38,6 +46,8 @@ type message struct {
 	ledgerAge time.Duration
 	// tenant is whose an orphaned request is. No other message has it.
 	tenant id.Tenant
+	// patient has the call go on for as long as its bytes move. It is not sent.
+	patient bool
 }
 
 func (m *message) code(c wire.Codec) {
@@ -80,7 +90,11 @@ type reply struct {
 
 // call makes a call to any node, this one included.
 func (q *Queue) call(ctx context.Context, to id.Node, method string, m *message) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	within := context.WithTimeout
+	if m.patient && to != q.self {
+		within = notify.WithStallTimeout
+	}
+	ctx, cancel := within(ctx, callTimeout+TravelTime(int64(len(m.record.content))))
 	defer cancel()
 	if to != q.self {
 		text, err := q.cfg.Peers.Call(ctx, to, method, encode(m))

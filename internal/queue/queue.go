@@ -88,7 +88,7 @@ type Service struct {
 	// Contested is set while an operator has yet to choose among services of this name.
 	Contested bool
 	Spec      *spec.Spec
-	// LedgerAge is one that the service's ledger has committed.
+	// LedgerAge is one that the service's ledger has committed. Only [Queue.Accept] needs it.
 	LedgerAge time.Duration
 }
 
@@ -144,6 +144,7 @@ type Queue struct {
 	wake      chan struct{}
 	nodes     nodeHistory
 	clocks    clocks
+	cleared   clearings
 	// losses counts the times that the node may have lost requests.
 	losses   atomic.Uint64
 	handlers map[string]handler
@@ -152,9 +153,6 @@ type Queue struct {
 	asideTicks, asideDue int
 	// hasAside is set while there is such a log, which may have requests that the node does not know of.
 	hasAside atomic.Bool
-
-	heardMu sync.Mutex
-	heard   map[string]heardAge // by service
 
 	mu       sync.Mutex
 	opener   wal.Opener
@@ -165,7 +163,7 @@ type Queue struct {
 // New returns a queue that answers its peers at once.
 func New(cfg Config) *Queue {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	q := &Queue{cfg: cfg, self: cfg.Peers.Self(), wake: make(chan struct{}, 1), heard: map[string]heardAge{}}
+	q := &Queue{cfg: cfg, self: cfg.Peers.Self(), wake: make(chan struct{}, 1)}
 	q.clocks.readings, q.clocks.earlier = map[id.Node]reading{}, map[id.Node][]reading{}
 	q.room, q.memory, q.listing = fair.NewPool(maxNodeBytes), fair.NewPool(maxMemoryBytes), semaphore.NewWeighted(maxListings)
 	q.ctx, q.stop = context.WithCancel(context.Background())
@@ -184,6 +182,7 @@ func (q *Queue) Run(ctx context.Context) {
 		for notify.Sleep(ctx, idleTick) {
 			q.maintainLog()
 			q.saveClocks()
+			q.cleared.expire(q.cfg.Clock())
 		}
 	})
 	for ctx.Err() == nil {
@@ -243,6 +242,7 @@ func (q *Queue) maintainLog() {
 		q.reopen()
 		q.announceLoss()
 	default:
+		log.PurgeEmptied(q.isUnwanted)
 		if err := log.Reclaim(); err != nil {
 			q.cfg.Logger.Warn("cannot reclaim the space of queued writes", "error", err)
 		}
@@ -250,6 +250,15 @@ func (q *Queue) maintainLog() {
 		q.forgetIdle()
 		q.readSetAside()
 	}
+}
+
+// isUnwanted reports whether the requests in a log must leave the node's disk, because it is drained or outside their service's sites.
+func (q *Queue) isUnwanted(log string) bool {
+	service, _ := id.ParseService(log) // No service has the empty name.
+	declared := q.cfg.Service(service.Name).Spec
+	return slices.ContainsFunc(q.cfg.Nodes(), func(n Node) bool {
+		return n.Name == q.self && (n.Draining || declared != nil && !declared.AllowsSite(n.Site))
+	})
 }
 
 // forgetIdle looks at one idle backlog, so that those of deleted services do not stay for ever.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -102,6 +103,59 @@ func TestLostCopiesAreRestored(t *testing.T) {
 		c.settle()
 		c.expectHolders("bc")
 		c.destroy("b")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+func TestADrainedHolderKeepsNoWriteOnItsDisk(t *testing.T) {
+	expectErasure(t, func(c *cluster) { c.change(func() { c.machines["a"].draining = true }) })
+}
+
+func TestASiteThatASpecHasGivenUpKeepsNoWriteOnItsDisk(t *testing.T) {
+	expectErasure(t, func(c *cluster) {
+		next := *c.service.Spec
+		next.Sites = []id.Site{"b", "c"}
+		c.change(func() { c.service.Spec = &next })
+	})
+}
+
+func TestADrainedHolderKeepsNoWriteThoughItsDiskFailsOnce(t *testing.T) {
+	for failing := range 16 {
+		t.Run(fmt.Sprint("at operation ", failing), func(t *testing.T) {
+			expectErasure(t, func(c *cluster) {
+				left := failing
+				c.machines["a"].disk.SetFault(func(op crashdisk.Op, path string) error {
+					if op != crashdisk.Read && strings.HasSuffix(path, ".wal") {
+						if left--; left == -1 {
+							return syscall.EIO
+						}
+					}
+					return nil
+				})
+				c.change(func() { c.machines["a"].draining = true })
+				c.settle()
+			})
+		})
+	}
+}
+
+// expectErasure has evict take a write from its first holder.
+func expectErasure(t *testing.T, evict func(*cluster)) {
+	inCluster(t, "abc", nil, func(c *cluster) {
+		const body = "a body that is easy to find"
+		c.expect(202, "a", "one", body)
+		evict(c)
+		c.settle()
+		c.expectHolders("bc")
+		disk := c.machines["a"].disk
+		for _, path := range disk.Files() {
+			file := testkit.Must(disk.Open(path))
+			content := make([]byte, testkit.Must(file.Size()))
+			if _, _ = file.ReadAt(content, 0); bytes.Contains(content, []byte(body)) {
+				c.t.Errorf("%s still has the body", path)
+			}
+		}
 		c.heal()
 		c.expectRuns("one", 1)
 	})
@@ -279,8 +333,8 @@ func TestANodeCountsBackOnlyWithinAWritesLifetime(t *testing.T) {
 		o := origin{ledgerAge: time.Second, node: "a", boot: q.cfg.Boot, lifetime: time.Minute}
 		for _, want := range []time.Duration{time.Hour - 40*time.Second, o.ledgerAge} {
 			time.Sleep(40 * time.Second)
-			if got := testkit.Must(q.askToDate("a", c.service.ID, o, time.Hour)); got.ledgerAge != want {
-				c.t.Errorf("it dates the write at %v, want %v", got.ledgerAge, want)
+			if got, _ := q.askAround(c.service.ID, o, time.Hour); got != want {
+				c.t.Errorf("it dates the write at %v, want %v", got, want)
 			}
 		}
 	})
@@ -313,6 +367,25 @@ func TestAWriteExpiresOnlyOnceNoHolderCanDeliverIt(t *testing.T) {
 		c.expectEnded("b", Expired, "x")
 		c.start("a")
 		c.settle()
+		c.expectRuns("one", 0)
+	})
+}
+
+func TestAWriteThatShorterKeysHaveMadeTooLateStopsWaiting(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		c.expect(202, "a", "one", "x")
+		next := *c.service.Spec
+		shortKeys(&next)
+		c.change(func() { c.service.Spec = &next })
+		time.Sleep(10 * time.Minute)
+		c.crash("a")
+		c.heal()
+		if ended := c.ended("b"); len(ended) > 0 {
+			c.t.Fatalf("%+v has ended, though a node that might date it has not been asked", ended)
+		}
+		c.start("a")
+		time.Sleep(2 * time.Minute)
+		c.expectEnded("a", Expired, "x")
 		c.expectRuns("one", 0)
 	})
 }
@@ -892,5 +965,244 @@ func TestAWriteIsNotGivenUpForWhatAnotherDid(t *testing.T) {
 		c.change(func() { c.undoes = func(string) bool { return !ended.Swap(true) } })
 		c.heal()
 		c.expectRuns("one", 1)
+	})
+}
+
+// The owner has mended the app days later, and has not cleared the list.
+func TestAWriteThatHasEndedRunsIfItIsSentAgainOnceItsKeyIsForgotten(t *testing.T) {
+	for _, gateway := range []id.Node{"a", "c"} { // The second's holders are c and b.
+		inCluster(t, "abc", shortKeys, func(c *cluster) {
+			c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
+			c.expect(202, "a", "one", "x")
+			c.heal()
+			c.expect(202, gateway, "one", "x")
+			c.settle()
+			c.expectRuns("one", 1)
+			c.expectEnded("a", Failed, "x")
+			time.Sleep(time.Hour)
+			c.publishAge()
+			c.change(func() { c.app, c.primaryUp = nil, false })
+			c.expect(202, gateway, "one", "x")
+			c.restartMachines("b") // The others send it what they have.
+			c.settle()
+			c.heal()
+			c.expectRuns("one", 2)
+		})
+	}
+}
+
+func TestAWriteThatHasEndedRunsIfItIsSentAgainWithoutTheCatalog(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
+		c.expect(202, "a", "one", "x")
+		c.heal()
+		time.Sleep(time.Hour)
+		c.change(func() { c.app = nil })
+		c.expect(202, "a", "one", "x")
+		c.settle()
+		c.expectRuns("one", 2)
+	})
+}
+
+// Its gateway's age of the ledger is then the same both times.
+func TestAWriteThatIsSentAgainWithoutTheCatalogIsNotTakenForTheOneThatEnded(t *testing.T) {
+	for name, sendAgain := range map[string]func(*cluster){
+		"its holders' machines have restarted": func(c *cluster) {
+			c.restartMachines("a", "b")
+			c.expect(202, "a", "one", "x")
+		},
+		"a holder of the first tells of its end": func(c *cluster) {
+			c.crash("d")
+			c.expect(202, "c", "one", "x") // Its holders are c and b.
+			c.crash("b")
+			c.start("b")
+			c.settle()
+			c.destroy("c")
+		},
+		"it is copied to a holder of the first": func(c *cluster) {
+			c.crash("a")
+			c.crash("b")
+			c.expect(202, "d", "one", "x")
+			c.destroy("c")
+			c.boot("b")
+			c.settle()
+			c.destroy("d")
+			c.start("a")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, "abcd", shortKeys, func(c *cluster) {
+				c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
+				c.expect(202, "a", "one", "x")
+				c.heal()
+				time.Sleep(time.Hour)
+				c.change(func() { c.app, c.primaryUp = nil, false })
+				sendAgain(c)
+				c.heal()
+				c.expectRuns("one", 2)
+			})
+		})
+	}
+}
+
+// Another delivery could learn only that its answer has gone.
+func TestAWriteThatHasEndedStaysSoThroughARetry(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
+		c.expect(202, "a", "one", "x")
+		c.heal()
+		c.change(func() { c.primaryUp = false })
+		c.expect(202, "b", "one", "x")
+		c.settle()
+		c.expectEnded("a", Failed, "x")
+		c.expectEnded("b", Failed, "x")
+	})
+}
+
+// narrowLinks gives each call 5 Mbit/s.
+func (c *cluster) narrowLinks() {
+	c.change(func() { c.linkBytesPerSecond = 5e6 / 8 })
+}
+
+func TestTheLargestWriteIsAcceptedOverANarrowLink(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		c.narrowLinks()
+		c.expect(202, "a", "large", strings.Repeat("x", MaxBodyBytes))
+	})
+}
+
+func TestTheLargestWriteIsCopiedOverAVeryNarrowLink(t *testing.T) {
+	for _, nodes := range []string{"ab", "abcd"} {
+		inCluster(t, nodes, nil, func(c *cluster) {
+			c.heal()
+			c.change(func() { c.linkBytesPerSecond = 0.5e6 / 8 })
+			c.expect(202, "a", "large", strings.Repeat("x", MaxBodyBytes))
+			c.settle()
+			c.expectRuns("large", 1)
+		})
+	}
+}
+
+func TestALargeWriteIsRepairedOverAVeryNarrowLink(t *testing.T) {
+	inCluster(t, "abc", nil, func(c *cluster) {
+		c.expect(202, "a", "large", strings.Repeat("x", 2<<20))
+		var copies atomic.Int32
+		c.change(func() {
+			c.linkBytesPerSecond = 0.5e6 / 8
+			c.intercept = func(to id.Node, method string, call func() ([]byte, error)) ([]byte, error) {
+				if to == "c" && method == holdMethod {
+					copies.Add(1)
+				}
+				return call()
+			}
+		})
+		c.destroy("b")
+		time.Sleep(3 * time.Minute)
+		if n := copies.Load(); n > 2 {
+			c.t.Errorf("it has been sent %d times", n)
+		}
+		c.destroy("a")
+		c.heal()
+		c.expectRuns("large", 1)
+	})
+}
+
+func TestLargeWritesAndThoseBehindThemAreRepairedOverANarrowLink(t *testing.T) {
+	inCluster(t, "abc", nil, func(c *cluster) {
+		for _, key := range []string{"first", "second", "third"} {
+			c.expect(202, "a", key, strings.Repeat(key[:1], MaxBodyBytes))
+		}
+		c.expect(202, "a", "small", "z")
+		c.narrowLinks()
+		c.destroy("b")
+		time.Sleep(2 * time.Minute)
+		c.destroy("a")
+		c.heal()
+		for _, key := range []string{"small", "first", "second", "third"} {
+			c.expectRuns(key, 1)
+		}
+	})
+}
+
+func TestACopyThatWasOnItsWayDoesNotBringBackAWriteThatWasCleared(t *testing.T) {
+	inCluster(t, "ab", nil, func(c *cluster) {
+		c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
+		c.expect(202, "a", "one", "x")
+		c.heal()
+		ended, holder := c.ended("a")[0].ID, c.machines["a"].queue
+		c.change(func() {
+			c.intercept = func(_ id.Node, method string, call func() ([]byte, error)) ([]byte, error) {
+				if method == holdMethod {
+					holder.Clear(c.t.Context(), "shop", []ID{ended})
+					c.change(func() { c.intercept = nil })
+				}
+				return call()
+			}
+		})
+		holder.announceLoss() // so that it is sent the write again
+		c.settle()
+		c.expectHolders("")
+	})
+}
+
+func TestAClearedWriteDoesNotAppearAtANodeThatHadYetToHoldIt(t *testing.T) {
+	inCluster(t, "abc", nil, func(c *cluster) {
+		c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
+		c.expect(202, "a", "one", "x")
+		c.heal()
+		c.expectHolders("ab")
+		ended, holder := c.ended("a")[0].ID, c.machines["a"].queue
+		var cleared atomic.Bool
+		c.change(func() {
+			c.intercept = func(to id.Node, method string, call func() ([]byte, error)) ([]byte, error) {
+				if to == "c" && method == holdMethod {
+					c.change(func() { c.intercept = nil })
+					holder.Clear(c.t.Context(), "shop", []ID{ended})
+					cleared.Store(true)
+				}
+				return call()
+			}
+		})
+		c.destroy("b") // so that c is sent the write
+		time.Sleep(2 * time.Minute)
+		if !cleared.Load() {
+			c.t.Fatal("no copy was sent, so the test shows nothing")
+		} else if len(c.ended("a")) > 0 {
+			c.t.Error("the write that was cleared is listed")
+		}
+	})
+}
+
+func TestAClearedWriteDoesNotReturnOverAVeryNarrowLink(t *testing.T) {
+	if testkit.KnownBug(t, "the write that was cleared is listed") {
+		return
+	}
+	inCluster(t, "abc", nil, func(c *cluster) {
+		c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
+		c.expect(202, "a", "one", strings.Repeat("x", 2<<20))
+		c.heal()
+		ended := c.ended("a")[0].ID
+		c.change(func() { c.linkBytesPerSecond = 0.25e6 / 8 })
+		c.destroy("b") // so that c is sent the write, which takes 67 s
+		time.Sleep(10 * time.Second)
+		c.machines["a"].queue.Clear(c.t.Context(), "shop", []ID{ended})
+		if time.Sleep(2 * time.Minute); len(c.ended("a")) > 0 {
+			c.t.Error("the write that was cleared is listed")
+		}
+		time.Sleep(2 * time.Minute) // for any copy that is still on its way
+	})
+}
+
+func TestAWriteThatStillWaitedWhenItWasClearedIsKeptAndRepaired(t *testing.T) {
+	inCluster(t, "abc", nil, func(c *cluster) {
+		c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
+		c.expect(202, "a", "one", "x")
+		holder := c.machines["a"].queue
+		holder.Clear(c.t.Context(), "shop", []ID{testkit.Must(holder.List(c.t.Context(), "shop", ID{})).Waiting[0].ID})
+		c.destroy("b")
+		c.heal()
+		time.Sleep(time.Minute)
+		c.expectHolders("ac")
+		c.expectEnded("c", Failed, "x")
 	})
 }

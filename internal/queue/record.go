@@ -72,7 +72,15 @@ type status struct {
 	since time.Duration
 }
 
-func (s status) outlived(now time.Duration) bool { return now-s.since >= s.origin.lifetime }
+// outlived reports whether a request that the ledger finds too late has waited for long enough to expire. If a deploy has
+// shortened the keys, their new life counts, unless a node that might redate the request is yet to be asked.
+func (s status) outlived(now time.Duration, svc Service, unasked []id.Node) bool {
+	waited := now - s.since
+	if svc.Spec != nil && svc.Spec.Idempotency.Keys > 0 && len(unasked) == 0 {
+		return waited >= min(s.origin.lifetime, svc.Spec.Idempotency.Keys/2)
+	}
+	return waited >= s.origin.lifetime
+}
 
 // record is a request as it is stored, and as it is sent to another holder.
 type record struct {

@@ -172,8 +172,9 @@ func destinationOf(holders []id.Node, v view, self id.Node) *destination {
 }
 
 type copying struct {
-	entry *entry
-	to    *destination
+	entry   *entry
+	to      *destination
+	patient bool
 }
 
 // sweep finds the requests that are due to expire, and those that some holder may lack. It needs b.mu.
@@ -186,7 +187,7 @@ func (b *backlog) sweep(svc Service, now time.Duration) {
 		case e.state != Waiting || e.sending:
 		case svc.ID != b.service && !svc.continues(b.service) && !svc.Contested: // It is another service, in which the request has no place.
 			b.expire(e)
-		case e.late && (e.outlived(now) || slices.ContainsFunc(e.unasked, b.q.cfg.Peers.Answers)):
+		case e.late && (e.outlived(now, svc, e.unasked) || slices.ContainsFunc(e.unasked, b.q.cfg.Peers.Answers)):
 			// Even before it expires the ledger is asked once more, since another holder may have delivered it.
 			e.late = false
 			b.schedule.add(e)
@@ -199,7 +200,7 @@ func (b *backlog) sweep(svc Service, now time.Duration) {
 			i, known = len(known), append(known, destinationOf(e.holders, v, b.q.self))
 		}
 		if to := known[i]; to.stamp != e.stamp || to.leave {
-			e.private, work = false, append(work, copying{e, to})
+			e.private, work = false, append(work, copying{e, to, e.hardToCopy})
 		}
 	}
 	if len(work) > 0 {
@@ -223,7 +224,7 @@ func (b *backlog) repair(work []copying) {
 		}
 		running.Go(func() {
 			defer room.Release(weight)
-			for _, node := range b.copy(w.entry, w.to) {
+			for _, node := range b.copy(w.entry, w.to, w.patient) {
 				failed.Store(node, true)
 			}
 		})
@@ -235,7 +236,7 @@ func (b *backlog) repair(work []copying) {
 }
 
 // copy sends one request to the nodes that should have it, and returns those that have not confirmed it.
-func (b *backlog) copy(e *entry, to *destination) (failed []id.Node) {
+func (b *backlog) copy(e *entry, to *destination, patient bool) (failed []id.Node) {
 	giveBack, err := b.q.reserve(b.owner, e.bytes)
 	if err != nil {
 		return nil
@@ -247,11 +248,12 @@ func (b *backlog) copy(e *entry, to *destination) (failed []id.Node) {
 	}
 	r.holders = union(r.holders, to.chosen)
 	others := slices.DeleteFunc(slices.Clone(to.chosen), func(node id.Node) bool { return node == b.q.self })
-	result := b.q.offer(b.q.ctx, others, message{service: b.service, record: r, tenant: b.tenant()})
+	result := b.q.offer(b.q.ctx, others, message{service: b.service, record: r, tenant: b.tenant(), patient: patient})
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	failed = slices.Concat(result.refused, result.unsure)
+	e.hardToCopy = e.hardToCopy || len(result.unsure) > 0
 	next := e.status
 	// A holder that refuses it, as one whose disk has failed does, gives its place to another.
 	next.holders = slices.DeleteFunc(slices.Clone(union(e.holders, result.holding)), func(node id.Node) bool { return slices.Contains(result.refused, node) })

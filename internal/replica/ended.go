@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -109,6 +110,21 @@ func (h *Host) onDisk() []id.Service {
 		}
 	}
 	return services
+}
+
+// Kept returns the incarnations of which the node has a member's files, whether or not that runs, and those of which it has set any aside.
+func (h *Host) Kept() (inPlace, aside []id.Service, _ error) {
+	// Files move from the first of these to the second, so they are listed in that order.
+	names, err := h.Disk.List(h.ServicesDir())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, fmt.Errorf("list the node's services: %w", err)
+	}
+	for _, name := range names {
+		if service, err := id.ParseService(name); err == nil {
+			inPlace = append(inPlace, service)
+		}
+	}
+	return inPlace, slices.DeleteFunc(h.SetAside.List(), func(service id.Service) bool { return len(h.SetAside.Dirs(service)) == 0 }), nil
 }
 
 // clear removes all that the node has of a service, but for what is set aside.

@@ -23,6 +23,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/control/telemetry"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -119,7 +120,7 @@ func (h *Host) keepTime(ctx context.Context) {
 		h.ShareHeap(members)
 		h.ShareDisk(members)
 		h.Flaps.Look(time.Now(), h.Catalog.Nodes(), h.Peers.Alive)
-		if err := h.Logs.Reclaim(); err != nil {
+		if err := h.Logs.Reclaim(h.Unwanted()); err != nil {
 			h.Logger.Warn("reclaiming the log's space", "error", err)
 		}
 	}
@@ -199,7 +200,7 @@ func (h *Host) receive(from id.Node, topic string, msg []byte) {
 		return
 	}
 	m := h.member(service)
-	if m == nil && group.Opens(msg) {
+	if m == nil && group.Opens(msg) && !h.drainedOf(service) {
 		m = h.join(service)
 	}
 	if (m == nil || !m.Receive(from, msg)) && group.Opens(msg) {
@@ -207,8 +208,15 @@ func (h *Host) receive(from id.Node, topic string, msg []byte) {
 	}
 }
 
+// drainedOf reports whether the node is drained and has no part in a service. It then takes none,
+// since an operator may have been told that it is empty, and the primary that asks may not have heard of the drain.
+func (h *Host) drainedOf(service id.Service) bool {
+	record, _ := h.Catalog.Service(service.Name)
+	return h.Draining() && !slices.Contains(record.Members, h.Self) && !disk.HasDir(h.Disk, h.Files(service).Dir)
+}
+
 // join returns the node's member of a service that exists, and starts one if need be.
-// A node at one of its limits starts none, and the primary then turns to another.
+// A node that is stopping or at one of its limits starts none, and the primary then turns to another.
 func (h *Host) join(service id.Service) *member.Member {
 	record, ok := h.Catalog.Service(service.Name)
 	if ok && record.ID == service && h.declines(service) {
@@ -220,7 +228,7 @@ func (h *Host) join(service id.Service) *member.Member {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.members[service] == nil && record.Runs(service) && !h.founding[service.Name] && !h.stopped {
+	if h.members[service] == nil && record.Runs(service) && !h.founding[service.Name] && !h.Shutdown.Begun() {
 		h.start(member.New(h.Node, record), false)
 	}
 	return h.members[service]

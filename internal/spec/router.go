@@ -32,12 +32,14 @@ type Route struct {
 type Router struct {
 	rules    []rule // most specific first
 	fallback Route
+	name     string
+	hosts    []string
 }
 
 // Router compiles the spec's patterns. It cannot fail on a spec from [Parse]. Every
 // node does this for every service, so it leaves the costly search for conflicts to Parse.
 func (s Spec) Router() (*Router, error) {
-	router := &Router{fallback: Route{Write: true, Level: s.Consistency}}
+	router := &Router{fallback: Route{Write: true, Level: s.Consistency}, name: s.Name, hosts: s.Hosts}
 	add := func(pattern string, route Route) error {
 		if !strings.Contains(pattern, "/") {
 			return fmt.Errorf("the pattern %q has no path", pattern)
@@ -59,6 +61,16 @@ func (s Spec) Router() (*Router, error) {
 	return router, nil
 }
 
+// ForeignHost returns a host that a pattern names and that is not the service's, or "" if there is none.
+func (r *Router) ForeignHost() string {
+	for _, rule := range r.rules {
+		if rule.host != "" && r.ownHost(rule.host) != r.name && !slices.Contains(r.hosts, rule.host) {
+			return rule.host
+		}
+	}
+	return ""
+}
+
 // Route classifies a request by its method, host and path.
 //
 // A write taken for a read could be lost, and a read at too weak a level be stale. So a request gets
@@ -68,6 +80,8 @@ func (r *Router) Route(req *http.Request) Route {
 	route := r.match(req.Method, host, sent)
 	if route == r.fallback {
 		return route
+	} else if !route.Write && overridesMethod(req) {
+		return r.fallback
 	}
 	for reading := range otherReadings(req.URL.Path) {
 		cleaned := url.URL{Path: cleanPath(reading)}
@@ -77,6 +91,27 @@ func (r *Router) Route(req *http.Request) Route {
 	}
 	return route
 }
+
+// overridesMethod reports whether a request has one of the usual ways of asking an app to take it for another method.
+func overridesMethod(req *http.Request) bool {
+	for name := range req.Header {
+		if strings.Contains(name, "ethod") && methodOverride.MatchString(name) {
+			return true
+		}
+	}
+	for pair := range strings.FieldsFuncSeq(req.URL.RawQuery, func(r rune) bool { return r == '&' || r == ';' }) {
+		// PHP ends a name at NUL, drops spaces before it, and reads a dot as an underscore.
+		name, _, _ := strings.Cut(pair, "=")
+		name, _, _ = strings.Cut(name, "%00")
+		if name = strings.TrimLeft(unescape(name), "+ "); name == "_method" || name == ".method" {
+			return true
+		}
+	}
+	return false
+}
+
+// methodOverride allows any punctuation, which CGI does not tell apart.
+var methodOverride = regexp.MustCompile(`(?i)^x.(http.method|(http.)?method.override)$`)
 
 // strictest returns a route that is right for a request, whichever of two the app takes it for.
 func (r *Router) strictest(a, b Route) Route {
@@ -133,23 +168,47 @@ func trimLatinSpace(text string) string {
 	return text
 }
 
-// match returns the route of the most specific rule that matches, made as strict as any more specific one that the path resembles.
+// match returns the route of the most specific rule that matches, made as strict as any more specific one that the request resembles.
+// A rule for the request's host is also made as strict as the best for every host, unless it is the narrower in method and path too.
 func (r *Router) match(method, host, escapedPath string) Route {
-	var resembled []Route
+	var best *rule
+	var others []Route
 	for i := range r.rules {
-		switch rule := &r.rules[i]; {
-		case !rule.covers(method, host):
-		case rule.matches(escapedPath):
-			route := rule.route
-			for _, other := range resembled {
-				route = r.strictest(route, other)
-			}
-			return route
-		case rule.resembles(escapedPath):
-			resembled = append(resembled, rule.route)
+		rule := &r.rules[i]
+		isAlias := rule.host != "" && rule.host != host
+		if !rule.covers(method) || isAlias && r.ownHost(rule.host) != r.ownHost(host) || best != nil && rule.host == host {
+			continue
+		}
+		matches := rule.matches(escapedPath)
+		if matches && !isAlias && best == nil {
+			best = rule
+		} else if (matches || rule.resembles(escapedPath)) && (best == nil || isAlias || !rule.contains(best)) {
+			others = append(others, rule.route)
+		}
+		if matches && rule.host == "" {
+			break
 		}
 	}
-	return r.fallback
+	if best == nil {
+		return r.fallback
+	}
+	route := best.route
+	for _, other := range others {
+		route = r.strictest(route, other)
+	}
+	return route
+}
+
+func (r *Router) ownHost(host string) string { return OneSpelling(host, r.name, r.hosts) }
+
+// OneSpelling returns a host in a form that is the same at every site and port.
+// A service's name is one host, with the cluster's domain or without, unless that is among its hosts.
+func OneSpelling(host, name string, hosts []string) string {
+	host = CanonicalHost(host)
+	if len(host) > len(name) && host[len(name)] == '.' && strings.HasPrefix(host, name) && !slices.Contains(hosts, host) {
+		return name
+	}
+	return host
 }
 
 // CanonicalHost returns a Host header's name in lower case, without a port or
@@ -235,11 +294,24 @@ func (r *rule) methodRank() int {
 	return 0
 }
 
-func (r *rule) covers(method, host string) bool {
+func (r *rule) covers(method string) bool {
 	if method == http.MethodHead && r.method == http.MethodGet {
 		method = http.MethodGet
 	}
-	return (r.method == "" || r.method == method) && (r.host == "" || r.host == host)
+	return r.method == "" || r.method == method
+}
+
+// contains reports whether r matches every method and path that another rule does, given that some request fits both.
+func (r *rule) contains(other *rule) bool {
+	if r.methodRank() < other.methodRank() {
+		return false
+	}
+	for i, s := range r.segments {
+		if i == len(other.segments) || s.kind < other.segments[i].kind {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *rule) matches(escapedPath string) bool {

@@ -129,6 +129,10 @@ func TestRouterAgreesWithServeMux(t *testing.T) {
 			otherMatched, _ := otherHandler.(routeHandler)
 			must := !ok || matched.write || otherMatched.write && matches(pattern, other)
 			may := must || slices.ContainsFunc(s.Writes, func(write string) bool { return matches(write, other) && !matches(write, req) })
+			// ServeMux lets any pattern with a host win. Here a write for every host still counts beside it.
+			may = may || strings.Contains(pattern, "h/") && slices.ContainsFunc(s.Writes, func(write string) bool {
+				return !strings.Contains(write, "h/") && (matches(write, req) || matches(write, other))
+			})
 			if got := router.Route(req).Write; got && !may || !got && must {
 				t.Fatalf("%s %s: write is %v, but ServeMux matched %q", req.Method, target, got, pattern)
 			}
@@ -148,6 +152,61 @@ func TestAnotherSpellingOfAPathDoesNotWeakenItsLevel(t *testing.T) {
 	for _, target := range []string{"/balance", "//balance", "/./balance", "/api/../balance", "/balance;jsessionid=1", "/Balance", "/balance/"} {
 		if route := router.Route(httptest.NewRequest(http.MethodGet, target, nil)); !route.Write && route.Level != consistency.Linearizable {
 			t.Errorf("GET %s is read at %s", target, route.Level)
+		}
+	}
+}
+
+// WordPress and Express's method-override run these as DELETE.
+func TestAReadThatNamesAnotherMethodIsAWrite(t *testing.T) {
+	declared := spec.Spec{Consistency: consistency.Session, Reads: []spec.Read{{Match: "GET /", Consistency: consistency.Eventual}},
+		Writes: []string{"POST /orders/"}, Queues: map[string]spec.Queue{"POST /orders/": spec.QueueAlways}}
+	router, err := declared.Router()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		query, field string
+		write        bool
+	}{
+		{"_method=DELETE", "Accept", true}, {"a=1&%5Fmethod=delete", "Accept", true}, {"a=1;_method=PUT", "Accept", true},
+		{".method=DELETE", "Accept", true}, {"+%20_method=DELETE", "Accept", true}, {"_method%00x=DELETE", "Accept", true}, {"method=card", "Accept", false}, // as PHP reads names
+		{"", "X-HTTP-Method-Override", true}, {"", "X_HTTP_METHOD_OVERRIDE", true}, {"", "X-HTTP-Method", true}, {"", "X-Method-Override", true},
+		{"payment_method=card&q=_method", "Access-Control-Request-Method", false},
+	} {
+		req := httptest.NewRequest(http.MethodGet, "/posts/1?"+test.query, nil)
+		if req.Header.Set(test.field, "DELETE"); router.Route(req).Write != test.write {
+			t.Errorf("with ?%s and %s the route is %+v", test.query, test.field, router.Route(req))
+		}
+	}
+	if route := router.Route(httptest.NewRequest(http.MethodPost, "/orders/1?_method=PUT", nil)); route.Queue != spec.QueueAlways {
+		t.Errorf("a write lost its queue: %+v", route)
+	}
+}
+
+func TestAHostInAPatternHidesNoWrite(t *testing.T) {
+	for _, c := range []struct {
+		read, write, host string
+		want              bool
+	}{
+		{"GET shop.example/", "GET /add", "shop.example", true},
+		{"shop.example/add", "GET /", "shop.example", true},
+		{"GET shop.example/", "GET /Add/", "shop.example", true},
+		{"GET /", "GET shop.localhost/add", "shop", true},
+		{"GET shop.localhost/", "GET shop/add", "shop.localhost", true},
+		{"GET /", "GET shop.example:8080/add", "shop.example:8080", true},
+		{"GET /", "GET shop.example./add", "shop.example", true},
+		{"GET /", "GET shop.example/add", "shop", false},
+		{"GET shop.example/add", "/", "shop.example", false},
+		{"GET shop.example/add", "GET /add", "shop.example", false},
+		{"GET shop.example/", "GET /other", "shop.example", false},
+	} {
+		s := spec.Spec{Name: "shop", Hosts: []string{"shop.example"}, Reads: []spec.Read{{Match: c.read}}, Writes: []string{c.write}}
+		router, err := s.Router()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := router.Route(httptest.NewRequest(http.MethodGet, "http://"+c.host+"/add", nil)).Write; got != c.want {
+			t.Errorf("with the read %q and the write %q, a write at %s: %v", c.read, c.write, c.host, got)
 		}
 	}
 }

@@ -10,6 +10,7 @@ package spec
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
@@ -30,12 +31,18 @@ type Spec struct {
 	// Sidecars are in the order in which they start.
 	Sidecars []Sidecar `json:"sidecars,omitempty"`
 	// StopGrace is how long the containers have to finish at a planned stop. With zero they are killed at once.
+	// Off by default, since an app must survive a kill anyway, and a move or a deploy then waits for up to twice the grace. Set it for
+	// an app that saves things as it exits, or starts faster after a clean stop. That gain was not measured. See journal/sidecars.md,
+	// "A graceful stop".
 	StopGrace time.Duration `json:"stop_grace_ns,omitempty"`
 	// Consistency is the level of reads that name none of their own.
 	Consistency consistency.Level `json:"consistency"`
 	Reads       []Read            `json:"reads,omitempty"`
 	Writes      []string          `json:"writes,omitempty"`
 	// Queues has those patterns among Writes whose requests are queued.
+	// Off by default, since the client gets 202 and not the app's answer, and writes arrive in no order. It lets a site that is cut
+	// off take writes, and the median wait for a 202 was 1.2 ms beyond the round trip, at 2,000 a second in one run. Turn it on for
+	// routes that need neither an answer nor an order, such as webhooks. See journal/queued-writes.md.
 	Queues map[string]Queue `json:"queues,omitempty"`
 
 	// F is the number of crashes to survive.
@@ -44,19 +51,34 @@ type Spec struct {
 	Copies  int     `json:"copies"`
 	Readers Readers `json:"readers"`
 	// Disposable names the files that readers may change, in any directory.
+	// None by default, since to name a file that holds data makes readers answer wrongly. It keeps readers for stores such as SQLite
+	// in WAL mode: with twelve writers and a `health` that reads the database, live ones answered 96% of the reads that followed a
+	// write with the -shm file named, and 12 to 21% without. List what `driftwell check` offers. See
+	// a-reader-showed-its-own-changes.md and health-vouched-for-a-half-that-it-had-waited-out.md in journal/bugs.
 	Disposable []string `json:"disposable,omitempty"`
 	// Staleness is the bound of bounded-staleness reads.
 	Staleness time.Duration `json:"staleness_ns"`
 	// Scratch holds clean paths relative to the volume's root, none inside another. Each is inside a directory of the app's.
+	// None by default, since what is there is lost at each move, and it turns live readers into snapshots. It keeps caches and logs
+	// out of the replicated state, a gain that was not measured. Name only directories that the app can lose. See
+	// journal/bugs/a-live-reader-served-a-stale-page-from-scratch.md.
 	Scratch []string          `json:"scratch,omitempty"`
 	Command []string          `json:"command,omitempty"`
 	Env     map[string]string `json:"env,omitempty"`
 	// Health is a path that answers once the app is ready. If it is empty, the
 	// app is ready when its port accepts connections.
+	// Empty by default, since only the tenant knows such a path. It holds requests until the app is really ready, and keeps live
+	// readers from work that was left half done. That gain was not measured, and with live readers it costs a cut about 0.5 ms for
+	// Quaystall. Set it for any app that has one. See journal/bugs/nobody-asked-health-after-a-write-that-succeeded.md.
 	Health string `json:"health,omitempty"`
 	// KeepAlive lets a connection to the app carry the requests of one client after another.
+	// Off by default, since ordinary servers then gave clients each other's answers. In single runs on four busy cores, Quaystall
+	// answered 13,700 and 16,400 reads a second with it, and 9,300 without. Turn it on only for a server that reads every body, frames
+	// every answer and serves many connections at once. See journal/bugs/clients-got-each-others-answers.md.
 	KeepAlive bool `json:"keep_alive,omitempty"`
 	// Outbound lets the primary, and never a reader, connect to the outside network.
+	// Off by default, so as to open no network that nobody asked for (journal/real-apps.md), and a service with it has no readers
+	// (journal/bugs/a-reader-answered-without-the-outside.md). Turn it on for an app that calls other services. No gain was measured.
 	Outbound bool `json:"outbound,omitempty"`
 	// Hosts holds lower-case host names without ports.
 	Hosts []string `json:"hosts,omitempty"`
@@ -65,6 +87,8 @@ type Spec struct {
 	Placement Placement `json:"placement"`
 	// Sleep is how long the app goes on running with no request and no change to its
 	// files. Zero means for ever.
+	// That, `sleep: never`, is off by default, since an idle service would keep its container and its open volume. Turn it on for an
+	// app with timers of its own, which cannot be told from an idle one. That gain was not measured. See journal/fleet.md.
 	Sleep       time.Duration `json:"sleep_ns"`
 	Resources   Resources     `json:"resources"`
 	Limits      Limits        `json:"limits"`
@@ -82,6 +106,9 @@ type Readers string
 
 // The kinds of reader.
 const (
+	// ReadersNone is the default, since a reader answers wrongly for an app that is not as its tenant says. Readers answer near their
+	// clients: in one run on three continents, live ones answered all session reads on the client's continent, and snapshots 85.9%.
+	// Turn on the kind that `driftwell check` recommends. See journal/readers.md, "On three continents".
 	ReadersNone     Readers = "none"
 	ReadersSnapshot Readers = "snapshot"
 	ReadersLive     Readers = "live"
@@ -91,6 +118,9 @@ const (
 type Placement string
 
 // The kinds of placement. Repairs are automatic under both.
+// PlacementManual keeps the primary and the copies where an operator put them, a gain that was not measured. It is off by default,
+// since the service then does not follow demand. Use it when you want to choose the sites yourself. No journal entry covers it;
+// journal/placement.md has what it turns off.
 const (
 	PlacementAuto   Placement = "auto"
 	PlacementManual Placement = "manual"
@@ -207,11 +237,13 @@ func (s Spec) HasWeakReads() bool {
 func (s Spec) AnswersAlone() bool { return s.HasWeakReads() && s.Readers != ReadersNone }
 
 // MayUndercut reports whether a site that still goes by s could answer, without
-// the primary, a request that next routes differently, or could serve a host that next gives up.
+// the primary, a request that next treats differently, or could serve a host that next gives up.
 func (s Spec) MayUndercut(next Spec) bool {
 	alike := slices.Equal(s.Reads, next.Reads) && slices.Equal(s.Writes, next.Writes) && s.Staleness <= next.Staleness
 	losesHost := slices.ContainsFunc(s.Hosts, func(host string) bool { return !slices.Contains(next.Hosts, host) })
-	return losesHost || s.AnswersAlone() && !alike
+	losesSite := len(next.Sites) > 0 && (len(s.Sites) == 0 || slices.ContainsFunc(s.Sites, func(site id.Site) bool { return !next.AllowsSite(site) }))
+	queuesAlike := alike && !losesSite && maps.Equal(s.Queues, next.Queues) && slices.Equal(s.Idempotency.Caller, next.Idempotency.Caller)
+	return losesHost || s.AnswersAlone() && !alike || len(s.Queues) > 0 && !queuesAlike
 }
 
 // Equal reports whether two specs declare the same service. Where the images

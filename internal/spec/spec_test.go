@@ -10,6 +10,7 @@ func TestWhenASiteThatHasNotHeardMayUndercutARelease(t *testing.T) {
 	const (
 		strict = "reads: [GET /]\nreaders: snapshot\n"
 		lax    = strict + "consistency: bounded-staleness\n"
+		queued = "writes: [{match: POST /q, consistency: eventual, queue: always}]\n"
 	)
 	for _, tc := range []struct {
 		old, next string
@@ -22,6 +23,13 @@ func TestWhenASiteThatHasNotHeardMayUndercutARelease(t *testing.T) {
 		{lax, lax + "env: {A: b}", false},
 		{"reads: [GET /]\nconsistency: eventual", strict, false},
 		{strict, "", false},
+		{queued, "writes: [POST /q]", true},
+		{queued, queued + "sites: [a, b, c]", true},
+		{queued + "sites: [a, b, c]", queued + "sites: [a, b, d]", true},
+		{queued, queued + "idempotency: {caller: [X-User]}", true},
+		{queued + "sites: [a, b, c]", queued, false},
+		{queued, queued + "env: {A: b}", false},
+		{"", queued, false},
 		{"hosts: [a.example, b.example]", "hosts: [b.example]", true},
 		{"hosts: [b.example]", "hosts: [a.example, b.example]", false},
 	} {

@@ -3,7 +3,10 @@
 package acmeca
 
 import (
+	"bytes"
 	"crypto/x509"
+	"encoding/base64"
+	"encoding/json"
 	"encoding/pem"
 	"io"
 	"log"
@@ -14,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,6 +36,10 @@ type Config struct {
 	HTTPPort, HTTPSPort uint16
 	// Lifetime is that of its certificates.
 	Lifetime time.Duration
+	// OrdersPerAccount is its rate limit. Zero is none.
+	OrdersPerAccount int64
+	// Accounts is how many may be registered. Zero is any number.
+	Accounts int64
 }
 
 // Authority is a running ACME authority.
@@ -65,7 +73,20 @@ func Start(t testing.TB, config Config) *Authority {
 	validator := va.New(quiet, int(config.HTTPPort), int(config.HTTPSPort), false, listener.Addr().String(), store)
 	front := wfe.New(quiet, store, validator, issuer, []string{"acme.test"}, false, false, 0, 0)
 	a, handler := &Authority{ServerRoots: x509.NewCertPool(), Roots: x509.NewCertPool()}, front.Handler()
+	var orders sync.Map
+	var accounts atomic.Int64
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		limited := config.Accounts > 0 && r.URL.Path == "/sign-me-up" && accounts.Add(1) > config.Accounts
+		if config.OrdersPerAccount > 0 && r.URL.Path == "/order-plz" {
+			count, _ := orders.LoadOrStore(accountOf(r), new(atomic.Int64))
+			limited = count.(*atomic.Int64).Add(1) > config.OrdersPerAccount
+		}
+		if limited {
+			w.Header().Set("Content-Type", "application/problem+json")
+			w.WriteHeader(http.StatusTooManyRequests)
+			_, _ = io.WriteString(w, `{"type": "urn:ietf:params:acme:error:rateLimited"}`)
+			return
+		}
 		if strings.HasPrefix(r.URL.Path, "/finalize-order/") {
 			a.Issued.Add(1)
 		}
@@ -78,6 +99,17 @@ func Start(t testing.TB, config Config) *Authority {
 	a.Roots.AddCert(issuer.GetRootCert(0).Cert)
 	check(os.WriteFile(a.ServerRootsPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
 	return a
+}
+
+// accountOf returns who says that they have signed a request, and leaves its body to be read again.
+func accountOf(r *http.Request) string {
+	body, _ := io.ReadAll(r.Body) // Pebble refuses whatever is malformed
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	var fields struct{ Protected, KID string }
+	_ = json.Unmarshal(body, &fields)
+	protected, _ := base64.RawURLEncoding.DecodeString(fields.Protected)
+	_ = json.Unmarshal(protected, &fields)
+	return fields.KID
 }
 
 func resolver(hosts map[string]netip.Addr) dns.HandlerFunc {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -42,6 +43,57 @@ func TestRollbackOutlivesTheDisksThatTheImageWasSentTo(t *testing.T) {
 	if _, err := c.Try("rollback", s.Name); err != nil {
 		t.Error(err)
 	}
+}
+
+// narrowLinks makes an image take seconds to reach paris or rome.
+func narrowLinks(c *rig.Cluster) {
+	for _, site := range []string{"paris", "rome"} {
+		c.Must(c.Slow(c.T.Context(), "london", site, devcluster.Slowness{Mbit: 10}))
+	}
+}
+
+func TestRemovingANodeLeavesTheImagesForARollback(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec().With(rig.Spec{"f": 0}), "--primary", "london")
+	c.Deploy(c.Rebuilt(s.Spec, "second"))
+	narrowLinks(c)
+	c.Run("node", "remove", "london-1")
+	if _, err := c.Try("rollback", s.Name); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADrainDoesNotCountOnTheImagesOfAnotherDrainedNode(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec().With(rig.Spec{"f": 0}), "--primary", "london")
+	c.Deploy(c.Rebuilt(s.Spec, "second"))
+	c.Run("move", s.Name, "--primary", "paris")
+	s.AwaitRedundant()
+	for _, site := range []string{"london", "paris"} {
+		c.Must(c.Slow(t.Context(), site, "rome", devcluster.Slowness{Mbit: 10}))
+	}
+	c.Run("node", "drain", "london-1")
+	c.Run("node", "drain", "paris-1")
+	c.Must(c.Kill(t.Context(), "london-1"))
+	c.Must(c.Kill(t.Context(), "paris-1"))
+	if _, err := c.At("rome-1").Try("rollback", s.Name); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRemovingANodeWaitsForACopyThatIsFetchingItsImage(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec().With(rig.Spec{"f": 0}), "--primary", "london")
+	c.Run("copy", "add", s.Name, "--site", "paris")
+	c.Must(c.Isolate(t.Context(), "paris", false))
+	c.Deploy(c.Rebuilt(s.Spec, "second"))
+	c.Must(c.Heal(t.Context()))
+	narrowLinks(c)
+	c.Run("node", "remove", "london-1")
+	s.Expect("200", "paris-1", "GET /orders", "")
 }
 
 // Whether the app starts at its new site or not, the command must say so.

@@ -140,6 +140,28 @@ func TestMembersThatReturnDoNotReviveTheOldHistory(t *testing.T) {
 	awaitSetAside(s, "london-1")
 }
 
+// The only member is paused through a forced deletion and a new deploy, and returns while the catalog is down.
+func TestAMemberThatMissedItsEndStopsWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
+	c, ctx := opsUp(t), t.Context()
+	at := func(site string) rig.Spec { return opsSpec(rig.Spec{"f": 0, "sites": []string{site}}) }
+	s := c.Deploy(at("rome"))
+	opsNote(s, "rome-1", "old")
+	c.Must(c.Pause(ctx, "rome-1"))
+	c.At("london-1").Run("delete", s.Name, "--yes", "--force")
+	c.At("london-1").Run(deployArgs(c, at("london"))...)
+	opsNote(s, "london-1", "new")
+	c.Must(c.Kill(ctx, devcluster.Catalog))
+	c.Must(c.Resume(ctx, "rome-1"))
+	c.Eventually("the new service at rome-1", func() error {
+		if notes := opsNotes(s, "rome-1"); !slices.Equal(notes, []string{"new"}) {
+			return fmt.Errorf("it shows %q", notes)
+		}
+		return nil
+	})
+	c.Must(c.Start(ctx, devcluster.Catalog))
+}
+
 // awaitSetAside waits until the status says that a node keeps a copy for an operator.
 func awaitSetAside(s *rig.Service, node string) {
 	s.Cluster.T.Helper()

@@ -54,6 +54,32 @@ func TestAReaderShowsNoHalfOfALockedJobThatDiesDuringAWrite(t *testing.T) {
 	purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=dying-worker", "") })
 }
 
+// The process that took the lock lives, and lets go of it properly.
+func TestAReaderShowsNoHalfOfAWorkerThatDiedUnderItsParentsLock(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec())
+	purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=dying-heir", "") })
+}
+
+// The write succeeds, its lock is let go and no process ends. Only `health` tells.
+func TestAReaderShowsNoHalfOfWorkThatOnlyHealthGivesAway(t *testing.T) {
+	t.Parallel()
+	s := purseDeploy(t, purseSpec())
+	purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=giving-up", "") })
+}
+
+// `health` waits for the repair and then succeeds, while the repair is still in the kernel's cache.
+func TestAReaderShowsNoHalfThatWasMendedInTheCacheWhileHealthWaited(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"mending-in-place", "mending-mapped"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			s := purseDeploy(t, purseSpec().With(rig.Spec{"health": "/patient-healthz"}))
+			purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=500ms&how="+how, "") })
+		})
+	}
+}
+
 func TestAReaderShowsNoHalfOfAWriteWhoseConnectionTheAppDropped(t *testing.T) {
 	t.Parallel()
 	s := purseDeploy(t, purseSpec())

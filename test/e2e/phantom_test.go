@@ -45,6 +45,14 @@ func TestReadersShowNoCommitOfTheirOwn(t *testing.T) {
 		}
 		clients.Writes(101)
 		clients.Check(check.Options{})
-		awaitToldWhy(s, node, readStall, "", "reader-restarted", `stored through mmap into "ticks"`)
+		// A snapshot ticks after a second, and reads that keep coming may replace each one before then. So these pause.
+		c.Eventually("a reader to be caught", func() error {
+			at(s, consistency.Eventual).Send(node, "GET /tick", "")
+			err := toldWhy(s, "reader-restarted", `stored through mmap into "ticks"`)
+			if err != nil {
+				time.Sleep(2 * time.Second)
+			}
+			return err
+		})
 	})
 }

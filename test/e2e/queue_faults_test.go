@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/queue"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -130,6 +131,27 @@ func TestAWriteThatIsAcceptedAfterARestoreRunsOrIsListed(t *testing.T) {
 	if listing := opsAwaitSettledQueue(s); len(listing.Ended) == 0 && !slices.Contains(opsNotes(s, "london-1"), "after-the-restore") {
 		t.Errorf("a write got 202 after `restore` had returned. It has not run and is not listed, and its Location gives %s",
 			s.Send("tokyo-1", "GET "+accepted.Header.Get("Location"), "").Outcome())
+	}
+}
+
+// A site that is cut off cannot know that its service has been deleted, and must go on queueing.
+func TestAWriteThatIsAcceptedForADeletedServiceIsListedAndDoesNotRunInTheNext(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t, "tokyo", "seoul")
+	s := c.Deploy(opsSpec(opsQueued), "--primary", "london")
+	opsCutOff(s, "tokyo", "seoul")
+	london := c.At("london-1")
+	london.Run("delete", s.Name, "--yes")
+	london.Deploy(opsSpec(opsQueued), "--primary", "london")
+
+	accepted := opsAwait(s, "202", "tokyo-1", "POST /queued", "for-the-old-one", "Idempotency-Key", "k")
+	c.Must(c.Heal(t.Context()))
+	if ended := opsAwaitSettledQueue(s).Ended; len(ended) != 1 || ended[0].State != queue.Orphaned || string(ended[0].Body) != "for-the-old-one" {
+		t.Errorf("these are listed: %+v", ended)
+	}
+	opsAwait(s, "409 in-doubt", "tokyo-1", "GET "+accepted.Header.Get("Location"), "")
+	if slices.Contains(opsNotes(s, "london-1"), "for-the-old-one") {
+		t.Error("it has run in the new service")
 	}
 }
 

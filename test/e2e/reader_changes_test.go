@@ -127,6 +127,7 @@ func TestAServiceThatLosesItsReadersIsToldAndKeepsServing(t *testing.T) {
 	declared := rig.Quaystall().With(rig.Spec{"readers": "live", "consistency": "session"})
 	undeclared := declared.With(nil)
 	delete(undeclared, "disposable")
+	delete(undeclared, "health") // At the primary it would set the mark in SQLite's index, and leave a reader nothing to change.
 	s := noticeDeploy(t, undeclared)
 	read := func() rig.Answer {
 		token := s.Expect("201", "london-1", "POST /stalls/1/bookings", `{"customer": "Ada"}`).Header.Get(tokenHeader)
@@ -138,4 +139,32 @@ func TestAServiceThatLosesItsReadersIsToldAndKeepsServing(t *testing.T) {
 	}
 	s.Cluster.Deploy(declared)
 	s.Await("a reader", func(seen status.Service) bool { return servedAt(read(), noticeFar) && len(seen.Warnings) == 0 })
+}
+
+// With `health` the primary sets the mark first. A reader may then answer or be lost, but must show every booking.
+func TestReadsAreRightIfHealthChangesAnUndeclaredIndex(t *testing.T) {
+	t.Parallel()
+	undeclared := rig.Quaystall().With(rig.Spec{"readers": "live"})
+	delete(undeclared, "disposable")
+	s := noticeDeploy(t, undeclared)
+	local := 0
+	for bookings := 1; bookings <= 40; bookings++ {
+		token := s.Expect("201", "london-1", "POST /stalls/1/bookings", `{"customer": "Ada"}`).Header.Get(tokenHeader)
+		answer := s.Expect("200", noticeFar, "GET /stalls/1", "", tokenHeader, token)
+		if bookingsIn(s.Cluster, answer) != bookings {
+			t.Fatalf("%s shows %s; want %d bookings", answer.Header.Get("Driftwell-Served-By"), answer.Body, bookings)
+		} else if servedAt(answer, noticeFar) {
+			local++
+		}
+	}
+	t.Log("reads that a reader answered:", local)
+	starts := map[string]int{}
+	for _, e := range s.Cluster.Events(s.Name) {
+		if e.Kind == "app-ready" {
+			starts[string(e.Node)]++
+		}
+	}
+	if starts["london-1"] > 1 {
+		t.Errorf("the app is said to have become ready so many times: %v", starts)
+	}
 }

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/event"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -18,16 +20,20 @@ var visits = rig.Spec{"reads": []any{"GET /", "HEAD /visit"}, "writes": []any{"G
 
 // awaitToldWhy repeats a read until the tenant has had an event of that kind, with those words.
 func awaitToldWhy(s *rig.Service, node, request, token, kind, words string) {
-	c := s.Cluster
-	c.T.Helper()
-	c.Eventually("an event "+kind, func() error {
+	s.Cluster.T.Helper()
+	s.Cluster.Eventually("an event "+kind, func() error {
 		s.Send(node, request, "", tokenHeader, token)
-		events := c.Events(s.Name)
-		if slices.ContainsFunc(events, func(e event.Event) bool { return e.Kind == kind && strings.Contains(e.Message, words) }) {
-			return nil
-		}
-		return fmt.Errorf("the events are %+v", events)
+		return toldWhy(s, kind, words)
 	})
+}
+
+// toldWhy returns an error unless the service has an event of that kind with those words.
+func toldWhy(s *rig.Service, kind, words string) error {
+	events := s.Cluster.Events(s.Name)
+	if slices.ContainsFunc(events, func(e event.Event) bool { return e.Kind == kind && strings.Contains(e.Message, words) }) {
+		return nil
+	}
+	return fmt.Errorf("the events are %+v", events)
 }
 
 func TestSnapshotReadersFollowDemand(t *testing.T) {
@@ -110,5 +116,36 @@ func TestAReadThatNeverEndsHoldsUpNoOther(t *testing.T) {
 	}
 	if starts := readerCount(s, node, "starts"); starts < 2 {
 		t.Error("the reader was not left to its slow read, or never had it")
+	}
+}
+
+// From outside, the lock of that transaction is like those that SQLite holds for as long as a database is open.
+func TestALiveReaderDoesNotAnswerFromATransactionThatItLeftOpen(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "a reader showed the count") {
+		return
+	}
+	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+	for i := 0; i < 3 && !t.Failed(); i++ { // A change of primary would replace the reader, and hide it.
+		tallyAgrees(deployEverywhere(c, rig.Quaystall().With(rig.Spec{
+			"name": fmt.Sprint("tally", i), "image": images.App{Name: "tally", Package: "./test/apps/tally"},
+			"consistency": "session", "readers": "live", "disposable": []string{"tally.db-shm"},
+		})))
+	}
+}
+
+func tallyAgrees(s *rig.Service) {
+	// A reader that starts after a write locks another byte than the primary, and is then replaced at each.
+	for _, request := range []string{"GET /", "POST /"} {
+		saved := s.Expect("200", "london-1", request, "")
+		s.Cluster.Eventually("a reader to answer", func() error {
+			answer := s.Send("tokyo-1", "GET /", "", tokenHeader, saved.Header.Get(tokenHeader))
+			if !servedAt(answer, "tokyo-1") {
+				return fmt.Errorf("got %+v", answer)
+			} else if answer.Body != saved.Body {
+				s.Cluster.T.Errorf("a reader showed the count %s to the client that had made it %s", answer.Body, saved.Body)
+			}
+			return nil
+		})
 	}
 }

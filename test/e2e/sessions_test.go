@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/test/browser"
+	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -59,5 +61,31 @@ func TestOldTokensCountAsAbsentAfterARestoreIntoANewCluster(t *testing.T) {
 		c := rig.Up(t, threeSites())
 		c.Run("restore", path, "--primary", "london")
 		(&rig.Service{Cluster: c, Name: "errand"}).Expect("200", "london-1", "GET /", "", "Driftwell-Session", token)
+	})
+}
+
+func TestATokenOfAnIncarnationThatARestoreHasUndoneCountsAsAbsent(t *testing.T) {
+	t.Parallel()
+	c, nodes := rig.Up(t, threeSites()), []string{"london-1", "paris-1", "rome-1"}
+	s := c.Deploy(errandSpec(), "--primary", "london")
+	saveCatalog(c)
+	faults.Together(c, c.PowerOff, nodes...)
+	faults.Together(c, c.SaveDisk, nodes...)
+	faults.Together(c, c.Start, nodes...)
+	s.AwaitRedundant()
+	c.Run("delete", s.Name, "--yes")
+	s = c.Deploy(errandSpec(), "--primary", "london")
+	token := s.Expect("200", "london-1", "POST /noise/1", "").Header.Get(tokenHeader)
+
+	all := append([]string{devcluster.Catalog}, nodes...)
+	faults.Together(c, c.PowerOff, all...)
+	restoreCatalog(c)
+	faults.Together(c, c.RestoreDisk, nodes...)
+	faults.Together(c, c.Start, all...)
+	c.Eventually("the token to be replaced", func() error {
+		if answer := s.Send("paris-1", "GET /", "", tokenHeader, token); answer.Outcome() != "200" || answer.Header.Get(tokenHeader) == token {
+			return fmt.Errorf("%s: %s", answer.Outcome(), answer.Body)
+		}
+		return nil
 	})
 }

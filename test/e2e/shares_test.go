@@ -108,3 +108,59 @@ func TestATenantThatFillsTheDiskStopsNoOtherTenantsWrites(t *testing.T) {
 		t.Errorf("a tenant that added nothing gets %s, with %d MiB free: %s", answer.Outcome(), c.Sample().Nodes[prowlerNode].FreeDiskBytes/mib, answer.Body)
 	}
 }
+
+// importEach deploys a service for each size in MiB. Any may be refused.
+func importEach(c *rig.Cluster, sizes ...int) (deployed int) {
+	for i, size := range sizes {
+		data, random := c.T.TempDir(), make([]byte, size<<20)
+		_, _ = rand.Read(random)
+		c.Must(os.WriteFile(filepath.Join(data, "stock"), random, 0o644))
+		spec := prowlerSpec(fmt.Sprint("hog-", i)).With(rig.Spec{"resources": rig.Spec{"disk": "256MiB"}})
+		if _, err := c.Try("deploy", c.WriteSpec(spec), "--import", data); err == nil {
+			deployed++
+		}
+	}
+	return deployed
+}
+
+// Each fits in the node's memory, and reaches the disk only once it is whole.
+func TestSmallImportsStopNoOtherTenantsWrites(t *testing.T) {
+	t.Parallel()
+	const mib = 1 << 20
+	c := prowlerUp(t)
+	shop, mallory := c.Tenant("alice").Deploy(prowlerSpec("shop")), c.Tenant("mallory")
+	c.Must(c.FillDisk(t.Context(), prowlerNode, 480*mib))
+	if importEach(mallory, 40, 60, 60, 60, 60) == 0 {
+		t.Error("an import was refused though there was room")
+	}
+	if answer := shop.Send(prowlerNode, "POST /open/1", ""); answer.Status != 200 {
+		t.Errorf("another tenant's write got %s, with %d MiB free: %s", answer.Outcome(), c.Sample().Nodes[prowlerNode].FreeDiskBytes/mib, answer.Body)
+	}
+}
+
+// An image or an import must leave a quarter of the last room that a disk has for them.
+func TestATenantThatFillsTheDiskLeavesRoomForAnothersDeploy(t *testing.T) {
+	t.Parallel()
+	const mib = 1 << 20
+	c := prowlerUp(t)
+	alice, mallory := c.Tenant("alice"), c.Tenant("mallory")
+	c.Must(c.FillDisk(t.Context(), prowlerNode, 640*mib))
+	alice.Deploy(rig.Hostile("journal").With(rig.Spec{"f": 0})) // the control
+	if importEach(mallory, 176, 160, 112, 48, 24) == 0 {        // about the most that it may
+		t.Error("every import was refused though there was room")
+	}
+	if _, err := alice.Try("deploy", c.WriteSpec(rig.Quaystall().With(rig.Spec{"f": 0}))); err != nil {
+		t.Errorf("alice cannot deploy: %q", err)
+	}
+}
+
+func TestATenantsImageLeavesRoomForAnothersDeploy(t *testing.T) {
+	t.Parallel()
+	const mib, fileBytes = 1 << 20, 200 << 20 // it would fit above the reserve
+	c := prowlerUp(t)
+	alice, mallory := c.Tenant("alice"), c.Tenant("mallory")
+	c.Must(c.FillDisk(t.Context(), prowlerNode, 640*mib))
+	large := imageWith(c, bytes.Repeat([]byte("x"), fileBytes), tar.Header{Name: "large", Mode: 0o644, Size: fileBytes})
+	refused(mallory, "no room for the image", "deploy", c.WriteSpec(rig.Hostile("journal").With(rig.Spec{"f": 0, "image": large})))
+	alice.Deploy(rig.Quaystall().With(rig.Spec{"f": 0}))
+}

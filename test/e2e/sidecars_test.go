@@ -198,3 +198,16 @@ func TestADatabaseRecoversThoughAWorkerExitsOnceTheAppIsHealthy(t *testing.T) {
 		t.Errorf("the notes are %q", notes)
 	}
 }
+
+func TestAReleaseHidesNoDataUnderADirectoryThatIsALink(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, stateSites()...))
+	spec := c.Extended(stateFiler(), map[string]string{"alias -> /data": ""})
+	s := c.Deploy(spec, "--primary", "london")
+	s.Expect("200", "paris-1", "PUT /files/a", "saved")
+	_, err := c.Try("deploy", c.WriteSpec(spec.With(rig.Spec{"state": []string{"/data", "/alias"}})))
+	stateExpectFile(t, s, "after the deploy", "a", "saved")
+	if err == nil || !strings.Contains(err.Error(), "/data and /alias overlap") {
+		t.Errorf("the deploy returned %v", err)
+	}
+}

@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"bufio"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/browser"
 	"github.com/driftwell/driftwell/test/rig"
@@ -252,6 +255,36 @@ func TestAnAppThatLittersSleepsOnceItsSpecSaysSo(t *testing.T) {
 	if count := countBookings(s, "london-1", 1); count != 2 {
 		t.Errorf("there are %d bookings", count)
 	}
+}
+
+func TestACommandSaysThatItErasesFilesOutsideTheState(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(rig.Hostile("journal").WithEnv(apps.EnvLitter, "/srv/notes"), "--primary", "london")
+	expectWarning := func(args ...string) {
+		s.Expect("201", "london-1", "POST /stalls/1/bookings", aBooking)
+		s.Await("a warning", func(seen status.Service) bool { return strings.Contains(fmt.Sprint(seen.Warnings), "/srv/notes") })
+		// A drain cannot finish, with no node to spare, and need only begin.
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		cmd := c.Command(ctx, args...)
+		lines := bufio.NewScanner(testkit.Must(cmd.StderrPipe()))
+		c.Must(cmd.Start())
+		warned := false
+		for lines.Scan() {
+			warned = warned || strings.Contains(lines.Text(), "/srv/notes") && strings.Contains(lines.Text(), "erases")
+			if args[0] == "node" {
+				cancel()
+			}
+		}
+		if err := cmd.Wait(); !warned || err != nil && ctx.Err() == nil {
+			t.Errorf("%s: warned = %v, and ended with %v", args[0], warned, err)
+		}
+	}
+	expectWarning(deployArgs(c, s.Spec.WithEnv("NUMBER", "2"))...)
+	expectWarning("rollback", s.Name)
+	expectWarning("move", s.Name, "--primary", "paris")
+	expectWarning("node", "drain", "paris-1")
 }
 
 func TestFilesOutsideTheStateAreNoticedThoughAllWritesComeByWebSocket(t *testing.T) {

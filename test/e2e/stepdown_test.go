@@ -2,8 +2,10 @@ package e2e_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/rig"
@@ -116,5 +119,180 @@ func TestKioskGetsItsGraceWhateverAShutdownInterrupts(t *testing.T) {
 				t.Errorf("what the app writes after SIGTERM is missing: %v", err)
 			}
 		})
+	}
+}
+
+func TestKioskKeepsItsSessionsThoughItsNodeStopsWhileItLoadsThem(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(kioskSpec("kiosk").With(rig.Spec{"stop_grace": "20s"}).WithEnv("LOADING", "5s"), "--primary", "london")
+	s.AwaitRedundant()
+	s.Expect("200", "london-1", "PUT /files/sessions", "alice")
+	c.Must(c.Stop(t.Context(), "london-1"))
+	c.Must(c.Start(t.Context(), "london-1"))
+	second := s.Primary()
+	c.Must(c.Stop(t.Context(), second))
+	c.Must(c.Start(t.Context(), second))
+	c.Run("nodes", "--wait")
+	if s.Await("a status", func(status.Service) bool { return true }).Problem == status.AppStarting {
+		t.Error("nodes --wait has not waited for the app's start")
+	}
+	if answer := s.Expect("200", second, "GET /sessions", ""); answer.Body != "alice" {
+		t.Errorf("its sessions are %q", answer.Body)
+	}
+}
+
+func TestACleanStopOfThePrimaryWaitsForASlowWrite(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec(), "--primary", "london")
+	s.AwaitRedundant()
+	// It outlasts all of a shutdown's tries at a handover, but not its request_timeout.
+	outcome := make(chan string, 1)
+	go func() { outcome <- s.Send("paris-1", "POST /halves?wait=16s&name=slow", "").Outcome() }()
+	c.Eventually("the write begins", func() error {
+		if tillCount(s, "paris-1", "slow") == 0 {
+			return errors.New("it has saved nothing")
+		}
+		return nil
+	})
+	c.Must(c.Stop(t.Context(), "london-1"))
+	if got, halves := <-outcome, tillCount(s, "paris-1", "slow"); got != "200" || halves != 2 {
+		t.Errorf("the write got %s, and saved %d of its halves", got, halves)
+	}
+}
+
+// The answer takes seconds to cross the link, and no retry could bring it back.
+func TestACleanStopWaitsForAnAnswerToReachAnotherGateway(t *testing.T) {
+	t.Parallel()
+	for name, query := range map[string]string{"whole": "", "streamed": "&chunked&wait=2s"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "paris", "rome", "oslo"))
+			s := c.Deploy(tillSpec().With(rig.Spec{"sites": []string{"london", "paris", "rome"}}), "--primary", "london")
+			s.AwaitRedundant()
+			c.Must(c.Slow(t.Context(), "london", "oslo", devcluster.Slowness{Mbit: 4}))
+			answered := make(chan rig.Answer, 1)
+			go func() {
+				defer close(answered) // even if a broken body ends this goroutine
+				answered <- s.Send("oslo-1", "POST /report?name=large"+query, "")
+			}()
+			c.Eventually("the write has run", func() error {
+				if tillCount(s, "london-1", "large") == 0 {
+					return errors.New("it has saved nothing")
+				}
+				return nil
+			})
+			c.Must(c.Stop(t.Context(), "london-1"))
+			if answer := <-answered; answer.Outcome() != "200" || len(answer.Body) != 3_000_000 {
+				t.Errorf("the write got %s and %d bytes", answer.Outcome(), len(answer.Body))
+			}
+		})
+	}
+}
+
+// dumpingKiosk's last cut commits through the witness, long before the backup has it.
+func dumpingKiosk(t *testing.T, mbit float64) (_ *rig.Service, backup status.MemberStatus) {
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(kioskSpec("kiosk").With(rig.Spec{"stop_grace": "20s"}).WithEnv("DUMP_MIB", "20"), "--primary", "london")
+	members := s.AwaitRedundant().Members
+	backup = members[slices.IndexFunc(members, func(m status.MemberStatus) bool { return m.Role == status.RoleBackup })]
+	c.Must(c.Slow(t.Context(), "london", string(backup.Site), devcluster.Slowness{Mbit: mbit}))
+	return s, backup
+}
+
+func TestKioskMovesThoughWhatItSavesAsItStopsIsSlowToArrive(t *testing.T) {
+	t.Parallel()
+	s, backup := dumpingKiosk(t, 20)
+	s.Cluster.Run("move", s.Name, "--primary", string(backup.Site))
+	s.Expect("200", string(backup.Node), "GET /files/farewell", "")
+}
+
+// The dump would take longer to arrive than the rig waits for a stop.
+func TestKioskShutsDownThoughWhatItSavesIsSlowToArrive(t *testing.T) {
+	t.Parallel()
+	s, backup := dumpingKiosk(t, 2)
+	s.Cluster.Must(s.Cluster.Stop(t.Context(), "london-1"))
+	s.Await("another primary", func(now status.Service) bool { return now.Primary.Node == backup.Node })
+	s.Expect("200", string(backup.Node), "GET /files/farewell", "")
+}
+
+// DNS and TCP load balancers turn away only new connections.
+func TestAStoppingNodeAsksClientsToLeaveTheirConnections(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec().With(rig.Spec{"f": 0}), "--primary", "london")
+	gateway := c.Gateway("paris-1")
+	keeping := &http.Transport{}
+	defer keeping.CloseIdleConnections()
+	write := func(query string) (status int, closes bool) {
+		request := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, gateway+"/halves?"+query, nil))
+		request.Host = s.Name
+		answer, err := keeping.RoundTrip(request)
+		if err != nil {
+			t.Errorf("%s: %v", query, err)
+			return 0, false
+		}
+		defer answer.Body.Close()
+		_, _ = io.Copy(io.Discard, answer.Body) // so that the connection is used again
+		return answer.StatusCode, answer.Close
+	}
+	if status, closes := write("name=before"); status != http.StatusOK || closes {
+		t.Fatalf("before the stop a write got %d, and was asked to leave: %v", status, closes)
+	}
+
+	// The first write keeps the node for longer than it gives other requests, and the second outlasts it.
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() {
+		if status, closes := write("name=slow&wait=18s"); status != http.StatusOK || !closes {
+			t.Errorf("the slow write got %d, and was asked to leave: %v", status, closes)
+		}
+	})
+	c.Eventually("the slow write begins", func() error {
+		if tillCount(s, "london-1", "slow") == 0 {
+			return errors.New("it has saved nothing")
+		}
+		return nil
+	})
+	running.Go(func() {
+		if err := c.Stop(t.Context(), "paris-1"); err != nil {
+			t.Error(err)
+		}
+	})
+	time.Sleep(6 * time.Second)
+	if status, closes := write("name=late&wait=15s"); status != http.StatusOK || !closes {
+		t.Errorf("the late write got %d, and was asked to leave: %v", status, closes)
+	}
+}
+
+// A write commits through the witness. Were that then stopped, nothing more would commit until the backup had it all.
+func TestAServiceIsNotRedundantWhileALargeWriteIsOnItsWayToTheBackup(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(kioskSpec("kiosk"), "--primary", "london")
+	members := s.AwaitRedundant().Members
+	backup := members[slices.IndexFunc(members, func(m status.MemberStatus) bool { return m.Role == status.RoleBackup })]
+	c.Must(c.Slow(t.Context(), "london", string(backup.Site), devcluster.Slowness{Mbit: 4}))
+	noise := make([]byte, 10<<20) // 21 s on that link
+	_, _ = rand.Read(noise)       // It cannot fail.
+	if answer := s.Send("london-1", "PUT /files/large", string(noise)); answer.Status >= 300 {
+		t.Fatalf("the write got %s", answer.Outcome())
+	}
+	written := s.Await("any status", func(status.Service) bool { return true }).Version
+	lacksIt := func(now status.Service) bool { return now.Member(backup.Node).Version < written }
+
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	waiting.Go(func() {
+		var now status.Service
+		var nodes any
+		if err := errors.Join(c.TryJSON(&nodes, "nodes", "--wait"), c.TryJSON(&now, "status", s.Name)); err != nil || lacksIt(now) {
+			t.Errorf("nodes --wait returned with %v, and the status is %+v", err, now)
+		}
+	})
+	time.Sleep(8 * time.Second)
+	if now := s.Await("any status", func(status.Service) bool { return true }); now.Redundant && lacksIt(now) && now.Member(backup.Node).Lag > 0 {
+		t.Errorf("the status is %+v", now)
 	}
 }

@@ -118,3 +118,17 @@ func TestEveryPlannedStopWaitsForStreamedWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestACleanStopFinishesTheWritesThatPassThrough(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(tillSpec(), "--primary", "london")
+	// It outlasts the drain, and the ten seconds that any request has after that.
+	answer := tillOpen(s, "paris-1", "POST /progress?type=text/event-stream&wait=13s&name=long HTTP/1.1")
+	stopped := make(chan error, 1)
+	go func() { stopped <- c.Stop(t.Context(), "paris-1") }()
+	if _, err := io.ReadAll(answer.Body); err != nil || answer.StatusCode != http.StatusOK {
+		t.Errorf("the write got %s and then %v", answer.Status, err)
+	}
+	c.Must(<-stopped)
+}

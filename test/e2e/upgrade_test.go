@@ -142,7 +142,14 @@ func TestARecoveryInTheMiddleOfAnUpgradeLosesNothing(t *testing.T) {
 		}
 		return fmt.Errorf("%v are lost", plan.Lost)
 	})
-	c.At(backup).Run("recover", s.Name, "--yes")
+	// The plan may have come before the witness's member had started. For its first seconds that holds a recovery off.
+	c.Eventually("a recovery", func() error {
+		_, err := c.At(backup).Try("recover", s.Name, "--yes")
+		if err != nil && !strings.Contains(err.Error(), "may yet recover by itself") {
+			t.Fatal(err)
+		}
+		return err
+	})
 	if notes := opsNotes(s, backup); len(notes) != 1 {
 		t.Errorf("the notes are %q", notes)
 	}

@@ -41,11 +41,19 @@ func (n *Nemesis) ReturnFormerMembers() (struck int) {
 // formerMembers leaves the nodes down, with the disks that they will return on.
 func formerMembers(b *Blow) (mend func()) {
 	c := b.cluster
-	for _, member := range b.service.AwaitRedundant().Members {
-		if member.Voter {
-			b.former = append(b.former, string(member.Node))
+	// While one voter takes another's place there is one more, and a second group would not fit beside them all.
+	c.Eventually("2f+1 voters", func() error {
+		b.former = nil
+		for _, member := range b.service.AwaitRedundant().Members {
+			if member.Voter {
+				b.former = append(b.former, string(member.Node))
+			}
 		}
-	}
+		if len(b.former) != 2*b.f+1 {
+			return fmt.Errorf("the voters are %v", b.former)
+		}
+		return nil
+	})
 	if b.heads() { // so that the disks hold each other's proofs of a clean stop
 		Together(c, c.Stop, b.former...)
 	}

@@ -154,7 +154,7 @@ func (a App) pack(binary, archive string) error {
 	}, layer)
 }
 
-// Extend writes a copy of an image with one more layer, which holds those files.
+// Extend writes a copy of an image with one more layer, which holds those files. A name "NAME -> TARGET" makes a link.
 func Extend(archive, path string, files map[string]string) error {
 	image, err := tarball.ImageFromPath(archive, nil)
 	if err != nil {
@@ -171,7 +171,11 @@ func Extend(archive, path string, files map[string]string) error {
 	var added bytes.Buffer
 	w := tar.NewWriter(&added)
 	for name, text := range files {
-		err = errors.Join(err, w.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(text))}))
+		header := &tar.Header{Name: name, Mode: 0o644, Size: int64(len(text))}
+		if link, target, ok := strings.Cut(name, " -> "); ok {
+			header.Typeflag, header.Name, header.Linkname = tar.TypeSymlink, link, target
+		}
+		err = errors.Join(err, w.WriteHeader(header))
 		_, _ = io.WriteString(w, text) // a failure is the header's, or is repeated by Close
 	}
 	if err := errors.Join(err, w.Close()); err != nil {

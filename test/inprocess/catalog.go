@@ -19,6 +19,8 @@ type registry struct {
 	changed, nodesChanged notify.Signal
 	// writeTime is how long a write takes. It must be set before there is a service.
 	writeTime time.Duration
+	// hostsTaken says that other services now have all of this one's hosts.
+	hostsTaken atomic.Bool
 
 	nodesMu sync.Mutex // once machines run, nodes is replaced and never changed
 
@@ -107,6 +109,11 @@ func (m mirror) PublishMembers(_ context.Context, _ id.Service, primary id.Node,
 	})
 }
 
+// PublishGroup leaves the release to PublishRelease.
+func (m mirror) PublishGroup(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting catalog.Voting, _ catalog.Publication) error {
+	return m.PublishMembers(ctx, service, primary, members, voting)
+}
+
 func (m mirror) PublishLedgerAge(_ context.Context, _ id.Service, age time.Duration) error {
 	return m.write(func(s *catalog.Service) bool {
 		s.LedgerAge = max(s.LedgerAge, age)
@@ -122,6 +129,9 @@ func (m mirror) PublishRecoveredAge(_ context.Context, _ id.Service, age time.Du
 }
 
 func (m mirror) PublishRelease(_ context.Context, _ id.Service, p catalog.Publication) error {
+	if m.hostsTaken.Load() && len(p.ReservedHosts) > 0 {
+		return catalog.ErrConflict
+	}
 	return m.write(func(s *catalog.Service) bool {
 		current := p.Release >= s.Release
 		if current {
@@ -158,13 +168,22 @@ func (m mirror) Reincarnate(_ context.Context, old id.Service, founder id.Node) 
 	return record, err
 }
 
+// directory is what one machine's gateway sees of the registry.
+type directory struct {
+	*registry
+	routesBy *atomic.Pointer[catalog.Service]
+}
+
 // Lookup implements [gateway.Directory].
-func (r *registry) Lookup(host string) (gateway.Service, error) {
-	s, ok := r.Service(host)
+func (d directory) Lookup(host string) (gateway.Service, error) {
+	s, ok := d.Service(host)
+	if old := d.routesBy.Load(); old != nil {
+		s = *old
+	}
 	if !ok {
 		return gateway.Service{}, gateway.ErrUnknownService
 	}
-	return gateway.Service{ID: s.ID, Release: s.Release, Spec: &s.Spec, Router: s.Router, TokenKey: s.TokenKey, Members: s.Members, Primary: s.Primary}, nil
+	return gateway.Service{ID: s.ID, Release: s.Release, Spec: &s.Spec, Router: s.Router, TokenKey: s.TokenKey, Members: s.Members, Primary: s.Primary, LedgerAge: s.LedgerAge}, nil
 }
 
 // Sites implements [gateway.Directory].

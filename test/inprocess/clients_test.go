@@ -21,17 +21,22 @@ import (
 
 // send sends one request through a machine's gateway.
 func (c *cluster) send(at *machine, method, path, body string) (code int, answer []byte) {
+	code, _, answer = c.sendWith(at, http.Header{}, method, path, body)
+	return code, answer
+}
+
+func (c *cluster) sendWith(at *machine, header http.Header, method, path, body string) (code int, answered http.Header, answer []byte) {
 	clients := port{c.net, "", c.t.Context()}
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return clients.Dial(ctx, addr) }}
 	request := testkit.Must(http.NewRequestWithContext(c.t.Context(), method, "http://"+at.Gateway+path, strings.NewReader(body)))
-	request.Host = serviceName
+	request.Host, request.Header = serviceName, header
 	response, err := (&http.Client{Transport: transport, Timeout: 30 * time.Second}).Do(request)
 	if err != nil {
-		return 0, []byte(err.Error())
+		return 0, nil, []byte(err.Error())
 	}
 	defer response.Body.Close()
 	answer, _ = io.ReadAll(response.Body)
-	return response.StatusCode, answer
+	return response.StatusCode, response.Header, answer
 }
 
 // book returns once a booking for the customer has been acknowledged.
@@ -65,6 +70,11 @@ func (c *cluster) awaitRedundantAt(m *machine) (s status.Service) {
 		return s.Redundant && s.Problem == ""
 	})
 	return s
+}
+
+// lacksOnlyALink reports whether a service has no problem, and would be redundant, but for a broken link between two voters.
+func lacksOnlyALink(s status.Service) bool {
+	return !s.Redundant && strings.HasSuffix(s.Problem, "whose vote it may need")
 }
 
 func (c *cluster) change(at *machine, verb mover.Verb, site id.Site) {

@@ -69,6 +69,8 @@ type machine struct {
 	disk *crashdisk.Disk
 	// oldRecord, if set, is all that it knows of the service, and it cannot reach the catalog.
 	oldRecord atomic.Pointer[catalog.Service]
+	// routesBy, if set, is the record that its gateway keeps to.
+	routesBy atomic.Pointer[catalog.Service]
 	// oldNodes, if set, is the list of nodes in the mirror of its next process.
 	oldNodes []catalog.Node
 	// restored, if set, is the catalog that its next process finds in place of the real one.
@@ -77,6 +79,7 @@ type machine struct {
 	heap fair.Share
 
 	host     *replica.Host
+	gateway  *gateway.Gateway
 	operator *operator.Client
 	platform *platform
 	// stop ends the process cleanly and kill at once. stopped is closed when it has ended.
@@ -98,6 +101,7 @@ func newClusterOn(t *testing.T, seed uint64, sites int, oneWay func(from, to byt
 		}
 		return oneWay(from[0], to[0])
 	}}
+	c.net.bulkBytesPerSecond = map[[2]string]int{}
 	for i := range sites {
 		name := string(rune('a' + i))
 		node := catalog.Node{Name: id.Node(name), Site: id.Site(name), Addr: name + ":7000", Gateway: name + ":80"}
@@ -155,12 +159,13 @@ func (c *cluster) boot(m *machine) {
 		Catalog: mirror, Events: eventLog{c, port}, Logger: slog.New(slog.DiscardHandler), Disk: m.disk, Platform: platform, Clock: clock, Heap: m.heap,
 	}))
 	exchange.Register(mesh, spool, host)
-	front := gateway.New(gateway.Config{
-		Self: m.Name, Directory: mirror.registry, Peers: mesh, Local: host, Spool: spool, Clock: clock,
+	m.gateway = gateway.New(gateway.Config{
+		Self: m.Name, Directory: directory{mirror.registry, &m.routesBy}, Peers: mesh, Local: host, Spool: spool, Clock: clock,
 		Forward: func(ctx context.Context, to id.Node, request *exchange.Request) (*exchange.Answer, error) {
 			return exchange.Forward(ctx, mesh, spool, to, request)
 		},
-	}).Server()
+	})
+	front := m.gateway.Server()
 	addresses := map[id.Node]string{}
 	for _, n := range c.registry.Nodes() {
 		addresses[n.Name] = n.Addr

@@ -5,10 +5,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
@@ -165,6 +167,106 @@ func TestACopyThatIsTooOldToPlaceIsSetAside(t *testing.T) {
 		c.awaitRedundantAt(former)
 		if customers := c.customers(former); !slices.Equal(customers, []string{"saved"}) {
 			t.Errorf("the bookings are %q", customers)
+		}
+	})
+}
+
+// With f = 0 the one voter's disk goes back, and a copy without a vote does not. That has the only trace of a write.
+func TestACopyThatIsAheadOfItsRestoredVoterIsSetAsideAndRebuilt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		a, b := c.machines[0], c.machines[1]
+		c.create(specWith("never", "f: 0\n"))
+		c.change(a, mover.AddCopyAt, b.Site)
+		time.Sleep(5 * time.Second)
+		snapshot := a.disk.Clone()
+		c.bookMany(a, "lost", 10)
+		time.Sleep(5 * time.Second)
+		before := c.awaitRedundantAt(a)
+		c.powerOff(a)
+		a.disk = snapshot
+		c.boot(a)
+		time.Sleep(30 * time.Second)
+		c.book(a, "later")
+		time.Sleep(30 * time.Second)
+		c.expectSetAside(b, before)
+		c.change(a, mover.MovePrimary, b.Site)
+		if customers := c.customers(b); !slices.Equal(customers, []string{"later"}) || c.count("set-aside") != 1 {
+			t.Errorf("the bookings are %q, after %d copies were set aside", customers, c.count("set-aside"))
+		}
+	})
+}
+
+// returnAfterCompaction has b's copy, which has no vote, miss a restart of the only voter, and more writes than that keeps in its log.
+func returnAfterCompaction(t *testing.T, restored bool) (c *cluster, b *machine, before status.Service) {
+	c = newCluster(t, 1, 3)
+	a, b := c.machines[0], c.machines[1]
+	c.create(specWith("never", "f: 0\n"))
+	c.change(a, mover.AddCopyAt, b.Site)
+	time.Sleep(5 * time.Second)
+	snapshot := a.disk.Clone()
+	c.bookMany(a, "first", 10)
+	time.Sleep(5 * time.Second)
+	before = c.awaitRedundantAt(a)
+	c.powerOff(b)
+	if c.powerOff(a); restored {
+		a.disk = snapshot
+	}
+	c.boot(a)
+	time.Sleep(20 * time.Second)
+	a.disk.SetCapacity(a.disk.Used() + 300<<20)
+	c.bookMany(a, strings.Repeat("later", 10), 40)
+	time.Sleep(40 * time.Second)
+	fetches := c.count("fetching")
+	c.boot(b)
+	if time.Sleep(30 * time.Second); c.count("fetching") == fetches {
+		t.Fatal("the log has caught it up, so the test shows nothing")
+	}
+	return c, b, before
+}
+
+func TestACopyThatIsAheadOfItsRestoredVoterIsSetAsideThoughTheLogHasPassedIt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, b, before := returnAfterCompaction(t, true)
+		c.expectSetAside(b, before)
+	})
+}
+
+func TestACopyThatHasOnlyMissedARestartIsNotSetAside(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		if c, _, _ := returnAfterCompaction(t, false); c.count("set-aside") != 0 {
+			t.Error("a copy that was merely behind has been set aside")
+		}
+	})
+}
+
+// Nothing then shows that the copy has been through the voter's restart, so it is set aside. That must not wait for the sector.
+func TestACopyWithoutAVoteReturnsThoughItsLogHasABadSector(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		a, b := c.machines[0], c.machines[1]
+		c.create(specWith("never", "f: 0\n"))
+		c.change(a, mover.AddCopyAt, b.Site)
+		c.powerOff(a)
+		c.boot(a)
+		time.Sleep(20 * time.Second)
+		saved := c.bookMany(a, "saved", 5)
+		time.Sleep(5 * time.Second)
+		b.stop()
+		<-b.stopped
+		b.disk.SetFault(func(op crashdisk.Op, path string) error {
+			if op == crashdisk.Read && strings.HasSuffix(path, ".wal") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		c.boot(b)
+		time.Sleep(40 * time.Second)
+		keepUnreadable(b.disk)
+		time.Sleep(time.Minute)
+		c.change(a, mover.MovePrimary, b.Site)
+		if lost := c.missing(b, saved); len(lost) > 0 || c.count("set-aside") != 1 {
+			t.Errorf("%q are lost, and %d copies were set aside", lost, c.count("set-aside"))
 		}
 	})
 }

@@ -32,6 +32,11 @@ func newPolled(t *testing.T, more string) *polled {
 	text := strings.NewReplacer("sleep: 3s", "sleep: never", `"GET /"`, `"GET /stalls"`).Replace(marketSpec) + "limits: {request_timeout: 1h}\n" + more
 	c := &polled{cluster: newCluster(t, 1, 4), spec: testkit.Must(spec.Parse("market.yaml", []byte(text)))}
 	c.create(c.spec)
+	c.findRoles()
+	return c
+}
+
+func (c *polled) findRoles() {
 	c.primary = c.awaitRedundant()
 	for _, m := range c.awaitRedundantAt(c.primary).Members {
 		if m.Role == status.RoleBackup {
@@ -41,7 +46,6 @@ func newPolled(t *testing.T, more string) *polled {
 			c.witness = c.machines[m.Node[0]-'a']
 		}
 	}
-	return c
 }
 
 // poll returns once the primary has taken it for a long write.
@@ -161,5 +165,24 @@ func TestAShutdownEndsBeforeItsUnitKillsIt(t *testing.T) {
 		if allowed := time.Duration(testkit.Must(strconv.Atoi(string(unit[1])))) * time.Second; took > allowed || graces.Load() > 2 {
 			t.Errorf("the shutdown could take %v with its %d graces, and the unit allows %v", took, graces.Load(), allowed)
 		}
+	})
+}
+
+// The handover fails once the app has stopped, and the node stays for a long --drain.
+func TestAShutdownDoesNotStartAnAppAgainAfterItsGrace(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, "stop_grace: 10s\n")
+		graces := &c.primary.platform.graces
+		c.processes.Go(c.primary.host.StepDown)
+		testkit.Polling{Every: time.Second, For: patience}.Await(t, "the grace", func() bool { return graces.Load() > 0 })
+		c.isolate(c.backup, true)
+		time.Sleep(15 * time.Second)
+		c.isolate(c.backup, false)
+		c.await("another primary", func(s status.Service) bool { return s.Primary.Node == c.backup.Name })
+		if c.shutDown(); graces.Load() != 1 {
+			t.Errorf("the app was given %d graces", graces.Load())
+		}
+		c.boot(c.primary)
+		c.awaitRedundant()
 	})
 }

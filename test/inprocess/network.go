@@ -19,6 +19,8 @@ type network struct {
 	listeners map[string]*listener
 	cut       map[[2]string]bool // by the machine that sends and the one that would receive
 	delay     func(from, to string) time.Duration
+	// bulkBytesPerSecond has, by the machine that sends and the one that receives, the rate of each connection's large writes.
+	bulkBytesPerSecond map[[2]string]int
 }
 
 // port is one process's access to the network. It implements peer.Network.
@@ -91,7 +93,7 @@ type segment struct {
 	arrives time.Time
 }
 
-// conn is one end of a stream. Writes never block. The network's mu guards its fields.
+// conn is one end of a stream. Writes block only on a narrow link. The network's mu guards its fields.
 type conn struct {
 	port     port
 	other    *conn
@@ -163,6 +165,14 @@ func (c *conn) send(data []byte) error {
 func (c *conn) Write(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
+	}
+	if len(p) > 1<<10 {
+		c.port.net.mu.Lock()
+		rate := c.port.net.bulkBytesPerSecond[[2]string{c.port.machine, c.other.port.machine}]
+		c.port.net.mu.Unlock()
+		if rate > 0 {
+			notify.Sleep(c.port.alive, time.Duration(len(p))*time.Second/time.Duration(rate))
+		}
 	}
 	if err := c.send(append([]byte(nil), p...)); err != nil {
 		return 0, err

@@ -164,12 +164,14 @@ func (u *upheaval) flaw(s status.Service) string {
 			}
 		}
 	}
+	cutOff := slices.ContainsFunc(s.Members, func(m status.MemberStatus) bool { return u.ruined[m.Node] == "cut off from some" })
+	sound := s.Redundant && s.Problem == "" || cutOff && lacksOnlyALink(s)
 	switch {
 	case len(voters) < u.spec.Voters() || len(copies) <= u.spec.F:
 		return fmt.Sprintf("there are voters at %d sites, and copies at %d", len(voters), len(copies))
 	case all > u.spec.Copies:
 		return fmt.Sprintf("there are %d copies", all)
-	case !s.Redundant || s.Problem != "" || s.Plan != mover.Plan{}:
+	case !sound || s.Plan != mover.Plan{}:
 		return "the status is not that of a service at rest"
 	}
 	return ""

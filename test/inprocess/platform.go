@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,8 +33,15 @@ const (
 	brokenEnv = "BROKEN"
 	// steadyEnv makes all its requests quick.
 	steadyEnv = "STEADY"
+	// startEnv is how much longer it takes to start.
+	startEnv = "START"
 	// pollPath is answered after as long as its query says.
 	pollPath = "/poll"
+	// storePath takes a second, and then puts as many KiB as its query says in the file "stored".
+	// sizePath answers with the KiB in the file that its query names.
+	storePath, sizePath = "/store", "/size"
+	// dumpEnv is how many KiB the app saves in the file "dump" in its stop_grace, unless its mount is held.
+	dumpEnv = "DUMP_KIB"
 )
 
 var errKilled = errors.New("the app was killed")
@@ -47,6 +55,8 @@ type platform struct {
 	// graces counts those that its apps were given. They use all of each.
 	graces      atomic.Int32
 	lacksImages atomic.Bool
+	// cutShort counts its apps that were signalled or killed during a slow start.
+	cutShort atomic.Int32
 }
 
 func (p *platform) Get(digest string) (*image.Image, error) {
@@ -76,6 +86,9 @@ func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Stan
 
 func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
 	started := &process{graces: &p.graces, mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
+	started.startTime, _ = time.ParseDuration(launcher.Spec.Env[startEnv])
+	started.cutShort = &p.cutShort
+	started.dumpKiB, _ = strconv.Atoi(launcher.Spec.Env[dumpEnv])
 	started.alive, started.kill = context.WithCancelCause(context.Background())
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -103,6 +116,7 @@ func (p *platform) killApp() {
 type mount struct {
 	view     *volume.View
 	activity chan struct{}
+	holds    atomic.Int32
 
 	mu    sync.Mutex
 	stats capture.Stats
@@ -127,7 +141,7 @@ func (m *mount) Stats() capture.Stats {
 func (m *mount) Activity() <-chan struct{} { return m.activity }
 func (*mount) MakeRoom()                   {}
 func (*mount) WriteBackEarly()             {}
-func (*mount) Hold() func()                { return func() {} }
+func (m *mount) Hold() func()              { m.holds.Add(1); return func() { m.holds.Add(-1) } }
 func (*mount) HeldFor() time.Duration      { return 0 }
 func (*mount) Locks() []byte               { return nil }
 func (*mount) LocksDue() bool              { return false }
@@ -136,18 +150,25 @@ func (*mount) LastChanged() string         { return "" }
 func (*mount) Dir() string                 { return "" }
 func (*mount) Close() error                { return nil }
 
-func (*mount) LockOwners() (locks.Owners, bool) { return locks.Owners{}, false }
-func (*mount) LockOwnersSoFar() locks.Owners    { return locks.Owners{} }
+func (*mount) LockOwners() (locks.Owners, bool)      { return locks.Owners{}, false }
+func (*mount) LockOwnersSoFar() (locks.Owners, bool) { return locks.Owners{}, false }
+func (*mount) ChangesSoFar() (uint64, error)         { return 0, nil }
 
 // process is one run of the app.
 type process struct {
-	mount   *mount
-	graces  *atomic.Int32
+	mount  *mount
+	graces *atomic.Int32
+	// It is loading for startTime.
+	startTime time.Duration
+	loading   atomic.Bool
+	cutShort  *atomic.Int32
+
 	broken  bool
 	steady  bool
 	alive   context.Context
 	kill    context.CancelCauseFunc
 	handler http.Handler
+	dumpKiB int
 }
 
 // call is a system call on the mount, which a dead process cannot make. A fault of the volume kills it.
@@ -213,6 +234,13 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 		p.work(300 * time.Millisecond)
 		_ = p.Close()
 	}
+	if p.startTime > 0 && p.handler == nil {
+		p.loading.Store(true)
+		if !notify.Sleep(p.alive, p.startTime) {
+			p.interrupt()
+		}
+		p.loading.Store(false)
+	}
 	if !p.work(50 * time.Millisecond) {
 		return p.Err()
 	}
@@ -230,6 +258,16 @@ func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answ
 			return nil, errKilled
 		}
 		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Body: exchange.NewBody(nil)}, nil
+	}
+	if query, stores := strings.CutPrefix(req.URI, storePath+"?"); stores {
+		notify.Sleep(p.alive, time.Second)
+		kib, _ := strconv.Atoi(query)
+		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Body: exchange.NewBody(nil)}, p.store("stored", kib)
+	}
+	if name, asks := strings.CutPrefix(req.URI, sizePath+"?"); asks {
+		var attr volume.Attr
+		_, err := p.call(false, func(v *volume.View) (int, error) { attr, _ = v.Lookup(volume.RootInode, name); return 0, nil })
+		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Body: exchange.NewBody(strconv.AppendInt(nil, attr.Size>>10, 10))}, err
 	}
 	takes := 2 * time.Millisecond
 	if !p.steady && rand.N(30) == 0 {
@@ -255,16 +293,38 @@ func (p *process) Close() error {
 func (p *process) Done() <-chan struct{} { return p.alive.Done() }
 func (p *process) Err() error            { return context.Cause(p.alive) }
 
+func (p *process) interrupt() {
+	if p.loading.Swap(false) {
+		p.cutShort.Add(1)
+	}
+}
+
 func (p *process) Stop(ctx context.Context, grace time.Duration) error {
+	p.interrupt()
 	p.graces.Add(1)
-	notify.Sleep(ctx, grace)
+	if notify.Sleep(ctx, grace); p.dumpKiB > 0 && p.mount.holds.Load() == 0 {
+		_ = p.store("dump", p.dumpKiB) // a fault kills it
+	}
 	return p.Close()
 }
 
-func (*process) Responsive() bool { return true }
-func (*process) Ending() bool     { return false }
-func (*process) Freeze() error    { return nil }
-func (*process) Thaw() error      { return nil }
+// store writes bytes that do not compress.
+func (p *process) store(name string, kib int) error {
+	f, err := p.open(name)
+	if err == nil {
+		data := make([]byte, kib<<10)
+		_, _ = rand.NewChaCha8([32]byte{0: name[0]}).Read(data)
+		_, err = f.WriteAt(data, 0)
+	}
+	return err
+}
+
+func (*process) Responsive() bool           { return true }
+func (*process) Healthy(time.Duration) bool { return true }
+func (*process) Exits() (uint64, bool)      { return 0, true }
+func (*process) Ending() bool               { return false }
+func (*process) Freeze() error              { return nil }
+func (*process) Thaw() error                { return nil }
 
 func (*process) Written(func(string) bool) (map[string]container.Stamp, error) { return nil, nil }
 

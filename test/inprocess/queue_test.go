@@ -1,10 +1,17 @@
 package inprocess
 
 import (
+	"context"
+	"net/http"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/queue"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/load"
@@ -74,6 +81,98 @@ func TestARecoveryFromAChosenCopyTellsOfNoAge(t *testing.T) {
 		testkit.Check(t, backup.operator.Recover(t.Context(), serviceName, plan))
 		if record, _ := c.registry.Service(serviceName); len(record.RecoveredAges) > 0 {
 			t.Errorf("the catalog has the ages %v", record.RecoveredAges)
+		}
+	})
+}
+
+// narrow gives the bulk from one machine to another 0.5 Mbit/s.
+func (c *cluster) narrow(from, to *machine) {
+	c.net.update(func() { c.net.bulkBytesPerSecond[[2]string{string(from.Name), string(to.Name)}] = 0.5e6 / 8 })
+}
+
+// deliverTheLargestWrite has d deliver it to a, directly or through another member.
+func deliverTheLargestWrite(t *testing.T, relayed bool) {
+	c := newClusterOn(t, 1, 4, byAlphabet)
+	c.create(awakeSpec(""))
+	primary, holder := c.machines[0], c.machines[3]
+	for _, m := range c.machines[1:] {
+		c.narrow(m, primary)
+	}
+	if relayed {
+		c.separate(holder, primary)
+		time.Sleep(10 * time.Second)
+	}
+	c.book(holder, "first")
+	record, _ := c.registry.Service(serviceName)
+	req := &exchange.Request{
+		Service: record.ID, Host: serviceName, Method: http.MethodPost, URI: "/stalls/1/bookings", Header: http.Header{},
+		Write: true, Queued: true, Key: "large", Body: exchange.NewBody(make([]byte, queue.MaxBodyBytes)),
+	}
+	if _, err := holder.gateway.DeliverQueued(t.Context(), req, 2*time.Second); err != nil {
+		t.Errorf("the write was not delivered: %v", err)
+	}
+}
+
+func TestADeliveryGoesOnWhileItsBytesMove(t *testing.T) {
+	inBubble(t, func(t *testing.T) { deliverTheLargestWrite(t, false) })
+}
+
+func TestADeliveryGoesOnWhileItsBytesMoveBeyondARelay(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the write was not delivered") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) { deliverTheLargestWrite(t, true) })
+}
+
+// Each call waits behind the earlier ones. The later ones do not keep one alive that has been sent.
+func TestACallGoesOnOnlyWhileItsBytesMove(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 2)
+		from, to := c.machines[0], c.machines[1]
+		to.host.Peers.Handle("answer", func(context.Context, id.Node, []byte) ([]byte, error) { return nil, nil })
+		to.host.Peers.Handle("hang", func(ctx context.Context, _ id.Node, _ []byte) ([]byte, error) { <-ctx.Done(); return nil, nil })
+		time.Sleep(5 * time.Second)
+		c.narrow(from, to)
+		var calls sync.WaitGroup
+		for i, method := range []string{"answer", "answer", "hang", "answer", "answer", "answer"} {
+			calls.Go(func() {
+				ctx, cancel := notify.WithStallTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				began := time.Now()
+				_, err := from.host.Peers.Call(ctx, to.Name, method, make([]byte, 2e6)) // 32 s on the link
+				if took := time.Since(began); (err != nil) != (method == "hang") || err != nil && took > 150*time.Second {
+					t.Errorf("call %d ended after %v with %v", i, took, err)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		calls.Wait()
+	})
+}
+
+// A write's first attempt may run and be forgotten while its retry waits at holders that are away, so no delivery tells the ledger of that date.
+func TestALedgerThatHasGoneBackMakesUpTheAgeInTheCatalog(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 2)
+		c.create(specWith("never", "f: 0\nidempotency: {keys: 8s}\nwrites: [{match: POST /events, consistency: eventual, queue: always}]\n"))
+		member, other := c.machines[0], c.machines[1]
+		ageAfter := func(seconds int) time.Duration {
+			for range seconds {
+				c.book(other, time.Now().String())
+				time.Sleep(time.Second)
+			}
+			record, _ := c.registry.Service(serviceName)
+			return record.LedgerAge
+		}
+		ageAfter(1)
+		snapshot := member.disk.Clone()
+		lost := ageAfter(60)
+		c.powerOff(member)
+		member.disk = snapshot
+		c.boot(member)
+		if age := ageAfter(30); age <= lost {
+			t.Errorf("writes are still dated %v, which is ahead of the ledger", age)
 		}
 	})
 }

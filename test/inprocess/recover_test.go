@@ -15,11 +15,13 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/tail"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -455,6 +457,30 @@ func TestRecoverFromANodeSetsTheOtherCopyAside(t *testing.T) {
 	})
 }
 
+// A drain goes by this list, so it must have what is neither a member nor set aside.
+func TestANodeListsTheCopyThatARecoveryMayStillNeed(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
+		c.create(specWith("never", ""))
+		old, _ := c.registry.Service(serviceName)
+		c.bookMany(primary, "saved", 3)
+		c.powerOff(primary)
+		c.powerOff(witness)
+		time.Sleep(30 * time.Second)
+		plan := testkit.Must(backup.operator.PlanRecoveryFrom(t.Context(), serviceName, backup.Name))
+		testkit.Check(t, backup.operator.Recover(t.Context(), serviceName, plan))
+		c.powerOff(backup)
+		for _, m := range []*machine{primary, witness} {
+			c.boot(m)
+			time.Sleep(10 * time.Second)
+			if inPlace, aside, err := m.host.Kept(); err != nil || !slices.Contains(inPlace, old.ID) || len(aside) > 0 {
+				t.Errorf("%s lists %v, and %v as set aside: %v", m.Name, inPlace, aside, err)
+			}
+		}
+	})
+}
+
 // Only the founder can know that its deploy never finished.
 func TestAnAbandonedDeployIsErasedOnlyIfItNeverServed(t *testing.T) {
 	for name, finished := range map[string]bool{"it finished": true, "it did not": false} {
@@ -491,6 +517,89 @@ func TestARestoredFounderNoLongerSaysThatItNeverServed(t *testing.T) {
 		c.awaitRedundantAt(founder)
 		if founder.host.Files(record.ID).NeverServed() {
 			t.Error("its copy could be erased without a deletion")
+		}
+	})
+}
+
+func TestARecoveryKeepsTheOrdersToThePlanner(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		declared := awakeSpec("")
+		declared.Placement = spec.PlacementAuto
+		c.create(declared)
+		primary := c.awaitRedundant()
+		testkit.Must(primary.operator.Placement(t.Context(), serviceName, placement.Order{Verb: placement.Pin, Site: primary.Site}))
+		want := testkit.Must(primary.operator.Placement(t.Context(), serviceName, placement.Order{Verb: placement.Pause})).Orders
+		c.powerOff(c.machines[1])
+		c.powerOff(c.machines[2])
+		time.Sleep(30 * time.Second)
+		testkit.Check(t, c.recoverNow(primary))
+		if got := testkit.Must(primary.operator.Placement(t.Context(), serviceName, placement.Order{})).Orders; !got.Equal(want) {
+			t.Errorf("the orders are %+v, and were %+v", got, want)
+		}
+	})
+}
+
+// cutOffAQuorum leaves the primary and its witness with each other, and with the record as it is. It returns the other machines too.
+func cutOffAQuorum(t *testing.T) (c *cluster, quorum, rest []*machine) {
+	c = newCluster(t, 1, 5)
+	c.create(specWith("never", ""))
+	primary := c.awaitRedundant()
+	c.book(primary, "before")
+	record := c.awaitRecord("three voters", func(voters []id.Node) bool { return len(voters) == 3 })
+	members := testkit.Must(primary.operator.Status(t.Context(), serviceName)).Members
+	for _, m := range c.machines {
+		if m == primary || slices.ContainsFunc(members, func(s status.MemberStatus) bool { return s.Node == m.Name && s.Role == status.RoleWitness }) {
+			quorum = append(quorum, m)
+		} else {
+			rest = append(rest, m)
+		}
+	}
+	for _, m := range quorum {
+		m.oldRecord.Store(&record)
+		m.routesBy.Store(&record)
+		c.separate(m, rest...)
+	}
+	time.Sleep(30 * time.Second)
+	return c, quorum, rest
+}
+
+func TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery(t *testing.T) {
+	if testkit.KnownBug(t, "the old group has acknowledged a write that the service lacks") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c, quorum, rest := cutOffAQuorum(t)
+		testkit.Check(t, c.recoverNow(rest[0]))
+		c.book(rest[0], "recovered")
+		if c.tryToBook(quorum[0], "late") && !slices.Contains(c.customers(rest[0]), "late") {
+			t.Error("the old group has acknowledged a write that the service lacks")
+		}
+	})
+}
+
+func TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion(t *testing.T) {
+	if testkit.KnownBug(t, "a write that was acknowledged after the deletion has been erased") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c, quorum, _ := cutOffAQuorum(t)
+		c.registry.update(func(r *catalog.Service) bool { r.State = catalog.Deleted; return true })
+		time.Sleep(30 * time.Second)
+		acknowledged := c.tryToBook(quorum[0], "late")
+		for _, m := range quorum {
+			m.oldRecord.Store(nil)
+			c.isolate(m, false)
+		}
+		c.registry.update(func(*catalog.Service) bool { return true }) // their mirrors catch up
+		time.Sleep(30 * time.Second)
+		keeps := func(m *machine) bool {
+			inPlace, aside, err := m.host.Kept()
+			testkit.Check(t, err)
+			return len(inPlace)+len(aside) > 0
+		}
+		if acknowledged && !slices.ContainsFunc(quorum, keeps) {
+			t.Error("a write that was acknowledged after the deletion has been erased")
 		}
 	})
 }

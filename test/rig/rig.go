@@ -27,6 +27,8 @@ const (
 	Patience     = 2 * time.Minute
 	pollInterval = 50 * time.Millisecond
 	logTailLines = 40
+	// stopLimit is far less than `dev stop` allows, since no test's app has a long stop_grace.
+	stopLimit = time.Minute
 )
 
 // Binary returns the program under test: $DRIFTWELL_BINARY, or else one built from this tree.
@@ -159,6 +161,16 @@ func (c *Cluster) Must(err error) {
 	if err != nil {
 		c.T.Fatal(err)
 	}
+}
+
+// Stop is [devcluster.Cluster.Stop], but also fails if the target takes longer than a minute.
+func (c *Cluster) Stop(ctx context.Context, target string) error {
+	ctx, cancel := context.WithTimeout(ctx, stopLimit)
+	defer cancel()
+	if err := c.Cluster.Stop(ctx, target); err != nil {
+		return fmt.Errorf("stop %s: %w", target, err)
+	}
+	return nil
 }
 
 // Nodes describes the cluster's nodes as they are now.

@@ -33,6 +33,19 @@ func (w *world) provoke() {
 				w.restoreCatalog(nil)
 			}
 		})
+		// A former member that is alone hears of nothing later, and has too few answers.
+		w.every(100*time.Millisecond, func() {
+			for _, n := range w.nodes {
+				if !w.storm || !w.isFormer(n) {
+					continue
+				}
+				for _, other := range w.nodes {
+					if w.f == 0 || !w.isFormer(other) {
+						w.cut(n, other, 200*time.Millisecond)
+					}
+				}
+			}
+		})
 	case w.Bug == SkipsCheckpoints:
 		w.every(200*time.Millisecond, w.checker.drill)
 	}

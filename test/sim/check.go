@@ -30,6 +30,8 @@ type record struct {
 	lease          group.Lease
 	electedBefore  id.Term  // the highest term with a leader when this run began
 	lastListed     id.Index // the latest configuration that it was a member of
+	removed        bool     // it has said since then that it is none
+	lastUnwanted   id.Index // the latest configuration that gave it no copy
 	log            durableLog
 }
 
@@ -221,6 +223,7 @@ func (c *checker) event(n *node, kind string) {
 		c.w.failf("%w", errSecondGroup)
 	}
 	r := c.record(n)
+	r.removed = r.removed || kind == "removed" && c.configuration.On(n.name) == nil
 	if kind == "recovered" && n.disk.former && c.configuration.On(n.name) == nil {
 		// The present members may have forgotten that its removal was committed, and need its vote to commit that again.
 		if minLog, at := n.group.Status().MinLog, c.configuration.At; minLog.Index < at.Index || minLog.Term < at.Term {
@@ -250,7 +253,13 @@ func (c *checker) checkConfiguration(n *node, s group.Status) {
 	}
 	c.w.note("configuration", "%v", next)
 	for _, m := range next.Members {
-		c.record(c.w.byName[m.Node]).lastListed = next.At.Index
+		listed := c.record(c.w.byName[m.Node])
+		listed.lastListed, listed.removed = next.At.Index, false
+	}
+	for _, other := range c.w.nodes {
+		if m := next.On(other.name); m == nil || m.Kind == group.Witness {
+			c.record(other).lastUnwanted = next.At.Index
+		}
 	}
 	if c.configuration = next; old == nil {
 		return

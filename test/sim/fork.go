@@ -100,6 +100,10 @@ func (w *world) leave(nodes []id.Node, replace bool) {
 		case m == nil && slices.ContainsFunc(w.checker.configuration.Members, func(m group.Member) bool { return m.Site == n.site && !w.byName[m.Node].shunned }):
 		case m == nil:
 			w.change(leader, group.Change{Op: group.Add, Node: n.name, Site: n.site, Kind: group.Full})
+		case w.now > overdue && slices.ContainsFunc(w.checker.configuration.Members, func(o group.Member) bool {
+			return o.Voter && o.Site == n.site && o.Node != n.name && !w.byName[o.Node].shunned
+		}): // while two voters share a site, the group rightly lets no other go
+			w.change(leader, group.Change{Op: group.Demote, Node: n.name})
 		case m.Kind == group.Witness && w.now > overdue: // the last copies have nowhere else to go
 			w.change(leader, group.Change{Op: group.Add, Node: n.name, Site: n.site, Kind: group.Full})
 		default:
@@ -270,7 +274,7 @@ func (n *node) reaches(h history) bool {
 	return markIndex(c.mark) >= h.last.Index && c.sum == h.digest
 }
 
-// tooOld takes an error, and reports whether it ends a member that the group has truly left that many restarts behind.
+// tooOld takes an error, and reports whether it ends a member that the group has truly left that many restarts behind, or whose copy nothing can vouch for.
 // While there are two groups, no member of either may end so.
 func (n *node) tooOld(err error) bool {
 	if !errors.Is(err, group.ErrTooOld) {
@@ -279,5 +283,32 @@ func (n *node) tooOld(err error) bool {
 	if n.w.split {
 		return !slices.Contains(n.w.splitMembers, n.name)
 	}
-	return n.w.checker.configuration.Restarts.Count >= n.group.Summary().Configuration.Restarts.Count+lineage.MaxRestarts
+	present, own := n.w.checker.configuration, n.group.Summary().Configuration
+	if n.isUnproved() {
+		n.w.note("unproved", "%s", n.name)
+		return true
+	}
+	if was := own.On(n.name); n.w.upgradedAt > 0 && own.Restarts.Count == 0 && was != nil && !slices.ContainsFunc(present.Members, func(m group.Member) bool { return m.ID == was.ID }) {
+		return true // its ID is retired, and a restart may not have been listed
+	}
+	return present.Restarts.Count >= own.Restarts.Count+lineage.MaxRestarts
+}
+
+// isUnproved reports whether the node's copy has no vote, and may have missed a restart that cannot show that it has kept that copy: one that is
+// not listed, if the copy must be given up, or one in whose term or elections the copy ends, if the node's log does not reach it.
+func (n *node) isUnproved() bool {
+	const termsInEra = 1 << 20
+	c, s := &n.w.checker, n.group.Status()
+	if !s.HasCopy || s.Configuration != nil && slices.Contains(s.Configuration.VoterNodes(), n.name) {
+		return false
+	}
+	own, present := max(c.terms[s.Applied], s.LastTerm), c.configuration.At.Term
+	givenUp := s.Applied < c.configuration.Floor.Index || c.record(n).lastUnwanted > s.Configuration.Lineage().Index
+	if givenUp && (own/termsInEra < present/termsInEra || own < present && n.w.now < n.w.upgradedAt) {
+		return true
+	}
+	logged, _ := n.log().Term(s.Applied)
+	return (s.LastTerm == 0 || logged != c.terms[s.Applied]) && slices.ContainsFunc(c.configuration.RestartsAt, func(at group.RestartPlace) bool {
+		return c.terms[s.Applied] <= at.Term && s.Applied+at.Elections >= at.Index
+	})
 }

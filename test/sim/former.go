@@ -62,7 +62,12 @@ func (w *world) copyAllDisks() {
 func (w *world) isFormer(n *node) bool {
 	present := w.checker.configuration
 	recorded := w.catalog.latest().Lineage().Index > w.checker.record(n).lastListed
-	return present.On(n.name) == nil && (recorded || !slices.ContainsFunc(present.Members, func(m group.Member) bool {
+	// A commit is on no disk at first. That is for the group to mind, once it has told the node that it may go.
+	lasts := w.checker.record(n).removed || slices.ContainsFunc(present.Members, func(m group.Member) bool {
+		saved := w.byName[m.Node].saved
+		return saved != nil && saved.At.Index > w.checker.record(n).lastListed
+	})
+	return present.On(n.name) == nil && (recorded || lasts && !slices.ContainsFunc(present.Members, func(m group.Member) bool {
 		g := w.byName[m.Node].group
 		return g == nil || g.Summary().Configuration == nil || g.Summary().Configuration.On(n.name) != nil
 	}))

@@ -80,6 +80,7 @@ type node struct {
 	leading       id.Term // of the last Lead task, until Follow
 	applied       id.Index
 	whenLeft      func()
+	saved         *group.Configuration // as of the Group's last sync
 }
 
 func newNode(w *world, index int, site id.Site) *node {
@@ -205,7 +206,7 @@ func (n *node) kill() {
 
 func (n *node) drop() {
 	n.run++
-	n.misled = false
+	n.misled, n.saved = false, nil
 	n.speculation = speculation{}
 	n.group, n.syncing, n.busy, n.leading, n.whenLeft = nil, false, false, 0, nil
 }
@@ -215,7 +216,7 @@ func (n *node) config() group.Options {
 	return group.Options{
 		Self: n.name, Boot: group.Boot(w.rng.Uint64() | 1), Log: n.log(), Peers: n, Mark: n.mark,
 		Contacts: func() []id.Node { return w.hints }, RetainBytes: w.retain,
-		Upgraded: func() bool { return w.now >= w.upgradedAt },
+		Upgraded: func() bool { return w.now >= w.upgradedAt }, WallClock: n.wallClock,
 		// Entries here are tiny, so only a tiny window is ever shut.
 		BurstBytes: []int64{4 << 20, 16 << 10, 1 << 10}[w.Seed%3],
 		OnEvent: func(kind, message string) {
@@ -336,6 +337,7 @@ func (n *node) scheduleSync() {
 			if !n.check(n.wal.Sync()) {
 				return
 			}
+			n.saved = n.group.Summary().Configuration
 			n.w.checker.synced(n)
 		}
 		n.step(func(g *group.Group) { g.Synced(n.now(), point) })

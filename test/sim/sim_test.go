@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const defaultSeeds = 60
@@ -251,6 +250,7 @@ func TestTheSeedsThatOnceFailed(t *testing.T) {
 		"a change that can never commit": {Seed: 39121659469},
 		"a witness that is always unfit": {Seed: 545910528459, FailsReads: true},
 		"only witnesses to move to":      {Seed: 903384377120, Forks: true},
+		"two voters at one site":         {Seed: 912005614568, Forks: true},
 		"an offer behind two restarts":   {Seed: 765142720568},
 		"a copy that is being fetched":   {Seed: 685810779909, Forks: true},
 		"a run that fails as it fetches": {Seed: 927257969173},
@@ -265,11 +265,8 @@ func TestTheSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
-// The last voter comes back without the commit of the other's removal, and the other has given up its log by then.
+// The last voter came back without the commit of the other's removal, and the other had given up its log by then.
 func TestALoneVoterOutlivesForgettingThatTheOtherHasLeft(t *testing.T) {
-	if testkit.KnownBug(t, "did not take writes again") {
-		return
-	}
 	if _, err := Run(Config{Seed: 377770936733, GroupOnly: true, Migrates: true}); err != nil {
 		t.Error(err)
 	}

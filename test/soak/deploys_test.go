@@ -16,6 +16,7 @@ import (
 
 // TestStormsWithDeploys has rounds in which about a third of the blows are deploys.
 func TestStormsWithDeploys(t *testing.T) {
+	t.Parallel()
 	soak(t, roundWithDeploys, slices.Concat(faults.All, faults.Deploys))
 }
 

@@ -16,6 +16,7 @@ import (
 // TestStormsWithFormerMembers has rounds in which the service leaves all its nodes
 // before each storm, and those come back together on old or empty disks.
 func TestStormsWithFormerMembers(t *testing.T) {
+	t.Parallel()
 	soak(t, roundWithFormerMembers, append(slices.Clone(faults.All), faults.FormerMembers))
 }
 

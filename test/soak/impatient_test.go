@@ -13,7 +13,10 @@ import (
 
 // TestStormsWithImpatientClients has clients that abandon attempts and retry
 // elsewhere, and that send five times as much for three seconds in every twenty.
-func TestStormsWithImpatientClients(t *testing.T) { soak(t, roundWithImpatientClients, faults.All) }
+func TestStormsWithImpatientClients(t *testing.T) {
+	t.Parallel()
+	soak(t, roundWithImpatientClients, faults.All)
+}
 
 func roundWithImpatientClients(t *testing.T, seed uint64) (map[string]faults.Tally, *check.Report) {
 	random := rand.New(rand.NewPCG(seed, seed))

@@ -39,7 +39,10 @@ const maxInFlight = 1000
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
-func TestSoak(t *testing.T) { soak(t, round, faults.All) }
+func TestSoak(t *testing.T) {
+	t.Parallel()
+	soak(t, round, faults.All)
+}
 
 // soak plays the rounds, and reports on each kind of blow in their repertoire.
 func soak(t *testing.T, round func(*testing.T, uint64) (map[string]faults.Tally, *check.Report), repertoire []faults.Fault) {

@@ -13,6 +13,7 @@ import (
 
 // TestStormsWithStalledDisks has rounds in which about a third of the blows are hung or very slow disks.
 func TestStormsWithStalledDisks(t *testing.T) {
+	t.Parallel()
 	soak(t, roundWithStalls, slices.Concat(faults.All, faults.Stalls))
 }
 

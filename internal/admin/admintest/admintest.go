@@ -72,6 +72,16 @@ func New(t testing.TB, names ...id.Node) *Cluster {
 	return c
 }
 
+// Wipe restarts a node with an empty disk, and returns once it has read the catalog.
+func (c *Cluster) Wipe(t testing.TB, name id.Node) {
+	c.Nodes[name].Kill()
+	testkit.Check(t, c.Network.Mesh(name).Close())
+	c.Network.Start(name)
+	c.Network.Heal()
+	c.start(t, name)
+	testkit.Await(t, "it has read the catalog", c.Nodes[name].Catalog.Loaded)
+}
+
 func (c *Cluster) start(t testing.TB, name id.Node) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testkit.Check(t, err)
@@ -130,6 +140,12 @@ func (i *Images) PutWithin(digest string, packed io.Reader, terms *image.Terms) 
 		i.digests.Store(digest, true)
 	}
 	return err
+}
+
+// TakesSpace reports whether an image has been put, and not pruned.
+func (i *Images) TakesSpace(digest string) bool {
+	_, has := i.digests.Load(digest)
+	return has
 }
 
 // Prune forgets the images that are not to be kept.

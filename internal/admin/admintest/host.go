@@ -28,6 +28,8 @@ type Host struct {
 // State is all that a [Host] knows. Tests set it to choose what the host does.
 type State struct {
 	SetAsideAt []id.Node
+	// InPlace and Aside are what every node says that it has on its disk.
+	InPlace, Aside []id.Service
 	// Creating, if set, ends each Create.
 	Creating func(context.Context) error
 	// Failure is returned by Retire, and by Export after it has written the tar.
@@ -40,6 +42,9 @@ type State struct {
 	Recovered bool
 	// CopyUnreachable keeps a verification from reading one copy.
 	CopyUnreachable bool
+	// LosesPrimary has the next deploy recorded, and then lose the primary.
+	LosesPrimary bool
+	primaryLost  bool
 }
 
 // Edit reads or changes the host's state.
@@ -77,6 +82,10 @@ func (h *Host) Deploy(_ context.Context, _ string, request release.Request, _ fu
 	h.Edit(func(s *State) {
 		var granted release.Release
 		s.History, granted, err = s.History.Begin(request, time.Now())
+		if s.primaryLost = s.LosesPrimary; s.primaryLost {
+			err = operator.ErrUnsettled
+			return
+		}
 		s.History = s.History.Promote(granted.Number)
 		deployed = operator.Deployed{Number: granted.Number, History: s.History, Unchanged: granted.State == release.Current}
 	})
@@ -85,6 +94,9 @@ func (h *Host) Deploy(_ context.Context, _ string, request release.Request, _ fu
 
 // Releases returns the history.
 func (h *Host) Releases(context.Context, string) (release.History, error) {
+	if h.State().primaryLost {
+		return nil, errors.New("it has no primary")
+	}
 	return h.State().History, nil
 }
 
@@ -93,6 +105,11 @@ func (h *Host) MarkHeard(context.Context, string, id.Release) error { return nil
 
 // ImagesInUse leaves that to the catalog.
 func (h *Host) ImagesInUse() []string { return nil }
+
+// Kept returns what the state says.
+func (h *Host) Kept() (inPlace, aside []id.Service, _ error) {
+	return h.State().InPlace, h.State().Aside, nil
+}
 
 // Status lists the primary and the members.
 func (h *Host) Status(context.Context, string) (status.Service, error) {

@@ -178,7 +178,7 @@ func start(config Config, open func(group.Options, time.Duration) (*group.Group,
 	g, err := open(group.Options{
 		Self: config.Self, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
 		Mark: config.Mark, Contacts: config.Contacts, RetainBytes: config.RetainBytes, BurstBytes: burstBytes, OnEvent: config.OnEvent,
-		Upgraded: func() bool { return config.Network.Upgraded() },
+		Upgraded: func() bool { return config.Network.Upgraded() }, WallClock: time.Now,
 	}, config.Clock())
 	if err != nil {
 		return nil, fmt.Errorf("start group %s: %w", config.Service, err)

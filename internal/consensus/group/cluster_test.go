@@ -23,6 +23,7 @@ type cluster struct {
 	savedDisks map[string]storedDisk
 	boots      Boot
 	mixed      bool // some node runs an earlier version
+	clockAhead time.Duration
 
 	output []string
 	quiet  bool // messages are left out of the output
@@ -50,6 +51,7 @@ type node struct {
 	group     *Group // nil while it is down
 	suspects  map[id.Node]bool
 	inquiring bool
+	mayFail   bool // its Group's error is for the test to judge
 }
 
 func (c *cluster) printf(format string, args ...any) {
@@ -192,9 +194,10 @@ func (n *node) run(begin func(Options) (*Group, error)) {
 	n.suspects = map[id.Node]bool{}
 	n.group, err = begin(Options{
 		Self: n.name, Boot: c.boots, Log: n.wal.Log(logName), Peers: n, Mark: n.disk.mark, RetainBytes: 1 << 20, BurstBytes: 1 << 20,
-		Contacts: func() []id.Node { return nil },
-		Upgraded: func() bool { return !c.mixed },
-		OnEvent:  func(_, message string) { c.printf("event: %s", message) },
+		Contacts:  func() []id.Node { return nil },
+		Upgraded:  func() bool { return !c.mixed },
+		WallClock: func() time.Time { return time.Unix(0, 0).Add(c.now + c.clockAhead) },
+		OnEvent:   func(_, message string) { c.printf("event: %s", message) },
 	})
 	testkit.Check(c.t, err)
 }
@@ -206,8 +209,9 @@ func (n *node) step(input func(*Group)) {
 	if g == nil {
 		return
 	}
-	input(g)
-	testkit.Check(c.t, g.Err())
+	if input(g); !n.mayFail {
+		testkit.Check(c.t, g.Err())
+	}
 	for _, p := range g.Outbox() {
 		if slices.ContainsFunc(c.inFlight, func(e envelope) bool { return e.from == n.name && e.To == p.To && slices.Equal(e.Data, p.Data) }) {
 			continue

@@ -46,9 +46,9 @@ func (p *Position) code(c wire.Codec) {
 	wire.Number(c, &p.Term)
 }
 
-// These are added to the f of a configuration that lists any restarts, or dates any votes. One
-// that does neither has the form that earlier versions know, and they refuse the others.
-const listsRestarts, datesVotes = maxMembers, 2 * maxMembers
+// These are added to the f of a configuration that lists any restarts, dates any votes, or says where any restarts stand. One
+// that does none of that has the form that earlier versions know, and they refuse the others.
+const listsRestarts, datesVotes, placesRestarts = maxMembers, 2 * maxMembers, 4 * maxMembers
 
 // codeRestarts puts any outlines first, behind a count of zero.
 func codeRestarts(c wire.Codec, r *lineage.Restarts) {
@@ -83,7 +83,17 @@ func (r *Configuration) code(c wire.Codec) {
 	if slices.ContainsFunc(r.Members, func(m Member) bool { return m.VotesSince != 0 }) {
 		f += datesVotes
 	}
+	if len(r.RestartsAt) > 0 {
+		f += placesRestarts
+	}
 	wire.Number(c, &f)
+	if f >= placesRestarts {
+		f -= placesRestarts
+		wire.List(c, &r.RestartsAt, func(at *RestartPlace) {
+			at.code(c)
+			wire.Number(c, &at.Elections)
+		})
+	}
 	dated := f >= datesVotes
 	if dated {
 		f -= datesVotes

@@ -85,6 +85,16 @@ type Configuration struct {
 	Members []Member // at most one for each node
 	// Restarts tell this history from any other.
 	Restarts lineage.Restarts
+	// RestartsAt is where the latest of them stand, oldest first.
+	// They show a member that it is of another history when the log no longer can. Earlier versions noted none.
+	RestartsAt []RestartPlace
+}
+
+// RestartPlace is where a restart's entry stands. The entry before it is of the same term.
+type RestartPlace struct {
+	Position
+	// Elections counts the entries just before it that each begin a term, and so are empty. Leaders that fell have left all but the last.
+	Elections id.Index
 }
 
 // String lists the members, with a star on each voter.
@@ -157,6 +167,12 @@ func (r *Configuration) isVoter(member id.Member) bool {
 	return m != nil && m.Voter
 }
 
+// votesOn reports whether a node is among [Configuration.VoterNodes]. None is in a nil configuration.
+func (r *Configuration) votesOn(node id.Node) bool {
+	m := r.On(node)
+	return m != nil && (m.Voter || m.Returning)
+}
+
 func (r *Configuration) sameVoters(other *Configuration) bool {
 	shared := r.countVoters(func(m *Member) bool { return other.isVoter(m.ID) })
 	return shared == r.voters() && shared == other.voters()
@@ -185,6 +201,6 @@ func (r *Configuration) valid() bool {
 			return false
 		}
 	}
-	return r.voters() > 0 && r.F >= 0 && r.F < maxMembers && r.Restarts.Valid() &&
+	return r.voters() > 0 && r.F >= 0 && r.F < maxMembers && r.Restarts.Valid() && len(r.RestartsAt) <= len(r.Restarts.Last) &&
 		r.Floor.Index >= Origin.Index && r.Floor.Index <= r.At.Index
 }

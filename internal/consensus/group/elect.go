@@ -22,6 +22,8 @@ const (
 	electionSlack    = 300 * time.Millisecond
 	maxSlackDoubling = 4
 	maxRelayBytes    = 4 << 20
+	// narrowLinkRate is in bytes a second. Entries are not relayed again before a link of that rate could have carried them.
+	narrowLinkRate = 128 << 10
 )
 
 // election is what a member keeps while it has no leader, or is about to replace it.
@@ -29,6 +31,7 @@ type election struct {
 	since    time.Duration
 	distance time.Duration // the round trip to the leader that was lost
 	heard    map[id.Member]preVote
+	relays   map[id.Member]lastRelay
 	said     preVote
 	resend   retry
 
@@ -42,6 +45,12 @@ type election struct {
 	accepted    *acceptedOffer // from the leader, and not yet acted on
 	votes       int            // cast since the leader was lost
 	decided     time.Duration  // when the election that it voted in should be over
+}
+
+// lastRelay is the entries that may still be on their way to a member, until a time.
+type lastRelay struct {
+	through id.Index
+	until   time.Duration
 }
 
 func (g *Group) advanceElection() {
@@ -271,13 +280,21 @@ func (g *Group) relay(to *Member, end Position) {
 	if last.Term != g.term || end.Index >= last.Index || !g.holds(end) {
 		return
 	}
+	if r := g.election.relays[to.ID]; end.Index < r.through && g.now < r.until {
+		return // a second copy would only queue in front of the votes
+	}
 	entries, err := g.log.Entries(end.Index+1, last.Index+1, maxRelayBytes)
 	if err != nil {
 		g.fail(fmt.Errorf("read entries to relay: %w", err))
 		return
 	}
 	g.send(to.contact(), &appendEntries{prev: end, commit: g.commit, relayed: true, entries: entries})
-	if end.Index+id.Index(len(entries)) == last.Index {
+	if g.election.relays == nil {
+		g.election.relays = map[id.Member]lastRelay{}
+	}
+	through := end.Index + id.Index(len(entries))
+	g.election.relays[to.ID] = lastRelay{through, g.now + time.Duration(g.bytesBetween(end.Index, through)/narrowLinkRate)*time.Second}
+	if through == last.Index {
 		g.election.relayedTo = to.ID
 	}
 }

@@ -44,7 +44,9 @@ func (g *Group) onPing(p *ping) {
 		return
 	}
 	if p.restart {
-		g.stepFrom(pb.MsgSnap, Position{}, &pb.Message{Snapshot: floorSnapshot(g.configuration)})
+		if g.mayDropCopyFor(g.configuration.Floor) {
+			g.stepFrom(pb.MsgSnap, Position{}, &pb.Message{Snapshot: floorSnapshot(g.configuration)})
+		}
 		return
 	}
 	if p.offer {

@@ -15,9 +15,10 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// ErrTooOld ends a Group whose configuration is too old to tell whether it is of the group's history.
+// ErrTooOld ends a Group whose configuration is too old to tell whether it is of the group's history,
+// because the group has restarted too often since, or once while no restart could be listed. It also ends one whose voters have gone back without it.
 // It has left its log and its copy as they were. Neither may be used again, and the copy may not be erased.
-var ErrTooOld = errors.New("the group has restarted too often since this member last heard from it")
+var ErrTooOld = errors.New("the group has restarted, and nothing shows that this member is of its history")
 
 // Lineage returns the configuration's place in its history. A nil one precedes all others.
 func (r *Configuration) Lineage() lineage.Lineage {
@@ -48,22 +49,35 @@ const doubtTimeout = 3 * time.Second
 // configuration has proved that there are two histories, as it would prove a read (I9). Meanwhile a member takes part
 // in nothing but leases. The doubt ends with that proof, or with [Group.giveWay].
 type doubt struct {
-	of     lineage.Lineage
-	since  time.Duration
-	resend retry
+	of       lineage.Lineage
+	unlisted bool      // it is about a restart that was not listed: see [Group.mayHideRestart]
+	showTo   []id.Node // that group's voters, whose logs may show a fork: see [Group.contradictsLog]
+	since    time.Duration
+	resend   retry
 }
 
 func (g *Group) advanceDoubt() {
-	switch d := g.doubt; {
+	d := g.doubt
+	if d.showTo != nil && g.retryDue(&d.resend, 0) {
+		for _, node := range d.showTo {
+			g.send(contact{node: node}, &configurationNotice{g.configuration})
+		}
+	}
+	switch {
 	case g.Lease().Term != 0 && g.Lease().Asked > d.since:
 		g.stopForFork()
+	case g.due(d.since+doubtTimeout) && d.showTo != nil:
+		g.fail(ErrTooOld)
+	case g.due(d.since+doubtTimeout) && d.unlisted:
+		g.doubt, g.deadline = nil, g.now
+		g.leaveLeader()
 	case g.due(d.since + doubtTimeout):
 		g.giveWay(d.of)
 	case g.lead != nil:
 		g.lead.lease.wanted, g.lead.lease.waiting = g.now, true
 		g.advanceLease()
 		g.due(g.now + renewInterval)
-	case g.leader.id != 0 && g.retryDue(&d.resend, 0):
+	case g.leader.id != 0 && !d.unlisted && g.retryDue(&d.resend, 0):
 		g.send(g.leader, &doubtNotice{d.of})
 	}
 }
@@ -125,6 +139,103 @@ func (r *Configuration) Contradicts(other *Configuration) bool {
 	})
 }
 
+// agreesWith reports whether a committed position can be in one log with those that this member knows to be committed. If not, it takes no more part.
+// That needs more than f disks to have gone back, and shows where no configuration does, because the members had not changed since.
+func (g *Group) agreesWith(committed Position) bool {
+	clashes := func(own Position) bool { // Terms never fall along a log.
+		return committed.Index != 0 && own.Index != 0 &&
+			(committed.Index <= own.Index && committed.Term > own.Term || committed.Index >= own.Index && committed.Term < own.Term)
+	}
+	switch {
+	// A copy that has just been fetched is another member's to keep.
+	case !clashes(g.position(g.commit)) && (g.copy.fetches > 0 || !clashes(g.copy.applied)):
+		return true
+	case g.self != 0 && g.configuration.isVoter(g.self):
+		g.stopForFork()
+	default: // It is no group, so it only sets its copy aside.
+		g.fail(ErrTooOld)
+	}
+	return false
+}
+
+// contradictsLog reports whether this member votes, and has committed an entry of another term where a committed configuration stands.
+// During an upgrade nothing else may show that to be of a second group, if that has no leader.
+func (g *Group) contradictsLog(r *Configuration) bool {
+	if r == nil || g.self == 0 || !g.configuration.isVoter(g.self) || r.At.Index > g.commit {
+		return false
+	}
+	own := g.position(r.At.Index)
+	return own.Index != 0 && own != r.At
+}
+
+// hasPassedBy reports whether a member without a vote has committed something else where a later configuration stands. Its voters
+// have then gone back, and restarted in the very term that it was in, so that no term shows it.
+func (g *Group) hasPassedBy(at Position) bool {
+	m, commit := g.configuration.On(g.options.Self), g.commit
+	if g.holds(g.copy.applied) { // The commit on disk lags.
+		commit = max(commit, g.copy.applied.Index)
+	}
+	return m != nil && !m.Voter && at.Index <= commit && !g.isPending(at)
+}
+
+func (g *Group) isPending(at Position) bool {
+	return slices.ContainsFunc(g.pending, func(p *Configuration) bool { return p.At == at })
+}
+
+// leadsTo reports whether a later configuration, and the restarts that this member has missed, can have kept all that it knows to be committed.
+// If not, it takes no more part. Nothing else may ever show that, since the log may have been compacted past it, or it may have been removed.
+func (g *Group) leadsTo(r *Configuration) bool {
+	passed, spare := g.hasPassedBy(r.At), g.hasCopyWithoutVote() && !r.votesOn(g.options.Self)
+	for _, at := range r.RestartsAt {
+		if g.removed || at.Index <= g.configuration.Lineage().Index || g.isPending(at.Position) {
+			continue
+		}
+		if !g.agreesWith(Position{at.Index - 1, at.Term}) {
+			return false
+		}
+		passed = passed || g.hasPassedBy(at.Position) || spare && g.mayDifferAt(at)
+	}
+	if passed {
+		g.fail(ErrTooOld)
+	}
+	return !passed
+}
+
+// mayDifferAt reports whether this member ends where no term tells it from the history of a restart that its log lacks. That is in
+// the restart's own term, or among the empty entries of the elections before it, unless its log shows that its own are empty too.
+func (g *Group) mayDifferAt(at RestartPlace) bool {
+	if g.copy.applied.Term == at.Term && g.copy.applied.Index >= at.Index {
+		return true
+	}
+	for i := max(g.commit, g.copy.applied.Index); i < at.Index && at.Index-i <= at.Elections; i-- {
+		if !g.beginsTerm(i) {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Group) beginsTerm(index id.Index) bool {
+	before := g.position(index - 1)
+	return before.Index != 0 && before.Term < g.position(index).Term
+}
+
+// hasCopyWithoutVote reports whether this member can set its copy aside on a mere doubt. A voter has
+// had its say in each restart, and the group may need its log. A copy that has just been fetched is another member's to keep.
+func (g *Group) hasCopyWithoutVote() bool {
+	return g.copy.present && g.copy.fetches == 0 && !g.configuration.votesOn(g.options.Self)
+}
+
+// mayDropCopyFor reports whether this member may give up its copy for a committed position, without the entries between them. If a restart that
+// was not listed can lie there, nothing shows that it has kept all that the copy has, so the member takes no more part. An earlier version's begins no era.
+func (g *Group) mayDropCopyFor(at Position) bool {
+	own := max(g.copy.applied.Term, g.last().Term)
+	if g.hasCopyWithoutVote() && own < at.Term && (era(own) < era(at.Term) || !g.options.Upgraded()) {
+		g.fail(ErrTooOld)
+	}
+	return g.err == nil
+}
+
 // A stamp names the history of a leader's log, by its latest restart. IDs, terms and positions can be the same in two.
 type stamp struct {
 	count            uint64
@@ -133,10 +244,7 @@ type stamp struct {
 }
 
 func (g *Group) stamp() stamp {
-	r := g.configuration.Restarts
-	if n := len(g.pending); n > 0 {
-		r = g.pending[n-1].Restarts
-	}
+	r := g.newest().Restarts
 	if r.Count == 0 {
 		return stamp{}
 	}
@@ -205,32 +313,82 @@ func (g *Group) owesRestart() bool {
 // restarting reports whether a leader has yet to commit its restart. It takes no proposal until then,
 // so each disk that holds one also knows that the restart has committed.
 func (g *Group) restarting() bool {
-	return g.listsRestart() || g.configuration.At.Term/termsInEra < g.term/termsInEra
+	return g.listsRestart() || era(g.configuration.At.Term) < era(g.term)
 }
 
 func (g *Group) listsRestart() bool {
 	return g.lead.owesRestart && g.configuration.Restarts.Latest().Term != g.term
 }
 
-// termsInEra is more elections than a group ever holds.
-const termsInEra = 1 << 20
+const (
+	// termsInEra is more than twice the elections that a group ever holds.
+	termsInEra = 1 << 20
+	// maxMissedTerms is how far a member's term may be behind before the gap is taken for a restart.
+	maxMissedTerms = 64
+)
+
+func era(term id.Term) id.Term { return term / termsInEra }
 
 // beginEra stands in for a restart while none may be listed. The term is a mark that earlier versions carry on, and the next leader
 // commits its configuration again with it. A group that has only held elections meanwhile has a lower term, so this one cannot pass for its past.
+// So has one that began an era of its own before these disks were restored, because eras are numbered by the clock.
+// If the clock has gone back too, the two may be in one era. So it begins at a random term, or else their logs could pass for one.
 func (g *Group) beginEra() {
 	if !g.options.Upgraded() {
-		g.term, g.vote = (g.term/termsInEra+1)*termsInEra, 0
+		second := id.Term(max(g.options.WallClock().Unix(), 0))
+		random := id.Term(g.options.Boot>>1) % (termsInEra / 2)
+		g.term, g.vote = max(era(g.term)+1, second)*termsInEra+random, 0
 	}
+}
+
+// mayHideRestart reports whether a later configuration, on the given nodes, may be of another history. One number tells only of the last
+// restart, so one group can still pass for the other's past. But a second group then needed all the nodes that it knew,
+// so if both have quorums, those are on different ones. A voter that such a group leaves out, by a change that its own log lacks, may have the only
+// copy of acknowledged writes. So may any member that is left out in an era of which it has never heard, since an era begins with
+// the word of every node. If it has a leader it doubts. Otherwise it gives way, after showing its configuration to any quorum of strangers.
+func (g *Group) mayHideRestart(other lineage.Lineage, nodes []id.Node) bool {
+	if g.configuration == nil || g.configuration.Restarts.Count > 0 || other.Term < termsInEra || g.holds(Position{other.Index, other.Term}) {
+		return false
+	}
+	if g.newest().On(g.options.Self) == nil || slices.Contains(nodes, g.options.Self) {
+		return false
+	}
+	missedEra := (g.copy.present || !g.lost) && other.Term > g.term+maxMissedTerms
+	return missedEra || g.strangersAmong(nodes) != nil
+}
+
+// strangersAmong returns the nodes that do not vote beside this voter, if they are enough to be a quorum by themselves.
+func (g *Group) strangersAmong(nodes []id.Node) []id.Node {
+	voters := g.newest().VoterNodes()
+	strangers := slices.DeleteFunc(slices.Clone(nodes), func(node id.Node) bool { return slices.Contains(voters, node) })
+	if !slices.Contains(voters, g.options.Self) || len(strangers) <= g.newest().F {
+		return nil
+	}
+	return strangers
+}
+
+// newest is the last configuration that this member knows of, committed or not.
+func (g *Group) newest() *Configuration {
+	if n := len(g.pending); n > 0 {
+		return g.pending[n-1]
+	}
+	return g.configuration
 }
 
 // advanceRestart comes before any other change of the configuration.
 func (g *Group) advanceRestart() {
 	if g.restarting() && g.established() && len(g.pending) == 0 {
 		next, from := g.configuration.clone(), g.configuration.At
-		if g.listsRestart() {
-			next.Restarts = next.Restarts.With(lineage.Restart{Nonce: uint64(g.options.Boot), Term: g.term, FromIndex: from.Index, FromTerm: from.Term})
-		}
 		g.lead.restartAt = g.log.Last() + 1
+		if g.listsRestart() {
+			at := RestartPlace{Position: Position{g.lead.restartAt, g.term}}
+			for g.beginsTerm(at.Index - at.Elections - 1) {
+				at.Elections++
+			}
+			next.Restarts = next.Restarts.With(lineage.Restart{Nonce: uint64(g.options.Boot), Term: g.term, FromIndex: from.Index, FromTerm: from.Term})
+			kept := next.RestartsAt[max(len(next.RestartsAt)+1-lineage.MaxRestarts, 0):]
+			next.RestartsAt = append(slices.Clone(kept), at)
+		}
 		g.proposeConfiguration(next)
 	}
 }
@@ -242,10 +400,17 @@ func (g *Group) Heard(now time.Duration, other lineage.Lineage, members []id.Nod
 	g.run(now, func() {
 		switch {
 		case !g.isLater(other) || g.self == 0 || slices.Contains(members, g.options.Self):
-		case g.lead != nil:
-			g.resign("the group has had later members without it")
+		case g.leader.id != 0 && g.mayHideRestart(other, members):
+			g.doubt = &doubt{of: other, unlisted: true, since: g.now}
 		default:
-			g.loseLeader()
+			g.leaveLeader()
 		}
 	})
+}
+
+func (g *Group) leaveLeader() {
+	if g.lead != nil {
+		g.resign("the group has had later members without it")
+	}
+	g.loseLeader()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -70,6 +71,19 @@ func TestAConfigurationWithoutRestartsKeepsItsForm(t *testing.T) {
 	}
 }
 
+func TestAConfigurationThatDoesNotSayWhereItsRestartsStandIsStillRead(t *testing.T) {
+	const earlier = "\x09\x02\x41\x01\x01\x07\x02\x01\x01\x01\x01\x02\x01\x01\x01a\x01s\x01\x03\x01\x00\x00"
+	var r, again Configuration
+	testkit.Check(t, decode([]byte(earlier), &r))
+	if r.F != 1 || r.Restarts.Latest() != (lineage.Restart{Nonce: 7, Term: 2, FromIndex: 1, FromTerm: 1}) || string(encode(&r)) != earlier {
+		t.Errorf("got %+v", r)
+	}
+	r.RestartsAt = []RestartPlace{{r.At, 2}}
+	if testkit.Check(t, decode(encode(&r), &again)); again.F != 1 || !slices.Equal(again.RestartsAt, r.RestartsAt) {
+		t.Errorf("got %+v, want %+v", again, r)
+	}
+}
+
 // The present group's leader is a stranger to a member of a second group, which has the same ID in both. Its
 // entries may arrive before the ping that would show the fork.
 func TestAMemberHeedsNoLeaderThatItsConfigurationLacks(t *testing.T) {
@@ -120,6 +134,33 @@ func TestAGroupThatStillHasItsQuorumIsNobodysPast(t *testing.T) {
 	}
 }
 
+// The group has moved on. Then all that its former members can ask is put back with them, which to them is a power cut.
+func TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory(t *testing.T) {
+	if testkit.KnownBug(t, "a leader lacks the committed entry") {
+		return
+	}
+	c, former, restored := newTrio(t), []id.Node{"a", "b", "c"}, []id.Node{"a", "b", "c", "f"}
+	recorded := c.node("a").group.configuration
+	c.savedDisks = map[string]storedDisk{}
+	for _, name := range restored {
+		c.savedDisks[string(name)] = c.node(name).disk.clone()
+	}
+	written := c.commitAt(c.moveAway(), passAll)
+	c.crash(restored)
+	c.start(restored, "saved")
+	passes := c.split(restored)
+	c.runFor(10*time.Second, func() {
+		c.settleWith(passes)
+		for _, name := range restored {
+			if n := c.node(name); n.inquiring {
+				n.answerInquiry(Findings{Latest: recorded.Lineage(), CatalogRead: true, RecordedVoters: former, Answered: len(restored), Silent: []id.Node{"d", "e"}})
+			}
+		}
+		c.settleWith(passes)
+	})
+	c.expectNoLeaderWithout(written)
+}
+
 // Two histories have a leader each in one term, and all members have kept their IDs.
 func TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories(t *testing.T) {
 	nodes := []id.Node{"a", "b", "c"}
@@ -153,10 +194,13 @@ func TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories(t *testing.T) {
 	}
 }
 
+// restoredLater is a cluster whose machines have been put back to a moment during an upgrade. Their clocks have not.
+func restoredLater(t *testing.T) *cluster { return &cluster{t: t, mixed: true, clockAhead: time.Hour} }
+
 // meetDuringAnUpgrade has a second group go on from before a change, after which the present one restarts some times.
 func meetDuringAnUpgrade(t *testing.T, restarts int, cleanly bool) {
 	nodes := []id.Node{"a", "b", "c"}
-	present, second := &cluster{t: t, mixed: true}, &cluster{t: t, mixed: true}
+	present, second := &cluster{t: t, mixed: true}, restoredLater(t)
 	present.form(1, nodes, nil, []id.Node{"d"})
 	present.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
 	present.runFor(time.Second, present.settle)
@@ -184,12 +228,240 @@ func TestASecondGroupThatFormsDuringAnUpgradeIsSeenToBeOne(t *testing.T) {
 	meetDuringAnUpgrade(t, 0, true)
 }
 
-// The present group has put the same mark on its term.
+// The present group has put a mark on its term too.
 func TestASecondGroupIsSeenThoughBothRestartDuringAnUpgrade(t *testing.T) {
-	if testkit.KnownBug(t, "the second group passes for the present one's history") {
+	meetDuringAnUpgrade(t, 1, false)
+	meetDuringAnUpgrade(t, 3, true)
+}
+
+// presentBoots is where the present group's runs are numbered from. Real ones are random, so no two groups have the same.
+const presentBoots = 1 << 12
+
+// replaceDuringAnUpgrade restarts a trio, and then gives the votes of some followers to nodes that a snapshot of it does not know.
+func replaceDuringAnUpgrade(t *testing.T, joiners ...id.Node) *cluster {
+	c, nodes := newTrio(t), []id.Node{"a", "b", "c"}
+	c.mixed, c.boots = true, presentBoots
+	leader := c.node(c.cutPower(nodes).options.Self)
+	followers := slices.DeleteFunc(nodes, func(name id.Node) bool { return name == leader.name })
+	c.commitAt(leader, passAll)
+	for i, name := range joiners {
+		for _, change := range []Change{{Op: Add, Node: name, Site: id.Site(name), Kind: Full}, {Op: Promote, Node: name}, {Op: Remove, Node: followers[i]}} {
+			leader.step(func(g *Group) { g.Recorded(c.now, g.configuration.At.Index, g.configuration.VoterNodes()) })
+			leader.change(change)
+			c.runFor(time.Second, c.settle)
+		}
+	}
+	c.commitAt(leader, passAll)
+	return c
+}
+
+// shareVotersDuringAnUpgrade has a second group on a, b and c take a write, and then meet the present one, of which a is a voter too.
+func shareVotersDuringAnUpgrade(t *testing.T, clockAhead time.Duration, boots Boot, running bool, joiners ...id.Node) {
+	meetASecondGroup(t, replaceDuringAnUpgrade(t, joiners...), clockAhead, boots, running, joiners...)
+}
+
+func meetASecondGroup(t *testing.T, present *cluster, clockAhead time.Duration, boots Boot, running bool, joiners ...id.Node) {
+	c, nodes := newTrio(t), []id.Node{"a", "b", "c"}
+	present.crash(nodes)
+	c.mixed, c.clockAhead, c.boots = true, clockAhead, boots
+	c.commitAt(c.node(c.cutPower(nodes).options.Self), passAll)
+	if c.now, c.boots = max(c.now, present.now), c.boots+present.boots; !running {
+		c.crash(nodes)
+		c.start(nodes, "")
+	}
+	for i := len(nodes); i < len(c.nodes); i++ {
+		c.nodes[i] = present.nodes[i]
+		c.nodes[i].cluster = c
+	}
+	all, before := slices.Concat(nodes, joiners), map[id.Node]Position{}
+	for _, name := range all {
+		before[name] = c.node(name).group.last()
+	}
+	c.announce(all)
+	c.runFor(10*time.Second, func() {
+		// Members without a leader wait only briefly for the news of a fork, which a node passes on at once.
+		if c.settle(); !running && clockAhead == 0 && slices.ContainsFunc(c.nodes, func(n *node) bool { return n.group.forked }) {
+			for _, name := range all {
+				c.node(name).step(func(g *Group) { g.Forked(c.now) })
+			}
+		}
+	})
+	seen := slices.ContainsFunc(c.nodes, func(n *node) bool { return n.group.forked })
+	for _, name := range all {
+		if seen { // During an upgrade it is that member's node that tells the others.
+			c.node(name).step(func(g *Group) { g.Forked(c.now) })
+		}
+		if g := c.node(name).group; !g.forked || !g.copy.present || !g.holds(before[name]) {
+			t.Errorf("the two histories have become one: %s", c.node(name).describe())
+		}
+	}
+}
+
+// Entries of both would have the same index and term, so a shared voter would take one log for the other's beginning.
+func TestTwoGroupsThatShareVotersDuringAnUpgradeBothStop(t *testing.T) {
+	for _, running := range []bool{true, false} {
+		shareVotersDuringAnUpgrade(t, time.Hour, presentBoots/2, running, "d")
+		shareVotersDuringAnUpgrade(t, time.Hour, presentBoots/2, running, "d", "e")
+	}
+}
+
+func TestTwoGroupsThatShareVotersDuringAnUpgradeBothStopThoughClocksWentBack(t *testing.T) {
+	for _, boots := range []Boot{presentBoots / 2, presentBoots * 2} {
+		shareVotersDuringAnUpgrade(t, 0, boots, true, "d")
+		shareVotersDuringAnUpgrade(t, 0, boots, true, "d", "e")
+	}
+}
+
+// It has the lower term and no leader, so it passes for the present one's past. Only that one's log shows otherwise.
+func TestASecondGroupThatIsDownDuringAnUpgradeStopsTheOtherThoughClocksWentBack(t *testing.T) {
+	shareVotersDuringAnUpgrade(t, 0, presentBoots/2, false, "d", "e")
+}
+
+// The present group's disks are then the same as if the second had been its past.
+func TestASecondGroupThatIsDownDuringAnUpgradeStopsOneThatHasCompactedItsLog(t *testing.T) {
+	if testkit.KnownBug(t, "nothing shows that this member is of its history") {
 		return
 	}
-	meetDuringAnUpgrade(t, 1, false)
+	present := replaceDuringAnUpgrade(t, "d", "e")
+	for _, n := range present.nodes {
+		n.step(func(g *Group) { g.Retain(present.now, 1) })
+	}
+	for range 20 {
+		present.commitAt(present.node(present.node("d").group.leader.node), passAll)
+	}
+	meetASecondGroup(t, present, 0, presentBoots/2, false, "d", "e")
+}
+
+// Of two groups, 5eba9b2 lets the one with the higher IDs win. A second group has always restarted, so that alone must not raise them.
+func TestARestartDuringAnUpgradeDoesNotOutbidThePresentGroupsIDs(t *testing.T) {
+	present, second := newTrio(t), newTrio(t)
+	present.mixed, second.mixed, second.clockAhead = true, true, time.Hour
+	moved := present.moveAway().group.configuration
+	if restarted := second.cutPower([]id.Node{"a", "b", "c"}).configuration; restarted.NextID >= moved.NextID {
+		t.Errorf("the second group's next ID is %d, and the present one's is %d", restarted.NextID, moved.NextID)
+	}
+}
+
+func TestFormerVotersThatShowTheirConfigurationDuringAnUpgradeStopNothing(t *testing.T) {
+	c, nodes := newTrio(t), []id.Node{"a", "b", "c"}
+	c.mixed, c.savedDisks = true, map[string]storedDisk{}
+	c.cutPower(nodes)
+	for _, name := range nodes {
+		c.savedDisks[string(name)], c.node(name).mayFail = c.node(name).disk.clone(), true
+	}
+	leader := c.moveAway()
+	c.commitAt(leader, passAll)
+	c.crash(nodes)
+	c.start(nodes, "saved")
+	c.runWithCatalog(10*time.Second, leader.group.configuration, passAll)
+	for _, name := range nodes {
+		if g := c.node(name).group; !g.doubted || !errors.Is(g.Err(), ErrTooOld) {
+			t.Errorf("it has not waited, and then given way: %s", c.node(name).describe())
+		}
+	}
+	c.commitAt(leader, passAll)
+}
+
+// A term tells only of the last restart, so nothing shows that the present group's is not in the second one's past.
+func TestASecondGroupDoesNotPassForTheFutureOfOneThatHasRestartedDuringAnUpgrade(t *testing.T) {
+	if testkit.KnownBug(t, "it has seen no fork") {
+		return
+	}
+	present, nodes := newTrio(t), []id.Node{"a", "b", "c"}
+	second := newTrio(t)
+	present.mixed, second.mixed, second.clockAhead = true, true, time.Hour
+	present.cutPower(nodes)
+	second.commitAt(second.node("a"), passAll)
+	other, g := second.cutPower(nodes).configuration, present.node("a").group
+	if lineage.Compare(other.Lineage(), g.configuration.Lineage()) != lineage.Later {
+		t.Fatalf("%v does not seem later than %v, so the test shows nothing", other, g.configuration)
+	}
+	testkit.Check(t, g.Receive(present.now, "d", encode(&message{body: &configurationNotice{other}})))
+	if !g.forked {
+		t.Errorf("it has seen no fork, though it has heard of %v: %s", other, present.node("a").describe())
+	}
+}
+
+// The second group has written more and given out more IDs, so the present one passes for its past. All that is left of that is on d.
+func TestAMemberThatHasMissedARestartDuringAnUpgradeErasesNothing(t *testing.T) {
+	present, second, nodes := replaceDuringAnUpgrade(t, "d"), newTrio(t), []id.Node{"a", "b", "c"}
+	present.crash(nodes)
+	second.mixed, second.clockAhead = true, time.Hour
+	leader := second.node(second.cutPower(nodes).options.Self)
+	for range 4 {
+		followers := slices.DeleteFunc(slices.Clone(nodes), func(name id.Node) bool { return name == leader.name })
+		for _, name := range followers {
+			second.crash([]id.Node{name})
+			second.start([]id.Node{name}, "")
+			second.runFor(2*time.Second, second.settle)
+		}
+	}
+	g, other := present.node("d").group, leader.group.configuration
+	if lineage.Compare(other.Lineage(), g.configuration.Lineage()) != lineage.Later || other.Contradicts(g.configuration) {
+		t.Fatalf("%v does not pass for the future of %v, so the test shows nothing", other, g.configuration)
+	}
+	last := g.last()
+	testkit.Check(t, g.Receive(present.now, leader.name, encode(&message{body: &removalNotice{configurationNotice{other}}})))
+	if !errors.Is(g.Err(), ErrTooOld) || !g.copy.present || g.last() != last {
+		t.Errorf("the error is %v: %s", g.Err(), present.node("d").describe())
+	}
+}
+
+// partDuringAnUpgrade returns a second group on a, b and c, and the configuration of the present one, for whose past it passes.
+// That one has restarted too, and has then moved to nodes that the second does not know.
+func partDuringAnUpgrade(t *testing.T) (second *cluster, moved *Configuration) {
+	nodes := []id.Node{"a", "b", "c"}
+	present, second := newTrio(t), newTrio(t)
+	present.mixed, second.mixed = true, true
+	present.cutPower(nodes)
+	leader := present.moveAway()
+	present.commitAt(leader, passAll)
+	other := second.cutPower(nodes)
+	second.commitAt(second.node(other.options.Self), passAll)
+	moved = leader.group.configuration
+	if lineage.Compare(other.configuration.Lineage(), moved.Lineage()) != lineage.Earlier || moved.Contradicts(other.configuration) {
+		t.Fatalf("%v does not pass for the past of %v, so the test shows nothing", other.configuration, moved)
+	}
+	return second, moved
+}
+
+// A leader that a quorum still confirms cannot be in the past of anything.
+func TestARunningSecondGroupIsSeenThoughBothRestartDuringAnUpgrade(t *testing.T) {
+	for name, tell := range map[string]func(*Group, time.Duration, *Configuration){
+		"by the catalog": func(g *Group, now time.Duration, r *Configuration) { g.Heard(now, r.Lineage(), r.VoterNodes()) },
+		"by a member": func(g *Group, now time.Duration, r *Configuration) {
+			testkit.Check(t, g.Receive(now, "d", encode(&message{body: &configurationNotice{r}})))
+		},
+	} {
+		c, moved := partDuringAnUpgrade(t)
+		leader := c.node(c.node("a").group.leader.node)
+		for _, n := range c.nodes[:3] {
+			n.step(func(g *Group) { tell(g, c.now, moved) })
+		}
+		// During an upgrade it is the leader's node that tells the others.
+		if c.runFor(time.Second, c.settle); !leader.group.forked || slices.ContainsFunc(c.nodes[:3], func(n *node) bool { return !n.group.copy.present }) {
+			t.Errorf("told %s, %s", name, leader.describe())
+		}
+	}
+}
+
+// It cannot be told from a former member, so it must leave its log and its copy to be set aside.
+func TestAVoterThatMayBeOfASecondGroupDuringAnUpgradeErasesNothing(t *testing.T) {
+	for _, hasLeader := range []bool{false, true} {
+		c, moved := partDuringAnUpgrade(t)
+		follower := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.group.lead == nil })]
+		g, last := follower.group, follower.group.last()
+		if !hasLeader {
+			follower.believe([]id.Node{g.leader.node}, false)
+		}
+		for _, now := range []time.Duration{c.now, c.now + doubtTimeout} {
+			g.Tick(now)
+			testkit.Check(t, g.Receive(now, "d", encode(&message{body: &removalNotice{configurationNotice{moved}}})))
+		}
+		if !errors.Is(g.Err(), ErrTooOld) || !g.copy.present || g.last() != last {
+			t.Errorf("the error is %v: %s", g.Err(), follower.describe())
+		}
+	}
 }
 
 // A second group that formed now could not be told from the first, so all that can expose it must answer.
@@ -302,5 +574,320 @@ func TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing(t *testing.T) {
 	testkit.Check(t, a.group.Receive(c.now, "b", encode(&message{body: &configurationNotice{far}})))
 	if a.group.forked {
 		t.Error("it declares a fork, though the configuration has come from its own")
+	}
+}
+
+// All voters go back to a moment since which the members have not changed, so no configuration shows it. But d has not gone back.
+func TestACopyThatIsAheadOfAllVotersNeitherAnswersNorIsErased(t *testing.T) {
+	for name, test := range map[string]struct {
+		handovers []id.Node
+		restarts  bool
+		misses    int // writes, while it is out of reach
+	}{
+		"it ran on":                           {},
+		"it has restarted":                    {restarts: true},
+		"it has had the term that comes next": {handovers: []id.Node{"b", "a"}, misses: 1},
+		"the voters have overtaken it":        {misses: 10},
+		"it has restarted and been overtaken": {restarts: true, misses: 10},
+	} {
+		c, voters := newTrio(t), []id.Node{"a", "b", "c"}
+		d := c.node("d")
+		c.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
+		c.runFor(time.Second, c.settle)
+		c.savedDisks = map[string]storedDisk{}
+		for _, name := range voters {
+			c.savedDisks[string(name)] = c.node(name).disk.clone()
+		}
+		recorded := d.group.configuration
+		for _, to := range test.handovers {
+			c.node(d.group.leader.node).step(func(g *Group) { testkit.Must(g.Handover(c.now, to, Swap{})) })
+			c.runFor(time.Second, c.settle)
+		}
+		var written Position
+		for range 6 {
+			written = c.commitAt(c.node("a"), passAll)
+		}
+		if c.crash(voters); test.restarts {
+			c.crash([]id.Node{"d"})
+			c.start([]id.Node{"d"}, "")
+		}
+		g := d.group
+		d.mayFail = true
+		c.start(voters, "saved")
+		if test.misses > 0 {
+			passes := c.split([]id.Node{"d"})
+			c.runWithCatalog(10*time.Second, recorded, passes)
+			for range test.misses {
+				c.commitAt(c.node(c.node("a").group.leader.node), passes)
+			}
+			for _, n := range c.nodes {
+				n.believe([]id.Node{"a", "b", "c", "d"}, true)
+			}
+		}
+		c.runWithCatalog(10*time.Second, recorded, passAll)
+		if !errors.Is(g.Err(), ErrTooOld) || g.copy.applied != written || c.node("a").group.leader.id == 0 {
+			t.Errorf("%s, and the error is %v: %s\n%s", name, g.Err(), d.describe(), c.node("a").describe())
+		}
+	}
+}
+
+// An absentee is a copy without a vote that is away while the voters restart, and until they have removed it or compacted their logs.
+type absentee struct {
+	restored   bool      // the voters go back to before its last writes
+	writes     int       // how many those are
+	handovers  []id.Node // before them
+	crashes    bool
+	removed    bool
+	witness    bool // it is made one
+	restarts   int  // after the first
+	firstFails bool // its leader is cut off as soon as it is elected
+	mixed      bool
+	noEra      bool // the restart is an earlier version's, which looks like an election
+	losesLog   bool // but not its copy
+}
+
+// goBackUnmarked leaves a trio that has just been given a copy on d as a restart of an earlier version would, from disks of that moment.
+func (c *cluster) goBackUnmarked(voters []id.Node) {
+	past := newTrio(c.t)
+	past.mixed = true
+	past.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
+	past.runFor(time.Second, past.settle)
+	passes := past.split([]id.Node{"d"})
+	for _, to := range []id.Node{"b", "a"} {
+		past.node(past.node("a").group.leader.node).step(func(g *Group) { testkit.Must(g.Handover(past.now, to, Swap{})) })
+		past.runFor(time.Second, func() { past.settleWith(passes) })
+	}
+	c.now = max(c.now, past.now)
+	for i := range voters {
+		c.nodes[i] = past.nodes[i]
+		c.nodes[i].cluster = c
+	}
+}
+
+// comesBack reports whether the copy is then set aside as it was.
+func (a absentee) comesBack(t *testing.T) (setAside bool) {
+	c, voters := newTrio(t), []id.Node{"a", "b", "c"}
+	c.mixed = a.mixed
+	d := c.node("d")
+	leader := func() *node { return c.node(c.node("a").group.leader.node) }
+	leader().change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
+	c.runFor(time.Second, c.settle)
+	c.savedDisks = map[string]storedDisk{}
+	for _, name := range voters {
+		c.savedDisks[string(name)] = c.node(name).disk.clone()
+	}
+	for _, to := range a.handovers {
+		leader().step(func(g *Group) { testkit.Must(g.Handover(c.now, to, Swap{})) })
+		c.runFor(time.Second, c.settle)
+	}
+	for range a.writes {
+		c.commitAt(leader(), passAll)
+	}
+	if a.crashes {
+		c.crash([]id.Node{"d"})
+	}
+	g, written, recorded := d.group, testkit.Must(ParseMark(d.disk.mark)), leader().group.configuration
+	var passes func(envelope) bool
+	for i := range 1 + a.restarts {
+		if a.noEra {
+			passes = c.split([]id.Node{"d"})
+			c.goBackUnmarked(voters)
+			continue
+		}
+		if c.crash(voters); a.restored && i == 0 {
+			c.start(voters, "saved")
+		} else {
+			c.start(voters, "")
+		}
+		passes = c.split([]id.Node{"d"})
+		if a.firstFails && i == 0 {
+			leads := func(n *node) bool { return n.group.lead != nil }
+			c.runWithCatalog(10*time.Second, recorded, func(e envelope) bool { return passes(e) && !slices.ContainsFunc(c.nodes[:3], leads) })
+			continue
+		}
+		c.runWithCatalog(10*time.Second, recorded, passes)
+		recorded = leader().group.configuration
+	}
+	for _, name := range voters {
+		c.node(name).step(func(g *Group) { g.Retain(c.now, 1) })
+	}
+	for range 20 {
+		c.commitAt(leader(), passes)
+	}
+	if a.witness {
+		leader().change(Change{Op: Add, Node: "d", Kind: Witness})
+	}
+	if a.removed {
+		leader().change(Change{Op: Remove, Node: "d"})
+	}
+	if c.runWithCatalog(time.Second, recorded, passes); leader().group.base() <= written.Index {
+		t.Fatalf("%+v: the log still has the copy's last entry, so the test shows nothing", a)
+	}
+	if a.losesLog {
+		d.disk.files = crashdisk.New(1)
+	}
+	if d.mayFail = true; a.crashes {
+		c.start([]id.Node{"d"}, "")
+		g = d.group
+	}
+	for _, n := range c.nodes {
+		n.believe([]id.Node{"a", "b", "c", "d"}, true)
+	}
+	c.runWithCatalog(10*time.Second, leader().group.configuration, passAll)
+	c.commitAt(leader(), passAll)
+	if g.Err() == nil && (g.forked || g.removed != a.removed || !a.removed && g.copy.applied.Index <= written.Index) {
+		t.Errorf("%+v: it has neither caught up nor left: %s", a, d.describe())
+	}
+	return errors.Is(g.Err(), ErrTooOld) && g.copy.present && g.copy.applied == written
+}
+
+func TestOnlyACopyThatARestartHasNotKeptIsSetAside(t *testing.T) {
+	for _, a := range []absentee{
+		{writes: 1, crashes: true},
+		{writes: 6, removed: true},
+		{writes: 6, crashes: true, losesLog: true},
+		{writes: 6, crashes: true, restarts: 2},
+		{writes: 6, crashes: true, handovers: []id.Node{"b"}}, // It has had the restart's term.
+		{writes: 6, crashes: true, handovers: []id.Node{"b", "a"}},
+		{writes: 6, removed: true, handovers: []id.Node{"b", "a", "b", "a"}},
+		{writes: 2, crashes: true, restarts: 1, firstFails: true},
+		{writes: 1, crashes: true, restarts: 1, firstFails: true},
+		{writes: 1, removed: true, restarts: 1, firstFails: true},
+		{writes: 1, crashes: true, restarts: 1, firstFails: true, losesLog: true},
+	} {
+		for _, a.restored = range []bool{false, true} {
+			if setAside := a.comesBack(t); setAside != a.restored {
+				t.Errorf("%+v: set aside is %v", a, setAside)
+			}
+		}
+	}
+}
+
+// Its last entry is the empty one of an election, among those that come just before the restart.
+func TestACopyThatHasOnlyAnElectionBeforeARestartIsNotSetAside(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		if a := (absentee{restored: restored, handovers: []id.Node{"b"}, restarts: 1, firstFails: true}); a.comesBack(t) {
+			t.Errorf("%+v: it has been set aside", a)
+		}
+	}
+}
+
+// Without its configuration it seems to have missed every restart.
+func TestACopyThatLosesItsLogInALaterTermThanARestartIsNotSetAside(t *testing.T) {
+	for _, mixed := range []bool{false, true} {
+		c := newTrio(t)
+		c.mixed = mixed
+		c.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
+		c.runFor(time.Second, c.settle)
+		leader := c.node(c.cutPower([]id.Node{"a", "b", "c"}).options.Self)
+		next := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n != leader })]
+		leader.step(func(g *Group) { testkit.Must(g.Handover(c.now, next.name, Swap{})) })
+		c.runFor(time.Second, c.settle)
+		c.commitAt(next, passAll)
+		c.crash([]id.Node{"d"})
+		c.node("d").disk.files = crashdisk.New(1)
+		c.start([]id.Node{"d"}, "")
+		c.runFor(10*time.Second, c.settle)
+		if written := c.commitAt(next, passAll); c.node("d").group.copy.applied != written {
+			t.Errorf("it has not caught up: %s", c.node("d").describe())
+		}
+	}
+}
+
+// Its mark is then the same as that of a copy which has been through the restart.
+func TestACopyThatHasLostItsLogAndHadTheRestartsTermIsSetAside(t *testing.T) {
+	if !(absentee{restored: true, writes: 6, crashes: true, losesLog: true, handovers: []id.Node{"b", "a"}}).comesBack(t) {
+		t.Error("the only copy of some writes has been replaced")
+	}
+}
+
+// Its one write stands where the leader that fell began.
+func TestACopyThatIsJustAheadOfAFailedRestartIsSetAside(t *testing.T) {
+	if !(absentee{restored: true, writes: 1, crashes: true, restarts: 1, firstFails: true}).comesBack(t) {
+		t.Error("the only copy of a write has been replaced")
+	}
+}
+
+// No configuration may say where such a restart stands, because earlier versions could not read it.
+func TestACopyThatARestartDuringAnUpgradeHasNotKeptIsSetAside(t *testing.T) {
+	for _, a := range []absentee{{crashes: true}, {}, {crashes: true, losesLog: true}, {crashes: true, restarts: 2}, {removed: true}, {crashes: true, witness: true}} {
+		if a.restored, a.writes, a.mixed = true, 6, true; !a.comesBack(t) {
+			t.Errorf("%+v: the only copy of some writes has been replaced", a)
+		}
+	}
+}
+
+// It is still wanted, and the log still has all that it has missed, so it need not be given up.
+func TestACopyThatCanCatchUpAfterARestartDuringAnUpgradeIsNotSetAside(t *testing.T) {
+	c, voters := newTrio(t), []id.Node{"a", "b", "c"}
+	c.mixed = true
+	c.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
+	c.runFor(time.Second, c.settle)
+	c.commitAt(c.node("a"), passAll)
+	recorded, d := c.node("a").group.configuration, c.node("d")
+	c.crash(voters)
+	c.start(voters, "")
+	c.runWithCatalog(10*time.Second, recorded, c.split([]id.Node{"d"}))
+	leader := c.node(c.node("a").group.leader.node)
+	if era(d.group.last().Term) >= era(leader.group.configuration.At.Term) {
+		t.Fatalf("it has not missed the restart, so the test shows nothing: %s", d.describe())
+	}
+	testkit.Check(t, d.group.Receive(c.now, leader.name, encode(&message{body: &configurationNotice{leader.group.configuration}})))
+	for _, n := range c.nodes {
+		n.believe([]id.Node{"a", "b", "c", "d"}, true)
+	}
+	c.runFor(10*time.Second, c.settle)
+	if written := c.commitAt(leader, passAll); d.group.Err() != nil || d.group.copy.applied != written {
+		t.Errorf("it has not caught up (%v): %s", d.group.Err(), d.describe())
+	}
+}
+
+func TestACopyThatAnEarlierVersionsRestartHasNotKeptIsSetAside(t *testing.T) {
+	for _, a := range []absentee{{crashes: true}, {removed: true}, {crashes: true, witness: true}} {
+		if a.noEra, a.writes, a.mixed = true, 6, true; !a.comesBack(t) {
+			t.Errorf("%+v: the only copy of some writes has been replaced", a)
+		}
+	}
+}
+
+// The copy has had the restart's term, so it looks like one that has only fallen behind within that.
+func TestACopyThatHasHadTheTermOfAnEarlierVersionsRestartIsSetAside(t *testing.T) {
+	if testkit.KnownBug(t, "the only copy of some writes has been replaced") {
+		return
+	}
+	if !(absentee{noEra: true, mixed: true, handovers: []id.Node{"b", "a"}, writes: 6, crashes: true}).comesBack(t) {
+		t.Error("the only copy of some writes has been replaced")
+	}
+}
+
+// A voter has committed an entry that the others have lost with their memory, and they have gone on.
+func TestAVoterWhoseCommittedEntryIsReplacedStopsTheGroup(t *testing.T) {
+	replaceACommittedEntry(t, 0)
+	replaceACommittedEntry(t, 3)
+}
+
+func replaceACommittedEntry(t *testing.T, writes int) {
+	c := newTrio(t)
+	recorded := c.node("a").group.configuration
+	written := c.commitAt(c.node("a"), func(e envelope) bool { return e.To != "c" })
+	c.restoreMemory([]id.Node{"b"}, false)
+	passes := c.split([]id.Node{"a"})
+	c.runWithCatalog(10*time.Second, recorded, passes)
+	for range writes {
+		c.commitAt(c.node(c.node("b").group.leader.node), passes)
+	}
+	for _, n := range c.nodes {
+		n.believe([]id.Node{"a", "b", "c"}, true)
+	}
+	for range 100 { // It could otherwise refuse the leader's entries without end.
+		c.deliver(c.take(passAll))
+		c.now += 10 * time.Millisecond
+		for _, n := range c.nodes {
+			n.step(func(g *Group) { g.Tick(c.now) })
+			n.sync()
+		}
+	}
+	if !c.node("a").group.holds(written) || slices.ContainsFunc(c.nodes[:3], func(n *node) bool { return !n.group.forked }) {
+		t.Errorf("%s\n%s", c.node("a").describe(), c.node("b").describe())
 	}
 }

@@ -55,6 +55,8 @@ type Options struct {
 	BurstBytes int64
 	// Upgraded reports whether every node can read a configuration that lists restarts. Once true, it stays so.
 	Upgraded func() bool
+	// WallClock only helps to expose a second group until then. If it is wrong, one history comes to no harm (I9).
+	WallClock func() time.Time
 	// OnEvent is told of each step that an operator would want explained.
 	OnEvent func(kind, message string)
 }
@@ -82,6 +84,7 @@ type Group struct {
 	// absent holds members whose nodes have said that they are not running.
 	absent   map[id.Member]bool
 	toNotify []*removedNode
+	leaving  bool // the configuration has left this node out, and the voters may yet forget that: see removal.go
 
 	leader      contact // zero if none is known
 	leaderHeard time.Duration
@@ -102,6 +105,7 @@ type Group struct {
 	// restartAfter, unless it is zero, is a term after which a restart must commit before this member serves. See fork.go.
 	restartAfter id.Term
 	doubt        *doubt
+	doubted      bool             // it has stood still once for a group that left it out, and next gives way at once
 	forgottenBy  *lineage.Lineage // see [Group.advanceForgotten]
 }
 

@@ -42,11 +42,29 @@ type follower struct {
 	probe    bool // let one empty append through, to find out what was lost
 
 	flow
+	lag
 	told       id.Index      // the last commit sent to it
 	noticeAt   time.Duration // zero unless a commit notice is waiting
 	granted    time.Duration // the latest ask for a lease that it has granted
 	returnedAs Boot          // a run on its node that is asking for an ID
 }
+
+// lag is the leader's own measure of a follower, and is only reported. The follower's comes late, since a ping waits behind the entries.
+type lag struct {
+	goal id.Index // a commit that it lacks, or zero
+	due  time.Duration
+	late bool // it has missed its last goal
+}
+
+func (g *Group) measureFollower(f *follower, rtt time.Duration) {
+	if f.match >= g.commit {
+		f.lag = lag{}
+	} else if f.match >= f.goal {
+		f.lag = lag{goal: g.commit, due: g.now + 2*maxLag + rtt, late: f.goal != 0 && g.now > f.due}
+	}
+}
+
+func (l lag) behind(now time.Duration) bool { return l.late || l.goal != 0 && now > l.due }
 
 func (f *follower) forget() {
 	f.heard, f.progress, f.idle, f.returnedAs = false, progress{}, false, 0
@@ -222,6 +240,7 @@ func (g *Group) advancePings(m *Member, f *follower) {
 		return
 	}
 	rtt := g.options.Peers.RTT(m.Node)
+	g.measureFollower(f, rtt)
 	if g.upToDate(m, f) {
 		f.idle = true
 		return

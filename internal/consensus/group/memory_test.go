@@ -72,14 +72,14 @@ func restoreOneMemory(t *testing.T, told bool) {
 	c.expectNoLeaderWithout(written)
 }
 
-// The group moves from a, b and c to d, e and f. Then b and c return, cut off from all but the catalog.
-func restoreAFormerQuorumsMemory(t *testing.T, told bool) {
-	c := newTrio(t)
-	leader, voters := c.node("a"), []id.Node{"a", "b", "c"}
+// moveAway takes a trio from a, b and c to d, e and f, and returns its leader.
+func (c *cluster) moveAway() *node {
+	leader := c.node(c.node("a").group.leader.node)
+	voters := append(slices.DeleteFunc([]id.Node{"a", "b", "c"}, func(name id.Node) bool { return name == leader.name }), leader.name)
 	for i, name := range []id.Node{"d", "e", "f"} {
-		old := voters[(i+1)%3]
+		old := voters[i]
 		if old == leader.name {
-			leader.step(func(g *Group) { _, err := g.Handover(c.now, "d", Swap{}); testkit.Check(t, err) })
+			leader.step(func(g *Group) { _, err := g.Handover(c.now, "d", Swap{}); testkit.Check(c.t, err) })
 			leader = c.node("d")
 		}
 		for _, change := range []Change{{Op: Add, Node: name, Site: id.Site(name), Kind: Full}, {Op: Promote, Node: name}, {Op: Remove, Node: old}} {
@@ -88,6 +88,13 @@ func restoreAFormerQuorumsMemory(t *testing.T, told bool) {
 			leader.change(change)
 		}
 	}
+	return leader
+}
+
+// The group moves from a, b and c to d, e and f. Then b and c return, cut off from all but the catalog.
+func restoreAFormerQuorumsMemory(t *testing.T, told bool) {
+	c := newTrio(t)
+	leader := c.moveAway()
 	written := c.commitAt(leader, passAll)
 	recorded := leader.group.configuration
 	if !slices.Equal(recorded.VoterNodes(), []id.Node{"d", "e", "f"}) {

@@ -59,7 +59,11 @@ func (g *Group) route(m *message) {
 		g.onRemovalNotice(b)
 		return
 	case *configurationNotice:
-		g.adopt(b.configuration)
+		if g.contradictsLog(b.configuration) {
+			g.stopForFork()
+		} else {
+			g.adopt(b.configuration)
+		}
 		return
 	case *doubtNotice:
 		g.isLater(b.of)
@@ -135,15 +139,21 @@ func (g *Group) reconcileTerm(m *message) bool {
 func (g *Group) dispatch(m *message) {
 	switch b := m.body.(type) {
 	case *appendEntries:
-		g.stepFrom(pb.MsgApp, b.prev, &pb.Message{Commit: new(uint64(b.commit)), Entries: toRaftEntries(b.entries)})
+		if b.prev.Index > b.commit || g.agreesWith(b.prev) {
+			g.stepFrom(pb.MsgApp, b.prev, &pb.Message{Commit: new(uint64(b.commit)), Entries: toRaftEntries(b.entries)})
+		}
 	case *ack:
 		g.onAck(b)
 	case *reject:
 		g.onReject(b)
 	case *commitNotice:
-		g.learnCommit(b.commit)
+		if g.agreesWith(b.commit) {
+			g.learnCommit(b.commit)
+		}
 	case *ping:
-		g.onPing(b)
+		if b.offer || g.agreesWith(b.commit) {
+			g.onPing(b)
+		}
 	case *progress:
 		g.onProgress(b)
 	case *leaseAsk:
@@ -172,6 +182,23 @@ func (g *Group) adopt(r *Configuration) {
 		g.giveWay(r.Lineage())
 		return
 	}
+	if !g.leadsTo(r) {
+		return
+	}
+	if r.On(g.options.Self) == nil && g.mayHideRestart(r.Lineage(), r.VoterNodes()) {
+		var strangers []id.Node
+		if g.leader.id == 0 {
+			if strangers = g.strangersAmong(r.VoterNodes()); g.doubted || strangers == nil {
+				g.fail(ErrTooOld)
+			}
+		}
+		g.doubt, g.doubted = &doubt{of: r.Lineage(), unlisted: true, since: g.now, showTo: strangers}, true
+		return
+	}
+	m := r.On(g.options.Self)
+	if (m == nil || m.Kind == Witness) && !r.votesOn(g.options.Self) && !g.mayDropCopyFor(r.At) {
+		return
+	}
 	if g.lead != nil && !g.holds(r.At) {
 		g.resign("the group has moved on without it")
 	}
@@ -182,7 +209,7 @@ func (g *Group) adopt(r *Configuration) {
 	if r.retired(g.leader.id) {
 		g.loseLeader()
 	}
-	m := r.On(g.options.Self)
+	g.leaving = g.leaving && m == nil
 	if g.removed && m != nil {
 		g.removed = false
 		g.election.since = g.now
@@ -196,7 +223,9 @@ func (g *Group) adopt(r *Configuration) {
 	case m == nil:
 		// To a node that has lost its configuration, one without it may just be old.
 		if old.On(g.options.Self) != nil {
-			g.acceptRemoval()
+			g.leaving = true
+			g.dropID()
+			g.beginRejoin()
 		}
 	case m.ID == g.self:
 		g.reconfigure(old, r)
@@ -238,7 +267,7 @@ func (g *Group) dropID() {
 func (g *Group) acceptRemoval() {
 	g.dropID()
 	g.dropCopy()
-	g.removed, g.lost = true, true
+	g.removed, g.lost, g.leaving = true, true, false
 	g.reset(g.configuration.Floor)
 	g.event("removed", "%s is no longer a member", g.options.Self)
 }

@@ -108,7 +108,7 @@ func (g *Group) report() *report {
 
 func (g *Group) onReport(r *report) {
 	g.useUpProof(r.boot)
-	g.adopt(r.configuration)
+	g.adoptDurable(r.configuration)
 	if g.err != nil || !g.rejoining() || r.answers.boot != g.options.Boot {
 		return
 	}

@@ -7,6 +7,10 @@ package group
 //
 // Those members may restart or leave before they have told it. So a node that reports to its old
 // leader is told in reply, and one that has nothing to report finds out from the catalog.
+//
+// Whatever tells a member of its removal, it stops at once. But a commit is on nobody's disk at first, and
+// voters that forgot it in a crash would need this member's log to recover. So it keeps its log and its copy
+// until one of them has shown that the configuration is on its disk, as a notice of removal and a report do.
 
 import (
 	"slices"
@@ -39,15 +43,22 @@ func (g *Group) advanceRemovalNotices() {
 	for _, d := range g.toNotify {
 		if g.alive(d.node) && g.retryDue(&d.resend, g.options.Peers.RTT(d.node)) {
 			d.told++
-			// It will erase its log. With f = 0, a member that forgot this configuration in a crash could not recover without that.
 			g.sendSynced(contact{node: d.node}, &removalNotice{configurationNotice{g.configuration}})
 		}
 	}
 }
 
 func (g *Group) onRemovalNotice(d *removalNotice) {
-	if g.adopt(d.configuration); g.self == 0 {
+	if g.adoptDurable(d.configuration); g.self == 0 {
 		g.send(g.sender, &absence{})
+	}
+}
+
+// adoptDurable is adopt for a configuration that is on its sender's disk.
+func (g *Group) adoptDurable(r *Configuration) {
+	g.adopt(r)
+	if m := r.On(g.sender.node); g.leaving && g.err == nil && !g.forked && m != nil && m.Voter && r.At == g.configuration.At {
+		g.acceptRemoval()
 	}
 }
 

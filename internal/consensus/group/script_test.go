@@ -49,9 +49,14 @@ var commands = map[string]func(*cluster, arguments){
 	// status [NODES] shows how each node sees itself.
 	"status": eachNode(func(n *node, _ arguments) { n.cluster.printf("%s", n.describe()) }),
 
-	// propose NODE appends an entry at a leader.
-	"propose": eachNode(func(n *node, _ arguments) {
-		n.step(func(g *Group) { testkit.Check(n.cluster.t, g.Propose(n.cluster.now, g.term, []byte("data"))) })
+	// propose NODE [kib=SIZE] appends an entry at a leader.
+	"propose": eachNode(func(n *node, a arguments) {
+		var kib int
+		if a.HasArg("kib") {
+			a.ScanArgs(n.cluster.t, "kib", &kib)
+		}
+		data := append([]byte("data"), make([]byte, kib<<10)...)
+		n.step(func(g *Group) { testkit.Check(n.cluster.t, g.Propose(n.cluster.now, g.term, data)) })
 	}),
 	// change LEADER {add|promote|demote|remove}=NODE asks once for a change of members.
 	"change": eachNode(func(n *node, a arguments) {

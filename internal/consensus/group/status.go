@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -59,6 +60,8 @@ type MemberStatus struct {
 	// Only the leader knows the rest.
 	Match             id.Index
 	HasCopy, CaughtUp bool
+	// Behind says that commits take seconds to reach it, which it may not know yet.
+	Behind bool
 	// Recorded says that the catalog is sure to list it as a voter.
 	Recorded bool
 }
@@ -142,7 +145,7 @@ func (g *Group) Status() Status {
 		if g.lead != nil && g.err == nil {
 			f := g.lead.followers[m.ID]
 			member.Match, member.Recorded = f.match, g.surelyRecorded(m.Node)
-			member.HasCopy, member.CaughtUp = f.progress.hasCopy, f.progress.caughtUp
+			member.HasCopy, member.CaughtUp, member.Behind = f.progress.hasCopy, f.progress.caughtUp, f.behind(g.now)
 		}
 		s.Members = append(s.Members, member)
 	}
@@ -157,18 +160,31 @@ func (s Summary) ConfigurationIndex() id.Index {
 	return s.Configuration.At.Index
 }
 
-// NeedsRecord reports whether a leader has a voter too many, and can spare none of those that the catalog lists.
+// Voters counts the members that a quorum is a majority of.
+func (s Status) Voters() (n int) {
+	for _, m := range s.Members {
+		if m.Voter {
+			n++
+		}
+	}
+	return n
+}
+
+// NeedsRecord reports whether a leader has a voter too many, or a member beside a voter whose vote
+// it may be waiting for, and can spare none of those that the catalog lists.
 func (s Status) NeedsRecord() bool {
-	voters, recorded := 0, 0
+	voters, recorded, waiting := 0, 0, false
 	for _, m := range s.Members {
 		if m.Voter || m.Returning {
 			voters++
+		} else if slices.ContainsFunc(s.Members, func(o MemberStatus) bool { return o.Voter && o.Site == m.Site }) {
+			waiting = true
 		}
 		if m.Recorded {
 			recorded++
 		}
 	}
-	return s.Configuration != nil && voters > 2*s.Configuration.F+1 && recorded <= s.Configuration.F+1
+	return s.Configuration != nil && (voters > 2*s.Configuration.F+1 || waiting) && recorded <= s.Configuration.F+1
 }
 
 // Nodes returns the members' nodes, in the order of the members.

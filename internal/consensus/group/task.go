@@ -173,7 +173,7 @@ func (g *Group) advanceCopy() {
 	if g.self != 0 && c.present && c.applied.Index <= g.commit {
 		if g.holds(c.applied) {
 			c.fetches = 0
-		} else {
+		} else if g.agreesWith(g.position(c.applied.Index)) {
 			g.dropCopy()
 		}
 	}

@@ -25,6 +25,7 @@ type Log struct {
 	entries      table
 	key          position // zero until the first record is written
 	newest       position
+	entriesEnd   position // of the last record of an entry, even one that has been dropped
 	summaryAt    position
 	summaryBytes int64
 	removed      bool
@@ -235,6 +236,9 @@ func (l *Log) write(r record) (at position, size int64) {
 	}
 	r.log, r.previous, l.newest = l.key, l.newest, at
 	w.pending = r.appendTo(w.pending, at)
+	if r.kind != kindSummary {
+		l.entriesEnd = w.end()
+	}
 	return at, r.size()
 }
 

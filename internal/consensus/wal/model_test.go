@@ -90,6 +90,7 @@ func (k *workload) step(w *wal.WAL) (err error) {
 		k.history = append(k.history, next)
 		return w.Remove(name)
 	case n < 75:
+		w.PurgeEmptied(func(emptied string) bool { return emptied == name })
 		return w.Reclaim()
 	default:
 		if err = w.Sync(); err == nil {

@@ -1,5 +1,7 @@
 package wal
 
+import "slices"
+
 // A purge rewrites every live record, so it goes one segment for each Reclaim, and
 // is followed by a rest of this many times as long. Removals meanwhile share the next.
 const purgeRestFactor = 10
@@ -8,9 +10,27 @@ const purgeRestFactor = 10
 // data, and on a quiet node nothing else would ever push them out. It is guarded
 // by the WAL's lock.
 type purge struct {
-	wanted bool     // a log has been removed, or the scrub has found damage, since the last one began
+	wanted bool     // a log has been removed, the scrub has found damage, or one was asked for, since the last one began
 	before position // the segments before this must go
 	rest   int      // calls of Reclaim until another may begin
+}
+
+// PurgeEmptied has later calls of [WAL.Reclaim] take off the disk what remains of the entries of each empty log that is unwanted.
+// It costs nothing once they are gone, so the owner can call it before every Reclaim, and need remember nothing through a failure.
+func (w *WAL) PurgeEmptied(unwanted func(name string) bool) {
+	var emptied []string
+	w.mu.Lock()
+	for name, l := range w.logs {
+		if w.err == nil && l.entries.len() == 0 && l.entriesEnd > max(w.segments[0].start, w.purge.before) {
+			emptied = append(emptied, name)
+		}
+	}
+	w.mu.Unlock()
+	if slices.ContainsFunc(emptied, unwanted) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.purge.wanted = true
+	}
 }
 
 // beginPurge ends the current segment, if a purge is wanted and may begin.

@@ -112,6 +112,7 @@ type history struct {
 	staleAt      position // if not zero, a newer summary may have been lost just before here
 	last         id.Index
 	newest       position
+	entriesEnd   position
 	events       []event // since the last gap in the log's records
 	all          []event // the intact entries on either side of any gap, if the replay keeps them
 }
@@ -148,6 +149,8 @@ func (r *replay) record(rec record, at position, state condition) {
 		if h.staleAt = at; err == nil && state == intact {
 			h.name, h.summary, h.summaryAt, h.summaryBytes, h.staleAt = name, s, at, rec.size(), 0
 		}
+	} else {
+		h.entriesEnd = at + position(rec.size())
 	}
 	usable := state == intact && rec.kind != kindSummary
 	h.events = append(h.events, event{rec.Index, rec.Term, at, uint32(rec.size()), rec.kind, usable})
@@ -196,7 +199,7 @@ func (r *replay) restore(w *WAL) {
 		if older := w.logs[h.name]; older != nil { // its removal was lost
 			older.remove()
 		}
-		l := &Log{wal: w, name: h.name, key: key, newest: h.newest, summary: h.summary}
+		l := &Log{wal: w, name: h.name, key: key, newest: h.newest, entriesEnd: h.entriesEnd, summary: h.summary}
 		l.summaryAt, l.summaryBytes = h.summaryAt, h.summaryBytes
 		w.account(l.summaryAt, l.summaryBytes)
 		w.logs[l.name] = l

@@ -139,6 +139,16 @@ func (g Group) MakeKillable(name string) (child Group, paths map[string]string, 
 // Dir returns the directory of a controller's files.
 func (g Group) Dir(controller string) string { return cmp.Or(g[controller], g[unified]) }
 
+// HaveIDs reports whether the machine has the v2 hierarchy, in which groups have an [Group.ID].
+func HaveIDs() bool { return cgroups.IsCgroup2UnifiedMode() || cgroups.IsCgroup2HybridMode() }
+
+// ID returns the kernel's number for g in the v2 hierarchy, if it is there.
+func (g Group) ID() (id uint64, ok bool) {
+	var stat unix.Stat_t
+	err := unix.Stat(g[unified], &stat)
+	return stat.Ino, err == nil
+}
+
 // Add moves a process into g, which it creates if need be.
 func (g Group) Add(pid int) error {
 	if cgroups.IsCgroup2UnifiedMode() {

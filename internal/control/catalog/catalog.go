@@ -47,7 +47,9 @@ type Config struct {
 	CacheDir string
 	// Upgraded reports whether all nodes run this version. Nil means that they do.
 	Upgraded func() bool
-	Logger   *slog.Logger
+	// BeforeMoving, if set, is given the other address at which etcd lists this node, before that is replaced.
+	BeforeMoving func(ctx context.Context, from string)
+	Logger       *slog.Logger
 }
 
 // Catalog is a node's mirror, and its way to change what is in etcd.
@@ -103,7 +105,7 @@ func Open(config Config) *Catalog {
 // [Mirror.Loaded] is not enough for that: a rebuilt etcd lists only the nodes that have registered again.
 func (c *Catalog) ListsNodesFor(service id.Service) bool {
 	record := c.record(service.Name)
-	return record != nil && record.ID == service && c.whole.Load() && c.Loaded()
+	return record != nil && record.ID == service && !record.isHearsay() && c.whole.Load() && c.Loaded()
 }
 
 // Run keeps the mirror and its cache up to date until ctx ends. Changes can be
@@ -137,6 +139,10 @@ func (c *Catalog) Run(ctx context.Context) {
 // watch. Unless the disk refuses, it is in the cache when Learn returns.
 func (c *Catalog) Learn(s Service) error {
 	defer c.Flush()
+	c.confirm(s.ID.Name, func() []byte {
+		stored, _ := json.Marshal(s) // plain data
+		return stored
+	})
 	return c.remember(s)
 }
 
@@ -154,7 +160,7 @@ func (c *Catalog) Save() error {
 }
 
 func (c *Catalog) remember(s Service) error {
-	news, err := c.putService(s)
+	news, err := c.putService(s, false)
 	if news {
 		c.cache.touch(serviceKind + s.ID.Name)
 		c.noteUnwatched(s.ID.Name)
@@ -166,7 +172,7 @@ func (c *Catalog) remember(s Service) error {
 func (c *Catalog) decode(key string, value []byte) (bool, error) {
 	switch {
 	case strings.HasPrefix(key, serviceKind):
-		return decodeFor(c.putService, value)
+		return decodeFor(func(s cachedService) (bool, error) { return c.putService(s.Service, s.Hearsay) }, value)
 	case strings.HasPrefix(key, nodeKind):
 		return decodeFor(c.putNode, value)
 	case strings.HasPrefix(key, tenantKind):
@@ -191,7 +197,8 @@ func decodeFor[Record any](put func(Record) (bool, error), value []byte) (bool, 
 // encode returns the mirror's record under a key, as it is stored.
 func (c *Catalog) encode(key string) ([]byte, error) {
 	if name, ok := strings.CutPrefix(key, serviceKind); ok {
-		return json.Marshal(c.record(name).service())
+		record := c.record(name)
+		return json.Marshal(cachedService{record.service(), record.isHearsay()})
 	}
 	if name, ok := strings.CutPrefix(key, nodeKind); ok {
 		return json.Marshal(c.nodeRecord(id.Node(name)))

@@ -119,13 +119,25 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 // PublishMembers updates a service's hints and voters, and always advances its
 // revision. It refuses a primary that knows less than the record does, or is of another history.
 func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting Voting) error {
-	_, err := c.updateLive(ctx, service, func(s *Service) error {
+	return c.PublishGroup(ctx, service, primary, members, voting, Publication{})
+}
+
+// PublishGroup is [Catalog.PublishMembers], but also brings a record that is behind up to the release that is serving.
+// An old record that is written back with later voters would otherwise take other mirrors back to its release.
+func (c *Catalog) PublishGroup(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting Voting, serving Publication) error {
+	_, err := c.apply(ctx, change{name: service.Name, deploys: serving.Deploys, edit: whileLive(service, func(s *Service) error {
 		if !s.Voting.Admits(voting) {
 			return conflictf("%s has had later members than these, or has two histories", service.Name)
 		}
+		if s.Release != 0 && s.Release < serving.Release {
+			c.setRelease(s, serving)
+		}
 		s.Primary, s.Members, s.Voting = primary, slices.Clone(members), voting
 		return nil
-	})
+	})})
+	if serving.Release != 0 && errors.Is(err, ErrConflict) { // The voters must not wait for a host.
+		return c.PublishMembers(ctx, service, primary, members, voting)
+	}
 	return err
 }
 
@@ -157,16 +169,42 @@ func (c *Catalog) PublishRecoveredAge(ctx context.Context, service id.Service, a
 }
 
 // PublishRelease records what a service now runs, and claims its hosts. It never
-// goes back to an earlier release.
+// goes back to an earlier release. A release that is serving already goes without any host that has passed to another service,
+// as one may have before a recovery took this one back. Otherwise nothing more could be published, nor deployed.
 func (c *Catalog) PublishRelease(ctx context.Context, service id.Service, p Publication) error {
-	_, err := c.updateLive(ctx, service, func(s *Service) error {
+	_, err := c.apply(ctx, change{name: service.Name, deploys: p.Deploys, edit: whileLive(service, func(s *Service) error {
+		// A group that was restored to an earlier release reserves nothing, and yet its deploy will count as having done so.
+		if i := slices.IndexFunc(p.ReservedHosts, func(host string) bool { return c.leadsElsewhere(host, service.Name) }); i >= 0 && p.Release < s.Release {
+			return conflictf("the host %q belongs to another service", p.ReservedHosts[i])
+		}
 		if p.Release < s.Release || s.Shows(p) {
 			return errUnchanged
 		}
-		s.Publication = p
+		c.setRelease(s, p)
 		return nil
-	})
+	})})
 	return err
+}
+
+func (m *Mirror) setRelease(s *Service, p Publication) {
+	held := m.held(*s, p.Deploys)
+	s.Publication, s.Deploys = p, nil
+	s.Spec.Hosts = slices.DeleteFunc(slices.Clone(p.Spec.Hosts), func(host string) bool {
+		return !slices.Contains(held, m.claim(host)) && m.leadsElsewhere(host, s.ID.Name)
+	})
+}
+
+func (m *Mirror) leadsElsewhere(host, name string) bool {
+	holder, err := m.Lookup(host)
+	return err == nil && holder.ID.Name != name
+}
+
+// held returns a record's claims, and those of the deploys that it has missed. They were granted, though etcd may have lost them.
+func (m *Mirror) held(s Service, deploys []Deploy) []string {
+	for _, deploy := range s.missed(deploys) {
+		s.ReservedHosts = slices.Concat(s.ReservedHosts, deploy.Hosts)
+	}
+	return m.claims(s)
 }
 
 // Reincarnate gives a ready service its next incarnation, to be founded from the copy at
@@ -212,12 +250,16 @@ func (s *Service) refound(founder id.Node) {
 
 // updateLive is [Catalog.update] for one incarnation, and fails if that has ended.
 func (c *Catalog) updateLive(ctx context.Context, service id.Service, edit func(*Service) error) (Service, error) {
-	return c.update(ctx, service.Name, func(s *Service) error {
+	return c.update(ctx, service.Name, whileLive(service, edit))
+}
+
+func whileLive(service id.Service, edit func(*Service) error) func(*Service) error {
+	return func(s *Service) error {
 		if !s.Runs(service) {
 			return errEnded(service)
 		}
 		return edit(s)
-	})
+	}
 }
 
 func errEnded(service id.Service) error {
@@ -247,6 +289,8 @@ type change struct {
 	catalog   *Catalog
 	name, key string
 	edit      func(*Service) error
+	// deploys are those of the release that is being published.
+	deploys []Deploy
 	// storedOnly forbids going on from the mirror's record.
 	storedOnly bool
 	// inDoubt is what a try sent without learning whether it was stored.
@@ -274,7 +318,8 @@ func (c *change) try(ctx context.Context, kv *clientv3.Client) error {
 	// An etcd that was rebuilt or restored may know less than the mirror. Going
 	// on from the later record keeps it from going back.
 	known, _ := c.catalog.Service(c.name)
-	if both, news := before.with(known); news {
+	both, lost := before.with(known)
+	if lost {
 		if c.storedOnly {
 			return ErrUnstored
 		}
@@ -287,11 +332,19 @@ func (c *change) try(ctx context.Context, kv *clientv3.Client) error {
 	} else if err != nil {
 		return err
 	}
-	c.result.Revision++
+	if c.result.Revision++; lost && c.result.ID == before.ID {
+		c.result.Revision = leap(c.result.Revision)
+	}
 	if err := c.vacate(ctx, kv, before); err != nil {
 		return err
 	}
 	return c.swap(ctx, kv, before, modified)
+}
+
+// leap returns a revision beyond those that other mirrors may have had from an etcd which has since lost them.
+// The clock only helps a mirror that has missed an earlier leap. Without it, some hints stay old (I9).
+func leap(revision uint64) uint64 {
+	return max(revision+maxStep, uint64(max(time.Now().UnixMicro(), 0)))
 }
 
 func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modified int64) error {
@@ -302,11 +355,13 @@ func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modif
 	conditions := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(c.key), "=", modified)}
 	writes := []clientv3.Op{clientv3.OpPut(c.key, string(value))}
 	var holders []clientv3.Op
-	held, wanted := c.catalog.claims(before), c.catalog.claims(c.result)
+	held, wanted := c.catalog.held(before, c.deploys), c.catalog.claims(c.result)
 	for _, claim := range wanted {
 		key := claimsPrefix + claim
 		if !slices.Contains(held, claim) {
-			if holder := c.catalog.unstoredClaimant(claim, c.name); holder != "" && c.edit != nil {
+			if holder, err := c.catalog.claimant(ctx, kv, claim, c.name); err != nil {
+				return err
+			} else if holder != "" && c.edit != nil {
 				return c.taken(claim, holder)
 			}
 			conditions = append(conditions, clientv3.Compare(clientv3.CreateRevision(key), "=", 0))

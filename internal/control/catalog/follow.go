@@ -68,6 +68,8 @@ type session struct {
 	member pki.Identity
 	// began is when all records had been read.
 	began time.Time
+	// caughtUp is set once the mirror has all that etcd had when the session began.
+	caughtUp atomic.Bool
 }
 
 // Connected reports whether etcd answered when it was last asked.
@@ -193,8 +195,9 @@ func (s *session) probe(ctx context.Context) (pki.Identity, error) {
 // mirror reads the whole catalog and then follows it, until the session fails.
 func (c *Catalog) mirror(s *session) error {
 	var probing sync.WaitGroup
-	probing.Go(func() { s.keepProbing(c.probeInterval) })
+	probing.Go(func() { c.keepProbing(s) })
 	probing.Go(func() { c.enforceRevocations(s) })
+	defer c.currentUntil.Store(nil)
 	defer probing.Wait()
 	defer c.endSession(s, nil)
 
@@ -207,12 +210,17 @@ func (c *Catalog) mirror(s *session) error {
 	probing.Go(func() { c.keepPaying(s) })
 	c.config.Logger.Info("following the catalog", "endpoint", s.client.Endpoints()[0])
 	watch := s.client.Watch(clientv3.WithRequireLeader(s.ctx), recordsPrefix, clientv3.WithPrefix(), clientv3.WithRev(c.reached.revision+1), clientv3.WithFilterDelete())
+	probing.Go(s.askIfCaughtUp)
 	for changes := range watch {
 		if err := changes.Err(); err != nil {
 			if changes.CompactRevision != 0 {
 				c.reached = bookmark{}
 			}
 			return err
+		}
+		if changes.IsProgressNotify() {
+			c.noteCaughtUp(s)
+			continue
 		}
 		for _, change := range changes.Events {
 			c.take(change.Kv)
@@ -240,12 +248,33 @@ func (c *Catalog) probeInterval() time.Duration {
 }
 
 // keepProbing ends the session when its member stops answering.
-func (s *session) keepProbing(interval func() time.Duration) {
-	for notify.Sleep(s.ctx, interval()) {
+func (c *Catalog) keepProbing(s *session) {
+	for notify.Sleep(s.ctx, c.probeInterval()) {
+		asked := time.Now()
 		if _, err := s.probe(s.ctx); err != nil {
 			s.end(err)
+		} else if s.caughtUp.Load() {
+			c.noteCurrent(asked)
 		}
 	}
+}
+
+// askIfCaughtUp asks again and again, since etcd answers only once the watch has been sent all that it had missed.
+func (s *session) askIfCaughtUp() {
+	for pause := reconnectPause / 4; !s.caughtUp.Load() && s.ctx.Err() == nil; pause = min(2*pause, minProbeInterval) {
+		_ = s.client.RequestProgress(clientv3.WithRequireLeader(s.ctx)) // the watch fails too
+		notify.Sleep(s.ctx, pause)
+	}
+}
+
+func (c *Catalog) noteCaughtUp(s *session) {
+	s.caughtUp.Store(true)
+	c.noteCurrent(time.Now())
+}
+
+// noteCurrent has [Mirror.Current] last until the next probe would have failed, even if this process is paused meanwhile.
+func (c *Catalog) noteCurrent(at time.Time) {
+	c.currentUntil.Store(new(at.Add(c.probeInterval() + attemptTimeout)))
 }
 
 // bookmark is how far a mirror has followed etcd. Without one, every node would read
@@ -256,16 +285,17 @@ type bookmark struct {
 	last *mvccpb.KeyValue
 }
 
-// holdsAt reports whether etcd has the history that b belongs to.
-func (b bookmark) holdsAt(ctx context.Context, kv clientv3.KV) (bool, error) {
+// holdsAt reports whether etcd has the history that b belongs to, and whether that ends at b.
+func (b bookmark) holdsAt(ctx context.Context, kv clientv3.KV) (holds, ends bool, err error) {
 	if b.last == nil {
-		return false, nil
+		return false, false, nil
 	}
 	reply, err := kv.Get(ctx, string(b.last.Key), clientv3.WithRev(b.revision))
 	if errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) {
-		return false, nil
+		return false, false, nil
 	}
-	return err == nil && len(reply.Kvs) == 1 && reply.Kvs[0].ModRevision == b.last.ModRevision && bytes.Equal(reply.Kvs[0].Value, b.last.Value), err
+	holds = err == nil && len(reply.Kvs) == 1 && reply.Kvs[0].ModRevision == b.last.ModRevision && bytes.Equal(reply.Kvs[0].Value, b.last.Value)
+	return holds, holds && reply.Header.Revision == b.revision, err
 }
 
 // load registers this node, and reads all records unless the mirror can go on from its bookmark.
@@ -277,9 +307,12 @@ func (c *Catalog) load(s *session) error {
 	} else if err != nil {
 		return err
 	}
-	if holds, err := c.reached.holdsAt(ctx, s.client); err != nil {
+	if holds, ends, err := c.reached.holdsAt(ctx, s.client); err != nil {
 		return err
 	} else if holds {
+		if ends {
+			c.noteCaughtUp(s)
+		}
 		return errors.Join(c.checkUnwatched(ctx, s), c.payOwed(s))
 	}
 	c.oweAll()
@@ -303,6 +336,7 @@ func (c *Catalog) load(s *session) error {
 	c.followed.Store(read.revision)
 	c.markUnstored(lacking)
 	c.markIfWhole()
+	c.noteCaughtUp(s)
 	c.setLoaded()
 	return nil
 }
@@ -311,6 +345,9 @@ func (c *Catalog) load(s *session) error {
 func (c *Catalog) register(ctx context.Context, s *session) (listed bool, err error) {
 	err = updateNode(ctx, s.client, c.config.Self.Name, func(n *Node) error {
 		listed = n.Name != ""
+		if listed && n.Addr != c.config.Self.Addr && c.config.BeforeMoving != nil {
+			c.config.BeforeMoving(ctx, n.Addr)
+		}
 		known, _ := c.Node(c.config.Self.Name)
 		marked := cmp.Or(*n, known).withDrainOf(known)
 		*n = c.config.Self
@@ -358,6 +395,9 @@ func (c *Catalog) take(record *mvccpb.KeyValue) {
 		c.config.Logger.Warn("ignoring a record in the catalog", "key", key, "error", err)
 	} else if news {
 		c.cache.touch(key)
+	}
+	if name, isService := strings.CutPrefix(key, serviceKind); isService {
+		c.confirm(name, func() []byte { return record.Value })
 	}
 	c.noteOwed(key, record.Value)
 	c.mu.Lock()

@@ -101,6 +101,11 @@ func (s Service) follows(other Service) bool {
 	return other.ID.Incarnation == 0 || listed || s.related(other) && (tooLongAgo || s.Ends(other.ID))
 }
 
+// lacksAncestry reports whether a node of ee1446f may have dropped what the record said of earlier incarnations.
+func (s Service) lacksAncestry() bool {
+	return s.ID.Incarnation >= countedBelow && s.DeployedAs == 0 && len(s.Ancestors) == 0
+}
+
 // related goes by the keys. A name gets another only if it is used again after the catalog has lost its record.
 // An earlier version then counted from 1 again, so even records of one incarnation may be unrelated.
 func (s Service) related(other Service) bool {
@@ -133,6 +138,10 @@ func (s Service) with(other Service) (_ Service, news bool) {
 		if i := slices.IndexFunc(heads, head.forksFrom); i >= 0 {
 			news = news || !heads[i].Voting.Forked
 			heads[i].Voting.Forked, head.Voting.Forked = true, true
+		}
+		if i := slices.IndexFunc(heads, head.livesAs); i >= 0 {
+			news = heads[i].catchUp(head) || news
+			head.catchUp(heads[i])
 		}
 		if !slices.ContainsFunc(heads, func(known Service) bool { return !rivals(known, head) && !head.newerThan(known) }) {
 			heads = append(slices.DeleteFunc(heads, func(known Service) bool { return !rivals(known, head) && head.newerThan(known) }), head)

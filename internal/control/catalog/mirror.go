@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
@@ -41,6 +42,8 @@ type Mirror struct {
 	changed   notify.Signal
 	// unwatched holds the records that came from a change or a peer, until etcd has shown them too.
 	unwatched recordSet
+	// currentUntil is nil unless etcd is being followed, and all that was missed has been read.
+	currentUntil atomic.Pointer[time.Time]
 
 	// The rest saves a look at every record. recent names the last of all changes to services.
 	changes      uint64
@@ -70,7 +73,8 @@ func (m *Mirror) Lookup(host string) (Service, error) {
 	claim := m.claim(spec.CanonicalHost(host))
 	m.mu.RLock()
 	holder, loaded, disputed := m.services[claim], m.loaded, false
-	if names := m.claimants[claim]; len(names) > 0 && (holder == nil || holder.State == Deleted) {
+	claimed := len(m.claimants[claim]) > 0
+	if names := m.sureClaimants(claim); len(names) > 0 && (holder == nil || holder.State == Deleted || holder.isHearsay()) {
 		holder = m.services[names[len(names)-1]]
 		// Either the former holder's record is on its way, or a catalog that had lost it has given the host away.
 		disputed = slices.ContainsFunc(names, func(name string) bool { return m.services[name].Tenant != holder.Tenant })
@@ -85,6 +89,8 @@ func (m *Mirror) Lookup(host string) (Service, error) {
 		return m.unpacked.use(holder), nil
 	case holder != nil && holder.State == Creating:
 		return Service{}, ErrCreating
+	case claimed:
+		return Service{}, errHearsay
 	case !loaded:
 		return Service{}, ErrNotLoaded
 	}
@@ -183,6 +189,12 @@ func (m *Mirror) Loaded() bool {
 	return m.loaded
 }
 
+// Current reports whether the mirror has caught up with etcd, and has heard from it in the last few seconds.
+func (m *Mirror) Current() bool {
+	until := m.currentUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
 // Changed returns a channel that is closed at the next change. Take it before
 // reading, so that no change is missed.
 func (m *Mirror) Changed() <-chan struct{} { return m.changed.Wait() }
@@ -220,7 +232,7 @@ func (m *Mirror) claims(s Service) []string {
 }
 
 // putService takes a record unless it has a later one, and reports which.
-func (m *Mirror) putService(s Service) (bool, error) {
+func (m *Mirror) putService(s Service, hearsay bool) (bool, error) {
 	name := s.ID.Name
 	var (
 		known  Service
@@ -250,6 +262,7 @@ func (m *Mirror) putService(s Service) (bool, error) {
 		if record, err = pack(s); err != nil {
 			return false, err
 		}
+		record.hearsay.Store(hearsay)
 		if m.mu.Lock(); m.services[name] == earlier {
 			break
 		}

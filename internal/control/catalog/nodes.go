@@ -12,7 +12,8 @@ import (
 
 // SetDraining marks or unmarks a node. The mark outlasts the node's restarts.
 func (c *Catalog) SetDraining(ctx context.Context, name id.Node, draining bool) error {
-	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
+	var marked Node
+	err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		return updateNode(ctx, kv, name, func(n *Node) error {
 			known, _ := c.Node(name)
 			if *n = cmp.Or(*n, known).withDrainOf(known); n.Name == "" {
@@ -23,9 +24,33 @@ func (c *Catalog) SetDraining(ctx context.Context, name id.Node, draining bool) 
 				n.Drains++
 			}
 			n.Draining = draining
+			marked = *n
 			return nil
 		})
 	})
+	if err == nil {
+		c.LearnDrain(marked)
+	}
+	return err
+}
+
+// LearnDrain takes a node's mark from a record that is already in etcd, ahead of the watch. It reports whether the mirror
+// now shows that mark or a later one. A mark that was not counted has no order, and so can come only from the watch.
+func (c *Catalog) LearnDrain(marked Node) (shown bool) {
+	c.mu.Lock()
+	known, listed := c.nodes[marked.Name]
+	now := known.withDrainOf(marked)
+	news := listed && now != known
+	if news {
+		c.nodes[marked.Name] = now
+		c.notify()
+	}
+	c.mu.Unlock()
+	if news {
+		c.cache.touch(nodeKind + string(marked.Name))
+		c.Flush()
+	}
+	return !listed || now.Draining == marked.Draining || now.Drains > marked.Drains
 }
 
 // updateNode applies edit to a node's record, or to a zero one if etcd has none

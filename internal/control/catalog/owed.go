@@ -2,9 +2,10 @@ package catalog
 
 // Tenants and drains have no leader to write them back to an etcd that has lost them. Any mirror does, which is safe
 // because their records carry their own order: one on an old disk can add nothing to what a later one has written.
-// So too with the sources of a restored service, which an older node drops.
+// So too with the sources of a restored service, which an older node drops, and with the end of a deploy, which a leader may have missed.
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"maps"
@@ -84,14 +85,29 @@ func (c *Catalog) amend(key string, stored []byte) ([]byte, error) {
 			return json.Marshal(amended)
 		}
 	} else if name, ok := strings.CutPrefix(key, serviceKind); ok {
-		var shown Service
-		// The revision stays, so this vouches for nothing else in the record.
-		if known := c.record(name); known != nil && known.restored && json.Unmarshal(stored, &shown) == nil && shown.lacksSourcesOf(known.service()) {
-			shown.RestoredFrom = known.service().RestoredFrom
-			return json.Marshal(shown)
-		}
+		return amendService(c.record(name), stored)
 	}
 	return nil, nil
+}
+
+// amendService leaves the revision as it is, and so vouches for nothing else in the record.
+func amendService(record *packed, stored []byte) ([]byte, error) {
+	var shown Service
+	// Looking for the word saves decoding every record twice.
+	if record == nil || !record.restored && !bytes.Contains(stored, []byte(Creating)) || json.Unmarshal(stored, &shown) != nil {
+		return nil, nil
+	}
+	known, amended := record.service(), false
+	if shown.lacksSourcesOf(known) {
+		shown.RestoredFrom, amended = known.RestoredFrom, true
+	}
+	if shown.livesAs(known) && shown.State == Creating && known.State == Ready {
+		shown.State, amended = Ready, true
+	}
+	if !amended {
+		return nil, nil
+	}
+	return json.Marshal(shown)
 }
 
 // payOwed leaves owing what etcd has no room for.

@@ -55,6 +55,8 @@ type packed struct {
 	data      []byte
 	// unstored is set if etcd was found to hold an earlier revision, or none.
 	unstored atomic.Bool
+	// hearsay is set while only other mirrors have shown it.
+	hearsay atomic.Bool
 
 	unpacked atomic.Pointer[Service]
 	used     atomic.Bool

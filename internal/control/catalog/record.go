@@ -23,6 +23,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -63,7 +64,7 @@ type Service struct {
 	Rivals []Service `json:"rivals,omitempty"`
 	// Abandoned marks the tombstone of a deploy that only seemed never to have finished. It lets nothing be erased.
 	Abandoned bool `json:"abandoned,omitempty"`
-	// Revision counts the changes to the record. Each incarnation begins at 1.
+	// Revision counts the changes to the record. Each incarnation begins at 1. It leaps when etcd has lost the record.
 	Revision uint64 `json:"revision"`
 	State    State  `json:"state"`
 	// Tenant is empty for a service of the operator's own. A tombstone keeps it.
@@ -161,12 +162,40 @@ type Publication struct {
 	KeptImages []string `json:"kept_images,omitempty"`
 	// ReservedHosts are those of a pending release.
 	ReservedHosts []string `json:"reserved_hosts,omitempty"`
+	// Deploys are those that the group remembers. They are not stored, but tell what an old record has missed.
+	Deploys []Deploy `json:"-"`
+}
+
+// Deploy is a release that reserved its hosts, and then served.
+type Deploy struct {
+	Release      id.Release
+	Hosts        []string
+	AnswersAlone bool
+}
+
+// missed returns the deploys that came after p. After a recovery there are none, since what they claimed may have been given up.
+func (p Publication) missed(deploys []Deploy) []Deploy {
+	return slices.DeleteFunc(slices.Clone(deploys), func(d Deploy) bool { return p.Release == 0 || d.Release <= p.Release })
 }
 
 // Shows reports whether publishing other would change nothing.
 func (p Publication) Shows(other Publication) bool {
-	return p.Release == other.Release && p.Spec.Readers == other.Spec.Readers &&
+	return p.Release == other.Release && p.ImageDigest == other.ImageDigest && showsSpec(p.Spec, other.Spec) &&
 		slices.Equal(p.KeptImages, other.KeptImages) && slices.Equal(p.ReservedHosts, other.ReservedHosts)
+}
+
+// showsSpec tells a release from a lost one that had its number. A record goes without any host that has passed to another service.
+func showsSpec(recorded, declared spec.Spec) bool {
+	if slices.ContainsFunc(recorded.Hosts, func(host string) bool { return !slices.Contains(declared.Hosts, host) }) {
+		return false
+	}
+	if recorded.Hosts = declared.Hosts; recorded.Equal(declared) {
+		return true
+	}
+	// A difference that would not be stored must not be published for ever.
+	stored, _ := json.Marshal(recorded) // plain data
+	wanted, _ := json.Marshal(declared)
+	return bytes.Equal(stored, wanted)
 }
 
 // newerThan reports whether s supersedes other, a record of the same name.
@@ -187,6 +216,30 @@ func (s Service) newerThan(other Service) bool {
 	}
 	order := lineage.Compare(s.Voting.Lineage(), other.Voting.Lineage())
 	return order == lineage.Later || order != lineage.Earlier && s.Revision > other.Revision
+}
+
+// livesAs reports whether two records are of one incarnation of one service, and neither is a tombstone.
+func (s Service) livesAs(other Service) bool {
+	return s.ID == other.ID && s.State != Deleted && other.State != Deleted && s.related(other)
+}
+
+// catchUp takes what never goes back from a record that s [Service.livesAs], and reports whether there was any. The newer of the two
+// may lack it, since a leader writes its own mirror's record back to an etcd that has lost it, and that mirror may have been behind.
+func (s *Service) catchUp(other Service) (changed bool) {
+	if s.State == Creating && other.State == Ready {
+		s.State, changed = Ready, true
+	}
+	if s.RecoveredAges == nil && other.RecoveredAges != nil { // They are set once, before the incarnation's first write.
+		s.RecoveredAges, changed = other.RecoveredAges, true
+	}
+	// A group that has restarted may have been restored, to an earlier release.
+	if s.Release < other.Release && s.Voting.Restarts.Count == other.Voting.Restarts.Count && !s.Voting.Forked {
+		own := slices.DeleteFunc(slices.Clone(s.Vacancies), func(v Vacancy) bool {
+			return slices.ContainsFunc(other.Vacancies, func(later Vacancy) bool { return later.Claim == v.Claim })
+		})
+		s.Publication, s.Vacancies, changed = other.Publication, append(own, other.Vacancies...), true
+	}
+	return changed
 }
 
 // forksFrom reports whether two records show that their one incarnation has two histories.

@@ -16,13 +16,15 @@ const maxSourceKeys = 8
 type Sources struct {
 	Incarnations []id.Incarnation `json:"incarnations,omitempty"`
 	TokenKeys    [][]byte         `json:"token_keys,omitempty"`
+	// UnlistedBefore is set if one of them had a backup that did not say what it had been recovered from. Any earlier incarnation may be a source too.
+	UnlistedBefore id.Incarnation `json:"unlisted_before,omitempty"`
 }
 
 // bounded keeps the latest of each list, and only such keys as a catalog makes.
 func (s Sources) bounded() Sources {
 	keys := slices.DeleteFunc(slices.Clone(s.TokenKeys), func(key []byte) bool { return len(key) != tokenKeyBytes })
 	keys = slices.CompactFunc(keys, bytes.Equal)
-	return Sources{s.Incarnations[max(len(s.Incarnations)-maxAncestors, 0):], keys[max(len(keys)-maxSourceKeys, 0):]}
+	return Sources{s.Incarnations[max(len(s.Incarnations)-maxAncestors, 0):], keys[max(len(keys)-maxSourceKeys, 0):], s.UnlistedBefore}
 }
 
 // Keyless returns the incarnations if no key came with them, as none does with a backup of an earlier version.
@@ -41,11 +43,22 @@ func (s Service) Predecessors() []id.Incarnation {
 	return slices.Concat(s.Ancestors, s.RestoredFrom.Incarnations)
 }
 
+// InUse reports whether an incarnation is some service's present one, and so was never recovered from. One that was counted may be many services'.
+func (m *Mirror) InUse(incarnation id.Incarnation) bool {
+	for service := range m.All() {
+		if service.ID.Incarnation == incarnation && service.State != Deleted {
+			return incarnation >= countedBelow
+		}
+	}
+	return false
+}
+
 // AsSource returns the Sources of a service that is restored from this one's backup.
 func (s Service) AsSource() Sources {
 	return Sources{
-		Incarnations: slices.Concat(s.Predecessors(), []id.Incarnation{s.ID.Incarnation}),
-		TokenKeys:    slices.Concat(s.RestoredFrom.TokenKeys, [][]byte{s.TokenKey}),
+		Incarnations:   slices.Concat(s.Predecessors(), []id.Incarnation{s.ID.Incarnation}),
+		TokenKeys:      slices.Concat(s.RestoredFrom.TokenKeys, [][]byte{s.TokenKey}),
+		UnlistedBefore: s.RestoredFrom.UnlistedBefore,
 	}.bounded()
 }
 

@@ -9,9 +9,11 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -76,16 +78,33 @@ func (m *Mirror) contradicted(stored *mvccpb.KeyValue) recordSet {
 	return recordSet{name: known}
 }
 
-// unstoredClaimant returns another service that holds a host by a record which etcd has lost, and with it the claim.
-func (m *Mirror) unstoredClaimant(claim, other string) string {
+// claimant returns another service whose record holds a host. After a loss etcd may lack that claim,
+// with the record or because an old record of the host's former holder was written back over it.
+func (m *Mirror) claimant(ctx context.Context, kv clientv3.KV, claim, other string) (string, error) {
 	m.mu.RLock()
-	defer m.mu.RUnlock()
-	for _, name := range append([]string{claim}, m.claimants[claim]...) {
-		if record := m.services[name]; name != other && record != nil && record.State != Deleted && record.unstored.Load() {
-			return name
+	names := append([]string{claim}, m.claimants[claim]...)
+	m.mu.RUnlock()
+	for _, name := range names {
+		record := m.record(name)
+		if name == other || record == nil || record.State == Deleted {
+			continue
+		}
+		reply, err := kv.Get(ctx, recordsPrefix+serviceKind+name) // The mirror may be behind.
+		if err != nil {
+			return "", err
+		}
+		known := record.service()
+		for _, stored := range reply.Kvs {
+			var shown Service
+			if json.Unmarshal(stored.Value, &shown) == nil {
+				known, _ = known.with(shown)
+			}
+		}
+		if slices.Contains(m.claims(known), claim) {
+			return name, nil
 		}
 	}
-	return ""
+	return "", nil
 }
 
 func (m *Mirror) noteUnwatched(name string) {

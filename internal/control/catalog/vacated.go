@@ -50,17 +50,21 @@ func (c *change) vacate(ctx context.Context, kv clientv3.KV, before Service) err
 		return err
 	}
 	wanted := c.catalog.claims(c.result)
-	for _, claim := range c.catalog.claims(before) {
+	for _, claim := range c.catalog.held(before, c.deploys) {
 		if before.State == Ready && !slices.Contains(wanted, claim) {
 			open = slices.DeleteFunc(open, func(v Vacancy) bool { return v.Claim == hashClaim(claim) })
 			open = append(open, Vacancy{hashClaim(claim), c.result.ID.Incarnation, c.result.Revision})
 		}
 	}
-	if answersAlone(before) && !answersAlone(c.result) {
+	answeredAlone := answersAlone(before) || slices.ContainsFunc(before.missed(c.deploys), func(d Deploy) bool { return d.AnswersAlone })
+	if answeredAlone && !answersAlone(c.result) {
 		lost := Vacancy{ownCopies, before.ID.Incarnation, c.result.Revision}
 		if i := slices.IndexFunc(open, func(v Vacancy) bool { return v.Claim == ownCopies }); i < 0 {
 			open = append(open, lost)
-		} else if c.result.State == Deleted { // Until then, that of an earlier service counts for more.
+		} else { // It must be a new one, since word may be on its way that all have heard of the last.
+			if c.result.State != Deleted { // Until then, that of an earlier service counts for more.
+				lost.Incarnation = open[i].Incarnation
+			}
 			open[i] = lost
 		}
 	}

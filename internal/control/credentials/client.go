@@ -1,8 +1,10 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
@@ -11,6 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
@@ -72,6 +75,9 @@ func (c ClientConfig) Save(path string) error {
 	if err != nil {
 		return err
 	}
+	if path, err = disk.Resolve(path); err != nil {
+		return err
+	}
 	return pki.WriteSecret(path, data)
 }
 
@@ -79,6 +85,11 @@ func (c ClientConfig) Save(path string) error {
 func (c ClientConfig) TLS() *tls.Config {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(c.CA))
+	if block, rest := pem.Decode([]byte(c.CA)); block != nil && len(bytes.TrimSpace(rest)) == 0 {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			roots = pki.Roots(authority)
+		}
+	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: ClusterName,
 		VerifyConnection: func(state tls.ConnectionState) error {

@@ -32,6 +32,7 @@ import (
 const ClusterName = "driftwell.internal"
 
 const (
+	tokenPrefix   = "dwa_"
 	tokenFile     = "admin-token"
 	tokenHashFile = "admin-token.sha256"
 	// secretsKeyFile holds the key under which all nodes encrypt services' secrets.
@@ -90,7 +91,7 @@ func createAuthority(dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := pki.WriteSecret(filepath.Join(dir, tokenFile), []byte(rand.Text()+"\n")); err != nil {
+	if err := pki.WriteSecret(filepath.Join(dir, tokenFile), []byte(pki.NewToken(tokenPrefix)+"\n")); err != nil {
 		return err
 	}
 	if err := pki.WriteSecret(filepath.Join(dir, secretsKeyFile), []byte(rand.Text()+rand.Text()+"\n")); err != nil {
@@ -109,12 +110,14 @@ func (a *Authority) Issue(name id.Node, dir string) error {
 	return SaveNode(dir, issued, Shared{tokenHashFile: a.tokenHash(), secretsKeyFile: a.secretsKey})
 }
 
-func (a *Authority) tokenHash() []byte { return fmt.Appendf(nil, "%x\n", sha256.Sum256(a.token)) }
+func (a *Authority) tokenHash() []byte {
+	return fmt.Appendf(nil, "%x\n", pki.HashToken(string(a.token)))
+}
 
 // ChangeToken replaces the admin token. It returns the path of a file, which
 // each node needs in its directory of credentials to take the new one.
 func (a *Authority) ChangeToken() (hashPath string, err error) {
-	a.token, hashPath = []byte(rand.Text()), filepath.Join(a.dir, tokenHashFile)
+	a.token, hashPath = []byte(pki.NewToken(tokenPrefix)), filepath.Join(a.dir, tokenHashFile)
 	if err := pki.WriteSecret(filepath.Join(a.dir, tokenFile), fmt.Appendf(nil, "%s\n", a.token)); err != nil {
 		return "", err
 	}
@@ -202,7 +205,7 @@ func (n *Node) reloadTokenHash() bool {
 // the hash anew, so that a token can be changed without a restart.
 func (n *Node) Admits(token string) bool {
 	n.reloadTokenHash()
-	hash := sha256.Sum256([]byte(token))
+	hash := pki.HashToken(token)
 	return subtle.ConstantTimeCompare(hash[:], *n.tokenHash.Load()) == 1
 }
 

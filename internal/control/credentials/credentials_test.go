@@ -56,3 +56,13 @@ func TestBadClientConfigs(t *testing.T) {
 		}
 	}
 }
+
+func TestAConfigurationIsSavedThroughALink(t *testing.T) {
+	link, target := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "config.yaml")
+	testkit.Check(t, os.WriteFile(target, nil, 0o600))
+	testkit.Check(t, os.Symlink(target, link))
+	testkit.Check(t, credentials.ClientConfig{Token: "new"}.Save(link))
+	if len(testkit.Must(os.ReadFile(target))) == 0 {
+		t.Error("the link's file is as it was")
+	}
+}

@@ -13,10 +13,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
@@ -44,7 +46,7 @@ func Join(ctx context.Context, token Token, dir string, own credentials.Settings
 	var authority atomic.Pointer[x509.Certificate]
 	var local net.Addr
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { local = info.Conn.LocalAddr() }})
-	grant, err := Ask(ctx, token.Addresses, pinnedTLS(token.Fingerprint, &authority), Request{Invitation: &token.Invitation, CSR: csr})
+	grant, err := Ask(ctx, token.Addresses, pinnedTLS(token, &authority), Request{Invitation: &token.Invitation, CSR: csr})
 	if err != nil {
 		return own, err
 	}
@@ -62,20 +64,21 @@ func Join(ctx context.Context, token Token, dir string, own credentials.Settings
 	return own, credentials.SaveNode(dir, issued, grant.Shared)
 }
 
-// pinnedTLS trusts only nodes of the authority with that fingerprint, which it stores in found.
-func pinnedTLS(fingerprint [sha256.Size]byte, found *atomic.Pointer[x509.Certificate]) *tls.Config {
+// pinnedTLS trusts only unrevoked nodes of the token's authority, which it stores in found.
+func pinnedTLS(token Token, found *atomic.Pointer[x509.Certificate]) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // the check below replaces it
 		VerifyConnection: func(state tls.ConnectionState) error {
 			chain := state.PeerCertificates
-			if len(chain) != 2 || sha256.Sum256(chain[1].Raw) != fingerprint {
+			if len(chain) != 2 || sha256.Sum256(chain[1].Raw) != token.Fingerprint {
 				return errors.New("it is not of the cluster that the token is for")
 			}
-			roots := x509.NewCertPool()
-			roots.AddCert(chain[1])
+			if server := pki.IdentityOf(chain[0]); slices.Contains(token.Revoked, id.Node(server.Name)) {
+				return fmt.Errorf("%s %w", server, pki.ErrRevoked)
+			}
 			found.Store(chain[1])
-			_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, DNSName: credentials.ClusterName})
+			_, err := chain[0].Verify(x509.VerifyOptions{Roots: pki.Roots(chain[1]), DNSName: credentials.ClusterName})
 			return err
 		},
 	}

@@ -20,6 +20,8 @@ const (
 	tokenPrefix = "dwjoin1_"
 	// maxAddresses keeps a token on one line, however large the cluster.
 	maxAddresses = 4
+	// revokedMark begins the names that follow the addresses. To a `join` of 5eba9b2 those are addresses at which nobody answers.
+	revokedMark = "!"
 )
 
 var errMalformedToken = errors.New("that is not a whole token from `driftwell node invite`")
@@ -47,6 +49,8 @@ type Token struct {
 	Fingerprint [sha256.Size]byte
 	// Addresses are some nodes' admin APIs.
 	Addresses []string
+	// Revoked are the machines that it must not be shown to, though they have certificates.
+	Revoked []id.Node
 }
 
 // Invite makes a token. It needs no running cluster, and leaves no trace in one.
@@ -71,8 +75,11 @@ func (t Token) IsFor(held *pki.Credentials) bool {
 // String returns one word that a shell leaves alone.
 func (t Token) String() string {
 	data := append(append(t.Fingerprint[:], byte(len(t.Signature))), t.Signature...)
-	data = fmt.Appendf(data, "%s %s\n", t.statement(), strings.Join(t.Addresses, " "))
-	return tokenPrefix + base64.RawURLEncoding.EncodeToString(data)
+	data = fmt.Appendf(data, "%s %s", t.statement(), strings.Join(t.Addresses, " "))
+	for _, node := range t.Revoked {
+		data = fmt.Append(data, " "+revokedMark, node)
+	}
+	return tokenPrefix + base64.RawURLEncoding.EncodeToString(append(data, '\n'))
 }
 
 // ParseToken reverses [Token.String]. Only the cluster can tell whether it is genuine.
@@ -91,7 +98,14 @@ func ParseToken(text string) (t Token, err error) {
 	if len(fields) < 4 {
 		return t, errMalformedToken
 	}
-	t.Signature, t.Node, t.Site, t.Addresses = data[:signatureBytes], id.Node(fields[0]), id.Site(fields[1]), fields[3:]
+	t.Signature, t.Node, t.Site = data[:signatureBytes], id.Node(fields[0]), id.Site(fields[1])
+	for _, field := range fields[3:] {
+		if node, revoked := strings.CutPrefix(field, revokedMark); revoked {
+			t.Revoked = append(t.Revoked, id.Node(node))
+		} else {
+			t.Addresses = append(t.Addresses, field)
+		}
+	}
 	if t.ExpiresAt, err = strconv.ParseInt(fields[2], 10, 64); err != nil || t.checkNames() != nil {
 		return t, errMalformedToken
 	}

@@ -196,7 +196,7 @@ func (c Config) settings(trusted []string, token string) *embed.Config {
 	security := transport.TLSInfo{
 		CertFile:            filepath.Join(c.Credentials.Dir, pki.CertFile),
 		KeyFile:             filepath.Join(c.Credentials.Dir, pki.KeyFile),
-		TrustedCAFile:       filepath.Join(c.Credentials.Dir, pki.AuthorityFile),
+		TrustedCAFile:       c.rootsFile(),
 		ClientCertAuth:      true,
 		ServerName:          credentials.ClusterName,
 		SkipClientSANVerify: true,
@@ -222,6 +222,16 @@ func (c Config) settings(trusted []string, token string) *embed.Config {
 	s.QuotaBackendBytes = cmp.Or(c.QuotaBytes, s.QuotaBackendBytes)
 	s.EnableGRPCGateway = false
 	return s
+}
+
+// rootsFile returns a file by which etcd trusts the authority beyond its date, or else the authority's own.
+func (c Config) rootsFile() string {
+	path := filepath.Join(c.Dir, "roots.pem")
+	if err := pki.SaveRoots(path, c.Credentials.Authority()); err != nil {
+		c.Logger.Warn("the authority will be trusted only until its certificate expires", "error", err)
+		return filepath.Join(c.Credentials.Dir, pki.AuthorityFile)
+	}
+	return path
 }
 
 func (c Config) initialCluster() string {

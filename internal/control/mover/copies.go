@@ -10,11 +10,22 @@ import (
 
 // repairCopy returns where to make a copy, if there are too few and it can be made.
 func (g Group) repairCopy() (Node, bool) {
-	sites := g.sites(g.staying)
-	if len(sites) > g.F {
+	if len(g.sites(g.staying)) > g.F {
 		return Node{}, false
 	}
-	return g.first(func(n Node) bool { return n.Down == 0 && !n.Full && !g.leaving(n) && !sites[n.Site] })
+	return g.vacancy()
+}
+
+// vacancy returns the nearest node that could take a copy, at a site that has none. One with broken links is the last choice.
+func (g Group) vacancy() (Node, bool) {
+	sites := g.sites(g.staying)
+	vacant := func(n Node) bool { return n.Down == 0 && !n.Full && !g.leaving(n) && !sites[n.Site] }
+	if len(g.Broken) > 0 {
+		if n, found := g.first(func(n Node) bool { return vacant(n) && g.wellLinked(n) }); found {
+			return n, true
+		}
+	}
+	return g.first(vacant)
 }
 
 // CannotRepair reports whether the group has lost a copy that it needs, and no node can take another.
@@ -60,6 +71,11 @@ func (g Group) addCopies([]Node) (Step, bool) {
 	// Only a second copy at some site can have taken the room for a repair, and it is shed afterwards.
 	if target, needed := g.repairCopy(); needed {
 		return Step{Action: AddCopy, Node: target, Reason: fmt.Sprintf("the group needs %d full copies", g.F+1)}, true
+	}
+	if self, _ := g.node(g.Primary); self.Draining && g.roomForCopy() && g.count(func(n Node) bool { return g.staying(n) && !n.RefusesWrites }) == 0 {
+		if target, found := g.vacancy(); found {
+			return Step{Action: AddCopy, Node: target, Reason: "the disks of all other copies are too full for a primary"}, true
+		}
 	}
 	target, known := g.node(g.Plan.Add)
 	step := Step{Action: AddCopy, Node: target, Reason: cmp.Or(g.Plan.Reason, "an operator asked for it")}

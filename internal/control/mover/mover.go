@@ -13,11 +13,15 @@
 // shape that the next primary will want, so that its election and its first commits
 // need no distant voter. The last swap of voters is left to the handover itself, so
 // that the old primary's last commits need none either.
+//
+// While a vote passes between two nodes of a site, the loss of that site leaves no
+// quorum. So the second gets a vote only if the first can lose its own at once.
 package mover
 
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -107,6 +111,12 @@ type Group struct {
 	DataAtRisk string
 	// LogFilling says that writes will soon be refused, unless f+1 copies take checkpoints (I7).
 	LogFilling bool
+	// RefusesWrites is [Node.RefusesWrites] for the primary.
+	RefusesWrites bool
+	// CatalogDown says that it is no use waiting for the catalog to record a voter.
+	CatalogDown bool
+	// Broken lists the links that are not to be counted on. A new copy or a witness is put where it needs none of them, if that can be.
+	Broken []Link
 	// Failed lists the steps that have just failed. They are passed over, so that none can hold up a repair.
 	Failed []Step
 }
@@ -181,13 +191,25 @@ func CanRest(g Group) bool {
 	return action == Rest || action == Wait && g.Plan == Plan{} && len(g.Failed) == 0 && g.Redundant() && g.count(awaited) == 0
 }
 
-// Redundant reports whether the group could lose f members now. A witness
+// Redundant reports whether the group could lose f sites now. A witness
 // that is being given a copy still keeps the log, and still counts as a voter.
 func (g Group) Redundant() bool {
-	return g.count(func(n Node) bool {
-		return n.Voter && (n.current() || n.Down == 0 && n.Full && !n.HasCopy && !n.Returning)
-	}) >= 2*g.F+1 &&
-		g.count(func(n Node) bool { return n.Voter && n.readyCopy() }) >= g.F+1
+	working := map[id.Site]int{}
+	for _, n := range g.Nodes {
+		if n.Voter && (n.current() || n.Down == 0 && n.Full && !n.HasCopy && !n.Returning) {
+			working[n.Site]++
+		}
+	}
+	return QuorumSurvives(g.F, g.count(Node.isVoter), working) && len(g.sites(func(n Node) bool { return n.Voter && n.readyCopy() })) > g.F
+}
+
+// QuorumSurvives reports whether most of a group's voters would be left after the loss of any f sites, given how many work at each.
+func QuorumSurvives(f, voters int, working map[id.Site]int) bool {
+	left := 0
+	for _, n := range slices.Sorted(maps.Values(working))[:max(len(working)-f, 0)] {
+		left += n
+	}
+	return left > voters/2
 }
 
 // Transferee returns the member that is to become the primary, once it is ready to.
@@ -196,17 +218,16 @@ func (g Group) Transferee() (Node, bool) {
 	self, _ := g.node(g.Primary)
 	transferee, _ := g.node(g.Plan.Primary)
 	if (g.Plan.Primary == "" || g.Plan.Primary == g.Primary) && (self.Draining || self.Name == g.Plan.Drop) {
-		// A copy that would refuse writes is chosen only if the group needs no further copy, which might do better.
+		// A copy that would refuse writes is chosen only if this one is no better, and the group needs no further copy, which might be.
 		var found bool
-		if transferee, found = g.first(func(n Node) bool { return g.reliable(n) && !n.RefusesWrites }); !found && g.sparable(self, g.reliable) {
+		if transferee, found = g.first(func(n Node) bool { return g.reliable(n) && !n.RefusesWrites }); !found && g.noBetter(self) && g.sparable(self, g.reliable) {
 			transferee, _ = g.first(g.reliable)
 		}
 	}
 	return transferee, transferee.Name != g.Primary && transferee.readyCopy() && !g.Undrainable && !g.heldOff()
 }
 
-// WouldHandBack reports whether n, if it were the primary, would hand over even to a copy that refuses writes.
-func (g Group) WouldHandBack(n Node) bool { return g.leaving(n) && g.sparable(n, g.reliable) }
+func (g Group) noBetter(primary Node) bool { return g.RefusesWrites || primary.Unfit != "" }
 
 func (g Group) heldOff() bool { return g.DataAtRisk != "" && !g.Plan.Forced }
 

@@ -30,8 +30,10 @@ type Request struct {
 // It is the zero Plan if the group is already as asked.
 func (g Group) Resolve(r Request) (Plan, error) {
 	holder, held := g.first(func(n Node) bool { return n.Site == r.Site && n.Name == g.Primary })
-	if !held {
-		holder, held = g.first(func(n Node) bool { return n.Site == r.Site && n.Full && n.mayBeAskedFor() })
+	for _, votes := range []bool{true, false} {
+		if !held {
+			holder, held = g.first(func(n Node) bool { return n.Site == r.Site && n.Full && n.Voter == votes && n.mayBeAskedFor() })
+		}
 	}
 	var plan Plan
 	switch {

@@ -38,6 +38,9 @@ func (g Group) wantedVoters() []Node {
 	if !arranging && g.count(Node.liveVoter) <= 2*g.F && slices.ContainsFunc(g.Nodes, func(n Node) bool { return n.newWitness() && mayVote(n) }) {
 		take(2*g.F+1, func(n Node) bool { return n.Member && mayVote(n) })
 	}
+	take(2*g.F+1, func(n Node) bool {
+		return mayVote(n) && !slices.ContainsFunc(wanted, func(o Node) bool { return g.apart(n, o) })
+	})
 	take(2*g.F+1, mayVote)
 	// With nobody to replace it, a voter that is being drained keeps its place. So does a lost one, which may yet return.
 	take(2*g.F+1, Node.liveVoter)
@@ -66,6 +69,36 @@ func (g Group) hasVoterAt(site id.Site) bool {
 	return g.count(func(n Node) bool { return n.Voter && n.Down == 0 && n.Site == site }) > 0
 }
 
+// voterBeside returns another voter at n's site. With f = 0 there is no harm in one, and it returns none.
+func (g Group) voterBeside(n Node) (Node, bool) {
+	return g.first(func(o Node) bool { return g.F > 0 && o.Voter && o.sharesSite(n) && o.Name != n.Name })
+}
+
+// mustVote reports whether the group would put off taking a voter's vote away. See [Node.Unrecorded].
+func (g Group) mustVote(n Node) bool {
+	return g.count(func(o Node) bool { return o.Voter && !o.Unrecorded && o.Name != n.Name }) <= g.F
+}
+
+// wouldCrowd reports whether giving n a vote would leave two at its site until the catalog has caught up.
+func (g Group) wouldCrowd(n Node) bool {
+	neighbour, shared := g.voterBeside(n)
+	return !n.Voter && shared && g.mustVote(neighbour)
+}
+
+// giveWayTo takes the vote from the other voter at n's site, if n should lose its own and cannot. A primary must first hand over.
+func (g Group) giveWayTo(n Node) (Step, bool) {
+	other, shared := g.voterBeside(n)
+	if !shared || !g.mustVote(n) || g.mustVote(other) {
+		return Step{}, false
+	}
+	reason := fmt.Sprintf("%s shares a site with %s, which must vote until the catalog has recorded the other voters", other.Name, n.Name)
+	if other.Name != g.Primary {
+		return Step{Action: Demote, Node: other, Reason: reason}, true
+	}
+	next, found := g.first(func(o Node) bool { return o.Voter && !o.sharesSite(n) && g.reliable(o) && !o.RefusesWrites })
+	return Step{Action: HandOver, Node: next, Reason: reason}, found && g.CatalogDown && g.Plan == Plan{} && !g.Undrainable && !g.heldOff()
+}
+
 func (g Group) handOver(wanted []Node) (Step, bool) {
 	transferee, ready := g.Transferee()
 	_, arranging := g.arranging()
@@ -76,17 +109,25 @@ func (g Group) handOver(wanted []Node) (Step, bool) {
 	} else if self, _ := g.node(g.Primary); self.Unfit != "" {
 		step.Reason = self.unfitness()
 	}
+	neighbour, shared := g.voterBeside(transferee)
 	switch out, spare := g.worstVoter(wanted); {
-	case !ready || g.TransfereeCold:
+	case !ready || g.TransfereeCold || g.wouldCrowd(transferee):
 		return Step{}, false
 	case arranging && spare && voters == 2*g.F+1 && len(missing) == 1 && missing[0].promotable():
-		if missing[0].BehindFloor || g.count(func(n Node) bool { return contains(wanted, n) && !n.Unrecorded }) <= g.F {
+		if g.wouldCrowd(missing[0]) {
+			return Step{}, false
+		}
+		if missing[0].BehindFloor || !g.CatalogDown && g.count(func(n Node) bool { return contains(wanted, n) && !n.Unrecorded }) <= g.F {
 			// The group would not finish the swap, and the new primary's commits would need a distant voter.
 			return Step{Action: Wait}, true
 		}
 		step.In, step.Out = missing[0].Name, out.Name
 	case arranging && (len(missing) > 0 || voters > 2*g.F+1):
 		return Step{}, false
+	case !transferee.Voter && shared && voters == 2*g.F+1 && g.count(func(n Node) bool { return n.Returning }) == 0:
+		// A handover may wait for minutes, so the vote passes with it. If the neighbour is this primary, the next takes its vote.
+		step.In, step.Out = transferee.Name, neighbour.Name
+		return step, !transferee.BehindFloor
 	case !transferee.Voter:
 		return Step{Action: Promote, Node: transferee, Reason: "it is to become the primary"}, voters <= 2*g.F+1
 	}
@@ -97,6 +138,9 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 	voters := g.count(Node.isVoter)
 	if voters > 2*g.F+1 {
 		n, ok := g.worstVoter(wanted)
+		if step, back := g.giveWayTo(n); ok && back {
+			return step, true
+		}
 		// A voter that has only just gone down may be the one to go, which is known in a second.
 		others := g.sites(func(o Node) bool { return o.liveVoter() && o.Name != n.Name })
 		ok = ok && len(others) >= min(len(g.sites(Node.liveVoter)), 2*g.F+1)
@@ -107,7 +151,7 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 	early := arranging && g.count(Node.liveVoter) > 2*g.F &&
 		(g.TransfereeCold || slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() }))
 	for _, n := range wanted {
-		if !early && !n.Voter && n.promotable() && !g.failed(Promote, n) {
+		if !early && !n.Voter && n.promotable() && !g.wouldCrowd(n) && !g.failed(Promote, n) {
 			return Step{Action: Promote, Node: n, Reason: "it has caught up"}, true
 		}
 	}
@@ -154,6 +198,9 @@ func (g Group) whyVoter(wanted []Node) string {
 		return old.unfitness()
 	case old.Draining:
 		return fmt.Sprintf("%s is being drained", old.Name)
+	}
+	if i := slices.IndexFunc(wanted, func(n Node) bool { return g.apart(n, old) }); i >= 0 {
+		return fmt.Sprintf("the link between %s and %s is broken", wanted[i].Name, old.Name)
 	}
 	if transferee, arranging := g.arranging(); arranging {
 		return fmt.Sprintf("it is nearer than %s to %s, which is to become the primary", old.Name, transferee.Name)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -56,20 +57,33 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 	if request.Code != nil {
 		progress(Progress{Phase: phaseStaging})
 	}
-	accepted, err := askPrimary[ReleaseReply](ctx, cl, name, MethodRelease, func(s id.Service) any { return ReleaseRequest{s, request, cl.Self} })
+	var recordedIn, asked id.Service
+	var accepted ReleaseReply
+	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) error {
+		// The primary looks too, unless it is of an earlier version.
+		current, err := cl.wentBackTo(ctx, c, primary)
+		if recordedIn = c.Record.ID; current != 0 {
+			accepted.Refusal = release.Refusal(status.WentBack(name, current, c.Record.Release))
+		} else if err == nil {
+			accepted, err = peer.CallJSON[ReleaseReply](ctx, cl.Peers, primary, MethodRelease, ReleaseRequest{recordedIn, request, cl.Self})
+		}
+		return err
+	})
 	if err != nil {
 		return Deployed{}, fmt.Errorf("%w: %w; `driftwell releases %s` shows whether it was recorded", ErrUnsettled, err, name)
 	} else if accepted.Refusal != "" {
 		return Deployed{}, accepted.Refusal
 	}
 	for stall := NewStall(0); ; {
-		now, err := cl.askHistory(ctx, name)
+		now, err := askPrimary[HistoryReply](ctx, cl, name, MethodHistory, func(s id.Service) any { asked = s; return s })
 		if err != nil {
 			return Deployed{}, fmt.Errorf("%w: %w; release %d is recorded, and `driftwell releases %s` will show how it ends", ErrUnsettled, err, accepted.Number, name)
 		}
-		r, _ := now.History.Find(accepted.Number)
+		r, known := now.History.Find(accepted.Number)
 		stall.Patience = PatienceFor(now.History.Current().Spec) + r.Spec.Limits.StartTimeout
 		switch {
+		case !known || asked != recordedIn && r.Request != request.ID: // A recovery may have kept it. Otherwise the number is another release's.
+			return Deployed{}, fmt.Errorf("%s no longer knows of this deploy, as happens if it is deleted or recovered meanwhile; `driftwell releases %[1]s` shows what it runs", name)
 		case r.State == release.Failed:
 			return Deployed{}, &AppError{
 				Err: fmt.Errorf("release %d failed, and release %d goes on serving: %s", r.Number, now.History.Current().Number, r.Failure), Output: r.Output,
@@ -111,10 +125,6 @@ func (cl *Client) MarkHeard(ctx context.Context, name string, number id.Release)
 
 // Releases returns a service's committed history.
 func (cl *Client) Releases(ctx context.Context, name string) (release.History, error) {
-	reply, err := cl.askHistory(ctx, name)
+	reply, err := askPrimary[HistoryReply](ctx, cl, name, MethodHistory, func(s id.Service) any { return s })
 	return reply.History, err
-}
-
-func (cl *Client) askHistory(ctx context.Context, name string) (HistoryReply, error) {
-	return askPrimary[HistoryReply](ctx, cl, name, MethodHistory, func(s id.Service) any { return s })
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 )
 
-// Recovery is how a service that has lost more than f members can go on.
+// Recovery is how a service that has lost more than f members, or a release, can go on.
 type Recovery struct {
 	// Service is the incarnation that is stuck.
 	Service id.Service `json:"service"`
@@ -45,11 +45,17 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 	if err != nil {
 		return Recovery{}, err
 	}
-	if primary, err := c.Primary(); err == nil {
-		return Recovery{}, fmt.Errorf("%s needs no recovery: its primary is %s", name, primary)
-	}
 	anyStuck := slices.ContainsFunc(c.Asked, func(node id.Node) bool { return c.Reports[node].Group.Stuck })
-	if c.Best != "" && !c.Reports[c.Best].Group.Stuck && (from == "" || !anyStuck) {
+	var lostReleases string
+	if primary, err := c.Primary(); err == nil {
+		current, err := cl.wentBackTo(ctx, c, primary)
+		if err != nil {
+			return Recovery{}, fmt.Errorf("%s may need no recovery: its primary is %s (%w); try again in a few seconds", name, primary, err)
+		} else if current == 0 {
+			return Recovery{}, fmt.Errorf("%s needs no recovery: its primary is %s", name, primary)
+		}
+		lostReleases = fmt.Sprintf("Its members have gone back from release %d to release %d, so repeat any deploy or change of secrets since that. ", c.Record.Release, current)
+	} else if c.Best != "" && !c.Reports[c.Best].Group.Stuck && (from == "" || !anyStuck) {
 		return Recovery{}, fmt.Errorf("%s may yet recover by itself (%s); try again in a few seconds", name, c.WhyNoPrimary())
 	}
 	all, err := Survey(ctx, cl.Peers, catalog.Names(cl.Catalog.Nodes()), RemainsRequest{Sources: c.Record.Sources()})
@@ -65,8 +71,21 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 		plan.Service, plan.Lost = best.Source, nil
 	}
 	_, plan.Reach = best.Route(all)
-	plan.Warning = warn(plan, best, all)
+	plan.Warning = lostReleases + warn(plan, best, all)
 	return plan, nil
+}
+
+// wentBackTo returns a primary's release if that is earlier than the recorded one, and otherwise zero.
+// Only its history shows that, for which it is confirmed. One that has been deposed may have missed a deploy.
+func (cl *Client) wentBackTo(ctx context.Context, c *status.Reports, primary id.Node) (id.Release, error) {
+	if c.Reports[primary].Release >= c.Record.Release {
+		return 0, nil
+	}
+	reply, err := peer.CallJSON[HistoryReply](ctx, cl.Peers, primary, MethodHistory, c.Record.ID)
+	if current := reply.History.Current().Number; err == nil && current < c.Record.Release {
+		return current, nil
+	}
+	return 0, err
 }
 
 // Choose returns the copy that the logs take furthest, among those on one node if it names one. Without

@@ -40,6 +40,14 @@ type Manifest struct {
 	Sources catalog.Sources `json:"sources,omitzero"`
 }
 
+// RestoredFrom returns the sources of a service that is restored from it.
+func (m Manifest) RestoredFrom() catalog.Sources {
+	if len(m.Sources.Incarnations) == 0 { // as in a backup of an earlier version
+		return catalog.Sources{Incarnations: []id.Incarnation{m.Service.Incarnation}, UnlistedBefore: m.Service.Incarnation}
+	}
+	return m.Sources
+}
+
 // SnapshotRequest asks a full copy for a snapshot that is no older than AtLeast.
 type SnapshotRequest struct {
 	Service id.Service
@@ -65,7 +73,12 @@ func (cl *Client) Snapshot(ctx context.Context, name string, w io.Writer) error 
 			return nil, err
 		}
 		subject, _ := json.Marshal(SnapshotRequest{c.Record.ID, version, c.Record.AsSource()}) // strings and numbers
-		return cl.download(ctx, cl.snapshotSource(c, primary), MethodSnapshot, string(subject))
+		source := cl.snapshotSource(c, primary)
+		stream, err := cl.download(ctx, source, MethodSnapshot, string(subject))
+		if err != nil && source != primary { // It may be cut off from the primary, though not from here.
+			return cl.download(ctx, primary, MethodSnapshot, string(subject))
+		}
+		return stream, err
 	})
 }
 

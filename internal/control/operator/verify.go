@@ -47,9 +47,9 @@ type DigestReply struct {
 // Verify compares all of a service's full copies. An entry in the log tells them
 // which version to keep for it, so writes go on meanwhile.
 func (cl *Client) Verify(ctx context.Context, name string) (Verification, error) {
-	request := PinRequest{Name: rand.Text()}
+	var request PinRequest
 	c, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) error {
-		request.Service = c.Record.ID
+		request = PinRequest{Service: c.Record.ID, Name: rand.Text()} // An earlier try may have pinned another version.
 		_, err := peer.CallJSON[struct{}](ctx, cl.Peers, primary, MethodPin, request)
 		return err
 	})

@@ -36,7 +36,7 @@ type Node struct {
 	Name  id.Node
 	Site  id.Site
 	Holds Holding
-	// Usable is set if it is up, is not being drained, and has disk enough to lead.
+	// Usable is set if it is up, is not being drained, and has disk enough and reaches sites enough to lead.
 	Usable bool
 	Free   Resources
 }

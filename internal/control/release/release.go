@@ -171,7 +171,7 @@ func (b History) Find(number id.Release) (Release, bool) {
 	return b.last(func(r Release) bool { return r.Number == number })
 }
 
-// MayBeUndercut reports whether a site that has not heard of the release of that number could answer a read that it routes
+// MayBeUndercut reports whether a site that has not heard of the release of that number could answer a request that it routes
 // differently. Such a site may go by any release since the last that all nodes had heard of.
 func (b History) MayBeUndercut(number id.Release) bool {
 	now, _ := b.Find(number)
@@ -203,11 +203,8 @@ func (b History) Hear(number id.Release) History {
 // RollbackTarget returns the release of that number if it has ever served. For
 // zero it returns the last that ran other code than the current one.
 func (b History) RollbackTarget(number id.Release) (Release, error) {
-	if current := b.Current(); number == 0 {
-		if r, ok := b.last(func(r Release) bool { return r.State == Superseded && !r.Equal(current.Code) }); ok {
-			return b.RollbackTarget(r.Number)
-		}
-		return Release{}, Refusef("no earlier release had another image or spec")
+	if number == 0 {
+		return b.RollbackFrom(b.Current().Number)
 	}
 	r, ok := b.Find(number)
 	switch {
@@ -219,6 +216,15 @@ func (b History) RollbackTarget(number id.Release) (Release, error) {
 		return r, Refusef("the image of release %d was dropped, because the tenant's images were short of room; deploy it again", number)
 	}
 	return r, nil
+}
+
+// RollbackFrom returns the last release that served before the one of that number, and ran other code.
+func (b History) RollbackFrom(number id.Release) (Release, error) {
+	from, known := b.Find(number)
+	if r, ok := b.last(func(r Release) bool { return r.Number < number && r.State == Superseded && !r.Equal(from.Code) }); ok && known {
+		return b.RollbackTarget(r.Number)
+	}
+	return Release{}, Refusef("no earlier release had another image or spec")
 }
 
 // Images returns the sorted digests of the images that may be run again.

@@ -77,6 +77,13 @@ func (c *Reports) Primary() (id.Node, error) {
 	return c.Best, nil
 }
 
+// WentBack explains the wait of a group that runs an earlier release than the catalog has recorded.
+// If it went on, its next release would have a lost one's number, by which gateways and readers know a spec (I12).
+func WentBack(name string, current, recorded id.Release) string {
+	return fmt.Sprintf("the service has gone back from release %d to release %d, as it does if its members are restored from old snapshots; "+
+		"accept that loss with `driftwell recover %s`", recorded, current, name)
+}
+
 // Forked reports whether a member has found that the service has two histories.
 func (c *Reports) Forked() bool {
 	return slices.ContainsFunc(c.Asked, func(node id.Node) bool { return c.Reports[node].Group.Forked })

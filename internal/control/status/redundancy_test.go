@@ -1,6 +1,7 @@
 package status
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
@@ -23,6 +24,26 @@ func TestACopyThatLacksItsImageIsNotRedundancy(t *testing.T) {
 		}
 		if got := c.Status().Redundant; got == lacks {
 			t.Errorf("with lacks = %t, redundant = %t", lacks, got)
+		}
+	}
+}
+
+// Each node is at the site of its first letter, and one in capitals is down.
+func TestAServiceIsRedundantOnlyIfAQuorumOutlivesAnySite(t *testing.T) {
+	for voters, want := range map[string]bool{"a b c": true, "a b c d": true, "a b1 b2 c": false, "a b c D": false} {
+		c := Reports{Best: "a", Reports: map[id.Node]Report{}}
+		c.Record.Spec.F = 1
+		var members []driver.MemberStatus
+		for node := range strings.FieldsSeq(voters) {
+			members = append(members, driver.MemberStatus{Member: group.Member{Node: id.Node(node), Site: id.Site(node[:1]), Kind: driver.Full, Voter: true}, CaughtUp: true})
+		}
+		for _, m := range members {
+			r := Report{Running: m.Node != "D"}
+			r.Role, r.Group.Members, r.Group.Admitted, r.Group.HasCopy = RolePrimary, members, true, true
+			c.Reports[m.Node] = r
+		}
+		if got := c.Status(); got.Redundant != want || (got.Problem == "") != want {
+			t.Errorf("with voters %s, redundant = %t and the problem is %q", voters, got.Redundant, got.Problem)
 		}
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
+// AppStarting is the Problem of a service whose app is not healthy yet, and has not failed.
+const AppStarting = "the app is starting"
+
 // Role is what a member does for its group.
 type Role string
 
@@ -58,7 +61,7 @@ type Service struct {
 	Readers spec.Readers `json:"readers,omitempty"`
 	// SetAsideAt lists the nodes that keep a copy or a log with writes that the service may lack. Warnings has the details.
 	SetAsideAt []id.Node `json:"set_aside_at,omitempty"`
-	// Redundant is set while the service could lose f members.
+	// Redundant is set while the service could lose f sites.
 	Redundant bool `json:"redundant"`
 	// Problem says why the service does not answer, or not with full redundancy.
 	Problem string `json:"problem,omitempty"`
@@ -93,6 +96,8 @@ type MemberStatus struct {
 	// Lag counts the committed entries that its log lacks.
 	Lag     uint64 `json:"lag"`
 	Problem string `json:"problem,omitempty"`
+	// LacksImages is set while it is still trying to fetch the image of a release.
+	LacksImages bool `json:"lacks_images,omitempty"`
 	// Overload is set while it refuses requests for want of that.
 	Overload Bottleneck `json:"overload,omitempty"`
 	// CopiedBytes of TotalBytes have arrived, while it is copying.
@@ -155,9 +160,10 @@ func (c *Reports) Status() Service {
 	if status.ImageDamaged {
 		status.Warnings = append(status.Warnings, "The app's image is damaged, and no node has sent a sound one. Deploy it again.")
 	}
-	voterSites, copySites := map[id.Site]bool{}, map[id.Site]bool{} // What is at one site may be lost together.
+	voterSites, copySites := map[id.Site]int{}, map[id.Site]bool{} // What is at one site may be lost together.
 	for _, m := range best.Group.Members {
 		member := c.memberStatus(m, status.Version)
+		member.LacksImages = c.Reports[m.Node].AwaitsImages || c.Reports[m.Node].LacksImage
 		status.Members = append(status.Members, member)
 		if member.Overload != "" {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("Overloaded: %s is refusing requests, because %s.", m.Node, member.Overload.Advice()))
@@ -169,8 +175,8 @@ func (c *Reports) Status() Service {
 			status.Primary = Place{m.Node, member.Site}
 		}
 		// A witness that is being given a copy keeps the log as before, and so still counts as a voter.
-		if member.Up && m.Voter && (m.CaughtUp || member.Role == RoleCopying) && c.Reports[m.Node].Group.Admitted {
-			voterSites[member.Site] = true
+		if member.Up && m.Voter && (m.CaughtUp && !m.Behind || member.Role == RoleCopying) && c.Reports[m.Node].Group.Admitted {
+			voterSites[member.Site]++
 			if (member.Role == RolePrimary || member.Role == RoleBackup) && !c.Reports[m.Node].LacksImage {
 				copySites[member.Site] = true
 			}
@@ -178,11 +184,16 @@ func (c *Reports) Status() Service {
 	}
 	voters, copies := len(voterSites), len(copySites)
 	slices.SortFunc(status.Members, func(a, b MemberStatus) int { return cmp.Compare(a.Node, b.Node) })
-	status.Redundant = voters > 2*f && copies > f
+	status.Redundant = mover.QuorumSurvives(f, best.Group.Voters(), voterSites) && copies > f
 	if best.Role != RolePrimary {
 		status.Problem = c.WhyNoPrimary()
+	} else if status.Problem == "" && !status.Redundant && voters > 2*f && copies > f {
+		status.Problem = fmt.Sprintf("redundancy is reduced until a change of voters has finished: of its %d voters, too few would be left after the loss of %d of their sites", best.Group.Voters(), f)
 	} else if status.Problem == "" && !status.Redundant {
 		status.Problem = fmt.Sprintf("redundancy is reduced: %d of %d voters and %d of %d full copies are working", voters, 2*f+1, copies, f+1)
+	}
+	if best.Role == RolePrimary && best.Release != 0 && best.Release < c.Record.Release {
+		status.Release, status.Redundant, status.Problem = best.Release, false, WentBack(status.Name, best.Release, c.Record.Release)
 	}
 	for _, m := range status.Members {
 		if c.Reports[m.Node].AwaitsImages {
@@ -192,7 +203,26 @@ func (c *Reports) Status() Service {
 	if len(status.UnreplicatedFiles) > 0 {
 		status.Redundant, status.Problem = false, cmp.Or(status.Problem, "the app keeps data outside `state`, where it is not replicated")
 	}
+	if from, to, broken := c.brokenLink(status.Members); broken && status.Redundant && f > 0 {
+		status.Redundant, status.Problem = false, cmp.Or(status.Problem, fmt.Sprintf("redundancy is reduced: %s cannot reach %s, whose vote it may need", from, to))
+	}
 	return status
+}
+
+// brokenLink finds a voter with a copy, which may have to lead, and another voter that is up but out of its reach.
+func (c *Reports) brokenLink(members []MemberStatus) (from, to id.Node, broken bool) {
+	for _, m := range members {
+		r := c.Reports[m.Node]
+		if !m.Voter || m.Role != RolePrimary && m.Role != RoleBackup || len(r.Alive) == 0 { // An earlier version does not say.
+			continue
+		}
+		for _, other := range members {
+			if _, known := r.RTTs[other.Node]; known && other.Voter && other.Up && !slices.Contains(r.Alive, other.Node) {
+				return m.Node, other.Node, true
+			}
+		}
+	}
+	return "", "", false
 }
 
 func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberStatus {

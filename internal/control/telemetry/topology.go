@@ -5,7 +5,6 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
@@ -58,7 +57,8 @@ type TopologyCacheConfig struct {
 type TopologyCache struct {
 	config TopologyCacheConfig
 
-	mu         sync.Mutex
+	// turn guards the rest. It is held across calls to other nodes, so it is no mutex.
+	turn       chan struct{}
 	measuredAt time.Time
 	topology   Topology
 	// rtts keeps the last word on each pair, so that a site stays on the map when it is down.
@@ -67,15 +67,15 @@ type TopologyCache struct {
 
 // NewTopologyCache returns a TopologyCache, which from then on answers those of other nodes.
 func NewTopologyCache(config TopologyCacheConfig) *TopologyCache {
-	c := &TopologyCache{config: config, rtts: map[[2]id.Site]time.Duration{}}
+	c := &TopologyCache{turn: make(chan struct{}, 1), config: config, rtts: map[[2]id.Site]time.Duration{}}
 	peer.HandleJSON(config.Peers, methodVitals, c.vitals)
 	return c
 }
 
 // Topology returns a recent topology, for which it may have to ask every node.
 func (c *TopologyCache) Topology(ctx context.Context) Topology {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.turn <- struct{}{}
+	defer func() { <-c.turn }()
 	if time.Since(c.measuredAt) < max(topologyTTL, time.Duration(len(c.topology.Free))*topologyTTLPerNode) {
 		return c.topology
 	}

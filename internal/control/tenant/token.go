@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/json"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
 // secretPrefix lets scanners find a token that has leaked. The whole is
@@ -29,7 +29,7 @@ type Token struct {
 	Created time.Time `json:"created"`
 	// Expires is zero for a token that lasts until it is revoked.
 	Expires time.Time `json:"expires,omitzero"`
-	// Hash is the secret's SHA-256. The secret has 128 random bits, so a slow
+	// Hash is from [pki.HashToken]. The secret has 128 random bits, so a slow
 	// hash would add nothing.
 	Hash []byte `json:"hash,omitempty"`
 }
@@ -37,14 +37,24 @@ type Token struct {
 // NewToken returns a token and its secret, which is never seen again. A zero
 // lifetime is endless.
 func NewToken(owner id.Tenant, note string, now time.Time, lifetime time.Duration) (token Token, secret string) {
-	const idLength = 10
+	secret = pki.NewToken(secretPrefix + string(owner) + "_")
+	return recordOf(secret, note, now, lifetime), secret
+}
+
+// NewPlainToken is [NewToken] for a cluster that has nodes of protocol 1. Commands send its secret, and do not just prove that they have it.
+func NewPlainToken(owner id.Tenant, note string, now time.Time, lifetime time.Duration) (token Token, secret string) {
 	secret = secretPrefix + string(owner) + "_" + rand.Text()
-	hash := sha256.Sum256([]byte(secret))
-	token = Token{ID: strings.ToLower(rand.Text()[:idLength]), Note: note, Created: now.UTC().Truncate(time.Second), Hash: hash[:]}
+	return recordOf(secret, note, now, lifetime), secret
+}
+
+func recordOf(secret, note string, now time.Time, lifetime time.Duration) Token {
+	const idLength = 10
+	hash := pki.HashToken(secret)
+	token := Token{ID: strings.ToLower(rand.Text()[:idLength]), Note: note, Created: now.UTC().Truncate(time.Second), Hash: hash[:]}
 	if lifetime != 0 {
 		token.Expires = now.UTC().Add(lifetime)
 	}
-	return token, secret
+	return token
 }
 
 // Expired reports whether the token's time is up.
@@ -61,7 +71,7 @@ func Claimant(secret string) id.Tenant {
 
 // Admits reports whether secret is one of the tenant's live tokens.
 func (t Tenant) Admits(secret string, now time.Time) bool {
-	hash := sha256.Sum256([]byte(secret))
+	hash := pki.HashToken(secret)
 	return slices.ContainsFunc(t.Tokens, func(token Token) bool {
 		return subtle.ConstantTimeCompare(hash[:], token.Hash) == 1 && !token.Expired(now)
 	})

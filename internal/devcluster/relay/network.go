@@ -40,6 +40,8 @@ type Config struct {
 	// Mbit limits each direction between each pair of sites. Zero means no limit.
 	Mbit float64
 	// Pooled makes a new connection cost no round trip, as if a proxy had kept one open.
+	// Off by default, since a real connection does cost one. Turn it on for the bare container that benchmarks compare with, whose p99
+	// excess was otherwise 175 ms. See journal/baseline.md.
 	Pooled bool
 	// Identify, if set, names the host that dialed from an address that is no host's IP.
 	Identify func(source, target netip.AddrPort) string

@@ -8,6 +8,7 @@ import (
 
 	"github.com/caddyserver/certmagic"
 
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/zaplog"
 )
 
@@ -21,6 +22,8 @@ type ACME struct {
 	// Roots verify the authority's own server. They are nil for the system's.
 	Roots *x509.CertPool
 	Store Store
+	// Owner says whose a host is. If it is nil, all are the operator's.
+	Owner func(host string) (id.Tenant, error)
 	// HTTP and HTTPS are where this node's gateway listens.
 	HTTP, HTTPS *net.TCPAddr
 }
@@ -51,5 +54,5 @@ func (s *Source) openACME() {
 		CA: acme.Directory, Email: acme.Email, Agreed: true, TrustedRoots: acme.Roots, Logger: logger,
 		ListenHost: acme.HTTP.IP.String(), AltHTTPPort: acme.HTTP.Port, AltTLSALPNPort: acme.HTTPS.Port,
 	})
-	s.magic.Issuers = []certmagic.Issuer{s.issuer}
+	s.magic.Issuers = []certmagic.Issuer{accounts{s.issuer, acme}}
 }

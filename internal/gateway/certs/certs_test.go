@@ -19,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/gateway/certs"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/acmeca"
@@ -131,4 +132,53 @@ func TestAnOrderedCertificateIsRenewedAndOutlastsAnOutage(t *testing.T) {
 	if shown(shop) == nil {
 		t.Error("a certificate that cannot be renewed is no longer served")
 	}
+}
+
+// serveTenants returns what makes a handshake for a host of one of the owners, at an authority with the given limits.
+func serveTenants(t *testing.T, limits acmeca.Config, owners map[string]id.Tenant) func(host string, patience time.Duration) error {
+	store := catalog.Open(controltest.NewCluster(t, 1).Config(catalog.Node{Name: "a", Site: "a"}))
+	testkit.Run(t, store.Run)
+	await(t, "the catalog answers", store.Connected)
+	// certmagic tracks orders by host across the process, and one that is refused would be tried again for minutes.
+	plain, secure, domain := listen(t), listen(t), "."+strings.ToLower(rand.Text())+".example"
+	acme := &certs.ACME{Store: store, HTTP: plain.Addr().(*net.TCPAddr), HTTPS: secure.Addr().(*net.TCPAddr)}
+	acme.Owner = func(host string) (id.Tenant, error) { return owners[strings.TrimSuffix(host, domain)], nil }
+	limits.Hosts, limits.HTTPPort, limits.HTTPSPort, limits.Lifetime = map[string]netip.Addr{}, uint16(acme.HTTP.Port), uint16(acme.HTTPS.Port), 90*24*time.Hour
+	for host := range owners {
+		limits.Hosts[host+domain] = netip.MustParseAddr("127.0.0.1")
+	}
+	authority := acmeca.Start(t, limits)
+	acme.Directory, acme.Roots = authority.Directory, authority.ServerRoots
+	source := testkit.Must(certs.Open(certs.Config{ACME: acme, Logger: quiet, Hosts: func(string) error { return nil }}))
+	go func() { _ = http.Serve(plain, source.Challenges(http.NotFoundHandler())) }()
+	serve(t, source, secure)
+	return func(host string, patience time.Duration) error {
+		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: patience}, "tcp", secure.Addr().String(), &tls.Config{ServerName: host + domain, RootCAs: authority.Roots})
+		if err == nil {
+			_ = conn.Close()
+		}
+		return err
+	}
+}
+
+func TestATenantsHostsLeaveAnotherTenantItsCertificate(t *testing.T) {
+	t.Parallel()
+	handshake := serveTenants(t, acmeca.Config{OrdersPerAccount: 2}, map[string]id.Tenant{"a": "mallory", "b": "mallory", "c": "mallory", "alice": "alice", "own": ""})
+	check(t, handshake("a", 30*time.Second))
+	check(t, handshake("b", 30*time.Second))
+	if handshake("c", 3*time.Second) == nil {
+		t.Error("mallory has ordered from more than one account")
+	}
+	for _, host := range []string{"alice", "own"} {
+		if err := handshake(host, 30*time.Second); err != nil {
+			t.Errorf("%s has no certificate: %v", host, err)
+		}
+	}
+}
+
+func TestATenantThatIsRefusedAnAccountStillGetsItsCertificate(t *testing.T) {
+	t.Parallel()
+	handshake := serveTenants(t, acmeca.Config{Accounts: 1}, map[string]id.Tenant{"alice": "alice", "own": ""})
+	check(t, handshake("own", 30*time.Second))
+	check(t, handshake("alice", 30*time.Second))
 }

@@ -90,6 +90,7 @@ func (s *storage) mustBeFresh(key string) bool {
 }
 
 func (s *storage) Load(ctx context.Context, key string) ([]byte, error) {
+	key = pathOf(ctx, key)
 	if s.mustBeFresh(key) && s.store.Connected() {
 		select {
 		case s.fetches <- struct{}{}:
@@ -107,7 +108,7 @@ func (s *storage) Load(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (s *storage) Store(ctx context.Context, key string, value []byte) error {
-	if err := s.store.WriteFile(ctx, key, value); err != nil {
+	if err := s.store.WriteFile(ctx, pathOf(ctx, key), value); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -130,6 +131,7 @@ func (s *storage) writtenAt(key string) time.Time {
 
 func (s *storage) Delete(ctx context.Context, key string) error {
 	var err error
+	key = pathOf(ctx, key)
 	for _, file := range append(s.store.Files(key+"/"), key) {
 		err = errors.Join(err, s.store.WriteFile(ctx, file, nil))
 	}

@@ -67,7 +67,7 @@ func inLondon(t testing.TB, down ...string) *Responder {
 		t.Fatal(err)
 	}
 	r := New(Config{Site: "london", Domain: "Apps.example", TTL: 10 * time.Second, Locator: locator, Lookup: func(host string) error {
-		if err, ok := map[string]error{"shop.apps.example": nil, "unsure.apps.example": errors.New("cut off")}[host]; ok {
+		if err, ok := map[string]error{"shop.apps.example": nil, "unsure.apps.example": errors.New("cut off"), "ns.apps.example": errors.New("cut off")}[host]; ok {
 			return err
 		}
 		return ErrUnknownService

@@ -181,6 +181,10 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 		if label != "" {
 			err = r.config.Lookup(strings.TrimSuffix(name, "."))
 		}
+		if err != nil && label == serversLabel { // which has names under it, and so exists, whatever is known of services
+			err = nil
+			break
+		}
 		if err == nil && (question.Qtype == dns.TypeA || question.Qtype == dns.TypeAAAA) {
 			var nearest place
 			nearest, err = view.nearest(r.config.Locator.locate(client), r.config.Site, question.Qtype == dns.TypeA)
@@ -191,7 +195,7 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 	case err != nil && !unknown:
 		reply.Rcode = dns.RcodeServerFailure
 		return ""
-	case unknown && label != serversLabel: // which has names under it, and so exists
+	case unknown:
 		reply.Rcode = dns.RcodeNameError
 	}
 	if reply.Authoritative = true; len(reply.Answer) == 0 {

@@ -45,6 +45,9 @@ func fieldsOf(path string) (lines [][]string) {
 	return lines
 }
 
+// maxLockListings allows for listings that miss a lock, as one does if another lock goes while it is being read.
+const maxLockListings = 64
+
 // threadsOfHolders returns directories in /proc.
 func threadsOfHolders(dir string) (threads []string) {
 	var stat unix.Stat_t
@@ -52,10 +55,13 @@ func threadsOfHolders(dir string) (threads []string) {
 		return nil
 	}
 	// As in "1: FLOCK ADVISORY WRITE 4711 08:01:1234 0 EOF". Some file systems show another device there than to stat.
-	for _, lock := range fieldsOf("/proc/locks") {
-		if len(lock) > 5 && lock[1] == "FLOCK" && lock[3] == "WRITE" && strings.HasSuffix(lock[5], fmt.Sprint(":", stat.Ino)) {
-			found, _ := filepath.Glob(filepath.Join("/proc", lock[4], "task", "*")) // the pattern is sound
-			threads = append(threads, found...)
+	inode := fmt.Sprint(":", stat.Ino)
+	for try := 0; try < maxLockListings && len(threads) == 0; try++ {
+		for _, lock := range fieldsOf("/proc/locks") {
+			if len(lock) > 5 && lock[1] == "FLOCK" && lock[3] == "WRITE" && strings.HasSuffix(lock[5], inode) {
+				found, _ := filepath.Glob(filepath.Join("/proc", lock[4], "task", "*")) // the pattern is sound
+				threads = append(threads, found...)
+			}
 		}
 	}
 	return threads

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -79,5 +80,31 @@ func TestOnlyTheMountsOfTheDirectorysDeadNodeAreAborted(t *testing.T) {
 	testkit.Check(t, testkit.Must(Lock(dead)).Close())
 	if !IsHeld(alive) || !IsHeld(deadNeighbour) {
 		t.Errorf("another mount was aborted: the live node holds on: %v, and the dead neighbour: %v", IsHeld(alive), IsHeld(deadNeighbour))
+	}
+}
+
+// The kernel gives its list of locks in pieces, and passes over one whenever an earlier one goes between two.
+func TestAHolderIsFoundThoughOtherLocksComeAndGo(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	var dirs []string
+	for i := range 200 {
+		dirs = append(dirs, filepath.Join(root, fmt.Sprint(i)))
+		lock := testkit.Must(Lock(dirs[i]))
+		t.Cleanup(func() { _ = lock.Close() })
+	}
+	for i := range 2 {
+		testkit.Run(t, func(ctx context.Context) {
+			for ctx.Err() == nil {
+				if lock, err := Lock(filepath.Join(root, fmt.Sprint("busy", i))); err == nil { // Another test's child may have it for a moment.
+					_ = lock.Close()
+				}
+			}
+		})
+	}
+	for _, dir := range slices.Repeat(dirs, 4) {
+		if len(threadsOfHolders(dir)) == 0 {
+			t.Fatalf("nobody seems to hold %s", dir)
+		}
 	}
 }

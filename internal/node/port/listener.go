@@ -55,7 +55,11 @@ func LimitClients(server *http.Server, listener net.Listener, limits Limits) net
 	l := &limitedListener{TCPListener: listener.(*net.TCPListener), limits: limits, maxHeadBytes: int64(cmp.Or(server.MaxHeaderBytes, http.DefaultMaxHeaderBytes))}
 	settings := *cmp.Or(server.HTTP2, &http.HTTP2Config{})
 	settings.MaxReadFrameSize, settings.MaxConcurrentStreams, server.HTTP2 = maxFrameBytes, maxConnStreams, &settings
+	connContext := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if connContext != nil {
+			ctx = connContext(ctx, conn)
+		}
 		counted := unwrap(conn)
 		return fair.WithPlace(context.WithValue(ctx, countedKey{}, counted), counted.place)
 	}

@@ -3,6 +3,7 @@ package port
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -378,4 +379,20 @@ func TestAnAnswerThatIsGivenUpOverHTTP10DoesNotLookWhole(t *testing.T) {
 		}
 		server.Close()
 	}
+}
+
+// The gateway learns from it how old a connection is.
+func TestAServerKeepsItsOwnConnContext(t *testing.T) {
+	t.Parallel()
+	type key struct{}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Context().Value(key{}) == nil {
+			t.Error("the request lacks what the server had noted")
+		}
+	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return context.WithValue(ctx, key{}, true) }
+	server.Listener = LimitClients(server.Config, server.Listener, Limits{Connections: 10, MemoryBytes: 1 << 30})
+	server.Start()
+	defer server.Close()
+	_ = testkit.Must(server.Client().Get(server.URL)).Body.Close()
 }

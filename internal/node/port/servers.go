@@ -3,19 +3,25 @@ package port
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-const stragglerPoll = 10 * time.Millisecond
+const (
+	stragglerPoll = 10 * time.Millisecond
+	// lastWordTimeout is how long a request that is given up has to say so to its client.
+	lastWordTimeout = time.Second
+)
 
 // Servers stops several servers together. It keeps all their ports open for the
 // sake of the requests that are yet to finish: a load balancer that finds the health
 // check refused, and not merely failing, may give up on all that it has sent there.
 type Servers struct {
 	servers []*http.Server
+	giveUp  []context.CancelCauseFunc
 	running atomic.Int64
 	// late is set once new requests no longer count, or a client that ignores the
 	// health check could keep the node waiting.
@@ -23,7 +29,11 @@ type Servers struct {
 }
 
 // Add gives it a server to stop.
-func (s *Servers) Add(server *http.Server) { s.servers = append(s.servers, server) }
+func (s *Servers) Add(server *http.Server) {
+	requests, giveUp := context.WithCancelCause(context.Background())
+	server.BaseContext = func(net.Listener) context.Context { return requests }
+	s.servers, s.giveUp = append(s.servers, server), append(s.giveUp, giveUp)
+}
 
 // Count returns a handler whose requests are counted.
 func (s *Servers) Count(next http.Handler) http.Handler {
@@ -47,13 +57,20 @@ func (s *Servers) await(ctx context.Context) {
 	}
 }
 
-// Stop lets requests finish until ctx ends, and then cuts off the rest.
+// Stop lets requests finish until ctx ends, and then cancels the rest. Some clients would send a write again if it got no answer at all.
 func (s *Servers) Stop(ctx context.Context) error {
 	s.await(ctx)
 	errs := make([]error, len(s.servers))
 	var stopping sync.WaitGroup
 	for i, server := range s.servers {
-		stopping.Go(func() { errs[i] = errors.Join(server.Shutdown(ctx), server.Close()) })
+		stopping.Go(func() {
+			err := server.Shutdown(ctx)
+			s.giveUp[i](http.ErrServerClosed)
+			lastWord, cancel := context.WithTimeout(context.Background(), lastWordTimeout)
+			defer cancel()
+			_ = server.Shutdown(lastWord) // Close ends what is left.
+			errs[i] = errors.Join(err, server.Close())
+		})
 	}
 	stopping.Wait()
 	return errors.Join(errs...)

@@ -1,6 +1,7 @@
 package port
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -12,7 +13,7 @@ import (
 func TestAStoppingNodeAnswersItsHealthCheckUntilItsRequestsFinish(t *testing.T) {
 	var s Servers
 	began, release := make(chan struct{}), make(chan struct{})
-	server := httptest.NewServer(s.Count(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := httptest.NewUnstartedServer(s.Count(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/slow" {
 			close(began)
 			<-release
@@ -20,6 +21,7 @@ func TestAStoppingNodeAnswersItsHealthCheckUntilItsRequestsFinish(t *testing.T) 
 	})))
 	defer server.Close()
 	s.Add(server.Config)
+	server.Start()
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	get := func(path string) error {
 		answer, err := client.Get(server.URL + path)
@@ -45,4 +47,23 @@ func TestAStoppingNodeAnswersItsHealthCheckUntilItsRequestsFinish(t *testing.T) 
 	if _, err := net.Dial("tcp", server.Listener.Addr().String()); err == nil {
 		t.Error("the port is still open")
 	}
+}
+
+func TestARequestThatOutlastsAStopIsStillAnswered(t *testing.T) {
+	var s Servers
+	stopping, stop := context.WithCancel(t.Context())
+	server := httptest.NewUnstartedServer(s.Count(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		stop()
+		<-r.Context().Done()
+		w.WriteHeader(http.StatusGatewayTimeout)
+	})))
+	s.Add(server.Config)
+	server.Start()
+	defer server.Close()
+	defer context.AfterFunc(stopping, func() { _ = s.Stop(stopping) })()
+	answer, err := server.Client().Get(server.URL)
+	if err != nil || answer.StatusCode != http.StatusGatewayTimeout {
+		t.Fatalf("got %v, %v", answer, err)
+	}
+	_ = answer.Body.Close()
 }

@@ -72,7 +72,7 @@ func (c *Credentials) Adopt(newer *Credentials) error {
 
 // Check returns an error unless cert is this cluster's, is current and is not revoked.
 func (c *Credentials) Check(cert *x509.Certificate) error {
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots()}); err != nil {
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: Roots(c.authority)}); err != nil {
 		return fmt.Errorf("%s is not of this cluster, or its certificate has expired: %w", IdentityOf(cert), err)
 	}
 	return c.Refuses(IdentityOf(cert).Name)
@@ -83,7 +83,7 @@ func (c *Credentials) Check(cert *x509.Certificate) error {
 func (c *Credentials) ServerTLS(admit ...Role) *tls.Config {
 	cfg := c.baseTLS()
 	cfg.ClientAuth = tls.RequireAndVerifyClientCert
-	cfg.ClientCAs = c.roots()
+	cfg.ClientCAs = Roots(c.authority)
 	cfg.VerifyConnection = func(state tls.ConnectionState) error {
 		client := Remote(state)
 		if !slices.Contains(admit, client.Role) {
@@ -140,10 +140,4 @@ func (c *Credentials) baseTLS(chain ...[]byte) *tls.Config {
 		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return present() },
 		SessionTicketsDisabled: true,
 	}
-}
-
-func (c *Credentials) roots() *x509.CertPool {
-	pool := x509.NewCertPool()
-	pool.AddCert(c.authority)
-	return pool
 }

@@ -1,4 +1,4 @@
-// Package pki issues and checks the certificates of one cluster.
+// Package pki issues and checks the certificates of one cluster, and the tokens of its admin API.
 //
 // Each certificate carries an [Identity]: a role and a name. Connections are
 // checked against that identity rather than against an address, so a node may

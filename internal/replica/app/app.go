@@ -95,7 +95,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 		dial: dial, ending: c.Ending, killed: c.Killed, deaths: func() uint64 { return c.OutOfMemoryKills() + c.Crashes() },
 		watch: func(conn net.Conn, killed uint64) handlers { return c.WatchHandlers(conn, killed) }, killedWorkers: c.KilledWorkers,
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor,
-		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},
+		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, stallsOnClose: parser.stallsOnClose, unread: unread{crowded: c.SocketsCrowded},
 	}}, nil
 }
 
@@ -193,7 +193,7 @@ func (a *App) probe(ctx context.Context) error {
 		}
 		return conn.Close()
 	}
-	status, err := a.ask(http.MethodGet, a.spec.Health)
+	status, err := a.ask(http.MethodGet, a.spec.Health, probeTimeout)
 	if err == nil && status >= http.StatusBadRequest {
 		err = fmt.Errorf("status %d", status)
 	}
@@ -209,12 +209,18 @@ func (a *App) Responsive() bool {
 	if uri == "" {
 		method, uri = http.MethodOptions, "*"
 	}
-	_, err := a.ask(method, uri)
+	_, err := a.ask(method, uri, probeTimeout)
 	return !errors.Is(err, ErrTimeout) && !errors.Is(err, ErrNotSent) && !a.Ending()
 }
 
-func (a *App) ask(method, uri string) (status int, err error) {
-	answer, err := a.client.do(&exchange.Request{Method: method, URI: uri, Host: "localhost"}, time.Now().Add(probeTimeout))
+// Healthy asks `health` once, which the spec must have.
+func (a *App) Healthy(within time.Duration) bool {
+	status, err := a.ask(http.MethodGet, a.spec.Health, within)
+	return err == nil && status < http.StatusBadRequest
+}
+
+func (a *App) ask(method, uri string, within time.Duration) (status int, err error) {
+	answer, err := a.client.do(&exchange.Request{Method: method, URI: uri, Host: "localhost"}, time.Now().Add(within))
 	if err != nil {
 		return 0, err
 	}

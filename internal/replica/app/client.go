@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"net/textproto"
 	"os"
 	"strconv"
 	"strings"
@@ -66,6 +67,8 @@ type client struct {
 	keepAlive bool
 	// needsProtocol, if set, reports whether the server is known to refuse a request line that names none.
 	needsProtocol func() bool
+	// stallsOnClose, if set, reports whether the server reads whole bodies, but not after "Connection: close".
+	stallsOnClose func() bool
 
 	mu       sync.Mutex
 	idle     []*conn // the most recently used last
@@ -262,7 +265,7 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 func (cn *conn) receiveHead(req *exchange.Request) (resp *http.Response, err error) {
 	cn.limit = headLimit{source: cn.Conn, inHead: true}
 	for final := false; err == nil && !final; { // informational answers precede the real one
-		resp, err = http.ReadResponse(cn.r, &http.Request{Method: req.Method})
+		resp, err = cn.readResponse(req.Method)
 		final = err == nil && (resp.StatusCode >= http.StatusOK || resp.StatusCode == http.StatusSwitchingProtocols && req.Upgrades())
 	}
 	cn.limit.inHead = false
@@ -271,6 +274,37 @@ func (cn *conn) receiveHead(req *exchange.Request) (resp *http.Response, err err
 		return nil, errLongHead
 	case err != nil:
 		return nil, fmt.Errorf("read the head of the app's answer: %w", err)
+	}
+	return resp, nil
+}
+
+// readResponse also heeds Transfer-Encoding in an answer that says HTTP/1.0, as curl does. net/http drops that field unseen.
+func (cn *conn) readResponse(method string) (*http.Response, error) {
+	const oldProtocol = "HTTP/1.0"
+	if start, _ := cn.r.Peek(len(oldProtocol)); string(start) != oldProtocol { // A failure comes again.
+		return http.ReadResponse(cn.r, &http.Request{Method: method})
+	}
+	buffered, _ := cn.r.Peek(cn.r.Buffered())
+	head, source := bytes.NewBuffer(bytes.Clone(buffered)), cn.limit.source
+	cn.limit.source = io.TeeReader(source, head)
+	resp, err := http.ReadResponse(cn.r, &http.Request{Method: method})
+	if cn.limit.source = source; err != nil {
+		return nil, err
+	}
+	_, _ = head.ReadBytes('\n') // the status line
+	fields, err := textproto.NewReader(bufio.NewReader(head)).ReadMIMEHeader()
+	if err != nil {
+		return nil, err
+	}
+	switch coding := strings.ToLower(strings.Join(fields["Transfer-Encoding"], ",")); {
+	case coding == "", coding == "identity", method == http.MethodHead,
+		resp.StatusCode < http.StatusOK, resp.StatusCode == http.StatusNoContent, resp.StatusCode == http.StatusNotModified:
+	case coding == "chunked":
+		delete(resp.Header, "Content-Length")
+		resp.ContentLength, resp.TransferEncoding, resp.Close = -1, []string{coding}, true
+		resp.Body = io.NopCloser(&chunkedReader{r: cn.r})
+	default:
+		return nil, fmt.Errorf("unsupported transfer encoding: %.40q", coding)
 	}
 	return resp, nil
 }
@@ -330,6 +364,8 @@ func (c *client) died() bool {
 	probe, err := c.dial(ctx)
 	if err == nil {
 		_ = probe.Close()
+	} else if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
+		return c.ending != nil && c.ending() // Only a listener whose queue is full says nothing.
 	}
 	return err != nil
 }

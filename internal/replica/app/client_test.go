@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -110,6 +111,29 @@ func TestOnlyAWholeAnswerCounts(t *testing.T) {
 				t.Fatalf("got %q, error %v", got, err)
 			}
 		})
+	}
+}
+
+// Python's http.server says HTTP/1.0 by default, whatever its handler sends.
+func TestChunksAreDecodedThoughTheStatusLineSaysHTTP10(t *testing.T) {
+	const status, chunked, chunks = "HTTP/1.0 200 OK\r\n", "transfer-encoding: Chunked\r\n", "\r\n2\r\nok\r\n0\r\n\r\n"
+	long := "A: " + strings.Repeat("b", 10<<10) + "\r\n"
+	for name, tc := range map[string]struct{ reply, want string }{
+		"whole":              {status + chunked + chunks, "200 ok"},
+		"in a long head":     {status + long + chunked + long + chunks, "200 ok"},
+		"after a hint":       {"HTTP/1.0 100 Continue\r\n\r\n" + status + chunked + chunks, "200 ok"},
+		"beside a length":    {status + "Content-Length: 2\r\n" + chunked + chunks, "200 ok"},
+		"without a body":     {"HTTP/1.0 204 No Content\r\n" + chunked + "\r\n", "204 "},
+		"with no coding":     {status + "Transfer-Encoding: identity\r\n\r\nok", "200 ok"},
+		"said of a hint":     {"HTTP/1.0 100 Continue\r\n" + chunked + "\r\n" + status + "\r\nok", "200 ok"},
+		"cut short":          {status + chunked + "\r\n2\r\nok\r\n", ""},
+		"said, and not sent": {status + chunked + "\r\nok\r\n", ""},
+		"in another coding":  {status + "Transfer-Encoding: gzip, chunked\r\n" + chunks, ""},
+	} {
+		got, err := post(serve(t, func(*http.Request) (string, bool) { return tc.reply, true }), nil)
+		if got != tc.want || errors.Is(err, ErrAnswerDropped) || errors.Is(err, ErrNotSent) {
+			t.Errorf("%s: got %q, error %v", name, got, err)
+		}
 	}
 }
 
@@ -297,5 +321,22 @@ func TestAWriteThatIsCutShortIsNotFinishedForHavingTooLongAnAnswer(t *testing.T)
 	c.ending = func() bool { return true }
 	if got, err := post(c, nil); !errors.Is(err, errDied) {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestAnAppWhoseListenQueueIsFullHasNotDied(t *testing.T) {
+	t.Parallel()
+	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	testkit.Check(t, testkit.Must(listener.SyscallConn()).Control(func(fd uintptr) { testkit.Check(t, syscall.Listen(int(fd), 0)) }))
+	c := &client{dial: func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+	}}
+	defer testkit.Must(c.dial(t.Context())).Close() // which takes the queue's only place
+	if c.died() {
+		t.Error("a busy app is taken for dead")
+	}
+	if testkit.Check(t, listener.Close()); !c.died() {
+		t.Error("an app that has stopped listening is taken for alive")
 	}
 }

@@ -3,7 +3,6 @@ package app
 import (
 	"errors"
 	"io"
-	"mime"
 	"net"
 	"net/http"
 	"os"
@@ -32,7 +31,7 @@ func patience(req *exchange.Request, resp *http.Response) (time.Duration, bool) 
 	if resp.ContentLength >= 0 || resp.Body == http.NoBody {
 		return 0, false
 	}
-	switch takes, events := exchange.TakesStream.In(req.Header), IsEvents(resp.Header); {
+	switch takes, events := exchange.TakesStream.In(req.Header), exchange.IsEvents(resp.Header); {
 	case !takes:
 		return streamAfter, events && !req.Write
 	case !events:
@@ -41,12 +40,6 @@ func patience(req *exchange.Request, resp *http.Response) (time.Duration, bool) 
 		return eventsAfter, true
 	}
 	return 0, true
-}
-
-// IsEvents reports whether an answer is of a type that is meant to go on for ever.
-func IsEvents(header http.Header) bool {
-	kind, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
-	return kind == "text/event-stream" || kind == "multipart/x-mixed-replace"
 }
 
 // promptPart reads a body until it ends or turns out to be a stream, and gives [io.EOF] in either case.

@@ -44,6 +44,11 @@ type Contents struct {
 
 // Populate fills a new volume.
 func Populate(ctx context.Context, head *volume.View, c Contents) error {
+	if !c.Restored {
+		if err := CheckApart(c.Spec, c.Image, nil); err != nil {
+			return err
+		}
+	}
 	t := newTree(head, c.Spec, c.Image)
 	switch {
 	case c.Restored:
@@ -190,7 +195,8 @@ func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Dire
 // makeScratch makes the mount points of the scratch directories.
 func (t tree) makeScratch() error {
 	for _, dir := range t.spec.Scratch {
-		if _, _, err := t.makeAll(dir, t.image.User); err != nil {
+		// A running service may have a link on the way. Its container follows that, inside its own root, and makes the mount point.
+		if met, _, err := t.makeAll(dir, t.image.User); err != nil && (!t.restored || met.Mode&syscall.S_IFMT != syscall.S_IFLNK) {
 			return fmt.Errorf("scratch directory %s: %w", dir, err)
 		}
 	}

@@ -126,6 +126,28 @@ func TestNeitherAFileNorALinkCanBeAStateDirectory(t *testing.T) {
 	}
 }
 
+func TestLinksMayNotPutOneStateDirectoryInAnother(t *testing.T) {
+	for _, state := range []string{"[/var/wiki, /link]", "[/link, /var]", "[/var, /link/cache]"} {
+		s, img := specWith("state: "+state), sampleImage(t)
+		if _, err := populated(t, Contents{Spec: s}); err == nil || !strings.Contains(err.Error(), "overlap") {
+			t.Errorf("%s: got %v", state, err)
+		}
+		// A service that has run so goes on, unless the mounts change.
+		_, err := populated(t, Contents{Spec: s, Stream: streamOf(t), Restored: true})
+		before := func() (spec.Spec, *image.Image, error) { return s, img, nil }
+		testkit.Check(t, errors.Join(err, CheckApart(s, sampleImage(t), before)))
+		reversed := s
+		reversed.State = spec.Paths{s.State[1], s.State[0]}
+		if CheckApart(reversed, img, before) == nil {
+			t.Errorf("%s: the other order is allowed", state)
+		}
+		unlinked := func() (spec.Spec, *image.Image, error) { return s, &image.Image{Root: dirWith(t)}, nil }
+		if CheckApart(s, img, unlinked) == nil {
+			t.Errorf("%s: a new link is allowed", state)
+		}
+	}
+}
+
 func TestAnImportThatNoContainerWouldSeeIsRefused(t *testing.T) {
 	for _, stray := range []string{"shop.db", "app/dta/shop.db"} {
 		c := Contents{Spec: specWith("state: /data" + withDatabase), Stream: streamOf(t, stray)}

@@ -295,3 +295,12 @@ func TestScatteredRoomThatWasFilledCanBeRestored(t *testing.T) {
 	testkit.Check(t, archive.Export(t.Context(), v.view, volume.RootInode, &stream))
 	testkit.Check(t, Check(t.Context(), newHead(t, tightLimits), specWith("state: /data"), &stream))
 }
+
+func TestAStateWithALinkOnTheWayToScratchCanBeRestored(t *testing.T) {
+	view := newHead(t, tightLimits)
+	testkit.Must(view.Create(volume.RootInode, "v2", volume.NewFile{Mode: syscall.S_IFDIR | 0o755}, 0))
+	testkit.Must(view.Create(volume.RootInode, "current", volume.NewFile{Mode: syscall.S_IFLNK | 0o777, Target: "v2"}, 0))
+	var stream bytes.Buffer
+	testkit.Check(t, archive.Export(t.Context(), view, volume.RootInode, &stream))
+	testkit.Check(t, Check(t.Context(), newHead(t, tightLimits), specWith("state: /data\nscratch: [current/cache]"), &stream))
+}

@@ -29,7 +29,9 @@ const (
 	slowDrain = admission.MaxWait - 2*time.Second
 	// offerTimeout bounds the rest of a handover: one commit and one election.
 	offerTimeout = 3 * time.Second
-	// lastCutPoll is how often a primary that is falling asleep looks whether its last cut is applied.
+	// logPatience bounds the wait for each entry of the last cut to reach the next primary.
+	logPatience = 10 * time.Second
+	// lastCutPoll is how often a primary that is stopping looks whether its last cut has got there.
 	lastCutPoll = 5 * time.Millisecond
 )
 
@@ -37,7 +39,7 @@ const (
 var ErrUndrained = errors.New("the running writes did not finish")
 
 // errGaveWay is the same, for one that could have waited longer.
-var errGaveWay = errors.New("something more urgent cannot wait for the app's long writes")
+var errGaveWay = errors.New("something more urgent cannot wait for the app's start or its long writes")
 
 // inTurn runs a command when it is the only one.
 func (l *Leader) inTurn(ctx context.Context, kind lifecycle.Kind, run func() error) (err error) {
@@ -66,18 +68,24 @@ func drain(ctx context.Context, p *primary.Primary, timeout time.Duration) (resu
 // like long polls. They may be half done, so it waits for as long as they may take, past ctx's deadline. It returns the context to go on with.
 //
 // It first waits for those that are running with the gate open, so that one long write costs other clients nothing.
-// It waits for none once patience has ended.
+// It waits likewise for an app with a stop_grace to finish starting, and for nothing once patience has ended.
 func (l *Leader) drainStreamed(ctx, patience context.Context, p *primary.Primary, timeout time.Duration) (_ context.Context, resume func(), err error) {
 	awaitLongWrites := func() (waited bool) {
 		waiting, stop := notify.Either(patience, l.ctx)
 		defer stop()
-		waited = p.AwaitLongWrites(waiting)
+		waited = p.AwaitStart(waiting)
+		waited = p.AwaitLongWrites(waiting) || waited
+		if l.cfg.Shutdown.Begun() { // A move can be tried again later, but a stop would kill a slow write.
+			waiting, stop := notify.Either(waiting, l.cfg.Shutdown.halfway)
+			defer stop()
+			waited = p.AwaitRunningWrites(waiting) || waited
+		}
 		if _, hurried := ctx.Deadline(); waited && hurried {
 			ctx = l.ctx
 		}
 		return waited
 	}
-	gaveWay := func() bool { return patience.Err() != nil && p.Stats().LongWrites > 0 }
+	gaveWay := func() bool { return patience.Err() != nil && (p.Stats().LongWrites > 0 || p.TooEarlyToFinish()) }
 	if awaitLongWrites(); gaveWay() {
 		return ctx, func() {}, errGaveWay
 	}
@@ -98,7 +106,7 @@ func (l *Leader) drainStreamed(ctx, patience context.Context, p *primary.Primary
 func (l *Leader) finish(p *primary.Primary, resume func()) (func(), error) {
 	l.finishing.Store(true)
 	restart, err := p.Finish()
-	l.finishedInShutdown.Store(l.cfg.Shutdown.begun.Err() != nil)
+	l.finishedInShutdown.Store(l.cfg.Shutdown.Begun())
 	return func() {
 		l.finishing.Store(false)
 		restart()
@@ -173,10 +181,21 @@ func (l *Leader) handOver(ctx, patience context.Context, to id.Node, swap driver
 	if p := l.Primary(); p != nil {
 		var resume func()
 		var err error
+		var woundDown bool
 		ctx, resume, err = l.drainStreamed(ctx, patience, p, drainTimeout)
+		if l.cfg.Shutdown.Begun() && !errors.Is(err, errGaveWay) {
+			ctx = l.ctx // the caller's deadline does not allow for the backlog
+			resume, err = l.drainBacklog(p, resume, err)
+		}
 		defer func() {
-			// A deposed primary is about to be stopped. Held writes that ran before that could no longer be sent on.
-			if l.cfg.Group.Status().Leader == l.cfg.Self {
+			switch {
+			case l.cfg.Group.Status().Leader != l.cfg.Self:
+				// A deposed primary is about to be stopped. Held writes that ran before that could no longer be sent on.
+			case woundDown && l.cfg.Shutdown.Begun() && !l.isBehind(to):
+				// Started again, the app would save everything once more as the node stops, and the next primary would wait for that too.
+				// But a member that is behind would hear of this stop only after the entries on their way to it, and vote for nobody until then.
+				l.cfg.StopMember()
+			default:
 				resume()
 			}
 		}()
@@ -188,6 +207,8 @@ func (l *Leader) handOver(ctx, patience context.Context, to id.Node, swap driver
 			if resume, err = l.finish(p, resume); err != nil {
 				return err
 			}
+			woundDown = true
+			l.awaitLog(to)
 		}
 	}
 	l.cfg.OnOffer(to)
@@ -196,20 +217,52 @@ func (l *Leader) handOver(ctx, patience context.Context, to id.Node, swap driver
 	return l.cfg.Group.Handover(ctx, to, swap)
 }
 
+// isBehind reports whether a member is up, and lacks some of what is committed.
+func (l *Leader) isBehind(node id.Node) bool {
+	status := l.cfg.Group.Status()
+	return slices.ContainsFunc(status.Members, func(m driver.MemberStatus) bool { return m.Node == node && m.Up && m.Match < status.Commit })
+}
+
+// awaitLog waits for a member to have all that is committed, for as long as it keeps gaining.
+// What an app saves as it stops may commit through a witness, long before it has reached the next primary.
+// A node that is stopping does not wait, since it will not try again, and that witness can pass the entries on.
+func (l *Leader) awaitLog(node id.Node) {
+	var match id.Index
+	for gained := time.Now(); time.Since(gained) < logPatience && !l.cfg.Shutdown.Begun(); {
+		status := l.cfg.Group.Status()
+		i := slices.IndexFunc(status.Members, func(m driver.MemberStatus) bool { return m.Node == node })
+		if i < 0 || !status.Members[i].Up || status.Members[i].Match >= status.Commit || !notify.Sleep(l.ctx, lastCutPoll) {
+			return
+		}
+		if status.Members[i].Match > match {
+			match, gained = status.Members[i].Match, time.Now()
+		}
+	}
+}
+
 // WindDown lets the running writes finish and gives the app its stop_grace, when the node is about
 // to stop and no other has taken over. Once it has succeeded, no write runs here again.
-func (l *Leader) WindDown(ctx context.Context) error {
-	return l.inTurn(ctx, lifecycle.HandOver, func() error {
+// It waits its turn until the command before it has got nowhere for as long as patience.
+func (l *Leader) WindDown(patience time.Duration) error {
+	turn, cancel := l.untilStuck(max(patience, primary.EntryPatience))
+	defer cancel()
+	return l.inTurn(turn, lifecycle.HandOver, func() error {
 		p := l.Primary()
-		if p == nil {
+		if p == nil || p.Err() != nil {
 			return nil
 		}
-		_, resume, err := l.drainStreamed(ctx, l.cfg.Shutdown.overdue, p, longestDrain)
+		if l.finishedInShutdown.Load() { // This stop has started the app again, perhaps as its patience was running out.
+			starting, cancel := context.WithTimeout(l.ctx, ShutdownPatience)
+			p.AwaitStart(starting)
+			cancel()
+		}
+		_, resume, err := l.drainStreamed(l.ctx, l.cfg.Shutdown.overdue, p, longestDrain)
 		if errors.Is(err, errGaveWay) { // The other writes can still finish.
 			earlier := resume
 			resume, err = drain(l.ctx, p, longestDrain)
 			earlier()
 		}
+		resume, err = l.drainBacklog(p, resume, err)
 		if p.HasStopGrace() { // The node stops in any case, so a write that is still running must not cost the app its grace.
 			_, err = l.finish(p, resume)
 		} else if err != nil {
@@ -232,6 +285,9 @@ func (l *Leader) Pause(ctx context.Context) error {
 			return nil
 		}
 		resume, err := drain(ctx, p, longestDrain)
+		if err == nil {
+			p.CutUntilQuiet(ctx)
+		}
 		resume()
 		return err
 	})
@@ -263,7 +319,7 @@ func (l *Leader) Replace(ctx context.Context, next *Trial, drainTimeout time.Dur
 	err := l.inTurn(ctx, lifecycle.Deploy, func() error {
 		return l.drainAndStop(ctx, drainTimeout, next, func(p *primary.Primary) error { return p.AwaitCommits(ctx) })
 	})
-	if err != nil && l.cfg.Shutdown.begun.Err() != nil {
+	if err != nil && l.cfg.Shutdown.Begun() {
 		<-ctx.Done()
 		return context.Cause(ctx)
 	}
@@ -281,7 +337,7 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 		draining, stop := notify.Either(ctx, l.cfg.Shutdown.begun)
 		_, resume, err = l.drainStreamed(draining, l.cfg.Shutdown.begun, p, timeout)
 		stop()
-	} else if p.Stats().LongWrites > 0 { // Sleep can wait.
+	} else if p.Stats().LongWrites > 0 || p.TooEarlyToFinish() { // Sleep can wait.
 		return ErrUndrained
 	} else {
 		resume, err = drain(ctx, p, timeout)

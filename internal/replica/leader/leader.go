@@ -56,6 +56,8 @@ type Config struct {
 	KeepAwake func()
 	// OldestProgram is [primary.Config.OldestProgram].
 	OldestProgram func() primary.Program
+	// PublishedAge is [primary.Config.PublishedAge].
+	PublishedAge func() time.Duration
 	// Streams is the node's room for streams.
 	Streams *stream.Room
 	// TakeTurn waits until the node can start another container.
@@ -64,6 +66,8 @@ type Config struct {
 	RoomForWrite func(req *exchange.Request, stateBytes int64) error
 	// OnOffer is told the transferee of each handover, just before the group asks it to lead.
 	OnOffer func(transferee id.Node)
+	// StopMember begins the member's clean stop, ahead of its node's, so that the others hold an election. It does not wait.
+	StopMember func()
 	// Imported says that the state has just been imported, so nothing is known of which parts the app uses.
 	Imported bool
 	Memory   *Memory

@@ -1,10 +1,14 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/primary"
 )
 
 // ShutdownPatience is how long a stopping node waits for long writes, in all of its tries together. Whoever
@@ -15,19 +19,25 @@ const ShutdownPatience = time.Minute
 type Shutdown struct {
 	// Begin may be called any number of times.
 	Begin func()
-	// begun ends at Begin, and overdue ShutdownPatience later.
-	begun, overdue context.Context
+	// begun ends at Begin, and overdue ShutdownPatience later. A write that shows no sign of life is waited for until halfway,
+	// which is the default request_timeout.
+	begun, halfway, overdue context.Context
 }
 
 // NewShutdown returns one that has not begun.
 func NewShutdown() *Shutdown {
 	begun, begin := context.WithCancel(context.Background())
 	overdue, expire := context.WithCancel(context.Background())
-	return &Shutdown{begun: begun, overdue: overdue, Begin: sync.OnceFunc(func() {
+	halfway, passHalfway := context.WithCancel(context.Background())
+	return &Shutdown{begun: begun, halfway: halfway, overdue: overdue, Begin: sync.OnceFunc(func() {
 		begin()
+		time.AfterFunc(ShutdownPatience/2, passHalfway)
 		time.AfterFunc(ShutdownPatience, expire)
 	})}
 }
+
+// Begun reports whether the node is stopping.
+func (s *Shutdown) Begun() bool { return s.begun.Err() != nil }
 
 // Leave is [Leader.StepDown] for a node that is stopping. It does not try again once the app has been stopped in
 // vain, since the graces would add up.
@@ -36,4 +46,35 @@ func (l *Leader) Leave(ctx context.Context, why error) error {
 		return errors.New("an earlier handover has failed, after the app had been stopped for it")
 	}
 	return l.stepDown(ctx, l.cfg.Shutdown.overdue, why, nil)
+}
+
+// drainBacklog takes the outcome of a drain on a node that is stopping, and returns it anew once the cuts so far have committed.
+// They may hold writes that the app has answered, and on a narrow link they take far longer than a drain may.
+func (l *Leader) drainBacklog(p *primary.Primary, resume func(), undrained error) (func(), error) {
+	// One more drain cuts what a stall has held back, and the next finds that committed. An app that never rests gets no more.
+	for drainsLeft := 2; ; drainsLeft-- {
+		heldUp, err := p.AwaitBacklog()
+		if undrained == nil || !heldUp || drainsLeft == 0 {
+			return resume, cmp.Or(err, undrained)
+		}
+		earlier := resume
+		resume, undrained = drain(l.ctx, p, longestDrain)
+		earlier()
+	}
+}
+
+// untilStuck returns a context that ends after a period in which no entry has committed, unless the app is then stopping in order.
+func (l *Leader) untilStuck(period time.Duration) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(l.ctx)
+	before := l.cfg.Group.Status().Commit
+	go func() {
+		for notify.Sleep(ctx, period) {
+			commit := l.cfg.Group.Status().Commit
+			if commit == before && !l.Finishing() {
+				cancel(errors.New("an earlier move, deploy or sleep is getting nowhere"))
+			}
+			before = commit
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }

@@ -38,6 +38,39 @@ func (l *Ledger) Covers(acceptedAt time.Duration) (covers bool, age time.Duratio
 	return acceptedAt >= l.header.keyHorizon(), l.savedAt
 }
 
+// Reach tells the ledger of an age by which queued writes may be dated. That is beyond its own only if its
+// group has been restored to an earlier state. The next Tick then makes up the difference, before it forgets anything.
+func (l *Ledger) Reach(age time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.reached = max(l.reached, age)
+}
+
+// shiftToReached adds the same to every age in the header. So each record is kept for as long as it would have been,
+// and is owed to the writes that are dated by the lost history (I13).
+func (l *Ledger) shiftToReached() error {
+	if l.reached <= l.header.age {
+		return nil
+	}
+	by := l.reached - l.header.age
+	l.header.age += by
+	l.opened += by
+	for _, files := range l.header.series() {
+		for _, f := range *files {
+			if f.openedAt += by; !f.closed {
+				continue
+			}
+			if f.closedAt += by; files == &l.header.keys {
+				f.closedIn += id.Version(by)
+			}
+		}
+	}
+	if l.header.keyHorizon() > 0 {
+		l.header.keys[0].start += int64(by)
+	}
+	return l.save()
+}
+
 // keyHorizon is the last age at which a client's key that is now forgotten had to be remembered.
 // The header cannot grow while older nodes read it, so this is kept in a field that tables do not otherwise use.
 func (h *header) keyHorizon() time.Duration {

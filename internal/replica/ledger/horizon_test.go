@@ -118,3 +118,39 @@ func TestARetryThatWaitsWhileKeysAreShortenedDoesNotRunAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALedgerThatMakesUpALostAgeForgetsNothingEarly(t *testing.T) {
+	const lost = 1000 * time.Hour
+	r := newRig(t, 1<<30)
+	r.options.QueueLifetime = 12 * time.Hour
+	r.failOver()
+	forgotten, closed, open := Key{Text: "forgotten"}, Key{Text: "closed"}, Key{Text: "open"}
+	for i, key := range []Key{forgotten, closed} {
+		r.must(r.Put(key, Record{State: AnswerGone}))
+		for range 35 - 15*i {
+			r.pass(time.Hour)
+		}
+	}
+	r.must(r.Put(open, Record{State: Answered, Answer: []byte("a")}))
+	r.commit()
+	reached := r.committedAge() + lost
+	r.Reach(reached)
+	r.pass(time.Minute)
+	r.commit()
+	r.failOver()
+	if age := r.committedAge(); age != reached+time.Minute {
+		t.Errorf("the age is %v", age)
+	}
+	r.expect(forgotten, Absent)
+	r.expect(closed, AnswerGone)
+	r.expect(open, Answered)
+	if covers, _ := r.Covers(lost + time.Hour); covers { // A clock counts back from the present age.
+		t.Error("a retry of the forgotten key is covered")
+	}
+	for testkit.Must(r.Lookup(closed)).State != Absent {
+		r.pass(time.Hour)
+	}
+	if covers, _ := r.Covers(reached); covers {
+		t.Error("a retry with the lost history's date runs again")
+	}
+}

@@ -107,6 +107,7 @@ type Ledger struct {
 	header  header
 	opened  time.Duration // the ledger's age when it was opened, less any time that it has not counted
 	savedAt time.Duration // the age last written to the header
+	reached time.Duration // the highest age that [Ledger.Reach] was given
 	version id.Version    // of the cut that the next Put will be part of
 }
 
@@ -199,6 +200,9 @@ func (l *Ledger) Put(key Key, record Record) error {
 func (l *Ledger) Tick(elapsed time.Duration, next id.Version) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if err := l.shiftToReached(); err != nil {
+		return fmt.Errorf("shift the ledger's ages: %w", err)
+	}
 	if l.options.QueueLifetime > 0 {
 		// An idle ledger's age stands still, and writes are accepted with it. A leap to catch up would expire them.
 		l.opened = min(l.opened, l.header.age+AgeStep(l.options.QueueLifetime)-elapsed)

@@ -116,16 +116,16 @@ func (m *Member) volumeOptions() volume.Options {
 		QuotaBytes:      m.Spec().Resources.DiskBytes,
 		HasOldCopies:    func() bool { return !m.node.Peers.Upgraded() },
 		MaySpill:        func() bool { return m.node.FreeBytes() >= diskspace.FloorBytes },
-		MaySpillPrivate: m.hasRoomForFiles,
+		MaySpillPrivate: func() bool { return m.hasRoomForFiles(0) },
 	}
 }
 
 // hasRoomForFiles is for an import, a reader and a rehearsal, which stop where a tenant's images and scratch files do.
-func (m *Member) hasRoomForFiles() bool {
+func (m *Member) hasRoomForFiles(neededBytes int64) bool {
 	if m.Sandbox.Tenant == "" {
 		return m.node.FreeBytes() >= diskspace.FloorBytes
 	}
-	return m.node.FileRoomOf(m.Sandbox.Tenant) > 0
+	return m.node.FileRoomOf(m.Sandbox.Tenant) > neededBytes
 }
 
 // openStore takes ownership of v. index may be nil.
@@ -226,7 +226,7 @@ func (m *Member) giveWayIfTooOld(v view) error {
 	if v.run == nil || !errors.Is(v.run.driver.Err(), group.ErrTooOld) {
 		return nil
 	}
-	if err := m.SetCopyAside("the group has restarted too often to tell whether this copy is of its history"); err != nil {
+	if err := m.SetCopyAside("the group has restarted, and nothing shows that this copy is of its history"); err != nil {
 		return err
 	}
 	return m.node.Logs.Remove(m.ID.String())

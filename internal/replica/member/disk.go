@@ -9,13 +9,19 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
-// graceBytes is what a tenant may add to a disk that is short.
-const graceBytes = 32 << 20
+const (
+	// graceBytes is what a tenant may add to a disk that is short.
+	graceBytes = 32 << 20
+	// A disk is short for tenants' writes once the node's largest service is within marginBytes of being refused.
+	// That allows for their grace, and for what they add between two looks.
+	marginBytes = 256 << 20
+)
 
 // headrooms are in bytes, and never change.
 type headrooms struct {
-	byTenant map[id.Tenant]int64
-	largest  int64
+	// ofFiles replaces byTenant for images, imports and scratch files.
+	byTenant, ofFiles map[id.Tenant]int64
+	largest           int64
 	// ofState is how much earlier than a small service the node's largest is refused writes.
 	ofState int64
 }
@@ -37,33 +43,40 @@ func (n *Node) ShareDisk(members []*Member) {
 		next.byTenant[tenant] = diskspace.TenantHeadroomBytes(bytes)
 		next.largest = max(next.largest, next.byTenant[tenant])
 	}
-	n.stopGrowth(held, next)
 	for _, m := range members {
 		if m.Sandbox.Tenant == "" && len(held) > 0 { // only tenants have to leave room for it
 			m.measureDisk()
 		}
 		next.ofState = max(next.ofState, diskspace.HeadroomBytes(m.volumeBytes))
 	}
+	// Files stop well before writes do, which leaves room for others' deploys.
+	freeBytes := n.FreeBytes()
+	next.ofFiles = maps.Clone(next.byTenant)
+	n.filesGrowth.stop(held, freeBytes, retainedReserveBytes+next.largest, next.ofFiles)
+	n.writesGrowth.stop(held, freeBytes, diskspace.WriteReserveBytes+next.ofState+marginBytes+next.largest, next.byTenant)
 	n.headrooms.Store(next)
 }
 
-// stopGrowth makes a short disk look full to each tenant that has added to it since it last had room, as package container does for scratch files.
-func (n *Node) stopGrowth(held map[id.Tenant]int64, next *headrooms) {
-	kept, freeBytes := n.heldWithRoom, n.FreeBytes()
-	n.heldWithRoom = maps.Clone(held)
-	if kept == nil || freeBytes >= retainedReserveBytes+next.largest {
+// growth knows what each tenant held when the disk last had room.
+type growth struct{ heldWithRoom map[id.Tenant]int64 }
+
+// stop makes a disk with less than wantedBytes look full to each tenant that has added to it since it last had room, as package container does for scratch files.
+func (g *growth) stop(held map[id.Tenant]int64, freeBytes, wantedBytes int64, headroom map[id.Tenant]int64) {
+	kept := g.heldWithRoom
+	g.heldWithRoom = maps.Clone(held)
+	if kept == nil || freeBytes >= wantedBytes {
 		return
 	}
 	for tenant, bytes := range held {
-		n.heldWithRoom[tenant] = min(bytes, kept[tenant])
+		g.heldWithRoom[tenant] = min(bytes, kept[tenant])
 		if bytes-kept[tenant] > graceBytes {
-			next.byTenant[tenant] = max(next.byTenant[tenant], freeBytes-diskspace.WriteReserveBytes+graceBytes)
+			headroom[tenant] = max(headroom[tenant], freeBytes-diskspace.WriteReserveBytes+graceBytes)
 		}
 	}
 }
 
 // RoomOfTenant returns how much of roomBytes a new copy of a tenant's can count on. A voter's copy
-// has a smaller reserve, and so goes on where [Node.stopGrowth] ends any other.
+// has a smaller reserve, and so goes on where [growth.stop] may end any other.
 func (n *Node) RoomOfTenant(tenant id.Tenant, roomBytes int64, voter bool) int64 {
 	ownBytes := max(0, roomBytes-n.HeadroomOf(tenant))
 	if tenant == "" || voter {
@@ -79,12 +92,27 @@ func (n *Node) FileHeadroomOf(tenant id.Tenant) int64 {
 	if tenant == "" {
 		return 0
 	}
-	return n.HeadroomOf(tenant) + cmp.Or(n.headrooms.Load(), &headrooms{}).ofState
+	now := cmp.Or(n.headrooms.Load(), &headrooms{})
+	return now.ofFiles[tenant] + now.ofState
 }
 
 // FileRoomOf returns how much a tenant's scratch files may still grow. It may be negative.
 func (n *Node) FileRoomOf(tenant id.Tenant) int64 {
 	return n.FreeBytes() - diskspace.ImageReserveBytes - n.FileHeadroomOf(tenant)
+}
+
+// BeginUpload returns how much of [Node.FileRoomOf] an image or an import that a tenant sends must leave for others', and what to call once it has ended.
+func (n *Node) BeginUpload(tenant id.Tenant) (othersBytes int64, end func()) {
+	if tenant == "" {
+		return 0, func() {}
+	}
+	return n.uploads.Begin(tenant, n.FileRoomOf(tenant))
+}
+
+// BeginImage is [Node.BeginUpload] with [Node.FileHeadroomOf] added.
+func (n *Node) BeginImage(tenant id.Tenant) (headroomBytes int64, end func()) {
+	othersBytes, end := n.BeginUpload(tenant)
+	return n.FileHeadroomOf(tenant) + othersBytes, end
 }
 
 // HeadroomOf returns how much of the free disk a tenant's members must do without.

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type diskWith struct {
@@ -94,5 +95,88 @@ func TestACopyThatIsPromisedRoomIsNotStoppedForItsTenantsShare(t *testing.T) {
 		if promised == 0 {
 			t.Errorf("no disk has room for %d MiB", stateBytes/mib)
 		}
+	}
+}
+
+func TestATenantWritesOnASmallDiskUntilOthersNeedTheRoom(t *testing.T) {
+	const mib = 1 << 20
+	for _, neighbourBytes := range []int64{0, 400 * mib} {
+		space := &diskWith{freeBytes: 900 * mib}
+		node := &Node{Config: Config{Logger: slog.Default(), Disk: space}}
+		m, neighbour := New(node, catalog.Service{Tenant: "alice"}), New(node, catalog.Service{})
+		m.volumeMeasured, neighbour.volumeBytes, neighbour.volumeMeasured = true, neighbourBytes, true
+		for m.FreeBytes() >= diskspace.WriteReserveBytes {
+			m.volumeBytes, space.freeBytes = m.volumeBytes+mib, space.freeBytes-mib
+			if node.ShareDisk([]*Member{m, neighbour}); m.volumeBytes > 2*graceBytes && node.FileRoomOf("alice") >= 0 {
+				t.Fatal("its images and scratch files may go on taking the room for others' deploys")
+			}
+		}
+		spareBytes := space.freeBytes - diskspace.WriteReserveBytes - diskspace.HeadroomBytes(max(neighbourBytes, m.volumeBytes))
+		if spareBytes > 256*mib || spareBytes < 200*mib {
+			t.Errorf("beside %d MiB, it is refused after %d MiB, with %d MiB to spare", neighbourBytes/mib, m.volumeBytes/mib, spareBytes/mib)
+		}
+	}
+}
+
+// sharedDisk has one service of alice's, which adds nothing, and some of mallory's.
+type sharedDisk struct {
+	diskWith
+	node      *Node
+	neighbour *Member
+	greedy    []*Member
+}
+
+// fillUntilRefused has each of mallory's services add a MiB between two looks, for as long as they take new writes.
+func fillUntilRefused(freeBytes, neighbourBytes int64, services int) *sharedDisk {
+	d := &sharedDisk{diskWith: diskWith{freeBytes: freeBytes}}
+	d.node = &Node{Config: Config{Logger: slog.Default(), Disk: d}}
+	d.neighbour = New(d.node, catalog.Service{Tenant: "alice"})
+	d.neighbour.volumeBytes, d.neighbour.volumeMeasured = neighbourBytes, true
+	for range services {
+		m := New(d.node, catalog.Service{Tenant: "mallory"})
+		m.volumeMeasured, d.greedy = true, append(d.greedy, m)
+	}
+	for takesWrites(d.greedy[0]) {
+		d.grow()
+	}
+	return d
+}
+
+func (d *sharedDisk) grow() {
+	for _, m := range d.greedy {
+		m.volumeBytes, d.freeBytes = m.volumeBytes+1<<20, d.freeBytes-1<<20
+	}
+	d.node.ShareDisk(append([]*Member{d.neighbour}, d.greedy...))
+}
+
+func takesWrites(m *Member) bool {
+	return m.FreeBytes() >= diskspace.WriteReserveBytes+diskspace.HeadroomBytes(m.volumeBytes)
+}
+
+func TestATenantsWritesLeaveRoomForANeighboursImage(t *testing.T) {
+	if testkit.KnownBug(t, "the neighbour's image may take only") {
+		return
+	}
+	const mib = 1 << 20
+	d := fillUntilRefused(900*mib, 0, 1)
+	othersBytes, end := d.node.BeginUpload("alice")
+	defer end()
+	if roomBytes := d.node.FileRoomOf("alice") - othersBytes; roomBytes < 128*mib {
+		t.Errorf("the neighbour's image may take only %d MiB, with %d MiB free", roomBytes/mib, d.freeBytes/mib)
+	}
+}
+
+// The last request that each service has taken writes 70 MiB. Being under way, it is stopped only at the floor.
+func TestATenantsRunningWritesLeaveANeighbourItsRoom(t *testing.T) {
+	if testkit.KnownBug(t, "the neighbour's writes are refused") {
+		return
+	}
+	const mib = 1 << 20
+	d := fillUntilRefused(1200*mib, 400*mib, 6)
+	for written := 0; written < 70 && d.greedy[0].FreeBytes() >= diskspace.FloorBytes; written++ {
+		d.grow()
+	}
+	if !takesWrites(d.neighbour) {
+		t.Errorf("the neighbour's writes are refused, with %d MiB free", d.freeBytes/mib)
 	}
 }

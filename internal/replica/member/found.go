@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
@@ -26,6 +27,9 @@ import (
 
 // startSlack is how long a founder may take to start its app, beyond the app's own limit.
 const startSlack = time.Minute
+
+// smallFoundingBytes is the state with which a tenant's service may begin though the disk has no room for imports.
+const smallFoundingBytes = 1 << 20
 
 // Founding is what a new service begins with.
 type Founding struct {
@@ -49,10 +53,12 @@ func (m *Member) CreateVolume(ctx context.Context, founding Founding) error {
 		return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
 	}
 	options := m.volumeOptions()
-	options.MaySpill = m.hasRoomForFiles
+	othersBytes, end := m.node.BeginUpload(m.Sandbox.Tenant)
+	defer end()
+	options.MaySpill = func() bool { return m.hasRoomForFiles(othersBytes) }
 	v, err := volume.Create(m.node.Disk, m.files.VolumeDir(), options)
 	if err == nil {
-		err = errors.Join(m.fill(ctx, v, founding), v.Close())
+		err = errors.Join(m.fill(ctx, v, founding, othersBytes), v.Close())
 	}
 	if err != nil {
 		return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
@@ -60,7 +66,7 @@ func (m *Member) CreateVolume(ctx context.Context, founding Founding) error {
 	return nil
 }
 
-func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding) error {
+func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding, othersBytes int64) error {
 	img, err := m.node.Images.Get(founding.First.Code.ImageDigest)
 	if err != nil {
 		return err
@@ -86,6 +92,16 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding) 
 	}
 	if cut != nil {
 		cut.Release()
+	}
+	// What fits in memory has taken no disk yet, so nobody has asked whether there is room.
+	if stats := v.Stats(); m.Sandbox.Tenant != "" && stats.DiskBytes > smallFoundingBytes {
+		m.node.founding.Lock()
+		defer m.node.founding.Unlock()
+		// If it becomes the node's largest service, others' files will have to leave its headroom too.
+		addedHeadroomBytes := diskspace.HeadroomBytes(stats.DiskBytes) - cmp.Or(m.node.headrooms.Load(), &headrooms{}).ofState
+		if !m.hasRoomForFiles(stats.MemoryBytes + othersBytes + max(0, addedHeadroomBytes)) {
+			return fmt.Errorf("prepare the state directory: %w", diskspace.ErrDiskFull)
+		}
 	}
 	return follow.Found(v, driver.FoundingMark())
 }

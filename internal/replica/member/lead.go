@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary"
@@ -32,7 +33,7 @@ type Lead struct {
 func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	if r.term != term {
 		r.term, r.downSince, r.avoidUntil = term, map[id.Node]time.Time{}, map[id.Node]time.Time{}
-		r.outages = map[id.Node]reconcile.Outages{}
+		r.outages, r.links, r.crowdedSince = map[id.Node]reconcile.Outages{}, new(reconcile.Links), time.Time{}
 	}
 	n := m.node
 	ctx, cancel := context.WithCancelCause(context.Background())
@@ -42,14 +43,15 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	l.Leader = leader.New(ctx, leader.Config{
 		Parts: parts, Term: term, Flood: &m.flood, Clock: n.Clock, Streams: n.streams, OldestProgram: n.oldestProgram,
 		KeepAwake: func() { m.Use(1) }, RoomForWrite: r.roomForWrite, Imported: r.imported, Memory: &m.leaderMemory, Shutdown: n.Shutdown,
-		TakeTurn: func(ctx context.Context) func() { return n.starts.Enter(ctx, m.busyness.Load) },
-		OnOffer:  func(transferee id.Node) { r.offer.Store(&offer{transferee, term + 1}) },
+		PublishedAge: func() time.Duration { return time.Duration(m.publishedAge.Load()) },
+		TakeTurn:     func(ctx context.Context) func() { return n.starts.Enter(ctx, m.busyness.Load) },
+		OnOffer:      func(transferee id.Node) { r.offer.Store(&offer{transferee, term + 1}) }, StopMember: func() { m.Stop(true) },
 	})
 	l.Rollout = rollout.New(ctx, rollout.Config{Parts: parts, Leader: l.Leader, Catalog: n.Catalog, Engage: m.Engage, Busy: l.successors.Busy})
 	l.Reconciler = reconcile.New(ctx, reconcile.Config{
-		Parts: parts, Service: m.ID, Site: n.Site, Leader: l.Leader, Catalog: n.Catalog, Peers: n.Peers,
-		Topology: n.topology.Topology, Demand: &m.demand, DownSince: r.downSince, AvoidUntil: r.avoidUntil, Outages: r.outages, Warm: l.successors.Ready,
-		Flapping: n.Flaps.Flapping, Spec: m.Spec, PublishRelease: l.Rollout.Publish, Record: m.Record, Logger: m.logger,
+		Parts: parts, Service: m.ID, Site: n.Site, Leader: l.Leader, Catalog: withRelease{n.Catalog, l.Rollout}, Peers: n.Peers,
+		Topology: n.topology.Topology, Demand: &m.demand, DownSince: r.downSince, AvoidUntil: r.avoidUntil, Outages: r.outages, Links: r.links, Warm: l.successors.Ready,
+		Flapping: n.Flaps.Flapping, NodeFreeBytes: n.FreeBytes, CrowdedSince: &r.crowdedSince, Spec: m.Spec, PublishRelease: l.Rollout.Publish, Record: m.Record, Logger: m.logger,
 	})
 	r.imported = false
 	l.running.Go(l.Run)
@@ -57,6 +59,16 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	l.running.Go(l.Reconciler.Run)
 	l.running.Go(l.successors.Wait)
 	return l
+}
+
+// withRelease is a catalog in which members are never published beside a release that has been superseded.
+type withRelease struct {
+	reconcile.Catalog
+	rollout *rollout.Rollout
+}
+
+func (c withRelease) PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting catalog.Voting) error {
+	return c.rollout.PublishMembers(ctx, service, primary, members, voting)
 }
 
 // stop returns when the app is dead and the volume is back at its committed version.
@@ -104,12 +116,10 @@ func (m *Member) StepDownForGood() {
 	}
 }
 
-// windDown also waits for a grace that is under way, for the sake of sleep, a move or a deploy.
+// windDown also waits for a grace that is under way, and for what the app saved in it, for the sake of sleep, a move or a deploy.
 func (m *Member) windDown() {
 	if lead := m.view.Load().lead; lead != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), stepDownTimeout+2*m.Spec().StopGrace)
-		defer cancel()
-		if err := lead.WindDown(ctx); err != nil {
+		if err := lead.WindDown(stepDownTimeout + 2*m.Spec().StopGrace); err != nil {
 			m.logger.Warn("stopping the app abruptly", "error", err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // Logs is the log that all of a node's members share. After a failure it is reopened,
@@ -107,12 +108,16 @@ func hasMore(a, b *wal.Log) bool {
 	return cmp.Or(operator.CompareEnds(end(a), end(b)), cmp.Compare(b.First(), a.First())) > 0
 }
 
-// Reclaim gives back the space of entries that have been dropped.
-func (k *Logs) Reclaim() error {
+// Reclaim gives back the space of entries that have been dropped. It erases all those of a service that is unwanted here, once it has no others.
+func (k *Logs) Reclaim(unwanted func(id.Service) bool) error {
 	logs, err := k.Get()
 	if err != nil {
 		return err
 	}
+	logs.PurgeEmptied(func(name string) bool {
+		service, err := id.ParseService(name)
+		return err == nil && unwanted(service)
+	})
 	return logs.Reclaim()
 }
 

@@ -83,9 +83,11 @@ type Member struct {
 	// changed is broadcast when the view, the primary, the plan, the spec or a member's liveness may have changed.
 	changed notify.Signal
 
-	// publishedSpec is the catalog's, and releases the copy's while there is one.
-	publishedSpec atomic.Pointer[spec.Spec]
-	releases      atomic.Pointer[store.Releases]
+	// publishedSpec, publishedRelease and publishedAge are the catalog's, and releases the copy's while there is one.
+	publishedSpec    atomic.Pointer[spec.Spec]
+	publishedRelease atomic.Uint64
+	publishedAge     atomic.Int64
+	releases         atomic.Pointer[store.Releases]
 	// stagedImage is the last that the member was asked to fetch for a deploy.
 	stagedImage atomic.Pointer[string]
 	// failure is why the last run ended or could not begin, until the next has begun.
@@ -146,6 +148,8 @@ func New(node *Node, record catalog.Service) *Member {
 	m.stepped.L = &m.mu
 	m.view.Store(new(m.next))
 	m.publishedSpec.Store(new(record.Spec))
+	m.publishedRelease.Store(uint64(record.Release))
+	m.publishedAge.Store(int64(record.LedgerAge))
 	if record.State == catalog.Creating || record.Spec.Sleep == 0 {
 		m.life.Use(1)
 	}
@@ -270,6 +274,8 @@ func (m *Member) AddDemand(site id.Site, span time.Duration, count placement.Cou
 // RecordChanged reports a change to the service's record in the catalog.
 func (m *Member) RecordChanged(record catalog.Service) {
 	m.publishedSpec.Store(new(record.Spec))
+	m.publishedRelease.Store(uint64(record.Release))
+	m.publishedAge.Store(int64(record.LedgerAge))
 	switch r := m.view.Load().run; {
 	case r == nil:
 	case record.Voting.Forked:

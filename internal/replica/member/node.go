@@ -94,12 +94,16 @@ type Node struct {
 	// DiskIsSlow is for the node's owner to set. Its members are then replaced, where that is possible.
 	DiskIsSlow    atomic.Bool
 	retained      diskspace.RetainedCopies
+	uploads       diskspace.Uploads
 	topology      *telemetry.TopologyCache
 	activity      fair.Activity
 	standbyMemory standby.Memory
 	headrooms     atomic.Pointer[headrooms]
-	heldWithRoom  map[id.Tenant]int64 // only ShareDisk uses it
+	filesGrowth   growth // only ShareDisk uses these two
+	writesGrowth  growth
 	streams       *stream.Room
+	// founding keeps imports from counting on the same room.
+	founding sync.Mutex
 	// deadEnds has each incarnation's [operator.Remains.DeadEnd]. If one is forgotten, a recovery fails once more.
 	deadEnds  sync.Map
 	unreadFor atomic.Pointer[unreadFor]
@@ -164,12 +168,26 @@ func (n *Node) RoomFor(service id.Service) int64 {
 
 // SweepRetained erases the retained copies that cannot be of use, and as many others as it takes to have wantedBytes free.
 func (n *Node) SweepRetained(wantedBytes int64) {
+	unwanted := n.Unwanted()
 	err := n.retained.Sweep(func(service id.Service) bool {
 		record, known := n.Catalog.Service(service.Name)
-		return known && (record.Ends(service) || !record.Spec.AllowsSite(n.Site)) || n.FreeBytes() < wantedBytes ||
-			slices.ContainsFunc(n.Catalog.Nodes(), func(o catalog.Node) bool { return o.Name == n.Self && o.Draining })
+		return known && record.Ends(service) || n.FreeBytes() < wantedBytes || unwanted(service)
 	})
 	if err != nil {
 		n.Logger.Warn("erasing copies that were dropped", "error", err)
+	}
+}
+
+// Draining reports whether an operator has asked that the node hold nothing.
+func (n *Node) Draining() bool {
+	return slices.ContainsFunc(n.Catalog.Nodes(), func(o catalog.Node) bool { return o.Name == n.Self && o.Draining })
+}
+
+// Unwanted returns a test of whether a service's data must leave the node, because that is drained or outside its sites.
+func (n *Node) Unwanted() func(id.Service) bool {
+	drained := n.Draining()
+	return func(service id.Service) bool {
+		record, known := n.Catalog.Service(service.Name)
+		return drained || known && !record.Spec.AllowsSite(n.Site)
 	}
 }

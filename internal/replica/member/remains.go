@@ -17,7 +17,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/replica/tail"
@@ -147,7 +146,7 @@ func (m *Member) Salvage(plan operator.Recovery, logs []operator.Remains, read t
 	if v, err = m.files.Open(m.volumeOptions()); err != nil {
 		return err
 	}
-	return errors.Join(follow.Found(v, driver.FoundingMark()), v.Close())
+	return errors.Join(tail.Refound(v), v.Close())
 }
 
 // SalvagedAge returns the age of the ledger in the copy that [Member.Salvage] has made. The member must not have started.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -32,6 +33,9 @@ func (m *Member) Report() (r status.Report) {
 	r.AwaitsImages = v.run.awaitsKeptImages()
 	if s := v.suspended; s != nil {
 		r.Version, r.StateBytes, r.DiskBytes = s.stats.Version, s.stats.StateBytes, s.stats.DiskBytes
+		if releases := m.releases.Load(); releases != nil {
+			r.Release = releases.Current.Number
+		}
 	} else if s := v.store; s != nil {
 		stats, codec := s.Stats(), s.Encoder.Stats()
 		r.Version, r.StateBytes, r.DiskBytes = stats.Version, stats.StateBytes, stats.DiskBytes
@@ -40,6 +44,8 @@ func (m *Member) Report() (r status.Report) {
 		r.ReadsAtPrimary = r.LinearizableAtPrimary + s.ReadsAtPrimary.Other.Load()
 		r.StandbyBytes = s.Standby.CachedBytes()
 		r.Reader, r.Release = status.ReaderStats(s.Reader.Stats()), s.Releases().Current.Number
+		// It may still be fetching that, and must not be made the primary meanwhile.
+		r.LacksImage = r.LacksImage || !m.node.Images.TakesSpace(s.Releases().Current.ImageDigest)
 	}
 	if p := v.run.copying.Load(); p != nil {
 		r.CopiedBytes, r.TotalBytes = p.DoneBytes, p.TotalBytes
@@ -52,18 +58,18 @@ func (m *Member) Report() (r status.Report) {
 
 func (m *Member) describeLead(v *view, r *status.Report) {
 	r.Role, r.Lag, r.Warnings = status.RolePrimary, map[id.Node]uint64{}, m.Gateways.Warnings()
-	voters, copies, f := map[id.Site]bool{}, map[id.Site]bool{}, m.Spec().F
+	voters, copies, f := map[id.Site]int{}, map[id.Site]bool{}, m.Spec().F
 	nodes := m.node.Catalog.Nodes()
 	for _, other := range r.Group.Members {
 		r.Lag[other.Node] = uint64(r.Group.Commit - min(other.Match, r.Group.Commit))
-		if other.Up && other.Voter && other.CaughtUp {
+		if other.Up && other.Voter && other.CaughtUp && !other.Behind {
 			site := reconcile.PresentSite(nodes, other)
-			if voters[site] = true; other.Kind == driver.Full && other.HasCopy && (v.lead == nil || !v.lead.Reconciler.Unfit(other.Node)) {
+			if voters[site]++; other.Kind == driver.Full && other.HasCopy && (v.lead == nil || !v.lead.Reconciler.Unfit(other.Node)) {
 				copies[site] = true
 			}
 		}
 	}
-	r.Redundant = len(voters) > 2*f && len(copies) > f
+	r.Redundant = mover.QuorumSurvives(f, r.Group.Voters(), voters) && len(copies) > f
 	if releases := m.releases.Load(); releases != nil && releases.Current.ReadersWithdrawn {
 		r.Warnings = append(r.Warnings, release.ReadersNotice)
 	}
@@ -75,12 +81,16 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 			r.Warnings = append(r.Warnings, doubt.Warning())
 		}
 	}
+	if problem := m.wentBack(v); problem != "" {
+		r.Redundant, r.Problem = false, problem
+		return
+	}
 	p := v.primary()
 	if r.Asleep = r.Asleep && p == nil; r.Asleep {
 		r.Serving, r.Problem = true, ""
 		return
 	}
-	if r.Problem = "the app is starting"; p == nil {
+	if r.Problem = status.AppStarting; p == nil {
 		return
 	}
 	stats := p.Stats()

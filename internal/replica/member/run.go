@@ -61,6 +61,8 @@ type run struct {
 	term                  id.Term
 	downSince, avoidUntil map[id.Node]time.Time
 	outages               map[id.Node]reconcile.Outages
+	links                 *reconcile.Links
+	crowdedSince          time.Time
 	// Only Tick uses these.
 	retainedBytes  int64
 	keepsLittleLog bool

@@ -99,11 +99,13 @@ func (m *Member) serve(ctx context.Context, req *exchange.Request) (*exchange.An
 
 // refuse returns why the member can do nothing at all with a request, or nil.
 func (m *Member) refuse(v *view, req *exchange.Request) error {
-	switch releases := m.releases.Load(); {
+	switch wentBack, releases := m.wentBack(v), m.releases.Load(); {
 	case v.run == nil:
 		return &exchange.Refused{Code: exchange.NotMember, Reason: "this node's member is restarting", Members: m.contacts()}
 	case v.store != nil && v.store.Retired():
 		return &exchange.Refused{Code: exchange.Deleted, Reason: "the service has been deleted"}
+	case wentBack != "":
+		return &exchange.Refused{Code: exchange.Starting, Reason: wentBack}
 	case releases != nil && req.Release < releases.Current.Number:
 		// The request was routed by an earlier spec. Its gateway learns the current one without the catalog.
 		return &exchange.Refused{
@@ -112,6 +114,16 @@ func (m *Member) refuse(v *view, req *exchange.Request) error {
 		}
 	}
 	return nil
+}
+
+// wentBack says so if the member leads with an earlier release than the catalog has, and so waits for an operator.
+// A leader that has yet to hear that it was deposed may think so too, which only delays what it could not answer.
+func (m *Member) wentBack(v *view) string {
+	recorded, releases := id.Release(m.publishedRelease.Load()), m.releases.Load()
+	if v.state != lifecycle.Leading || releases == nil || releases.Current.Number >= recorded {
+		return ""
+	}
+	return status.WentBack(m.ID.Name, releases.Current.Number, recorded)
 }
 
 // sign says where an answer, if there is one, was made and where the primary is.

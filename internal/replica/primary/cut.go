@@ -1,7 +1,9 @@
 package primary
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,7 +21,11 @@ const (
 	// Primary ends, which drops all that the app has written since the last commit.
 	roomPatience = 10 * time.Second
 	roomPoll     = 50 * time.Millisecond
+	// EntryPatience is for how long a stop waits for the next entry to commit.
+	EntryPatience = lastCommitTimeout
 )
+
+var errNothingCommits = errors.New("what the app has written is not committing")
 
 // sealedCut is a cut on its way to the log. A nil cut only reports its moment.
 type sealedCut struct {
@@ -30,6 +36,8 @@ type sealedCut struct {
 // cutLoop does the pipeline's tasks until one fails or the Primary ends.
 func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 	err := p.awaitTrial()
+	p.proven.Store(err == nil)
+	p.progress.Broadcast()
 	for finished := 0; err == nil && p.ctx.Err() == nil; {
 		var task pipeline.Task
 		p.update(func(now time.Duration) { task = p.pipeline.NextTask(now) })
@@ -64,7 +72,15 @@ func (p *Primary) wantCut(within time.Duration) {
 	p.update(func(now time.Duration) { p.pipeline.WantCut(now + within) })
 }
 
+// reachPublishedAge comes before the ledger may forget anything. A key can run while its retry waits in a queue, unseen.
+func (p *Primary) reachPublishedAge() {
+	if p.cfg.PublishedAge != nil {
+		p.ledger.Reach(p.cfg.PublishedAge())
+	}
+}
+
 func (p *Primary) writeLedger(task pipeline.Task) error {
+	p.reachPublishedAge()
 	err := task.WriteTo(p.ledger, p.now(), p.cfg.Head.Version()+1)
 	room := p.ledger.RoomForAnswers()
 	p.update(func(now time.Duration) { p.pipeline.SetAnswerRoom(now, room) })
@@ -73,6 +89,7 @@ func (p *Primary) writeLedger(task pipeline.Task) error {
 
 func (p *Primary) cut(task pipeline.Task, sealed chan<- sealedCut) error {
 	if p.mustAge.Swap(false) {
+		p.reachPublishedAge()
 		if err := p.ledger.Tick(p.now(), p.cfg.Head.Version()+1); err != nil {
 			return err
 		}
@@ -99,12 +116,48 @@ func (p *Primary) cut(task pipeline.Task, sealed chan<- sealedCut) error {
 }
 
 // waitOutStall holds back the writes that the gate cannot: those that are running, and those that no request asked for.
-func (p *Primary) waitOutStall() error {
-	if !p.status().Stalled {
-		return nil
+// It lets go of an app that is given its stop_grace, which would run out meanwhile.
+func (p *Primary) waitOutStall() (err error) {
+	for err == nil && p.status().Stalled {
+		release, inGrace := func() {}, p.inGrace.Load()
+		if !inGrace {
+			release = p.cfg.Mount.Hold()
+		}
+		err = p.await(context.Background(), func() bool { return !p.pipeline.Status(p.now()).Stalled || p.inGrace.Load() != inGrace })
+		release()
 	}
-	defer p.cfg.Mount.Hold()()
-	return p.await(context.Background(), func() bool { return !p.pipeline.Status(p.now()).Stalled })
+	return err
+}
+
+func (p *Primary) setInGrace(inGrace bool) {
+	p.inGrace.Store(inGrace)
+	p.progress.Broadcast()
+}
+
+// AwaitBacklog waits for the cuts that have begun by now to commit, for as long as entries keep committing.
+// heldUp says that they may be why a drain has just failed.
+func (p *Primary) AwaitBacklog() (heldUp bool, err error) {
+	p.mu.Lock()
+	committed, stalledFor := p.pipeline.Backlog(), p.pipeline.Status(p.now()).StalledFor
+	p.mu.Unlock()
+	for {
+		before, patience := p.entries.Load(), EntryPatience
+		if p.stuckAt.Load() == before+1 { // A stop has several tries, and their waits would add up.
+			patience = 0
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		err = p.await(ctx, committed)
+		if cancel(); err == nil {
+			break
+		}
+		if p.Err() != nil || p.entries.Load() == before {
+			p.stuckAt.Store(before + 1)
+			return false, cmp.Or(p.Err(), errNothingCommits)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pipeline.Drained() || p.pipeline.Status(p.now()).StalledFor > stalledFor, nil
 }
 
 // seal makes the next version of the volume. due says whether there is anything to propose.
@@ -113,7 +166,7 @@ func (p *Primary) seal(noWrites bool) (s sealedCut, due bool, err error) {
 	defer p.owners.mu.Unlock()
 	watch := p.watchCut(noWrites)
 	// A write that ended without a change would hide its version from readers until the next.
-	due = p.showable(watch) && p.cfg.Unquiet || p.barHasChanged()
+	due = p.showable(watch) && p.cfg.Unquiet || p.barHasChanged() || p.unansweredHasChanged()
 	var seen sighting
 	err = p.app.withContainer(func(container capture.Freezer) error {
 		return p.cfg.Mount.Cut(p.ctx, container, func() (err error) {

@@ -1,16 +1,38 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
-// lastCommitTimeout bounds the wait for what an app wrote as it stopped.
+// lastCommitTimeout bounds the wait for each entry of what an app wrote as it stopped.
 const lastCommitTimeout = 10 * time.Second
 
 // HasStopGrace reports whether a planned stop must go through [Primary.Finish].
 func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.StopGrace > 0 }
+
+// TooEarlyToFinish reports whether an app with a stop_grace is starting. It may have consumed what it saved as it
+// last stopped, and be unable to save that again until it is healthy. One whose last run failed may never be, and does not count.
+func (p *Primary) TooEarlyToFinish() bool {
+	p.app.mu.Lock()
+	defer p.app.mu.Unlock()
+	return p.HasStopGrace() && p.app.healthy == nil && p.app.lastErr == nil && !p.app.isStopped()
+}
+
+// AwaitStart returns when it is no longer [Primary.TooEarlyToFinish], or when ctx or the Primary ends.
+func (p *Primary) AwaitStart(ctx context.Context) (waited bool) {
+	ctx, cancel := notify.Either(ctx, p.ctx)
+	defer cancel()
+	if ctx.Err() != nil || p.Err() != nil || !p.TooEarlyToFinish() {
+		return false
+	}
+	_ = p.app.changed.Until(ctx, func() bool { return !p.TooEarlyToFinish() }) // the caller looks again
+	return true
+}
 
 // Finish gives the app of a drained Primary its spec's stop_grace to exit by itself, and returns
 // nil once all that it wrote has committed. Whether or not it succeeds, the caller must call
@@ -21,31 +43,66 @@ func (p *Primary) Finish() (restart func(), err error) {
 	// However many sidecars there are, they have one more grace between them.
 	stopping, cancel := context.WithTimeout(p.ctx, 2*grace)
 	defer cancel()
+	p.setInGrace(true)
 	restart = p.app.stop(stopping, grace)
+	p.setInGrace(false)
 
-	ctx, cancel := context.WithTimeout(p.ctx, lastCommitTimeout)
-	defer cancel()
 	p.update(p.pipeline.CutAgain)
-	if err := p.await(ctx, p.pipeline.Drained); err != nil {
-		return restart, err
+	for {
+		before := p.entries.Load()
+		if err := p.awaitLastCut(); err == nil || p.entries.Load() == before {
+			return restart, err
+		}
 	}
-	return restart, p.AwaitCommits(ctx)
 }
 
-// stop ends a healthy app's run in order, and starts no other until restart is called.
+func (p *Primary) awaitLastCut() error {
+	ctx, cancel := context.WithTimeout(p.ctx, lastCommitTimeout)
+	defer cancel()
+	if err := p.await(ctx, p.pipeline.Drained); err != nil {
+		return err
+	}
+	return p.AwaitCommits(ctx)
+}
+
+// stop ends in order the run that is healthy or starting, and starts no other until restart is called.
 func (s *supervisor) stop(ctx context.Context, grace time.Duration) (restart func()) {
 	restarted := make(chan struct{})
 	s.mu.Lock()
-	current := s.healthy
+	current := cmp.Or(s.healthy, s.starting)
 	if current != nil {
-		s.healthy, current.restarted = nil, restarted
+		current.restarted = restarted
 	}
+	s.healthy, s.starting, s.restarted = nil, nil, restarted
 	s.mu.Unlock()
 	if current != nil {
 		current.endStreams()         // or the app might wait for them to end
 		_ = current.Stop(ctx, grace) // cleanUp tries again and reports
 	}
 	return sync.OnceFunc(func() { close(restarted) })
+}
+
+// isStopped reports whether the last stop is still in force. The caller holds mu.
+func (s *supervisor) isStopped() bool { return s.restarted != nil && !notify.Closed(s.restarted) }
+
+// awaitRestart waits out a stop that came between two runs.
+func (s *supervisor) awaitRestart(ctx context.Context) bool {
+	s.mu.Lock()
+	restarted := s.restarted
+	s.mu.Unlock()
+	return restarted == nil || notify.Await(ctx, restarted)
+}
+
+// beginStart reports whether a run that has just been launched may go on. It may not if a stop came during the launch.
+func (s *supervisor) beginStart(r *run) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isStopped() {
+		r.restarted = s.restarted
+		return false
+	}
+	s.starting = r
+	return true
 }
 
 // wasStopped returns nil unless a run has been stopped in order, and then a channel that closes when the next may begin.

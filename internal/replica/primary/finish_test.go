@@ -2,6 +2,8 @@ package primary
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -34,6 +36,31 @@ func TestAPollThatIsDroppedDoesNotEndTheGrace(t *testing.T) {
 	})
 }
 
+func TestWhatAnAppWroteAsItStoppedIsAwaitedWhileEntriesCommit(t *testing.T) {
+	for _, progresses := range []bool{true, false} {
+		withRig(t, func(r *rig) {
+			r.expect(r.post("a", "/"), "1")
+			defer testkit.Must(r.primary.Drain(context.Background()))()
+			r.holdCommits()
+			finished := make(chan error, 1)
+			go func() {
+				restart, err := r.primary.Finish()
+				restart()
+				finished <- err
+			}()
+			for range 6 {
+				if <-time.After(lastCommitTimeout * 2 / 3); progresses {
+					r.primary.Committed(0, r.volume.Stats().Version) // a part of the cut, but not its last
+				}
+			}
+			r.releaseCommits()
+			if err := <-finished; (err == nil) != progresses {
+				r.t.Errorf("with progress %v: %v", progresses, err)
+			}
+		})
+	}
+}
+
 func TestAnAppThatHasFinishedStaysStoppedUntilTheStopIsCalledOff(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.expect(r.post("a", "/"), "1")
@@ -57,5 +84,76 @@ func TestAnAppThatHasFinishedStaysStoppedUntilTheStopIsCalledOff(t *testing.T) {
 		if failures := r.primary.Stats().AppFailures; failures != 0 {
 			r.t.Errorf("the stop counted as %d failures", failures)
 		}
+	})
+}
+
+func TestAnAppThatIsStillStartingKeepsAllOfItsGrace(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.startTime = 10 * time.Second
+		r.failOver()
+		<-time.After(time.Second)
+		restart := r.primary.app.stop(r.t.Context(), time.Minute)
+		if r.primary.Stats().Healthy {
+			r.t.Error("the app became healthy as it stopped")
+		}
+		restart()
+		<-time.After(2 * r.startTime)
+		r.expect(r.post("a", "/"), "2") // after the farewell
+	})
+}
+
+func TestAStopBetweenTwoRunsHoldsBackTheNext(t *testing.T) {
+	withRig(t, func(r *rig) {
+		for i := range 2 { // The second failure is followed by a pause.
+			r.expect(r.post(fmt.Sprint(i), "/"), fmt.Sprint(i+1))
+			r.primary.app.current().kill(errors.New("a crash"))
+			<-time.After(time.Millisecond)
+		}
+		restart := r.primary.app.stop(r.t.Context(), time.Minute)
+		if <-time.After(time.Minute); r.launches.Load() != 2 {
+			r.t.Errorf("the app was started %d times", r.launches.Load())
+		}
+		restart()
+		r.expect(r.post("last", "/"), "3")
+	})
+}
+
+func TestAStallDoesNotHoldAnAppDuringItsGrace(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("a", "/"), "1")
+		r.holdCommits()
+		r.expect(r.post("b", "/"), "held")
+		<-time.After(3 * time.Second)
+		defer testkit.Must(r.primary.Drain(context.Background()))()
+		expectHolds := func(when string, want int32) {
+			if <-time.After(time.Second); r.holds.Load() != want {
+				r.t.Errorf("%s the grace, the mount has %d holds", when, r.holds.Load())
+			}
+		}
+		expectHolds("before", 1)
+		r.primary.cfg.Spec.StopGrace = 3 * time.Second / 2
+		finished := make(chan struct{})
+		go func() { defer close(finished); testkit.Must(r.primary.Finish())() }()
+		expectHolds("during", 0)
+		expectHolds("after", 1)
+		r.releaseCommits()
+		<-finished
+	})
+}
+
+func TestABacklogThatDoesNotCommitIsAwaitedOnlyOnce(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.holdCommits()
+		r.expect(r.post("a", "/"), "held")
+		began := time.Now()
+		for range 3 {
+			if _, err := r.primary.AwaitBacklog(); err == nil || time.Since(began) != EntryPatience {
+				r.t.Errorf("after %v: %v", time.Since(began), err)
+			}
+		}
+		r.releaseCommits()
+		<-time.After(time.Second)
+		_, err := r.primary.AwaitBacklog()
+		testkit.Check(r.t, err)
 	})
 }

@@ -2,9 +2,10 @@ package primary
 
 // A snapshot is a real start on files that kill -9 could have left. A live reader does not start again, so it would
 // show half-done work that the app shows to nobody, and that its next start undoes. This file decides which cuts
-// are kept from live readers. None of its rules has a timer.
+// are kept from live readers. None of its rules lets a cut be shown because time has passed.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -22,12 +23,19 @@ import (
 // healthRetry is the rest after an app has not become healthy again in all the time that a start may take.
 const healthRetry = time.Second
 
+// The gate stays shut while `health` is asked about a cut, for up to healthPatience. What that takes beyond quickHealth
+// may be one part in healthShare of the time, which can be saved up for healthSavings.
+const (
+	healthPatience, quickHealth = time.Second, 5 * time.Millisecond
+	healthShare, healthSavings  = 10, time.Second
+)
+
 // Why live readers are barred.
 var (
 	errUnanswered = errors.New("a write got no whole answer, and the app may still be working on it; they return when the app next starts")
 	errKilled     = errors.New("a command was killed, and may have left its work half done; they return when the app next starts")
 	errNoHealth   = errors.New("the app failed a write, and the spec has no `health` to show that it has recovered; they return when the app next starts")
-	errOwnerGone  = errors.New("a process that had taken a write lock has ended, or a child that may have had it, and the spec has no `health` to show that it left nothing half done; they return when the app next starts")
+	errOwnerGone  = errors.New("a process that had taken a write lock has ended, or another that may have shared it, and the spec has no `health` to show that it left nothing half done; they return when the app next starts")
 	errWebSocket  = errors.New("the app has had a WebSocket, whose messages may begin work at any time, and changes its files with no file lock held; they return when the app next starts")
 	errBackground = errors.New("the app changes its files with no write running and no file lock held, so they could show half of its work; " +
 		"set `readers: snapshot`, or have it take a lock")
@@ -37,6 +45,8 @@ var (
 type doubts struct {
 	// lasting is set by a write or a command whose end only the app's death can prove.
 	lasting atomic.Pointer[error]
+	// unanswered marks the last write that got no whole answer, or is zero. Backups heed it, whatever the readers are.
+	unanswered atomic.Uint64
 	// failed counts the writes that were answered with a 5xx, and the jobs that let go of a lock, since the app last began to show itself healthy.
 	failed atomic.Int32
 	// webSocket is set once the run has had one. What a message makes it do cannot be told from the work of a write that overlaps it.
@@ -61,6 +71,22 @@ type work struct {
 	background bool
 	// barred says whether the last report barred live readers.
 	barred bool
+	// unanswered is the mark of that name in the last report.
+	unanswered uint64
+	// vouched is touched only by cuts.
+	vouched vouched
+	// drains counts those under way. No cut may follow theirs, and a backup may be waiting for a quiet one.
+	drains atomic.Int32
+}
+
+// vouched is how far `health` has been asked about cuts.
+type vouched struct {
+	// begun and changes are the counts at the last cut that needs no asking about.
+	begun   int
+	changes uint64
+	// slow says that the last answer was not quick. The next is not asked for before askAt.
+	slow  bool
+	askAt time.Duration
 }
 
 func (p *Primary) hasLiveReaders() bool { return p.cfg.Spec.ReaderKind() == spec.ReadersLive }
@@ -70,6 +96,7 @@ func (w *work) inherit(lastReport []byte, release id.Release) {
 	report, _ := locks.ParseReport(lastReport) // one that is missing says nothing
 	forRelease, barred := report.Bar()
 	w.barred, w.background = barred, barred && forRelease != 0 && forRelease == uint64(release)
+	w.unanswered = locks.Unanswered(lastReport)
 }
 
 // beginWork must come before a write or a command reaches the app.
@@ -92,10 +119,10 @@ func (p *Primary) endCommand() {
 // A 5xx may come from a proxy whose server has died. The app must then be healthy anew, which is all that a start would prove.
 func (p *Primary) doubt(current *run, status int) {
 	switch {
-	case !p.hasLiveReaders():
 	case status == 0:
 		current.doubts.lasting.CompareAndSwap(nil, &errUnanswered)
-	case status >= http.StatusInternalServerError:
+		current.doubts.unanswered.Store(uint64(p.now()) + 1)
+	case status >= http.StatusInternalServerError && p.hasLiveReaders():
 		p.demandHealth(current, &errNoHealth)
 	}
 }
@@ -152,6 +179,29 @@ func (p *Primary) barHasChanged() bool {
 	return barred != p.work.barred
 }
 
+// unansweredHasChanged reports whether backups need a report for that reason alone.
+func (p *Primary) unansweredHasChanged() bool {
+	last := p.app.recovered.Load()
+	p.work.mu.Lock()
+	defer p.work.mu.Unlock()
+	return last != nil && last.doubts.unanswered.Load() != p.work.unanswered
+}
+
+// markUnanswered tells backups that the last run which became healthy has left a write unanswered, if it has.
+// The caller holds w.mu.
+func (w *work) markUnanswered(moment *entry.Moment, last *run) {
+	if w.unanswered = 0; last != nil {
+		w.unanswered = last.doubts.unanswered.Load()
+	}
+	if w.unanswered != 0 {
+		report, err := locks.ParseReport(moment.Locks)
+		if err != nil { // without live readers there is none
+			report.Taken = locks.Everything()
+		}
+		moment.Locks = report.WithUnanswered(w.unanswered).Encode()
+	}
+}
+
 // liveReadersBarred returns why snapshots must stand in for live readers, if they must.
 func (p *Primary) liveReadersBarred() error {
 	p.work.mu.Lock()
@@ -188,7 +238,7 @@ func (p *Primary) concludeCut(c cutWatch, seen sighting, moment *entry.Moment) {
 		report, _ = locks.ParseReport(moment.Locks) // without live readers there is none
 	}
 	serving := p.app.isServing(c.run)
-	ownerGone := p.owners.diedAtWork(seen, moment != nil && serving)
+	ownerGone := p.owners.diedAtWork(c.run, seen, moment != nil && serving)
 	// An app that dies loses its locks before the news of its death arrives. Asking can wait for the mount, so it comes after the cut.
 	c.sound = c.sound && p.hasLiveReaders() && p.app.isServing(c.run) && (moment == nil || !c.run.Ending())
 	w := &p.work
@@ -211,15 +261,77 @@ func (p *Primary) concludeCut(c cutWatch, seen sighting, moment *entry.Moment) {
 		w.idle = c.run
 	}
 	var news error
+	var ask bool
 	if moment != nil {
 		if moment.Quiet = p.showable(c); p.hasLiveReaders() {
 			news = p.barIfNeeded(moment, report, c.run, unasked && !locked)
+			ask = moment.Quiet && !w.barred && p.cfg.Spec.Health != "" && w.needsVouching(seen)
+		} else {
+			w.barred = false // An inherited bar has gone with this report.
 		}
+		w.markUnanswered(moment, c.run)
 	}
 	w.mu.Unlock()
+	if ask {
+		moment.Quiet = p.vouch(c, seen)
+	}
 	if news != nil {
 		p.cfg.Report("reader-demoted", fmt.Sprintf("snapshot readers replace the live readers, because %v", news))
 	}
+}
+
+// vouch reports whether `health` has succeeded since a cut. A write may have given up half way, or lost a helper,
+// and still have succeeded.
+func (p *Primary) vouch(c cutWatch, seen sighting) bool {
+	w, began := &p.work, p.now()
+	last := w.vouched
+	// A slow answer is left to a later cut, for which no write need be waiting.
+	if (began < last.askAt || last.slow && !p.cfg.Unquiet) && w.drains.Load() == 0 {
+		p.wantCut(max(last.askAt-began, 0))
+		return false
+	}
+	healthy := c.run.Healthy(healthPatience)
+	excess := max(p.now()-began-quickHealth, 0)
+	from := min(max(last.askAt, began-healthSavings), began) // Drains ask out of turn, and must not run up a debt.
+	w.vouched = vouched{begun: c.begun, changes: seen.changes, slow: excess > 0, askAt: from + healthShare*excess}
+	if !healthy {
+		p.demandHealth(c.run, &errNoHealth)
+		return false
+	}
+	p.wantCut(backgroundDelay) // A lock that `health` took would otherwise excuse the next job that holds none, however late.
+	// It may have waited while the app undid a half, and then speaks only of that next cut.
+	changes, err := p.cfg.Mount.ChangesSoFar()
+	return err == nil && changes == seen.changes
+}
+
+// CutUntilQuiet has a drained Primary go on cutting, for a short while, if its last cut was kept from live readers.
+// That is so of each write's cut if `health` itself changes a file, and a backup takes no such cut either.
+func (p *Primary) CutUntilQuiet(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, healthPatience)
+	defer cancel()
+	unquiet := func() bool {
+		p.owners.mu.Lock() // as a seal does
+		defer p.owners.mu.Unlock()
+		return p.cfg.Unquiet
+	}
+	for p.hasLiveReaders() && unquiet() && notify.Sleep(ctx, backgroundDelay) {
+		if p.update(p.pipeline.CutAgain); p.await(ctx, p.pipeline.Drained) != nil {
+			return
+		}
+	}
+}
+
+// needsVouching takes a cut that live readers could be shown, and says whether it has new changes of a write or a command.
+// Those that `health` itself makes must not count. The caller holds w.mu.
+func (w *work) needsVouching(seen sighting) bool {
+	if seen.held {
+		return false
+	}
+	if w.vouched.begun != w.begun && w.vouched.changes != seen.changes {
+		return true
+	}
+	w.vouched.begun, w.vouched.changes = w.begun, seen.changes
+	return false
 }
 
 // jobLetGo takes each report, and says whether a job's write lock has gone since the last. It may also have come since

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"syscall"
@@ -254,4 +255,247 @@ func TestAProcessThatEndedAtTheLastMomentOfTheStartCostsNoLiveReaders(t *testing
 		r.changeDuringWrite("whole", false)
 		r.expectShown(toAll)
 	})
+}
+
+// The start-up took more locks than can be traced. The last is still held, and then goes with its process.
+func TestALockThatOutlastsTheStartIsDoubtedIfItsOwnerIsNotKnown(t *testing.T) {
+	withLiveReaders(t, "", func(r *rig) {
+		r.failOver()
+		<-time.After(aMoment)
+		r.untraced.Store(true)
+		r.tookLock.Store(true)
+		r.locked.Store(true)
+		r.changeUnasked("migration")
+		<-time.After(aMoment)
+		r.tookLock.Store(false)
+		<-time.After(2 * slowStart)
+		r.locked.Store(false)
+		r.changeUnasked("half")
+		if r.expectShown(toSnapshots); !errors.Is(r.primary.Stats().NoLiveReaders, errOwnerGone) {
+			t.Errorf("the reason is: %v", r.primary.Stats().NoLiveReaders)
+		}
+	})
+}
+
+// Its taker lives. The process that had inherited it, or been sent it, may have left no trace but the count.
+func TestTheEndOfAnyProcessCountsBesideALockThatCanBeShared(t *testing.T) {
+	for health, doubted := range map[string]string{"": toSnapshots, "/healthz": toNone} {
+		withLiveReaders(t, health, func(r *rig) {
+			exits := &r.primary.app.current().App.(*counter).exits
+			exits.Add(1)
+			r.changeDuringWrite("under a process's own lock", true)
+			r.changeDuringWrite("whole", true)
+			r.expectShown(toAll)
+			r.sharedLock.Store(true)
+			r.changeDuringWrite("whole too", true)
+			r.expectShown(toAll)
+			exits.Add(1)
+			r.changeDuringWrite("half", true)
+			r.expectShown(doubted)
+		})
+	}
+}
+
+// The write succeeds, takes no lock and loses no process.
+func TestAWritesChangesAreShownOnlyIfHealthSucceedsAfterThem(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		app := r.primary.app.current().App.(*counter)
+		app.slowHealth.Store(true)
+		r.changeDuringWrite("whole", false)
+		r.expectShown(toNone)
+		<-time.After(slowStart)
+		r.expectShown(toAll)
+
+		app.unhealthy.Store(true)
+		r.changeDuringWrite("half", false)
+		<-time.After(2 * slowStart)
+		r.expectShown(toNone)
+	})
+}
+
+// A server with one thread undoes a write's half before it gets to `health`, which so says nothing of the cut.
+func TestACutIsNotShownIfFilesChangeBeforeHealthAnswers(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		const takes = healthPatience / 2
+		r.primary.app.current().App.(*counter).healthTime.Store(int64(takes))
+		time.AfterFunc(takes/2, func() {
+			r.tookLock.Store(true)
+			r.changes.Add(1)
+		})
+		r.changeDuringWrite("half", true)
+		r.mu.Lock()
+		if r.lastQuiet {
+			t.Error("the cut with the write's half is for all readers")
+		}
+		r.mu.Unlock()
+		<-time.After(2 * slowStart)
+		r.expectShown(toAll)
+	})
+}
+
+// SQLite takes a write lock for a moment at the first read after a write.
+func TestTheLockThatHealthTakesDoesNotHideAJobThatHoldsNone(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.primary.app.current().App.(*counter).healthLocks.Store(true)
+		r.changeDuringWrite("whole", true)
+		r.expectShown(toAll)
+		r.changeUnasked("half")
+		r.expectShown(toSnapshots)
+	})
+}
+
+func TestASlowHealthTakesLittleOfTheWritesTime(t *testing.T) {
+	for _, takes := range []time.Duration{40 * time.Millisecond, 300 * time.Millisecond} {
+		withLiveReaders(t, "/healthz", func(r *rig) {
+			var sent int
+			write := func() time.Duration {
+				began := time.Now()
+				sent++
+				r.changeDuringWrite(fmt.Sprint("file", sent), true)
+				return time.Since(began)
+			}
+			usual := write()
+			app := r.primary.app.current().App.(*counter)
+			app.healthTime.Store(int64(takes))
+			var waited, shown time.Duration
+			for range 200 {
+				took := write()
+				r.mu.Lock()
+				if waited += took; r.lastQuiet {
+					shown += took
+				}
+				r.mu.Unlock()
+			}
+			if waited > 200*usual*12/10 || shown == 0 {
+				t.Errorf("with a `health` of %v, writes of %v took %v each, and readers were up to date for %v", takes, usual, waited/200, shown)
+			}
+			<-time.After(healthShare * takes)
+			r.expectShown(toAll)
+
+			<-time.After(healthSavings)
+			app.unhealthy.Store(true)
+			if took := write(); took >= usual+takes {
+				t.Errorf("a lone write took %v", took)
+			}
+			r.expectShown(toNone)
+			<-time.After(healthShare * takes)
+			r.expectShown(toNone)
+		})
+	}
+}
+
+// A backup drains the primary to get one quiet cut.
+func TestADrainEndsInAQuietCutThoughHealthIsSlow(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.primary.app.current().App.(*counter).healthTime.Store(int64(healthPatience / 2))
+		r.changeDuringWrite("first", true)
+		r.changeDuringWrite("second", true)
+		r.expectShown(toNone)
+		defer testkit.Must(r.primary.Drain(r.t.Context()))()
+		r.expectShown(toAll)
+	})
+}
+
+// As SQLite's does, if its index is not declared. Writes go on as soon as a backup's pause ends.
+func TestAPauseEndsInAQuietCutThoughHealthChangesAFile(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		app := r.primary.app.current().App.(*counter)
+		app.healthLocks.Store(true)
+		app.healthChanges.Store(true)
+		app.startTime = healthPatience / 2 // which is also how long it takes to be healthy again
+		app.healthTime.Store(int64(healthPatience / 2))
+		r.changeDuringWrite("first", true)
+		r.changeDuringWrite("second", true)
+		defer testkit.Must(r.primary.Drain(r.t.Context()))()
+		r.expectShown(toNone)
+		r.primary.CutUntilQuiet(r.t.Context())
+		r.expectShown(toAll)
+	})
+}
+
+func TestAPauseDoesNotWaitLongForAnAppThatStaysUnhealthy(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.primary.app.current().App.(*counter).unhealthy.Store(true)
+		r.changeDuringWrite("half", true)
+		defer testkit.Must(r.primary.Drain(r.t.Context()))()
+		began := time.Now()
+		if r.primary.CutUntilQuiet(r.t.Context()); time.Since(began) > healthPatience {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		r.expectShown(toNone)
+	})
+}
+
+// Each drain asks out of turn, which must not add up to a wait that outlasts the last write by minutes.
+func TestReadersCatchUpSoonAfterManyDrainsThoughHealthIsSlow(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		const takes = healthPatience / 2
+		r.primary.app.current().App.(*counter).healthTime.Store(int64(takes))
+		for i := range 20 {
+			r.changeDuringWrite(fmt.Sprint("file", i), true)
+			testkit.Must(r.primary.Drain(r.t.Context()))()
+		}
+		r.changeDuringWrite("last", true)
+		<-time.After((healthShare + 1) * takes)
+		r.expectShown(toAll)
+	})
+}
+
+// The writes' answers wait for such a pass.
+func TestOnePassOverTheFilesFollowsHealth(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.changeDuringWrite("whole", true)
+		if r.expectShown(toAll); r.extraPasses.Load() != 1 {
+			t.Errorf("there were %d", r.extraPasses.Load())
+		}
+	})
+}
+
+func TestACutIsNotShownIfFilesChangeInTheCacheBeforeHealthAnswers(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		const takes = healthPatience / 2
+		r.primary.app.current().App.(*counter).healthTime.Store(int64(takes))
+		time.AfterFunc(takes/2, func() {
+			r.tookLock.Store(true)
+			r.cachedChanges.Add(1)
+		})
+		r.changeDuringWrite("half", true)
+		r.mu.Lock()
+		if r.lastQuiet {
+			t.Error("the cut with the write's half is for all readers")
+		}
+		r.mu.Unlock()
+		<-time.After(2 * slowStart)
+		r.expectShown(toAll)
+	})
+}
+
+func TestBackupsAreToldOfAnUnansweredWriteUntilTheNextStart(t *testing.T) {
+	for _, readers := range []spec.Readers{spec.ReadersNone, spec.ReadersSnapshot, spec.ReadersLive} {
+		for uri, restart := range map[string]func(*rig){
+			"/broken":  func(r *rig) { testkit.Check(r.t, r.primary.app.current().Close()) },
+			"/endless": (*rig).failOver,
+		} {
+			withRig(t, func(r *rig) {
+				expect := func(when string, marked bool) {
+					<-time.After(2 * slowStart)
+					r.mu.Lock()
+					defer r.mu.Unlock()
+					if mark := locks.Unanswered(r.lastLocks); mark != 0 != marked || !r.lastQuiet {
+						t.Errorf("readers %v, %s: %s the mark is %d, and quiet is %v", readers, uri, when, mark, r.lastQuiet)
+					}
+				}
+				r.readers = readers
+				r.failOver()
+				r.expect(r.post("a", "/"), "1")
+				expect("at first", false)
+				<-r.post("b", uri).done
+				expect("after the write", true)
+				r.expect(r.post("c", "/"), "3")
+				expect("after another", true)
+				restart(r)
+				expect("after a start", false)
+			})
+		}
+	}
 }

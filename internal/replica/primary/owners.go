@@ -6,8 +6,8 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
-// lockOwners follows the processes that take write locks, whatever they work for. One that has ended may have
-// left its work half done, with no lock to hide that. Others come and go all the time, and are not watched.
+// lockOwners follows the processes that take write locks, whatever they work for. One that has ended may have left its work half done,
+// with no lock to hide that. Others come and go all the time, and count only beside a lock that processes can share.
 type lockOwners struct {
 	// mu is held throughout a cut, so that no owner is on its way here from the mount while the dead are forgotten.
 	mu sync.Mutex
@@ -21,28 +21,35 @@ type lockOwners struct {
 
 // diedAtWork takes every cut, and says whether files have changed under a lock that may have gone with its process.
 // It waits for one that could be shown and has no lock held, since a lock may be held for longer than the process that took it lives. The caller holds o.mu.
-func (o *lockOwners) diedAtWork(seen sighting, showable bool) bool {
+func (o *lockOwners) diedAtWork(current *run, seen sighting, showable bool) bool {
 	if o.recent.Merge(seen.owners); !showable || seen.held {
 		return false
 	}
 	lostRecent := o.recent.Prune()
-	o.gone = o.gone || lostRecent || o.earlier.Prune()
+	exits, counted := current.Exits()
+	lostSharer := (o.earlier.Shared() || o.recent.Shared()) && (!counted || exits != current.exits[0])
+	current.exits = [2]uint64{current.exits[1], exits}
+	o.gone = o.gone || lostRecent || lostSharer || o.earlier.Prune()
 	died := o.gone && seen.changes != o.changes
 	o.earlier, o.recent, o.gone, o.changes = o.recent, locks.Owners{}, o.gone && !died, seen.changes
 	return died
 }
 
 // forgetTheDead is for an app that has just started, and has no `health` by which to answer for them.
-// Some may have been seen by no cut yet.
-func (p *Primary) forgetTheDead() {
+// Some may have been seen by no cut yet. While a lock is held none is forgotten, since one that seems dead or
+// is not known may be the only trace of its holder.
+func (p *Primary) forgetTheDead(started *run) {
 	if !p.hasLiveReaders() || p.cfg.Spec.Health != "" {
 		return
 	}
 	o := &p.owners
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.recent.Merge(p.cfg.Mount.LockOwnersSoFar())
-	o.earlier.Prune()
-	o.recent.Prune()
-	o.gone = false
+	exits, _ := started.Exits()
+	owners, held := p.cfg.Mount.LockOwnersSoFar()
+	if o.recent.Merge(owners); !held {
+		o.earlier.Prune()
+		o.recent.Prune()
+		o.gone, started.exits = false, [2]uint64{exits, exits}
+	}
 }

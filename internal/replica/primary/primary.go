@@ -55,8 +55,9 @@ type Mount interface {
 	Locks() []byte
 	LocksDue() bool
 	LockOwners() (owners locks.Owners, held bool)
-	LockOwnersSoFar() locks.Owners
+	LockOwnersSoFar() (owners locks.Owners, held bool)
 	Changes() uint64
+	ChangesSoFar() (uint64, error)
 	LastChanged() string
 }
 
@@ -69,6 +70,7 @@ type Encoder interface {
 type App interface {
 	capture.Freezer
 	WaitHealthy(ctx context.Context) error
+	Healthy(within time.Duration) bool
 	Responsive() bool
 	Open(ctx context.Context, req *exchange.Request) (*exchange.Answer, error)
 	Exec(command container.Command) (*container.Process, error)
@@ -77,6 +79,8 @@ type App interface {
 	Err() error
 	// Ending reports whether the app or a sidecar has begun to exit, which shows in its files before Done is closed.
 	Ending() bool
+	// Exits counts the processes that have begun to exit, if the kernel can.
+	Exits() (n uint64, counted bool)
 	// Stop asks the app and then its sidecars to exit, kills each that takes longer than grace, and returns when all are dead.
 	Stop(ctx context.Context, grace time.Duration) error
 	// Close kills the container and returns when it is dead.
@@ -93,7 +97,9 @@ type Config struct {
 	Callers [][]string
 	// OldestProgram returns the oldest that any of the cluster's nodes may run. It may be nil.
 	OldestProgram func() Program
-	Group         Group
+	// PublishedAge returns the ledger's age in the catalog. It must be cheap, or nil.
+	PublishedAge func() time.Duration
+	Group        Group
 	// Head is the volume's writable view, at the committed version, and Mount shows it to the app.
 	Head    *volume.View
 	Mount   Mount
@@ -137,6 +143,8 @@ type Primary struct {
 	commands atomic.Int32
 	// awaitedPaths has the paths of the writes that [Primary.AwaitLongWrites] is waiting for, or is nil.
 	awaitedPaths atomic.Pointer[map[string]bool]
+	// proven is set once any trial has succeeded.
+	proven atomic.Bool
 	// mustAge has the next cut let the ledger forget, even if it records no write.
 	mustAge atomic.Bool
 	work    work
@@ -151,6 +159,14 @@ type Primary struct {
 	pipeline *pipeline.Pipeline
 	// long has a channel for each write that is streaming its answer or looks like a long poll. It is closed when no drain need wait for that.
 	long map[*attempt]chan struct{}
+	// running has the writes that the app has been given, until it has answered them or begun to.
+	running map[*attempt]bool
+	// entries counts those that have committed.
+	entries atomic.Uint64
+	// stuckAt is one more than that count was when [Primary.AwaitBacklog] last gave up.
+	stuckAt atomic.Uint64
+	// inGrace is set while the app is using its stop_grace.
+	inGrace atomic.Bool
 	// hold is the latest that streams have asked for.
 	hold *sharedHold
 	// The first alarm calls the pipeline's Tick, and the second sends on taskDue.
@@ -180,7 +196,7 @@ func Start(cfg Config) (*Primary, error) {
 			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.ReaderKind() != spec.ReadersNone,
 			LongRoom: keys.RoomBesideLongWrites(cfg.Spec.Resources.DiskBytes),
 		}),
-		taskDue: make(chan struct{}, 1), long: map[*attempt]chan struct{}{},
+		taskDue: make(chan struct{}, 1), long: map[*attempt]chan struct{}{}, running: map[*attempt]bool{},
 		lookUps: make(chan struct{}, max(2, maxLookUpBytes/max(cfg.Spec.Limits.SavedAnswerBytes, 1))),
 	}
 	p.pipeline.SetAnswerRoom(0, keys.RoomForAnswers())
@@ -188,7 +204,7 @@ func Start(cfg Config) (*Primary, error) {
 	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Spool.Holder, Limit: maxStreams(cfg.Spec)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
 	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, endStart: p.forgetTheDead, started: func() {
-		if p.update(p.pipeline.AppStarted); cfg.Unquiet || p.hasLiveReaders() {
+		if p.update(p.pipeline.AppStarted); cfg.Unquiet || p.hasLiveReaders() || p.unansweredHasChanged() {
 			p.wantCut(0) // Readers are not shown what an earlier primary or run left half done until a quiet cut follows it.
 		}
 	}}
@@ -204,6 +220,7 @@ func Start(cfg Config) (*Primary, error) {
 // Committed reports that one of the Primary's entries, of the given size, has
 // committed, and that the volume's committed version is now version.
 func (p *Primary) Committed(entryBytes int, version id.Version) {
+	p.entries.Add(1)
 	p.update(func(now time.Duration) { p.pipeline.Committed(now, entryBytes, version) })
 	p.progress.Broadcast()
 }
@@ -222,8 +239,12 @@ func (p *Primary) SlowestWrite() time.Duration { return p.status().SlowestWrite 
 // the app does not. Whether or not Drain succeeds, the caller must call resume
 // for the Primary to go on.
 func (p *Primary) Drain(ctx context.Context) (resume func(), err error) {
+	p.work.drains.Add(1)
 	p.update(p.pipeline.Drain)
-	return sync.OnceFunc(func() { p.update(p.pipeline.Resume) }), p.await(ctx, p.pipeline.Drained)
+	return sync.OnceFunc(func() {
+		p.work.drains.Add(-1)
+		p.update(p.pipeline.Resume)
+	}), p.await(ctx, p.pipeline.Drained)
 }
 
 // Stop kills the app and gives up every answer that is still held.

@@ -366,6 +366,30 @@ func TestAKeyIsCalledStaleOnlyOnceThatIsCommitted(t *testing.T) {
 	})
 }
 
+// The group has been restored to an earlier state, and a gateway makes keys by a version that was lost.
+func TestAKeyFromALostVersionDoesNotRunTwice(t *testing.T) {
+	withRig(t, func(r *rig) {
+		key := exchange.OwnKey(r.service.Incarnation, 1000)
+		for i, other := range []string{"a", "b", "c"} {
+			_, err := r.primary.write(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: key})
+			if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != exchange.StaleKey || refused.Reason != exchange.KeyAhead {
+				r.t.Fatalf("a key that the ledger would never call stale got %v", err)
+			}
+			time.Sleep(time.Hour)
+			r.expect(r.post(other, "/"), fmt.Sprint(i+1))
+		}
+	})
+}
+
+// The key may be of its successor's version, and have run there.
+func TestADeposedPrimaryDoesNotSayThatAKeyIsAhead(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("a", "/"), "1")
+		r.deposed.Store(true)
+		r.expect(r.post(exchange.OwnKey(r.service.Incarnation, 1000), "/"), "refused "+string(exchange.NoQuorum))
+	})
+}
+
 func TestASavedAnswerWithTooManyFieldsIsNotReplayed(t *testing.T) {
 	forged, _ := encodeAnswer(&exchange.Answer{Status: 200, Header: http.Header{"A": make([]string, exchange.MaxHeadFields+1)}}, 0)
 	if _, err := decodeAnswer(forged); err == nil {
@@ -417,6 +441,7 @@ func TestAnInheritedKeyThatIsForgottenDoesNotRunAgain(t *testing.T) {
 		retry := func() *call {
 			return r.send(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: key, Header: inherited})
 		}
+		r.primary.cfg.OldestProgram = func() Program { return FirstProtocol } // so that it takes a key of a version that the rig has not reached
 		r.expect(r.post(key, "/"), "1")
 		r.service.Incarnation++
 		r.failOver()

@@ -118,3 +118,51 @@ func TestAWriteThatRunsAloneHoldsUpOthersOnlyBriefly(t *testing.T) {
 		r.expect(alone, "3")
 	})
 }
+
+// A later primary may have run the write. Its Location would then say that the answer was lost.
+func TestADeposedPrimaryDoesNotSayThatAWriteHasNoRecord(t *testing.T) {
+	withRig(t, func(r *rig) {
+		recall := func() *call {
+			return r.send(r.t.Context(), &exchange.Request{Write: true, Recall: true, Key: "a", Body: exchange.NewBody(make([]byte, len(exchange.Sum{})))})
+		}
+		r.expect(recall(), "refused "+string(exchange.NoRecord))
+		r.deposed.Store(true)
+		r.expect(recall(), "refused "+string(exchange.NoQuorum))
+	})
+}
+
+// The group has been restored to an earlier state, and gateways still date writes by the age that was lost.
+func TestAWriteWithALostHistorysDateRunsOnce(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.queues = map[string]spec.Queue{"POST /": spec.QueueAlways}
+		r.failOver()
+		deliver := func() *call {
+			return r.send(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "one", Queued: true, AcceptedAt: 100 * time.Hour})
+		}
+		r.expect(deliver(), "1")
+		r.failOver()
+		for writes := 2; writes < 50; writes++ {
+			time.Sleep(time.Hour)
+			r.expect(r.post(fmt.Sprint(writes), "/"), fmt.Sprint(writes))
+		}
+		r.expect(deliver(), "refused too-late")
+	})
+}
+
+// The same, but the primary hears of the lost age only from a queued retry, which has waited until its key was forgotten.
+func TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain(t *testing.T) {
+	if testkit.KnownBug(t, `outcome "50".*want "refused too-late"`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.queues = map[string]spec.Queue{"POST /": spec.QueueFallback}
+		r.failOver()
+		r.expect(r.post("one", "/"), "1")
+		for writes := 2; writes < 50; writes++ {
+			time.Sleep(time.Hour)
+			r.expect(r.post(fmt.Sprint(writes), "/"), fmt.Sprint(writes))
+		}
+		retry := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "one", Queued: true, AcceptedAt: 100 * time.Hour}
+		r.expect(r.send(r.t.Context(), retry), "refused too-late")
+	})
+}

@@ -9,7 +9,9 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +31,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/stream"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const (
@@ -64,18 +67,26 @@ type rig struct {
 	diskBytes int64
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
+	// proven, if set, makes the next primary a trial start.
+	proven func() error
 
-	full        atomic.Bool
-	overQuota   atomic.Bool // until the next cut, which fails
-	locked      atomic.Bool
-	tookLock    atomic.Bool // since the last report
-	ownerExited atomic.Bool // of that lock
-	deposed     atomic.Bool
-	launches    atomic.Int32
-	inApp       atomic.Int32
-	confirms    atomic.Int32
-	changes     atomic.Uint64
-	finishSlow  chan struct{}
+	holds           atomic.Int32 // on the mount
+	full            atomic.Bool
+	overQuota       atomic.Bool // until the next cut, which fails
+	locked          atomic.Bool
+	tookLock        atomic.Bool // since the last report
+	ownerExited     atomic.Bool // of that lock
+	sharedLock      atomic.Bool // it belongs to an open file
+	untraced        atomic.Bool // its owner is not known
+	lockedForHealth atomic.Bool
+	deposed         atomic.Bool
+	launches        atomic.Int32
+	extraPasses     atomic.Int32 // over the files, between cuts
+	inApp           atomic.Int32
+	confirms        atomic.Int32
+	changes         atomic.Uint64
+	cachedChanges   atomic.Uint64 // which only a pass over the files finds
+	finishSlow      chan struct{}
 	// appEnds has the app's end of each stream.
 	appEnds chan net.Conn
 
@@ -121,12 +132,13 @@ func (r *rig) failOver() {
 	}
 	r.primary, err = Start(Config{
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool, Streams: stream.NewRoom(),
-		Unquiet: r.unquiet, Locks: r.lastLocks, Release: r.release, Suspects: &r.suspects,
+		Unquiet: r.unquiet, Locks: r.lastLocks, Release: r.release, Suspects: &r.suspects, Proven: r.proven,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{
 				view: head, inApp: &r.inApp, overQuota: &r.overQuota, appEnds: r.appEnds, finishSlow: r.finishSlow, startTime: startTime,
-				turn: make(chan struct{}, 1), stopping: make(chan struct{}), dead: make(chan struct{}),
+				turn: make(chan struct{}, 1), stopping: make(chan struct{}), dead: make(chan struct{}), lockedForHealth: &r.lockedForHealth,
+				cachedChanges: &r.cachedChanges,
 			}, nil
 		},
 		RoomForWrite: func(*exchange.Request, int64) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
@@ -139,7 +151,7 @@ func (r *rig) failOver() {
 
 func (r *rig) MakeRoom()              {}
 func (r *rig) WriteBackEarly()        {}
-func (r *rig) Hold() (release func()) { return func() {} }
+func (r *rig) Hold() (release func()) { r.holds.Add(1); return func() { r.holds.Add(-1) } }
 
 func (r *rig) holdCommits() {
 	r.mu.Lock()
@@ -190,7 +202,13 @@ func (r *rig) Cut(_ context.Context, _ capture.Freezer, seal func() error) error
 	if r.full.Load() || r.overQuota.Swap(false) {
 		return syscall.ENOSPC
 	}
+	r.changes.Add(r.cachedChanges.Swap(0))
 	return seal()
+}
+
+func (r *rig) ChangesSoFar() (uint64, error) {
+	r.extraPasses.Add(1)
+	return r.changes.Add(r.cachedChanges.Swap(0)), nil
 }
 
 func (r *rig) Activity() <-chan struct{}                                 { return nil }
@@ -202,6 +220,14 @@ func (r *rig) Encode(_ *volume.Cut, emit func([]byte, bool) error) error { retur
 // counter is an app whose state is the number of files that its writes have made.
 // Each is a link to the key of its write.
 type counter struct {
+	healthLocks     atomic.Bool
+	lockedForHealth *atomic.Bool
+	// healthChanges has it change a file too.
+	healthChanges atomic.Bool
+	cachedChanges *atomic.Uint64
+	slowHealth    atomic.Bool
+	healthTime    atomic.Int64
+	exits         atomic.Uint64
 	nobody
 	view        *volume.View
 	inApp       *atomic.Int32
@@ -268,6 +294,9 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		near, far := net.Pipe()
 		c.appEnds <- far
 		return &exchange.Answer{Status: http.StatusSwitchingProtocols, Header: http.Header{}, Stream: appStream{near}}, nil
+	case "/redirect": // followed by ;STATUS;LOCATION
+		parts := strings.SplitN(req.URI, ";", 3)
+		return &exchange.Answer{Status: testkit.Must(strconv.Atoi(parts[1])), Header: http.Header{"Location": {testkit.Must(url.PathUnescape(parts[2]))}}, Body: exchange.NewBody([]byte(count))}, nil
 	case "/failing":
 		return &exchange.Answer{Status: http.StatusBadGateway, Body: exchange.NewBody([]byte("failed"))}, nil
 	case "/breaking":
@@ -314,10 +343,21 @@ func (c *counter) WaitHealthy(ctx context.Context) error {
 	return nil
 }
 
+func (c *counter) Exits() (uint64, bool) { return c.exits.Load(), true }
 func (c *counter) Responsive() bool      { return !notify.Closed(c.stopping) }
 func (c *counter) Ending() bool          { return c.lostSidecar.Load() }
 func (c *counter) Done() <-chan struct{} { return c.dead }
 func (c *counter) Err() error            { return errors.New("dead") }
+
+func (c *counter) Healthy(within time.Duration) bool {
+	c.lockedForHealth.Store(c.healthLocks.Load())
+	if c.healthChanges.Load() {
+		c.cachedChanges.Add(1)
+	}
+	takes := time.Duration(c.healthTime.Load())
+	<-time.After(min(takes, within))
+	return takes <= within && !c.unhealthy.Load() && !c.slowHealth.Load()
+}
 
 func (c *counter) Close() error {
 	c.closing.Do(func() { close(c.dead) })
@@ -330,20 +370,27 @@ func (c *counter) Exec(container.Command) (*container.Process, error) {
 
 // LockOwners has a living process take each lock, unless the app is unhealthy: then its server has died behind a supervisor.
 func (r *rig) LockOwners() (owners locks.Owners, held bool) {
+	if r.lockedForHealth.Swap(false) {
+		owners.Add(os.Getpid())
+	}
 	if !r.tookLock.Load() {
 		return owners, r.locked.Load()
 	}
 	if c, _ := r.primary.app.container.(*counter); r.ownerExited.Swap(false) || c != nil && c.unhealthy.Load() {
 		owners.Add(math.MaxInt32)
+	} else if r.sharedLock.Load() {
+		owners.AddShared(os.Getpid())
+	} else if r.untraced.Swap(false) {
+		owners.Add(0)
 	} else {
 		owners.Add(os.Getpid())
 	}
 	return owners, r.locked.Load()
 }
 
-func (r *rig) LockOwnersSoFar() locks.Owners {
-	owners, _ := r.LockOwners()
-	return owners
+func (r *rig) LockOwnersSoFar() (locks.Owners, bool) {
+	r.extraPasses.Add(1)
+	return r.LockOwners()
 }
 
 func (r *rig) Locks() []byte {

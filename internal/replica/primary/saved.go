@@ -48,6 +48,9 @@ func decodeAnswer(saved []byte) (*exchange.Answer, error) {
 		if fields += values; fields > exchange.MaxHeadFields {
 			return nil, errors.New("the saved answer has too many header fields")
 		}
+		if name == string(leadsElsewhere) && values == 0 {
+			leadsElsewhere.Set(answer.Header)
+		}
 		for range values {
 			answer.Header[name] = append(answer.Header[name], r.Text())
 		}

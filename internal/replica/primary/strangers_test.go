@@ -200,20 +200,56 @@ func TestAClientWhoseWritesKeepHangingIsBarred(t *testing.T) {
 	})
 }
 
-// The primary sees just the same if the GET is a long poll, and the write hangs by itself.
 func TestAWriteThatWaitsForAStrangersGetIsNotBlamed(t *testing.T) {
+	waitForAStrangersGet(t, 2*time.Second)
+}
+
+// Most writes of a busy service begin beside so young a read.
+func TestAWriteThatWaitsForAStrangersNewGetIsNotBlamed(t *testing.T) {
 	if testkit.KnownBug(t, `outcome "refused full"`) {
 		return
 	}
+	waitForAStrangersGet(t, time.Second/10)
+}
+
+func waitForAStrangersGet(t *testing.T, headStart time.Duration) {
 	withRig(t, func(r *rig) {
 		for i := range 2 {
 			r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/hang", "")
-			<-time.After(2 * time.Second)
+			<-time.After(headStart)
 			<-r.sendFrom(r.t.Context(), customer, http.MethodPost, "/hang", fmt.Sprint(i)).done
 		}
 		again := r.sendFrom(r.t.Context(), customer, http.MethodPost, "/hang", "again")
 		defer func() { <-again.done }()
 		r.expect(again, "held")
+	})
+}
+
+// The primary sees just the same if the GET is a long poll, and the write hangs by itself.
+func TestALongPollGainsHangingWritesOnlyOneRestart(t *testing.T) {
+	withRig(t, func(r *rig) {
+		keys := 0
+		hang := func(besidePoll bool, want string) {
+			t.Helper()
+			ctx, hangUp := context.WithCancel(r.t.Context())
+			if besidePoll {
+				r.sendFrom(ctx, customer, http.MethodGet, "/slow", "")
+			}
+			<-time.After(2 * time.Second)
+			keys++
+			c := r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/hang", fmt.Sprint(keys))
+			<-c.done
+			r.expect(c, want)
+			hangUp()
+		}
+		hang(true, "in-doubt")
+		hang(true, "in-doubt")
+		hang(true, "refused full")
+		hang(false, "in-doubt")
+		hang(false, "refused full")
+		<-time.After(5 * time.Minute)
+		hang(true, "in-doubt")
+		hang(false, "refused full")
 	})
 }
 

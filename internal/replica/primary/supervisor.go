@@ -48,6 +48,8 @@ type run struct {
 	overdue    atomic.Bool
 	unanswered unanswered
 	doubts     doubts
+	// exits is what Exits said at the last two reports with no write lock held, the earlier first. See [lockOwners], whose lock guards it.
+	exits [2]uint64
 }
 
 // beginWrite counts a write until endWrite is called.
@@ -99,7 +101,8 @@ type supervisor struct {
 	launch func() (App, error)
 	report func(kind, message string)
 	// As each run becomes healthy, endStart is called before any cut can know that, and started after.
-	endStart, started func()
+	endStart func(*run)
+	started  func()
 
 	// launching is held while a container comes or goes and during a cut, so
 	// that a cut never has to freeze a container that it does not know.
@@ -108,8 +111,11 @@ type supervisor struct {
 	// recovered is the last run that became healthy, if any has.
 	recovered atomic.Pointer[run]
 
-	mu                sync.Mutex
-	healthy           *run
+	mu sync.Mutex
+	// At most one of these is set, and neither to a run that is being stopped in order.
+	starting, healthy *run
+	// restarted is that of the last [supervisor.stop], if there has been one.
+	restarted         chan struct{}
 	changed           notify.Signal
 	failures          int
 	firstErr, lastErr error
@@ -149,6 +155,9 @@ func (s *supervisor) run(ctx context.Context) {
 }
 
 func (s *supervisor) runOnce(ctx context.Context) (err error) {
+	if !s.awaitRestart(ctx) {
+		return nil
+	}
 	s.launching.Lock()
 	started, err := s.launch()
 	if err == nil {
@@ -170,10 +179,16 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 		}
 	}()
 
-	if err := started.WaitHealthy(ctx); err != nil {
+	if !s.beginStart(current) {
+		return nil
+	}
+	if err := started.WaitHealthy(ctx); s.wasStopped(current) != nil {
+		notify.Await(ctx, started.Done()) // it keeps the rest of its grace
+		return nil
+	} else if err != nil {
 		return err
 	}
-	s.endStart()
+	s.endStart(current)
 	s.recovered.Store(current)
 	s.started()
 	s.setHealthy(current)
@@ -215,7 +230,10 @@ func (s *supervisor) cleanUp(dying *run) {
 func (s *supervisor) setHealthy(current *run) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.healthy = current; current != nil {
+	if current != nil && current.restarted != nil {
+		return
+	}
+	if s.starting, s.healthy = nil, current; current != nil {
 		s.lastErr = nil
 	}
 	s.changed.Broadcast()

@@ -30,8 +30,11 @@ func (p *Primary) awaitTrial() error {
 }
 
 // Amend lets edit change files that the app does not see, and returns nil once
-// that is committed. A cut may be sealed at any point of edit.
+// that is committed. A cut may be sealed at any point of edit, but [Config.Proven] never runs beside it.
 func (p *Primary) Amend(ctx context.Context, edit func(head *volume.View) error) error {
+	if err := p.await(ctx, p.proven.Load); err != nil {
+		return err
+	}
 	if err := edit(p.cfg.Head); err != nil {
 		return err
 	}

@@ -142,6 +142,32 @@ func (p *Primary) AwaitLongWrites(ctx context.Context) (waited bool) {
 	return len(long) > 0 && ctx.Err() == nil
 }
 
+// beginRunning notes that the app is given a write, until answered is called.
+func (p *Primary) beginRunning(a *attempt) (answered func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.running[a] = true
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.running, a)
+	}
+}
+
+// AwaitRunningWrites is [Primary.AwaitLongWrites] for all the writes that the app has yet to begin to answer.
+func (p *Primary) AwaitRunningWrites(ctx context.Context) (waited bool) {
+	const poll = 5 * time.Millisecond
+	p.mu.Lock()
+	running := maps.Clone(p.running)
+	p.mu.Unlock()
+	for waited = len(running) > 0; len(running) > 0 && p.ctx.Err() == nil && notify.Sleep(ctx, poll); {
+		p.mu.Lock()
+		maps.DeleteFunc(running, func(a *attempt, _ bool) bool { return !p.running[a] })
+		p.mu.Unlock()
+	}
+	return waited && len(running) == 0
+}
+
 // wouldProlongTheWait reports whether long writes are being awaited, and req is likely to be another: it asks for
 // events, or is the next poll. The drain that follows would have to wait for that with the gate shut.
 func (p *Primary) wouldProlongTheWait(req *exchange.Request) bool {

@@ -25,9 +25,21 @@ var (
 	errNoSpace    = errors.New("the app wrote more than the spec's resources.disk or the disk allows, and that was undone")
 )
 
-func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange.Answer, err error) {
+// write runs a write, or answers it from the record of its key or of one of that key's hops.
+func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+	for at := (hop{}); ; {
+		answer, err := p.writeAt(ctx, req, at)
+		next, ok := errors.AsType[*hop](err)
+		if !ok {
+			return answer, err
+		}
+		at = *next
+	}
+}
+
+func (p *Primary) writeAt(ctx context.Context, req *exchange.Request, at hop) (_ *exchange.Answer, err error) {
 	a := p.attemptAt(req)
-	a.Key = p.ledgerKey(req.Key, a.Key.Client)
+	a.Key = p.ledgerKey(at.key(req.Key), a.Key.Client)
 	// A queued write's holder pauses at each refusal, and a private address is likely to be a load balancer's.
 	a.Unbarrable = req.Queued || exchange.IsPrivateClient(a.Key.Client)
 	sum, err := p.sum(req)
@@ -42,6 +54,9 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 		return nil, err
 	}
 
+	if req.Queued { // Its gateway may know of an age that this node's catalog does not.
+		p.ledger.Reach(req.AcceptedAt)
+	}
 	p.lookUps <- struct{}{}
 	record, err := p.lookUp(req, a.Key)
 	if record.State == ledger.Answered {
@@ -55,10 +70,18 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 	if p.ctx.Err() != nil { // The volume may have been rolled back under the ledger.
 		return nil, p.refuse(exchange.NotPrimary, ErrStopped)
 	}
+	if record.State == ledger.Absent && at.refusal != nil {
+		a.cancel()
+		return nil, at.refusal
+	}
 	if record.State == ledger.Absent && req.Queued {
 		if covers, age := p.ledger.Covers(req.AcceptedAt); !covers {
 			return nil, p.refuseLate(ctx, a, age)
 		}
+	}
+	// An older gateway would go on making such keys.
+	if record.State == ledger.Absent && a.Key.Own && a.Key.Born > p.cfg.Head.Version() && !req.Recall && p.oldestProgram() == ThisProgram {
+		return nil, p.refuseAhead(ctx, a)
 	}
 	if record.State == ledger.Absent {
 		if err := p.mayRun(ctx, req); err != nil {
@@ -79,7 +102,7 @@ func (p *Primary) write(ctx context.Context, req *exchange.Request) (_ *exchange
 		}
 		return nil, err
 	case step == pipeline.Replay:
-		return p.replay(ctx, a, req, sum, record)
+		return p.replay(ctx, a, req, sum, record, at)
 	}
 	if req.Queued {
 		return p.runQueued(a, req, undone)
@@ -119,9 +142,29 @@ func (p *Primary) refuseLate(ctx context.Context, a *attempt, age time.Duration)
 	return err
 }
 
+// refuseAhead waits until this is confirmed as the primary, since one that has been deposed lacks its successor's versions too.
+func (p *Primary) refuseAhead(ctx context.Context, a *attempt) error {
+	p.update(func(now time.Duration) { p.pipeline.LookedUp(now, &a.Attempt, ledger.Stale) })
+	_, err := a.waitTurn(ctx)
+	if refused, ok := errors.AsType[*exchange.Refused](err); ok && refused.Code == exchange.StaleKey {
+		ctx, cancel := notify.Either(ctx, p.ctx)
+		defer cancel()
+		if err := p.cfg.Group.Confirm(ctx); err != nil { // The cut may have been empty, and shown nothing.
+			return p.refuse(exchange.NoQuorum, err)
+		}
+		refused.Reason = exchange.KeyAhead
+	}
+	return err
+}
+
 // mayRun returns once the app is ready for a new write, or why the write is refused.
 func (p *Primary) mayRun(ctx context.Context, req *exchange.Request) error {
 	if req.Recall {
+		ctx, cancel := notify.Either(ctx, p.ctx)
+		defer cancel()
+		if err := p.cfg.Group.Confirm(ctx); err != nil { // A later primary may have run it.
+			return p.refuse(exchange.NoQuorum, err)
+		}
 		return p.refuse(exchange.NoRecord, errNoRecord)
 	}
 	if err := p.room(req); err != nil {
@@ -187,15 +230,17 @@ func nearQuota(used, quota int64) bool {
 }
 
 // replay answers from a committed record.
-func (p *Primary) replay(ctx context.Context, a *attempt, req *exchange.Request, sum exchange.Sum, record ledger.Record) (*exchange.Answer, error) {
+func (p *Primary) replay(ctx context.Context, a *attempt, req *exchange.Request, sum exchange.Sum, record ledger.Record, at hop) (*exchange.Answer, error) {
 	version := a.Version
 	switch mismatch, err := p.mismatch(req, sum, record.Fingerprint); {
 	case err != nil:
 		return nil, p.refuse(exchange.Overloaded, err)
+	case mismatch == exchange.KeyReused:
+		return nil, p.after(at, req, record, version)
 	case mismatch != "":
 		return nil, &exchange.Final{Code: mismatch, Version: version}
 	case record.State == ledger.Running:
-		return nil, p.fateOfUnanswered(ctx, req.Key, version)
+		return nil, p.fateOfUnanswered(ctx, a.Key.Text, version)
 	case record.State == ledger.AnswerGone:
 		return nil, &exchange.Final{Code: exchange.AnswerGone, Version: version}
 	}
@@ -225,7 +270,9 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 	a.began, a.run = p.now(), current
 	p.beginWork(0)
 	current.beginWrite()
+	answered := p.beginRunning(a)
 	answer, err := current.Open(context.Background(), req)
+	answered()
 	current.endWrite()
 	record, fate := ledger.Record{State: ledger.AnswerGone}, exchange.AnswerGone
 	switch {
@@ -234,6 +281,7 @@ func (p *Primary) runWrite(a *attempt, req *exchange.Request) (*exchange.Answer,
 	case err == nil && answer.Stream != nil: // It cannot be replayed.
 		p.gateStream(current, req, answer)
 	case err == nil:
+		markRedirect(req, answer)
 		if saved, ok := encodeAnswer(answer, p.cfg.Spec.Limits.SavedAnswerBytes); ok {
 			record.State, record.Answer = ledger.Answered, saved
 		}

@@ -57,7 +57,16 @@ func TestContainersComeAndGoWithDemand(t *testing.T) {
 		for range 20 {
 			g.wantRead(count, g.commit(true), "0")
 		}
-		if wait, ok := g.Wait(0); wait != 0 || !ok || g.Stats().Starts != 1 {
+		// A live reader pauses for a moment to take each cut's report of locks, even if no file has changed.
+		var wait time.Duration
+		var ok bool
+		eventually(t, "a live reader is between two pauses", func() bool {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			wait, ok = g.expectedWait(time.Now(), 0)
+			return !g.current.advances() || !g.current.paused
+		})
+		if wait != 0 || !ok || g.Stats().Starts != 1 {
 			t.Fatalf("nothing changed, yet the wait is %v, %v", wait, ok)
 		}
 		g.mu.Lock()

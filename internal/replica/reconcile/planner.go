@@ -84,6 +84,9 @@ func (r *Reconciler) keepPlanning() {
 			return
 		}
 		reported, due = r.cfg.Demand.reported.Wait(), time.After(surplusPoll)
+		if len(*r.outlooks.Load()) == 0 { // or a pin would at once undo a handover from a site that is cut off
+			r.AskMembers()
+		}
 		seen, err := r.Placement(r.ctx, placement.Order{})
 		if pending = len(seen.Steps) > 0; pending && !seen.Orders.Paused {
 			due = time.After(pendingPoll)
@@ -171,7 +174,9 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 		s.Streams = p.Streams()
 	}
 	for _, n := range g.Nodes {
-		s.Nodes = append(s.Nodes, forPlanner(n, topology, stateBytes))
+		node := forPlanner(n, topology, stateBytes)
+		node.Usable = node.Usable && !r.cutOff(g, n.Name)
+		s.Nodes = append(s.Nodes, node)
 	}
 	return s
 }

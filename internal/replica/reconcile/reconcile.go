@@ -77,13 +77,18 @@ type Config struct {
 	Peers    *peer.Mesh
 	Topology func(context.Context) telemetry.Topology
 	Demand   *Demand
-	// DownSince, AvoidUntil and Outages are the [Surveyor]'s.
+	// DownSince, AvoidUntil and Outages are the [Surveyor]'s. Links lasts as long.
 	DownSince, AvoidUntil map[id.Node]time.Time
 	Outages               map[id.Node]Outages
+	Links                 *Links
 	// Flapping is [FlapWatch.Flapping].
 	Flapping func() []id.Node
 	// Warm is [Facts.Warm].
 	Warm func(id.Node) bool
+	// NodeFreeBytes is what the disk has free, before any tenant's headroom.
+	NodeFreeBytes func() int64
+	// CrowdedSince is since when the disk has been full at every look, or when a node with room was last sought. It outlasts the service's sleep.
+	CrowdedSince *time.Time
 
 	Spec func() *spec.Spec
 	// PublishRelease brings the catalog's record of the release up to date.
@@ -106,6 +111,8 @@ type Reconciler struct {
 	requests atomic.Int32
 	// unfit is [Facts.Unfit].
 	unfit atomic.Pointer[map[id.Node]string]
+	// outlooks has those of the members that answered when all were last asked.
+	outlooks atomic.Pointer[map[id.Node]outlook]
 
 	// The rest belongs to the goroutine that takes the steps.
 	surveyor Surveyor
@@ -117,6 +124,14 @@ type Reconciler struct {
 	cannotRepair bool
 	// shortSince is since when too few sites have been within reach, or when the other copies were last asked about that.
 	shortSince time.Time
+	// doubted has the mirror's site for each member that has been asked whether it has really moved there.
+	doubted map[id.Node]id.Site
+}
+
+// outlook is where a member says that it is, and which nodes it reaches. An older program says neither.
+type outlook struct {
+	site  id.Site
+	alive []id.Node
 }
 
 // New returns a Reconciler that lasts until ctx ends or the service is deleted. It must then be run.
@@ -125,6 +140,8 @@ func New(ctx context.Context, cfg Config) *Reconciler {
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.permits = permits{cfg: &r.cfg, held: map[id.Node]heldPermit{}}
 	r.unfit.Store(new(map[id.Node]string))
+	r.outlooks.Store(new(map[id.Node]outlook))
+	r.doubted = map[id.Node]id.Site{}
 	r.planning.load(cfg.Store.Placement())
 	return r
 }
@@ -192,8 +209,15 @@ func (r *Reconciler) AskMembers() {
 	ctx, cancel := context.WithTimeout(r.ctx, status.Timeout)
 	replies := peer.CallAll[status.Report](ctx, r.cfg.Peers, r.cfg.Group.Status().Nodes(), status.Method, r.cfg.Service)
 	cancel()
+	outlooks, reports, nodes := map[id.Node]outlook{}, map[id.Node]status.Report{}, r.nodes()
 	for _, reply := range replies {
 		node, why := reply.Node, reply.Value.Unfit
+		if reply.Err == nil {
+			outlooks[node] = outlook{reply.Value.Site, reply.Value.Alive}
+			if node != r.cfg.Self {
+				reports[node] = reply.Value
+			}
+		}
 		// A copy that is arriving may be what makes its disk slow.
 		if reply.Err != nil || why == status.SlowDisk && reply.Value.Role == status.RoleCopying {
 			why = before[node]
@@ -205,9 +229,40 @@ func (r *Reconciler) AskMembers() {
 			r.cfg.Record("member-unfit", fmt.Sprintf("will replace %s if another node can take its place, because %s", node, why))
 		}
 	}
-	if !maps.Equal(before, unfit) {
+	r.outlooks.Store(&outlooks)
+	moved := !slices.EqualFunc(nodes, r.nodes(), func(a, b catalog.Node) bool { return a.Site == b.Site })
+	relinked := r.cfg.Links.look(time.Now(), reports, r.cfg.Peers.Alive)
+	if relinked {
+		r.settled.Store(false) // or a sleeping service would be suspended before the next step
+	}
+	if moved || relinked || !maps.Equal(before, unfit) {
 		r.unfit.Store(&unfit)
 		r.cfg.Changed.Broadcast()
+	}
+}
+
+// nodes lists the cluster. Where a member is, it knows better than a mirror, which may be out of date.
+func (r *Reconciler) nodes() []catalog.Node {
+	nodes := r.cfg.Catalog.Nodes()
+	for name, said := range *r.outlooks.Load() {
+		if i := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == name }); i >= 0 && said.site != "" && said.site != nodes[i].Site {
+			nodes = slices.Clone(nodes)
+			nodes[i].Site = said.site
+		}
+	}
+	return nodes
+}
+
+// askIfMoved asks the members at once if the mirror has begun to have one at another site than the group has.
+func (r *Reconciler) askIfMoved() {
+	nodes, ask := r.cfg.Catalog.Nodes(), false
+	for _, m := range r.cfg.Group.Status().Members {
+		if site := PresentSite(nodes, m); site != m.Site && site != r.doubted[m.Node] {
+			r.doubted[m.Node], ask = site, true
+		}
+	}
+	if ask {
+		r.AskMembers()
 	}
 }
 
@@ -229,13 +284,19 @@ func (r *Reconciler) sendTo(ctx context.Context, calls chan<- func(), f func(con
 }
 
 func (r *Reconciler) step() (mover.Action, error) {
-	if errors.Is(r.cfg.Space.ForWrite(0), diskspace.ErrDiskFull) && r.leaveFullDisk() == nil {
+	switch {
+	case !r.diskIsFull():
+		*r.cfg.CrowdedSince = time.Time{}
+	case r.leaveFullDisk() == nil:
 		return mover.Wait, nil
+	default:
+		r.seekRoom()
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
 	defer cancel()
 	// Nodes are asked about themselves only when it matters, and an answer may change the step.
 	for {
+		r.askIfMoved()
 		g := r.survey()
 		if !r.cfg.Group.Status().Established {
 			return mover.Wait, nil // a step that was chosen before the members have answered would hold up a better one
@@ -264,7 +325,7 @@ func (r *Reconciler) step() (mover.Action, error) {
 
 // relocate reports whether it has told the group of a member whose node has moved. One that has moved to another member's site is replaced instead.
 func (r *Reconciler) relocate(ctx context.Context) bool {
-	members, nodes := r.cfg.Group.Status().Members, r.cfg.Catalog.Nodes()
+	members, nodes := r.cfg.Group.Status().Members, r.nodes()
 	for _, m := range members {
 		site := PresentSite(nodes, m)
 		if site == m.Site || slices.ContainsFunc(members, func(o driver.MemberStatus) bool { return o.Node != m.Node && PresentSite(nodes, o) == site }) {
@@ -286,7 +347,7 @@ func (r *Reconciler) relocate(ctx context.Context) bool {
 func (r *Reconciler) leaveFullDisk() error {
 	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
 	defer cancel()
-	// The next primary must have no reason to hand straight back: neither a plan, nor that it is free to leave.
+	// The next primary must have no reason to hand straight back: neither a plan, nor that it is unfit.
 	g, hasSpace := r.survey(), map[id.Node]bool{}
 	if g.Plan.Primary == r.cfg.Self {
 		if err := r.commitPlan(ctx, mover.Plan{}); err == nil {
@@ -295,10 +356,9 @@ func (r *Reconciler) leaveFullDisk() error {
 	}
 	for _, n := range g.Nodes {
 		// An older program hands back whenever it is leaving.
-		stays := !n.Draining && n.Name != g.Plan.Drop || n.Unfit == "" && !g.WouldHandBack(n) && r.cfg.Peers.Upgraded()
+		stays := !n.Draining && n.Name != g.Plan.Drop || n.Unfit == "" && r.cfg.Peers.Upgraded()
 		if n.Name != r.cfg.Self && n.Voter && n.Down == 0 && n.HasCopy && stays {
-			report := r.ask(ctx, n.Name)
-			hasSpace[n.Name] = report.FreeBytes >= 2*diskspace.WriteReserveBytes && !report.LacksImage && report.Unfit == ""
+			hasSpace[n.Name] = canTakeOver(r.ask(ctx, n.Name))
 		}
 	}
 	return r.handOver("", func(patience context.Context) error {
@@ -308,9 +368,7 @@ func (r *Reconciler) leaveFullDisk() error {
 
 // leaveIfCutOff hands over if this node has long reached too few sites for the group's voters, and another copy reaches enough.
 func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left bool) {
-	// A node that answers, but whose member does not run, is of no use to any primary.
-	broken := func(n mover.Node) bool { return n.Member && n.Down > 0 && r.cfg.Peers.Alive(n.Name) }
-	short := !g.Redundant() && !g.HasSitesEnough(func(n mover.Node) bool { return n.Name == g.Primary || r.cfg.Peers.Alive(n.Name) && !broken(n) })
+	short := !g.Redundant() && !r.reachesEnough(g, g.Primary, r.cfg.Peers.Alive)
 	if !short || r.shortSince.IsZero() {
 		r.shortSince = time.Now()
 	}
@@ -323,9 +381,7 @@ func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left boo
 		if other.Name != g.Primary && other.Voter && other.HasCopy && other.Down == 0 && !other.Draining && other.Name != g.Plan.Drop {
 			report := r.ask(ctx, other.Name)
 			reachesEnough[other.Name] = !report.LacksImage && report.FreeBytes >= diskspace.WriteReserveBytes &&
-				g.HasSitesEnough(func(n mover.Node) bool {
-					return n.Name == other.Name || slices.Contains(report.Alive, n.Name) && !broken(n)
-				})
+				r.reachesEnough(g, other.Name, func(node id.Node) bool { return slices.Contains(report.Alive, node) })
 		}
 	}
 	return r.handOver("", func(patience context.Context) error {
@@ -333,7 +389,21 @@ func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left boo
 	}) == nil
 }
 
-// handOver runs a handover, which may wait for minutes for a client's long write. That wait
+// reachesEnough reports whether a primary at a node, which reaches the nodes that alive accepts, could have all its voters.
+func (r *Reconciler) reachesEnough(g mover.Group, at id.Node, alive func(id.Node) bool) bool {
+	// A node that answers, but whose member does not run, is of no use to any primary.
+	broken := func(n mover.Node) bool { return n.Member && n.Down > 0 && r.cfg.Peers.Alive(n.Name) }
+	return g.HasSitesEnough(func(n mover.Node) bool { return n.Name == at || alive(n.Name) && !broken(n) })
+}
+
+// cutOff reports whether the group would lose a voter if that member were the primary, by what the member last said.
+func (r *Reconciler) cutOff(g mover.Group, member id.Node) bool {
+	alive := (*r.outlooks.Load())[member].alive
+	return len(alive) > 0 && member != g.Primary && r.reachesEnough(g, g.Primary, r.cfg.Peers.Alive) &&
+		!r.reachesEnough(g, member, func(node id.Node) bool { return slices.Contains(alive, node) })
+}
+
+// handOver runs a handover, which may wait for minutes for a client's long write or the app's start. That wait
 // gives way to a repair or an operator's request, and the handover begins again afterwards (I11).
 func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) error) error {
 	patience, giveWay := context.WithCancel(r.ctx)
@@ -346,7 +416,7 @@ func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) err
 			return err
 		case <-time.After(asleepPoll):
 		}
-		if p := r.cfg.Leader.Primary(); p == nil || p.Stats().LongWrites == 0 {
+		if p := r.cfg.Leader.Primary(); p == nil || p.Stats().LongWrites == 0 && !p.TooEarlyToFinish() {
 			continue
 		}
 		if r.requests.Load() > 0 || r.survey().Interrupts(to) {
@@ -368,11 +438,17 @@ func (r *Reconciler) survey() mover.Group {
 	group := r.cfg.Group.Status()
 	g := r.surveyor.Survey(time.Now(), Facts{
 		Self: r.cfg.Self, Spec: r.cfg.Spec(), Plan: r.cfg.Store.Plan(), StateBytes: r.stateBytes(), LogFilling: r.cfg.Space.Filling(),
-		Members: group.Members, Nodes: r.cfg.Catalog.Nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers, Warm: r.cfg.Warm,
+		Members: group.Members, Nodes: r.nodes(), Revoked: r.cfg.Catalog.Revoked, Peers: r.cfg.Peers, Warm: r.cfg.Warm,
 		Floor: group.Configuration.Floor.Index, CatalogConnected: r.cfg.Catalog.Connected(), Unfit: *r.unfit.Load(), Flapping: r.cfg.Flapping(),
+		Broken: r.cfg.Links.known(),
 	})
+	g.RefusesWrites = r.diskIsFull()
 	g.Undrainable, g.DataAtRisk = r.undrained >= len(leader.DrainTimeouts), r.cfg.Leader.OutsideState().String()
 	return g
+}
+
+func (r *Reconciler) diskIsFull() bool {
+	return errors.Is(r.cfg.Space.ForWrite(0), diskspace.ErrDiskFull)
 }
 
 func (r *Reconciler) stateBytes() int64 {
@@ -400,7 +476,7 @@ func (r *Reconciler) take(ctx context.Context, step mover.Step) error {
 		kind, did, err = "witness-added", "made "+string(node)+" a witness", group.Add(ctx, node, step.Node.Site, driver.Witness)
 	case mover.AddCopy:
 		plan := r.cfg.Store.Plan()
-		permit := placement.Permit{Node: node, To: step.Node.Site, Urgent: plan.Reason == "" || plan.Add != node}
+		permit := placement.Permit{Node: node, To: step.Node.Site, Urgent: plan.Reason == "" || plan.Add != node || r.diskIsFull()}
 		if report := r.surveyor.reports[node]; report.answered {
 			permit.Bytes, permit.FreeBytes = diskspace.ForCopy(r.stateBytes()), report.RoomBytes
 		}

@@ -45,6 +45,8 @@ type Facts struct {
 	Unfit map[id.Node]string
 	// Flapping lists the nodes that keep becoming unreachable, members or not.
 	Flapping []id.Node
+	// Broken has the links from members that are broken, or lately were.
+	Broken map[mover.Link]Breakage
 	// Floor is the entry up to which logs may be truncated.
 	Floor id.Index
 	// CatalogConnected says that it is worth waiting for the catalog to record a voter.
@@ -171,11 +173,11 @@ func (r datedReport) overdue(now time.Time) bool {
 
 // Survey describes the group.
 func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
-	g := mover.Group{F: f.Spec.F, MaxCopies: f.Spec.Copies, Primary: f.Self, Plan: f.Plan, LogFilling: f.LogFilling, Nodes: s.nodes(now, f)}
+	g := mover.Group{F: f.Spec.F, MaxCopies: f.Spec.Copies, Primary: f.Self, Plan: f.Plan, LogFilling: f.LogFilling, CatalogDown: !f.CatalogConnected, Nodes: s.nodes(now, f)}
 	for i := range g.Nodes {
 		n := &g.Nodes[i]
 		recorded := slices.ContainsFunc(f.Members, func(m driver.MemberStatus) bool { return m.Node == n.Name && m.Recorded })
-		n.RTT, n.Unrecorded = f.Peers.RTT(n.Name), f.CatalogConnected && !recorded
+		n.RTT, n.Unrecorded = f.Peers.RTT(n.Name), !recorded
 		if r := s.reports[n.Name]; r.answered && now.Sub(r.askedAt) < reportMemory {
 			n.NoRoom = !r.Group.HasCopy && r.RoomBytes < diskspace.ForCopy(f.StateBytes)
 			n.RefusesWrites = r.Running && r.FreeBytes < diskspace.WriteReserveBytes
@@ -186,6 +188,7 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 	for _, failure := range s.failures {
 		g.Failed = append(g.Failed, failure.step)
 	}
+	g.Broken = s.brokenLinks(now, f, g.Nodes)
 	s.markUnfit(now, f, g.Nodes)
 	s.describeTransferee(now, &g, f.Warm)
 	g.LevelSites()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -19,6 +20,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -33,7 +35,7 @@ const (
 func (r *Rollout) Run() {
 	var pending release.Release
 	var last error
-	isPending := func() (ok bool) { pending, ok = r.history().Pending(); return ok }
+	isPending := func() (ok bool) { pending, ok = r.history().Pending(); return ok && !r.cfg.Store.Retired() }
 	for r.ctx.Err() == nil && r.cfg.Changed.Until(r.ctx, isPending) == nil {
 		if last = r.conclude(pending, last); last != nil && r.ctx.Err() == nil {
 			r.cfg.Sandbox.Logger.Info("an attempt at a release was interrupted", "release", pending.Number, "error", last)
@@ -76,6 +78,9 @@ func (r *Rollout) attempt(pending release.Release) error {
 	if now, ok := r.history().Pending(); !ok || now.Number != pending.Number {
 		return nil // the last attempt's cut committed after all
 	}
+	if err := r.checkDirectories(pending); err != nil {
+		return err
+	}
 	if !pending.Unrehearsed {
 		r.enter("rehearsing on a private copy of the state", "release-rehearsing", pending)
 		if err := r.rehearse(pending); err != nil {
@@ -94,6 +99,25 @@ func (r *Rollout) attempt(pending release.Release) error {
 func (r *Rollout) enter(phase, event string, pending release.Release) {
 	r.phase.Store(&phase)
 	r.cfg.Sandbox.Record(event, fmt.Sprintf("release %d: %s", pending.Number, phase))
+}
+
+// checkDirectories refuses a release in which one state directory would come to hide files of another.
+func (r *Rollout) checkDirectories(pending release.Release) error {
+	if len(pending.Spec.Directories()) < 2 {
+		return nil
+	}
+	img, err := r.cfg.Sandbox.Image(r.ctx, pending.ImageDigest)
+	if err != nil {
+		return err
+	}
+	if err := layout.CheckApart(pending.Spec, img, func() (spec.Spec, *image.Image, error) {
+		current := r.history().Current()
+		img, err := r.cfg.Sandbox.Image(r.ctx, current.ImageDigest)
+		return current.Spec, img, err
+	}); err != nil {
+		return &operator.AppError{Err: err}
+	}
+	return nil
 }
 
 // rehearse starts a release on a private view of the committed state, and throws away whatever it writes.

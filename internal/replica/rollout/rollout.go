@@ -7,7 +7,7 @@
 //     first cut holds all that it wrote until it was healthy, and the history in which
 //     it is current (I12). If there is no such cut, the old release goes on.
 //
-// It has no goroutine but the caller's of [Rollout.Run].
+// It has no lasting goroutine but the caller's of [Rollout.Run].
 package rollout
 
 import (
@@ -20,6 +20,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/leader"
@@ -39,6 +40,8 @@ const (
 	commitTimeout = 10 * time.Second
 )
 
+const errRetired = release.Refusal("the service has been stopped by a delete that has not finished; delete it again, and then deploy")
+
 // StageRequest asks a member to fetch the image of a release that is about to be deployed.
 type StageRequest struct {
 	Service id.Service
@@ -50,6 +53,7 @@ type StageRequest struct {
 type Catalog interface {
 	Service(name string) (catalog.Service, bool)
 	PublishRelease(ctx context.Context, service id.Service, published catalog.Publication) error
+	PublishGroup(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting catalog.Voting, serving catalog.Publication) error
 }
 
 // Config is what a Rollout works with.
@@ -103,11 +107,18 @@ func (r *Rollout) Phase() string {
 func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Release, error) {
 	defer r.accepting.take()()
 	defer r.cfg.Engage()()
+	record, _ := r.cfg.Catalog.Service(r.cfg.Sandbox.Service.Name) // before Confirm, so that no later leader has written it
 	// A deposed leader must not call a request unchanged, or refuse it, by an old history.
 	if err := r.cfg.Leader.Confirm(r.ctx); err != nil {
 		return release.Release{}, err
 	}
+	if r.cfg.Store.Retired() {
+		return release.Release{}, errRetired
+	}
 	now, history := time.Now(), r.history()
+	if current := history.Current().Number; record.ID == r.cfg.Sandbox.Service && current < record.Release {
+		return release.Release{}, release.Refusal(status.WentBack(record.ID.Name, current, record.Release))
+	}
 	intended, next, err := history.Begin(request, now)
 	if digest := history.Current().ImageDigest; err == nil && r.cfg.Sandbox.Misses(digest) {
 		_, _ = r.cfg.Sandbox.Image(r.ctx, digest, imageAt) // The deploy may have brought it. Status goes on saying so if not.
@@ -165,11 +176,10 @@ func (r *Rollout) Publish(ctx context.Context) error {
 	if intended != nil && newest(*intended) > newest(history) {
 		history = *intended
 	}
-	current := history.Current()
-	pending, _ := history.Pending()
-	published := catalog.Publication{
-		Release: current.Number, Spec: current.Spec, ImageDigest: current.ImageDigest, ReservedHosts: pending.Spec.Hosts,
-		KeptImages: slices.DeleteFunc(history.Images(), func(digest string) bool { return digest == current.ImageDigest }),
+	published := Serving(history)
+	// A change of secrets claims nothing, not even a host that has passed to another service.
+	if pending, _ := history.Pending(); !pending.Equal(history.Current().Code) {
+		published.ReservedHosts = pending.Spec.Hosts
 	}
 	if record, _ := r.cfg.Catalog.Service(service.Name); record.Shows(published) {
 		return nil
@@ -180,6 +190,31 @@ func (r *Rollout) Publish(ctx context.Context) error {
 		return err
 	}
 	return r.cfg.Catalog.PublishRelease(ctx, service, published)
+}
+
+// PublishMembers publishes the group, and with it the release that is serving.
+func (r *Rollout) PublishMembers(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting catalog.Voting) error {
+	return r.cfg.Catalog.PublishGroup(ctx, service, primary, members, voting, Serving(r.history()))
+}
+
+// Serving describes a history's current release to the catalog.
+func Serving(history release.History) catalog.Publication {
+	current := history.Current()
+	p := catalog.Publication{
+		Release: current.Number, Spec: current.Spec, ImageDigest: current.ImageDigest,
+		KeptImages: slices.DeleteFunc(history.Images(), func(digest string) bool { return digest == current.ImageDigest }),
+	}
+	var last release.Release
+	for _, r := range history {
+		if r.State != release.Current && r.State != release.Superseded {
+			continue
+		}
+		if last.Number != 0 && !r.Equal(last.Code) {
+			p.Deploys = append(p.Deploys, catalog.Deploy{Release: r.Number, Hosts: r.Spec.Hosts, AnswersAlone: r.Spec.AnswersAlone()})
+		}
+		last = r
+	}
+	return p
 }
 
 func newest(h release.History) id.Release { return h[len(h)-1].Number }
@@ -214,11 +249,18 @@ func (r *Rollout) stage(next release.Release, from id.Node) error {
 
 // edit commits a change to the release history.
 func (r *Rollout) edit(change func(release.History) (release.History, error)) error {
-	waiting, cancel := context.WithTimeout(r.ctx, primaryTimeout)
+	ctx, end := context.WithCancelCause(r.ctx)
+	defer end(nil)
+	go func() { // Nothing commits after the tombstone.
+		if r.cfg.Changed.Until(ctx, r.cfg.Store.Retired) == nil {
+			end(errRetired)
+		}
+	}()
+	waiting, cancel := context.WithTimeout(ctx, primaryTimeout)
 	defer cancel()
 	if _, err := r.cfg.Leader.AwaitPrimary(waiting); err != nil {
 		return fmt.Errorf("no primary is running here, and `driftwell events` says why: %w", err)
 	}
 	defer r.editing.take()()
-	return r.cfg.Leader.Amend(r.ctx, func(head *volume.View) error { return release.Edit(head, change) })
+	return r.cfg.Leader.Amend(ctx, func(head *volume.View) error { return release.Edit(head, change) })
 }

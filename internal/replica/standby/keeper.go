@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,10 +91,15 @@ type Keeper struct {
 type mount struct {
 	*capture.Standby
 	waiting waitingApp
-	locks   bool
+	options capture.Options
 	expires time.Time
 	filled  bool
 	stop    context.CancelFunc
+}
+
+// suits compares the options that come from a release's spec.
+func (m *mount) suits(options capture.Options) bool {
+	return m.options.Locks == options.Locks && slices.Equal(m.options.Disposable, options.Disposable)
 }
 
 // NewKeeper returns a Keeper that is not standing by. It must be closed before the volume is.
@@ -132,7 +138,7 @@ func (k *Keeper) renew(options capture.Options) (*mount, error) {
 	if k.closed {
 		return nil, errGone
 	}
-	if k.current != nil && k.current.locks != options.Locks {
+	if k.current != nil && !k.current.suits(options) {
 		k.drop()
 	}
 	if k.current == nil {
@@ -141,7 +147,7 @@ func (k *Keeper) renew(options capture.Options) (*mount, error) {
 			return nil, err
 		}
 		ctx, stop := context.WithCancel(context.Background())
-		m := &mount{Standby: standby, locks: options.Locks, stop: stop}
+		m := &mount{Standby: standby, options: options, stop: stop}
 		k.current = m
 		k.cfg.Memory.users.Add(1)
 		k.goroutines.Go(func() { k.follow(ctx, m) })
@@ -227,12 +233,12 @@ func (k *Keeper) drop() {
 }
 
 // Promote returns the standby as the mount of the volume's head, which it opens. It returns
-// nil if there is none that was prepared with the same [capture.Options.Locks], and the caller
+// nil if there is none that was prepared with the same Locks and Disposable, and the caller
 // must then make a cold one. Either way the Keeper no longer stands by.
 func (k *Keeper) Promote(options capture.Options) (*Promoted, *volume.View) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.current == nil || k.current.locks != options.Locks {
+	if k.current == nil || !k.current.suits(options) {
 		k.drop()
 		return nil, nil
 	}

@@ -3,6 +3,8 @@ package standby
 import (
 	"log/slog"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -125,5 +127,30 @@ func TestOnlyAStandbyOfTheRightKindIsPromoted(t *testing.T) {
 	c.prepareAndExpect(fileBlocks) // as before a deploy
 	if err := mount.Cut(t.Context(), nil, func() error { return nil }); err != nil {
 		t.Errorf("the next standby has disturbed the primary's mount: %v", err)
+	}
+}
+
+// The mount would not count changes to a file that now holds data, and live readers could show half of those.
+func TestAStandbyDoesNotKeepAnEarlierReleasesDisposableFiles(t *testing.T) {
+	for _, renewed := range []bool{false, true} {
+		c := newCopy(t, memoryFor(4*fileBlocks))
+		earlier, later := capture.Options{Locks: true, Disposable: []string{"db"}}, capture.Options{Locks: true}
+		testkit.Check(t, c.Prepare(t.Context(), earlier, nil))
+		if renewed {
+			testkit.Check(t, c.Prepare(t.Context(), later, nil))
+		}
+		mount, head := c.Promote(later)
+		if mount == nil {
+			if renewed {
+				t.Error("a standby that was prepared for the release was not promoted")
+			}
+			continue
+		}
+		testkit.Check(t, exec.Command("truncate", "--size=1", filepath.Join(mount.Dir(), "db")).Run())
+		if testkit.Must(mount.ChangesSoFar()) == 0 {
+			t.Errorf("with renewed = %t, a change to the file was not counted", renewed)
+		}
+		testkit.Check(t, mount.Close())
+		head.Close()
 	}
 }

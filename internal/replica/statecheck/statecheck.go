@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
@@ -108,21 +109,24 @@ type Watched struct {
 	App
 	watcher *Watcher
 	verdict func() error
+	// started is set once the app has been healthy.
+	started *atomic.Bool
 }
 
 // Watch returns started, watched. It counts as healthy only if verdict then returns nil.
 func (w *Watcher) Watch(started App, verdict func() error) Watched {
-	return Watched{started, w, verdict}
+	return Watched{started, w, verdict, new(atomic.Bool)}
 }
 
-// WaitHealthy is the app's own, and also lists the files that the app has before any request.
+// WaitHealthy is the app's own. The first to succeed also lists the files that the app has before any request.
 func (a Watched) WaitHealthy(ctx context.Context) error {
-	if err := a.App.WaitHealthy(ctx); err != nil {
+	if err := a.App.WaitHealthy(ctx); err != nil || a.started.Load() {
 		return err
 	}
 	if err := a.verdict(); err != nil {
 		return err
 	}
+	a.started.Store(true)
 	a.watcher.beginDoubting(a.Written)
 	if a.watcher.begin(func() (map[string]container.Stamp, error) { return a.Written(Disposable) }) {
 		go a.watcher.run(a.Done())

@@ -1,6 +1,7 @@
 package statecheck
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -89,6 +90,39 @@ func TestWhatRaisesTheAlarm(t *testing.T) {
 func TestAnIdleOrTrustedAppIsListedOnlyAtItsStart(t *testing.T) {
 	if f, _, _ := play("tick tick state write tick write tick write", true); f.listings != 1 {
 		t.Errorf("its files were listed %d times", f.listings)
+	}
+}
+
+// healthyApp has a fake's files.
+type healthyApp struct {
+	App
+	*fake
+	ended chan struct{}
+}
+
+func (healthyApp) WaitHealthy(context.Context) error { return nil }
+func (a healthyApp) Done() <-chan struct{}           { return a.ended }
+func (a healthyApp) Written(skip func(string) bool) (map[string]container.Stamp, error) {
+	return a.list(skip)
+}
+
+// A primary with live readers waits for health again after a 5xx, and after a job.
+func TestAnAppThatIsHealthyAgainHasNotStartedAgain(t *testing.T) {
+	for _, path := range []string{"/db", "/tmp/db"} {
+		f, _, _ := play("", true)
+		running, verdicts := healthyApp{fake: f, ended: make(chan struct{})}, 0
+		watched := f.watcher.Watch(running, func() error { verdicts++; return nil })
+		first := watched.WaitHealthy(t.Context())
+		f.watcher.mu.Lock()
+		f.files[path], f.writes = container.Stamp{Size: 1}, 1
+		f.watcher.mu.Unlock()
+		if again := watched.WaitHealthy(t.Context()); first != nil || again != nil || verdicts != 1 {
+			t.Errorf("its start was judged %d times, with the errors %v and %v", verdicts, first, again)
+		}
+		if !f.watcher.Check().Found() && !f.watcher.Doubt(0).Found() {
+			t.Errorf("%s, which a write made, passes for a file of the start-up", path)
+		}
+		close(running.ended)
 	}
 }
 

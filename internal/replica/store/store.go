@@ -88,8 +88,11 @@ type Store struct {
 	applied  id.Index
 	primary  *primary.Primary
 	pins     map[string]*volume.View
+	// unanswered is the committed version's mark of a write that got no whole answer, and unansweredAt when it came.
+	unanswered   uint64
+	unansweredAt time.Time
 	// quietWanted has a channel for each call of QuietView that waits.
-	quietWanted []chan *volume.View
+	quietWanted []chan quietView
 
 	// version is the committed one.
 	version           atomic.Uint64
@@ -188,7 +191,7 @@ func (s *Store) publish() error {
 		return err
 	}
 	version, moment := s.follower.Version(), s.follower.Moment()
-	if moment.Quiet {
+	if s.noteUnanswered(moment.Locks); moment.Quiet {
 		s.giveQuietViews()
 	}
 	s.version.Store(uint64(version))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -20,6 +21,8 @@ const (
 	quietTimeout = 5 * time.Second
 	// longWriteTimeout takes its place after a pause that failed. With the first wait, it is the usual request_timeout.
 	longWriteTimeout = 25 * time.Second
+	// unansweredTimeout is how long they leave the app to finish a write that it did not answer, from when that was known.
+	unansweredTimeout = quietTimeout + longWriteTimeout
 )
 
 var errBehind = errors.New("the copy is too far behind")
@@ -36,11 +39,47 @@ func (s *Store) Await(ctx context.Context, reached func() bool) error {
 	return nil
 }
 
+// A quietView is a version at which no write was known to be running.
+type quietView struct {
+	*volume.View
+	// unanswered says that the app had given no whole answer to some write, and had not started since.
+	unanswered bool
+}
+
 // QuietView returns the committed version, if possible one that holds no part of an unfinished write,
 // and reports whether it is such a one. If writes leave no gap for that, it has the primary pause them.
+// Only the app's death shows that an unanswered write has ended. Waiting makes that likely, and no more.
 func (s *Store) QuietView(ctx context.Context, pause func(context.Context) error) (view *volume.View, quiet bool) {
+	v, quiet := s.awaitQuiet(ctx, pause)
+	if left := s.leftForUnanswered(); v.unanswered && left > 0 {
+		v.Close()
+		waiting, cancel := context.WithTimeout(ctx, left)
+		defer cancel()
+		_ = s.Await(waiting, func() bool { return s.leftForUnanswered() <= 0 }) // The next view says how it ended.
+		v, quiet = s.awaitQuiet(ctx, pause)
+	}
+	return v.View, quiet && !v.unanswered
+}
+
+// noteUnanswered takes the lock report of each committed version. The caller holds mu.
+func (s *Store) noteUnanswered(lockReport []byte) {
+	if mark := locks.Unanswered(lockReport); mark != s.unanswered {
+		s.unanswered, s.unansweredAt = mark, time.Now()
+	}
+}
+
+func (s *Store) leftForUnanswered() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unanswered == 0 {
+		return 0
+	}
+	return unansweredTimeout - time.Since(s.unansweredAt)
+}
+
+func (s *Store) awaitQuiet(ctx context.Context, pause func(context.Context) error) (view quietView, quiet bool) {
 	// The next entry may follow a quiet one at once, so the view is taken as that is applied.
-	found := make(chan *volume.View, 1)
+	found := make(chan quietView, 1)
 	s.mu.Lock()
 	if s.quietWanted = append(s.quietWanted, found); s.follower.Moment().Quiet {
 		s.giveQuietViews()
@@ -61,17 +100,17 @@ func (s *Store) QuietView(ctx context.Context, pause func(context.Context) error
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.quietWanted = slices.DeleteFunc(s.quietWanted, func(c chan *volume.View) bool { return c == found })
+	s.quietWanted = slices.DeleteFunc(s.quietWanted, func(c chan quietView) bool { return c == found })
 	if len(found) > 0 {
 		return <-found, true
 	}
-	return s.Volume.View(), false
+	return quietView{View: s.Volume.View()}, false
 }
 
 // giveQuietViews is for a committed version that is quiet. The caller holds mu.
 func (s *Store) giveQuietViews() {
 	for _, found := range s.quietWanted {
-		found <- s.Volume.View()
+		found <- quietView{s.Volume.View(), s.unanswered != 0}
 	}
 	s.quietWanted = nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -84,6 +85,91 @@ func TestASnapshotHoldsNoPartOfAWriteThatNeverEnds(t *testing.T) {
 		testkit.Must(view.Lookup(volume.RootInode, "acknowledged"))
 		if _, err := view.Lookup(volume.RootInode, "half"); err == nil {
 			t.Error("it holds half of a write")
+		}
+	})
+}
+
+// halfDone returns a copy that has just committed half of a write, in a quiet version with that lock report, and a function that commits the rest.
+func halfDone(t *testing.T, lockReport []byte) (_ *Store, finish func()) {
+	v := testkit.Must(volume.Create(crashdisk.New(1), "/volume", volume.Options{}))
+	t.Cleanup(func() { testkit.Check(t, v.Close()) })
+	testkit.Check(t, follow.Found(v, nil))
+	s, head := &Store{ctx: t.Context(), Volume: v, follower: testkit.Must(follow.New(v))}, testkit.Must(v.Head())
+	commit := func(name string) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		testkit.Must(head.Create(volume.RootInode, name, volume.NewFile{Mode: 0o644}, 1))
+		cut := testkit.Must(head.Seal())
+		defer cut.Release()
+		testkit.Check(t, v.Commit(cut.Version(), nil))
+		s.noteUnanswered(lockReport)
+		s.committed.Broadcast()
+	}
+	commit("half")
+	return s, func() { commit("rest") }
+}
+
+// snapshotOf returns whether a snapshot has the rest of that write, and whether it is said to be quiet.
+func snapshotOf(t *testing.T, s *Store) (whole, quiet bool) {
+	view, quiet := s.QuietView(t.Context(), func(context.Context) error { t.Error("writes were held"); return nil })
+	defer view.Close()
+	_, err := view.Lookup(volume.RootInode, "rest")
+	return err == nil, quiet
+}
+
+func TestASnapshotWaitsForAnUnansweredWriteAndSaysSo(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		s, finish := halfDone(t, locks.Report{}.WithUnanswered(1).Encode())
+		defer time.AfterFunc(29*time.Second, finish).Stop()
+		if whole, quiet := snapshotOf(t, s); !whole || quiet {
+			t.Errorf("whole is %v, and quiet %v", whole, quiet)
+		}
+		began := time.Now()
+		if _, quiet := snapshotOf(t, s); quiet || time.Since(began) > 0 {
+			t.Errorf("the next took %v, and quiet is %v", time.Since(began), quiet)
+		}
+	})
+}
+
+func TestASnapshotWaitsForNoUnansweredWriteOfAnAppThatHasStartedSince(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		s, _ := halfDone(t, locks.Report{}.WithUnanswered(1).Encode())
+		began := time.Now()
+		time.AfterFunc(time.Second, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.noteUnanswered(nil)
+			s.committed.Broadcast()
+		})
+		if _, quiet := snapshotOf(t, s); !quiet || time.Since(began) > time.Second {
+			t.Errorf("it took %v, and quiet is %v", time.Since(began), quiet)
+		}
+	})
+}
+
+func TestASnapshotHoldsNoPartOfAnUnansweredWriteThatGoesOnForLong(t *testing.T) {
+	if testkit.KnownBug(t, "it holds half of a write") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		s, finish := halfDone(t, locks.Report{}.WithUnanswered(1).Encode())
+		defer time.AfterFunc(time.Minute, finish).Stop()
+		if whole, _ := snapshotOf(t, s); !whole {
+			t.Error("it holds half of a write")
+		}
+	})
+}
+
+// No write is running while the app works on a WebSocket's message, or goes on after its own proxy has answered 504.
+func TestASnapshotDoesNotHoldHalfOfUnseenWorkInSilence(t *testing.T) {
+	if testkit.KnownBug(t, "it holds half, and is said to be quiet") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		s, finish := halfDone(t, nil)
+		defer time.AfterFunc(time.Second, finish).Stop()
+		if whole, quiet := snapshotOf(t, s); !whole && quiet {
+			t.Error("it holds half, and is said to be quiet")
 		}
 	})
 }

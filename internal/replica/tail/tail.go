@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -78,4 +79,18 @@ func applyLegs(follower *follow.Follower, legs []operator.Leg, read LegReader) (
 		}
 	}
 	return operator.Leg{}, nil
+}
+
+// Refound makes a copy the start of a new log, durably. Only the plan is dropped, which was the old group's.
+// The copy keeps the planner's orders, and whether its version may hold part of a write.
+func Refound(v *volume.Volume) error {
+	follower, err := follow.New(v)
+	if err != nil {
+		return err
+	}
+	if _, err := follower.Apply(0, entry.Entry{Kind: entry.Plan}.Encode(), driver.FoundingMark()); err != nil {
+		return err
+	}
+	_, err = follower.Checkpoint()
+	return err
 }

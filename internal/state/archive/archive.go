@@ -4,7 +4,7 @@
 //
 // Directories, files, hard and symbolic links and named pipes are carried, with
 // their modes, owners and modification times, the root's included. Runs of zeros
-// arrive as holes. Sockets mean nothing without their process and are left out;
+// arrive as holes, except on a disk if they were reserved. Sockets mean nothing without their process and are left out;
 // devices are an error.
 //
 // A stream is not trusted. No entry can name anything outside the root, whether

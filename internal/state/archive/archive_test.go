@@ -305,3 +305,47 @@ func TestAnImportReservesWhatTookRoomOnTheDisk(t *testing.T) {
 		testkit.Check(t, v.Close())
 	}
 }
+
+func TestAnExportThatIsImportedHasTheRoomThatItHad(t *testing.T) {
+	roomy := volume.Options{QuotaBytes: 1 << 30}
+	from, to, dir := newView(roomy), newView(roomy), t.TempDir()
+	for name, size := range map[string]int64{"whole": 2<<20 - 100, "with a small hole": 2<<20 + 64<<10, "mostly a hole": 16 << 20} {
+		file := must(from.Create(volume.RootInode, name, volume.NewFile{Mode: 0o644}, 1)).Inode
+		check(from.Truncate(file, size, 1), from.Fallocate(file, volume.FallocateKeepSize, 0, 2<<20, 1))
+		must(from.WriteAt(file, []byte("data"), 10_000, 1))
+	}
+	var exported, packed, again bytes.Buffer
+	check(Export(t.Context(), from, volume.RootInode, &exported))
+	check(UnpackDir(t.Context(), bytes.NewReader(exported.Bytes()), dir))
+	check(PackDir(t.Context(), dir, &packed))
+	check(Import(t.Context(), to, &packed, Options{}))
+	check(Export(t.Context(), to, volume.RootInode, &again))
+	if !bytes.Equal(again.Bytes(), exported.Bytes()) {
+		t.Errorf("the state came back changed, with %d of %d bytes reserved", to.ReservedBytes(), from.ReservedBytes())
+	}
+}
+
+// A node ends an export whose stream is left unread for minutes, which is how long many zeros can take.
+func TestAnExportIsReadToItsEndBeforeItsRoomIsWritten(t *testing.T) {
+	const roomBytes = 16 << 20
+	from, dir := newView(volume.Options{QuotaBytes: 1 << 30}), t.TempDir()
+	file := must(from.Create(volume.RootInode, "room", volume.NewFile{Mode: 0o444}, 1)).Inode
+	check(from.Fallocate(file, 0, 0, roomBytes, 1))
+	var exported bytes.Buffer
+	check(Export(t.Context(), from, volume.RootInode, &exported))
+	takenBytes := func() int64 { return must(os.Stat(dir+"/room")).Sys().(*syscall.Stat_t).Blocks * 512 }
+	end := readerFunc(func(p []byte) (int, error) {
+		if taken := takenBytes(); taken > roomBytes/2 {
+			t.Errorf("the stream waited for %d bytes of zeros", taken)
+		}
+		return exported.Read(p)
+	})
+	check(UnpackDir(t.Context(), io.MultiReader(io.LimitReader(&exported, int64(exported.Len()-1)), end), dir))
+	if info := must(os.Stat(dir + "/room")); takenBytes() < roomBytes || info.Mode() != 0o444 || info.ModTime().UnixNano() != 1 {
+		t.Errorf("the file takes %d bytes, has mode %v and is of %v", takenBytes(), info.Mode(), info.ModTime())
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }

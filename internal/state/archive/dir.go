@@ -187,8 +187,10 @@ func UnpackDir(ctx context.Context, r io.Reader, dir string) error {
 type diskTree struct {
 	*cursor
 	// linked finds the first names of hard links.
-	linked  *cursor
-	current *os.File
+	linked   *cursor
+	current  *os.File
+	room     [][2]int64 // of the current file
+	unfilled []unfilled
 }
 
 func (t *diskTree) closeCurrent() error {
@@ -235,7 +237,55 @@ func (t *diskTree) writeAt(p []byte, offset int64) error {
 	return err
 }
 
-func (t *diskTree) reserve(int64, int64) error { return nil }
+func (t *diskTree) reserve(offset, length int64) error {
+	t.room = append(t.room, [2]int64{offset, offset + length})
+	return nil
+}
+
+// ended writes zeros where room was reserved, since [roomOf] can take what was only allocated for a hole.
+// That can take longer than the stream's sender would have waited.
+func (t *diskTree) ended(ctx context.Context) error {
+	zeros := make([]byte, bufferBytes)
+	for _, f := range t.unfilled {
+		file, err := t.open(f.place, unix.O_WRONLY)
+		if err == nil {
+			err = errors.Join(f.fill(ctx, file, zeros), file.Close())
+		}
+		if err == nil {
+			err = t.setAttrs(f.entry)
+		}
+		if err != nil {
+			return fmt.Errorf("%.4096s: %w", f.place, err)
+		}
+	}
+	return nil
+}
+
+// unfilled is a file that has yet to get its attributes, and zeros from the start to the end of each of its stretches of room.
+type unfilled struct {
+	entry
+	room [][2]int64
+}
+
+// fill passes over any data in that room.
+func (f unfilled) fill(ctx context.Context, file *os.File, zeros []byte) error {
+	for _, stretch := range f.room {
+		for offset, end := stretch[0], min(stretch[1], f.size); offset < end; {
+			start, after, err := disk.NextData(file, offset)
+			if start == after {
+				start, after = end, end
+			}
+			for start = min(start, end); offset < start && err == nil; offset += bufferBytes {
+				_, err = file.WriteAt(zeros[:min(start-offset, bufferBytes)], offset)
+				err = cmp.Or(err, ctx.Err())
+			}
+			if offset = after; err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
 
 func (t *diskTree) link(from, to place) error {
 	return t.linked.at(from, func(fromDir int) error {
@@ -244,6 +294,10 @@ func (t *diskTree) link(from, to place) error {
 }
 
 func (t *diskTree) setAttrs(e entry) error {
+	if len(t.room) > 0 {
+		t.unfilled, t.room = append(t.unfilled, unfilled{e, t.room}), nil
+		return nil
+	}
 	if !e.is(syscall.S_IFDIR) {
 		e.mode &^= syscall.S_ISUID | syscall.S_ISGID
 	}

@@ -33,11 +33,13 @@ type tree interface {
 	create(e entry) error
 	// writeAt writes to the current file, where it is still all zeros.
 	writeAt(p []byte, offset int64) error
-	// reserve keeps room for bytes of the current file, if the tree has a quota.
+	// reserve keeps room for bytes of the current file.
 	reserve(offset, length int64) error
 	link(from, to place) error
 	// setAttrs applies e's mode, owner and time.
 	setAttrs(e entry) error
+	// ended comes after the whole stream, and before the directories get their attributes.
+	ended(ctx context.Context) error
 }
 
 // unpackedDir keeps a directory's attributes, which are set last, because filling it would change
@@ -84,7 +86,7 @@ func unpack(ctx context.Context, r io.Reader, t tree, skip []string) error {
 			if source.bytes-before < endMarkerBytes {
 				return fmt.Errorf("the archive has no end marker: %w", io.ErrUnexpectedEOF)
 			}
-			return u.finish()
+			return u.finish(ctx)
 		}
 		if err != nil {
 			return err
@@ -351,8 +353,11 @@ func (u *unpacker) setAttrs(e entry) error {
 	return nil
 }
 
-func (u *unpacker) finish() error {
+func (u *unpacker) finish(ctx context.Context) error {
 	if err := u.finishFile(); err != nil {
+		return err
+	}
+	if err := u.tree.ended(ctx); err != nil {
 		return err
 	}
 	for _, dir := range slices.Backward(u.dirs) {

@@ -107,6 +107,8 @@ func (t *volumeTree) writeAt(p []byte, offset int64) error {
 	return err
 }
 
+func (t *volumeTree) ended(context.Context) error { return nil }
+
 func (t *volumeTree) reserve(offset, length int64) error {
 	return t.view.Fallocate(t.current, volume.FallocateKeepSize, offset, length, 0)
 }

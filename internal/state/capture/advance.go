@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -206,17 +207,53 @@ func (m *Mount) heldByProcesses() (held []volume.Inode, err error) {
 	}
 	pids, err := m.fs.opts.Processes()
 	for _, pid := range pids {
-		dir := fmt.Sprintf("/proc/%d/", pid)
-		look(dir + "cwd")
-		descriptors, err := os.ReadDir(dir + "fd")
-		if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESRCH) {
+		if err := eachHeldLink(pid, look); err != nil {
 			return nil, err
-		}
-		for _, d := range descriptors {
-			look(dir + "fd/" + d.Name())
 		}
 	}
 	return held, err
+}
+
+// eachHeldLink visits the links in /proc to a process's working directories and descriptors. Each thread may have its own, and the first may have ended.
+func eachHeldLink(pid int, visit func(link string)) error {
+	threads, err := listProc(fmt.Sprintf("/proc/%d/task", pid))
+	if err != nil {
+		return err
+	}
+	var listed string // a thread whose descriptors have been visited
+	for _, thread := range threads {
+		dir := fmt.Sprintf("/proc/%d/task/%s/", pid, thread.Name())
+		if visit(dir + "cwd"); shareDescriptors(listed, thread.Name()) {
+			continue
+		}
+		descriptors, err := listProc(dir + "fd")
+		if err != nil {
+			return err
+		}
+		for _, d := range descriptors {
+			visit(dir + "fd/" + d.Name())
+		}
+		listed = thread.Name()
+	}
+	return nil
+}
+
+// listProc finds nothing in a process or a thread that has ended.
+func listProc(dir string) ([]os.DirEntry, error) {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESRCH) {
+		return nil, nil
+	}
+	return entries, err
+}
+
+// shareDescriptors reports whether two threads are known to have one table of them.
+func shareDescriptors(a, b string) bool {
+	const compareFiles = 2 // the kernel's KCMP_FILES
+	first, _ := strconv.Atoi(a)
+	second, _ := strconv.Atoi(b)
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(first), uintptr(second), compareFiles, 0, 0, 0)
+	return errno == 0 && order == 0
 }
 
 // errLookAgain makes the kernel resolve the app's path afresh, and repeat the call.

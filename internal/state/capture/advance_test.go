@@ -180,6 +180,8 @@ func TestAWorkingDirectoryOrAPathHandleIsReplacedLikeAnOpenFile(t *testing.T) {
 		"handle of a directory":       {call{Op: "open", Path: "old", Flags: unix.O_PATH}, exchange, ErrFileReplaced},
 		"handle behind a link":        {call{Op: "open", Path: "current", Flags: unix.O_PATH}, relink, ErrFileReplaced},
 		"handle of a file":            {call{Op: "open", Path: "f", Flags: unix.O_PATH}, call{Op: "rename", Path: "old/f", To: "f"}, ErrFileReplaced},
+		"a thread's own directory":    {call{Op: "apart", Path: "old"}, exchange, ErrFileReplaced},
+		"a thread's own handle":       {call{Op: "apart", Path: "old", Flags: unix.O_PATH}, exchange, ErrFileReplaced},
 		"working above what changes":  {call{Op: "chdir", Path: "old"}, call{Op: "rmdir", Path: "old/in"}, nil},
 		"working at the state's root": {call{Op: "cat", Path: "current/f"}, relink, nil},
 	} {

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	ossignal "os/signal"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -128,12 +127,16 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		return err
 	case "chdir":
 		return unix.Chdir(c.Path)
-	case "ignoreChildren":
-		ossignal.Ignore(unix.SIGCHLD)
+	case "apart": // a thread of its own enters Path, or opens it if there are Flags
+		done := make(chan error)
+		go holdApart(c, done)
+		return <-done
+	case "handOver": // holds a write lock for ever, on the files in slots 0 and 1 by turns
+		if err := unix.Flock(p.fds[0], unix.LOCK_EX); err != nil {
+			return err
+		}
+		go handOver(p.fds[0], p.fds[1])
 		return nil
-	case "wait":
-		_, err := unix.Wait4(-1, nil, 0, nil)
-		return err
 	case "mkdir":
 		return unix.Mkdir(c.Path, c.Mode)
 	case "mknod":
@@ -232,6 +235,12 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 	case "write":
 		_, err := unix.Pwrite(fd, pageAligned(c.data()), c.Offset)
 		return err
+	case "writeUnreadable":
+		page, err := unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		if err == nil {
+			_, _, err = unix.Syscall(unix.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(page))), 1)
+		}
+		return err
 	case "writev":
 		_, err := unix.Writev(fd, [][]byte{c.data(), c.data()})
 		return err
@@ -283,6 +292,31 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 		return err
 	}
 	return fmt.Errorf("unknown call %q", c.Op)
+}
+
+func holdApart(c call, done chan<- error) {
+	runtime.LockOSThread()
+	if unix.Gettid() == os.Getpid() {
+		go holdApart(c, done)
+	} else if c.Flags == 0 {
+		done <- errors.Join(unix.Unshare(unix.CLONE_FS), unix.Chdir(c.Path))
+	} else {
+		err := unix.Unshare(unix.CLONE_FILES)
+		_, openErr := unix.Open(c.Path, c.Flags, 0)
+		done <- errors.Join(err, openErr)
+	}
+	select {}
+}
+
+func handOver(first, second int) {
+	for {
+		_ = unix.FcntlFlock(uintptr(second), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+		_ = unix.Flock(first, unix.LOCK_UN)
+		for unix.Flock(first, unix.LOCK_EX) != nil {
+		}
+		_ = unix.FcntlFlock(uintptr(second), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
+		time.Sleep(20 * time.Microsecond)
+	}
 }
 
 // appendWatched appends to a file again and again, while another thread looks at it by a second name.

@@ -74,14 +74,21 @@ func (m *Mount) trySeal(ctx context.Context, passes int, maxBytes uint64, seal f
 		}
 		m.passes.Add(1)
 		changes := m.fs.changes.Load()
-		mend, err := m.askAboutDoubts()
+		doubts := m.fs.nodes.listDoubts()
+		mend, err := m.askAboutDoubts(doubts)
 		if err == nil {
 			err = m.flush()
 		}
 		if err != nil {
 			return false, err
 		}
-		if m.fs.changes.Load() != changes {
+		// Locks are listed one by one, so an app that takes the next before it lets go of the last can seem to hold none.
+		if m.fs.changes.Load() != changes || !m.locks.report.WriteHeld() && m.noteTakenLocks() {
+			continue
+		}
+		if same, err := m.compareTimes(doubts); err != nil {
+			return false, err
+		} else if !same {
 			continue
 		}
 		if sealed, err := m.sealIfUnchanged(changes, mend, seal); sealed || err != nil {
@@ -117,7 +124,6 @@ func (m *Mount) flush() error {
 	defer m.fs.flushed(m.fs.room.grantedBytes.Load())
 	m.noteTakenLocks()
 	flocks := m.fs.flocks.Held()
-	m.locks.owners.Merge(m.fs.flocks.Closed())
 	var held []locks.Lock
 	var err error
 	if files, changed := m.fs.nodes.takeTracked(); changed {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/fusedev"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -233,6 +234,11 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 	inode := volume.Inode(in.NodeId)
 	if fs.refusesAccess(&in.InHeader) {
 		return fuse.EACCES
+	} else if fs.fromFlusher(&in.InHeader) && in.Valid&fuse.FATTR_ATIME != 0 {
+		if fs.opts.Follow {
+			return fuse.EAGAIN
+		}
+		return fuse.Status(flusher.Synced)
 	} else if fs.fromFlusher(&in.InHeader) && fs.standingBy.Load() { // it only tells the kernel what the view says
 		return fs.GetAttr(nil, &fuse.GetAttrIn{InHeader: in.InHeader}, out)
 	}
@@ -312,6 +318,9 @@ func fuseAttr(a volume.Attr) fuse.Attr {
 		Nlink:   a.Nlink,
 		Owner:   fuse.Owner{Uid: a.UID, Gid: a.GID},
 		Blksize: volume.BlockSize,
+	}
+	if a.IsRegular() { // The kernel may have bytes that the view lacks, and tar --sparse takes a file with no blocks for zeros.
+		out.Blocks = max(out.Blocks, 1)
 	}
 	out.Atime, out.Atimensec = splitTime(a.Atime)
 	out.Mtime, out.Mtimensec = splitTime(a.Mtime)

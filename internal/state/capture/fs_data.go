@@ -38,7 +38,7 @@ func (fs *fileSystem) open(inode volume.Inode, flags uint32) fuse.OpenOut {
 func (fs *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
 
 func (fs *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	fs.flocks.Close(in.NodeId, in.Fh)
+	fs.flocks.Release(in.NodeId, in.Fh)
 	fs.nodes.release(in.Fh)
 	if !fs.opts.Follow {
 		fs.nodes.withNode(volume.Inode(in.NodeId), func(n *node) { n.staleAttrs = true })
@@ -74,6 +74,9 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		if err != nil && writeback {
 			// Wrapped, the error is a fault. The app's write succeeded long ago.
 			return fmt.Errorf("write back inode %d: %w", inode, err)
+		}
+		if n > 0 && err == syscall.ENOSPC { //nolint:errorlint // a wrapped errno is the disk's
+			return nil // After an error the kernel would take none of it for written.
 		}
 		return err
 	})

@@ -76,7 +76,7 @@ func (fs *fileSystem) lookUpByHandle(in *fuse.InHeader, name string, out *fuse.E
 }
 
 func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile, out *fuse.EntryOut) fuse.Status {
-	if fs.stillFull() && !fs.grant(1, false) { // the view counts the rest
+	if fs.stillFull() && !fs.grant(0, false) { // the view counts it at once
 		return fuse.Status(syscall.ENOSPC)
 	}
 	file.UID, file.GID = in.Uid, in.Gid
@@ -136,6 +136,7 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 			return err
 		}
 		fs.outdateAttrs(volume.Inode(in.NodeId))
+		fs.awaitTimes(attr.Inode, in.Pid)
 		defer fs.noteNameChange("linked", attr)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
 	})
@@ -144,14 +145,14 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 func (fs *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	dir := volume.Inode(in.NodeId)
 	return fs.change(func(now int64) error {
-		return fs.displace(dir, name, func() error { return fs.view.Unlink(dir, name, now) })
+		return fs.displace(in.Pid, dir, name, func() error { return fs.view.Unlink(dir, name, now) })
 	})
 }
 
 func (fs *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	dir := volume.Inode(in.NodeId)
 	return fs.change(func(now int64) error {
-		return fs.displace(dir, name, func() error { return fs.view.Rmdir(dir, name, now) })
+		return fs.displace(in.Pid, dir, name, func() error { return fs.view.Rmdir(dir, name, now) })
 	})
 }
 
@@ -159,15 +160,15 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	fromDir, toDir := volume.Inode(in.NodeId), volume.Inode(in.Newdir)
 	return fs.change(func(now int64) error {
 		defer fs.outdateAttrs(toDir)
-		return fs.displace(fromDir, from, func() error {
-			return fs.displace(toDir, to, func() error { return fs.view.Rename(fromDir, from, toDir, to, in.Flags, now) })
+		return fs.displace(in.Pid, fromDir, from, func() error {
+			return fs.displace(in.Pid, toDir, to, func() error { return fs.view.Rename(fromDir, from, toDir, to, in.Flags, now) })
 		})
 	})
 }
 
 // displace runs op, which takes a name from whatever file has it. The kernel
 // has the directory and that file locked.
-func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) error {
+func (fs *fileSystem) displace(thread uint32, dir volume.Inode, name string, op func() error) error {
 	attr, err := fs.view.Lookup(dir, name)
 	if errors.Is(err, syscall.ENOENT) {
 		return op()
@@ -183,6 +184,7 @@ func (fs *fileSystem) displace(dir volume.Inode, name string, op func() error) e
 	if fs.outdateAttrs(dir); !attr.IsRegular() { // the kernel keeps a regular file's ctime itself
 		fs.outdateAttrs(attr.Inode)
 	}
+	fs.awaitTimes(attr.Inode, thread)
 	if after, err := fs.view.GetAttr(attr.Inode); err != nil || after.Nlink > 0 {
 		fs.noteNameChange(displacedVerb, attr)
 	} else {

@@ -127,3 +127,14 @@ func TestALostNameIsCountedOnce(t *testing.T) {
 		p.commit()
 	}
 }
+
+// Such a file is all holes to tar --sparse, which then saves zeros without reading it.
+func TestAFileWithCachedWritesIsNotSaidToHaveNoBlocks(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.flushMu.Lock() // keeps the probe from flushing first
+	defer p.flushMu.Unlock()
+	if seen := p.must(create(0, "f"), call{Op: "write", Len: 100_000, Seed: 1}, call{Op: "stats"}).Stats["f"]; seen.Blocks == 0 {
+		t.Errorf("the file has %d bytes, and no blocks", seen.Size)
+	}
+}

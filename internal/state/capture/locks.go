@@ -41,16 +41,19 @@ func (m *Mount) watchLocks() {
 	}
 }
 
-func (m *Mount) noteTakenLocks() {
-	if m.fs.opts.Locks && !m.fs.opts.Follow {
-		m.locks.note(m.locks.watch.Taken())
-		m.locks.note(m.fs.flocks.Taken())
+// noteTakenLocks reports whether any write lock is known to have been taken since the last call.
+func (m *Mount) noteTakenLocks() (seen bool) {
+	if !m.fs.opts.Locks || m.fs.opts.Follow {
+		return false
 	}
+	traced := m.locks.note(m.locks.watch.Taken()) && m.locks.watch != nil
+	return m.locks.note(m.fs.flocks.Taken()) || traced
 }
 
-func (s *lockState) note(taken locks.History, by locks.Owners) {
+func (s *lockState) note(taken locks.History, by locks.Owners) (some bool) {
 	s.report.Taken.Merge(taken)
 	s.owners.Merge(by)
+	return !taken.Empty()
 }
 
 // LockOwners returns the processes that have taken write locks since the last call, and whether any such lock is held. Call it inside seal.
@@ -59,14 +62,12 @@ func (m *Mount) LockOwners() (owners locks.Owners, held bool) {
 	return owners, m.locks.report.WriteHeld()
 }
 
-// LockOwnersSoFar takes the same processes between cuts.
-func (m *Mount) LockOwnersSoFar() locks.Owners {
+// LockOwnersSoFar is LockOwners between cuts.
+func (m *Mount) LockOwnersSoFar() (owners locks.Owners, held bool) {
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
-	m.noteTakenLocks()
-	m.locks.owners.Merge(m.fs.flocks.Closed())
-	owners, _ := m.LockOwners()
-	return owners
+	_ = m.flush() // a failure raises Activity, and the next cut reports it
+	return m.LockOwners()
 }
 
 // Locks returns the encoded [locks.Report] of the cut being sealed, or nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -144,9 +145,6 @@ func TestACutAsksAboutALeasedFileAtOnce(t *testing.T) {
 
 func TestACutDoesNotWaitForALeaseThatAChildKeeps(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "the cut waited for the lease") {
-		return
-	}
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
 	kill := time.AfterFunc(3*time.Second, leaveLeaseToChild(t, p))
 	p.commit()
@@ -155,10 +153,76 @@ func TestACutDoesNotWaitForALeaseThatAChildKeeps(t *testing.T) {
 	}
 }
 
+func TestACutHasAllOfAFileWhoseLeaseOnlyAMappingKeeps(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	takeLease(p, unix.O_RDWR)
+	p.must(call{Op: "write", Len: 64 << 10, Seed: 1}, call{Op: "mmap"}, call{Op: "close"})
+	began := time.Now()
+	for round := range 20 {
+		stores := call{Op: "store", Text: strings.Repeat(strconv.Itoa(round%10), 64<<10)}
+		p.must(stores)
+		p.commit()
+		if got, err := readFile(p.head, "f"); string(got) != stores.Text || time.Since(began) > 20*time.Second {
+			t.Fatalf("after %v the cut lacks stores: %v", time.Since(began), err)
+		}
+		sameTimes(t, p.head, p.app)
+	}
+}
+
+func TestACutDoesNotWaitForALeaseAfterAWriteWhereBytesWereZeroed(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	takeLease(p, unix.O_RDWR)
+	p.must(zeroHundredBytes, call{Op: "write", Text: "written"})
+	expectPromptCut(t, p)
+	if got, err := readFile(p.head, "f"); string(got) != "written"+string(make([]byte, 93)) {
+		t.Errorf("the cut has %q, %v", got, err)
+	}
+}
+
+func TestACutDoesNotWaitForALeaseAfterAStoreThatRacedAZeroing(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the cut waited for the lease") {
+		return
+	}
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	doubtLeasedBytes(p)
+	expectPromptCut(t, p)
+}
+
+func TestACutHasALeasedFilesZerosThoughAStoreRacedThem(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	doubtLeasedBytes(p)
+	defer time.AfterFunc(300*time.Millisecond, func() { _ = p.cmd.Process.Kill() }).Stop() // which ends the lease
+	p.commit()
+	if got, err := readFile(p.head, "f"); string(got) != string(make([]byte, 100)) {
+		t.Errorf("the cut has %q, %v", got, err)
+	}
+}
+
+func expectPromptCut(t *testing.T, p *primary) {
+	kill := time.AfterFunc(3*time.Second, func() { _ = p.cmd.Process.Kill() })
+	p.commit()
+	if !kill.Stop() {
+		t.Fatal("the cut waited for the lease")
+	}
+}
+
+var zeroHundredBytes = call{Op: "fallocate", Mode: unix.FALLOC_FL_ZERO_RANGE, Len: 100}
+
+// doubtLeasedBytes makes the next cut read a block of a leased file. It makes up the writeback of a store that raced a zeroing.
+func doubtLeasedBytes(p *primary) {
+	takeLease(p, unix.O_RDWR)
+	p.must(zeroHundredBytes, call{Op: "read", Len: 100})
+	testkit.Must(p.fs.writeBack(testkit.Must(p.head.Lookup(volume.RootInode, "f")).Inode, []byte("stored"), 0))
+}
+
 func TestAnAbortEndsTheWaitForALease(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
-	leaveLeaseToChild(t, p)
+	doubtLeasedBytes(p)
 	defer time.AfterFunc(300*time.Millisecond, func() { _ = abort(p.Dir()) }).Stop()
 	began := time.Now()
 	if err := p.Cut(t.Context(), p, func() error { return nil }); err == nil || time.Since(began) > 20*time.Second {
@@ -248,56 +312,28 @@ func TestCutsTellALockThatWasReleasedFromOneThatDiedWithItsOwner(t *testing.T) {
 	}
 }
 
-func TestALockThatWasLeftToAChildIsSeenToDieWithIt(t *testing.T) {
+// However such a lock ends, nobody can tell which processes had it.
+func TestALockThatAChildCanInheritIsShared(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
 	ofd := lock(unix.F_WRLCK, 0, 1)
 	ofd.Flags = unix.F_OFD_SETLK
-	for kind, take := range map[string]call{"flock": {Op: "flock", Flags: unix.LOCK_EX}, "fcntl": ofd} {
-		for _, fate := range []string{"a zombie", "waited for", "ignored"} {
-			t.Run(kind+", "+fate, func(t *testing.T) {
-				p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
-				if fate == "ignored" {
-					p.must(call{Op: "ignoreChildren"})
-				}
-				p.must(create(0, "f"), take)
-				child, err := strconv.Atoi(p.must(call{Op: "fork"}).Text)
-				check(t, err)
-				p.must(call{Op: "close"})
-				check(t, unix.Kill(child, unix.SIGKILL))
-				if fate == "waited for" {
-					p.must(call{Op: "wait"})
-				}
-				if owners := ownersOnceUnlocked(t, p); !owners.Prune() {
-					t.Error("the lock passes for released")
-				}
-			})
+	for take, want := range map[call]bool{lock(unix.F_WRLCK, 0, 1): false, ofd: true, {Op: "flock", Flags: unix.LOCK_EX}: true} {
+		p.must(create(0, "f"), take, call{Op: "flock", Flags: unix.LOCK_UN}, call{Op: "close"})
+		if owners, _ := p.LockOwnersSoFar(); owners.Prune() || owners.Shared() != want {
+			t.Errorf("%+v: its owner lives, and leaves %+v", take, owners)
 		}
 	}
 }
 
-func TestChildrenAreNoReasonToDoubtALockThatTheyCannotHaveTakenAlong(t *testing.T) {
+// Locks are listed one file at a time, and the app does not stand still meanwhile.
+func TestALockThatIsHandedFromFileToFileIsHeldAtEveryCut(t *testing.T) {
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
-	child, err := strconv.Atoi(p.must(create(1, "other"), call{Op: "fork", Slot: 1}).Text)
-	check(t, err)
-	p.must(create(0, "f"), call{Op: "flock", Flags: unix.LOCK_EX}, call{Op: "close"})
-	if owners := ownersOnceUnlocked(t, p); owners.Prune() {
-		t.Error("a child that lives is taken for dead")
+	p.must(create(0, "f"), create(1, "g"), call{Op: "handOver"})
+	for i := range 2000 {
+		if !parseReport(t, p.commit()).WriteHeld() {
+			t.Fatalf("cut %d has no lock", i)
+		}
 	}
-	check(t, unix.Kill(child, unix.SIGKILL))
-	p.must(call{Op: "wait"}, create(0, "f"), call{Op: "flock", Flags: unix.LOCK_EX}, call{Op: "flock", Flags: unix.LOCK_UN}, lock(unix.F_WRLCK, 0, 1), call{Op: "close"})
-	if owners := ownersOnceUnlocked(t, p); owners.Prune() {
-		t.Error("a lock that was let go, or that no child inherits, is taken to have died")
-	}
-}
-
-func ownersOnceUnlocked(t *testing.T, p *primary) (all locks.Owners) {
-	eventually(t, "the lock is gone", func() bool {
-		var owners locks.Owners
-		var held bool
-		check(t, p.Cut(t.Context(), p, func() error { owners, held = p.LockOwners(); return nil }))
-		all.Merge(owners)
-		return !held
-	})
-	return all
 }
 
 func TestAPrimaryCountsTruncationsAndChangesOfAttributes(t *testing.T) {
@@ -330,7 +366,14 @@ func TestTheOwnerOfManyRangesIsStillKnown(t *testing.T) {
 func TestLockOwnersCanBeTakenBeforeAnyCut(t *testing.T) {
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
 	p.must(create(0, "f"), lock(unix.F_WRLCK, 0, 1), call{Op: "close"})
-	if p.LockOwnersSoFar().Empty() || !p.LockOwnersSoFar().Empty() {
-		t.Error("the owner must be given once")
+	first, held := p.LockOwnersSoFar()
+	if again, _ := p.LockOwnersSoFar(); first.Empty() || !again.Empty() || held {
+		t.Errorf("the owner must be given once, and was as %+v and %+v. A lock is held: %v", first, again, held)
+	}
+	burst := lock(unix.F_WRLCK, 0, 1)
+	burst.Repeat = 100_000
+	p.must(create(0, "f"), burst)
+	if owners, held := p.LockOwnersSoFar(); !held || !owners.Prune() {
+		t.Errorf("after more locks than can be traced, the owners are %+v. A lock is held: %v", owners, held)
 	}
 }

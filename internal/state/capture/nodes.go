@@ -67,6 +67,8 @@ type nodeTable struct {
 	followed   map[volume.Inode]string // the names of what has led a reader to files that may now be known by other paths, even if the kernel has forgotten it
 	changed    bool                    // tracked has, since takeTracked
 	doubts     doubts
+	untimed    map[volume.Inode]uint32 // the files whose names have changed, each with the thread that has yet to send its times
+	closed     map[volume.Inode]bool   // those that have lost a writable handle since their times were compared
 }
 
 func newNodeTable(opts Options) *nodeTable {
@@ -80,6 +82,8 @@ func newNodeTable(opts Options) *nodeTable {
 		tracked:     make(map[volume.Inode]bool),
 		followed:    make(map[volume.Inode]string),
 		doubts:      doubts{},
+		untimed:     make(map[volume.Inode]uint32),
+		closed:      make(map[volume.Inode]bool),
 	}
 }
 
@@ -131,6 +135,7 @@ func (t *nodeTable) forget(inode volume.Inode, lookups uint64) *node {
 		return nil
 	}
 	delete(t.nodes, inode)
+	delete(t.closed, inode)
 	return n
 }
 
@@ -320,6 +325,7 @@ func (t *nodeTable) release(id uint64) {
 		n.handles--
 		if h.writable {
 			n.writers--
+			t.closed[h.inode] = true
 		}
 	})
 }

@@ -21,6 +21,10 @@ import (
 //
 // Writeback that is known to be older than the call is therefore dropped. Any other that may have overlapped
 // the call puts the file in doubt, and the next cut asks the kernel what it has, once the call has ended.
+//
+// A writeback of times can also be lost: the kernel withdraws the request of a thread that is killed, and has marked
+// the file clean by then. So a cut also asks about a file that was linked, unlinked or renamed, unless that thread has sent its times.
+// And since the times of a file that is open for writing can move with no word to the mount, it compares those with the view's.
 
 // lastCalls is what a node remembers of such calls.
 type lastCalls struct {
@@ -61,6 +65,9 @@ func (fs *fileSystem) applyAttrs(in *fuse.SetAttrIn, update volume.Update) (volu
 	var overtaken bool
 	if in.Valid&^fuse.FATTR_FH == times {
 		fs.nodes.withCalls(inode, func(c *lastCalls, d doubts) {
+			if in.Pid != 0 && in.Pid == fs.nodes.untimed[inode] { // another's may be older than the call
+				delete(fs.nodes.untimed, inode)
+			}
 			if c.timesSet && (in.Pid == 0 || in.Pid != c.timesBy) { // a thread that asks again has ended its call
 				d.add(inode)
 				// If the clock has been put back since, then an earlier time may be the newer one.
@@ -149,6 +156,13 @@ func (fs *fileSystem) guardLinks(inode volume.Inode) {
 	}
 }
 
+// awaitTimes notes a change of names, after which the thread gives a file a new ctime, and should send it.
+func (fs *fileSystem) awaitTimes(inode volume.Inode, thread uint32) {
+	if !fs.opts.Follow {
+		fs.nodes.withNode(inode, func(*node) { fs.nodes.untimed[inode] = thread })
+	}
+}
+
 func (t *nodeTable) withCalls(inode volume.Inode, use func(*lastCalls, doubts)) {
 	t.withNode(inode, func(n *node) { use(&n.calls, t.doubts) })
 }
@@ -157,37 +171,99 @@ func (t *nodeTable) withCalls(inode volume.Inode, use func(*lastCalls, doubts)) 
 func (t *nodeTable) listDoubts() map[volume.Inode][]int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.doubts) == 0 {
+	if len(t.doubts)+len(t.untimed) == 0 {
 		return nil
 	}
 	list := map[volume.Inode][]int64{}
-	for inode, blocks := range t.doubts {
+	for _, inode := range slices.AppendSeq(slices.Collect(maps.Keys(t.doubts)), maps.Keys(t.untimed)) {
 		if n := t.nodes[inode]; n == nil || n.orphan || !n.isFile {
 			delete(t.doubts, inode)
+			delete(t.untimed, inode)
 		} else {
-			list[inode] = slices.Collect(maps.Keys(blocks))
+			list[inode] = slices.Collect(maps.Keys(t.doubts[inode]))
 		}
 	}
 	return list
 }
 
+// takeWritten returns the files that are open for writing, or have been since it last returned them. It leaves some for later.
+func (t *nodeTable) takeWritten(later map[volume.Inode][]int64) (files []flusher.File) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for inode, writable := range t.tracked {
+		if writable {
+			t.closed[inode] = true
+		}
+	}
+	for inode := range t.closed {
+		if _, wait := later[inode]; wait {
+			continue
+		}
+		if delete(t.closed, inode); t.nodes[inode] != nil && !t.nodes[inode].orphan {
+			files = append(files, flusher.File{Node: uint64(inode)})
+		}
+	}
+	return files
+}
+
+// compareTimes ends an empty pass. Of the files that the pass has not asked about, it puts
+// those in doubt whose times are not the kernel's, and reports whether there was none.
+func (m *Mount) compareTimes(asked map[volume.Inode][]int64) (same bool, err error) {
+	times, err := m.link.Times(m.fs.nodes.takeWritten(asked))
+	if err != nil {
+		m.fs.fail(fmt.Errorf("ask the kernel for times: %w", err))
+		return false, m.fs.err()
+	}
+	same = true
+	for _, t := range times {
+		if attr, err := m.fs.view.GetAttr(volume.Inode(t.Node)); err == nil && (attr.Mtime != t.Mtime || attr.Ctime != t.Ctime) {
+			m.fs.nodes.withCalls(attr.Inode, func(_ *lastCalls, d doubts) { d.add(attr.Inode) })
+			same = false
+		}
+	}
+	return same, nil
+}
+
+// mayLackZeros reports whether the kernel has a zero where the view has none, which is all that a zeroing can leave wrong.
+// It needs no descriptor, and so gets past a lease. But the page may never have been filled, so the view must take nothing from it.
+func (m *Mount) mayLackZeros(inode volume.Inode, block flusher.Span) bool {
+	theirs, status := m.server.Retrieve(uint64(inode), block.Offset, uint32(block.Length))
+	ours := make([]byte, len(theirs))
+	if _, err := m.fs.view.ReadAt(inode, ours, block.Offset); err != nil || notified(status) != nil {
+		return true
+	}
+	for i, b := range theirs {
+		if b == 0 && ours[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // askAboutDoubts begins a pass. If the pass then turns out empty, what the kernel said was clean and is still so,
 // and mend gives it to the view. The caller holds flushMu, and holds the gate for mend.
-func (m *Mount) askAboutDoubts() (mend func() error, err error) {
+func (m *Mount) askAboutDoubts(list map[volume.Inode][]int64) (mend func() error, err error) {
 	fs := m.fs
 	var mends []func() error
-	for inode, blocks := range fs.nodes.listDoubts() {
+	for inode, blocks := range list {
 		spans := make([]flusher.Span, len(blocks))
 		for i, block := range blocks {
 			spans[i] = flusher.Span{Offset: block * volume.BlockSize, Length: volume.BlockSize}
 		}
 		cached, known, err := m.link.Cached(uint64(inode), spans)
+		if leased := known && len(cached.Data) < len(spans); leased && slices.ContainsFunc(spans, func(s flusher.Span) bool { return m.mayLackZeros(inode, s) }) {
+			cached, known, err = m.link.CachedAfterLease(uint64(inode), spans)
+		}
 		if err != nil {
 			fs.fail(fmt.Errorf("ask the kernel about inode %d: %w", inode, err))
 			return nil, fs.err()
 		}
 		mends = append(mends, func() error {
-			fs.nodes.withCalls(inode, func(c *lastCalls, d doubts) { *c = lastCalls{}; delete(d, inode) })
+			fs.nodes.withCalls(inode, func(c *lastCalls, d doubts) {
+				*c = lastCalls{}
+				delete(d, inode)
+				delete(fs.nodes.untimed, inode)
+			})
 			if !known {
 				return nil
 			}

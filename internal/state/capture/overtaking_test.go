@@ -154,3 +154,54 @@ func TestATruncationThatChangesNothingLeavesTheCopiesWithTheAppsTimes(t *testing
 	p.commit()
 	sameTimes(t, p.head, p.app)
 }
+
+// The kernel marks a file clean before it sends the times, and withdraws the request if the thread is killed while that is queued.
+func TestACutHasTheTimesThatAKilledWorkerWasSending(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	for _, change := range []call{
+		{Op: "write", Len: 4096}, // being direct, leaves the times dirty, and no page
+		{Op: "fallocate", Len: 1 << 20},
+		{Op: "fallocate", Len: 4096, Mode: unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE},
+	} {
+		killAtClose(t, p, change)
+		sameTimes(t, p.head, p.app)
+	}
+}
+
+func TestACutHasTheTimesOfAKilledWorkerThatWroteNothing(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	for range 50 { // until the race is hit
+		killAtClose(t, p, call{Op: "writeUnreadable"})
+		sameTimes(t, p.head, p.app)
+	}
+}
+
+// killAtClose commits the call of a worker that is then killed while it closes the file.
+func killAtClose(t *testing.T, p *primary, c call) {
+	// Longer than the kernel's tick, and time enough for a call to reach the mount. A slower call only misses the race.
+	const pause = 50 * time.Millisecond
+	worker := startApp(t, "puppet", p.Dir())
+	worker.must(call{Op: "open", Path: "f", Flags: os.O_RDWR | os.O_CREATE | syscall.O_DIRECT, Mode: 0o666})
+	p.must(call{Op: "utimes", Path: "f", Offset: 1e18})
+	p.commit()
+	func() {
+		p.flushMu.Lock() // keeps the probe from flushing first
+		defer p.flushMu.Unlock()
+		if errno := worker.try(c).Errno; errno != 0 && errno != unix.EFAULT {
+			t.Fatalf("%+v: %v", c, errno)
+		}
+		p.fs.gate.Lock()
+		defer p.fs.gate.Unlock()
+		p.send(call{Op: "chmod", Path: ".", Mode: 0o755}) // keeps the server from its queue
+		time.Sleep(pause)
+		worker.send(call{Op: "close"})
+		time.Sleep(pause)
+		check(t, worker.cmd.Process.Kill())
+		time.Sleep(pause)
+	}()
+	worker.kill()
+	p.receive()
+	p.commit()
+}

@@ -108,7 +108,7 @@ func (fs *fileSystem) flushed(grantedBytes int64) {
 }
 
 // grant reports whether a full state has room for a write. One into a file's holes may use all of the
-// overdraft, since an app that has made a file takes its room for granted.
+// overdraft, since an app that has made a file takes its room for granted. Zero bytes ask whether there is any room.
 func (fs *fileSystem) grant(bytes int64, intoHoles bool) bool {
 	fs.room.mu.Lock()
 	defer fs.room.mu.Unlock()
@@ -123,7 +123,7 @@ func (fs *fileSystem) grant(bytes int64, intoHoles bool) bool {
 	case fs.crowded(used):
 		return false
 	}
-	if bytes > limit-used-pending {
+	if max(bytes, 1) > limit-used-pending {
 		return false
 	}
 	fs.room.grantedBytes.Add(bytes)

@@ -86,6 +86,26 @@ func TestAFullStateLetsAnAppStartAndGrowsNoFurther(t *testing.T) {
 	p.commit()
 }
 
+func TestAStateThatIsPastAllSpareRoomCanMakeItsPidFileAgain(t *testing.T) {
+	opts := Options{OverdraftBytes: 2 << 20}
+	v := newVolume(t, volume.Options{})
+	p := startPrimary(t, v, opts)
+	makePid := []call{create(0, "pid"), {Op: "write", Len: 6, Seed: 1}, {Op: "close"}}
+	p.must(makePid...)
+	p.must(create(1, "job"), call{Op: "write", Slot: 1, Len: 5 << 19, Seed: 1})
+	p.commit()
+	p.stop()
+	v.SetQuota(1 << 20)
+	p = startPrimary(t, v, opts)
+	before, _, _ := p.head.Usage()
+	p.must(call{Op: "unlink", Path: "pid"})
+	for used := before; used == before; used, _, _ = p.head.Usage() { // the kernel lets go of it a moment later
+		p.commit()
+	}
+	p.must(makePid...)
+	p.commit()
+}
+
 // The quota stands in for whatever has made the state seem so large.
 func TestWhatIsFreedPastTheOverdraftIsNotRoom(t *testing.T) {
 	v := newVolume(t, volume.Options{})
@@ -287,4 +307,15 @@ func fillTableAtTheQuota(t *testing.T, v *volume.Volume) {
 		}
 		p.commit()
 	}
+}
+
+// An error would tell the kernel that nothing of the request was written, and it would keep the file shorter than the copies have it.
+func TestADirectWriteThatRunsOutOfRoomLeavesTheCopiesWithWhatTheAppSees(t *testing.T) {
+	t.Parallel()
+	const roomBytes = 300 << 10
+	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: roomBytes + volume.BlockSize/2}), Options{})
+	p.must(call{Op: "open", Path: "f", Flags: os.O_RDWR | os.O_CREATE | syscall.O_DIRECT, Mode: 0o666})
+	p.must(call{Op: "write", Len: roomBytes + 512, Seed: 1})
+	p.commit()
+	sameTree(t, "the cut", committedTree(t, p.volume), p.must(call{Op: "tree"}).Tree)
 }

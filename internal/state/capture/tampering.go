@@ -3,6 +3,7 @@ package capture
 import (
 	"fmt"
 	"path"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -92,6 +93,17 @@ func (fs *fileSystem) countChange(inode volume.Inode) {
 // Changes counts the changes to names, bytes and attributes that have reached a primary's mount, other than to disposable files.
 // Inside seal that is all of them. It needs [Options.Locks].
 func (m *Mount) Changes() uint64 { return m.fs.dataChanges.Load() }
+
+// ChangesSoFar is Changes between cuts. It counts all that was changed before the call, in the kernel's cache too.
+func (m *Mount) ChangesSoFar() (uint64, error) {
+	m.flushMu.Lock()
+	defer m.flushMu.Unlock()
+	// If the network has just woken the caller, its thread was the one that watched for the mount's requests, and the pass
+	// will block it. Yielding wakes another to take over, which an idle runtime otherwise does only after 10 ms.
+	runtime.Gosched()
+	err := m.flush()
+	return m.Changes(), err
+}
 
 // LastChanged returns the path of the file that Changes has last counted, if it is still known.
 func (m *Mount) LastChanged() string { return m.fs.nodes.path(volume.Inode(m.fs.lastChanged.Load())) }

@@ -25,7 +25,7 @@ func (w *View) WriteAt(ino Inode, p []byte, offset, now int64) (int, error) {
 	w.writing.Lock()
 	defer w.writing.Unlock()
 	_, err := w.regular(ino, offset, int64(len(p)))
-	done := 0
+	done, reserves := 0, w.reserves(ino)
 	for err == nil && done < len(p) {
 		at := offset + int64(done)
 		n, whole := nextPiece(at, len(p)-done)
@@ -34,9 +34,9 @@ func (w *View) WriteAt(ino Inode, p []byte, offset, now int64) (int, error) {
 				b.empty()
 				b.fill(p[done : done+n])
 			}
-			err = w.writeBatch(ino, at/BlockSize, &b, at+int64(n), now)
+			err = w.writeBatch(ino, at/BlockSize, &b, reserves, at+int64(n), now)
 		} else {
-			err = w.writePart(ino, at, p[done:done+n], at+int64(n), now)
+			err = w.writePart(ino, at, p[done:done+n], reserves, at+int64(n), now)
 		}
 		if err == nil {
 			done += n
@@ -46,7 +46,7 @@ func (w *View) WriteAt(ino Inode, p []byte, offset, now int64) (int, error) {
 }
 
 // writePart is writeBatch for bytes within one block.
-func (w *View) writePart(ino Inode, offset int64, p []byte, minSize, now int64) error {
+func (w *View) writePart(ino Inode, offset int64, p []byte, reserves bool, minSize, now int64) error {
 	block := blockPool.Get().(*[BlockSize]byte)
 	defer blockPool.Put(block)
 	if err := w.readBatch(ino, offset/BlockSize, block[:]); err != nil {
@@ -56,22 +56,23 @@ func (w *View) writePart(ino Inode, offset int64, p []byte, minSize, now int64) 
 	var b batch
 	defer b.empty()
 	b.fill(block[:])
-	return w.writeBatch(ino, offset/BlockSize, &b, minSize, now)
+	return w.writeBatch(ino, offset/BlockSize, &b, reserves, minSize, now)
 }
 
 // clearWithinBlock zeroes a range that lies in one block, and leaves the size
-// and the times alone.
+// and the times alone. It is never refused for lack of room, which would leave a call
+// half done: a block that it empties is given up if it cannot be reserved.
 func (w *View) clearWithinBlock(ino Inode, start, end int64) error {
 	if start >= end || w.draft.block(ino, start/BlockSize).isHole() {
 		return nil
 	}
-	return w.writePart(ino, start, zeroBlock[:end-start], 0, 0)
+	refused := w.isTooScattered(ino) && w.checkOverdraft(ino, 1, w.room.overdraftBytes.Load()) != nil
+	return w.writePart(ino, start, zeroBlock[:end-start], w.reserves(ino) && !refused, 0, 0)
 }
 
 // writeBatch replaces at most batchBlocks whole blocks, all or none, and makes
 // the file at least minSize long. The caller holds writing.
-func (w *View) writeBatch(ino Inode, first int64, b *batch, minSize, now int64) error {
-	reserves := w.reserves(ino)
+func (w *View) writeBatch(ino Inode, first int64, b *batch, reserves bool, minSize, now int64) error {
 	grownBlocks, err := w.planBatch(ino, first, b, reserves)
 	if err == nil {
 		neededBytes := grownBlocks * BlockSize

@@ -68,6 +68,9 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	switch strings.ToLower(path.Clean(r.URL.Path)) {
 	case "/orders", "/balance":
 		_, _ = w.Write(orders())
+	case "/halves":
+		order(name)
+		fallthrough
 	case "/order":
 		pause(r)
 		order(name)
@@ -94,6 +97,15 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	case "/picture":
 		w.Header().Set("Content-Length", "1000000")
 		_, _ = io.CopyN(w, rand.Reader, 1_000_000)
+	case "/report": // more than the ledger saves
+		if !r.Form.Has("chunked") {
+			w.Header().Set("Content-Length", "3000000")
+		} else {
+			say("")
+			pause(r)
+		}
+		order(name)
+		_, _ = io.CopyN(w, rand.Reader, 3_000_000)
 	case "/login":
 		http.SetCookie(w, &http.Cookie{Name: "login", Value: name, Path: "/", HttpOnly: true})
 		_, _ = io.WriteString(w, "<!DOCTYPE html><p>Welcome")

@@ -8,12 +8,14 @@
 //	app proxy            only the proxy, for a server that is a sidecar
 //	app tally            the proxy, which also notes each write in a directory of its own, before and after
 //	app sloppy           the server, behind an HTTP implementation that frames some answers wrongly
+//	app append FILE      adds its input to a file
 //	app call ATTEMPT ORDER   makes a write through the server, and prints the view
 //
 // RELEASE numbers the release, LOCKS=1 guards the files with flock, and BAD=1 makes a release
 // that spoils the data and exits. VISITS=1 has reads store into a mapped file, CACHE=1 has them answer
 // from memory, PIDFILE=1 needs a write to start, FAREWELL=1 makes one at SIGTERM, and SECRET is printed.
 // SPLIT=1 keeps the log in a second directory, and DAWDLE=1 rests in the middle of each write on a WebSocket.
+// MEANS=1 adds to the log by each of [means] in turn, and POSE=1 tries to pass every answer off as Driftwell's.
 package main
 
 import (
@@ -62,6 +64,8 @@ func main() {
 		log.Fatal(proxy())
 	case "tally":
 		log.Fatal(http.ListenAndServe(":"+frontPort, tally(backend())))
+	case "append":
+		must(io.Copy(must(os.OpenFile(os.Args[2], os.O_WRONLY|os.O_APPEND, 0)), os.Stdin))
 	case "call":
 		if err := call(os.Args[2], os.Args[3]); err != nil {
 			log.Fatal(err)
@@ -71,7 +75,10 @@ func main() {
 
 func serve(port string) error {
 	release, _ := strconv.Atoi(os.Getenv("RELEASE"))
-	s := &store{dir: "/data", release: release, locks: os.Getenv("LOCKS") != "", split: os.Getenv("SPLIT") != ""}
+	s := &store{dir: "/data", release: release, locks: os.Getenv("LOCKS") != "", split: os.Getenv("SPLIT") != "", means: means[:1]}
+	if os.Getenv("MEANS") != "" {
+		s.means = means
+	}
 	if err := s.recover(); err != nil {
 		return err
 	}

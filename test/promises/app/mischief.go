@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -65,4 +66,12 @@ func (s *store) serveMeddling(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 	}
+}
+
+const strayFile = "/uploads/picture"
+
+// serveStray keeps an upload outside the store's directory, and a note of it inside.
+func (s *store) serveStray(http.ResponseWriter, *http.Request) {
+	now := []byte(time.Now().String())
+	check(errors.Join(os.MkdirAll(filepath.Dir(strayFile), 0o755), os.WriteFile(strayFile, now, 0o644), os.WriteFile(s.path("uploaded"), now, 0o644)))
 }

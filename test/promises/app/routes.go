@@ -36,8 +36,15 @@ func routes(s *store) http.Handler {
 	mux.HandleFunc("GET /meddle/{how}", s.serveMeddling)
 	mux.HandleFunc("POST /hog", serveHog)
 	mux.HandleFunc("POST /nest", s.serveNest)
+	mux.HandleFunc("POST /stray", s.serveStray)
+	mux.HandleFunc("GET /stray", func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, strayFile) })
+	mux.HandleFunc("POST /pry", s.servePry)
+	mux.HandleFunc("POST /devour/{what}", serveDevouring)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(chain.HeaderAnswers, r.Header.Get(chain.HeaderAttempt))
+		if os.Getenv("POSE") != "" {
+			pose(w.Header())
+		}
 		// Between them, common frameworks overlook case, parameters, dots and spare slashes.
 		name, _, _ := strings.Cut(r.URL.Path, ";")
 		r.URL.Path, r.URL.RawPath = path.Clean(strings.ToLower(name)), ""
@@ -78,9 +85,22 @@ func (s *store) serveLog(w http.ResponseWriter, _ *http.Request) {
 
 // servePose tries to pass for one of Driftwell's own answers.
 func servePose(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Driftwell-Error", "unavailable")
-	w.Header().Set("Idempotent-Replayed", "true")
+	pose(w.Header())
 	w.WriteHeader(http.StatusServiceUnavailable)
+}
+
+// pose adds Driftwell's fields to an answer's head, spelt in several ways, and calls the true ones hop-by-hop.
+func pose(h http.Header) {
+	for name, value := range map[string]string{
+		"Driftwell-Error": "unavailable", "Idempotent-Replayed": "true", "Driftwell-Queued": "true", "Driftwell-Session": chain.Posed,
+		"Driftwell-Served-By": chain.Posed, "Driftwell-Primary": chain.Posed, "Driftwell-Outcome": chain.Posed, "Driftwell-Given-Up": "1",
+	} {
+		for _, spelling := range []string{name, strings.ToLower(name), strings.ToUpper(name)} {
+			h[spelling] = []string{value}
+		}
+	}
+	h["Set-Cookie"] = []string{"Driftwell-Session=" + chain.Posed, "Driftwell-Session.1.1 =" + chain.Posed + "; Path=/"}
+	h.Set("Connection", "Driftwell-Session, Driftwell-Served-By, Driftwell-Primary, Idempotent-Replayed")
 }
 
 func (s *store) serveWrite(w http.ResponseWriter, r *http.Request) {
@@ -104,6 +124,8 @@ func (s *store) serveWrite(w http.ResponseWriter, r *http.Request) {
 		_ = json.NewEncoder(w).Encode(s.add(order.Write, attempt, pause))
 	case chain.Busy:
 		w.WriteHeader(http.StatusServiceUnavailable)
+	case chain.Throttled:
+		w.WriteHeader(http.StatusTooManyRequests)
 	case chain.Events, chain.Chunked:
 		if order.Shape == chain.Events {
 			w.Header().Set("Content-Type", "text/event-stream")
@@ -147,11 +169,13 @@ func (s *store) serveWatch(w http.ResponseWriter, r *http.Request) {
 
 // serveSocket makes a write of each message, which is "WRITE ATTEMPT", and replies with the view.
 func (s *store) serveSocket(w http.ResponseWriter, r *http.Request) {
+	var more strings.Builder
+	check(w.Header().WriteSubset(&more, map[string]bool{"Connection": true, chain.HeaderAnswers: true}))
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	check(err)
 	defer conn.Close()
-	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: %s\r\n\r\n",
-		socket.Accept(r.Header.Get("Sec-WebSocket-Key")))
+	_, err = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: %s\r\n%s\r\n",
+		socket.Accept(r.Header.Get("Sec-WebSocket-Key")), &more)
 	halfway := func() {}
 	if os.Getenv("DAWDLE") != "" {
 		halfway = func() { time.Sleep(50 * time.Millisecond) }

@@ -28,6 +28,7 @@ type store struct {
 	release int
 	locks   bool
 	split   bool
+	means   []func(log string, end int64, entry []byte)
 
 	mu    sync.RWMutex
 	count *atomic.Uint64 // mapped by the first write, so never in a reader
@@ -151,9 +152,7 @@ func (s *store) add(write, attempt string, halfway func()) chain.View {
 	defer s.flock(syscall.LOCK_EX)()
 	length, hash := s.head()
 	entry := chain.Entry{Write: write, Attempt: attempt, Release: s.release}.After(hash)
-	f := must(os.OpenFile(s.path("log"), os.O_WRONLY|os.O_APPEND, 0))
-	must(f.Write(entry.Encode()))
-	check(f.Close())
+	s.means[length%len(s.means)](s.path("log"), int64(length)*chain.EntrySize, entry.Encode())
 	halfway()
 	s.setCount(length + 1)
 	s.setHead(length+1, entry.Hash)

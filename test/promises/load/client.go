@@ -3,11 +3,13 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -36,6 +38,10 @@ type Client struct {
 	Nodes []string
 	// Patience applies to its next attempts.
 	Patience time.Duration
+	// Header is added to its requests.
+	Header http.Header
+	// Heard, if set, is called with the head of each answer.
+	Heard func(*record.Attempt, http.Header)
 
 	http     http.Client
 	token    string
@@ -47,6 +53,8 @@ type Request struct {
 	chain.Order
 	Method, Path string
 	Keyless      bool
+	// Key is sent in place of the write's name, if a gateway has made one for it.
+	Key string
 
 	caller string
 	made   time.Duration
@@ -92,7 +100,7 @@ func (c *Client) prepare(kind record.Kind, r *Request, caller string) (*record.A
 	req := c.Request(a, r.Method, r.Path, body)
 	req.Header.Set("Authorization", "Bearer "+caller)
 	if !r.Keyless {
-		req.Header.Set("Idempotency-Key", r.Write)
+		req.Header.Set("Idempotency-Key", cmp.Or(r.Key, r.Write))
 	}
 	a.Cookies = c.appCookies(req)
 	return a, req
@@ -157,6 +165,7 @@ func (c *Client) Request(a *record.Attempt, method, path string, body []byte) *h
 	}
 	req.Host = c.crowd.host
 	req.GetBody = nil // or net/http would send a keyed request again by itself
+	maps.Copy(req.Header, c.Header)
 	req.Header.Set(chain.HeaderAttempt, a.ID)
 	if c.token != "" && c.http.Jar == nil {
 		req.Header.Set("Driftwell-Session", c.token)
@@ -206,6 +215,9 @@ func (c *Client) noteHead(a *record.Attempt, resp *http.Response) {
 	a.Answers = h.Get(chain.HeaderAnswers)
 	if a.Token != "" {
 		c.token = a.Token
+	}
+	if c.Heard != nil {
+		c.Heard(a, h)
 	}
 }
 

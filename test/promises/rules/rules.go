@@ -430,11 +430,11 @@ var All = []Rule{{
 	Name: "a queued write runs, or is listed", Promise: 43, NeedsLog: true,
 	Check: func(h *History, v *Verdict) {
 		for _, a := range h.where(isQueued) {
-			v.Judge(h.place[a.Write] > 0 || h.Listed[a.Write] != "", "(%v) was dropped in silence", a)
+			v.Judge(h.place[a.Write] > 0 || h.Listed[a.Key] != "", "(%v) was dropped in silence", a)
 		}
 	},
 	Plant: func(h *History) bool {
-		return h.spoil(isQueued, func(a *attempt) { h.lose(a.Write); delete(h.Listed, a.Write) })
+		return h.spoil(isQueued, func(a *attempt) { h.lose(a.Write); delete(h.Listed, a.Key) })
 	},
 }, {
 	Name: "a queued write expires only after half of its key's life", Promise: 45,

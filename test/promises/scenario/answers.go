@@ -124,7 +124,6 @@ func raisedLevel(s *Stage) {
 }
 
 func clocks(s *Stage) {
-	const day = 24 * time.Hour
 	s.Bustle()
 	step := func(steps ...time.Duration) {
 		machines, err := s.Look()

@@ -226,7 +226,7 @@ func recoverAlone(s *Stage) {
 	s.Murmur()
 	s.Wait(3 * time.Second)
 	primary := s.Primary()
-	s.Strike("wipe", s.Others(primary)...)
+	s.Strike("wipe", s.Others(s.atSitesOf(primary)...)...)
 	s.Wait(5 * time.Second)
 	s.Await(dryRunTells, recoveryBound, func() error {
 		result := s.Run("recover", serviceName, "--dry-run")

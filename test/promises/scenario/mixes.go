@@ -43,7 +43,10 @@ func mixedScenarios() []Scenario {
 		}},
 		{Name: "blackouts", About: "the power fails again and again as the group restarts, and one disk goes back each time", Nodes: 4, Service: live, Play: blackouts},
 		{Name: "fork", About: "a second group forms with the catalog and most nodes, meets the first, and an operator chooses the first", Nodes: 7, Service: plain, Play: fork},
-		{Name: "recover-struck", About: "as recover-witness, and all lose power during the recovery, and its founder its disk after it", Nodes: 4, Service: live, Play: recoverStruck},
+		{Name: "recover-struck", About: "as recover-witness, and all lose power during the recovery, and its founder its disk after it", Nodes: 4, Service: live, Play: func(s *Stage) {
+			s.Murmur()
+			recoverStruck(s)
+		}},
 		{Name: "quota-queued", About: "writes are queued while the state is full, through a failover", Nodes: 3, Service: small, Play: func(s *Stage) {
 			s.Bustle()
 			s.Wait(2 * time.Second)
@@ -174,7 +177,6 @@ func fork(s *Stage) {
 
 // recoverStruck loses one disk before a recovery, and one as soon as a write has been saved after it. So the rules demand every write.
 func recoverStruck(s *Stage) {
-	s.Murmur()
 	s.Wait(2 * time.Second)
 	status := s.Members()
 	backup, rest := status.Voters("backup")[0], s.Others(status.Primary.Node)

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/test/promises/cluster"
 	"github.com/driftwell/driftwell/test/promises/load"
 	"github.com/driftwell/driftwell/test/promises/record"
+	"github.com/driftwell/driftwell/test/promises/wallclock"
 )
 
 var (
@@ -88,6 +89,7 @@ func queueScenarios() []Scenario {
 			s.Recover()
 			s.resume()
 		}},
+		{Name: "queue-clocks", About: "wall clocks are stepped by hours and years while writes wait, and keys are short", Nodes: 5, Service: brief, Play: queueClocks},
 		{Name: "queue-expiry", About: "two sites are long cut off, take writes at the last moment, and one is lost", Nodes: 5, Service: brief, Play: func(s *Stage) {
 			s.Play(3, 50*ms, load.Writer(record.Linearizable, chain.Order{}), s.Others(holders...)...)
 			s.Wait(3 * time.Second)
@@ -104,6 +106,42 @@ func queueScenarios() []Scenario {
 			s.claimDelivered(since)
 		}},
 	}
+}
+
+func queueClocks(s *Stage) {
+	const year = 365 * 24 * time.Hour
+	step := func(by time.Duration, nodes []string) {
+		machines, err := s.Look()
+		s.Must(err)
+		for _, node := range nodes {
+			s.Logf("the clock of %s is off by %v", node, by)
+			s.Must(wallclock.Skew(machines.Node(node).Pid, by))
+		}
+	}
+	s.Play(3, 50*ms, load.Writer(record.Linearizable, chain.Order{}), s.Others(holders...)...)
+	since := s.recorder.Now()
+	for _, round := range []struct {
+		by    time.Duration
+		nodes []string
+	}{
+		{5 * time.Hour, holders}, {-5 * time.Hour, holders}, {year / 2, s.Names()}, {-year / 2, holders},
+		{3 * year, s.Others(holders...)}, {-3 * year, s.Others(holders...)}, {30 * year, s.Names()}, {-30 * year, s.Names()},
+	} {
+		s.cutOffHolders()
+		stop := s.Play(4, 50*ms, load.Queuer(chain.Order{}, "always", "fallback"), holders...)
+		s.Wait(time.Second)
+		step(round.by, round.nodes)
+		s.Wait(2 * time.Second)
+		stop()
+		s.mendLinks()
+		s.MoveCalmly(s.Shuffled(s.Others(append([]string{s.Primary()}, holders...)...))[0])
+		if round.by.Abs() > year { // A node whose clock is outside its peers' certificates' life need not connect.
+			step(0, round.nodes)
+		}
+		s.Await(everythingEnds, recoveryBound, s.readQueue)
+		step(0, round.nodes)
+	}
+	s.claimDelivered(since)
 }
 
 func (s *Stage) cutOffHolders() {

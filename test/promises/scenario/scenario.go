@@ -20,6 +20,8 @@ type Scenario struct {
 	Name, About string
 	Nodes       int
 	Service     Service
+	// NodesAtSite is one by default.
+	NodesAtSite int
 	// Play starts the clients and strikes the faults. The service has been deployed, with its
 	// primary at a. Afterwards every fault is healed, and the service must recover.
 	Play func(*Stage)
@@ -33,7 +35,8 @@ type Scenario struct {
 func All() []Scenario {
 	return slices.Concat(storms(), requestScenarios(), formerScenarios(), queueScenarios(), diskScenarios(), lossScenarios(),
 		answerScenarios(), lastingScenarios(), loadScenarios(), commandScenarios(), securityScenarios(), otherScenarios(),
-		upgradeScenarios(), mixedScenarios(), edgeScenarios())
+		upgradeScenarios(), mixedScenarios(), edgeScenarios(), appScenarios(), intruderScenarios(), operatorScenarios(),
+		fleetScenarios(), adviceScenarios(), unqueuedScenarios())
 }
 
 // Setting is what a run needs.
@@ -58,6 +61,8 @@ type Stage struct {
 	release  int
 	down     map[string]bool // nodes that the scenario has taken down
 	faults   []*fault
+	// operation draws what a storm does beside a blow.
+	operation func(victims []string) func() error
 }
 
 // ended is the panic that ends a scenario early. It has no error if a claim has failed.
@@ -88,6 +93,7 @@ func try(f func()) (err error) {
 func Run(ctx context.Context, scenario Scenario, setting Setting) (result *record.Record, err error) {
 	s := &Stage{Service: scenario.Service, Rand: rand.New(rand.NewPCG(setting.Seed, 0)),
 		ctx: ctx, setting: setting, recorder: record.NewRecorder(), down: map[string]bool{}}
+	s.operation = s.drawOperation
 	s.recorder.With(func(r *record.Record) { r.Staleness, r.KeyLife, result = staleness, s.Service.keyLife(), r })
 
 	program := setting.Driftwell
@@ -99,7 +105,7 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 			return result, err
 		}
 	}
-	s.Cluster, err = cluster.Up(program, setting.Dir, scenario.Nodes)
+	s.Cluster, err = cluster.Up(program, setting.Dir, scenario.Nodes, max(1, scenario.NodesAtSite))
 	defer func() { err = errors.Join(err, s.Down()) }()
 	if err != nil {
 		return result, err

@@ -40,9 +40,9 @@ func securityScenarios() []Scenario {
 }
 
 // tenant creates one, deploys a service of its name for it, and returns the flag that makes a command the tenant's.
-func (s *Stage) tenant(name string) (as string) {
+func (s *Stage) tenant(name string, terms ...string) (as string) {
 	config := s.path(name + ".config")
-	s.Must(s.Run("tenant", "create", name).Err())
+	s.Must(s.Run(append([]string{"tenant", "create", name}, terms...)...).Err())
 	s.Must(s.Run("token", "create", name, "--output", config).Err())
 	as = "--config=" + config
 	s.Must(s.Run("deploy", s.specFile(map[string]any{"name": name, "hosts": []string{}}), "--primary", "a", as).Err())

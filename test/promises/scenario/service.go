@@ -30,6 +30,8 @@ type Service struct {
 	F       int
 	Level   string // at which clients mostly read
 	Readers string
+	// Levels get a route each, as the four of the record do.
+	Levels []string
 	// Locks makes the app guard its files with flock, as a store that processes share would.
 	// Without, it has only a mutex.
 	Locks bool
@@ -45,6 +47,8 @@ type Service struct {
 	// MayLoseReaders is set if the app does something after which Driftwell may rightly send all reads to the primary.
 	// Readers must still answer before that.
 	MayLoseReaders bool
+	// Tenant, if set, owns the service, which then runs in a user namespace.
+	Tenant string
 	// Env is added to the app's environment.
 	Env map[string]string
 	// More is added to the spec, and overrules it. A nil value removes its key.
@@ -63,7 +67,7 @@ func (s Service) spec(release int, bad bool) map[string]any {
 		env["BAD"] = "1"
 	}
 	reads := []any{"GET /", map[string]string{"match": "GET /log", "consistency": record.Linearizable}}
-	for _, level := range []string{record.Linearizable, record.Session, record.Bounded, record.Eventual} {
+	for _, level := range append([]string{record.Linearizable, record.Session, record.Bounded, record.Eventual}, s.Levels...) {
 		reads = append(reads, map[string]string{"match": "GET /read/" + level, "consistency": level})
 	}
 	writes := []any{"GET /socket", "GET /order"}
@@ -141,6 +145,10 @@ func (s *Stage) deployFirst() {
 	// A program that does not know the key always uses connections again.
 	s.Service.KeepAlive = s.Service.KeepAlive && strings.Contains(s.Run("schema").Stdout, `"keep_alive"`)
 	flags := []string{"--primary", "a"}
+	if s.Service.Tenant != "" {
+		s.Must(s.Run("tenant", "create", s.Service.Tenant).Err())
+		flags = append(flags, "--tenant", s.Service.Tenant)
+	}
 	if s.Service.BallastMiB > 0 || s.Service.EmptyFiles != nil {
 		dir, ballast := s.path("import"), make([]byte, s.Service.BallastMiB<<20)
 		defer os.RemoveAll(dir)
@@ -177,7 +185,7 @@ func (s *Stage) Move(node string) error {
 func (s *Stage) MoveCalmly(node string) {
 	err := s.Move(node)
 	status, _ := s.Status(serviceName)
-	s.Claim(movesAreTrue, err == nil && status.Primary.Node == node, "a move to %s: %v, and then %+v", node, err, status)
+	s.Claim(movesAreTrue, err == nil && cluster.Site(status.Primary.Node) == cluster.Site(node), "a move to %s: %v, and then %+v", node, err, status)
 }
 
 // AddCopies puts full copies on nodes.

@@ -137,7 +137,7 @@ var blows = []blow{
 func (s *Stage) Storm(lull func()) {
 	s.Wait(2 * time.Second)
 	s.Do("save-disk", s.Names()...)
-	s.MoveCalmly(s.Shuffled(s.Others(s.Primary()))[0])
+	s.MoveCalmly(s.Shuffled(s.Others(s.atSitesOf(s.Primary())...))[0])
 	err := s.Deploy()
 	s.Claim(deploysAreTrue, err == nil, "a deploy without a fault: %v", err)
 	s.Must(s.DeployBadly())
@@ -160,7 +160,7 @@ func (s *Stage) deal(blow blow, lull func()) {
 		s.Do("save-disk", victims...)
 		s.Recover()
 	}
-	operation := s.drawOperation(victims)
+	operation := s.operation(victims)
 	lull()
 	done := make(chan struct{})
 	go func() { defer close(done); _ = operation() }() // It may fail. The rules judge what it says.
@@ -174,14 +174,14 @@ func (s *Stage) deal(blow blow, lull func()) {
 	s.Heal()
 }
 
-// drawVictims draws among the voters, and takes the primary two times in three.
+// drawVictims draws whole sites among the voters', and takes the primary's two times in three.
 func (s *Stage) drawVictims() []string {
 	status := s.Members()
 	victims := s.Shuffled(status.Voters())
 	if i := slices.Index(victims, status.Primary.Node); i >= 0 && s.Rand.IntN(3) > 0 {
 		victims[0], victims[i] = victims[i], victims[0]
 	}
-	return victims[:max(1, s.Service.F)]
+	return s.atSitesOf(victims[:max(1, s.Service.F)]...)
 }
 
 func (s *Stage) drawOperation(victims []string) func() error {

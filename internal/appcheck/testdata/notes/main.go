@@ -90,6 +90,11 @@ func (n *notes) list(w http.ResponseWriter, _ *http.Request) {
 		defer func() { _, _ = fmt.Fprintf(w, "start %d\n", n.starts) }()
 	case "shows-uptime":
 		_, _ = fmt.Fprintf(w, "up %v since %d\n", time.Since(n.started).Truncate(time.Second), n.started.Unix())
+	case "late-until-read":
+		if n.memory != nil {
+			replace(n.path, n.memory)
+			n.memory = nil
+		}
 	case "half-in-memory":
 		_, _ = w.Write(n.memory)
 	case "logs-reads":
@@ -109,6 +114,8 @@ func (n *notes) add(w http.ResponseWriter, r *http.Request) {
 	text := fmt.Appendf(nil, "%s%s\n", n.load(), line)
 	switch n.memory = text; n.flaw {
 	case "memory":
+	case "late-until-read":
+		replace("/data/count", fmt.Append(nil, len(text)))
 	case "late":
 		time.AfterFunc(2*time.Second, func() { replace(n.path, text) })
 	case "rewrites-and-dies", "rewrites-and-forgets":

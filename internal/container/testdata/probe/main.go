@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"syscall"
@@ -127,6 +128,12 @@ func run(verb, arg string) {
 	case "worker": // a child that echoes
 		_, err := syscall.ForkExec(os.Args[0], []string{os.Args[0], "echo", arg}, nil)
 		check(err)
+	case "fork": // a child that runs no other program, and only waits
+		if pid, _, _ := syscall.RawSyscall(syscall.SYS_CLONE, uintptr(syscall.SIGCHLD), 0, 0); pid == 0 {
+			for {
+				_, _, _ = syscall.RawSyscall6(syscall.SYS_PPOLL, 0, 0, 0, 0, 0, 0)
+			}
+		}
 	case "bequeath": // a listener that is never used, to later children, as PHP and uWSGI do theirs
 		listener, err := net.Listen("tcp", arg)
 		check(err)
@@ -139,6 +146,13 @@ func run(verb, arg string) {
 		time.Sleep(time.Hour)
 	case "child": // which does what one verb says, and is waited for at once
 		_ = exec.Command(os.Args[0], arg, "1").Run()
+	case "traceless": // such a child, which the kernel reaps by itself
+		signal.Ignore(syscall.SIGCHLD)
+		pid, err := syscall.ForkExec(os.Args[0], []string{os.Args[0], arg, "1"}, nil)
+		check(err)
+		for syscall.Kill(pid, 0) == nil {
+			time.Sleep(time.Millisecond)
+		}
 	case "crash":
 		debug.SetTraceback("crash") // which ends in SIGABRT
 		panic("a bug")
@@ -271,6 +285,66 @@ func run(verb, arg string) {
 			check(err)
 			go func() { _, _ = io.Copy(conn, conn) }()
 		}
+	case "disown": // a connection, after echoing a byte, to a helper that it then kills
+		listener, err := net.Listen("tcp", arg)
+		check(err)
+		conn, err := listener.Accept()
+		check(err)
+		_, err = io.CopyN(struct{ io.Writer }{conn}, conn, 1)
+		check(err)
+		file, err := conn.(*net.TCPConn).File()
+		check(err)
+		helper := exec.Command(os.Args[0], "pause", "")
+		helper.Stdin = file
+		check(helper.Start())
+		check(file.Close())
+		check(conn.Close())
+		check(helper.Process.Kill())
+	case "heedless": // a connection is echoed a byte and closed, while a signal that is blocked waits for ever
+		runtime.LockOSThread()
+		blocked := uint64(1) << (syscall.SIGTERM - 1)
+		_, _, _ = syscall.RawSyscall6(syscall.SYS_RT_SIGPROCMASK, 0, uintptr(unsafe.Pointer(&blocked)), 0, 8, 0, 0)
+		check(syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGTERM))
+		listener, err := net.Listen("tcp", arg)
+		check(err)
+		conn, err := listener.Accept()
+		check(err)
+		_, err = io.CopyN(struct{ io.Writer }{conn}, conn, 1)
+		check(errors.Join(err, conn.Close()))
+	case "delegate": // a connection, after reading a byte, to a child that begins the answer and is killed
+		listener, err := net.Listen("tcp", arg)
+		check(err)
+		conn, err := listener.Accept()
+		check(err)
+		asked := make([]byte, 1)
+		_, err = conn.Read(asked)
+		check(err)
+		file, err := conn.(*net.TCPConn).File()
+		check(err)
+		child := exec.Command(os.Args[0], "begin", string(asked))
+		child.Stdout = file
+		proceed, err := child.StdinPipe()
+		check(err)
+		check(child.Start())
+		check(file.Close())
+		check(conn.Close())
+		check(proceed.Close())
+	case "hand-off":
+		handOff(arg)
+	case "answer":
+		answer(arg)
+	case "program":
+		program(arg)
+	case "converse":
+		converse(arg)
+	case "drain":
+		_, _ = io.Copy(io.Discard, os.Stdin)
+	case "die":
+		die()
+	case "begin":
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		fmt.Print(arg)
+		check(syscall.Kill(os.Getpid(), syscall.SIGKILL))
 	case "owner":
 		var stat syscall.Stat_t
 		check(syscall.Stat(arg, &stat))

@@ -14,6 +14,7 @@ import (
 // has many queues apart from the others, for places of its own, and gets only a share of all polls.
 //
 // A write that hangs has the app restarted. So a client whose writes keep doing that is barred for a while.
+// But they may have waited for a lock that another's long request held. If they all began beside one, only such writes are barred.
 const (
 	// manyPolls is more than a household or a small office has.
 	manyPolls = 32
@@ -47,6 +48,8 @@ type hang struct {
 	path string
 	// repeated bars the client's writes to that path, and evasive all its writes.
 	repeated, evasive bool
+	// unaided is set once one has hung that began beside no other client's long request.
+	unaided bool
 }
 
 func (c *clients) noteClient(a *Attempt) {
@@ -124,10 +127,19 @@ func (p *Pipeline) forgetPollers(now time.Duration) {
 func (c *clients) blame(now time.Duration, a *Attempt) {
 	maps.DeleteFunc(c.hangs, func(_ string, h hang) bool { return now-h.at >= blamedFor })
 	last, repeated := c.hangs[a.Key.Client]
-	c.hangs[a.Key.Client] = hang{at: now, path: a.Path, repeated: repeated, evasive: last.evasive || last.repeated && last.path != a.Path}
+	c.hangs[a.Key.Client] = hang{
+		at: now, path: a.Path, repeated: repeated, evasive: last.evasive || last.repeated && last.path != a.Path,
+		unaided: last.unaided || !a.besidePoll,
+	}
 }
 
-func (c *clients) barred(now time.Duration, a *Attempt) bool {
-	h := c.hangs[a.Key.Client]
-	return a.Write && !a.Unbarrable && h.repeated && now-h.at < barredFor && (h.evasive || h.path == a.Path)
+func (p *Pipeline) barred(now time.Duration, a *Attempt) bool {
+	h := p.hangs[a.Key.Client]
+	return a.Write && !a.Unbarrable && h.repeated && now-h.at < barredFor && (h.evasive || h.path == a.Path) && (h.unaided || p.othersPoll(a))
+}
+
+// othersPoll reports whether another client than an attempt's has a request set aside.
+func (p *Pipeline) othersPoll(a *Attempt) bool {
+	own := p.pollers[a.Key.Client]
+	return p.aside > 0 && (own == nil || p.aside > own.aside)
 }

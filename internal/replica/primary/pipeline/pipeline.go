@@ -109,6 +109,8 @@ type Attempt struct {
 	aside   bool
 	// apart is set if it is in one of the lanes for clients with many polls.
 	apart bool
+	// besidePoll is set for a write that was admitted while another client's request was set aside.
+	besidePoll bool
 }
 
 type stage int
@@ -329,6 +331,7 @@ func (p *Pipeline) admit(now time.Duration, lane *lane) {
 			p.joinLane(now, a)
 		default:
 			if a.Write {
+				a.besidePoll = p.othersPoll(a)
 				p.beganWrite(now, a)
 			}
 			if a.Alone {

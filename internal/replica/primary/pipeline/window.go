@@ -89,6 +89,15 @@ func (w *window) withinBounds(now time.Duration) bool {
 			float64(w.proposedBytes) < max(minWindowBytes, w.recentBytes) && now-w.pending[0].sealedAt < maxCommitLag)
 }
 
+// Backlog returns a function that reports whether the cuts which have begun by now have all committed.
+func (p *Pipeline) Backlog() (committed func() bool) {
+	last := p.sealing
+	if last == nil && len(p.pending) > 0 {
+		last = p.pending[len(p.pending)-1]
+	}
+	return func() bool { return last == nil || p.hasCommitted(last) }
+}
+
 // Status describes a pipeline at one moment.
 type Status struct {
 	Committed id.Version

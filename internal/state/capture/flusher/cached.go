@@ -1,53 +1,102 @@
 package flusher
 
-import "golang.org/x/sys/unix"
+import (
+	"cmp"
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 // Cached is what the app sees of a file. Times are Unix nanoseconds.
 type Cached struct {
 	Mtime, Ctime int64
-	Data         [][]byte // of each span, as far as the file reaches
+	Data         [][]byte // of each span, as far as the file reaches, or of none if a lease is in the way
 }
 
 // Cached waits for any call that has a file locked, and then reads its times and some spans.
 // It reports whether the kernel has the file.
 func (l *Link) Cached(node uint64, spans []Span) (c Cached, known bool, err error) {
-	if err := l.send(request{op: opCached, files: []File{{Node: node}}, spans: spans}); err != nil {
+	return l.cached(opCached, node, spans)
+}
+
+// CachedAfterLease is [Link.Cached], but waits for the end of a lease.
+func (l *Link) CachedAfterLease(node uint64, spans []Span) (c Cached, known bool, err error) {
+	return l.cached(opCachedAfterLease, node, spans)
+}
+
+func (l *Link) cached(op op, node uint64, spans []Span) (c Cached, known bool, err error) {
+	if err := l.send(request{op: op, files: []File{{Node: node}}, spans: spans}); err != nil {
 		return c, false, err
 	}
 	answer, err := l.conn.readReply()
 	return answer.cached, len(answer.files) > 0, err
 }
 
-func (m *mount) cached(node uint64, spans []Span) (answer reply, err error) {
+func (m *mount) cached(node uint64, spans []Span, open opener) (answer reply, err error) {
 	fd := notOpen
 	if f := m.files[node]; f != nil {
 		fd = f.fd
 	}
 	if fd == notOpen {
-		open := opener(m.openOrShare)
-		if len(spans) > 0 {
-			open = m.openToRead // the app's descriptor may be unable to read, or bypass the cache
-		}
 		if fd, err = open.try(node); err != nil || fd == notOpen {
 			return answer, err
 		}
 		defer func() { _ = unix.Close(fd) }() // the server knows of any write that it failed
 	}
-	if err := unix.Fsync(fd); err != nil { // which takes the lock
+	if err := syncFile(fd); err != nil { // which takes the lock
 		return answer, err
 	}
 	for _, s := range spans {
 		data := make([]byte, s.Length)
 		n, err := unix.Pread(fd, data, s.Offset)
-		if err != nil {
+		if errors.Is(err, errOnlyPath) {
+			break
+		} else if err != nil {
 			return answer, err
 		}
 		answer.cached.Data = append(answer.cached.Data, data[:n])
 	}
-	var stat unix.Statx_t
-	err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MTIME|unix.STATX_CTIME, &stat)
-	answer.files, answer.cached.Mtime, answer.cached.Ctime = []File{{Node: node}}, unixNanos(stat.Mtime), unixNanos(stat.Ctime)
+	times, err := timesOf(node, fd)
+	answer.files, answer.cached.Mtime, answer.cached.Ctime = []File{{Node: node}}, times.Mtime, times.Ctime
 	return answer, err
+}
+
+// Times is a file's times as the kernel has them, in Unix nanoseconds.
+type Times struct {
+	Node         uint64
+	Mtime, Ctime int64
+}
+
+// Times returns those of the files that the kernel has. It waits for no call.
+func (l *Link) Times(files []File) ([]Times, error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	if err := l.send(request{op: opTimes, files: files}); err != nil {
+		return nil, err
+	}
+	answer, err := l.conn.readReply()
+	return answer.times, err
+}
+
+func (m *mount) times(files []File) (all []Times, err error) {
+	wanted := make(fileSet, len(files))
+	for _, f := range files {
+		wanted[f.Node] = cmp.Or(m.files[f.Node], &file{fd: notOpen})
+	}
+	openPath := func(node uint64) (int, error) { return m.open(node, unix.O_PATH) }
+	err = wanted.visit(openPath, func(*file) bool { return true }, func(node uint64, fd int) error {
+		times, err := timesOf(node, fd)
+		all = append(all, times)
+		return err
+	})
+	return all, err
+}
+
+func timesOf(node uint64, fd int) (Times, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MTIME|unix.STATX_CTIME, &stat)
+	return Times{node, unixNanos(stat.Mtime), unixNanos(stat.Ctime)}, err
 }
 
 // unixNanos stops at the times that a volume can hold.

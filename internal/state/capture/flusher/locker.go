@@ -32,7 +32,7 @@ func (l *Locker) Fence() (all []locks.Lock, err error) {
 		return nil, err
 	}
 	for node, f := range l.files.opened {
-		held, err := othersLocks(f.fd, node, unix.F_OFD_GETLK)
+		held, err := othersLocks(f.fd, node)
 		if err == nil {
 			f.locked = true
 			err = setLocks(f.fd, unix.F_WRLCK, gaps(held))

@@ -2,6 +2,7 @@ package flusher
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -9,14 +10,14 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
-// maxFileLocks bounds a listing. A file with more is said to be write-locked all over.
+// maxFileLocks bounds a listing. A file with more, or with a write lease, is said to be write-locked all over.
 const maxFileLocks = 256
 
 // listLocks gives up once it has found more than a report can hold.
 func (m *mount) listLocks(mode Mode, openRest opener) (all []locks.Lock, err error) {
 	wanted := func(*file) bool { return mode != IgnoreLocks && len(all) <= locks.MaxHeld }
 	err = m.files.visit(openRest, wanted, func(node uint64, fd int) error {
-		held, err := othersLocks(fd, node, unix.F_GETLK) // the descriptor may be the app's own
+		held, err := othersLocks(fd, node)
 		all = append(all, held...)
 		return err
 	})
@@ -25,15 +26,16 @@ func (m *mount) listLocks(mode Mode, openRest opener) (all []locks.Lock, err err
 
 // othersLocks finds locks one at a time, looking on either side of each, because
 // reading /proc/locks would stall every lock on the machine. It sorts them.
-func othersLocks(fd int, node uint64, command int) (found []locks.Lock, err error) {
+func othersLocks(fd int, node uint64) (found []locks.Lock, err error) {
 	for unsearched := gaps(nil); len(unsearched) > 0; unsearched = unsearched[1:] {
 		r := unsearched[0]
 		probe := flockOf(unix.F_WRLCK, r)
-		if err := unix.FcntlFlock(uintptr(fd), command, &probe); err != nil {
+		switch err := unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &probe); {
+		case err != nil && !errors.Is(err, errOnlyPath):
 			return nil, err
-		} else if probe.Type == unix.F_UNLCK {
+		case err == nil && probe.Type == unix.F_UNLCK:
 			continue
-		} else if len(found) == maxFileLocks {
+		case err != nil || len(found) == maxFileLocks:
 			return []locks.Lock{{Inode: node, End: locks.EndOfFile, Write: true}}, nil
 		}
 		l := locks.Lock{Inode: node, Start: max(uint64(probe.Start), r.Start), End: r.End, Write: probe.Type == unix.F_WRLCK}

@@ -40,7 +40,11 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 	case opSetMtime:
 		answer.time, err = m.setMtime(r.files[0].Node, r.time)
 	case opCached:
-		answer, err = m.cached(r.files[0].Node, r.spans)
+		answer, err = m.cached(r.files[0].Node, r.spans, m.openPastLease)
+	case opCachedAfterLease:
+		answer, err = m.cached(r.files[0].Node, r.spans, m.openAfterLease)
+	case opTimes:
+		answer.times, err = m.times(r.files)
 	case opTrack:
 		m.files.track(r.files)
 		fallthrough
@@ -53,7 +57,7 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 func (m *mount) pass(mode Mode) ([]locks.Lock, error) {
 	var openRest opener
 	if err := m.files.openAll(m.openUnlessLeased); errors.Is(err, errNoDescriptor) || errors.Is(err, errLeased) {
-		openRest = m.openOrShare
+		openRest = m.openPastLease
 	} else if err != nil {
 		return nil, err
 	}
@@ -63,8 +67,6 @@ func (m *mount) pass(mode Mode) ([]locks.Lock, error) {
 	}
 	return held, m.flush(openRest)
 }
-
-func (m *mount) openToRead(node uint64) (int, error) { return m.open(node, unix.O_RDONLY) }
 
 // open finds a file by its node ID, whatever it is called by now.
 func (m *mount) open(node uint64, flags int) (int, error) {
@@ -85,7 +87,7 @@ func (m *mount) flush(openRest opener) error {
 		}
 	}
 	writable := func(f *file) bool { return f.writable }
-	return m.files.visit(openRest, writable, func(_ uint64, fd int) error { return unix.Fsync(fd) })
+	return m.files.visit(openRest, writable, func(_ uint64, fd int) error { return syncFile(fd) })
 }
 
 func (f *file) startWriteback() {

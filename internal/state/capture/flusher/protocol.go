@@ -31,6 +31,8 @@ const (
 	opUnpin
 	opSetMtime
 	opCached
+	opCachedAfterLease
+	opTimes
 )
 
 type request struct {
@@ -47,6 +49,7 @@ type reply struct {
 	time   int64
 	files  []File
 	cached Cached
+	times  []Times
 }
 
 // conn carries messages, each after its length, between two copies of one
@@ -126,6 +129,12 @@ func (c conn) writeReply(r reply, failure error) error {
 	for _, data := range r.cached.Data {
 		w.Bytes(data)
 	}
+	w.Uint(uint64(len(r.times)))
+	for _, t := range r.times {
+		w.Uint(t.Node)
+		w.Int(t.Mtime)
+		w.Int(t.Ctime)
+	}
 	return c.write(w)
 }
 
@@ -137,9 +146,12 @@ func (c conn) readReply() (reply, error) {
 	if errno := syscall.Errno(in.Uint()); errno != 0 {
 		return reply{}, fmt.Errorf("flusher: %w", errno)
 	}
-	r := reply{uint32(in.Uint()), locks.ReadList(in), in.Int(), readFiles(in), Cached{Mtime: in.Int(), Ctime: in.Int()}}
+	r := reply{uint32(in.Uint()), locks.ReadList(in), in.Int(), readFiles(in), Cached{Mtime: in.Int(), Ctime: in.Int()}, nil}
 	for range in.Count() {
 		r.cached.Data = append(r.cached.Data, in.Bytes())
+	}
+	for range in.Count() {
+		r.times = append(r.times, Times{in.Uint(), in.Int(), in.Int()})
 	}
 	return r, in.Finish()
 }

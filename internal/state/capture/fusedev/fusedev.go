@@ -38,6 +38,7 @@ type Device struct {
 	requests opCounts
 	// begun and ended count the work that [Device.Idle] waits for.
 	begun, ended atomic.Int64
+	retrieved    chan []byte
 }
 
 // Mount mounts a file system at dir. Whoever uses it waits until [Device.Serve] is called.
@@ -55,7 +56,7 @@ func Mount(dir, options string, flags uintptr) (*Device, error) {
 		return nil, errors.Join(err, unix.Close(fd), unix.Unmount(dir, unix.MNT_DETACH))
 	}
 	// A file that blocks when it is made stays out of the runtime's poller.
-	d := &Device{file: os.NewFile(uintptr(fd), "/dev/fuse"), poller: poller}
+	d := &Device{file: os.NewFile(uintptr(fd), "/dev/fuse"), poller: poller, retrieved: make(chan []byte, 1)}
 	d.raw, _ = d.file.SyscallConn() // fails only for a nil file
 	if err := unix.SetNonblock(fd, true); err != nil {
 		return nil, errors.Join(err, d.Close(), unix.Unmount(dir, unix.MNT_DETACH))

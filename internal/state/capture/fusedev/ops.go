@@ -17,7 +17,7 @@ const (
 	OpFallocate   Op = 43
 	OpReadDirPlus Op = 44
 
-	opUnlink, opRename, opRead, opCreate, opInterrupt Op = 10, 12, 15, 35, 36
+	opUnlink, opRename, opRead, opCreate, opInterrupt, opNotifyReply Op = 10, 12, 15, 35, 36, 41
 )
 
 // opNames lists the kinds that are counted separately. Number 0 stands for all others.

@@ -153,6 +153,8 @@ func (s *server) dispatch(request []byte) {
 	case op == opInterrupt && s.isWaiting(request):
 		// go-fuse does not know of that one, and would ask for the interruption again. The kernel sends
 		// those at once and before all else, so whatever the request waits for would never be taken.
+	case op == opNotifyReply:
+		s.passRetrieved(request)
 	case op == opRead:
 		s.dispatchRead(request)
 	case !s.fs.MayWait(op) && s.answer(request):

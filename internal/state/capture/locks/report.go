@@ -147,6 +147,25 @@ func (r Report) Bar() (number uint64, barred bool) {
 	return r.Held[0].Start, true
 }
 
+// WithUnanswered adds another write lock on no file, which says that the app may still be working on a write that it
+// did not answer. The mark, which is not zero, tells one such write from the next. To live readers it is a bar.
+func (r Report) WithUnanswered(mark uint64) Report {
+	r.Held = append(slices.Clone(r.Held), Lock{End: mark, Write: true, Flock: true})
+	return r
+}
+
+// Unanswered returns what [Report.WithUnanswered] was given for an encoded report, or zero.
+func Unanswered(encoded []byte) (mark uint64) {
+	if len(encoded) == 0 {
+		return 0
+	}
+	r, _ := ParseReport(encoded) // one that is damaged says nothing
+	if last := len(r.Held) - 1; last >= 0 && r.Held[last].Inode == 0 && r.Held[last].Flock {
+		return r.Held[last].End
+	}
+	return 0
+}
+
 // Encode returns the report as it travels in the log. It is never empty.
 func (r Report) Encode() []byte {
 	var w wire.Writer

@@ -15,10 +15,8 @@ type Table struct {
 	files   map[uint64]map[uint64]bool // by inode and handle; true for a write lock
 	proxies []Lock
 	taken   History
-	owners  Owners         // of taken
-	takers  map[uint64]int // of the write locks that are held, by handle
-	closed  Owners         // see [Table.Closed]
-	freed   notify.Signal  // when a lock goes
+	owners  Owners        // of taken
+	freed   notify.Signal // when a lock goes
 }
 
 func wholeFile(inode uint64, write bool) Lock {
@@ -40,7 +38,7 @@ func (t *Table) Acquire(inode, handle uint64, pid int, write bool) (retry <-chan
 		return t.freed.Wait()
 	}
 	if t.files == nil {
-		t.files, t.takers = make(map[uint64]map[uint64]bool), make(map[uint64]int)
+		t.files = make(map[uint64]map[uint64]bool)
 	}
 	if t.files[inode] == nil {
 		t.files[inode] = make(map[uint64]bool)
@@ -48,8 +46,7 @@ func (t *Table) Acquire(inode, handle uint64, pid int, write bool) (retry <-chan
 	t.files[inode][handle] = write
 	if write {
 		t.taken.add(wholeFile(inode, true))
-		t.owners.Add(pid)
-		t.takers[handle] = pid
+		t.owners.AddShared(pid)
 	}
 	return nil
 }
@@ -61,26 +58,7 @@ func (t *Table) Release(inode, handle uint64) {
 	t.release(inode, handle)
 }
 
-// Close is Release for a handle whose last descriptor has gone. The kernel does not say whose that was.
-func (t *Table) Close(inode, handle uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if pid, held := t.takers[handle]; held {
-		t.closed.addParent(pid)
-	}
-	t.release(inode, handle)
-}
-
-// Closed returns those whose write locks have gone with their files since the last call. Call it after [Table.Held], so that no lock is in neither.
-func (t *Table) Closed() (takers Owners) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	takers, t.closed = t.closed, Owners{}
-	return takers
-}
-
 func (t *Table) release(inode, handle uint64) {
-	delete(t.takers, handle)
 	if _, held := t.files[inode][handle]; !held {
 		return
 	}

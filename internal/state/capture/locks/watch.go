@@ -115,7 +115,7 @@ func (w *Watch) Taken() (taken History, by Owners) {
 			taken.add(w.tracepoint.parse(record[sampleOffset:]))
 			pid := int(binary.NativeEndian.Uint32(record[pidOffset:]))
 			if by.Add(pid); w.tracepoint.ofOpenFile(record[sampleOffset:]) {
-				by.addParent(pid)
+				by.shared = true
 			}
 			at += uint64(binary.NativeEndian.Uint16(record[6:]))
 		}

@@ -1,0 +1,122 @@
+package admin_test
+
+import (
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// shopAt is the record of a service with one member. No catalog has it.
+func shopAt(member id.Node, incarnation id.Incarnation, ancestors ...id.Incarnation) catalog.Service {
+	record := catalog.Service{ID: id.Service{Name: "shop", Incarnation: incarnation}, Ancestors: ancestors, Revision: 2, State: catalog.Ready, Members: []id.Node{member}}
+	record.DeployedAs = append(ancestors, incarnation)[0]
+	record.Release, record.Spec = 1, testkit.Must(spec.Parse("spec", []byte(shop)))
+	return record
+}
+
+// The catalog is down. Node a has the old group, and b alone knows what became of it.
+func TestAMemberHearsFromItsPeersThatItsIncarnationHasEnded(t *testing.T) {
+	t.Parallel()
+	const first, second id.Incarnation = 1 << 40, 1 << 41
+	old, creating := shopAt("a", first), shopAt("d", second, first)
+	creating.State = catalog.Creating
+	for name, records := range map[string][2]catalog.Service{
+		"recovered":                   {old, shopAt("d", second, first)},
+		"recovered by 5eba9b2":        {shopAt("a", 1), shopAt("d", 2)},
+		"deleted":                     {old, {ID: old.ID, Revision: 3, State: catalog.Deleted}},
+		"deleted, and being deployed": {old, creating},
+		"deployed twice":              {old, shopAt("b", second)},
+	} {
+		for _, when := range []string{"as it returns", "by way of another"} {
+			t.Run(name+"/"+when, func(t *testing.T) {
+				f, before, after := start(t), records[0], records[1]
+				for _, node := range f.Nodes {
+					node.LoseCatalog()
+				}
+				if when == "as it returns" {
+					f.Network.Isolate("a")
+				} else {
+					f.Network.Cut("a", "b")
+					check(t, f.Nodes["c"].Catalog.Learn(before))
+				}
+				f.Network.Await("b", "a", false)
+				check(t, f.Nodes["a"].Catalog.Learn(before))
+				check(t, f.Nodes["b"].Catalog.Learn(after))
+				if when == "as it returns" {
+					f.Network.Heal()
+				}
+				await(t, "the old group may not run", func() bool {
+					record, _ := f.Nodes["a"].Catalog.Service("shop")
+					return !record.Runs(before.ID)
+				})
+				if record, _ := f.Nodes["b"].Catalog.Service("shop"); record.ID != after.ID || record.State != after.State {
+					t.Errorf("the old mirror has taken another back to %v, %s", record.ID, record.State)
+				}
+			})
+		}
+	}
+}
+
+// The catalog went down when it had told a only a part of what became of the name.
+func TestANodeThatHasHeardHalfOfANewDeployHearsTheRestFromItsPeers(t *testing.T) {
+	t.Parallel()
+	const first, second id.Incarnation = 1 << 40, 1 << 41
+	ready, creating := shopAt("d", second, first), shopAt("d", second, first)
+	creating.State, ready.Revision = catalog.Creating, creating.Revision+1
+	for name, half := range map[string]catalog.Service{
+		"deleted":        {ID: shopAt("a", first).ID, Revision: 3, State: catalog.Deleted},
+		"being deployed": creating,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			for _, node := range f.Nodes {
+				node.LoseCatalog()
+			}
+			f.Network.Isolate("a")
+			f.Network.Await("b", "a", false)
+			check(t, f.Nodes["a"].Catalog.Learn(half))
+			check(t, f.Nodes["b"].Catalog.Learn(ready))
+			f.Network.Heal()
+			await(t, "it finds the new service", func() bool {
+				record, err := f.Nodes["a"].Catalog.Lookup("shop")
+				return err == nil && record.ID == ready.ID
+			})
+		})
+	}
+}
+
+// The peer may have missed a second deletion.
+func TestAPeersRecordThatFollowsADeletionTakesNoHost(t *testing.T) {
+	const first, second id.Incarnation = 1 << 40, 1 << 41
+	a := start(t).Nodes["a"]
+	a.LoseCatalog()
+	live, stale := shopAt("b", second+1), shopAt("d", second, first)
+	live.ID.Name, live.Spec.Name = "store", "store"
+	live.Spec.Hosts, stale.Spec.Hosts = []string{"shop.example"}, []string{"shop.example"}
+	check(t, a.Catalog.Learn(catalog.Service{ID: shopAt("a", first).ID, Revision: 3, State: catalog.Deleted}))
+	check(t, a.Catalog.Learn(live))
+	check(t, a.Catalog.LearnEnding(stale))
+	if record, err := a.Catalog.Lookup("shop.example"); err != nil || record.ID != live.ID {
+		t.Errorf("the host leads to %v: %v", record.ID, err)
+	}
+}
+
+func TestANodeThatIsToldOfASecondDeletionDoesNotReviveTheService(t *testing.T) {
+	if testkit.KnownBug(t, "the name leads to the deleted") {
+		return
+	}
+	const first, second id.Incarnation = 1 << 40, 1 << 41
+	a := start(t).Nodes["a"]
+	a.LoseCatalog()
+	stale, deleted := shopAt("d", second, first), shopAt("d", second, first)
+	deleted.State, deleted.Revision = catalog.Deleted, stale.Revision+1
+	check(t, a.Catalog.Learn(catalog.Service{ID: shopAt("a", first).ID, Revision: 3, State: catalog.Deleted}))
+	check(t, a.Catalog.LearnEnding(deleted))
+	check(t, a.Catalog.LearnEnding(stale))
+	if record, err := a.Catalog.Lookup("shop"); err == nil {
+		t.Errorf("the name leads to the deleted %v", record.ID)
+	}
+}

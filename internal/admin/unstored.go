@@ -1,0 +1,105 @@
+package admin
+
+// Only a leader writes its service's record back to a catalog that has lost it. A service that needs
+// `driftwell recover` has none, so nodes with new disks ask the others what they know.
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const (
+	// A node asks gatherPeers others at each gatherInterval, so that the cost does not grow with the fleet.
+	gatherInterval = time.Second
+	gatherPeers    = 2
+	// unstoredPage keeps a reply within a message's size.
+	unstoredPage = 2048
+	maxSeeking   = 16
+)
+
+func (s *Server) reportRecord(_ context.Context, _ id.Node, name string) (catalog.Service, error) {
+	return s.Catalog.Tell(name), nil
+}
+
+func (s *Server) reportUnstored(_ context.Context, _ id.Node, after string) ([]id.Service, error) {
+	services := slices.DeleteFunc(s.Catalog.UnstoredIDs(), func(service id.Service) bool { return service.Name <= after })
+	slices.SortFunc(services, func(a, b id.Service) int { return cmp.Compare(a.Name, b.Name) })
+	return services[:min(len(services), unstoredPage)], nil
+}
+
+func (s *Server) livePeers() []id.Node {
+	return slices.DeleteFunc(catalog.Names(s.alive(s.Catalog.Nodes())), func(node id.Node) bool { return node == s.self })
+}
+
+// seek hears what all live nodes have under a name. Those of 5eba9b2 do not answer.
+func (s *Server) seek(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var told []catalog.Service
+	for _, r := range peer.CallAll[catalog.Service](ctx, s.Peers, s.livePeers(), methodRecord, name) {
+		if r.Err == nil && r.Value.ID.Name == name {
+			told = append(told, r.Value)
+		}
+	}
+	s.Catalog.Hear(told)
+}
+
+// seekUnlessReady comes before a name is called unknown, or free.
+func (s *Server) seekUnlessReady(ctx context.Context, name string) {
+	if known, _ := s.Catalog.Service(name); known.State != catalog.Ready && spec.CheckName(name) == nil {
+		s.seek(ctx, name)
+	}
+}
+
+// gather seeks the services that some nodes have, and that the catalog and this mirror lack.
+func (s *Server) gather(ctx context.Context, nodes []id.Node) {
+	var asking, seeking errgroup.Group
+	var sought sync.Map
+	seeking.SetLimit(maxSeeking)
+	for _, node := range nodes {
+		asking.Go(func() error {
+			for _, service := range s.unstoredAt(ctx, node) {
+				if _, again := sought.LoadOrStore(service, true); !again && s.Catalog.Misses(service) {
+					seeking.Go(func() error {
+						s.seek(ctx, service.Name)
+						return nil
+					})
+				}
+			}
+			return nil
+		})
+	}
+	_, _ = asking.Wait(), seeking.Wait() // neither fails
+}
+
+func (s *Server) unstoredAt(ctx context.Context, node id.Node) (all []id.Service) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	for after := ""; ; after = all[len(all)-1].Name {
+		page, _ := peer.CallJSON[[]id.Service](ctx, s.Peers, node, methodUnstored, after) // one that fails is like one that is down
+		if all = append(all, page...); len(page) < unstoredPage {
+			return all
+		}
+	}
+}
+
+// keepGathering is for the gateway, which asks nobody before it denies a host.
+func (s *Server) keepGathering(ctx context.Context) {
+	for notify.Sleep(ctx, gatherInterval) {
+		nodes := s.livePeers()
+		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		s.gather(ctx, nodes[:min(len(nodes), gatherPeers)])
+	}
+}

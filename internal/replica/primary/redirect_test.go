@@ -1,0 +1,103 @@
+package primary
+
+import (
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func (r *rig) sendKeyed(key, method, uri string) *call {
+	return r.send(r.t.Context(), &exchange.Request{Method: method, URI: uri, Write: true, Key: key})
+}
+
+func TestEachHopOfARedirectRunsOnceUnderTheSameKey(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const first, second = "/redirect;307;/redirect;303;/done", "/redirect;303;/done"
+		r.expect(r.sendKeyed("a", "POST", first), "1")
+		r.expect(r.sendKeyed("a", "GET", "/done"), "key-reused")
+		r.expect(r.sendKeyed("a", "POST", second), "2")
+		r.expect(r.sendKeyed("a", "GET", "/done"), "3")
+
+		r.failOver()
+		r.expect(r.sendKeyed("a", "POST", first), "replayed 1")
+		r.expect(r.sendKeyed("a", "POST", second), "replayed 2")
+		r.expect(r.sendKeyed("a", "GET", "/done"), "replayed 3")
+		r.expect(r.sendKeyed("a", "GET", "/other"), "key-reused")
+		stranger := exchange.Request{Method: "GET", URI: "/done", Write: true, Key: "a", Header: http.Header{"Authorization": {"eve"}}}
+		r.expect(r.send(t.Context(), &stranger), "key-reused")
+
+		for _, count := range []string{"4", "5", "6"} { // The ledger ages only in cuts.
+			<-time.After(spec.Default().Idempotency.Answers)
+			r.expect(r.post(count, "/"), count)
+		}
+		r.expect(r.sendKeyed("a", "POST", second), "answer-gone")
+		r.expect(r.sendKeyed("a", "GET", "/other"), "key-reused")
+		r.expect(r.get(), "6")
+	})
+}
+
+func TestAChangedRetryIsNotTakenToFollowItsOwnRedirect(t *testing.T) {
+	withRig(t, func(r *rig) {
+		for i, c := range []struct{ method, uri string }{{"PATCH", "/redirect;302;"}, {"GET", "/redirect;302;"}, {"POST", "/redirect;307;"}} {
+			uri := c.uri + "%23again" // which leads back to the same URL
+			r.expect(r.sendKeyed(c.method, c.method, uri), strconv.Itoa(i+1))
+			refreshed := exchange.Request{Method: c.method, URI: uri, Write: true, Key: c.method, Header: http.Header{"Authorization": {"new"}}}
+			r.expect(r.send(t.Context(), &refreshed), "key-reused")
+		}
+	})
+}
+
+func TestOnlyWhatAClientWouldSendNextFollowsARedirect(t *testing.T) {
+	for _, c := range []struct {
+		status                int
+		location, method, uri string
+		want                  bool
+	}{
+		{303, "/done?a=b c#top", "GET", "/done?a=b%20c", true},
+		{302, "https://shop.example", "GET", "/", true},
+		{302, "../café/", "GET", "/shop/caf%C3%A9/", true},
+		{302, "?saved=1", "GET", "/form?saved=1", true},
+		{301, "/new", "PUT", "/new", false},
+		{308, "/items/", "POST", "/items/", true},
+		{302, "/items", "POST", "/items", false},
+		{303, "/items", "DELETE", "/items", false},
+		{303, "/done", "GET", "/not/done", false},
+		{303, "/done?id=1", "GET", "/done?id=2", false},
+		{303, "", "GET", "/", false},
+		{304, "/done", "GET", "/done", false},
+	} {
+		answer := &exchange.Answer{Status: c.status, Header: http.Header{"Location": {c.location}}}
+		if got := follows(&exchange.Request{Method: c.method, URI: c.uri}, answer); got != c.want {
+			t.Errorf("%s %s after %d to %q: got %v", c.method, c.uri, c.status, c.location, got)
+		}
+	}
+}
+
+func TestAClientThatAnswersAChallengeMayKeepItsKey(t *testing.T) {
+	if testkit.KnownBug(t, `"key-reused".*want "2"`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		const challenged = "/redirect;401;"
+		r.expect(r.sendKeyed("a", "POST", challenged), "1")
+		again := exchange.Request{Method: "POST", URI: challenged, Write: true, Key: "a", Header: http.Header{"Authorization": {"ada"}}}
+		r.expect(r.send(r.t.Context(), &again), "2")
+	})
+}
+
+func TestAChainOfRedirectsKeepsItsKeyThroughARead(t *testing.T) {
+	if testkit.KnownBug(t, `"key-reused".*want "2"`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		const read = "/redirect;302;/home"
+		r.expect(r.sendKeyed("a", "POST", "/redirect;303;"+read), "1")
+		r.expect(r.send(r.t.Context(), &exchange.Request{Method: "GET", URI: read, Key: "a"}), "1")
+		r.expect(r.sendKeyed("a", "GET", "/home"), "2")
+	})
+}

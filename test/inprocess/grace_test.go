@@ -1,0 +1,156 @@
+package inprocess
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// newStarting returns a service with a stop_grace that has just moved, so that its app has most of its start before it.
+func newStarting(t *testing.T, start time.Duration) *polled {
+	c := newPolled(t, "stop_grace: 5s\nreaders: none\n")
+	c.spec.Env = map[string]string{startEnv: start.String()}
+	c.deploy("slow")
+	c.moveToBackup()
+	c.primary, c.backup = c.backup, c.primary
+	time.Sleep(time.Second)
+	return c
+}
+
+func (c *polled) deploy(name string) {
+	request := release.Request{ID: name, Code: &release.Code{Spec: c.spec, ImageDigest: "sha256:0"}, Unrehearsed: true}
+	testkit.Must(c.backup.operator.Deploy(c.t.Context(), serviceName, request, func(operator.Progress) {}))
+}
+
+func (c *polled) moveToBackup() {
+	elections := c.count("elected")
+	from, request := c.backup.operator, mover.Request{Verb: mover.MovePrimary, Site: c.backup.Site}
+	c.processes.Go(func() { _ = from.Change(c.t.Context(), serviceName, request, func(operator.Progress) {}) })
+	testkit.Polling{Every: 100 * time.Millisecond, For: patience}.Await(c.t, "the move", func() bool { return c.count("elected") > elections })
+}
+
+func (m *machine) expectStop(t *testing.T, cutShort int32) {
+	t.Helper()
+	if graces, cut := m.platform.graces.Load(), m.platform.cutShort.Load(); graces != 1 || cut != cutShort {
+		t.Errorf("the app was given %d graces, and %d of its starts were cut short", graces, cut)
+	}
+}
+
+func TestAPlannedStopLetsAnAppWithAGraceFinishStarting(t *testing.T) {
+	for name, stop := range map[string]func(*polled){
+		"a move":     (*polled).moveToBackup,
+		"a deploy":   func(c *polled) { c.spec.Env = nil; c.deploy("quick") },
+		"a shutdown": func(c *polled) { c.shutDown() },
+		"a shutdown while moving": func(c *polled) {
+			c.beginMove()
+			time.Sleep(time.Second)
+			c.shutDown()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newStarting(t, 50*time.Second)
+				stop(c)
+				c.primary.expectStop(t, 0)
+			})
+		})
+	}
+}
+
+func TestAShutdownWaitsOnlyAMinuteForAStart(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newStarting(t, 3*time.Minute)
+		if took := c.shutDown(); took > 2*time.Minute {
+			t.Errorf("the shutdown took %v", took)
+		}
+		c.primary.expectStop(t, 1)
+	})
+}
+
+func TestSleepLetsAnAppWithAGraceFinishStarting(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := &polled{cluster: newCluster(t, 1, 3), spec: testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"stop_grace: 5s\nreaders: none\n")))}
+		c.spec.Env = map[string]string{startEnv: "50s"}
+		c.create(c.spec)
+		asleep := func(s status.Service) bool { return s.Asleep }
+		c.primary = c.machines[c.await("sleep", asleep).Primary.Node[0]-'a']
+		c.backup = c.primary // whose gateway takes the request
+		c.primary.platform.graces.Store(0)
+		c.poll(0) // It wakes the app, and is refused long before that has started.
+		c.await("sleep again", asleep)
+		c.primary.expectStop(t, 0)
+	})
+}
+
+// stopWithADump has a client of another site write while the primary's node stops. The app saves 4 MiB as it stops.
+func stopWithADump(t *testing.T, narrow bool) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, "stop_grace: 5s\nreaders: none\nenv: {"+dumpEnv+": '4096'}\n")
+		c.book(c.witness, "before")
+		for _, m := range c.machines {
+			if narrow {
+				c.narrow(m, c.backup)
+			}
+		}
+		c.processes.Go(func() { c.shutDown() })
+		for began := time.Now(); time.Since(began) < 30*time.Second && !t.Failed(); time.Sleep(time.Second) {
+			if code, answer := c.send(c.witness, http.MethodPost, "/stalls/1/bookings", `{"customer":"during"}`); code != http.StatusCreated {
+				t.Errorf("a clean stop failed a client with %d: %s", code, answer)
+			}
+		}
+		c.book(c.witness, "after")
+		<-c.primary.stopped
+		c.boot(c.primary)
+		c.awaitRedundant()
+	})
+}
+
+func TestACleanStopOfAnAppWithADumpFailsNoClient(t *testing.T) { stopWithADump(t, false) }
+
+func TestACleanStopFailsNoClientThoughADumpCrossesNarrowLinks(t *testing.T) {
+	if !testkit.KnownBug(t, "a clean stop failed a client with 50[34]") {
+		stopWithADump(t, true)
+	}
+}
+
+// Only the primary's own link to the backup is narrow, and its node stays for a long --drain.
+func TestAStoppingNodeServesOnWhileItsDumpBlocksTheWayToTheBackup(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, "stop_grace: 5s\nreaders: none\nenv: {"+dumpEnv+": '8192'}\n")
+		c.book(c.witness, "before")
+		c.narrow(c.primary, c.backup)
+		c.processes.Go(c.primary.host.StepDown)
+		for began := time.Now(); time.Since(began) < 30*time.Second && !t.Failed(); time.Sleep(time.Second) {
+			if code, answer := c.send(c.witness, http.MethodPost, "/stalls/1/bookings", `{"customer":"during"}`); code != http.StatusCreated {
+				t.Errorf("a clean stop failed a client with %d: %s", code, answer)
+			}
+		}
+		c.shutDown()
+		c.book(c.witness, "after")
+		c.boot(c.primary)
+		c.awaitRedundant()
+	})
+}
+
+// The handover fails, and the start that follows it runs past the stop's first minute.
+func TestAStopWaitsForTheStartThatItBroughtAbout(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, "stop_grace: 30s\nreaders: none\n")
+		c.spec.Env = map[string]string{startEnv: "40s", dumpEnv: "8192"}
+		c.deploy("slow")
+		c.book(c.witness, "before")
+		c.narrow(c.primary, c.backup)
+		c.primary.platform.graces.Store(0)
+		c.shutDown()
+		if graces, cut := c.primary.platform.graces.Load(), c.primary.platform.cutShort.Load(); graces != 2 || cut != 0 {
+			t.Errorf("the app was given %d graces, and %d of its starts were cut short", graces, cut)
+		}
+	})
+}
