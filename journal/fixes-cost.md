@@ -27,4 +27,15 @@ The same command was run again for ae36bd65, after the later fixes. The highest 
 
 So the primary's node takes about 7% more CPU than at 5eba9b2, and a write's p99 wait is about 1 ms longer.
 
+It was run a third time for 17153671, which has the programs in the kernel, the comparison of times at each cut, and the question to `health` after a write. The pass over the files after that question came later.
+
+| Median, and range | 5eba9b2 | 17153671 |
+|---|---|---|
+| At 6,000 requests/s: a write's median wait beyond the network's, in ms | 8.1 (7.2-8.3) | 10.2 (9.8-10.2) |
+| Its p99, in ms | 25.4 (23.3-25.6) | 26.8 (25.5-27.0) |
+| A read's p99 wait, in ms | 5.9 (5.4-6.3) | 5.3 (5.2-5.3) |
+| Driftwell's CPU, as a multiple of the app's | 1.64 (1.63-1.66) | 1.65 (1.64-1.65) |
+
+So a write waits about 2 ms longer than at 5eba9b2.
+
 Moves, failovers and a state of 8 GB have not been timed since the fixes.

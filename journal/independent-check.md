@@ -178,6 +178,32 @@ Somebody who wrote none of the product ran those 79 again at 85bcca7, with the s
 All three are fixed. At af9f046 with [the fix for the first](bugs/a-recovery-made-queued-writes-expire.md), all 97 held in one run with new seeds, which took 27 minutes with three at a time.
 They all held again at ae36bd65, after the reviews of those fixes, in one run with new seeds on a busy machine.
 
+At 098a227b all 97 held again, in one run with new seeds. Somebody who wrote none of the product then added 23, for the promises that were checked in part, for four that the list lacked, and for operators at work amid faults.
+`erasure` found that [a drained node kept a service's entries](bugs/a-drained-node-kept-a-services-entries.md), and 18 held. Three were at fault themselves:
+
+- `hostile-code` took a directory that the image had made for the machine's, and `hostile-network` did not wait for a peer's greeting.
+- `restore-struck` made writes between its backup and its delete.
+
+`keys-shortened` was first taken to be at fault too, and was given keys of a minute. A review found that [the system was](bugs/a-write-that-could-not-run-was-said-to-wait.md), and put the scenario back.
+It upheld the other three: the first still looks for the secret and for a node's directory, the second still demands that TLS refuse it, and the third lost only the writes of its own probe, made after its backup.
+
+Three bugs were planted in the program, and each failed a scenario: answers that leave before their commit (`means`), a sleep that ignores files outside `state` (`outside-state`), and an app's `Driftwell-Queued` that gets through (`posing`).
+
+At 17153671 all 121 held, in one run with new seeds, which took 13 minutes with eight at a time. The examples passed as a tenant's services at 930098d6.
+
+They all held again at 542e8ac6. Four testers then spent an hour each on that commit, with checkers of their own: on the core, on clients and apps, on the operator's tools, and on every promise.
+None of their random faults lost or doubled an acknowledged write, but their aimed cases found about twenty bugs, most of which took plain use or one fault. Other testers attacked each batch of fixes, and found about twenty more, many of them in those fixes.
+[The entries](bugs/README.md) say who found which. One of the testers added 17 scenarios, with sites of several nodes and faults that overlap.
+
+At bfe61272 all 138 held, in one run with new seeds on a busy machine, and `make upgrade` passed. So did 10,000 new seeds of the service's and the former members' simulations, and 1,000 of each of four others. The soaks and the examples have not been run on that code.
+
+Three new testers then worked on ed1fa672: on the core and the promises, on clients, and on the operator's tools. Again their random faults lost and doubled nothing, and their aimed cases found 24 bugs.
+The worst let two groups acknowledge writes after a recovery, and ran a keyed or a queued write twice after members were restored. Seven more testers attacked the fixes, and the fixes of those.
+They found eleven bugs, most of them caused by a fix. The last two, and what is left of the others, are in [open.md](open.md).
+
+At a1e8098e, on a busy machine, 137 of the 138 scenarios held. `storm-sites` (seed 390826) broke P47: a site was struck within milliseconds of a promotion there, which is [a known issue](bugs/two-voters-stayed-at-one-site.md). Nothing was lost.
+`make upgrade` passed at 8060023d. The tutorial and the start of the demo were followed from a clean clone. The soaks and `make moves` have not been run on this code. Five of the simulations passed 1,000 seeds with the change to relays in elections.
+
 One of the simulation's new seeds at 8976e76, 927257969173, never fell silent. A member failed just as it asked to fetch a copy, and the model stopped waiting for that turn, so never gave it back.
 The real member always waits. The model now does too, and the seed is kept.
 

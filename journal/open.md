@@ -11,33 +11,52 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - Four kinds of app mislead a reader, and [cannot be told from sound ones](../docs/consistency.md#readers) from outside. They are the tenant's word. A job that holds no lock costs
   its release the live readers once it is seen, but [half of it can show until then](bugs/a-live-reader-showed-half-of-a-job.md): `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`.
-- By reading, an app without `health` that takes some 600 locks between two cuts of its start-up can have a lock's owner forgotten, so that its death goes unseen. It has no test.
-- **On a very busy machine `check` once said that an app answers before it writes,** when a background job had ended between two of its looks. That failed `TestRecoveryThatShowsRulesOutReadersAndNothingElse/resumes-jobs_500ms`,
-  and has not been reproduced. To try: blame a write only if its answer differs again when the request is repeated.
+  An app that answers from memory is another, even if that is only [a transaction that it left open](bugs/a-live-reader-answered-from-an-open-transaction.md): `TestALiveReaderDoesNotAnswerFromATransactionThatItLeftOpen`.
 
 ### Leases
 
 - **A lease outlasts its time if all of a machine's clocks stop,** and so does a staleness bound: `TestALeaseRunsOutWhileAllOfAMachinesClocksAreStopped`. [Only doing without leases would end that](bugs/a-lease-outlasted-a-stopped-clock.md).
-- **A queued write can run twice if its holder's boot clock stops for longer than keys are kept:** `TestAQueuedWriteDoesNotRunAgainAfterItsHoldersClockWasStopped`. [What to try](bugs/a-write-ran-again-after-a-clock-had-missed-time.md).
+- **A queued write can run twice if its gateway's boot clock stops for longer than keys are kept, and no machine that had read that clock still runs and answers:** `TestAQueuedWriteDoesNotRunAgainAfterAStopThatNoOtherMachineCanSee`, `TestAQueuedWriteDoesNotRunAgainAfterAStopOfAClockThatWasNeverRead`. [It then looks just like a fresh one](bugs/a-write-ran-again-after-a-clock-had-missed-time.md).
 
 ### Former members
 
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
-  Both groups serve until they meet, and nothing merges their writes.
-- **A machine that is restored with its memory, unannounced, asks nobody.** One can lose a write, and a quorum serves a second history: `TestAMemberWhoseMemoryIsRestoredUnannouncedLosesNothing`,
+  Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
+- **After all voters have gone back and restarted with 5eba9b2, a copy without a vote that has their lost writes is replaced** if it has had that restart's term, or returns after the upgrade has finished:
+  `TestACopyThatHasHadTheTermOfAnEarlierVersionsRestartIsSetAside`. That program leaves no mark of a restart. See [the attempts](bugs/a-copy-kept-answering-from-a-history-that-its-voters-had-lost.md).
+- **With f = 0, a machine that is cut off serves beside a copy of its disk:** `TestAMachineThatIsCutOffDoesNotServeBesideItsCopy`. [Neither can know of the other](bugs/a-machine-and-its-copy-both-served.md).
+- **A machine that is restored with its memory, unannounced, asks nobody** unless it reaches a peer that has heard its later self. One can lose a write, and a quorum serves a second history: `TestAMemberWhoseMemoryIsRestoredUnannouncedLosesNothing`,
   `TestFormerMembersWhoseMemoryIsRestoredUnannouncedDoNotServe`. [It cannot tell that from a pause](bugs/a-machine-was-restored-with-its-memory.md).
-- **A second group that forms from snapshots of *all* nodes, taken before the upgrade from 5eba9b2 had finished, may pass for the present one's past or future,** and one of them then loses its copies:
-  `TestASecondGroupIsSeenThoughBothRestartDuringAnUpgrade`. Either the restored voters run the old program, which cannot be helped, or the present group is on nodes that joined later and has itself restarted in mid-upgrade ([the attempts](bugs/a-second-group-went-unseen-during-an-upgrade.md)).
+- **A second group that forms from snapshots of *all* nodes, taken before the upgrade from 5eba9b2 had finished, may pass for the present one's future,** whose copies are then set aside:
+  `TestASecondGroupDoesNotPassForTheFutureOfOneThatHasRestartedDuringAnUpgrade`.
+  If the restored machines' clocks are not past the present group's last restart in mid-upgrade, and it has no leader, and the present group has compacted its log since, it may pass for its past instead: `TestASecondGroupThatIsDownDuringAnUpgradeStopsOneThatHasCompactedItsLog`.
+  If members run the old program, which cannot be helped, the two can merge and lose writes ([the attempts](bugs/a-second-group-went-unseen-during-an-upgrade.md)).
 - With f of 2 or more, [a recovery in the middle of a removal](bugs/a-recovery-amid-a-removal-waits-for-one-voter.md) may wait for one voter: `TestARecoveryInTheMiddleOfARemovalOutlivesOneVoter`.
 - With f = 0, a former member's disk that has missed over 1,032 restarts stops its service until `recover --from`: `TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing`. [No bounded list can tell it from a group that was down](bugs/a-group-that-kept-restarting-displaced-another.md).
-- **With f = 0, the last voter can forget that the other's removal has committed, and then wait for a log that the other has given up:** `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft`.
-  It was one seed of `TestFormerMembersNeverReviveTheGroup`, and no fix has been tried. The notice of a removal waits for a sync, so the leaver probably heard by some other message. To try: make every such message wait.
+- **A node of ee1446f that has yet to start a member passes for one that has none,** unless the record lists it, so former members may go on: `TestAStartingNodeFromBeforeInquiriesDoesNotPassForOneThatKnowsNothing`. [Its report is the same](bugs/an-upgrade-from-before-0.2.0-never-finished.md).
 - A node of ee1446f drops a record's ancestors when it writes it, so a node that then returns with an older record can make the name seem to have been deployed twice. The fault is in the old program alone.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so.
+- By reading, and untested: without the catalog an unfit primary may stay, because the mover picks a transferee whose site already has a voter.
 
 ### Recoveries and the catalog
 
+- **A quorum that is cut off through a `recover` or a `delete --force` goes on serving,** and its writes are then set aside or erased: `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`,
+  `TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion`. [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
+- **After a rebuild of the catalog, another tenant can take the host of a service that has no leader:** `TestAnotherTenantDoesNotGetTheHostOfAServiceThatTheCatalogHasLost`. [Nodes with new disks then lead it to the newcomer](bugs/a-lost-services-host-went-to-another-tenant.md).
+- **After a rebuild of the catalog, a node with a new disk denies a service until it has asked a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
+  [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md). For those that are up, to try: deny nothing until each has been asked once.
+- **A drain calls a node empty that cannot be asked, if no node that answers has its service's record:** `TestADrainOfADeadNodeHeedsARecordThatOnlyThatNodeHas`. [Nothing tells that from any other dead node](bugs/a-dead-node-was-removed-with-a-service-that-the-catalog-lacked.md).
+- **A leader with an old record forgets that a host was given up,** if only a failed deploy had it, or a release that its history has dropped: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
+  The history does not say whether a failed deploy got its hosts. To list them all would let a tenant hold up the deploys of any host that it had asked for.
+  By reading, a deletion or a recovery through a node with an old record forgets such hosts too, if it comes before any leader has written the record back.
+- **If a group is restored to before a release that the catalog does not have either, [its next release gets that number](bugs/a-lost-release-kept-its-number.md):** `TestAGatewayDoesNotRouteByALostReleaseWhoseNumberWasUsedAgain`.
+  A gateway that knew the lost one, and has asked the leader nothing since, may route by it until it hears of that deploy. To try: a digest of the spec in each request.
+- **A node without the catalog can lead a deleted service's name to a member that has not heard of the deletion,** if it knows only an earlier deletion of that name. It declines the later one from its peers, and [takes that member's record as hearsay](bugs/a-node-heard-half-of-a-new-deploy.md).
+  That was seen on real processes, and `TestANodeThatIsToldOfASecondDeletionDoesNotReviveTheService` shows it. To try: take a deletion that follows one's own.
+- A node without the catalog can go on saying that a service is being deployed until it reconnects to a peer, since a record is not offered again when it becomes ready. By reading, hearsay that is offered to a peer may count there as an ordinary record.
 - A restore records no sources if both the command and the node that carries it out are of 5eba9b2, and no later upgrade supplies them. No new code runs then, and [an upgraded one of either refuses](bugs/a-restored-service-forgot-its-source.md).
+  Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`.
+- By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
 
 ### Queued writes
 
@@ -45,23 +64,49 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [No clock then says how long it has waited](bugs/a-fresh-queued-write-expired-with-its-gateway.md), so it is listed and not run: `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
   One that has waited through `recover --from`, or a recovery that failed half way, needs such a clock however fresh its date, and lasts only for its lifetime: `TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt`.
   [The cure that was tried ran a write twice](bugs/a-recovery-made-queued-writes-expire.md).
+- **After a restore of all members, [a queued retry can run again](bugs/a-restored-ledger-was-younger-than-its-dates.md)** if its gateway knows a lost age of the ledger,
+  of which the primary's node hears nothing for as long as keys are kept: `TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain`.
+- **A queued write with a gateway's key from before such a restore is called `in-doubt`, though [a later retry can run](bugs/a-queued-write-with-a-key-that-was-ahead-ran-after-in-doubt.md):** `TestAQueuedWriteWhoseKeyIsAheadDoesNotRunOnceItIsInDoubt`.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
   It does not record which keys it forgets either. Upgraded gateways [queue nothing while there is such a node](bugs/a-write-was-queued-beside-a-node-that-forgets-unrecorded.md), but those of 5eba9b2 do.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
   ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.
+- **A write of 8 MiB cannot be delivered through a relay whose link to the primary is below about 1 Mbit/s,** since [its holder sees no progress beyond the relay](bugs/a-queued-write-was-given-up-while-its-bytes-moved.md):
+  `TestADeliveryGoesOnWhileItsBytesMoveBeyondARelay`. By reading, the same goes for the last few hundred KiB of any write below about 100 kbit/s. To try: have the receiver report progress.
+- **A large write that was cleared can reappear,** if its copy was on a link below about 1 Mbit/s, and so [outlasts the memory of the clearing](bugs/a-cleared-write-came-back.md): `TestAClearedWriteDoesNotReturnOverAVeryNarrowLink`. It is listed, and does not run.
 
 ### Requests
 
 - **An answer with neither a length nor chunks looks whole if its server gives it up,** and is saved so: `TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole`. [No fix is possible](bugs/what-was-cut-short-looked-whole.md) where no process dies.
-  On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md), and so is [a worker that was not known beforehand and is killed at once](bugs/a-killed-workers-answer-looked-whole.md): `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCounts`.
+  On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md), and on one without BPF so is [a worker that was not known beforehand and is killed at once](bugs/a-killed-workers-answer-looked-whole.md). There a killed helper that was only forked also spoils the answers of that moment.
+  `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF` shows that. With BPF but [before Linux 6.3](bugs/a-terminated-workers-answer-looked-whole.md), the killing of a child that answers for its parent leaves no note. No test can show that on a later kernel.
+- **Such an answer also looks whole if a process is killed, and a living one then ends it.** That may be [a server that relays a killed program's output, or a script that outlives its child](bugs/a-killed-cgi-programs-answer-looked-whole.md): `TestAProgramThatIsKilledCountsThoughItsServerRelaysItsOutput`.
+  Or it is [the child of a killed shell, which closes the connection itself](bugs/a-killed-shells-answer-looked-whole.md): `TestAShellThatIsKilledCountsThoughItsLivingChildEndsTheConnection`. Ordinary whole answers look just the same.
+- **On a kernel without BTF, a killing can be missed, or a killed helper spoil a whole answer, if the app opens some 4,000 lasting connections while such an answer is silent:** `TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF`.
+  [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
+- **A node can deny a new service for up to six seconds after it is cut off:** `TestANodeThatHasOnlyJustBeenCutOffDeniesNothing`. [It has yet to notice](bugs/a-node-that-was-away-denied-a-service.md). To try: ask the catalog before each 404, a batch at a time.
+- **A script at another origin cannot read a queued write's `202`, nor Driftwell's own errors:** `TestAPageThatTheAppAllowsCanReadThatItsWriteIsQueued`. [Any header that the gateway added would be a guess](bugs/a-page-at-another-origin-cannot-read-a-202.md). To try: let the spec name the origins.
+- **A browser can miss a write that the app answered with `Clear-Site-Data: "cookies"`,** if one of its very first requests is answered after that write, from an earlier state:
+  `TestASlowFirstAnswerDoesNotReplaceACookieThatWasCleared`. [That answer is like any first visit's](bugs/a-browsers-first-requests-overlapped.md).
+- **A browser that uses both `NAME` and `NAME.domain` can miss its own write:** `TestABrowserThatUsesBothFormsOfANameReadsItsWrite`. [The cure for `hosts`](bugs/each-host-had-its-own-session.md) would send all browsers' session reads to the primary.
+- **A browser can miss over HTTP what a weak read showed it over HTTPS,** if [that overlapped its first session read](bugs/a-first-session-read-over-http-hid-a-read-over-https.md): `TestAFirstSessionReadOverHTTPDoesNotHideAWeakReadOverHTTPS`.
+- **A key does not outlast the app's 401, nor a redirect from a read route:** `TestAClientThatAnswersAChallengeMayKeepItsKey`, `TestAChainOfRedirectsKeepsItsKeyThroughARead`.
+  [The simple cures could run a write twice](bugs/a-challenge-used-a-key-up.md).
+- **A body whose trip between gateway and primary outlasts `limits.request_timeout` may never get through:** `TestALargeBodyCrossesANarrowLinkWhileItsBytesMove`. [To wait while its bytes move would leave a request's wait without a bound](bugs/a-live-body-never-crossed-a-narrow-link.md).
+- **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md).
+- A member's gateway that is cut off from both other voters answers 503, though a node that is no member could relay. A tester saw that on real processes. Only a way through a member is promised (P55).
+- An app whose listen queue overflows can leave a write unread for all of `request_timeout`. That write is then in doubt, and [the app may be restarted](bugs/a-full-listen-queue-was-taken-for-death.md), where a refusal would be better.
+- By reading, and untested: a server with three or more workers, each with its own queue, might be taken for [one that stalls on `Connection: close`](bugs/connection-close-hung-webdis.md).
+- **Such a server hangs on long writes if it has crashed during its release's first two questions at a node:** `TestAServerThatDiesDuringItsFirstTwoQuestionsIsAskedAgain`. [It looks like one that dies of them](bugs/two-crashes-made-webdis-hang-for-good.md).
 
 ### Disks
 
 - **A deleted service's entries stay in a log that was [set aside as unreadable](bugs/nobody-was-told-of-a-log-that-was-set-aside.md)** while a sector of it still fails and another service may need it.
   Nobody can tell whose that sector is, so to erase it could lose the other's only copy of a write. `queue.unread` stays for as long as any sector fails, unless an operator removes it:
   `TestADeletionErasesQueuedWritesBesideASectorThatStillFails`. Meanwhile every `Location` that no node knows answers 503, for any service, and only that node's log and its drain say why.
+- **A gateway with a full disk loses large answers beyond [those that fit its memory](bugs/a-gateways-full-disk-lost-answers.md):** `TestAGatewayWithAFullDiskPassesOnMoreAnswersThanFitItsMemory`. To try: pass them on as they come.
 - **A hung disk costs 10 to 13 s, and a very slow one about half a minute.** One file that hangs costs 20 s or more, and takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
@@ -69,14 +114,20 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Nodes and apps
 
+- **A backup is not replaced because its links have broken,** even if it reaches no possible witness, or not another backup: `TestABackupIsReplacedIfItReachesOnlyThePrimary`.
+  [Only witnesses are](bugs/a-first-deploy-failed-on-a-broken-link.md). `status` names the link. To try: count such a backup as unfit, once some node is known to be better.
+- `status`, asked through a node that is cut off from a healthy primary, says "an election is under way" for as long as the cut lasts. A tester saw that on real processes.
+  It misleads, but breaks no promise (P60). Ask through another node. To try: name the members that did not answer.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - The alarm about a wrong `state` is the running primary's, so after a failover, which has lost those files, it returns with the next write, and before any sleep. It passes over empty files, `/run`, locks and pid files.
 - **Zeros that were written before the upgrade from 5eba9b2 are not charged** (`TestRoomThatWasMadeBeforeTheUpgradeCanBeFilled`). At its quota an app can fill only 64 MiB of them, so such a PostgreSQL may not start
-  until a deploy raises `resources.disk`. Nothing is lost. They were stored as holes, so [no fix can tell them from a sparse file's](bugs/imported-zeros-were-not-room.md). `export` also writes zeros as holes; a backup keeps them.
+  until a deploy raises `resources.disk`. Nothing is lost. They were stored as holes, so [no fix can tell them from a sparse file's](bugs/imported-zeros-were-not-room.md).
 - **A backup or an export can hold part of a write or a command that outlasts two pauses and the 25 seconds between them** (`TestASnapshotHoldsNoPartOfAWriteThatNeverEnds`). It is one committed version, as a failover would find it,
   and the command says so. [There is then no whole version to give](bugs/a-backup-held-part-of-a-write.md), and the only other answer is no backup.
-- **A file lease that its app does not give up can still hold up answers for 45 s,** in [two cases](bugs/a-lease-held-up-every-answer.md): `TestACutDoesNotWaitForALeaseThatAChildKeeps`.
+- **So it can of a write that the app has left unanswered, and works on for over 30 seconds more:** `TestASnapshotHoldsNoPartOfAnUnansweredWriteThatGoesOnForLong`. The command says so. It says nothing of a job, a WebSocket's message,
+  or work that follows a whole answer: `TestASnapshotDoesNotHoldHalfOfUnseenWorkInSilence`. [Nothing shows when such work ends](bugs/a-backup-held-half-of-an-unanswered-write.md).
+- **A file lease that its app does not give up can still hold up answers for 45 s,** [if the app's stores race its zeroing of part of a block](bugs/a-lease-held-up-every-answer.md): `TestACutDoesNotWaitForALeaseAfterAStoreThatRacedAZeroing`.
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 
 ## Security
@@ -88,7 +139,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   Streams that are opened by `POST` after long polls can still use up the app's descriptors, if they come from a private address, or from another than the polls.
 - **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second, and more if that client has many in progress.
 - A public address that many share is barred for the hanging writes of any of them. Private addresses and queued writes are never barred, so they can have the app restarted once in each `request_timeout`.
-  A write that waits for a lock which a stranger's `GET` holds [is blamed for the restart](bugs/a-write-is-blamed-for-a-strangers-lock.md): `TestAWriteThatWaitsForAStrangersGetIsNotBlamed`.
+  A write that waits for a lock which a stranger's `GET` holds [is still blamed for the restart](bugs/a-write-is-blamed-for-a-strangers-lock.md) if that `GET` was under a second old or its client had left, and is barred beside any long poll: `TestAWriteThatWaitsForAStrangersNewGetIsNotBlamed`.
 - An idle stream whose last burst exactly filled a read buffer keeps 32 KiB for it, uncharged. An app that echoes lets its client arrange that, for up to three buffers at the primary.
 - A streamed answer to a write is never ended for the room that it takes, since the app may still be working. So stalled clients of a large `POST` download without a length can use up their service's share of the spool.
 - **Tenants' shares of memory can be outrun.** Two or more tenants that allocate gigabytes within a tenth of a second, or one on a machine that is nearly full, make the kernel choose
@@ -103,8 +154,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - The process that answers a tenant's `sendfile` has not run with cgroup v2's controllers, nor on a kernel that [can lose an answer](bugs/a-signal-could-make-sendfile-send-bytes-twice.md). That its remedy works there is known from the kernel's source alone.
 - **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
   Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limit on terminals, and about fifty containers can use it up.
-- **A tenant can still fill a disk until it is short,** by reading. Writes go on then, but [each tenant may add only 32 MiB](../docs/security.md#fair-shares), its logs included, and others' images are refused. That needs a disk
-  about as small as the tenant's terms, or one that others have nearly filled. The node looks only now and then, and forgets at a restart what each has added.
+- **A tenant can still fill a disk until it is short.** [Each tenant may then add only 32 MiB](../docs/security.md#fair-shares), its logs included, and others' images are refused: `TestATenantsWritesLeaveRoomForANeighboursImage`.
+  That limit refuses only new requests, so [those that are running can get a neighbour's writes refused too](bugs/a-tenant-was-refused-with-room-to-spare.md): `TestATenantsRunningWritesLeaveANeighbourItsRoom`.
+  To try: hold a running request to the limit as well. All this needs a disk about as small as the tenant's terms, or one that others have nearly filled. The node looks only now and then, and forgets at a restart what each has added.
   Scratch does not count towards a tenant's earlier limit, and any tenant that fills a disk can get scratch beyond a sixteenth of it taken back from others. To try: scale the limit with the size of the disk.
 - **An app that is within all its limits can be stopped,** by reading. When all tenants pass their share of memory, sockets or scratch, the one with the most pays, and another can bring that about by holding a little less.
   For memory that takes a node whose other tenants hold over a quarter of it. An app with 97% of its memory in use is stopped if it rereads the other 3% within 2 s, even if it answers well enough.
@@ -113,8 +165,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   A tenant's [earlier limit](../docs/security.md#fair-shares) has been tested with made-up sizes only, and its writes are refused as `the node's disk is full`.
 - The node's own sockets are cut back to a quarter of that pool only once a second. That leaves out connections between nodes, those to the operator's apps for writes' streams, and closed ones whose last 64 KiB are unsent.
   It has been tested with a small limit, and never against a pool that was really full.
-- **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, the ring of
-  events, the ACME account, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
+- By reading, [the quarter of a disk's last room that a tenant's images and imports leave](bugs/a-tenant-took-the-last-room-for-deploys.md) may be too little for another's deploy. An image that a node fetches for a copy need not leave it.
+- By reading, tenants still share [an ACME authority's limit for one domain](bugs/a-tenant-used-up-the-acme-account.md), such as the cluster's, and a node's pace of about one new order a second.
+- **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
   lists them. To try: a `fair.Pool` for each.
 - **The queue to each peer, a link's bandwidth and the log's pace are shared by service, not by tenant.** On a congested link, several services of one tenant could fill
   the queue, and others' messages would be dropped and sent again. This was found by reading. Strangers who flood the services of several tenants can still empty a pool.
@@ -130,7 +183,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - A named proxy is believed about `Forwarded`, `X-Real-IP` and most of `X-Forwarded-*` even if it only passed them on, which a gateway cannot tell. An app may also take a field that [no list of ours](bugs/a-client-could-choose-its-address.md) has for its client's address.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
-- **A command that has never heard of a revocation, and can reach too few other nodes, still sends its token to the revoked machine:** `TestATokenGoesToNoRevokedMachineThoughNoOtherAnswers`.
+- **A revoked token works again if the catalog is restored and every node that knew loses its disk:** `TestATokenStaysRevokedThoughAllWhoKnewOfThatAreWiped`. [No record of it is left](bugs/a-revocation-that-every-disk-forgot.md).
+- **A command that has never heard of a revocation, and can reach too few other nodes, still sends its request to the revoked machine,** and a token from before the upgrade: `TestACommandTellsARevokedMachineNothingThoughNoOtherAnswers`.
   [It sees just what it would see were that the last node alive](bugs/a-command-cannot-tell-a-revoked-machine-from-a-survivor.md), which is when `recover` is needed.
 
 ## Overload
@@ -155,6 +209,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ## Failovers and moves
 
+- **A clean stop fails clients (P54) if what the app saves as it stops takes longer than they wait to reach the next primary:** `TestACleanStopFailsNoClientThoughADumpCrossesNarrowLinks`. [No primary may start without it](bugs/a-stop-sent-a-dump-many-times.md).
+- **A site that is lost just as a vote passes between two of its nodes stops the service:** `TestAGroupOutlivesASiteWithinWhichAVoteIsPassing`. [No order of single changes avoids that](bugs/two-voters-stayed-at-one-site.md). To try: joint consensus.
+  The two votes can also stay until the catalog returns, if a new primary knows of too old a record to take either away, or the one that could go is a primary that cannot hand over. `status` then says that the service is not redundant.
 - **A [standby](standby.md) cannot learn of reads that hit the primary's cache.** A first primary caches the imported files that its app opens, so with no readers its successor is
   warmed only with what is written. A standby also pins at most 1,024 files, moves the ctime of those that change, and has no container for a service with `scratch` or several directories, whose failover must also create the containers.
   Its gain at 8 GiB has been measured in one run, and not in turn with ee1446f.
@@ -235,6 +292,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ## Apps that get little from readers
 
+- **Live readers of a SQLite app whose `-shm` file is not declared `disposable` answer few fresh reads,** if its `health` reads the database: 12 to 21% of those that followed a write, with 12 writers, against 96% when it is declared.
+  The answers are right, and the primary gives the rest. No event says why.
 - **SQLite in WAL mode, opened anew for each request,** gets no use from live readers, and a store that rewrites itself at every start, such as PostgreSQL, gets none from either kind.
 - **Snapshot readers do little for a client that often writes,** or for one that reads without a pause from an app that takes 2 s or more to start
   ([readers.md](readers.md#a-client-that-outruns-its-snapshot)). An app whose reads write a log or a counter under `state` gets no use from readers unless that is in `scratch`.
@@ -246,6 +305,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ## Code and tests
 
+- Two tests have each failed once with several times more work than cores. In `TestHandoversInARowFailNoRequest` everything stood still for 1.8 s, and the load generator gave up a gateway and cancelled its own dial.
+  The cause in `TestEveryLiveNodeKnowsWhenDeployAndDeleteReturn` is not known; a missed heartbeat is the guess.
 - **Separating the commit pipeline made `primary` longer,** 2,460 lines against 1,937, and admission with the throttle has about as many constants as the rules that it replaced.
 - **The product has about 83,600 lines, against 64,500 at ee1446f.** The redesign of `replica` added 902, and simplifications, most of them elsewhere, removed 974 ([the figures](lifecycle.md#what-it-cost)).
   To try: streams without gRPC, which `peer` uses for nothing else. That needs a new version of the peer protocol, and has not been timed.

@@ -108,6 +108,23 @@ All ran with new seeds on one busy 32-core machine.
 
 [open.md](open.md#former-members) has both seeds.
 
+## After the fixes for correctness
+
+These ran with new seeds on eight cores of a busy machine, at six commits from 098a227b to 930098d6. The last column is processor time at full size, scaled from what ran.
+
+| | Ran | Result | Core-minutes |
+|---|---|---|---|
+| `TestSoak` | 29 of 40 rounds | Passed | 150 |
+| Impatient clients, `soak-streams` | 10 of 16 each | Passed | 21 each |
+| `soak-deploys`, `soak-disks`, `soak-queue` | 12, 13 and 15 of 16 | Passed | 37, 27, 29 |
+| `soak-former` | 16 | **One failed,** by the test's fault: it chose four voters of six nodes in the middle of a swap, and the last drain was rightly refused. Seed 30500333 passes now. | 54 |
+| `soak-lasting`, its real processes | 9 of 15 | Passed | 9 |
+| `soak-continent` | All three cases for 150 s, and two for 10 minutes | Passed | 30 |
+| `moves`, `soak-placement`, `soak-operations` | In full | Passed | 35, 11, 46 |
+| `large-bodies`, `fuzz` | In full | Passed | 1, 35 |
+| `upgrade` from 5eba9b2 | In full | Passed | 7 |
+| `upgrade` from ee1446f | In full | **Two tests failed,** until [this fix](bugs/an-upgrade-from-before-0.2.0-never-finished.md). | 6 |
+
 ## Separate machines
 
 Three machines of 4 cores ran one node and one member of the catalog each, set up as in

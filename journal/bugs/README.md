@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each bug that has been found since 5eba9b2: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
+One file for each bug that has been found since 5eba9b2: how it showed, who found it, what caused it, how it was fixed, what that cost, and which test shows it.
 [bugs.md](../bugs.md) has the earlier ones, and [open.md](../open.md) those that remain.
 [fixes-cost.md](../fixes-cost.md) has what the fixes cost in speed, all together.
 
@@ -45,6 +45,8 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A service that had once been full never worked again](a-full-service-never-worked-again.md)
 - [A member that missed a rebuild split the catalog](a-member-that-missed-a-rebuild-split-the-catalog.md)
 - [A rebuilt or restored catalog forgot who owns what](a-rebuilt-catalog-forgot-who-owns-what.md)
+- [A full state lacked one byte to make its pid file again](a-full-state-lacked-a-byte-for-its-pid-file.md)
+- [A node that had heard half of a new deploy refused the service until the catalog returned](a-node-heard-half-of-a-new-deploy.md)
 - [A full catalog stayed full](a-full-catalog-stayed-full.md)
 - [Some errors could be read as advice to write twice](errors-advised-a-second-write.md)
 - [A late greeting took a live peer down](a-late-greeting-took-a-live-peer-down.md)
@@ -70,6 +72,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [`status` called a service redundant that was not](status-called-a-service-redundant-that-was-not.md)
 - [A wrong `state` lost data in silence](a-wrong-state-lost-data-in-silence.md)
 - [A shutdown with no successor skipped `stop_grace`](a-last-shutdown-skipped-the-grace.md)
+- [An app that was still starting got no `stop_grace`](a-starting-app-got-no-grace.md)
 - [A level that a deploy had raised did not hold at a site that was cut off](a-raised-level-did-not-hold-at-a-cut-off-site.md)
 - [Commands gave up too soon, or never](commands-gave-up-too-soon-or-never.md)
 - [A move was refused while its target joined](a-move-was-refused-while-its-target-joined.md)
@@ -87,6 +90,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A disk that could not be read for a while lost its log](a-disk-that-was-away-lost-its-log.md)
 - [Queued writes were shown to the next tenant of a name](queued-writes-were-shown-to-the-next-tenant.md)
 - [A service that was restored in mid-upgrade forgot its source](a-restored-service-forgot-its-source.md)
+- [A write ran twice after an old backup of a recovered service was restored](an-old-backup-forgot-a-recovery.md)
 - [A clock that had been ahead left its mark for months](a-clock-that-was-ahead-left-its-mark.md)
 - [A signal could make a tenant's sendfile send bytes twice](a-signal-could-make-sendfile-send-bytes-twice.md)
 - [An older node's mirror looked like a fork](an-older-nodes-mirror-looked-like-a-fork.md)
@@ -111,7 +115,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [A client could choose its address, or pass by the routes](a-client-could-choose-its-address.md)
 - [A write was queued beside a node that forgets keys unrecorded](a-write-was-queued-beside-a-node-that-forgets-unrecorded.md)
 - [The answer of a worker that its supervisor killed looked whole](a-killed-workers-answer-looked-whole.md)
-- [A write is blamed for a stranger's lock](a-write-is-blamed-for-a-strangers-lock.md)
+- [A write was blamed for a stranger's lock](a-write-is-blamed-for-a-strangers-lock.md)
 - [A holder that was repaired lost its earlier writes](a-holder-that-was-repaired-lost-its-earlier-writes.md)
 - [The planner chased quick swings](the-planner-chased-quick-swings.md)
 - [A shutdown outlasted its unit](a-shutdown-outlasted-its-unit.md)
@@ -164,3 +168,128 @@ One file for each bug that has been found since 5eba9b2: how it showed, what cau
 - [Imported zeros were not room](imported-zeros-were-not-room.md)
 - [A live reader kept a working directory that was replaced](a-live-reader-kept-a-working-directory-that-was-replaced.md)
 - [A lock that died with a child passed for one that was released](a-lock-that-died-with-a-child-passed-for-released.md)
+- [A method override passed by the routes](a-method-override-passed-by-the-routes.md)
+- [A cache set a session back](a-cache-set-a-session-back.md)
+- [A cluster ended with its authority's certificate](a-cluster-ended-with-its-authority.md)
+- [A machine that returned just in time expired](a-machine-that-returned-just-in-time-expired.md)
+- [A voter forgot that the other had left](a-voter-forgot-that-the-other-had-left.md)
+- [A queued write that had ended swallowed later ones like it](a-write-that-had-ended-swallowed-later-ones.md)
+- [A killed worker left the copies with an old mtime](a-killed-worker-left-an-old-mtime.md)
+- [A direct write that ran out of room left the copies with a longer file](a-direct-write-left-the-copies-longer.md)
+- [An export was called done before it was on the disk](an-export-was-not-on-the-disk.md)
+- [`tar --sparse` saved zeros for a file that had just been written](tar-saved-zeros-for-a-new-file.md)
+- [Late word of one release covered the next](late-word-of-one-release-covered-the-next.md)
+- [A release's promotion could be undone](a-promotion-could-be-undone.md)
+- [A deploy succeeded by another incarnation's history](a-deploy-succeeded-by-another-history.md)
+- [A rollback undid itself](a-rollback-undid-itself.md)
+- [A drain went by an old hint](a-drain-went-by-an-old-hint.md)
+- [A node was removed with the data that it had set aside](a-node-was-removed-with-data-set-aside.md)
+- [A backup failed beside a sound primary](a-backup-failed-beside-a-sound-primary.md)
+- [A stale mirror misplaced a member](a-stale-mirror-misplaced-a-member.md)
+- [Two voters stayed at one site, and `status` said redundant](two-voters-stayed-at-one-site.md)
+- [A pin kept costing a voter](a-pin-kept-costing-a-voter.md)
+- [A drain stopped a service's writes](a-drain-stopped-a-services-writes.md)
+- [A full primary stayed though a node had room](a-full-primary-stayed-though-a-node-had-room.md)
+- [`dev stop` killed a node that was stopping in order](dev-stop-killed-a-node-early.md)
+- [A revocation that every disk has forgotten](a-revocation-that-every-disk-forgot.md)
+- [A service that was half deleted was said to be deployed](a-half-deleted-service-was-said-to-be-deployed.md)
+- [A recovered service could not be deployed](a-recovered-service-could-not-be-deployed.md)
+- [`check` blamed an app for a job that ended between two looks](check-blamed-an-app-for-a-job-that-ended.md)
+- [A lock that was handed on went unseen](a-lock-that-was-handed-on-went-unseen.md)
+- [A lock's owner was forgotten at start-up](a-locks-owner-was-forgotten-at-start-up.md)
+- [Nobody asked `health` after a write that succeeded](nobody-asked-health-after-a-write-that-succeeded.md)
+- [A live reader answered from a transaction that it had left open](a-live-reader-answered-from-an-open-transaction.md)
+- [An upgrade from before 0.2.0 never finished](an-upgrade-from-before-0.2.0-never-finished.md)
+- [A restore moved the only directory](a-restore-moved-the-only-directory.md)
+- [A drain forgot a queued route that had gone](a-drain-forgot-a-queued-route-that-had-gone.md)
+- [A hung predecessor went unseen](a-hung-predecessor-went-unseen.md)
+- [A drained node kept a service's entries](a-drained-node-kept-a-services-entries.md)
+- [A punch that ran out of room left the app and the copies differing](a-punch-failed-half-way.md)
+- [An invitation was shown to a revoked machine](an-invitation-was-shown-to-a-revoked-machine.md)
+- [A tenant pushed out others' events](a-tenant-pushed-out-others-events.md)
+- [A tenant took the last room for deploys](a-tenant-took-the-last-room-for-deploys.md)
+- [A tenant used up the ACME account's rate limit](a-tenant-used-up-the-acme-account.md)
+- [Small imports stopped a neighbour's writes](small-imports-stopped-a-neighbours-writes.md)
+- [A copy kept answering from a history that its voters had lost](a-copy-kept-answering-from-a-history-that-its-voters-had-lost.md)
+- [A write that could not run was said to wait](a-write-that-could-not-run-was-said-to-wait.md)
+- [A machine and its copy both served](a-machine-and-its-copy-both-served.md)
+- [One state directory hid another](one-state-directory-hid-another.md)
+- [A starting node passed for an older program](a-starting-node-passed-for-an-older-program.md)
+- [`health` vouched for a half that it had waited out](health-vouched-for-a-half-that-it-had-waited-out.md)
+- [The answer of a worker that was terminated at once looked whole](a-terminated-workers-answer-looked-whole.md)
+- [The answer of a killed shell looked whole, and so did that of a worker whose helper outlived it](a-killed-shells-answer-looked-whole.md)
+- [A killing was guessed from signals](a-killing-was-guessed-from-signals.md)
+- [Load on the node hid a worker's killing, and broke off whole answers](load-hid-a-killing.md)
+- [An app's own connections hid a worker's killing](an-apps-own-connections-hid-a-killing.md)
+- [The answer of a killed CGI program looked whole](a-killed-cgi-programs-answer-looked-whole.md)
+- [One lost thread spoiled every later answer of a living server](a-lost-thread-spoiled-every-later-answer.md)
+- [Each recheck of `health` passed for a start](each-recheck-of-health-passed-for-a-start.md)
+- [A write that the app answered with a redirect seemed not to have run](a-redirect-was-taken-for-a-reused-key.md)
+- [A page at another origin missed its own writes](a-page-at-another-origin-missed-its-writes.md)
+- [A browser whose first requests overlapped missed its own write](a-browsers-first-requests-overlapped.md)
+- [A browser that wrote at one host missed that write at another](each-host-had-its-own-session.md)
+- [A browser that wrote over HTTPS missed that write over HTTP](a-secure-cookie-left-another-behind.md)
+- [A slow answer over HTTP hid a write over HTTPS](a-slow-answer-over-http-hid-a-secure-cookie.md)
+- [A first session read over HTTP can hide a weak read over HTTPS (open)](a-first-session-read-over-http-hid-a-read-over-https.md)
+- [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
+- [A challenge, or a redirect from a read route, uses a key up (open)](a-challenge-used-a-key-up.md)
+- [A clean stop broke off the writes that only passed through the node](a-clean-stop-broke-the-writes-that-passed-through.md)
+- [A clean stop lost the answers that were on their way to other gateways](a-clean-stop-lost-answers-on-their-way.md)
+- [No backup could be restored if a link led to a scratch directory](a-link-on-the-way-to-scratch-spoiled-every-backup.md)
+- [A stopping node never asked clients to leave their connections](a-stopping-node-kept-its-clients.md)
+- [A stopping node refused a browser's request on three connections in a row](a-stopping-node-dismissed-new-connections.md)
+- [A node was drained and removed with a service's last copy](a-node-was-removed-with-the-last-copy.md)
+- [A node that was away during a deploy said that the service did not exist](a-node-that-was-away-denied-a-service.md)
+- [A restore under another name turned writes into reads](a-renamed-service-lost-its-routes.md)
+- [A busy app was taken for dead](a-full-listen-queue-was-taken-for-death.md)
+- [A stopping node told waiting clients that they had left](a-stopping-node-said-that-clients-had-left.md)
+- [A stopping node still told writers that they had left](a-stopping-node-said-that-writers-had-left.md)
+- [A pattern with a host hid a write](a-pattern-with-a-host-hid-a-write.md)
+- [A Compose file's tmpfs inside a volume was replicated](a-tmpfs-in-a-volume-was-replicated.md)
+- [Cut-off sites went on queueing by a spec that a deploy had replaced](cut-off-sites-queued-by-an-old-spec.md)
+- [After a rebuild of the catalog, a leader's old record undid later ones, or was ignored](a-leader-wrote-back-an-old-record.md)
+- [After a rebuild of the catalog, a leader lost its service's host, or forgot one that it had given up](a-leader-forgot-the-deploys-that-it-had-missed.md)
+- [A clean stop of the primary's node killed a slow write](a-clean-stop-killed-a-slow-write.md)
+- [What an app saved as it stopped was dropped on a narrow link](what-an-app-saved-as-it-stopped-was-dropped.md)
+- [A drain succeeded though a live node had never heard of it](a-node-never-heard-of-its-drain.md)
+- [A drained node took a new copy](a-drained-node-took-a-new-copy.md)
+- [Members that missed a recovery or a deletion never heard of it from their peers](members-never-heard-of-a-recovery-from-their-peers.md)
+- [After a rebuild of the catalog, nodes with new disks never knew a service that had no leader](a-service-without-a-leader-was-unknown-after-a-rebuild.md)
+- [After a rebuild of the catalog, another tenant can take the host of a service that has no leader (open)](a-lost-services-host-went-to-another-tenant.md)
+- [Hearsay brought back a service that ee1446f had deleted](hearsay-outranked-a-tombstone.md)
+- [A dead node was called empty, though it had a service that the catalog lacked](a-dead-node-was-removed-with-a-service-that-the-catalog-lacked.md)
+- [Removing a node took the last image of a release](a-removal-took-the-last-image.md)
+- [`Connection: close` hung Webdis on any long write](connection-close-hung-webdis.md)
+- [Two crashes, however far apart, made Webdis hang on long writes for good](two-crashes-made-webdis-hang-for-good.md)
+- [A large body never crosses a narrow link within `request_timeout` (open)](a-live-body-never-crossed-a-narrow-link.md)
+- [A long poll that was over 20 s old was not run again at a move](an-old-long-poll-was-not-run-again.md)
+- [Chunk sizes became part of an answer that said HTTP/1.0](chunk-sizes-became-part-of-an-answer.md)
+- [A backup to a link or a pipe said "saved", and went elsewhere](a-backup-to-a-link-went-elsewhere.md)
+- [A recovery forgot `placement pin` and `pause`, and that a write had been running](a-recovery-forgot-its-orders.md)
+- [A full primary that slept between writes never sought room](a-full-primary-that-slept-never-sought-room.md)
+- [A tenant's writes were refused on a small disk that had room to spare](a-tenant-was-refused-with-room-to-spare.md)
+- [A page at another origin cannot read a 202, or Driftwell's errors (open)](a-page-at-another-origin-cannot-read-a-202.md)
+- [Large queued writes never crossed a narrow link](large-queued-writes-never-crossed-a-narrow-link.md)
+- [A queued write was given up while its bytes were still moving](a-queued-write-was-given-up-while-its-bytes-moved.md)
+- [A deposed primary said that a queued write had no record](a-deposed-primary-had-no-record.md)
+- [A standby kept an earlier release's `disposable` list](a-standby-kept-an-old-disposable-list.md)
+- [A group that was restored to before a deploy never served, and its next release got the lost one's spec](a-lost-release-kept-its-number.md)
+- [A queued write ran twice after its service's members were restored](a-restored-ledger-was-younger-than-its-dates.md)
+- [A gateway's key could run again after its service's members were restored](a-key-from-a-lost-version-ran-again.md)
+- [A write was called `in-doubt` because its key was ahead of a primary](a-key-that-was-ahead-was-called-in-doubt.md)
+- [A queued write whose key is ahead can run after `in-doubt` (open)](a-queued-write-with-a-key-that-was-ahead-ran-after-in-doubt.md)
+- [A gateway with a full disk lost large answers](a-gateways-full-disk-lost-answers.md)
+- [`verify` could say that sound copies differ](a-retried-pin-made-copies-differ.md)
+- [`status` said redundant while the backup could not reach the witness](redundant-with-a-broken-link.md)
+- [A first deploy failed on a broken link, and nothing repaired one](a-first-deploy-failed-on-a-broken-link.md)
+- [`status` said redundant while the backup was far behind](redundant-with-a-backup-far-behind.md)
+- [A queued write that had been cleared came back](a-cleared-write-came-back.md)
+- [A move stopped its app again and again, and never ended](a-move-stopped-its-app-again-and-again.md)
+- [A clean stop sent an app's last writes several times over a narrow link](a-stop-sent-a-dump-many-times.md)
+- [A backup did not hear that its primary had stopped](a-backup-did-not-hear-that-its-primary-had-stopped.md)
+- [A clean stop cut short the start that it had caused](a-stop-cut-short-the-start-that-it-had-caused.md)
+- [A move to a site chose the copy that had no vote](a-move-chose-the-copy-without-a-vote.md)
+- [A clean stop gave up on an answered write that was still committing](a-clean-stop-gave-up-on-a-write-that-was-committing.md)
+- [A clean stop dropped what an app had saved for a sleep or a move](a-clean-stop-dropped-an-earlier-grace.md)
+- [An app's grace ran out while its mount was held](a-grace-ran-out-behind-a-backlog.md)
+- [A backup held half of a write that had got `no-answer`](a-backup-held-half-of-an-unanswered-write.md)

@@ -2,6 +2,8 @@
 
 **How it showed.** If slow writes overlapped, every backup and export held parts of some, and said nothing. After a restore their retries got `in-doubt`.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
+
 **Cause.** The copy waited five seconds for a quiet version, and then took any. Nothing made one come. It could also miss one that the next entry followed at once.
 
 **Fix.** After that wait the copy has the primary drain, as for a move, and then go on. The view is taken as the quiet entry is applied. If there is still none, because a write, a command

@@ -8,6 +8,8 @@
 | A node whose first offer met a full disk never held a write again. | It did not try again to make its directory. | It does. |
 | A node that could not read its log said that it held nothing. | No backlog was loaded. | It counts as unreachable. |
 
+**Found by.** A reviewer of 5eba9b2, who built the first four cases before the fixes began. Who found the last is not recorded.
+
 **Cost.** After a loss the other holders send all that they share with that node again.
 
 **Tests.** `TestAQueuedWriteIsCopiedAgainAfterDamage`, `TestDamageToAWriteThatHasEndedIsFoundAndRepaired`, `TestAHolderWhoseDiskHasFailedIsReplaced`, `TestAHolderSurvivesRotThatReclaimingFinds`, `TestAQueuedWriteThatIsRefusedNeverRuns`, `TestANodeHoldsQueuedWritesOnceItsDiskHasRoomAgain`.

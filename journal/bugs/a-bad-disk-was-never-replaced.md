@@ -2,6 +2,8 @@
 
 **How it showed.** One unreadable sector made a backup fail and rejoin for ever. A disk that took 5 s for each write kept its members, and writes stopped. The log's scrub passed over a read that failed.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began. That a very slow disk stayed was already a known limit.
+
 **Cause.** Only a member that stayed down was replaced, and each of these came back in time.
 
 **Fix.** A member that keeps failing, has a very slow disk or holds the log back is [unfit](../../docs/moves.md#a-member-that-is-unfit), and is replaced as in a drain.

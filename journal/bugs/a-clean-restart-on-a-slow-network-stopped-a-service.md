@@ -2,6 +2,8 @@
 
 **How it showed.** One of three sites was down. Another node restarted cleanly, and reached the third only after a few seconds. The service never had a primary again.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** A member gave up the claim of its clean stop if a holder of the proof was silent for 2 s. Without the claim it needed a leader or all voters, and could have neither.
 
 **Fix.** It gives up for slowness only if it has seen a leader, which can give it a new ID. Otherwise there is nothing to gain, since a recovery would need the holders too.

@@ -3,6 +3,8 @@
 **How it showed.** Certificates that were issued by hand last ten years, so they are valid, and due, by a clock that is two years ahead. A signer with such a clock renewed its own. Once the clock was put right, the new one
 was not valid for another year, and the node could neither connect nor renew. If all clocks had been ahead, that was the whole cluster.
 
+**Found by.** Not recorded.
+
 **Cause.** A certificate was valid from a year before its signer's time.
 
 **Fix.** What a signer issues is valid from when the authority's own certificate is. The time of issue, by which renewals go, is in the subject's serial number.

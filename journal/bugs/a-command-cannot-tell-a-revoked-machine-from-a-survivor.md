@@ -1,16 +1,24 @@
 # A command cannot tell a revoked machine from a survivor
 
-**How it shows.** A command whose configuration predates a revocation, and which reaches no honest node, sends its token to the revoked machine. This is open.
+**How it showed.** A command whose configuration predates a revocation, and which reaches no honest node, sent its token to the revoked machine. That is fixed. It still sends its request there.
+
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
 
 **Why no check by the command can tell.** Take two clusters in which only X answers. In one the others are lost, and `status` and `recover` must work through X. In the other X has been revoked, and the others are out of reach.
 X has the same key and files in both, and a revocation changes nothing that X holds or the command has read. So the command receives the same bytes, and must do the same in both.
-
-**What would not help.** A proof in place of the token would have to be checked against the token's hash, which X holds, so X could make one too. Keys for each caller would keep the token from X, but X would still get what the command carries, such as secrets, and could make up its answer.
 A certificate that lasts hours would close the gap by expiry, and would stop a cluster whose signers were down for as long.
 
-**What is left to try.** Refuse unless the operator names the node that is to be trusted. That moves the question to a person, and adds a step to every command in an outage.
+**Fix.** The token stays with the command, which signs its TLS session with a key that is derived from it. The cluster keeps a hash of the public key where it kept one of the token, so no file or record has a new form, and what X holds makes no proof.
+The token's own text says that it is of this kind. So X gains nothing by posing as an old node. Nodes still take such a token as a bearer's, from older commands and from Prometheus.
 
-**Test.** `TestATokenGoesToNoRevokedMachineThoughNoOtherAnswers`, as an expected failure.
+**What remains.** X gets what the command carries, such as secrets, and can make up its answer, by the argument above. Only a person could decide that, by naming the node to be trusted in every outage.
+A token from before, of which the cluster has no public key, is still sent until it is replaced. A command that stopped sending it on a node's word would start again on X's.
 
-**Review.** An independent review found the proof sound for what a command sends and believes. It does not show that the token itself must go: a signature over the connection would keep it.
-That needs a public key for each token, which cannot be made from the hashes that are kept, and commands that never fall back to the token, since X could pose as an old node. It was not tried.
+**Cost.** A signature for each call. Nodes of 5eba9b2 do not know the new tokens, so tenants get them only once the upgrade has finished, and the admin token must be changed only then.
+
+**Tests.** `TestATokenGoesToNoRevokedMachineThoughNoOtherAnswers`, `TestWhatACommandShowsOneMachineOpensNoOther`, `TestATokenOfAnEarlierVersionStillWorks`, `TestMidUpgradeANewTokenWorksWithEveryNodeAndCommand`.
+`TestACommandTellsARevokedMachineNothingThoughNoOtherAnswers` is an expected failure.
+
+**Review.** An independent review found the argument sound for what a command sends and believes, and pointed out that it does not cover the token.
+A second one looked for forgery, replay and downgrade in the proofs, and found none. It sent a stand-in over HTTP/2 (`TestAStandInIsNoTokenOverHTTP2`), had the transport send a call again on a new connection
+(`TestACallThatIsSentAgainProvesItsTokenAnew`), and ran mixed clusters. It found that [`join` had the same bug](an-invitation-was-shown-to-a-revoked-machine.md).

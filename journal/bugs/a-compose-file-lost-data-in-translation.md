@@ -4,6 +4,8 @@
 Compose stops containers with SIGTERM, and the spec killed them, so a Redis that saves only then lost its writes at each sleep, move and deploy, and nothing said so.
 Nothing said either that one volume at two paths, or a directory inside another service's, was no longer shared.
 
+**Found by.** Not recorded.
+
 **Cause.** A guess from one name, a default that differs, and a comparison of whole paths.
 
 **Fix.** A mount is a file only if both its names look so, and the image declares no volume there. `stop_grace` is ten seconds unless the file says otherwise. The notes name every overlap, and say that a failover still kills.

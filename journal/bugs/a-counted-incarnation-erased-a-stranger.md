@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. ee1446f counted a name's incarnations from 1 again once the catalog had lost its record. Deleting the second service then erased the first one's copies, and two that had one number passed for one service.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
+
 **Cause.** A lower count was taken to show a deletion, and an equal one to show the same service.
 
 **Fix.** Only an incarnation that a record names is erased, and any other is set aside. Records of one number with different token keys are a fork if both are ready, and the tombstone of one does not end the other.

@@ -2,6 +2,8 @@
 
 **How it showed.** Every read failed for over 20 s, while writes succeeded. At f = 0 the only log was emptied, and queued writes were dropped.
 
+**Found by.** A reviewer of the fix for [a bad sector](one-bad-sector-kept-a-nodes-log-shut.md).
+
 **Cause.** [The fix for a bad sector](one-bad-sector-kept-a-nodes-log-shut.md) went by time alone, and so took every sector for bad.
 
 **Fix.** A failed read counts only if the disk can read back a new file just afterwards.

@@ -2,6 +2,8 @@
 
 **How it showed.** Eight services whose apps ended their primaries wrote more to the catalog than their tenant's allowance, with no call of the tenant's.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Such a primary was handed round its group without end, and each new leader writes the service's record.
 
 **Fix.** A member hands over for that reason once in five minutes, as it does for an app that keeps failing.

@@ -2,6 +2,8 @@
 
 **How it showed.** Once one container had made all the POSIX message queues that it could, no other got any. Four did the same for inotify instances, the host's own included.
 
+**Found by.** A reviewer of 5eba9b2, by reading, before the fixes began.
+
 **Cause.** The kernel counts these, and pending signals, for the owner of a user namespace too. The host's root owned them all.
 
 **Fix.** The user namespace of a tenant's container belongs to that container's own root. The node may then lack the right to set its processes' limits, so each lowers its own as it enters.

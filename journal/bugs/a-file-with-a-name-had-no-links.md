@@ -3,6 +3,8 @@
 **How it showed.** If one thread removed one of a file's two names while another looked at the file, the primary's app could see a count of zero links from then on, and `link` failed with `ENOENT`.
 The copies had the right count. `TestRareCallsMatchAPlainDirectoryAtEveryCopy` found it.
 
+**Found by.** The random test `TestRareCallsMatchAPlainDirectoryAtEveryCopy`.
+
 **Cause.** The kernel lowers its own count when it hears that the name is gone. The other thread could have brought it the lowered count already.
 
 **Fix.** From such a removal until a cut has seen the call end, each answer with the file's attributes follows a notification, so that the kernel passes it to the thread and does not keep it.

@@ -2,9 +2,12 @@
 
 **How it showed.** A site that had long been cut off accepted a write and was lost. The other holder listed the write as expired, seconds after its 202. So was a fresh retry of a write that had long waited.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2, where the black-box check showed it in `queue-expiry`.
+
 **Cause.** Only the gateway's clock dated a write, and a retry kept the first date.
 
 **Fix.** Each node keeps a reading of every other's boot clock, and gives each holder the time of acceptance on that holder's own clock. The reading is taken beforehand, so an offer that arrives late cannot make a write look young. A retry begins a new lifetime.
+The time [now stays on the gateway's clock](a-write-ran-again-after-a-clock-had-missed-time.md), and each holder reads that.
 
 **Cost.** One call between each two nodes every five minutes, and one more round trip for an offer to a node that has only just started. The record's format is the same.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Once answers filled `limits.ledger`, a retry got `answer-gone` well within `idempotency.answers`. The documents admitted it.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
+
 **Cause.** Only keys counted towards refusing a write. Answers made room by being dropped.
 
 **Fix.** Answers count too, and nothing is dropped. A client is refused with 503 `full` once it holds four times what is still free. The overflow, a series of answers that went first, is still read but no longer written.

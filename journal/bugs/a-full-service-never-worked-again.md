@@ -3,6 +3,8 @@
 **How it showed.** An app that was past `resources.disk` could not replace its pid file, so after a sleep or a move it never started, and took no `DELETE` and no deploy. An app with a job that writes until it is told
 to stop added to the state at each start, until no mount lasted. And once saved answers had filled the disks, writes were refused for ever.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** A state passes its quota by whatever the kernel had cached, so freeing a file made no room. A new mount did not know that it was full, and let in another cache's worth. A deploy was refused
 whenever the state was over its quota. The ledger forgot only in a cut that recorded a write. Found by reading: only a rehearsal was checked against the members' disks, and it raised the quota of the serving primary too.
 

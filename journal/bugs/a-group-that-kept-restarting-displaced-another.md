@@ -2,6 +2,8 @@
 
 **How it showed.** A second group restarted 35 times. The present group was down when they met, so its members set their copies aside and joined the second.
 
+**Found by.** A reviewer of the fix for [second groups](restored-machines-formed-a-second-group.md).
+
 **Cause.** A configuration listed only the last 32 restarts. One from before those passed for the other's past.
 
 **Fix.** A configuration also keeps a 12-byte outline of each of the 1,000 restarts before, which is enough to show a fork. No list of bounded size can place every old disk, so beyond those

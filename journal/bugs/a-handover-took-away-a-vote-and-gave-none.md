@@ -2,6 +2,8 @@
 
 **How it showed.** In one of 10,000 seeds of `TestGroupGoesOnWhileMembersAreLostForGood`, a group of three lost one node, and never elected a leader again.
 
+**Found by.** The simulation.
+
 **Cause.** A handover can swap one voter for another. If the incoming one had its vote already, the other half still went ahead, provided that the outgoing voter seemed to be down.
 Here it was suspected for a third of a second, while the loss of the third voter had not been noticed. The change needed that one, and so did every election after it.
 

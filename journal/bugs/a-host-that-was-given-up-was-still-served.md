@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: a deploy that gave up a host succeeded though a node had not heard of it. That node went on sending the host's requests to the service, even once another had claimed the host.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
+
 **Cause.** Only a change of routes or levels made a deploy wait for all nodes.
 
 **Fix.** So does the loss of a host (`Spec.MayUndercut`). The next holder may be another tenant, who never sees that failure. So the service's record lists the host until all nodes have heard, and a deploy that takes a listed one needs them all too (`catalog/vacated.go`).

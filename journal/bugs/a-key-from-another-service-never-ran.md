@@ -2,6 +2,8 @@
 
 **How it showed.** An app passed its gateway's key on to another service on Driftwell, as the documents invite it to, and got `in-doubt` for a write that had never been sent.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** A gateway's key names a version, by which the ledger tells one that it never saw from one that it may have forgotten. A key of any other incarnation was taken for one from before a
 recovery, and its version was compared with this service's. That was wrong for real predecessors too, since versions may begin again: a forgotten key could run twice.
 

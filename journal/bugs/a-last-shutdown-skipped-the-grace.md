@@ -2,6 +2,8 @@
 
 **How it showed.** At f = 0, what an app writes after SIGTERM was missing once its node had restarted.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** The grace was a step of the handover, and there was nobody to hand over to.
 
 **Fix.** A member whose last attempt at a handover fails drains its primary, gives the app its grace, and commits what it wrote (`WindDown`).

@@ -3,6 +3,8 @@
 **How it showed.** In the simulation a leader is paused with a lease, and its clock stands still. Another is elected and commits writes. The first wakes, and confirms a read.
 A copy would likewise answer beyond its staleness bound.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
+
 **Cause.** Both are timed on `CLOCK_BOOTTIME`. That runs through a pause of the process and a suspend of the machine, but a hypervisor can stop it.
 
 **Fix.** `bootclock.Gaps` notices that the wall clock has jumped ahead of the boot clock. A lease that was asked for before that is not relied on, and the jump counts

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in a test. An app keeps `current/index` open, and a write builds another, switches `current` to it and opens that. A live reader went on answering from the old one, under the new version.
 
+**Found by.** Not recorded.
+
 **Cause.** The reader was restarted only if an open file itself lost a name.
 
 **Fix.** It is also restarted if a directory above an open file loses its name, or if a symbolic link that it has followed does so while any file is open.

@@ -2,6 +2,8 @@
 
 **How it showed.** `check` recommended `live` for DokuWiki, which then showed an editor the text from before the edit.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** DokuWiki trusts a rendered page in its cache if that is younger than the page's file. An edit reaches a reader after the time that it bears, so what
 the reader had rendered in between passed for fresh. The cache was in `scratch`, where no write reaches it.
 

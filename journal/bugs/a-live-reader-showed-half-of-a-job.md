@@ -2,6 +2,8 @@
 
 **How it showed.** A background job moved coins under a mutex, and the live reader that `check` had recommended showed the middle of the move.
 
+**Found by.** [An attack on readers](../independent-check.md#read-and-not-reproduced), by reading. The black-box check then showed it at 5eba9b2, in `background-job`.
+
 **Cause.** Nothing outside the app marks where such a job begins and ends.
 
 **Fix.** `check` asks a live reader at 40 moments amid writes, and turns `live` down if a fresh process on the same files answers otherwise. At run time, a primary that sees a file change with

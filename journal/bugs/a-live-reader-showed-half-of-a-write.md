@@ -3,6 +3,8 @@
 **How it showed.** An app that keeps 100 coins in two files showed 90 at a live reader: during a write that was answered with events, after its server had died behind a supervisor, after it had
 dropped a write's connection, and at a move, while it stopped or while its successor recovered. Some of that was then rolled back.
 
+**Found by.** A reviewer of 5eba9b2 built the cases of a start-up and a stop. The others were known limits by then, some from [earlier independent checks](../independent-check.md), and the black-box check showed them in `event-writes`, `supervised-*` and `dropped-connection`.
+
 **Cause.** A cut was quiet unless a write awaited its answer's head or the app was known to be dead. A new primary inherited that trust from the last cut. A command counted as background work, and
 the app's locks went some time before the news of its death came.
 

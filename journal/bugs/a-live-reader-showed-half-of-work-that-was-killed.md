@@ -2,6 +2,8 @@
 
 **How it showed.** The app that keeps 100 coins showed 90 at a live reader, in two ways. A command had asked the app for a move, and was killed while the app went on. And a job that held a file lock died half way, behind a supervisor, with `health` failing.
 
+**Found by.** A reviewer of the fix for [half of a write](a-live-reader-showed-half-of-a-write.md).
+
 **Cause.** A command counted as over however it had ended. `health` was asked only after a write had failed, so a lock that went with its process looked like one that had been released.
 
 **Fix.** A command that is killed bars live readers until the app's next start, as a write with no answer does. When a write lock that was held with no write running has gone, nothing more is shown until `health` has succeeded.

@@ -2,11 +2,13 @@
 
 **How it showed.** A worker took a file lock, moved half of the coins and died, all while a write was running. The write succeeded and `health` failed, and a live reader showed 90 coins of 100.
 
+**Found by.** Not recorded.
+
 **Cause.** A lock that came and went during a write was taken for the write's own, so nobody asked for `health`.
 
 **Fix.** The mount notes which process takes each write lock. At the first cut with no such lock held, the primary looks whether any of them has begun to exit, which the kernel shows before it frees their locks.
 If so, and a file has changed, nothing more is shown until `health` has succeeded. With no `health`, snapshots stand in until the app's next start. If the owners are not all known, one is taken to have died.
-Asking for `health` after every cut with a lock would not do: a supervisor can have recovered by then, and the cut would still hold the half.
+Asking for `health` after every cut with a lock would not be enough: a supervisor can have recovered by then, and the cut would still hold the half.
 
 **What remains.** A worker that dies while `health` stays good, or that gives up and lives on, is [the tenant's word](../../docs/consistency.md#readers).
 

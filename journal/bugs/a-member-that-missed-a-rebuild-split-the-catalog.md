@@ -3,6 +3,8 @@
 **How it showed.** The catalog was rebuilt while one member was off. When that returned, nodes that reached it saw the old records, and a deploy there founded an empty service in place of the real one.
 The documented rebuild also hung once two members had been replaced, since each waited to enter a catalog that did not exist.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Every founding used one token, and so had one cluster ID. Raft then took two unrelated logs for one. `--enter-through` ruled out founding.
 
 **Fix.** Members without data agree on a random token before etcd starts (`control/etcd/generation.go`), and join a running catalog instead if they find one. A member without a leader

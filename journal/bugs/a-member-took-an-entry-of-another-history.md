@@ -2,6 +2,8 @@
 
 **How it showed.** Two histories had a leader each in one term, and the same member IDs. A member of one took an entry from the other's leader.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
+
 **Cause.** Only a configuration showed which history a message was of, and an append carries none.
 
 **Fix.** Appends, commit notices, pings and asks for leases name the last two restarts in the sender's log. A member drops those that cannot have come from its own configuration.

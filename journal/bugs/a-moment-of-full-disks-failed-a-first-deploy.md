@@ -2,6 +2,8 @@
 
 **How it showed.** On three nodes, disks that were full for 3 s made a `restore`, or any first deploy, fail a minute or more later.
 
+**Found by.** Not recorded.
+
 **Cause.** There were two. A new member that could not join for 3 s was removed, and its node passed over for a minute. There was no other, and the deploy gave up after a minute too.
 And a founder whose own disk filled handed the service over before its app was ready, and then went on waiting for that app. A recovery waited in the same way.
 

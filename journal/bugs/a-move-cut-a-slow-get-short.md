@@ -2,6 +2,8 @@
 
 **How it showed.** A `GET` that changed files and took 8 s was killed half way by a planned move, and its client got `in-doubt`. Without `reads`, every `GET` is on a write route.
 
+**Found by.** A reviewer of the fix for [streamed writes](a-move-killed-a-write-that-had-been-told-200.md). The documents of 5eba9b2 had admitted it.
+
 **Cause.** After a second it was taken for a long poll, for which no drain waited.
 
 **Fix.** A drain waits for every write that is set aside, as it does for one that streams: first with the gate open, and until `limits.request_timeout` at most. A poller asks again as soon

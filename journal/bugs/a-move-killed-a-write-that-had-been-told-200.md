@@ -2,6 +2,8 @@
 
 **How it showed.** A write that sent news of its progress was stopped half way by a planned move, and rolled back by the next start. If the news came as events, a retry was told that the write had run.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2, where the black-box check showed it in `event-writes-moved` and `chunked-writes-moved`.
+
 **Cause.** A streamed write was set aside like a long poll, for which no drain waits. One with events counted as over with its head.
 
 **Fix.** Every write but a WebSocket's lasts until its answer ends. A drain waits until that end has committed and left, or until `limits.request_timeout`. It first waits with the gate

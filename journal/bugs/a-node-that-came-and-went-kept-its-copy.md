@@ -2,6 +2,8 @@
 
 **How it showed.** In `make soak-placement`, a backup that was cut off for seconds at a time left its service with one copy in each outage, and took its vote back after each, for ever.
 
+**Found by.** The soak, in `make soak-placement`.
+
 **Cause.** A copy is replaced after a minute away, and only crashes were counted.
 
 **Fix.** A member is [unfit](../../docs/moves.md#a-member-that-is-unfit) after five outages in quick succession. At most f are at once, since the fault may be the primary's.

@@ -2,6 +2,8 @@
 
 **How it showed.** `node drain` said that a holder which was cut off held nothing. While any node was down, the `Location` of a write that had run, and whose key was forgotten, said that it waited.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began. What a `Location` said was already a known limit.
+
 **Cause.** Each took silence for an answer.
 
 **Fix.** The drain exits 1 and says why, if any service has a queued route. The `Location` answers 503.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. A tenant's copy was begun at a node that then stopped it for the tenant's share. A node at the memory limit of its control group went on taking members.
 
+**Found by.** Not recorded.
+
 **Cause.** The room that a node reported left out that a tenant may hardly grow on a disk with under 1 GiB free, and the planner did not hear of it at all. Only the machine's memory was read.
 
 **Fix.** The report allows for that rule, and the planner passes over a node that has said that it has no room. The least of the machine's memory and each limit above the node counts.

@@ -3,6 +3,8 @@
 **How it showed.** An app punched or zeroed part of a page while another thread stored through `mmap` to the rest of it. In about one try of eight the app then saw zeros, and every copy had the old bytes.
 More rarely, a store that overlapped a truncation or `utimes` left the copies with another mtime than the app saw.
 
+**Found by.** Not recorded.
+
 **Cause.** Such a call changes the view when it is answered, and the kernel's cache only when its thread runs again. Stores and writeback take no lock, so the old page or times could reach the view
 in between. The kernel then changed its cache and counted it as clean. [The first fix](a-truncated-file-kept-its-old-mtime.md) told old times by the clock, which says nothing of a later store, of one tick, or once it is put back.
 

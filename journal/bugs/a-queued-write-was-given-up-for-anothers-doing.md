@@ -2,6 +2,8 @@
 
 **How it showed.** In a review. A live write took the app past its quota while a queued one was running. The queued one was listed as in doubt, and never ran.
 
+**Found by.** The second reviewer of the fix for [a queued write that kept ending the primary](one-queued-write-kept-ending-the-primary.md), who gave one of its known costs a test.
+
 **Cause.** Its holder knew only that none of its own deliveries had overlapped with it.
 
 **Fix.** Every write that is undone gets a second try, which the primary runs alone: the gate is shut until earlier writes have committed, and then until a committed cut has this one's ID. Only if that is undone too is it given up.

@@ -2,6 +2,8 @@
 
 **How it showed.** A deploy of `linearizable` exited 4, because Tokyo was cut off. The next deploy, of any change, exited 0, and Tokyo went on answering stale reads.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** A deploy compared its spec only with the release just before it.
 
 **Fix.** It compares with every release since the last that all nodes had heard of, which the history now marks. When the history forgets a release that could still matter, it marks the next.

@@ -2,6 +2,8 @@
 
 **How it showed.** A read that asks an outside service got 404 from a reader, and 200 from the primary.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Only the primary has the outbound network, and an app may turn a failed connection into any answer.
 
 **Fix.** A spec with `outbound: true` gets no readers. It is still accepted, and `deploy`, `status` and `check` say why. Condemning only a reader whose network had refused a connection would

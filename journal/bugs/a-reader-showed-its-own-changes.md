@@ -4,6 +4,8 @@
 answered from what they had stored into a mapped file, if the app had discarded that file at an earlier start. With no bound
 on what it wrote, a reader could also fill its node's disk, and stop other tenants' writes.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began. [An earlier attack on readers](../independent-check.md#the-two-admitted-cases) had shown two cases like these.
+
 **Cause.** Driftwell excused a snapshot all that it wrote before it was healthy, and inferred from [experiments](../tampering.md) which
 mapped files held no data. Five attacks each got round the inference.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** At a node with a new disk, a revoked token deleted a service, and after a rebuild no tenant's token worked. Another tenant could take a host. Drains were forgotten, and so was which invitations had been used.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Only services' records, tombstones and revoked nodes were written back, and a host's claim only with its service's record.
 
 **Fix.** Every mirror writes back tenants and drains (`catalog/owed.go`). A tenant's record lists its last 256 revoked tokens, so that even a higher revision from a restored catalog brings none back, and drains are counted.

@@ -4,6 +4,8 @@
 
 **How it shows.** With f = 2, all five voters lose power while e's replacement is pending. Three compare logs with all voters, and then a goes down before d has. Without that removal, b, c and e would go on.
 
+**Found by.** Not recorded.
+
 **Cause.** The vote of a member that is leaving counts for nothing, so b and c need d. After a crash d needs a leader or all voters.
 
 **The attempt.** Counting e's vote elects b, which can then commit nothing, and no longer says that it is stuck. Its removal may have committed, so an entry on b, c and e is on only two disks that the next recovery asks.

@@ -2,6 +2,8 @@
 
 **How it showed.** `recover --from` named a node that stood before a fork. Its copy went only as far as its own log, and lost writes that both histories had.
 
+**Found by.** Not recorded.
+
 **Cause.** No other log was known to be of its history, so none was used.
 
 **Fix.** All logs count as far as the last entry before the term of the restart at which the histories parted. If no log shows that entry any more, they count as far as the configuration before it.

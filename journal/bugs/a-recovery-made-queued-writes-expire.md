@@ -3,6 +3,8 @@
 **How it showed.** In the scenario `fork` an operator chose the history that had every write. 279 queued writes, some 14 s old and good for twelve hours, were then listed as expired and never ran.
 The documents admitted it.
 
+**Found by.** The black-box check, in `fork`, which somebody who wrote none of the product had added.
+
 **Cause.** A holder gave up a write as soon as its service had another incarnation, without asking whether that was the same service, recovered. It did so too while a rival of that name awaited the operator's choice.
 
 **Fix.** A holder delivers to an incarnation that was recovered from the write's own, and waits while the name is contested. The recovered ledger may be younger than the age that the write carries, and would

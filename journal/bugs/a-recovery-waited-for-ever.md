@@ -3,6 +3,8 @@
 **How it showed.** In two ways. After all members had crashed, they waited for a node that was no longer a member. And with f = 0, a service whose log had lost its end had
 a leader that never served, so that `driftwell recover` refused to help.
 
+**Found by.** The simulation found the first case and the third. A reviewer of 5eba9b2 traced the first, and built the second.
+
 **Cause.** A deposed leader's log held a promotion that could never commit, and the recovery counted its voters because of its high index. In the second case the
 copy was ahead of the only log, and the leader waited for entries that nobody had, without reporting a problem.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A queued write was refused with 503, since only one holder took it. A bit of that holder's log rotted, the node restarted, and the write ran.
 
+**Found by.** Not recorded.
+
 **Cause.** The holder had logged the write and then its withdrawal. Damage in the middle of a log discards all before it, but the withdrawal was the last record, so the write was read back without it.
 
 **Fix.** A withdrawal is logged twice, a sector apart. If the first is damaged, the write is discarded with all else before it, and if the second is, the first stands.

@@ -2,6 +2,8 @@
 
 **How it showed.** In a review. A client that retried with the key which a 504 had named could have its write run twice at the restored service, and the source's tokens counted as forged.
 
+**Found by.** A reviewer.
+
 **Cause.** An older node dropped the sources from the service's record at its first change. The source's keys then counted as [another service's](a-key-from-another-service-never-ran.md).
 
 **Fix.** A mirror keeps a service's sources, and writes them back to a record that lacks them, under the same revision.

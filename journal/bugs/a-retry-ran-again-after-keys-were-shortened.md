@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in a test. A write ran, and its retry was queued 23 hours later, within `idempotency.keys`. While that waited, a deploy shortened the keys to an hour. The retry ran.
 
+**Found by.** Not recorded.
+
 **Cause.** When the ledger forgot a table, it worked out until when retries of its keys could have been accepted by the spec of that moment.
 
 **Fix.** Each closed table records that age, by the longest time that has been in force for it. A new primary cuts it back to its own start, since later retries are promised only what its spec says.

@@ -3,6 +3,8 @@
 **How it showed.** A retry got 422 `key-reused`, "Nothing ran. Use a new key", and a client that did so wrote twice. That happened if any cookie had changed,
 after a restore if `idempotency.caller` had ever changed, and ten deploys after such a change.
 
+**Found by.** A reviewer of 5eba9b2 built the case of a restore. That of cookies was already a known limit, which the black-box check showed in `cookies`. Who found the third is not recorded.
+
 **Cause.** The ledger kept one sum of the request with its cookies, so other cookies looked like another request. The earlier values of `idempotency.caller` were known
 only from the release history, which forgets old releases and is not in a backup.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** After the catalog was restored, a node that had missed a revocation admitted the token if it reached no node that knew. So did one that had been cut off, and had found its peers again but not the catalog.
 
+**Found by.** A reviewer of the fix for [a restored catalog](a-rebuilt-catalog-forgot-who-owns-what.md).
+
 **Cause.** A revocation succeeded however few nodes had it, and a node admitted a token however few had answered. It was thought that a node could only refuse whenever any other was down.
 That is so only for a revocation that a single node may hold.
 

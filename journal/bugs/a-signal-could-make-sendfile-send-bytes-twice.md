@@ -2,6 +2,8 @@
 
 **How it showed.** By reading the kernel's source. It has not been seen, because the tests' kernel is too new.
 
+**Found by.** A reviewer of the fix for [pinned pages](a-tenant-pinned-its-neighbours-pages.md), by reading the kernel's source.
+
 **Cause.** A caller begins in a wait that a signal ends. If a signal or a freeze wakes it, and its call has been received, it moves to a wait that only death ends.
 Older kernels, such as Linux 6.12 as first released, do not make that move if the answer has come meanwhile. They drop the answer and make the call again, though its bytes have been sent.
 

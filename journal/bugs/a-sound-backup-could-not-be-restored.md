@@ -3,6 +3,8 @@
 **How it showed.** `restore --check` said "sound", and `restore` failed: for a state that was past its quota, or had 5,000 directories with long paths. With one path of over 4,096 bytes no backup or export
 could be made. A restore or import reset the group of the state directory, so that the app could not start. And `--secrets` could not express a secret of several lines, which `restore` demanded.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** The archive and the restore had limits of their own, which the volume did not share, and `--check` only compared checksums.
 
 **Fix.**

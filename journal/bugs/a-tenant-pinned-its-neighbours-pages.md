@@ -2,6 +2,8 @@
 
 **How it showed.** Two tenants ran one image. One read 64 MiB of it, the other passed those to `sendfile` and never read them back, and the first was killed as it took 80 of its 128 MiB.
 
+**Found by.** An attack on tenants' shares, before 5eba9b2.
+
 **Cause.** A cached page is charged to whoever read it first. `sendfile`, `splice` and `vmsplice` put the page itself in a pipe or a socket, where the kernel cannot drop it.
 
 **Fix.** A tenant is denied `splice`, `vmsplice`, `tee`, `SO_ZEROCOPY` and the locking of files' pages. nginx cannot do without `sendfile`, so seccomp hands that call to a process which copies.

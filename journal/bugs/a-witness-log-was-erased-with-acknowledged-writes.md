@@ -3,6 +3,8 @@
 **How it showed.** A service lost its name, or its history was not chosen, after its last primary's disk was lost. The copy that was set aside lacked writes that the witness had, and the witness's log was erased.
 A copy whose directory could not be listed just then, as when the node is out of descriptors, was erased and not set aside.
 
+**Found by.** A reviewer of the fix for [`recover`](recover-lost-writes-that-had-survived.md).
+
 **Cause.** Only copies were kept, each with its own log applied. That could also be a deposed primary's, whose last entries never committed. Any error in listing a directory was taken for its absence.
 
 **Fix.** Every member sets its log aside as a file, and leaves its copy as it is. `salvage` applies the logs that it is given, by the rules of a recovery (`replica/tail`), and checkpoints nothing.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a failover, a service with a database and a worker that has no port was restarted without end.
 
+**Found by.** Not recorded.
+
 **Cause.** Containers are started again singly only until the app is healthy. Nothing waits for a worker, so it found the database still recovering, and exited, only after that. All were killed, and the recovery began again.
 
 **Fix.** After two runs in a row that the app's exit has ended within ten seconds, or a sidecar's within half of `limits.start_timeout`, the service is ready only once no container has been started for a second longer than those runs lasted (`app/settle.go`).

@@ -2,6 +2,8 @@
 
 **How it showed.** In a review. An answer without a length looked whole if the process that crashed had been started for that request, or was past its container's 64th. Other crashes spoilt a good answer that came later.
 
+**Found by.** A reviewer.
+
 **Cause.** Processes were watched one by one, from the head of an answer. A list of them that was old, or could not be read, let one be counted again. And a request took over the count of the last look, however long ago that was.
 
 **Fix.** The kernel counts: each container's first process gets a counter on the tracepoint `signal_deliver`, which all its descendants inherit, for faults that have no handler. The count is read anew before each request to a server that has

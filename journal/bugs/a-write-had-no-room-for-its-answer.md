@@ -2,6 +2,8 @@
 
 **How it showed.** In a review. Writes that were running as the ledger filled could take an eighth more, and past that a retry got `answer-gone` at once.
 
+**Found by.** A reviewer.
+
 **Cause.** An answer's size is not known until its write has run, and nothing was set aside for it.
 
 **Fix.** The ledger saves every answer that it is given. The gate lets in only as many writes as would fit in `limits.ledger` and an eighth, if each had an answer of `limits.saved_answer` with the longest head. The rest wait, and one may always run.

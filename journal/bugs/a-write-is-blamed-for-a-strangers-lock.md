@@ -1,11 +1,18 @@
-# A write is blamed for a stranger's lock
+# A write was blamed for a stranger's lock
 
-This one is open.
+**How it showed.** A stranger's `GET` held a lock in the app, and a customer's write waited for it until its deadline. The app was restarted. After a second time the customer's writes to that path got 503 for five minutes, though the stranger had gone.
 
-**How it shows.** A stranger's `GET` holds a lock in the app, and a customer's write waits for it until its deadline. The app is restarted. After a second time the customer's writes to that path get 503 for five minutes.
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
 
-**Why it stays.** The primary sees the same bytes at the same times if the `GET` is a long poll and the write hangs by itself. The lock may be in the app's memory, and the stranger may have hung up long before.
-To excuse a write while another client's read is unanswered would let anybody with two addresses have the app restarted without limit, and would end the bar in every service that has long polls. To blame the read would bar an innocent poller instead.
-The bar is a refusal that changes nothing, and the write that it refuses would have had the app restarted again.
+**Cause.** The primary sees the same bytes at the same times if the `GET` is a long poll and the write hangs by itself. To excuse such a write would let anybody with two addresses have the app restarted without limit.
 
-**Test.** Expected to fail: `TestAWriteThatWaitsForAStrangersGetIsNotBlamed`.
+**Fix.** The bar covers only the circumstances in which the writes hung. If each began beside another client's request that had been set aside, the client is refused only while there is such a request. Once one hangs by itself, the bar is whole.
+
+**What remains.** The customer is still refused beside an innocent long poll, and altogether if the `GET` was under a second old as the write began, or its client had left. The lock may be in the app's memory, where nobody can see whose it is.
+
+**Cost.** A client with two addresses can have the app restarted once more.
+
+**Tests.** `TestAWriteThatWaitsForAStrangersGetIsNotBlamed`, `TestALongPollGainsHangingWritesOnlyOneRestart`.
+Expected to fail: `TestAWriteThatWaitsForAStrangersNewGetIsNotBlamed`.
+
+**Review.** An independent review looked, by reading, for a way to have the app restarted without limit, such as a long poll that is set aside while the write waits. There is none, since the bar is checked again as a write is admitted.

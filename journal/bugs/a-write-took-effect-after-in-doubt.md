@@ -2,6 +2,8 @@
 
 **How it showed.** A client got `in-doubt`, read the state as it was told to, and saw nothing. The write then took effect.
 
+**Found by.** [The first independent check](../independent-check.md#what-it-found-earlier). The black-box check showed it again at 5eba9b2, in `dropped-connection`.
+
 **Cause.** An app that dropped a write's connection, or let a `GET` on a write route outlast its deadline, and lived on, was taken to have finished with it.
 
 **Fix.** Such a write gets 409 `no-answer` for as long as that run of the app lives. The app is not restarted, since any client can make a handler panic.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. If a node of ee1446f was the primary between a queued write's first run and a much later delivery, the write could run twice.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
+
 **Cause.** That program removes old keys without raising the ledger's horizon (I13), and a later primary cannot tell that any are gone.
 
 **Fix.** While the catalog lists such a node, a gateway treats a queued route as any other, as that node's own gateway does. No node goes back to that program, so none can lead after a write has been queued.

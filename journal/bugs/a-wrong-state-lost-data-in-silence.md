@@ -2,6 +2,8 @@
 
 **How it showed.** A release that widened `/srv/db` to `/srv` served from an empty store. An app that kept its data in `/tmp`, or outside `state` beside one change in it, lost it at its first sleep, with no warning.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began. That data outside `state` could go unnoticed was already a known limit.
+
 **Cause.** A lookup that found nothing counted as use of the state. The watcher passed over names like `tmp`, and stopped for good at the first write that reached `state`.
 
 **Fix.** Where `state` has moved, or the release before found its files as it started, the new one must find a file that it did not make. To widen or narrow a `state` that holds data needs `--force`.
@@ -18,3 +20,7 @@ since `scratch` must lie inside a `state` directory (`TestDataThatIsNamedLikeLit
 
 A second review found that an app which is written to only through WebSockets raised no doubt, since that needed a write request, and so lost its files at its first sleep. A WebSocket now counts as one (`TestWhichFilesAreInDoubt`).
 `TestFilesOutsideTheStateAreNoticedThoughAllWritesComeByWebSocket` shows that on a cluster.
+
+A third found that `deploy`, `rollback`, `secrets`, `move` and `node drain` erased such files without a word, though `status` had a warning. They now ask for the status first, for up to 2 s, and print that warning (`TestACommandSaysThatItErasesFilesOutsideTheState`).
+They go on, since a deploy is the cure, and the files may be logs. A warning can be ten seconds behind the files.
+A fourth read that change, and found that the warning goes only to standard error, changes no exit code, and shows nothing that the caller's own `status` would not.

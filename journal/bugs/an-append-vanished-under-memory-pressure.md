@@ -2,6 +2,8 @@
 
 **How it showed.** An app near its memory limit lost appends that it had synced and answered. Nothing had failed.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Under the writeback cache the kernel takes a file's size and times from the answer that makes its inode. It uses an answer whenever the
 thread that asked runs again. While a prefetched listing, or a lookup of a second name, was on its way, the app could append and the kernel reclaim the file.
 The answer then made a new inode with the old size, and the next append overwrote the last.

@@ -2,6 +2,8 @@
 
 **How it showed.** One voter came back on an old disk, which is within f, and so did a former member. An acknowledged write was lost.
 
+**Found by.** The simulation, in a seed that broke I8. A reviewer of 5eba9b2 showed that it loses a write.
+
 **Cause.** The former member's old disk still held the proof of the voter's clean stop. Holders drop their proofs when the voters change, but a
 holder that has left may be on any disk. The voter took its old ID without comparing logs, and helped to elect a member that lacked the write.
 

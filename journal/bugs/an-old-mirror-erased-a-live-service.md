@@ -2,6 +2,8 @@
 
 **How it showed.** A node lost power during a first deploy, and returned to a rebuilt catalog. It took the deploy for unfinished and wrote a tombstone, on which all members erased their copies.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** That guess left the same tombstone as an operator's `delete`.
 
 **Fix.** Its tombstone is marked as abandoned. The service's own ready record outranks it, and a later deploy of the name does not list it as an ancestor, so the two would be rivals.

@@ -3,6 +3,8 @@
 **How it showed.** While a cluster of ee1446f was being upgraded, a failover to an old node never completed, because it could not read the ledger's header.
 For a service with `hosts`, the old node told a retry that its key belonged to another request.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** A new primary used its new forms at once, and nothing knew whether old nodes remained.
 
 **Fix.** One rule for all formats: a node reads both forms, and writes the new one only when `Mesh.Upgraded` says that every listed node speaks the newest protocol.

@@ -2,6 +2,8 @@
 
 **How it showed.** A client chose the last 128 bytes of a block. Its own file then read as zeros on every copy, and `verify` passed. Or, after a move, another client's file held its bytes.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** A block's checksum is XXH3, which can be steered to any value in seconds. A checksum of zero meant a hole. A full copy took any block that it had at hand, from an old
 volume or from an earlier round, if the checksum matched. And a read that raced with a write trusted the checksum to show that its slot had been used again.
 

@@ -3,6 +3,8 @@
 **How it showed.** With Python's `http.server`, 511 of 1,987 answers were another client's, and with gunicorn 45 of 6,746. A login's unread body came back in the next
 client's error page. One HEAD of an event stream got the app restarted, and a server with one worker starved all connections but one.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** All clients shared a pool of connections to the app, guarded by guesses about which bodies were dangerous. A body after HEAD or 204 can wait
 behind Nagle's algorithm until the next request, so no look at the socket finds it.
 

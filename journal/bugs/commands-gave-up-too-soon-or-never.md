@@ -2,6 +2,8 @@
 
 **How it showed.** A first deploy failed after a minute while its image was crossing a slow link. `rollback` failed once each disk had been replaced in turn. `move` never ended if the app could not start.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Only the bytes of a copy counted as progress. A new member fetched only the current image. `move` waited for a healthy app, with no bound, and so did `copy`. By reading, `deploy` and `node drain` had no bound either.
 
 **Fix.** Members report how much of an image has come. Every member fetches the images of earlier releases once it has joined, if its disk has room to spare, and looks again each hour.

@@ -10,6 +10,8 @@ Each of Driftwell's own errors was read for whether a client that follows it can
 | 409 `no-answer`, as a page | A minute may be too short to wait. | It has advice of its own. |
 | A queued write that the app did not answer | It was listed as `in-doubt`, which a read settles. | It is listed as `no-answer`, and its `Location` says so even without the primary. |
 
+**Found by.** Not recorded.
+
 The others are sound. A 504 names a key, and one of a gateway's that has been forgotten is refused and not run. `in-doubt`, `answer-gone`, `expired` and `caller-changed` advise a read.
 The other 400s, 413, 431 and 501 come before any attempt.
 

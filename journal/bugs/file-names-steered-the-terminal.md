@@ -2,6 +2,8 @@
 
 **How it showed.** The error of a refused `move` named a file of the app's, with its escape sequences.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Tables and logs were stripped of control characters, and errors were not.
 
 **Fix.** Every note and error that the command prints is.

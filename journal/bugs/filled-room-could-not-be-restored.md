@@ -3,6 +3,8 @@
 **How it showed.** An app that wrote scattered zeros up to its quota, and then filled them, had a state whose backup no restore accepted. It also took nine times the memory that its quota allows.
 And under a quota of many terabytes, which even a backup's own spec can name, each `fallocate` took 40 MB of heap for each TiB.
 
+**Found by.** A reviewer of the fix for [room that is made with zeros](room-made-with-zeros-was-not-there.md).
+
 **Cause.** To fill a [reserved block](room-made-with-zeros-was-not-there.md) was never checked against the quota, but a stored block takes more memory to locate than a reserved one.
 
 **Fix.** Once a tree is charged for scattered blocks, to store a reserved block or to reserve a stored one is checked as growth is. `fallocate` reserves no more than 1 TiB in all.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in tests. Live readers were shown the first step of a job that holds no lock, in three cases where Driftwell had the means to know.
 
+**Found by.** Not recorded.
+
 | Cause | Fix |
 |---|---|
 | Any lock that was taken before the last report excused the next change. So in an app on SQLite, the first step after each write was missed. | Only a lock that was held at the last cut, or taken since, excuses one. |

@@ -2,6 +2,8 @@
 
 **How it showed.** An app that takes uploads of 40 to 280 MiB, with `limits.log: 128MiB`, once took 37 s to recover from a blackout on a very busy machine, and in another run twice took over 45 s. No logs were kept.
 
+**Found by.** A reviewer of 5eba9b2, before the fixes began.
+
 **The trial.** Kiosk took such uploads from one or two clients, on three sites, and all nodes and the catalog lost power 15 times. Four of those waited until a large cut had taken the log past 330 MiB,
 and for four more the whole cluster shared one busy core. A small write was saved 9.3 to 14.4 s after the power returned, every time. Those long times did not come back.
 

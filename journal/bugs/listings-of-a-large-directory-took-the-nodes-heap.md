@@ -2,6 +2,8 @@
 
 **How it showed.** 150 threads listed a directory of 250,000 names, and the node grew by 2.9 GB. With only twelve, listing failed with `ENFILE`.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Each open directory got a copy of all its entries, and the bound on those was checked only after the copy had been made.
 
 **Fix.** A handle keeps a cursor, and reads on from the last name. While the mount's handles hold few entries it reads 16,384 at a time, with their room reserved first, and keeps those that it

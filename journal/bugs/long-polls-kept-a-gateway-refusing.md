@@ -2,6 +2,8 @@
 
 **How it showed.** Minutes after an overload, with the app idle, one gateway still refused reads.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Its window was lifted only once nothing had been refused for a second. Long polls filled the window, so the window itself went on refusing, and they gave no answers by which it could grow.
 
 **Fix.** The window is lifted 5 s after the last refusal by a member, or the last saturation of the CPU, whatever it refuses itself.

@@ -2,6 +2,8 @@
 
 **How it showed.** An app with `readers: live` took 77,000 locks. The service stopped for good, and could be neither backed up nor recovered.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** The report of locks is stored in the volume's mark, which has a limit. Only the copies checked that, once the entry had committed, and so they failed at every replay.
 
 **Fix.** More than 4,096 ranges are reported as one write lock, which keeps live readers from the version. Whatever a copy enforces is now checked before the entry is proposed: `entry.Check` bounds

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in a listing: an app that had written 10,000 files outside `state` as it started used up the whole listing. A sidecar's data outside `state` was then never seen, nor perhaps the app's own, and sleep would have erased it.
 
+**Found by.** Not recorded.
+
 **Cause.** All containers shared one bound, and a listing did not say that it was partial.
 
 **Fix.** Each container has its own bound. A partial listing is a doubt, as a changed file is.

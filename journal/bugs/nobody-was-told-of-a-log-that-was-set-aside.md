@@ -4,6 +4,8 @@
 It outlived its services' deletion, and a failing disk collected any number. `node drain` said that the node held nothing, and a queued write's `Location` said that the write would never run, though it later did.
 One bad sector in the queue's log held back every write before it.
 
+**Found by.** Not recorded.
+
 **Cause.** The log was kept for no one in particular, and only `recover` ever looked at it.
 
 **Fix.** It is kept for each service of which the node has files and no sound log, and erased once there is none (`replica/member/unread.go`). `status`, the plan and a drain tell of those.

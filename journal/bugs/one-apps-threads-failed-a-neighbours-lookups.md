@@ -2,6 +2,8 @@
 
 **How it showed.** With enough threads that had each looked up a file with several names, one app made such lookups fail with `ENFILE` at every other service on its node.
 
+**Found by.** A reviewer of the fix for [open files](one-services-open-files-failed-anothers-writes.md), by reading.
+
 **Cause.** The flusher keeps such a file open for each thread, and all mounts shared its descriptors.
 
 **Fix.** A mount that the shared flusher refuses starts a flusher of its own for those files, which has a whole limit to itself and ends with the mount.

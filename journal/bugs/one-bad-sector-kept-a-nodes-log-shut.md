@@ -2,6 +2,8 @@
 
 **How it showed.** No member of the node could start, even if the sector held nothing.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** The log survived wrong bytes, but not a read that failed. Nor could it reclaim a segment with such a sector.
 
 **Fix.** A sector that has failed for 20 s is damage, and is charged to the logs that it may have touched. Until then nothing is given up.

@@ -3,6 +3,8 @@
 **How it showed.** Opening the primary's volume waited for ever, while the rest of its disk worked. The node counted as up, so no other took over, and no write was answered.
 When a node did withdraw, `driftwell nodes` said only that its connections ended.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
+
 **Cause.** The watchdog timed only its own write to its own file.
 
 **Fix.** Its probe reads the block back from the disk, and every call that the logs and volumes make is timed too (`watchdog.Calls`). A node stays withdrawn while any is overdue.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. Anybody can get a /48, and each /64 in it had a fair share of its own.
 
+**Found by.** A reviewer of 5eba9b2, by reading, before the fixes began.
+
 **Cause.** A client was a /64.
 
 **Fix.** It is a /48. In a private network, which is a single /48, it is still a /64.

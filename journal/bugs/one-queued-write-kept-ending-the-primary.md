@@ -2,6 +2,8 @@
 
 **How it showed.** A queued write made the app write past its quota. The primary restarted again and again.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Such a write is undone with its ID, and refused as `full`. Its holders took that for a reason to wait and send it again.
 
 **Fix.** They are told `undone`. The next delivery only has the ledger record the write as in doubt, so it is listed, and no holder can run it again.

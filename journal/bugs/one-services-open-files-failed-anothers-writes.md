@@ -2,6 +2,8 @@
 
 **How it showed.** Once apps had as many files open as the flusher may have descriptors, the next cut of any service on the node failed, and its primary restarted.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** One flusher keeps every mount's open files open, and nothing bounded their sum. Live readers took the node's own descriptors in the same way.
 
 **Fix.** Each mount may keep 32, and more only while half of the limit is free. A pass opens and closes the rest one at a time. A reader or a standby that would need more stops.

@@ -2,6 +2,8 @@
 
 **How it showed.** In a review. A body with "post " or "input " in it was sent with `Connection: close`. Jetty 9.4 answers that without chunks, so an answer that it gave up looked whole. At 5eba9b2 it had chunks.
 
+**Found by.** A reviewer.
+
 **Cause.** The search for a request hidden in a body had been widened for servers that take a request line without a protocol. For such a server, prose really can be a request.
 
 **Fix.** That is a property of a server's parser, so it is asked. The first time that a container gets such a body, it is sent `HEAD /.driftwell/parser` without a protocol, then with `x` for one, and then with a real one, for as long as it answers 400 or 505.

@@ -3,6 +3,8 @@
 **How it showed.** With a lagging backup and a witness that had every write, `recover` kept only what the backup had. It also preferred a stale copy with a sound log to a newer copy,
 dropped a log's tail after one failed read, erased the other copy before a new one was made, and then acknowledged writes on one disk.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Each node reported one number, the end of its own log, and only if it had a copy. Any error in applying the tail was taken for the log's end. A group is founded with one voter, which is a quorum.
 
 **Fix.** Each node reports where its copy stands and which stretches of its log it can read. `Remains.Route` finds how far all the logs together take each copy, and the founder fetches those entries.

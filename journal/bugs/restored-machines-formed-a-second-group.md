@@ -2,6 +2,8 @@
 
 **How it showed.** A service had left three machines. They were restored from old disks, out of the catalog's reach, and served. After a few power losses they even displaced the present group.
 
+**Found by.** Reviews before 5eba9b2, and [an attack on second groups](../independent-check.md#an-attack-on-second-groups). The black-box check showed it at 5eba9b2, in `former-catalog` and `former-usurp`.
+
 **Cause.** A group that had restarted went on with the word of the catalog *or* of every node that it knew, and that list was on the restored disks.
 Rosters of member IDs then guessed which group was the real one. The guess also dropped some copies, and raised false alarms.
 
@@ -30,6 +32,7 @@ which after a rolling restart may be a later failover. A configuration that list
 
 **Tests.** `TestFormerMembersAcknowledgeNothingWithoutTheCatalog`, `TestASecondGroupDoesNotDisplaceThePresentOne`, `TestRestoredMachinesDoNotTakeTheServiceFromThePresentGroup`,
 `TestAWholeGroupRestartsWithTheCatalogAndMostNodes`, `TestTwoGroupsBothStopAndKeepTheirWrites`, `TestTwoGroupsBothStopUntilAnOperatorChooses`, `TestACopyThatIsTooOldToPlaceIsSetAside`, `TestMachinesAreRestoredAsTheGuideSays`.
+`TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory` shows what cannot be prevented, as an expected failure.
 
 **A test that was wrong.** In seed 685810779909 the simulation blamed the fork for a copy that a returning member had begun to replace before the groups met, because its own group's log no longer reached it, so the test now excuses such a member and demands more than f other copies.
 An independent review agreed, but found that the excuse also hid a planted loss at the fork in two of the six seeds that had caught it, so it now holds only if the fetch began before the member knew of the fork and with its log beyond its copy, which catches all six again.

@@ -2,6 +2,8 @@
 
 **How it showed.** PostgreSQL reached its quota, and after a move did not start until a deploy raised it. It extends its tables by writing zeros, and panics if it is then refused those pages.
 
+**Found by.** Not recorded.
+
 **Cause.** Zeros are not stored, and so were not charged, nor was `fallocate`. An app could make any amount of room, and was refused once it had filled more of it than the overdraft.
 Found on the way: at a full state only `pwrite` could overwrite a file, since any other call was taken for an append. And a `pwrite` with `O_APPEND`, which does append, was let in uncounted.
 

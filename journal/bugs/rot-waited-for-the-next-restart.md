@@ -3,6 +3,8 @@
 **How it showed.** A bit flipped in the record of an idle service's state, or in the header of an entry that another service had long dropped. Nothing noticed until the node restarted, and then the idle service's log was lost or damaged.
 Nor was rot found under a block that stayed in the kernel's cache. So such faults could gather on more than f disks, and all show after one power cut.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
+
 **Cause.** The scrub read only live entries and blocks, and read those through the cache.
 
 **Fix.** Once a minute a log reads one of its segments from the disk, all of it. If that is damaged, and every entry can still be read, it writes all that is live anew, and nothing is lost.

@@ -3,6 +3,8 @@
 **How it showed.** A page that sent 200 requests at once to a busy service lost the app's login cookie. A cookie that a neighbour had set for the whole domain gave `400 forged-token`
 for ever. So did every old token after a restore into a new cluster.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Each version has a cookie of its own name, and a browser keeps 180. The gateway cannot expire a cookie that has another domain. A new cluster gives the name a new key.
 
 **Fix.** A cookie that cannot be verified makes the read linearizable, and is replaced. A backup carries the key, and the restored service's record keeps it, only to tell an old token from a forged one.

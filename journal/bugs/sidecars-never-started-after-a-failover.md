@@ -2,6 +2,8 @@
 
 **How it showed.** A service with a database and a pooler in front of it stayed down for good after its primary was killed.
 
+**Found by.** A reviewer of 5eba9b2, who built the case before the fixes began.
+
 **Cause.** Only after a kill does the database need a recovery, during which it turns clients away. The pooler exited at that, which ended all the containers, so the recovery began again. Only the app got a second try.
 
 **Fix.** Until the app is first healthy, every container but the first to start is started again by itself.

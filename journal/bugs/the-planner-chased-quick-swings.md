@@ -2,6 +2,8 @@
 
 **How it showed.** With demand that crossed an ocean every five seconds, the scenario `swing` saw five moves and new copies, where four are allowed.
 
+**Found by.** The black-box check, in `swing`.
+
 **Cause.** The planner learned of a swing only by following it, and slowed down from the second move that it regretted.
 
 **Fix.** A wish to take the primary back within 18 s of a move makes the planner as patient as it gets, before that move is made. A move onward is still forgiven once, since [counting those](../placement.md) made regret feed itself.

@@ -2,6 +2,8 @@
 
 **How it showed.** Its seeds passed while restored machines could take a service, and while one lost site and one clean restart could stop it.
 
+**Found by.** A reviewer of 5eba9b2, before the fixes began.
+
 **Cause.** It healed everything before it demanded progress. It never restored the catalog, shortened a list of nodes, failed a single read or recovered a service, and it excused a member that gave way.
 
 **Fix.** Four new kinds of run, and a member that stops for a fork fails any run that has one history.

@@ -2,6 +2,8 @@
 
 **How it showed.** After the catalog had lost a record, a routine deploy founded an empty service, which displaced the real one and answered in its place.
 
+**Found by.** Not recorded. It was already a known limit at 5eba9b2.
+
 **Cause.** Of two unrelated records the higher incarnation won, and that is the time of the deploy.
 
 **Fix.** Two ready records of which neither is known to follow the other are merged into one that lists both (`Service.with`). Any mirror writes that back. Both services stop and keep their files,

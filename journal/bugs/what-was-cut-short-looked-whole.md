@@ -12,6 +12,8 @@ Seven ways in which part of an answer passed for all of it.
 | A stream got its last chunk when the primary lost its flusher. | That error wrapped `io.EOF`. | Only the source's own `io.EOF` ends a stream. No error of the gate's is one. |
 | With `stop_grace`, `exec` exited 0 with part of a dump. | The stopping server hung up on the command, which took that for the end. | A command that ends while any container is ending exits with 125. |
 
+**Found by.** A reviewer of 5eba9b2, who built the first case and the last three before the fixes began. An independent review of the fix added the fourth. Who found the other two is not recorded.
+
 **What remains.** A server may give up an answer that has neither a length nor chunks, and go on or exit with a status, as after an uncaught exception. No fix is possible short of refusing every such answer, and so `php -S`:
 a server that has nothing more to say makes the same system calls and sends the same bytes. A client that spoke to the app directly would be misled too.
 The watch on crashes missed some, and [the kernel now counts them](a-workers-crash-was-missed.md). A worker that its supervisor kills [is noticed too](a-killed-workers-answer-looked-whole.md).

@@ -1,0 +1,20 @@
+# A backup held half of a write that had got `no-answer`
+
+**How it showed.** An app closed a write's connection and went on with it for three seconds. A backup and an export in that time returned at once, held half of the write, and said nothing.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**Cause.** A version was quiet if the gate knew of no running write. Only live readers were told of one that had ended with no whole answer, such as this, or a stream or a long poll that had outlasted `request_timeout`.
+
+**Fix.** Every cut now carries a mark of the last such write, until the app next starts. A backup or an export that finds one waits until 30 seconds after its copy first saw that mark, takes a later version,
+and says `unquiet` if that has a mark too. The wait makes a whole version likely, and the warning does not rest on it. The cuts stay quiet, so snapshot readers go on as before.
+The mark is a write lock on no file in the report of locks. 5eba9b2 reads that, and heeds it only for live readers, which such a write bars anyway.
+
+**Cost.** A backup takes up to 30 seconds longer just after such a write, or after its copy has restarted with a mark. If writes overlap without a gap, they are then held a second time.
+An app that has once dropped a write gets the warning until it next starts, though most such backups are whole. Its cuts are some 20 bytes longer. A primary or a copy that runs 5eba9b2 neither waits nor warns.
+
+**Tests.** `TestBackupsAreToldOfAnUnansweredWriteUntilTheNextStart`, `TestASnapshotWaitsForAnUnansweredWriteAndSaysSo`, `TestASnapshotWaitsForNoUnansweredWriteOfAnAppThatHasStartedSince`.
+
+**What is left, and why.** Only the app's death shows that such work has ended, and to kill it for a backup would leave the half for good. So work that outlasts the wait leaves its part, with the warning
+(`TestASnapshotHoldsNoPartOfAnUnansweredWriteThatGoesOnForLong`). A job, a WebSocket's message and work that follows a whole answer have no request at all by which to see them begin or end
+(`TestASnapshotDoesNotHoldHalfOfUnseenWorkInSilence`). A warning for those would be on every backup. Both tests are expected failures.

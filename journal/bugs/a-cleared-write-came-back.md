@@ -1,0 +1,17 @@
+# A queued write that had been cleared came back
+
+**How it showed.** `TestSitesThatAreCutOffQueueWrites` failed once on a busy machine: after `queue --clear`, both holders still listed the write that had ended. It did not run again.
+
+**Found by.** A developer, in that test.
+
+**Cause.** A holder had just restarted, so the two were sending each other what they had. A copy that is on its way during the clearing was taken for a repair. The logs do not show the calls, but a test with that order of events fails alike.
+
+**Fix.** Every node that is told of the clearing refuses copies of that write, as one that has ended, for twice as long as a call may last.
+At first only its holders did, so a node that was just being sent the write listed it again.
+
+**Cost.** A node remembers what was cleared for about 90 s, in memory. Of writes that it did not hold it remembers at most 131,072, since a tenant can name any number.
+If a write of that ID ends within some 20 s of the clearing, its repair waits for the rest of that time.
+
+**What remains.** Beyond that bound, a copy that is on its way is taken as before. So is one from a holder that the clearing did not reach, which the command names, and a large one that comes at below about 1 Mbit/s (`TestAClearedWriteDoesNotReturnOverAVeryNarrowLink`, an expected failure). It does not run, and can be cleared again.
+
+**Tests.** `TestACopyThatWasOnItsWayDoesNotBringBackAWriteThatWasCleared`, `TestAClearedWriteDoesNotAppearAtANodeThatHadYetToHoldIt`, `TestAWriteThatStillWaitedWhenItWasClearedIsKeptAndRepaired`.

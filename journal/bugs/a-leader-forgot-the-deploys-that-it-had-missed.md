@@ -1,0 +1,21 @@
+# After a rebuild of the catalog, a leader lost its service's host, or forgot one that it had given up
+
+**How it showed.** A node missed some deploys, the catalog's data was lost, and that node then became the primary.
+
+- A host had passed from another service to this one. Every gateway then answered 404 for it, for good, and another tenant could take it.
+- The service had gained a host and given it up. A deploy that took that host exited 0, while a cut-off node answered it from the first service.
+- If the group had restarted, other nodes went back to the old release until the leader's next write.
+
+**Found by.** A tester who attacked [the earlier fix](a-leader-wrote-back-an-old-record.md), on real processes. The last was left over from that fix.
+
+**Cause.** The leader went from its own old record to the present release in one step. So a host seemed to be claimed for the first time, and was dropped because the old mirror gave it to another service.
+Hosts that came and went in between were never seen to go. And the old record was written back with the new voters before its release was brought up to date.
+
+**Fix.** The leader tells the catalog of the deploys in its history. The hosts of those that the record has missed count as held: they are kept if the release has them, and listed as given up if not.
+A change of secrets claims nothing, nor does the first release after a recovery. The release is published in the same write as the voters.
+
+**Cost.** No format changes. If a rebuilt catalog has given such a host to another tenant meanwhile, it is refused at all gateways until one gives it up, as it is when the leader has missed nothing.
+A host is still forgotten if only a failed deploy had it, or only one that the history no longer has.
+
+**Tests.** `TestALeaderThatMissedThePassingOfAHostKeepsIt`, `TestALeaderThatMissedAHostAltogetherListsItAsGivenUp`, `TestARestartedGroupWithAnOldRecordTakesNoMirrorBack`,
+and `TestNoReleaseOfAGroupThatHasGoneBackTakesAnotherServicesHost` for the limits. `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp` is expected to fail.

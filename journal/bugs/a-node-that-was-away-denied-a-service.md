@@ -1,0 +1,16 @@
+# A node that was away during a deploy said that the service did not exist
+
+**How it showed.** A node passed its health check and answered 404 `unknown-service`, which no client retries, for a live service. That lasted for 0.2 s after a partition had healed, and for as long as the node could not reach the catalog.
+
+**Found by.** A tester of clients and connectors, on real processes.
+
+**Cause.** A node trusted its mirror to be whole as soon as any peer answered, though the mirror might be a cache from before the deploy.
+
+**Fix.** It denies a host only while `Mirror.Current`: it has read all that etcd had when it connected, and etcd has answered its last probe. Otherwise the client gets 503, and a resolver SERVFAIL.
+
+**Cost.** Hosts that really are unknown get 503 too while the catalog is down.
+
+**Left.** A silent cut is noticed at the next probe, which takes up to six seconds, and more in a cluster of over 200 nodes. A node that still has some peer can deny a service that is deployed meanwhile:
+`TestANodeThatHasOnlyJustBeenCutOffDeniesNothing`. To ask etcd before each 404 would end that, but needs a lookup that can wait, and a bound on what strangers can make etcd do. It has not been tried.
+
+**Test.** `TestANodeThatWasAwayDeniesNothingUntilItHasCaughtUp`.

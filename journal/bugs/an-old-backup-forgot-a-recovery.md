@@ -1,0 +1,17 @@
+# A write ran twice after an old backup of a recovered service was restored
+
+**How it showed.** A write ran under a gateway's key, its service was recovered, and the ledger forgot the key. A retry there got `in-doubt`. A backup without sources, as 5eba9b2 makes them, was then restored under another name, where the retry ran again.
+
+**Found by.** A review, by reading. It was then shown on real processes, with such keys kept for seconds.
+
+**Cause.** That backup names only its service's last incarnation. So the key of an earlier one passed for [another service's](a-key-from-another-service-never-ran.md), which is new if it has no record.
+
+**Fix.** The restored service's record says that the incarnations before that one are not listed, and its own backups pass that on. A key of any earlier incarnation then counts as inherited, unless that is the present one of a service in the catalog.
+
+**Cost.** Such a service answers `in-doubt`, and runs nothing, if it is passed a gateway's key by an older service in another cluster, or by one that ee1446f deployed. That app must send keys of its own.
+To tell which it is takes a walk through the catalog's mirror, only for such keys at such a service.
+
+**What remains.** [Nothing recorded a restore that 5eba9b2 carried out](a-restored-service-forgot-its-source.md). At such a service the source's keys still pass for another service's, and so they do at one that is restored from its old backup while that source runs in the cluster.
+To count them would mean to refuse the keys that any older service passes on, at every service that 5eba9b2 deployed.
+
+**Tests.** `TestAServiceThatIsRestoredFromAnOldBackupInheritsKeysFromBeforeARecovery`. Expected to fail: `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`.
