@@ -39,3 +39,5 @@ It was run a third time for 17153671, which has the programs in the kernel, the 
 So a write waits about 2 ms longer than at 5eba9b2.
 
 Moves, failovers and a state of 8 GB have not been timed since the fixes.
+
+One cost is in none of these figures, since the benchmarks' clients do not look like browsers: [a browser's reads at the session levels are now linearizable](bugs/a-browsers-cookies-passed-for-its-session.md).

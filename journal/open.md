@@ -86,10 +86,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
 - **A node can deny a new service for up to six seconds after it is cut off:** `TestANodeThatHasOnlyJustBeenCutOffDeniesNothing`. [It has yet to notice](bugs/a-node-that-was-away-denied-a-service.md). To try: ask the catalog before each 404, a batch at a time.
 - **A script at another origin cannot read a queued write's `202`, nor Driftwell's own errors:** `TestAPageThatTheAppAllowsCanReadThatItsWriteIsQueued`. [Any header that the gateway added would be a guess](bugs/a-page-at-another-origin-cannot-read-a-202.md). To try: let the spec name the origins.
-- **A browser can miss a write that the app answered with `Clear-Site-Data: "cookies"`,** if one of its very first requests is answered after that write, from an earlier state:
-  `TestASlowFirstAnswerDoesNotReplaceACookieThatWasCleared`. [That answer is like any first visit's](bugs/a-browsers-first-requests-overlapped.md).
-- **A browser that uses both `NAME` and `NAME.domain` can miss its own write:** `TestABrowserThatUsesBothFormsOfANameReadsItsWrite`. [The cure for `hosts`](bugs/each-host-had-its-own-session.md) would send all browsers' session reads to the primary.
-- **A browser can miss over HTTP what a weak read showed it over HTTPS,** if [that overlapped its first session read](bugs/a-first-session-read-over-http-hid-a-read-over-https.md): `TestAFirstSessionReadOverHTTPDoesNotHideAWeakReadOverHTTPS`.
 - **A key does not outlast the app's 401, nor a redirect from a read route:** `TestAClientThatAnswersAChallengeMayKeepItsKey`, `TestAChainOfRedirectsKeepsItsKeyThroughARead`.
   [The simple cures could run a write twice](bugs/a-challenge-used-a-key-up.md).
 - **A body whose trip between gateway and primary outlasts `limits.request_timeout` may never get through:** `TestALargeBodyCrossesANarrowLinkWhileItsBytesMove`. [To wait while its bytes move would leave a request's wait without a bound](bugs/a-live-body-never-crossed-a-narrow-link.md).

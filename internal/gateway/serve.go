@@ -35,9 +35,7 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 	if sent := v.session.token.Service; sent != v.svc.ID && undone.learn(v.r.Context(), v.cfg, v.svc.ID, sent.Incarnation) {
 		v.session = readSession(v.svc, v.r, undone.list()...)
 	}
-	if v.cfg.Proxies.isSecure(v.r) {
-		v.session.useHTTPS()
-	}
+	v.session.secure = v.cfg.Proxies.isSecure(v.r)
 	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
 		return p
 	}
@@ -125,9 +123,6 @@ func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *probl
 			v.seen.Trip = v.cfg.Peers.RTT(answer.PrimaryNode)
 		}
 		v.session.cover(d.shown)
-		if answer != nil && (req.Write || req.Need.Linearizable) {
-			v.session.caughtUp = true
-		}
 		if p != reroute {
 			return answer, p
 		}

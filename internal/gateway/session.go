@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,10 +26,6 @@ const (
 	// markCookie has the mark of whichever stream's head arrived last, and is never repeated or expired. That mark is dropped
 	// only for a request that carried it, and so left after all earlier heads had come too. droppedCookie then names it.
 	markCookie, droppedCookie = cookiePrefix + ".stream", cookiePrefix + ".no-stream"
-	// wholeCookie says that the others also cover what a browser saw before it had any. It is never repeated, so
-	// a slow answer does not bring it back once the app has cleared the cookies. Its value is blankToken if it was
-	// set over HTTP, and otherwise empty. An older gateway takes neither for a token.
-	wholeCookie = cookiePrefix + ".whole"
 	// maxExpired keeps an answer's head small. Later answers expire the rest.
 	maxExpired = 32
 	// blankToken covers nothing, so it needs no signature and suits every service.
@@ -65,15 +60,11 @@ type session struct {
 	// forged is set by a header that cannot be verified, and foreign by such a cookie. Any page in the domain may have set that.
 	forged, foreign bool
 	secure          bool
-	// missing is set if a browser may have been given later tokens than it sent, which it would not keep.
-	// cleared is set too if it sent no wholeCookie. caughtUp says that the answer covers all that it can have seen.
-	missing, cleared, caughtUp bool
+	// inBrowser is set if a browser sent no header. Its cookies cannot show what it has seen: it keeps them apart for
+	// each form of the service's name and for HTTPS, withholds them from other origins' pages, and clears them at the app's word.
+	inBrowser bool
 	// inCookies is set if only cookies carry the session. Each host has its own, so they lack what was seen at the others.
 	inCookies bool
-	// orphaned is set if wholeCookie came without those that it speaks of, as it does over HTTP once they are Secure.
-	orphaned bool
-	// plainWhole is set if a browser sent a wholeCookie that is not Secure.
-	plainWhole bool
 }
 
 func readSession(svc Service, r *http.Request, undone ...id.Incarnation) session {
@@ -84,14 +75,11 @@ func readSession(svc Service, r *http.Request, undone ...id.Incarnation) session
 		}
 	}
 	var marks, dropped []string // A neighbour may have set more of each, for the whole domain.
-	var whole, plainWhole bool
 	for _, line := range r.Header["Cookie"] {
 		for pair := range strings.SplitSeq(line, ";") {
 			switch name, text, _ := strings.Cut(strings.TrimSpace(pair), "="); {
 			case name == markCookie:
 				marks = append(marks, text)
-			case name == wholeCookie:
-				whole, plainWhole = true, text == blankToken
 			case name == droppedCookie:
 				dropped = append(dropped, text)
 			case isSessionCookie(name):
@@ -109,34 +97,19 @@ func readSession(svc Service, r *http.Request, undone ...id.Incarnation) session
 		s.addMarks(marks, dropped)
 	}
 	if r.Header[headerSession] == nil {
-		browser, crossOrigin := sentByBrowser(r)
-		s.inCookies = len(s.cookies) > 0
-		s.cleared, s.orphaned = browser && !whole, whole && !s.inCookies
-		s.missing = browser && !s.inCookies || s.cleared || crossOrigin
-		s.plainWhole = browser && plainWhole
+		s.inBrowser, s.inCookies = sentByBrowser(r), len(s.cookies) > 0
 	}
 	return s
 }
 
-// useHTTPS makes the answer's cookies Secure. HTTP then lacks them, so it must lose wholeCookie too.
-func (s *session) useHTTPS() {
-	if s.secure = true; s.plainWhole {
-		s.missing, s.cleared, s.orphaned = true, true, true
+// sentByBrowser errs towards yes, which only makes reads fresher. Over plain HTTP a script's request may show it by its User-Agent alone.
+func sentByBrowser(r *http.Request) bool {
+	for _, name := range [...]string{"Sec-Fetch-Site", "Origin", "Referer", "Upgrade-Insecure-Requests"} {
+		if r.Header[name] != nil {
+			return true
+		}
 	}
-}
-
-// sentByBrowser reports whether a browser made a request, and whether it did so for a page of another origin.
-// It neither keeps nor sends our cookie for most of what such a page asks, and an app's Clear-Site-Data removes it.
-func sentByBrowser(r *http.Request) (browser, crossOrigin bool) {
-	if site := r.Header.Get("Sec-Fetch-Site"); site != "" { // Only HTTPS and localhost are told.
-		return true, site != "same-origin" && site != "none"
-	}
-	source := cmp.Or(r.Header.Get("Origin"), r.Referer())
-	if source == "" {
-		return r.Header["Upgrade-Insecure-Requests"] != nil, false
-	}
-	from, err := url.Parse(source)
-	return true, err != nil || from.Host != r.Host
+	return strings.HasPrefix(r.UserAgent(), "Mozilla/")
 }
 
 func (s *session) addMarks(marks, dropped []string) {
@@ -188,7 +161,7 @@ func (s *session) addCeiling(name string) {
 
 // mayHaveSeenMore reports whether only a linearizable read is sure to show the client all that it has seen.
 func (s *session) mayHaveSeenMore(level consistency.Level, hasOtherHosts bool) bool {
-	return s.foreign || (s.missing || s.inCookies && hasOtherHosts || s.ceiling > s.token.Version) && level.HasSession()
+	return s.foreign || (s.inBrowser || s.inCookies && hasOtherHosts || s.ceiling > s.token.Version) && level.HasSession()
 }
 
 // markStream notes that the client is given a stream.
@@ -219,15 +192,7 @@ func (v *clientRequest) writeSession() {
 			name = s.sharedName(ceiling)
 		}
 	}
-	s.setCookie(h, name, text) // Always, since a browser that sent none may have an older one by now.
-	switch {
-	case s.cleared && s.caughtUp && s.secure:
-		s.setCookie(h, wholeCookie, "")
-	case s.cleared && s.caughtUp:
-		s.setCookie(h, wholeCookie, blankToken)
-	case s.orphaned && !s.caughtUp:
-		expireCookie(h, wholeCookie)
-	}
+	s.setCookie(h, name, text)
 	// Several marks stay as they are, since each set of them would give their sum another name.
 	markName, keepsMarks := "", s.streamMark != 0 && (s.markCookies > 1 || s.toDrop != "") && !s.newMark
 	if s.streamMark != 0 {

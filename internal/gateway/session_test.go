@@ -318,8 +318,10 @@ func TestAPageThatSendsNoTokenMissesNoneOfItsWrites(t *testing.T) {
 		"a first visit":            {[]string{"Sec-Fetch-Site", "none", "Sec-Fetch-Dest", "document"}, true},
 		"a link from elsewhere":    {[]string{"Sec-Fetch-Site", "cross-site", "Sec-Fetch-Dest", "document", "Referer", "http://page/"}, true},
 		"a visit over plain HTTP":  {[]string{"Upgrade-Insecure-Requests", "1"}, true},
-		"a neighbour's old cookie": {[]string{"Sec-Fetch-Site", "same-site", "Cookie", headerSession + ".0=" + blankToken, "Cookie", wholeCookie + "=" + blankToken}, true},
-		"its own, with a cookie":   {[]string{"Sec-Fetch-Site", "same-origin", "Cookie", headerSession + ".0=" + blankToken, "Cookie", wholeCookie + "=" + blankToken}, false},
+		"a neighbour's old cookie": {[]string{"Sec-Fetch-Site", "same-site", "Cookie", headerSession + ".0=" + blankToken, "Cookie", headerSession + ".whole=" + blankToken}, true},
+		"its own, with a cookie":   {[]string{"Sec-Fetch-Site", "same-origin", "Cookie", headerSession + ".0=" + blankToken, "Cookie", headerSession + ".whole=" + blankToken}, true},
+		"one that hides its page":  {[]string{"User-Agent", "Mozilla/5.0", "Cookie", headerSession + ".0=" + blankToken}, true},
+		"another client's jar":     {[]string{"User-Agent", "curl/8.5.0", "Cookie", headerSession + ".0=" + blankToken}, false},
 		"one from a weak read":     {[]string{"Sec-Fetch-Site", "same-origin", "Cookie", headerSession + ".0=" + blankToken}, true},
 		"one that uses the header": {[]string{"Origin", "http://page", headerSession, blankToken}, false},
 		"no browser":               {nil, false},
@@ -375,7 +377,7 @@ func TestAWeakReadDoesNotReplaceACookieThatWasCleared(t *testing.T) {
 	if need := b.read(w, 9); !need.Linearizable {
 		t.Errorf("the first read that is answered needs only %+v", need)
 	}
-	if need := b.read(w, 9); need != (consistency.Need{MinVersion: 9}) {
+	if need := b.read(w, 9); !need.Linearizable {
 		t.Errorf("the second needs %+v", need)
 	}
 }
@@ -391,7 +393,7 @@ func TestAWeakReadOverHTTPDoesNotReplaceASecureCookie(t *testing.T) {
 	if need := b.read(w, 7); !need.Linearizable {
 		t.Errorf("a browser that has written version 7 reads with %+v", need)
 	}
-	if need := b.read(w, 7); need != (consistency.Need{MinVersion: 7}) {
+	if need := b.read(w, 7); !need.Linearizable {
 		t.Errorf("its next read needs %+v", need)
 	}
 }
@@ -414,17 +416,14 @@ func TestASlowAnswerOverHTTPDoesNotReplaceASecureCookie(t *testing.T) {
 			t.Errorf("%s: a browser that has seen version 7 reads with %+v", method, need)
 		}
 		overHTTPS(http.MethodGet, "/session")
-		if need := overHTTPS(http.MethodGet, "/session"); need != (consistency.Need{MinVersion: 7}) {
+		if need := overHTTPS(http.MethodGet, "/session"); !need.Linearizable {
 			t.Errorf("%s: its second read over HTTPS needs %+v", method, need)
 		}
 	}
 }
 
-// The browser has only made weak reads, so its read over HTTPS does not carry the cookie that one over HTTP then earns.
+// The read over HTTPS leaves its later token in a cookie that is not sent over HTTP.
 func TestAFirstSessionReadOverHTTPDoesNotHideAWeakReadOverHTTPS(t *testing.T) {
-	if testkit.KnownBug(t, "has seen version 7 reads with") {
-		return
-	}
 	for _, plainFirst := range []bool{true, false} {
 		w, b := newWorld(t), newBrowser()
 		r := request(http.MethodGet, "/eventual", "", "Sec-Fetch-Site", "same-origin")
@@ -556,17 +555,11 @@ func TestASlowAnswerDoesNotReplaceACookieThatWasCleared(t *testing.T) {
 }
 
 func TestASlowFirstAnswerDoesNotReplaceACookieThatWasCleared(t *testing.T) {
-	if testkit.KnownBug(t, "has written version 7 reads with") {
-		return
-	}
 	readAfterClearing(t, newWorld(t), newBrowser())
 }
 
 // Every service has both forms of its name, and a browser keeps their cookies apart.
 func TestABrowserThatUsesBothFormsOfANameReadsItsWrite(t *testing.T) {
-	if testkit.KnownBug(t, "has written version 7 at the other form") {
-		return
-	}
 	w, b := newWorld(t), newBrowser()
 	b.read(w, 5)
 	w.set("a", primaryAt("a", 7))

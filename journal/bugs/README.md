@@ -230,7 +230,8 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A browser that wrote at one host missed that write at another](each-host-had-its-own-session.md)
 - [A browser that wrote over HTTPS missed that write over HTTP](a-secure-cookie-left-another-behind.md)
 - [A slow answer over HTTP hid a write over HTTPS](a-slow-answer-over-http-hid-a-secure-cookie.md)
-- [A first session read over HTTP can hide a weak read over HTTPS (open)](a-first-session-read-over-http-hid-a-read-over-https.md)
+- [A first session read over HTTP hid a weak read over HTTPS](a-first-session-read-over-http-hid-a-read-over-https.md)
+- [A browser's cookies passed for its whole session](a-browsers-cookies-passed-for-its-session.md)
 - [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
 - [A challenge, or a redirect from a read route, uses a key up (open)](a-challenge-used-a-key-up.md)
 - [A clean stop broke off the writes that only passed through the node](a-clean-stop-broke-the-writes-that-passed-through.md)

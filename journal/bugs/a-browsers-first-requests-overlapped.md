@@ -12,10 +12,9 @@ So a path that forgets to say that its answer covers everything now costs a line
 
 **Review.** The first attempt marked a partial session instead. But after `Clear-Site-Data`, a slow answer to an earlier request then left an older cookie that passed for the whole.
 
-**Still open.** That still happens if the slow answer is one of a browser's first, and so sets `whole` itself. It is the same answer that an ordinary first visit gets, and nothing that the clearing answer sets outlives the clearing.
-The gateway could only drop the app's header, which may be its logout, or make all browsers' reads linearizable.
+**What was left.** That still happened if the slow answer was one of a browser's first, and so set `whole` itself. It is the same answer that an ordinary first visit gets, and nothing that the clearing answer sets outlives the clearing.
+So `whole` is gone, and [no browser's cookies pass for its session any more](a-browsers-cookies-passed-for-its-session.md).
 
 **Cost.** One more cookie, and one linearizable read for each browser after the upgrade. A cache that keeps no answer with `Set-Cookie` again keeps no new browser's weak read, as in 5eba9b2.
 
 **Tests.** `TestABrowserWhoseFirstRequestsOverlapMissesNothing`, `TestASlowWeakReadExpiresNoCookieThatItDoesNotReplace`, `TestAWeakReadDoesNotReplaceACookieThatWasCleared`, `TestASlowAnswerDoesNotReplaceACookieThatWasCleared`.
-`TestASlowFirstAnswerDoesNotReplaceACookieThatWasCleared` is expected to fail.

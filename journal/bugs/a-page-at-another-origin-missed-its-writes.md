@@ -15,3 +15,5 @@ A browser without a cookie gets one only from a write or a linearizable read, si
 **Cost.** Such reads wait for the primary, and are refused at a site that is cut off. They include every first visit, and every link from another site.
 
 **Tests.** `TestAPageThatSendsNoTokenMissesNoneOfItsWrites`, `TestAWeakReadDoesNotReplaceACookieThatWasCleared`.
+
+**Later.** A wider fix replaced this one: [no browser's cookies pass for its session any more](a-browsers-cookies-passed-for-its-session.md).

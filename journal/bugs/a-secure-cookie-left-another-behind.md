@@ -11,3 +11,5 @@
 **Cost.** One more linearizable read for such a browser.
 
 **Test.** `TestAWeakReadOverHTTPDoesNotReplaceASecureCookie`.
+
+**Later.** A wider fix replaced this one: [no browser's cookies pass for its session any more](a-browsers-cookies-passed-for-its-session.md).

@@ -11,3 +11,5 @@
 **Cost.** Once a browser has used HTTPS, its session reads over HTTP are linearizable. That was already so if its first visit used HTTPS.
 
 **Test.** `TestASlowAnswerOverHTTPDoesNotReplaceASecureCookie`.
+
+**Later.** A wider fix replaced this one: [no browser's cookies pass for its session any more](a-browsers-cookies-passed-for-its-session.md).

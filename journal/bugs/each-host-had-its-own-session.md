@@ -14,6 +14,5 @@ A key in the spec by which a tenant says that browsers use only one host would w
 
 **Tests.** `TestACookieOfOneHostDoesNotPassForTheSessionOfAll`.
 
-**What is left, and why.** Every service answers to both `NAME` and `NAME.domain`, and a browser that uses both can still miss its write (P17, P21). The same cure would cost every service the session reads of all its browsers (P50, P73),
-and to refuse one form would break those who use it. `TestABrowserThatUsesBothFormsOfANameReadsItsWrite` is an expected failure.
+**What was left.** Every service answers to both `NAME` and `NAME.domain`, and a browser that used both could still miss its write. So [no browser's cookies pass for its session any more](a-browsers-cookies-passed-for-its-session.md).
 Any other client that comes to a second host with no cookie for it has sent no token, and may be shown any committed state. That breaks no promise: such clients are to send the header.
