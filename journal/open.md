@@ -85,13 +85,12 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **On a kernel without BTF, a killing can be missed, or a killed helper spoil a whole answer, if the app opens some 4,000 lasting connections while such an answer is silent:** `TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
 - **A node can deny a new service for up to six seconds after it is cut off:** `TestANodeThatHasOnlyJustBeenCutOffDeniesNothing`. [It has yet to notice](bugs/a-node-that-was-away-denied-a-service.md). To try: ask the catalog before each 404, a batch at a time.
-- **A script at another origin cannot read a queued write's `202`, nor Driftwell's own errors:** `TestAPageThatTheAppAllowsCanReadThatItsWriteIsQueued`. [Any header that the gateway added would be a guess](bugs/a-page-at-another-origin-cannot-read-a-202.md). To try: let the spec name the origins.
 - **A key does not outlast the app's 401, nor a redirect from a read route:** `TestAClientThatAnswersAChallengeMayKeepItsKey`, `TestAChainOfRedirectsKeepsItsKeyThroughARead`.
   [The simple cures could run a write twice](bugs/a-challenge-used-a-key-up.md).
 - **A body whose trip between gateway and primary outlasts `limits.request_timeout` may never get through:** `TestALargeBodyCrossesANarrowLinkWhileItsBytesMove`. [To wait while its bytes move would leave a request's wait without a bound](bugs/a-live-body-never-crossed-a-narrow-link.md).
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
-  `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md).
+  `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). To try: give browsers a cookie of one name, now that [their session reads are linearizable anyway](bugs/a-browsers-cookies-passed-for-its-session.md).
 - A member's gateway that is cut off from both other voters answers 503, though a node that is no member could relay. A tester saw that on real processes. Only a way through a member is promised (P55).
 - An app whose listen queue overflows can leave a write unread for all of `request_timeout`. That write is then in doubt, and [the app may be restarted](bugs/a-full-listen-queue-was-taken-for-death.md), where a refusal would be better.
 - By reading, and untested: a server with three or more workers, each with its own queue, might be taken for [one that stalls on `Connection: close`](bugs/connection-close-hung-webdis.md).

@@ -301,6 +301,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer answered()
 	if p := v.serve(route); p != nil {
 		g.transfers.shed() // The cause may be that another tenant has taken the spool's room since they began.
+		if told := p.forAnyPage(); told != nil && v.showToOtherOrigin() {
+			p = told
+		}
 		v.writeSession()
 		p.write(w, r)
 		linger(w, r)

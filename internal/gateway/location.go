@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"maps"
@@ -50,13 +51,17 @@ func sign(key, text []byte) []byte {
 }
 
 // seal returns the ticket's Location. The nonce is a signature of the ticket, so that a retry gets the same one.
-func (t ticket) seal(svc Service, header http.Header) string {
+// For a page at another origin it is random, or two Locations would tell that page whether its visitor's cookies differ.
+func (t ticket) seal(svc Service, header http.Header, otherOrigin bool) string {
 	var plain wire.Writer
 	plain.Uint(uint64(t.incarnation))
 	plain.Raw(t.request[:])
 	plain.Text(t.key)
 	aead, nonceKey := callerCipher(svc, header)
 	nonce := sign(nonceKey, plain)[:aead.NonceSize()]
+	if otherOrigin {
+		_, _ = rand.Read(nonce) // It never fails.
+	}
 	return locationPrefix + base64.RawURLEncoding.EncodeToString(aead.Seal(nonce, nonce, plain, nil))
 }
 

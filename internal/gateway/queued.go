@@ -92,7 +92,7 @@ func (v *clientRequest) serveQueued(route spec.Route) *problem {
 	case p != nil:
 		return p
 	case answer == nil:
-		v.sayWaiting(t, t.seal(v.svc, req.Header))
+		v.sayWaiting(t, t.seal(v.svc, req.Header, forOtherOrigin(v.r)))
 	default:
 		v.seen.Answered, v.seen.Trip = true, v.cfg.Peers.RTT(answer.PrimaryNode)
 		v.respond(answer, time.Since(start))
@@ -143,6 +143,7 @@ func (v *clientRequest) sayWaiting(t ticket, location string) {
 	h.Set("Location", location)
 	h.Set("Content-Type", "application/json")
 	h.Set("Cache-Control", "no-store")
+	v.showToOtherOrigin()
 	v.writeSession()
 	v.seen.Status = http.StatusAccepted
 	v.w.WriteHeader(http.StatusAccepted)

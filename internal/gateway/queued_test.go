@@ -178,7 +178,7 @@ func TestAQueuedBodyHasItsOwnLimit(t *testing.T) {
 
 func FuzzLocation(f *testing.F) {
 	svc, issued := queueingWorld(f, nil).svc, ticket{1, queue.ID{2}, "key"}
-	f.Add(issued.seal(svc, http.Header{}))
+	f.Add(issued.seal(svc, http.Header{}, false))
 	f.Fuzz(func(t *testing.T, location string) {
 		testkit.Cost{CPU: time.Second, AllocatedBytes: 1<<20 + 10*len(location)}.Bound(t, func() {
 			if opened, ok := openTicket(svc, http.Header{}, location); ok && opened != issued {
@@ -210,9 +210,6 @@ func TestNoWriteIsQueuedWhileAPrimaryCouldForgetItsKeyUnrecorded(t *testing.T) {
 
 func TestAPageThatTheAppAllowsCanReadThatItsWriteIsQueued(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "the page cannot read") {
-		return
-	}
 	testkit.Bubble(t, func(t *testing.T) {
 		const allow, origin = "Access-Control-Allow-Origin", "https://page.example"
 		w := queueingWorld(t, new(fakeQueue))

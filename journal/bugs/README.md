@@ -269,7 +269,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A recovery forgot `placement pin` and `pause`, and that a write had been running](a-recovery-forgot-its-orders.md)
 - [A full primary that slept between writes never sought room](a-full-primary-that-slept-never-sought-room.md)
 - [A tenant's writes were refused on a small disk that had room to spare](a-tenant-was-refused-with-room-to-spare.md)
-- [A page at another origin cannot read a 202, or Driftwell's errors (open)](a-page-at-another-origin-cannot-read-a-202.md)
+- [A page at another origin could not read a 202, or Driftwell's errors](a-page-at-another-origin-cannot-read-a-202.md)
 - [Large queued writes never crossed a narrow link](large-queued-writes-never-crossed-a-narrow-link.md)
 - [A queued write was given up while its bytes were still moving](a-queued-write-was-given-up-while-its-bytes-moved.md)
 - [A deposed primary said that a queued write had no record](a-deposed-primary-had-no-record.md)
