@@ -86,7 +86,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
 - **A node can deny a new service for up to six seconds after it is cut off:** `TestANodeThatHasOnlyJustBeenCutOffDeniesNothing`. [It has yet to notice](bugs/a-node-that-was-away-denied-a-service.md). To try: ask the catalog before each 404, a batch at a time.
 - **A key does not outlast the app's 401, nor a redirect from a read route:** `TestAClientThatAnswersAChallengeMayKeepItsKey`, `TestAChainOfRedirectsKeepsItsKeyThroughARead`.
-  [The simple cures could run a write twice](bugs/a-challenge-used-a-key-up.md).
+  [Both cures that were tried ran a write twice](bugs/a-challenge-used-a-key-up.md).
 - **A body whose trip between gateway and primary outlasts `limits.request_timeout` may never get through:** `TestALargeBodyCrossesANarrowLinkWhileItsBytesMove`. [To wait while its bytes move would leave a request's wait without a bound](bugs/a-live-body-never-crossed-a-narrow-link.md).
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:

@@ -52,6 +52,16 @@ func TestAChangedRetryIsNotTakenToFollowItsOwnRedirect(t *testing.T) {
 	})
 }
 
+// A load balancer's own 301, as from HTTP to HTTPS, makes a GET of a retry. Many apps take either method.
+func TestARetryThatHasBecomeAGetDoesNotRunAgain(t *testing.T) {
+	t.Parallel()
+	withRig(t, func(r *rig) {
+		const write = "/redirect;303;/list"
+		r.expect(r.sendKeyed("a", "POST", write), "1")
+		r.expect(r.sendKeyed("a", "GET", write), "key-reused")
+	})
+}
+
 func TestOnlyWhatAClientWouldSendNextFollowsARedirect(t *testing.T) {
 	for _, c := range []struct {
 		status                int
