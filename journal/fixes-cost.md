@@ -41,3 +41,5 @@ So a write waits about 2 ms longer than at 5eba9b2.
 Moves, failovers and a state of 8 GB have not been timed since the fixes.
 
 One cost is in none of these figures, since the benchmarks' clients do not look like browsers: [a browser's reads at the session levels are now linearizable](bugs/a-browsers-cookies-passed-for-its-session.md).
+
+Since those runs each read has gained [a digest of its routing](bugs/a-lost-release-kept-its-number.md), of 38 bytes. That has not been timed.

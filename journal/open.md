@@ -49,8 +49,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A leader with an old record forgets that a host was given up,** if only a failed deploy had it, or a release that its history has dropped: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
   The history does not say whether a failed deploy got its hosts. To list them all would let a tenant hold up the deploys of any host that it had asked for.
   By reading, a deletion or a recovery through a node with an old record forgets such hosts too, if it comes before any leader has written the record back.
-- **If a group is restored to before a release that the catalog does not have either, [its next release gets that number](bugs/a-lost-release-kept-its-number.md):** `TestAGatewayDoesNotRouteByALostReleaseWhoseNumberWasUsedAgain`.
-  A gateway that knew the lost one, and has asked the leader nothing since, may route by it until it hears of that deploy. To try: a digest of the spec in each request.
 - **A node without the catalog can lead a deleted service's name to a member that has not heard of the deletion,** if it knows only an earlier deletion of that name. It declines the later one from its peers, and [takes that member's record as hearsay](bugs/a-node-heard-half-of-a-new-deploy.md).
   That was seen on real processes, and `TestANodeThatIsToldOfASecondDeletionDoesNotReviveTheService` shows it. To try: take a deletion that follows one's own.
 - A node without the catalog can go on saying that a service is being deployed until it reconnects to a peer, since a record is not offered again when it becomes ready. By reading, hearsay that is offered to a peer may count there as an ordinary record.

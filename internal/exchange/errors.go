@@ -35,7 +35,7 @@ const (
 	// such keys, and that it holds no record of this one. That is committed, so no
 	// attempt with the key will run from now on. The refusal carries the current Version. See also [KeyAhead].
 	StaleKey Code = "stale-key"
-	// Outdated means that the request was routed by an earlier release's spec. The
+	// Outdated means that the request was routed by an earlier release's spec, or is [Request.Misrouted]. The
 	// refusal carries the current Release and its Spec.
 	Outdated Code = "outdated"
 )

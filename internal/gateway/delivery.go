@@ -204,7 +204,7 @@ func (d *delivery) catchUp(refused *exchange.Refused) *problem {
 	if d.req.Write {
 		d.req.Release = max(d.req.Release, refused.Release)
 	}
-	if err := d.newestRules.learn(refused); err != nil {
+	if err := d.newestRules.learn(refused, d.svc); err != nil {
 		d.obstacle = fmt.Sprintf("the spec of release %d cannot be read: %v", refused.Release, err)
 	} else if !d.req.Write {
 		return reroute

@@ -577,6 +577,32 @@ func TestAGatewayForgetsAReleaseThatTheGroupHasLost(t *testing.T) {
 	})
 }
 
+// The gateway's own record is of a lost release, whose number the group has used again.
+func TestAGatewayLearnsTheReleaseThatHasItsRecordsNumber(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		next := *w.svc.Spec
+		next.Reads = nil
+		told := &next
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			if req.Misrouted(next.RoutingDigest()) {
+				return nil, &exchange.Refused{Code: exchange.Outdated, Release: req.Release, Spec: string(testkit.Must(json.Marshal(told)))}
+			} else if !req.Write {
+				t.Error("a write was sent as a read")
+			}
+			return primaryAt("a", 50)(ctx, req)
+		})
+		told = w.svc.Spec // A member that computed its digest otherwise must not make the gateway spin.
+		expect(t, w.do(request("GET", "/", "")), 503, codeUnavailable)
+		told = &next
+		expect(t, w.do(request("GET", "/", "")), 200, "")
+		before := len(w.attempts)
+		if expect(t, w.do(request("GET", "/", "")), 200, ""); len(w.attempts) != before+1 {
+			t.Errorf("the next request took %d attempts", len(w.attempts)-before)
+		}
+	})
+}
+
 // The gateway and a session have both seen versions that a restore has undone.
 func TestAGatewayMakesKeysByTheVersionThatItsGroupHasGoneBackTo(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"errors"
 	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -14,6 +15,8 @@ type rules struct {
 	release id.Release
 	spec    *spec.Spec
 	router  *spec.Router
+	// corrects is the digest of a lost release that had the same number, if the gateway had routed by one.
+	corrects string
 }
 
 // newestRules holds the latest rules that a member has told. With them a gateway
@@ -22,7 +25,7 @@ type newestRules struct{ latest atomic.Pointer[rules] }
 
 // update returns svc with the later of its own spec and the one that was learned.
 func (l *newestRules) update(svc Service) Service {
-	if r := l.latest.Load(); r != nil && r.release > svc.Release {
+	if r := l.latest.Load(); r != nil && (r.release > svc.Release || r.release == svc.Release && r.corrects == svc.Router.Digest()) {
 		svc.Release, svc.Spec, svc.Router = r.release, r.spec, r.router
 	}
 	return svc
@@ -36,20 +39,31 @@ func (l *newestRules) doubt(release id.Release) {
 	}
 }
 
-// learn takes the spec from an [exchange.Outdated] refusal.
-func (l *newestRules) learn(refused *exchange.Refused) (err error) {
+// errSameRouting keeps a read from being routed anew for ever.
+var errSameRouting = errors.New("it routes just as the one that was refused")
+
+// learn takes the spec from an [exchange.Outdated] refusal of a request that was routed by used.
+func (l *newestRules) learn(refused *exchange.Refused, used Service) (err error) {
+	var corrects string
+	if used.Release == refused.Release {
+		corrects = used.Router.Digest()
+	}
 	for {
 		known := l.latest.Load()
-		if known != nil && known.release >= refused.Release {
+		if known != nil && (known.release > refused.Release || known.release == refused.Release && corrects == "") {
 			return nil
 		}
-		r := &rules{release: refused.Release, spec: new(spec.Spec)}
+		r := &rules{release: refused.Release, spec: new(spec.Spec), corrects: corrects}
 		if err := json.Unmarshal([]byte(refused.Spec), r.spec); err != nil {
 			return err
 		}
 		if r.router, err = r.spec.Router(); err != nil {
 			return err
+		} else if r.router.Digest() == corrects {
+			return errSameRouting
 		}
-		l.latest.CompareAndSwap(known, r)
+		if l.latest.CompareAndSwap(known, r) {
+			return nil
+		}
 	}
 }

@@ -103,6 +103,9 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 		return nil, p
 	}
 	req.Release, req.Need = v.svc.Release, v.svc.need(route, v.session.token.Version)
+	if !req.Write {
+		req.SetRouting(v.svc.Router.Digest())
+	}
 	req.Need.Linearizable = req.Need.Linearizable || v.session.mayHaveSeenMore(route.Level, len(v.svc.Spec.Hosts) > 0)
 	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
 		// No token tells what the client's streams have shown it, but all of that is committed.
@@ -112,7 +115,7 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 	return req, nil
 }
 
-// deliver routes a read anew each time that it meets a later release, by whose
+// deliver routes a read anew each time that it meets another release, by whose
 // spec it may need more, or be a write.
 func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *problem) {
 	for body := req.Body; ; req.Body = body {

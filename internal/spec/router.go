@@ -2,6 +2,8 @@ package spec
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"iter"
 	"net"
@@ -34,12 +36,30 @@ type Router struct {
 	fallback Route
 	name     string
 	hosts    []string
+	digest   string
 }
+
+// RoutingDigest sums up what decides whether a request is a read, and which copies may answer it. It leaves out
+// the hosts, of which a record may rightly have fewer than its release. Nodes compare it, so its form must not change.
+func (s Spec) RoutingDigest() string {
+	sum := sha256.New()
+	fmt.Fprintf(sum, "%q %q %d", s.Consistency, s.ReaderKind(), s.Staleness)
+	for _, read := range s.Reads {
+		fmt.Fprintf(sum, " read %q %q", read.Match, read.Consistency)
+	}
+	for _, pattern := range s.Writes {
+		fmt.Fprintf(sum, " write %q", pattern)
+	}
+	return hex.EncodeToString(sum.Sum(nil)[:8])
+}
+
+// Digest returns the [Spec.RoutingDigest] of the spec that r was compiled from.
+func (r *Router) Digest() string { return r.digest }
 
 // Router compiles the spec's patterns. It cannot fail on a spec from [Parse]. Every
 // node does this for every service, so it leaves the costly search for conflicts to Parse.
 func (s Spec) Router() (*Router, error) {
-	router := &Router{fallback: Route{Write: true, Level: s.Consistency}, name: s.Name, hosts: s.Hosts}
+	router := &Router{fallback: Route{Write: true, Level: s.Consistency}, name: s.Name, hosts: s.Hosts, digest: s.RoutingDigest()}
 	add := func(pattern string, route Route) error {
 		if !strings.Contains(pattern, "/") {
 			return fmt.Errorf("the pattern %q has no path", pattern)

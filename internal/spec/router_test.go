@@ -210,3 +210,14 @@ func TestAHostInAPatternHidesNoWrite(t *testing.T) {
 		}
 	}
 }
+
+// Nodes of different versions compare it.
+func TestTheRoutingDigestKeepsItsForm(t *testing.T) {
+	s := spec.Spec{
+		Consistency: consistency.Linearizable, Readers: spec.ReadersLive, Staleness: 5e9, Hosts: []string{"shop.example"},
+		Reads: []spec.Read{{Match: "GET /", Consistency: consistency.Eventual}}, Writes: []string{"GET /logout"},
+	}
+	if got := s.RoutingDigest(); got != "4061f51930c1db0e" {
+		t.Errorf("the digest is %s", got)
+	}
+}

@@ -22,9 +22,14 @@ Members of 5eba9b2 must be upgraded first, as for any recovery. If both the lead
 A gateway that is ahead of the catalog makes one more round trip after each start of a primary.
 In the last case above, the requests that a gateway has already routed by the lost release get 503.
 
-**What is left.** If the catalog lacks the lost release too, the group uses its number again. A gateway that knew the lost one, asks the leader nothing until the next deploy, and does not hear of that, routes by the lost spec.
-Three ways out were weighed, and none was built. A digest of the spec in each request changes the protocol, and a record's spec may rightly differ from its group's, in its hosts or by the version that encoded it.
-A gateway that kept nothing which a member had told it would route queued writes by an old spec while the catalog is down. To forget after some time only narrows the gap.
+**If the catalog lacks the lost release too,** the group uses its number again. A gateway that knew the lost one, and missed the next deploy, went on routing by the lost spec, and so ran a write as a read.
 
-**Tests.** `TestAGroupThatHasGoneBackToBeforeADeployWaitsForRecovery`, `TestARecordOfALostReleaseGivesWayToTheNextOfItsNumber` and `TestAGatewayForgetsAReleaseThatTheGroupHasLost`.
-`TestAGatewayDoesNotRouteByALostReleaseWhoseNumberWasUsedAgain` is expected to fail.
+Each read now carries a digest of what routed it: the patterns, their levels, the staleness bound and the kind of reader. A primary or a reader with another digest does not answer.
+The leader tells the gateway its spec, as it does for a later release, and the gateway routes the read anew. A copy tells nothing, since it may be the one with the lost release.
+A write carries none, since it is safe as a write under any spec. Hosts are left out, since a record may rightly have fewer than its release.
+
+That costs each read 38 bytes between nodes, an allocation and a look through its header's names, which has not been timed. The digest travels as a field without a value, which 5eba9b2 ignores and never sends. So the gateway and the member must both be upgraded.
+Until one of its reads has reached the leader, such a gateway queues writes by the lost spec, as one that has missed any deploy does by the old one.
+
+**Tests.** `TestAGroupThatHasGoneBackToBeforeADeployWaitsForRecovery`, `TestARecordOfALostReleaseGivesWayToTheNextOfItsNumber`, `TestAGatewayForgetsAReleaseThatTheGroupHasLost`,
+`TestAGatewayDoesNotRouteByALostReleaseWhoseNumberWasUsedAgain`, `TestAGatewayLearnsTheReleaseThatHasItsRecordsNumber` and `TestAReaderDeclinesAReadThatALostReleaseRouted`.

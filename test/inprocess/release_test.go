@@ -186,9 +186,6 @@ func goBackToBeforeADeploy(t *testing.T, declared spec.Spec) {
 
 // The catalog never had the lost release, so the group gives its number to the next. A gateway that knew the first has missed the second.
 func TestAGatewayDoesNotRouteByALostReleaseWhoseNumberWasUsedAgain(t *testing.T) {
-	if testkit.KnownBug(t, "a write was run again, as a read") {
-		return
-	}
 	inBubble(t, func(t *testing.T) {
 		c, lost := newCluster(t, 1, 3), specWith("never", "f: 0\n")
 		c.create(lost)

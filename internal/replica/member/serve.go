@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/overload"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/primary/admission"
+	"github.com/driftwell/driftwell/internal/replica/store"
 )
 
 // minLocalWait is the least that a read on the primary's node waits for the
@@ -106,14 +107,20 @@ func (m *Member) refuse(v *view, req *exchange.Request) error {
 		return &exchange.Refused{Code: exchange.Deleted, Reason: "the service has been deleted"}
 	case wentBack != "":
 		return &exchange.Refused{Code: exchange.Starting, Reason: wentBack}
-	case releases != nil && req.Release < releases.Current.Number:
-		// The request was routed by an earlier spec. Its gateway learns the current one without the catalog.
+	case releases != nil && req.Release < releases.Current.Number, v.corrects(req, releases):
+		// The request was routed by an earlier spec, or a lost one. Its gateway learns the current one without the catalog.
 		return &exchange.Refused{
 			Code: exchange.Outdated, Reason: fmt.Sprintf("the service has gone on to release %d", releases.Current.Number),
 			Release: releases.Current.Number, Spec: releases.SpecJSON,
 		}
 	}
 	return nil
+}
+
+// corrects reports whether a read was routed by a lost release that had the current one's number, and this member is the one to say so.
+// A copy may have the lost release itself, so it only declines such a read.
+func (v *view) corrects(req *exchange.Request, releases *store.Releases) bool {
+	return v.state == lifecycle.Leading && !req.Nearby && releases != nil && req.Release == releases.Current.Number && req.Misrouted(releases.Routing)
 }
 
 // wentBack says so if the member leads with an earlier release than the catalog has, and so waits for an operator.

@@ -132,6 +132,7 @@ type Primary struct {
 	cfg     Config
 	ledger  *ledger.Ledger
 	started time.Time
+	routing string // the spec's digest
 
 	ctx        context.Context
 	fail       context.CancelCauseFunc
@@ -191,7 +192,7 @@ func Start(cfg Config) (*Primary, error) {
 		return nil, err
 	}
 	p := &Primary{
-		cfg: cfg, ledger: keys, started: time.Now(),
+		cfg: cfg, ledger: keys, started: time.Now(), routing: cfg.Spec.RoutingDigest(),
 		pipeline: pipeline.New(pipeline.Config{
 			Committed: cfg.Head.Version(), RequestTimeout: cfg.Spec.Limits.RequestTimeout, HasReaders: cfg.Spec.ReaderKind() != spec.ReadersNone,
 			LongRoom: keys.RoomBesideLongWrites(cfg.Spec.Resources.DiskBytes),

@@ -23,7 +23,7 @@ var (
 // Serve makes one attempt at a request, under the rules of [exchange.Server].
 func (p *Primary) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	switch {
-	case req.Release != p.cfg.Release:
+	case req.Release != p.cfg.Release, req.Misrouted(p.routing):
 		return nil, p.refuse(exchange.NotPrimary, errOtherRelease)
 	case ctx.Err() != nil:
 		return nil, p.refuse(exchange.Overloaded, context.Cause(ctx))

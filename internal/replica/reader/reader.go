@@ -116,6 +116,7 @@ type Reader struct {
 	settled    notify.Signal // when a start has ended
 
 	mu        sync.Mutex
+	routing   string // the digest of the launcher's spec
 	committed id.Version
 	newest    *point        // nil if there is none
 	unshown   locks.History // the write locks taken since newest
@@ -137,7 +138,7 @@ type Reader struct {
 // New returns a Reader that has nothing to show until [Reader.Committed] is called.
 func New(cfg Config) *Reader {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	r := &Reader{cfg: cfg, wake: make(chan struct{}, 1), schedule: newSchedule(), reported: make(map[string]time.Time)}
+	r := &Reader{cfg: cfg, routing: cfg.Launcher.Spec.RoutingDigest(), wake: make(chan struct{}, 1), schedule: newSchedule(), reported: make(map[string]time.Time)}
 	r.gate = newGate(spec.Default().Limits.RequestTimeout)
 	r.stats.Refusals = make(map[string]uint64)
 	r.ctx, r.cancel = context.WithCancel(context.Background())

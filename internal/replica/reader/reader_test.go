@@ -464,3 +464,22 @@ func TestALiveReaderAdvancesWhenEveryReadIsSlow(t *testing.T) {
 		t.Errorf("%d containers were needed", starts)
 	}
 }
+
+func TestAReaderDeclinesAReadThatALostReleaseRouted(t *testing.T) {
+	g := startSQL(t, spec.ReadersSnapshot)
+	read := func(by spec.Spec) error {
+		req := &exchange.Request{Method: http.MethodGet, URI: query("select 1"), Host: "test", Header: http.Header{}, MaxWait: patience}
+		req.SetRouting(by.RoutingDigest())
+		answer, err := g.Serve(t.Context(), req, 0)
+		answer.Close()
+		return err
+	}
+	own, lost := g.cfg.Launcher.Spec, g.cfg.Launcher.Spec
+	lost.Staleness++
+	if err := read(own); err != nil {
+		t.Errorf("a read by its own spec: %v", err)
+	}
+	if read(lost) == nil {
+		t.Error("a read by another spec was answered")
+	}
+}

@@ -128,7 +128,7 @@ func (r *Reader) turn(ctx context.Context, req *exchange.Request, atLeast id.Ver
 func (r *Reader) enqueue(now time.Time, req *exchange.Request, atLeast id.Version) (*read, *waiter) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if req.Release != r.cfg.Launcher.Release {
+	if req.Release != r.cfg.Launcher.Release || req.Misrouted(r.routing) {
 		return nil, nil
 	}
 	r.lastRead = now

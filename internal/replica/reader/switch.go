@@ -19,4 +19,5 @@ func (r *Reader) Switch(launcher app.Launcher) {
 	r.lockout.end()
 	r.stats.Unfit = ""
 	r.cfg.Launcher, r.waiters, r.schedule = launcher, nil, newSchedule()
+	r.routing = launcher.Spec.RoutingDigest()
 }

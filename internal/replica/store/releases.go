@@ -23,6 +23,8 @@ type Releases struct {
 	Current release.Release
 	// SpecJSON is the current spec, as a gateway is told it.
 	SpecJSON string
+	// Routing is its [spec.Spec.RoutingDigest].
+	Routing  string
 	revision volume.Inode
 }
 
@@ -53,7 +55,7 @@ func (s *Store) loadReleases() error {
 			locks.Prepare()
 		}
 	}
-	s.releases.Store(&Releases{History: history, Current: current, SpecJSON: string(specJSON), revision: revision})
+	s.releases.Store(&Releases{History: history, Current: current, SpecJSON: string(specJSON), Routing: current.Spec.RoutingDigest(), revision: revision})
 	s.released.Broadcast()
 	s.cfg.OnReleases(s.Releases())
 	return nil
