@@ -67,6 +67,15 @@ func (p *problem) missedPrimary() bool {
 	return p != nil && (p.Code == codeUnavailable || p.Code == codeOutcomeUnknown)
 }
 
+// mayQueue reports whether a write on a route with a queue can wait there. If not, it goes to the primary like any other.
+func (v *clientRequest) mayQueue() bool {
+	// The service's own keys are kept for minutes only, and after a restore one may be refused for a time. A holder would take that for its end.
+	if incarnation, _, own := exchange.ParseOwnKey(v.r.Header.Get(headerKey)); own && incarnation == v.svc.ID.Incarnation {
+		return false
+	}
+	return !opensWebSocket(v.r) && !isPreflight(v.r) && (v.cfg.HasUnnumberedNodes == nil || !v.cfg.HasUnnumberedNodes())
+}
+
 // serveQueued is [clientRequest.serve] for a route that has a queue.
 func (v *clientRequest) serveQueued(route spec.Route) *problem {
 	req, p := v.newRequest(route)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -264,21 +266,23 @@ func deliverTheLargestWrite(t *testing.T, bytesPerSecond int64) {
 // The key is from before a restore of all members. Other writes then bring the group to its version.
 func TestAQueuedWriteWhoseKeyIsAheadDoesNotRunOnceItIsInDoubt(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "was called in doubt, and then ran") {
-		return
+	for _, path := range []string{"/fallback", "/always"} {
+		testkit.Bubble(t, func(t *testing.T) {
+			q := new(fakeQueue)
+			w := queueingWorld(t, q)
+			send := func(key string) *http.Response { return w.do(request("POST", path, "x", headerKey, key)) }
+			key, passedOn := exchange.OwnKey(w.svc.ID.Incarnation, 99), exchange.OwnKey(w.svc.ID.Incarnation+1, 99)
+			w.set("a", failing(&exchange.Refused{Code: exchange.StaleKey, Reason: exchange.KeyAhead, Version: 40}))
+			expect(t, send(key), http.StatusServiceUnavailable, codeUnavailable)
+			w.set("a", refusing(exchange.NoQuorum))
+			expect(t, send(key), http.StatusServiceUnavailable, codeUnavailable)
+			expect(t, send(passedOn), http.StatusAccepted, "")
+			w.set("a", primaryAt("a", 100))
+			expect(t, send(key), http.StatusOK, "")
+			if !slices.Equal(q.keys, []string{passedOn}) {
+				t.Errorf("%v were queued, and only another service's key should have been", q.keys)
+			}
+			synctest.Wait() // for the attempts that were made beside the last
+		})
 	}
-	testkit.Bubble(t, func(t *testing.T) {
-		w, key := queueingWorld(t, new(fakeQueue)), exchange.OwnKey(2, 99)
-		send := func() int { return w.do(request("POST", "/fallback", "x", headerKey, key)).StatusCode }
-		w.set("a", failing(&exchange.Refused{Code: exchange.StaleKey, Reason: exchange.KeyAhead, Version: 40}))
-		if send() != http.StatusAccepted {
-			return
-		}
-		_, err := w.DeliverQueued(t.Context(), &exchange.Request{Service: w.svc.ID, Write: true, Queued: true, Key: key, Header: http.Header{}}, time.Minute)
-		w.set("a", primaryAt("a", 100))
-		time.Sleep(fallbackAfter)
-		if final, ok := errors.AsType[*exchange.Final](err); ok && final.Code == exchange.InDoubt && send() == http.StatusOK {
-			t.Error("the write was called in doubt, and then ran")
-		}
-	})
 }

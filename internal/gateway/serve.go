@@ -41,7 +41,7 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 	}
 	if isLocation(v.r) {
 		return v.serveLocation()
-	} else if route.Queue != "" && !opensWebSocket(v.r) && !isPreflight(v.r) && (v.cfg.HasUnnumberedNodes == nil || !v.cfg.HasUnnumberedNodes()) {
+	} else if route.Queue != "" && v.mayQueue() {
 		return v.serveQueued(route)
 	}
 	throttle := v.state.throttle(route.Write)

@@ -278,7 +278,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A queued write ran twice after its service's members were restored](a-restored-ledger-was-younger-than-its-dates.md)
 - [A gateway's key could run again after its service's members were restored](a-key-from-a-lost-version-ran-again.md)
 - [A write was called `in-doubt` because its key was ahead of a primary](a-key-that-was-ahead-was-called-in-doubt.md)
-- [A queued write whose key is ahead can run after `in-doubt` (open)](a-queued-write-with-a-key-that-was-ahead-ran-after-in-doubt.md)
+- [A queued write whose key was ahead ran after `in-doubt`](a-queued-write-with-a-key-that-was-ahead-ran-after-in-doubt.md)
 - [A gateway with a full disk lost large answers](a-gateways-full-disk-lost-answers.md)
 - [`verify` could say that sound copies differ](a-retried-pin-made-copies-differ.md)
 - [`status` said redundant while the backup could not reach the witness](redundant-with-a-broken-link.md)

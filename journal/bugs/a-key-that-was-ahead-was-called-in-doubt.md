@@ -11,6 +11,6 @@ The gateway also took that refusal for a last word, though it lasts only until t
 **Fix.** The primary has its group confirm it first. The gateway answers 504 if an attempt's fate is unknown, and 503 to a client's retry.
 
 **Cost.** After a restore of all members, such a retry gets 503 until other writes have brought the group to its key's version, which an idle service never reaches. The answer says why.
-If a client sends such a key on a queued route, its write is [still listed as `in-doubt`](a-queued-write-with-a-key-that-was-ahead-ran-after-in-doubt.md) and not delivered. Anybody can make one up, and to go on trying would hold up the queue.
+The same goes for a queued route, where such a write is [no longer queued](a-queued-write-with-a-key-that-was-ahead-ran-after-in-doubt.md).
 
 **Tests.** `TestADeposedPrimaryDoesNotSayThatAKeyIsAhead` and `TestOutcomes`.
