@@ -70,7 +70,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.
 - **A write of 8 MiB cannot be delivered through a relay whose link to the primary is below about 1 Mbit/s,** since [its holder sees no progress beyond the relay](bugs/a-queued-write-was-given-up-while-its-bytes-moved.md):
   `TestADeliveryGoesOnWhileItsBytesMoveBeyondARelay`. By reading, the same goes for the last few hundred KiB of any write below about 100 kbit/s. To try: have the receiver report progress.
-- **A large write that was cleared can reappear,** if its copy was on a link below about 1 Mbit/s, and so [outlasts the memory of the clearing](bugs/a-cleared-write-came-back.md): `TestAClearedWriteDoesNotReturnOverAVeryNarrowLink`. It is listed, and does not run.
 
 ### Requests
 

@@ -58,6 +58,8 @@ type entry struct {
 	hardToCopy bool
 	// gone is set once it is no longer held, and delivered if that is because the ledger has its answer.
 	gone, delivered bool
+	// cleared is set if it is gone because its owner has said so.
+	cleared bool
 }
 
 func (e *entry) needsPrimary() bool { return !e.gone && e.state == Waiting && !e.late }

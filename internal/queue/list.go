@@ -270,6 +270,7 @@ func (b *backlog) clear(requests []ID) {
 	for _, request := range requests {
 		if e := b.entries[request]; e != nil && e.state != Waiting && !b.closed {
 			b.q.cleared.addHeld(b.service.Name, request, b.q.cfg.Clock())
+			e.cleared = true
 			b.drop(e)
 		}
 	}

@@ -1174,9 +1174,6 @@ func TestAClearedWriteDoesNotAppearAtANodeThatHadYetToHoldIt(t *testing.T) {
 }
 
 func TestAClearedWriteDoesNotReturnOverAVeryNarrowLink(t *testing.T) {
-	if testkit.KnownBug(t, "the write that was cleared is listed") {
-		return
-	}
 	inCluster(t, "abc", nil, func(c *cluster) {
 		c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
 		c.expect(202, "a", "one", strings.Repeat("x", 2<<20))

@@ -264,6 +264,9 @@ func (b *backlog) copy(e *entry, to *destination, patient bool) (failed []id.Nod
 	case b.closed:
 	case e.delivered:
 		b.noteDelivered(e.id, result.holding)
+	case e.cleared && b.entries[e.id] == nil: // The copy may have taken longer than the others remember the clearing.
+		again, reached := &message{service: b.service, ids: []ID{e.id}}, slices.Concat(result.holding, result.unsure)
+		b.q.work.Go(func() { b.q.callAll(b.q.ctx, reached, clearMethod, again) })
 	case e.gone:
 	case len(failed) == 0 && to.leave:
 		b.drop(e)

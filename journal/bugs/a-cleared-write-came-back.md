@@ -8,10 +8,11 @@
 
 **Fix.** Every node that is told of the clearing refuses copies of that write, as one that has ended, for twice as long as a call may last.
 At first only its holders did, so a node that was just being sent the write listed it again.
+A large copy at below about 1 Mbit/s outlasted that memory. So a holder that was sending a write when it was cleared repeats the clearing to its receivers, once that call has ended.
 
 **Cost.** A node remembers what was cleared for about 90 s, in memory. Of writes that it did not hold it remembers at most 131,072, since a tenant can name any number.
 If a write of that ID ends within some 20 s of the clearing, its repair waits for the rest of that time.
 
-**What remains.** Beyond that bound, a copy that is on its way is taken as before. So is one from a holder that the clearing did not reach, which the command names, and a large one that comes at below about 1 Mbit/s (`TestAClearedWriteDoesNotReturnOverAVeryNarrowLink`, an expected failure). It does not run, and can be cleared again.
+**What remains.** A copy is taken as before from a holder that the clearing did not reach, which the command names. So is one that outlasts the memory or its bound, if its sender is lost before it can repeat the clearing. It does not run, and can be cleared again.
 
-**Tests.** `TestACopyThatWasOnItsWayDoesNotBringBackAWriteThatWasCleared`, `TestAClearedWriteDoesNotAppearAtANodeThatHadYetToHoldIt`, `TestAWriteThatStillWaitedWhenItWasClearedIsKeptAndRepaired`.
+**Tests.** `TestAClearedWriteDoesNotReturnOverAVeryNarrowLink`, `TestACopyThatWasOnItsWayDoesNotBringBackAWriteThatWasCleared`, `TestAClearedWriteDoesNotAppearAtANodeThatHadYetToHoldIt`, `TestAWriteThatStillWaitedWhenItWasClearedIsKeptAndRepaired`.
