@@ -43,3 +43,4 @@ Moves, failovers and a state of 8 GB have not been timed since the fixes.
 One cost is in none of these figures, since the benchmarks' clients do not look like browsers: [a browser's reads at the session levels are now linearizable](bugs/a-browsers-cookies-passed-for-its-session.md).
 
 Since those runs each read has gained [a digest of its routing](bugs/a-lost-release-kept-its-number.md), of 38 bytes. That has not been timed.
+After a restore of all members, [waiting writes need a clock that can date them](bugs/a-restored-ledger-was-younger-than-its-dates.md), and a second delivery.

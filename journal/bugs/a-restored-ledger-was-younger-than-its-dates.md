@@ -7,14 +7,22 @@ One holder delivered it, and another, which had been paused until the key was fo
 
 **Cause.** Gateways date writes by the ledger's age in the catalog, which only grows. The ledger's own age had gone back, so each new write seemed later than all that it had forgotten (I13).
 
-**Fix.** A ledger that hears of an age beyond its own, from the catalog or a delivery, adds the difference to every age in its header. That commits with its next record, and before it forgets anything more.
+**Fix.** A ledger that hears of an age beyond its own, from the catalog or a delivery, adds at least the difference to every age in its header. That commits with its next record, and before it forgets anything more.
 To lower the catalog's would not do, since holders and cut-off gateways keep the old date. To raise the age alone would forget keys early.
 
 **Cost.** No format changes. A write that was dated before the snapshot counts as having waited through the lost history too, and may be listed as expired.
 A primary of 5eba9b2 makes up nothing.
 
-**What remains.** If the primary's node never had the lost age either, a key that runs unqueued and is forgotten before the node hears of that age can run again, by a retry that a gateway which had it has queued.
-The primary cannot tell that retry from a new write with the same date. This was found by reading, and no fix has been tried.
+**If the ledger hears late.** Neither the catalog nor the primary's node may have the lost age. A key then ran, and was forgotten, while its retry waited with that date. To make up only the difference left the date looking fresh, so the retry ran again. This was found by reading.
 
-**Tests.** `TestAWriteWithALostHistorysDateRunsOnce`, `TestALedgerThatHasGoneBackMakesUpTheAgeInTheCatalog` and `TestALedgerThatMakesUpALostAgeForgetsNothingEarly`.
-`TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain` is expected to fail.
+The ledger now puts its ages forward until the lost date is too early for any key that it has forgotten, or will forget. A write with that date is then refused as too late, once the new ages have committed.
+Its holder asks the nodes' clocks for a true date, by which a write that is really new runs, and the old retry expires.
+
+That also holds after an ordinary restore, since the ledger cannot tell for how long it has run since. So a write with a lost date needs a second delivery, and a machine that can date it. It expires if there is none, or once it has waited for its lifetime.
+
+**What remains.** If the ledger has passed the lost age by itself before it hears of it, the retry looks just like a write that was accepted at that age of the present history. So does one with a later lost age than the first that it heard of, if the leap went past it.
+No comparison of ages can tell them apart. To try: have each date name its history, which changes the catalog's record, the queue's log and the protocol.
+
+**Tests.** `TestAWriteWithALostHistorysDateRunsOnce`, `TestALedgerThatHasGoneBackMakesUpTheAgeInTheCatalog`, `TestALedgerThatMakesUpALostAgeForgetsNothingEarly`,
+`TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain` and `TestALostDateCoversNoKeyThatHasRunSince`.
+`TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain` is expected to fail.

@@ -31,11 +31,37 @@ func AgeStep(queueLifetime time.Duration) time.Duration { return max(queueLifeti
 
 // Covers reports whether the ledger still has every client's key that it had to remember at an earlier age, and all since.
 // If so, a write that was accepted at that age or later, and that an earlier Lookup did not find, has not run (I13).
-// It also returns the age that the next cut will commit, or less.
+// It also returns the age that the next cut will commit, or less. If the ledger [Ledger.Lags], that cut must have a Tick.
 func (l *Ledger) Covers(acceptedAt time.Duration) (covers bool, age time.Duration) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return acceptedAt >= l.header.keyHorizon(), l.savedAt
+	horizon, by := l.header.keyHorizon(), l.shift()
+	if horizon > 0 {
+		horizon += by
+	}
+	return acceptedAt >= horizon, l.savedAt + by
+}
+
+// Lags reports whether the next Tick has a difference to make up.
+func (l *Ledger) Lags() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.shift() > 0
+}
+
+// shift returns how far the ages must be put forward. A date from a lost history does not say how much of this one has
+// passed since, so it must not cover any key that is or will be forgotten. Clocks can then give its write a true date.
+func (l *Ledger) shift() time.Duration {
+	if l.reached <= l.header.age {
+		return 0
+	}
+	last := l.header.age // which becomes reached
+	if horizon := l.header.keyHorizon(); horizon > 0 {
+		last = min(last, horizon-1)
+	} else if keys := l.header.keys; len(keys) > 0 && keys[0].closed {
+		last = min(last, max(keys[0].owedUntil(), keys[0].closedAt+l.options.KeepKeys)-1)
+	}
+	return l.reached - last
 }
 
 // Reach tells the ledger of an age by which queued writes may be dated. That is beyond its own only if its
@@ -49,10 +75,10 @@ func (l *Ledger) Reach(age time.Duration) {
 // shiftToReached adds the same to every age in the header. So each record is kept for as long as it would have been,
 // and is owed to the writes that are dated by the lost history (I13).
 func (l *Ledger) shiftToReached() error {
-	if l.reached <= l.header.age {
+	by := l.shift()
+	if by == 0 {
 		return nil
 	}
-	by := l.reached - l.header.age
 	l.header.age += by
 	l.opened += by
 	for _, files := range l.header.series() {

@@ -133,12 +133,12 @@ func TestALedgerThatMakesUpALostAgeForgetsNothingEarly(t *testing.T) {
 	}
 	r.must(r.Put(open, Record{State: Answered, Answer: []byte("a")}))
 	r.commit()
-	reached := r.committedAge() + lost
+	reached, remembered := r.committedAge()+lost, r.committedAge()-r.header.keyHorizon()
 	r.Reach(reached)
 	r.pass(time.Minute)
 	r.commit()
 	r.failOver()
-	if age := r.committedAge(); age != reached+time.Minute {
+	if age := r.committedAge(); age != reached+1+remembered+time.Minute { // The horizon is just beyond the lost age.
 		t.Errorf("the age is %v", age)
 	}
 	r.expect(forgotten, Absent)
@@ -152,5 +152,30 @@ func TestALedgerThatMakesUpALostAgeForgetsNothingEarly(t *testing.T) {
 	}
 	if covers, _ := r.Covers(reached); covers {
 		t.Error("a retry with the lost history's date runs again")
+	}
+}
+
+// A key ran after the restore, and its retry was queued with the lost age. The ledger hears of that age at any time before it has reached it.
+func TestALostDateCoversNoKeyThatHasRunSince(t *testing.T) {
+	const lost = 100 * time.Hour
+	for hours := 0; hours < 99; hours += 7 {
+		r, key := newRig(t, 1<<30), Key{Text: "one"}
+		r.options.QueueLifetime = 12 * time.Hour
+		r.failOver()
+		r.must(r.Put(key, Record{State: AnswerGone}))
+		for range hours {
+			r.pass(time.Hour)
+		}
+		r.Reach(lost)
+		for range 50 {
+			covers, age := r.Covers(lost)
+			if covers && testkit.Must(r.Lookup(key)).State == Absent {
+				t.Fatalf("the retry runs again if its date is heard after %d hours", hours)
+			}
+			if covers, _ := r.Covers(age - r.options.QueueLifetime); !covers && age > lost {
+				t.Fatalf("a write that a clock dates within its lifetime expires, if the date is heard after %d hours", hours)
+			}
+			r.pass(time.Hour)
+		}
 	}
 }

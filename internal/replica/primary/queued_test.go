@@ -151,6 +151,34 @@ func TestAWriteWithALostHistorysDateRunsOnce(t *testing.T) {
 
 // The same, but the primary hears of the lost age only from a queued retry, which has waited until its key was forgotten.
 func TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.queues = map[string]spec.Queue{"POST /": spec.QueueFallback}
+		r.failOver()
+		r.expect(r.post("one", "/"), "1")
+		for writes := 2; writes < 50; writes++ {
+			time.Sleep(time.Hour)
+			r.expect(r.post(fmt.Sprint(writes), "/"), fmt.Sprint(writes))
+		}
+		retry := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "one", Queued: true, AcceptedAt: 100 * time.Hour}
+		late := r.send(r.t.Context(), retry)
+		r.expect(late, "refused too-late")
+
+		// The refusal lasts, and names an age by which a clock can date a write that is really new.
+		r.failOver()
+		view := r.volume.View()
+		defer view.Close()
+		refused, _ := errors.AsType[*exchange.Refused](late.err)
+		if age := testkit.Must(ledger.Age(view)); refused.LedgerAge > age {
+			r.t.Errorf("the refusal names the age %v, and %v is committed", refused.LedgerAge, age)
+		}
+		r.expect(r.send(r.t.Context(), retry), "refused too-late")
+		redated := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "new", Queued: true, AcceptedAt: refused.LedgerAge - 11*time.Hour}
+		r.expect(r.send(r.t.Context(), redated), "50")
+	})
+}
+
+// The same, but the ledger has passed the lost age by itself before it hears of it.
+func TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain(t *testing.T) {
 	if testkit.KnownBug(t, `outcome "50".*want "refused too-late"`) {
 		return
 	}
@@ -162,7 +190,7 @@ func TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain(t *testing.T)
 			time.Sleep(time.Hour)
 			r.expect(r.post(fmt.Sprint(writes), "/"), fmt.Sprint(writes))
 		}
-		retry := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "one", Queued: true, AcceptedAt: 100 * time.Hour}
+		retry := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "one", Queued: true, AcceptedAt: 40 * time.Hour}
 		r.expect(r.send(r.t.Context(), retry), "refused too-late")
 	})
 }

@@ -134,6 +134,9 @@ func (p *Primary) runQueued(a *attempt, req *exchange.Request, undone int) (answ
 
 // refuseLate waits until it is committed that the ledger has reached an age, and may have forgotten a queued write's key (I13).
 func (p *Primary) refuseLate(ctx context.Context, a *attempt, age time.Duration) error {
+	if p.ledger.Lags() {
+		p.mustAge.Store(true)
+	}
 	p.update(func(now time.Duration) { p.pipeline.LookedUp(now, &a.Attempt, ledger.Stale) })
 	_, err := a.waitTurn(ctx)
 	if refused, ok := errors.AsType[*exchange.Refused](err); ok && refused.Code == exchange.StaleKey {
