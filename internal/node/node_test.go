@@ -175,7 +175,7 @@ func TestAServiceThatIsRestoredFromAnOldBackupInheritsKeysFromBeforeARecovery(t 
 	}
 }
 
-// That version recorded nothing of a restore, so the source looks like any service that passes its keys on.
+// That version recorded nothing of a restore in the catalog, so the source looks like any service that passes its keys on.
 func TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys(t *testing.T) {
 	t.Parallel()
 	if testkit.KnownBug(t, "it would run a forgotten key again") {

@@ -11,7 +11,11 @@
 **Cost.** Such a service answers `in-doubt`, and runs nothing, if it is passed a gateway's key by an older service in another cluster, or by one that ee1446f deployed. That app must send keys of its own.
 To tell which it is takes a walk through the catalog's mirror, only for such keys at such a service.
 
-**What remains.** [Nothing recorded a restore that 5eba9b2 carried out](a-restored-service-forgot-its-source.md). At such a service the source's keys still pass for another service's, and so they do at one that is restored from its old backup while that source runs in the cluster.
-To count them would mean to refuse the keys that any older service passes on, at every service that 5eba9b2 deployed.
+**What remains.** [The catalog has no record of a restore that 5eba9b2 carried out](a-restored-service-forgot-its-source.md). At such a service the source's keys still pass for another service's, and so they do at one that is restored from its old backup while that source runs in the cluster.
+By the catalog alone, to count them would mean to refuse the keys that any older service passes on, at every service that 5eba9b2 deployed.
+
+That does not show that no fix is possible. By reading, such a restore left two traces in the volume, and neither has been tried.
+Its first release has the reason `restore`, until the history drops that. This does not name the source, so to go by it would still refuse the keys that other services pass on, though only at restored ones.
+And its ledger has its source's salt, which would name a source that still runs in the cluster, if leaders compared them. Neither brings back the ledger's note that it had forgotten keys, which 5eba9b2 wiped.
 
 **Tests.** `TestAServiceThatIsRestoredFromAnOldBackupInheritsKeysFromBeforeARecovery`. Expected to fail: `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`.
