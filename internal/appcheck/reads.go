@@ -32,16 +32,17 @@ func (t *trial) tryReads(ctx context.Context) error {
 	return t.withSuccessor(ctx, now, asReader, func(next *successor) error {
 		if t.changed, err = next.mount.Tamperings(); err != nil {
 			return err
-		} else if len(t.changed) > 0 {
-			t.find(SnapshotReaders, Failed, fmt.Sprintf("As it started, a second instance %s. A reader may change only "+
-				"the files that the spec calls `disposable`, so it would never answer.", t.changed[0]))
 		}
+		atStart := t.changed
 		change, err := t.changeDuring(next, func() { notify.Sleep(ctx, idleWatch) }) // Run sees the end of ctx
 		if change != nil {
 			t.changed = nil // A job's work is data, whether or not a sample shows it.
 			t.find(PureReads, Warned, fmt.Sprintf("With no request at all, the app %s. That hides what reads do. %s", change, remedy(t.cfg.Spec, change)))
 			t.find(SnapshotReaders, Failed, fmt.Sprintf("With no request at all, a second instance %s. A reader may not answer from data "+
 				"that it has changed itself, so readers would be replaced over and over.", change))
+		} else if len(atStart) > 0 { // Otherwise that may only have been the job's first turn.
+			t.find(SnapshotReaders, Failed, fmt.Sprintf("As it started, a second instance %s. A reader may change only "+
+				"the files that the spec calls `disposable`, so it would never answer.", atStart[0]))
 		}
 		if change != nil || err != nil {
 			return err

@@ -110,7 +110,8 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 		"makes-sessions":       {pure: `failed: made "session-`, snapshot: "failed: could not answer it", live: "failed: could not stay up"},
 		"ticks":                {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: tick"},
 		// A live reader's move may undo the temporary file, so the reason can also be that the app exited.
-		"ticks-by-renaming": {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
+		"ticks-by-renaming":    {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
+		"ticks-from-the-start": {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
 	} {
 		t.Run(flaw, func(t *testing.T) { want.check(t, testkit.Must(try(t, notesApp, flaw, "", samples))) })
 	}

@@ -195,6 +195,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A service that was half deleted was said to be deployed](a-half-deleted-service-was-said-to-be-deployed.md)
 - [A recovered service could not be deployed](a-recovered-service-could-not-be-deployed.md)
 - [`check` blamed an app for a job that ended between two looks](check-blamed-an-app-for-a-job-that-ended.md)
+- [`check` took a background job for something that an app does as it starts](check-took-a-job-for-a-start.md)
 - [A lock that was handed on went unseen](a-lock-that-was-handed-on-went-unseen.md)
 - [A lock's owner was forgotten at start-up](a-locks-owner-was-forgotten-at-start-up.md)
 - [Nobody asked `health` after a write that succeeded](nobody-asked-health-after-a-write-that-succeeded.md)

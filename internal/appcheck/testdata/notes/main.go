@@ -50,6 +50,9 @@ func main() {
 		http.HandleFunc("GET /job", showJob)
 	case "late":
 		n.memory, _ = os.ReadFile(n.path)
+	case "ticks-from-the-start":
+		replace("/data/tick", []byte(rand.Text()))
+		fallthrough
 	case "ticks-by-renaming":
 		go func() {
 			for range time.Tick(10 * time.Millisecond) {
