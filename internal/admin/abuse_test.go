@@ -60,10 +60,15 @@ func TestATenantCannotFillTheCatalog(t *testing.T) {
 
 	large := admin.Deployment{Spec: shop + "env: {A: " + strings.Repeat("x", 60<<10) + "}", ImageDigest: digest, Primary: "a"}
 	large.Spec = strings.Replace(large.Spec, "shop", "stall", 1)
-	await(t, "failed deploys are refused", func() bool {
+	// The allowance grows back meanwhile, so a slow machine needs more deploys to use it up.
+	for began, takenKiB := time.Now(), 60.0; ; takenKiB += 60 {
 		_, err := mallory.client.Deploy(t.Context(), "stall", large, io.NewSectionReader(nil, 0, 0), nil, func(operator.Progress) {})
-		return strings.Contains(fmt.Sprint(err), "too often")
-	})
+		if strings.Contains(fmt.Sprint(err), "too often") {
+			break
+		} else if took := time.Since(began); takenKiB > 2*(1024+16*took.Seconds()) { // twice the allowance
+			t.Fatalf("failed deploys of %v KiB were taken in %v, the last with %v", takenKiB, took, err)
+		}
+	}
 	alice.mustDeploy("a")
 }
 
