@@ -189,6 +189,8 @@ It upheld the other three: the first still looks for the secret and for a node's
 
 Three bugs were planted in the program, and each failed a scenario: answers that leave before their commit (`means`), a sleep that ignores files outside `state` (`outside-state`), and an app's `Driftwell-Queued` that gets through (`posing`).
 
+The runs in the rest of this section were on work after 098a227b whose commits were later folded into one, so the history lacks the commits that they name.
+
 At 17153671 all 121 held, in one run with new seeds, which took 13 minutes with eight at a time. The examples passed as a tenant's services at 930098d6.
 
 They all held again at 542e8ac6. Four testers then spent an hour each on that commit, with checkers of their own: on the core, on clients and apps, on the operator's tools, and on every promise.
@@ -202,7 +204,7 @@ The worst let two groups acknowledge writes after a recovery, and ran a keyed or
 They found eleven bugs, most of them caused by a fix. The last two, and what is left of the others, are in [open.md](open.md).
 
 At a1e8098e, on a busy machine, 137 of the 138 scenarios held. `storm-sites` (seed 390826) broke P47: a site was struck within milliseconds of a promotion there, which is [a known issue](bugs/two-voters-stayed-at-one-site.md). Nothing was lost.
-`make upgrade` passed at 8060023d. The tutorial and the start of the demo were followed from a clean clone. The soaks and `make moves` have not been run on this code. Five of the simulations passed 1,000 seeds with the change to relays in elections.
+All 138 held at 8d215812, with new seeds. `make upgrade` and `make test-examples` passed at 8060023d. The tutorial and the start of the demo were followed from a clean clone. The soaks and `make moves` have not been run on this code. Five of the simulations passed 1,000 seeds with the change to relays in elections.
 
 One of the simulation's new seeds at 8976e76, 927257969173, never fell silent. A member failed just as it asked to fetch a copy, and the model stopped waiting for that turn, so never gave it back.
 The real member always waits. The model now does too, and the seed is kept.
