@@ -1,20 +1,24 @@
 package cli
 
 import (
+	"archive/tar"
 	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/random"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8"
 
 	"github.com/driftwell/driftwell/internal/admin/admintest"
@@ -197,6 +201,51 @@ func TestBarsEndHoweverFarTheyCame(t *testing.T) {
 }
 
 // Its user may go on to delete the service, or the copy that was set aside.
+func TestAnExportThatFailsLeavesAnotherAlone(t *testing.T) {
+	var state bytes.Buffer
+	w := tar.NewWriter(&state)
+	testkit.Check(t, w.AddFS(fstest.MapFS{"stalls": {Data: []byte("figs"), Mode: 0o600}}))
+	testkit.Check(t, w.Close())
+	type unpacker = func(io.Reader) error
+	export := func(dir string, from func(unpacker) error) error {
+		cmd := &cobra.Command{}
+		cmd.SetContext(t.Context())
+		cmd.SetErr(io.Discard)
+		return unpackState(cmd, "shop", dir, from)
+	}
+	whole := func(unpack unpacker) error { return unpack(bytes.NewReader(state.Bytes())) }
+	for name, overlap := range map[string]func(dir string) (good, bad error){
+		"it gets no answer": func(dir string) (good, bad error) {
+			bad = export(dir, func(unpacker) error { good = export(dir, whole); return io.ErrUnexpectedEOF })
+			return good, bad
+		},
+		"its answer comes second": func(dir string) (good, bad error) {
+			bad = export(dir, func(unpack unpacker) error { good = export(dir, whole); return whole(unpack) })
+			return good, bad
+		},
+		"the other has written nothing yet": func(dir string) (good, bad error) {
+			good = export(dir, func(unpack unpacker) error {
+				return unpack(io.MultiReader(onRead(func() { bad = export(dir, whole) }), bytes.NewReader(state.Bytes())))
+			})
+			return good, bad
+		},
+	} {
+		dir := filepath.Join(t.TempDir(), "out")
+		good, bad := overlap(dir)
+		if data, err := os.ReadFile(filepath.Join(dir, "stalls")); good != nil || bad == nil || string(data) != "figs" {
+			t.Errorf("if %s, it returns %v, the other returns %v, and the export holds %q, %v", name, bad, good, data, err)
+		}
+	}
+}
+
+// onRead is an empty reader that calls itself.
+type onRead func()
+
+func (f onRead) Read([]byte) (int, error) {
+	f()
+	return 0, io.EOF
+}
+
 func TestAnExportOutlastsAPowerLoss(t *testing.T) {
 	sh := newShell(t)
 	sh.withCluster()

@@ -295,3 +295,6 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A clean stop dropped what an app had saved for a sleep or a move](a-clean-stop-dropped-an-earlier-grace.md)
 - [An app's grace ran out while its mount was held](a-grace-ran-out-behind-a-backlog.md)
 - [A backup held half of a write that had got `no-answer`](a-backup-held-half-of-an-unanswered-write.md)
+- [`salvage` left writes out in silence if a log was damaged](a-damaged-log-was-salvaged-in-silence.md)
+- [An export that failed erased another that had succeeded](a-failed-export-erased-another.md)
+- [systemd left a daemon down after a crash](systemd-left-a-crashed-node-down.md)

@@ -1,14 +1,16 @@
 package tail
 
-// A log that is set aside is a stream of gobs: its [operator.Remains], and then the entries of each stretch.
+// A log that is set aside is a stream of gobs: its [operator.Remains], and then the entries of each stretch. A checksum ends it.
 // It is not applied to the copy beside it until somebody asks. A deposed primary's log ends in entries that never
 // committed, and a copy that had taken those could no longer take the ones that did.
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math"
@@ -27,6 +29,9 @@ import (
 const LogName = "log"
 
 const bufferBytes = 1 << 20
+
+// sumLabel stands before the checksum of all that precedes it.
+const sumLabel = "driftwell-crc32:"
 
 // Save writes all that can be read of a log to its file in dir, durably.
 func Save(fsys disk.FS, dir string, log operator.Remains, read LegReader) error {
@@ -48,7 +53,8 @@ func write(file disk.File, log operator.Remains, read LegReader) error {
 		return err
 	}
 	w := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), bufferBytes)
-	values := gob.NewEncoder(w)
+	sum := crc32.NewIEEE()
+	values := gob.NewEncoder(io.MultiWriter(w, sum))
 	if err := values.Encode(log); err != nil {
 		return err
 	}
@@ -58,10 +64,40 @@ func write(file disk.File, log operator.Remains, read LegReader) error {
 			return err
 		}
 	}
+	if _, err := w.Write(sum.Sum([]byte(sumLabel))); err != nil {
+		return err
+	}
 	if err := w.Flush(); err != nil {
 		return err
 	}
 	return file.Sync()
+}
+
+// check returns an error unless a file is known to be as it was written.
+func check(fsys disk.FS, path string) error {
+	file, err := fsys.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // nothing was written
+	size, err := file.Size()
+	if err != nil {
+		return err
+	}
+	sum, end := crc32.NewIEEE(), make([]byte, len(sumLabel)+crc32.Size)
+	r := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), bufferBytes)
+	if _, err = io.CopyN(sum, r, size-int64(len(end))); err == nil {
+		_, err = io.ReadFull(r, end)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("read the log %s: %w", path, err)
+	case !bytes.HasPrefix(end, []byte(sumLabel)):
+		return fmt.Errorf("the log %s has no checksum, so it is damaged or an earlier version wrote it", path)
+	case !bytes.Equal(end, sum.Sum([]byte(sumLabel))):
+		return fmt.Errorf("the log %s is damaged", path)
+	}
+	return nil
 }
 
 // IsSaved reports whether dir is known to have this very log.
@@ -91,6 +127,9 @@ func Open(fsys disk.FS, dir string, otherLogs ...string) (v *volume.Volume, unus
 			continue
 		} else if err != nil {
 			return nil, nil, err
+		}
+		if err := check(fsys, path); err != nil {
+			unused = append(unused, err.Error()) // and what can be read of it is still worth having
 		}
 		if logs = append(logs, log); i == 0 {
 			own = log
