@@ -49,9 +49,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A leader with an old record forgets that a host was given up,** if only a failed deploy had it, or a release that its history has dropped: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
   The history does not say whether a failed deploy got its hosts. To list them all would let a tenant hold up the deploys of any host that it had asked for.
   By reading, a deletion or a recovery through a node with an old record forgets such hosts too, if it comes before any leader has written the record back.
-- **A node without the catalog can lead a deleted service's name to a member that has not heard of the deletion,** if it knows only an earlier deletion of that name. It declines the later one from its peers, and [takes that member's record as hearsay](bugs/a-node-heard-half-of-a-new-deploy.md).
-  That was seen on real processes, and `TestANodeThatIsToldOfASecondDeletionDoesNotReviveTheService` shows it. To try: take a deletion that follows one's own.
-- A node without the catalog can go on saying that a service is being deployed until it reconnects to a peer, since a record is not offered again when it becomes ready. By reading, hearsay that is offered to a peer may count there as an ordinary record.
 - A restore records no sources if both the command and the node that carries it out are of 5eba9b2, and no later upgrade supplies them. No new code runs then, and [an upgraded one of either refuses](bugs/a-restored-service-forgot-its-source.md).
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. To try: find the source by its ledger's salt.
 - By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.

@@ -29,7 +29,15 @@ type ending struct {
 	ID id.Service `json:"id"`
 	// Stopped is set if that goes for the record's own incarnation too.
 	Stopped bool `json:"stopped,omitempty"`
-	serial  uint64
+	// ready has a record offered again once its deploy has finished.
+	ready  bool
+	serial uint64
+}
+
+// offeredRecord is the whole record that an [ending] outlines.
+type offeredRecord struct {
+	catalog.Service
+	Hearsay bool `json:"hearsay,omitempty"`
 }
 
 // endings are those that one mirror shows, numbered in the order in which it learned them.
@@ -43,7 +51,7 @@ type endings struct {
 
 // note counts a service of which this node is a member too, since its name may have been deployed twice.
 func (e *endings) note(record catalog.Service, self id.Node) {
-	next := ending{ID: record.ID, Stopped: !record.Runs(record.ID)}
+	next := ending{ID: record.ID, Stopped: !record.Runs(record.ID), ready: record.State == catalog.Ready}
 	// ee1446f listed no ancestors, but counted from 1.
 	follows := len(record.Ancestors) > 0 || record.Ends(id.Service{Name: record.ID.Name, Incarnation: 1})
 	if !next.Stopped && !follows && (record.State != catalog.Ready || !slices.Contains(record.Members, self)) {
@@ -51,7 +59,7 @@ func (e *endings) note(record catalog.Service, self id.Node) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if last := e.byName[record.ID.Name]; last.ID != next.ID || last.Stopped != next.Stopped {
+	if last := e.byName[record.ID.Name]; last.ID != next.ID || last.Stopped != next.Stopped || last.ready != next.ready {
 		e.serial++
 		next.serial = e.serial
 		e.byName[record.ID.Name] = next
@@ -135,8 +143,8 @@ func (s *Server) offer(ctx context.Context, node id.Node, news []ending) (failur
 			return err
 		}
 		for _, name := range wanted {
-			record, _ := s.Catalog.Service(name)
-			if _, err := callWithin[struct{}](ctx, s, node, methodLearnEnding, record); err != nil {
+			record, hearsay := s.Catalog.Offer(name)
+			if _, err := callWithin[struct{}](ctx, s, node, methodLearnEnding, offeredRecord{record, hearsay}); err != nil {
 				failure = err
 			}
 		}
@@ -151,7 +159,7 @@ func callWithin[Reply any](ctx context.Context, s *Server, node id.Node, method 
 }
 
 // chooseEndings names the services that this mirror shows as running, and that the offered records may stop,
-// and those of whose next deploy it may have heard only a part.
+// and those of whose later deploys it may have heard only a part, or nothing.
 func (s *Server) chooseEndings(_ context.Context, _ id.Node, offered []ending) (wanted []string, _ error) {
 	for _, e := range offered {
 		if !e.Stopped && !s.Catalog.Misses(e.ID) {
@@ -159,7 +167,7 @@ func (s *Server) chooseEndings(_ context.Context, _ id.Node, offered []ending) (
 		}
 		known, ok := s.Catalog.Service(e.ID.Name)
 		mayStop := known.Runs(known.ID) && (e.Stopped || e.ID != known.ID)
-		mayComplete := known.State != catalog.Ready && !e.Stopped
+		mayComplete := known.State == catalog.Deleted || known.State == catalog.Creating && !e.Stopped
 		if ok && !known.Supersedes(e.ID) && (mayStop || mayComplete) {
 			wanted = append(wanted, e.ID.Name)
 		}
@@ -167,6 +175,9 @@ func (s *Server) chooseEndings(_ context.Context, _ id.Node, offered []ending) (
 	return wanted, nil
 }
 
-func (s *Server) learnEnding(_ context.Context, _ id.Node, record catalog.Service) (struct{}, error) {
-	return struct{}{}, s.Catalog.LearnEnding(record)
+func (s *Server) learnEnding(_ context.Context, _ id.Node, record offeredRecord) (struct{}, error) {
+	if record.Hearsay {
+		return struct{}{}, s.Catalog.HearEnding(record.Service)
+	}
+	return struct{}{}, s.Catalog.LearnEnding(record.Service)
 }

@@ -105,9 +105,6 @@ func TestAPeersRecordThatFollowsADeletionTakesNoHost(t *testing.T) {
 }
 
 func TestANodeThatIsToldOfASecondDeletionDoesNotReviveTheService(t *testing.T) {
-	if testkit.KnownBug(t, "the name leads to the deleted") {
-		return
-	}
 	const first, second id.Incarnation = 1 << 40, 1 << 41
 	a := start(t).Nodes["a"]
 	a.LoseCatalog()
@@ -118,5 +115,64 @@ func TestANodeThatIsToldOfASecondDeletionDoesNotReviveTheService(t *testing.T) {
 	check(t, a.Catalog.LearnEnding(stale))
 	if record, err := a.Catalog.Lookup("shop"); err == nil {
 		t.Errorf("the name leads to the deleted %v", record.ID)
+	}
+}
+
+// a has lost the catalog, and knows only of the first deletion. Another peer may yet offer it the second service.
+func TestANodeThatKnowsOneDeletionHearsFromItsPeersOfAllThatFollows(t *testing.T) {
+	t.Parallel()
+	const first, second, third id.Incarnation = 1 << 40, 1 << 41, 1 << 42
+	stale, deleted, creating := shopAt("d", second, first), shopAt("d", second, first), shopAt("d", third, first, second)
+	deleted.State, deleted.Revision, creating.State = catalog.Deleted, stale.Revision+1, catalog.Creating
+	for _, later := range []catalog.Service{deleted, creating} {
+		t.Run(string(later.State), func(t *testing.T) {
+			f := startWithoutCatalog(t)
+			a := f.Nodes["a"].Catalog
+			check(t, a.Learn(catalog.Service{ID: shopAt("a", first).ID, Revision: 3, State: catalog.Deleted}))
+			check(t, f.Nodes["b"].Catalog.Learn(later))
+			await(t, "it knows that the second has ended", func() bool { record, _ := a.Service("shop"); return record.Ends(stale.ID) })
+			check(t, a.LearnEnding(stale))
+			if record, err := a.Lookup("shop"); err == nil {
+				t.Errorf("the name leads to the deleted %v", record.ID)
+			}
+		})
+	}
+}
+
+func startWithoutCatalog(t *testing.T) fixture {
+	f := start(t)
+	for _, node := range f.Nodes {
+		node.LoseCatalog()
+	}
+	return f
+}
+
+func TestARecordIsOfferedAgainWhenItBecomesReady(t *testing.T) {
+	const first, second id.Incarnation = 1 << 40, 1 << 41
+	f := startWithoutCatalog(t)
+	a, b := f.Nodes["a"].Catalog, f.Nodes["b"].Catalog
+	ready, creating := shopAt("d", second, first), shopAt("d", second, first)
+	creating.State, ready.Revision = catalog.Creating, creating.Revision+1
+	check(t, a.Learn(shopAt("a", first)))
+	check(t, b.Learn(creating))
+	await(t, "it hears of the deploy", func() bool { record, _ := a.Service("shop"); return record.ID == creating.ID })
+	check(t, b.Learn(ready))
+	await(t, "it finds the new service", func() bool { _, err := a.Lookup("shop"); return err == nil })
+}
+
+// b has only heard of the second service, which may have given up its host since.
+func TestHearsayThatIsPassedOnTakesNoHost(t *testing.T) {
+	const first, second id.Incarnation = 1 << 40, 1 << 41
+	f := startWithoutCatalog(t)
+	a := f.Nodes["a"].Catalog
+	live, stale := shopAt("b", second+1), shopAt("d", second, first)
+	live.ID.Name, live.Spec.Name = "store", "store"
+	live.Spec.Hosts, stale.Spec.Hosts = []string{"shop.example"}, []string{"shop.example"}
+	check(t, a.Learn(shopAt("a", first)))
+	check(t, a.Learn(live))
+	f.Nodes["b"].Catalog.Hear([]catalog.Service{stale})
+	await(t, "the first may not run", func() bool { record, _ := a.Service("shop"); return record.ID == stale.ID })
+	if record, err := a.Lookup("shop.example"); err != nil || record.ID != live.ID {
+		t.Errorf("the host leads to %v: %v", record.ID, err)
 	}
 }

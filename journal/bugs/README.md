@@ -47,6 +47,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A rebuilt or restored catalog forgot who owns what](a-rebuilt-catalog-forgot-who-owns-what.md)
 - [A full state lacked one byte to make its pid file again](a-full-state-lacked-a-byte-for-its-pid-file.md)
 - [A node that had heard half of a new deploy refused the service until the catalog returned](a-node-heard-half-of-a-new-deploy.md)
+- [A node that knew only of an earlier deletion revived a deleted service](a-node-declined-a-second-deletion.md)
 - [A full catalog stayed full](a-full-catalog-stayed-full.md)
 - [Some errors could be read as advice to write twice](errors-advised-a-second-write.md)
 - [A late greeting took a live peer down](a-late-greeting-took-a-live-peer-down.md)

@@ -139,11 +139,12 @@ func (c *Catalog) Run(ctx context.Context) {
 // watch. Unless the disk refuses, it is in the cache when Learn returns.
 func (c *Catalog) Learn(s Service) error {
 	defer c.Flush()
-	c.confirm(s.ID.Name, func() []byte {
+	err := c.remember(s)
+	c.confirm(s.ID.Name, func() []byte { // last, since the same record may be arriving as hearsay
 		stored, _ := json.Marshal(s) // plain data
 		return stored
 	})
-	return c.remember(s)
+	return err
 }
 
 // Flush returns once the cache holds all that the mirror has shown so far,

@@ -98,22 +98,36 @@ func (m *Mirror) sureClaimants(claim string) []string {
 	return slices.DeleteFunc(slices.Clone(m.claimants[claim]), isHearsay)
 }
 
-// LearnEnding takes a peer's record if it stops the incarnation that this mirror shows, or is the ready form
-// of a deploy that the mirror had yet to see through. What replaces hearsay is hearsay too.
-func (c *Catalog) LearnEnding(s Service) error {
+// Offer returns the record under a name for a peer to [Catalog.LearnEnding], or to [Catalog.HearEnding] if it is hearsay.
+func (m *Mirror) Offer(name string) (_ Service, hearsay bool) {
+	record := m.record(name)
+	return record.service(), record.isHearsay()
+}
+
+// LearnEnding takes a peer's record if it stops the incarnation that this mirror shows, is the ready form of a deploy that
+// the mirror had yet to see through, or follows the deletion that it shows. What replaces hearsay is hearsay too.
+func (c *Catalog) LearnEnding(s Service) error { return c.takeEnding(s, false) }
+
+// HearEnding is [Catalog.LearnEnding] for a record that is hearsay at the peer.
+func (c *Catalog) HearEnding(s Service) error { return c.takeEnding(s, true) }
+
+func (c *Catalog) takeEnding(s Service, hearsay bool) error {
 	record := c.record(s.ID.Name)
 	known := record.service()
 	both, _ := known.with(s)
-	completes := s.State == Ready && both.State == Ready && both.ID == s.ID && !both.Contested() &&
-		(known.State == Creating && known.ID == s.ID || known.State == Deleted && s.follows(known))
-	if record == nil || !completes && (!known.Runs(known.ID) || both.Runs(known.ID)) {
+	stops := known.Runs(known.ID) && !both.Runs(known.ID)
+	completes := known.State == Creating && known.ID == s.ID && s.State == Ready && both.State == Ready && !both.Contested()
+	// Even one that does not run is taken, or another peer's earlier record would be.
+	followsDeletion := known.State == Deleted && known.ID != s.ID && both.ID == s.ID && s.follows(known)
+	if record == nil || !stops && !completes && !followsDeletion {
 		return nil
 	}
 	if both.Contested() && !s.Contested() && known.related(s) && (known.lacksAncestry() || s.lacksAncestry()) {
 		return nil // one may well have come from the other
 	}
 	// After a deletion the peer may be the one that is behind, with a service that has since been deleted too.
-	news, err := c.putService(s, (record.isHearsay() || known.State == Deleted) && both.State == Ready)
+	hearsay = hearsay && !both.Contested() || record.isHearsay() || followsDeletion
+	news, err := c.putService(s, hearsay && both.State != Deleted)
 	if news {
 		c.noteUnwatched(s.ID.Name)
 		c.cache.touch(serviceKind + s.ID.Name)
