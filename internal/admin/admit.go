@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/tenant"
@@ -43,7 +44,10 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if !caller.is(owner) {
 		return declared, "", errorf(Forbidden, "this token speaks only for %s", caller)
 	}
-	s.seekUnlessReady(ctx, declared.Name)
+	var seeking sync.WaitGroup
+	seeking.Go(func() { s.seekUnlessReady(ctx, declared.Name) })
+	newHosts, claimants := s.seekClaimants(ctx, declared)
+	seeking.Wait()
 	existing, err := s.Catalog.Fetch(ctx, declared.Name)
 	if err != nil {
 		return declared, "", err
@@ -51,7 +55,14 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if caller.Operator && existing.State != catalog.Deleted {
 		owner = cmp.Or(owner, existing.Tenant)
 	}
-	if err := existing.CheckOwner(owner); err != nil || owner == "" {
+	if err := existing.CheckOwner(owner); err != nil {
+		return declared, "", err
+	}
+	// A service that has a host already keeps it, though this node has only just heard of that.
+	newHosts = slices.DeleteFunc(newHosts, func(host string) bool {
+		return slices.Contains(existing.Spec.Hosts, host) || host == declared.Name && existing.State == catalog.Ready
+	})
+	if err := s.Catalog.CheckLostClaims(ctx, owner, declared.Name, newHosts, claimants); err != nil || owner == "" {
 		return declared, "", err
 	}
 	record, ok := s.Catalog.Tenant(owner)

@@ -33,6 +33,7 @@ const (
 	methodListedAt    = "admin.listed-at"
 	methodRecord      = "admin.record"
 	methodUnstored    = "admin.unstored"
+	methodClaimants   = "admin.claimants"
 )
 
 // peerTimeout bounds a call to a node that is alive but slow.
@@ -74,6 +75,7 @@ func (s *Server) handlePeers() {
 	peer.HandleJSON(s.Peers, methodLearnEnding, s.learnEnding)
 	peer.HandleJSON(s.Peers, methodRecord, s.reportRecord)
 	peer.HandleJSON(s.Peers, methodUnstored, s.reportUnstored)
+	peer.HandleJSON(s.Peers, methodClaimants, s.reportClaimants)
 	peer.HandleJSON(s.Peers, methodListedAt, s.reportListedAt)
 	peer.HandleJSON(s.Peers, methodTenant, func(_ context.Context, _ id.Node, name id.Tenant) (tenant.Tenant, error) {
 		record, _ := s.Catalog.Tenant(name) // a tombstone is news too

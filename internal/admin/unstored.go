@@ -39,6 +39,10 @@ func (s *Server) reportUnstored(_ context.Context, _ id.Node, after string) ([]i
 	return services[:min(len(services), unstoredPage)], nil
 }
 
+func (s *Server) reportClaimants(_ context.Context, _ id.Node, hosts []string) ([]catalog.Service, error) {
+	return s.Catalog.Claimants(hosts), nil
+}
+
 func (s *Server) livePeers() []id.Node {
 	return slices.DeleteFunc(catalog.Names(s.alive(s.Catalog.Nodes())), func(node id.Node) bool { return node == s.self })
 }
@@ -61,6 +65,25 @@ func (s *Server) seekUnlessReady(ctx context.Context, name string) {
 	if known, _ := s.Catalog.Service(name); known.State != catalog.Ready && spec.CheckName(name) == nil {
 		s.seek(ctx, name)
 	}
+}
+
+// seekClaimants returns the hosts that a spec would give its service, as far as this
+// node knows, and the records of the services that any live node has them for.
+func (s *Server) seekClaimants(ctx context.Context, declared spec.Spec) (hosts []string, told []catalog.Service) {
+	known, _ := s.Catalog.Service(declared.Name)
+	hosts = slices.DeleteFunc(slices.Clone(declared.Hosts), func(host string) bool { return slices.Contains(known.Spec.Hosts, host) })
+	if known.State != catalog.Ready {
+		hosts = append(hosts, declared.Name)
+	}
+	if len(hosts) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	for _, r := range peer.CallAll[[]catalog.Service](ctx, s.Peers, s.livePeers(), methodClaimants, hosts) {
+		told = append(told, r.Value...) // one that fails is like one that is down
+	}
+	return hosts, append(told, s.Catalog.Claimants(hosts)...)
 }
 
 // gather seeks the services that some nodes have, and that the catalog and this mirror lack.

@@ -101,3 +101,52 @@ func TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown(t *testing.T) {
 		t.Error("the service is denied")
 	}
 }
+
+// No node but b knows the service, and b cannot find out that the catalog has lost it.
+func TestADeployTakesNoHostThatOnlyAnotherMirrorShowsAsTaken(t *testing.T) {
+	f := start(t)
+	b := f.Nodes["b"]
+	b.LoseCatalog()
+	lost := shopAt("b", 1<<40)
+	lost.ID.Name, lost.Spec.Name, lost.Spec.Hosts = "lost", "lost", []string{"lost.example", "shop.localhost"}
+	check(t, b.Catalog.Learn(lost))
+	_, err := f.deploy(t.Context(), shop, "a", nil)
+	wantError(t, err, admin.Conflict, `the host "shop" belongs to the service "lost"`)
+
+	lost.Spec.Hosts, lost.Revision = lost.Spec.Hosts[:1], lost.Revision+1
+	check(t, b.Catalog.Learn(lost))
+	f.mustDeploy("a")
+	_, err = f.deploy(t.Context(), shop+"hosts: [lost.example]", "", nil)
+	wantError(t, err, admin.Conflict, `the host "lost.example" belongs to the service "lost"`)
+}
+
+func TestAnOldMirrorDoesNotHoldUpAHostThatTheCatalogShowsAsFree(t *testing.T) {
+	f := start(t)
+	a, b := f.Nodes["a"].Catalog, f.Nodes["b"]
+	b.LoseCatalog()
+	declared := testkit.Must(spec.Parse("spec", []byte(shop+"hosts: [former.example]")))
+	declared.Name = "former"
+	former := testkit.Must(a.Activate(t.Context(), testkit.Must(a.Create(t.Context(), "", declared, digest, "a")).ID))
+	check(t, b.Catalog.Learn(former))
+	declared.Hosts = nil
+	check(t, a.PublishRelease(t.Context(), former.ID, catalog.Publication{Release: 2, Spec: declared, ImageDigest: digest}))
+	_, err := f.deploy(t.Context(), shop+"hosts: [former.example]", "a", nil)
+	check(t, err)
+}
+
+func TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown(t *testing.T) {
+	if testkit.KnownBug(t, "the host has been given away") {
+		return
+	}
+	f := start(t)
+	lost := shopAt("b", 1<<40)
+	lost.ID.Name, lost.Spec.Name, lost.Spec.Hosts = "lost", "lost", []string{"lost.example"}
+	f.Nodes["d"].Kill()
+	check(t, f.Nodes["d"].Catalog.Learn(lost))
+	for _, node := range []id.Node{"a", "b", "c"} {
+		f.Network.Await(node, "d", false)
+	}
+	if _, err := f.deploy(t.Context(), shop+"hosts: [lost.example]", "a", nil); err == nil {
+		t.Error("the host has been given away")
+	}
+}

@@ -258,7 +258,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A drained node took a new copy](a-drained-node-took-a-new-copy.md)
 - [Members that missed a recovery or a deletion never heard of it from their peers](members-never-heard-of-a-recovery-from-their-peers.md)
 - [After a rebuild of the catalog, nodes with new disks never knew a service that had no leader](a-service-without-a-leader-was-unknown-after-a-rebuild.md)
-- [After a rebuild of the catalog, another tenant can take the host of a service that has no leader (open)](a-lost-services-host-went-to-another-tenant.md)
+- [After a rebuild of the catalog, another tenant could take the host of a service that had no leader](a-lost-services-host-went-to-another-tenant.md)
 - [Hearsay brought back a service that ee1446f had deleted](hearsay-outranked-a-tombstone.md)
 - [A dead node was called empty, though it had a service that the catalog lacked](a-dead-node-was-removed-with-a-service-that-the-catalog-lacked.md)
 - [Removing a node took the last image of a release](a-removal-took-the-last-image.md)

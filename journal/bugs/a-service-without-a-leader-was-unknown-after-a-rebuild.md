@@ -12,7 +12,7 @@
 - Before a node calls a name unknown or free, or plans a recovery, it asks all live nodes for their record. `list` first asks them all which records etcd has lost. For its gateway, each node asks two others that every second.
 - The answers are merged first, so any node's tombstone prevails. A ready service that the catalog has shown gives way only to an incarnation that has come from it.
 - What a node learns so is *hearsay* until etcd shows as much, even across a restart. It is passed on only [to stop another incarnation](members-never-heard-of-a-recovery-from-their-peers.md), and does not let the node's list of nodes count as whole in an inquiry.
-  Its own hosts, which it may have given up, stay with any service that the catalog gives them to, and otherwise get 503. That [can be another tenant's](a-lost-services-host-went-to-another-tenant.md).
+  Its own hosts, which it may have given up, stay with any service of [the same tenant](a-lost-services-host-went-to-another-tenant.md) that the catalog gives them to, and otherwise get 503.
 
 **Cost.** Two new calls between nodes, and a field in the cache. Each node makes two small calls a second. `list`, a first deploy and a command for an unknown name wait for the slowest live node, for up to five seconds a round.
 

@@ -395,12 +395,16 @@ func (c *change) swap(ctx context.Context, kv clientv3.KV, before Service, modif
 	return errRaced
 }
 
-// taken names a host's holder only to the operator and to its own tenant.
 func (c *change) taken(host, holder string) error {
-	if other, _ := c.catalog.Service(holder); c.result.Tenant != "" && c.result.Tenant != other.Tenant {
+	return errTaken(host, c.result.Tenant, Service{ID: id.Service{Name: holder}, Tenant: c.catalog.Owner(holder)})
+}
+
+// errTaken names a host's holder only to the operator and to its own tenant.
+func errTaken(host string, asker id.Tenant, holder Service) error {
+	if asker != "" && asker != holder.Tenant {
 		return conflictf("the host %q belongs to another tenant", host)
 	}
-	return conflictf("the host %q belongs to the service %q", host, holder)
+	return conflictf("the host %q belongs to the service %q", host, holder.ID.Name)
 }
 
 // compareAndSwap replaces the value under a key with what edit makes of it, and begins again if another

@@ -111,9 +111,6 @@ func TestHearsayDoesNotOutrankATombstoneThatHasLostItsAncestors(t *testing.T) {
 // The catalog was rebuilt, and the service that has the host has no leader. This node has a new disk, and hears of it too late.
 func TestAnotherTenantDoesNotGetTheHostOfAServiceThatTheCatalogHasLost(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "the host leads to another tenant's service") {
-		return
-	}
 	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
 	await(t, "the catalog answers", c.Connected)
 	lost := elsewhere("shop", "shop.example")

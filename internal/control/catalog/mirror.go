@@ -76,8 +76,8 @@ func (m *Mirror) Lookup(host string) (Service, error) {
 	claimed := len(m.claimants[claim]) > 0
 	if names := m.sureClaimants(claim); len(names) > 0 && (holder == nil || holder.State == Deleted || holder.isHearsay()) {
 		holder = m.services[names[len(names)-1]]
-		// Either the former holder's record is on its way, or a catalog that had lost it has given the host away.
-		disputed = slices.ContainsFunc(names, func(name string) bool { return m.services[name].Tenant != holder.Tenant })
+		// Either the former holder's record is on its way, or a catalog that had lost it has given the host away. Even hearsay may be right about that.
+		disputed = slices.ContainsFunc(m.claimants[claim], func(name string) bool { return m.services[name].Tenant != holder.Tenant })
 	}
 	m.mu.RUnlock()
 	switch {

@@ -107,6 +107,56 @@ func (m *Mirror) claimant(ctx context.Context, kv clientv3.KV, claim, other stri
 	return "", nil
 }
 
+// Claimants returns the records that hold any of some hosts beside their own names, for a peer to [Catalog.CheckLostClaims].
+func (m *Mirror) Claimants(hosts []string) (records []Service) {
+	holders := recordSet{}
+	m.mu.RLock()
+	for _, host := range hosts {
+		for _, name := range m.claimants[m.claim(host)] {
+			holders[name] = m.services[name]
+		}
+	}
+	m.mu.RUnlock()
+	for _, record := range holders {
+		records = append(records, record.service())
+	}
+	return records
+}
+
+// CheckLostClaims returns an [ErrConflict] if other mirrors' records show that another service has one of the hosts, and etcd has lost that.
+// The claims that etcd does have are left to the change that would take them.
+func (c *Catalog) CheckLostClaims(ctx context.Context, owner id.Tenant, name string, hosts []string, told []Service) error {
+	others := map[string]Service{}
+	for _, s := range told {
+		if s.ID.Name != name {
+			others[s.ID.Name], _ = others[s.ID.Name].with(s)
+		}
+	}
+	for other, record := range others {
+		if err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
+			reply, err := kv.Get(ctx, recordsPrefix+serviceKind+other)
+			if err != nil {
+				return err
+			}
+			var shown Service
+			for _, stored := range reply.Kvs {
+				_ = json.Unmarshal(stored.Value, &shown) // what cannot be read counts as lost
+			}
+			all, _ := shown.with(record)
+			all, _ = all.with(c.record(other).service())
+			for _, host := range hosts {
+				if claim := c.claim(host); slices.Contains(c.claims(all), claim) && !slices.Contains(c.claims(shown), claim) {
+					return errTaken(claim, owner, all)
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (m *Mirror) noteUnwatched(name string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
