@@ -38,6 +38,8 @@ It was run a third time for 17153671, which has the programs in the kernel, the 
 
 So a write waits about 2 ms longer than at 5eba9b2.
 
+A 404 for an unknown host now [waits for the catalog](bugs/a-node-that-had-just-been-cut-off-denied-a-service.md), and a deploy that gains a host [for all live nodes](bugs/a-lost-services-host-went-to-another-tenant.md). Neither has been timed.
+
 Moves, failovers and a state of 8 GB have not been timed since the fixes.
 
 One cost is in none of these figures, since the benchmarks' clients do not look like browsers: [a browser's reads at the session levels are now linearizable](bugs/a-browsers-cookies-passed-for-its-session.md).

@@ -77,7 +77,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   Or it is [the child of a killed shell, which closes the connection itself](bugs/a-killed-shells-answer-looked-whole.md): `TestAShellThatIsKilledCountsThoughItsLivingChildEndsTheConnection`. Ordinary whole answers look just the same.
 - **On a kernel without BTF, a killing can be missed, or a killed helper spoil a whole answer, if the app opens some 4,000 lasting connections while such an answer is silent:** `TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
-- **A node can deny a new service for up to six seconds after it is cut off:** `TestANodeThatHasOnlyJustBeenCutOffDeniesNothing`. [It has yet to notice](bugs/a-node-that-was-away-denied-a-service.md). To try: ask the catalog before each 404, a batch at a time.
 - **A key does not outlast the app's 401, nor a redirect from a read route:** `TestAClientThatAnswersAChallengeMayKeepItsKey`, `TestAChainOfRedirectsKeepsItsKeyThroughARead`.
   [Both cures that were tried ran a write twice](bugs/a-challenge-used-a-key-up.md).
 - **A body whose trip between gateway and primary outlasts `limits.request_timeout` may never get through:** `TestALargeBodyCrossesANarrowLinkWhileItsBytesMove`. [To wait while its bytes move would leave a request's wait without a bound](bugs/a-live-body-never-crossed-a-narrow-link.md).

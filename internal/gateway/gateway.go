@@ -119,7 +119,9 @@ type Peers interface {
 type Config struct {
 	Self      id.Node
 	Directory Directory
-	Peers     Peers
+	// LookUpAfresh, if set, is asked before a client is told that no service has a host. Unlike the Directory, it may wait.
+	LookUpAfresh func(ctx context.Context, host string) (Service, error)
+	Peers        Peers
 	// Local serves attempts at this node.
 	Local exchange.Server
 	// Forward makes an attempt at another node, and must return promptly if that
@@ -288,6 +290,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		expectProgress(w)
 	}
 	svc, err := g.cfg.Directory.Lookup(r.Host)
+	if errors.Is(err, ErrUnknownService) && g.cfg.LookUpAfresh != nil {
+		svc, err = g.cfg.LookUpAfresh(r.Context(), r.Host)
+	}
 	if err != nil {
 		echoToken(w.Header(), r)
 		cmp.Or(unsupported(r), lookupProblem(r.Host, err)).write(w, r)

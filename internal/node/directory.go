@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"net/netip"
 	"slices"
@@ -16,12 +17,12 @@ var errCutOff = errors.New("this node is cut off from the catalog or from its pe
 
 // directory is the catalog's mirror as a [gateway.Directory].
 type directory struct {
-	mirror *catalog.Mirror
+	mirror *catalog.Catalog
 	self   id.Node
 	alive  func(id.Node) bool
 }
 
-func (n *node) directory() directory { return directory{n.catalog.Mirror, n.name, n.peers.Alive} }
+func (n *node) directory() directory { return directory{n.catalog, n.name, n.peers.Alive} }
 
 func (d directory) Lookup(host string) (gateway.Service, error) {
 	record, err := d.mirror.Lookup(host)
@@ -38,6 +39,16 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 	}
 	if before := record.RestoredFrom.UnlistedBefore; before != 0 { // A service that runs here may pass its keys on, and those must run.
 		svc.MayPrecede = func(incarnation id.Incarnation) bool { return incarnation < before && !d.mirror.InUse(incarnation) }
+	}
+	return svc, err
+}
+
+// lookUpAfresh is for a host that [directory.Lookup] does not know. The mirror may have only just been cut off.
+func (d directory) lookUpAfresh(ctx context.Context, host string) (gateway.Service, error) {
+	failure := d.mirror.CatchUp(ctx)
+	svc, err := d.Lookup(host)
+	if failure != nil && errors.Is(err, gateway.ErrUnknownService) {
+		err = errCutOff
 	}
 	return svc, err
 }
@@ -67,7 +78,11 @@ func (d directory) Draining() bool {
 // resolve is [directory.Lookup] for DNS. A service that is being deployed exists,
 // or resolvers would deny it for a while after the deploy returned.
 func (d directory) resolve(host string) error {
-	switch _, err := d.Lookup(host); {
+	_, err := d.Lookup(host)
+	if errors.Is(err, gateway.ErrUnknownService) {
+		_, err = d.lookUpAfresh(context.Background(), host)
+	}
+	switch {
 	case errors.Is(err, gateway.ErrUnknownService):
 		return geodns.ErrUnknownService
 	case errors.Is(err, catalog.ErrCreating), errors.Is(err, catalog.ErrContested):

@@ -271,6 +271,7 @@ func (n *node) openServers() {
 			record, err := n.catalog.FetchStored(ctx, service.Name)
 			return err == nil && record.Runs(service)
 		},
+		LookUpAfresh:   n.directory().lookUpAfresh,
 		HasOldGateways: func() bool { return !n.peers.Upgraded() },
 		HasUnnumberedNodes: func() bool {
 			return !n.peers.Upgraded() && slices.ContainsFunc(n.catalog.Nodes(), catalog.Node.Unnumbered)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/gateway/geodns"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -24,7 +26,7 @@ func TestOnlyANodeInTouchDeniesAService(t *testing.T) {
 	cluster := controltest.NewCluster(t, 1)
 	a := catalog.Open(cluster.Config(catalog.Node{Name: "a", Site: "london"}))
 	inTouch := true
-	d := directory{a.Mirror, "a", func(id.Node) bool { return inTouch }}
+	d := directory{a, "a", func(id.Node) bool { return inTouch }}
 	denies := func() bool {
 		_, err := d.Lookup("shop")
 		return errors.Is(err, gateway.ErrUnknownService)
@@ -43,8 +45,13 @@ func TestOnlyANodeInTouchDeniesAService(t *testing.T) {
 	}
 }
 
+// denies asks as the gateway does.
 func denies(c *catalog.Catalog, host string) bool {
-	_, err := directory{c.Mirror, "a", func(id.Node) bool { return true }}.Lookup(host)
+	d := directory{c, "a", func(id.Node) bool { return true }}
+	_, err := d.Lookup(host)
+	if errors.Is(err, gateway.ErrUnknownService) {
+		_, err = d.lookUpAfresh(context.Background(), host)
+	}
 	return errors.Is(err, gateway.ErrUnknownService)
 }
 
@@ -100,9 +107,6 @@ func (f fading) Read(p []byte) (int, error) {
 
 func TestANodeThatHasOnlyJustBeenCutOffDeniesNothing(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "denies a service that was deployed since") {
-		return
-	}
 	cluster := controltest.NewCluster(t, 1)
 	link := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer link.Close()
@@ -127,9 +131,12 @@ func TestANodeThatHasOnlyJustBeenCutOffDeniesNothing(t *testing.T) {
 		testkit.Await(t, "it follows the catalog", func() bool { return denies(a, name) })
 		silent.Store(true)
 		cut := time.Now()
-		if deployAt(t, b, name); denies(a, name) {
+		deployAt(t, b, name)
+		quick, resolved := time.Since(cut) < time.Second, make(chan error)
+		go func() { resolved <- directory{a, "a", func(id.Node) bool { return true }}.resolve(name) }()
+		if denied := denies(a, name); errors.Is(<-resolved, geodns.ErrUnknownService) || denied {
 			t.Fatal("it denies a service that was deployed since")
-		} else if time.Since(cut) < time.Second {
+		} else if quick {
 			return
 		}
 		silent.Store(false)
@@ -149,7 +156,7 @@ func deployer(t *testing.T) func(name string, sources catalog.Sources) (catalog.
 		record = testkit.Must(c.Activate(t.Context(), service))
 		testkit.Await(t, "it is ready", func() bool {
 			var err error
-			svc, err = directory{c.Mirror, "a", func(id.Node) bool { return true }}.Lookup(name)
+			svc, err = directory{c, "a", func(id.Node) bool { return true }}.Lookup(name)
 			return err == nil
 		})
 		return record, svc

@@ -10,7 +10,6 @@
 
 **Cost.** Hosts that really are unknown get 503 too while the catalog is down.
 
-**Left.** A silent cut is noticed at the next probe, which takes up to six seconds, and more in a cluster of over 200 nodes. A node that still has some peer can deny a service that is deployed meanwhile:
-`TestANodeThatHasOnlyJustBeenCutOffDeniesNothing`. To ask etcd before each 404 would end that, but needs a lookup that can wait, and a bound on what strangers can make etcd do. It has not been tried.
+That left the seconds [before a node notices a silent cut](a-node-that-had-just-been-cut-off-denied-a-service.md).
 
 **Test.** `TestANodeThatWasAwayDeniesNothingUntilItHasCaughtUp`.

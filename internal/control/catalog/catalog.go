@@ -75,6 +75,8 @@ type Catalog struct {
 
 	session   atomic.Pointer[session] // nil while etcd is unreachable
 	connected notify.Signal
+	// catchingUp counts the calls of [Catalog.CatchUp] that are running.
+	catchingUp atomic.Int64
 }
 
 // Open returns a catalog that holds what its cache does. It needs neither etcd

@@ -70,6 +70,7 @@ type session struct {
 	began time.Time
 	// caughtUp is set once the mirror has all that etcd had when the session began.
 	caughtUp atomic.Bool
+	catchUps catchUps
 }
 
 // Connected reports whether etcd answered when it was last asked.
@@ -116,7 +117,7 @@ func (c *Catalog) connect(ctx context.Context) (*session, error) {
 		go func() {
 			s, err := c.dial(ctx, endpoint)
 			if err == nil {
-				if s.member, err = s.probe(race); err != nil {
+				if s.member, _, err = s.probe(race); err != nil {
 					s.end(err)
 					err = fmt.Errorf("%s: %w", endpoint, err)
 				}
@@ -180,16 +181,16 @@ func (c *Catalog) dial(ctx context.Context, endpoint string) (*session, error) {
 }
 
 // probe makes a linearizable read, which only a member of a quorum can
-// answer, and returns who did.
-func (s *session) probe(ctx context.Context) (pki.Identity, error) {
+// answer, and returns who did, and etcd's revision.
+func (s *session) probe(ctx context.Context) (pki.Identity, int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	request := &etcdserverpb.RangeRequest{Key: []byte(recordsPrefix)}
 	// Unlike the client's Get, this fails at once if the connection is refused.
 	var member grpcpeer.Peer
-	_, err := etcdserverpb.NewKVClient(s.client.ActiveConnection()).Range(ctx, request, grpc.Peer(&member))
+	reply, err := etcdserverpb.NewKVClient(s.client.ActiveConnection()).Range(ctx, request, grpc.Peer(&member))
 	security, _ := member.AuthInfo.(credentials.TLSInfo)
-	return pki.Remote(security.State), err
+	return pki.Remote(security.State), reply.GetHeader().GetRevision(), err
 }
 
 // mirror reads the whole catalog and then follows it, until the session fails.
@@ -211,6 +212,8 @@ func (c *Catalog) mirror(s *session) error {
 	c.config.Logger.Info("following the catalog", "endpoint", s.client.Endpoints()[0])
 	watch := s.client.Watch(clientv3.WithRequireLeader(s.ctx), recordsPrefix, clientv3.WithPrefix(), clientv3.WithRev(c.reached.revision+1), clientv3.WithFilterDelete())
 	probing.Go(s.askIfCaughtUp)
+	s.catchUps.advance(c.reached.revision)
+	probing.Go(func() { c.keepCatchingUp(s) })
 	for changes := range watch {
 		if err := changes.Err(); err != nil {
 			if changes.CompactRevision != 0 {
@@ -220,6 +223,7 @@ func (c *Catalog) mirror(s *session) error {
 		}
 		if changes.IsProgressNotify() {
 			c.noteCaughtUp(s)
+			s.catchUps.advance(changes.Header.Revision)
 			continue
 		}
 		for _, change := range changes.Events {
@@ -233,6 +237,7 @@ func (c *Catalog) mirror(s *session) error {
 			c.reached = bookmark{change.Kv.ModRevision, change.Kv}
 			c.followed.Store(c.reached.revision)
 		}
+		s.catchUps.advance(c.reached.revision)
 		c.markIfWhole()
 		if err := c.payOwed(s); err != nil {
 			return err
@@ -251,7 +256,7 @@ func (c *Catalog) probeInterval() time.Duration {
 func (c *Catalog) keepProbing(s *session) {
 	for notify.Sleep(s.ctx, c.probeInterval()) {
 		asked := time.Now()
-		if _, err := s.probe(s.ctx); err != nil {
+		if _, _, err := s.probe(s.ctx); err != nil {
 			s.end(err)
 		} else if s.caughtUp.Load() {
 			c.noteCurrent(asked)

@@ -1,8 +1,8 @@
 // Package catalog is the cluster's list of services and nodes, kept in etcd.
 //
-// It is never on the path of a request. Each node reads a [Mirror] that follows
+// It is never on the path of a request that can be served. Each node reads a [Mirror] that follows
 // etcd and is cached on disk, so a node starts and serves with etcd gone; only
-// changes to the list need it.
+// changes to the list need it, and the denial of a host.
 //
 // Its invariants:
 //   - A service's record is never removed. Deletion leaves a tombstone, and the
