@@ -43,8 +43,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A quorum that is cut off through a `recover` or a `delete --force` goes on serving,** and its writes are then set aside or erased: `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`,
   `TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion`. [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
-- **After a rebuild of the catalog, a node with a new disk denies a service until it has asked a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
-  [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md). For those that are up, to try: deny nothing until each has been asked once.
+- **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
+  [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
 - **A drain calls a node empty that cannot be asked, if no node that answers has its service's record:** `TestADrainOfADeadNodeHeedsARecordThatOnlyThatNodeHas`. [Nothing tells that from any other dead node](bugs/a-dead-node-was-removed-with-a-service-that-the-catalog-lacked.md).
 - **A leader with an old record forgets that a host was given up,** if only a failed deploy had it, or a release that its history has dropped: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
   The history does not say whether a failed deploy got its hosts. To list them all would let a tenant hold up the deploys of any host that it had asked for.

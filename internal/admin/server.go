@@ -94,6 +94,8 @@ type Server struct {
 	// compared has, for each tenant, when its record was last compared with most nodes'.
 	compared sync.Map
 
+	firstRound firstRound
+
 	mu sync.Mutex
 	// heldImages has the digest of each deploy over a ready service that this node is running.
 	heldImages []string
@@ -104,6 +106,7 @@ func NewServer(config Config) *Server {
 	s := &Server{Config: config, self: config.Peers.Self(), mux: http.NewServeMux()}
 	s.strangers, s.excess = fair.NewPool(maxStrangersCalls), fair.NewWaitList(maxExcessCalls)
 	s.shares = shares{tokens: map[string]running{}, tenants: map[id.Tenant]*tenantShare{}}
+	s.firstRound.wanted = make(chan struct{}, 1)
 	s.Events.ShareBy(s.Catalog.Owner)
 	s.handlePeers()
 	for pattern, route := range s.routes() {

@@ -118,11 +118,46 @@ func (s *Server) unstoredAt(ctx context.Context, node id.Node) (all []id.Service
 	}
 }
 
-// keepGathering is for the gateway, which asks nobody before it denies a host.
+// keepGathering is for the gateway, which waits for each peer only once before it denies a host.
 func (s *Server) keepGathering(ctx context.Context) {
 	for notify.Sleep(ctx, gatherInterval) {
 		nodes := s.livePeers()
 		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 		s.gather(ctx, nodes[:min(len(nodes), gatherPeers)])
 	}
+}
+
+// firstRound has each live peer asked once, when a host is first about to be denied.
+type firstRound struct {
+	asked    sync.Map // of nodes
+	wanted   chan struct{}
+	finished notify.Signal
+}
+
+func (r *firstRound) unasked(nodes []id.Node) []id.Node {
+	return slices.DeleteFunc(nodes, func(node id.Node) bool { _, asked := r.asked.Load(node); return asked })
+}
+
+func (s *Server) runFirstRounds(ctx context.Context) {
+	for notify.Await(ctx, s.firstRound.wanted) {
+		nodes := s.firstRound.unasked(s.livePeers())
+		s.gather(ctx, nodes)
+		for _, node := range nodes {
+			s.firstRound.asked.Store(node, true)
+		}
+		s.firstRound.finished.Broadcast()
+	}
+}
+
+// HearFromAll returns nil once each live peer has been asked, since this node started, for the services that the catalog has lost.
+func (s *Server) HearFromAll(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	return s.firstRound.finished.Until(ctx, func() bool {
+		done := len(s.firstRound.unasked(s.livePeers())) == 0
+		if !done {
+			notify.Wake(s.firstRound.wanted)
+		}
+		return done
+	})
 }

@@ -41,6 +41,7 @@ func TestANodeWithANewDiskKnowsAServiceThatOnlyOtherMirrorsHave(t *testing.T) {
 		"GET /v1/services/shop/recovery": "Later writes may be lost",
 		"deploy":                         "",
 		"gateway":                        "",
+		"first denial":                   "",
 	} {
 		t.Run(call, func(t *testing.T) {
 			f := start(t)
@@ -52,6 +53,9 @@ func TestANodeWithANewDiskKnowsAServiceThatOnlyOtherMirrorsHave(t *testing.T) {
 			switch call {
 			case "gateway":
 				await(t, "the service is known", func() bool { _, err := mirror.Lookup("shop"); return err == nil })
+			case "first denial":
+				check(t, f.Nodes["a"].Server.HearFromAll(t.Context()))
+				f.wantLookup(nil, "a")
 			case "deploy":
 				f.Config.Endpoints = f.Config.Endpoints[at:]
 				f.client = admin.NewClient(f.Config)

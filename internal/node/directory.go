@@ -20,9 +20,13 @@ type directory struct {
 	mirror *catalog.Catalog
 	self   id.Node
 	alive  func(id.Node) bool
+	// hearFromAll is [admin.Server.HearFromAll].
+	hearFromAll func(context.Context) error
 }
 
-func (n *node) directory() directory { return directory{n.catalog, n.name, n.peers.Alive} }
+func (n *node) directory() directory {
+	return directory{n.catalog, n.name, n.peers.Alive, func(ctx context.Context) error { return n.admin.HearFromAll(ctx) }}
+}
 
 func (d directory) Lookup(host string) (gateway.Service, error) {
 	record, err := d.mirror.Lookup(host)
@@ -43,9 +47,13 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 	return svc, err
 }
 
-// lookUpAfresh is for a host that [directory.Lookup] does not know. The mirror may have only just been cut off.
+// lookUpAfresh is for a host that [directory.Lookup] does not know. The mirror may have only just been cut off,
+// or the catalog may have lost a service that other nodes know.
 func (d directory) lookUpAfresh(ctx context.Context, host string) (gateway.Service, error) {
 	failure := d.mirror.CatchUp(ctx)
+	if failure == nil {
+		failure = d.hearFromAll(ctx)
+	}
 	svc, err := d.Lookup(host)
 	if failure != nil && errors.Is(err, gateway.ErrUnknownService) {
 		err = errCutOff

@@ -26,7 +26,8 @@ func TestOnlyANodeInTouchDeniesAService(t *testing.T) {
 	cluster := controltest.NewCluster(t, 1)
 	a := catalog.Open(cluster.Config(catalog.Node{Name: "a", Site: "london"}))
 	inTouch := true
-	d := directory{a, "a", func(id.Node) bool { return inTouch }}
+	d := inTouchWithAll(a)
+	d.alive = func(id.Node) bool { return inTouch }
 	denies := func() bool {
 		_, err := d.Lookup("shop")
 		return errors.Is(err, gateway.ErrUnknownService)
@@ -45,9 +46,13 @@ func TestOnlyANodeInTouchDeniesAService(t *testing.T) {
 	}
 }
 
+func inTouchWithAll(c *catalog.Catalog) directory {
+	return directory{c, "a", func(id.Node) bool { return true }, func(context.Context) error { return nil }}
+}
+
 // denies asks as the gateway does.
 func denies(c *catalog.Catalog, host string) bool {
-	d := directory{c, "a", func(id.Node) bool { return true }}
+	d := inTouchWithAll(c)
 	_, err := d.Lookup(host)
 	if errors.Is(err, gateway.ErrUnknownService) {
 		_, err = d.lookUpAfresh(context.Background(), host)
@@ -88,6 +93,18 @@ func TestANodeThatWasAwayDeniesNothingUntilItHasCaughtUp(t *testing.T) {
 	testkit.Run(t, a.Run)
 	if testkit.Await(t, "it makes do with its cache", a.Loaded); denies(a, "wiki") {
 		t.Error("a node that has only its cache denies a service")
+	}
+}
+
+func TestANodeDeniesNothingUntilItHasHeardFromItsPeers(t *testing.T) {
+	t.Parallel()
+	c := catalog.Open(controltest.NewCluster(t, 1).Config(catalog.Node{Name: "a", Site: "london"}))
+	testkit.Run(t, c.Run)
+	testkit.Await(t, "it follows the catalog", func() bool { return denies(c, "shop") })
+	d := inTouchWithAll(c)
+	d.hearFromAll = func(context.Context) error { return context.DeadlineExceeded }
+	if _, err := d.lookUpAfresh(t.Context(), "shop"); !errors.Is(err, errCutOff) {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -133,7 +150,7 @@ func TestANodeThatHasOnlyJustBeenCutOffDeniesNothing(t *testing.T) {
 		cut := time.Now()
 		deployAt(t, b, name)
 		quick, resolved := time.Since(cut) < time.Second, make(chan error)
-		go func() { resolved <- directory{a, "a", func(id.Node) bool { return true }}.resolve(name) }()
+		go func() { resolved <- inTouchWithAll(a).resolve(name) }()
 		if denied := denies(a, name); errors.Is(<-resolved, geodns.ErrUnknownService) || denied {
 			t.Fatal("it denies a service that was deployed since")
 		} else if quick {
@@ -156,7 +173,7 @@ func deployer(t *testing.T) func(name string, sources catalog.Sources) (catalog.
 		record = testkit.Must(c.Activate(t.Context(), service))
 		testkit.Await(t, "it is ready", func() bool {
 			var err error
-			svc, err = directory{c, "a", func(id.Node) bool { return true }}.Lookup(name)
+			svc, err = inTouchWithAll(c).Lookup(name)
 			return err == nil
 		})
 		return record, svc
