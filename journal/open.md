@@ -47,7 +47,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
 - **A drain calls a node empty that cannot be asked, if no node that answers has its service's record:** `TestADrainOfADeadNodeHeedsARecordThatOnlyThatNodeHas`. [Nothing tells that from any other dead node](bugs/a-dead-node-was-removed-with-a-service-that-the-catalog-lacked.md).
 - **A leader with an old record forgets that a host was given up,** if only a failed deploy had it, or a release that its history has dropped: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
-  The history does not say whether a failed deploy got its hosts. To list them all would let a tenant hold up the deploys of any host that it had asked for.
+  The first matters only to a node of 5eba9b2, since [no other leads a reserved host anywhere](bugs/a-leader-forgot-the-deploys-that-it-had-missed.md). For the second, to try: let such a leader list all hosts as given up, which would hold up every tenant's deploys while a node is down.
   By reading, a deletion or a recovery through a node with an old record forgets such hosts too, if it comes before any leader has written the record back.
 - A restore records no sources if both the command and the node that carries it out are of 5eba9b2, and no later upgrade supplies them. No new code runs then, and [an upgraded one of either refuses](bugs/a-restored-service-forgot-its-source.md).
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. To try: find the source by its ledger's salt.

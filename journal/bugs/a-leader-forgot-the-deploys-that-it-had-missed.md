@@ -17,5 +17,8 @@ A change of secrets claims nothing, nor does the first release after a recovery.
 **Cost.** No format changes. If a rebuilt catalog has given such a host to another tenant meanwhile, it is refused at all gateways until one gives it up, as it is when the leader has missed nothing.
 A host is still forgotten if only a failed deploy had it, or only one that the history no longer has.
 
+**A later fix.** The history does not say whether a failed deploy got its hosts, and to list them all would let a tenant hold up the deploys of any host that it had asked for. So a host that a pending release has only reserved
+now leads nowhere, and no upgraded node has anything to forget. It gets 503 until the node hears that the release serves, where the old release used to answer it. If the catalog goes down during the deploy, that lasts until it is back.
+
 **Tests.** `TestALeaderThatMissedThePassingOfAHostKeepsIt`, `TestALeaderThatMissedAHostAltogetherListsItAsGivenUp`, `TestARestartedGroupWithAnOldRecordTakesNoMirrorBack`,
-and `TestNoReleaseOfAGroupThatHasGoneBackTakesAnotherServicesHost` for the limits. `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp` is expected to fail.
+and `TestNoReleaseOfAGroupThatHasGoneBackTakesAnotherServicesHost` for the limits. `TestAHostThatIsOnlyReservedLeadsNowhere` is for the later fix. `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp` is expected to fail.

@@ -195,7 +195,7 @@ func (m *Mirror) setRelease(s *Service, p Publication) {
 }
 
 func (m *Mirror) leadsElsewhere(host, name string) bool {
-	holder, err := m.Lookup(host)
+	holder, err := m.holder(m.claim(spec.CanonicalHost(host)))
 	return err == nil && holder.ID.Name != name
 }
 

@@ -71,6 +71,17 @@ func newMirror(domain string) *Mirror {
 // has reason to; its other errors mean that the caller should try again.
 func (m *Mirror) Lookup(host string) (Service, error) {
 	claim := m.claim(spec.CanonicalHost(host))
+	record, err := m.holder(claim)
+	// A deploy that fails gives its hosts up again, and a node that is cut off by then would go on leading them here.
+	isClaim := func(host string) bool { return m.claim(host) == claim }
+	if slices.ContainsFunc(record.ReservedHosts, isClaim) && claim != record.ID.Name && !slices.ContainsFunc(record.Spec.Hosts, isClaim) {
+		return Service{}, ErrCreating
+	}
+	return record, err
+}
+
+// holder is [Mirror.Lookup] for a claim, which may be only reserved.
+func (m *Mirror) holder(claim string) (Service, error) {
 	m.mu.RLock()
 	holder, loaded, disputed := m.services[claim], m.loaded, false
 	claimed := len(m.claimants[claim]) > 0

@@ -189,6 +189,24 @@ func TestALeaderThatMissedAHostAltogetherListsItAsGivenUp(t *testing.T) {
 	wantVacated(t, startB(), "brief.example")
 }
 
+// A node that is cut off during the deploy keeps this record, and nothing may be left to say so if the deploy fails.
+func TestAHostThatIsOnlyReservedLeadsNowhere(t *testing.T) {
+	t.Parallel()
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	first, next := declare("shop", "first.example"), declare("shop", "first.example", "brief.example")
+	service, pending := deploy(t, c, first).ID, deployed(first)
+	pending.ReservedHosts = next.Hosts
+	check(t, c.PublishRelease(t.Context(), service, pending))
+	for host, want := range map[string]error{"shop": nil, "first.example": nil, "brief.example": catalog.ErrCreating} {
+		if !lookupFails(c, host, want)() {
+			t.Errorf("while the deploy is pending, %s does not give %v", host, want)
+		}
+	}
+	check(t, c.PublishRelease(t.Context(), service, deployed(first, next)))
+	testkit.Must(c.Lookup("brief.example"))
+}
+
+// Only a node of 5eba9b2 leads such a host to the service. One that is no longer in the history is forgotten in the same way.
 func TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp(t *testing.T) {
 	t.Parallel()
 	if testkit.KnownBug(t, "it is forgotten that a node may still lead") {

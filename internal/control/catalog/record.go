@@ -308,7 +308,7 @@ var (
 	ErrUnknownService = errors.New("no such service")
 	// ErrNotLoaded means that the mirror cannot tell whether a service exists.
 	ErrNotLoaded = errors.New("this node has not read the catalog yet")
-	// ErrCreating means that the service's deploy has not finished.
+	// ErrCreating means that the service's first deploy has not finished, or the one that gives it the host.
 	ErrCreating = errors.New("the service is being deployed")
 	// ErrContested means that the name has two services.
 	ErrContested = errors.New("the name has been deployed twice, and both services have stopped until an operator chooses one with `driftwell recover NAME --from NODE`")
