@@ -61,6 +61,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [The cure that was tried ran a write twice](bugs/a-recovery-made-queued-writes-expire.md).
 - **After a restore of all members, [a queued retry can run again](bugs/a-restored-ledger-was-younger-than-its-dates.md)** if its gateway knows a lost age of the ledger,
   of which the primary's node hears nothing until the ledger has passed it: `TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain`. To try: have each date name its history.
+- **A `Location` can say `in-doubt` of a write that still waits,** if the catalog was rebuilt and [no node in reach has heard of its holders](bugs/a-location-gave-up-on-a-write-that-waited.md): `TestASearchIsNotCompleteWhenNoNodeInReachHasHeardOfTheHolders`.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
   It does not record which keys it forgets either. Upgraded gateways [queue nothing while there is such a node](bugs/a-write-was-queued-beside-a-node-that-forgets-unrecorded.md), but those of 5eba9b2 do.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second

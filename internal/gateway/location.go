@@ -114,46 +114,60 @@ func (v *clientRequest) serveLocation() *problem {
 }
 
 // findOutcome returns neither an answer nor a problem for a write that waits.
-// The ledger knows best, so the holders are asked only if it has no record, or cannot be reached.
+// The ledger knows best, so the holders are asked only if it has no record of this request, or cannot be reached.
 func (v *clientRequest) findOutcome(req *exchange.Request, t ticket) (*exchange.Answer, *problem) {
 	admitted, p := v.admit(req)
 	if p != nil {
 		return nil, p
 	}
 	defer admitted.leave()
+	var state queue.State
 	// One search can miss a write that moves meanwhile, to a holder that has already been asked or into the ledger.
 	// It is very unlikely to move during each of three searches.
 	for search := range 3 {
 		recall := queue.Recall(v.svc.ID, t.key, t.request)
 		recall.Host, recall.Release = req.Host, v.svc.Release
 		answer, p := v.tryPrimary(recall)
-		if answer != nil || p.Status < http.StatusInternalServerError {
+		// A record that does not match settles nothing. It may be this write's own, summed up as another release
+		// bound keys. Or it may be forgotten before the write is delivered, which then runs.
+		mismatch := p != nil && (p.Code == exchange.KeyReused || p.Code == exchange.CallerChanged)
+		if answer != nil || p.Status < http.StatusInternalServerError && !mismatch {
 			return answer, p
 		}
-		state, complete := v.cfg.Queue.Find(v.r.Context(), id.Service{Name: v.svc.ID.Name, Incarnation: t.incarnation}, t.request)
+		notInLedger := mismatch || p.Code == exchange.NoRecord
+		var complete bool
+		state, complete = v.cfg.Queue.Find(v.r.Context(), id.Service{Name: v.svc.ID.Name, Incarnation: t.incarnation}, t.request)
 		switch {
-		case state == queue.Orphaned:
-			p = newProblem(http.StatusConflict, exchange.InDoubt,
-				"The write was accepted for a service that has been deleted, and is kept for its owner. It ran at most once, and will never run again.")
-			p.Key = t.key
-			return nil, p
-		case state == queue.Expired:
-			p = newProblem(http.StatusConflict, codeExpired,
-				"The write waited for too long to be delivered safely, and is kept for the service's owner. It ran at most once, and will never run again.")
-			p.Key = t.key
-			return nil, p
-		case state == queue.InDoubt, state == queue.NoAnswer, state == queue.KeyReused, state == queue.CallerChanged, state == queue.AnswerGone:
-			return nil, settled(exchange.Code(state), t.key)
-		case state == queue.Failed && p.Code == exchange.NoRecord && search > 0: // The ledger has forgotten it.
-			return nil, settled(exchange.AnswerGone, t.key)
 		case state == queue.Waiting:
 			return nil, nil
-		case state == "" && p.Code == exchange.NoRecord && !complete && search > 0:
-			return nil, refusal(codeUnavailable, "The primary has no record of the write, and a node that may hold it cannot be reached.")
-		case p.Code != exchange.NoRecord:
+		case state == queue.Orphaned, state == queue.NoAnswer, state == queue.AnswerGone:
+			return nil, ended(state, t.key)
+		case state == queue.Failed && notInLedger && search > 0: // The ledger has forgotten it.
+			return nil, settled(exchange.AnswerGone, t.key)
+		case !notInLedger:
 			return nil, refusal(codeUnavailable, "The primary cannot be reached, and no node that can has the write waiting.")
+		case !complete && search > 0: // Any other answer would have the client send it again with a new key.
+			return nil, refusal(codeUnavailable, "The write may still wait at a node that cannot be asked now. Ask again, and do not send it again with a new key.")
 		}
 	}
-	// It ran and its key is forgotten, or it ended and was cleared.
-	return nil, settled(exchange.InDoubt, t.key)
+	return nil, ended(state, t.key)
+}
+
+// ended says how a write ended that waits nowhere, from the state that its holders have, if any.
+func ended(state queue.State, key string) (p *problem) {
+	switch state {
+	case queue.Orphaned:
+		p = newProblem(http.StatusConflict, exchange.InDoubt,
+			"The write was accepted for a service that has been deleted, and is kept for its owner. It ran at most once, and will never run again.")
+	case queue.Expired:
+		p = newProblem(http.StatusConflict, codeExpired,
+			"The write waited for too long to be delivered safely, and is kept for the service's owner. It ran at most once, and will never run again.")
+	case "": // Its key is forgotten, or it ran while keys were bound in another way, or it ended and was cleared.
+		p = newProblem(http.StatusConflict, exchange.InDoubt,
+			"The write ran at most once and will never run again, but its answer cannot be found. Read the state to see whether it took effect.")
+	default:
+		return settled(exchange.Code(state), key)
+	}
+	p.Key = key
+	return p
 }

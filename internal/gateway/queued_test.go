@@ -124,11 +124,11 @@ func TestALocationTellsItsCallerAlone(t *testing.T) {
 		"waiting, cut off":        {down, fakeQueue{state: queue.Waiting}, 202, ""},
 		"its holders are cut off": {none, fakeQueue{}, 503, codeUnavailable},
 		"all are cut off":         {down, fakeQueue{}, 503, codeUnavailable},
-		"expired":                 {none, fakeQueue{state: queue.Expired}, 409, codeExpired},
+		"expired":                 {none, fakeQueue{state: queue.Expired, complete: true}, 409, codeExpired},
 		"unanswered, cut off":     {down, fakeQueue{state: queue.NoAnswer}, 409, exchange.NoAnswer},
 		"orphaned":                {none, fakeQueue{state: queue.Orphaned}, 409, exchange.InDoubt},
 		"failed, and forgotten":   {none, fakeQueue{state: queue.Failed}, 409, exchange.AnswerGone},
-		"another request ran":     {failing(&exchange.Final{Code: exchange.KeyReused}), fakeQueue{}, 409, exchange.KeyReused},
+		"another request ran":     {failing(&exchange.Final{Code: exchange.KeyReused}), fakeQueue{state: queue.KeyReused, complete: true}, 409, exchange.KeyReused},
 		"forgotten":               {none, fakeQueue{complete: true}, 409, exchange.InDoubt},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -150,6 +150,41 @@ func TestALocationTellsItsCallerAlone(t *testing.T) {
 						t.Error("an attempt could have run")
 					}
 				}
+			})
+		})
+	}
+}
+
+// A client that is told that its write did not run, or never will, sends it again with a new key.
+func TestALocationGivesNoVerdictThatRestsOnAGuess(t *testing.T) {
+	t.Parallel()
+	none, down := refusing(exchange.NoRecord), refusing(exchange.NoQuorum)
+	reused, changed := failing(&exchange.Final{Code: exchange.KeyReused}), failing(&exchange.Final{Code: exchange.CallerChanged})
+	for name, test := range map[string]struct {
+		ledger  memberFunc
+		holders fakeQueue
+		status  int
+		code    exchange.Code
+	}{
+		"it ran under another binding":             {reused, fakeQueue{complete: true}, 409, exchange.InDoubt},
+		"it ran under other cookies' binding":      {changed, fakeQueue{complete: true}, 409, exchange.InDoubt},
+		"it failed under another binding":          {reused, fakeQueue{state: queue.Failed}, 409, exchange.AnswerGone},
+		"it got no answer under another binding":   {reused, fakeQueue{state: queue.NoAnswer}, 409, exchange.NoAnswer},
+		"its key may be forgotten in time":         {reused, fakeQueue{state: queue.Waiting}, 202, ""},
+		"the same, and its holders are cut off":    {reused, fakeQueue{}, 503, codeUnavailable},
+		"the same, and one holder is cut off":      {reused, fakeQueue{state: queue.KeyReused}, 503, codeUnavailable},
+		"the same, and it has run meanwhile":       {inTurn(reused, primaryAt("a", 1)), fakeQueue{complete: true}, 200, ""},
+		"expired, but a retry may wait elsewhere":  {none, fakeQueue{state: queue.Expired}, 503, codeUnavailable},
+		"expired, but a retry may have run":        {down, fakeQueue{state: queue.Expired, complete: true}, 503, codeUnavailable},
+		"in doubt, but a retry may wait elsewhere": {none, fakeQueue{state: queue.InDoubt}, 503, codeUnavailable},
+		"every holder was refused":                 {changed, fakeQueue{state: queue.CallerChanged, complete: true}, 409, exchange.CallerChanged},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Bubble(t, func(t *testing.T) {
+				w := queueingWorld(t, &test.holders)
+				w.set("a", test.ledger)
+				location := w.do(request("POST", "/always", "x")).Header.Get("Location")
+				expect(t, w.do(request("GET", location, "")), test.status, test.code)
 			})
 		})
 	}

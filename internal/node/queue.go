@@ -18,6 +18,7 @@ func (n *node) newQueue() *queue.Queue {
 	return queue.New(queue.Config{
 		FS: n.diskCalls.Watch(disk.OS{}), Dir: filepath.Join(n.Dir, "queue"), ReserveBytes: diskspace.QueueReserveBytes,
 		Peers: n.peers, Clock: bootclock.Now, Boot: (bootclock.ID() ^ n.Generation) | 1, Logger: n.Logger,
+		NodesAreCurrent: n.catalog.Current,
 		Nodes: func() (nodes []queue.Node) {
 			for _, node := range n.catalog.Nodes() {
 				nodes = append(nodes, queue.Node{Name: node.Name, Site: node.Site, Draining: node.Draining})

@@ -73,6 +73,8 @@ type machine struct {
 	booted           time.Time
 	// mirror, if set, is what the node takes the service to be, because it is cut off from the catalog.
 	mirror *Service
+	// unknown lists the nodes that its mirror lacks.
+	unknown []id.Node
 }
 
 func inCluster(t *testing.T, names string, change func(*spec.Spec), test func(*cluster)) {
@@ -121,11 +123,17 @@ func (c *cluster) start(name id.Node) {
 		Boot: m.machine, Clock: func() time.Duration { return time.Since(booted) },
 		Nodes: func() (nodes []Node) {
 			c.change(func() {
-				for _, m := range c.machines {
-					nodes = append(nodes, Node{Name: m.name, Site: id.Site(m.name), Draining: m.draining})
+				for _, other := range c.machines {
+					if !slices.Contains(m.unknown, other.name) {
+						nodes = append(nodes, Node{Name: other.name, Site: id.Site(other.name), Draining: other.draining})
+					}
 				}
 			})
 			return nodes
+		},
+		NodesAreCurrent: func() (current bool) {
+			c.change(func() { current = m.mirror == nil })
+			return current
 		},
 	})
 	c.change(func() { m.queue, m.up, m.process = q, true, rand.Uint64() })

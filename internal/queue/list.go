@@ -93,18 +93,55 @@ func (q *Queue) askAll(ctx context.Context, method string, m *message) (replies 
 	return replies, unreachable
 }
 
-// Find returns how a request stands with its holders, or nothing if none that answered has it.
-// complete is false if some node did not answer, or was not asked because this one has the request waiting.
+// Find returns how a request stands with its holders, or nothing if none that answered has it. It waits if it does at any of them.
+// If it does not, complete reports whether every node that may hold it has answered.
 func (q *Queue) Find(ctx context.Context, service id.Service, request ID) (state State, complete bool) {
 	m := &message{service: service, ids: []ID{request}}
 	if own, _ := q.state(ctx, q.self, m); State(own) == Waiting {
 		return Waiting, false
 	}
 	replies, unreachable := q.askAll(ctx, stateMethod, m)
-	for _, text := range replies {
-		state = combine(state, State(text))
+	var answered []id.Node
+	for node, text := range replies {
+		if State(text) == Waiting { // It may yet run, whatever another holder was told.
+			return Waiting, false
+		}
+		state, answered = combine(state, State(text)), append(answered, node.Name)
 	}
-	return state, len(unreachable) == 0
+	return state, len(unreachable) == 0 && q.areAllNodes(ctx, service, answered)
+}
+
+// roster is the nodes that one node knows of.
+type roster struct {
+	Nodes   []id.Node `json:"nodes"`
+	Current bool      `json:"current"`
+}
+
+func (q *Queue) roster(context.Context, id.Node, *message) (string, error) {
+	r := roster{Current: q.cfg.NodesAreCurrent()}
+	for _, node := range q.cfg.Nodes() {
+		r.Nodes = append(r.Nodes, node.Name)
+	}
+	text, err := json.Marshal(r)
+	return string(text), err
+}
+
+// areAllNodes reports whether some nodes know of no others, and one of them is in touch with the catalog. No single
+// list will do: a mirror may be behind, and a catalog that was rebuilt lacks the nodes that have not reached it since.
+func (q *Queue) areAllNodes(ctx context.Context, service id.Service, nodes []id.Node) bool {
+	among := map[id.Node]bool{}
+	for _, node := range nodes {
+		among[node] = true
+	}
+	current := false
+	for _, reply := range q.callAll(ctx, nodes, rosterMethod, &message{service: service}) {
+		var r roster
+		if reply.err != nil || json.Unmarshal([]byte(reply.text), &r) != nil || slices.ContainsFunc(r.Nodes, func(node id.Node) bool { return !among[node] }) {
+			return false
+		}
+		current = current || r.Current
+	}
+	return current && among[q.self]
 }
 
 // combine returns the state of a request from those that two holders give.

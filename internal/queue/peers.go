@@ -25,6 +25,7 @@ const (
 	depthsMethod    = "queue.depths"
 	clockMethod     = "queue.clock"
 	lostMethod      = "queue.lost"
+	rosterMethod    = "queue.roster"
 
 	// callTimeout is for a node that answers heartbeats but not the call. One that carries a request also has its [TravelTime].
 	callTimeout = 10 * time.Second
@@ -68,7 +69,7 @@ func (q *Queue) handlePeers() {
 	q.handlers = map[string]handler{
 		holdMethod: (*Queue).hold, releaseMethod: (*Queue).released, withdrawMethod: (*Queue).withdraw, deliveredMethod: (*Queue).delivered,
 		dateMethod: (*Queue).date, stateMethod: (*Queue).state, listMethod: (*Queue).list, clearMethod: (*Queue).clear, depthsMethod: (*Queue).depths,
-		clockMethod: (*Queue).clock, lostMethod: (*Queue).lost,
+		clockMethod: (*Queue).clock, lostMethod: (*Queue).lost, rosterMethod: (*Queue).roster,
 	}
 	for method, handle := range q.handlers {
 		q.cfg.Peers.Handle(method, func(ctx context.Context, from id.Node, data []byte) ([]byte, error) {

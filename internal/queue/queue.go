@@ -119,6 +119,8 @@ type Config struct {
 	// Nodes and Service read the catalog's mirror, and never block. Service returns the zero value for an unknown name.
 	Nodes   func() []Node
 	Service func(name string) Service
+	// NodesAreCurrent reports whether that mirror has lately heard from the catalog.
+	NodesAreCurrent func() bool
 	// Deliver gives a write to the primary, and begins no attempt once the time within has passed. It returns how
 	// long the write waited there behind others. Its errors are [*TurnedAway] and those of [exchange.Server].
 	Deliver func(ctx context.Context, req *exchange.Request, within time.Duration) (waited time.Duration, err error)

@@ -300,3 +300,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [`salvage` left writes out in silence if a log was damaged](a-damaged-log-was-salvaged-in-silence.md)
 - [An export that failed erased another that had succeeded](a-failed-export-erased-another.md)
 - [systemd left a daemon down after a crash](systemd-left-a-crashed-node-down.md)
+- [A `Location` said that a write which had run did not](a-location-denied-a-write-that-had-run.md)
+- [A `Location` gave its last word on a write that still waited](a-location-gave-up-on-a-write-that-waited.md)
