@@ -40,8 +40,10 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Recoveries and the catalog
 
-- **A quorum that is cut off through a `recover` or a `delete --force` goes on serving,** and its writes are then set aside or erased: `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`,
-  `TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion`. [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
+- **A quorum that is cut off through a `recover` or a `delete --force` goes on serving,** and its writes are then set aside: `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`.
+  [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
+- **Such writes are erased after a deletion if the clocks put them all before it:** `TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore`. [Nothing else orders the two](bugs/a-write-after-a-forced-deletion-was-erased.md).
+  By reading, so they are if only a witness's log or a damaged copy has them, or if the quorum was cut off through a `recover` and the recovered service is then deleted without force.
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).

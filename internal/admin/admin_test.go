@@ -248,6 +248,30 @@ func TestADeployThatNobodyRunsIsSweptUp(t *testing.T) {
 	}
 }
 
+func TestOnlyADeletionThatIsNotConfirmedNamesTheNodesThatMissIt(t *testing.T) {
+	f := start(t)
+	f.Nodes["d"].Kill()
+	for _, node := range []id.Node{"a", "b", "c"} {
+		f.Network.Await(node, "d", false)
+	}
+	var deleted []id.Service
+	for _, failure := range []error{errors.New("no quorum"), nil} {
+		f.mustDeploy("b")
+		deleted = append(deleted, testkit.Must(f.Nodes["b"].Catalog.Fetch(t.Context(), "shop")).ID)
+		f.Host.Edit(func(s *admintest.State) { s.Failure = failure })
+		check(t, f.client.Delete(t.Context(), "shop", true))
+		f.Host.Edit(func(s *admintest.State) { s.Failure = nil })
+	}
+	record := testkit.Must(f.Nodes["b"].Catalog.Fetch(t.Context(), "shop"))
+	for i, service := range deleted {
+		for _, node := range []id.Node{"b", "d"} {
+			if _, missed := record.MissedDeletion(service, node); missed != (i == 0 && node == "d") {
+				t.Errorf("deletion %d, at %s: missed is %t", i, node, missed)
+			}
+		}
+	}
+}
+
 func TestDeleteNeedsTheGroupsWordOrForce(t *testing.T) {
 	f := start(t)
 	f.mustDeploy("")

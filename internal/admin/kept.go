@@ -103,12 +103,12 @@ func (s *Server) lookAtDisk(ctx context.Context, node id.Node) (aside []catalog.
 		}
 		return nil, s.checkMirrors(ctx, node)
 	}
-	needed := those(s.undeleted(k.InPlace), func(held catalog.Service) bool { return !s.runsWithout(ctx, node, held.ID) })
+	needed := those(s.undeleted(node, k.InPlace), func(held catalog.Service) bool { return !s.runsWithout(ctx, node, held.ID) })
 	if len(needed) > 0 {
 		return nil, errorf(Conflict, "%s is draining, but keeps a copy or a log of %s that no drain can move, and that may be the last; see `driftwell status %s`, "+
 			"and drain again once that is redundant, or use `driftwell node revoke` if that data is not needed", node, names(needed), needed[0].ID.Name)
 	}
-	return s.undeleted(k.Aside), nil
+	return s.undeleted(node, k.Aside), nil
 }
 
 // checkMirrors fails if another mirror has node as a member of a service that this one lacks, as it may after the catalog was lost.
@@ -144,10 +144,11 @@ func (s *Server) runsWithout(ctx context.Context, node id.Node, service id.Servi
 	return err == nil && status.Primary.Node != "" && status.Member(node).Node == ""
 }
 
-// undeleted returns the incarnations that are not known to have been deleted, as records that have only an ID.
-func (s *Server) undeleted(incarnations []id.Service) (services []catalog.Service) {
+// undeleted returns the incarnations that are not known to have been deleted, or that node may have served since, as records that have only an ID.
+func (s *Server) undeleted(node id.Node, incarnations []id.Service) (services []catalog.Service) {
 	for _, service := range incarnations {
-		if record, _ := s.Catalog.Service(service.Name); !record.ShowsDeleted(service) {
+		record, _ := s.Catalog.Service(service.Name)
+		if _, missed := record.MissedDeletion(service, node); missed || !record.ShowsDeleted(service) {
 			services = append(services, catalog.Service{ID: service})
 		}
 	}

@@ -25,6 +25,7 @@ const (
 
 // fateOf is the one place that decides that an incarnation's copies may be erased. It takes an operator's
 // deletion, or the founder's knowledge that the deploy never finished. Every guess only sets them aside.
+// Even then, a copy that went on changing after a deletion that it had missed is set aside.
 // A group that works may also drop a copy of its own, but only once f+1 others have all that it has (I7).
 func fateOf(service id.Service, record catalog.Service, neverServed bool) fate {
 	switch {
@@ -67,6 +68,12 @@ func (h *Host) sweepEnded() error {
 		}
 		switch record, _ := h.Catalog.Service(service.Name); fateOf(service, record, h.Files(service).NeverServed()) {
 		case erased:
+			if at, missed := record.MissedDeletion(service, h.Peers.Self()); missed {
+				if err := member.New(h.Node, catalog.Service{ID: service}).SetCopyAsideIfChangedAfter(at); err != nil {
+					errs = append(errs, err)
+					continue
+				}
+			}
 			errs = append(errs, h.clear(service), h.SetAside.Erase(service))
 		case setAside:
 			err := member.New(h.Node, catalog.Service{ID: service}).SetCopyAside(whyEnded(service, record))

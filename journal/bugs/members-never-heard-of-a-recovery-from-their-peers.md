@@ -17,8 +17,7 @@ A deletion, a recovery or the reuse of a name makes each node call each other on
 Nodes of 5eba9b2 neither tell nor are told. Each is tried again every ten seconds.
 
 **What remains.** Old members still serve while they reach no node that knows, and for the two round trips that the news takes. The guides say so, but it breaks P1, P2 and P16.
-Such a quorum gets the same messages as when the catalog and all other nodes are down, and then it must serve (P47, P51). After `delete --force` those writes are erased, like all the service's others.
-To set them aside would keep the data of a service that was to be erased, and the command is also the way to free a full disk.
+Such a quorum gets the same messages as when the catalog and all other nodes are down, and then it must serve (P47, P51). Its writes are then set aside, [after `delete --force` too](a-write-after-a-forced-deletion-was-erased.md).
 
 **Tests.** `TestAMemberHearsFromItsPeersThatItsIncarnationHasEnded`, `TestAMemberThatMissedItsEndStopsWithoutTheCatalog` and `TestAPeersOldRecordStopsNothing`.
-`TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery` and `TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion` are expected to fail.
+`TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery` is expected to fail.

@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -138,6 +139,33 @@ func TestMembersThatReturnDoNotReviveTheOldHistory(t *testing.T) {
 	// A token of the old history must not make a session wait for a version that will never come.
 	s.Expect("200", "rome-1", "GET /stalls/2", "", "Driftwell-Session", lost.Header.Get("Driftwell-Session"))
 	awaitSetAside(s, "london-1")
+}
+
+func TestAWriteThatFollowsAForcedDeletionCanBeSalvaged(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t, "tokyo")
+	at := func(site string) rig.Spec { return opsSpec(rig.Spec{"f": 0, "sites": []string{site}}) }
+	s := c.Deploy(at("tokyo"))
+	opsNote(s, "tokyo-1", "old")
+	c.Must(c.Isolate(t.Context(), "tokyo", false))
+	c.Eventually("london to notice", func() error {
+		if up := c.Metrics("london-1").Sum("driftwell_peer_up"); up != 2 {
+			return fmt.Errorf("it has %v peers", up)
+		}
+		return nil
+	})
+	c.At("london-1").Run("delete", s.Name, "--yes", "--force")
+	c.At("london-1").Run(deployArgs(c, at("london"))...)
+	opsNote(s, "tokyo-1", "late")
+	c.Must(c.Heal(t.Context()))
+	awaitSetAside(s, "tokyo-1")
+	copies := testkit.Must(filepath.Glob(filepath.Join(testkit.Must(c.Status(t.Context())).Node("tokyo-1").Dir, "set-aside", "*", "*")))
+	salvaged := filepath.Join(t.TempDir(), "salvaged")
+	c.Run("salvage", copies[0], salvaged)
+	again := c.Deploy(at("london").With(rig.Spec{"name": "again"}), "--import", salvaged)
+	if notes := opsNotes(again, "london-1"); !slices.Equal(notes, []string{"old", "late"}) {
+		t.Errorf("the copy has %q", notes)
+	}
 }
 
 // The only member is paused through a forced deletion and a new deploy, and returns while the catalog is down.

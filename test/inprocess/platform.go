@@ -217,7 +217,7 @@ func (f file) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f file) WriteAt(p []byte, offset int64) (int, error) {
-	return f.call(true, func(v *volume.View) (int, error) { return v.WriteAt(f.inode, p, offset, 0) })
+	return f.call(true, func(v *volume.View) (int, error) { return v.WriteAt(f.inode, p, offset, time.Now().UnixNano()) })
 }
 
 // work lets time pass, and reports whether the process is still alive.

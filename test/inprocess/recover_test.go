@@ -578,27 +578,76 @@ func TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery(t *testing.T) {
 	})
 }
 
+// deleteBehindAQuorum deletes the service by force, at a node whose clock is ahead by skew. The quorum that is cut off may then take
+// a write, and hears of the deletion. It returns the copies that are left, on any machine.
+func deleteBehindAQuorum(t *testing.T, skew time.Duration, writes, losesPower bool) (left []string) {
+	c, quorum, _ := cutOffAQuorum(t)
+	if !c.tryToBook(quorum[0], "cut off") {
+		t.Fatal("the quorum does not serve")
+	}
+	time.Sleep(time.Second)
+	c.registry.update(func(r *catalog.Service) bool {
+		forced := catalog.ForcedDeletion{Incarnation: r.ID.Incarnation, At: time.Now().Add(skew), Away: []id.Node{quorum[0].Name, quorum[1].Name}}
+		r.State, r.Forced = catalog.Deleted, []catalog.ForcedDeletion{forced}
+		return true
+	})
+	time.Sleep(30 * time.Second)
+	if writes && !c.tryToBook(quorum[0], "late") {
+		t.Fatal("the quorum does not serve")
+	}
+	for _, m := range quorum {
+		if losesPower { // The write is then only in the logs.
+			c.powerOff(m)
+		}
+	}
+	for _, m := range quorum {
+		m.oldRecord.Store(nil)
+		if c.isolate(m, false); losesPower {
+			c.boot(m)
+		}
+	}
+	for range 2 { // Their mirrors catch up, and they sweep again.
+		c.registry.update(func(*catalog.Service) bool { return true })
+		time.Sleep(30 * time.Second)
+	}
+	for _, m := range c.machines {
+		inPlace, aside, err := m.host.Kept()
+		if testkit.Check(t, err); len(inPlace) > 0 {
+			t.Errorf("%s still has %v in place", m.Name, inPlace)
+		}
+		for _, service := range aside {
+			left = append(left, m.host.SetAside.Dirs(service)...)
+		}
+	}
+	return left
+}
+
 func TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion(t *testing.T) {
+	for name, losesPower := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				if left := deleteBehindAQuorum(t, 0, true, losesPower); len(left) == 0 {
+					t.Error("a write that was acknowledged after the deletion has been erased")
+				}
+			})
+		})
+	}
+}
+
+func TestAQuorumThatIsCutOffErasesWhatItTookBeforeAForcedDeletion(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		if left := deleteBehindAQuorum(t, 0, false, false); len(left) > 0 {
+			t.Errorf("%q are left", left)
+		}
+	})
+}
+
+func TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore(t *testing.T) {
 	if testkit.KnownBug(t, "a write that was acknowledged after the deletion has been erased") {
 		return
 	}
 	inBubble(t, func(t *testing.T) {
-		c, quorum, _ := cutOffAQuorum(t)
-		c.registry.update(func(r *catalog.Service) bool { r.State = catalog.Deleted; return true })
-		time.Sleep(30 * time.Second)
-		acknowledged := c.tryToBook(quorum[0], "late")
-		for _, m := range quorum {
-			m.oldRecord.Store(nil)
-			c.isolate(m, false)
-		}
-		c.registry.update(func(*catalog.Service) bool { return true }) // their mirrors catch up
-		time.Sleep(30 * time.Second)
-		keeps := func(m *machine) bool {
-			inPlace, aside, err := m.host.Kept()
-			testkit.Check(t, err)
-			return len(inPlace)+len(aside) > 0
-		}
-		if acknowledged && !slices.ContainsFunc(quorum, keeps) {
+		if left := deleteBehindAQuorum(t, time.Hour, true, false); len(left) == 0 {
 			t.Error("a write that was acknowledged after the deletion has been erased")
 		}
 	})

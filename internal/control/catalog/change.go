@@ -96,7 +96,7 @@ func (c *Catalog) Delete(ctx context.Context, service id.Service) (Service, erro
 	return c.leaveTombstone(ctx, service, Ready, false)
 }
 
-func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from State, abandoned bool) (Service, error) {
+func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from State, abandoned bool, away ...id.Node) (Service, error) {
 	return c.update(ctx, service.Name, func(s *Service) error {
 		if s.Abandoned && s.ID == service && !abandoned {
 			s.Abandoned = false
@@ -111,7 +111,10 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 		if s.State != from {
 			return conflictf("%s is %s", service.Name, s.State)
 		}
-		*s = Service{ID: s.ID, Ancestors: s.Ancestors, Displaced: s.Displaced, Revision: s.Revision, State: Deleted, Abandoned: abandoned, Tenant: s.Tenant, TokenKey: s.TokenKey}
+		*s = Service{
+			ID: s.ID, Ancestors: s.Ancestors, Displaced: s.Displaced, Forced: s.forcedWith(away),
+			Revision: s.Revision, State: Deleted, Abandoned: abandoned, Tenant: s.Tenant, TokenKey: s.TokenKey,
+		}
 		return nil
 	})
 }

@@ -64,6 +64,8 @@ type Service struct {
 	Rivals []Service `json:"rivals,omitempty"`
 	// Abandoned marks the tombstone of a deploy that only seemed never to have finished. It lets nothing be erased.
 	Abandoned bool `json:"abandoned,omitempty"`
+	// Forced are the last deletions that some nodes may have served through, oldest first. They stay with the name across incarnations.
+	Forced []ForcedDeletion `json:"forced,omitempty"`
 	// Revision counts the changes to the record. Each incarnation begins at 1. It leaps when etcd has lost the record.
 	Revision uint64 `json:"revision"`
 	State    State  `json:"state"`

@@ -223,6 +223,37 @@ func (m *Member) SetCopyAside(why string) error {
 	return nil
 }
 
+// SetCopyAsideIfChangedAfter is for a service that was deleted at that time, while this node could not be told. If the app's files
+// have changed since, they may hold writes that the operator did not give up. The member must be closed.
+func (m *Member) SetCopyAsideIfChangedAfter(deletion time.Time) error {
+	dir := m.files.VolumeDir()
+	if disk.LacksDir(m.node.Disk, dir) {
+		return nil
+	}
+	// The log has the changes since the last checkpoint. What cannot be read shows nothing, and must not keep deleted data.
+	if log, _, err := m.node.surveyLog(m.ID); err == nil && len(log.Log) > 0 {
+		_ = tail.Save(m.node.Disk, dir, log, m.node.ReadLeg)
+	}
+	if !changedAfter(m.node.Disk, dir, deletion) {
+		return nil
+	}
+	if err := m.node.SetAside.MarkLate(dir); err != nil {
+		return fmt.Errorf("set the copy of %s aside: %w", m.ID, err)
+	}
+	return m.SetCopyAside("the service was deleted by force while this node was cut off, and its files went on changing")
+}
+
+func changedAfter(fsys disk.FS, dir string, deletion time.Time) bool {
+	v, _, err := tail.Open(fsys, dir)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = v.Close() }() // it takes no checkpoint
+	view := v.View()
+	defer view.Close()
+	return view.LastChange() > deletion.UnixNano()
+}
+
 // keep sets a directory aside, once it has put the log in it. A witness's log may be all that is left of acknowledged writes.
 func (n *Node) keep(log operator.Remains, read tail.LegReader, dir, why string) error {
 	// An earlier try may have failed only after it had moved the directory.

@@ -1,5 +1,5 @@
 // Package setaside keeps the copies and logs that a node may neither serve nor erase: those that a recovery did not go on
-// from, and those of a service that has lost its name in any way but by an operator's deletion.
+// from, and those of a service that has lost its name in any way but by an operator's deletion, or that went on changing after that.
 // They can hold acknowledged writes, and only an operator may accept their loss (I8).
 //
 // A node tells its peers for which names it has any, so that the status finds it from
@@ -25,6 +25,8 @@ import (
 const (
 	method  = "replica.set-aside"
 	timeout = 10 * time.Second
+	// lateMark is an empty directory in a copy that has changed since its service was deleted.
+	lateMark = "changed-after-deletion"
 )
 
 // Config is what a Register works with.
@@ -91,8 +93,30 @@ func (r *Register) Dirs(service id.Service) (dirs []string) {
 	return dirs
 }
 
-// Erase removes the copies of a service that has ended.
-func (r *Register) Erase(service id.Service) error { return r.cfg.Disk.RemoveAll(r.dirOf(service)) }
+// MarkLate records, durably, that a volume has changed since its service was deleted. It must come before [Register.Keep].
+func (r *Register) MarkLate(volumeDir string) error {
+	if err := r.cfg.Disk.MkdirAll(filepath.Join(volumeDir, lateMark)); err != nil {
+		return err
+	}
+	return r.cfg.Disk.SyncDir(volumeDir)
+}
+
+func (r *Register) isLate(dir string) bool {
+	return disk.HasDir(r.cfg.Disk, filepath.Join(dir, lateMark))
+}
+
+// Erase removes the copies of a service that has been deleted, but for any that have changed since.
+func (r *Register) Erase(service id.Service) error {
+	doomed := []string{r.dirOf(service)}
+	if dirs := r.Dirs(service); slices.ContainsFunc(dirs, r.isLate) {
+		doomed = slices.DeleteFunc(dirs, r.isLate)
+	}
+	var errs []error
+	for _, dir := range doomed {
+		errs = append(errs, r.cfg.Disk.RemoveAll(dir))
+	}
+	return errors.Join(errs...)
+}
 
 // Keep moves a volume that is closed out of the way, durably, and records an event.
 func (r *Register) Keep(service id.Service, volumeDir, why string) error {
@@ -118,6 +142,11 @@ func (r *Register) Notices(name string) (notices []string) {
 			continue
 		}
 		for _, dir := range r.Dirs(service) {
+			if r.isLate(dir) {
+				notices = append(notices, fmt.Sprintf("A copy of an earlier service of this name has been set aside, because it went on changing after `delete --force`. %s keeps it in %s, and it may have "+
+					"writes that were acknowledged after the deletion. Read it there with `driftwell salvage`, and then remove it.", r.cfg.Peers.Self(), dir))
+				continue
+			}
 			if files, _ := r.cfg.Disk.List(dir); slices.Equal(files, []string{tail.LogName}) {
 				notices = append(notices, fmt.Sprintf("A log has been set aside, after a recovery or because this name has had two groups. %s keeps it as %s, and it may have acknowledged "+
 					"writes that this service lacks. Give it to `driftwell salvage --log` with a copy of its group, and then remove its directory.", r.cfg.Peers.Self(), filepath.Join(dir, tail.LogName)))

@@ -51,6 +51,16 @@ func (w *View) GetAttr(ino Inode) (Attr, error) {
 	return f.attr(ino), nil
 }
 
+// LastChange returns the latest ctime of any file in [View.Version]. An app cannot choose those.
+func (w *View) LastChange() (ctime int64) {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	for _, f := range w.base.files.from(0) {
+		ctime = max(ctime, f.ctime)
+	}
+	return ctime
+}
+
 // SetAttr changes a file's attributes, and returns them all.
 func (w *View) SetAttr(ino Inode, u Update) (Attr, error) {
 	w.writing.Lock()
