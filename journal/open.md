@@ -47,7 +47,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
-- **A drain calls a node empty that cannot be asked, if no node that answers has its service's record:** `TestADrainOfADeadNodeHeedsARecordThatOnlyThatNodeHas`. [Nothing tells that from any other dead node](bugs/a-dead-node-was-removed-with-a-service-that-the-catalog-lacked.md).
 - **A leader with an old record forgets that a host was given up,** if only a failed deploy had it, or a release that its history has dropped: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
   The first matters only to a node of 5eba9b2, since [no other leads a reserved host anywhere](bugs/a-leader-forgot-the-deploys-that-it-had-missed.md). For the second, to try: let such a leader list all hosts as given up, which would hold up every tenant's deploys while a node is down.
   By reading, a deletion or a recovery through a node with an old record forgets such hosts too, if it comes before any leader has written the record back.

@@ -462,12 +462,11 @@ func TestADrainOfADeadNodeTellsOfAServiceThatHadQueuedRoutes(t *testing.T) {
 		f.Network.Await(node, "d", false)
 		await(t, "the release is known", func() bool { s, _ := f.Nodes[node].Catalog.Service("shop"); return s.Release == 2 })
 	}
-	for want, queues := range map[string]map[string]spec.Queue{"": nil, "shop": {"POST /orders": spec.QueueAlways}} {
+	for want, queues := range map[string]map[string]spec.Queue{"such as a service": nil, "such as queued writes of shop,": {"POST /orders": spec.QueueAlways}} {
 		earlier := release.Release{Number: 1, State: release.Superseded, Code: release.Code{Spec: spec.Spec{Queues: queues}}}
 		f.Host.Edit(func(s *admintest.State) { s.History = release.History{earlier, {Number: 2, State: release.Current}} })
-		if drained, err := f.client.Drain(t.Context(), "d", func(operator.Progress) {}); err != nil || drained.Unasked != want {
-			t.Errorf("with %d queued routes before: %+v, %v", len(queues), drained, err)
-		}
+		_, err := f.client.Drain(t.Context(), "d", func(operator.Progress) {})
+		wantError(t, err, admin.Conflict, want)
 	}
 }
 

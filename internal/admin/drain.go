@@ -74,8 +74,11 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	if err != nil {
 		return done, err
 	}
+	mayHaveQueued := func(service catalog.Service) bool { return s.mayHaveQueued(ctx, service) }
 	aside, err := s.checkDisk(ctx, node)
-	if err != nil {
+	if errors.Is(err, errUnseen) {
+		return done, s.refuseUnseen(ctx, node, left, those(services, mayHaveQueued), progress)
+	} else if err != nil {
 		return done, err
 	}
 	done.SetAside = names(append(aside, those(services, func(service catalog.Service) bool {
@@ -87,7 +90,6 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 		return done, err
 	}
 	done.Images = names(withImages)
-	mayHaveQueued := func(service catalog.Service) bool { return s.mayHaveQueued(ctx, service) }
 	if depths, unasked := s.depthsAt(ctx, node); unasked != nil {
 		done.Unasked = names(those(services, mayHaveQueued))
 	} else if slices.ContainsFunc(services, func(service catalog.Service) bool { return depths[service.ID.Name].Bytes > 0 }) {
@@ -99,6 +101,19 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 		done.Unread = names(those(services, mayHaveQueued))
 	}
 	return done, nil
+}
+
+// refuseUnseen ends the drain of a node that cannot say what it has. Only an operator may give up what that might be.
+func (s *Server) refuseUnseen(ctx context.Context, node id.Node, left, queueing []catalog.Service, progress func(operator.Progress)) error {
+	if _, err := s.awaitImages(ctx, node, left, progress); err != nil {
+		return err
+	}
+	perhaps := "a service whose record the catalog has lost"
+	if len(queueing) > 0 {
+		perhaps = "queued writes of " + names(queueing) + ", or " + perhaps
+	}
+	return errorf(Conflict, "%s has no members left that the catalog knows of, but cannot say what else it has, such as %s; "+
+		"bring it back or upgrade it, and drain it again, or use `driftwell node revoke %[1]s` if it is lost for good", node, perhaps)
 }
 
 // mayHaveQueued also goes by earlier releases, since writes go on waiting after their route has gone.

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/queue"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -36,7 +37,7 @@ func TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty(t *testing.T) {
 		"queued writes that the catalog lacks": {has: "queue", refusal: "queued writes of stranger"},
 		"set aside, and the catalog lacks it":  {has: "aside", aside: "stranger"},
 		"off, and the founder was lost":        {off: true, recovered: true, noPrimary: true, refusal: "cannot say whether it has a copy of shop"},
-		"control, off after a recovery":        {off: true, recovered: true},
+		"off after a recovery":                 {off: true, recovered: true, refusal: "no members left"},
 		"control, the group has dropped it":    {has: "first"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -100,7 +101,7 @@ func TestADrainFailsIfALiveNodeCannotBeToldOfIt(t *testing.T) {
 }
 
 // drainWithLostRecord drains d, which is off. It has the only copy of a service that is in some mirrors, and not in the catalog.
-func drainWithLostRecord(t *testing.T, mirrors ...id.Node) {
+func drainWithLostRecord(t *testing.T, refusal string, mirrors ...id.Node) {
 	f := start(t)
 	declared := spec.Default()
 	declared.Name = "stranger"
@@ -117,15 +118,20 @@ func drainWithLostRecord(t *testing.T, mirrors ...id.Node) {
 	if err == nil {
 		t.Fatal("the node with the only copy is said to hold nothing")
 	}
-	wantError(t, err, admin.Conflict, "a member of stranger")
+	wantError(t, err, admin.Conflict, refusal)
 }
 
 func TestADrainOfADeadNodeHeedsRecordsThatOnlyOtherNodesHave(t *testing.T) {
-	drainWithLostRecord(t, "c", "d")
+	drainWithLostRecord(t, "a member of stranger", "c", "d")
 }
 
 func TestADrainOfADeadNodeHeedsARecordThatOnlyThatNodeHas(t *testing.T) {
-	if !testkit.KnownBug(t, "is said to hold nothing") {
-		drainWithLostRecord(t, "d")
-	}
+	drainWithLostRecord(t, "cannot say what else it has", "d")
+}
+
+func TestADrainDoesNotCallANodeEmptyThatIsTooOldToSay(t *testing.T) {
+	f := start(t)
+	f.Network.Mesh("d").Handle("admin.kept", func(context.Context, id.Node, []byte) ([]byte, error) { return nil, peer.ErrUnhandled })
+	_, err := f.client.Drain(t.Context(), "d", func(operator.Progress) {})
+	wantError(t, err, admin.Conflict, "cannot say what else it has")
 }

@@ -5,6 +5,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,8 +18,15 @@ import (
 	"github.com/driftwell/driftwell/internal/queue"
 )
 
-// keptPatience allows for an election, and for a node that is about to erase its files or set them aside.
-const keptPatience = 8 * time.Second
+const (
+	// keptPatience allows for an election, and for a node that is about to erase its files or set them aside.
+	keptPatience = 8 * time.Second
+	// absentPatience allows for a node that is down to connect again.
+	absentPatience = 2 * time.Second
+)
+
+// errUnseen says that a node cannot be asked what it has, and that nobody else knows of anything.
+var errUnseen = errors.New("the node cannot be asked")
 
 // kept is what a node has on its disk.
 type kept struct {
@@ -82,6 +90,9 @@ func (s *Server) checkDisk(ctx context.Context, node id.Node) (aside []catalog.S
 		if aside, err = s.lookAtDisk(ctx, node); err == nil || time.Since(began) > keptPatience {
 			return aside, err
 		}
+		if errors.Is(err, errUnseen) && !s.Peers.Alive(node) && time.Since(began) > absentPatience {
+			return nil, err
+		}
 		if !notify.Sleep(ctx, drainPoll) {
 			return nil, ctx.Err()
 		}
@@ -111,7 +122,8 @@ func (s *Server) lookAtDisk(ctx context.Context, node id.Node) (aside []catalog.
 	return s.undeleted(node, k.Aside), nil
 }
 
-// checkMirrors fails if another mirror has node as a member of a service that this one lacks, as it may after the catalog was lost.
+// checkMirrors names any service that another mirror has at node, and this one lacks, as it may after the catalog was lost.
+// If there is none, node may have the only record of one.
 func (s *Server) checkMirrors(ctx context.Context, node id.Node) error {
 	var unknown []catalog.Service
 	for _, service := range slices.Concat(askAll[[]id.Service](ctx, s, peerTimeout, methodListedAt, node)...) {
@@ -120,7 +132,7 @@ func (s *Server) checkMirrors(ctx context.Context, node id.Node) error {
 		}
 	}
 	if len(unknown) == 0 {
-		return nil
+		return errUnseen
 	}
 	return errorf(Conflict, "%s is draining, but cannot say what it has, and other nodes know it as a member of %s, which %s does not find in the catalog; "+
 		"bring it back, or use `driftwell node revoke` if it is lost for good", node, names(unknown), s.self)

@@ -68,7 +68,7 @@ func newDrainCommand() *cobra.Command {
 		drained, err := drain(cmd, client, node)
 		if drained.Unasked != "" {
 			return fmt.Errorf("%s has no members left, but cannot say whether it holds queued writes of %s; "+
-				"bring it back and drain it again, or use `driftwell node remove` if it is lost for good", node, drained.Unasked)
+				"bring it back and drain it again, or use `driftwell node revoke` if it is lost for good", node, drained.Unasked)
 		} else if drained.Unread != "" {
 			return unreadQueueError(node, drained)
 		} else if drained.SetAside != "" {

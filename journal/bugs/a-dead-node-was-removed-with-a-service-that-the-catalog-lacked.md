@@ -8,6 +8,10 @@
 
 **Fix.** It then asks all live nodes which of their records list that node, and fails if one is of a service that it does not know.
 
-**Cost.** One new call between nodes, which those of 5eba9b2 do not answer. If no node that answers has the record, the drain still succeeds: that looks just like any dead node, whose removal must be possible.
+That left a record which only the dead node had. Nothing tells such a node from any other that is dead, so no drain now calls a node empty that it could not ask.
+It moves the members that are known, and then fails. `node revoke` is how an operator gives up what may be left, as for every other doubt about a node.
 
-**Tests.** `TestADrainOfADeadNodeHeedsRecordsThatOnlyOtherNodesHave`. `TestADrainOfADeadNodeHeedsARecordThatOnlyThatNodeHas` is expected to fail.
+**Cost.** One new call between nodes, which those of 5eba9b2 do not answer. `node drain` and `node remove` exit 1 for a node that is down or runs 5eba9b2, after a further wait of 2 or 8 seconds.
+To be rid of a dead machine takes `node drain` and then `node revoke`. A drain that a node of 5eba9b2 carries out makes no such check.
+
+**Tests.** `TestADrainOfADeadNodeHeedsRecordsThatOnlyOtherNodesHave`, `TestADrainOfADeadNodeHeedsARecordThatOnlyThatNodeHas`, `TestADrainDoesNotCallANodeEmptyThatIsTooOldToSay`.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,7 +103,10 @@ func Abandon(s *rig.Service, nodes ...string) {
 	c := s.Cluster
 	c.T.Helper()
 	for _, node := range nodes {
-		c.Run("node", "drain", node)
+		// One that is down cannot say what else it has, so its drain does its work and then fails.
+		if _, err := c.Try("node", "drain", node); err != nil && !strings.Contains(err.Error(), "has no members left that the catalog knows of") {
+			c.Must(err)
+		}
 	}
 	for _, member := range s.AwaitRedundant().Members {
 		Together(c, c.Stop, string(member.Node))
