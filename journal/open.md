@@ -115,7 +115,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A backup or an export can hold part of a write or a command that outlasts two pauses and the 25 seconds between them** (`TestASnapshotHoldsNoPartOfAWriteThatNeverEnds`). It is one committed version, as a failover would find it,
   and the command says so. [There is then no whole version to give](bugs/a-backup-held-part-of-a-write.md), and the only other answer is no backup.
 - **So it can of a write that the app has left unanswered, and works on for over 30 seconds more:** `TestASnapshotHoldsNoPartOfAnUnansweredWriteThatGoesOnForLong`. The command says so. It says nothing of a job, a WebSocket's message,
-  or work that follows a whole answer: `TestASnapshotDoesNotHoldHalfOfUnseenWorkInSilence`. [Nothing shows when such work ends](bugs/a-backup-held-half-of-an-unanswered-write.md).
+  or work that follows a whole answer other than a 504: `TestASnapshotDoesNotHoldHalfOfUnseenWorkInSilence`. [Nothing shows when such work ends](bugs/a-backup-held-half-of-an-unanswered-write.md).
 - **A file lease that its app does not give up can still hold up answers for 45 s,** [if the app's stores race its zeroing of part of a block](bugs/a-lease-held-up-every-answer.md): `TestACutDoesNotWaitForALeaseAfterAStoreThatRacedAZeroing`.
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 

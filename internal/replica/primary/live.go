@@ -32,7 +32,7 @@ const (
 
 // Why live readers are barred.
 var (
-	errUnanswered = errors.New("a write got no whole answer, and the app may still be working on it; they return when the app next starts")
+	errUnanswered = errors.New("a write got no whole answer or a 504, and the app may still be working on it; they return when the app next starts")
 	errKilled     = errors.New("a command was killed, and may have left its work half done; they return when the app next starts")
 	errNoHealth   = errors.New("the app failed a write, and the spec has no `health` to show that it has recovered; they return when the app next starts")
 	errOwnerGone  = errors.New("a process that had taken a write lock has ended, or another that may have shared it, and the spec has no `health` to show that it left nothing half done; they return when the app next starts")
@@ -45,7 +45,7 @@ var (
 type doubts struct {
 	// lasting is set by a write or a command whose end only the app's death can prove.
 	lasting atomic.Pointer[error]
-	// unanswered marks the last write that got no whole answer, or is zero. Backups heed it, whatever the readers are.
+	// unanswered marks the last write that got no whole answer or a 504, or is zero. Backups heed it, whatever the readers are.
 	unanswered atomic.Uint64
 	// failed counts the writes that were answered with a 5xx, and the jobs that let go of a lock, since the app last began to show itself healthy.
 	failed atomic.Int32
@@ -117,9 +117,10 @@ func (p *Primary) endCommand() {
 
 // doubt must come before a write is finished. status is that of its answer, or zero if it has no whole one.
 // A 5xx may come from a proxy whose server has died. The app must then be healthy anew, which is all that a start would prove.
+// A 504 says that such a proxy has stopped waiting, so it is no better than no answer.
 func (p *Primary) doubt(current *run, status int) {
 	switch {
-	case status == 0:
+	case status == 0, status == http.StatusGatewayTimeout:
 		current.doubts.lasting.CompareAndSwap(nil, &errUnanswered)
 		current.doubts.unanswered.Store(uint64(p.now()) + 1)
 	case status >= http.StatusInternalServerError && p.hasLiveReaders():

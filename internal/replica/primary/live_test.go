@@ -91,7 +91,7 @@ func TestAfterA5xxLiveReadersWaitForHealth(t *testing.T) {
 }
 
 func TestAWriteThatMayNotHaveEndedBarsLiveReadersUntilTheNextStart(t *testing.T) {
-	for uri, health := range map[string]string{"/broken": "/healthz", "/endless": "/healthz", "/failing": ""} {
+	for uri, health := range map[string]string{"/broken": "/healthz", "/endless": "/healthz", "/given-up": "/healthz", "/failing": ""} {
 		withLiveReaders(t, health, func(r *rig) {
 			<-r.post("a", uri).done
 			r.expect(r.post("b", "/"), "2")
@@ -473,8 +473,9 @@ func TestACutIsNotShownIfFilesChangeInTheCacheBeforeHealthAnswers(t *testing.T) 
 func TestBackupsAreToldOfAnUnansweredWriteUntilTheNextStart(t *testing.T) {
 	for _, readers := range []spec.Readers{spec.ReadersNone, spec.ReadersSnapshot, spec.ReadersLive} {
 		for uri, restart := range map[string]func(*rig){
-			"/broken":  func(r *rig) { testkit.Check(r.t, r.primary.app.current().Close()) },
-			"/endless": (*rig).failOver,
+			"/broken":   func(r *rig) { testkit.Check(r.t, r.primary.app.current().Close()) },
+			"/endless":  (*rig).failOver,
+			"/given-up": (*rig).failOver,
 		} {
 			withRig(t, func(r *rig) {
 				expect := func(when string, marked bool) {

@@ -299,6 +299,8 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		return &exchange.Answer{Status: testkit.Must(strconv.Atoi(parts[1])), Header: http.Header{"Location": {testkit.Must(url.PathUnescape(parts[2]))}}, Body: exchange.NewBody([]byte(count))}, nil
 	case "/failing":
 		return &exchange.Answer{Status: http.StatusBadGateway, Body: exchange.NewBody([]byte("failed"))}, nil
+	case "/given-up":
+		return &exchange.Answer{Status: http.StatusGatewayTimeout, Body: exchange.NewBody([]byte("too slow"))}, nil
 	case "/breaking":
 		near, far := net.Pipe()
 		c.appEnds <- far

@@ -160,7 +160,7 @@ func TestASnapshotHoldsNoPartOfAnUnansweredWriteThatGoesOnForLong(t *testing.T) 
 	})
 }
 
-// No write is running while the app works on a WebSocket's message, or goes on after its own proxy has answered 504.
+// No write is running while the app works on a WebSocket's message, or goes on after it has answered.
 func TestASnapshotDoesNotHoldHalfOfUnseenWorkInSilence(t *testing.T) {
 	if testkit.KnownBug(t, "it holds half, and is said to be quiet") {
 		return
