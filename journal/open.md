@@ -77,7 +77,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF` shows that. With BPF but [before Linux 6.3](bugs/a-terminated-workers-answer-looked-whole.md), the killing of a child that answers for its parent leaves no note. No test can show that on a later kernel.
 - **Such an answer also looks whole if a process is killed, and a living one then ends it.** That may be [a server that relays a killed program's output, or a script that outlives its child](bugs/a-killed-cgi-programs-answer-looked-whole.md): `TestAProgramThatIsKilledCountsThoughItsServerRelaysItsOutput`.
   Or it is [the child of a killed shell, which closes the connection itself](bugs/a-killed-shells-answer-looked-whole.md): `TestAShellThatIsKilledCountsThoughItsLivingChildEndsTheConnection`. Ordinary whole answers look just the same.
-- **On a kernel without BTF, a killing can be missed, or a killed helper spoil a whole answer, if the app opens some 4,000 lasting connections while such an answer is silent:** `TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF`.
+- **On a kernel without BTF, such an answer is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
 - **A key does not outlast the app's 401, nor a redirect from a read route:** `TestAClientThatAnswersAChallengeMayKeepItsKey`, `TestAChainOfRedirectsKeepsItsKeyThroughARead`.
   [Both cures that were tried ran a write twice](bugs/a-challenge-used-a-key-up.md).

@@ -271,7 +271,13 @@ func TestAWorkerThatIsKilledCountsAmidThousandsOfItsContainersOpenConnections(t 
 }
 
 // withoutBTF watches as a kernel would that has none. It sees only the processes that are started after its first call.
-var withoutBTF = sync.OnceValues(func() (*hangUps, error) { return newHangUps(nil) })
+var withoutBTF = sync.OnceValues(func() (*hangUps, error) {
+	h, err := newHangUps(nil)
+	if err == nil {
+		h.bounded = os.ErrNotExist
+	}
+	return h, err
+})
 
 func startWithoutBTF(t *testing.T, manner string) *Container {
 	h, _ := withoutBTF() // If that fails, there are no notes.
@@ -296,14 +302,27 @@ func TestWithoutBTFAWorkersKillingCountsAndAHelpersDoesNot(t *testing.T) {
 // The test empties the table in their place.
 func TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "its death does not count") {
-		return
-	}
+	_, err := withoutBTF()
+	needNotes(t, err)
 	c := startWithoutBTF(t, "wrapping lingering")
 	conn := dialWorker(t, c)
 	forgetUsers(t, c)
 	if killCommand(t, c, "answer\x00lingering"); !isDoubted(c, conn) {
 		t.Error("its death does not count")
+	}
+}
+
+func TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF(t *testing.T) {
+	t.Parallel()
+	_, err := withoutBTF()
+	if needNotes(t, err); testkit.KnownBug(t, "a whole answer is doubted") {
+		return
+	}
+	c := startWithoutBTF(t, "leaving")
+	conn := dialWorker(t, c)
+	forgetUsers(t, c)
+	if killCommand(t, c, "drain"); isDoubted(c, conn) {
+		t.Error("a whole answer is doubted")
 	}
 }
 

@@ -28,6 +28,8 @@ import (
 const (
 	// maxHangUps bounds the connections in a table. The kernel forgets the oldest.
 	maxHangUps = 4096
+	// heldByProcessor is how many of a table's free entries each processor may keep for itself.
+	heldByProcessor = 128
 	// maxHangUpTables bounds the control groups that have their own, and maxPids is Linux's bound on a process's ID.
 	maxHangUpTables, maxPids = 4096, 1 << 22
 	// writePoint tells who writes to a socket, since Linux 6.3.
@@ -299,9 +301,11 @@ func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
 			{statePoint, false, func(field loadField) []asm.Instructions {
 				return []asm.Instructions{
 					{field("newstate", asm.Word), asm.JEq.Imm(asm.R0, unix.BPF_TCP_CLOSE_WAIT, "end")}, // The app can still write.
-					endIfSameState(field), closerStandsIn, findTable("judge"), identifySocket(field("skaddr", asm.DWord)), findBoth,
+					endIfSameState(field), closerStandsIn, {asm.Mov.Imm(asm.R9, 1)}, findTable("judge"), identifySocket(field("skaddr", asm.DWord)), findBoth,
+					// A request has been read. If R9 names no reader, the table has forgotten it, and nothing shows that the answer is whole.
+					{asm.Mov.Imm(asm.R9, 0)}, findUsers, {asm.JEq.Imm(asm.R0, 0, "forgotten"), asm.LoadMem(asm.R9, asm.R0, lastReader, asm.Word)}, label("forgotten"),
 					onSocket(asm.FnMapDeleteElem), // Only open sockets take room.
-					label("judge"), {field("newstate", asm.Word), endUnlessHangUp}, identify(field), judge,
+					label("judge"), {field("newstate", asm.Word), endUnlessHangUp}, identify(field), makeBlank, {asm.JEq.Imm(asm.R9, 0, "note")}, judge,
 				}
 			}},
 		}...)
@@ -440,7 +444,11 @@ type ownHangUps struct {
 // open makes the table, once. If that fails, the shared one has to do.
 func (o *ownHangUps) open(h *hangUps, cgroups []uint64) {
 	o.made.Do(func() {
-		table, err := ebpf.NewMap(hangUpTable())
+		spec := hangUpTable()
+		if processors, err := ebpf.PossibleCPU(); err == nil && h.bounded != nil {
+			spec.MaxEntries += uint32(processors) * heldByProcessor // or a few connections could push each other out
+		}
+		table, err := ebpf.NewMap(spec)
 		if err != nil {
 			return
 		}

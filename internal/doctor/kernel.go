@@ -95,7 +95,7 @@ func checkCrashTracing() Finding {
 		return warning(fmt.Sprint("an answer with neither a length nor chunks may look whole though its worker was killed: ", err), "use Linux 5.15 or later with BPF and CONFIG_FTRACE_SYSCALLS, or only apps that give one or the other")
 	}
 	if err := container.CheckSocketUsers(); err != nil {
-		return warning(fmt.Sprint("an answer with neither a length nor chunks may look whole though its worker was killed, if the app has thousands of connections: ", err), "use a kernel with CONFIG_DEBUG_INFO_BTF, or only apps that give one or the other")
+		return warning(fmt.Sprint("an answer with neither a length nor chunks may be taken for cut short, if the app has thousands of connections: ", err), "use a kernel with CONFIG_DEBUG_INFO_BTF, or only apps that give one or the other")
 	}
 	return okf("the crashes of apps' workers are counted")
 }

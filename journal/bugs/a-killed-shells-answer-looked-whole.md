@@ -20,6 +20,8 @@ So it is, too, if a server kills the child that has read and answered, and only 
 
 **What remains.** The search goes up seven generations. A living process that has read and written, and then closes the connection by a call of its own, is believed, though its parent has been killed and might have had more to say.
 That is [a server which ends its answer](what-was-cut-short-looked-whole.md): to doubt it would refuse every answer of a daemon whose launcher was killed.
+No rule can tell the two apart, by this reasoning. A launcher starts a child with the connection, waits for it, and is killed. The child reads, writes and closes. In one app the launcher would then have written more, and in the other it would have exited.
+Every call that was made, and every byte that was sent, is the same. They differ only in code that never ran, so one verdict serves for both. Only refusing the second app's whole answers would catch the first's.
 Expected to fail: `TestAShellThatIsKilledCountsThoughItsLivingChildEndsTheConnection`. [A killed CGI program](a-killed-cgi-programs-answer-looked-whole.md) and [load on the node](load-hid-a-killing.md) were found later.
 
 **Tests.** `TestAShellThatAnswersThroughItsChildrenAndIsKilledAtOnceCounts`, `TestAWorkerThatIsKilledCountsThoughItsHelperOutlivesIt`, `TestAWorkerThatIsKilledCountsThoughItsParentClosesLast`,

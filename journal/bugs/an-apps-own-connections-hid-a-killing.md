@@ -12,8 +12,12 @@ Open connections no longer take room in that table, so they cannot push out the 
 
 **Cost.** A ninth program, and a small allocation in the kernel for each TCP socket that a container uses. Neither has been measured. A node reads the kernel's BTF, of some 6 MB, as it starts.
 
-**What remains.** If a kernel has no BTF, or refuses the typed programs, the node uses the table as before, and `driftwell doctor` warns. The typed programs have been run only on Linux 7.3.
-By our reading, older kernels push entries out sooner on a machine with 32 processors or more.
-To doubt every answer whose users are unknown would refuse a busy app's whole ones. A larger table only moves the bound, and every container would pay for it.
+**Without BTF.** If a kernel has no BTF, or refuses the typed programs, the node uses the table as before, and `driftwell doctor` warns. The typed programs have been run only on Linux 7.3.
+A killing was then still missed. But the app has read every request that it answers, so a connection with no known reader is one that the table has forgotten. Its answer is now doubted.
+By our reading, older kernels push entries out sooner on a machine with many processors, each of which holds on to 128 free ones. So such a node's tables are larger by that much. No older kernel was tried.
 
-**Tests.** `TestAWorkerThatIsKilledCountsAmidThousandsOfItsContainersOpenConnections`, `TestWithoutBTFAWorkersKillingCountsAndAHelpersDoesNot`. Expected to fail: `TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF`.
+**What remains.** On such a kernel a whole answer without a length is taken for cut short, if the app opens some 4,000 lasting connections while it runs. So is one whose read the kernel failed to note. That is the cost of not believing the others.
+A larger table only moves the bound. By reading, a connection that is forgotten and then read again has lost only its last writer, for which the reader stands in, as before Linux 6.3.
+
+**Tests.** `TestAWorkerThatIsKilledCountsAmidThousandsOfItsContainersOpenConnections`, `TestWithoutBTFAWorkersKillingCountsAndAHelpersDoesNot`, `TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF`.
+Expected to fail: `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
