@@ -294,8 +294,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ## Code and tests
 
-- Two tests have each failed once with several times more work than cores. In `TestHandoversInARowFailNoRequest` everything stood still for 1.8 s, and the load generator gave up a gateway and cancelled its own dial.
-  The cause in `TestEveryLiveNodeKnowsWhenDeployAndDeleteReturn` is not known; a missed heartbeat is the guess.
+- `TestHandoversInARowFailNoRequest` has failed once with several times more work than cores. Everything stood still for 1.8 s, and the load generator gave up a gateway and cancelled its own dial.
 - **Separating the commit pipeline made `primary` longer,** 2,460 lines against 1,937, and admission with the throttle has about as many constants as the rules that it replaced.
 - **The product has about 83,600 lines, against 64,500 at ee1446f.** The redesign of `replica` added 902, and simplifications, most of them elsewhere, removed 974 ([the figures](lifecycle.md#what-it-cost)).
   To try: streams without gRPC, which `peer` uses for nothing else. That needs a new version of the peer protocol, and has not been timed.

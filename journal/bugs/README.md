@@ -244,6 +244,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A node was drained and removed with a service's last copy](a-node-was-removed-with-the-last-copy.md)
 - [A node that was away during a deploy said that the service did not exist](a-node-that-was-away-denied-a-service.md)
 - [A node that had only just been cut off said that a new service did not exist](a-node-that-had-just-been-cut-off-denied-a-service.md)
+- [A test took a node for live that its peers had given up](a-test-took-a-starved-node-for-live.md)
 - [A restore under another name turned writes into reads](a-renamed-service-lost-its-routes.md)
 - [A busy app was taken for dead](a-full-listen-queue-was-taken-for-death.md)
 - [A stopping node told waiting clients that they had left](a-stopping-node-said-that-clients-had-left.md)
