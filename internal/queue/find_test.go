@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -37,6 +38,20 @@ func TestASearchIsNotCompleteAtANodeThatDoesNotKnowOfTheHolders(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAListingNamesTheNodesThatOnlyOthersKnowOf(t *testing.T) {
+	t.Parallel()
+	inCluster(t, "abcd", nil, func(c *cluster) {
+		a, holders := c.machines["a"], []id.Node{"c", "d"}
+		c.expect(202, "d", "one", "the body")
+		c.expectHolders("cd")
+		c.change(func() { a.unknown = holders })
+		listing := testkit.Must(a.queue.List(c.t.Context(), "shop", ID{}))
+		if slices.Sort(listing.Unreachable); !slices.Equal(listing.Unreachable, holders) {
+			c.t.Errorf("%d writes are listed, and %v may hold more", len(listing.Waiting), listing.Unreachable)
+		}
+	})
 }
 
 // The other request's key may be forgotten before the second holder delivers the write, which then runs.

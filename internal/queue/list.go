@@ -73,15 +73,22 @@ type holdersPage struct {
 	Listing
 	// Tenant is whose the node takes the name to be, which it may have been once. An earlier version does not say.
 	Tenant *id.Tenant `json:"tenant"`
+	// Nodes are those that it knows of. An earlier version does not say.
+	Nodes []id.Node `json:"nodes"`
+}
+
+func namesOf(nodes []Node) []id.Node {
+	names := make([]id.Node, len(nodes))
+	for i, node := range nodes {
+		names[i] = node.Name
+	}
+	return names
 }
 
 // askAll calls every node, and returns the replies of those that can hold requests.
 func (q *Queue) askAll(ctx context.Context, method string, m *message) (replies map[Node]string, unreachable []id.Node) {
 	nodes := q.cfg.Nodes()
-	names := make([]id.Node, len(nodes))
-	for i, node := range nodes {
-		names[i] = node.Name
-	}
+	names := namesOf(nodes)
 	replies, unreachable = map[Node]string{}, []id.Node{}
 	for i, r := range q.callAll(ctx, names, method, m) {
 		if r.err == nil {
@@ -118,11 +125,7 @@ type roster struct {
 }
 
 func (q *Queue) roster(context.Context, id.Node, *message) (string, error) {
-	r := roster{Current: q.cfg.NodesAreCurrent()}
-	for _, node := range q.cfg.Nodes() {
-		r.Nodes = append(r.Nodes, node.Name)
-	}
-	text, err := json.Marshal(r)
+	text, err := json.Marshal(roster{Current: q.cfg.NodesAreCurrent(), Nodes: namesOf(q.cfg.Nodes())})
 	return string(text), err
 }
 
@@ -176,6 +179,10 @@ func (q *Queue) List(ctx context.Context, name string, after ID) (Listing, error
 		return Listing{}, err
 	}
 	defer q.listing.Release(1)
+	counted := map[id.Node]bool{}
+	for _, node := range q.cfg.Nodes() {
+		counted[node.Name] = true
+	}
 	replies, unreachable := q.askAll(ctx, listMethod, &message{service: id.Service{Name: name}, ids: []ID{after}})
 	all := Listing{Holders: []Depth{}, Unreachable: unreachable, Waiting: []Listed{}, Ended: []Listed{}}
 	requests := map[ID]Listed{}
@@ -184,6 +191,11 @@ func (q *Queue) List(ctx context.Context, name string, after ID) (Listing, error
 		if json.Unmarshal([]byte(replies[node]), &page) != nil || page.Tenant != nil && *page.Tenant != tenant {
 			all.Unreachable = append(all.Unreachable, node.Name)
 			continue
+		}
+		for _, other := range page.Nodes {
+			if !counted[other] { // This node's mirror lacks it, so it was not asked.
+				all.Unreachable, counted[other] = union(all.Unreachable, []id.Node{other}), true
+			}
 		}
 		for _, d := range page.Holders {
 			d.Node, d.Site = node.Name, node.Site
@@ -226,7 +238,7 @@ type held struct {
 // list returns this node's part of a page.
 func (q *Queue) list(_ context.Context, _ id.Node, m *message) (string, error) {
 	svc := q.cfg.Service(m.service.Name)
-	page := holdersPage{Tenant: &svc.Tenant}
+	page := holdersPage{Tenant: &svc.Tenant, Nodes: namesOf(q.cfg.Nodes())}
 	var waiting, ended []held
 	var depth Depth
 	after := cmp.Or(m.ids...)

@@ -12,6 +12,7 @@
 
 **Fix.** A write waits if it does at any holder. Those answers, and `caller-changed`, need the primary and every node. Each node is asked which nodes it knows of (`queue.roster`), all of those must
 have answered, and one must be in touch with the catalog. Otherwise the answer is 503. The `Location` cannot name its holders, since a retry at another site must get the same one.
+`driftwell queue` went by one mirror too, and would call the queue empty. That was found by reading. It now names the nodes that only others know of, among those that may hold more.
 
 **Cost.** Those answers are 503 while any node is down, the catalog is, or a node runs 5eba9b2, which lacks the call. Each takes three searches, of two calls to every node. The app's answer costs what it did.
 
@@ -19,4 +20,4 @@ have answered, and one must be in touch with the catalog. Otherwise the answer i
 No cure was tried. By reasoning, those nodes then see just what they would if the write had run and its key were forgotten. It would take a `Location` that names its holders or its date,
 and so differs for a retry, or a 503 without end for every write whose key is forgotten. Each breaks a promise of [queued-writes.md](../../docs/queued-writes.md).
 
-**Tests.** `TestASearchIsNotCompleteAtANodeThatDoesNotKnowOfTheHolders`, `TestAWriteThatOneHolderWasRefusedStillWaitsAtAnother`, `TestALocationGivesNoVerdictThatRestsOnAGuess`.
+**Tests.** `TestAListingNamesTheNodesThatOnlyOthersKnowOf`, `TestASearchIsNotCompleteAtANodeThatDoesNotKnowOfTheHolders`, `TestAWriteThatOneHolderWasRefusedStillWaitsAtAnother`, `TestALocationGivesNoVerdictThatRestsOnAGuess`.
