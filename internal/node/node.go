@@ -3,7 +3,7 @@
 //
 // A node needs nothing but its credentials to start: not the catalog, not its
 // peers, and not what it left on its disk, though it refuses a disk of a format
-// that it does not know. Every goroutine has ended when [Run] returns.
+// that it does not know, and needs the catalog to change its site. Every goroutine has ended when [Run] returns.
 package node
 
 import (
@@ -69,6 +69,8 @@ type Config struct {
 	Rewound func()
 	// Doubled is called if another machine runs under this node's name. It must end the process, with no clean stop.
 	Doubled func(error)
+	// Misplaced is called if the node may not change to Site. It should end the process.
+	Misplaced func(error)
 	// Capacity weighs the node against the others at its site.
 	Capacity float64
 	// Dir holds all that the node stores. No two nodes can share one.
@@ -146,7 +148,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			}
 		}
 	}()
-	for _, step := range []func() error{n.claim, n.join, n.lookForTwin, n.openHost, n.openCertificates} {
+	for _, step := range []func() error{n.claim, n.join, n.lookForTwin, n.confirmSite, n.openHost, n.openCertificates} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -185,7 +187,7 @@ func (n *node) join() (err error) {
 		},
 		Credentials: n.Credentials.Credentials, Endpoints: n.Catalog, TLS: n.CatalogTLS, SourceIP: net.ParseIP(n.SourceIP),
 		Domain: n.Domain, CacheDir: filepath.Join(n.Dir, "catalog-cache"), Logger: n.Logger, Upgraded: func() bool { return n.peers.Upgraded() },
-		BeforeMoving: n.yieldTo,
+		BeforeMoving: n.yieldTo, Misplaced: n.Misplaced,
 	})
 	n.peers, err = peer.New(peer.Config{
 		Credentials: n.Credentials.Credentials, Listen: n.Peer, SourceIP: n.SourceIP,
@@ -201,6 +203,8 @@ func (n *node) join() (err error) {
 	})
 	return nil
 }
+
+func (n *node) confirmSite() error { return n.catalog.ConfirmSite(context.Background()) }
 
 // reachable returns a listener's address, with the advertised host in place of
 // a wildcard.

@@ -1,14 +1,16 @@
 package e2e_test
 
 import (
+	"context"
 	"crypto/rand"
-	"fmt"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -67,22 +69,36 @@ func TestAGroupNoticesThatTwoOfItsVotersShareASite(t *testing.T) {
 	t.Parallel()
 	c := opsUp(t, "oslo")
 	s := c.Deploy(opsSpec(nil), "--primary", "london")
-	primary, backup, _ := opsRoles(s)
-	c.Must(c.Stop(t.Context(), backup))
-	c.Must(c.StartWith(t.Context(), backup, devcluster.Extra{Flags: []string{"--site", "london"}}))
-	var nodes []struct{ Name, Site string }
-	c.Eventually("the node to be at london", func() error {
-		if err := c.TryJSON(&nodes, "nodes"); err != nil || slices.Contains(nodes, struct{ Name, Site string }{backup, "london"}) {
-			return err
-		}
-		return fmt.Errorf("the nodes are %v", nodes)
-	})
-	s.AwaitRedundant()
-	var reported status.Service
-	if !opsWithin(75*time.Second, func() bool {
-		c.Must(c.TryJSON(&reported, "status", s.Name))
-		return !reported.Redundant || !reported.Member("paris-1").Voter || !reported.Member("london-1").Voter
-	}) {
-		t.Errorf("%s and %s are both at london, are a quorum and hold both copies, oslo is free, and the status is %+v", primary, backup, reported)
+	_, backup, _ := opsRoles(s)
+	atLondon := func() bool {
+		var nodes []struct{ Name, Site string }
+		c.Must(c.TryJSON(&nodes, "nodes"))
+		return slices.Contains(nodes, struct{ Name, Site string }{backup, "london"})
 	}
+	london := devcluster.Extra{Flags: []string{"--site", "london"}}
+	for _, takeDown := range []func(context.Context, string) error{c.Stop, c.Wipe} {
+		c.Must(takeDown(t.Context(), backup))
+		_ = c.StartWith(t.Context(), backup, london) // it may end before it counts as started
+		c.Eventually("the node's end", func() error {
+			if atLondon() {
+				t.Fatalf("%s has taken its vote to the primary's site", backup)
+			} else if testkit.Must(c.Status(t.Context())).Node(backup).Up {
+				return errors.New("it runs on")
+			}
+			return nil
+		})
+	}
+
+	c.Must(c.Start(t.Context(), backup))
+	s.AwaitRedundant()
+	c.Run("node", "drain", backup)
+	c.Must(c.Stop(t.Context(), backup))
+	c.Eventually("the drained node to be at london", func() error {
+		if atLondon() {
+			return nil
+		} else if !testkit.Must(c.Status(t.Context())).Node(backup).Up { // The catalog may hear a little later that it has left its group.
+			_ = c.StartWith(t.Context(), backup, london)
+		}
+		return errors.New("it is not")
+	})
 }

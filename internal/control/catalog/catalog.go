@@ -49,7 +49,9 @@ type Config struct {
 	Upgraded func() bool
 	// BeforeMoving, if set, is given the other address at which etcd lists this node, before that is replaced.
 	BeforeMoving func(ctx context.Context, from string)
-	Logger       *slog.Logger
+	// Misplaced, if set, is told that this node may not come to the site that Self names. It is then neither registered nor kept up to date.
+	Misplaced func(error)
+	Logger    *slog.Logger
 }
 
 // Catalog is a node's mirror, and its way to change what is in etcd.

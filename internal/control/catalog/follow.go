@@ -346,20 +346,30 @@ func (c *Catalog) load(s *session) error {
 	return nil
 }
 
-// register also reports whether etcd had any record of this node.
+// register also reports whether etcd had any record of this node at its site.
 func (c *Catalog) register(ctx context.Context, s *session) (listed bool, err error) {
-	err = updateNode(ctx, s.client, c.config.Self.Name, func(n *Node) error {
+	var marked Node
+	enter := func(n *Node) error {
 		listed = n.Name != ""
 		if listed && n.Addr != c.config.Self.Addr && c.config.BeforeMoving != nil {
 			c.config.BeforeMoving(ctx, n.Addr)
 		}
 		known, _ := c.Node(c.config.Self.Name)
-		marked := cmp.Or(*n, known).withDrainOf(known)
+		if marked = cmp.Or(*n, known).withDrainOf(known); marked.Name != "" && marked.Site != c.config.Self.Site {
+			return errOtherSite
+		}
 		*n = c.config.Self
 		n.Draining, n.Drains = marked.Draining, marked.Drains
 		return nil
-	})
-	return listed, err
+	}
+	for {
+		if err := updateNode(ctx, s.client, c.config.Self.Name, enter); !errors.Is(err, errOtherSite) {
+			return listed, err
+		}
+		if err := c.changeSite(ctx, s.client, marked); err != nil {
+			return false, err
+		}
+	}
 }
 
 // isFull reports whether etcd refused a write for want of room. That never ends a session,

@@ -1,0 +1,76 @@
+package catalog_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestANodeTakesNoVoteToAnotherNodesSite(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := controltest.NewCluster(t, 1), t.Context()
+	b, _ := follow(t, cluster.Config(catalog.Node{Name: "b", Site: "paris"}))
+	await(t, "b has registered", b.Connected)
+	config := cluster.Config(node("a"))
+	a, stop := follow(t, config)
+	shop := testkit.Must(b.Create(ctx, "", declare("shop"), "sha256:0", "a"))
+	await(t, "a knows of the service", func() bool { _, known := a.Service("shop"); return known && a.Connected() })
+	stop()
+	startAt := func(site id.Site) error {
+		moved := config
+		moved.Self.Site = site
+		return catalog.Open(moved).ConfirmSite(ctx)
+	}
+	wantConflict(t, "a move to b's site", startAt("paris"))
+
+	refused := make(chan error, 1)
+	empty := cluster.Config(catalog.Node{Name: "a", Site: "paris"})
+	empty.CacheDir, empty.Misplaced = t.TempDir(), func(err error) {
+		select {
+		case refused <- err:
+		default:
+		}
+	}
+	a = catalog.Open(empty)
+	stop = testkit.Run(t, a.Run)
+	await(t, "a node with a new disk is judged", func() bool { return len(refused) > 0 || a.Connected() })
+	if stop(); len(a.Nodes()) > 0 {
+		t.Error("with a new disk it has come to b's site, and knows its peers")
+	}
+
+	check(t, startAt("oslo"))
+	check(t, b.SetDraining(ctx, "a", true))
+	wantConflict(t, "a move before the drain has finished", startAt("paris"))
+	testkit.Must(b.Delete(ctx, testkit.Must(b.Activate(ctx, shop.ID)).ID))
+	check(t, startAt("paris"))
+
+	cluster.Stop(0)
+	check(t, startAt("paris"))
+	if err := startAt("oslo"); err == nil || errors.Is(err, catalog.ErrConflict) {
+		t.Errorf("a move while the catalog is down: %v", err)
+	}
+}
+
+func TestARebuiltCatalogLetsNoNodeTakeItsVoteToAnothersSite(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	b, stopB := follow(t, cluster.Config(catalog.Node{Name: "b", Site: "paris"}))
+	await(t, "b has registered", b.Connected)
+	config := cluster.Config(node("a"))
+	a, stopA := follow(t, config)
+	await(t, "a has read the catalog", a.Connected)
+	stopA()
+	stopB()
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	cluster.Start(0)
+	c, _ := follow(t, cluster.Config(node("c")))
+	await(t, "the catalog answers", c.Connected)
+	config.Self.Site = "paris"
+	wantConflict(t, "a move to b's site", catalog.Open(config).ConfirmSite(t.Context()))
+}
