@@ -140,6 +140,8 @@ type Deployment struct {
 	Restore bool `json:"restore,omitempty"`
 	// Callers are the values of idempotency.caller by which the writes in that ledger were told apart.
 	Callers [][]string `json:"callers,omitempty"`
+	// Hosts are the names and hosts at which those writes were taken.
+	Hosts []string `json:"hosts,omitempty"`
 	// Sources are those of a snapshot that is restored.
 	Sources catalog.Sources `json:"sources,omitzero"`
 	// Primary is the site of the first primary, or empty for any.

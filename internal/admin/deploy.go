@@ -32,7 +32,7 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	}
 	first := release.Request{Reason: "deploy", Code: request.code(declared)}
 	if request.Restore {
-		first.Reason, first.EarlierCallers = "restore", request.Callers
+		first.Reason, first.EarlierCallers, first.FormerHosts = "restore", request.Callers, request.Hosts
 		for _, caller := range request.Callers {
 			if err := spec.CheckCaller(caller); err != nil {
 				return Deployed{}, release.Refusef("the backup's idempotency.caller: %v", err)

@@ -180,6 +180,7 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 	request := admin.Deployment{Spec: file.text, ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true, Sources: r.RestoredFrom()}
 	if original, err := spec.Parse("", []byte(r.Spec)); err == nil {
 		request.Callers = append([][]string{original.Idempotency.Caller}, r.Callers...)
+		request.Hosts = slices.Concat([]string{original.Name}, original.Hosts, r.FormerHosts)
 	}
 	if request.Secrets, err = r.secrets(); err != nil {
 		return deployed, err

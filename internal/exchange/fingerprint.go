@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -19,6 +20,8 @@ type Binding struct {
 	Caller []string
 	// Host is set for a service that has several, each of which the app may treat differently.
 	Host bool
+	// FormerHost, if set, stands for the request's own, as [spec.OneSpelling] gave it before a restore.
+	FormerHost string
 }
 
 // BindingOf returns the way in which a spec binds keys to requests.
@@ -48,7 +51,7 @@ func (b Binding) sum(req *Request, header http.Header, s *spec.Spec) (sum Sum, e
 	var w wire.Writer
 	if b.Host {
 		w.Text("") // No key is empty, so this cannot be mistaken for a sum without a host.
-		w.Text(spec.OneSpelling(req.Host, s.Name, s.Hosts))
+		w.Text(cmp.Or(b.FormerHost, spec.OneSpelling(req.Host, s.Name, s.Hosts)))
 	}
 	w.Text(req.Key)
 	w.Text(req.Method)

@@ -193,6 +193,11 @@ func Default() Spec {
 // service needs.
 func (s Spec) Voters() int { return 2*s.F + 1 }
 
+// Lacks returns those of hosts that are neither the service's name nor among its own.
+func (s Spec) Lacks(hosts []string) []string {
+	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == s.Name || slices.Contains(s.Hosts, host) })
+}
+
 // AllowsSite reports whether the service's data and log may be at site.
 func (s Spec) AllowsSite(site id.Site) bool {
 	return len(s.Sites) == 0 || slices.Contains(s.Sites, site)

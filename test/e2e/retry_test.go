@@ -43,3 +43,33 @@ func TestARestoreKnowsARetryFromBeforeTheCallerChanged(t *testing.T) {
 		t.Errorf("after the restore, a retry got %s: %s", got.Outcome(), got.Body)
 	}
 }
+
+// A key is bound to its host if the service has several, and a restore under another name leaves them all behind.
+func TestARestoreUnderAnotherNameKnowsARetry(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(errandSpec().With(rig.Spec{"hosts": []string{"errands.example"}}), "--primary", "london")
+	write := func(host, key, request string) rig.Answer {
+		return (&rig.Service{Cluster: c, Name: host}).Send("london-1", request, "", "Idempotency-Key", key)
+	}
+	hosts := []string{s.Name, "errands.example"}
+	for _, host := range hosts {
+		if got := write(host, host, "POST /noise/1"); got.Status != 200 {
+			t.Fatalf("a write at %s got %s", host, got.Outcome())
+		}
+	}
+	for _, names := range [][2]string{{s.Name, "second"}, {"second", "third"}} {
+		path := filepath.Join(t.TempDir(), "backup")
+		c.Run("backup", names[0], path)
+		c.Run("restore", path, "--name", names[1], "--primary", "london")
+		c.Deploy(errandSpec().With(rig.Spec{"name": names[1]}).WithEnv("RELEASE", "2"))
+		for _, host := range hosts {
+			if got := write(names[1], host, "POST /noise/1"); got.Header.Get("Idempotent-Replayed") != "true" {
+				t.Errorf("at %s, the retry of a write to %s got %s", names[1], host, got.Outcome())
+			}
+			if got := write(names[1], host, "POST /noise/2"); got.Status != 422 {
+				t.Errorf("at %s, another request with that key got %s", names[1], got.Outcome())
+			}
+		}
+	}
+}

@@ -34,6 +34,8 @@ type Manifest struct {
 	Unquiet bool `json:"unquiet,omitempty"`
 	// Callers are the values of idempotency.caller, beside the spec's, by which the ledger's writes were told apart.
 	Callers [][]string `json:"callers,omitempty"`
+	// FormerHosts are the names and hosts, from before a restore, to which its keys may be bound.
+	FormerHosts []string `json:"former_hosts,omitempty"`
 	// Secrets are only named. No snapshot holds their values, in any form.
 	Secrets []string `json:"secrets,omitempty"`
 	// Sources lets a restored service recognise the session tokens and keys that this one has given out.

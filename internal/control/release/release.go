@@ -34,6 +34,9 @@ const (
 	maxEarlierCallerBytes = 32 << 10
 )
 
+// These bound [Release.FormerHosts].
+const maxFormerHosts, maxHostBytes = 64, 255
+
 // State is where a release is in its life.
 type State string
 
@@ -76,6 +79,8 @@ type Release struct {
 	// EarlierCallers, in the current release, are the other values of idempotency.caller by which
 	// writes in the ledger may have been told apart, newest first. They outlast their own releases.
 	EarlierCallers [][]string `json:"earlier_callers,omitempty"`
+	// FormerHosts, in the current release, are the names and hosts that a restore left behind, and to which keys in the ledger may be bound.
+	FormerHosts []string `json:"former_hosts,omitempty"`
 	// ImageDropped marks a superseded release that no longer keeps its image.
 	ImageDropped bool `json:"image_dropped,omitempty"`
 	// Heard marks a release that all nodes had heard of. It is set only where that matters.
@@ -108,8 +113,9 @@ type Request struct {
 	Forced bool
 	// DropOldImages has the releases that are superseded already give up their images.
 	DropOldImages bool
-	// EarlierCallers come with a restored ledger.
+	// EarlierCallers and FormerHosts come with a restored ledger.
 	EarlierCallers [][]string `json:",omitempty"`
+	FormerHosts    []string   `json:",omitempty"`
 }
 
 // Refusal is why a request cannot be granted as things stand.
@@ -125,9 +131,10 @@ type History []Release
 
 // Found returns the history of a new service.
 func Found(first Request, now time.Time) History {
+	former := slices.DeleteFunc(first.Code.Spec.Lacks(first.FormerHosts), func(host string) bool { return len(host) > maxHostBytes })
 	return History{{
 		Number: 1, Request: first.ID, State: Current, Time: now, Reason: first.Reason, Code: *first.Code, Secrets: first.Set,
-		EarlierCallers: CallersBeside(first.Code.Spec.Idempotency.Caller, first.EarlierCallers),
+		EarlierCallers: CallersBeside(first.Code.Spec.Idempotency.Caller, first.EarlierCallers), FormerHosts: former[:min(len(former), maxFormerHosts)],
 	}}
 }
 
@@ -325,6 +332,7 @@ func (b History) Promote(number id.Release) History {
 	return b.changePending(number, func(changed History, r *Release) {
 		old := &changed[slices.IndexFunc(changed, func(r Release) bool { return r.State == Current })]
 		r.EarlierCallers = CallersBeside(r.Spec.Idempotency.Caller, b.Callers())
+		r.FormerHosts, old.FormerHosts = old.FormerHosts, nil
 		old.State, old.Secrets, old.EarlierCallers, r.State = Superseded, nil, nil, Current
 	}).forgetOld(Superseded)
 }

@@ -89,7 +89,8 @@ func (l *Leader) launch(launcher app.Launcher, head store.Head) (*primary.Primar
 	}
 	return primary.Start(primary.Config{
 		Service: l.cfg.Sandbox.Service, Release: launcher.Release, Spec: launcher.Spec, Callers: l.cfg.Store.Releases().History.Callers(),
-		Group: l, Proven: promote, Head: head.View, Mount: mount, Encoder: l.cfg.Store.Encoder, Unquiet: !head.Quiet, Locks: head.Locks,
+		FormerHosts: l.cfg.Store.Releases().History.Current().FormerHosts,
+		Group:       l, Proven: promote, Head: head.View, Mount: mount, Encoder: l.cfg.Store.Encoder, Unquiet: !head.Quiet, Locks: head.Locks,
 		Launch:       l.watchedLaunch(launcher, mount, succession),
 		RoomForWrite: l.cfg.RoomForWrite, RoomForEntry: l.cfg.Space.ForProposal, Report: l.report, OldestProgram: l.cfg.OldestProgram,
 		Spool: l.cfg.Sandbox.Spool.For(l.cfg.Sandbox.Service.Name), Streams: l.cfg.Streams, Suspects: &l.cfg.Memory.suspects,

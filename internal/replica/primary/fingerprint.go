@@ -64,13 +64,26 @@ func (p *Primary) mismatch(req *exchange.Request, sum exchange.Sum, recorded led
 	if matches(sum) {
 		return "", nil
 	}
-	for _, caller := range p.cfg.Callers {
-		for _, host := range []bool{false, true} {
-			earlier, err := exchange.Binding{Caller: caller, Host: host}.Fingerprint(req, &p.cfg.Spec)
-			if err != nil || matches(earlier) {
-				return "", err
-			}
+	for _, binding := range p.bindings() {
+		if earlier, err := binding.Fingerprint(req, &p.cfg.Spec); err != nil || matches(earlier) {
+			return "", err
 		}
 	}
 	return code, nil
+}
+
+// maxBindings bounds the times that a request with a reused key is summed up.
+const maxBindings = 128
+
+// bindings returns the ways in which keys have been bound. A write to a host that a restore left behind may be retried at any.
+func (p *Primary) bindings() (all []exchange.Binding) {
+	for _, caller := range p.cfg.Callers {
+		all = append(all, exchange.Binding{Caller: caller}, exchange.Binding{Caller: caller, Host: true})
+	}
+	for _, host := range p.cfg.Spec.Lacks(p.cfg.FormerHosts) {
+		for _, caller := range p.cfg.Callers {
+			all = append(all, exchange.Binding{Caller: caller, Host: true, FormerHost: host})
+		}
+	}
+	return all[:min(len(all), maxBindings)]
 }

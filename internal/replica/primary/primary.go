@@ -95,6 +95,8 @@ type Config struct {
 	Spec    spec.Spec
 	// Callers holds each idempotency.caller by which a write in the ledger may have been told from another.
 	Callers [][]string
+	// FormerHosts are the names and hosts at which the services that this one was restored from took such writes.
+	FormerHosts []string
 	// OldestProgram returns the oldest that any of the cluster's nodes may run. It may be nil.
 	OldestProgram func() Program
 	// PublishedAge returns the ledger's age in the catalog. It must be cheap, or nil.
