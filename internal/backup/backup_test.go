@@ -205,3 +205,29 @@ func TestABackupGoesThroughALinkAndReplacesOnlyAFile(t *testing.T) {
 		}
 	}
 }
+
+func TestABrokenConnectionIsNoDamageToABackup(t *testing.T) {
+	for name, value := range backuptest.Store(t) {
+		t.Setenv(name, value)
+	}
+	packed := slices.Concat(pack(t, noise(1000))...)
+	for _, sent := range []int{1, len(packed) / 2} {
+		store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", fmt.Sprint(len(packed)))
+			w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			_, _ = w.Write(packed[:sent])
+		}))
+		t.Cleanup(store.Close)
+		t.Setenv("AWS_ENDPOINT_URL_S3", store.URL)
+		t.Setenv("AWS_REGION", "us-east-1")
+		content, _, err := testkit.Must(Locate(backuptest.Bucket + "/shop")).Open(t.Context())
+		testkit.Check(t, err)
+		r, err := NewReader(content)
+		if err == nil {
+			_, err = io.ReadAll(r)
+		}
+		if _ = content.Close(); err == nil || errors.Is(err, ErrDamaged) {
+			t.Errorf("after %d bytes: %v", sent, err)
+		}
+	}
+}

@@ -125,7 +125,21 @@ func (o object) Open(ctx context.Context) (io.ReadCloser, int64, error) {
 	if err != nil {
 		return nil, 0, o.failed(err)
 	}
-	return content, info.Size, nil
+	return download{content, o}, info.Size, nil
+}
+
+// download keeps a connection that breaks from passing for the end of the object.
+type download struct {
+	io.ReadCloser
+	from object
+}
+
+func (d download) Read(p []byte) (int, error) {
+	n, err := d.ReadCloser.Read(p)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = d.from.failed(errors.New("the connection broke before the whole object had come; try again"))
+	}
+	return n, err
 }
 
 func (o object) failed(err error) error {
