@@ -307,3 +307,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A node took its vote to another voter's site](a-node-took-its-vote-to-another-voters-site.md)
 - [A service that was restored under another name did not know a retry](a-renamed-service-did-not-know-a-retry.md)
 - [A broken download passed for a damaged backup](a-broken-download-passed-for-damage.md)
+- [A restored member of the catalog panicked](a-restored-catalog-member-panicked.md)

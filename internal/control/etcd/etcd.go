@@ -26,6 +26,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.uber.org/zap"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
@@ -119,7 +120,7 @@ func (c Config) serve(ctx context.Context, g *guard, token string) error {
 	settings.GRPCAdditionalServerOptions = g.options()
 	var least slog.LevelVar
 	least.Set(slog.LevelError)
-	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zaplog.New(c.Logger.With("part", "etcd"), &least))
+	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zaplog.New(c.Logger.With("part", "etcd"), &least).WithOptions(zap.WithPanicHook(explainer{c})))
 	member, err := embed.StartEtcd(settings)
 	if err != nil {
 		return fmt.Errorf("start etcd: %w", err)
