@@ -270,6 +270,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A large body never crosses a narrow link within `request_timeout` (open)](a-live-body-never-crossed-a-narrow-link.md)
 - [A long poll that was over 20 s old was not run again at a move](an-old-long-poll-was-not-run-again.md)
 - [Chunk sizes became part of an answer that said HTTP/1.0](chunk-sizes-became-part-of-an-answer.md)
+- [A space before a colon hid a field of the app's answer](a-space-before-a-colon-hid-a-field.md)
 - [A backup to a link or a pipe said "saved", and went elsewhere](a-backup-to-a-link-went-elsewhere.md)
 - [A recovery forgot `placement pin` and `pause`, and that a write had been running](a-recovery-forgot-its-orders.md)
 - [A full primary that slept between writes never sought room](a-full-primary-that-slept-never-sought-room.md)

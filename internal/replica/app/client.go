@@ -10,7 +10,6 @@ import (
 	"math"
 	"net"
 	"net/http"
-	"net/textproto"
 	"os"
 	"strconv"
 	"strings"
@@ -274,37 +273,6 @@ func (cn *conn) receiveHead(req *exchange.Request) (resp *http.Response, err err
 		return nil, errLongHead
 	case err != nil:
 		return nil, fmt.Errorf("read the head of the app's answer: %w", err)
-	}
-	return resp, nil
-}
-
-// readResponse also heeds Transfer-Encoding in an answer that says HTTP/1.0, as curl does. net/http drops that field unseen.
-func (cn *conn) readResponse(method string) (*http.Response, error) {
-	const oldProtocol = "HTTP/1.0"
-	if start, _ := cn.r.Peek(len(oldProtocol)); string(start) != oldProtocol { // A failure comes again.
-		return http.ReadResponse(cn.r, &http.Request{Method: method})
-	}
-	buffered, _ := cn.r.Peek(cn.r.Buffered())
-	head, source := bytes.NewBuffer(bytes.Clone(buffered)), cn.limit.source
-	cn.limit.source = io.TeeReader(source, head)
-	resp, err := http.ReadResponse(cn.r, &http.Request{Method: method})
-	if cn.limit.source = source; err != nil {
-		return nil, err
-	}
-	_, _ = head.ReadBytes('\n') // the status line
-	fields, err := textproto.NewReader(bufio.NewReader(head)).ReadMIMEHeader()
-	if err != nil {
-		return nil, err
-	}
-	switch coding := strings.ToLower(strings.Join(fields["Transfer-Encoding"], ",")); {
-	case coding == "", coding == "identity", method == http.MethodHead,
-		resp.StatusCode < http.StatusOK, resp.StatusCode == http.StatusNoContent, resp.StatusCode == http.StatusNotModified:
-	case coding == "chunked":
-		delete(resp.Header, "Content-Length")
-		resp.ContentLength, resp.TransferEncoding, resp.Close = -1, []string{coding}, true
-		resp.Body = io.NopCloser(&chunkedReader{r: cn.r})
-	default:
-		return nil, fmt.Errorf("unsupported transfer encoding: %.40q", coding)
 	}
 	return resp, nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -134,6 +135,45 @@ func TestChunksAreDecodedThoughTheStatusLineSaysHTTP10(t *testing.T) {
 		if got != tc.want || errors.Is(err, ErrAnswerDropped) || errors.Is(err, ErrNotSent) {
 			t.Errorf("%s: got %q, error %v", name, got, err)
 		}
+	}
+}
+
+func TestASpaceBeforeAColonHidesNoField(t *testing.T) {
+	t.Parallel()
+	const length, chunked, chunks = "content-length : 2\r\n", "Transfer-Encoding  : chunked\r\n", "\r\n2\r\nok\r\n0\r\n\r\n"
+	for _, protocol := range []string{"HTTP/1.0", "HTTP/1.1"} {
+		for name, tc := range map[string]struct{ rest, want string }{
+			"a length":               {"200 OK\r\n" + length + "\r\nok", "200 ok"},
+			"an empty body":          {"200 OK\r\nContent-Length : 0\r\n\r\n", "200 "},
+			"a short body":           {"200 OK\r\n" + length + "\r\no", ""},
+			"bytes after the body":   {"200 OK\r\n" + length + "\r\nokay", "200 ok"},
+			"a length said twice":    {"200 OK\r\nContent-Length: 2\r\n" + length + "\r\nok", "200 ok"},
+			"two lengths":            {"200 OK\r\nContent-Length: 1\r\n" + length + "\r\nok", ""},
+			"no number":              {"200 OK\r\nContent-Length : -2\r\n\r\nok", ""},
+			"chunks":                 {"200 OK\r\n" + chunked + chunks, "200 ok"},
+			"chunks cut short":       {"200 OK\r\n" + chunked + "\r\n2\r\nok\r\n", ""},
+			"chunks beside a length": {"200 OK\r\nContent-Length: 0\r\n" + chunked + chunks, "200 ok"},
+			"a length beside chunks": {"200 OK\r\nTransfer-Encoding: chunked\r\n" + length + chunks, "200 ok"},
+			"another coding":         {"200 OK\r\nTransfer-Encoding : gzip\r\n\r\nok", ""},
+			"no body":                {"304 Not Modified\r\n" + length + chunked + "\r\n", "304 "},
+			"a hint":                 {"103 Early Hints\r\n" + chunked + "\r\n" + ok, "200 ok"},
+		} {
+			got, err := post(serve(t, func(*http.Request) (string, bool) { return protocol + " " + tc.rest, true }), nil)
+			if got != tc.want || errors.Is(err, ErrAnswerDropped) || errors.Is(err, ErrNotSent) {
+				t.Errorf("%s, %s: got %q, error %v", protocol, name, got, err)
+			}
+		}
+	}
+	c := serve(t, func(*http.Request) (string, bool) {
+		return "HTTP/1.1 200 OK\r\nContent-Encoding : gzip\r\nSet-Cookie: a=1\r\nset-cookie : b=2\r\n" + length + "\r\nok", true
+	})
+	want := http.Header{"Content-Encoding": {"gzip"}, "Set-Cookie": {"a=1", "b=2"}, "Content-Length": {"2"}}
+	for method, bodyBytes := range map[string]int64{http.MethodGet: 2, http.MethodHead: 0} {
+		answer := testkit.Must(c.do(&exchange.Request{Method: method, URI: "/", Host: "app"}, time.Now().Add(time.Minute)))
+		if !maps.EqualFunc(answer.Header, want, slices.Equal) || answer.Body.Len() != bodyBytes {
+			t.Errorf("%s: got %q and %d bytes", method, answer.Header, answer.Body.Len())
+		}
+		answer.Close()
 	}
 }
 
