@@ -200,7 +200,6 @@ func TestBarsEndHoweverFarTheyCame(t *testing.T) {
 	}
 }
 
-// Its user may go on to delete the service, or the copy that was set aside.
 func TestAnExportThatFailsLeavesAnotherAlone(t *testing.T) {
 	var state bytes.Buffer
 	w := tar.NewWriter(&state)
@@ -246,6 +245,7 @@ func (f onRead) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
+// Its user may go on to delete the service, or the copy that was set aside.
 func TestAnExportOutlastsAPowerLoss(t *testing.T) {
 	sh := newShell(t)
 	sh.withCluster()

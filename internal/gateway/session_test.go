@@ -558,6 +558,29 @@ func TestASlowFirstAnswerDoesNotReplaceACookieThatWasCleared(t *testing.T) {
 	readAfterClearing(t, newWorld(t), newBrowser())
 }
 
+// The browser has used one origin, and the copy at b has all that it has seen.
+func TestACutOffSiteServesTheSessionReadsOfABrowserThatSendsOnlyCookies(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the browser's read got 503") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		w, _ := readers(t)
+		b := newBrowser()
+		b.read(w, 5)
+		w.locked(func() { w.down["a"], w.down["c"] = true, true })
+		w.set("b", copyAt(5))
+		expect(t, w.do(request(http.MethodGet, "/session", "", "Sec-Fetch-Site", "same-origin", headerSession, w.token(w.svc.ID.Incarnation, 5))), http.StatusOK, "")
+		r := request(http.MethodGet, "/session", "", "Sec-Fetch-Site", "same-origin")
+		for _, cookie := range b.jar.Cookies(r.URL) {
+			r.AddCookie(cookie)
+		}
+		if status := w.do(r).StatusCode; status != http.StatusOK {
+			t.Errorf("the browser's read got %d", status)
+		}
+	})
+}
+
 // Every service has both forms of its name, and a browser keeps their cookies apart.
 func TestABrowserThatUsesBothFormsOfANameReadsItsWrite(t *testing.T) {
 	w, b := newWorld(t), newBrowser()

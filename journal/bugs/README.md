@@ -234,6 +234,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A slow answer over HTTP hid a write over HTTPS](a-slow-answer-over-http-hid-a-secure-cookie.md)
 - [A first session read over HTTP hid a weak read over HTTPS](a-first-session-read-over-http-hid-a-read-over-https.md)
 - [A browser's cookies passed for its whole session](a-browsers-cookies-passed-for-its-session.md)
+- [A site that is cut off refuses a browser's session reads (open)](a-cut-off-site-refuses-a-browsers-session-reads.md)
 - [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
 - [A challenge, or a redirect from a read route, uses a key up (open)](a-challenge-used-a-key-up.md)
 - [A clean stop broke off the writes that only passed through the node](a-clean-stop-broke-the-writes-that-passed-through.md)
