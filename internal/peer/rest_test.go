@@ -68,6 +68,7 @@ func TestADistantPeerIsNotDownAfterARest(t *testing.T) {
 	t.Parallel()
 	c, nodes := restingCluster(t)
 	self, far := c.Mesh(nodes[0]), nodes[2]
+	downsBefore := self.Stats()[1].Downs // The handshakes of a whole cluster can starve heartbeats.
 	_ = c.Mesh(far).Close()
 	c.Await(nodes[0], far, false)
 	c.SetRTT(nodes[0], far, peer.MonitorFor/3) // longer than the timeout
@@ -78,7 +79,7 @@ func TestADistantPeerIsNotDownAfterARest(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if stats := self.Stats()[1]; stats.Downs != 1 {
+	if stats := self.Stats()[1]; stats.Downs != downsBefore+1 {
 		t.Errorf("it went down after its restart: %+v", stats)
 	}
 }
