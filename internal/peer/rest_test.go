@@ -10,6 +10,7 @@ import (
 )
 
 // restingCluster is large enough for heartbeats to rest, and has waited until they do.
+// Its tests are not parallel, because its hundreds of handshakes would starve the heartbeats of others.
 func restingCluster(t *testing.T) (*peertest.Cluster, []id.Node) {
 	var nodes []id.Node
 	for i := range 12 {
@@ -40,7 +41,6 @@ func restingCluster(t *testing.T) (*peertest.Cluster, []id.Node) {
 }
 
 func TestANodeThatIsCutOffWhileHeartbeatsRestIsDownAtBothEnds(t *testing.T) {
-	t.Parallel()
 	c, nodes := restingCluster(t)
 	lost, others := nodes[len(nodes)-1], nodes[:len(nodes)-1]
 	before := c.Mesh(others[0]).Stats() // on a starved machine, the handshakes of the start can take a peer down
@@ -65,7 +65,6 @@ func TestANodeThatIsCutOffWhileHeartbeatsRestIsDownAtBothEnds(t *testing.T) {
 }
 
 func TestADistantPeerIsNotDownAfterARest(t *testing.T) {
-	t.Parallel()
 	c, nodes := restingCluster(t)
 	self, far := c.Mesh(nodes[0]), nodes[2]
 	downsBefore := self.Stats()[1].Downs // The handshakes of a whole cluster can starve heartbeats.
