@@ -20,6 +20,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Former members
 
+- **A machine that was left out of a restore can erase a restored service,** if it knows that the name was deleted and deployed again: `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. [A deletion alone no longer does](bugs/an-old-tombstone-erased-a-restored-service.md), once the service has restarted.
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
 - **After all voters have gone back and restarted with 5eba9b2, a copy without a vote that has their lost writes is replaced** if it has had that restart's term, or returns after the upgrade has finished:

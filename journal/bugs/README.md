@@ -310,3 +310,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A service that was restored under another name did not know a retry](a-renamed-service-did-not-know-a-retry.md)
 - [A broken download passed for a damaged backup](a-broken-download-passed-for-damage.md)
 - [A restored member of the catalog panicked](a-restored-catalog-member-panicked.md)
+- [An old tombstone erased a restored service](an-old-tombstone-erased-a-restored-service.md)

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -111,9 +112,14 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 		if s.State != from {
 			return conflictf("%s is %s", service.Name, s.State)
 		}
+		last := s.Voting
 		*s = Service{
 			ID: s.ID, Ancestors: s.Ancestors, Displaced: s.Displaced, Forced: s.forcedWith(away),
 			Revision: s.Revision, State: Deleted, Abandoned: abandoned, Tenant: s.Tenant, TokenKey: s.TokenKey,
+		}
+		// An earlier version drops restarts from the records that it writes.
+		if last.Index > 0 && !last.Forked && (c.config.Upgraded == nil || c.config.Upgraded()) {
+			s.DeletedAfter = &lineage.Restarts{Count: last.Restarts.Count, Last: last.Restarts.Last}
 		}
 		return nil
 	})
@@ -247,7 +253,7 @@ func (s *Service) refound(founder id.Node) {
 		s.Ancestors = append(slices.Clone(kept), s.ID.Incarnation)
 	}
 	s.ID.Incarnation = nextIncarnation(slices.Max(append([]id.Incarnation{s.ID.Incarnation}, s.Displaced...)))
-	s.Revision, s.LedgerAge, s.Abandoned = 0, 0, false
+	s.Revision, s.LedgerAge, s.Abandoned, s.DeletedAfter = 0, 0, false, nil
 	s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, Voting{}
 }
 

@@ -66,6 +66,8 @@ type Service struct {
 	Abandoned bool `json:"abandoned,omitempty"`
 	// Forced are the last deletions that some nodes may have served through, oldest first. They stay with the name across incarnations.
 	Forced []ForcedDeletion `json:"forced,omitempty"`
+	// DeletedAfter has the restarts that a tombstone's group had recorded, unless those were in doubt.
+	DeletedAfter *lineage.Restarts `json:"deleted_after,omitempty"`
 	// Revision counts the changes to the record. Each incarnation begins at 1. It leaps when etcd has lost the record.
 	Revision uint64 `json:"revision"`
 	State    State  `json:"state"`
@@ -212,12 +214,26 @@ func (s Service) newerThan(other Service) bool {
 	if s.Abandoned && other.State != Creating || other.Abandoned && s.State != Creating {
 		return !s.Abandoned
 	}
+	if s.outlives(other) || other.outlives(s) {
+		return s.State == Ready
+	}
 	// A leader that missed the deletion may have gone on counting in a catalog that had lost the tombstone.
 	if (s.State == Deleted) != (other.State == Deleted) {
 		return s.State == Deleted
 	}
 	order := lineage.Compare(s.Voting.Lineage(), other.Voting.Lineage())
 	return order == lineage.Later || order != lineage.Earlier && s.Revision > other.Revision
+}
+
+// outlives reports whether s has recorded a restart that its tombstone lacks. Only a catalog
+// that has gone back to before the deletion takes that, and the service may hold new writes by then.
+func (s Service) outlives(tombstone Service) bool {
+	own, before := s.Voting.Restarts, tombstone.DeletedAfter
+	if s.State != Ready || tombstone.State != Deleted || before == nil {
+		return false
+	}
+	digest, _, known := before.Outline(own.Count)
+	return own.Count > before.Count || known && digest != own.Latest().Digest()
 }
 
 // livesAs reports whether two records are of one incarnation of one service, and neither is a tombstone.

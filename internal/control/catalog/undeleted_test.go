@@ -1,0 +1,71 @@
+package catalog_test
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// deletion has a service restart twice, and deletes it. It returns the record after each of those steps, and the one before them.
+func deletion(t *testing.T) (c *catalog.Catalog, records []catalog.Service) {
+	c, _ = follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	shop := deploy(t, c, declare("shop"))
+	voting := catalog.Voting{Voters: []id.Node{"a"}, Index: 1, Term: 1}
+	for nonce := range uint64(3) {
+		check(t, c.PublishMembers(t.Context(), shop.ID, "a", voting.Voters, voting))
+		records = append(records, testkit.Must(c.Fetch(t.Context(), "shop")))
+		voting = afterRestart(voting, nonce)
+	}
+	return c, append(records, testkit.Must(c.Delete(t.Context(), shop.ID)))
+}
+
+func afterRestart(v catalog.Voting, nonce uint64) catalog.Voting {
+	v.Restarts = v.Restarts.With(lineage.Restart{Nonce: nonce, Term: v.Term + 1, FromIndex: v.Index, FromTerm: v.Term})
+	v.Index, v.Term = v.Index+1, v.Term+1
+	return v
+}
+
+// mirrorOf returns what a node makes of records of one name.
+func mirrorOf(t *testing.T, records ...catalog.Service) catalog.Service {
+	c := catalog.Open(catalog.Config{CacheDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	for _, record := range records {
+		check(t, c.Learn(record))
+	}
+	merged, _ := c.Service("shop")
+	return merged
+}
+
+// The cluster is restored from snapshots, but for one machine, which returns with the tombstone.
+func TestAServiceThatWasRestoredOutlivesItsOldTombstone(t *testing.T) {
+	t.Parallel()
+	_, records := deletion(t)
+	tombstone := records[3]
+	for i, old := range records[:3] {
+		if !mirrorOf(t, old, tombstone).ShowsDeleted(old.ID) || !mirrorOf(t, tombstone, old).ShowsDeleted(old.ID) {
+			t.Errorf("record %d, from before the deletion, has undone it", i)
+		}
+		restored := old
+		restored.Voting = afterRestart(old.Voting, 99)
+		if !mirrorOf(t, restored, tombstone).Runs(old.ID) || !mirrorOf(t, tombstone, restored).Runs(old.ID) {
+			t.Errorf("the service was restored to record %d, has restarted, and is erased", i)
+		}
+	}
+}
+
+func TestAServiceThatWasRestoredOutlivesALaterOneOfItsName(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "is erased") {
+		return
+	}
+	c, records := deletion(t)
+	restored := records[0]
+	restored.Voting = afterRestart(restored.Voting, 99)
+	if mirrorOf(t, restored, deploy(t, c, declare("shop"))).ShowsDeleted(restored.ID) {
+		t.Error("the service was restored, has restarted, and is erased")
+	}
+}
