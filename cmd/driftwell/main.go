@@ -17,7 +17,7 @@ func main() {
 	container.Init()
 	nameProcess()
 	capture.Init()
-	os.Exit(cli.Main())
+	container.Exit(cli.Main())
 }
 
 // nameProcess makes top and ps show the program's name. The kernel names a process

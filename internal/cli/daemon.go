@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"net"
-	"os"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -55,9 +54,9 @@ func crashAfterRestore(stderr io.Writer) {
 }
 
 func crash(stderr io.Writer, status int, why string) {
-	time.AfterFunc(10*time.Millisecond, func() { os.Exit(status) }) // The log may hang.
+	time.AfterFunc(10*time.Millisecond, func() { container.Exit(status) }) // The log may hang.
 	_, _ = fmt.Fprintln(stderr, "driftwell:", why)
-	os.Exit(status)
+	container.Exit(status)
 }
 
 func newNodeCommand() *cobra.Command {

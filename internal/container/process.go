@@ -18,7 +18,23 @@ import (
 )
 
 // isolatedEnv marks the child of Isolate, which has yet to set up its mounts.
-const isolatedEnv = "_DRIFTWELL_ISOLATED"
+// Its value is forwardedValue if the first process of Isolate is there to forward its exit status.
+const isolatedEnv, forwardedValue = "_DRIFTWELL_ISOLATED", "forwarded"
+
+// Go exits with crashStatus at a crash, even with GOTRACEBACK=crash if it is pid 1, which its own signals cannot kill.
+// So the child of Isolate exits with intendedStatus when it means that number.
+const crashStatus, intendedStatus = 2, 102
+
+// forwarded is set in the child of Isolate.
+var forwarded bool
+
+// Exit is [os.Exit] for a program that may have called [Isolate]. Any other exit with status 2 then counts as a crash.
+func Exit(status int) {
+	if forwarded && status == crashStatus {
+		status = intendedStatus
+	}
+	os.Exit(status)
+}
 
 func startedAsContainer() bool { return os.Getenv("_LIBCONTAINER_INITPIPE") != "" }
 
@@ -51,12 +67,13 @@ func Init() {
 // it dies. It runs the program again as pid 1 of new pid and mount namespaces,
 // and returns only there. The first process stays to forward signals and the
 // exit status, and takes the second with it if killed. A program that is pid 1
-// already is left as it is.
+// already is left as it is. A crash gives the status of SIGABRT. See [Exit].
 func Isolate() error {
 	if os.Getpid() == 1 {
 		if os.Getenv(isolatedEnv) == "" {
 			return nil
 		}
+		forwarded = os.Getenv(isolatedEnv) == forwardedValue
 		return errors.Join(os.Unsetenv(isolatedEnv), detachMounts())
 	}
 	if os.Geteuid() != 0 {
@@ -105,6 +122,7 @@ func runIsolated() (status int, err error) {
 	defer signal.Stop(signals)
 	child := &exec.Cmd{Path: "/proc/self/exe", Args: os.Args, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}
 	SetIsolated(child)
+	child.Env = append(child.Env, isolatedEnv+"="+forwardedValue) // the last value counts
 	if err := child.Start(); err != nil {
 		return 0, err
 	}
@@ -118,8 +136,13 @@ func runIsolated() (status int, err error) {
 			if child.ProcessState == nil {
 				return 0, err
 			}
-			if status := child.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
+			switch status := child.ProcessState.Sys().(syscall.WaitStatus); {
+			case status.Signaled():
 				return 128 + int(status.Signal()), nil
+			case status.ExitStatus() == crashStatus:
+				return 128 + int(unix.SIGABRT), nil
+			case status.ExitStatus() == intendedStatus:
+				return crashStatus, nil
 			}
 			return child.ProcessState.ExitCode(), nil
 		}

@@ -25,6 +25,16 @@ var roles = map[string]func() error{
 		}
 		return playNode()
 	},
+	"isolated-end": func() error {
+		if err := Isolate(); err != nil {
+			return err
+		}
+		if os.Args[2] == "panic" {
+			panic("as asked")
+		}
+		Exit(2)
+		return nil
+	},
 	"on-hierarchy": onHierarchy,
 }
 
@@ -94,6 +104,20 @@ func TestContainersDieWithAnIsolatedNode(t *testing.T) {
 			t.Errorf("after %v the node ended with %v", signal, node.ProcessState)
 		}
 		eventually(t, "the container is dead", func() bool { return !populated(group) })
+	}
+}
+
+// systemd leaves a node down after status 2.
+func TestAnIsolatedNodeThatCrashesDoesNotExitAsAfterAMistake(t *testing.T) {
+	newRuntime(t, t.TempDir()) // which needs what Isolate needs
+	for _, traceback := range []string{"single", "crash"} {
+		for end, status := range map[string]int{"panic": 134, "mistake": 2} {
+			node := exec.Command("sh", "-c", `ulimit -c 0 && exec "$@"`, "sh", os.Args[0], "isolated-end", end)
+			node.Env = append(os.Environ(), "GOTRACEBACK="+traceback)
+			if output, err := node.CombinedOutput(); node.ProcessState.ExitCode() != status {
+				t.Errorf("with GOTRACEBACK=%s, a %s ended the node with %v: %.200s", traceback, end, err, output)
+			}
+		}
 	}
 }
 

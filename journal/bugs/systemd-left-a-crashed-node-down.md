@@ -8,6 +8,10 @@
 
 **Fix.** The units set `GOTRACEBACK=crash`, so a crash ends with a signal. They turn core files off, since those would hold secrets.
 
+**Review.** That mended only the catalog. A real node, given SIGQUIT with those settings, still exited with 2, four times in four: it is pid 1 of its namespace, which its own signal cannot kill, and Go then falls back on that status.
+The first test had stopped the program before it enters that namespace. Now the node's first process reports the second's status 2 as 134, and the second uses another number when it means 2.
+A node that is itself pid 1, as in a container, has no first process, and still exits with 2 at a crash.
+
 **Cost.** The new units must be installed. A crash logs every goroutine's stack.
 
-**Test.** `TestSystemdStartsADaemonAgainAfterACrash`.
+**Tests.** `TestSystemdStartsADaemonAgainAfterACrash`, `TestAnIsolatedNodeThatCrashesDoesNotExitAsAfterAMistake`.
