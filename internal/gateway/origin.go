@@ -54,7 +54,7 @@ func (p *problem) forAnyPage() *problem {
 	case p.Code == codeOutcomeUnknown:
 		told.Detail = "The write may yet take effect. To learn its outcome, send it again with the Idempotency-Key that this answer names."
 	case p.Status == http.StatusServiceUnavailable && p.Code != exchange.AppFailed:
-		told.Detail = "The service cannot answer just now. This attempt had no effect."
+		told.Detail = "The service cannot answer just now. This attempt had no effect. If it was a retry, keep its key."
 	default:
 		return nil
 	}
