@@ -32,6 +32,8 @@ var errUnseen = errors.New("the node cannot be asked")
 type kept struct {
 	InPlace []id.Service `json:"in_place"`
 	Aside   []id.Service `json:"aside"`
+	// Late are those of Aside that no deletion erases.
+	Late []id.Service `json:"late,omitempty"`
 	// Images has the digests of those that services need.
 	Images []string `json:"images"`
 }
@@ -43,6 +45,7 @@ func (s *Server) reportKept(context.Context, id.Node, struct{}) (k kept, err err
 		}
 	}
 	k.InPlace, k.Aside, err = s.Host.Kept()
+	k.Late = s.Host.KeptDespiteDeletion()
 	return k, err
 }
 
@@ -114,12 +117,12 @@ func (s *Server) lookAtDisk(ctx context.Context, node id.Node) (aside []catalog.
 		}
 		return nil, s.checkMirrors(ctx, node)
 	}
-	needed := those(s.undeleted(node, k.InPlace), func(held catalog.Service) bool { return !s.runsWithout(ctx, node, held.ID) })
+	needed := those(s.undeleted(node, k.InPlace, nil), func(held catalog.Service) bool { return !s.runsWithout(ctx, node, held.ID) })
 	if len(needed) > 0 {
 		return nil, errorf(Conflict, "%s is draining, but keeps a copy or a log of %s that no drain can move, and that may be the last; see `driftwell status %s`, "+
 			"and drain again once that is redundant, or use `driftwell node revoke` if that data is not needed", node, names(needed), needed[0].ID.Name)
 	}
-	return s.undeleted(node, k.Aside), nil
+	return s.undeleted(node, k.Aside, k.Late), nil
 }
 
 // checkMirrors names any service that another mirror has at node, and this one lacks, as it may after the catalog was lost.
@@ -157,10 +160,10 @@ func (s *Server) runsWithout(ctx context.Context, node id.Node, service id.Servi
 }
 
 // undeleted returns the incarnations that are not known to have been deleted, or that node may have served since, as records that have only an ID.
-func (s *Server) undeleted(node id.Node, incarnations []id.Service) (services []catalog.Service) {
+func (s *Server) undeleted(node id.Node, incarnations, late []id.Service) (services []catalog.Service) {
 	for _, service := range incarnations {
 		record, _ := s.Catalog.Service(service.Name)
-		if _, missed := record.MissedDeletion(service, node); missed || !record.ShowsDeleted(service) {
+		if _, missed := record.MissedDeletion(service, node); missed || slices.Contains(late, service) || !record.ShowsDeleted(service) {
 			services = append(services, catalog.Service{ID: service})
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
@@ -39,6 +40,7 @@ type Host interface {
 	MarkHeard(ctx context.Context, name string, number id.Release) error
 	ImagesInUse() []string
 	Kept() (inPlace, aside []id.Service, err error)
+	KeptDespiteDeletion() []id.Service
 	Status(ctx context.Context, name string) (status.Service, error)
 	Export(ctx context.Context, name string, tar io.Writer) error
 	Snapshot(ctx context.Context, name string, w io.Writer) error
@@ -47,7 +49,7 @@ type Host interface {
 	Exec(ctx context.Context, name, caller string) (io.ReadWriteCloser, error)
 	Change(ctx context.Context, name string, request mover.Request, progress func(operator.Progress)) error
 	Placement(ctx context.Context, name string, order placement.Order) (operator.Placement, error)
-	Retire(ctx context.Context, service id.Service) error
+	Retire(ctx context.Context, service id.Service) (lineage.Restarts, error)
 	PlanRecoveryFrom(ctx context.Context, name string, from id.Node) (operator.Recovery, error)
 	Recover(ctx context.Context, name string, plan operator.Recovery) error
 }

@@ -25,7 +25,7 @@ const (
 
 // fateOf is the one place that decides that an incarnation's copies may be erased. It takes an operator's
 // deletion, or the founder's knowledge that the deploy never finished. Every guess only sets them aside.
-// Even then, a copy that went on changing after a deletion that it had missed is set aside.
+// Even then, a copy that went on changing after a deletion that it had missed is set aside, and so is one whose group was restored to before it.
 // A group that works may also drop a copy of its own, but only once f+1 others have all that it has (I7).
 func fateOf(service id.Service, record catalog.Service, neverServed bool) fate {
 	switch {
@@ -68,11 +68,9 @@ func (h *Host) sweepEnded() error {
 		}
 		switch record, _ := h.Catalog.Service(service.Name); fateOf(service, record, h.Files(service).NeverServed()) {
 		case erased:
-			if at, missed := record.MissedDeletion(service, h.Peers.Self()); missed {
-				if err := member.New(h.Node, catalog.Service{ID: service}).SetCopyAsideIfChangedAfter(at); err != nil {
-					errs = append(errs, err)
-					continue
-				}
+			if err := h.spare(service, record); err != nil {
+				errs = append(errs, err)
+				continue
 			}
 			errs = append(errs, h.clear(service), h.SetAside.Erase(service))
 		case setAside:
@@ -85,6 +83,18 @@ func (h *Host) sweepEnded() error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// spare sets aside, for good, what the node has of a deleted incarnation, if that may have writes which the operator did not give up.
+func (h *Host) spare(service id.Service, record catalog.Service) error {
+	if record.EndedWithout(service, h.SavedRestarts(service)) {
+		return member.New(h.Node, catalog.Service{ID: service}).SetLateCopyAside("the service was deleted, but its group has had a restart " +
+			"that the deletion did not know of, as it does when a whole cluster is restored")
+	}
+	if at, missed := record.MissedDeletion(service, h.Peers.Self()); missed {
+		return member.New(h.Node, catalog.Service{ID: service}).SetCopyAsideIfChangedAfter(at)
+	}
+	return nil
 }
 
 func whyEnded(service id.Service, record catalog.Service) string {
@@ -132,6 +142,11 @@ func (h *Host) Kept() (inPlace, aside []id.Service, _ error) {
 		}
 	}
 	return inPlace, slices.DeleteFunc(h.SetAside.List(), func(service id.Service) bool { return len(h.SetAside.Dirs(service)) == 0 }), nil
+}
+
+// KeptDespiteDeletion returns the incarnations of which the node has set something aside that no deletion erases.
+func (h *Host) KeptDespiteDeletion() []id.Service {
+	return slices.DeleteFunc(h.SetAside.List(), func(service id.Service) bool { return !h.SetAside.HasLate(service) })
 }
 
 // clear removes all that the node has of a service, but for what is set aside.

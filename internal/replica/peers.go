@@ -51,7 +51,7 @@ func (h *Host) handlePeers() {
 	handleAsLeader(h, operator.MethodCommitted, (*member.Lead).CommittedVersion)
 	handleAsLeader(h, readindex.Method, (*member.Lead).ReadIndex)
 	handle(h, operator.MethodPin, h.pinCopies)
-	handleAsLeader(h, operator.MethodRetire, func(l *member.Lead, ctx context.Context) (nothing, error) { return nothing{}, l.Retire(ctx) })
+	handleAsLeader(h, operator.MethodRetire, (*member.Lead).Retire)
 	handleAsLeader(h, operator.MethodPause, func(l *member.Lead, ctx context.Context) (nothing, error) { return nothing{}, l.Pause(ctx) })
 	handle(h, operator.MethodPlan, h.requestPlan)
 	handle(h, operator.MethodPlacement, h.placement)

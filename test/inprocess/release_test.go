@@ -85,7 +85,7 @@ func TestAServiceThatIsHalfDeletedIsNotSaidToBeDeployed(t *testing.T) {
 		c.create(declared)
 		client := c.awaitRedundant().operator
 		record, _ := c.registry.Service(serviceName)
-		testkit.Check(t, client.Retire(t.Context(), record.ID))
+		testkit.Must(client.Retire(t.Context(), record.ID))
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
 		same := release.Request{ID: "same", Code: &release.Code{Spec: declared, ImageDigest: record.ImageDigest}}

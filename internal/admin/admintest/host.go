@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -32,6 +33,9 @@ type State struct {
 	InPlace, Aside []id.Service
 	// Creating, if set, ends each Create.
 	Creating func(context.Context) error
+	// Restarts are the group's, and Late has what is set aside though it was deleted.
+	Restarts lineage.Restarts
+	Late     []id.Service
 	// Failure is returned by Retire, and by Export after it has written the tar.
 	Failure   error
 	Tar       []byte
@@ -164,8 +168,13 @@ func (h *Host) Placement(_ context.Context, name string, order placement.Order) 
 	return operator.Placement{Name: name, Automatic: true, Orders: order.Apply(placement.Orders{})}, nil
 }
 
-// Retire only fails or succeeds.
-func (h *Host) Retire(context.Context, id.Service) error { return h.State().Failure }
+// Retire only fails, or reports the state's restarts.
+func (h *Host) Retire(context.Context, id.Service) (lineage.Restarts, error) {
+	return h.State().Restarts, h.State().Failure
+}
+
+// KeptDespiteDeletion returns what the state says.
+func (h *Host) KeptDespiteDeletion() []id.Service { return h.State().Late }
 
 // PlanRecoveryFrom always has a plan.
 func (h *Host) PlanRecoveryFrom(_ context.Context, _ string, from id.Node) (operator.Recovery, error) {

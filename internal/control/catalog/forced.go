@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -21,8 +22,9 @@ type ForcedDeletion struct {
 }
 
 // DeleteDespite is [Catalog.Delete] for a service whose members may still be running at the nodes that are away, if any are.
-func (c *Catalog) DeleteDespite(ctx context.Context, service id.Service, away []id.Node) (Service, error) {
-	return c.leaveTombstone(ctx, service, Ready, false, away...)
+// reported are the restarts that its group has told of, if it has confirmed the deletion.
+func (c *Catalog) DeleteDespite(ctx context.Context, service id.Service, reported lineage.Restarts, away []id.Node) (Service, error) {
+	return c.leaveTombstone(ctx, service, Ready, false, reported, away...)
 }
 
 // forcedWith returns the record's forced deletions, and the present one if any nodes are away.

@@ -11,6 +11,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
@@ -69,11 +70,10 @@ func (cl *Client) Status(ctx context.Context, name string) (status.Service, erro
 	return status, nil
 }
 
-// Retire commits a service's tombstone, after which its group answers nothing.
-func (cl *Client) Retire(ctx context.Context, service id.Service) error {
+// Retire commits a service's tombstone, after which its group answers nothing. It returns the group's restarts, unless an earlier version leads that.
+func (cl *Client) Retire(ctx context.Context, service id.Service) (lineage.Restarts, error) {
 	// The name may pass to another incarnation meanwhile, which must not be stopped in its place.
-	_, err := askPrimary[struct{}](ctx, cl, service.Name, MethodRetire, func(id.Service) any { return service })
-	return err
+	return askPrimary[lineage.Restarts](ctx, cl, service.Name, MethodRetire, func(id.Service) any { return service })
 }
 
 func (cl *Client) collect(ctx context.Context, name string) (*status.Reports, error) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
@@ -233,14 +234,17 @@ func (l *Leader) Propose(data []byte) error {
 // Confirm succeeds if no other member can have become the leader before the call (I9).
 func (l *Leader) Confirm(ctx context.Context) error { return l.cfg.Group.Confirm(ctx, l.cfg.Term) }
 
-// Retire commits the service's tombstone.
-func (l *Leader) Retire(ctx context.Context) error {
+// Retire commits the service's tombstone, and returns the restarts that came before it.
+func (l *Leader) Retire(ctx context.Context) (lineage.Restarts, error) {
 	if err := l.Propose(entry.Entry{Kind: entry.Tombstone}.Encode()); err != nil {
-		return err
+		return lineage.Restarts{}, err
 	}
 	ctx, stop := notify.Either(ctx, l.ctx)
 	defer stop()
-	return l.cfg.Changed.Until(ctx, l.cfg.Store.Retired)
+	if err := l.cfg.Changed.Until(ctx, l.cfg.Store.Retired); err != nil {
+		return lineage.Restarts{}, err
+	}
+	return l.cfg.Group.Status().Configuration.Restarts, nil
 }
 
 // CommittedVersion returns a version that holds every write that was acknowledged before the call.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
@@ -237,10 +238,35 @@ func (m *Member) SetCopyAsideIfChangedAfter(deletion time.Time) error {
 	if !changedAfter(m.node.Disk, dir, deletion) {
 		return nil
 	}
-	if err := m.node.SetAside.MarkLate(dir); err != nil {
+	return m.SetLateCopyAside("the service was deleted by force while this node was cut off, and its files went on changing")
+}
+
+// SetLateCopyAside is [Member.SetCopyAside] for a service that was deleted. No deletion erases what it keeps.
+func (m *Member) SetLateCopyAside(why string) error {
+	n, dir := m.node, m.files.VolumeDir()
+	// The member may have left its group, or an earlier try may have failed only after it had moved the directory.
+	if disk.LacksDir(n.Disk, m.files.Dir) || disk.LacksDir(n.Disk, dir) && n.SetAside.HasLate(m.ID) {
+		return nil
+	}
+	if err := n.SetAside.MarkLate(dir); err != nil {
 		return fmt.Errorf("set the copy of %s aside: %w", m.ID, err)
 	}
-	return m.SetCopyAside("the service was deleted by force while this node was cut off, and its files went on changing")
+	return m.SetCopyAside(why)
+}
+
+// SavedRestarts returns those that the node's log of a service knows to have committed. What cannot be read shows none.
+func (n *Node) SavedRestarts(service id.Service) (restarts lineage.Restarts) {
+	log, _, done, err := n.Logs.furthest(service.String())
+	if err != nil {
+		return restarts
+	}
+	defer func() { _ = done() }() // What has been read is sound.
+	if log != nil {
+		if saved := group.SavedConfiguration(log.State()); saved != nil {
+			restarts = saved.Restarts
+		}
+	}
+	return restarts
 }
 
 func changedAfter(fsys disk.FS, dir string, deletion time.Time) bool {

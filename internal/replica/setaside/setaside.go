@@ -25,7 +25,7 @@ import (
 const (
 	method  = "replica.set-aside"
 	timeout = 10 * time.Second
-	// lateMark is an empty directory in a copy that has changed since its service was deleted.
+	// lateMark is an empty directory in a copy, or beside a log, that may have changed since its service was deleted.
 	lateMark = "changed-after-deletion"
 )
 
@@ -93,7 +93,7 @@ func (r *Register) Dirs(service id.Service) (dirs []string) {
 	return dirs
 }
 
-// MarkLate records, durably, that a volume has changed since its service was deleted. It must come before [Register.Keep].
+// MarkLate records, durably, that a volume or a log may have changed since its service was deleted. It must come before [Register.Keep].
 func (r *Register) MarkLate(volumeDir string) error {
 	if err := r.cfg.Disk.MkdirAll(filepath.Join(volumeDir, lateMark)); err != nil {
 		return err
@@ -103,6 +103,11 @@ func (r *Register) MarkLate(volumeDir string) error {
 
 func (r *Register) isLate(dir string) bool {
 	return disk.HasDir(r.cfg.Disk, filepath.Join(dir, lateMark))
+}
+
+// HasLate reports whether anything that is kept of a service has that mark.
+func (r *Register) HasLate(service id.Service) bool {
+	return slices.ContainsFunc(r.Dirs(service), r.isLate)
 }
 
 // Erase removes the copies of a service that has been deleted, but for any that have changed since.
@@ -142,12 +147,18 @@ func (r *Register) Notices(name string) (notices []string) {
 			continue
 		}
 		for _, dir := range r.Dirs(service) {
+			files, _ := r.cfg.Disk.List(dir)
+			if slices.Equal(files, []string{lateMark, tail.LogName}) {
+				notices = append(notices, fmt.Sprintf("A log of an earlier service of this name has been set aside, because its group went on after it was deleted. %s keeps it as %s. "+
+					"Give it to `driftwell salvage --log` with a copy of its group, and then remove its directory.", r.cfg.Peers.Self(), filepath.Join(dir, tail.LogName)))
+				continue
+			}
 			if r.isLate(dir) {
-				notices = append(notices, fmt.Sprintf("A copy of an earlier service of this name has been set aside, because it went on changing after `delete --force`. %s keeps it in %s, and it may have "+
+				notices = append(notices, fmt.Sprintf("A copy of an earlier service of this name has been set aside, because it went on changing after `delete --force`, or was restored to before a deletion. %s keeps it in %s, and it may have "+
 					"writes that were acknowledged after the deletion. Read it there with `driftwell salvage`, and then remove it.", r.cfg.Peers.Self(), dir))
 				continue
 			}
-			if files, _ := r.cfg.Disk.List(dir); slices.Equal(files, []string{tail.LogName}) {
+			if slices.Equal(files, []string{tail.LogName}) {
 				notices = append(notices, fmt.Sprintf("A log has been set aside, after a recovery or because this name has had two groups. %s keeps it as %s, and it may have acknowledged "+
 					"writes that this service lacks. Give it to `driftwell salvage --log` with a copy of its group, and then remove its directory.", r.cfg.Peers.Self(), filepath.Join(dir, tail.LogName)))
 				continue
