@@ -25,6 +25,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
@@ -75,6 +76,8 @@ type machine struct {
 	oldNodes []catalog.Node
 	// restored, if set, is the catalog that its next process finds in place of the real one.
 	restored *registry
+	// wrap, if set, stands between its next process and the disk.
+	wrap func(disk.FS) disk.FS
 	// heap is the [member.Config.Heap] of its next process.
 	heap fair.Share
 
@@ -154,9 +157,13 @@ func (c *cluster) boot(m *machine) {
 	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: c.t.TempDir()}))
 	mirror := mirror{cmp.Or(m.restored, c.registry), func() bool { return alive.Err() == nil && !c.isolated(m) && m.oldRecord.Load() == nil }, &m.oldRecord, m.oldNodes}
 	platform := &platform{}
+	var files disk.FS = m.disk
+	if m.wrap != nil {
+		files = m.wrap(files)
+	}
 	host := testkit.Must(replica.NewHost(member.Config{
 		Self: m.Name, Site: m.Site, Dir: ".", Peers: mesh, Images: platform, Spool: spool, Vault: testkit.Must(release.NewVault(make([]byte, 32))),
-		Catalog: mirror, Events: eventLog{c, port}, Logger: slog.New(slog.DiscardHandler), Disk: m.disk, Platform: platform, Clock: clock, Heap: m.heap,
+		Catalog: mirror, Events: eventLog{c, port}, Logger: slog.New(slog.DiscardHandler), Disk: files, Platform: platform, Clock: clock, Heap: m.heap,
 	}))
 	exchange.Register(mesh, spool, host)
 	m.gateway = gateway.New(gateway.Config{

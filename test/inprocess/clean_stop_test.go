@@ -1,0 +1,131 @@
+package inprocess
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+const noPrimaryAfterACleanRestart = "there is no primary after a clean restart"
+
+// stall holds up the syncs of files whose paths have a suffix.
+type stall struct {
+	suffix string
+	until  time.Time
+}
+
+type stallingDisk struct {
+	disk.FS
+	stall *atomic.Pointer[stall]
+}
+
+type stallingFile struct {
+	disk.File
+	path  string
+	stall *atomic.Pointer[stall]
+}
+
+func (d stallingDisk) wrap(path string, open func(string) (disk.File, error)) (disk.File, error) {
+	file, err := open(path)
+	// A volume syncs under a lock, and time would stand still while anything waited for that.
+	if err != nil || strings.HasPrefix(path, "services") {
+		return file, err
+	}
+	return stallingFile{file, path, d.stall}, nil
+}
+
+func (d stallingDisk) Open(path string) (disk.File, error)   { return d.wrap(path, d.FS.Open) }
+func (d stallingDisk) Create(path string) (disk.File, error) { return d.wrap(path, d.FS.Create) }
+
+func (f stallingFile) Sync() error {
+	if s := f.stall.Load(); s != nil && strings.HasSuffix(f.path, s.suffix) {
+		time.Sleep(time.Until(s.until))
+	}
+	return f.File.Sync()
+}
+
+// survivors are the two members of a service whose third site is down for good.
+type survivors struct {
+	*cluster
+	primary, backup *machine
+	// stall is that of the primary's disk.
+	stall atomic.Pointer[stall]
+}
+
+// restartASurvivor has stop leave the backup stopped, with every fault ended. It then starts the backup, and demands a primary.
+func restartASurvivor(t *testing.T, stop func(*survivors)) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		s := &survivors{cluster: c, primary: c.machines[0], backup: c.machines[1]}
+		s.primary.wrap = func(files disk.FS) disk.FS { return stallingDisk{files, &s.stall} }
+		c.powerOff(s.primary)
+		c.boot(s.primary)
+		time.Sleep(10 * time.Second)
+		c.create(awakeSpec(""))
+		c.awaitRedundant()
+		c.powerOff(c.machines[2])
+		c.book(s.primary, "saved")
+		time.Sleep(10 * time.Second)
+		stop(s)
+		time.Sleep(30 * time.Second)
+		c.boot(s.backup)
+		time.Sleep(2 * time.Minute)
+		if now := testkit.Must(s.primary.operator.Status(t.Context(), serviceName)); now.Primary.Node == "" {
+			t.Fatalf("%s: %s", noPrimaryAfterACleanRestart, now.Problem)
+		}
+		c.book(s.primary, "later")
+	})
+}
+
+func (s *survivors) stopBackup() {
+	s.backup.stop()
+	<-s.backup.stopped
+}
+
+func TestACleanStopWaitsForAStalledDiskWhileOneSiteIsDown(t *testing.T) {
+	restartASurvivor(t, func(s *survivors) {
+		s.stall.Store(&stall{until: time.Now().Add(5 * time.Second)})
+		s.stopBackup()
+	})
+}
+
+// Only the log stalls, which stands for a stall that begins just after the disk has been probed.
+func TestACleanStopOutlivesAStallThatBeginsWithinItWhileOneSiteIsDown(t *testing.T) {
+	if testkit.KnownBug(t, noPrimaryAfterACleanRestart) {
+		return
+	}
+	restartASurvivor(t, func(s *survivors) {
+		s.stall.Store(&stall{suffix: ".wal", until: time.Now().Add(5 * time.Second)})
+		s.stopBackup()
+	})
+}
+
+func TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown(t *testing.T) {
+	if testkit.KnownBug(t, noPrimaryAfterACleanRestart) {
+		return
+	}
+	restartASurvivor(t, func(s *survivors) {
+		s.isolate(s.backup, true)
+		time.Sleep(10 * time.Second)
+		s.stopBackup()
+		s.isolate(s.backup, false)
+	})
+}
+
+func TestTwoCleanRestartsInARowSurviveWhileOneSiteIsDown(t *testing.T) {
+	if testkit.KnownBug(t, noPrimaryAfterACleanRestart) {
+		return
+	}
+	restartASurvivor(t, func(s *survivors) {
+		s.stopBackup()
+		s.isolate(s.backup, true)
+		s.boot(s.backup)
+		time.Sleep(2 * time.Second)
+		s.stopBackup()
+		s.isolate(s.backup, false)
+	})
+}
