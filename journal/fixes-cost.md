@@ -48,3 +48,5 @@ Since those runs each read has gained [a digest of its routing](bugs/a-lost-rele
 After a restore of all members, [waiting writes need a clock that can date them](bugs/a-restored-ledger-was-younger-than-its-dates.md), and a second delivery.
 A `Location` [gives some of its 409s only when every node answers](bugs/a-location-gave-up-on-a-write-that-waited.md), and asks each of them six times for that.
 A node's [change of site](bugs/a-node-took-its-vote-to-another-voters-site.md) now needs the catalog, and a drain if another node is there.
+A record [lists the restarts of its name's ended incarnations](bugs/an-old-tombstone-erased-a-restored-service.md), and a copy with any other outlives its deletion.
+A clean stop that leaves a group without a quorum [first probes the other voters' disks](bugs/a-clean-restart-left-no-proof.md), for up to ten seconds.

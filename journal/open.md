@@ -20,7 +20,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Former members
 
-- **A machine that was left out of a restore can erase a restored service,** if it knows that the name was deleted and deployed again: `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. [A deletion alone no longer does](bugs/an-old-tombstone-erased-a-restored-service.md), once the service has restarted.
+- **A machine that was left out of a restore erases a restored service that 5eba9b2 had deleted:** `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatWasRestored`. [That tombstone does not say which history it ended](bugs/an-old-tombstone-erased-a-restored-service.md).
+  If it knows that the name was deleted and deployed again, it stops the service, whose copies are set aside: `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. By reading, queued writes that still wait are then treated as at any deletion.
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
 - **After all voters have gone back and restarted with 5eba9b2, a copy without a vote that has their lost writes is replaced** if it has had that restart's term, or returns after the upgrade has finished:
@@ -106,6 +107,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Nodes and apps
 
+- **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`, `TestACleanStopOutlivesAStallThatBeginsWithinItWhileOneSiteIsDown`,
+  `TestTwoCleanRestartsInARowSurviveWhileOneSiteIsDown`. [Two changes to the protocol are left to try](bugs/a-clean-restart-left-no-proof.md).
 - **A backup is not replaced because its links have broken,** even if it reaches no possible witness, or not another backup: `TestABackupIsReplacedIfItReachesOnlyThePrimary`.
   [Only witnesses are](bugs/a-first-deploy-failed-on-a-broken-link.md). `status` names the link. To try: count such a backup as unfit, once some node is known to be better.
 - `status`, asked through a node that is cut off from a healthy primary, says "an election is under way" for as long as the cut lasts. A tester saw that on real processes.

@@ -261,6 +261,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A drained node took a new copy](a-drained-node-took-a-new-copy.md)
 - [Members that missed a recovery or a deletion never heard of it from their peers](members-never-heard-of-a-recovery-from-their-peers.md)
 - [A write that was acknowledged after a forced deletion was erased](a-write-after-a-forced-deletion-was-erased.md)
+- [With one site down, a clean restart could stop the service (partly open)](a-clean-restart-left-no-proof.md)
 - [After a rebuild of the catalog, nodes with new disks never knew a service that had no leader](a-service-without-a-leader-was-unknown-after-a-rebuild.md)
 - [After a rebuild of the catalog, another tenant could take the host of a service that had no leader](a-lost-services-host-went-to-another-tenant.md)
 - [Hearsay brought back a service that ee1446f had deleted](hearsay-outranked-a-tombstone.md)

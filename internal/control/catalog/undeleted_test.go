@@ -59,13 +59,13 @@ func TestAServiceThatWasRestoredOutlivesItsOldTombstone(t *testing.T) {
 
 func TestAServiceThatWasRestoredOutlivesALaterOneOfItsName(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "is erased") {
+	if testkit.KnownBug(t, "counts as deleted") {
 		return
 	}
 	c, records := deletion(t)
 	restored := records[0]
 	restored.Voting = afterRestart(restored.Voting, 99)
 	if mirrorOf(t, restored, deploy(t, c, declare("shop"))).ShowsDeleted(restored.ID) {
-		t.Error("the service was restored, has restarted, and is erased")
+		t.Error("the service was restored, has restarted, and counts as deleted")
 	}
 }
