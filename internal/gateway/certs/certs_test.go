@@ -182,3 +182,39 @@ func TestATenantThatIsRefusedAnAccountStillGetsItsCertificate(t *testing.T) {
 	check(t, handshake("own", 30*time.Second))
 	check(t, handshake("alice", 30*time.Second))
 }
+
+// writeDated writes a pair that is valid from and until some hours from now.
+func writeDated(t *testing.T, base, host string, from, until int) *x509.Certificate {
+	key := testkit.Must(pki.NewKey())
+	template := &x509.Certificate{DNSNames: []string{host}, NotBefore: time.Now().Add(time.Duration(from) * time.Hour), NotAfter: time.Now().Add(time.Duration(until) * time.Hour)}
+	der := testkit.Must(x509.CreateCertificate(rand.Reader, template, template, &key.PublicKey, key))
+	check(t, os.WriteFile(base+".key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testkit.Must(x509.MarshalPKCS8PrivateKey(key))}), 0o600))
+	check(t, os.WriteFile(base+".crt", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o600))
+	return testkit.Must(x509.ParseCertificate(der))
+}
+
+func TestACurrentCertificateIsShownBeforeOneThatIsExpiredOrNotYetValid(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	write := func(name, host string, from, until int) *x509.Certificate {
+		return writeDated(t, filepath.Join(dir, name), host, from, until)
+	}
+	wildcard := write("all", "*.apps.example", -1, 720)
+	write("all-next", "*.apps.example", 48, 2000)
+	write("expired", "shop.apps.example", -720, -1)
+	write("early", "blog.apps.example", 48, 2000)
+	// To a node whose clock is wrong, none may seem current. It shows the one that lasts longest.
+	write("past-1", "past.example", -720, -48)
+	past := write("past-2", "past.example", -72, -1)
+	future := write("future-1", "future.example", 48, 720)
+	write("future-2", "future.example", -720, -1)
+	shown := serve(t, testkit.Must(certs.Open(certs.Config{Dir: dir, Logger: quiet})), listen(t))
+	for host, want := range map[string]*x509.Certificate{
+		"wiki.apps.example": wildcard, "shop.apps.example": wildcard, "blog.apps.example": wildcard, "": wildcard,
+		"past.example": past, "future.example": future,
+	} {
+		if !shown(host).Equal(want) {
+			t.Errorf("%q got the wrong certificate", host)
+		}
+	}
+}

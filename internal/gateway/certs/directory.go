@@ -22,9 +22,9 @@ type directory struct {
 // certSet is never changed once it is in use.
 type certSet struct {
 	byFile map[string]pair
-	// byHost has the one that lasts longest for each name or wildcard, and for ""
-	// any one: a load balancer's health check often names no host.
-	byHost map[string]*tls.Certificate
+	// byHost has those for each name or wildcard, with the one that lasts longest first, and for ""
+	// all: a load balancer's health check often names no host.
+	byHost map[string][]*tls.Certificate
 }
 
 // pair is the last that was read from two files, and the last that was sound.
@@ -39,7 +39,7 @@ func (s *directory) reload() error {
 	if err != nil {
 		return err
 	}
-	next := &certSet{byFile: map[string]pair{}, byHost: map[string]*tls.Certificate{}}
+	next := &certSet{byFile: map[string]pair{}, byHost: map[string][]*tls.Certificate{}}
 	var failures []error
 	for _, entry := range entries {
 		if name, ok := strings.CutSuffix(entry.Name(), ".crt"); ok {
@@ -49,6 +49,9 @@ func (s *directory) reload() error {
 			}
 			next.add(entry.Name(), p)
 		}
+	}
+	for _, rivals := range next.byHost {
+		slices.SortStableFunc(rivals, func(a, b *tls.Certificate) int { return b.Leaf.NotAfter.Compare(a.Leaf.NotAfter) })
 	}
 	s.latest.Store(next)
 	return errors.Join(failures...)
@@ -77,9 +80,7 @@ func (s *certSet) add(file string, p pair) {
 	}
 	for _, host := range append(slices.Clone(p.cert.Leaf.DNSNames), "") {
 		host = strings.ToLower(host)
-		if rival := s.byHost[host]; rival == nil || rival.Leaf.NotAfter.Before(p.cert.Leaf.NotAfter) {
-			s.byHost[host] = p.cert
-		}
+		s.byHost[host] = append(s.byHost[host], p.cert)
 	}
 }
 
@@ -90,14 +91,21 @@ func (s *directory) current() *certSet {
 	return new(certSet)
 }
 
-// find returns nil if no certificate covers host.
+// find returns nil if no certificate covers host. It prefers one that is current, and then an exact name.
+// If none is current, the clock may be what is wrong, so it still returns one.
 func (s *directory) find(host string) *tls.Certificate {
 	byHost := s.current().byHost
-	if exact := byHost[host]; exact != nil {
-		return exact
-	}
 	_, parent, _ := strings.Cut(host, ".")
-	return byHost["*."+parent]
+	covering := slices.Concat(byHost[host], byHost["*."+parent])
+	if len(covering) == 0 {
+		return nil
+	}
+	return covering[max(slices.IndexFunc(covering, isCurrent), 0)]
+}
+
+func isCurrent(cert *tls.Certificate) bool {
+	now := time.Now()
+	return cert != nil && !now.Before(cert.Leaf.NotBefore) && now.Before(cert.Leaf.NotAfter)
 }
 
 func (s *directory) expiries() map[string]time.Time {

@@ -1,0 +1,13 @@
+# A certificate that was out of date displaced a current one
+
+**How it showed.** Every handshake for a host failed if an expired certificate for its name lay beside a current wildcard, or if the operator added the next one before it was valid.
+
+**Found by.** A tester of clients, on real processes.
+
+**Cause.** The node kept only the one that lasts longest for each name, and preferred an exact name whatever its dates. One that was not yet valid also displaced a current one from ACME.
+
+**Fix.** It keeps them all, and at each handshake prefers one that is current. If none is, it shows what it did before, because [its clock may be wrong](a-wrong-clock-stopped-https.md).
+
+**Cost.** A node with a wrong clock, and several certificates for a host, shows the one that is current by that clock, which may be the wrong one.
+
+**Tests.** `TestACurrentCertificateIsShownBeforeOneThatIsExpiredOrNotYetValid`, `TestAnOwnCertificateThatIsNotYetValidDoesNotDisplaceAnOrderedOne`.
