@@ -45,6 +45,7 @@ Moves, failovers and a state of 8 GB have not been timed since the fixes.
 One cost is in none of these figures, since the benchmarks' clients do not look like browsers: [a browser's reads at the session levels are now linearizable](bugs/a-browsers-cookies-passed-for-its-session.md).
 
 Since those runs each read has gained [a digest of its routing](bugs/a-lost-release-kept-its-number.md), of 38 bytes. That has not been timed.
+A new copy [first asks the primary which backups are behind](bugs/a-slow-backup-was-the-source-of-its-replacement.md), and loads the primary if all are.
 After a restore of all members, [waiting writes need a clock that can date them](bugs/a-restored-ledger-was-younger-than-its-dates.md), and a second delivery.
 A `Location` [gives some of its 409s only when every node answers](bugs/a-location-gave-up-on-a-write-that-waited.md), and asks each of them six times for that.
 A node's [change of site](bugs/a-node-took-its-vote-to-another-voters-site.md) now needs the catalog, and a drain if another node is there.

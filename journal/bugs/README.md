@@ -53,6 +53,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A late greeting took a live peer down](a-late-greeting-took-a-live-peer-down.md)
 - [HTTPS failed though the node had a valid certificate](https-failed-though-the-node-had-a-certificate.md)
 - [A certificate that was out of date displaced a current one](a-certificate-out-of-date-displaced-a-current-one.md)
+- [A slow backup was the source of its own replacement](a-slow-backup-was-the-source-of-its-replacement.md)
 - [A node renewed to a certificate that had expired](a-node-renewed-to-an-expired-certificate.md)
 - [Many file locks failed every copy](many-file-locks-failed-every-copy.md)
 - [A lease held up every answer](a-lease-held-up-every-answer.md)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -295,4 +296,34 @@ func TestAServiceIsNotRedundantWhileALargeWriteIsOnItsWayToTheBackup(t *testing.
 	if now := s.Await("any status", func(status.Service) bool { return true }); now.Redundant && lacksIt(now) && now.Member(backup.Node).Lag > 0 {
 		t.Errorf("the status is %+v", now)
 	}
+}
+
+func TestANewCopyIsNotFetchedFromABackupThatIsFarBehind(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(kioskSpec("kiosk"), "--primary", "london")
+	s.AwaitRedundant()
+	backup, witness := nodeWithRole(s, status.RoleBackup), nodeWithRole(s, status.RoleWitness)
+	c.Must(c.Slow(t.Context(), "london", stateSiteOf(backup), devcluster.Slowness{Mbit: 2}))
+	noise := make([]byte, 12<<20) // 50 s on that link
+	_, _ = rand.Read(noise)       // It cannot fail.
+	if answer := s.Send("london-1", "PUT /files/large", string(noise)); answer.Status >= 300 {
+		t.Fatalf("the write got %s", answer.Outcome())
+	}
+	// The primary finds out within six seconds. Until then the witness could be why the service is not redundant.
+	written := time.Now()
+	s.Await("a backup that is behind", func(now status.Service) bool { return !now.Redundant && time.Since(written) > 8*time.Second })
+
+	inBackground(c, "copy", "add", s.Name, "--site", stateSiteOf(witness))
+	c.Eventually("a new copy", func() error {
+		for _, e := range c.Events(s.Name) {
+			if e.Kind == "copied" && string(e.Node) == witness {
+				if !strings.Contains(e.Message, "from london-1") {
+					t.Errorf("with %s behind, %s %s", backup, witness, e.Message)
+				}
+				return nil
+			}
+		}
+		return errors.New("there is none")
+	})
 }

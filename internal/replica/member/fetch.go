@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/store"
@@ -35,16 +36,19 @@ var (
 func (r *run) fetch(ctx context.Context, from []id.Node) (_ *store.Store, err error) {
 	defer r.node.fetches.Enter(ctx, r.busyness.Load)()
 	defer r.copying.Store(nil)
+	behind := r.behind(ctx, from)
+	good := slices.DeleteFunc(slices.Clone(from), func(n id.Node) bool { return slices.Contains(behind, n) })
 	// The image comes first, because an image must leave more of the disk free than a copy.
 	if record, ok := r.node.Catalog.Service(r.ID.Name); ok && record.ImageDigest != "" {
-		_, _ = r.Sandbox.Image(ctx, record.ImageDigest, from...) // opening the copy tries again, and reports a failure
+		_, _ = r.Sandbox.Image(ctx, record.ImageDigest, slices.Concat(good, behind)...) // opening the copy tries again, and reports a failure
 	}
 	err = errors.New("no member with a full copy is reachable")
-	sources := backupsFirst(from, r.driver.Status().Leader)
+	good = backupsFirst(good, r.driver.Status().Leader)
+	sources := slices.Concat(good, behind)
 	index := patch.NewCopyIndex() // each source goes on from the blocks that the last one sent
 	for i, source := range sources {
 		var v *volume.Volume
-		if v, err = r.fetchFrom(ctx, source, sources[i+1:], index); err == nil {
+		if v, err = r.fetchFrom(ctx, source, good[min(i+1, len(good)):], index); err == nil {
 			s, err := r.openStore(ctx, r, v, index)
 			if err != nil && ctx.Err() == nil {
 				r.setbacks.add(r.node.Clock(), err)
@@ -60,6 +64,22 @@ func (r *run) fetch(ctx context.Context, from []id.Node) (_ *store.Store, err er
 		r.logger.Warn("copy failed", "from", source, "error", err)
 	}
 	return nil, err
+}
+
+// behind returns the sources that commits take seconds to reach, which only the primary knows. Their copies
+// are old and their links may be narrow, so they come last. If the primary does not say, it returns none.
+func (r *run) behind(ctx context.Context, sources []id.Node) []id.Node {
+	primary := r.driver.Status().Leader
+	if len(sources) < 2 || !slices.Contains(sources, primary) {
+		return nil
+	}
+	report, err := status.Ask(ctx, r.node.Peers, primary, r.ID)
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(sources), func(n id.Node) bool {
+		return n == primary || !slices.ContainsFunc(report.Group.Members, func(m driver.MemberStatus) bool { return m.Node == n && m.Behind })
+	})
 }
 
 // backupsFirst spares the primary's disk and links, if another can send the copy.
