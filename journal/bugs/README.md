@@ -314,3 +314,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A broken download passed for a damaged backup](a-broken-download-passed-for-damage.md)
 - [A restored member of the catalog panicked](a-restored-catalog-member-panicked.md)
 - [An old tombstone erased a restored service](an-old-tombstone-erased-a-restored-service.md)
+- [A control group that could not be read passed for empty](a-group-that-could-not-be-read-passed-for-empty.md)

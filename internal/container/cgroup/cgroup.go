@@ -179,7 +179,11 @@ func (g Group) Limit(limits cgroups.Resources) error {
 // LimitSockets bounds the buffers of the TCP sockets that are made in g from now on. On v2 they count as memory already.
 // On v1 they are counted only in a group that has such a limit itself, so each one beneath g is given it too.
 func (g Group) LimitSockets(bytes int64) error {
-	for _, dir := range tree(g["memory"]) {
+	dirs, err := tree(g["memory"])
+	if err != nil {
+		return err
+	}
+	for _, dir := range dirs {
 		if err := (Group{"memory": dir}).LimitOwnSockets(bytes); err != nil {
 			return err
 		}
@@ -254,8 +258,12 @@ func (g Group) freezer() (dir string, v2 bool) {
 // Pids lists the processes in g and beneath it.
 func (g Group) Pids() ([]int, error) {
 	top, _ := g.freezer()
+	dirs, err := tree(top)
+	if err != nil {
+		return nil, err
+	}
 	var all []int
-	for _, dir := range tree(top) {
+	for _, dir := range dirs {
 		pids, err := cgroups.GetPids(dir)
 		if err != nil && !gone(err) {
 			return nil, err
@@ -315,10 +323,13 @@ func (g Group) Thaw() error {
 // left. After timeout it returns [ErrNotSettled].
 func (g Group) Kill(timeout time.Duration) error {
 	top, v2 := g.freezer()
-	return poll(timeout, func() (bool, error) {
-		pids, err := g.Pids()
-		if err != nil {
-			return false, err
+	var unlisted error
+	err := poll(timeout, func() (bool, error) {
+		var pids []int
+		if pids, unlisted = g.Pids(); errors.Is(unlisted, unix.EMFILE) || errors.Is(unlisted, unix.ENFILE) {
+			return false, nil // a descriptor may soon be free
+		} else if unlisted != nil {
+			return true, nil
 		}
 		// Only cgroup.kill (Linux 5.14) reaches processes of other pid namespaces.
 		if !v2 || write(top, "cgroup.kill", "1") != nil {
@@ -327,12 +338,14 @@ func (g Group) Kill(timeout time.Duration) error {
 			}
 		}
 		if !v2 {
-			for _, dir := range tree(top) {
+			dirs, _ := tree(top) // the next try thaws the rest
+			for _, dir := range dirs {
 				_ = write(dir, "freezer.state", "THAWED") // likewise
 			}
 		}
 		return len(pids) == 0, nil
 	})
+	return errors.Join(err, unlisted)
 }
 
 // Destroy kills every process and removes g with all that is beneath it.
@@ -343,7 +356,11 @@ func (g Group) Destroy(timeout time.Duration) error {
 	// A process is unlisted a moment before it lets go of its groups.
 	return poll(timeout, func() (bool, error) {
 		for _, top := range g {
-			for _, dir := range slices.Backward(tree(top)) {
+			dirs, err := tree(top)
+			if err != nil {
+				return false, err
+			}
+			for _, dir := range slices.Backward(dirs) {
 				if err := unix.Rmdir(dir); errors.Is(err, unix.EBUSY) {
 					return false, nil
 				} else if err != nil && !gone(err) {
@@ -356,19 +373,25 @@ func (g Group) Destroy(timeout time.Duration) error {
 }
 
 // tree lists top and the directories beneath it, parents first. Groups come and
-// go while it looks, so what cannot be read is left out.
-func tree(top string) []string {
+// go while it looks, so one that has gone is left out.
+func tree(top string) ([]string, error) {
 	entries, err := os.ReadDir(top)
-	if err != nil {
-		return nil
+	if gone(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	dirs := []string{top}
 	for _, entry := range entries {
 		if entry.IsDir() {
-			dirs = append(dirs, tree(filepath.Join(top, entry.Name()))...)
+			beneath, err := tree(filepath.Join(top, entry.Name()))
+			if err != nil {
+				return nil, err
+			}
+			dirs = append(dirs, beneath...)
 		}
 	}
-	return dirs
+	return dirs, nil
 }
 
 func gone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENODEV) }
