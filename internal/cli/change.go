@@ -72,7 +72,7 @@ func newDrainCommand() *cobra.Command {
 		} else if drained.Unread != "" {
 			return unreadQueueError(node, drained)
 		} else if drained.SetAside != "" {
-			note(cmd, "%s has no members left, and can be stopped. But keep its disk: it has set aside data of %s, which `driftwell status` describes.", node, drained.SetAside)
+			note(cmd, "%s has no members left, and can be stopped. But keep its disk: it has set aside data of %s, which `driftwell status` or `driftwell events` describes.", node, drained.SetAside)
 		} else if drained.Images != "" {
 			note(cmd, "%s has no members left. But keep its disk: no other node is known to have the images of some releases of %s.", node, drained.Images)
 		} else if err == nil {

@@ -174,7 +174,7 @@ func newRemoveCommand() *cobra.Command {
 		case drained.Unread != "":
 			return unreadQueueError(node, drained)
 		case drained.SetAside != "":
-			return fmt.Errorf("%s has no members left, but has set aside data of %s, which `driftwell status` describes, and nothing can be recovered from a node that has been removed; "+
+			return fmt.Errorf("%s has no members left, but has set aside data of %s, which `driftwell status` or `driftwell events` describes, and nothing can be recovered from a node that has been removed; "+
 				"if that data is not needed, go on with `driftwell node revoke %[1]s`", node, drained.SetAside)
 		case drained.Images != "":
 			return fmt.Errorf("%s has no members left, but no other node is known to have the images of some releases of %s; "+

@@ -12,6 +12,7 @@ All other copies are erased as before: those of nodes that were told, as when th
 The clocks can only make a node keep what it would have erased (I9). A drain tells of such a copy, as of any that is set aside.
 
 **Cost.** That copy also holds what the service had before its deletion, until an operator removes it. A job's change keeps it just as a write does, and so can a clock that is ahead.
+So can a read: a review of this fix saw Quaystall's copy kept after reads alone, while those of apps with bbolt, `mmap` or a rollback journal were erased.
 A record lists up to four such deletions. A node that was away saves its log and opens its copy once more before it erases them.
 A node of 5eba9b2 neither records nor heeds this, and drops it from a record that it writes.
 
