@@ -144,20 +144,31 @@ func program(manner string) {
 
 // loseThread has a thread end without a call of exit, while its process lives on.
 func loseThread() {
-	runtime.LockOSThread() // So it is not the first.
 	thread := make(chan int)
-	go func() {
-		runtime.LockOSThread()
-		thread <- syscall.Gettid()
-		const noNewPrivileges, filterMode, killThread = 38, 2, 0
-		filter := syscall.SockFprog{Len: 1, Filter: &syscall.SockFilter{Code: syscall.BPF_RET, K: killThread}}
-		_, _, _ = syscall.Syscall6(syscall.SYS_PRCTL, noNewPrivileges, 1, 0, 0, 0, 0)
-		_, _, _ = syscall.Syscall(syscall.SYS_PRCTL, syscall.PR_SET_SECCOMP, filterMode, uintptr(unsafe.Pointer(&filter)))
-		_, _, _ = syscall.Syscall(syscall.SYS_GETPPID, 0, 0, 0)
-	}()
+	go endThread(thread)
 	for id := <-thread; syscall.Tgkill(os.Getpid(), id, 0) == nil; {
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// endThread sends the ID of the thread that it then ends.
+func endThread(thread chan<- int) {
+	runtime.LockOSThread()
+	if syscall.Gettid() == os.Getpid() { // The first would stay, as a zombie.
+		go endThread(thread)
+		select {}
+	}
+	thread <- syscall.Gettid()
+	const noNewPrivileges, filterMode, killThread, allow = 38, 2, 0, 0x7fff0000
+	// Only getppid ends it. In one of the runtime's own calls it could take a lock or a processor with it.
+	code := []syscall.SockFilter{
+		{Code: syscall.BPF_LD | syscall.BPF_W | syscall.BPF_ABS}, {Code: syscall.BPF_JMP | syscall.BPF_JEQ, K: syscall.SYS_GETPPID, Jf: 1},
+		{Code: syscall.BPF_RET, K: killThread}, {Code: syscall.BPF_RET, K: allow},
+	}
+	filter := syscall.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
+	_, _, _ = syscall.Syscall6(syscall.SYS_PRCTL, noNewPrivileges, 1, 0, 0, 0, 0)
+	_, _, _ = syscall.Syscall(syscall.SYS_PRCTL, syscall.PR_SET_SECCOMP, filterMode, uintptr(unsafe.Pointer(&filter)))
+	_, _, _ = syscall.Syscall(syscall.SYS_GETPPID, 0, 0, 0)
 }
 
 // converse echoes on every connection, by plain reads and writes, and closes it after its peer.
