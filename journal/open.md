@@ -44,6 +44,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - **A quorum that is cut off through a `recover` or a `delete --force` goes on serving,** and its writes are then set aside: `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`.
   [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
+- **To keep them, a node may keep a deleted service's copy that has none (P64):** `TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged`. To lose a write is worse.
 - **Such writes are erased after a deletion if the clocks put them all before it:** `TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore`. [Nothing else orders the two](bugs/a-write-after-a-forced-deletion-was-erased.md).
   By reading, so they are if only a witness's log or a damaged copy has them, or if the quorum was cut off through a `recover` and the recovered service is then deleted without force.
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).

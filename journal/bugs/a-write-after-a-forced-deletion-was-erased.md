@@ -24,4 +24,4 @@ By reading, a copy that cannot be opened shows no change and is erased, and so i
 Nor is anything recorded if a recovered service confirms its deletion while its former quorum is still cut off.
 
 **Tests.** `TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion`, `TestAQuorumThatIsCutOffErasesWhatItTookBeforeAForcedDeletion`, `TestOnlyADeletionThatIsNotConfirmedNamesTheNodesThatMissIt`,
-and on real processes `TestAWriteThatFollowsAForcedDeletionCanBeSalvaged`. Expected to fail: `TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore`.
+and on real processes `TestAWriteThatFollowsAForcedDeletionCanBeSalvaged`. Expected to fail: `TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore`, and `TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged` for the cost to P64.

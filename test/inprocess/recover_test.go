@@ -642,6 +642,17 @@ func TestAQuorumThatIsCutOffErasesWhatItTookBeforeAForcedDeletion(t *testing.T) 
 	})
 }
 
+func TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged(t *testing.T) {
+	if testkit.KnownBug(t, "are left") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		if left := deleteBehindAQuorum(t, -time.Hour, false, false); len(left) > 0 {
+			t.Errorf("%q are left", left)
+		}
+	})
+}
+
 func TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore(t *testing.T) {
 	if testkit.KnownBug(t, "a write that was acknowledged after the deletion has been erased") {
 		return
