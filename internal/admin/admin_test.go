@@ -421,6 +421,7 @@ func TestADrainDoesNotGoByTheCatalogsHintAlone(t *testing.T) {
 func TestARollbackThatIsRepeatedAtAnotherNodeDoesNotRollForward(t *testing.T) {
 	f := start(t)
 	f.mustDeploy("b")
+	f.publish("shop", []string{"shop.example"}, nil) // as its primary would
 	_, err := f.deploy(t.Context(), shop+"hosts: [shop.example]\n", "", nil)
 	check(t, err)
 	f.Host.Edit(func(s *admintest.State) {
@@ -489,6 +490,7 @@ func TestADrainOfADeadNodeTellsOfAServiceThatHadQueuedRoutes(t *testing.T) {
 func TestARollbackThatLosesItsPrimaryWarnsAgainstARepeat(t *testing.T) {
 	f := start(t)
 	f.mustDeploy("b")
+	f.publish("shop", []string{"shop.example"}, nil) // as its primary would
 	_, err := f.deploy(t.Context(), shop+"hosts: [shop.example]\n", "", nil)
 	check(t, err)
 	f.Host.Edit(func(s *admintest.State) { s.LosesPrimary = true })

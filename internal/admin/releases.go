@@ -214,7 +214,10 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	service, unaware := s.spread(ctx, service, outcome.Number)
 	now, _ := outcome.History.Find(outcome.Number)
 	for _, host := range now.Spec.Hosts {
-		if request.Code != nil && service.Release == now.Number && !slices.Contains(service.Spec.Hosts, host) {
+		switch lacks := request.Code != nil && !slices.Contains(service.Spec.Hosts, host); {
+		case lacks && service.Release < now.Number: // The host is only reserved, and so leads nowhere.
+			return Deployed{}, errorf(Unavailable, "release %d is serving, but not at %s until the catalog has recorded it. Deploy again to see whether it has", now.Number, host)
+		case lacks && service.Release == now.Number:
 			return Deployed{}, errorf(Conflict, "release %d is serving, but not at %s, which had passed to another service; deploy a spec without that host, or any change once it is free", now.Number, host)
 		}
 	}

@@ -496,6 +496,16 @@ func TestAChangeOfSecretsNeedsNoCatalog(t *testing.T) {
 	check(t, err)
 }
 
+// The group serves the release, and has not got it into the catalog, as when that is down for a few seconds.
+func TestADeployDoesNotSucceedWhileItsNewHostLeadsNowhere(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("a")
+	f.Config.Endpoints = f.Config.Endpoints[:1] // or the client would wait at each node in turn
+	f.client = admin.NewClient(f.Config)
+	_, err := f.deploy(t.Context(), shop+"hosts: [shop.example]", "", nil)
+	wantError(t, err, admin.Unavailable, "not at shop.example until the catalog has recorded it")
+}
+
 // It may restart while it is cut off, and go by what its disk has.
 func TestANodeThatCannotSaveARecordHasNotHeardOfIt(t *testing.T) {
 	f := start(t)
