@@ -54,3 +54,4 @@ A clean stop that leaves a group without a quorum [first probes the other voters
 `node drain` and `node remove` [exit 1 for a node that is down or runs 5eba9b2](bugs/a-dead-node-was-removed-with-a-service-that-the-catalog-lacked.md).
 After `delete --force`, a node that was cut off [may keep the deleted data](bugs/a-write-after-a-forced-deletion-was-erased.md), even if it has served only reads.
 One 504 from an app to a write [costs it its live readers until it next starts](bugs/a-backup-held-half-of-an-unanswered-write.md).
+A record that has [missed more releases than its history holds](bugs/a-host-was-forgotten-with-its-release.md) makes every tenant's deploys need all nodes, until one has reached them all.

@@ -50,11 +50,11 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
-- **A leader with an old record forgets that a host was given up,** if only a failed deploy had it, or a release that its history has dropped: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
-  The first matters only to a node of 5eba9b2, since [no other leads a reserved host anywhere](bugs/a-leader-forgot-the-deploys-that-it-had-missed.md). For the second, to try: let such a leader list all hosts as given up, which would hold up every tenant's deploys while a node is down.
+- **A leader with an old record forgets that a host was given up,** if only a failed deploy had it: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
+  That matters only to a node of 5eba9b2, since [no other leads a reserved host anywhere](bugs/a-leader-forgot-the-deploys-that-it-had-missed.md). The cure that was tried failed every tenant's deploys after any rebuild, while a node was down.
   By reading, a deletion or a recovery through a node with an old record forgets such hosts too, if it comes before any leader has written the record back.
 - A restore records no sources if both the command and the node that carries it out are of 5eba9b2, and no later upgrade supplies them. No new code runs then, and [an upgraded one of either refuses](bugs/a-restored-service-forgot-its-source.md).
-  Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. To try: find the source by its ledger's salt.
+  Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
 - By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
 
 ### Queued writes
@@ -64,8 +64,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   One that has waited through `recover --from`, or a recovery that failed half way, needs such a clock however fresh its date, and lasts only for its lifetime: `TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt`.
   [The cure that was tried ran a write twice](bugs/a-recovery-made-queued-writes-expire.md).
 - **After a restore of all members, [a queued retry can run again](bugs/a-restored-ledger-was-younger-than-its-dates.md)** if its gateway knows a lost age of the ledger,
-  of which the primary's node hears nothing until the ledger has passed it: `TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain`. To try: have each date name its history.
+  of which the primary's node hears nothing until the ledger has passed it: `TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain`. Dates that name their history cured that in a trial at the primary. To try: carry those names through the catalog, the queue and the protocol.
 - **A `Location` can say `in-doubt` of a write that still waits,** if the catalog was rebuilt and [no node in reach has heard of its holders](bugs/a-location-gave-up-on-a-write-that-waited.md): `TestASearchIsNotCompleteWhenNoNodeInReachHasHeardOfTheHolders`.
+  A `Location` that named the accepting node cured only part of that, and differed for a retry.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
   It does not record which keys it forgets either. Upgraded gateways [queue nothing while there is such a node](bugs/a-write-was-queued-beside-a-node-that-forgets-unrecorded.md), but those of 5eba9b2 do.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second

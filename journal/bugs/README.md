@@ -258,6 +258,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [After a rebuild of the catalog, a leader's old record undid later ones, or was ignored](a-leader-wrote-back-an-old-record.md)
 - [After a rebuild of the catalog, a leader lost its service's host, or forgot one that it had given up](a-leader-forgot-the-deploys-that-it-had-missed.md)
 - [A deploy succeeded while its new host led nowhere](a-deploy-succeeded-while-its-new-host-led-nowhere.md)
+- [A host that was given up was forgotten with its release](a-host-was-forgotten-with-its-release.md)
 - [A clean stop of the primary's node killed a slow write](a-clean-stop-killed-a-slow-write.md)
 - [What an app saved as it stopped was dropped on a narrow link](what-an-app-saved-as-it-stopped-was-dropped.md)
 - [A drain succeeded though a live node had never heard of it](a-node-never-heard-of-its-drain.md)

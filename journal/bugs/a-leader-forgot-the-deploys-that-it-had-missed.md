@@ -15,10 +15,14 @@ Hosts that came and went in between were never seen to go. And the old record wa
 A change of secrets claims nothing, nor does the first release after a recovery. The release is published in the same write as the voters.
 
 **Cost.** No format changes. If a rebuilt catalog has given such a host to another tenant meanwhile, it is refused at all gateways until one gives it up, as it is when the leader has missed nothing.
-A host is still forgotten if only a failed deploy had it, or only one that the history no longer has.
+That left a host which only a failed deploy had, and [one that the history no longer has](a-host-was-forgotten-with-its-release.md).
 
 **A later fix.** The history does not say whether a failed deploy got its hosts, and to list them all would let a tenant hold up the deploys of any host that it had asked for. So a host that a pending release has only reserved
 now leads nowhere, and no upgraded node has anything to forget. It gets 503 until the node hears that the release serves, where the old release used to answer it. If the catalog goes down during the deploy, that lasts until it is back.
+
+**An attempt for nodes of 5eba9b2,** which still lead a reserved host to its service. Every record that was written back to a catalog which had lost it listed all hosts as given up. The test of a failed deploy then passed.
+But a leader cannot tell that it has missed nothing, so an unrelated host was in doubt after a rebuild in which no node had missed anything. Every tenant's deploys would then fail while any node is down, and that was not kept.
+By reading, to do so only in mid-upgrade would narrow that, but not help under a leader of 5eba9b2. The next deploy to reach all nodes would also have to announce every service's record in turn.
 
 **Tests.** `TestALeaderThatMissedThePassingOfAHostKeepsIt`, `TestALeaderThatMissedAHostAltogetherListsItAsGivenUp`, `TestARestartedGroupWithAnOldRecordTakesNoMirrorBack`,
 and `TestNoReleaseOfAGroupThatHasGoneBackTakesAnotherServicesHost` for the limits. `TestAHostThatIsOnlyReservedLeadsNowhere` is for the later fix. `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp` is expected to fail.

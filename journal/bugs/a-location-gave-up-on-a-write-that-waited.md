@@ -17,7 +17,13 @@ have answered, and one must be in touch with the catalog. Otherwise the answer i
 **Cost.** Those answers are 503 while any node is down, the catalog is, or a node runs 5eba9b2, which lacks the call. Each takes three searches, of two calls to every node. The app's answer costs what it did.
 
 **What is left.** If the catalog has lost the holders' records, and no node that can be reached has them either, the first way remains: `TestASearchIsNotCompleteWhenNoNodeInReachHasHeardOfTheHolders`.
-No cure was tried. By reasoning, those nodes then see just what they would if the write had run and its key were forgotten. It would take a `Location` that names its holders or its date,
+By reasoning, those nodes then see just what they would if the write had run and its key were forgotten. It would take a `Location` that names its holders or its date,
 and so differs for a retry, or a 503 without end for every write whose key is forgotten. Each breaks a promise of [queued-writes.md](../../docs/queued-writes.md).
+
+**An attempt.** The `Location` named the node that had accepted the write, and a search was complete only if that node had answered. Given that name, the test passed. It was not kept, for three reasons, each of which a trial showed.
+
+- A retry at another gateway got another `Location`.
+- Once the accepting node had left the cluster, no search was ever complete, though the write had run. That is a 503 without end, once its key is forgotten.
+- With the name of another node, as from an earlier attempt, the search was still complete while the retry waited at the unknown holders.
 
 **Tests.** `TestAListingNamesTheNodesThatOnlyOthersKnowOf`, `TestASearchIsNotCompleteAtANodeThatDoesNotKnowOfTheHolders`, `TestAWriteThatOneHolderWasRefusedStillWaitsAtAnother`, `TestALocationGivesNoVerdictThatRestsOnAGuess`.

@@ -14,6 +14,9 @@ A hop is refused as before if the redirect's answer was not saved, if its route 
 A redirect is now followed only if it was marked, as it was saved, as one that its own request could not be taken to follow. Only `GET` and `HEAD` follow 301, 302 and 303.
 The whole chain is forgotten with its first request, so a hop's record can last for `idempotency.answers` less than a key's.
 
+**A redirect that was never followed.** A tester asked, from reading, whether `answer-gone` is wrong for a late retry of a request that got only a 307. It is not: that request reached the app once, as one that got a 400 or a 500 did.
+The error promises no effect, and says to read the state. The next hop is refused from then on, so a client that finds nothing done can safely take a new key (`TestARedirectThatWasNeverFollowedCountsAsHavingRun`).
+
 **Cost.** One more record for each hop. A stranger who knows a key can test a guess at its redirect's `Location`, and take that hop.
 
 **Tests.** `TestEachHopOfARedirectRunsOnceUnderTheSameKey`, `TestAChangedRetryIsNotTakenToFollowItsOwnRedirect`, `TestOnlyWhatAClientWouldSendNextFollowsARedirect`.

@@ -21,7 +21,14 @@ Its holder asks the nodes' clocks for a true date, by which a write that is real
 That also holds after an ordinary restore, since the ledger cannot tell for how long it has run since. So a write with a lost date needs a second delivery, and a machine that can date it. It expires if there is none, or once it has waited for its lifetime.
 
 **What remains.** If the ledger has passed the lost age by itself before it hears of it, the retry looks just like a write that was accepted at that age of the present history. So does one with a later lost age than the first that it heard of, if the leap went past it.
-No comparison of ages can tell them apart. To try: have each date name its history, which changes the catalog's record, the queue's log and the protocol.
+No comparison of ages can tell them apart.
+
+**An attempt with dates that name their history.** The ledger kept a file of its histories, each with the age at which it began, and a primary added to it after a restart of its group. A date of an earlier history counted for no more
+than the age at which the next began, and one of an unknown history for nothing. This was built in the ledger and the primary alone, and the trial's test supplied the names.
+It worked there: the retry was refused as too late, also after a failover, and a new write with the same age in the present history ran.
+
+The retry still ran again if its date had no name, as none from 5eba9b2 has, or if the group had gone back without a restart. And a ledger with that file was refused as corrupt by the check that a restore makes, which 5eba9b2 makes too.
+It was not kept, because the rest changes the catalog's record, the queue's log, the protocol and backups, each with a path for upgrades, and none of that was built. It is still the fix to try.
 
 **Tests.** `TestAWriteWithALostHistorysDateRunsOnce`, `TestALedgerThatHasGoneBackMakesUpTheAgeInTheCatalog`, `TestALedgerThatMakesUpALostAgeForgetsNothingEarly`,
 `TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain` and `TestALostDateCoversNoKeyThatHasRunSince`.

@@ -137,7 +137,7 @@ func (c *Catalog) PublishMembers(ctx context.Context, service id.Service, primar
 // PublishGroup is [Catalog.PublishMembers], but also brings a record that is behind up to the release that is serving.
 // An old record that is written back with later voters would otherwise take other mirrors back to its release.
 func (c *Catalog) PublishGroup(ctx context.Context, service id.Service, primary id.Node, members []id.Node, voting Voting, serving Publication) error {
-	_, err := c.apply(ctx, change{name: service.Name, deploys: serving.Deploys, edit: whileLive(service, func(s *Service) error {
+	_, err := c.apply(ctx, change{name: service.Name, deploys: serving.Deploys, oldest: serving.Oldest, edit: whileLive(service, func(s *Service) error {
 		if !s.Voting.Admits(voting) {
 			return conflictf("%s has had later members than these, or has two histories", service.Name)
 		}
@@ -184,7 +184,7 @@ func (c *Catalog) PublishRecoveredAge(ctx context.Context, service id.Service, a
 // goes back to an earlier release. A release that is serving already goes without any host that has passed to another service,
 // as one may have before a recovery took this one back. Otherwise nothing more could be published, nor deployed.
 func (c *Catalog) PublishRelease(ctx context.Context, service id.Service, p Publication) error {
-	_, err := c.apply(ctx, change{name: service.Name, deploys: p.Deploys, edit: whileLive(service, func(s *Service) error {
+	_, err := c.apply(ctx, change{name: service.Name, deploys: p.Deploys, oldest: p.Oldest, edit: whileLive(service, func(s *Service) error {
 		// A group that was restored to an earlier release reserves nothing, and yet its deploy will count as having done so.
 		if i := slices.IndexFunc(p.ReservedHosts, func(host string) bool { return c.leadsElsewhere(host, service.Name) }); i >= 0 && p.Release < s.Release {
 			return conflictf("the host %q belongs to another service", p.ReservedHosts[i])
@@ -200,7 +200,7 @@ func (c *Catalog) PublishRelease(ctx context.Context, service id.Service, p Publ
 
 func (m *Mirror) setRelease(s *Service, p Publication) {
 	held := m.held(*s, p.Deploys)
-	s.Publication, s.Deploys = p, nil
+	s.Publication, s.Deploys, s.Oldest = p, nil, 0
 	s.Spec.Hosts = slices.DeleteFunc(slices.Clone(p.Spec.Hosts), func(host string) bool {
 		return !slices.Contains(held, m.claim(host)) && m.leadsElsewhere(host, s.ID.Name)
 	})
@@ -301,8 +301,9 @@ type change struct {
 	catalog   *Catalog
 	name, key string
 	edit      func(*Service) error
-	// deploys are those of the release that is being published.
+	// deploys and oldest are those of the release that is being published.
 	deploys []Deploy
+	oldest  id.Release
 	// storedOnly forbids going on from the mirror's record.
 	storedOnly bool
 	// inDoubt is what a try sent without learning whether it was stored.

@@ -189,6 +189,57 @@ func TestALeaderThatMissedAHostAltogetherListsItAsGivenUp(t *testing.T) {
 	wantVacated(t, startB(), "brief.example")
 }
 
+// deployedSince returns what a leader publishes whose history begins at a release, and whose service has had no host since.
+func deployedSince(oldest id.Release) catalog.Publication {
+	code := release.Code{Spec: declare("shop")}
+	return rollout.Serving(release.History{{Number: oldest, State: release.Superseded, Code: code}, {Number: oldest + 1, State: release.Current, Code: code}})
+}
+
+func TestALeaderThatMissedMoreThanItsHistoryHoldsListsEveryHostAsGivenUp(t *testing.T) {
+	t.Parallel()
+	for name, writeBack := range map[string]func(*testing.T, *catalog.Catalog, id.Service) error{
+		"with its voters": func(t *testing.T, a *catalog.Catalog, service id.Service) error {
+			return a.PublishGroup(t.Context(), service, "a", []id.Node{"a"}, catalog.Voting{}, deployedSince(3))
+		},
+		"alone": func(t *testing.T, a *catalog.Catalog, service id.Service) error {
+			return a.PublishRelease(t.Context(), service, deployedSince(3))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, _, service := rebuildBehind(t, true, func(b *catalog.Catalog, service id.Service) {
+				publish(t, b, service, 2, "brief.example")
+				check(t, b.PublishRelease(t.Context(), service, deployedSince(3)))
+			})
+			check(t, writeBack(t, a, service))
+			wantVacated(t, a, "brief.example")
+
+			// The first deploy that reaches all nodes ends the doubt, whoever's it is.
+			shop, heir := testkit.Must(a.Fetch(t.Context(), "shop")), testkit.Must(a.Fetch(t.Context(), "heir"))
+			shop.Vacancies = testkit.Must(a.FormerHolders(t.Context(), heir))["shop"]
+			check(t, a.SettleHosts(t.Context(), shop))
+			if host := testkit.Must(a.Vacated(t.Context(), "heir", heir.Spec.Hosts)); host != "" {
+				t.Errorf("all nodes have heard, and %s is still in doubt", host)
+			}
+		})
+	}
+}
+
+func TestAHistoryThatDropsWhatTheRecordHasSeenHoldsUpNoDeploy(t *testing.T) {
+	t.Parallel()
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	service := deploy(t, c, declare("shop")).ID
+	for oldest := range id.Release(3) {
+		check(t, c.PublishRelease(t.Context(), service, deployedSince(oldest+1)))
+	}
+	testkit.Must(c.Reincarnate(t.Context(), service, "a"))
+	check(t, c.PublishRelease(t.Context(), testkit.Must(c.Fetch(t.Context(), "shop")).ID, deployedSince(3)))
+	other := deploy(t, c, declare("other", "other.example"))
+	if host := testkit.Must(c.Vacated(t.Context(), "other", other.Spec.Hosts)); host != "" {
+		t.Errorf("%s is in doubt", host)
+	}
+}
+
 // A node that is cut off during the deploy keeps this record, and nothing may be left to say so if the deploy fails.
 func TestAHostThatIsOnlyReservedLeadsNowhere(t *testing.T) {
 	t.Parallel()
@@ -206,7 +257,7 @@ func TestAHostThatIsOnlyReservedLeadsNowhere(t *testing.T) {
 	testkit.Must(c.Lookup("brief.example"))
 }
 
-// Only a node of 5eba9b2 leads such a host to the service. One that is no longer in the history is forgotten in the same way.
+// Only a node of 5eba9b2 leads such a host to the service.
 func TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp(t *testing.T) {
 	t.Parallel()
 	if testkit.KnownBug(t, "it is forgotten that a node may still lead") {

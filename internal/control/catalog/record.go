@@ -170,6 +170,8 @@ type Publication struct {
 	ReservedHosts []string `json:"reserved_hosts,omitempty"`
 	// Deploys are those that the group remembers. They are not stored, but tell what an old record has missed.
 	Deploys []Deploy `json:"-"`
+	// Oldest is the release after which Deploys lists them all. It is not stored either.
+	Oldest id.Release `json:"-"`
 }
 
 // Deploy is a release that reserved its hosts, and then served.

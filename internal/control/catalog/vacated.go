@@ -34,6 +34,9 @@ type Vacancy struct {
 // ownCopies stands in a vacancy for no host, but for the right of the service's copies to answer alone. It matters to the next service of that name.
 const ownCopies = 0
 
+// anyHost stands in a vacancy for the hosts of releases that the record has missed and the group has forgotten.
+const anyHost = 1
+
 func answersAlone(s Service) bool {
 	return s.State == Ready && slices.ContainsFunc(s.heads(), func(head Service) bool { return head.Spec.AnswersAlone() })
 }
@@ -56,7 +59,12 @@ func (c *change) vacate(ctx context.Context, kv clientv3.KV, before Service) err
 			open = append(open, Vacancy{hashClaim(claim), c.result.ID.Incarnation, c.result.Revision})
 		}
 	}
-	answeredAlone := answersAlone(before) || slices.ContainsFunc(before.missed(c.deploys), func(d Deploy) bool { return d.AnswersAlone })
+	forgotten := before.Release != 0 && before.Release < c.oldest
+	if forgotten {
+		open = slices.DeleteFunc(open, func(v Vacancy) bool { return v.Claim == anyHost })
+		open = append(open, Vacancy{anyHost, c.result.ID.Incarnation, c.result.Revision})
+	}
+	answeredAlone := forgotten || answersAlone(before) || slices.ContainsFunc(before.missed(c.deploys), func(d Deploy) bool { return d.AnswersAlone })
 	if answeredAlone && !answersAlone(c.result) {
 		lost := Vacancy{ownCopies, before.ID.Incarnation, c.result.Revision}
 		if i := slices.IndexFunc(open, func(v Vacancy) bool { return v.Claim == ownCopies }); i < 0 {
@@ -95,9 +103,9 @@ func unheard(ctx context.Context, kv clientv3.KV, name string, vacancies []Vacan
 
 // othersVacancies returns other services' vacancies of a service's name and hosts, by service, and the host of each claim.
 func (m *Mirror) othersVacancies(name string, hosts []string) (map[string][]Vacancy, map[uint64]string) {
-	claimed := map[uint64]string{hashClaim(name): name + m.domainSuffix}
+	claimed := map[uint64]string{hashClaim(name): name + m.domainSuffix, anyHost: name + m.domainSuffix}
 	for _, host := range hosts {
-		claimed[hashClaim(m.claim(host))] = host
+		claimed[hashClaim(m.claim(host))], claimed[anyHost] = host, host
 	}
 	found := map[string][]Vacancy{}
 	for other := range m.All() {

@@ -41,6 +41,22 @@ func TestEachHopOfARedirectRunsOnceUnderTheSameKey(t *testing.T) {
 	})
 }
 
+// The request has run, though all that the app did was to redirect it. Nothing says that the next hop has, and that can no longer run.
+func TestARedirectThatWasNeverFollowedCountsAsHavingRun(t *testing.T) {
+	t.Parallel()
+	withRig(t, func(r *rig) {
+		const first, second = "/redirect;307;/done", "/done"
+		r.expect(r.sendKeyed("a", "POST", first), "1")
+		for _, count := range []string{"2", "3", "4"} { // The ledger ages only in cuts.
+			<-time.After(spec.Default().Idempotency.Answers)
+			r.expect(r.post(count, "/"), count)
+		}
+		r.expect(r.sendKeyed("a", "POST", first), "answer-gone")
+		r.expect(r.sendKeyed("a", "POST", second), "key-reused")
+		r.expect(r.get(), "4")
+	})
+}
+
 func TestAChangedRetryIsNotTakenToFollowItsOwnRedirect(t *testing.T) {
 	withRig(t, func(r *rig) {
 		for i, c := range []struct{ method, uri string }{{"PATCH", "/redirect;302;"}, {"GET", "/redirect;302;"}, {"POST", "/redirect;307;"}} {
