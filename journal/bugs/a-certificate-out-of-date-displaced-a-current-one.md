@@ -8,6 +8,10 @@
 
 **Fix.** It keeps them all, and at each handshake prefers one that is current. If none is, it shows what it did before, because [its clock may be wrong](a-wrong-clock-stopped-https.md).
 
-**Cost.** A node with a wrong clock, and several certificates for a host, shows the one that is current by that clock, which may be the wrong one.
+**Review.** One that was not yet valid still kept a host's first order from being made, and likewise the next once ACME's had expired. Handshakes failed until it became valid.
+Such a handshake now begins an order, but does not wait for it. So handshakes still fail for the seconds that the order takes.
 
-**Tests.** `TestACurrentCertificateIsShownBeforeOneThatIsExpiredOrNotYetValid`, `TestAnOwnCertificateThatIsNotYetValidDoesNotDisplaceAnOrderedOne`.
+**Cost.** A node with a wrong clock, and several certificates for a host, shows the one that is current by that clock, which may be the wrong one.
+If its clock is so far behind that the operator's seems not yet valid, it orders one that is not needed.
+
+**Tests.** `TestACurrentCertificateIsShownBeforeOneThatIsExpiredOrNotYetValid`, `TestAnOwnCertificateThatIsNotYetValidDoesNotDisplaceAnOrderedOne`, `TestAnOwnCertificateThatIsNotYetValidDoesNotPreventAnOrder`.

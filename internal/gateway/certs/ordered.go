@@ -14,6 +14,9 @@ import (
 // restsPerLife says how long a node orders nothing for a host once it has stored a certificate. That is two days of ninety.
 const restsPerLife = 45
 
+// unawaitedRest keeps a busy host at a node whose clock is behind from repeating an order that fails at once.
+const unawaitedRest = time.Minute
+
 // ordered returns the authority's certificate for a host, and has one ordered if that is due.
 func (s *Source) ordered(hello *tls.ClientHelloInfo, host string) (*tls.Certificate, error) {
 	type result struct {
@@ -43,6 +46,18 @@ func (s *Source) ordered(hello *tls.ClientHelloInfo, host string) (*tls.Certific
 			return r.cert, r.err
 		}
 	}
+}
+
+// orderUnawaited has a certificate ordered if that is due, and returns at once.
+func (s *Source) orderUnawaited(hello *tls.ClientHelloInfo, host string) {
+	if _, begun := s.unawaited.LoadOrStore(host, true); begun {
+		return
+	}
+	detached := &tls.ClientHelloInfo{ServerName: host, Conn: hello.Conn} // The context of hello ends with its handshake.
+	go func() {
+		_, _ = s.ordered(detached, host) // certmagic logs a failure
+		time.AfterFunc(unawaitedRest, func() { s.unawaited.Delete(host) })
+	}()
 }
 
 func (s *Source) managed(hello *tls.ClientHelloInfo, host string) (*tls.Certificate, error) {
