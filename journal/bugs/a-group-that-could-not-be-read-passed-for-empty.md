@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAGroupThatCannotBeReadDoesNotPassForEmpty`. The tester's run was not repeated.
+**Test.** `TestAGroupThatCannotBeReadDoesNotPassForEmpty`. A review repeated the tester's run on real processes. The member did not stall in four tries.
