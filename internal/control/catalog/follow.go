@@ -355,11 +355,14 @@ func (c *Catalog) register(ctx context.Context, s *session) (listed bool, err er
 			c.config.BeforeMoving(ctx, n.Addr)
 		}
 		known, _ := c.Node(c.config.Self.Name)
-		if marked = cmp.Or(*n, known).withDrainOf(known); marked.Name != "" && marked.Site != c.config.Self.Site {
+		if marked = cmp.Or(*n, known).withDrainOf(known); known.Moves > marked.Moves {
+			marked.Site, marked.Moves = known.Site, known.Moves
+		}
+		if marked.Name != "" && marked.Site != c.config.Self.Site {
 			return errOtherSite
 		}
 		*n = c.config.Self
-		n.Draining, n.Drains = marked.Draining, marked.Drains
+		n.Draining, n.Drains, n.Moves = marked.Draining, marked.Drains, marked.Moves
 		return nil
 	}
 	for {

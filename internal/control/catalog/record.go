@@ -299,6 +299,8 @@ type Node struct {
 	Draining bool `json:"draining"`
 	// Drains counts those changes, so that a catalog that has gone back undoes none.
 	Drains uint64 `json:"drains,omitempty"`
+	// Moves does the same for its changes of site.
+	Moves uint64 `json:"moves,omitempty"`
 }
 
 // Unnumbered reports whether the node's program is from before 0.2.0, and so gives Go's version of its module as its own.

@@ -69,7 +69,7 @@ func (c *Catalog) changeSite(ctx context.Context, kv clientv3.KV, was Node) erro
 	}
 	empty := was.Draining && !slices.Contains(slices.Collect(maps.Values(groups)), true)
 	for other, site := range sites {
-		if !empty && site == self.Site && other != self.Name && !c.isDropped(other) {
+		if !empty && site == self.Site && other != self.Name && !c.Revoked(other) {
 			err := conflictf("%[1]s is listed at the site %[2]s, and must hold nothing before it joins %[3]s at %[4]s: start it with --site %[2]s, "+
 				"let `driftwell node drain %[1]s` finish, and then change its site", self.Name, was.Site, other, site)
 			if c.config.Misplaced != nil {
@@ -78,7 +78,7 @@ func (c *Catalog) changeSite(ctx context.Context, kv clientv3.KV, was Node) erro
 			return err
 		}
 	}
-	self.Draining, self.Drains = was.Draining, was.Drains
+	self.Draining, self.Drains, self.Moves = was.Draining, was.Drains, was.Moves+1
 	value, _ := json.Marshal(self) // plain data
 	unchanged := clientv3.Compare(clientv3.ModRevision(NodesPrefix).WithPrefix(), "<", reply.Header.Revision+1)
 	swap, err := kv.Txn(ctx).If(unchanged).Then(clientv3.OpPut(NodesPrefix+string(self.Name), string(value))).Commit()
@@ -94,11 +94,4 @@ func (c *Catalog) changeSite(ctx context.Context, kv clientv3.KV, was Node) erro
 func (s Service) lists(node id.Node) bool {
 	member := slices.Contains(s.Members, node) || slices.Contains(s.Voting.Voters, node) || s.State == Creating && s.Founder == node
 	return s.State != Deleted && member
-}
-
-func (m *Mirror) isDropped(node id.Node) bool {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	_, dropped := m.dropped[node]
-	return dropped
 }

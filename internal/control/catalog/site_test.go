@@ -74,3 +74,38 @@ func TestARebuiltCatalogLetsNoNodeTakeItsVoteToAnothersSite(t *testing.T) {
 	config.Self.Site = "paris"
 	wantConflict(t, "a move to b's site", catalog.Open(config).ConfirmSite(t.Context()))
 }
+
+func TestARestoredCatalogUndoesNoChangeOfSite(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	register := func(config catalog.Config) {
+		c, stop := follow(t, config)
+		await(t, "the node has registered", c.Connected)
+		stop()
+	}
+	config := cluster.Config(node("a"))
+	config.Misplaced = func(err error) { t.Errorf("the node is told to exit: %v", err) }
+	old := config
+	old.Misplaced = nil
+	register(old)
+	register(cluster.Config(catalog.Node{Name: "b", Site: old.Self.Site}))
+	cluster.Stop(0)
+	snapshot := t.TempDir()
+	check(t, os.CopyFS(snapshot, os.DirFS(cluster.Members[0].Dir)))
+	cluster.Start(0)
+
+	config.Self.Site = "paris"
+	register(config)
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	check(t, os.CopyFS(cluster.Members[0].Dir, os.DirFS(snapshot)))
+	cluster.Start(0)
+	register(cluster.Config(catalog.Node{Name: "d", Site: "paris"}))
+
+	wantConflict(t, "a move back to b's site", catalog.Open(old).ConfirmSite(t.Context()))
+	a, _ := follow(t, config)
+	await(t, "a is judged", func() bool { return a.Connected() || t.Failed() })
+	if self, _ := a.Node("a"); self.Site != "paris" {
+		t.Errorf("the node is listed as %+v", self)
+	}
+}
