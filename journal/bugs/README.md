@@ -318,3 +318,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [An old tombstone erased a restored service](an-old-tombstone-erased-a-restored-service.md)
 - [A control group that could not be read passed for empty](a-group-that-could-not-be-read-passed-for-empty.md)
 - [A restored catalog ended a node that had changed its site](a-restored-catalog-ended-a-node-that-had-changed-its-site.md)
+- [A rebuilt catalog passed for the old one](a-rebuilt-catalog-passed-for-the-old-one.md)

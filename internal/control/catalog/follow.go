@@ -234,7 +234,7 @@ func (c *Catalog) mirror(s *session) error {
 			if err := c.writeBackLeaderless(s, lacking); err != nil {
 				return err
 			}
-			c.reached = bookmark{change.Kv.ModRevision, change.Kv}
+			c.reached = bookmark{c.reached.generation, change.Kv.ModRevision, change.Kv}
 			c.followed.Store(c.reached.revision)
 		}
 		s.catchUps.advance(c.reached.revision)
@@ -285,8 +285,10 @@ func (c *Catalog) noteCurrent(at time.Time) {
 // bookmark is how far a mirror has followed etcd. Without one, every node would read
 // the whole catalog whenever etcd faltered, which in a large fleet would finish it off.
 type bookmark struct {
-	revision int64
-	// last is the latest record by then. An etcd that was rebuilt or restored has another.
+	// generation is etcd's ID for its cluster, which a rebuild changes.
+	generation uint64
+	revision   int64
+	// last is the latest record by then. An etcd that was restored has another.
 	last *mvccpb.KeyValue
 }
 
@@ -299,7 +301,8 @@ func (b bookmark) holdsAt(ctx context.Context, kv clientv3.KV) (holds, ends bool
 	if errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) {
 		return false, false, nil
 	}
-	holds = err == nil && len(reply.Kvs) == 1 && reply.Kvs[0].ModRevision == b.last.ModRevision && bytes.Equal(reply.Kvs[0].Value, b.last.Value)
+	holds = err == nil && reply.Header.ClusterId == b.generation && len(reply.Kvs) == 1 &&
+		reply.Kvs[0].ModRevision == b.last.ModRevision && reply.Kvs[0].Version == b.last.Version && bytes.Equal(reply.Kvs[0].Value, b.last.Value)
 	return holds, holds && reply.Header.Revision == b.revision, err
 }
 
@@ -395,7 +398,7 @@ func (c *Catalog) loadPage(s *session, from string, read *bookmark, lacking reco
 	if err != nil {
 		return "", false, err
 	}
-	read.revision = cmp.Or(read.revision, reply.Header.Revision)
+	read.generation, read.revision = reply.Header.ClusterId, cmp.Or(read.revision, reply.Header.Revision)
 	for _, record := range reply.Kvs {
 		if c.take(record); read.last == nil || record.ModRevision > read.last.ModRevision {
 			read.last = record

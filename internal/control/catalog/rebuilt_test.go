@@ -312,3 +312,30 @@ func TestARecordOfALostReleaseGivesWayToTheNextOfItsNumber(t *testing.T) {
 		t.Error("the record does not show what was published")
 	}
 }
+
+// Nodes fill a new catalog with records that the old one had, so one can well come to have the same revision.
+func TestARebuildIsNoticedThoughTheLastRecordHasItsOldRevision(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	register := func(name id.Node) {
+		c, stop := follow(t, cluster.Config(node(name)))
+		await(t, "the node has registered", c.Connected)
+		stop()
+	}
+	a, stop := follow(t, cluster.Config(node("a")))
+	deploy(t, a, declare("shop")) // which takes two revisions
+	register("last")
+	await(t, "a has seen the last record", func() bool { _, known := a.Node("last"); return known })
+	stop()
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	cluster.Start(0)
+	for _, name := range []id.Node{"b", "c", "d", "last"} {
+		register(name)
+	}
+	testkit.Run(t, a.Run)
+	await(t, "the catalog answers", a.Connected)
+	if !a.Unstored("shop") {
+		t.Error("the mirror has not noticed that the catalog lacks a service, so its leader would never write it back")
+	}
+}
