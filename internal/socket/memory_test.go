@@ -3,6 +3,7 @@ package socket
 import (
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -45,11 +46,11 @@ func TestTheHolderWithTheMostUnreadBytesLosesItsConnections(t *testing.T) {
 	for conn := range charged.conns {
 		heldBytes += conn.HeldBytes()
 	}
-	for _, far := range greedy {
-		if isReset(far) {
-			reset++
-		}
-	}
+	testkit.Await(t, "the stranger's connections that were ended are reset", func() bool { // One look may run out of time.
+		greedy = slices.DeleteFunc(greedy, isReset)
+		reset = strangers - len(greedy)
+		return reset >= ended
+	})
 	if reset != ended || ended < strangers/2 || ended == strangers || heldBytes > 2*limitBytes || isReset(customer) {
 		t.Errorf("%d connections were ended, %d of the stranger's were reset, and %d bytes are held", ended, reset, heldBytes)
 	}

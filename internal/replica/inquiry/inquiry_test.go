@@ -119,8 +119,7 @@ func TestWhatAnInquiryFinds(t *testing.T) {
 			b: node{mirror: catalog.Service{ID: id.Service{Name: shop.Name, Incarnation: 2}}}, c: node{mirror: moved}, want: group.Findings{Ended: true, Answered: 3},
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, func(t *testing.T) { // Side by side, their handshakes would starve each other's heartbeats.
 			cluster, services := peertest.New(t, "a", "b", "c"), map[id.Node]*inquiry.Service{}
 			for name, n := range map[id.Node]node{"a": test.a, "b": test.b, "c": test.c} {
 				if n.oldReport != "" {
