@@ -52,7 +52,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
 - **A leader with an old record forgets that a host was given up,** if only a failed deploy had it: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
   That matters only to a node of 5eba9b2, since [no other leads a reserved host anywhere](bugs/a-leader-forgot-the-deploys-that-it-had-missed.md). The cure that was tried failed every tenant's deploys after any rebuild, while a node was down.
-  By reading, a deletion or a recovery through a node with an old record forgets such hosts too, if it comes before any leader has written the record back.
+  By reading, a deletion or a recovery through a node with an old record forgets the hosts of any deploy that it missed, if it comes before any leader has written the record back.
 - A restore records no sources if both the command and the node that carries it out are of 5eba9b2, and no later upgrade supplies them. No new code runs then, and [an upgraded one of either refuses](bugs/a-restored-service-forgot-its-source.md).
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
 - By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
@@ -61,7 +61,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours, and every machine that had read their clocks has restarted too.
   [No clock then says how long it has waited](bugs/a-fresh-queued-write-expired-with-its-gateway.md), so it is listed and not run: `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
-  One that has waited through `recover --from`, or a recovery that failed half way, needs such a clock however fresh its date, and lasts only for its lifetime: `TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt`.
+  One that has waited through `recover --from`, a recovery that failed half way, or [a restore of all members](bugs/a-restored-ledger-was-younger-than-its-dates.md), needs such a clock however fresh its date, and lasts only for its lifetime: `TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt`.
   [The cure that was tried ran a write twice](bugs/a-recovery-made-queued-writes-expire.md).
 - **After a restore of all members, [a queued retry can run again](bugs/a-restored-ledger-was-younger-than-its-dates.md)** if its gateway knows a lost age of the ledger,
   of which the primary's node hears nothing until the ledger has passed it: `TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain`. Dates that name their history cured that in a trial at the primary. To try: carry those names through the catalog, the queue and the protocol.

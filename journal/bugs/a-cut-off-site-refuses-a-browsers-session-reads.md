@@ -3,7 +3,7 @@
 **How it shows.** A browser reads at `session`, with cookies and no header, at a site that is cut off with a copy. It gets 503, though the copy has all that it has seen. That breaks P50.
 The same read is served if it has the header. Nothing is lost or answered wrongly.
 
-**Found by.** It is the known price of [a fix](a-browsers-cookies-passed-for-its-session.md). That fix stays, since the bugs that it ended were wrong answers.
+**Found by.** The author of [a fix](a-browsers-cookies-passed-for-its-session.md), who recorded it as that fix's price. That fix stays, since the bugs that it ended were wrong answers.
 
 **Cause.** Such a read is linearizable, because a browser may have seen more than its cookies say.
 
