@@ -20,8 +20,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Former members
 
-- **A machine that was left out of a restore erases a restored service that 5eba9b2 had deleted:** `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatWasRestored`. [That tombstone does not say which history it ended](bugs/an-old-tombstone-erased-a-restored-service.md).
-  If it knows that the name was deleted and deployed again, it stops the service, whose copies are set aside: `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. By reading, queued writes that still wait are then treated as at any deletion.
+- **A machine that was left out of a restore stops a restored service,** if it knows that the name was deleted and deployed again, or that 5eba9b2 had deleted it. [The copies are set aside](bugs/an-old-tombstone-erased-a-restored-service.md):
+  `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. By reading, queued writes that still wait are then treated as at any deletion, and a service that restarted in mid-upgrade is erased.
+- **Such a machine can [bring back the record of a service that was deleted after the restore](bugs/a-deleted-service-came-back-after-a-restore.md):** `TestAServiceThatWasDeletedAfterARestoreStaysDeleted`.
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
 - **After all voters have gone back and restarted with 5eba9b2, a copy without a vote that has their lost writes is replaced** if it has had that restart's term, or returns after the upgrade has finished:

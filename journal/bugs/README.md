@@ -319,3 +319,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A control group that could not be read passed for empty](a-group-that-could-not-be-read-passed-for-empty.md)
 - [A restored catalog ended a node that had changed its site](a-restored-catalog-ended-a-node-that-had-changed-its-site.md)
 - [A rebuilt catalog passed for the old one](a-rebuilt-catalog-passed-for-the-old-one.md)
+- [A deleted service came back after a restore (open)](a-deleted-service-came-back-after-a-restore.md)

@@ -9,7 +9,7 @@
 **Fix.** A tombstone keeps the last 32 restarts that its group had recorded. A ready record with a restart that it lacks supersedes it, since only a catalog that has gone back can have taken that.
 
 **Cost.** A new field in tombstones, which earlier versions ignore. By reasoning, after a restore or a rebuild of the catalog a service can now come back after a deletion,
-if that was made without knowing of a restart which some node has on record. It must then be deleted again.
+if that was made without knowing of a restart which some node has on record. It must then be deleted again. [That has since been seen](a-deleted-service-came-back-after-a-restore.md).
 
 **A second fix, for the copies.** The deletion still wins if the service was recovered before it, if the name was deployed again, if it comes before the restart is in the catalog, or if it was made before all nodes were upgraded.
 But a restored group commits a restart before any write. So a deletion also records digests of the group's last 100 restarts, as the primary and the record have them. So does a recovery, from the record alone.
@@ -17,12 +17,15 @@ These stay with the name, for as many incarnations as its record lists. A member
 No clock is involved. `status` and a drain tell of those copies.
 
 **Its cost.** A record grows by about 35 bytes for each incarnation that has ended, and 11 for each of its restarts. The answer to `replica.retire` now has the restarts, which earlier versions ignore.
-Some deleted data is now kept until an operator removes it: at a node that has missed over 100 restarts, if a forced deletion or a recovery did not find the last restart in the catalog, or if one commits just after a deletion.
+Some deleted data is now kept until an operator removes it: at a node that has missed over 100 restarts, or if a forced deletion or a recovery did not find the last restart in the catalog.
 
-**Still open.** In those cases the service stops, and must be salvaged. No fix for that has been tried: with a later service of its name, the two would have to become rivals.
-A tombstone that 5eba9b2 has written, or written back, lists nothing, and erases as before. By reasoning, it could be taken to know of no restart. But then an ordinary deletion through an old node
-would leave the data of every service that had restarted, which breaks P64, and we did not try that. To try: do so only at members that have no tombstone in their own log, and once every node has been upgraded.
-By reading, members that restart with 5eba9b2 leave no mark and are erased too, as is a copy whose log cannot be read. Queued writes that still wait are treated as at any deletion.
+**A third fix, for tombstones of 5eba9b2.** Those list nothing, and so still erased the restored service, as real nodes showed. They are now taken to know of no restart.
+An ordinary deletion through an old node erases as before, because groups list restarts only once every node has been upgraded. A member whose own log has the deletion always erases, which also covers a restart just after one.
+A deploy that never finished is marked as such among the endings, and nothing of it is spared.
+
+**Still open.** Where the deletion wins, the service stops, and must be salvaged. No fix for that has been tried: with a later service of its name, the two would have to become rivals.
+By reading, members that restart before every node is upgraded list no restart and are erased too, as is a copy whose log cannot be read. Queued writes that still wait are treated as at any deletion.
 
 **Tests.** `TestAServiceThatWasRestoredOutlivesItsOldTombstone`, and for the second fix `TestAnOldTombstoneDoesNotEraseAServiceThatWasRestored`, `TestADeletionErasesAServiceThatHasRestarted`, `TestARecordKeepsWhichHistoriesOfItsNameHaveEnded`
-and `TestADrainTellsOfACopyThatItsDeletionHasSpared`. Expected to fail: `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName` and `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatWasRestored`.
+and `TestADrainTellsOfACopyThatItsDeletionHasSpared`. For the third, `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatWasRestored`, `TestADeletionErasesAServiceThatRestartedAfterItHadStopped`
+and `TestNothingIsSparedOfADeployThatWasWithdrawn`. Expected to fail: `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`.

@@ -95,9 +95,6 @@ func TestAnOldTombstoneDoesNotEraseAServiceThatWasRestored(t *testing.T) {
 }
 
 func TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatWasRestored(t *testing.T) {
-	if testkit.KnownBug(t, "has erased the restored service") {
-		return
-	}
 	inBubble(t, func(t *testing.T) {
 		c, tombstone, restored := undoADeletion(t, 0)
 		tombstone.Endings = nil
@@ -122,6 +119,30 @@ func TestADeletionErasesAServiceThatHasRestarted(t *testing.T) {
 		c.spread(tombstone)
 		last.disk = early
 		c.boot(last)
+		c.spread(tombstone)
+		for _, m := range c.machines {
+			if inPlace, aside, err := m.host.Kept(); err != nil || len(inPlace)+len(aside) > 0 {
+				t.Errorf("%s still has %v and %v: %v", m.Name, inPlace, aside, err)
+			}
+		}
+	})
+}
+
+// The power fails after the group has stopped, and before any machine has heard that the name is free.
+func TestADeletionErasesAServiceThatRestartedAfterItHadStopped(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(awakeSpec(""))
+		c.book(c.awaitRedundant(), "old")
+		tombstone := c.retire()
+		time.Sleep(time.Second)
+		for _, m := range c.machines {
+			c.powerOff(m)
+		}
+		for _, m := range c.machines {
+			c.boot(m)
+		}
+		time.Sleep(30 * time.Second)
 		c.spread(tombstone)
 		for _, m := range c.machines {
 			if inPlace, aside, err := m.host.Kept(); err != nil || len(inPlace)+len(aside) > 0 {

@@ -113,9 +113,7 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 			return conflictf("%s is %s", service.Name, s.State)
 		}
 		last := s.Voting
-		if from == Ready {
-			s.Endings = s.EndingsWith(reported)
-		}
+		s.Endings = s.EndingsWith(reported)
 		*s = Service{
 			ID: s.ID, Ancestors: s.Ancestors, Displaced: s.Displaced, Forced: s.forcedWith(away), Endings: s.Endings,
 			Revision: s.Revision, State: Deleted, Abandoned: abandoned, Tenant: s.Tenant, TokenKey: s.TokenKey,

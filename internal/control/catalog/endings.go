@@ -18,11 +18,13 @@ type Ending struct {
 	Incarnation id.Incarnation `json:"incarnation"`
 	// Restarts has the digests of its last ones.
 	Restarts []uint32 `json:"restarts,omitempty"`
+	// Unready marks a deploy that never finished, and so took no writes.
+	Unready bool `json:"unready,omitempty"`
 }
 
 // EndingsWith returns the record's endings, and that of its own incarnation. The group may have reported restarts that it had yet to publish.
 func (s Service) EndingsWith(reported lineage.Restarts) []Ending {
-	ending := Ending{Incarnation: s.ID.Incarnation}
+	ending := Ending{Incarnation: s.ID.Incarnation, Unready: s.State == Creating}
 	for _, restarts := range []lineage.Restarts{s.Voting.Restarts, reported} {
 		for back := range min(restarts.Count, maxEndingRestarts) {
 			if digest, _, known := restarts.Outline(restarts.Count - back); known && !slices.Contains(ending.Restarts, digest) {
@@ -34,9 +36,9 @@ func (s Service) EndingsWith(reported lineage.Restarts) []Ending {
 }
 
 // EndedWithout reports whether a group with those restarts has had one of which the end of its incarnation knew nothing.
-// If an earlier version wrote the record, that does not say.
+// An earlier version lists no ending. It knew of no restart, since groups list those only once every node has been upgraded.
 func (s Service) EndedWithout(service id.Service, restarts lineage.Restarts) bool {
-	return restarts.Count > 0 && slices.ContainsFunc(s.Endings, func(e Ending) bool {
-		return e.Incarnation == service.Incarnation && !slices.Contains(e.Restarts, restarts.Latest().Digest())
+	return restarts.Count > 0 && !slices.ContainsFunc(s.Endings, func(e Ending) bool {
+		return e.Incarnation == service.Incarnation && (e.Unready || slices.Contains(e.Restarts, restarts.Latest().Digest()))
 	})
 }

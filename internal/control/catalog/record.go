@@ -68,7 +68,7 @@ type Service struct {
 	Forced []ForcedDeletion `json:"forced,omitempty"`
 	// DeletedAfter has the restarts that a tombstone's group had recorded, unless those were in doubt.
 	DeletedAfter *lineage.Restarts `json:"deleted_after,omitempty"`
-	// Endings are those of the last incarnations that were ready, oldest first. They too stay with the name.
+	// Endings are those of the last incarnations, oldest first. They too stay with the name.
 	Endings []Ending `json:"endings,omitempty"`
 	// Revision counts the changes to the record. Each incarnation begins at 1. It leaps when etcd has lost the record.
 	Revision uint64 `json:"revision"`

@@ -69,3 +69,26 @@ func TestAServiceThatWasRestoredOutlivesALaterOneOfItsName(t *testing.T) {
 		t.Error("the service was restored, has restarted, and counts as deleted")
 	}
 }
+
+// The cluster is restored, but for one machine, and the service is then deleted. That machine knows of a restart that the restore undid.
+func TestAServiceThatWasDeletedAfterARestoreStaysDeleted(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "has come back") {
+		return
+	}
+	_, records := deletion(t)
+	leftOut := records[1]
+	leftOut.Voting = afterRestart(leftOut.Voting, 99)
+	if !mirrorOf(t, records[3], leftOut).ShowsDeleted(leftOut.ID) {
+		t.Error("the deleted service has come back")
+	}
+}
+
+func TestNothingIsSparedOfADeployThatWasWithdrawn(t *testing.T) {
+	t.Parallel()
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	shop := testkit.Must(c.Create(t.Context(), "", declare("shop"), "sha256:0", "a"))
+	if testkit.Must(c.Withdraw(t.Context(), shop.ID)).EndedWithout(shop.ID, afterRestart(catalog.Voting{}, 1).Restarts) {
+		t.Error("a restart keeps the files of a service that never took a request")
+	}
+}

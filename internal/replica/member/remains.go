@@ -13,11 +13,12 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
-	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/replica/tail"
@@ -254,19 +255,33 @@ func (m *Member) SetLateCopyAside(why string) error {
 	return m.SetCopyAside(why)
 }
 
-// SavedRestarts returns those that the node's log of a service knows to have committed. What cannot be read shows none.
-func (n *Node) SavedRestarts(service id.Service) (restarts lineage.Restarts) {
+// WentOnAfter reports whether the node's log of a deleted service has a restart that the deletion did not know of, and lacks the deletion itself.
+// What cannot be read shows neither.
+func (n *Node) WentOnAfter(record catalog.Service, service id.Service) bool {
 	log, _, done, err := n.Logs.furthest(service.String())
 	if err != nil {
-		return restarts
+		return false
 	}
 	defer func() { _ = done() }() // What has been read is sound.
-	if log != nil {
-		if saved := group.SavedConfiguration(log.State()); saved != nil {
-			restarts = saved.Restarts
-		}
+	if log == nil {
+		return false
 	}
-	return restarts
+	saved := group.SavedConfiguration(log.State())
+	return saved != nil && record.EndedWithout(service, saved.Restarts) && !hasTombstone(log)
+}
+
+// hasTombstone need not ask whether that has committed. Either way, no write that follows it in this log has taken effect.
+func hasTombstone(log *wal.Log) (found bool) {
+	var r operator.Remains
+	_, _ = describeLog(&r, log)
+	for _, stretch := range r.Log {
+		_ = driver.Replay(log, stretch.After.Mark(), stretch.Ends[len(stretch.Ends)-1].Index, func(e driver.Entry) error {
+			decoded, err := entry.Decode(e.Data)
+			found = found || err == nil && decoded.Kind == entry.Tombstone
+			return nil
+		})
+	}
+	return found
 }
 
 func changedAfter(fsys disk.FS, dir string, deletion time.Time) bool {
