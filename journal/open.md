@@ -51,6 +51,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
+- **After a rebuild of the catalog, a node with a new disk can take its votes to another voter's site:** `TestANodeWithANewDiskTakesNoVoteToAnothersSiteAfterARebuild`. [The cure that was tried works only if another node reconnects first](bugs/a-node-took-its-vote-to-another-voters-site.md).
+- **A restored catalog ends a node that 5eba9b2 had moved to another's site:** `TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion`. [Nothing says whether the catalog or the node's disk has gone back](bugs/a-restored-catalog-ended-a-node-that-had-changed-its-site.md).
+- **A mirror misses a restore of the catalog if its last record is written again at the same revision:** `TestARestoreIsNoticedThoughTheLastRecordHasItsOldRevision`. [To try: have each member write a random record as it starts](bugs/a-rebuilt-catalog-passed-for-the-old-one.md).
 - **A leader with an old record forgets that a host was given up,** if only a failed deploy had it: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
   That matters only to a node of 5eba9b2, since [no other leads a reserved host anywhere](bugs/a-leader-forgot-the-deploys-that-it-had-missed.md). The cure that was tried failed every tenant's deploys after any rebuild, while a node was down.
   By reading, a deletion or a recovery through a node with an old record forgets the hosts of any deploy that it missed, if it comes before any leader has written the record back.

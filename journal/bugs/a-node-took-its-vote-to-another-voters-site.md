@@ -12,7 +12,14 @@ One whose cache has another site starts no member until the catalog has agreed. 
 
 **Cost.** A change of site needs the catalog, and a drain unless the site is new. So to rename a site of several nodes, all but the first must be drained.
 
-**What is left,** by reasoning. Nothing remembers a node's site if its disk and the catalog's data are both lost. And a leader that cannot reach the catalog
+**What is left.** If a node's disk and the catalog's data are both lost, only other nodes' mirrors remember its site, and they take its new record as it comes.
+On real processes, such a witness was started at the primary's site, and the two acknowledged writes with the third voter down. With the catalog's data kept, the node exited.
+`TestANodeWithANewDiskTakesNoVoteToAnothersSiteAfterARebuild` shows it, as an expected failure.
+
+**The attempt.** Mirrors wrote back every node's record after a rebuild, and not only those of nodes that had been drained. That test then passed, and the real node exited. But it still failed if the emptied node registered before any other.
+It was not kept, since by reasoning it also lists nodes again that are gone for good, and lets a stale mirror list a node at a site that it has left. To try: have peers refuse a change of site that was not counted.
+
+By reasoning, a leader that cannot reach the catalog
 may give a drained node a member at the site that it has left. Such a member is replaced, as before.
 
 **Tests.** `TestANodeTakesNoVoteToAnotherNodesSite`, `TestARebuiltCatalogLetsNoNodeTakeItsVoteToAnothersSite`, and `TestAGroupNoticesThatTwoOfItsVotersShareASite`,

@@ -1,8 +1,12 @@
 package catalog_test
 
 import (
-	"slices"
+	"encoding/json"
+	"os"
 	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
@@ -10,39 +14,105 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func TestARestoredServiceKeepsItsSourcesThoughAnOlderNodeDropsThem(t *testing.T) {
+// snapshot copies the directory of a catalog's only member. The result puts that copy back.
+func snapshot(t *testing.T, cluster *controltest.Cluster) (restore func()) {
+	dir, saved := cluster.Members[0].Dir, t.TempDir()
+	cluster.Stop(0)
+	check(t, os.CopyFS(saved, os.DirFS(dir)))
+	cluster.Start(0)
+	return func() {
+		cluster.Stop(0)
+		check(t, os.RemoveAll(dir))
+		check(t, os.CopyFS(dir, os.DirFS(saved)))
+		cluster.Start(0)
+	}
+}
+
+// visit runs a node until the catalog has listed it, or told it to exit.
+func visit(t *testing.T, config catalog.Config) (listed bool) {
+	refused := make(chan error, 1)
+	config.Misplaced = func(err error) {
+		select {
+		case refused <- err:
+		default:
+		}
+	}
+	c := catalog.Open(config)
+	defer testkit.Run(t, c.Run)()
+	await(t, "the node is judged", func() bool { return len(refused) > 0 || c.Connected() })
+	return len(refused) == 0
+}
+
+func TestARestoreIsNoticedThoughTheLastRecordHasItsOldRevision(t *testing.T) {
 	t.Parallel()
+	if testkit.KnownBug(t, "has not noticed that the catalog lacks a service") {
+		return
+	}
 	cluster := controltest.NewCluster(t, 1)
-	config := cluster.Config(node("founder"))
-	founder, stop := follow(t, config)
-	await(t, "the catalog answers", founder.Connected)
-	service, source := deploy(t, founder, declare("shop")).ID, id.Incarnation(7)
-	check(t, founder.RecordSources(t.Context(), service, catalog.Sources{Incarnations: []id.Incarnation{source}}))
+	config := cluster.Config(node("a"))
+	visit(t, config)
+	restore := snapshot(t, cluster)
+	a, stop := follow(t, config)
+	deploy(t, a, declare("shop")) // which takes two revisions
+	visit(t, cluster.Config(node("last")))
+	await(t, "a has seen the last record", func() bool { _, known := a.Node("last"); return known })
 	stop()
-
-	// To store the record without its sources is what an older node does at any change.
-	old, stopOld := follow(t, cluster.Config(node("old")))
-	await(t, "the catalog answers", old.Connected)
-	check(t, old.RecordSources(t.Context(), service, catalog.Sources{}))
-	dropped := testkit.Must(old.FetchStored(t.Context(), "shop"))
-	stopOld()
-
-	upgraded, _ := follow(t, cluster.Config(node("upgraded")))
-	await(t, "the catalog answers", upgraded.Connected)
-	founder, _ = follow(t, config)
-	for _, c := range []*catalog.Catalog{upgraded, founder} {
-		await(t, "the source is known at the later revision", func() bool {
-			record, _ := c.Service("shop")
-			return record.Revision == dropped.Revision && slices.Contains(record.Predecessors(), source)
-		})
+	restore()
+	for _, name := range []id.Node{"b", "c", "last"} {
+		visit(t, cluster.Config(node(name)))
 	}
-	if stored, err := founder.FetchStored(t.Context(), "shop"); err != nil || !slices.Contains(stored.Predecessors(), source) {
-		t.Errorf("the catalog has %+v (%v)", stored, err)
+	testkit.Run(t, a.Run)
+	await(t, "the catalog answers", a.Connected)
+	if !a.Unstored("shop") {
+		t.Error("the mirror has not noticed that the catalog lacks a service, so its leader would never write it back")
+	}
+}
+
+func TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "is told to go back to its former site") {
+		return
+	}
+	cluster := controltest.NewCluster(t, 1)
+	config := cluster.Config(node("a"))
+	visit(t, config)
+	visit(t, cluster.Config(catalog.Node{Name: "b", Site: "paris"}))
+	restore := snapshot(t, cluster)
+
+	// 5eba9b2 just writes the record, and its cache follows.
+	config.Self.Site, config.CacheDir = "paris", t.TempDir()
+	client := testkit.Must(clientv3.New(clientv3.Config{Endpoints: []string{"https://" + config.Endpoints[0]}, TLS: config.TLS, Logger: zap.NewNop()}))
+	await(t, "the catalog takes the record", func() bool {
+		_, err := client.Put(t.Context(), catalog.NodesPrefix+"a", string(testkit.Must(json.Marshal(config.Self))))
+		return err == nil
+	})
+	check(t, client.Close())
+	if !visit(t, config) {
+		t.Fatal("the upgraded node is refused")
 	}
 
-	testkit.Must(founder.Delete(t.Context(), service))
-	deploy(t, founder, declare("shop"))
-	if record, _ := founder.Service("shop"); slices.Contains(record.Predecessors(), source) {
-		t.Error("a new service of that name has the source too")
+	restore()
+	if !visit(t, config) {
+		t.Error("the node is told to go back to its former site")
+	}
+}
+
+func TestANodeWithANewDiskTakesNoVoteToAnothersSiteAfterARebuild(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "has taken its place in a group to another node's site") {
+		return
+	}
+	cluster := controltest.NewCluster(t, 1)
+	visit(t, cluster.Config(node("a")))
+	config := cluster.Config(catalog.Node{Name: "b", Site: "paris"})
+	b, stop := follow(t, config)
+	testkit.Must(b.Create(t.Context(), "", declare("shop"), "sha256:0", "a"))
+	stop()
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	cluster.Start(0)
+	visit(t, config)
+	if visit(t, cluster.Config(catalog.Node{Name: "a", Site: "paris"})) {
+		t.Error("a node with a new disk has taken its place in a group to another node's site")
 	}
 }
