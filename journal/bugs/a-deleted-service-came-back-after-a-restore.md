@@ -7,8 +7,16 @@ The service's record spread from it to every node, with no copy left. Requests w
 
 **Cause.** A ready record supersedes a tombstone that lacks its last restart. Here the record is of the history that the restore gave up.
 
-**Still open.** No fix has been tried. By reasoning, the two records are mirror images of those in the bug that was fixed: each has a restart that the other lacks, and only a clock could say which came later.
-If the tombstone won, a restored service would stop and lose its queued writes, which is worse. So the fix stays. By reading, if the machines that were left out are a quorum of the service, it serves again from their copies.
+The two records are mirror images of those in the bug that was fixed: each has a restart that the other lacks. So no rule that compares only them can be right for both.
+
+**An attempt, which failed.** We let the catalog decide. A tombstone that a mirror had written back was marked. A node whose record outlived an unmarked tombstone in etcd added that record's last restart to the tombstone, which then won everywhere.
+On real nodes the service stayed deleted, and one that a restore had brought back still outlived the return of a machine that was left out.
+But we then undid a deletion by a restore, made new writes, and restored the catalog alone to a snapshot that had the deletion. The service's own nodes ended it, its requests got 404, and its copies were set aside.
+Without the change it serves on. That is worse than this bug, so the change was dropped, and the earlier fix stays.
+
+**Still open.** Two ideas have not been built. Dating each restart and deletion would, by reasoning, fail in the same way where a restore takes clocks back.
+Or the tombstone could win once most of the record's voters have said that they hold it and no copy, which needs a new exchange between nodes.
+By reading, if the machines that were left out are a quorum of the service, it serves again from their copies.
 `delete --force` frees the name.
 
-**Test.** The expected failure `TestAServiceThatWasDeletedAfterARestoreStaysDeleted`.
+**Test.** The expected failure `TestAServiceThatWasDeletedAfterARestoreStaysDeleted`. It passed with the attempt.

@@ -13,7 +13,11 @@ import (
 
 // deletion has a service restart twice, and deletes it. It returns the record after each of those steps, and the one before them.
 func deletion(t *testing.T) (c *catalog.Catalog, records []catalog.Service) {
-	c, _ = follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	return deletionIn(t, controltest.NewCluster(t, 1))
+}
+
+func deletionIn(t *testing.T, cluster *controltest.Cluster) (c *catalog.Catalog, records []catalog.Service) {
+	c, _ = follow(t, cluster.Config(node("a")))
 	shop := deploy(t, c, declare("shop"))
 	voting := catalog.Voting{Voters: []id.Node{"a"}, Index: 1, Term: 1}
 	for nonce := range uint64(3) {
@@ -76,10 +80,15 @@ func TestAServiceThatWasDeletedAfterARestoreStaysDeleted(t *testing.T) {
 	if testkit.KnownBug(t, "has come back") {
 		return
 	}
-	_, records := deletion(t)
+	cluster := controltest.NewCluster(t, 1)
+	_, records := deletionIn(t, cluster)
 	leftOut := records[1]
 	leftOut.Voting = afterRestart(leftOut.Voting, 99)
-	if !mirrorOf(t, records[3], leftOut).ShowsDeleted(leftOut.ID) {
+	returned := catalog.Open(cluster.Config(node("d")))
+	check(t, returned.Learn(leftOut))
+	testkit.Run(t, returned.Run)
+	await(t, "the machine has read the catalog", returned.Connected)
+	if known, _ := returned.Service("shop"); !mirrorOf(t, records[3], known).ShowsDeleted(leftOut.ID) {
 		t.Error("the deleted service has come back")
 	}
 }
