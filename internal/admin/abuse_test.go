@@ -61,11 +61,13 @@ func TestATenantCannotFillTheCatalog(t *testing.T) {
 	large := admin.Deployment{Spec: shop + "env: {A: " + strings.Repeat("x", 60<<10) + "}", ImageDigest: digest, Primary: "a"}
 	large.Spec = strings.Replace(large.Spec, "shop", "stall", 1)
 	// The allowance grows back meanwhile, so a slow machine needs more deploys to use it up.
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute) // A very slow one never would.
+	defer cancel()
 	for began, takenKiB := time.Now(), 60.0; ; takenKiB += 60 {
-		_, err := mallory.client.Deploy(t.Context(), "stall", large, io.NewSectionReader(nil, 0, 0), nil, func(operator.Progress) {})
+		_, err := mallory.client.Deploy(ctx, "stall", large, io.NewSectionReader(nil, 0, 0), nil, func(operator.Progress) {})
 		if strings.Contains(fmt.Sprint(err), "too often") {
 			break
-		} else if took := time.Since(began); takenKiB > 2*(1024+16*took.Seconds()) { // twice the allowance
+		} else if took := time.Since(began); ctx.Err() != nil || takenKiB > 2*(1024+16*took.Seconds()) { // twice the allowance
 			t.Fatalf("failed deploys of %v KiB were taken in %v, the last with %v", takenKiB, took, err)
 		}
 	}

@@ -48,6 +48,10 @@ type fixture struct {
 
 func start(t *testing.T) fixture {
 	t.Parallel()
+	return newFixture(t)
+}
+
+func newFixture(t *testing.T) fixture {
 	cluster := admintest.New(t, "a", "b", "c", "d")
 	client := admin.NewClient(cluster.Config)
 	t.Cleanup(client.Close)
@@ -128,8 +132,21 @@ func (f fixture) neverDown() []id.Node {
 	return live
 }
 
+// Only d depends on being told, so a run that has passed over d shows nothing, and another follows it. A failure in any run stands.
 func TestEveryLiveNodeKnowsWhenDeployAndDeleteReturn(t *testing.T) {
-	f := start(t)
+	t.Parallel()
+	for range 20 {
+		var judged []id.Node
+		if !t.Run("run", func(t *testing.T) { judged = deployAndDelete(t) }) || slices.Contains(judged, "d") {
+			return
+		}
+	}
+	t.Error("d was taken for down in every run, so it was never judged")
+}
+
+// deployAndDelete returns the nodes that it has judged after both.
+func deployAndDelete(t *testing.T) (judged []id.Node) {
+	f := newFixture(t)
 	f.Nodes["d"].LoseCatalog()
 	state := make([]byte, 20<<20)
 	_, err := rand.Read(state)
@@ -142,7 +159,8 @@ func TestEveryLiveNodeKnowsWhenDeployAndDeleteReturn(t *testing.T) {
 	}
 
 	check(t, f.client.Delete(t.Context(), "shop", false))
-	f.wantLookup(catalog.ErrUnknownService, f.neverDown()...)
+	judged = f.neverDown()
+	f.wantLookup(catalog.ErrUnknownService, judged...)
 	f.awaitNothingLeft("c")
 	wantError(t, f.client.Delete(t.Context(), "shop", false), admin.NotFound, "shop")
 	events, err := f.client.Events(t.Context(), "shop", 10)
@@ -150,6 +168,7 @@ func TestEveryLiveNodeKnowsWhenDeployAndDeleteReturn(t *testing.T) {
 	if len(events) != 2 || events[0].Kind != "deployed" || events[1].Kind != "deleted" {
 		t.Errorf("the events are %+v", events)
 	}
+	return judged
 }
 
 func TestDeployingAgain(t *testing.T) {
