@@ -17,6 +17,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -138,7 +139,21 @@ type node struct {
 
 // Run is a node, until ctx ends and it has stopped cleanly, or until it fails.
 // The process must have called [container.Isolate].
-func Run(ctx context.Context, config Config) (err error) {
+func Run(ctx context.Context, config Config) error {
+	for {
+		started, err := run(ctx, config)
+		if started || !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		// Its ports are closed meanwhile, so that others take it to be down.
+		config.Logger.Warn("the node waits for room on its disk", "error", err)
+		if !notify.Sleep(ctx, time.Second) {
+			return nil
+		}
+	}
+}
+
+func run(ctx context.Context, config Config) (started bool, err error) {
 	n := &node{Config: config, name: id.Node(config.Credentials.Identity().Name)}
 	n.Logger = n.Logger.With("node", n.name)
 	defer func() {
@@ -150,12 +165,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	}()
 	for _, step := range []func() error{n.claim, n.join, n.lookForTwin, n.confirmSite, n.openHost, n.openCertificates} {
 		if err := step(); err != nil {
-			return err
+			return false, err
 		}
 	}
 	n.openServers()
 	n.peers.Started()
-	return n.serve(ctx)
+	return true, n.serve(ctx)
 }
 
 // claim takes what another process might hold, before anything is touched.

@@ -320,3 +320,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A restored catalog ended a node that had changed its site](a-restored-catalog-ended-a-node-that-had-changed-its-site.md)
 - [A rebuilt catalog passed for the old one](a-rebuilt-catalog-passed-for-the-old-one.md)
 - [A deleted service came back after a restore (open)](a-deleted-service-came-back-after-a-restore.md)
+- [A node whose new disk was full ended by itself](a-node-on-a-full-new-disk-ended.md)

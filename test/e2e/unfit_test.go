@@ -1,12 +1,19 @@
 package e2e_test
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"os"
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
@@ -101,4 +108,35 @@ func TestAGroupNoticesThatTwoOfItsVotersShareASite(t *testing.T) {
 		}
 		return errors.New("it is not")
 	})
+}
+
+// The disk gains room for one more file at a time, so each step of the start fails in turn.
+func TestANodeWhoseNewDiskIsFullWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(time.Millisecond, "london"))
+	line := testkit.Must(os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", c.Nodes()[0].Pid)))
+	c.Must(c.Kill(t.Context(), "london-1"))
+	dir, files := t.TempDir(), 1
+	testkit.Check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "nr_inodes=1"))
+	t.Cleanup(func() { testkit.Check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	args := append(strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00")[1:], "--dir", dir, "--gateway", "127.0.0.1:0", "--admin", "127.0.0.1:0")
+	node := exec.Command(testkit.Must(rig.Binary()), args...)
+	log := bufio.NewScanner(testkit.Must(node.StderrPipe()))
+	testkit.Check(t, node.Start())
+	defer time.AfterFunc(3*time.Minute, func() { _ = node.Process.Kill() }).Stop()
+	defer func() {
+		_ = node.Process.Signal(os.Interrupt)
+		for log.Scan() {
+		}
+		_ = node.Wait()
+	}()
+	for log.Scan() {
+		if t.Log(log.Text()); strings.Contains(log.Text(), "node-started") {
+			return
+		} else if strings.Contains(log.Text(), "waits for room") {
+			files++
+			testkit.Check(t, unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprint("nr_inodes=", files)))
+		}
+	}
+	t.Errorf("the node has ended, with room for %d files", files)
 }

@@ -1,0 +1,13 @@
+# A node whose new disk was full ended by itself
+
+**How it showed.** In `make soak-queue` (seed 73985514), a disk was filled a tenth of a second after its node had started on it, empty. The node exited with status 1, and stayed down once there was room. systemd would have started it again. Nothing was lost.
+
+**Found by.** That soak.
+
+**Cause.** A node could start on a full disk only if its directories were there already.
+
+**Fix.** A start that fails for want of room closes all that it has opened, says so, and begins again a second later.
+
+**Cost.** Such a node logs a warning each second, where it used to exit.
+
+**Test.** `TestANodeWhoseNewDiskIsFullWaitsForRoom`.
