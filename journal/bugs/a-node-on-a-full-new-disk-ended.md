@@ -11,3 +11,6 @@
 **Cost.** Such a node logs a warning each second, where it used to exit.
 
 **Test.** `TestANodeWhoseNewDiskIsFullWaitsForRoom`.
+
+**Review.** On real processes such a node then became the primary and took writes, and leaked no descriptor or goroutine. Each try keeps some 20 kB of memory until the process ends, and more with a large mirror.
+`dev start` waits for such a node for a minute, and then fails.

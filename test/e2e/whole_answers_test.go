@@ -160,8 +160,8 @@ func TestAnAnswerWhoseWorkerCrashesIsNotWhole(t *testing.T) {
 }
 
 // The worker is dead before anybody could ask who holds its connection.
+// It runs alone, since it needs the kernel's notes, for which a machine has room in at most 64 nodes at once.
 func TestAnAnswerWhoseWorkerIsKilledAtOnceIsNotWhole(t *testing.T) {
-	t.Parallel()
 	c := rig.Up(t, threeSites())
 	s := c.Deploy(tillSpec().With(rig.Spec{"command": []string{"/till", "prefork"}}), "--primary", "london")
 	for i := range 3 {
