@@ -206,6 +206,12 @@ They found eleven bugs, most of them caused by a fix. The last two, and what is 
 At a1e8098e, on a busy machine, 137 of the 138 scenarios held. `storm-sites` (seed 390826) broke P47: a site was struck within milliseconds of a promotion there, which is [a known issue](bugs/two-voters-stayed-at-one-site.md). Nothing was lost.
 All 138 held at 8d215812, with new seeds. `make upgrade` and `make test-examples` passed at 8060023d. The tutorial and the start of the demo were followed from a clean clone. The soaks and `make moves` have not been run on this code. Five of the simulations passed 1,000 seeds with the change to relays in elections.
 
+That work is 0e817de3 in the history. Three new testers spent up to an hour on it. One ran all 138 scenarios, of which `swing` broke P58 on cores that were fully used, and held when its seed was run again. That was not traced.
+Their own storms, with over half a million requests, lost and doubled nothing. Their aimed cases found 13 bugs: four that lost data, five wrong answers and four refusals. Ten more testers attacked the fixes, and those of the known issues.
+They found several more, most of them caused or left by a fix. What remains is in [open.md](open.md).
+
+**All 138 scenarios held at 3610d36e, and again on the last program, df8a52f8,** each in one run with new seeds on a busy machine. [soak.md](soak.md#the-last-runs) has the other runs.
+
 One of the simulation's new seeds at 8976e76, 927257969173, never fell silent. A member failed just as it asked to fetch a copy, and the model stopped waiting for that turn, so never gave it back.
 The real member always waits. The model now does too, and the seed is kept.
 

@@ -306,6 +306,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ## Code and tests
 
+- **`TestSoak` fails at seed 1740256700 on a busy machine,** where nodes with the race detector are too slow to be called redundant. [The cause is likely, and not proved](soak.md#the-last-runs).
+- A machine has room for the kernel's programs of at most 64 nodes. Beyond that, as beside other clusters, some tests of killed workers are skipped, and `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF` can fail.
 - `TestHandoversInARowFailNoRequest` has failed once with several times more work than cores. Everything stood still for 1.8 s, and the load generator gave up a gateway and cancelled its own dial.
 - **Separating the commit pipeline made `primary` longer,** 2,460 lines against 1,937, and admission with the throttle has about as many constants as the rules that it replaced.
 - **The product has about 83,600 lines, against 64,500 at ee1446f.** The redesign of `replica` added 902, and simplifications, most of them elsewhere, removed 974 ([the figures](lifecycle.md#what-it-cost)).

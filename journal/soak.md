@@ -125,6 +125,25 @@ These ran with new seeds on eight cores of a busy machine, at six commits from 0
 | `upgrade` from 5eba9b2 | In full | Passed | 7 |
 | `upgrade` from ee1446f | In full | **Two tests failed,** until [this fix](bugs/an-upgrade-from-before-0.2.0-never-finished.md). | 6 |
 
+### The last runs
+
+These ran with new seeds and at full size, side by side on 32 cores that were often fully used. The program has not changed since df8a52f8.
+
+| | At | Result |
+|---|---|---|
+| `TestSoak`, 40 rounds | df8a52f8 | **One failed,** as below. The others held through 1,019 faults, 200,570 writes and 846,386 reads. |
+| Impatient clients, `soak-disks`, `soak-streams`, `soak-lasting`, `soak-continent` | df8a52f8 | Passed |
+| `soak-queue` | 3610d36e, df8a52f8 | **One round failed,** which [was fixed](bugs/a-node-on-a-full-new-disk-ended.md). Then 16 new ones passed. |
+| `soak-deploys` | 3610d36e | Passed |
+| `soak-former`, `upgrade` from ee1446f | 46109f62 | Passed |
+| `upgrade` from 5eba9b2, `test-examples` | df8a52f8 | Passed |
+| The service's and the former members' simulations | 80,000 seeds each at 0e817de3, and 20,000 at df8a52f8 | Passed. `internal/consensus` and `test/sim` are the same in both. |
+
+Seed 1740256700 runs Quaystall with live readers and a log of 1 MiB, on nodes built with the race detector. Twice, on a busy machine, the service was not called redundant within two minutes.
+It went on committing, about twice a second, and its primary was refusing requests for want of CPU. Its backup was a few versions behind, which at that pace is over the second that a member may lag.
+The seed passed without the detector. With it, 098a227b passed once, on a quieter machine. Three runs of each version side by side were alike in their slowness, and were cut off after 280 s.
+So the likely cause is the detector's cost. That is not proved, and the test is as it was.
+
 ## Separate machines
 
 Three machines of 4 cores ran one node and one member of the catalog each, set up as in
