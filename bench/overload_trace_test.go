@@ -16,7 +16,7 @@ var overloadTrace = flag.Bool("overload-trace", false, "BenchmarkOverload lists 
 
 const (
 	traceInterval = 500 * time.Millisecond
-	// heldMillis tells a read that waited for a cut, as those in the primary's own container do, from one that only checked a lease.
+	// heldMillis tells a read that waited for a cut, as those in the primary's own container do, from one that only waited to be confirmed.
 	heldMillis = 1
 )
 

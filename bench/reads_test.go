@@ -207,7 +207,7 @@ func (s spread) reportHops(table *Table) {
 	})
 	hop("waiting for a reader", reads, func(w request) float32 { return w.Timing.QueueMillis })
 	hop("in the app", reads, func(w request) float32 { return w.Timing.AppMillis })
-	hop("waiting for a lease or a commit", reads, func(w request) float32 { return w.Timing.CommitMillis })
+	hop("waiting for a quorum or a commit", reads, func(w request) float32 { return w.Timing.CommitMillis })
 }
 
 func percentiles(times []time.Duration) string {

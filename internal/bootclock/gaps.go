@@ -20,52 +20,51 @@ type Gaps struct {
 }
 
 type gap struct {
-	offset            time.Duration // of the wall clock, since
-	missed, noticedAt time.Duration
+	offset time.Duration // of the wall clock, since
+	missed time.Duration
 }
 
 // NewGaps compares two clocks, which outside tests are [Now] and [time.Now].
 func NewGaps(boot func() time.Duration, wall func() time.Time) *Gaps {
 	g := &Gaps{boot: boot, wall: wall}
-	_, offset := g.measure()
-	g.last.Store(&gap{offset: offset})
+	g.last.Store(&gap{offset: g.measure()})
 	return g
 }
 
-// Check returns how much time the boot clock may have missed in all, and its reading when the latest gap was noticed.
-func (g *Gaps) Check() (missed, noticedAt time.Duration) {
+// Missed returns how much time the boot clock may have missed in all.
+func (g *Gaps) Missed() time.Duration {
 	if g == nil {
-		return 0, 0
+		return 0
 	}
 	// In this order a delay between the readings can hide no gap.
 	last, boot := g.last.Load(), g.boot()
 	if (time.Duration(g.wall().UnixNano()) - boot - last.offset).Abs() > tolerance {
 		last = g.recheck()
 	}
-	return last.missed, last.noticedAt
+	return last.missed
 }
 
 func (g *Gaps) recheck() *gap {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	last := g.last.Load()
-	now, offset := g.measure()
+	offset := g.measure()
 	switch jump := offset - last.offset; {
 	case jump > tolerance:
-		last = &gap{offset, last.missed + jump, now}
+		last = &gap{offset, last.missed + jump}
 	case jump < -tolerance:
-		last = &gap{offset, last.missed, last.noticedAt}
+		last = &gap{offset, last.missed}
 	}
 	g.last.Store(last)
 	return last
 }
 
-// measure tries again if it was interrupted between its readings.
-func (g *Gaps) measure() (now, offset time.Duration) {
+// measure returns the wall clock's offset. It tries again if it was interrupted between its readings.
+func (g *Gaps) measure() time.Duration {
 	for tries := 1; ; tries++ {
 		before, wall := g.boot(), g.wall()
-		if now = g.boot(); now-before < tolerance/4 || tries == 10 {
-			return now, time.Duration(wall.UnixNano()) - before
+		if g.boot()-before < tolerance/4 || tries == 10 {
+			return time.Duration(wall.UnixNano()) - before
 		}
 	}
 }

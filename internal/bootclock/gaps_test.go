@@ -11,21 +11,21 @@ func TestOnlyAJumpAheadOfTheWallClockIsAGap(t *testing.T) {
 		boot, delay = boot+delay, 0
 		return time.Unix(1e9, 0).Add(boot + offset)
 	})
-	expect := func(after string, missed, noticedAt time.Duration) {
+	expect := func(after string, missed time.Duration) {
 		t.Helper()
-		if m, at := g.Check(); m != missed || at != noticedAt {
-			t.Errorf("after %s: missed %v, noticed at %v; want %v, %v", after, m, at, missed, noticedAt)
+		if m := g.Missed(); m != missed {
+			t.Errorf("after %s: missed %v, want %v", after, m, missed)
 		}
 	}
 	delay = time.Hour
-	expect("a pause between the readings", 0, 0)
+	expect("a pause between the readings", 0)
 	offset -= time.Minute
-	expect("a step back", 0, 0)
+	expect("a step back", 0)
 	offset += time.Second
-	expect("a jump ahead", time.Second, 2*time.Hour)
+	expect("a jump ahead", time.Second)
 	boot += time.Hour
 	offset += tolerance
-	expect("a small jump", time.Second, 2*time.Hour)
+	expect("a small jump", time.Second)
 	offset += tolerance
-	expect("another", time.Second+2*tolerance, 3*time.Hour)
+	expect("another", time.Second+2*tolerance)
 }

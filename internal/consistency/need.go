@@ -49,7 +49,7 @@ const Unconfirmed time.Duration = math.MaxInt64
 // MetBy reports whether a committed view may answer.
 //
 // staleness runs, on the copy's monotonic clock, from the moment that it asked
-// for a commit index, which the lease or a quorum confirmed and the view has
+// for a commit index, which a quorum confirmed and the view has
 // reached, to the request's arrival. It is negative if the copy asked after the
 // request arrived.
 func (n Need) MetBy(version id.Version, staleness time.Duration) bool {

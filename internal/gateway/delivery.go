@@ -90,7 +90,7 @@ func (d *delivery) skipReaders() {
 
 // keyClock times a key. It counts what the boot clock may have missed, since the ledger goes on forgetting meanwhile.
 func (d *delivery) keyClock() time.Duration {
-	missed, _ := d.cfg.Gaps.Check()
+	missed := d.cfg.Gaps.Missed()
 	return d.cfg.Clock() + missed
 }
 

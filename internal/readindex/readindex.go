@@ -5,7 +5,7 @@
 //
 // A read uses only the reply to a question that was sent after the read arrived. The primary
 // replies with a version that holds every entry that was committed when the question reached it,
-// and only once a lease or a quorum has confirmed that it was still the primary (I9). So that
+// and only once a quorum has confirmed that it was still the primary (I9). So that
 // version holds every write that was acknowledged, and all that any read had shown, before
 // this read began. Copies show only committed versions (I2), and only to their own release (I12).
 //

@@ -289,7 +289,7 @@ func TestAPausedLeaseholderAnswersNothingStale(t *testing.T) {
 		c := upImpatient(t)
 		s := c.Deploy(spec, "--primary", "london")
 		bookOnce(s, "london-1", "first")
-		c.Eventually("the reader, if there is to be one, to answer under the lease", func() error {
+		c.Eventually("the reader, if there is to be one, to answer", func() error {
 			if s.Send("london-1", readStall, ""); spec["readers"] == "live" && readerCount(s, "london-1", "served") == 0 {
 				return errors.New("it has answered nothing")
 			}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
@@ -27,7 +26,7 @@ type record struct {
 	members        map[id.Member]int // the last run to hold each ID
 	stoppedCleanly map[int]bool      // by run
 	excused        int               // the last run that had a right to an old ID
-	lease          group.Lease
+	lease          lease
 	electedBefore  id.Term  // the highest term with a leader when this run began
 	lastListed     id.Index // the latest configuration that it was a member of
 	removed        bool     // it has said since then that it is none
@@ -40,7 +39,7 @@ type read struct {
 	node    *node
 	run     int
 	term    id.Term
-	began   time.Duration // by the node's clock
+	ask     group.Ask // the first that was drawn after it began
 	elected id.Term
 }
 
@@ -66,7 +65,7 @@ func (c *checker) observe(n *node) {
 		return
 	}
 	s := n.group.Status()
-	c.record(n).lease = n.group.Lease()
+	c.record(n).lease.follow(n, s.Configuration)
 	c.checkIdentity(n, s)
 	c.checkConfiguration(n, s)
 	if s.HasCopy && s.Kind == group.Full && s.Configuration.At == c.configuration.At && n.mark != nil {
@@ -78,7 +77,8 @@ func (c *checker) observe(n *node) {
 		c.checkTruncation(n)
 	}
 	c.checkReach(n)
-	c.checkLeases(n)
+	c.checkLeases()
+	c.checkReads(n)
 	c.noteRepair(n, s)
 }
 
@@ -297,23 +297,17 @@ func (c *checker) checkConfiguration(n *node, s group.Status) {
 }
 
 func (c *checker) beginRead(n *node) {
-	c.reads = append(c.reads, read{n, n.run, n.leading, n.now(), c.elected})
+	c.reads = append(c.reads, read{n, n.run, n.leading, n.group.Confirmation().Next, c.elected})
 }
 
-// checkLeases holds I9, for paused nodes too.
-func (c *checker) checkLeases(n *node) {
-	for _, holder := range c.w.nodes {
-		lease := c.record(holder).lease
-		if holder.group != nil && lease.Term != 0 && holder.now() < lease.Until && lease.Term < c.elected {
-			c.w.failf("I9: %s holds a lease in term %d after the election of term %d", holder.name, lease.Term, c.elected)
-		}
-	}
-	lease := c.record(n).lease
+// checkReads holds I9.
+func (c *checker) checkReads(n *node) {
+	confirmation := n.group.Confirmation()
 	c.reads = slices.DeleteFunc(c.reads, func(r read) bool {
-		if r.node != n || r.run != n.run || lease.Term != r.term {
+		if r.node != n || r.run != n.run || confirmation.Term != r.term {
 			return r.node == n
 		}
-		confirmed := lease.Confirms(r.term, r.began, n.now())
+		confirmed := confirmation.Confirms(r.term, r.ask)
 		if confirmed && r.elected > r.term {
 			c.w.failf("I9: %s confirms a read in term %d that began after the election of term %d", n.name, r.term, r.elected)
 		} else if confirmed {

@@ -376,7 +376,7 @@ func (w *world) cutLinks(n *node) {
 }
 
 // suspect makes the others take a node for down at once, while it notices nothing.
-// Only their promises keep its lease safe.
+// Only their promises would keep a lease of its safe.
 func (w *world) suspect(n *node) {
 	d := w.outage()
 	w.note("suspect", "%s for %v", n.name, d)

@@ -48,8 +48,11 @@ var mutations = map[string]mutation{
 	"answers leave when their cut is sealed": {
 		file: pipelineDir + "window.go", old: " && p.pending[0].version <= p.committed", want: "I2: the answer",
 	},
-	"a read that found nothing to cut asks for no lease": {
+	"a read that found nothing to cut asks for no confirmation": {
 		file: pipelineDir + "pipeline.go", old: "p.end(a, Confirm)", new: "p.end(a, Release)", want: "linearizability", suspicious: true,
+	},
+	"a read is confirmed by an ask that came before it": {
+		file: "internal/consensus/group/confirm.go", old: "Next: g.lastAsk + 1,", new: "Next: g.lead.granted,", want: "linearizability", suspicious: true,
 	},
 	"a cut lists only the writes that have finished": {
 		file: pipelineDir + "cut.go", old: "a.recordedIn == nil {", new: "false {", want: "I3",

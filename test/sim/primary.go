@@ -126,7 +126,7 @@ func (p *primary) take(a *attempt, step pipeline.Step) error {
 	case pipeline.Release:
 		p.w.service.answered(a)
 	case pipeline.Confirm:
-		p.confirm(a, p.n.now(), 0)
+		p.confirm(a)
 	case pipeline.Replay:
 		p.w.service.replayed(a)
 	case pipeline.Refuse:
@@ -236,15 +236,24 @@ func (p *primary) commit(version id.Version) {
 	p.later(0, func() error { return nil })
 }
 
-// confirm releases a read that no entry vouches for, once a lease does.
-func (p *primary) confirm(a *attempt, began, delay time.Duration) {
-	p.later(delay, func() error {
-		if p.n.group != nil && p.n.group.Lease().Confirms(p.term, began, p.n.now()) {
-			p.w.Counts["leased read"]++
+// confirm releases a read that no entry vouches for, once a quorum has answered an ask that came after it.
+func (p *primary) confirm(a *attempt) {
+	p.later(0, func() error {
+		if g := p.n.group; g != nil {
+			p.awaitGrant(a, g.Confirmation().Next)
+			p.n.step(func(g *group.Group) { g.WantConfirmation(p.n.now()) })
+		}
+		return nil
+	})
+}
+
+func (p *primary) awaitGrant(a *attempt, ask group.Ask) {
+	p.later(confirmPoll, func() error {
+		if p.n.group != nil && p.n.group.Confirmation().Confirms(p.term, ask) {
+			p.w.Counts["confirmed read"]++
 			p.w.service.answered(a)
 		} else if !a.settled {
-			p.confirm(a, began, confirmPoll)
-			p.n.step(func(g *group.Group) { g.WantLease(p.n.now()) })
+			p.awaitGrant(a, ask)
 		}
 		return nil
 	})

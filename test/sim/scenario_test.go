@@ -265,18 +265,19 @@ func TestAWitnessThatAloneHasAQuorumKeepsTheLead(t *testing.T) {
 	s.expectWrites()
 }
 
+// Only a leader of an earlier version takes its followers' grants for a lease.
 func TestALeaseAnswersReadsAndIsNotRenewedWithoutThem(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)
 	for range 200 {
-		s.primary.step(func(g *group.Group) { g.WantLease(s.primary.now()) })
-		if s.wait(10 * time.Millisecond); s.primary.group.Lease().Until <= s.primary.now() {
+		s.primary.step(func(g *group.Group) { g.WantConfirmation(s.primary.now()) })
+		if s.wait(10 * time.Millisecond); s.checker.record(s.primary).lease.until <= s.primary.now() {
 			t.Fatal("there is a gap between leases")
 		}
 	}
 	s.clients = false
 	s.until("fall silent", func() bool { return s.converged() && s.asleep() })
-	if s.wait(time.Second); s.primary.group.Lease().Until > s.primary.now() {
+	if s.wait(time.Second); s.checker.record(s.primary).lease.until > s.primary.now() {
 		t.Error("an idle leader holds a lease")
 	}
 }
@@ -327,13 +328,13 @@ func TestAnOldDiskWaitsForTheMemberThatKnowsBetter(t *testing.T) {
 	s.expectWrites()
 }
 
-// Both followers restart within the lease of a primary that is paused.
+// Both followers restart within the lease that a paused primary would have, if it were of an earlier version.
 func TestARestartedMemberKeepsThePromiseThatItHasForgotten(t *testing.T) {
 	t.Parallel()
 	s := newScene(t, 1)
 	s.setDelays(time.Millisecond)
 	s.wait(time.Second)
-	s.primary.step(func(g *group.Group) { g.WantLease(s.primary.now()) })
+	s.primary.step(func(g *group.Group) { g.WantConfirmation(s.primary.now()) })
 	s.wait(20 * time.Millisecond)
 	s.primary.paused = true
 	for _, n := range []*node{s.backup, s.witness} {

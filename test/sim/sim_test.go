@@ -106,7 +106,7 @@ func TestGroupKeepsItsPromisesUnderRandomFaults(t *testing.T) {
 func TestServiceKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	explore(t, Config{},
-		"write answered", "read answered", "leased read", "replayed", "in doubt", "answer gone", "stale key", "ledger full", "cancelled",
+		"write answered", "read answered", "confirmed read", "replayed", "in doubt", "answer gone", "stale key", "ledger full", "cancelled",
 		"quiet cut", "unquiet cut", "cut of many parts", "unfinished cut", "replayed parts", "primary failed",
 		"truncated", "copied", "drill", "damage found", "no room", "old disk", "empty disk", "disk error",
 		"replaced", "recovered", "resumed", "handover", "removed", "plan",

@@ -135,7 +135,7 @@ func (w *world) serveClients() {
 		n.step(func(g *group.Group) {
 			if w.oneIn(3) {
 				w.checker.beginRead(n)
-				g.WantLease(n.now())
+				g.WantConfirmation(n.now())
 				return
 			}
 			term := n.leading

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/bootclock"
 )
 
+// It makes no difference whether the wall clock shows it.
 func TestNoLeaseOutlastsAStopOfTheBootClockThatTheWallClockShows(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, time.Millisecond)
@@ -20,19 +22,11 @@ func TestNoLeaseOutlastsAStopOfTheBootClockThatTheWallClockShows(t *testing.T) {
 		}
 		return bootclock.Now()
 	}
-	old.gaps = bootclock.NewGaps(old.clock, time.Now)
 	c.form(1)
 	term := old.machine.term()
-	c.await("a lease", func() bool {
-		must(t, old.driver.Confirm(t.Context(), term))
-		old.driver.mu.Lock() // From here on it takes no step.
-		if now := bootclock.Now(); now < old.driver.lease.Load().Until {
-			stoppedAt.Store(int64(now))
-			return true
-		}
-		old.driver.mu.Unlock()
-		return false
-	})
+	must(t, old.driver.Confirm(t.Context(), term))
+	old.driver.mu.Lock() // From here on it takes no step.
+	stoppedAt.Store(int64(bootclock.Now()))
 	defer old.driver.mu.Unlock()
 
 	c.mu.Lock()
@@ -50,20 +44,43 @@ func TestNoLeaseOutlastsAStopOfTheBootClockThatTheWallClockShows(t *testing.T) {
 	}
 }
 
+// The boot clock leaps with it here, as after a suspend. Each read asks anew in any case.
 func TestAStepOfTheWallClockCostsOnlyANewLease(t *testing.T) {
 	t.Parallel()
 	for f := range 2 {
 		c := newCluster(t, 2*f+1, time.Millisecond)
 		n := c.nodes[0]
 		var step atomic.Int64
-		n.gaps = bootclock.NewGaps(bootclock.Now, func() time.Time { return time.Now().Add(time.Duration(step.Load())) })
+		n.clock = func() time.Duration { return bootclock.Now() + time.Duration(step.Load()) }
 		c.form(f)
 		term := n.machine.term()
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		for _, by := range []time.Duration{0, time.Hour, -2 * time.Hour, time.Second} {
+		for _, by := range []time.Duration{0, time.Hour, time.Second} {
 			step.Add(int64(by))
 			must(t, n.driver.Confirm(ctx, term))
 		}
 		cancel()
+	}
+}
+
+// Its peers still seem alive to it, and it has just been confirmed.
+func TestALeaderWhoseClockStandsStillConfirmsNothingByItself(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, time.Millisecond)
+	n := c.nodes[0]
+	var stoppedAt atomic.Int64
+	n.clock = func() time.Duration { return cmp.Or(time.Duration(stoppedAt.Load()), bootclock.Now()) }
+	c.form(1)
+	term := n.machine.term()
+	must(t, n.driver.Confirm(t.Context(), term))
+	stoppedAt.Store(int64(bootclock.Now()))
+	for _, follower := range c.nodes[1:] {
+		follower.driver.mu.Lock() // From here on it answers nothing.
+		defer follower.driver.mu.Unlock()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if n.driver.Confirm(ctx, term) == nil {
+		t.Error("it confirmed a read that no follower can have heard of")
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
@@ -49,7 +48,6 @@ type testNode struct {
 	events   []string
 
 	clock func() time.Duration // nil for the machine's
-	gaps  *bootclock.Gaps
 
 	machine machine
 	changed notify.Signal
@@ -154,7 +152,7 @@ func (n *testNode) run(begin func(Config) (*Driver, error), f int) {
 	w, err := wal.Open(n.disk, path.Join(n.dir, "wal"), wal.Options{})
 	must(n.c.t, err)
 	d, err := begin(Config{
-		Service: service, Self: n.name, Site: id.Site(n.name), F: f, WAL: w, Network: n, Clock: n.clock, Gaps: n.gaps,
+		Service: service, Self: n.name, Site: id.Site(n.name), F: f, WAL: w, Network: n, Clock: n.clock,
 		Machine: &n.machine, Mark: n.machine.reopen(), RetainBytes: n.c.retain,
 		Contacts: func() []id.Node { return []id.Node{"n0", "n1"}[:min(2, len(n.c.nodes))] },
 		Inquire:  func(done func(Findings)) { go done(Findings{CatalogRead: true, Answered: 1}) },

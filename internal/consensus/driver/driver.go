@@ -89,10 +89,8 @@ type Config struct {
 	WAL     *wal.WAL
 	Network Network
 	Machine Machine
-	// Clock times leases (I9). Default [bootclock.Now].
+	// Clock times elections, repeats and promises not to vote. Default [bootclock.Now].
 	Clock func() time.Duration
-	// Gaps, if set, watches Clock. No lease is relied on across a gap.
-	Gaps *bootclock.Gaps
 	// Speculate, if set, is shown a follower's entries in order before they commit, which they
 	// may never do, at the same time as any call to the Machine. previous is the mark that
 	// the entry before has if it is of the same term. After false the entry may be shown again.
@@ -121,13 +119,13 @@ type Driver struct {
 	log    *wal.Log
 	inbox  inbox
 
-	ctx       context.Context // ends when the Driver stops or fails
-	cancel    context.CancelFunc
-	stopOnce  sync.Once
-	timer     *time.Timer
-	lease     atomic.Pointer[group.Lease]
-	wantLease atomic.Bool
-	wantTick  atomic.Bool
+	ctx          context.Context // ends when the Driver stops or fails
+	cancel       context.CancelFunc
+	stopOnce     sync.Once
+	timer        *time.Timer
+	confirmation atomic.Pointer[group.Confirmation]
+	wantAsk      atomic.Bool
+	wantTick     atomic.Bool
 	// commit and applied are the group's progress, published before any message that tells of it.
 	commit, applied atomic.Uint64
 
@@ -141,8 +139,8 @@ type Driver struct {
 	speculation speculation
 	cancelFetch context.CancelFunc // of the Fetch in progress
 
-	// stepped is broadcast after each input, and leaseChanged after each change of the lease.
-	stepped, leaseChanged notify.Signal
+	// stepped is broadcast after each input, and confirmed when a call to Confirm may have its answer.
+	stepped, confirmed notify.Signal
 }
 
 // FoundingMark is the mark with which a state must be durable before [Found].
@@ -185,7 +183,7 @@ func start(config Config, open func(group.Options, time.Duration) (*group.Group,
 	}
 	d.group = g
 	d.ctx, d.cancel = context.WithCancel(context.Background())
-	d.lease.Store(&group.Lease{})
+	d.confirmation.Store(&group.Confirmation{})
 	d.with(func(time.Duration) {})
 	return d, nil
 }
@@ -208,8 +206,8 @@ func (d *Driver) flush() {
 		d.halt(err)
 		return
 	}
-	// A lease must be gone before the message that ends it leaves.
-	d.publish(g.Lease(), g.Summary())
+	// An ask must be known to be drawn before it leaves, or it could confirm a read that came after it.
+	d.publish(g.Confirmation(), g.Summary())
 	commit, applied := g.Progress()
 	d.commit.Store(uint64(commit))
 	d.applied.Store(uint64(applied))
@@ -237,10 +235,12 @@ func (d *Driver) flush() {
 	}
 }
 
-func (d *Driver) publish(lease group.Lease, summary group.Summary) {
-	if lease != *d.lease.Load() {
-		d.lease.Store(new(lease))
-		d.leaseChanged.Broadcast()
+func (d *Driver) publish(c group.Confirmation, summary group.Summary) {
+	if old := d.confirmation.Load(); c != *old {
+		d.confirmation.Store(new(c))
+		if c.Term != old.Term || c.Granted != old.Granted {
+			d.confirmed.Broadcast()
+		}
 	}
 	if summary != d.summary {
 		d.summary = summary
@@ -269,7 +269,7 @@ func (d *Driver) halt(failure error) {
 		d.err = fmt.Errorf("group %s: %w", d.config.Service, failure)
 		summary.Problem = "it has failed: " + failure.Error()
 	}
-	d.publish(group.Lease{}, summary)
+	d.publish(group.Confirmation{}, summary)
 	d.send(d.group.Absences())
 }
 

@@ -50,7 +50,7 @@ func (d *Driver) wait(ctx context.Context, event <-chan struct{}) error {
 // appended; [ErrNotLeader] is also returned during a handover.
 func (d *Driver) Propose(term id.Term, data []byte) error {
 	return d.await(context.Background(), func(now time.Duration) (bool, error) {
-		if d.group.UnsyncedBytes() > maxUnsyncedBytes && d.group.Lease().Term == term {
+		if d.group.UnsyncedBytes() > maxUnsyncedBytes && d.group.Confirmation().Term == term {
 			return false, nil
 		}
 		return true, d.group.Propose(now, term, data)
@@ -58,39 +58,27 @@ func (d *Driver) Propose(term id.Term, data []byte) error {
 }
 
 // Confirm returns nil if this member has been the only leader, in the given term,
-// at some moment since the call began (I9). While calls keep coming, a lease
-// answers them without a lock or a message.
+// at some moment since the call began (I9). It waits for a quorum
+// to answer an ask, which it shares with the other calls of that moment.
 func (d *Driver) Confirm(ctx context.Context, term id.Term) error {
-	// The clock is read after the lease, so that a pause between them is safe.
-	lease, began := d.lease.Load(), d.config.Clock()
-	if lease.Term == term && began < lease.Until && d.timedWhole(lease) {
-		if began >= lease.RenewAt {
-			d.renewLease()
-		}
-		return nil
+	first := d.confirmation.Load()
+	if first.Term != term || term == 0 {
+		return ErrNotLeader
 	}
-	d.renewLease()
+	if !d.wantAsk.Swap(true) {
+		d.inputs.Raise()
+	}
 	for {
-		changed := d.leaseChanged.Wait()
-		lease := d.lease.Load()
-		if lease.Term != term || term == 0 {
+		confirmed := d.confirmed.Wait()
+		if c := d.confirmation.Load(); c.Confirms(term, first.Next) {
+			return nil
+		} else if c.Term != term {
 			return ErrNotLeader
 		}
-		if lease.Confirms(term, began, d.config.Clock()) && (lease.Asked > began || d.timedWhole(lease)) {
-			return nil
-		}
-		// The lease that answered the first request may have run out already.
-		d.renewLease()
-		if err := d.wait(ctx, changed); err != nil {
+		if err := d.wait(ctx, confirmed); err != nil {
 			return err
 		}
 	}
-}
-
-// timedWhole reports whether the clock has run ever since a lease was asked for, as far as can be told.
-func (d *Driver) timedWhole(lease *group.Lease) bool {
-	missed, noticedAt := d.config.Gaps.Check()
-	return missed == 0 || lease.Asked > noticedAt
 }
 
 // AwaitApplied returns once the Machine has applied all that this member knew to be committed
@@ -101,12 +89,6 @@ func (d *Driver) AwaitApplied(ctx context.Context) error {
 		return nil
 	}
 	return d.await(ctx, func(time.Duration) (bool, error) { return d.applied.Load() >= commit, nil })
-}
-
-func (d *Driver) renewLease() {
-	if !d.wantLease.Swap(true) {
-		d.inputs.Raise()
-	}
 }
 
 // Checkpointed says that the Machine's state is durable as of a mark, which lets

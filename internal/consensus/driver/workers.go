@@ -26,8 +26,8 @@ func (d *Driver) LivenessChanged(node id.Node) {
 }
 
 func (d *Driver) takeInputs() {
-	if d.wantLease.Swap(false) {
-		d.with(d.group.WantLease)
+	if d.wantAsk.Swap(false) {
+		d.with(d.group.WantConfirmation)
 	}
 	for _, in := range d.inbox.take() {
 		d.with(func(now time.Duration) { d.deliver(now, in) })

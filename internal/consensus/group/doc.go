@@ -1,5 +1,5 @@
 // Package group is one node's part in one service's Raft group: elections, the
-// log, leases and membership.
+// log, the confirming of reads, and membership.
 //
 // A [Group] is a state machine. It reads no clock, draws no random number,
 // starts no goroutine and never waits. Its caller passes in the time, messages
@@ -34,7 +34,7 @@
 //     leader or by a recovery (rejoin.go), or by proof of a clean stop (proof.go).
 //     Former members become a group again only if the catalog and most nodes are restored
 //     with them (inquiry.go). Both groups then stop when they meet (fork.go).
-//   - I9: no other member is elected while a [Lease] holds.
+//   - I9: a [Confirmation] rests on no clock, but on a quorum's answers to an ask that was drawn after the read arrived.
 //   - I10: a member is promoted only once it has caught up.
 //   - I11: one change of the configuration is in flight at a time.
 //

@@ -58,7 +58,7 @@ func (g *Group) advanceElection() {
 	if e.unasked && !g.due(e.decided) {
 		return // a pre-vote would start a race with the one that it voted for
 	}
-	// Nobody else can hold a lease from a group's only voter.
+	// A group's only voter can have promised nothing to another.
 	alone := g.configuration.voters() == 1
 	free := g.due(e.decided) && (alone || g.due(g.promise.until))
 	if !free || !g.configuration.isVoter(g.self) || g.belowMinLog() || !g.configuration.hasQuorum(g.wouldVote) {

@@ -47,12 +47,13 @@ const doubtTimeout = 3 * time.Second
 // A doubt is about a configuration that is too many restarts ahead to show whether it came from this member's.
 // If it did, this member's leader was deposed long ago. So a leader that a quorum confirms after it has heard of that
 // configuration has proved that there are two histories, as it would prove a read (I9). Meanwhile a member takes part
-// in nothing but leases. The doubt ends with that proof, or with [Group.giveWay].
+// in nothing but asks for confirmation. The doubt ends with that proof, or with [Group.giveWay].
 type doubt struct {
 	of       lineage.Lineage
 	unlisted bool      // it is about a restart that was not listed: see [Group.mayHideRestart]
 	showTo   []id.Node // that group's voters, whose logs may show a fork: see [Group.contradictsLog]
 	since    time.Duration
+	ask      Ask // the first that this member has drawn since, if it leads
 	resend   retry
 }
 
@@ -63,8 +64,14 @@ func (g *Group) advanceDoubt() {
 			g.send(contact{node: node}, &configurationNotice{g.configuration})
 		}
 	}
+	if g.lead != nil {
+		if d.ask == 0 {
+			d.ask = g.drawAsk()
+		}
+		g.advanceConfirmation()
+	}
 	switch {
-	case g.Lease().Term != 0 && g.Lease().Asked > d.since:
+	case g.Confirmation().Confirms(g.term, d.ask):
 		g.stopForFork()
 	case g.due(d.since+doubtTimeout) && d.showTo != nil:
 		g.fail(ErrTooOld)
@@ -73,11 +80,7 @@ func (g *Group) advanceDoubt() {
 		g.leaveLeader()
 	case g.due(d.since + doubtTimeout):
 		g.giveWay(d.of)
-	case g.lead != nil:
-		g.lead.lease.wanted, g.lead.lease.waiting = g.now, true
-		g.advanceLease()
-		g.due(g.now + renewInterval)
-	case g.leader.id != 0 && !d.unlisted && g.retryDue(&d.resend, 0):
+	case g.lead == nil && g.leader.id != 0 && !d.unlisted && g.retryDue(&d.resend, 0):
 		g.send(g.leader, &doubtNotice{d.of})
 	}
 }
@@ -267,7 +270,7 @@ func (g *Group) sharesHistory(m *message) bool {
 // heeds reports whether a message may be acted on.
 func (g *Group) heeds(m *message) bool {
 	switch m.body.(type) {
-	case *leaseAsk, *leaseGrant:
+	case *confirmAsk, *confirmGrant:
 		return true
 	}
 	return g.doubt == nil

@@ -92,7 +92,7 @@ func TestAMemberHeedsNoLeaderThatItsConfigurationLacks(t *testing.T) {
 	g := c.node("c").group
 	last, term := g.last(), g.term
 	for _, from := range []id.Member{g.configuration.NextID, g.configuration.On("b").ID} {
-		for _, b := range []body{&appendEntries{prev: last, commit: last.Index + 1, entries: []wal.Entry{{Term: term + 1, Data: []byte("other")}}}, &leaseAsk{}} {
+		for _, b := range []body{&appendEntries{prev: last, commit: last.Index + 1, entries: []wal.Entry{{Term: term + 1, Data: []byte("other")}}}, &confirmAsk{}} {
 			c.deliver([]envelope{{"d", Packet{"c", encode(&message{from: from, to: g.self, term: term + 1, body: b})}}})
 			c.node("c").sync()
 			if g.last() != last || len(c.take(func(e envelope) bool { return e.To == "d" })) > 0 {
@@ -120,11 +120,11 @@ func TestAGroupThatStillHasItsQuorumIsNobodysPast(t *testing.T) {
 		}
 	}
 
-	// A leader that has been paused all that while may not stop its successors, whatever lease it had.
+	// A leader that has been paused all that while may not stop its successors, however lately it was confirmed.
 	c := &cluster{t: t}
 	c.form(1, []id.Node{"a", "b", "c"}, nil, nil)
 	g := c.node("a").group
-	c.node("a").step(func(g *Group) { g.WantLease(c.now) })
+	c.node("a").step(func(g *Group) { g.WantConfirmation(c.now) })
 	c.settle()
 	for g.Heard(c.now, far, nil); g.Deadline() < c.now+time.Minute; {
 		g.Tick(g.Deadline())

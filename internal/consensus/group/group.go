@@ -91,6 +91,7 @@ type Group struct {
 	sender      contact     // of the message in hand, who may not be in the configuration yet
 	lead        *leadership // nil unless leading
 	resigned    id.Term
+	lastAsk     Ask
 	promise     promise
 	election    election
 	rejoin      rejoin
@@ -125,7 +126,7 @@ func Start(options Options, now time.Duration) (*Group, error) {
 		if g.removed || g.kind() == Witness {
 			g.dropCopy()
 		}
-		// An earlier run may have granted a lease just before it ended.
+		// An earlier run may have given a promise just before it ended.
 		g.promise.until = now + promiseDuration
 		g.beginRejoin()
 	})
@@ -253,7 +254,7 @@ func (g *Group) Deadline() time.Duration {
 func (g *Group) Tick(now time.Duration) { g.run(now, func() {}) }
 
 // Outbox hands over the messages to send, in order. Whoever keeps a copy of the
-// [Lease] must renew that copy first.
+// [Confirmation] must renew that copy first.
 func (g *Group) Outbox() []Packet {
 	out := g.outbox
 	g.outbox = nil

@@ -72,7 +72,7 @@ func TestAPanicInRaftBecomesAnError(t *testing.T) {
 	}
 	// Raft panics with the error when it cannot read the log.
 	g.run(0, func() { panic(syscall.EIO) })
-	if !errors.Is(g.Err(), syscall.EIO) || g.Lease() != (Lease{}) || !errors.Is(g.Propose(0, g.term, []byte{1}), ErrNotLeader) {
+	if !errors.Is(g.Err(), syscall.EIO) || g.Confirmation() != (Confirmation{}) || !errors.Is(g.Propose(0, g.term, []byte{1}), ErrNotLeader) {
 		t.Errorf("it carries on: %v", g.Err())
 	}
 }
@@ -90,7 +90,7 @@ func FuzzReceive(f *testing.F) {
 				t.Errorf("a malformed message failed the member: %v", g.Err())
 			}
 			g.Status()
-			g.Lease()
+			g.Confirmation()
 			g.NextTask()
 			g.Absences()
 		}

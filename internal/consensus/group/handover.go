@@ -98,7 +98,7 @@ func (g *Group) advanceSwap() {
 }
 
 // offer tells a member to stand at once. It is also a vote for that member, which saves a
-// round trip. The vote ends this member's term and its lease, so the other voters may
+// round trip. The vote ends this member's term, so the other voters may
 // disregard what they promised it (I9). If the offer is lost, an ordinary election follows.
 func (g *Group) offer(to *Member) {
 	g.event("handover", "%s hands over to %s", g.options.Self, to.Node)

@@ -22,7 +22,8 @@ type leadership struct {
 	owesRestart bool     // see [Group.restarting]
 	restartAt   id.Index // of that entry, once it is proposed
 	followers   map[id.Member]*follower
-	lease       leaseState
+	wanted      Ask       // the latest that it has drawn
+	granted     Ask       // the latest that a quorum has answered
 	transferee  id.Member // nonzero while a handover holds up proposals
 	swap        []Change  // what is left to propose of that handover's
 }
@@ -45,8 +46,8 @@ type follower struct {
 	lag
 	told       id.Index      // the last commit sent to it
 	noticeAt   time.Duration // zero unless a commit notice is waiting
-	granted    time.Duration // the latest ask for a lease that it has granted
-	returnedAs Boot          // a run on its node that is asking for an ID
+	asking     asking
+	returnedAs Boot // a run on its node that is asking for an ID
 }
 
 // lag is the leader's own measure of a follower, and is only reported. The follower's comes late, since a ping waits behind the entries.
@@ -74,7 +75,6 @@ func (f *follower) forget() {
 func (g *Group) beginLeadership() {
 	// Raft's first entry of the term is about to be stored.
 	g.lead = &leadership{first: g.log.Last() + 1, inherited: g.commit == g.log.Last(), owesRestart: g.owesRestart(), followers: map[id.Member]*follower{}}
-	g.lead.lease = leaseState{asked: longAgo, wanted: longAgo}
 	g.follow(contact{g.self, g.options.Self})
 	g.trackFollowers(g.configuration)
 	for _, m := range g.configuration.Members {
@@ -96,7 +96,7 @@ func (g *Group) trackFollowers(old *Configuration) {
 	}
 	for i := range g.configuration.Members {
 		if m := &g.configuration.Members[i]; l.followers[m.ID] == nil {
-			l.followers[m.ID] = &follower{granted: longAgo, since: g.configuration.At.Index}
+			l.followers[m.ID] = &follower{since: g.configuration.At.Index}
 			// A new member must learn its ID before Raft's first append arrives.
 			g.advancePings(m, l.followers[m.ID])
 		}
@@ -159,7 +159,7 @@ func (g *Group) advanceLeadership() {
 		return
 	}
 	g.advanceConfiguration()
-	g.advanceLease()
+	g.advanceConfirmation()
 	for i := range g.configuration.Members {
 		m := &g.configuration.Members[i]
 		f := g.lead.followers[m.ID]

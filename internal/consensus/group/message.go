@@ -27,7 +27,7 @@ type message struct {
 
 func isStamped(b body) bool {
 	switch b.(type) {
-	case *appendEntries, *commitNotice, *ping, *leaseAsk:
+	case *appendEntries, *commitNotice, *ping, *confirmAsk:
 		return true
 	}
 	return false
@@ -44,8 +44,8 @@ const (
 	tagReject
 	tagPing
 	tagProgress
-	tagLeaseAsk
-	tagLeaseGrant
+	tagConfirmAsk
+	tagConfirmGrant
 	tagPreVote
 	tagVote
 	tagVoteReply
@@ -67,8 +67,8 @@ var bodies = [...]func() body{
 	tagReject:              func() body { return new(reject) },
 	tagPing:                func() body { return new(ping) },
 	tagProgress:            func() body { return new(progress) },
-	tagLeaseAsk:            func() body { return new(leaseAsk) },
-	tagLeaseGrant:          func() body { return new(leaseGrant) },
+	tagConfirmAsk:          func() body { return new(confirmAsk) },
+	tagConfirmGrant:        func() body { return new(confirmGrant) },
 	tagPreVote:             func() body { return new(preVote) },
 	tagVote:                func() body { return new(voteRequest) },
 	tagVoteReply:           func() body { return new(voteReply) },
@@ -222,14 +222,14 @@ func (b *progress) code(c wire.Codec) {
 	c.Flags(&b.hasCopy, &b.caughtUp, &b.electable)
 }
 
-// leaseAsk carries the leader's own time, which leaseGrant returns unread.
-type leaseAsk struct{ at time.Duration }
+// confirmAsk carries a number, which confirmGrant returns unread. A leader of an earlier version sends its own time.
+type confirmAsk struct{ ask Ask }
 
-func (b *leaseAsk) code(c wire.Codec) { wire.Number(c, &b.at) }
+func (b *confirmAsk) code(c wire.Codec) { wire.Number(c, &b.ask) }
 
-type leaseGrant struct{ at time.Duration }
+type confirmGrant struct{ ask Ask }
 
-func (b *leaseGrant) code(c wire.Codec) { wire.Number(c, &b.at) }
+func (b *confirmGrant) code(c wire.Codec) { wire.Number(c, &b.ask) }
 
 // pre-vote says that the sender has no leader, and whom it would vote for.
 type preVote struct {
@@ -239,7 +239,7 @@ type preVote struct {
 	resigned      id.Term       // the last term in which it led
 	distance      time.Duration // from the leader that it lost
 	hasCopy       bool
-	free          bool // it may vote now: no lease that it granted and no election is running
+	free          bool // it may vote now: no promise that it gave and no election is running
 	// settled says that all of its log is on its disk, and that it has seen no term
 	// later than last's. That is as good as an acknowledgement to that term's leader.
 	settled bool

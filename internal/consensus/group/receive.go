@@ -83,7 +83,7 @@ func (g *Group) route(m *message) {
 func (g *Group) checkAddress(m *message) bool {
 	valid := g.self != 0 && m.to == g.self && m.from != 0 && m.from != g.self && !g.configuration.retired(m.from)
 	switch m.body.(type) {
-	case *appendEntries, *commitNotice, *leaseAsk:
+	case *appendEntries, *commitNotice, *confirmAsk:
 		// A leader that the configuration lacks may be of another history. Its ping will tell.
 		sender := g.configuration.On(g.sender.node)
 		return valid && sender != nil && sender.ID == m.from
@@ -112,7 +112,7 @@ func (g *Group) reconcileTerm(m *message) bool {
 	switch b := m.body.(type) {
 	case *appendEntries:
 		fromLeader = !b.relayed
-	case *commitNotice, *ping, *leaseAsk:
+	case *commitNotice, *ping, *confirmAsk:
 		fromLeader = true
 	case *voteRequest:
 		handover = b.handover
@@ -156,10 +156,10 @@ func (g *Group) dispatch(m *message) {
 		}
 	case *progress:
 		g.onProgress(b)
-	case *leaseAsk:
-		g.onLeaseAsk(b)
-	case *leaseGrant:
-		g.onLeaseGrant(b)
+	case *confirmAsk:
+		g.onConfirmAsk(b)
+	case *confirmGrant:
+		g.onConfirmGrant(b)
 	case *preVote:
 		g.onPreVote(b)
 	case *voteRequest:

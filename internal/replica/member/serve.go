@@ -191,7 +191,7 @@ func (v *view) readBesidePrimary(ctx context.Context, p *primary.Primary, req *e
 	local.MaxWait = max(minLocalWait, commitTime)
 	switch {
 	case req.Need.Linearizable && live:
-		return v.readLeased(ctx, &local)
+		return v.readConfirmed(ctx, &local)
 	case live || committing || req.Nearby || req.Need.MaxStaleness > 0:
 		return v.readCopy(ctx, &local)
 	}
@@ -199,8 +199,8 @@ func (v *view) readBesidePrimary(ctx context.Context, p *primary.Primary, req *e
 	return nil, errNoReader
 }
 
-// readLeased shows all that is committed, and checks the lease after the read that it covers (I9).
-func (v *view) readLeased(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+// readConfirmed shows all that is committed, and has a quorum confirm the primary after the read (I9).
+func (v *view) readConfirmed(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	latest, err := v.lead.LatestVersion(ctx)
 	if err != nil {
 		return nil, err
@@ -231,8 +231,7 @@ func (v *view) readCopy(ctx context.Context, req *exchange.Request) (*exchange.A
 	}
 	atLeast := req.Need.MinVersion
 	if bound := req.Need.MaxStaleness; bound > 0 {
-		missed, _ := v.run.node.Gaps.Check()
-		version, ok := v.run.freshness.Within(v.run.node.Clock()+missed, bound, v.run.askCommitted)
+		version, ok := v.run.freshness.Within(v.run.node.Clock()+v.run.node.Gaps.Missed(), bound, v.run.askCommitted)
 		if !ok {
 			return nil, &exchange.Refused{
 				Code: exchange.Behind, Reason: "this copy has not heard from the primary within the staleness bound", Version: v.store.Version(),

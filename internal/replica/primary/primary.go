@@ -172,6 +172,8 @@ type Primary struct {
 	inGrace atomic.Bool
 	// hold is the latest that streams have asked for.
 	hold *sharedHold
+	// undecided are the holds that wait to be confirmed, oldest first.
+	undecided []*sharedHold
 	// The first alarm calls the pipeline's Tick, and the second sends on taskDue.
 	tick, task alarm
 	taskDue    chan struct{}

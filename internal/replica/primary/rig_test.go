@@ -80,6 +80,7 @@ type rig struct {
 	untraced        atomic.Bool // its owner is not known
 	lockedForHealth atomic.Bool
 	deposed         atomic.Bool
+	slowConfirm     atomic.Bool // the next one is never answered
 	launches        atomic.Int32
 	extraPasses     atomic.Int32 // over the files, between cuts
 	inApp           atomic.Int32
@@ -191,7 +192,11 @@ func (r *rig) Propose(data []byte) error {
 	return nil
 }
 
-func (r *rig) Confirm(context.Context) error {
+func (r *rig) Confirm(ctx context.Context) error {
+	if r.slowConfirm.Swap(false) {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	if r.confirms.Add(1); r.deposed.Load() {
 		return errors.New("deposed")
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -38,15 +39,30 @@ func (p *Primary) nextHold() *sharedHold {
 	return h
 }
 
+// release is called with p.mu held, in the order of the cuts.
 func (h *sharedHold) release(step pipeline.Step) {
-	if step != pipeline.Confirm {
-		close(h.decided)
+	p := h.p
+	if p.undecided = append(p.undecided, h); step != pipeline.Confirm {
+		h.decide(nil)
 		return
 	}
 	go func() {
-		defer close(h.decided)
-		h.err = h.p.cfg.Group.Confirm(h.p.ctx)
+		err := p.cfg.Group.Confirm(p.ctx)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		h.decide(err)
 	}()
+}
+
+// decide also ends the earlier holds that are still being confirmed, since what vouches for this one came after
+// their bytes too. So a drain that has waited for the end of an answer leaves no piece of it behind. p.mu is held.
+func (h *sharedHold) decide(err error) {
+	n := slices.Index(h.p.undecided, h) + 1
+	for _, earlier := range h.p.undecided[:n] {
+		earlier.err = err
+		close(earlier.decided)
+	}
+	h.p.undecided = slices.Delete(h.p.undecided, 0, n)
 }
 
 // Wait succeeds even after the Primary has ended, if the cut committed before that.

@@ -168,6 +168,21 @@ func TestAWriteLastsUntilItsStreamedAnswerEnds(t *testing.T) {
 	})
 }
 
+// A handover may follow the drain at once, and the old primary is never confirmed after that.
+func TestTheCommitOfAStreamedWriteReleasesAPieceThatIsStillBeingConfirmed(t *testing.T) {
+	withRig(t, func(r *rig) {
+		s := r.subscribe(r.post("a", "/progress"))
+		r.slowConfirm.Store(true)
+		s.say("half")
+		s.expect("held")
+		testkit.Check(r.t, s.app.Close())
+		testkit.Must(r.primary.Drain(r.t.Context()))
+		r.primary.Stop()
+		s.expect("half")
+		s.expect("end")
+	})
+}
+
 func TestADrainWaitsForAStreamedWriteAndReleasesItsEnd(t *testing.T) {
 	for _, uri := range []string{"/progress", "/stream"} {
 		withRig(t, func(r *rig) {

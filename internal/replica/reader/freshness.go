@@ -33,7 +33,7 @@ type Freshness struct {
 func (f *Freshness) Within(now, bound time.Duration, ask func() (id.Version, error)) (id.Version, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	bound -= bound / 25 // the drift that a lease allows for (I9)
+	bound -= bound / 25 // for a clock that runs slow (I9)
 	f.confirmed = slices.DeleteFunc(f.confirmed, func(c confirmation) bool { return now-c.askedAt > bound })
 	known := len(f.confirmed) > 0
 	if !f.asking && (!known || now-f.confirmed[len(f.confirmed)-1].askedAt > bound/asksPerBound) {

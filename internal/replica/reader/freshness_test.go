@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -47,5 +48,33 @@ func TestFreshnessRunsFromTheAskAndNoLonger(t *testing.T) {
 		answer(9) // too late to count
 		want(300, 0)
 		answer(0)
+	})
+}
+
+// The copy is cut off, and its machine is paused for an hour. It is given the time as a member gives it.
+func TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "beyond its bound") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		var f Freshness
+		var stopped time.Duration
+		began := time.Now()
+		boot := func() time.Duration { return time.Since(began) - stopped }
+		gaps := bootclock.NewGaps(boot, func() time.Time { return time.Now().Add(-stopped) })
+		answers := func(ask func() (id.Version, error)) bool {
+			defer synctest.Wait()
+			_, ok := f.Within(boot()+gaps.Missed(), time.Minute, ask)
+			return ok
+		}
+		cutOff := func() (id.Version, error) { return 0, errors.New("cut off") }
+		if answers(func() (id.Version, error) { return 1, nil }); !answers(cutOff) {
+			t.Fatal("a copy that has just been cut off does not answer")
+		}
+		time.Sleep(time.Hour)
+		if stopped = time.Hour; answers(cutOff) {
+			t.Error("the copy answers an hour beyond its bound")
+		}
 	})
 }

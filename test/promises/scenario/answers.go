@@ -138,7 +138,7 @@ func clocks(s *Stage) {
 		step(steps...)
 		s.Wait(3 * time.Second)
 		s.Await(clocksAreMoot, failoverBound, func() error { return s.Probe() })
-		primary := []string{s.Primary()} // It wakes with a lease that its wall clock may think good.
+		primary := []string{s.Primary()} // It wakes as a primary, by a wall clock that may show no pause.
 		s.Strike("pause", primary...)
 		s.Isolate(primary)
 		s.GoesOn(primary...)
