@@ -21,7 +21,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 
 | Consensus | |
 |---|---|
-| [Leases and elections](leases.md) | How can reads skip the quorum, and failovers still be quick? |
+| [Leases and elections](leases.md) | How did reads once skip the quorum, and how can failovers be quick? |
 | [The log](log.md) | How do thousands of groups share one disk's syncs? |
 | [Witnesses](witnesses.md) | How much log must a member with no state keep? |
 | [Rejoining](rejoin.md) | What may a member believe after a crash? |

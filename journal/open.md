@@ -13,9 +13,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   its release the live readers once it is seen, but [half of it can show until then](bugs/a-live-reader-showed-half-of-a-job.md): `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`.
   An app that answers from memory is another, even if that is only [a transaction that it left open](bugs/a-live-reader-answered-from-an-open-transaction.md): `TestALiveReaderDoesNotAnswerFromATransactionThatItLeftOpen`.
 
-### Leases
+### Clocks
 
-- **A lease outlasts its time if all of a machine's clocks stop,** and so does a staleness bound: `TestALeaseRunsOutWhileAllOfAMachinesClocksAreStopped`. [Only doing without leases would end that](bugs/a-lease-outlasted-a-stopped-clock.md).
+- **A staleness bound outlasts its time if all of a machine's clocks stop:** `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped`. [A cut-off copy cannot tell](bugs/a-lease-outlasted-a-stopped-clock.md).
 - **A queued write can run twice if its gateway's boot clock stops for longer than keys are kept, and no machine that had read that clock still runs and answers:** `TestAQueuedWriteDoesNotRunAgainAfterAStopThatNoOtherMachineCanSee`, `TestAQueuedWriteDoesNotRunAgainAfterAStopOfAClockThatWasNeverRead`. [It then looks just like a fresh one](bugs/a-write-ran-again-after-a-clock-had-missed-time.md).
 
 ### Former members
@@ -315,7 +315,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - The decisions of `rollout` and of the permits are not in pure code, so the simulation does not reach them.
 - Three old names remain because formats hold them: the directory `spares` has the retained copies, and `replica.book` and `Book` are the release history between nodes.
 - Only the pure code takes its time as an argument. Polls and timeouts in `store`, `reconcile` and `rollout` use Go's own timers, which only `synctest` can fake.
-- `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips its lease check. The simulation and `test/e2e` cover those.
+- `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips confirming its reads. The simulation and `test/e2e` cover those.
 - A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
 - `BenchmarkMove` again requires an answer to every request that is due after a power loss, and has not been run since. Expect it to miss that row, as 34 requests once did:
   a write with no key cannot be sent again, and its client may choose the dead gateway for 1.5 s.

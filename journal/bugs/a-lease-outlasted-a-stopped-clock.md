@@ -1,28 +1,39 @@
 # A lease outlasted a stopped clock
 
 **How it showed.** In the simulation a leader is paused with a lease, and its clock stands still. Another is elected and commits writes. The first wakes, and confirms a read.
-A copy would likewise answer beyond its staleness bound.
+A copy likewise answers beyond its staleness bound.
 
 **Found by.** Not recorded. It was already a known limit at 5eba9b2.
 
-**Cause.** Both are timed on `CLOCK_BOOTTIME`. That runs through a pause of the process and a suspend of the machine, but a hypervisor can stop it.
+**Cause.** Both were timed on `CLOCK_BOOTTIME`. That runs through a pause of the process and a suspend of the machine, but a hypervisor can stop it.
 
-**Fix.** `bootclock.Gaps` notices that the wall clock has jumped ahead of the boot clock. A lease that was asked for before that is not relied on, and the jump counts
-as time against a staleness bound. Promises not to vote still run on the boot clock alone, so a step can end nothing early that another node relies on.
+**The first fix** was `bootclock.Gaps`, which notices that the wall clock has jumped ahead of the boot clock. It does nothing if the wall clock stops too. The guest cannot tell that pause from none, so only a message can help.
+A review of it found that [writes rest on that clock too](a-write-ran-again-after-a-clock-had-missed-time.md).
 
-**What is not fixed.** If the wall clock stops too, and is set only later, a read in the rest of the lease's 480 ms can be stale. The guest cannot tell that pause from none, so only a message can help.
+**Fix.** There are no leases. A read, and whatever else of the primary's follows no commit, waits until a quorum has answered an ask that was drawn after it (`group/confirm.go`).
+Asks are numbered, so not even their order comes from a clock. The proof that a group has two histories had compared times too, and now uses those numbers.
 
-**Doing without leases** was tried, with `leaseDuration` at zero and an ask each millisecond. A read is then confirmed only by an ask that came after it.
+- The messages are the same, since a follower always sent the ask's number back unread. It still promises not to vote for 500 ms, because a leader of an earlier version relies on that.
+  The simulation works out the lease that such a leader would have, and checks that nobody is elected during it.
+- Reads share their asks. A voter is asked at once if it owes no answer, and otherwise after 0.5 ms for each that it owes, up to 120 ms. That is about every 2 ms at a round trip of 10 ms, and every 10 ms across an ocean.
+  A trial with an ask each millisecond had failed `TestAnEntryThatTakesAMinuteToArriveUnseatsNobody` with "time has stopped": 120,000 asks piled up on two stalled links, and arrived in one instant.
+- A piece of a streamed write now usually waits for a quorum while the write's end commits, and a handover straight after that would have cut it off. So a commit also releases the earlier pieces.
 
-- The random simulations pass, as do the older tests of `group` and `driver`. `TestALeaseAnswersReadsAndIsNotRenewedWithoutThem` fails, and so does
-  `TestAnEntryThatTakesAMinuteToArriveUnseatsNobody` ("time has stopped", not traced). Clusters and planted bugs were not run. `TestAPausedLeaseholderAnswersNothingStale` and `BenchmarkConfirm` speak of leases.
-- Every linearizable read, every answer of the primary's that follows no commit, and each piece of such a stream would wait a round trip to the nearest quorum, as a write does.
-  The README's 2.02 ms beyond the network's wait, and the `linearizable` figures in docs/performance.md, rest on leases. That was not measured.
-- `bounded-staleness` is a promise about time, and would still need a clock.
+The other things that are called leases, of etcd's locks and permits and of standbys, decide no answer.
 
-**Cost.** Two more readings of a clock for each read. After a step ahead, reads wait once for a new lease: up to 120 ms and a round trip. A cut-off copy gives up its staleness bound early, by that step.
+**What is not fixed.** A primary that still runs an earlier version has its lease. And `bounded-staleness` can be exceeded by as long as all of a copy's clocks were stopped, for the rest of one bound. A jump of the wall clock counts against the bound.
 
-**Tests.** `TestNoLeaseOutlastsAStopOfTheBootClockThatTheWallClockShows`, `TestAStepOfTheWallClockCostsOnlyANewLease`, `TestAJumpOfTheWallClockCountsAgainstAStalenessBound`, `TestALeaseRunsOutDuringAPause`.
-Expected to fail: `TestALeaseRunsOutWhileAllOfAMachinesClocksAreStopped`.
+No fix is possible for that. Take a copy that has just been cut off, and a read that reaches it. P50 says that it answers. Now stop its machine with all its clocks for longer than the bound, just before the same read, and let a write be acknowledged meanwhile.
+P19 says that it must not answer. But its memory, its clocks and its messages are the same in both. Only asking the primary for every read would be safe, and that is `linearizable`.
 
-**Review.** An independent review read it for reads that wait for good after a step, and for gaps that a busy machine or slewing makes up, and found none. It found that [writes rest on that clock too](a-write-ran-again-after-a-clock-had-missed-time.md).
+**Cost.**
+
+- Every linearizable read, every read that the primary's own container answers, and each piece of a stream or of a command's output waits a round trip to the nearest quorum, unless a commit vouches for it. It waits for no disk, but does wait behind entries on that link.
+  With f = 0 there is no trip. The `linearizable` figures in the README and docs/performance.md were measured with leases.
+- Such reads stop as soon as the primary loses its quorum, and not up to 480 ms later.
+- A failover under such reads can begin up to 120 ms later, since the followers' last promise is newer.
+- After a step ahead of the wall clock, a cut-off copy gives up its staleness bound early, by that step.
+
+**Tests.** `TestALeaseRunsOutWhileAllOfAMachinesClocksAreStopped`, `TestALeaseRunsOutDuringAPause`, `TestALeaderWhoseClockStandsStillConfirmsNothingByItself`, `TestNoLeaseOutlastsAStopOfTheBootClockThatTheWallClockShows`,
+`TestEachReadWaitsOneRoundTripAndReadsShareTheirAsks`, `TestALostAskIsRepeated`, `TestTheCommitOfAStreamedWriteReleasesAPieceThatIsStillBeingConfirmed`, `TestAJumpOfTheWallClockCountsAgainstAStalenessBound`.
+Expected to fail: `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped`.
