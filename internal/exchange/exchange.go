@@ -55,6 +55,7 @@ type Request struct {
 	Recall bool
 	// Queued marks a write that has waited in a queue. AcceptedAt is at most the age that the ledger had when its client
 	// sent it. The write runs only if the ledger has forgotten no key that it had to remember then, and else is [TooLate].
+	// That age has a name: see [SameName] and [OnlyByName].
 	Queued     bool
 	AcceptedAt time.Duration
 	// Need is what a copy must satisfy to answer a read.

@@ -80,10 +80,13 @@ func (b *backlog) deliver(e *entry, undone int) (waited time.Duration, err error
 	if err != nil {
 		return 0, err
 	}
-	req, service := &c.Request, b.service
+	req, service, dates := &c.Request, b.service, []time.Duration{r.origin.ledgerAge}
 	if svc := b.q.cfg.Service(service.Name); svc.continues(service) {
 		// A recovery may have taken the ledger's age back, and the request may have run at any age since.
-		service, r.origin.ledgerAge = svc.ID, min(r.origin.ledgerAge, svc.leastAgeSince(service))
+		if least := svc.leastAgeSince(service); least < r.origin.ledgerAge {
+			dates = []time.Duration{least, exchange.OnlyByName(r.origin.ledgerAge)}
+		}
+		service = svc.ID
 	}
 	req.Service, req.Write, req.Body = service, true, exchange.NewBody(c.body)
 	if undone > 1 {
@@ -91,16 +94,22 @@ func (b *backlog) deliver(e *entry, undone int) (waited time.Duration, err error
 	} else if undone > 0 {
 		exchange.RunsAlone.Set(req.Header)
 	}
-	for date := r.origin.ledgerAge; ; {
-		req.Queued, req.AcceptedAt = true, date
+	// The request's own date may be of a lost history, so a date that is named like the refusal's must owe nothing to it.
+	r.origin.ledgerAge = 0
+	for byClocks := time.Duration(0); ; {
+		req.Queued, req.AcceptedAt, dates = true, dates[0], dates[1:]
 		waited, err = b.q.cfg.Deliver(b.q.ctx, req, maxAttemptTime)
 		refused, ok := errors.AsType[*exchange.Refused](err)
 		if !ok || refused.Code != exchange.TooLate {
 			return waited, err
 		}
-		var unasked []id.Node
-		if date, unasked = b.q.askAround(service, r.origin, refused.LedgerAge); date <= req.AcceptedAt {
-			return 0, &tooLate{unasked}
+		if len(dates) == 0 {
+			age, unasked := b.q.askAround(service, r.origin, refused.LedgerAge)
+			date := exchange.NamedLike(age, refused.LedgerAge)
+			if date <= byClocks {
+				return 0, &tooLate{unasked}
+			}
+			dates, byClocks = []time.Duration{date}, date
 		}
 		req.Header = req.Header.Clone() // a member may still hold the old one
 	}

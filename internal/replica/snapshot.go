@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
@@ -68,7 +69,7 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadW
 			return err
 		}
 		// The view's layer is private, so this hides the release history and its secrets from the snapshot alone.
-		if err := release.Remove(view); err != nil {
+		if err := errors.Join(release.Remove(view), ledger.RemoveMilestones(view)); err != nil {
 			return err
 		}
 		if err := archive.Export(ctx, view, volume.RootInode, w); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -17,21 +18,47 @@ func Age(view *volume.View) (time.Duration, error) {
 	return h.age, nil
 }
 
-// Horizon returns the least age of acceptance that the ledger in a view [Ledger.Covers].
-func Horizon(view *volume.View) (time.Duration, error) {
-	var h header
-	if _, err := h.load(directory{view}); err != nil {
-		return 0, fmt.Errorf("read the ledger's horizon: %w", err)
-	}
-	return h.keyHorizon(), nil
+// Dating is what a committed ledger has to say to those who date queued writes.
+type Dating struct {
+	// Date is the ledger's age, with the name of its last milestone.
+	Date time.Duration
+	// Horizon is the least date that the ledger [Ledger.Covers].
+	Horizon    time.Duration
+	milestones milestones
 }
 
-// AgeStep is how far the age of a ledger with queued writes advances at once, and how far before all nodes are told of it.
-func AgeStep(queueLifetime time.Duration) time.Duration { return max(queueLifetime/8, 10*time.Second) }
+// ReadDating reads the ledger in a view.
+func ReadDating(view *volume.View) (d Dating, err error) {
+	var h header
+	if _, err = h.load(directory{view}); err == nil {
+		err = d.milestones.load(directory{view})
+	}
+	if err != nil {
+		return d, fmt.Errorf("read the ledger's date: %w", err)
+	}
+	d.Date, d.Horizon = d.milestones.date(h.age), h.keyHorizon()
+	return d, nil
+}
 
-// Covers reports whether the ledger still has every client's key that it had to remember at an earlier age, and all since.
-// If so, a write that was accepted at that age or later, and that an earlier Lookup did not find, has not run (I13).
-// It also returns the age that the next cut will commit, or less. If the ledger [Ledger.Lags], that cut must have a Tick.
+// Outdates reports whether nodes that know an earlier date should be told this one. That is so once the ledger has
+// advanced by a step, or would refuse theirs, as it may once a deploy has lengthened the step.
+func (d Dating) Outdates(known, step time.Duration) bool {
+	if n := len(d.milestones); n > 0 {
+		return d.milestones[n-1] > d.milestones.worth(known) && d.Date > known
+	}
+	return d.Date-known >= step || known < d.Horizon
+}
+
+const stepsPerLifetime = 8
+
+// AgeStep is how far the age of a ledger with queued writes advances at once, and how far before all nodes are told of it.
+func AgeStep(queueLifetime time.Duration) time.Duration {
+	return max(queueLifetime/stepsPerLifetime, 10*time.Second)
+}
+
+// Covers reports whether the ledger still has every client's key that it had to remember at an earlier date, and all since.
+// If so, a write that was accepted at that date or later, and that an earlier Lookup did not find, has not run (I13).
+// It also returns the date that the next cut will commit, or less. If the ledger [Ledger.Lags], that cut must have a Tick.
 func (l *Ledger) Covers(acceptedAt time.Duration) (covers bool, age time.Duration) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -39,7 +66,11 @@ func (l *Ledger) Covers(acceptedAt time.Duration) (covers bool, age time.Duratio
 	if horizon > 0 {
 		horizon += by
 	}
-	return acceptedAt >= horizon, l.savedAt + by
+	age = l.milestones.date(l.savedAt + by)
+	if l.nextName != 0 {
+		age = exchange.NamedLike(l.savedAt+by, l.nextName)
+	}
+	return l.milestones.worth(acceptedAt) >= horizon, age
 }
 
 // Lags reports whether the next Tick has a difference to make up.
@@ -69,7 +100,9 @@ func (l *Ledger) shift() time.Duration {
 func (l *Ledger) Reach(age time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.reached = max(l.reached, age)
+	if l.reached = max(l.reached, age); l.shift() > 0 && l.namesDates() {
+		l.drawName() // A refusal may name the leap's milestone before the Tick has made it.
+	}
 }
 
 // shiftToReached adds the same to every age in the header. So each record is kept for as long as it would have been,

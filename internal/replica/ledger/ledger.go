@@ -4,7 +4,7 @@
 // The ledger is a set of files inside the service's volume, under a root that
 // the app never sees. A record therefore commits in the same cut as the effects
 // that it describes (I3), and is checkpointed, copied and verified with them.
-// Only the primary runs this code, and opening a ledger reads one small file
+// Only the primary runs this code, and opening a ledger reads two small files
 // however many IDs it holds.
 //
 // There are three series of files. Clients' keys and gateways' own keys each
@@ -14,6 +14,7 @@
 // or a stepped wall clock can make the ledger remember longer but never less.
 //
 // That age is also the clock by which a queued write says when it was accepted: see [Ledger.Covers].
+// A restore takes it back, so each such date names one of the ledger's [milestones].
 //
 // Nothing is forgotten early. When the budget runs out, writes are refused, and no
 // one client can take it all: see [Ledger.Admits].
@@ -57,8 +58,10 @@ type Options struct {
 	BudgetBytes int64
 	// AnswerBytes is the largest answer that is put. One that is far larger reads as gone.
 	AnswerBytes int64
-	// Random salts a new ledger's hashes, so that no client can aim its keys at one bucket.
+	// Random salts a new ledger's hashes, so that no client can aim its keys at one bucket. It also names milestones, and must not fail.
 	Random io.Reader
+	// Upgraded reports whether every node that could become the primary keeps milestones. Nil means that they do not.
+	Upgraded func() bool
 }
 
 // Key is a request's ID.
@@ -109,6 +112,9 @@ type Ledger struct {
 	savedAt time.Duration // the age last written to the header
 	reached time.Duration // the highest age that [Ledger.Reach] was given
 	version id.Version    // of the cut that the next Put will be part of
+
+	milestones milestones
+	nextName   time.Duration // of the milestone that the next Tick must add, or zero
 }
 
 // Open returns the ledger in view. It writes nothing until the first Put.
@@ -117,6 +123,9 @@ func Open(view *volume.View, options Options) (*Ledger, error) {
 	found, err := l.header.load(l.dir)
 	if err == nil && !found {
 		_, err = io.ReadFull(options.Random, l.header.salt[:])
+	}
+	if err == nil {
+		err = l.milestones.load(l.dir)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open ledger: %w", err)
@@ -200,6 +209,9 @@ func (l *Ledger) Put(key Key, record Record) error {
 func (l *Ledger) Tick(elapsed time.Duration, next id.Version) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if err := l.beginNames(); err != nil {
+		return fmt.Errorf("begin the ledger's milestones: %w", err)
+	}
 	if err := l.shiftToReached(); err != nil {
 		return fmt.Errorf("shift the ledger's ages: %w", err)
 	}
@@ -221,6 +233,9 @@ func (l *Ledger) Tick(elapsed time.Duration, next id.Version) error {
 		if err := l.expire(kind.files, kind.keep); err != nil {
 			return fmt.Errorf("expire ledger: %w", err)
 		}
+	}
+	if err := l.passMilestone(); err != nil {
+		return fmt.Errorf("add a milestone to the ledger: %w", err)
 	}
 	// Saving the age in every cut would add a block to each. Time that is not
 	// saved is lost in a failover, which only makes the ledger remember longer.

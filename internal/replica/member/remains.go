@@ -158,9 +158,9 @@ func (m *Member) SalvagedAge() (time.Duration, error) {
 		return 0, err
 	}
 	view := v.View()
-	age, err := ledger.Age(view)
+	dating, err := ledger.ReadDating(view)
 	view.Close()
-	return age, errors.Join(err, v.Close())
+	return dating.Date, errors.Join(err, v.Close())
 }
 
 // applyTail takes a copy as far as the logs reach, durably. If it cannot, the next plan will say so.

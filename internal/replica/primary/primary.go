@@ -190,7 +190,7 @@ func Start(cfg Config) (*Primary, error) {
 		KeepKeys: cfg.Spec.Idempotency.Keys, QueueLifetime: cfg.Spec.QueueLifetime(),
 		KeepAnswers: cfg.Spec.Idempotency.Answers,
 		BudgetBytes: cfg.Spec.Limits.LedgerBytes, AnswerBytes: cfg.Spec.Limits.SavedAnswerBytes,
-		Random: rand.Reader,
+		Random: rand.Reader, Upgraded: func() bool { return cfg.OldestProgram == nil || cfg.OldestProgram() == ThisProgram },
 	})
 	if err != nil {
 		return nil, err

@@ -179,9 +179,6 @@ func TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain(t *testing.T)
 
 // The same, but the ledger has passed the lost age by itself before it hears of it.
 func TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain(t *testing.T) {
-	if testkit.KnownBug(t, `outcome "50".*want "refused too-late"`) {
-		return
-	}
 	withRig(t, func(r *rig) {
 		r.queues = map[string]spec.Queue{"POST /": spec.QueueFallback}
 		r.failOver()

@@ -44,20 +44,18 @@ func (r *Reconciler) keepPublishing() {
 	}
 }
 
-// publishLedgerAge tells all nodes the ledger's age, by which they date queued writes (I13), if that has advanced
-// by a step, or the ledger would refuse the last, as it may once a deploy has lengthened the step.
+// publishLedgerAge tells all nodes the ledger's age, by which they date queued writes (I13), if that is due.
 // One that is out of date only makes writes expire sooner. It returns when to look again.
 func (r *Reconciler) publishLedgerAge(step time.Duration) (again time.Duration) {
 	view := r.cfg.Store.Volume.View()
-	age, ageErr := ledger.Age(view)
-	horizon, horizonErr := ledger.Horizon(view)
+	dating, err := ledger.ReadDating(view)
 	view.Close()
-	again, err := step/4, errors.Join(ageErr, horizonErr)
-	if record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name); err == nil && (age-record.LedgerAge >= step || record.LedgerAge < horizon) {
+	again = step / 4
+	if record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name); err == nil && dating.Outdates(record.LedgerAge, step) {
 		ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
 		defer cancel()
 		// However short its keys, no service writes to the catalog more often than the shortest step.
-		again, err = max(again, ledger.AgeStep(0)), r.cfg.Catalog.PublishLedgerAge(ctx, r.cfg.Service, age)
+		again, err = max(again, ledger.AgeStep(0)), r.cfg.Catalog.PublishLedgerAge(ctx, r.cfg.Service, dating.Date)
 	}
 	if err != nil {
 		return min(step/4, time.Minute)
