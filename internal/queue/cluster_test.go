@@ -36,6 +36,8 @@ type cluster struct {
 	ledger     map[string]ledgerRecord
 	runs       map[string]int
 	deliveries int
+	// published has what began was when each age was published. The ledger has that age's milestone until it goes back.
+	published map[time.Duration]time.Time
 	// app, if set, gives the answer to a write that runs.
 	app func() error
 	// undoes, if set, is asked about a write that is to run, and reports whether the primary has ended meanwhile.
@@ -86,7 +88,8 @@ func inCluster(t *testing.T, names string, change func(*spec.Spec), test func(*c
 		}
 		c := &cluster{
 			t: t, began: time.Now(), machines: map[id.Node]*machine{}, ledger: map[string]ledgerRecord{}, runs: map[string]int{},
-			service: Service{ID: id.Service{Name: "shop", Incarnation: 1}, Spec: &s, ShowsDeleted: func(id.Service) bool { return false }},
+			published: map[time.Duration]time.Time{},
+			service:   Service{ID: id.Service{Name: "shop", Incarnation: 1}, Spec: &s, ShowsDeleted: func(id.Service) bool { return false }},
 		}
 		for _, letter := range names {
 			name := id.Node(letter)
@@ -238,9 +241,13 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 	c.deliveries++
 	keys := c.service.Spec.Idempotency.Keys
 	keep, age := keys+c.service.Spec.QueueLifetime(), time.Since(c.began)
+	date := req.AcceptedAt
+	if named := date.Abs(); date == exchange.OnlyByName(named) && c.published[named].Equal(c.began) {
+		date = named
+	}
 	r, known := c.ledger[req.Key]
 	switch known = known && time.Since(r.at) < keep; {
-	case !known && req.Queued && age >= keep && req.AcceptedAt <= age-keep+keys:
+	case !known && req.Queued && age >= keep && date <= age-keep+keys:
 		return 0, &exchange.Refused{Code: exchange.TooLate, LedgerAge: age}
 	case !known && givenUp:
 		c.ledger[req.Key] = ledgerRecord{at: time.Now(), inDoubt: true}
@@ -260,7 +267,12 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 }
 
 // publishAge does what the primary does now and then.
-func (c *cluster) publishAge() { c.change(func() { c.service.LedgerAge = time.Since(c.began) }) }
+func (c *cluster) publishAge() {
+	c.change(func() {
+		c.service.LedgerAge = time.Since(c.began)
+		c.published[c.service.LedgerAge] = c.began
+	})
+}
 
 // send returns the status that a client would get.
 func (c *cluster) send(at id.Node, key, body string) int {

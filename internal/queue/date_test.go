@@ -2,9 +2,11 @@ package queue
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -329,4 +331,31 @@ func TestAPoorReadingOfAClockExpiresNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The write's own date is of a history that was lost, and is later than the true one.
+func TestAClockRedatesAWriteWhoseLostDateLooksFresher(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(10 * time.Minute)
+		c.change(func() { c.service.LedgerAge = time.Since(c.began) + 5*time.Second })
+		const reached = 10*time.Minute + 15*time.Second + 1234567
+		var delivered atomic.Int64
+		for _, m := range c.machines {
+			m.queue.cfg.Deliver = func(_ context.Context, req *exchange.Request, _ time.Duration) (time.Duration, error) {
+				if time.Since(c.began) < reached {
+					return 0, &exchange.Refused{Code: exchange.Unreachable}
+				} else if !exchange.SameName(req.AcceptedAt, reached) {
+					return 0, &exchange.Refused{Code: exchange.TooLate, LedgerAge: reached}
+				}
+				delivered.Store(int64(req.AcceptedAt))
+				return 0, nil
+			}
+		}
+		c.expect(202, "a", "one", "x")
+		c.settle()
+		c.settle()
+		if date := time.Duration(delivered.Load()); date == 0 || date > 10*time.Minute {
+			c.t.Errorf("the write was delivered with the date %v", date)
+		}
+	})
 }

@@ -638,9 +638,6 @@ func (c *cluster) chooseHistory() {
 }
 
 func TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt(t *testing.T) {
-	if testkit.KnownBug(t, "ran 0 times") {
-		return
-	}
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		time.Sleep(10 * time.Minute)
 		c.publishAge()

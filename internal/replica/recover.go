@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
@@ -108,7 +109,8 @@ func (h *Host) refound(ctx context.Context, plan operator.Recovery) (nothing, er
 		m := member.New(h.Node, record)
 		err = m.Salvage(plan, logs, func(leg operator.Leg, visit func(driver.Entry) error) error { return h.readLeg(ctx, leg, visit) })
 		// A copy may have been chosen among two histories, of which the catalog need not know. One's ages say nothing of the other's.
-		if err == nil && record.Spec.QueueLifetime() > 0 && !plan.Chosen {
+		// Nor may this one's age stand in for a later date, if that can be from before a restore. Such dates count by their names alone.
+		if err == nil && record.Spec.QueueLifetime() > 0 && !plan.Chosen && !slices.ContainsFunc(logs, listsRestart) {
 			h.publishRecoveredAge(ctx, m)
 		}
 		return m, err
@@ -120,7 +122,11 @@ func (h *Host) refound(ctx context.Context, plan operator.Recovery) (nothing, er
 	return nothing{}, m.AwaitHealthy(ctx)
 }
 
-// publishRecoveredAge lets queued writes keep their dates (I13). Without it, those that no clock can date expire.
+func listsRestart(r operator.Remains) bool {
+	return r.Configuration != nil && r.Configuration.Restarts.Count > 0
+}
+
+// publishRecoveredAge lets queued writes keep their dates (I13). Without it, those whose milestone was lost need a clock.
 func (h *Host) publishRecoveredAge(ctx context.Context, m *member.Member) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()

@@ -2,12 +2,14 @@ package inprocess
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -173,6 +175,78 @@ func TestALedgerThatHasGoneBackMakesUpTheAgeInTheCatalog(t *testing.T) {
 		c.boot(member)
 		if age := ageAfter(30); age <= lost {
 			t.Errorf("writes are still dated %v, which is ahead of the ledger", age)
+		}
+	})
+}
+
+// The catalog goes back with the member, so only the retry has the lost date, and the ledger has passed that when it comes.
+func TestADateFromBeforeARestoreOfEverythingRunsNoWriteTwice(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 2)
+		c.create(specWith("never", "f: 0\nidempotency: {keys: 80s}\nwrites: [{match: POST /events, consistency: eventual, queue: always}]\n"))
+		member, other := c.machines[0], c.machines[1]
+		dateAfter := func(seconds int) time.Duration {
+			for range seconds / 5 {
+				c.book(other, time.Now().String())
+				time.Sleep(5 * time.Second)
+			}
+			record, _ := c.registry.Service(serviceName)
+			return record.LedgerAge
+		}
+		record, _ := c.registry.Service(serviceName)
+		tooLate := func(key string, date time.Duration) bool {
+			_, err := other.gateway.DeliverQueued(t.Context(), &exchange.Request{
+				Service: record.ID, Host: serviceName, Method: http.MethodPost, URI: "/stalls/1/bookings", Header: http.Header{},
+				Write: true, Queued: true, AcceptedAt: date, Key: key, Body: exchange.NewBody(nil),
+			}, 10*time.Second)
+			refused, ok := errors.AsType[*exchange.Refused](err)
+			if err != nil && (!ok || refused.Code != exchange.TooLate) {
+				t.Fatal(err)
+			}
+			return ok
+		}
+		early := dateAfter(5)
+		snapshot := member.disk.Clone()
+		lost := dateAfter(160)
+		c.powerOff(member)
+		member.disk = snapshot
+		c.registry.update(func(s *catalog.Service) bool { s.LedgerAge = early; return true })
+		c.boot(member)
+		if tooLate("one", early) {
+			t.Fatal("the first attempt did not run")
+		}
+		present := dateAfter(175)
+		if !tooLate("one", lost) {
+			t.Errorf("the retry with the date %v was taken at %v", lost, present)
+		}
+		c.powerOff(member)
+		c.boot(member)
+		if tooLate("two", present) || tooLate("three", exchange.OnlyByName(present)) {
+			t.Error("a date of the present history did not outlast a loss of power")
+		}
+	})
+}
+
+// A restart may have been a restore. A write with a later date than the recovered age could then have run at any age since.
+func TestARecoveryAfterARestartTellsOfNoAge(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(specWith("never", "writes: [{match: POST /events, consistency: eventual, queue: always}]\n"))
+		backup := c.machines[1]
+		for _, m := range c.machines {
+			c.powerOff(m)
+		}
+		for _, m := range c.machines {
+			c.boot(m)
+		}
+		time.Sleep(20 * time.Second)
+		c.bookMany(backup, "saved", 1)
+		c.powerOff(c.machines[0])
+		c.powerOff(c.machines[2])
+		time.Sleep(20 * time.Second)
+		testkit.Check(t, c.recoverNow(backup))
+		if record, _ := c.registry.Service(serviceName); len(record.RecoveredAges) > 0 {
+			t.Errorf("the catalog has the ages %v", record.RecoveredAges)
 		}
 	})
 }
