@@ -65,10 +65,11 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours, and every machine that had read their clocks has restarted too.
   [No clock then says how long it has waited](bugs/a-fresh-queued-write-expired-with-its-gateway.md), so it is listed and not run: `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
-  One that has waited through `recover --from`, a recovery that failed half way, or [a restore of all members](bugs/a-restored-ledger-was-younger-than-its-dates.md), needs such a clock however fresh its date, and lasts only for its lifetime: `TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt`.
-  [The cure that was tried ran a write twice](bugs/a-recovery-made-queued-writes-expire.md).
-- **After a restore of all members, [a queued retry can run again](bugs/a-restored-ledger-was-younger-than-its-dates.md)** if its gateway knows a lost age of the ledger,
-  of which the primary's node hears nothing until the ledger has passed it: `TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain`. Dates that name their history cured that in a trial at the primary. To try: carry those names through the catalog, the queue and the protocol.
+  One whose date was lost in a recovery or [a restore of all members](bugs/a-restored-ledger-was-younger-than-its-dates.md) may need such a clock however fresh that date, and then lasts only for its lifetime: `TestAWriteOutlivesTheLossOfItsDateThoughNoClockCanDateIt`.
+  [It looks just like one that has run](bugs/a-recovery-made-queued-writes-expire.md).
+- **After a restore of all members before the upgrade has finished, [a queued retry can run again](bugs/a-restored-ledger-was-younger-than-its-dates.md)** if its gateway knows a lost age of the ledger,
+  of which the primary's node hears nothing until the ledger has passed it: `TestALostDateCoversNoForgottenKeyInAClusterThatIsNotUpgraded`. Dates have no names until then, since 5eba9b2 would make and judge them without.
+  By reading, so it can if all members go back with their memory, nothing notices that, and the service is recovered before it has reached the lost age or heard of it.
 - **A `Location` can say `in-doubt` of a write that still waits,** if the catalog was rebuilt and [no node in reach has heard of its holders](bugs/a-location-gave-up-on-a-write-that-waited.md): `TestASearchIsNotCompleteWhenNoNodeInReachHasHeardOfTheHolders`.
   A `Location` that named the accepting node cured only part of that, and differed for a retry.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.

@@ -649,6 +649,23 @@ func TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt(t *testing.T) {
 	})
 }
 
+// No holder or ledger can tell this write from that of the next test.
+func TestAWriteOutlivesTheLossOfItsDateThoughNoClockCanDateIt(t *testing.T) {
+	if testkit.KnownBug(t, "ran 0 times") {
+		return
+	}
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(10 * time.Minute)
+		c.publishAge()
+		c.expect(202, "a", "one", "x")
+		c.restartMachines("a", "b")
+		c.change(func() { c.service.LedgerAge, c.began = 0, time.Now().Add(-5*time.Minute) })
+		c.chooseHistory()
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
 // The write was dated in one history. It ran in another, whose ledger was younger, and which has forgotten it.
 func TestAChoiceOfHistoryRunsNoWriteTwice(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {

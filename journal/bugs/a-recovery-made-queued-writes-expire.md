@@ -23,6 +23,9 @@ A second review found that the age was also told after a choice between two hist
 The catalog also keeps the ages of earlier recoveries, and a write goes by the least since it was accepted (`TestAWriteOutlivesTwoRecoveriesThoughNoClockCanDateIt`).
 A third review read those ages for missing, abandoned and repeated recoveries. An age that is missing counts as zero, so none dates a write too late.
 
-**What remains.** A write still needs a clock after a recovery with `--from`, or one that failed before the catalog had taken its age. Without one it is listed as expired (`TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt`).
-We tried telling the chosen ledger's age there too. That passed this test, and ran a write twice in `TestAChoiceOfHistoryRunsNoWriteTwice`. The holder and the chosen ledger are alike in both: the write may have been dated in one history,
-and have run in the other at any age since they parted. Nothing records that age, and nobody knows at the time that they are parting.
+**Without a recovered age** a write still needed a clock, as after `--from`. To tell the chosen ledger's age there too ran a write twice in `TestAChoiceOfHistoryRunsNoWriteTwice`.
+Now that [dates name their history](a-restored-ledger-was-younger-than-its-dates.md), a holder that is refused tries the write's own date, which counts only if the recovered ledger has its milestone (`TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt`).
+That costs one more refusal.
+
+**What remains.** If the ledger lacks that milestone, or the date is from before the upgrade, and no age was told, the write needs a clock. Without one it is listed as expired (`TestAWriteOutlivesTheLossOfItsDateThoughNoClockCanDateIt`).
+It may have been dated in one history, and have run in the other at any age since they parted. No age is told after `--from`, a recovery that failed half way, or one of a group that has had a restart.

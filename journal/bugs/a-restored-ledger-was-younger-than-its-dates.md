@@ -20,16 +20,24 @@ Its holder asks the nodes' clocks for a true date, by which a write that is real
 
 That also holds after an ordinary restore, since the ledger cannot tell for how long it has run since. So a write with a lost date needs a second delivery, and a machine that can date it. It expires if there is none, or once it has waited for its lifetime.
 
-**What remains.** If the ledger has passed the lost age by itself before it hears of it, the retry looks just like a write that was accepted at that age of the present history. So does one with a later lost age than the first that it heard of, if the leap went past it.
-No comparison of ages can tell them apart.
+**If the ledger has passed the lost age by itself** before it hears of it, the retry looks just like a write that was accepted at that age of the present history. No comparison of ages can tell them apart.
 
-**An attempt with dates that name their history.** The ledger kept a file of its histories, each with the age at which it began, and a primary added to it after a restart of its group. A date of an earlier history counted for no more
-than the age at which the next began, and one of an unknown history for nothing. This was built in the ledger and the primary alone, and the trial's test supplied the names.
-It worked there: the retry was refused as too late, also after a failover, and a new write with the same age in the present history ran.
+So dates now name their history. Every eighth of a write's lifetime the ledger commits a milestone: its age, with a random name. A date has the last milestone's name, and counts for no more than that milestone's age.
+One with an unknown name counts for no more than the age at which names began. A ledger that has a milestone passed it before anybody knew the name, so this holds whether or not a restore is noticed.
 
-The retry still ran again if its date had no name, as none from 5eba9b2 has, or if the group had gone back without a restart. And a ledger with that file was refused as corrupt by the check that a restore makes, which 5eba9b2 makes too.
-It was not kept, because the rest changes the catalog's record, the queue's log, the protocol and backups, each with a path for upgrades, and none of that was built. It is still the fix to try.
+The name is the date's last seven digits, which are below 10 ms. So the catalog, the queue's log and the protocol carry it as they are. A holder that dates a write by clocks gives it the name in the primary's refusal,
+and takes nothing from the write's own date. A first trial had named histories at restarts of the group, in a field of their own. That missed a restore without a restart, and changed four formats.
+
+A recovery lets a write's date be replaced by the recovered age, which would have given a lost date a good name. So that age is not told if the group has ever had a restart. Dates then [count by their names](a-recovery-made-queued-writes-expire.md).
+
+**Cost of the names.** Each ledger has one more file, of up to 512 bytes. It is written only once every node is upgraded, and is left out of backups, so 5eba9b2 never sees it.
+A date by clocks is up to 10 ms earlier, and a write that is too late may be delivered once more. A lost date has the name of one of the 63 milestones by a chance of one in 160,000.
+
+**What remains.** Until every node is upgraded, dates have no names: a primary of 5eba9b2 would ignore them, and a holder's dates by clocks would lack them. A restore in that time is covered only by the leap.
+By reading, a restore that nothing notices has no restart either, so a recovery after it still tells its age.
 
 **Tests.** `TestAWriteWithALostHistorysDateRunsOnce`, `TestALedgerThatHasGoneBackMakesUpTheAgeInTheCatalog`, `TestALedgerThatMakesUpALostAgeForgetsNothingEarly`,
 `TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain` and `TestALostDateCoversNoKeyThatHasRunSince`.
-`TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain` is expected to fail.
+For the names, `TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain`, `TestADateFromBeforeARestoreOfEverythingRunsNoWriteTwice`, `TestNoDateOfAnyHistoryCoversAForgottenKey`,
+`TestDatesLastThroughFailoversAndAnUpgrade`, `TestAClockRedatesAWriteWhoseLostDateLooksFresher` and `TestARecoveryAfterARestartTellsOfNoAge`.
+`TestALostDateCoversNoForgottenKeyInAClusterThatIsNotUpgraded` is expected to fail.
