@@ -52,6 +52,8 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [Some errors could be read as advice to write twice](errors-advised-a-second-write.md)
 - [A late greeting took a live peer down](a-late-greeting-took-a-live-peer-down.md)
 - [HTTPS failed though the node had a valid certificate](https-failed-though-the-node-had-a-certificate.md)
+- [A handshake waited for an order that it did not need](a-handshake-waited-for-an-order-that-it-did-not-need.md)
+- [A rebuilt catalog lost the certificates, and a new disk could not order any](a-rebuilt-catalog-lost-the-certificates.md)
 - [A certificate that was out of date displaced a current one](a-certificate-out-of-date-displaced-a-current-one.md)
 - [A slow backup was the source of its own replacement](a-slow-backup-was-the-source-of-its-replacement.md)
 - [A node renewed to a certificate that had expired](a-node-renewed-to-an-expired-certificate.md)

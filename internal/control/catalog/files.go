@@ -39,6 +39,7 @@ func fileKey(path string) string { return fmt.Sprintf("%s%x", fileKind, sha256.S
 type files struct {
 	mu    sync.RWMutex
 	byKey map[string]file
+	owed  owed
 }
 
 func (f *files) get(key string) file {
@@ -90,19 +91,61 @@ func (c *Catalog) RefreshFile(ctx context.Context, path string) error {
 
 // WriteFile replaces a file, or with no data removes it. Writers that could race use [Catalog.Lock].
 func (c *Catalog) WriteFile(ctx context.Context, path string, data []byte) error {
-	if err := c.RefreshFile(ctx, path); err != nil {
-		return err
-	}
 	key := fileKey(path)
-	record := file{Path: path, Revision: c.files.get(key).Revision + 1, Data: bytes.Clone(data)}
-	value, _ := json.Marshal(record) // plain data
 	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
-		_, err := kv.Put(ctx, recordsPrefix+key, string(value))
+		record := file{Path: path, Data: bytes.Clone(data)}
+		err := compareAndSwap(ctx, kv, recordsPrefix+key, func(stored []byte) ([]byte, error) {
+			record.Revision = max(revisionOf(stored), c.files.get(key).Revision) + 1
+			return json.Marshal(record)
+		})
 		if err == nil && c.files.put(record) {
 			c.cache.touch(key)
 		}
 		return err
 	})
+}
+
+// revisionOf takes a record that cannot be read for one that is lost.
+func revisionOf(stored []byte) uint64 {
+	var shown struct{ Revision uint64 }
+	_ = json.Unmarshal(stored, &shown)
+	return shown.Revision
+}
+
+// amend returns this node's copy of a file if it is later than the one stored, or else nil.
+func (f *files) amend(key string, stored []byte) ([]byte, error) {
+	if known := f.get(key); known.Revision > revisionOf(stored) {
+		return json.Marshal(known)
+	}
+	return nil, nil
+}
+
+// oweAll comes before all of etcd's records are read.
+func (f *files) oweAll() {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for key := range f.byKey {
+		f.owed.set(key, true)
+	}
+}
+
+// keepPayingFiles writes back those that etcd lacks, while a session lasts. Tombstones go too, or a node with a new disk
+// would number its writes below the others' copies. There may be many, so nothing waits for this.
+func (c *Catalog) keepPayingFiles(s *session) {
+	for s.ctx.Err() == nil {
+		for _, key := range c.files.owed.list() {
+			if !c.files.owed.take(key) {
+				continue // another node has written it meanwhile
+			}
+			if err := c.pay(s, key); err != nil {
+				if c.files.owed.set(key, true); !isFull(err) {
+					s.end(err)
+				}
+				break
+			}
+		}
+		notify.Sleep(s.ctx, fullPause)
+	}
 }
 
 // Lock waits for a name, and holds it until unlock is called. It only saves work being done twice:

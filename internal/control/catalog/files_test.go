@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"context"
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -39,4 +40,30 @@ func TestFilesReachEveryDiskAndLocksExclude(t *testing.T) {
 	if !agrees(catalog.Open(config)) {
 		t.Error("the cache lacks them")
 	}
+}
+
+// A node with a new disk numbers its writes from what etcd has, and the others ignore any that are not above their own.
+func TestFilesOutliveARebuiltCatalog(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := controltest.NewCluster(t, 1), t.Context()
+	a, _ := follow(t, cluster.Config(node("a")))
+	outdated := cluster.Config(node("outdated"))
+	b, stop := follow(t, outdated)
+	check(t, errors.Join(a.WriteFile(ctx, "challenge", []byte("first")), a.WriteFile(ctx, "certificate", []byte("first"))))
+	await(t, "both have the files", func() bool { return len(b.Files("c")) == 2 })
+	stop()
+	check(t, errors.Join(a.WriteFile(ctx, "challenge", nil), a.WriteFile(ctx, "certificate", []byte("renewed"))))
+
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	cluster.Start(0)
+	b, _ = follow(t, outdated)
+	fresh, _ := follow(t, cluster.Config(node("fresh")))
+	for _, c := range []*catalog.Catalog{fresh, b} {
+		await(t, "the latest are written back", func() bool {
+			return string(c.File("certificate")) == "renewed" && c.File("challenge") == nil && len(b.Files("c")) == 1
+		})
+	}
+	check(t, fresh.WriteFile(ctx, "challenge", []byte("second")))
+	await(t, "the others take what the new disk writes", func() bool { return string(a.File("challenge")) == "second" })
 }

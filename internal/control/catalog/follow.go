@@ -209,6 +209,7 @@ func (c *Catalog) mirror(s *session) error {
 	c.session.Store(s)
 	c.connected.Broadcast()
 	probing.Go(func() { c.keepPaying(s) })
+	probing.Go(func() { c.keepPayingFiles(s) })
 	c.config.Logger.Info("following the catalog", "endpoint", s.client.Endpoints()[0])
 	watch := s.client.Watch(clientv3.WithRequireLeader(s.ctx), recordsPrefix, clientv3.WithPrefix(), clientv3.WithRev(c.reached.revision+1), clientv3.WithFilterDelete())
 	probing.Go(s.askIfCaughtUp)

@@ -1,6 +1,6 @@
 package catalog
 
-// Tenants and drains have no leader to write them back to an etcd that has lost them. Any mirror does, which is safe
+// Tenants, drains and files have no leader to write them back to an etcd that has lost them. Any mirror does, which is safe
 // because their records carry their own order: one on an old disk can add nothing to what a later one has written.
 // So too with the sources of a restored service, which an older node drops, and with the end of a deploy, which a leader may have missed.
 
@@ -41,6 +41,14 @@ func (o *owed) set(key string, owes bool) {
 	}
 }
 
+// take strikes a key off, and reports whether it was owed.
+func (o *owed) take(key string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	defer delete(o.keys, key)
+	return o.keys[key]
+}
+
 func (o *owed) list() []string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -51,6 +59,7 @@ func (c *Catalog) owe(key string) { c.owed.set(key, true) }
 
 // oweAll comes before all of etcd's records are read.
 func (c *Catalog) oweAll() {
+	c.files.oweAll()
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for name := range c.tenants {
@@ -65,7 +74,11 @@ func (c *Catalog) oweAll() {
 
 func (c *Catalog) noteOwed(key string, stored []byte) {
 	amended, _ := c.amend(key, stored) // plain data
-	c.owed.set(key, amended != nil)
+	if strings.HasPrefix(key, fileKind) {
+		c.files.owed.set(key, amended != nil)
+	} else {
+		c.owed.set(key, amended != nil)
+	}
 }
 
 // amend returns a stored record with what the mirror can add to it, or nil if that is nothing.
@@ -86,6 +99,8 @@ func (c *Catalog) amend(key string, stored []byte) ([]byte, error) {
 		}
 	} else if name, ok := strings.CutPrefix(key, serviceKind); ok {
 		return amendService(c.record(name), stored)
+	} else if strings.HasPrefix(key, fileKind) {
+		return c.files.amend(key, stored)
 	}
 	return nil, nil
 }

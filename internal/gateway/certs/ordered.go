@@ -17,8 +17,17 @@ const restsPerLife = 45
 // unawaitedRest keeps a busy host at a node whose clock is behind from repeating an order that fails at once.
 const unawaitedRest = time.Minute
 
-// ordered returns the authority's certificate for a host, and has one ordered if that is due.
+// ordered returns the authority's certificate for a host, and has one ordered if that is due. It waits only if none that is current is stored.
+// certmagic would also wait if an older one in its memory had expired.
 func (s *Source) ordered(hello *tls.ClientHelloInfo, host string) (*tls.Certificate, error) {
+	if stored := s.stored(host); isCurrent(stored) {
+		s.orderUnawaited(hello, host, 0)
+		return stored, nil
+	}
+	return s.awaitOrder(hello, host)
+}
+
+func (s *Source) awaitOrder(hello *tls.ClientHelloInfo, host string) (*tls.Certificate, error) {
 	type result struct {
 		cert *tls.Certificate
 		err  error
@@ -48,15 +57,15 @@ func (s *Source) ordered(hello *tls.ClientHelloInfo, host string) (*tls.Certific
 	}
 }
 
-// orderUnawaited has a certificate ordered if that is due, and returns at once.
-func (s *Source) orderUnawaited(hello *tls.ClientHelloInfo, host string) {
+// orderUnawaited has a certificate ordered if that is due, and returns at once. It does nothing more for that host until a rest after the order.
+func (s *Source) orderUnawaited(hello *tls.ClientHelloInfo, host string, rest time.Duration) {
 	if _, begun := s.unawaited.LoadOrStore(host, true); begun {
 		return
 	}
 	detached := &tls.ClientHelloInfo{ServerName: host, Conn: hello.Conn} // The context of hello ends with its handshake.
 	go func() {
-		_, _ = s.ordered(detached, host) // certmagic logs a failure
-		time.AfterFunc(unawaitedRest, func() { s.unawaited.Delete(host) })
+		_, _ = s.awaitOrder(detached, host) // certmagic logs a failure
+		time.AfterFunc(rest, func() { s.unawaited.Delete(host) })
 	}()
 }
 
