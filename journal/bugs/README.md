@@ -75,6 +75,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A rebuilt copy was marked as damaged again](a-rebuilt-copy-was-marked-as-damaged-again.md)
 - [One refused step starved all repair](one-refused-step-starved-all-repair.md)
 - [`status` called a service redundant that was not](status-called-a-service-redundant-that-was-not.md)
+- [`move` succeeded with the primary elsewhere](a-move-succeeded-with-the-primary-elsewhere.md)
 - [A wrong `state` lost data in silence](a-wrong-state-lost-data-in-silence.md)
 - [A shutdown with no successor skipped `stop_grace`](a-last-shutdown-skipped-the-grace.md)
 - [An app that was still starting got no `stop_grace`](a-starting-app-got-no-grace.md)
@@ -231,6 +232,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [One lost thread spoiled every later answer of a living server](a-lost-thread-spoiled-every-later-answer.md)
 - [Each recheck of `health` passed for a start](each-recheck-of-health-passed-for-a-start.md)
 - [A write that the app answered with a redirect seemed not to have run](a-redirect-was-taken-for-a-reused-key.md)
+- [A streamed redirect used its key up](a-streamed-redirect-used-its-key-up.md)
 - [A page at another origin missed its own writes](a-page-at-another-origin-missed-its-writes.md)
 - [A browser whose first requests overlapped missed its own write](a-browsers-first-requests-overlapped.md)
 - [A browser that wrote at one host missed that write at another](each-host-had-its-own-session.md)
@@ -248,6 +250,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A stopping node refused a browser's request on three connections in a row](a-stopping-node-dismissed-new-connections.md)
 - [A node was drained and removed with a service's last copy](a-node-was-removed-with-the-last-copy.md)
 - [A node that was away during a deploy said that the service did not exist](a-node-that-was-away-denied-a-service.md)
+- [A name server that was cut off denied another](a-name-server-denied-another.md)
 - [A node that had only just been cut off said that a new service did not exist](a-node-that-had-just-been-cut-off-denied-a-service.md)
 - [A test took a node for live that its peers had given up](a-test-took-a-starved-node-for-live.md)
 - [A restore under another name turned writes into reads](a-renamed-service-lost-its-routes.md)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/placement"
@@ -46,10 +47,10 @@ func (cl *Client) Change(ctx context.Context, name string, request mover.Request
 		status, best := c.Status(), c.Reports[c.Best]
 		ended := status.Plan != reply.Plan || reply.Plan == mover.Plan{}
 		if ended && best.Serving {
-			return carriedOut(reply.Plan, status)
+			return carriedOut(request, reply.Plan, status)
 		}
 		if ended && best.FailedStarts >= maxFailedStarts {
-			return errors.Join(carriedOut(reply.Plan, status), fmt.Errorf("the primary is at %s, but the app does not start there: %s; "+
+			return errors.Join(carriedOut(request, reply.Plan, status), fmt.Errorf("the primary is at %s, but the app does not start there: %s; "+
 				"`driftwell logs %s` shows what it printed. It is tried again and again, and a deploy can replace it", status.Primary.Node, status.Problem, name))
 		}
 		now := planProgress(reply.Plan, status, c)
@@ -84,15 +85,26 @@ func planProgress(plan mover.Plan, service status.Service, reports *status.Repor
 	return Progress{Phase: "changing the group"}
 }
 
-func carriedOut(plan mover.Plan, service status.Service) error {
+func carriedOut(request mover.Request, plan mover.Plan, service status.Service) error {
 	holds := func(node id.Node) bool {
 		return service.Member(node).Role == status.RoleBackup || service.Primary.Node == node
 	}
 	if plan.Add != "" && !holds(plan.Add) || plan.Drop != "" && holds(plan.Drop) ||
-		plan.Primary != "" && service.Primary.Node != plan.Primary {
+		plan.Primary != "" && service.Primary.Node != plan.Primary || plan == (mover.Plan{}) && !isAsAsked(request, service) {
 		return fmt.Errorf("the change was abandoned or replaced by another; `driftwell events %s` says why", service.Name)
 	}
 	return nil
+}
+
+// isAsAsked is for a request that needed no plan when it was made. The group may have changed while its app started.
+func isAsAsked(request mover.Request, service status.Service) bool {
+	if request.Verb == mover.MovePrimary {
+		return service.Primary.Site == request.Site
+	}
+	held := slices.ContainsFunc(service.Members, func(m status.MemberStatus) bool {
+		return m.Site == request.Site && (m.Role == status.RoleBackup || m.Role == status.RolePrimary)
+	})
+	return held == (request.Verb == mover.AddCopyAt)
 }
 
 // Placement is what a service's planner sees, and what it would do now.

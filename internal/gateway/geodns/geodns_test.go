@@ -72,6 +72,7 @@ func inLondon(t testing.TB, down ...string) *Responder {
 		}
 		return ErrUnknownService
 	}})
+	r.config.Nodes = func() []Node { return world }
 	var passed []bool
 	for _, node := range world {
 		passed = append(passed, !slices.ContainsFunc(down, func(prefix string) bool { return strings.HasPrefix(string(node.Name), prefix) }))
@@ -147,6 +148,23 @@ func TestAnswers(t *testing.T) {
 			t.Errorf("%s: got %s, want %s", test.why, describe(reply), test.want)
 		}
 	}
+}
+
+func TestANameServerIsDeniedOnlyOnTheCatalogsWord(t *testing.T) {
+	t.Parallel()
+	r, resolver := inLondon(t), netip.MustParseAddr("100.64.0.1")
+	expect := func(why, want string) {
+		if reply, _ := r.answer(query("A lima-1.ns.apps.example"), resolver); describe(reply) != want {
+			t.Errorf("%s: got %s, want %s", why, describe(reply), want)
+		}
+	}
+	r.config.Lookup = func(string) error { return errors.New("cut off") }
+	expect("without the catalog", "SERVFAIL")
+	r.config.Lookup = func(string) error {
+		r.config.Nodes = func() []Node { return []Node{{Name: "lima-1", NameServer: true, IPs: ips("192.0.2.9")}} }
+		return ErrUnknownService
+	}
+	expect("once the mirror has caught up", "NOERROR 192.0.2.9")
 }
 
 func TestMistakesInATableAreAllReported(t *testing.T) {

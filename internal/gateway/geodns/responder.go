@@ -174,7 +174,7 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 		}
 	case isServer:
 		var node Node
-		if node, err = view.server(id.Node(server)); err == nil {
+		if node, err = r.server(view, id.Node(server), name); err == nil {
 			reply.Answer = addresses(question.Name, question.Qtype, serversTTL, node.IPs)
 		}
 	default:
@@ -202,6 +202,22 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 		reply.Ns = []dns.RR{r.soa(view)}
 	}
 	return site
+}
+
+// server denies a name only once the mirror has caught up, as looking up an unknown host makes it do.
+func (r *Responder) server(v *view, node id.Node, name string) (Node, error) {
+	if known, err := v.server(node); !errors.Is(err, ErrUnknownService) {
+		return known, err
+	}
+	if err := r.config.Lookup(strings.TrimSuffix(name, ".")); err != nil && !errors.Is(err, ErrUnknownService) {
+		return Node{}, err
+	}
+	for _, n := range r.config.Nodes() {
+		if n.NameServer && n.Name == node {
+			return n, nil
+		}
+	}
+	return Node{}, ErrUnknownService
 }
 
 func (r *Responder) serverName(node Node) string {

@@ -127,3 +127,21 @@ func TestAChainOfRedirectsKeepsItsKeyThroughARead(t *testing.T) {
 		r.expect(r.sendKeyed("a", "GET", "/home"), "2")
 	})
 }
+
+// The app sends the redirect's head, and works on. The client follows it at once.
+func TestAStreamedRedirectKeepsItsKey(t *testing.T) {
+	t.Parallel()
+	withRig(t, func(r *rig) {
+		s := r.subscribe(r.sendKeyed("a", "POST", "/early-redirect"))
+		s.say("moved")
+		s.expect("moved")
+		next := r.sendKeyed("a", "GET", "/done")
+		r.expect(next, "held")
+		testkit.Check(r.t, s.app.Close())
+		s.expect("end")
+		r.expect(next, "2")
+		r.failOver()
+		r.expect(r.sendKeyed("a", "POST", "/early-redirect"), "replayed moved")
+		r.expect(r.sendKeyed("a", "GET", "/done"), "replayed 2")
+	})
+}

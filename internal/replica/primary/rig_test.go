@@ -302,6 +302,10 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 	case "/redirect": // followed by ;STATUS;LOCATION
 		parts := strings.SplitN(req.URI, ";", 3)
 		return &exchange.Answer{Status: testkit.Must(strconv.Atoi(parts[1])), Header: http.Header{"Location": {testkit.Must(url.PathUnescape(parts[2]))}}, Body: exchange.NewBody([]byte(count))}, nil
+	case "/early-redirect":
+		near, far := net.Pipe()
+		c.appEnds <- far
+		return &exchange.Answer{Status: http.StatusSeeOther, Header: http.Header{"Location": {"/done"}}, Stream: appStream{near}}, nil
 	case "/failing":
 		return &exchange.Answer{Status: http.StatusBadGateway, Body: exchange.NewBody([]byte("failed"))}, nil
 	case "/given-up":

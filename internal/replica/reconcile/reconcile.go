@@ -533,7 +533,10 @@ func (r *Reconciler) Request(ctx context.Context, request mover.Request) (reply 
 		if err := r.deferTo(ctx, request); err != nil {
 			return err
 		}
-		return r.commitPlan(ctx, reply.Plan)
+		if err := r.commitPlan(ctx, reply.Plan); err != nil || reply.Plan != (mover.Plan{}) {
+			return err
+		}
+		return r.cfg.Leader.Confirm(ctx) // No commit need have shown that this still leads.
 	})
 	return reply, err
 }
