@@ -138,12 +138,13 @@ func New(cfg Config) (*Mesh, error) {
 	m.Return()
 	m.remotes = map[id.Node]*remote{m.self: m.startSelf()}
 	HandleJSON(m, twinMethod, m.answerTwinQuestion)
-	m.running.Go(m.server.serve)
-	cfg.Credentials.OnRevoke(func(name string) {
+	context.AfterFunc(m.ctx, cfg.Credentials.OnRevoke(func(name string) {
+		m.server.inbound.closeFrom(id.Node(name))
 		if r := m.remote(id.Node(name)); r != nil {
 			r.stop()
 		}
-	})
+	}))
+	m.running.Go(m.server.serve)
 	return m, nil
 }
 

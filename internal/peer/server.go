@@ -65,7 +65,6 @@ func newServer(listener net.Listener, creds *pki.Credentials, speech *speech, he
 		refuses: creds.Refuses,
 		speech:  speech,
 	}
-	creds.OnRevoke(func(name string) { s.inbound.closeFrom(id.Node(name)) })
 	s.handlers = map[string]handler{}
 	s.grpc = grpc.NewServer(
 		grpc.Creds(s.inbound),

@@ -12,5 +12,6 @@
 
 **Test.** `TestANodeWhoseNewDiskIsFullWaitsForRoom`.
 
-**Review.** On real processes such a node then became the primary and took writes, and leaked no descriptor or goroutine. Each try keeps some 20 kB of memory until the process ends, and more with a large mirror.
+**Review.** On real processes such a node then became the primary and took writes, and leaked no descriptor or goroutine. But each try kept some 20 kB of memory, and more with a large mirror,
+since the credentials went on watching for revocations on behalf of its closed mesh. A mesh now ends that as it closes: `TestCredentialsKeepNoMeshThatHasClosed`.
 `dev start` waits for such a node for a minute, and then fails.

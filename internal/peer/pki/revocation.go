@@ -65,7 +65,7 @@ func (r Revocation) SignedBy(authority *x509.Certificate) bool {
 type revocations struct {
 	mu       sync.RWMutex
 	byName   map[string]Revocation
-	watchers []func(name string)
+	watchers []*func(name string)
 }
 
 // Honour refuses the name in all later handshakes, and reports whether that is news.
@@ -84,17 +84,23 @@ func (c *Credentials) Honour(r Revocation) (news bool, err error) {
 	watchers := c.revoked.watchers
 	c.revoked.mu.Unlock()
 	for _, fn := range watchers {
-		fn(r.Name)
+		(*fn)(r.Name)
 	}
 	return true, nil
 }
 
 // OnRevoke adds a function to be called, by Honour, once a name is refused. It
-// is for closing the connections that are already open.
-func (c *Credentials) OnRevoke(fn func(name string)) {
+// is for closing the connections that are already open. stop takes it away again.
+func (c *Credentials) OnRevoke(fn func(name string)) (stop func()) {
 	c.revoked.mu.Lock()
 	defer c.revoked.mu.Unlock()
-	c.revoked.watchers = append(c.revoked.watchers, fn)
+	c.revoked.watchers = append(c.revoked.watchers, &fn)
+	return func() {
+		c.revoked.mu.Lock()
+		defer c.revoked.mu.Unlock()
+		// Honour may be going through the old list.
+		c.revoked.watchers = slices.DeleteFunc(slices.Clone(c.revoked.watchers), func(other *func(string)) bool { return other == &fn })
+	}
 }
 
 // Refuses returns [ErrRevoked] for a name that is, and otherwise nil.
