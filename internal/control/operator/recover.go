@@ -55,6 +55,8 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 			return Recovery{}, fmt.Errorf("%s needs no recovery: its primary is %s", name, primary)
 		}
 		lostReleases = fmt.Sprintf("Its members have gone back from release %d to release %d, so repeat any deploy or change of secrets since that. ", c.Record.Release, current)
+	} else if why := c.PrimaryOutOfReach(); why != "" {
+		return Recovery{}, fmt.Errorf("%s may need no recovery: %s", name, why)
 	} else if c.Best != "" && !c.Reports[c.Best].Group.Stuck && (from == "" || !anyStuck) {
 		return Recovery{}, fmt.Errorf("%s may yet recover by itself (%s); try again in a few seconds", name, c.WhyNoPrimary())
 	}

@@ -71,10 +71,28 @@ func (c *Reports) add(node id.Node, r Report) {
 
 // Primary returns the primary's node, or why there is none.
 func (c *Reports) Primary() (id.Node, error) {
+	if why := c.PrimaryOutOfReach(); why != "" {
+		return "", fmt.Errorf("%s: %s", c.Record.ID.Name, why)
+	}
 	if c.Reports[c.Best].Role != RolePrimary {
 		return "", fmt.Errorf("%s has no primary: %s", c.Record.ID.Name, c.WhyNoPrimary())
 	}
 	return c.Best, nil
+}
+
+// PrimaryOutOfReach is empty, unless no primary has answered and a member is in touch with a leader that has not.
+func (c *Reports) PrimaryOutOfReach() string {
+	best := c.Reports[c.Best]
+	if best.Role == RolePrimary || c.Record.Contested() || c.Forked() {
+		return ""
+	}
+	for _, node := range c.Asked {
+		group := c.Reports[node].Group
+		if _, answered := c.Reports[group.Leader]; group.Leader != "" && !answered && group.Term >= best.Group.Term {
+			return fmt.Sprintf("its primary, %s, does not answer the node that was asked, though %s is in touch with it; ask through another node", group.Leader, node)
+		}
+	}
+	return ""
 }
 
 // WentBack explains the wait of a group that runs an earlier release than the catalog has recorded.
@@ -107,6 +125,9 @@ func (c *Reports) WhyNoPrimary() string {
 	}
 	if c.Forked() {
 		return c.describeFork()
+	}
+	if why := c.PrimaryOutOfReach(); why != "" {
+		return why
 	}
 	for _, node := range c.Asked {
 		if r := c.Reports[node]; r.Group.Stuck {
