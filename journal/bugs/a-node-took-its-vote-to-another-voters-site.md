@@ -12,15 +12,17 @@ One whose cache has another site starts no member until the catalog has agreed. 
 
 **Cost.** A change of site needs the catalog, and a drain unless the site is new. So to rename a site of several nodes, all but the first must be drained.
 
-**What is left.** If a node's disk and the catalog's data are both lost, only other nodes' mirrors remember its site, and they take its new record as it comes.
-On real processes, such a witness was started at the primary's site, and the two acknowledged writes with the third voter down. With the catalog's data kept, the node exited.
-`TestANodeWithANewDiskTakesNoVoteToAnothersSiteAfterARebuild` shows it, as an expected failure.
+**It showed again** when a node's disk and the catalog's data were both lost. On real processes, such a witness was started at the primary's site, and the two acknowledged writes with the third voter down.
+To write back every node's record cured that only if another node reconnected first, and listed nodes again that were gone for good.
 
-**The attempt.** Mirrors wrote back every node's record after a rebuild, and not only those of nodes that had been drained. That test then passed, and the real node exited. But it still failed if the emptied node registered before any other.
-It was not kept, since by reasoning it also lists nodes again that are gone for good, and lets a stale mirror list a node at a site that it has left. To try: have peers refuse a change of site that was not counted.
+**The second fix** is in the group, whose configuration has each member's site. A member without a vote whose node is at another site reports neither that it has caught up nor a checkpoint.
+So it gets no vote, and counts as no site's copy, until a leader has recorded the new site, which it does only if no other member is there. That also covers a member that a stale mirror has added at a site which it has left.
+In a recovery such a node answers the others, but does not take its own vote back if another voter is at its site, or if its log is lost and the others are a quorum.
+Mirrors also note the sites of the nodes that a catalog has lost, under one key that lists nobody. So the node still exits and says why, if any other has reconnected first.
 
-By reasoning, a leader that cannot reach the catalog
-may give a drained node a member at the site that it has left. Such a member is replaced, as before.
+**Its cost.** No message changes. A member that crashes as it moves waits a moment longer for its vote. With no spare site, the service has a voter too few until the node is put back, and `status` says why.
+A mirror that missed a change of site can make a node with a new disk exit, until a later mirror has reconnected. A node that runs 5eba9b2 checks nothing.
 
 **Tests.** `TestANodeTakesNoVoteToAnotherNodesSite`, `TestARebuiltCatalogLetsNoNodeTakeItsVoteToAnothersSite`, and `TestAGroupNoticesThatTwoOfItsVotersShareASite`,
 which used to accept the move if the group replaced the member in time, and now demands that it is refused.
+For the second fix: `TestAGroupGivesNoVoteBackToANodeAtAnotherVotersSite` and `TestANodeWithANewDiskTakesNoVoteToAnothersSiteAfterARebuild`, with `TestANodeWithANewDiskGetsItsVoteBackAtASiteOfItsOwn` and `TestALostSiteListsNoNodeAndStopsNoneThatReturnsToIt` for the limits.

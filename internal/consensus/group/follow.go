@@ -77,7 +77,7 @@ func (g *Group) measureLag() {
 }
 
 func (g *Group) progress() progress {
-	return progress{
+	p := progress{
 		commit: g.commit, applied: g.copy.applied.Index, configuration: g.configuration.At.Index,
 		readiness: readiness{
 			checkpoint: g.copy.checkpoint,
@@ -86,6 +86,10 @@ func (g *Group) progress() progress {
 			electable:  g.configuration.hasQuorum(g.reachable),
 		},
 	}
+	if g.awaitsRelocation() {
+		p.checkpoint, p.caughtUp = 0, false
+	}
+	return p
 }
 
 // reachable is what a follower uses in place of live. It hears when another member stops,

@@ -39,6 +39,8 @@ type Peers interface {
 // one monotonic clock that keeps counting while the machine is suspended.
 type Options struct {
 	Self id.Node
+	// Site is where the node is now. Without it, the configuration is taken to be right about that.
+	Site id.Site
 	// Boot must differ from that of every earlier run on this node, or the Group
 	// could take back an ID whose promises it has forgotten.
 	Boot  Boot

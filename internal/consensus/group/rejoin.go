@@ -221,6 +221,10 @@ func (g *Group) reportsSuffice() bool {
 		s.problem = "it is waiting for a leader to admit it"
 		return false
 	}
+	if g.leavesRecoveryToOthers() {
+		s.problem = g.describeMove()
+		return false
+	}
 	if g.configuration.voters() <= g.configuration.F {
 		s.problem = fmt.Sprintf("it crashed before the group had %d voters, so nobody can vouch for its disk", g.configuration.F+1)
 		return false

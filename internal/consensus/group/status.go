@@ -104,6 +104,8 @@ func (g *Group) problem() (problem string, stuck bool) {
 		return g.rejoin.problem, lasting
 	case g.leader.id == 0:
 		return "a leader is being elected", false
+	case g.awaitsRelocation():
+		return g.describeMove(), false
 	case g.lead != nil && g.blocked():
 		return "a change of voters is waiting for " + g.missingVoters(), false
 	case g.lead != nil && g.copy.applied.Index > g.log.Last():
