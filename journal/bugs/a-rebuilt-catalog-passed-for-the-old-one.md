@@ -10,10 +10,10 @@ several low revisions, and one was its old one. No mirror noticed the loss.
 
 **Fix.** The mirror also compares etcd's ID for its cluster, which each rebuild changes, and how many times that record has been written.
 
-**What is left.** A catalog that is restored from its directories keeps its ID. It still passes if, before a mirror reconnects, that mirror's last record is written again just as it was, at the very same revision.
-`TestARestoreIsNoticedThoughTheLastRecordHasItsOldRevision` shows that, as an expected failure. A node that restarts reads everything again.
+**A later fix.** A catalog that is restored from its directories keeps its ID, and still passed if that last record was written again just as it was, at the very same revision.
+A restore restarts every member. So each now stores a random record before the first write that it passes on, and the mirror compares that too.
+To read the whole catalog at every reconnection would also do, but a large fleet would then overwhelm a catalog that had only faltered.
 
-**The attempt.** A mirror that reads the whole catalog whenever it reconnects passes that test. It was not kept, since by reasoning a large fleet would then overwhelm a catalog that had only faltered.
-Untried: each member could write a random record as it starts, before it answers any node, and a mirror could compare that too.
+**Cost.** One more read when a mirror reconnects, and one write when a member starts. Nodes of 5eba9b2 log that they ignore that record, and members of that version store none.
 
-**Tests.** `TestARebuildIsNoticedThoughTheLastRecordHasItsOldRevision`.
+**Tests.** `TestARebuildIsNoticedThoughTheLastRecordHasItsOldRevision`, `TestARestoreIsNoticedThoughTheLastRecordHasItsOldRevision`.

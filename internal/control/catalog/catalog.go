@@ -25,6 +25,9 @@ const (
 	nodeKind      = "node."
 )
 
+// StartKey holds a random value, which each member of etcd replaces before its first write. Earlier versions ignore it.
+const StartKey = recordsPrefix + "start"
+
 // The pause after the cache has been written, and after it could not be.
 const (
 	cachePause = 200 * time.Millisecond

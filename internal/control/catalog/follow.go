@@ -235,7 +235,8 @@ func (c *Catalog) mirror(s *session) error {
 			if err := c.writeBackLeaderless(s, lacking); err != nil {
 				return err
 			}
-			c.reached = bookmark{c.reached.generation, change.Kv.ModRevision, change.Kv}
+			c.reached.revision = change.Kv.ModRevision
+			c.reached.note(change.Kv)
 			c.followed.Store(c.reached.revision)
 		}
 		s.catchUps.advance(c.reached.revision)
@@ -291,6 +292,17 @@ type bookmark struct {
 	revision   int64
 	// last is the latest record by then. An etcd that was restored has another.
 	last *mvccpb.KeyValue
+	// start is the record under [StartKey] by then, if any. That etcd has another even if it has come to store the same last one.
+	start *mvccpb.KeyValue
+}
+
+func (b *bookmark) note(record *mvccpb.KeyValue) {
+	if b.last == nil || record.ModRevision >= b.last.ModRevision {
+		b.last = record
+	}
+	if string(record.Key) == StartKey {
+		b.start = record
+	}
 }
 
 // holdsAt reports whether etcd has the history that b belongs to, and whether that ends at b.
@@ -298,13 +310,24 @@ func (b bookmark) holdsAt(ctx context.Context, kv clientv3.KV) (holds, ends bool
 	if b.last == nil {
 		return false, false, nil
 	}
-	reply, err := kv.Get(ctx, string(b.last.Key), clientv3.WithRev(b.revision))
-	if errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) {
-		return false, false, nil
+	for _, known := range []*mvccpb.KeyValue{b.last, b.start} {
+		reply, err := kv.Get(ctx, cmp.Or(string(known.GetKey()), StartKey), clientv3.WithRev(b.revision))
+		if errors.Is(err, rpctypes.ErrCompacted) || errors.Is(err, rpctypes.ErrFutureRev) {
+			return false, false, nil
+		} else if err != nil {
+			return false, false, err
+		}
+		var stored *mvccpb.KeyValue
+		if len(reply.Kvs) > 0 {
+			stored = reply.Kvs[0]
+		}
+		if reply.Header.ClusterId != b.generation || stored.GetModRevision() != known.GetModRevision() ||
+			stored.GetVersion() != known.GetVersion() || !bytes.Equal(stored.GetValue(), known.GetValue()) {
+			return false, false, nil
+		}
+		ends = reply.Header.Revision == b.revision
 	}
-	holds = err == nil && reply.Header.ClusterId == b.generation && len(reply.Kvs) == 1 &&
-		reply.Kvs[0].ModRevision == b.last.ModRevision && reply.Kvs[0].Version == b.last.Version && bytes.Equal(reply.Kvs[0].Value, b.last.Value)
-	return holds, holds && reply.Header.Revision == b.revision, err
+	return true, ends, nil
 }
 
 // load registers this node, and reads all records unless the mirror can go on from its bookmark.
@@ -326,7 +349,7 @@ func (c *Catalog) load(s *session) error {
 	}
 	c.oweAll()
 	var read bookmark
-	lacking := c.snapshot()
+	lacking, nodes := c.snapshot(), c.Nodes()
 	for from, more := recordsPrefix, true; more; {
 		var err error
 		if from, more, err = c.loadPage(s, from, &read, lacking); err != nil {
@@ -338,7 +361,7 @@ func (c *Catalog) load(s *session) error {
 			lacking[name] = record
 		}
 	}
-	if err := errors.Join(c.writeBackLeaderless(s, lacking), c.payOwed(s)); err != nil {
+	if err := errors.Join(c.writeBackLeaderless(s, lacking), c.noteLostSites(s, nodes), c.payOwed(s)); err != nil {
 		return err
 	}
 	c.reached = read
@@ -361,6 +384,12 @@ func (c *Catalog) register(ctx context.Context, s *session) (listed bool, err er
 		known, _ := c.Node(c.config.Self.Name)
 		if marked = cmp.Or(*n, known).withDrainOf(known); known.Moves > marked.Moves {
 			marked.Site, marked.Moves = known.Site, known.Moves
+		}
+		if marked.Name == "" {
+			var err error
+			if marked, err = lostSite(ctx, s.client, c.config.Self.Name); err != nil {
+				return err
+			}
 		}
 		if marked.Name != "" && marked.Site != c.config.Self.Site {
 			return errOtherSite
@@ -401,9 +430,8 @@ func (c *Catalog) loadPage(s *session, from string, read *bookmark, lacking reco
 	}
 	read.generation, read.revision = reply.Header.ClusterId, cmp.Or(read.revision, reply.Header.Revision)
 	for _, record := range reply.Kvs {
-		if c.take(record); read.last == nil || record.ModRevision > read.last.ModRevision {
-			read.last = record
-		}
+		c.take(record)
+		read.note(record)
 		delete(c.unconfirmed, string(record.Key))
 		lacking.dropIfShown(record)
 		next = string(record.Key) + "\x00"
@@ -412,6 +440,9 @@ func (c *Catalog) loadPage(s *session, from string, read *bookmark, lacking reco
 }
 
 func (c *Catalog) take(record *mvccpb.KeyValue) {
+	if string(record.Key) == StartKey {
+		return
+	}
 	key := strings.TrimPrefix(string(record.Key), recordsPrefix)
 	if news, err := c.decode(key, record.Value); err != nil {
 		c.config.Logger.Warn("ignoring a record in the catalog", "key", key, "error", err)

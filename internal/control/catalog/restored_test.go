@@ -45,9 +45,6 @@ func visit(t *testing.T, config catalog.Config) (listed bool) {
 
 func TestARestoreIsNoticedThoughTheLastRecordHasItsOldRevision(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "has not noticed that the catalog lacks a service") {
-		return
-	}
 	cluster := controltest.NewCluster(t, 1)
 	config := cluster.Config(node("a"))
 	visit(t, config)
@@ -99,9 +96,6 @@ func TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion(t *testing.T) {
 
 func TestANodeWithANewDiskTakesNoVoteToAnothersSiteAfterARebuild(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "has taken its place in a group to another node's site") {
-		return
-	}
 	cluster := controltest.NewCluster(t, 1)
 	visit(t, cluster.Config(node("a")))
 	config := cluster.Config(catalog.Node{Name: "b", Site: "paris"})

@@ -109,3 +109,24 @@ func TestARestoredCatalogUndoesNoChangeOfSite(t *testing.T) {
 		t.Errorf("the node is listed as %+v", self)
 	}
 }
+
+func TestALostSiteListsNoNodeAndStopsNoneThatReturnsToIt(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	atParis := func(name id.Node) catalog.Config { return cluster.Config(catalog.Node{Name: name, Site: "paris"}) }
+	visit(t, atParis("a"))
+	b := atParis("b")
+	visit(t, b)
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	cluster.Start(0)
+	visit(t, b)
+	c, _ := follow(t, cluster.Config(node("c")))
+	await(t, "c has read the catalog", c.Connected)
+	if _, listed := c.Node("a"); listed {
+		t.Error("a node that may be gone for good is listed again")
+	}
+	if !visit(t, atParis("a")) {
+		t.Error("a node with a new disk is refused at the site that it had")
+	}
+}

@@ -101,7 +101,7 @@ func (g *guard) take(record *mvccpb.KeyValue) {
 }
 
 func (g *guard) options() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(g.guardCall), grpc.ChainStreamInterceptor(g.guardStream)}
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(g.guardCall, markStart()), grpc.ChainStreamInterceptor(g.guardStream)}
 }
 
 func (g *guard) admit(ctx context.Context, method string) error {
