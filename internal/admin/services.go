@@ -185,8 +185,8 @@ func (s *Server) recover(r *http.Request) (status.Service, error) {
 		return status.Service{}, err
 	}
 	// The service is back either way, and mirrors also follow the catalog.
-	if recovered, err := s.Catalog.Fetch(r.Context(), name); err == nil {
-		s.announce(r.Context(), recovered)
+	if recovered, err := s.Catalog.Fetch(r.Context(), name); err == nil && len(s.nodesOtherThan(s.announce(r.Context(), recovered))) == 0 {
+		s.settleHosts(r.Context(), recovered)
 	}
 	return s.Host.Status(r.Context(), name)
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -98,7 +99,7 @@ func (c *Catalog) Delete(ctx context.Context, service id.Service) (Service, erro
 }
 
 func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from State, abandoned bool, reported lineage.Restarts, away ...id.Node) (Service, error) {
-	return c.update(ctx, service.Name, func(s *Service) error {
+	return c.apply(ctx, change{name: service.Name, ends: !abandoned, edit: func(s *Service) error {
 		if s.Abandoned && s.ID == service && !abandoned {
 			s.Abandoned = false
 			return nil
@@ -123,7 +124,7 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 			s.DeletedAfter = &lineage.Restarts{Count: last.Restarts.Count, Last: last.Restarts.Last}
 		}
 		return nil
-	})
+	}})
 }
 
 // PublishMembers updates a service's hints and voters, and always advances its
@@ -198,7 +199,7 @@ func (c *Catalog) PublishRelease(ctx context.Context, service id.Service, p Publ
 
 func (m *Mirror) setRelease(s *Service, p Publication) {
 	held := m.held(*s, p.Deploys)
-	s.Publication, s.Deploys, s.Oldest = p, nil, 0
+	s.Publication, s.Deploys, s.Oldest, s.RecoveredAt = p, nil, 0, 0
 	s.Spec.Hosts = slices.DeleteFunc(slices.Clone(p.Spec.Hosts), func(host string) bool {
 		return !slices.Contains(held, m.claim(host)) && m.leadsElsewhere(host, s.ID.Name)
 	})
@@ -220,7 +221,7 @@ func (m *Mirror) held(s Service, deploys []Deploy) []string {
 // Reincarnate gives a ready service its next incarnation, to be founded from the copy at
 // founder. It displaces any rivals. Of several calls for one incarnation, one succeeds.
 func (c *Catalog) Reincarnate(ctx context.Context, old id.Service, founder id.Node) (Service, error) {
-	return c.update(ctx, old.Name, func(s *Service) error {
+	return c.apply(ctx, change{name: old.Name, ends: true, edit: func(s *Service) error {
 		heads := s.heads()
 		chosen := slices.IndexFunc(heads, func(head Service) bool { return head.Runs(old) })
 		if chosen < 0 {
@@ -233,10 +234,10 @@ func (c *Catalog) Reincarnate(ctx context.Context, old id.Service, founder id.No
 			s.Displaced = slices.Concat(s.Displaced, rival.Displaced, rival.Ancestors, []id.Incarnation{rival.ID.Incarnation})
 		}
 		s.Displaced = s.Displaced[max(len(s.Displaced)-maxAncestors, 0):]
-		s.Release, s.Endings = 0, s.EndingsWith(lineage.Restarts{})
+		s.Release, s.RecoveredAt, s.Endings = 0, cmp.Or(s.Release, s.RecoveredAt), s.EndingsWith(lineage.Restarts{})
 		s.refound(founder)
 		return nil
-	})
+	}})
 }
 
 // CheckOwner returns an [ErrConflict] if the name is, or ever was, another's.
@@ -302,6 +303,8 @@ type change struct {
 	// deploys and oldest are those of the release that is being published.
 	deploys []Deploy
 	oldest  id.Release
+	// ends is set for a deletion or a recovery, after which no leader of the incarnation can say what its record has missed.
+	ends bool
 	// storedOnly forbids going on from the mirror's record.
 	storedOnly bool
 	// inDoubt is what a try sent without learning whether it was stored.
@@ -330,6 +333,8 @@ func (c *change) try(ctx context.Context, kv *clientv3.Client) error {
 	// on from the later record keeps it from going back.
 	known, _ := c.catalog.Service(c.name)
 	both, lost := before.with(known)
+	// Other mirrors may then have had later records still.
+	blind := c.ends && lost && both.State != Deleted && (both.ID != before.ID || both.Revision > before.Revision)
 	if lost {
 		if c.storedOnly {
 			return ErrUnstored
@@ -346,7 +351,7 @@ func (c *change) try(ctx context.Context, kv *clientv3.Client) error {
 	if c.result.Revision++; lost && c.result.ID == before.ID {
 		c.result.Revision = leap(c.result.Revision)
 	}
-	if err := c.vacate(ctx, kv, before); err != nil {
+	if err := c.vacate(ctx, kv, before, blind); err != nil {
 		return err
 	}
 	return c.swap(ctx, kv, before, modified)

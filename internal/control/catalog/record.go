@@ -76,6 +76,8 @@ type Service struct {
 	// Tenant is empty for a service of the operator's own. A tombstone keeps it.
 	Tenant id.Tenant `json:"tenant,omitempty"`
 	Publication
+	// RecoveredAt is the release that the record had when the service was recovered, until the new primary has published its own.
+	RecoveredAt id.Release `json:"recovered_at_release,omitempty"`
 	// Vacancies are the claims that it has lost, of which some node may not have heard. They stay with the name across incarnations.
 	Vacancies []Vacancy `json:"vacancies,omitempty"`
 	// TokenKey signs session tokens. It stays with the name across incarnations,

@@ -5,6 +5,7 @@ package catalog
 // alone, since a rebuilt etcd that has lost it merely makes a deploy wait.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -34,7 +35,7 @@ type Vacancy struct {
 // ownCopies stands in a vacancy for no host, but for the right of the service's copies to answer alone. It matters to the next service of that name.
 const ownCopies = 0
 
-// anyHost stands in a vacancy for the hosts of releases that the record has missed and the group has forgotten.
+// anyHost stands in a vacancy for the hosts of releases that the record may have missed, and that no group can name.
 const anyHost = 1
 
 func answersAlone(s Service) bool {
@@ -47,11 +48,14 @@ func hashClaim(claim string) uint64 {
 }
 
 // vacate gives a change's result the vacancies that still matter, and those that the change makes.
-func (c *change) vacate(ctx context.Context, kv clientv3.KV, before Service) error {
+// blind says that before may have missed any number of deploys.
+func (c *change) vacate(ctx context.Context, kv clientv3.KV, before Service, blind bool) error {
 	open, err := unheard(ctx, kv, c.name, before.Vacancies)
 	if err != nil {
 		return err
 	}
+	// What the record had missed by a recovery gives the service no claim, but some node may lead it there.
+	before.Release = cmp.Or(before.Release, before.RecoveredAt)
 	wanted := c.catalog.claims(c.result)
 	for _, claim := range c.catalog.held(before, c.deploys) {
 		if before.State == Ready && !slices.Contains(wanted, claim) {
@@ -59,7 +63,7 @@ func (c *change) vacate(ctx context.Context, kv clientv3.KV, before Service) err
 			open = append(open, Vacancy{hashClaim(claim), c.result.ID.Incarnation, c.result.Revision})
 		}
 	}
-	forgotten := before.Release != 0 && before.Release < c.oldest
+	forgotten := blind || before.Release != 0 && before.Release < c.oldest
 	if forgotten {
 		open = slices.DeleteFunc(open, func(v Vacancy) bool { return v.Claim == anyHost })
 		open = append(open, Vacancy{anyHost, c.result.ID.Incarnation, c.result.Revision})
