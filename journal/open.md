@@ -51,12 +51,10 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
-- **After a rebuild of the catalog, a node with a new disk can take its votes to another voter's site:** `TestANodeWithANewDiskTakesNoVoteToAnothersSiteAfterARebuild`. [The cure that was tried works only if another node reconnects first](bugs/a-node-took-its-vote-to-another-voters-site.md).
 - **A restored catalog ends a node that 5eba9b2 had moved to another's site:** `TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion`. [Nothing says whether the catalog or the node's disk has gone back](bugs/a-restored-catalog-ended-a-node-that-had-changed-its-site.md).
-- **A mirror misses a restore of the catalog if its last record is written again at the same revision:** `TestARestoreIsNoticedThoughTheLastRecordHasItsOldRevision`. [To try: have each member write a random record as it starts](bugs/a-rebuilt-catalog-passed-for-the-old-one.md).
 - **A leader with an old record forgets that a host was given up,** if only a failed deploy had it: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
   That matters only to a node of 5eba9b2, since [no other leads a reserved host anywhere](bugs/a-leader-forgot-the-deploys-that-it-had-missed.md). The cure that was tried failed every tenant's deploys after any rebuild, while a node was down.
-  By reading, a deletion or a recovery through a node with an old record forgets the hosts of any deploy that it missed, if it comes before any leader has written the record back.
+- **After a restore of the catalog, a deletion through a node that is as far behind forgets the hosts that both have missed:** `TestADeletionAfterARestoreForgetsNoHostThatOnlyACutOffNodeKnows`. [It looks like any other deletion](bugs/an-ending-forgot-the-hosts-that-it-had-missed.md).
 - A restore records no sources if both the command and the node that carries it out are of 5eba9b2, and no later upgrade supplies them. No new code runs then, and [an upgraded one of either refuses](bugs/a-restored-service-forgot-its-source.md).
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
 - By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
@@ -118,7 +116,6 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   `TestTwoCleanRestartsInARowSurviveWhileOneSiteIsDown`. [Two changes to the protocol are left to try](bugs/a-clean-restart-left-no-proof.md).
 - **A backup is not replaced because its links have broken,** even if it reaches no possible witness, or not another backup: `TestABackupIsReplacedIfItReachesOnlyThePrimary`.
   [Only witnesses are](bugs/a-first-deploy-failed-on-a-broken-link.md). `status` names the link. To try: count such a backup as unfit, once some node is known to be better.
-- `status`, asked through a node that is cut off from a healthy primary, says "an election is under way" for as long as the cut lasts. A tester saw that on real processes.
   It misleads, but breaks no promise (P60). Ask through another node. To try: name the members that did not answer.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.

@@ -324,5 +324,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A control group that could not be read passed for empty](a-group-that-could-not-be-read-passed-for-empty.md)
 - [A restored catalog ended a node that had changed its site](a-restored-catalog-ended-a-node-that-had-changed-its-site.md)
 - [A rebuilt catalog passed for the old one](a-rebuilt-catalog-passed-for-the-old-one.md)
+- [A deletion or a recovery forgot the hosts that its node had missed](an-ending-forgot-the-hosts-that-it-had-missed.md)
+- [`status` told of an election while the primary was only out of reach](status-told-of-an-election-that-was-not.md)
 - [A deleted service came back after a restore (open)](a-deleted-service-came-back-after-a-restore.md)
 - [A node whose new disk was full ended by itself](a-node-on-a-full-new-disk-ended.md)
