@@ -49,6 +49,7 @@ A new copy [first asks the primary which backups are behind](bugs/a-slow-backup-
 After a restore of all members, [waiting writes need a clock that can date them](bugs/a-restored-ledger-was-younger-than-its-dates.md), and a second delivery.
 A `Location` [gives some of its 409s only when every node answers](bugs/a-location-gave-up-on-a-write-that-waited.md), and asks each of them six times for that.
 A node's [change of site](bugs/a-node-took-its-vote-to-another-voters-site.md) now needs the catalog, and a drain if another node is there.
+A deletion or a recovery of a service whose record the catalog has lost [makes deploys need every node](bugs/an-ending-forgot-the-hosts-that-it-had-missed.md), until one has reached them all.
 A record [lists the restarts of its name's ended incarnations](bugs/an-old-tombstone-erased-a-restored-service.md), and a copy with any other outlives its deletion.
 A clean stop that leaves a group without a quorum [first probes the other voters' disks](bugs/a-clean-restart-left-no-proof.md), for up to ten seconds.
 `node drain` and `node remove` [exit 1 for a node that is down or runs 5eba9b2](bugs/a-dead-node-was-removed-with-a-service-that-the-catalog-lacked.md).

@@ -82,10 +82,11 @@ type Network interface {
 type Config struct {
 	Service id.Service
 	Self    id.Node
-	// Site is [group.Options.Site].
+	// PresentSite is [group.Options.Site], against which every run checks the configuration.
+	PresentSite id.Site
+	// Site and F are read by [Found] only. After that they are in the configuration.
 	Site id.Site
-	// F is read by [Found] only. After that it is in the configuration.
-	F int
+	F    int
 
 	WAL     *wal.WAL
 	Network Network
@@ -175,7 +176,7 @@ func start(config Config, open func(group.Options, time.Duration) (*group.Group,
 	d.timer = time.AfterFunc(group.Never, func() { d.wantTick.Store(true); d.inputs.Raise() })
 	d.timer.Stop()
 	g, err := open(group.Options{
-		Self: config.Self, Site: config.Site, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
+		Self: config.Self, Site: config.PresentSite, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
 		Mark: config.Mark, Contacts: config.Contacts, RetainBytes: config.RetainBytes, BurstBytes: burstBytes, OnEvent: config.OnEvent,
 		Upgraded: func() bool { return config.Network.Upgraded() }, WallClock: time.Now,
 	}, config.Clock())

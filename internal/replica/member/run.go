@@ -98,7 +98,7 @@ func (m *Member) newRun() (*run, error) {
 func (r *run) join(s *store.Store, found bool) (err error) {
 	defer close(r.joined)
 	config := driver.Config{
-		Self: r.node.Self, Site: r.node.Site, F: r.Spec().F, Service: r.ID, Clock: r.node.Clock,
+		Self: r.node.Self, PresentSite: r.node.Site, Site: r.node.Site, F: r.Spec().F, Service: r.ID, Clock: r.node.Clock,
 		WAL: r.logs, Network: network{r.node.Peers, r.Member, r.ID.String()}, Machine: r, Speculate: r.speculate,
 		Inquire:  func(done func(driver.Findings)) { r.node.Inquiries.Inquire(r.ID, done) },
 		Contacts: r.contacts, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
