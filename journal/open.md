@@ -94,6 +94,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). To try: give browsers a cookie of one name, now that [their session reads are linearizable anyway](bugs/a-browsers-cookies-passed-for-its-session.md).
+- Go's HTTP server answers `OPTIONS *` itself, with 200 and no session token (P18), and gives a request that has `Pragma: no-cache` a `Cache-Control: no-cache` too (P81). A tester saw both. Neither shows or changes any state.
 - A member's gateway that is cut off from both other voters answers 503, though a node that is no member could relay. A tester saw that on real processes. Only a way through a member is promised (P55).
 - An app whose listen queue overflows can leave a write unread for all of `request_timeout`. That write is then in doubt, and [the app may be restarted](bugs/a-full-listen-queue-was-taken-for-death.md), where a refusal would be better.
 - By reading, and untested: a server with three or more workers, each with its own queue, might be taken for [one that stalls on `Connection: close`](bugs/connection-close-hung-webdis.md).

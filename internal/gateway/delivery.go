@@ -242,7 +242,7 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 	case refused.Code == exchange.Deleted && d.unknown:
 		return d.giveUp(ctx)
 	case refused.Code == exchange.Deleted:
-		return lookupProblem(d.req.Host, ErrUnknownService)
+		return d.deleted(ctx)
 	case ctx.Err() != nil:
 		return d.giveUp(ctx)
 	case t.nearby && refused.Code != exchange.Overloaded || d.unknown || isAboutRoute(refused.Code):
@@ -254,6 +254,16 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 		// Trying again here would only add to the load.
 		return refusal(refused.Code, refused.Reason)
 	}
+}
+
+// deleted denies a host only on the catalog's word. A member that was cut off during the deletion has not heard if it has gone to another service.
+func (d *delivery) deleted(ctx context.Context) *problem {
+	if d.cfg.LookUpAfresh != nil && !d.req.Queued {
+		if _, err := d.cfg.LookUpAfresh(ctx, d.host); !errors.Is(err, ErrUnknownService) {
+			return refusal(codeUnavailable, "The service has been deleted, and this node cannot yet say whether another has its host. This attempt changed nothing.")
+		}
+	}
+	return lookupProblem(d.req.Host, ErrUnknownService)
 }
 
 func (d *delivery) giveUp(ctx context.Context) *problem {

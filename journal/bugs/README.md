@@ -250,6 +250,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A stopping node refused a browser's request on three connections in a row](a-stopping-node-dismissed-new-connections.md)
 - [A node was drained and removed with a service's last copy](a-node-was-removed-with-the-last-copy.md)
 - [A node that was away during a deploy said that the service did not exist](a-node-that-was-away-denied-a-service.md)
+- [A deleted service's member denied its successor](a-deleted-services-member-denied-its-successor.md)
 - [A name server that was cut off denied another](a-name-server-denied-another.md)
 - [A node that had only just been cut off said that a new service did not exist](a-node-that-had-just-been-cut-off-denied-a-service.md)
 - [A test took a node for live that its peers had given up](a-test-took-a-starved-node-for-live.md)
