@@ -113,8 +113,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Nodes and apps
 
-- **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`, `TestACleanStopOutlivesAStallThatBeginsWithinItWhileOneSiteIsDown`,
-  `TestTwoCleanRestartsInARowSurviveWhileOneSiteIsDown`. [Two changes to the protocol are left to try](bugs/a-clean-restart-left-no-proof.md).
+- **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`, `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`.
+  [The cures that we know of could let an old disk vote](bugs/a-clean-restart-left-no-proof.md#what-remains).
 - **A backup is not replaced because its links have broken,** even if it reaches no possible witness, or not another backup: `TestABackupIsReplacedIfItReachesOnlyThePrimary`.
   [Only witnesses are](bugs/a-first-deploy-failed-on-a-broken-link.md). `status` names the link. To try: count such a backup as unfit, once some node is known to be better.
   It misleads, but breaks no promise (P60). Ask through another node. To try: name the members that did not answer.

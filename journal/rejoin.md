@@ -13,6 +13,7 @@ Every run starts with no ID, and says hello to all the nodes that it has heard o
    whatever does not match. The leader promotes it when it has caught up. It never takes the group below 2f voters for this,
    so with f = 2 two crashed members come back one after the other.
 2. **It proves a clean stop.** It left a token with f other voters, and the first hello from its node uses the token up.
+   A run that is stopped before it has an ID [leaves the claim to the next](bugs/a-clean-restart-left-no-proof.md#why-no-old-disk-can-vote).
 3. **The others are no quorum.** When all voters have reported, twice, and at most f of them know their logs to be lost, it
    resumes in a term above all of theirs. It neither stands nor votes with a log worse than the best that it was told of.
 

@@ -43,7 +43,6 @@ func (h *Host) handlePeers() {
 	peer.HandleJSON(h.Peers, overload.Method, h.noteOverloadedGateway)
 	handle(h, rollout.MethodStage, h.stageImage)
 	handle(h, standby.Method, h.standBy)
-	handle(h, member.MethodProbeDisk, h.ProbeDisk)
 	handle(h, operator.MethodLogs, h.output)
 	handle(h, operator.MethodDigest, h.digest)
 	handle(h, operator.MethodRemains, h.surveyRemains)

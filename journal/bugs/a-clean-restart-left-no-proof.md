@@ -8,20 +8,47 @@
 
 **Found by.** A tester of the core promises, on real processes.
 
-**Cause.** Without a quorum, a member can return only with [proof of its clean stop](../rejoin.md), which f other voters must have on their disks. In `consensus/group/proof.go`, `advanceStop` waits a second for them,
-and not at all if they are down. That is the first two. In the third, `takeClaim` takes the claim off the disk at the start, and `Leave` does not put it back if the run never took its ID.
+**Cause.** Without a quorum, a member can return only with [proof of its clean stop](../rejoin.md), which f other voters must have on their disks. It waited a second for them,
+and not at all if they were silent. That is the first two. In the third, a run took the claim off the disk at its start, and did not put it back.
 
-**Fix, for the first.** If exactly f other voters are up, a member that is about to stop asks each to write and sync a file, and waits up to ten seconds for that (`replica/member/holders.go`). The protocol is as it was.
+**Fix,** in `consensus/group/proof.go`.
 
-**Cost.** Such a stop takes a round trip and a sync longer, or ten seconds longer if a disk hangs. Nodes have a new call, `replica.probe-disk`, and a file `stop-probe` of one byte. A node of 5eba9b2 refuses the call, and the stop goes on at once.
+- If the other voters are no quorum, a voter waits up to ten seconds for its holders, also for silent ones (`mustAwaitHolders`). That is the default `--disk-timeout`. Once any voter has said that it has stopped,
+  it waits only if f others still run, so the last nodes of a cluster stop at once. This replaces a probe of the holders' disks, which missed a stall that began after it.
+- A run that is stopped while it still has the claim puts that back (`returnClaim`).
+- A change of voters ends a claim also if its member hears of it while it stops. It used to outlive that change, though its holder might be the voter that left. This was found by reading.
 
-**What remains.** The second and the third, and a stall that begins after the probe or outlasts it. We have not attempted these. Their cures belong in `proof.go`, where a mistake lets an old disk vote,
-so each needs a long run of the simulation. Left to try, by reasoning only:
+**Cost.** A voter whose peers have all crashed, or that is cut off, takes ten seconds longer to stop. A node's members wait together, and the systemd unit allows for it. No message or format has changed.
 
-- Let `advanceStop` wait for as long as the shutdown may take, if the group has no quorum without the member. That covers any stall or cut that ends by then, and would replace the probe.
-  It must not hold up the last nodes of a cluster that is being shut down. For that reason the probe does not wait for a node that is down.
-- Let `Leave` put the claim back if the run never took its ID, and has changed nothing that the claim is about. If its hello has used the proof up, the next run is denied, as now.
-- A link that stays down through the whole stop seems to have no cure. No other node has heard of the stop, so the disk looks like an old copy of itself.
+## Why no old disk can vote
 
-**Tests.** `TestACleanStopWaitsForAStalledDiskWhileOneSiteIsDown`. Expected to fail: `TestACleanStopOutlivesAStallThatBeginsWithinItWhileOneSiteIsDown`,
-`TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown` and `TestTwoCleanRestartsInARowSurviveWhileOneSiteIsDown`.
+*The longer wait* changes only when a member gives up. It drops its ID first, and writes the claim only once f holders have synced the proof, as before.
+A snapshot of its disk from before that has no claim, and one from after it has all that the member ever promised.
+
+*The claim that is put back* is the same one, with the same holders, and no new proof is made. Taking an ID, a denial and a change of voters each end the claim, so a run that still has it has neither voted nor touched its log.
+The disk is then as old as it was when that run began, and the next run can do nothing that a copy from that moment could not:
+
+- A snapshot from before the run, or after it, has the claim. One from within it has that or none. All of them compete for one proof, which each holder gives to the first run that it hears from.
+- No run has the old ID without having been heard by every holder, since a recovery needs all voters. So a disk that has become old is denied, unless all f holders have gone back as well.
+- A run that took its ID has no claim to put back. So a sound disk never names a proof that some run has acted on, and f old holders alone achieve nothing.
+- [Former members](../former-members.md) vouch for each other as they could before. Their holders have no IDs, so every run needs an inquiry of its own.
+
+## What remains
+
+**A link that stays down through the whole stop.** If the cut came before the third site was lost, no fix is possible. B cannot know whether A or C will be there when it returns, so its disk would have to do with either one's word.
+It could then resume with A and commit a write, go back to that disk, and resume with C. One old disk would lose the write.
+
+If B has seen C go, as in the test, there is a way, which we rejected by reasoning and did not build: B could leave its proof with A at once, while it still runs. But suppose that B is [put back with its memory](a-machine-was-restored-with-its-memory.md),
+finds no network, and is restarted. Today it must reach A to leave a proof, and A then exposes it. With a proof left in advance it would write a claim on an old disk, which A would vouch for. That trades a wait for a lost write.
+To be safe, the claim would have to carry the mesh's count of pongs, which needs new formats in both layers.
+
+**A second stop after a holder has heard the hello, and before its answer has arrived.** The proof is used up, and the holder cannot tell that run from one that resumed. The run could give the proof back only over the link that has just failed it.
+We built a new proof for a run that all its holders had vouched for, and took it out again. Such a run waits only for an inquiry, which needs the lost voter in any case.
+
+## Tests
+
+`TestACleanStopWaitsForAStalledDiskWhileOneSiteIsDown`, `TestACleanStopOutlivesAStallThatBeginsWithinItWhileOneSiteIsDown`, `TestACleanStopWaitsForABrokenLinkWhileOneSiteIsDown`,
+`TestTwoCleanRestartsInARowSurviveWhileOneSiteIsDown`, `TestTheLastNodesOfAClusterStopAtOnce`, and those in `proof_test.go`. In the simulation, `TestNoOldDiskResumesAmidCleanRestarts` and `TestNoFormerMemberResumesAmidCleanRestarts`
+passed seeds 1 to 1,500, in which 1,547 members resumed after two stops and 230 after a long one.
+
+Expected to fail: `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown` and `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`.

@@ -93,11 +93,8 @@ func TestACleanStopWaitsForAStalledDiskWhileOneSiteIsDown(t *testing.T) {
 	})
 }
 
-// Only the log stalls, which stands for a stall that begins just after the disk has been probed.
+// Only the log stalls, so no look at the disk beforehand would show it.
 func TestACleanStopOutlivesAStallThatBeginsWithinItWhileOneSiteIsDown(t *testing.T) {
-	if testkit.KnownBug(t, noPrimaryAfterACleanRestart) {
-		return
-	}
 	restartASurvivor(t, func(s *survivors) {
 		s.stall.Store(&stall{suffix: ".wal", until: time.Now().Add(5 * time.Second)})
 		s.stopBackup()
@@ -117,9 +114,6 @@ func TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown(t *testing.T) {
 }
 
 func TestTwoCleanRestartsInARowSurviveWhileOneSiteIsDown(t *testing.T) {
-	if testkit.KnownBug(t, noPrimaryAfterACleanRestart) {
-		return
-	}
 	restartASurvivor(t, func(s *survivors) {
 		s.stopBackup()
 		s.isolate(s.backup, true)
@@ -128,4 +122,47 @@ func TestTwoCleanRestartsInARowSurviveWhileOneSiteIsDown(t *testing.T) {
 		s.stopBackup()
 		s.isolate(s.backup, false)
 	})
+}
+
+func TestACleanStopWaitsForABrokenLinkWhileOneSiteIsDown(t *testing.T) {
+	restartASurvivor(t, func(s *survivors) {
+		s.isolate(s.backup, true)
+		time.Sleep(10 * time.Second)
+		s.backup.stop()
+		time.Sleep(3 * time.Second)
+		s.isolate(s.backup, false)
+		<-s.backup.stopped
+	})
+}
+
+func TestTheLastNodesOfAClusterStopAtOnce(t *testing.T) {
+	for name, c := range map[string]struct{ oneIsLost, together bool }{
+		"in turn": {}, "together": {together: true}, "in turn, after a loss": {oneIsLost: true}, "together, after a loss": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				cluster := newCluster(t, 1, 3)
+				cluster.create(awakeSpec(""))
+				cluster.awaitRedundant()
+				up := cluster.machines
+				if c.oneIsLost {
+					cluster.powerOff(up[2])
+					up = up[:2]
+					time.Sleep(10 * time.Second)
+				}
+				began := time.Now()
+				for _, m := range up {
+					if m.stop(); !c.together {
+						<-m.stopped
+					}
+				}
+				for _, m := range up {
+					<-m.stopped
+				}
+				if took := time.Since(began); took > 5*time.Second {
+					t.Errorf("the shutdown took %v", took)
+				}
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
@@ -32,6 +33,9 @@ type record struct {
 	removed        bool     // it has said since then that it is none
 	lastUnwanted   id.Index // the latest configuration that gave it no copy
 	log            durableLog
+	// These only show how far a run of the simulation got.
+	stopBegan                  time.Duration
+	stoppedSlowly, stoppedIdle int // the last runs whose clean stops were long, and came before an ID
 }
 
 // read is a linearizable read that waits to be confirmed.
@@ -211,7 +215,19 @@ func (c *checker) checkIdentity(n *node, s group.Status) {
 
 func (c *checker) starting(n *node) { c.record(n).electedBefore = c.elected }
 
-func (c *checker) leaving(n *node) { c.record(n).stoppedCleanly[n.run+1] = true }
+func (c *checker) leaving(n *node) {
+	r := c.record(n)
+	r.stoppedCleanly[n.run+1], r.stopBegan = true, c.w.now
+	if n.group != nil && n.group.Summary().Self == 0 {
+		r.stoppedIdle = n.run + 1
+	}
+}
+
+func (c *checker) left(n *node) {
+	if r := c.record(n); c.w.now-r.stopBegan > 3*time.Second {
+		r.stoppedSlowly = n.run + 1
+	}
+}
 
 func (c *checker) event(n *node, kind string) {
 	switch {
@@ -234,6 +250,12 @@ func (c *checker) event(n *node, kind string) {
 		last := r.members[n.group.Summary().Self]
 		if last != n.disk.lastMember || !r.stoppedCleanly[last] {
 			c.w.failf("I8: %s has proved a clean stop after a crash, or with an old disk", n.name)
+		}
+		if r.stoppedSlowly == last {
+			c.w.Counts["resumed after a long stop"]++
+		}
+		if r.stoppedIdle > last {
+			c.w.Counts["resumed after two stops"]++
 		}
 	}
 	// It may have voted in that term, and forgotten.

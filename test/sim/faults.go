@@ -30,6 +30,9 @@ func (w *world) scheduleFaults() {
 	if w.FailsReads {
 		faults = append(faults, w.failOneRead, w.failOneRead)
 	}
+	if w.Restarts {
+		faults = append(faults, w.restartTwice, w.restartTwice, w.restartAllTwice, w.stopWhileNeeded)
+	}
 	if w.Migrates {
 		w.every(10*time.Second, w.copyAllDisks)
 		w.every(3*time.Second, func() { w.returnFormerMembers(nil) })
@@ -163,6 +166,68 @@ func (w *world) stopCleanly(n *node) {
 		w.whileDown(n)
 	}
 	n.step(func(g *group.Group) { g.Leave(n.now()) })
+}
+
+// restartTwice stops a node again soon after it has started, mostly with its network down. Any disk may be copied at any step.
+func (w *world) restartTwice(n *node) {
+	if n.group == nil || n.paused || n.whenLeft != nil {
+		return
+	}
+	w.note("stop twice", "%s", n.name)
+	w.checker.leaving(n)
+	n.whenLeft = func() {
+		n.powerOff()
+		if w.copyDisk(w.anyNode()); w.storm && !w.spareDisks && w.oneIn(3) && w.mayHarm(n) {
+			w.harm(n)
+		}
+		d := w.upTo(pick(w, 20*time.Millisecond, time.Second))
+		for _, other := range w.nodes {
+			if !w.oneIn(4) {
+				w.cut(n, other, d+w.upTo(100*time.Millisecond))
+			}
+		}
+		n.boot()
+		w.stopAfter(d, n)
+	}
+	n.step(func(g *group.Group) { g.Leave(n.now()) })
+}
+
+// restartAllTwice has the members vouch for each other, and stop again while they wait for the catalog.
+func (w *world) restartAllTwice(*node) {
+	w.loseCatalog(nil)
+	for _, n := range w.nodes {
+		if w.stopCleanly(n); n.whenLeft != nil {
+			w.after(1500*time.Millisecond, n.boot)
+		}
+	}
+	for _, n := range w.nodes {
+		w.stopAfter(2*time.Second, n)
+	}
+}
+
+// stopWhileNeeded stops a node while f members are out of reach, and the others are hard to reach.
+func (w *world) stopWhileNeeded(n *node) {
+	for range w.f {
+		w.pause(w.byName[pick(w, w.checker.configuration.Members...).Node])
+	}
+	for _, other := range w.nodes {
+		if w.oneIn(2) {
+			w.stall(other, n, w.outage())
+		} else if w.oneIn(2) {
+			w.cut(n, other, w.outage())
+		}
+	}
+	w.stopAfter(w.upTo(time.Second), n)
+}
+
+// stopAfter does nothing once the first storm is over, since members may then be lost for good.
+func (w *world) stopAfter(d time.Duration, n *node) {
+	w.after(d, func() {
+		if w.storm && !w.spareDisks {
+			w.copyDisk(n)
+			w.stopCleanly(n)
+		}
+	})
 }
 
 func (w *world) stopAllCleanly(*node) {

@@ -33,6 +33,11 @@ func (w *world) outlast() {
 	if n := w.byName[pick(w, w.checker.configuration.Members...).Node]; !n.lost && w.err == nil {
 		w.restartWithLateNetwork(n)
 		w.awaitWritesWithoutTheLost()
+		if w.Restarts && w.err == nil {
+			w.runFor(10 * time.Second)
+			w.restartAwkwardly(n)
+			w.awaitWritesWithoutTheLost()
+		}
 	}
 	for _, n := range w.nodes {
 		n.lost = false
@@ -67,6 +72,41 @@ func (w *world) restartWithLateNetwork(n *node) {
 	}
 	n.step(func(g *group.Group) { g.Leave(n.now()) })
 	w.runFor(2 * time.Second)
+}
+
+// restartAwkwardly stops a node while its links are stalled or cut for some seconds. It then starts and stops without a network, and starts again.
+func (w *world) restartAwkwardly(n *node) {
+	w.note("awkward restart", "%s", n.name)
+	setCuts := func(cut bool) {
+		for _, other := range w.nodes {
+			if other != n {
+				w.network.setCut(n, other, cut)
+			}
+		}
+	}
+	stop := func() {
+		if n.group != nil {
+			w.checker.leaving(n)
+			n.whenLeft = n.powerOff
+			n.step(func(g *group.Group) { g.Leave(n.now()) })
+			w.runUntil("stop", func() bool { return !n.up })
+		}
+	}
+	for _, other := range w.nodes {
+		if d := w.upTo(6 * time.Second); w.oneIn(2) {
+			w.stall(other, n, d)
+		} else {
+			w.cut(n, other, d)
+		}
+	}
+	stop()
+	w.runFor(6 * time.Second)
+	setCuts(true)
+	n.boot()
+	w.runFor(w.upTo(3 * time.Second))
+	stop()
+	setCuts(false)
+	n.boot()
 }
 
 // addsToLoss reports whether a change would give up on one more voter, with none in its place, while others are lost for

@@ -293,6 +293,7 @@ func (n *node) step(input func(*group.Group)) {
 	}
 	n.w.network.send(n, g.Outbox())
 	if left := n.whenLeft; left != nil && g.Left() {
+		n.w.checker.left(n)
 		left()
 		return
 	}

@@ -138,6 +138,16 @@ func TestGroupGoesOnWhileMembersAreLostForGood(t *testing.T) {
 	sample(t, Config{GroupOnly: true, LosesForGood: true, Restores: true, FailsReads: true}, "lost for good", "late network", "outlasted")
 }
 
+func TestNoOldDiskResumesAmidCleanRestarts(t *testing.T) {
+	t.Parallel()
+	sample(t, Config{GroupOnly: true, Restarts: true, LosesForGood: true}, "resumed after a long stop", "resumed after two stops", "old disk", "outlasted")
+}
+
+func TestNoFormerMemberResumesAmidCleanRestarts(t *testing.T) {
+	t.Parallel()
+	sample(t, Config{GroupOnly: true, Restarts: true, Migrates: true}, "resumed after two stops", "former quorum")
+}
+
 func TestServiceKeepsItsPromisesWhileReadsFail(t *testing.T) {
 	t.Parallel()
 	sample(t, Config{FailsReads: true}, "read failed")

@@ -282,8 +282,8 @@ func (d *Driver) fail(err error) {
 }
 
 // Stop ends the Driver, and returns once no call to the Machine is running. A
-// clean stop first spends up to a second leaving proof with the other members, so
-// that the next run can keep this one's ID.
+// clean stop first leaves proof with the other members, so that the next run can keep
+// this one's ID. It spends up to a second on that, or ten if they are no quorum.
 func (d *Driver) Stop(clean bool) {
 	d.stopOnce.Do(func() {
 		if clean {

@@ -100,7 +100,8 @@ type Group struct {
 	inquiry     inquiry
 	recorded    voterSet // the latest that the catalog is known to have listed
 	history     voterHistory
-	stopping    *cleanStop // nil until Leave
+	stopping    *cleanStop       // nil until Leave
+	stopped     map[id.Node]bool // members' nodes whose last word was that no Group runs there
 	copy        localCopy
 	catchUp     catchUp
 	reported    readiness
@@ -164,7 +165,7 @@ func Found(options Options, site id.Site, f int, now time.Duration) (*Group, err
 func newGroup(options Options, now time.Duration) (*Group, error) {
 	// What an earlier run in this process wrote may not be durable yet, which
 	// counts as the first change.
-	g := &Group{options: options, log: options.Log, written: 1, absent: map[id.Member]bool{}}
+	g := &Group{options: options, log: options.Log, written: 1, absent: map[id.Member]bool{}, stopped: map[id.Node]bool{}}
 	g.election.since = now
 	if options.Mark != nil {
 		at, err := ParseMark(options.Mark)

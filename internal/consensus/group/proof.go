@@ -12,6 +12,8 @@ package group
 // needs a report from every voter's present run, and each report uses up its node's proof.
 //
 // A holder that has left the group may be on any disk. So a claim, too, is good only while the voters are the same.
+//
+// A run that stops before it has had an ID leaves the claim as it found it, and no proof of its own, since its disk may be old.
 
 import (
 	"slices"
@@ -22,7 +24,10 @@ import (
 
 const (
 	stopNoticeTimeout = time.Second
-	claimTimeout      = 2 * time.Second
+	// holdersTimeout replaces that if only a proof can bring the member back. It is
+	// the default --disk-timeout, after which a node whose disk hangs counts as down.
+	holdersTimeout = 10 * time.Second
+	claimTimeout   = 2 * time.Second
 )
 
 // claim is what a member that stopped cleanly keeps. The zero value is none.
@@ -40,10 +45,10 @@ type proof struct {
 }
 
 type cleanStop struct {
-	claim    claim
-	resend   retry
-	deadline time.Duration
-	done     bool
+	claim  claim
+	resend retry
+	began  time.Duration
+	done   bool
 }
 
 // Leave begins a clean stop. The caller keeps the Group running until [Group.Left].
@@ -52,8 +57,9 @@ func (g *Group) Leave(now time.Duration) {
 		if g.stopping != nil {
 			return
 		}
-		d := &cleanStop{claim: claim{boot: g.options.Boot, member: g.self}, deadline: now + stopNoticeTimeout}
+		d := &cleanStop{claim: claim{boot: g.options.Boot, member: g.self}, began: now}
 		d.done = g.self == 0 || g.belowMinLog() || !g.votersSettled() || g.configuration.F == 0
+		g.returnClaim()
 		g.dropID()
 		g.stopping = d
 		if d.done {
@@ -90,7 +96,26 @@ func (g *Group) advanceStop() {
 			})})
 		}
 	}
-	d.done = g.due(d.deadline) || reachable < g.configuration.F
+	if g.mustAwaitHolders() {
+		d.done = g.due(d.began + holdersTimeout)
+	} else {
+		d.done = g.due(d.began+stopNoticeTimeout) || reachable < g.configuration.F
+	}
+}
+
+// mustAwaitHolders reports whether the other voters are no quorum, which could give this one a new ID, and yet may come to hold its proof.
+// A silent one may only be cut off. But once any has said that it has stopped, the whole cluster may be stopping, so only those that are up count.
+func (g *Group) mustAwaitHolders() bool {
+	r, d := g.configuration, g.stopping
+	other := func(m *Member) bool { return m.ID != d.claim.member }
+	if g.forked || !r.isVoter(d.claim.member) || r.hasQuorum(func(m *Member) bool { return other(m) && g.live(m) }) {
+		return false
+	}
+	running := r.countVoters(func(m *Member) bool {
+		return other(m) && (slices.Contains(d.claim.holders, m.Node) || g.alive(m.Node) && !g.stopped[m.Node])
+	})
+	stopped := r.countVoters(func(m *Member) bool { return other(m) && (g.stopped[m.Node] || g.absent[m.ID] && !g.alive(m.Node)) })
+	return running >= r.F || stopped == 0 && r.voters() > r.F
 }
 
 func (g *Group) onStopNotice(f *stopNotice) {
@@ -152,7 +177,10 @@ func (g *Group) votersSettled() bool {
 // voters, so it could leave unused the proof of a holder that is no longer one.
 func (g *Group) dropProofs(next *Configuration) {
 	if g.configuration != nil && !g.configuration.sameVoters(next) {
-		g.proofs, g.rejoin.claim = nil, claim{}
+		g.proofs, g.claim, g.rejoin.claim = nil, claim{}, claim{}
+		if g.stopping != nil {
+			g.stopping.claim.holders = nil
+		}
 	}
 }
 
@@ -168,6 +196,15 @@ func (g *Group) takeClaim() {
 	g.claim = claim{}
 	g.save()
 	g.rejoin.claimTakenAt = g.written
+}
+
+// returnClaim undoes takeClaim, for a run that stops. A run that still has the claim has never had an ID,
+// so it has promised nothing, and its log is as it found it. If a holder has heard from it, the next run is denied.
+func (g *Group) returnClaim() {
+	if g.rejoin.claim.boot != 0 {
+		g.claim, g.rejoin.claim = g.rejoin.claim, claim{}
+		g.save()
+	}
 }
 
 // advanceClaim resumes under the old ID once all holders vouch for it, and gives up

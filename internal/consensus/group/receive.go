@@ -25,6 +25,7 @@ func (g *Group) Receive(now time.Duration, from id.Node, data []byte) error {
 
 func (g *Group) receive(node id.Node, m *message) {
 	g.sender = contact{m.from, node}
+	delete(g.stopped, node)
 	switch m.body.(type) {
 	case *forkNotice:
 		g.stopForFork()

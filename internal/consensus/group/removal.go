@@ -63,6 +63,8 @@ func (g *Group) adoptDurable(r *Configuration) {
 }
 
 func (g *Group) onAbsence() {
-	g.markAbsent(g.sender.node)
+	if g.markAbsent(g.sender.node); g.configuration.On(g.sender.node) != nil {
+		g.stopped[g.sender.node] = true
+	}
 	g.toNotify = slices.DeleteFunc(g.toNotify, func(d *removedNode) bool { return d.node == g.sender.node })
 }

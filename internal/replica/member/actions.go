@@ -44,9 +44,6 @@ func (m *Member) perform(action lifecycle.Action, v view) {
 		if action.WindDown {
 			m.windDown()
 		}
-		if action.Clean {
-			v.run.awaitHolders()
-		}
 		v.run.leave(action.Clean)
 	case lifecycle.EndRun:
 		if m.recordFailure(action.Err); action.Err != nil && v.run != nil {

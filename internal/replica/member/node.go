@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -109,8 +107,6 @@ type Node struct {
 	// deadEnds has each incarnation's [operator.Remains.DeadEnd]. If one is forgotten, a recovery fails once more.
 	deadEnds  sync.Map
 	unreadFor atomic.Pointer[unreadFor]
-	// probes lets the members that stop together ask each node once.
-	probes singleflight.Group
 	// These ration the work that many members may want at once: opening and closing volumes, starting containers, and copies.
 	opens, starts, fetches *fair.PrioritySemaphore
 }
