@@ -13,7 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
@@ -49,7 +49,8 @@ type Host interface {
 	Exec(ctx context.Context, name, caller string) (io.ReadWriteCloser, error)
 	Change(ctx context.Context, name string, request mover.Request, progress func(operator.Progress)) error
 	Placement(ctx context.Context, name string, order placement.Order) (operator.Placement, error)
-	Retire(ctx context.Context, service id.Service) (lineage.Restarts, error)
+	Retire(ctx context.Context, service id.Service) (catalog.Retired, error)
+	Instant() bootclock.Instant
 	PlanRecoveryFrom(ctx context.Context, name string, from id.Node) (operator.Recovery, error)
 	Recover(ctx context.Context, name string, plan operator.Recovery) error
 }

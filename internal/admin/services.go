@@ -215,14 +215,15 @@ func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force
 	name := service.ID.Name
 	retiring, cancel := context.WithTimeout(ctx, retireTimeout)
 	defer cancel()
-	var away []id.Node
-	restarts, err := s.Host.Retire(retiring, service.ID)
+	retired, err := s.Host.Retire(retiring, service.ID)
+	reported := &retired
 	if err != nil && !force {
 		return errorf(Unavailable, "the members of %s did not confirm that they have stopped, though they may yet (%v); try again, or use --force if they are gone for good", name, err)
 	} else if err != nil {
-		away = slices.DeleteFunc(catalog.Names(s.Catalog.Nodes()), func(node id.Node) bool { return node == s.self || s.Peers.Alive(node) })
+		reported = nil
 	}
-	tombstone, err := s.Catalog.DeleteDespite(ctx, service.ID, restarts, away)
+	away := slices.DeleteFunc(catalog.Names(s.Catalog.Nodes()), func(node id.Node) bool { return node == s.self || s.Peers.Alive(node) })
+	tombstone, err := s.Catalog.DeleteDespite(ctx, service.ID, reported, s.Host.Instant(), away)
 	if errors.Is(err, catalog.ErrConflict) {
 		return err // the name has passed to another incarnation, which has not been stopped
 	} else if err != nil {

@@ -47,3 +47,31 @@ func TestADrainTellsOfACopyThatItsDeletionHasSpared(t *testing.T) {
 		t.Errorf("the drain gives %+v, %v", drained, err)
 	}
 }
+
+// The quorum of the incarnation before has confirmed nothing, and may still be serving.
+func TestTheDeletionOfARecoveredServiceNamesTheNodesThatMissIt(t *testing.T) {
+	f := start(t)
+	f.Nodes["d"].Kill()
+	for _, node := range []id.Node{"a", "b", "c"} {
+		f.Network.Await(node, "d", false)
+	}
+	c := f.Nodes["b"].Catalog
+	var old, recovered []id.Service
+	for range 5 { // Later uses of the name make it forget nothing.
+		f.mustDeploy("b")
+		old = append(old, testkit.Must(c.Fetch(t.Context(), "shop")).ID)
+		record := testkit.Must(c.Reincarnate(t.Context(), old[len(old)-1], "b"))
+		recovered = append(recovered, record.ID)
+		for _, node := range []id.Node{"a", "c"} {
+			check(t, f.Nodes[node].Catalog.Learn(record))
+		}
+		check(t, f.client.Delete(t.Context(), "shop", false))
+	}
+	record := testkit.Must(c.Fetch(t.Context(), "shop"))
+	if deletion, missed := record.MissedDeletion(old[0], "d"); !missed || deletion.Incarnation != old[0].Incarnation || deletion.Instant.At == 0 {
+		t.Errorf("d would erase what it has taken since: %+v", record.Forced)
+	}
+	if _, missed := record.MissedDeletion(recovered[4], "d"); missed {
+		t.Errorf("the recovered group has confirmed its deletion: %+v", record.Forced)
+	}
+}

@@ -88,11 +88,14 @@ func (h *Host) sweepEnded() error {
 // spare sets aside, for good, what the node has of a deleted incarnation, if that may have writes which the operator did not give up.
 func (h *Host) spare(service id.Service, record catalog.Service) error {
 	if h.WentOnAfter(record, service) {
-		return member.New(h.Node, catalog.Service{ID: service}).SetLateCopyAside("the service was deleted, but its group has had a restart " +
+		err := member.New(h.Node, catalog.Service{ID: service}).SetLateCopyAside("the service was deleted, but its group has had a restart " +
 			"that the deletion did not know of, as it does when a whole cluster is restored")
+		if err != nil {
+			return err
+		}
 	}
-	if at, missed := record.MissedDeletion(service, h.Peers.Self()); missed {
-		return member.New(h.Node, catalog.Service{ID: service}).SetCopyAsideIfChangedAfter(at)
+	if deletion, missed := record.MissedDeletion(service, h.Peers.Self()); missed {
+		return member.New(h.Node, catalog.Service{ID: service}).SetAsideIfChangedAfter(deletion)
 	}
 	return nil
 }

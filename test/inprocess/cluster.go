@@ -78,6 +78,10 @@ type machine struct {
 	restored *registry
 	// wrap, if set, stands between its next process and the disk.
 	wrap func(disk.FS) disk.FS
+	// seemsInTouch has it reach the catalog, although it keeps to oldRecord.
+	seemsInTouch atomic.Bool
+	// mixed tells its next process that some node has yet to be upgraded.
+	mixed bool
 	// heap is the [member.Config.Heap] of its next process.
 	heap fair.Share
 
@@ -153,9 +157,11 @@ func (c *cluster) boot(m *machine) {
 	running, stop := context.WithCancel(alive)
 	port, stopped := port{c.net, string(m.Name), alive}, make(chan struct{})
 	clock := func() time.Duration { return time.Hour + time.Since(c.began) }
-	mesh := testkit.Must(peer.New(peer.Config{Credentials: testkit.Must(c.authority.Issue(pki.Node, string(m.Name))), Listen: m.Addr, Network: port}))
+	mesh := testkit.Must(peer.New(peer.Config{Credentials: testkit.Must(c.authority.Issue(pki.Node, string(m.Name))), Listen: m.Addr, Network: port, Mixed: m.mixed}))
 	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: c.t.TempDir()}))
-	mirror := mirror{cmp.Or(m.restored, c.registry), func() bool { return alive.Err() == nil && !c.isolated(m) && m.oldRecord.Load() == nil }, &m.oldRecord, m.oldNodes}
+	mirror := mirror{cmp.Or(m.restored, c.registry), func() bool {
+		return alive.Err() == nil && !c.isolated(m) && (m.oldRecord.Load() == nil || m.seemsInTouch.Load())
+	}, &m.oldRecord, m.oldNodes}
 	platform := &platform{}
 	var files disk.FS = m.disk
 	if m.wrap != nil {

@@ -654,9 +654,6 @@ func TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged(t *testing.T) {
 }
 
 func TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore(t *testing.T) {
-	if testkit.KnownBug(t, "a write that was acknowledged after the deletion has been erased") {
-		return
-	}
 	inBubble(t, func(t *testing.T) {
 		if left := deleteBehindAQuorum(t, time.Hour, true, false); len(left) == 0 {
 			t.Error("a write that was acknowledged after the deletion has been erased")

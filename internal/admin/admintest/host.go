@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
@@ -169,9 +170,12 @@ func (h *Host) Placement(_ context.Context, name string, order placement.Order) 
 }
 
 // Retire only fails, or reports the state's restarts.
-func (h *Host) Retire(context.Context, id.Service) (lineage.Restarts, error) {
-	return h.State().Restarts, h.State().Failure
+func (h *Host) Retire(context.Context, id.Service) (catalog.Retired, error) {
+	return catalog.Retired{Restarts: h.State().Restarts}, h.State().Failure
 }
+
+// Instant reads the machine's clock.
+func (*Host) Instant() bootclock.Instant { return bootclock.Instant{At: bootclock.Now()} }
 
 // KeptDespiteDeletion returns what the state says.
 func (h *Host) KeptDespiteDeletion() []id.Service { return h.State().Late }

@@ -332,6 +332,19 @@ const (
 
 func era(term id.Term) id.Term { return term / termsInEra }
 
+// Era is the part of a term that changes at a restart which could not be listed.
+func Era(term id.Term) id.Term { return era(term) }
+
+// HasUnlistedRestartBeyond reports whether the last restart before the configuration could not be listed, and none of the terms follows from it.
+// Two histories may be in one era, but their terms are then far apart: see [Group.beginEra].
+func (r *Configuration) HasUnlistedRestartBeyond(terms []id.Term) bool {
+	const maxElectionsSince = 4096
+	own := r.At.Term
+	return era(own) > era(r.Restarts.Latest().Term) && !slices.ContainsFunc(terms, func(known id.Term) bool {
+		return era(known) == era(own) && own <= known+maxMissedTerms && known <= own+maxElectionsSince
+	})
+}
+
 // beginEra stands in for a restart while none may be listed. The term is a mark that earlier versions carry on, and the next leader
 // commits its configuration again with it. A group that has only held elections meanwhile has a lower term, so this one cannot pass for its past.
 // So has one that began an era of its own before these disks were restored, because eras are numbered by the clock.

@@ -84,21 +84,21 @@ func (c *Catalog) Activate(ctx context.Context, service id.Service) (Service, er
 // Abandon leaves a tombstone in place of a service that is still [Creating]. It fails if the service is
 // ready, so of Abandon and Activate at most one wins, unless the catalog has gone back. Then Activate does.
 func (c *Catalog) Abandon(ctx context.Context, service id.Service) (Service, error) {
-	return c.leaveTombstone(ctx, service, Creating, true, lineage.Restarts{})
+	return c.leaveTombstone(ctx, service, Creating, true, Retired{}, ForcedDeletion{})
 }
 
 // Withdraw is [Catalog.Delete] for a service that is still [Creating]. It is for an operator, and for the deploy itself.
 func (c *Catalog) Withdraw(ctx context.Context, service id.Service) (Service, error) {
-	return c.leaveTombstone(ctx, service, Creating, false, lineage.Restarts{})
+	return c.leaveTombstone(ctx, service, Creating, false, Retired{}, ForcedDeletion{})
 }
 
 // Delete leaves a tombstone in place of a ready service, and frees its name and
 // hosts.
 func (c *Catalog) Delete(ctx context.Context, service id.Service) (Service, error) {
-	return c.leaveTombstone(ctx, service, Ready, false, lineage.Restarts{})
+	return c.leaveTombstone(ctx, service, Ready, false, Retired{}, ForcedDeletion{})
 }
 
-func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from State, abandoned bool, reported lineage.Restarts, away ...id.Node) (Service, error) {
+func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from State, abandoned bool, reported Retired, forced ForcedDeletion) (Service, error) {
 	return c.apply(ctx, change{name: service.Name, ends: !abandoned, edit: func(s *Service) error {
 		if s.Abandoned && s.ID == service && !abandoned {
 			s.Abandoned = false
@@ -116,7 +116,7 @@ func (c *Catalog) leaveTombstone(ctx context.Context, service id.Service, from S
 		last := s.Voting
 		s.Endings = s.EndingsWith(reported)
 		*s = Service{
-			ID: s.ID, Ancestors: s.Ancestors, Displaced: s.Displaced, Forced: s.forcedWith(away), Endings: s.Endings,
+			ID: s.ID, Ancestors: s.Ancestors, Displaced: s.Displaced, Forced: s.forcedWith(forced), Endings: s.Endings,
 			Revision: s.Revision, State: Deleted, Abandoned: abandoned, Tenant: s.Tenant, TokenKey: s.TokenKey,
 		}
 		// An earlier version drops restarts from the records that it writes.
@@ -234,7 +234,7 @@ func (c *Catalog) Reincarnate(ctx context.Context, old id.Service, founder id.No
 			s.Displaced = slices.Concat(s.Displaced, rival.Displaced, rival.Ancestors, []id.Incarnation{rival.ID.Incarnation})
 		}
 		s.Displaced = s.Displaced[max(len(s.Displaced)-maxAncestors, 0):]
-		s.Release, s.RecoveredAt, s.Endings = 0, cmp.Or(s.Release, s.RecoveredAt), s.EndingsWith(lineage.Restarts{})
+		s.Release, s.RecoveredAt, s.Endings = 0, cmp.Or(s.Release, s.RecoveredAt), s.EndingsWith(Retired{})
 		s.refound(founder)
 		return nil
 	}})

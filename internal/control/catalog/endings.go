@@ -5,6 +5,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
@@ -18,14 +19,36 @@ type Ending struct {
 	Incarnation id.Incarnation `json:"incarnation"`
 	// Restarts has the digests of its last ones.
 	Restarts []uint32 `json:"restarts,omitempty"`
+	// Terms are those of its last configurations. They tell of a restart in mid-upgrade, which is not listed.
+	Terms []id.Term `json:"terms,omitempty"`
+	// At is by a wall clock, so it is only ever a reason to keep a copy (I9).
+	At time.Time `json:"at,omitzero"`
 	// Unready marks a deploy that never finished, and so took no writes.
 	Unready bool `json:"unready,omitempty"`
 }
 
+// Retired is what a group says of its history once it has stopped. An earlier version says less, or nothing.
+type Retired struct {
+	lineage.Restarts
+	// Term is that of its last configuration.
+	Term id.Term `json:"term,omitempty"`
+}
+
+// EndingOf returns the zero Ending if the record has none for the incarnation.
+func (s Service) EndingOf(service id.Service) Ending {
+	for _, ending := range s.Endings {
+		if ending.Incarnation == service.Incarnation {
+			return ending
+		}
+	}
+	return Ending{}
+}
+
 // EndingsWith returns the record's endings, and that of its own incarnation. The group may have reported restarts that it had yet to publish.
-func (s Service) EndingsWith(reported lineage.Restarts) []Ending {
-	ending := Ending{Incarnation: s.ID.Incarnation, Unready: s.State == Creating}
-	for _, restarts := range []lineage.Restarts{s.Voting.Restarts, reported} {
+func (s Service) EndingsWith(reported Retired) []Ending {
+	ending := Ending{Incarnation: s.ID.Incarnation, Unready: s.State == Creating, At: time.Now().UTC()}
+	ending.Terms = slices.DeleteFunc(slices.Compact([]id.Term{s.Voting.Term, reported.Term}), func(term id.Term) bool { return term == 0 })
+	for _, restarts := range []lineage.Restarts{s.Voting.Restarts, reported.Restarts} {
 		for back := range min(restarts.Count, maxEndingRestarts) {
 			if digest, _, known := restarts.Outline(restarts.Count - back); known && !slices.Contains(ending.Restarts, digest) {
 				ending.Restarts = append(ending.Restarts, digest)

@@ -11,7 +11,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
@@ -71,9 +70,9 @@ func (cl *Client) Status(ctx context.Context, name string) (status.Service, erro
 }
 
 // Retire commits a service's tombstone, after which its group answers nothing. It returns the group's restarts, unless an earlier version leads that.
-func (cl *Client) Retire(ctx context.Context, service id.Service) (lineage.Restarts, error) {
+func (cl *Client) Retire(ctx context.Context, service id.Service) (catalog.Retired, error) {
 	// The name may pass to another incarnation meanwhile, which must not be stopped in its place.
-	return askPrimary[lineage.Restarts](ctx, cl, service.Name, MethodRetire, func(id.Service) any { return service })
+	return askPrimary[catalog.Retired](ctx, cl, service.Name, MethodRetire, func(id.Service) any { return service })
 }
 
 func (cl *Client) collect(ctx context.Context, name string) (*status.Reports, error) {

@@ -30,6 +30,10 @@ const (
 	Placement
 
 	kinds
+
+	// Date says when the next cuts were taken: see [CutOff]. It comes only between cuts, and is
+	// encoded as a Barrier with a payload, so that earlier versions pass over it.
+	Date = kinds
 )
 
 // Moment is what the app was doing when a cut was taken, which decides whether
@@ -46,7 +50,7 @@ type Entry struct {
 	Kind Kind
 	// Moment belongs to a Report, and to the last Part of a cut.
 	Moment Moment
-	// Payload is a Part's patch, the name of a Verify, a Plan or a Placement.
+	// Payload is a Part's patch, the name of a Verify, a Plan, a Placement or a Date.
 	Payload []byte
 }
 
@@ -59,7 +63,9 @@ const (
 // Encode returns the entry's bytes, which are never empty.
 func (e Entry) Encode() []byte {
 	w := make(wire.Writer, 1, 4+len(e.Moment.Locks)+len(e.Payload))
-	w[0] = byte(e.Kind)
+	if w[0] = byte(e.Kind); e.Kind == Date {
+		w[0] = byte(Barrier)
+	}
 	if e.Moment.Quiet {
 		w[0] |= flagQuiet
 	}
@@ -103,7 +109,9 @@ func Decode(data []byte) (Entry, error) {
 	if first&flagLocks != 0 {
 		e.Moment.Locks = r.Bytes()
 	}
-	e.Payload = r.Raw(r.Len())
+	if e.Payload = r.Raw(r.Len()); e.Kind == Barrier && len(e.Payload) > 0 {
+		e.Kind = Date
+	}
 	if err := r.Finish(); err != nil {
 		return Entry{}, fmt.Errorf("decode log entry: %w", err)
 	}

@@ -5,6 +5,19 @@ import (
 	"testing"
 )
 
+// 5eba9b2 takes it for a barrier, and ignores that one's payload.
+func TestADateIsABarrierWithAPayload(t *testing.T) {
+	want := CutOff{WallUntil: 7}
+	data := want.Entry().Encode()
+	decoded, err := Decode(data)
+	if got, _ := decoded.CutOff(); err != nil || data[0] != byte(Barrier) || decoded.Kind != Date || got != want {
+		t.Errorf("%q decodes as %+v, %v", data, decoded, err)
+	}
+	if decoded, _ = Decode(CutOff{}.Entry().Encode()); decoded.Kind != Date {
+		t.Error("a date that says nothing would end a leader's fencing")
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(Entry{Kind: Part, Moment: Moment{Quiet: true, Locks: []byte("locks")}, Payload: []byte("patch")}.Encode())
 	f.Add(Entry{Kind: Tombstone}.Encode())

@@ -181,7 +181,7 @@ func (f *Follower) apply(term id.Term, e entry.Entry, decoded bool) error {
 		f.notes.plan = e.Payload
 	case entry.Placement:
 		f.notes.placement = e.Payload
-	case entry.Barrier:
+	case entry.Barrier, entry.Date:
 		f.discard()
 	case entry.Tombstone:
 		f.retired = true

@@ -56,7 +56,7 @@ func (f *Follower) Speculate(previous, data, logMark []byte) (bool, error) {
 		switch e, err := entry.Decode(data); {
 		case err != nil:
 			return false, fmt.Errorf("%w: %w", ErrDiverged, err)
-		case e.Kind == entry.Barrier, e.Kind == entry.Tombstone:
+		case e.Kind == entry.Barrier, e.Kind == entry.Date, e.Kind == entry.Tombstone:
 			return false, nil
 		case e.Kind == entry.Part:
 			if _, err := f.applier.Apply(e.Payload); err != nil {

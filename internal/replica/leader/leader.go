@@ -13,8 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/consensus/driver"
-	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
@@ -53,6 +54,9 @@ type Config struct {
 	Flood *fair.FloodLimit
 	Clock func() time.Duration
 
+	// CutOff reports whether the node is out of touch with the catalog, and Instant reads its clock.
+	CutOff  func() bool
+	Instant func() bootclock.Instant
 	// KeepAwake counts as a use of the service.
 	KeepAwake func()
 	// OldestProgram is [primary.Config.OldestProgram].
@@ -98,6 +102,8 @@ type Leader struct {
 	watcher    atomic.Pointer[statecheck.Watcher]
 	// finishedInShutdown is set once the app has had a stop_grace that ended after the node began to stop.
 	finishedInShutdown atomic.Bool
+	// datedUntil is when the last date runs out, on the boot clock, or zero if cuts are not being dated.
+	datedUntil atomic.Int64
 	// appFailed wakes the supervisor.
 	appFailed chan struct{}
 
@@ -228,6 +234,9 @@ func (l *Leader) Propose(data []byte) error {
 	if delay := l.cfg.Flood.Delay(time.Now(), len(data)); delay > 0 && !notify.Sleep(l.ctx, delay) {
 		return ErrNotPrimary
 	}
+	if err := l.dateCut(data); err != nil {
+		return err
+	}
 	return l.cfg.Group.Propose(l.cfg.Term, data)
 }
 
@@ -235,16 +244,17 @@ func (l *Leader) Propose(data []byte) error {
 func (l *Leader) Confirm(ctx context.Context) error { return l.cfg.Group.Confirm(ctx, l.cfg.Term) }
 
 // Retire commits the service's tombstone, and returns the restarts that came before it.
-func (l *Leader) Retire(ctx context.Context) (lineage.Restarts, error) {
+func (l *Leader) Retire(ctx context.Context) (catalog.Retired, error) {
 	if err := l.Propose(entry.Entry{Kind: entry.Tombstone}.Encode()); err != nil {
-		return lineage.Restarts{}, err
+		return catalog.Retired{}, err
 	}
 	ctx, stop := notify.Either(ctx, l.ctx)
 	defer stop()
 	if err := l.cfg.Changed.Until(ctx, l.cfg.Store.Retired); err != nil {
-		return lineage.Restarts{}, err
+		return catalog.Retired{}, err
 	}
-	return l.cfg.Group.Status().Configuration.Restarts, nil
+	last := l.cfg.Group.Status().Configuration
+	return catalog.Retired{Restarts: last.Restarts, Term: last.At.Term}, nil
 }
 
 // CommittedVersion returns a version that holds every write that was acknowledged before the call.

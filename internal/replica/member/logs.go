@@ -58,6 +58,12 @@ func isSound(w *wal.WAL, name string) bool {
 	return log.Damaged() == nil && log.Last() > 0 && group.IsRestored(log.State(), log.Last())
 }
 
+// isDamaged reports whether the log of that name may have lost entries.
+func (k *Logs) isDamaged(name string) bool {
+	w, err := k.Get()
+	return err != nil || slices.Contains(w.Names(), name) && w.Log(name).Damaged() != nil
+}
+
 // furthest returns the log of that name that has most to give to a recovery, or nil if there is none. If the current
 // one has lost entries, that may be one that was set aside, and unread names any of those that may have still more.
 // The caller must call done, which reports any failure of the node's log.

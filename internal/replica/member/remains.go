@@ -14,11 +14,9 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
-	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/replica/tail"
@@ -223,76 +221,6 @@ func (m *Member) SetCopyAside(why string) error {
 		return fmt.Errorf("set the copy of %s aside: %w", m.ID, err)
 	}
 	return nil
-}
-
-// SetCopyAsideIfChangedAfter is for a service that was deleted at that time, while this node could not be told. If the app's files
-// have changed since, they may hold writes that the operator did not give up. The member must be closed.
-func (m *Member) SetCopyAsideIfChangedAfter(deletion time.Time) error {
-	dir := m.files.VolumeDir()
-	if disk.LacksDir(m.node.Disk, dir) {
-		return nil
-	}
-	// The log has the changes since the last checkpoint. What cannot be read shows nothing, and must not keep deleted data.
-	if log, _, err := m.node.surveyLog(m.ID); err == nil && len(log.Log) > 0 {
-		_ = tail.Save(m.node.Disk, dir, log, m.node.ReadLeg)
-	}
-	if !changedAfter(m.node.Disk, dir, deletion) {
-		return nil
-	}
-	return m.SetLateCopyAside("the service was deleted by force while this node was cut off, and its files went on changing")
-}
-
-// SetLateCopyAside is [Member.SetCopyAside] for a service that was deleted. No deletion erases what it keeps.
-func (m *Member) SetLateCopyAside(why string) error {
-	n, dir := m.node, m.files.VolumeDir()
-	// The member may have left its group, or an earlier try may have failed only after it had moved the directory.
-	if disk.LacksDir(n.Disk, m.files.Dir) || disk.LacksDir(n.Disk, dir) && n.SetAside.HasLate(m.ID) {
-		return nil
-	}
-	if err := n.SetAside.MarkLate(dir); err != nil {
-		return fmt.Errorf("set the copy of %s aside: %w", m.ID, err)
-	}
-	return m.SetCopyAside(why)
-}
-
-// WentOnAfter reports whether the node's log of a deleted service has a restart that the deletion did not know of, and lacks the deletion itself.
-// What cannot be read shows neither.
-func (n *Node) WentOnAfter(record catalog.Service, service id.Service) bool {
-	log, _, done, err := n.Logs.furthest(service.String())
-	if err != nil {
-		return false
-	}
-	defer func() { _ = done() }() // What has been read is sound.
-	if log == nil {
-		return false
-	}
-	saved := group.SavedConfiguration(log.State())
-	return saved != nil && record.EndedWithout(service, saved.Restarts) && !hasTombstone(log)
-}
-
-// hasTombstone need not ask whether that has committed. Either way, no write that follows it in this log has taken effect.
-func hasTombstone(log *wal.Log) (found bool) {
-	var r operator.Remains
-	_, _ = describeLog(&r, log)
-	for _, stretch := range r.Log {
-		_ = driver.Replay(log, stretch.After.Mark(), stretch.Ends[len(stretch.Ends)-1].Index, func(e driver.Entry) error {
-			decoded, err := entry.Decode(e.Data)
-			found = found || err == nil && decoded.Kind == entry.Tombstone
-			return nil
-		})
-	}
-	return found
-}
-
-func changedAfter(fsys disk.FS, dir string, deletion time.Time) bool {
-	v, _, err := tail.Open(fsys, dir)
-	if err != nil {
-		return false
-	}
-	defer func() { _ = v.Close() }() // it takes no checkpoint
-	view := v.View()
-	defer view.Close()
-	return view.LastChange() > deletion.UnixNano()
 }
 
 // keep sets a directory aside, once it has put the log in it. A witness's log may be all that is left of acknowledged writes.

@@ -93,7 +93,7 @@ func (r *Register) Dirs(service id.Service) (dirs []string) {
 	return dirs
 }
 
-// MarkLate records, durably, that a volume or a log may have changed since its service was deleted. It must come before [Register.Keep].
+// MarkLate records, durably, that a volume or a log may have changed since its service was deleted. It must come before [Register.Erase].
 func (r *Register) MarkLate(volumeDir string) error {
 	if err := r.cfg.Disk.MkdirAll(filepath.Join(volumeDir, lateMark)); err != nil {
 		return err
@@ -108,6 +108,11 @@ func (r *Register) isLate(dir string) bool {
 // HasLate reports whether anything that is kept of a service has that mark.
 func (r *Register) HasLate(service id.Service) bool {
 	return slices.ContainsFunc(r.Dirs(service), r.isLate)
+}
+
+// Erasable returns the directories of a service that lack that mark.
+func (r *Register) Erasable(service id.Service) []string {
+	return slices.DeleteFunc(r.Dirs(service), r.isLate)
 }
 
 // Erase removes the copies of a service that has been deleted, but for any that have changed since.

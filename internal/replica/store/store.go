@@ -179,7 +179,7 @@ func (s *Store) Apply(committed driver.Entry) (entry.Kind, error) {
 		s.pin(string(e.Payload))
 	case entry.Tombstone:
 		s.retired.Store(true)
-	case entry.Barrier, entry.Plan, entry.Placement:
+	case entry.Barrier, entry.Date, entry.Plan, entry.Placement:
 	}
 	s.committed.Broadcast()
 	return e.Kind, nil

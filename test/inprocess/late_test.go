@@ -1,0 +1,350 @@
+package inprocess
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/tail"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// unheard is a cluster whose primary and witness are cut off, and have taken a write since.
+type unheard struct {
+	*cluster
+	primary, witness, deleter *machine
+	service                   id.Service
+}
+
+func newUnheard(t *testing.T) unheard {
+	c, quorum, rest := cutOffAQuorum(t)
+	record, _ := c.registry.Service(serviceName)
+	if quorum[0].Name != record.Primary {
+		slices.Reverse(quorum)
+	}
+	u := unheard{c, quorum[0], quorum[1], rest[len(rest)-1], record.ID}
+	u.write("cut off")
+	return u
+}
+
+// write returns the version that has it.
+func (u unheard) write(customer string) id.Version {
+	if !u.tryToBook(u.primary, customer) {
+		u.t.Fatal("the quorum does not serve")
+	}
+	time.Sleep(time.Second)
+	return testkit.Must(u.primary.operator.Status(u.t.Context(), serviceName)).Version
+}
+
+// delete is carried out by a node whose wall clock is ahead by skew.
+func (u unheard) delete(skew time.Duration) {
+	u.registry.update(func(r *catalog.Service) bool {
+		r.State, r.Forced = catalog.Deleted, []catalog.ForcedDeletion{{
+			Incarnation: u.service.Incarnation, At: time.Now().Add(skew), Instant: u.deleter.host.Instant(), Away: []id.Node{u.primary.Name, u.witness.Name},
+		}}
+		return true
+	})
+	time.Sleep(10 * time.Second)
+}
+
+// hear shows the quorum a record, or else the catalog's.
+func (u unheard) hear(record *catalog.Service) {
+	for _, m := range []*machine{u.primary, u.witness} {
+		m.oldRecord.Store(record)
+		u.isolate(m, false)
+	}
+	for range 2 {
+		u.registry.update(func(*catalog.Service) bool { return true })
+		time.Sleep(30 * time.Second)
+	}
+}
+
+// restart cuts a machine's power, and lets a fault strike while it is off.
+func (u unheard) restart(m *machine, fault func()) {
+	u.powerOff(m)
+	fault()
+	u.boot(m)
+}
+
+func (c *cluster) damageLog(m *machine) {
+	for _, path := range m.disk.Files() {
+		if strings.HasSuffix(path, ".wal") {
+			testkit.Check(c.t, m.disk.FlipBit(path, 2000, 0))
+		}
+	}
+}
+
+func (c *cluster) expectAllErased() {
+	c.t.Helper()
+	for _, m := range c.machines {
+		if inPlace, aside, err := m.host.Kept(); err != nil || len(inPlace)+len(aside) > 0 {
+			c.t.Errorf("%s still has %v and %v: %v", m.Name, inPlace, aside, err)
+		}
+	}
+}
+
+// expectSalvaged takes the primary's copy on with the witness's log.
+func (u unheard) expectSalvaged(late id.Version) {
+	u.t.Helper()
+	from := testkit.Must(u.witness.disk.Open(filepath.Join(u.keptAt(u.witness), tail.LogName)))
+	log := make([]byte, testkit.Must(from.Size()))
+	testkit.Must(from.ReadAt(log, 0))
+	testkit.Must(testkit.Must(u.primary.disk.Create("given")).WriteAt(log, 0))
+	if version := u.salvage(u.primary, "given"); version < late {
+		u.t.Errorf("version %d of %d is left", version, late)
+	}
+}
+
+func TestAWriteAfterAForcedDeletionIsKeptIfOnlyAWitnessHasIt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUnheard(t)
+		u.delete(0)
+		late := u.write("late")
+		u.restart(u.primary, func() { u.damageLog(u.primary) })
+		u.restart(u.witness, func() {})
+		u.hear(nil)
+		u.expectSalvaged(late)
+	})
+}
+
+func TestAWitnessKeepsAWriteAfterAForcedDeletionThoughThePrimaryIsLost(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUnheard(t)
+		u.delete(0)
+		u.write("late")
+		u.restart(u.primary, func() { u.primary.disk = crashdisk.New(1) })
+		u.hear(nil)
+		u.keptAt(u.witness)
+	})
+}
+
+func TestAWriteAfterAForcedDeletionIsKeptIfOnlyADamagedCopyHasIt(t *testing.T) {
+	for name, path := range map[string]string{"it has lost its blocks": "services/market@1/volume/blocks", "it has lost its log": "log"} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				u := newUnheard(t)
+				u.delete(0)
+				u.write("late")
+				u.restart(u.witness, func() { u.witness.disk = crashdisk.New(1) })
+				u.restart(u.primary, func() { testkit.Check(t, u.primary.disk.RemoveAll(path)) })
+				u.hear(nil)
+				if files := testkit.Must(u.primary.disk.List(u.keptAt(u.primary))); !slices.Contains(files, "index") {
+					t.Errorf("only %q are left", files)
+				}
+			})
+		})
+	}
+}
+
+// The quorum hears of the recovery first, and so has set all that it has aside when it hears of the deletion.
+func TestAWriteAfterTheDeletionOfARecoveredServiceIsKept(t *testing.T) {
+	for name, writes := range map[string]bool{"it took one": true, "control, it took none": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				u := newUnheard(t)
+				testkit.Check(t, u.recoverNow(u.deleter))
+				recovered := u.awaitRecord("three voters", func(voters []id.Node) bool { return len(voters) == 3 })
+				u.delete(0)
+				var late id.Version
+				if writes {
+					late = u.write("late")
+				}
+				u.hear(&recovered)
+				u.keptAt(u.primary)
+				if u.hear(nil); writes {
+					u.expectSalvaged(late)
+				} else {
+					u.expectAllErased()
+				}
+			})
+		})
+	}
+}
+
+// By the time that the quorum hears, nothing shows that a wall clock was wrong.
+func TestAWriteAfterAForcedDeletionIsKeptWhateverTheWallClocksSay(t *testing.T) {
+	for name, meanwhile := range map[string]func(unheard){
+		"all keep running":     func(unheard) {},
+		"the primary restarts": func(u unheard) { u.restart(u.primary, func() {}) },
+		"the deleter restarts": func(u unheard) { u.restart(u.deleter, func() {}) },
+		"the deleter is gone":  func(u unheard) { u.powerOff(u.deleter) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				u := newUnheard(t)
+				u.delete(20 * time.Second)
+				late := u.write("late")
+				time.Sleep(20 * time.Second)
+				meanwhile(u)
+				u.hear(nil)
+				u.expectSalvaged(late)
+			})
+		})
+	}
+}
+
+func TestAForcedDeletionErasesWhatTheBootClocksPutBeforeIt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUnheard(t)
+		u.delete(0)
+		u.hear(nil)
+		u.expectAllErased()
+	})
+}
+
+// The usual case: the quorum was off. An earlier loss of the catalog leaves no doubt behind.
+func TestAForcedDeletionErasesTheCopiesOfMachinesThatWereOff(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUnheard(t)
+		u.primary.oldRecord.Store(nil)
+		u.write("in touch")
+		u.powerOff(u.primary)
+		u.powerOff(u.witness)
+		u.delete(0)
+		u.boot(u.primary)
+		u.boot(u.witness)
+		u.hear(nil)
+		u.expectAllErased()
+	})
+}
+
+// undoADeletionInMidUpgrade is [undoADeletion] while no restart may be listed.
+func undoADeletionInMidUpgrade(t *testing.T, restarts int) (*cluster, catalog.Service) {
+	c := newCluster(t, 1, 3)
+	c.create(awakeSpec(""))
+	c.book(c.awaitRedundant(), "old")
+	for _, m := range c.machines {
+		m.mixed = true
+	}
+	c.restartAll()
+	record, _ := c.registry.Service(serviceName)
+	var disks []*crashdisk.Disk
+	for _, m := range c.machines {
+		disks = append(disks, m.disk.Clone())
+	}
+	for range restarts {
+		c.restartAll()
+	}
+	tombstone := c.retire()
+	c.spread(tombstone)
+	c.expectAllErased()
+	for _, m := range c.machines {
+		c.powerOff(m)
+	}
+	c.registry.update(func(r *catalog.Service) bool { record.Revision = r.Revision; *r = record; return true })
+	c.restartAll(disks...)
+	c.book(c.machines[0], "new")
+	time.Sleep(time.Second)
+	return c, tombstone
+}
+
+func TestAnOldTombstoneDoesNotEraseAServiceThatWasRestoredInMidUpgrade(t *testing.T) {
+	for name, restarts := range map[string]int{"it had not restarted since": 0, "it had": 1, "5eba9b2 deleted it": -1} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, tombstone := undoADeletionInMidUpgrade(t, restarts)
+				if restarts < 0 {
+					tombstone.Endings = nil
+				}
+				restored := c.awaitRedundantAt(c.machines[0])
+				c.spread(tombstone)
+				c.expectAllKept(restored)
+			})
+		})
+	}
+}
+
+func TestADeletionErasesAServiceThatHasRestartedInMidUpgrade(t *testing.T) {
+	for name, confirmed := range map[string]bool{"one machine is off": true, "only the record tells of the restart": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, _ := undoADeletionInMidUpgrade(t, 0)
+				off := c.machines
+				if confirmed {
+					off = off[2:]
+				}
+				for _, m := range off {
+					c.powerOff(m)
+				}
+				record, _ := c.registry.Service(serviceName)
+				tombstone := catalog.Service{ID: record.ID, State: catalog.Deleted, Endings: record.EndingsWith(catalog.Retired{})}
+				if confirmed {
+					tombstone = c.retire()
+				}
+				c.spread(tombstone)
+				for _, m := range off {
+					c.boot(m)
+				}
+				c.spread(tombstone)
+				c.expectAllErased()
+			})
+		})
+	}
+}
+
+// With f = 0 that copy is all there is.
+func TestAnOldTombstoneDoesNotEraseARestoredCopyThatHasLostItsLog(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, tombstone, restored := undoADeletion(t, 0)
+		m := c.machines[restored.Primary.Node[0]-'a']
+		for _, each := range c.machines {
+			each.stop()
+			<-each.stopped
+		}
+		testkit.Check(t, m.disk.RemoveAll("log"))
+		c.spread(tombstone)
+		c.boot(m)
+		c.spread(tombstone)
+		c.expectSetAside(m, restored)
+	})
+}
+
+// 5eba9b2 has carried out both the deletion and the restart after the restore, and marks neither.
+// What is left is a group that has taken writes, and a tombstone that says nothing.
+func TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored(t *testing.T) {
+	if testkit.KnownBug(t, "has erased the restored service") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(awakeSpec(""))
+		c.book(c.awaitRedundant(), "new")
+		restored := c.awaitRedundantAt(c.machines[0])
+		record, _ := c.registry.Service(serviceName)
+		c.spread(catalog.Service{ID: record.ID, State: catalog.Deleted})
+		c.expectAllKept(restored)
+	})
+}
+
+// takeAnUndatedWrite has the primary behave as one of 5eba9b2, and the deleter's clock run ahead.
+func takeAnUndatedWrite(t *testing.T, upgraded bool) {
+	u := newUnheard(t)
+	u.primary.seemsInTouch.Store(true)
+	u.write("undated")
+	u.delete(20 * time.Second)
+	u.write("late")
+	time.Sleep(20 * time.Second)
+	for _, m := range []*machine{u.primary, u.witness} {
+		m.mixed = !upgraded
+		u.restart(m, func() {})
+	}
+	u.hear(nil)
+	u.keptAt(u.primary)
+	u.keptAt(u.witness)
+}
+
+func TestAnUndatedWriteAfterAForcedDeletionIsKeptInMidUpgrade(t *testing.T) {
+	inBubble(t, func(t *testing.T) { takeAnUndatedWrite(t, false) })
+}
+
+func TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished(t *testing.T) {
+	if testkit.KnownBug(t, "has set nothing aside") {
+		return
+	}
+	inBubble(t, func(t *testing.T) { takeAnUndatedWrite(t, true) })
+}
