@@ -21,8 +21,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 ### Former members
 
 - **A machine that was left out of a restore stops a restored service,** if it knows that the name was deleted and deployed again, or that 5eba9b2 had deleted it. [The copies are set aside](bugs/an-old-tombstone-erased-a-restored-service.md):
-  `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. By reading, queued writes that still wait are then treated as at any deletion, and a service that restarted in mid-upgrade is erased.
-- **Such a machine can [bring back the record of a service that was deleted after the restore](bugs/a-deleted-service-came-back-after-a-restore.md):** `TestAServiceThatWasDeletedAfterARestoreStaysDeleted`.
+  `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. By reading, queued writes that still wait are then treated as at any deletion.
+  A service that restarted with 5eba9b2, which leaves no mark, is erased: `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored`.
+- **Such machines can [bring back a service that was deleted after the restore](bugs/a-deleted-service-came-back-after-a-restore.md),** if they and the nodes that are down are enough for its quorum: `TestAServiceThatWasDeletedAfterARestoreStaysDeletedThoughItsQuorumWasLeftOut`.
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
 - **After all voters have gone back and restarted with 5eba9b2, a copy without a vote that has their lost writes is replaced** if it has had that restart's term, or returns after the upgrade has finished:
@@ -46,8 +47,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A quorum that is cut off through a `recover` or a `delete --force` goes on serving,** and its writes are then set aside: `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`.
   [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
 - **To keep them, a node may keep a deleted service's copy that has none (P64):** `TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged`. To lose a write is worse.
-- **Such writes are erased after a deletion if the clocks put them all before it:** `TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore`. [Nothing else orders the two](bugs/a-write-after-a-forced-deletion-was-erased.md).
-  By reading, so they are if only a witness's log or a damaged copy has them, or if the quorum was cut off through a `recover` and the recovered service is then deleted without force.
+- **If a primary of 5eba9b2 took such writes, a deletion can erase them** when the clocks put them all before it, or only a witness has them: `TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished`. [Nothing else orders the two](bugs/a-write-after-a-forced-deletion-was-erased.md).
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).

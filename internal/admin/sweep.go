@@ -28,6 +28,7 @@ func (s *Server) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { s.keepGathering(ctx) })
+	background.Go(func() { s.keepEndingErased(ctx) })
 	background.Go(func() { s.runFirstRounds(ctx) })
 	background.Go(func() { s.spreadEndings(ctx) })
 	var heard map[id.Service]time.Time

@@ -14,9 +14,15 @@ On real nodes the service stayed deleted, and one that a restore had brought bac
 But we then undid a deletion by a restore, made new writes, and restored the catalog alone to a snapshot that had the deletion. The service's own nodes ended it, its requests got 404, and its copies were set aside.
 Without the change it serves on. That is worse than this bug, so the change was dropped, and the earlier fix stays.
 
-**Still open.** Two ideas have not been built. Dating each restart and deletion would, by reasoning, fail in the same way where a restore takes clocks back.
-Or the tombstone could win once most of the record's voters have said that they hold it and no copy, which needs a new exchange between nodes.
-By reading, if the machines that were left out are a quorum of the service, it serves again from their copies.
-`delete --force` frees the name.
+**Fix.** The nodes' disks decide. A node whose record outlives the tombstone in etcd asks every node for its log of the service. If those that have one or do not answer are too few for a quorum,
+it adds the record's last restart to the tombstone, which then wins everywhere. A service that can serve is never ended so. The list of endings is left as it is, so the returning machine sets its copy aside.
+On real nodes the record sometimes went unnoticed. It had the tombstone's revision, so the mirror gave it the tombstone's list of vacated hosts, and forgot that etcd lacked it. It no longer does (`TestARecordTakesNothingFromATombstoneThatItOutlives`).
 
-**Test.** The expected failure `TestAServiceThatWasDeletedAfterARestoreStaysDeleted`. It passed with the attempt.
+**Cost.** A new field in tombstones. A node that has records which etcd lacks reads one of them each second. The name is held for those few seconds.
+If a service that has outlived its deletion loses its quorum's disks while the catalog has gone back to the tombstone, it must be salvaged and not recovered.
+
+**Still open.** The record stays while the machines that were left out and those that are down are enough for a quorum. If the former are, the service serves again from their copies.
+Every disk is then as in the case that undid the attempt, where it must serve. `delete --force` frees the name.
+
+**Tests.** `TestAServiceThatWasDeletedAfterARestoreStaysDeleted`, `TestAServiceWhoseQuorumMayLiveOutlivesATombstoneInTheCatalog`, and on real processes `TestAMachineThatWasLeftOutOfARestoreBringsNoDeletedServiceBack`.
+Expected to fail: `TestAServiceThatWasDeletedAfterARestoreStaysDeletedThoughItsQuorumWasLeftOut`.

@@ -13,15 +13,28 @@ The clocks can only make a node keep what it would have erased (I9). A drain tel
 
 **Cost.** That copy also holds what the service had before its deletion, until an operator removes it. A job's change keeps it just as a write does, and so can a clock that is ahead.
 So can a read: a review of this fix saw Quaystall's copy kept after reads alone, while those of apps with bbolt, `mmap` or a rollback journal were erased.
-A record lists up to four such deletions. A node that was away saves its log and opens its copy once more before it erases them.
+A record lists up to 33 such deletions. A node that was away saves its log and opens its copy once more before it erases them.
 A node of 5eba9b2 neither records nor heeds this, and drops it from a record that it writes.
 
-**What cannot be fixed.** If the primary's clock is behind the deleting node's by more than the time for which it went on writing, those writes are erased. Take two runs. In one the last write comes just after the deletion, with such a clock.
-In the other it comes before, with true clocks. No message passes between the two sides meanwhile, so every disk ends the same in both. In the second the copy must be erased (P64), so it is in the first.
-Clocks that merely count would serve only while both machines keep running, and we did not build that.
+**A second fix.** A review found four ways to lose such writes all the same, and tests then showed each.
 
-By reading, a copy that cannot be opened shows no change and is erased, and so is a witness's log. So the late writes do not outlive the loss of every such full copy.
-Nor is anything recorded if a recovered service confirms its deletion while its former quorum is still cut off.
+- *The deleter's clock was ahead, or the primary's behind.* A leader that is out of touch with the catalog now puts a date before its cuts, at most four times a second, and says so when it is back in touch.
+  That has its boot clock's reading, and the record has the deleter's. If a log's last cuts are dated, its node asks both processes how long ago their readings were, and erases only if the cuts are the older. If either has restarted or does not answer, it keeps them.
+  Wall clocks can only add to the doubt. For a record from before this fix they must serve, and a deletion that lies in their future counts as doubt.
+- *Only a witness's log had them.* A cut has its times only as differences, but the dates can be read without a copy.
+- *Only a damaged copy had them.* What cannot be opened, or has lost its log, is now kept.
+- *The quorum was cut off through a `recover`, and the recovered group confirmed the deletion.* The record now lists the nodes that are away then too, for the earlier incarnations.
+  Such a node may hear of the recovery first, so it also looks at what it has already set aside.
+
+**Its cost.** A date is an entry of about 130 bytes, which earlier versions take for a barrier and pass over. There is one new call between nodes, for which a sweep may wait 5 s.
+More deleted data is kept, and only at nodes that were away: whatever is damaged, all of it in mid-upgrade, and a service whose last write was taken without the catalog, if either process has ended since.
+
+**What cannot be fixed.** A primary of 5eba9b2 dates nothing. A node that hears of the deletion only once the upgrade has finished then has just the ctimes, and a witness has nothing. Take two runs. In one the last write comes after the deletion, by a clock that is behind.
+In the other it comes before, with true clocks, and the machines are then switched off. No message passes between the two sides meanwhile, so every disk ends the same in both. The second is the usual `delete --force`, which must erase (P64).
+The same goes for a primary that reaches another catalog, which lacks the deletion.
+
+A witness's log is of use only with a copy of its group. If the primary's is lost, the others may be gone: the operator has had those erased that had no later write.
 
 **Tests.** `TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion`, `TestAQuorumThatIsCutOffErasesWhatItTookBeforeAForcedDeletion`, `TestOnlyADeletionThatIsNotConfirmedNamesTheNodesThatMissIt`,
-and on real processes `TestAWriteThatFollowsAForcedDeletionCanBeSalvaged`. Expected to fail: `TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore`, and `TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged` for the cost to P64.
+and on real processes `TestAWriteThatFollowsAForcedDeletionCanBeSalvaged`. For the second fix, `TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore`, `TestTheDeletionOfARecoveredServiceNamesTheNodesThatMissIt` and those in `test/inprocess/late_test.go`.
+Expected to fail: `TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished`, and `TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged` for the cost to P64.

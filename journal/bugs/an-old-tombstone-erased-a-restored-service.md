@@ -23,9 +23,16 @@ Some deleted data is now kept until an operator removes it: at a node that has m
 An ordinary deletion through an old node erases as before, because groups list restarts only once every node has been upgraded. A member whose own log has the deletion always erases, which also covers a restart just after one.
 A deploy that never finished is marked as such among the endings, and nothing of it is spared.
 
+**A fourth fix, for restarts in mid-upgrade.** Those are not listed, but [begin an era of terms](a-second-group-went-unseen-during-an-upgrade.md). An ending now has its group's last terms, and a leader publishes a new era.
+A member whose era is not among them, and whose log lacks the deletion, sets its copy aside. So does one that has lost its log, if its copy has changed since the time of the deletion.
+That adds about 70 bytes to an ending. A member that is down through a deletion by an earlier version keeps its copy, if its group last restarted in mid-upgrade.
+
 **Still open.** Where the deletion wins, the service stops, and must be salvaged. No fix for that has been tried: with a later service of its name, the two would have to become rivals.
-By reading, members that restart before every node is upgraded list no restart and are erased too, as is a copy whose log cannot be read. Queued writes that still wait are treated as at any deletion.
+Members that restart with 5eba9b2 leave no mark, and are erased. Their disks are those of a group that was off through a `delete --force` of that version, whose tombstone has no time, and which must erase (P64).
+A later version's tombstone has one, but to go by it would keep the copy of any member that is behind at an ordinary deletion, whenever the primary's clock is ahead. By reading, a copy that has lost its log is erased by a tombstone without a time.
+Queued writes that still wait are treated as at any deletion.
 
 **Tests.** `TestAServiceThatWasRestoredOutlivesItsOldTombstone`, and for the second fix `TestAnOldTombstoneDoesNotEraseAServiceThatWasRestored`, `TestADeletionErasesAServiceThatHasRestarted`, `TestARecordKeepsWhichHistoriesOfItsNameHaveEnded`
 and `TestADrainTellsOfACopyThatItsDeletionHasSpared`. For the third, `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatWasRestored`, `TestADeletionErasesAServiceThatRestartedAfterItHadStopped`
-and `TestNothingIsSparedOfADeployThatWasWithdrawn`. Expected to fail: `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`.
+and `TestNothingIsSparedOfADeployThatWasWithdrawn`. For the fourth, `TestAnOldTombstoneDoesNotEraseAServiceThatWasRestoredInMidUpgrade`, `TestADeletionErasesAServiceThatHasRestartedInMidUpgrade` and `TestAnOldTombstoneDoesNotEraseARestoredCopyThatHasLostItsLog`.
+Expected to fail: `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName` and `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored`.

@@ -255,7 +255,7 @@ func (s *Service) refound(founder id.Node) {
 		s.Ancestors = append(slices.Clone(kept), s.ID.Incarnation)
 	}
 	s.ID.Incarnation = nextIncarnation(slices.Max(append([]id.Incarnation{s.ID.Incarnation}, s.Displaced...)))
-	s.Revision, s.LedgerAge, s.Abandoned, s.DeletedAfter = 0, 0, false, nil
+	s.Revision, s.LedgerAge, s.Abandoned, s.DeletedAfter, s.GivenUp = 0, 0, false, nil, nil
 	s.Founder, s.Primary, s.Members, s.Voting = founder, founder, []id.Node{founder}, Voting{}
 }
 

@@ -260,7 +260,7 @@ func (m *Mirror) putService(s Service, hearsay bool) (bool, error) {
 			both.RestoredFrom, news = given.RestoredFrom, true
 		}
 		// A node of 5eba9b2 caches records, and passes them on, without these.
-		if len(both.Vacancies) == 0 && len(given.Vacancies) > 0 && given.ID == both.ID && given.Revision == both.Revision {
+		if len(both.Vacancies) == 0 && len(given.Vacancies) > 0 && given.ID == both.ID && given.State == both.State && given.Revision == both.Revision {
 			both.Vacancies, news = given.Vacancies, true
 		}
 		if !news {

@@ -68,6 +68,8 @@ type Service struct {
 	Forced []ForcedDeletion `json:"forced,omitempty"`
 	// DeletedAfter has the restarts that a tombstone's group had recorded, unless those were in doubt.
 	DeletedAfter *lineage.Restarts `json:"deleted_after,omitempty"`
+	// GivenUp has the digests of the last restarts of other histories, which a tombstone ends too: see [Catalog.EndIfErased].
+	GivenUp []uint32 `json:"given_up,omitempty"`
 	// Endings are those of the last incarnations, oldest first. They too stay with the name.
 	Endings []Ending `json:"endings,omitempty"`
 	// Revision counts the changes to the record. Each incarnation begins at 1. It leaps when etcd has lost the record.
@@ -235,7 +237,7 @@ func (s Service) newerThan(other Service) bool {
 // that has gone back to before the deletion takes that, and the service may hold new writes by then.
 func (s Service) outlives(tombstone Service) bool {
 	own, before := s.Voting.Restarts, tombstone.DeletedAfter
-	if s.State != Ready || tombstone.State != Deleted || before == nil {
+	if s.State != Ready || tombstone.State != Deleted || before == nil || slices.Contains(tombstone.GivenUp, own.Latest().Digest()) {
 		return false
 	}
 	digest, _, known := before.Outline(own.Count)

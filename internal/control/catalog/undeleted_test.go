@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 
@@ -77,9 +78,6 @@ func TestAServiceThatWasRestoredOutlivesALaterOneOfItsName(t *testing.T) {
 // The cluster is restored, but for one machine, and the service is then deleted. That machine knows of a restart that the restore undid.
 func TestAServiceThatWasDeletedAfterARestoreStaysDeleted(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "has come back") {
-		return
-	}
 	cluster := controltest.NewCluster(t, 1)
 	_, records := deletionIn(t, cluster)
 	leftOut := records[1]
@@ -88,8 +86,62 @@ func TestAServiceThatWasDeletedAfterARestoreStaysDeleted(t *testing.T) {
 	check(t, returned.Learn(leftOut))
 	testkit.Run(t, returned.Run)
 	await(t, "the machine has read the catalog", returned.Connected)
-	if known, _ := returned.Service("shop"); !mirrorOf(t, records[3], known).ShowsDeleted(leftOut.ID) {
+	check(t, returned.EndIfErased(t.Context(), "shop", heldBy()))
+	await(t, "the machine has taken the tombstone", func() bool { known, _ := returned.Service("shop"); return known.State == catalog.Deleted })
+	if known, _ := returned.Service("shop"); !mirrorOf(t, records[3], known, leftOut).ShowsDeleted(leftOut.ID) {
 		t.Error("the deleted service has come back")
+	}
+}
+
+func TestAServiceThatWasDeletedAfterARestoreStaysDeletedThoughItsQuorumWasLeftOut(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "has come back") {
+		return
+	}
+	c, records := deletion(t)
+	leftOut := records[1]
+	leftOut.Voting = afterRestart(leftOut.Voting, 99)
+	check(t, c.Learn(leftOut))
+	check(t, c.EndIfErased(t.Context(), "shop", heldBy(leftOut.Voting.Voters...)))
+	if !testkit.Must(c.Fetch(t.Context(), "shop")).ShowsDeleted(leftOut.ID) {
+		t.Error("the deleted service has come back")
+	}
+}
+
+// The two histories have counted to the same revision. What replaces the record also loses the mark by which it is found.
+func TestARecordTakesNothingFromATombstoneThatItOutlives(t *testing.T) {
+	t.Parallel()
+	_, records := deletion(t)
+	restored, tombstone := records[2], records[3]
+	restored.Voting, restored.Revision = afterRestart(restored.Voting, 99), tombstone.Revision
+	tombstone.Vacancies = []catalog.Vacancy{{Claim: 1}}
+	if known := mirrorOf(t, restored, tombstone); len(known.Vacancies) > 0 {
+		t.Errorf("a service that runs has given up %+v", known.Vacancies)
+	}
+}
+
+func heldBy(nodes ...id.Node) func(context.Context, id.Service, []id.Node) []id.Node {
+	return func(context.Context, id.Service, []id.Node) []id.Node { return nodes }
+}
+
+// A restore has undone a deletion, and the catalog alone has then been restored to after that.
+func TestAServiceWhoseQuorumMayLiveOutlivesATombstoneInTheCatalog(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	c, records := deletionIn(t, cluster)
+	restored := records[1]
+	restored.Voting = afterRestart(restored.Voting, 99)
+	restored.Voting.Voters = []id.Node{"a", "b", "c"}
+	check(t, c.Learn(restored))
+	for _, holders := range [][]id.Node{{"a", "b"}, {"d", "e"}} { // It may have moved.
+		check(t, c.EndIfErased(t.Context(), "shop", heldBy(holders...)))
+		if !testkit.Must(c.Fetch(t.Context(), "shop")).Runs(restored.ID) {
+			t.Fatalf("the service has been ended, though %v have it", holders)
+		}
+	}
+	check(t, c.EndIfErased(t.Context(), "shop", heldBy("a")))
+	if record := testkit.Must(c.Fetch(t.Context(), "shop")); !record.ShowsDeleted(restored.ID) || !record.EndedWithout(restored.ID, restored.Voting.Restarts) {
+		t.Errorf("want it ended, and the last copy spared: %+v", record)
 	}
 }
 
