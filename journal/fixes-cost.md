@@ -56,3 +56,20 @@ A clean stop that leaves a group without a quorum [waits for other voters to rec
 After `delete --force`, a node that was cut off [may keep the deleted data](bugs/a-write-after-a-forced-deletion-was-erased.md), even if it has served only reads. A leader without the catalog adds up to four small entries a second to its log while it takes writes.
 One 504 from an app to a write [costs it its live readers until it next starts](bugs/a-backup-held-half-of-an-unanswered-write.md).
 A record that has [missed more releases than its history holds](bugs/a-host-was-forgotten-with-its-release.md) makes every tenant's deploys need all nodes, until one has reached them all.
+
+## Reads without leases
+
+This is the largest cost that was measured. A linearizable read [now waits for a quorum](bugs/a-lease-outlasted-a-stopped-clock.md). The commits ran in turn, three times each, on an idle machine of 32 cores.
+
+```sh
+go test -tags seccomp ./bench -run '^$' -bench '^BenchmarkReads$/live-linearizable' -benchtime 1x -state-mib 256 -length 10s -reads-rate 2000
+```
+
+| Wait beyond the network's, in ms: median, and range | 5eba9b2 | 9d5eae1f |
+|---|---|---|
+| A linearizable read's median | 2.3 (2.3-2.5) | 35.1 (35.0-35.4) |
+| Its p99 | 6.3 (6.3-6.6) | 40.1 (39.8-40.3) |
+| A write's median | 6.0 (6.0-6.4) | 10.1 (9.6-11.1) |
+| Its p99 | 20.7 (20.7-20.9) | 26.4 (26.0-26.5) |
+
+Both commits miss the benchmark's aim of 2 ms for a read. The writes' figures include all the earlier fixes. How much of their 4 ms is due to this one is not known.

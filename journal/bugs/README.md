@@ -59,6 +59,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A node renewed to a certificate that had expired](a-node-renewed-to-an-expired-certificate.md)
 - [Many file locks failed every copy](many-file-locks-failed-every-copy.md)
 - [A lease held up every answer](a-lease-held-up-every-answer.md)
+- [A stopped flusher stopped its services](a-stopped-flusher-stopped-its-services.md)
 - [Listings of a large directory took the node's heap](listings-of-a-large-directory-took-the-nodes-heap.md)
 - [One service's open files failed another's writes](one-services-open-files-failed-anothers-writes.md)
 - [One file name lost what was written to it](one-file-name-lost-what-was-written-to-it.md)

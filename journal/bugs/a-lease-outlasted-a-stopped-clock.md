@@ -29,7 +29,7 @@ P19 says that it must not answer. But its memory, its clocks and its messages ar
 **Cost.**
 
 - Every linearizable read, every read that the primary's own container answers, and each piece of a stream or of a command's output waits a round trip to the nearest quorum, unless a commit vouches for it. It waits for no disk, but does wait behind entries on that link.
-  With f = 0 there is no trip. The `linearizable` figures in the README and docs/performance.md were measured with leases.
+  [On three continents](../fixes-cost.md#reads-without-leases) the median wait beyond the network's went from 2.3 to 35 ms. With f = 0 there is no trip. The `linearizable` figures in the README and docs/performance.md were measured with leases.
 - Such reads stop as soon as the primary loses its quorum, and not up to 480 ms later.
 - A failover under such reads can begin up to 120 ms later, since the followers' last promise is newer.
 - After a step ahead of the wall clock, a cut-off copy gives up its staleness bound early, by that step.

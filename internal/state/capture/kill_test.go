@@ -134,7 +134,23 @@ func TestKilledFlusherFailsCutsAndIsReplaced(t *testing.T) {
 	})
 }
 
-// The test above meets this case only about once in a thousand kills.
+// This test must not run beside others either.
+func TestAFlusherThatIsStoppedGoesOn(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	thread := int(p.link.Thread())
+	defer func() { _ = unix.Kill(thread, unix.SIGCONT) }()
+	for range 3 {
+		check(t, unix.Kill(thread, unix.SIGSTOP))
+		for range 20 { // The first may be answered before the signal arrives.
+			answered := make(chan error, 1)
+			go func() { answered <- p.link.Pin(nil) }()
+			eventually(t, "the flusher answers", func() bool { return len(answered) > 0 })
+			check(t, <-answered)
+		}
+	}
+}
+
+// TestKilledFlusherFailsCutsAndIsReplaced meets this case only about once in a thousand kills.
 func TestTheFlusherHearsOfTheNodesDeathOnAThreadThatCannotHang(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})

@@ -224,6 +224,7 @@ func start() (*os.File, error) {
 		err := cmd.Start()
 		started <- err
 		if err == nil {
+			resumeUntilExit(cmd.Process)
 			_ = cmd.Wait() // each link finds out for itself
 		}
 	}()
@@ -231,6 +232,20 @@ func start() (*os.File, error) {
 		return nil, errors.Join(err, ours.Close())
 	}
 	return ours, nil
+}
+
+// resumeUntilExit undoes each signal that stops the flusher. Calls to it have no deadline, so the node would
+// go on leading services that it cannot serve. It leaves the process to be reaped.
+func resumeUntilExit(flusher *os.Process) {
+	const childStopped = 5 // CLD_STOPPED
+	for {
+		var info unix.Siginfo
+		switch err := unix.Waitid(unix.P_PID, flusher.Pid, &info, unix.WEXITED|unix.WSTOPPED|unix.WNOWAIT, nil); {
+		case errors.Is(err, unix.EINTR):
+		case err != nil || info.Code != childStopped || flusher.Signal(unix.SIGCONT) != nil:
+			return
+		}
+	}
 }
 
 func socketPair(kind int) (a, b *os.File, err error) {

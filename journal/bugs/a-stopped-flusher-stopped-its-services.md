@@ -1,0 +1,14 @@
+# A stopped flusher stopped its services
+
+**How it showed.** `SIGSTOP` was sent to the flusher of a primary's node, and to nothing else. Writes got 504 and then 503 for as long as that lasted, with no failover, and `move` failed. That breaks P47 and P56. Nothing was lost.
+
+**Found by.** A tester of the core promises, on real processes.
+
+**Cause.** Calls to the flusher have no deadline, and the node itself still answered its peers.
+
+**Fix.** The node is the flusher's parent, so the kernel tells it of the stop. It resumes the flusher at once. A deadline would have been a guess, since a sound pass can be long.
+That does not cover a debugger that holds the flusher, or a control group that was made to freeze it alone.
+
+**Cost.** None.
+
+**Test.** `TestAFlusherThatIsStoppedGoesOn`.
