@@ -119,6 +119,9 @@ func (s *Server) guard(to route) http.Handler {
 		default:
 			err = s.authorize(caller, to.audience, r)
 		}
+		if err == nil {
+			r, err = withTicket(r)
+		}
 		if err != nil {
 			writeError(w, err)
 		} else {

@@ -11,6 +11,7 @@
 // It promises that:
 //   - a tenant reaches only its own services, since every route says whom it is for;
 //   - no caller can hold a call open for longer than its token lasts, nor by stalling unless it runs a command;
+//   - a command that shows a ticket undoes no later command, however late a node gets to it;
 //   - when a deploy or a delete returns, every live node has the new record;
 //   - a first deploy that fails or is interrupted leaves nothing behind. If its node
 //     dies or cannot reach the catalog, any other node clears up, at the latest
@@ -46,6 +47,8 @@ const (
 	NotFound  Code = "not-found"
 	// Conflict means that the request is at odds with what exists.
 	Conflict Code = "conflict"
+	// Overtaken means that a later command came first. It is only for requests that show a ticket.
+	Overtaken Code = "overtaken"
 	// Unavailable means that the cluster, or enough of it, did not answer.
 	Unavailable Code = "unavailable"
 	// Failed means that the work was tried and did not succeed.
@@ -58,6 +61,7 @@ var statusOf = map[Code]int{
 	Forbidden:    http.StatusForbidden,
 	NotFound:     http.StatusNotFound,
 	Conflict:     http.StatusConflict,
+	Overtaken:    http.StatusConflict,
 	Unavailable:  http.StatusServiceUnavailable,
 	Failed:       http.StatusInternalServerError,
 }
@@ -68,6 +72,8 @@ type Error struct {
 	Message string `json:"message"`
 	// Output is the last that an app printed, if the failure was the app's.
 	Output []string `json:"output,omitempty"`
+	// noRoute means that the node is of a version that does not know the request.
+	noRoute bool
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -86,6 +92,8 @@ func describe(err error) *Error {
 		described.Output = app.Output
 	}
 	switch {
+	case errors.Is(err, operator.ErrOvertaken):
+		described.Code = Overtaken
 	case errors.Is(err, catalog.ErrConflict), errors.As(err, new(release.Refusal)):
 		described.Code = Conflict
 	case errors.Is(err, catalog.ErrUnavailable), errors.Is(err, catalog.ErrNotLoaded), errors.Is(err, operator.ErrUnsettled):
@@ -148,6 +156,8 @@ type Deployment struct {
 	Primary id.Site `json:"primary,omitempty"`
 	// Tenant is for an operator who deploys on a tenant's behalf.
 	Tenant id.Tenant `json:"tenant,omitempty"`
+	// Follows is, for a first deploy, the name's last incarnation when the deploy was planned. A [Client] sets it.
+	Follows *id.Incarnation `json:"follows,omitempty"`
 }
 
 // Deployed is the result of a deploy.
@@ -161,6 +171,8 @@ type Deployed struct {
 type plan struct {
 	Founder  catalog.Node `json:"founder,omitzero"`
 	Existing *Summary     `json:"existing,omitempty"`
+	// Follows is for the [Deployment].
+	Follows *id.Incarnation `json:"follows,omitempty"`
 	// WantsImage asks for the image even though the service runs it already.
 	WantsImage bool `json:"wants_image,omitempty"`
 	// RecordsSources is set by a node that would record a restore's sources, which 5eba9b2 does not.

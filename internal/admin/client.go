@@ -174,12 +174,16 @@ func atEachNode[T any](ctx context.Context, c *Client, again func(error) bool, t
 }
 
 // order makes a request that must not be repeated behind the operator's back.
-func order[T any](ctx context.Context, c *Client, method, path string, request any) (result T, err error) {
+func order[T any](ctx context.Context, c *Client, method, path string, request any) (T, error) {
+	return atOneNode(ctx, c, func(address string) (T, error) { return call[T](ctx, c, address, method, path, request) })
+}
+
+func atOneNode[T any](ctx context.Context, c *Client, try func(address string) (T, error)) (result T, err error) {
 	address, err := c.pick(ctx, nil)
 	if err != nil {
 		return result, err
 	}
-	return call[T](ctx, c, address, method, path, request)
+	return try(address)
 }
 
 func call[T any](ctx context.Context, c *Client, address, method, path string, request any) (result T, err error) {
@@ -246,7 +250,8 @@ func (c *Client) send(ctx context.Context, address, method, path string, value a
 	defer discard(response)
 	var refusal Error
 	if json.NewDecoder(response.Body).Decode(&refusal) != nil || refusal.Code == "" {
-		return nil, errorf(Failed, "the node at %s answered %s", address, response.Status)
+		refusal = *errorf(Failed, "the node at %s answered %s", address, response.Status)
+		refusal.noRoute = response.StatusCode == http.StatusNotFound
 	}
 	return nil, &refusal
 }

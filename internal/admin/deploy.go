@@ -57,7 +57,7 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 
 	// If a change to the catalog were cut short, its outcome would be unknown.
 	steady := context.WithoutCancel(r.Context())
-	service, err := s.Catalog.Create(steady, owner, declared, request.ImageDigest, s.self)
+	service, err := s.Catalog.CreateAfter(steady, owner, declared, request.ImageDigest, s.self, request.Follows)
 	if err != nil {
 		return Deployed{}, err
 	}

@@ -41,12 +41,15 @@ type Drained struct {
 
 // drain marks a node, and watches its services leave. Each primary moves its own
 // members, so the drain goes on if this node or the operator does not.
-func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done Drained, err error) {
-	ctx := r.Context()
+func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (Drained, error) {
 	node, err := s.setDraining(r, true)
 	if err != nil {
-		return done, err
+		return Drained{}, err
 	}
+	return s.awaitDrained(r.Context(), node, progress)
+}
+
+func (s *Server) awaitDrained(ctx context.Context, node id.Node, progress func(operator.Progress)) (done Drained, err error) {
 	others := slices.DeleteFunc(s.Catalog.Nodes(), func(n catalog.Node) bool { return n.Name == node })
 	canLeave := func(service catalog.Service) bool {
 		return len(sitesOf(usable(service.Spec, others))) >= service.Spec.Voters()
@@ -93,7 +96,7 @@ func (s *Server) drain(r *http.Request, progress func(operator.Progress)) (done 
 	if depths, unasked := s.depthsAt(ctx, node); unasked != nil {
 		done.Unasked = names(those(services, mayHaveQueued))
 	} else if slices.ContainsFunc(services, func(service catalog.Service) bool { return depths[service.ID.Name].Bytes > 0 }) {
-		return s.drain(r, progress) // It has come back meanwhile.
+		return s.awaitDrained(ctx, node, progress) // It has come back meanwhile.
 	} else if unknown := s.unknownAmong(depths); len(unknown) > 0 {
 		return done, errorf(Conflict, "%s is draining, but holds queued writes of %s, which %s does not find in the catalog; "+
 			"drain again once the catalog has its record back, or use `driftwell node revoke` to give them up", node, names(unknown), s.self)
@@ -154,8 +157,14 @@ func (s *Server) setDraining(r *http.Request, draining bool) (id.Node, error) {
 	if _, ok := s.Catalog.Node(node); !ok {
 		return node, errorf(NotFound, "there is no node named %q; `driftwell nodes` shows those there are", node)
 	}
-	if err := s.Catalog.SetDraining(r.Context(), node, draining); err != nil {
+	var seen *uint64
+	if ticket, shown := operator.TicketOf(r.Context()); shown {
+		seen = &ticket.Serial
+	}
+	if overtaken, err := s.Catalog.SetDrainingAfter(r.Context(), node, draining, seen); err != nil {
 		return node, err
+	} else if overtaken {
+		return node, operator.ErrOvertaken
 	}
 	s.Events.Record("", "drain", fmt.Sprintf("an operator set draining to %t for %s", draining, node))
 	marked, _ := s.Catalog.Node(node)

@@ -1,5 +1,10 @@
 package admin
 
+import "net/http"
+
+// Transport returns where the client keeps its transport.
+func (c *Client) Transport() *http.RoundTripper { return &c.trust.Load().http.Transport }
+
 // RoutesFor returns the patterns of the routes for operators alone, for a
 // service's owner, for one tenant, and for all.
 func RoutesFor() (operator, owner, tenant, all []string) {

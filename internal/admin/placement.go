@@ -40,7 +40,9 @@ func (c *Client) Placement(ctx context.Context, name string) (operator.Placement
 
 // OrderPlacement pins, pauses or resumes a service's placement.
 func (c *Client) OrderPlacement(ctx context.Context, name string, o placement.Order) (operator.Placement, error) {
-	return ask[operator.Placement](ctx, c, "PUT", servicePath(name)+"/placement", o)
+	return atAnyNode(ctx, c, ticketed(ctx, c, servicePath(name), func(address string, ticket *operator.Ticket) (operator.Placement, error) {
+		return call[operator.Placement](ctx, c, address, "PUT", showing(servicePath(name)+"/placement", ticket), o)
+	}))
 }
 
 // Permits returns the permits for copies that are held now.

@@ -44,7 +44,7 @@ func (s *Server) plan(r *http.Request, request Deployment) (plan, error) {
 		return plan{Existing: &summary, WantsImage: wanted}, s.checkSuccessor(existing, request, declared)
 	}
 	founder, err := s.awaitFounder(r.Context(), declared, request.Primary, request.Restore)
-	return plan{Founder: catalog.Node{Name: founder.Name, Site: founder.Site, Admin: founder.Admin}, RecordsSources: true}, err
+	return plan{Founder: catalog.Node{Name: founder.Name, Site: founder.Site, Admin: founder.Admin}, Follows: &existing.ID.Incarnation, RecordsSources: true}, err
 }
 
 func (s *Server) imageIsDamaged(ctx context.Context, name string) bool {

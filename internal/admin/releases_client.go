@@ -29,7 +29,7 @@ func (c *Client) RollBack(ctx context.Context, name string, request Rollback, pr
 			}
 		}
 	}
-	deployed, err := c.roll(ctx, servicePath(name)+"/rollbacks", request, noImage, progress)
+	deployed, err := c.roll(ctx, name, "/rollbacks", request, noImage, progress)
 	if request.To == 0 && isCode(err, Unavailable) && !strings.Contains(err.Error(), "--to") { // The last node did not get as far as the target.
 		err = fmt.Errorf("%w. The rollback from release %d may have been recorded, so see `driftwell releases %s` before you repeat it, "+
 			"since without --to it could undo itself", err, request.From, name)
@@ -40,15 +40,16 @@ func (c *Client) RollBack(ctx context.Context, name string, request Rollback, pr
 // ChangeSecrets returns once a release with the changed secrets is serving.
 func (c *Client) ChangeSecrets(ctx context.Context, name string, request SecretsChange, progress func(operator.Progress)) (Deployed, error) {
 	request.ID = rand.Text()
-	return c.roll(ctx, servicePath(name)+"/secrets", request, noImage, progress)
+	return c.roll(ctx, name, "/secrets", request, noImage, progress)
 }
 
 func noImage() io.Reader { return strings.NewReader("") }
 
 // roll asks for a release. The request has an ID, so it goes on at another node
 // if one is lost, or is cut off from the primary.
-func (c *Client) roll(ctx context.Context, path string, request any, image func() io.Reader, progress func(operator.Progress)) (Deployed, error) {
-	return atEachNode(ctx, c, func(err error) bool { return isCode(err, Unavailable) }, func(address string) (Deployed, error) {
-		return follow[Deployed](ctx, c, address, path, request, progress, image())
+func (c *Client) roll(ctx context.Context, name, route string, request any, image func() io.Reader, progress func(operator.Progress)) (Deployed, error) {
+	give := ticketed(ctx, c, servicePath(name), func(address string, ticket *operator.Ticket) (Deployed, error) {
+		return follow[Deployed](ctx, c, address, showing(servicePath(name)+route, ticket), request, progress, image())
 	})
+	return atEachNode(ctx, c, func(err error) bool { return isCode(err, Unavailable) }, give)
 }

@@ -33,14 +33,16 @@ func (c *Client) Nodes(ctx context.Context) ([]NodeStatus, error) {
 
 // Drain marks a node as draining, and waits until it holds nothing.
 func (c *Client) Drain(ctx context.Context, node id.Node, progress func(operator.Progress)) (Drained, error) {
-	return atAnyNode(ctx, c, func(address string) (Drained, error) {
-		return follow[Drained](ctx, c, address, drainPath(node), nil, progress)
-	})
+	return atAnyNode(ctx, c, ticketed(ctx, c, drainPath(node), func(address string, ticket *operator.Ticket) (Drained, error) {
+		return follow[Drained](ctx, c, address, showing(drainPath(node), ticket), nil, progress)
+	}))
 }
 
 // Undrain lets a node take requests and members again.
 func (c *Client) Undrain(ctx context.Context, node id.Node) error {
-	_, err := ask[struct{}](ctx, c, "DELETE", drainPath(node), nil)
+	_, err := atAnyNode(ctx, c, ticketed(ctx, c, drainPath(node), func(address string, ticket *operator.Ticket) (struct{}, error) {
+		return call[struct{}](ctx, c, address, "DELETE", showing(drainPath(node), ticket), nil)
+	}))
 	return err
 }
 
@@ -94,20 +96,32 @@ func (c *Client) Recover(ctx context.Context, name string, plan operator.Recover
 // Delete removes a service and its data. With force it does so even if the
 // group does not confirm that it has stopped.
 func (c *Client) Delete(ctx context.Context, name string, force bool) error {
+	return c.DeleteIf(ctx, name, force, func() error { return nil })
+}
+
+// DeleteIf is [Client.Delete] if confirm succeeds. It deletes only the incarnation that had the name before confirm was called.
+func (c *Client) DeleteIf(ctx context.Context, name string, force bool, confirm func() error) error {
 	path := servicePath(name)
+	ticket, err := atAnyNode(ctx, c, func(address string) (*operator.Ticket, error) { return c.takeTicket(ctx, address, path+"/deletion") })
+	if err != nil {
+		return err
+	}
+	if err := confirm(); err != nil {
+		return err
+	}
 	if force {
 		path += "?force"
 	}
-	_, err := order[struct{}](ctx, c, "DELETE", path, nil)
+	_, err = order[struct{}](ctx, c, "DELETE", showing(path, ticket), nil)
 	return err
 }
 
 // Change moves a service's primary, or adds or drops a copy, and waits for it. A
 // change names an outcome, so asking again through another node does no harm.
 func (c *Client) Change(ctx context.Context, name string, change mover.Request, progress func(operator.Progress)) (status.Service, error) {
-	return atAnyNode(ctx, c, func(address string) (status.Service, error) {
-		return follow[status.Service](ctx, c, address, servicePath(name)+"/changes", change, progress)
-	})
+	return atAnyNode(ctx, c, ticketed(ctx, c, servicePath(name), func(address string, ticket *operator.Ticket) (status.Service, error) {
+		return follow[status.Service](ctx, c, address, showing(servicePath(name)+"/changes", ticket), change, progress)
+	}))
 }
 
 // Export gives unpack a tar of the service's state at one version. Only if
@@ -158,9 +172,9 @@ func (c *Client) Deploy(ctx context.Context, name string, request Deployment, im
 		return io.TeeReader(io.NewSectionReader(image, 0, request.ImageBytes), meter)
 	}
 	if planned.Existing != nil {
-		return c.roll(ctx, servicePath(name)+"/releases", request, sendImage, progress)
+		return c.roll(ctx, name, "/releases", request, sendImage, progress)
 	}
-	if request.Restore {
+	if request.Follows = planned.Follows; request.Restore {
 		if err := c.checkRestorer(ctx, planned.Founder, request); err != nil {
 			return Deployed{}, err
 		}

@@ -51,6 +51,7 @@ type Host interface {
 	Placement(ctx context.Context, name string, order placement.Order) (operator.Placement, error)
 	Retire(ctx context.Context, service id.Service) (catalog.Retired, error)
 	Instant() bootclock.Instant
+	Ticket(ctx context.Context, name string) (operator.Ticket, error)
 	PlanRecoveryFrom(ctx context.Context, name string, from id.Node) (operator.Recovery, error)
 	Recover(ctx context.Context, name string, plan operator.Recovery) error
 }
@@ -157,6 +158,11 @@ func (s *Server) routes() map[string]route {
 		"POST /v1/services/{name}/queue/clearances": {owners, answer(s.clearQueue)},
 
 		"POST /v1/services/{name}/executions": {owners, http.HandlerFunc(s.exec)},
+
+		"GET /v1/services/{name}/ticket":          {owners, answer(s.primaryTicket)},
+		"GET /v1/services/{name}/deletion/ticket": {owners, answer(s.deletionTicket)},
+		"GET /v1/nodes/{name}/drain/ticket":       {operators, answer(s.drainTicket)},
+		"GET /v1/tenants/{tenant}/ticket":         {operators, answer(s.tenantTicket)},
 
 		"POST " + enrol.Path:      {public, answer(s.enrol)},
 		"GET /v1/revocations":     {public, answer(s.revocations)},

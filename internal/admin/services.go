@@ -36,7 +36,7 @@ func (s *Server) named(r *http.Request) (catalog.Service, error) {
 	if !ok || service.State == catalog.Deleted {
 		return service, s.unknown(r.PathValue("name"))
 	}
-	return service, nil
+	return service, checkIncarnation(r.Context(), service)
 }
 
 // ready is like named, for what cannot be done to a service during its deploy.
@@ -194,13 +194,17 @@ func (s *Server) recover(r *http.Request) (status.Service, error) {
 // delete stops a service's group before it frees the name, so that no gateway,
 // however far behind, can get a write acknowledged by a deleted service.
 func (s *Server) delete(r *http.Request) (struct{}, error) {
+	// An earlier version's client names no incarnation, so at least the name is not looked up once it is known to have gone.
+	service, err := s.Catalog.Fetch(r.Context(), r.PathValue("name"))
+	if err = cmp.Or(err, r.Context().Err()); err != nil {
+		return struct{}{}, err
+	}
 	// Half a delete would leave a dead service that holds its name.
 	ctx := context.WithoutCancel(r.Context())
-	service, err := s.Catalog.Fetch(ctx, r.PathValue("name"))
-	switch {
-	case err != nil:
+	switch err = checkIncarnation(ctx, service); {
 	case service.State == catalog.Deleted:
 		err = s.unknown(service.ID.Name)
+	case err != nil:
 	case service.Contested():
 		err = errorf(Conflict, "%v", catalog.ErrContested)
 	case service.State == catalog.Creating:

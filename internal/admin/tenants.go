@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -139,7 +140,12 @@ func (s *Server) editTenant(r *http.Request, kind, deed string, edit func(*tenan
 		return tenant.Tenant{}, errorf(Invalid, "%v", err)
 	}
 	ctx := context.WithoutCancel(r.Context())
-	record, err := s.Catalog.EditTenant(ctx, id.Tenant(name), edit)
+	record, err := s.Catalog.EditTenant(ctx, id.Tenant(name), func(t *tenant.Tenant) error {
+		if ticket, shown := operator.TicketOf(ctx); shown && t.Revision > ticket.Serial {
+			return operator.ErrOvertaken
+		}
+		return edit(t)
+	})
 	if err != nil {
 		return record, err
 	}
@@ -165,17 +171,34 @@ func (c *Client) Tenant(ctx context.Context, name id.Tenant) (tenant.Tenant, err
 
 // CreateTenant creates a tenant, which has no tokens yet.
 func (c *Client) CreateTenant(ctx context.Context, name id.Tenant, terms tenant.Terms) (tenant.Tenant, error) {
-	return order[tenant.Tenant](ctx, c, "POST", tenantPath(name), terms)
+	return c.orderTenant(ctx, "POST", name, terms)
 }
 
 // SetTerms replaces a tenant's terms.
 func (c *Client) SetTerms(ctx context.Context, name id.Tenant, terms tenant.Terms) (tenant.Tenant, error) {
-	return ask[tenant.Tenant](ctx, c, "PUT", tenantPath(name), terms)
+	return c.AmendTerms(ctx, name, func(tenant.Terms) tenant.Terms { return terms })
+}
+
+// AmendTerms replaces a tenant's terms with what amend makes of them, which is called again if they change meanwhile.
+func (c *Client) AmendTerms(ctx context.Context, name id.Tenant, amend func(tenant.Terms) tenant.Terms) (tenant.Tenant, error) {
+	return atAnyNode(ctx, c, ticketed(ctx, c, tenantPath(name), func(address string, ticket *operator.Ticket) (tenant.Tenant, error) {
+		record, err := call[tenant.Tenant](ctx, c, address, "GET", tenantPath(name), nil)
+		if err != nil {
+			return record, err
+		}
+		return call[tenant.Tenant](ctx, c, address, "PUT", showing(tenantPath(name), ticket), amend(record.Terms))
+	}))
+}
+
+func (c *Client) orderTenant(ctx context.Context, method string, name id.Tenant, request any) (tenant.Tenant, error) {
+	return atOneNode(ctx, c, ticketed(ctx, c, tenantPath(name), func(address string, ticket *operator.Ticket) (tenant.Tenant, error) {
+		return call[tenant.Tenant](ctx, c, address, method, showing(tenantPath(name), ticket), request)
+	}))
 }
 
 // DeleteTenant removes a tenant that has no services, and its tokens.
 func (c *Client) DeleteTenant(ctx context.Context, name id.Tenant) error {
-	_, err := order[tenant.Tenant](ctx, c, "DELETE", tenantPath(name), nil)
+	_, err := c.orderTenant(ctx, "DELETE", name, nil)
 	return err
 }
 

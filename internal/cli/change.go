@@ -156,10 +156,7 @@ func newDeleteCommand() *cobra.Command {
 	force := cmd.Flags().Bool("force", false, "delete even if the service's members do not confirm that they have stopped")
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name := args[0]
-		if err := confirmed(name); err != nil {
-			return err
-		}
-		if err := client.Delete(cmd.Context(), name, *force); err != nil {
+		if err := client.DeleteIf(cmd.Context(), name, *force, func() error { return confirmed(name) }); err != nil {
 			return err
 		}
 		note(cmd, "Deleted %s.", name)

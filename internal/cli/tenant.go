@@ -48,14 +48,14 @@ func newTermsCommand(create bool) *cobra.Command {
 	}
 	asJSON, amend := addJSONFlag(cmd), addTermsFlags(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) (err error) {
-		name, record, store := id.Tenant(args[0]), tenant.Tenant{Terms: tenant.DefaultTerms()}, client.CreateTenant
-		if !create {
-			if record, err = client.Tenant(cmd.Context(), name); err != nil {
-				return err
-			}
-			store = client.SetTerms
+		var record tenant.Tenant
+		name := id.Tenant(args[0])
+		if create {
+			record, err = client.CreateTenant(cmd.Context(), name, amend(tenant.DefaultTerms()))
+		} else {
+			record, err = client.AmendTerms(cmd.Context(), name, amend)
 		}
-		if record, err = store(cmd.Context(), name, amend(record.Terms)); err != nil {
+		if err != nil {
 			return err
 		}
 		if *asJSON {

@@ -55,6 +55,7 @@ func (h *Host) handlePeers() {
 	handle(h, operator.MethodPin, h.pinCopies)
 	handleAsLeader(h, operator.MethodRetire, (*member.Lead).Retire)
 	handleAsLeader(h, operator.MethodPause, func(l *member.Lead, ctx context.Context) (nothing, error) { return nothing{}, l.Pause(ctx) })
+	handleAsLeader(h, operator.MethodTicket, func(l *member.Lead, _ context.Context) (operator.Ticket, error) { return l.Tickets.Issue(), nil })
 	handle(h, operator.MethodPlan, h.requestPlan)
 	handle(h, operator.MethodPlacement, h.placement)
 	handle(h, operator.MethodRelease, h.acceptRelease)
@@ -94,6 +95,18 @@ func asLeader[Reply any](h *Host, service id.Service, f func(*member.Lead) (Repl
 	}
 	err = m.WithLead(func(l *member.Lead) (err error) { reply, err = f(l); return err })
 	return reply, err
+}
+
+// inTurn is asLeader for a command that must not undo a later one.
+func inTurn[Reply any](ctx context.Context, h *Host, service id.Service, subject operator.Subject, ticket operator.Ticket, f func(*member.Lead) (Reply, error)) (Reply, error) {
+	return asLeader(h, service, func(l *member.Lead) (reply Reply, _ error) {
+		done, err := l.Tickets.Admit(ctx, subject, ticket)
+		if err != nil {
+			return reply, err
+		}
+		defer done()
+		return f(l)
+	})
 }
 
 func (h *Host) report(_ context.Context, service id.Service) (r status.Report, err error) {
@@ -189,15 +202,21 @@ func (h *Host) digest(ctx context.Context, r operator.PinRequest) (reply operato
 }
 
 func (h *Host) requestPlan(ctx context.Context, r operator.PlanRequest) (operator.PlanReply, error) {
-	return asLeader(h, r.Service, func(l *member.Lead) (operator.PlanReply, error) { return l.Reconciler.Request(ctx, r.Request) })
+	return inTurn(ctx, h, r.Service, operator.OfPlaces, r.Ticket, func(l *member.Lead) (operator.PlanReply, error) {
+		return l.Reconciler.Request(ctx, r.Request)
+	})
 }
 
 func (h *Host) placement(ctx context.Context, r operator.PlacementRequest) (operator.Placement, error) {
-	return asLeader(h, r.Service, func(l *member.Lead) (operator.Placement, error) { return l.Reconciler.Placement(ctx, r.Order) })
+	place := func(l *member.Lead) (operator.Placement, error) { return l.Reconciler.Placement(ctx, r.Order) }
+	if r.Order.Verb == "" { // It only looks.
+		return asLeader(h, r.Service, place)
+	}
+	return inTurn(ctx, h, r.Service, operator.OfPlaces, r.Ticket, place)
 }
 
-func (h *Host) acceptRelease(_ context.Context, r operator.ReleaseRequest) (operator.ReleaseReply, error) {
-	return asLeader(h, r.Service, func(l *member.Lead) (operator.ReleaseReply, error) {
+func (h *Host) acceptRelease(ctx context.Context, r operator.ReleaseRequest) (operator.ReleaseReply, error) {
+	return inTurn(ctx, h, r.Service, operator.OfReleases, r.Ticket, func(l *member.Lead) (operator.ReleaseReply, error) {
 		granted, err := l.Rollout.Accept(r.Request, r.ImageAt)
 		if refusal, ok := errors.AsType[release.Refusal](err); ok {
 			return operator.ReleaseReply{Refusal: refusal}, nil

@@ -323,6 +323,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A broken download passed for a damaged backup](a-broken-download-passed-for-damage.md)
 - [A restored member of the catalog panicked](a-restored-catalog-member-panicked.md)
 - [An old tombstone erased a restored service](an-old-tombstone-erased-a-restored-service.md)
+- [A late `delete` erased the next service of that name](a-late-delete-erased-the-next-service.md)
 - [A control group that could not be read passed for empty](a-group-that-could-not-be-read-passed-for-empty.md)
 - [A restored catalog ended a node that had changed its site](a-restored-catalog-ended-a-node-that-had-changed-its-site.md)
 - [A rebuilt catalog passed for the old one](a-rebuilt-catalog-passed-for-the-old-one.md)

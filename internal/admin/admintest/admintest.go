@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/disk"
@@ -60,7 +61,7 @@ type Node struct {
 func New(t testing.TB, names ...id.Node) *Cluster {
 	c := &Cluster{
 		Etcd: controltest.NewCluster(t, 1), Network: peertest.New(t, names...),
-		Host: new(Host), Metrics: prometheus.NewRegistry(), Nodes: make(map[id.Node]*Node),
+		Host: &Host{tickets: operator.NewTickets(id.Service{})}, Metrics: prometheus.NewRegistry(), Nodes: make(map[id.Node]*Node),
 	}
 	c.Config = c.Etcd.Authority.ClientConfig(nil)
 	for _, name := range names {

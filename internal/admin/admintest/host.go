@@ -23,8 +23,9 @@ import (
 
 // Host is an admin.Host for one service, whose state is the tar that it was given.
 type Host struct {
-	mu    sync.Mutex
-	state State
+	mu      sync.Mutex
+	state   State
+	tickets *operator.Tickets
 }
 
 // State is all that a [Host] knows. Tests set it to choose what the host does.
@@ -83,7 +84,10 @@ func (h *Host) Create(ctx context.Context, service catalog.Service, founding mem
 }
 
 // Deploy makes each release current at once, and publishes none.
-func (h *Host) Deploy(_ context.Context, _ string, request release.Request, _ func(operator.Progress)) (deployed operator.Deployed, err error) {
+func (h *Host) Deploy(ctx context.Context, _ string, request release.Request, _ func(operator.Progress)) (deployed operator.Deployed, err error) {
+	if err := h.admit(ctx, operator.OfReleases); err != nil {
+		return deployed, err
+	}
 	h.Edit(func(s *State) {
 		var granted release.Release
 		s.History, granted, err = s.History.Begin(request, time.Now())
@@ -95,6 +99,22 @@ func (h *Host) Deploy(_ context.Context, _ string, request release.Request, _ fu
 		deployed = operator.Deployed{Number: granted.Number, History: s.History, Unchanged: granted.State == release.Current}
 	})
 	return deployed, err
+}
+
+// Ticket returns a later one each time.
+func (h *Host) Ticket(context.Context, string) (operator.Ticket, error) {
+	return h.tickets.Issue(), nil
+}
+
+// admit holds a command to the order of tickets, whichever service it is for.
+func (h *Host) admit(ctx context.Context, subject operator.Subject) error {
+	ticket, _ := operator.TicketOf(ctx)
+	ticket.Incarnation = 0
+	done, err := h.tickets.Admit(ctx, subject, ticket)
+	if err == nil {
+		done()
+	}
+	return err
 }
 
 // Releases returns the history.
@@ -159,14 +179,17 @@ func (h *Host) Logs(context.Context, string, operator.LogCursor) ([]operator.Log
 }
 
 // Change takes every request for a move.
-func (h *Host) Change(_ context.Context, _ string, request mover.Request, _ func(operator.Progress)) error {
+func (h *Host) Change(ctx context.Context, _ string, request mover.Request, _ func(operator.Progress)) error {
+	if err := h.admit(ctx, operator.OfPlaces); err != nil {
+		return err
+	}
 	h.Edit(func(s *State) { s.Primary = id.Node(request.Site) })
 	return nil
 }
 
 // Placement shows the order that it was given, and no other.
-func (h *Host) Placement(_ context.Context, name string, order placement.Order) (operator.Placement, error) {
-	return operator.Placement{Name: name, Automatic: true, Orders: order.Apply(placement.Orders{})}, nil
+func (h *Host) Placement(ctx context.Context, name string, order placement.Order) (operator.Placement, error) {
+	return operator.Placement{Name: name, Automatic: true, Orders: order.Apply(placement.Orders{})}, h.admit(ctx, operator.OfPlaces)
 }
 
 // Retire only fails, or reports the state's restarts.

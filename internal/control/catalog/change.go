@@ -54,6 +54,12 @@ func (c *Catalog) FetchStored(ctx context.Context, name string) (Service, error)
 // Create claims a free name and the spec's hosts for a new incarnation, in the
 // state [Creating]. The owner is empty for a service of the operator's own.
 func (c *Catalog) Create(ctx context.Context, owner id.Tenant, declared spec.Spec, imageDigest string, founder id.Node) (Service, error) {
+	return c.CreateAfter(ctx, owner, declared, imageDigest, founder, nil)
+}
+
+// CreateAfter is [Catalog.Create] for a deploy that was planned when the name's last incarnation was *last, unless that is nil.
+// It is refused if there has been a later one, whose deletion it would undo.
+func (c *Catalog) CreateAfter(ctx context.Context, owner id.Tenant, declared spec.Spec, imageDigest string, founder id.Node, last *id.Incarnation) (Service, error) {
 	freshKey := make([]byte, tokenKeyBytes)
 	_, _ = rand.Read(freshKey) // it never fails
 	return c.update(ctx, declared.Name, func(s *Service) error {
@@ -62,6 +68,9 @@ func (c *Catalog) Create(ctx context.Context, owner id.Tenant, declared spec.Spe
 		}
 		if s.State != Deleted {
 			return conflictf("a service named %q already exists", declared.Name)
+		}
+		if last != nil && s.ID.Incarnation > *last {
+			return conflictf("another deploy of %s has come and gone since this command was given; deploy again", declared.Name)
 		}
 		if s.TokenKey == nil {
 			s.TokenKey = freshKey

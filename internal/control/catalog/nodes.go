@@ -12,6 +12,13 @@ import (
 
 // SetDraining marks or unmarks a node. The mark outlasts the node's restarts.
 func (c *Catalog) SetDraining(ctx context.Context, name id.Node, draining bool) error {
+	_, err := c.SetDrainingAfter(ctx, name, draining, nil)
+	return err
+}
+
+// SetDrainingAfter is [Catalog.SetDraining] for a command that was given when [Node.Drains] was *seen, unless that is nil. It does nothing
+// if the count has gone on. Such a command is counted even if it leaves the mark as it is, so that no earlier one can undo it.
+func (c *Catalog) SetDrainingAfter(ctx context.Context, name id.Node, draining bool, seen *uint64) (overtaken bool, _ error) {
 	var marked Node
 	err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		return updateNode(ctx, kv, name, func(n *Node) error {
@@ -19,8 +26,12 @@ func (c *Catalog) SetDraining(ctx context.Context, name id.Node, draining bool) 
 			if *n = cmp.Or(*n, known).withDrainOf(known); n.Name == "" {
 				return conflictf("no node named %q has joined the cluster", name)
 			}
+			if overtaken = seen != nil && n.Drains > *seen; overtaken {
+				marked = *n
+				return nil
+			}
 			// An earlier version drops the count when it changes the mark, which would then be taken for a loss.
-			if n.Draining != draining && (n.Drains > 0 || c.config.Upgraded == nil || c.config.Upgraded()) {
+			if (n.Draining != draining || seen != nil) && (n.Drains > 0 || c.config.Upgraded == nil || c.config.Upgraded()) {
 				n.Drains++
 			}
 			n.Draining = draining
@@ -31,7 +42,7 @@ func (c *Catalog) SetDraining(ctx context.Context, name id.Node, draining bool) 
 	if err == nil {
 		c.LearnDrain(marked)
 	}
-	return err
+	return overtaken, err
 }
 
 // LearnDrain takes a node's mark from a record that is already in etcd, ahead of the watch. It reports whether the mirror

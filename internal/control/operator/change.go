@@ -19,6 +19,7 @@ import (
 type PlanRequest struct {
 	Service id.Service
 	mover.Request
+	Ticket Ticket `json:",omitzero"`
 }
 
 // PlanReply is the plan that the primary committed, or why there is none.
@@ -31,7 +32,8 @@ type PlanReply struct {
 // Change records a request in the service's log, and waits until it is carried
 // out. The group goes on with it even if the caller or this node does not.
 func (cl *Client) Change(ctx context.Context, name string, request mover.Request, progress func(Progress)) error {
-	reply, err := askPrimary[PlanReply](ctx, cl, name, MethodPlan, func(s id.Service) any { return PlanRequest{s, request} })
+	ticket, _ := TicketOf(ctx)
+	reply, err := askPrimary[PlanReply](ctx, cl, name, MethodPlan, func(s id.Service) any { return PlanRequest{s, request, ticket} })
 	if err != nil {
 		return err
 	}
@@ -122,6 +124,7 @@ type Placement struct {
 type PlacementRequest struct {
 	Service id.Service
 	Order   placement.Order
+	Ticket  Ticket `json:",omitzero"`
 }
 
 // Placement gives a service's planner an order, unless that is zero, and returns
@@ -130,5 +133,6 @@ func (cl *Client) Placement(ctx context.Context, name string, order placement.Or
 	if record, _ := cl.Catalog.Service(name); order != (placement.Order{}) && record.Spec.Placement != spec.PlacementAuto {
 		return seen, fmt.Errorf("the spec of %s says `placement: %s`, so there is no planner to take the order", name, spec.PlacementManual)
 	}
-	return askPrimary[Placement](ctx, cl, name, MethodPlacement, func(s id.Service) any { return PlacementRequest{s, order} })
+	ticket, _ := TicketOf(ctx)
+	return askPrimary[Placement](ctx, cl, name, MethodPlacement, func(s id.Service) any { return PlacementRequest{s, order, ticket} })
 }

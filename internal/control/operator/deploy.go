@@ -33,6 +33,7 @@ type ReleaseRequest struct {
 	release.Request
 	// ImageAt is a node that has the image, if it is new.
 	ImageAt id.Node
+	Ticket  Ticket `json:",omitzero"`
 }
 
 // ReleaseReply names the release that grants the request, or says why none does.
@@ -59,13 +60,14 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 	}
 	var recordedIn, asked id.Service
 	var accepted ReleaseReply
+	ticket, _ := TicketOf(ctx)
 	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) error {
 		// The primary looks too, unless it is of an earlier version.
 		current, err := cl.wentBackTo(ctx, c, primary)
 		if recordedIn = c.Record.ID; current != 0 {
 			accepted.Refusal = release.Refusal(status.WentBack(name, current, c.Record.Release))
 		} else if err == nil {
-			accepted, err = peer.CallJSON[ReleaseReply](ctx, cl.Peers, primary, MethodRelease, ReleaseRequest{recordedIn, request, cl.Self})
+			accepted, err = peer.CallJSON[ReleaseReply](ctx, cl.Peers, primary, MethodRelease, ReleaseRequest{recordedIn, request, cl.Self, ticket})
 		}
 		return err
 	})

@@ -6,6 +6,7 @@ const (
 	MethodCommitted = "replica.committed" // id.Service, id.Version
 	MethodRetire    = "replica.retire"    // id.Service
 	MethodPause     = "replica.pause"     // id.Service; earlier versions refuse it
+	MethodTicket    = "replica.ticket"    // id.Service, Ticket; earlier versions refuse it
 	MethodPlan      = "replica.plan"      // PlanRequest, PlanReply
 	MethodPlacement = "replica.placement" // PlacementRequest, Placement
 	MethodRelease   = "replica.release"   // ReleaseRequest, ReleaseReply

@@ -91,6 +91,9 @@ func (cl *Client) atPrimary(ctx context.Context, name string, f func(c *status.R
 		if err == nil {
 			err = f(c, primary)
 		}
+		if isOvertaken(err) {
+			return c, ErrOvertaken
+		}
 		if err == nil || time.Now().After(deadline) || !notify.Sleep(ctx, ProgressPoll) {
 			return c, err
 		}

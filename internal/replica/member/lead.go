@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary"
@@ -24,6 +25,7 @@ type Lead struct {
 	Reconciler *reconcile.Reconciler
 	Rollout    *rollout.Rollout
 	Store      *store.Store
+	Tickets    *operator.Tickets
 
 	successors *standby.Successors
 	cancel     context.CancelCauseFunc
@@ -34,10 +36,11 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	if r.term != term {
 		r.term, r.downSince, r.avoidUntil = term, map[id.Node]time.Time{}, map[id.Node]time.Time{}
 		r.outages, r.links, r.crowdedSince = map[id.Node]reconcile.Outages{}, new(reconcile.Links), time.Time{}
+		r.tickets = operator.NewTickets(m.ID)
 	}
 	n := m.node
 	ctx, cancel := context.WithCancelCause(context.Background())
-	l := &Lead{Store: s, cancel: cancel}
+	l := &Lead{Store: s, Tickets: r.tickets, cancel: cancel}
 	l.successors = standby.NewSuccessors(ctx, func(ctx context.Context, node id.Node) error { return m.askToStandBy(ctx, s, node) }, m.logger)
 	parts := leader.Parts{Self: n.Self, Group: r.driver, Store: s, Sandbox: m.Sandbox, Space: r.space, Awake: m.awake, Changed: &m.changed}
 	l.Leader = leader.New(ctx, leader.Config{

@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -63,6 +64,7 @@ type run struct {
 	outages               map[id.Node]reconcile.Outages
 	links                 *reconcile.Links
 	crowdedSince          time.Time
+	tickets               *operator.Tickets
 	// Only Tick uses these.
 	retainedBytes  int64
 	keepsLittleLog bool
