@@ -67,7 +67,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [It looks just like one that has run](bugs/a-recovery-made-queued-writes-expire.md).
 - **After a restore of all members before the upgrade has finished, [a queued retry can run again](bugs/a-restored-ledger-was-younger-than-its-dates.md)** if its gateway knows a lost age of the ledger,
   of which the primary's node hears nothing until the ledger has passed it: `TestALostDateCoversNoForgottenKeyInAClusterThatIsNotUpgraded`. Dates have no names until then, since 5eba9b2 would make and judge them without.
-  By reading, so it can if all members go back with their memory, nothing notices that, and the service is recovered before it has reached the lost age or heard of it.
+  So it can if all members go back with their memory, nothing notices that, and the service is recovered before it has reached the lost age or heard of it: `TestARecoveryAfterAnUnnoticedRestoreRunsNoWriteTwice`.
 - **A `Location` can say `in-doubt` of a write that still waits,** if the catalog was rebuilt and [no node in reach has heard of its holders](bugs/a-location-gave-up-on-a-write-that-waited.md): `TestASearchIsNotCompleteWhenNoNodeInReachHasHeardOfTheHolders`.
   A `Location` that named the accepting node cured only part of that, and differed for a retry.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.

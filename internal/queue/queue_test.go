@@ -684,6 +684,28 @@ func TestAChoiceOfHistoryRunsNoWriteTwice(t *testing.T) {
 	})
 }
 
+// All members go back with their memory, and nothing notices. So the group has had no restart, and a recovery tells its age.
+// That stands in for the date of a retry which waits at b, though the date is of the lost history and the key has been forgotten.
+func TestARecoveryAfterAnUnnoticedRestoreRunsNoWriteTwice(t *testing.T) {
+	if testkit.KnownBug(t, "ran 2 times") {
+		return
+	}
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(20 * time.Minute)
+		c.publishAge()
+		c.expect(202, "a", "one", "x")
+		c.crash("b")
+		c.change(func() { c.service.LedgerAge, c.began = 0, time.Now() })
+		c.heal()
+		c.destroy("a")
+		time.Sleep(10 * time.Minute)
+		c.recoverTo(time.Since(c.began))
+		c.start("b")
+		c.settle()
+		c.expectRuns("one", 1)
+	})
+}
+
 // The first recovery took the ledger back, and the second began where that one had got to.
 func TestTwoRecoveriesRunNoWriteTwice(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {

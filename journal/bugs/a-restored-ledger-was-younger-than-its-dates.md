@@ -34,10 +34,11 @@ A recovery lets a write's date be replaced by the recovered age, which would hav
 A date by clocks is up to 10 ms earlier, and a write that is too late may be delivered once more. A lost date has the name of one of the 63 milestones by a chance of one in 160,000.
 
 **What remains.** Until every node is upgraded, dates have no names: a primary of 5eba9b2 would ignore them, and a holder's dates by clocks would lack them. A restore in that time is covered only by the leap.
-By reading, a restore that nothing notices has no restart either, so a recovery after it still tells its age.
+A restore of memory that nothing notices has no restart either, so a recovery after it still tells its age, and a retry runs again. That is shown with real holders and a model of the ledger.
+To tell no age would cure it, but then an ordinary recovery from a copy that lags would expire writes which no clock can date.
 
 **Tests.** `TestAWriteWithALostHistorysDateRunsOnce`, `TestALedgerThatHasGoneBackMakesUpTheAgeInTheCatalog`, `TestALedgerThatMakesUpALostAgeForgetsNothingEarly`,
 `TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain` and `TestALostDateCoversNoKeyThatHasRunSince`.
 For the names, `TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain`, `TestADateFromBeforeARestoreOfEverythingRunsNoWriteTwice`, `TestNoDateOfAnyHistoryCoversAForgottenKey`,
 `TestDatesLastThroughFailoversAndAnUpgrade`, `TestAClockRedatesAWriteWhoseLostDateLooksFresher` and `TestARecoveryAfterARestartTellsOfNoAge`.
-`TestALostDateCoversNoForgottenKeyInAClusterThatIsNotUpgraded` is expected to fail.
+`TestALostDateCoversNoForgottenKeyInAClusterThatIsNotUpgraded` and `TestARecoveryAfterAnUnnoticedRestoreRunsNoWriteTwice` are expected to fail.

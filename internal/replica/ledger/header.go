@@ -74,6 +74,9 @@ func Rebase(view *volume.View) error {
 	var h header
 	dir := directory{view}
 	found, err := h.load(dir)
+	if err == nil {
+		err = RemoveMilestones(view) // A node from before them leaves them in a backup.
+	}
 	if err != nil {
 		return err
 	}

@@ -73,11 +73,11 @@ func (l *Ledger) Covers(acceptedAt time.Duration) (covers bool, age time.Duratio
 	return l.milestones.worth(acceptedAt) >= horizon, age
 }
 
-// Lags reports whether the next Tick has a difference to make up.
+// Lags reports whether the next Tick has a difference to make up, or a milestone to add that a refusal may name.
 func (l *Ledger) Lags() bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return l.shift() > 0
+	return l.shift() > 0 || l.nextName != 0
 }
 
 // shift returns how far the ages must be put forward. A date from a lost history does not say how much of this one has

@@ -132,6 +132,9 @@ func Open(view *volume.View, options Options) (*Ledger, error) {
 	}
 	l.opened, l.savedAt = l.header.age, l.header.age
 	l.endOldDebts()
+	if n := len(l.milestones); n > 0 && l.milestones[n-1] < l.header.keyHorizon() {
+		l.drawName() // No date is good until there is another, so a refusal must bring that about.
+	}
 	return l, nil
 }
 

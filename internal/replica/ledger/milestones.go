@@ -104,7 +104,7 @@ func (l *Ledger) drawName() {
 	}
 }
 
-// passMilestone adds one if the last is getting old or is too early for any write, or a leap has drawn a name.
+// passMilestone adds one if the last is getting old or is too early for any write, or a name has been drawn.
 func (l *Ledger) passMilestone() error {
 	if len(l.milestones) == 0 {
 		return nil

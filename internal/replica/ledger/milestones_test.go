@@ -169,3 +169,35 @@ func TestALostDateCoversNoForgottenKeyInAClusterThatIsNotUpgraded(t *testing.T) 
 		t.Error("the retry runs again")
 	}
 }
+
+// A node from before milestones leaves them in the backups that it serves.
+func TestABackupThatHasMilestonesCanBeRestored(t *testing.T) {
+	t.Parallel()
+	r := newQueueingRig(t, true)
+	r.work(5)
+	r.must(Rebase(r.head))
+	r.commit()
+	if left := r.dating().milestones; len(left) > 0 {
+		t.Errorf("the restored ledger has the milestones %v", left)
+	}
+}
+
+// Only queued writes come, so the ledger has no Tick unless one runs or it asks for one.
+func TestALedgerThatHasOutlivedItsMilestonesTakesQueuedWritesAgain(t *testing.T) {
+	t.Parallel()
+	r := newQueueingRig(t, true)
+	r.work(5)
+	r.milestones, r.options.Upgraded = nil, nil // as in a primary from before milestones, which leaves their file as it is
+	r.Ledger.options = r.options
+	r.work(60)
+	r.failOver()
+	_, refusal := r.Covers(0)
+	if r.Lags() {
+		r.pass(time.Second)
+	}
+	r.commit()
+	byClock, _ := r.Covers(exchange.NamedLike(refusal-time.Minute, refusal))
+	if published, _ := r.Covers(r.dating().Date); !byClock || !published || r.Lags() {
+		t.Errorf("a new write is covered by a clock: %v, by the ledger's own date: %v; the ledger lags: %v", byClock, published, r.Lags())
+	}
+}
