@@ -42,3 +42,9 @@ To tell no age would cure it, but then an ordinary recovery from a copy that lag
 For the names, `TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain`, `TestADateFromBeforeARestoreOfEverythingRunsNoWriteTwice`, `TestNoDateOfAnyHistoryCoversAForgottenKey`,
 `TestDatesLastThroughFailoversAndAnUpgrade`, `TestAClockRedatesAWriteWhoseLostDateLooksFresher` and `TestARecoveryAfterARestartTellsOfNoAge`.
 `TestALostDateCoversNoForgottenKeyInAClusterThatIsNotUpgraded` and `TestARecoveryAfterAnUnnoticedRestoreRunsNoWriteTwice` are expected to fail.
+
+**Review.** On real processes 7,600 queued writes, with retries, each ran once through failovers, power cuts, idle spells, deploys that changed `idempotency.keys`, backups, recoveries and an upgrade from 5eba9b2. The copies stayed identical.
+Restores of all members doubled nothing either, but did not test the names: members that were kept from the catalog did not serve. The new tests fail if the names are ignored.
+An upgrade from db7d3388, which has the same protocol and no milestones, showed two bugs, both now fixed. A backup that such a node served kept the file, and could not be restored (`TestABackupThatHasMilestonesCanBeRestored`).
+And if such a node was the primary until the ledger had forgotten past its last milestone, every queued write expired from then on, since only a write that ran could add another.
+A refusal now adds it (`TestALedgerThatHasOutlivedItsMilestonesTakesQueuedWritesAgain`). Dates that such a node gives out still have no names, so their writes may need a clock, and an upgraded holder.
