@@ -170,8 +170,8 @@ type Primary struct {
 	stuckAt atomic.Uint64
 	// inGrace is set while the app is using its stop_grace.
 	inGrace atomic.Bool
-	// hold is the latest that streams have asked for.
-	hold *sharedHold
+	// hold is the latest that streams have asked for, and holdBefore the one before it.
+	hold, holdBefore *sharedHold
 	// undecided are the holds that wait to be confirmed, oldest first.
 	undecided []*sharedHold
 	// The first alarm calls the pipeline's Tick, and the second sends on taskDue.
@@ -246,10 +246,13 @@ func (p *Primary) SlowestWrite() time.Duration { return p.status().SlowestWrite 
 func (p *Primary) Drain(ctx context.Context) (resume func(), err error) {
 	p.work.drains.Add(1)
 	p.update(p.pipeline.Drain)
+	if err = p.await(ctx, p.pipeline.Drained); err == nil {
+		p.awaitHeldBytes(ctx)
+	}
 	return sync.OnceFunc(func() {
 		p.work.drains.Add(-1)
 		p.update(p.pipeline.Resume)
-	}), p.await(ctx, p.pipeline.Drained)
+	}), err
 }
 
 // Stop kills the app and gives up every answer that is still held.

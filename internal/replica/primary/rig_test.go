@@ -81,6 +81,7 @@ type rig struct {
 	lockedForHealth atomic.Bool
 	deposed         atomic.Bool
 	slowConfirm     atomic.Bool // the next one is never answered
+	farQuorum       atomic.Bool // each takes farRoundTrip
 	launches        atomic.Int32
 	extraPasses     atomic.Int32 // over the files, between cuts
 	inApp           atomic.Int32
@@ -195,6 +196,9 @@ func (r *rig) Propose(data []byte) error {
 func (r *rig) Confirm(ctx context.Context) error {
 	if r.slowConfirm.Swap(false) {
 		<-ctx.Done()
+		return ctx.Err()
+	}
+	if r.farQuorum.Load() && !notify.Sleep(ctx, farRoundTrip) {
 		return ctx.Err()
 	}
 	if r.confirms.Add(1); r.deposed.Load() {

@@ -30,7 +30,7 @@ func (p *Primary) nextHold() *sharedHold {
 	var h *sharedHold
 	p.update(func(time.Duration) {
 		if p.hold == nil || !p.pipeline.AwaitsNextCut(&p.hold.Attempt) {
-			p.hold = &sharedHold{p: p, decided: make(chan struct{})}
+			p.holdBefore, p.hold = p.hold, &sharedHold{p: p, decided: make(chan struct{})}
 			p.hold.Tell = p.hold.release
 			p.pipeline.Hold(&p.hold.Attempt)
 		}
@@ -77,6 +77,25 @@ func (h *sharedHold) Wait(ctx context.Context) error {
 		return h.p.Err()
 	}
 	return h.err
+}
+
+// heldBytesTimeout allows for one commit, and one more round trip to a quorum.
+const heldBytesTimeout = time.Second
+
+// awaitHeldBytes waits until the bytes that were read from the container before the latest cut began may leave.
+// If that cut is empty they are confirmed only after the last commit, so a handover straight after that would drop them.
+func (p *Primary) awaitHeldBytes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, heldBytesTimeout)
+	defer cancel()
+	p.mu.Lock()
+	h := p.hold
+	if h != nil && p.pipeline.AwaitsNextCut(&h.Attempt) {
+		h = p.holdBefore
+	}
+	p.mu.Unlock()
+	if h != nil {
+		_ = h.Wait(ctx) // if it fails, so do the streams
+	}
 }
 
 // maxStreams leaves the app a quarter of its open files for everything else.

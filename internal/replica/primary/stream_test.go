@@ -183,6 +183,45 @@ func TestTheCommitOfAStreamedWriteReleasesAPieceThatIsStillBeingConfirmed(t *tes
 	})
 }
 
+const farRoundTrip = 150 * time.Millisecond
+
+// The app tells a subscriber of a write just after that write's cut, so the message's own cut is empty.
+func TestAMessageThatWaitsForAQuorumIsSentBeforeAHandover(t *testing.T) {
+	withRig(t, func(r *rig) {
+		s := r.subscribe(r.getAt("/stream"))
+		r.farQuorum.Store(true)
+		r.holdCommits()
+		r.expect(r.post("a", "/"), "held")
+		s.say("saved")
+		s.expect("held")
+		time.AfterFunc(farRoundTrip/3, func() { s.say("too late") })
+		time.AfterFunc(farRoundTrip, r.releaseCommits)
+		began := time.Now()
+		if testkit.Must(r.primary.Drain(r.t.Context())); time.Since(began) > 2*farRoundTrip {
+			r.t.Errorf("the drain took %v", time.Since(began))
+		}
+		testkit.Check(r.t, r.primary.AwaitCommits(r.t.Context()))
+		r.primary.Stop()
+		s.expect("saved")
+		s.expect("interrupted")
+	})
+}
+
+func TestADrainDoesNotWaitLongForAMessageThatIsNotConfirmed(t *testing.T) {
+	withRig(t, func(r *rig) {
+		s := r.subscribe(r.getAt("/stream"))
+		r.slowConfirm.Store(true)
+		s.say("unconfirmed")
+		s.expect("held")
+		began := time.Now()
+		if testkit.Must(r.primary.Drain(r.t.Context())); time.Since(began) > time.Second {
+			r.t.Errorf("the drain took %v", time.Since(began))
+		}
+		r.primary.Stop()
+		s.expect("interrupted")
+	})
+}
+
 func TestADrainWaitsForAStreamedWriteAndReleasesItsEnd(t *testing.T) {
 	for _, uri := range []string{"/progress", "/stream"} {
 		withRig(t, func(r *rig) {
