@@ -30,6 +30,8 @@ P19 says that it must not answer. But its memory, its clocks and its messages ar
 
 - Every linearizable read, every read that the primary's own container answers, and each piece of a stream or of a command's output waits a round trip to the nearest quorum, unless a commit vouches for it. It waits for no disk, but does wait behind entries on that link.
   [On three continents](../fixes-cost.md#reads-without-leases) the median wait beyond the network's went from 2.3 to 35 ms. With f = 0 there is no trip. The `linearizable` figures in the README and docs/performance.md were measured with leases.
+- One whose cut is empty, behind a cut that is still committing, waits for that commit and then for the round trip. A stream carries at most 4 MiB in each such wait.
+- A move, a deploy or the pause for a backup holds writes for up to that round trip longer, if a stream has a message on its way.
 - Such reads stop as soon as the primary loses its quorum, and not up to 480 ms later.
 - A failover under such reads can begin up to 120 ms later, since the followers' last promise is newer.
 - After a step ahead of the wall clock, a cut-off copy gives up its staleness bound early, by that step.
@@ -37,3 +39,10 @@ P19 says that it must not answer. But its memory, its clocks and its messages ar
 **Tests.** `TestALeaseRunsOutWhileAllOfAMachinesClocksAreStopped`, `TestALeaseRunsOutDuringAPause`, `TestALeaderWhoseClockStandsStillConfirmsNothingByItself`, `TestNoLeaseOutlastsAStopOfTheBootClockThatTheWallClockShows`,
 `TestEachReadWaitsOneRoundTripAndReadsShareTheirAsks`, `TestALostAskIsRepeated`, `TestTheCommitOfAStreamedWriteReleasesAPieceThatIsStillBeingConfirmed`, `TestAJumpOfTheWallClockCountsAgainstAStalenessBound`.
 Expected to fail: `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped`.
+
+**Review.** An independent review ran real processes at f = 0, 1 and 2 through 80 moves, with paused and cut-off primaries, links of 124 ms and of 2 Mbit/s, and a primary of either version among followers of the other.
+No read was stale or refused, and 1,800 reads a second took 340 asks a second to each voter. It found that a move dropped a stream's last messages, though their writes had committed:
+they began to wait for a quorum at the very commit at which the lead was offered. Ten moves lost 19 events, against 7 at 5eba9b2. A drain now waits for them, for a second at most
+(`TestAMessageThatWaitsForAQuorumIsSentBeforeAHandover`, `TestADrainDoesNotWaitLongForAMessageThatIsNotConfirmed`), and ten moves then lost 2. What an app sends after the last cut has begun is still not sent.
+The new messages also change what each seed of the simulation does. So those in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs.
+The review undid each of those six fixes in turn, and a scripted test failed every time.

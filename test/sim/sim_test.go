@@ -251,8 +251,8 @@ func claimOutlivesItsVoters(t *testing.T) {
 	s.expect("resumed", 1)
 }
 
-// These seeds replay only for as long as the group sends the same messages. The tests
-// of their causes, in package group and in test/inprocess, do not depend on that.
+// A seed replays only for as long as the group sends the same messages, and these have changed since. The tests
+// of their causes do not depend on that: the script here, TestASwapThatAddsNoVoterTakesNoneAway, and those in packages group and reconcile.
 func TestTheSeedsThatOnceFailed(t *testing.T) {
 	t.Run("a claim outlives its voters, by script", claimOutlivesItsVoters)
 	for name, config := range map[string]Config{

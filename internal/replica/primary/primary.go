@@ -241,8 +241,8 @@ func (p *Primary) SlowestWrite() time.Duration { return p.status().SlowestWrite 
 
 // Drain holds new writes, and returns once those under way have finished, long
 // ones too, and their cut is proposed. No cut follows it, so the log can come to rest even if
-// the app does not. Whether or not Drain succeeds, the caller must call resume
-// for the Primary to go on.
+// the app does not. It also waits, briefly, for the streams' bytes up to that cut.
+// Whether or not Drain succeeds, the caller must call resume for the Primary to go on.
 func (p *Primary) Drain(ctx context.Context) (resume func(), err error) {
 	p.work.drains.Add(1)
 	p.update(p.pipeline.Drain)
