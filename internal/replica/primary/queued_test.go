@@ -77,6 +77,20 @@ func TestAQueuedWriteEndsThePrimaryOnlyTwice(t *testing.T) {
 	})
 }
 
+// A gateway sends a write again if its outcome is unknown, but not if it is refused.
+func TestAWriteThatCannotBeSavedIsNotSentAgainAndAgain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("plain", "/unsavable"), "refused full")
+		r.failOver()
+		for range 2 {
+			r.expect(r.deliver("a", "/unsavable"), "refused undone")
+			r.failOver()
+		}
+		r.expect(r.deliver("a", "/unsavable"), "in-doubt")
+		r.expect(r.post("b", "/"), "1")
+	})
+}
+
 func TestAQueuedWriteThatWasUndoneIsKeptApartFromOthers(t *testing.T) {
 	for name, greedyFirst := range map[string]bool{"one that follows it": false, "one that is running": true} {
 		t.Run(name, func(t *testing.T) {

@@ -73,6 +73,7 @@ type rig struct {
 	holds           atomic.Int32 // on the mount
 	full            atomic.Bool
 	overQuota       atomic.Bool // until the next cut, which fails
+	unsavable       atomic.Bool // likewise
 	locked          atomic.Bool
 	tookLock        atomic.Bool // since the last report
 	ownerExited     atomic.Bool // of that lock
@@ -140,7 +141,7 @@ func (r *rig) failOver() {
 			return &counter{
 				view: head, inApp: &r.inApp, overQuota: &r.overQuota, appEnds: r.appEnds, finishSlow: r.finishSlow, startTime: startTime,
 				turn: make(chan struct{}, 1), stopping: make(chan struct{}), dead: make(chan struct{}), lockedForHealth: &r.lockedForHealth,
-				cachedChanges: &r.cachedChanges,
+				cachedChanges: &r.cachedChanges, unsavable: &r.unsavable,
 			}, nil
 		},
 		RoomForWrite: func(*exchange.Request, int64) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
@@ -211,6 +212,9 @@ func (r *rig) Cut(_ context.Context, _ capture.Freezer, seal func() error) error
 	if r.full.Load() || r.overQuota.Swap(false) {
 		return syscall.ENOSPC
 	}
+	if r.unsavable.Swap(false) {
+		return capture.ErrUnsavable
+	}
 	r.changes.Add(r.cachedChanges.Swap(0))
 	return seal()
 }
@@ -241,6 +245,7 @@ type counter struct {
 	view        *volume.View
 	inApp       *atomic.Int32
 	overQuota   *atomic.Bool
+	unsavable   *atomic.Bool
 	finishSlow  <-chan struct{}
 	appEnds     chan<- net.Conn
 	startTime   time.Duration
@@ -326,6 +331,8 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		return nil, io.ErrUnexpectedEOF
 	case "/greedy":
 		c.overQuota.Store(true)
+	case "/unsavable":
+		c.unsavable.Store(true)
 	case "/huge":
 		<-c.finishSlow
 		count = strings.Repeat("x", 200<<10)

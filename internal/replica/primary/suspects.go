@@ -6,7 +6,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 )
 
-// A write for which there is no room ends its Primary, and is undone with all that ran beside it. The holders of a queued
+// A write whose changes have no room, or cannot be saved, ends its Primary, and is undone with all that ran beside it. The holders of a queued
 // write would send it again for ever. So one that has been undone is run alone, and one that is undone again is given up.
 
 // maxSuspects bounds the memory. Holders keep counts of their own.

@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
+	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
 // maxLookUpBytes bounds the saved answers that are being read from the ledger at once.
@@ -23,7 +24,19 @@ var (
 	errNoRecord   = errors.New("no write with this key has run")
 	errOverQuota  = errors.New("the state is near the spec's resources.disk, so only DELETE requests may write")
 	errNoSpace    = errors.New("the app wrote more than the spec's resources.disk or the disk allows, and that was undone")
+	errUnsavable  = errors.New("the app did something to its files that cannot be saved, and that was undone")
 )
+
+// undoneFor returns what to tell the writes that were running, if one of them may be why the Primary has ended.
+func undoneFor(cause error) error {
+	switch {
+	case errors.Is(cause, syscall.ENOSPC):
+		return errNoSpace
+	case errors.Is(cause, capture.ErrUnsavable):
+		return errUnsavable
+	}
+	return nil
+}
 
 // write runs a write, or answers it from the record of its key or of one of that key's hops.
 func (p *Primary) write(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
@@ -121,10 +134,10 @@ func (p *Primary) runQueued(a *attempt, req *exchange.Request, undone int) (answ
 	refused, isRefusal := errors.AsType[*exchange.Refused](err)
 	_, isUnknown := errors.AsType[*exchange.Unknown](err)
 	switch {
-	case isRefusal && refused.Reason == errNoSpace.Error():
+	case isRefusal && (refused.Reason == errNoSpace.Error() || refused.Reason == errUnsavable.Error()):
 		refused.Code = exchange.Undone
 		p.cfg.Suspects.note(req.Key, undone+1)
-	case isUnknown && errors.Is(p.Err(), syscall.ENOSPC): // It was in a cut, which may not commit.
+	case isUnknown && undoneFor(p.Err()) != nil: // It was in a cut, which may not commit.
 		p.cfg.Suspects.note(req.Key, undone+1)
 	case !isRefusal && !isUnknown:
 		p.cfg.Suspects.note(req.Key, 0)
@@ -339,9 +352,9 @@ func (p *Primary) release(a *attempt, answer *exchange.Answer, fate exchange.Cod
 	case answer != nil:
 		answer.Close()
 	}
-	if errors.Is(err, syscall.ENOSPC) && !a.sealed() {
+	if why := undoneFor(err); why != nil && !a.sealed() {
 		// The write has had no effect, and a gateway that tried again would only end the next Primary.
-		return nil, &exchange.Refused{Code: exchange.Full, Reason: errNoSpace.Error()}
+		return nil, &exchange.Refused{Code: exchange.Full, Reason: why.Error()}
 	}
 	return nil, &exchange.Unknown{Reason: err.Error()}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
@@ -47,6 +48,9 @@ func (m *Mount) Cut(ctx context.Context, freezer Freezer, seal func() error) err
 		m.fs.cutting.Store(false)
 		m.fs.activity.raise()
 	}
+	if errors.Is(err, flusher.ErrRefused) && m.server.Connected() {
+		return fmt.Errorf("%w: %w", ErrUnsavable, err)
+	}
 	return err
 }
 
@@ -60,7 +64,7 @@ func (m *Mount) sealFrozen(ctx context.Context, freezer Freezer, seal func() err
 	// An empty pass is proof enough, so the passes are worth making either way.
 	freezeErr := freezer.Freeze()
 	if sealed, err = m.trySeal(ctx, maxFrozenPasses, math.MaxUint64, seal); !sealed && err == nil {
-		err = errors.Join(errors.New("the app's files keep changing in spite of the freezer"), freezeErr)
+		err = errors.Join(fmt.Errorf("%w: they keep changing in spite of the freezer", ErrUnsavable), freezeErr)
 	}
 	return sealed, err
 }

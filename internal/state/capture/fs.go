@@ -150,6 +150,14 @@ func (fs *fileSystem) status(err error) fuse.Status {
 	return fuse.EIO
 }
 
+// refusedLate takes the view's answer to a change that the kernel has accepted already.
+func refusedLate(err error) error {
+	if _, refused := err.(syscall.Errno); refused { //nolint:errorlint // a wrapped errno is the disk's
+		return fmt.Errorf("%w: %w", ErrUnsavable, err)
+	}
+	return err
+}
+
 // change runs op, which may change the view, so that a cut cannot miss it.
 func (fs *fileSystem) change(op func(now int64) error) fuse.Status {
 	fs.gate.RLock()

@@ -73,7 +73,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		}
 		if err != nil && writeback {
 			// Wrapped, the error is a fault. The app's write succeeded long ago.
-			return fmt.Errorf("write back inode %d: %w", inode, err)
+			return fmt.Errorf("write back inode %d: %w", inode, refusedLate(err))
 		}
 		if n > 0 && err == syscall.ENOSPC { //nolint:errorlint // a wrapped errno is the disk's
 			return nil // After an error the kernel would take none of it for written.

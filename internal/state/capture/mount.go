@@ -24,6 +24,9 @@ const maxBackgroundRequests = 64
 var (
 	// ErrClosed reports the use of a mount after Close.
 	ErrClosed = errors.New("the mount is closed")
+	// ErrUnsavable is in the error of a cut that failed on what the app did with its files, and not for
+	// a fault of the disk, the flusher or the connection. An app that does the same would end the next mount too.
+	ErrUnsavable = errors.New("what the app did to its files cannot be saved")
 
 	errAborted = errors.New("the mount's connection to the kernel was aborted")
 )
@@ -188,7 +191,7 @@ func (fs *fileSystem) mountOptions() fuse.MountOptions {
 		DisabledCapabilities:     fuse.CAP_PASSTHROUGH | fuse.CAP_POSIX_LOCKS,
 		Logger:                   slog.NewLogLogger(fs.opts.Logger.Handler(), slog.LevelDebug),
 		PanicHandler: func(cause any) fuse.Status {
-			return fs.status(fmt.Errorf("panic while serving a request: %v", cause))
+			return fs.status(fmt.Errorf("%w: panic while serving a request: %v", ErrUnsavable, cause))
 		},
 	}
 	if !fs.opts.Follow {

@@ -270,7 +270,7 @@ func (m *Mount) askAboutDoubts(list map[volume.Inode][]int64) (mend func() error
 			_, err := fs.view.SetAttr(inode, volume.Update{Fields: volume.SetMtime | volume.SetCtime, Mtime: cached.Mtime, Ctime: cached.Ctime})
 			for i, data := range cached.Data {
 				_, writeErr := fs.view.WriteAt(inode, data, spans[i].Offset, 0)
-				err = errors.Join(err, writeErr)
+				err = errors.Join(err, refusedLate(writeErr))
 			}
 			return err
 		})

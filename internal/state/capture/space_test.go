@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -318,4 +319,23 @@ func TestADirectWriteThatRunsOutOfRoomLeavesTheCopiesWithWhatTheAppSees(t *testi
 	p.must(call{Op: "write", Len: roomBytes + 512, Seed: 1})
 	p.commit()
 	sameTree(t, "the cut", committedTree(t, p.volume), p.must(call{Op: "tree"}).Tree)
+}
+
+func TestACutSaysWhetherTheAppIsWhyItFailed(t *testing.T) {
+	for name, test := range map[string]struct {
+		spoil func(*primary)
+		blame bool
+	}{
+		"a write past the largest file": {func(p *primary) { p.must(call{Op: "write", Offset: volume.MaxFileBytes, Text: "x"}) }, true},
+		"an aborted connection":         {func(p *primary) { check(p.t, abort(p.Dir())) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+			p.must(create(0, "f"), call{Op: "write", Text: "x"})
+			test.spoil(p)
+			if err := p.Cut(t.Context(), p, func() error { return nil }); err == nil || errors.Is(err, ErrUnsavable) != test.blame {
+				t.Errorf("the cut gives %v", err)
+			}
+		})
+	}
 }

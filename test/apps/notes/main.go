@@ -15,11 +15,13 @@ import (
 	"io"
 	"io/fs"
 	"log"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -99,6 +101,21 @@ func app() error {
 	handle("POST /files/{name}", func(_ http.ResponseWriter, r *http.Request) error {
 		size, _ := strconv.ParseInt(r.FormValue("bytes"), 10, 64)
 		return store(filepath.Join(dir, r.PathValue("name")), os.O_TRUNC, io.LimitReader(rand.Reader, size))
+	})
+	// This writes where its client says, as WebDAV does. It may first do as `ulimit -f unlimited` does.
+	handle("POST /patch", func(_ http.ResponseWriter, r *http.Request) error {
+		if r.FormValue("unlimited") != "" {
+			if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: math.MaxUint64, Max: math.MaxUint64}); err != nil {
+				return err
+			}
+		}
+		f, err := os.OpenFile(filepath.Join(dir, "patched"), os.O_WRONLY|os.O_CREATE, 0o644)
+		if err != nil {
+			return err
+		}
+		at, _ := strconv.ParseInt(r.FormValue("at"), 10, 64)
+		_, err = f.WriteAt([]byte("x"), at)
+		return errors.Join(err, f.Close())
 	})
 	// This builds a file in memory, and saves it in one call.
 	handle("POST /render", func(_ http.ResponseWriter, r *http.Request) error {

@@ -37,6 +37,9 @@ const (
 	deathSignal = syscall.SIGUSR1
 )
 
+// ErrRefused says that the flusher is alive, and that one of its calls on the mount has failed.
+var ErrRefused = errors.New("the kernel refused the flusher")
+
 // shared is the node's end of the running flusher's control socket, or nil.
 var shared struct {
 	sync.Mutex

@@ -144,7 +144,7 @@ func (c conn) readReply() (reply, error) {
 		return reply{}, fmt.Errorf("hear from the flusher: %w", err)
 	}
 	if errno := syscall.Errno(in.Uint()); errno != 0 {
-		return reply{}, fmt.Errorf("flusher: %w", errno)
+		return reply{}, fmt.Errorf("%w: %w", ErrRefused, errno)
 	}
 	r := reply{uint32(in.Uint()), locks.ReadList(in), in.Int(), readFiles(in), Cached{Mtime: in.Int(), Ctime: in.Int()}, nil}
 	for range in.Count() {
