@@ -37,6 +37,8 @@ type Drained struct {
 	SetAside string `json:"set_aside,omitempty"`
 	// Images names the services that have a release whose image is at no other node.
 	Images string `json:"images,omitempty"`
+	// Unerased names the services that have left the node, and whose data it may not have erased yet.
+	Unerased string `json:"unerased,omitempty"`
 }
 
 // drain marks a node, and watches its services leave. Each primary moves its own
@@ -93,6 +95,11 @@ func (s *Server) awaitDrained(ctx context.Context, node id.Node, progress func(o
 		return done, err
 	}
 	done.Images = names(withImages)
+	unerased, err := s.awaitErasure(ctx, node, left, progress)
+	if err != nil {
+		return done, err
+	}
+	done.Unerased = names(unerased)
 	if depths, unasked := s.depthsAt(ctx, node); unasked != nil {
 		done.Unasked = names(those(services, mayHaveQueued))
 	} else if slices.ContainsFunc(services, func(service catalog.Service) bool { return depths[service.ID.Name].Bytes > 0 }) {

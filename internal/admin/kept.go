@@ -21,6 +21,8 @@ import (
 const (
 	// keptPatience allows for an election, and for a node that is about to erase its files or set them aside.
 	keptPatience = 8 * time.Second
+	// erasePatience allows for a removed member to stop, and for the log to rest after an earlier purge.
+	erasePatience = 30 * time.Second
 	// absentPatience allows for a node that is down to connect again.
 	absentPatience = 2 * time.Second
 )
@@ -34,6 +36,10 @@ type kept struct {
 	Aside   []id.Service `json:"aside"`
 	// Late are those of Aside that no deletion erases.
 	Late []id.Service `json:"late,omitempty"`
+	// Unerased are those of which it has anything but what is set aside. An earlier version does not say.
+	Unerased []id.Service `json:"unerased,omitempty"`
+	// Unlisted says that it cannot tell which those are.
+	Unlisted bool `json:"unlisted,omitempty"`
 	// Images has the digests of those that services need.
 	Images []string `json:"images"`
 }
@@ -46,7 +52,31 @@ func (s *Server) reportKept(context.Context, id.Node, struct{}) (k kept, err err
 	}
 	k.InPlace, k.Aside, err = s.Host.Kept()
 	k.Late = s.Host.KeptDespiteDeletion()
+	var unlisted error
+	k.Unerased, unlisted = s.Host.Unerased()
+	k.Unlisted = unlisted != nil // A node whose log cannot be opened must still be drained.
 	return k, err
+}
+
+// awaitErasure waits for a node that has no members left to erase what they had. It returns the services of which something may remain.
+func (s *Server) awaitErasure(ctx context.Context, node id.Node, left []catalog.Service, progress func(operator.Progress)) ([]catalog.Service, error) {
+	for began := time.Now(); ; {
+		asking, cancel := context.WithTimeout(ctx, peerTimeout)
+		k, err := peer.CallJSON[kept](asking, s.Peers, node, methodKept, struct{}{})
+		if cancel(); err == nil && !k.Unlisted {
+			left = nil
+			for _, service := range k.Unerased {
+				left = append(left, catalog.Service{ID: service})
+			}
+		}
+		if len(left) == 0 || time.Since(began) > erasePatience || err != nil && !s.Peers.Alive(node) {
+			return left, nil
+		}
+		progress(operator.Progress{Phase: "waiting for the data of " + names(left) + " to be erased", Node: node})
+		if !notify.Sleep(ctx, drainPoll) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // awaitImages waits for members that are fetching images: those of the services that have just left node, and of any whose image only it has.

@@ -41,6 +41,7 @@ type Host interface {
 	ImagesInUse() []string
 	Kept() (inPlace, aside []id.Service, err error)
 	KeptDespiteDeletion() []id.Service
+	Unerased() ([]id.Service, error)
 	Status(ctx context.Context, name string) (status.Service, error)
 	Export(ctx context.Context, name string, tar io.Writer) error
 	Snapshot(ctx context.Context, name string, w io.Writer) error

@@ -75,6 +75,8 @@ func newDrainCommand() *cobra.Command {
 			note(cmd, "%s has no members left, and can be stopped. But keep its disk: it has set aside data of %s, which `driftwell status` or `driftwell events` describes.", node, drained.SetAside)
 		} else if drained.Images != "" {
 			note(cmd, "%s has no members left. But keep its disk: no other node is known to have the images of some releases of %s.", node, drained.Images)
+		} else if drained.Unerased != "" {
+			note(cmd, "%s has no members left, but may not have erased its data of %s. Leave it running, and drain it again to see whether it has.", node, drained.Unerased)
 		} else if err == nil {
 			note(cmd, "%s holds nothing, and can be stopped.", node)
 		}

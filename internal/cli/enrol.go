@@ -179,6 +179,9 @@ func newRemoveCommand() *cobra.Command {
 		case drained.Images != "":
 			return fmt.Errorf("%s has no members left, but no other node is known to have the images of some releases of %s; "+
 				"finish any upgrade, or make room and try again in an hour, or go on with `driftwell node revoke %[1]s` if you will not roll back", node, drained.Images)
+		case drained.Unerased != "":
+			return fmt.Errorf("%s has no members left, but may not have erased its data of %s; "+
+				"leave it running and try again, or go on with `driftwell node revoke %[1]s` and erase its disk yourself", node, drained.Unerased)
 		case drained.Unasked != "":
 			note(cmd, "%s cannot say whether it holds queued writes of %s. Any that it has now depend on their other holders.", node, drained.Unasked)
 		}

@@ -31,6 +31,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A write that was queued after a restore was erased](a-write-queued-after-a-restore-was-erased.md)
 - [A bad disk under the queue lost writes, ran refused ones, and crashed the node](a-bad-disk-under-the-queue.md)
 - [One queued write kept ending the primary](one-queued-write-kept-ending-the-primary.md)
+- [One write at 16 TiB kept ending the primary](one-write-at-16-tib-kept-ending-the-primary.md)
 - [A node that could not be asked about queued writes was guessed at](a-node-that-could-not-be-asked-was-guessed-at.md)
 - [An upload turned to zeros, or replaced another file](an-upload-turned-to-zeros-or-replaced-another-file.md)
 - [Another spelling of a path passed by the routes](another-spelling-passed-by-the-routes.md)
@@ -195,6 +196,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A stale mirror misplaced a member](a-stale-mirror-misplaced-a-member.md)
 - [Two voters stayed at one site, and `status` said redundant](two-voters-stayed-at-one-site.md)
 - [A pin kept costing a voter](a-pin-kept-costing-a-voter.md)
+- [A retired node kept a copy](a-retired-node-kept-a-copy.md)
 - [A drain stopped a service's writes](a-drain-stopped-a-services-writes.md)
 - [A full primary stayed though a node had room](a-full-primary-stayed-though-a-node-had-room.md)
 - [`dev stop` killed a node that was stopping in order](dev-stop-killed-a-node-early.md)

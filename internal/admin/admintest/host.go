@@ -213,3 +213,6 @@ func (h *Host) Recover(context.Context, string, operator.Recovery) error {
 	h.Edit(func(s *State) { s.Recovered = true })
 	return nil
 }
+
+// Unerased returns nothing.
+func (h *Host) Unerased() ([]id.Service, error) { return nil, nil }

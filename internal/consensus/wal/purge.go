@@ -33,6 +33,18 @@ func (w *WAL) PurgeEmptied(unwanted func(name string) bool) {
 	}
 }
 
+// Unpurged returns the names of the empty logs whose entries may still be on the disk.
+func (w *WAL) Unpurged() (names []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for name, l := range w.logs {
+		if w.err == nil && l.entries.len() == 0 && l.entriesEnd > w.segments[0].start {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // beginPurge ends the current segment, if a purge is wanted and may begin.
 func (w *WAL) beginPurge() error {
 	w.mu.Lock()

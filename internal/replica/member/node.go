@@ -3,6 +3,8 @@ package member
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -182,9 +184,31 @@ func (n *Node) SweepRetained(wantedBytes int64) {
 	}
 }
 
-// Draining reports whether an operator has asked that the node hold nothing.
+// Unerased returns the services of which the node has files, a retained copy, or dropped entries in its log. It leaves out what is set aside.
+func (n *Node) Unerased() (services []id.Service, _ error) {
+	logs, err := n.Logs.Get()
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, dir := range []string{n.ServicesDir(), n.retained.Dir} { // in the order in which a copy moves
+		listed, err := n.Disk.List(dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		names = append(names, listed...)
+	}
+	for _, name := range append(names, logs.Unpurged()...) {
+		if service, err := id.ParseService(name); err == nil {
+			services = append(services, service)
+		}
+	}
+	return services, nil
+}
+
+// Draining reports whether an operator has asked that the node hold nothing, or has put it out of the cluster.
 func (n *Node) Draining() bool {
-	return slices.ContainsFunc(n.Catalog.Nodes(), func(o catalog.Node) bool { return o.Name == n.Self && o.Draining })
+	return n.Catalog.Revoked(n.Self) || slices.ContainsFunc(n.Catalog.Nodes(), func(o catalog.Node) bool { return o.Name == n.Self && o.Draining })
 }
 
 // Unwanted returns a test of whether a service's data must leave the node, because that is drained or outside its sites.
