@@ -113,7 +113,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 ### Nodes and apps
 
-- **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`, `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`.
+- **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`, `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`,
+  `TestACleanStopOutlivesAPendingChangeOfVoters`.
   [The cures that we know of could let an old disk vote](bugs/a-clean-restart-left-no-proof.md#what-remains).
 - **A backup is not replaced because its links have broken,** even if it reaches no possible witness, or not another backup: `TestABackupIsReplacedIfItReachesOnlyThePrimary`.
   [Only witnesses are](bugs/a-first-deploy-failed-on-a-broken-link.md). `status` names the link. To try: count such a backup as unfit, once some node is known to be better.

@@ -45,10 +45,17 @@ To be safe, the claim would have to carry the mesh's count of pongs, which needs
 **A second stop after a holder has heard the hello, and before its answer has arrived.** The proof is used up, and the holder cannot tell that run from one that resumed. The run could give the proof back only over the link that has just failed it.
 We built a new proof for a run that all its holders had vouched for, and took it out again. Such a run waits only for an inquiry, which needs the lost voter in any case.
 
+**A stop within a round trip of a change of voters,** such as the one that replaces the lost voter. No proof is given while a change is pending, since it may have committed without the holder, whom a recovery would then not ask.
+To wait until it is settled would not do, since the leader may propose one just as the member stops. Not tried: let a proof outlive a change that keeps both the member and its holders as voters.
+
+**Review.** On real processes, with the third voter down, a backup's disk was copied before, within and after a run that had no network. Each copy was put back once a later run had acknowledged a write,
+and was stopped and started again. None voted, also beside nodes of 5eba9b2. With 24 services, nodes stopped in about a second, in turn or together, and in eleven if cut off or the last alive.
+A stop amid a change of voters stopped the service in one of six tries, over a round trip of 400 ms.
+
 ## Tests
 
 `TestACleanStopWaitsForAStalledDiskWhileOneSiteIsDown`, `TestACleanStopOutlivesAStallThatBeginsWithinItWhileOneSiteIsDown`, `TestACleanStopWaitsForABrokenLinkWhileOneSiteIsDown`,
 `TestTwoCleanRestartsInARowSurviveWhileOneSiteIsDown`, `TestTheLastNodesOfAClusterStopAtOnce`, and those in `proof_test.go`. In the simulation, `TestNoOldDiskResumesAmidCleanRestarts` and `TestNoFormerMemberResumesAmidCleanRestarts`
 passed seeds 1 to 1,500, in which 1,547 members resumed after two stops and 230 after a long one.
 
-Expected to fail: `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown` and `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`.
+Expected to fail: `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`, `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer` and `TestACleanStopOutlivesAPendingChangeOfVoters`.

@@ -22,6 +22,12 @@ Mirrors also note the sites of the nodes that a catalog has lost, under one key 
 
 **Its cost.** No message changes. A member that crashes as it moves waits a moment longer for its vote. With no spare site, the service has a voter too few until the node is put back, and `status` says why.
 A mirror that missed a change of site can make a node with a new disk exit, until a later mirror has reconnected. A node that runs 5eba9b2 checks nothing.
+As a primary it records no new site either, so an upgraded node that has moved, and has no proof of a clean stop, gets no vote until the primary's node is upgraded too.
+
+**Review.** On real processes, the second fix stopped a service for good in two cases that 5eba9b2 came through. After a power cut, the nodes at a, b and c were started at x, a and b, and two refused to recover,
+since the configuration still had a voter at their sites. And the only copy among the voters crashed and returned at a new site, which only a primary could have recorded. Now a voter that the catalog lists elsewhere
+is in nobody's way, and a leader without a copy records the site itself (`TestAGroupRecoversThoughItsNodesHaveTakenEachOthersFormerSites`, `TestTheOnlyCopyGetsItsVoteBackAtANewSite`).
+By reading, an only copy that moves to a site where the configuration has a lost member still waits until it is started at another. A move with f = 0, and a clean one in mid-upgrade, held.
 
 **Tests.** `TestANodeTakesNoVoteToAnotherNodesSite`, `TestARebuiltCatalogLetsNoNodeTakeItsVoteToAnothersSite`, and `TestAGroupNoticesThatTwoOfItsVotersShareASite`,
 which used to accept the move if the group replaced the member in time, and now demands that it is refused.

@@ -14,7 +14,12 @@ import (
 
 // bootEmptyAt starts a machine that is off with a new disk, at any site, as a catalog that has been rebuilt may let it.
 func (c *cluster) bootEmptyAt(m *machine, site id.Site) {
-	m.disk, m.Site = crashdisk.New(7), site
+	m.disk = crashdisk.New(7)
+	c.bootAt(m, site)
+}
+
+func (c *cluster) bootAt(m *machine, site id.Site) {
+	m.Site = site
 	c.registry.editNode(int(m.Name[0]-'a'), func(n *catalog.Node) { n.Site = site })
 	c.boot(m)
 }
@@ -86,4 +91,43 @@ func TestStatusTellsOfNoElectionWhileAPrimaryIsOnlyOutOfReach(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each node takes a site that the one before has left, so the configuration still has a voter there.
+func TestAGroupRecoversThoughItsNodesHaveTakenEachOthersFormerSites(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(awakeSpec(""))
+		c.book(c.awaitRedundant(), "before")
+		for _, m := range c.machines {
+			c.powerOff(m)
+		}
+		for i, site := range []id.Site{"x", "a", "b"} {
+			c.bootAt(c.machines[i], site)
+		}
+		c.book(c.awaitRedundant(), "after")
+	})
+}
+
+// Only a witness can lead then, so no primary is there to record the new site.
+func TestTheOnlyCopyGetsItsVoteBackAtANewSite(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		primary, backup := c.machines[0], c.machines[1]
+		c.create(awakeSpec(""))
+		c.book(c.awaitRedundant(), "before")
+		c.powerOff(backup)
+		time.Sleep(30 * time.Second)
+		s := testkit.Must(primary.operator.Status(t.Context(), serviceName))
+		if s.Member(backup.Name).Voter || s.Member("c").Role != status.RoleWitness || s.Member("d").Role != status.RoleWitness {
+			t.Fatalf("the test shows nothing: %+v", s.Members)
+		}
+		c.powerOff(primary)
+		c.bootAt(primary, "x")
+		time.Sleep(20 * time.Second)
+		if s := testkit.Must(primary.operator.Status(t.Context(), serviceName)); s.Primary.Node == "" {
+			t.Fatalf("there is no primary: %s", s.Problem)
+		}
+		c.book(primary, "after")
+	})
 }

@@ -84,6 +84,8 @@ type Config struct {
 	Self    id.Node
 	// PresentSite is [group.Options.Site], against which every run checks the configuration.
 	PresentSite id.Site
+	// ListedSite is [group.Options.ListedSite]. It must not block.
+	ListedSite func(id.Node) id.Site
 	// Site and F are read by [Found] only. After that they are in the configuration.
 	Site id.Site
 	F    int
@@ -176,7 +178,7 @@ func start(config Config, open func(group.Options, time.Duration) (*group.Group,
 	d.timer = time.AfterFunc(group.Never, func() { d.wantTick.Store(true); d.inputs.Raise() })
 	d.timer.Stop()
 	g, err := open(group.Options{
-		Self: config.Self, Site: config.PresentSite, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
+		Self: config.Self, Site: config.PresentSite, ListedSite: config.ListedSite, Boot: group.Boot(rand.Uint64() | 1), Log: d.log, Peers: config.Network,
 		Mark: config.Mark, Contacts: config.Contacts, RetainBytes: config.RetainBytes, BurstBytes: burstBytes, OnEvent: config.OnEvent,
 		Upgraded: func() bool { return config.Network.Upgraded() }, WallClock: time.Now,
 	}, config.Clock())

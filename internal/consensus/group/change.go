@@ -212,7 +212,7 @@ func (g *Group) advanceConfiguration() {
 	if !g.mayChange() {
 		return
 	}
-	for _, plan := range []func() *Configuration{g.planPromotion, g.planAdmission, g.planFloor, g.planCheckpointed} {
+	for _, plan := range []func() *Configuration{g.planPromotion, g.planAdmission, g.planRelocation, g.planFloor, g.planCheckpointed} {
 		if next := plan(); next != nil {
 			g.proposeConfiguration(next)
 			return

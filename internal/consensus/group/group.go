@@ -41,6 +41,8 @@ type Options struct {
 	Self id.Node
 	// Site is where the node is now. Without it, the configuration is taken to be right about that.
 	Site id.Site
+	// ListedSite, if set, returns where the catalog has a node, or nothing.
+	ListedSite func(id.Node) id.Site
 	// Boot must differ from that of every earlier run on this node, or the Group
 	// could take back an ID whose promises it has forgotten.
 	Boot  Boot

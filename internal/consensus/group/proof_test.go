@@ -113,3 +113,27 @@ func TestARunThatHasResumedDoesNotPutItsClaimBack(t *testing.T) {
 		t.Errorf("it claims %+v", b.group.claim)
 	}
 }
+
+// The leader proposes to drop the lost voter. The other has that entry and does not know its fate, or stops just before it arrives.
+func TestACleanStopOutlivesAPendingChangeOfVoters(t *testing.T) {
+	for name, arrives := range map[string]bool{"that it knows of": true, "that is on its way": false} {
+		t.Run(name, func(t *testing.T) {
+			if testkit.KnownBug(t, noLeaderAfterCleanStops) {
+				return
+			}
+			c, expectLeader := twoOfThree(t)
+			a, b, onlyB := c.node("a"), c.node("b"), []id.Node{"b"}
+			if a.change(Change{Op: Demote, Node: "c"}); arrives {
+				c.deliver(c.take(passAll))
+			}
+			if a.group.votersSettled() || b.group.votersSettled() == arrives {
+				t.Fatal("the test shows nothing")
+			}
+			b.step(func(g *Group) { g.Leave(c.now) })
+			c.runFor(holdersTimeout, c.settle)
+			c.crash(onlyB)
+			c.start(onlyB, "")
+			expectLeader()
+		})
+	}
+}

@@ -206,6 +206,15 @@ func (n *Node) Unerased() (services []id.Service, _ error) {
 	return services, nil
 }
 
+func (n *Node) listedSite(node id.Node) id.Site {
+	for _, listed := range n.Catalog.Nodes() {
+		if listed.Name == node {
+			return listed.Site
+		}
+	}
+	return ""
+}
+
 // Draining reports whether an operator has asked that the node hold nothing, or has put it out of the cluster.
 func (n *Node) Draining() bool {
 	return n.Catalog.Revoked(n.Self) || slices.ContainsFunc(n.Catalog.Nodes(), func(o catalog.Node) bool { return o.Name == n.Self && o.Draining })

@@ -103,7 +103,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 		Self: r.node.Self, PresentSite: r.node.Site, Site: r.node.Site, F: r.Spec().F, Service: r.ID, Clock: r.node.Clock,
 		WAL: r.logs, Network: network{r.node.Peers, r.Member, r.ID.String()}, Machine: r, Speculate: r.speculate,
 		Inquire:  func(done func(driver.Findings)) { r.node.Inquiries.Inquire(r.ID, done) },
-		Contacts: r.contacts, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
+		Contacts: r.contacts, ListedSite: r.node.listedSite, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
 	}
 	if s != nil {
 		config.Mark = s.Mark()
