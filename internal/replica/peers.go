@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -212,7 +213,12 @@ func (h *Host) placement(ctx context.Context, r operator.PlacementRequest) (oper
 	if r.Order.Verb == "" { // It only looks.
 		return asLeader(h, r.Service, place)
 	}
-	return inTurn(ctx, h, r.Service, operator.OfPlaces, r.Ticket, place)
+	return inTurn(ctx, h, r.Service, operator.OfPlaces, r.Ticket, func(l *member.Lead) (operator.Placement, error) {
+		if err := l.CheckSpread(); err != nil {
+			return operator.Placement{}, err
+		}
+		return place(l)
+	})
 }
 
 func (h *Host) acceptRelease(ctx context.Context, r operator.ReleaseRequest) (operator.ReleaseReply, error) {
@@ -220,6 +226,10 @@ func (h *Host) acceptRelease(ctx context.Context, r operator.ReleaseRequest) (op
 		granted, err := l.Rollout.Accept(r.Request, r.ImageAt)
 		if refusal, ok := errors.AsType[release.Refusal](err); ok {
 			return operator.ReleaseReply{Refusal: refusal}, nil
+		}
+		// Only the answer waits. The release goes ahead, since it may allow the very sites that the group needs.
+		if thin := l.CheckSpread(); err == nil && thin != nil {
+			return operator.ReleaseReply{}, fmt.Errorf("release %d is not yet on enough disks: %w", granted.Number, thin)
 		}
 		return operator.ReleaseReply{Number: granted.Number, Unchanged: granted.State == release.Current && granted.Request != r.ID}, err
 	})

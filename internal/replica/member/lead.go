@@ -26,6 +26,8 @@ type Lead struct {
 	Rollout    *rollout.Rollout
 	Store      *store.Store
 	Tickets    *operator.Tickets
+	// CheckSpread returns why nothing may be acknowledged yet, as after a recovery, or nil.
+	CheckSpread func() error
 
 	successors *standby.Successors
 	cancel     context.CancelCauseFunc
@@ -40,7 +42,7 @@ func (m *Member) startLead(r *run, s *store.Store, term id.Term) *Lead {
 	}
 	n := m.node
 	ctx, cancel := context.WithCancelCause(context.Background())
-	l := &Lead{Store: s, Tickets: r.tickets, cancel: cancel}
+	l := &Lead{Store: s, Tickets: r.tickets, CheckSpread: r.checkSpread, cancel: cancel}
 	l.successors = standby.NewSuccessors(ctx, func(ctx context.Context, node id.Node) error { return m.askToStandBy(ctx, s, node) }, m.logger)
 	parts := leader.Parts{Self: n.Self, Group: r.driver, Store: s, Sandbox: m.Sandbox, Space: r.space, Awake: m.awake, Changed: &m.changed}
 	l.Leader = leader.New(ctx, leader.Config{

@@ -1,0 +1,61 @@
+package inprocess
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// After a recovery the other members can fetch an image, but are slow to make a copy.
+func TestARecoveredServiceAcknowledgesNoCommandOnOneCopy(t *testing.T) {
+	declared := awakeSpec("")
+	declared.Placement = spec.PlacementAuto
+	sealed := testkit.Must(testkit.Must(release.NewVault(make([]byte, 32))).Seal(serviceName, map[string]string{"TOKEN": "a new one"}))
+	deploy := func(request release.Request) func(*cluster) error {
+		return func(c *cluster) error {
+			_, err := c.machines[0].operator.Deploy(c.t.Context(), serviceName, request, func(operator.Progress) {})
+			return err
+		}
+	}
+	for name, command := range map[string]func(*cluster) error{
+		"deploy":  deploy(requestFor("second", declared, "NAME")),
+		"secrets": deploy(release.Request{ID: "secrets", Set: sealed}),
+		"pause": func(c *cluster) error {
+			_, err := c.machines[0].operator.Placement(c.t.Context(), serviceName, placement.Order{Verb: placement.Pause})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 3)
+				founder, others := c.machines[0], c.machines[1:]
+				c.create(declared)
+				for _, m := range others {
+					c.powerOff(m)
+				}
+				c.recoverIfStuck(founder)
+				for _, m := range others {
+					m.disk = crashdisk.New(1)
+					m.disk.SetFault(failSome(crashdisk.Write, "/blocks", 0, math.MaxInt))
+					c.boot(m)
+				}
+				time.Sleep(5 * time.Second)
+				if command(c) == nil {
+					t.Errorf("it is acknowledged with one copy: %+v", testkit.Must(founder.operator.Status(t.Context(), serviceName)).Members)
+				}
+				for _, m := range others {
+					m.disk.SetFault(nil)
+				}
+				c.awaitRedundantAt(founder)
+				testkit.Check(t, command(c))
+			})
+		})
+	}
+}
