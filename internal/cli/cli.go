@@ -40,13 +40,21 @@ const (
 const configEnv = "DRIFTWELL_CONFIG"
 
 // Main runs the command that the process's arguments name, and returns its exit
-// code. A first SIGINT or SIGTERM asks it to stop, and a later one kills it.
-func Main() int {
-	ctx, restore := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+// code. A first SIGINT, SIGTERM or SIGHUP asks it to stop, and a later one kills it.
+func Main() int { return executeUntilSignal(newRootCommand()) }
+
+func executeUntilSignal(root *cobra.Command) int {
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	// A hangup must stay ignored under nohup. Nor may it be a daemon's clean exit, after which systemd would leave it down.
+	cmd, _, _ := root.Find(os.Args[1:])
+	if daemon := cmd.Parent() == root && (cmd.Name() == "node" || cmd.Name() == "catalog"); !daemon && !signal.Ignored(syscall.SIGHUP) {
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, restore := signal.NotifyContext(context.Background(), signals...)
 	defer restore()
 	// One Ctrl-C can arrive twice, from the terminal and from a parent process.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, restore) })
-	return execute(ctx, newRootCommand())
+	return execute(ctx, root)
 }
 
 func execute(ctx context.Context, root *cobra.Command) int {
