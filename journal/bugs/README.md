@@ -336,3 +336,4 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A node whose new disk was full ended by itself](a-node-on-a-full-new-disk-ended.md)
 - [A recovered service acknowledged a deploy on one copy](a-recovered-service-acknowledged-a-deploy-on-one-copy.md)
 - [A hangup left part of an export](a-hangup-left-part-of-an-export.md)
+- [An import wrapped distant times](an-import-wrapped-distant-times.md)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -109,7 +110,7 @@ func (c *cursor) describe(at place) (e entry, err error) {
 	if err := c.at(at, func(dir int) error { return unix.Fstatat(dir, at.name, &stat, unix.AT_SYMLINK_NOFOLLOW) }); err != nil {
 		return e, err
 	}
-	e = entry{place: at, mode: stat.Mode, uid: stat.Uid, gid: stat.Gid, mtime: stat.Mtim.Nano(), size: stat.Size, storedBytes: stat.Blocks * 512}
+	e = entry{place: at, mode: stat.Mode, uid: stat.Uid, gid: stat.Gid, mtime: unixNanos(time.Unix(stat.Mtim.Unix())), size: stat.Size, storedBytes: stat.Blocks * 512}
 	if stat.Nlink > 1 && !e.is(syscall.S_IFDIR) {
 		e.identity = [2]uint64{stat.Dev, stat.Ino}
 	}

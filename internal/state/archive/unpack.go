@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -202,11 +203,17 @@ func (u *unpacker) add(ctx context.Context, h *tar.Header, data io.Reader) error
 	return u.fill(ctx, 0, h, data)
 }
 
+// unixNanos stops at the times that a volume can hold.
+func unixNanos(t time.Time) int64 {
+	const limit = math.MaxInt64/int64(time.Second) - 1
+	return max(-limit, min(t.Unix(), limit))*int64(time.Second) + int64(t.Nanosecond())
+}
+
 func describe(at place, h *tar.Header) (e entry, err error) {
 	if h.Uid < 0 || h.Gid < 0 || max(h.Uid, h.Gid) >= math.MaxUint32 {
 		return e, fmt.Errorf("owner %d:%d is out of range", h.Uid, h.Gid)
 	}
-	e = entry{place: at, mode: uint32(h.Mode & 0o7777), uid: uint32(h.Uid), gid: uint32(h.Gid), mtime: h.ModTime.UnixNano()}
+	e = entry{place: at, mode: uint32(h.Mode & 0o7777), uid: uint32(h.Uid), gid: uint32(h.Gid), mtime: unixNanos(h.ModTime)}
 	switch h.Typeflag {
 	case tar.TypeDir:
 		e.mode |= syscall.S_IFDIR

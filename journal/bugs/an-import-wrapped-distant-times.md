@@ -1,0 +1,13 @@
+# An import wrapped distant times
+
+**How it showed.** A file dated 2300 was imported as of 1715, and one of 1601 as of 2185. The documents also named only the upper limit on times.
+
+**Found by.** Reading, after a tester had noticed the lower limit.
+
+**Cause.** A volume counts nanoseconds in 64 bits. The mount clamped times to that, but the archive overflowed.
+
+**Fix.** It clamps them too.
+
+**Cost.** None.
+
+**Tests.** `TestATimeThatAVolumeCannotHoldIsClampedAndDoesNotWrap`.
