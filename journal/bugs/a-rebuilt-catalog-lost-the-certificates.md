@@ -11,3 +11,7 @@
 **Cost.** After a rebuild, one write to the catalog for each file, in the background. Nodes of 5eba9b2 write none back.
 
 **Test.** `TestFilesOutliveARebuiltCatalog`.
+
+**Review.** The cases that showed it now pass on real processes. But the fix could end a host's HTTPS at every node, for good. Files go back one at a time.
+A node with a new disk found a certificate without its key, and ordered with a new key, over which the old one was then written. certmagic neither uses nor replaces such a pair.
+A certificate that is not for the stored key now counts as missing, so the next handshake waits for an order: `TestACertificateThatIsNotForTheStoredKeyIsReplaced`.

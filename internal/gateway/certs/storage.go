@@ -2,6 +2,7 @@ package certs
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io/fs"
 	"path"
@@ -89,7 +90,20 @@ func (s *storage) mustBeFresh(key string) bool {
 	return len(s.held) > 0 || strings.Contains(key, "/challenge_tokens/")
 }
 
+// Load takes a certificate for missing if it is not for the stored key, as can happen while a rebuilt catalog is refilled.
+// certmagic would neither use such a pair nor ever replace it.
 func (s *storage) Load(ctx context.Context, key string) ([]byte, error) {
+	data, err := s.load(ctx, key)
+	if name, isCertificate := strings.CutSuffix(key, ".crt"); isCertificate && err == nil {
+		keyPEM, _ := s.load(ctx, name+".key") // without one there is no pair either
+		if _, err := tls.X509KeyPair(data, keyPEM); err != nil {
+			return nil, fs.ErrNotExist
+		}
+	}
+	return data, err
+}
+
+func (s *storage) load(ctx context.Context, key string) ([]byte, error) {
 	key = pathOf(ctx, key)
 	if s.mustBeFresh(key) && s.store.Connected() {
 		select {
