@@ -32,3 +32,6 @@ By reading, an only copy that moves to a site where the configuration has a lost
 **Tests.** `TestANodeTakesNoVoteToAnotherNodesSite`, `TestARebuiltCatalogLetsNoNodeTakeItsVoteToAnothersSite`, and `TestAGroupNoticesThatTwoOfItsVotersShareASite`,
 which used to accept the move if the group replaced the member in time, and now demands that it is refused.
 For the second fix: `TestAGroupGivesNoVoteBackToANodeAtAnotherVotersSite` and `TestANodeWithANewDiskTakesNoVoteToAnothersSiteAfterARebuild`, with `TestANodeWithANewDiskGetsItsVoteBackAtASiteOfItsOwn` and `TestALostSiteListsNoNodeAndStopsNoneThatReturnsToIt` for the limits.
+
+**Review.** On real processes, a node with a new disk still started at another's site if that one had not reconnected to the rebuilt catalog, though the mirrors had noted both sites.
+It now looks there for the other node too: `TestANodeWithANewDiskDoesNotJoinOneThatIsDownAfterARebuild`. A sound node that only a stale mirror spoke for exited, and started once the others were back.

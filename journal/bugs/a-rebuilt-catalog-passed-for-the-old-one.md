@@ -17,3 +17,5 @@ To read the whole catalog at every reconnection would also do, but a large fleet
 **Cost.** One more read when a mirror reconnects, and one write when a member starts. Nodes of 5eba9b2 log that they ignore that record, and members of that version store none.
 
 **Tests.** `TestARebuildIsNoticedThoughTheLastRecordHasItsOldRevision`, `TestARestoreIsNoticedThoughTheLastRecordHasItsOldRevision`.
+
+**Review.** A full catalog has no room for the random record. On real processes, a group and all members of such a catalog restarted twice, and the group took writes each time.

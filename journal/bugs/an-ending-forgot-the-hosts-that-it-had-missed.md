@@ -18,3 +18,5 @@ With the service's members and the nodes that know cut off, all that can be reac
 The only cure is then to doubt all hosts at every deletion, which would let any tenant fail the others' deploys while a node is down.
 
 **Tests.** `TestAnEndingFromAnOldRecordForgetsNoHostThatItMissed`, `TestARecoveredCopyNamesTheHostsThatARestoredRecordHasMissed`.
+
+**Review.** On real processes, a recovery and a forced deletion just after a rebuild, with two nodes down, each made later deploys exit 4. That ended when those nodes returned, or were revoked.

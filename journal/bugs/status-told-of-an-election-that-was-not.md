@@ -11,3 +11,5 @@
 **Cost.** They may also say that for a moment after a primary is lost, until its followers have noticed.
 
 **Test.** `TestStatusTellsOfNoElectionWhileAPrimaryIsOnlyOutOfReach`.
+
+**Review.** On real processes, `recover` refused through a node that was cut off from the primary. Once the primary and the witness had been paused or killed, it went through within six seconds.

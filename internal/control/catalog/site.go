@@ -51,8 +51,17 @@ func (c *Catalog) changeSite(ctx context.Context, kv clientv3.KV, was Node) erro
 	if err != nil {
 		return err
 	}
-	// A catalog that has been rebuilt lacks records that the mirror has.
+	lost, err := kv.Get(ctx, lostSitesKey)
+	if err != nil {
+		return err
+	}
+	// A catalog that has been rebuilt lacks records that this mirror has, or others have.
 	sites, groups := map[id.Node]id.Site{}, map[string]bool{}
+	for _, stored := range lost.Kvs {
+		for name, former := range decodeLostSites(stored.Value) {
+			sites[name] = former.Site
+		}
+	}
 	for _, n := range c.Nodes() {
 		sites[n.Name] = n.Site
 	}

@@ -130,3 +130,20 @@ func TestALostSiteListsNoNodeAndStopsNoneThatReturnsToIt(t *testing.T) {
 		t.Error("a node with a new disk is refused at the site that it had")
 	}
 }
+
+func TestANodeWithANewDiskDoesNotJoinOneThatIsDownAfterARebuild(t *testing.T) {
+	t.Parallel()
+	cluster := controltest.NewCluster(t, 1)
+	atParis := func(name id.Node) catalog.Config { return cluster.Config(catalog.Node{Name: name, Site: "paris"}) }
+	visit(t, cluster.Config(node("a")))
+	visit(t, atParis("b"))
+	c := cluster.Config(catalog.Node{Name: "c", Site: "oslo"})
+	visit(t, c)
+	cluster.Stop(0)
+	check(t, os.RemoveAll(cluster.Members[0].Dir))
+	cluster.Start(0)
+	visit(t, c)
+	if visit(t, atParis("a")) {
+		t.Error("a node has taken its place in any group to another node's site")
+	}
+}
