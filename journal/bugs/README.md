@@ -331,7 +331,6 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A rebuilt catalog passed for the old one](a-rebuilt-catalog-passed-for-the-old-one.md)
 - [A deletion or a recovery forgot the hosts that its node had missed](an-ending-forgot-the-hosts-that-it-had-missed.md)
 - [`status` told of an election while the primary was only out of reach](status-told-of-an-election-that-was-not.md)
-- [A deleted service came back after a restore (open)](a-deleted-service-came-back-after-a-restore.md)
 - [A deleted service came back after a restore](a-deleted-service-came-back-after-a-restore.md)
 - [A node whose new disk was full ended by itself](a-node-on-a-full-new-disk-ended.md)
 - [A recovered service acknowledged a deploy on one copy](a-recovered-service-acknowledged-a-deploy-on-one-copy.md)

@@ -15,3 +15,4 @@
 **Review.** The cases that showed it now pass on real processes. But the fix could end a host's HTTPS at every node, for good. Files go back one at a time.
 A node with a new disk found a certificate without its key, and ordered with a new key, over which the old one was then written. certmagic neither uses nor replaces such a pair.
 A certificate that is not for the stored key now counts as missing, so the next handshake waits for an order: `TestACertificateThatIsNotForTheStoredKeyIsReplaced`.
+By reading, an ACME account's key and its registration could be mixed in the same way, but only if that account had been made twice before the rebuild. That is untested.
