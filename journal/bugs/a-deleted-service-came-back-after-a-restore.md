@@ -15,11 +15,14 @@ But we then undid a deletion by a restore, made new writes, and restored the cat
 Without the change it serves on. That is worse than this bug, so the change was dropped, and the earlier fix stays.
 
 **Fix.** The nodes' disks decide. A node whose record outlives the tombstone in etcd asks every node for its log of the service. If those that have one or do not answer are too few for a quorum,
-it adds the record's last restart to the tombstone, which then wins everywhere. A service that can serve is never ended so. The list of endings is left as it is, so the returning machine sets its copy aside.
+it adds the record's last restart to the tombstone, which then wins everywhere. A service that can serve is not ended so, but see the review. The list of endings is left as it is, so the returning machine sets its copy aside.
 On real nodes the record sometimes went unnoticed. It had the tombstone's revision, so the mirror gave it the tombstone's list of vacated hosts, and forgot that etcd lacked it. It no longer does (`TestARecordTakesNothingFromATombstoneThatItOutlives`).
 
 **Cost.** A new field in tombstones. A node that has records which etcd lacks reads one of them each second. The name is held for those few seconds.
 If a service that has outlived its deletion loses its quorum's disks while the catalog has gone back to the tombstone, it must be salvaged and not recovered.
+
+**Review.** `TestAServiceThatWasDeletedAfterARestoreStaysDeleted` now calls what a node calls each second, and says that no node has a log. So it no longer shows that this happens unaided, as the test on real processes does. What it demands afterwards is stricter.
+By reading, a service that can serve is ended only by a node whose record is so old that it lacks the present voters' nodes, or a lower `f`. Its copies are then set aside. That was not tried.
 
 **Still open.** The record stays while the machines that were left out and those that are down are enough for a quorum. If the former are, the service serves again from their copies.
 Every disk is then as in the case that undid the attempt, where it must serve. `delete --force` frees the name.

@@ -27,9 +27,12 @@ A deploy that never finished is marked as such among the endings, and nothing of
 A member whose era is not among them, and whose log lacks the deletion, sets its copy aside. So does one that has lost its log, if its copy has changed since the time of the deletion.
 That adds about 70 bytes to an ending. A member that is down through a deletion by an earlier version keeps its copy, if its group last restarted in mid-upgrade.
 
+**Review.** A tombstone without a time, as 5eba9b2 leaves, still erased a copy that had lost its log. Such a copy is now set aside, unless its deploy never finished (`TestATombstoneWithoutATimeDoesNotEraseARestoredCopyThatHasLostItsLog`).
+So is one whose deletion no restore has undone, since nothing tells the two apart.
+
 **Still open.** Where the deletion wins, the service stops, and must be salvaged. No fix for that has been tried: with a later service of its name, the two would have to become rivals.
 Members that restart with 5eba9b2 leave no mark, and are erased. Their disks are those of a group that was off through a `delete --force` of that version, whose tombstone has no time, and which must erase (P64).
-A later version's tombstone has one, but to go by it would keep the copy of any member that is behind at an ordinary deletion, whenever the primary's clock is ahead. By reading, a copy that has lost its log is erased by a tombstone without a time.
+A later version's tombstone has one, but to go by it would keep the copy of any member that is behind at an ordinary deletion, whenever the primary's clock is ahead.
 Queued writes that still wait are treated as at any deletion.
 
 **Tests.** `TestAServiceThatWasRestoredOutlivesItsOldTombstone`, and for the second fix `TestAnOldTombstoneDoesNotEraseAServiceThatWasRestored`, `TestADeletionErasesAServiceThatHasRestarted`, `TestARecordKeepsWhichHistoriesOfItsNameHaveEnded`

@@ -32,9 +32,10 @@ type registry struct {
 // out of date only while a test keeps it at an old record.
 type mirror struct {
 	*registry
-	connected func() bool
-	oldRecord *atomic.Pointer[catalog.Service]
-	oldNodes  []catalog.Node
+	connected  func() bool
+	catchingUp *atomic.Bool
+	oldRecord  *atomic.Pointer[catalog.Service]
+	oldNodes   []catalog.Node
 }
 
 func (m mirror) Nodes() []catalog.Node {
@@ -150,6 +151,7 @@ func (m mirror) ConnectedFor() time.Duration {
 
 func (*registry) Unstored(string) bool                            { return false }
 func (m mirror) Connected() bool                                  { return m.connected() }
+func (m mirror) Current() bool                                    { return m.connected() && !m.catchingUp.Load() }
 func (r *registry) Changed() <-chan struct{}                      { return r.changed.Wait() }
 func (r *registry) NodesChanged() <-chan struct{}                 { return r.nodesChanged.Wait() }
 func (*registry) Revoked(id.Node) bool                            { return false }

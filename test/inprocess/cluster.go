@@ -80,6 +80,8 @@ type machine struct {
 	wrap func(disk.FS) disk.FS
 	// seemsInTouch has it reach the catalog, although it keeps to oldRecord.
 	seemsInTouch atomic.Bool
+	// catchingUp does the same, but it knows that it may have missed something.
+	catchingUp atomic.Bool
 	// mixed tells its next process that some node has yet to be upgraded.
 	mixed bool
 	// heap is the [member.Config.Heap] of its next process.
@@ -160,8 +162,8 @@ func (c *cluster) boot(m *machine) {
 	mesh := testkit.Must(peer.New(peer.Config{Credentials: testkit.Must(c.authority.Issue(pki.Node, string(m.Name))), Listen: m.Addr, Network: port, Mixed: m.mixed}))
 	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: c.t.TempDir()}))
 	mirror := mirror{cmp.Or(m.restored, c.registry), func() bool {
-		return alive.Err() == nil && !c.isolated(m) && (m.oldRecord.Load() == nil || m.seemsInTouch.Load())
-	}, &m.oldRecord, m.oldNodes}
+		return alive.Err() == nil && !c.isolated(m) && (m.oldRecord.Load() == nil || m.seemsInTouch.Load() || m.catchingUp.Load())
+	}, &m.catchingUp, &m.oldRecord, m.oldNodes}
 	platform := &platform{}
 	var files disk.FS = m.disk
 	if m.wrap != nil {

@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/tail"
@@ -291,17 +293,21 @@ func TestADeletionErasesAServiceThatHasRestartedInMidUpgrade(t *testing.T) {
 func TestAnOldTombstoneDoesNotEraseARestoredCopyThatHasLostItsLog(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c, tombstone, restored := undoADeletion(t, 0)
-		m := c.machines[restored.Primary.Node[0]-'a']
-		for _, each := range c.machines {
-			each.stop()
-			<-each.stopped
-		}
-		testkit.Check(t, m.disk.RemoveAll("log"))
-		c.spread(tombstone)
-		c.boot(m)
-		c.spread(tombstone)
-		c.expectSetAside(m, restored)
+		c.expectKeptWithoutItsLog(tombstone, restored)
 	})
+}
+
+func (c *cluster) expectKeptWithoutItsLog(tombstone catalog.Service, restored status.Service) {
+	m := c.machines[restored.Primary.Node[0]-'a']
+	for _, each := range c.machines {
+		each.stop()
+		<-each.stopped
+	}
+	testkit.Check(c.t, m.disk.RemoveAll("log"))
+	c.spread(tombstone)
+	c.boot(m)
+	c.spread(tombstone)
+	c.expectSetAside(m, restored)
 }
 
 // 5eba9b2 has carried out both the deletion and the restart after the restore, and marks neither.
@@ -347,4 +353,46 @@ func TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished(t *te
 		return
 	}
 	inBubble(t, func(t *testing.T) { takeAnUndatedWrite(t, true) })
+}
+
+// A node is connected to the catalog before it has read what it has missed.
+func TestAWriteAfterAForcedDeletionIsKeptThoughTheLastCameAsTheCatalogReturned(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUnheard(t)
+		u.delete(20 * time.Second)
+		u.write("late")
+		u.primary.catchingUp.Store(true)
+		last := u.write("last")
+		time.Sleep(20 * time.Second)
+		u.hear(nil)
+		u.expectSalvaged(last)
+	})
+}
+
+func TestATombstoneWithoutATimeDoesNotEraseARestoredCopyThatHasLostItsLog(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, tombstone, restored := undoADeletion(t, 0)
+		tombstone.Endings = nil
+		c.expectKeptWithoutItsLog(tombstone, restored)
+	})
+}
+
+// A date comes before its cut, and a member that sleeps keeps less of its log than this cut takes.
+func TestAWriteAfterAForcedDeletionIsKeptThoughTheLogHasDroppedItsBeginning(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 2)
+		c.create(specWith("3s", "f: 0\n"))
+		u := unheard{cluster: c, primary: c.machines[0], witness: c.machines[0], deleter: c.machines[1]}
+		record, _ := c.registry.Service(serviceName)
+		u.service = record.ID
+		u.primary.oldRecord.Store(&record)
+		u.primary.routesBy.Store(&record)
+		u.delete(time.Minute)
+		if code, _ := c.send(u.primary, http.MethodPost, storePath+"?4096", ""); code != http.StatusOK {
+			t.Fatalf("the write gives %d", code)
+		}
+		time.Sleep(5 * time.Minute)
+		u.hear(nil)
+		u.keptAt(u.primary)
+	})
 }

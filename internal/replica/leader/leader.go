@@ -54,7 +54,7 @@ type Config struct {
 	Flood *fair.FloodLimit
 	Clock func() time.Duration
 
-	// CutOff reports whether the node is out of touch with the catalog, and Instant reads its clock.
+	// CutOff is false while the catalog is known to list the service. Instant reads the node's clock.
 	CutOff  func() bool
 	Instant func() bootclock.Instant
 	// KeepAwake counts as a use of the service.
@@ -102,8 +102,9 @@ type Leader struct {
 	watcher    atomic.Pointer[statecheck.Watcher]
 	// finishedInShutdown is set once the app has had a stop_grace that ended after the node began to stop.
 	finishedInShutdown atomic.Bool
-	// datedUntil is when the last date runs out, on the boot clock, or zero if cuts are not being dated.
-	datedUntil atomic.Int64
+	// date is the last that was proposed. It is nil or zero if cuts are not being dated.
+	date           atomic.Pointer[entry.CutOff]
+	bytesSinceDate atomic.Int64
 	// appFailed wakes the supervisor.
 	appFailed chan struct{}
 
@@ -237,7 +238,11 @@ func (l *Leader) Propose(data []byte) error {
 	if err := l.dateCut(data); err != nil {
 		return err
 	}
-	return l.cfg.Group.Propose(l.cfg.Term, data)
+	if err := l.cfg.Group.Propose(l.cfg.Term, data); err != nil {
+		return err
+	}
+	l.repeatDate(data)
+	return nil
 }
 
 // Confirm succeeds if no other member can have become the leader before the call (I9).

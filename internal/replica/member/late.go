@@ -37,6 +37,17 @@ func (n *Node) Instant() bootclock.Instant {
 	return bootclock.Instant{Node: string(n.Self), Process: n.process, At: n.Clock()}
 }
 
+// mayBeDeleted is false only on the catalog's recent word. A node is connected before it has read what it has missed, and reads
+// a tombstone before its member has stopped. One cut that passed for in touch then would undo the dates of all before it.
+func (m *Member) mayBeDeleted() bool {
+	c := m.node.Catalog
+	if !c.Connected() || !c.Current() {
+		return true
+	}
+	record, _ := c.Service(m.ID.Name)
+	return !record.Runs(m.ID)
+}
+
 // SetAsideIfChangedAfter is for a service that was deleted while this node could not be told. It keeps the copy and the log, and any
 // that were set aside before the node heard of that, if they may have later writes. The member must be closed.
 func (m *Member) SetAsideIfChangedAfter(deletion catalog.ForcedDeletion) error {
@@ -166,10 +177,13 @@ func (n *Node) WentOnAfter(record catalog.Service, service id.Service) bool {
 			return (unlisted || record.EndedWithout(service, saved.Restarts)) && !hasTombstone(log)
 		}
 	}
-	if ending.Unready || ending.At.IsZero() {
+	files := n.Files(service)
+	if ending.Unready || ending.At.IsZero() && files.NeverServed() {
 		return false
+	} else if ending.At.IsZero() { // An earlier version gives no time, so any change may be later.
+		ending.At = time.Unix(0, 0)
 	}
-	changed, _ := changedAfter(n.Disk, n.Files(service).VolumeDir(), ending.At) // nothing is left to tell by
+	changed, _ := changedAfter(n.Disk, files.VolumeDir(), ending.At) // nothing is left to tell by
 	return changed
 }
 

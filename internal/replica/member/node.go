@@ -52,6 +52,8 @@ type Catalog interface {
 	// Changed returns a channel that is closed at the next change.
 	Changed() <-chan struct{}
 	ChangedSince(seen uint64) (names []string, now uint64)
+	// Current reports whether the mirror has caught up with the catalog, and has heard from it in the last few seconds.
+	Current() bool
 	Reincarnate(ctx context.Context, old id.Service, founder id.Node) (catalog.Service, error)
 	PublishRecoveredAge(ctx context.Context, service id.Service, age time.Duration) error
 }
