@@ -47,6 +47,17 @@ const StillAtWork = "the request's ID is older than the ledger remembers, and th
 // The ledger could not tell when it had forgotten that key. Once the group has reached the version, an attempt with it may run.
 const KeyAhead = "the request's ID was made in a history that the service has lost"
 
+// The Reasons of a [Full] for a write that ran, and was undone by the end of its primary. Other versions must find the same words.
+const (
+	UndoneForSpace    = "the app wrote more than the spec's resources.disk or the disk allows, and that was undone"
+	UndoneAsUnsavable = "the app did something to its files that cannot be saved, and that was undone"
+)
+
+// WasUndone reports whether the write may be why its primary has ended, so that another attempt might end the next.
+func (r *Refused) WasUndone() bool {
+	return r.Reason == UndoneForSpace || r.Reason == UndoneAsUnsavable
+}
+
 // Refusals that the gateway passes on to the client, as it does any code that
 // is not listed above.
 const (

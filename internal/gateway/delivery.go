@@ -216,6 +216,8 @@ func (d *delivery) judgeRefusal(ctx context.Context, t target, refused *exchange
 	switch {
 	case refused.Code == exchange.Undone: // Only a holder hears of this, and another attempt would end the next primary.
 		return refusal(refused.Code, refused.Reason)
+	case d.req.Write && refused.WasUndone() && (d.unknown || len(d.choice.pending) > 0): // Likewise, but other attempts may have had an effect.
+		return d.giveUp(ctx)
 	case len(d.choice.pending) > 0:
 		// Whether the request had an effect is not known until those have ended.
 		return nil

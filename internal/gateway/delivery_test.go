@@ -666,3 +666,30 @@ func TestAWriterIsNotSaidToHaveLeftWhenTheNodeStops(t *testing.T) {
 		})
 	}
 }
+
+// Each attempt at such a write ends a primary.
+func TestAWriteThatWasUndoneIsNotSentAgainThoughAnEarlierAttemptIsInDoubt(t *testing.T) {
+	for _, reason := range []string{exchange.UndoneForSpace, exchange.UndoneAsUnsavable} {
+		undone := failing(&exchange.Refused{Code: exchange.Full, Reason: reason})
+		for name, arrange := range map[string]func(*world){
+			"it has failed": func(w *world) { w.set("a", inTurn(failing(&exchange.Unknown{}), undone, primaryAt("a", 50))) },
+			"it is pending": func(w *world) {
+				w.down["a"], w.rtt["b"] = true, 20*ms
+				w.set("b", inTurn(undone, primaryAt("b", 50)))
+				w.set("c", func(ctx context.Context, _ *exchange.Request) (*exchange.Answer, error) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				})
+			},
+		} {
+			t.Run(name, func(t *testing.T) {
+				testkit.Bubble(t, func(t *testing.T) {
+					w := newWorld(t)
+					arrange(w)
+					expect(t, w.do(request("POST", "/", "body")), 504, codeOutcomeUnknown)
+					time.Sleep(time.Second) // for the attempts to end
+				})
+			})
+		}
+	}
+}

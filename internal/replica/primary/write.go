@@ -23,8 +23,8 @@ var (
 	errLedgerFull = errors.New("the ledger has no room for more of this client's request IDs and answers until older ones expire")
 	errNoRecord   = errors.New("no write with this key has run")
 	errOverQuota  = errors.New("the state is near the spec's resources.disk, so only DELETE requests may write")
-	errNoSpace    = errors.New("the app wrote more than the spec's resources.disk or the disk allows, and that was undone")
-	errUnsavable  = errors.New("the app did something to its files that cannot be saved, and that was undone")
+	errNoSpace    = errors.New(exchange.UndoneForSpace)
+	errUnsavable  = errors.New(exchange.UndoneAsUnsavable)
 )
 
 // undoneFor returns what to tell the writes that were running, if one of them may be why the Primary has ended.
@@ -134,7 +134,7 @@ func (p *Primary) runQueued(a *attempt, req *exchange.Request, undone int) (answ
 	refused, isRefusal := errors.AsType[*exchange.Refused](err)
 	_, isUnknown := errors.AsType[*exchange.Unknown](err)
 	switch {
-	case isRefusal && (refused.Reason == errNoSpace.Error() || refused.Reason == errUnsavable.Error()):
+	case isRefusal && refused.WasUndone():
 		refused.Code = exchange.Undone
 		p.cfg.Suspects.note(req.Key, undone+1)
 	case isUnknown && undoneFor(p.Err()) != nil: // It was in a cut, which may not commit.
