@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
@@ -48,10 +49,15 @@ func (m *Mount) Cut(ctx context.Context, freezer Freezer, seal func() error) err
 		m.fs.cutting.Store(false)
 		m.fs.activity.raise()
 	}
-	if errors.Is(err, flusher.ErrRefused) && m.server.Connected() {
+	if errors.Is(err, flusher.ErrRefused) && !isShortage(err) && m.server.Connected() {
 		return fmt.Errorf("%w: %w", ErrUnsavable, err)
 	}
 	return err
+}
+
+// isShortage reports whether a call failed for want of what all of a node's services share.
+func isShortage(err error) bool {
+	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 func (m *Mount) sealFrozen(ctx context.Context, freezer Freezer, seal func() error) (sealed bool, err error) {

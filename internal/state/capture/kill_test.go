@@ -164,3 +164,19 @@ func TestTheFlusherHearsOfTheNodesDeathOnAThreadThatCannotHang(t *testing.T) {
 		t.Error("a thread that waits for the node may be the one that is told of its death")
 	}
 }
+
+// This test must not run beside others, which share the flusher. A queued write that is blamed twice is given up.
+func TestAFlusherWithoutDescriptorsIsNotTheAppsFault(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	flusher := int(p.link.Thread())
+	var limit unix.Rlimit
+	check(t, unix.Prlimit(flusher, unix.RLIMIT_NOFILE, nil, &limit))
+	check(t, unix.Prlimit(flusher, unix.RLIMIT_NOFILE, &unix.Rlimit{Max: limit.Max}, nil))
+	defer func() { check(t, unix.Prlimit(flusher, unix.RLIMIT_NOFILE, &limit, nil)) }()
+	p.flushMu.Lock()
+	p.must(create(0, "f"), call{Op: "write", Text: "x"})
+	p.flushMu.Unlock()
+	if err := p.Cut(t.Context(), p, func() error { return nil }); !errors.Is(err, unix.EMFILE) || errors.Is(err, ErrUnsavable) {
+		t.Errorf("the cut gives %v", err)
+	}
+}
