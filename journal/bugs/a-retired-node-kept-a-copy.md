@@ -11,3 +11,6 @@
 **Cost.** A drain takes about 6 s longer. A node of an earlier version does not say, and is not waited for.
 
 **Tests.** `TestARetiredNodeKeepsNoneOfAServicesData`, `TestARevokedNodeWantsNoneOfWhatItsMembersLeft`.
+
+**Review.** On real processes with a full disk, which has no room to rewrite the log, `drain` warned after 30 s and `remove` exited 1. With room again, `remove` passed at once, and no write was lost.
+A node that was revoked while it had a service's only copy kept it.

@@ -11,10 +11,14 @@
 
 Behind that, `capture.ErrUnsavable` marks each failed cut that the app may have caused: any refusal of a writeback by the volume, a call of the flusher's that the kernel refuses, files that change in spite of the freezer,
 and a panic. The primary treats it as it does `ENOSPC`. A write is undone once and refused. A queued one gets a second try alone, and is then listed.
-A bad disk, a dead flusher and an aborted connection are not marked, since to give up a queued write for those would lose it.
+A bad disk, a flusher that is dead or short of memory or descriptors, and an aborted connection are not marked, since to give up a queued write for those would lose it.
 
-**Cost.** Writes that ran beside such a one get 503, where they were sent again. A program that lowers `ulimit -f` gets `EFBIG`, and no longer a signal. One that resets the signal dies at 16 TiB, like any app that crashes.
+**Cost.** Writes that ran beside such a one get 503, where they were sent again. A program that lowers `ulimit -f` gets `EFBIG`, and no longer a signal. Elasticsearch and OpenSearch, by their source, [refuse any limit](../../docs/apps.md) in production mode. A program that resets the signal dies at 16 TiB, like any app that crashes.
 
-**What remains.** A gateway that does not know the fate of an earlier attempt, after a fault, goes on trying through refusals until the request's deadline. It is so with `ENOSPC` too.
+**Review.** A gateway that did not know the fate of an earlier attempt went on trying through these refusals, and those for `ENOSPC`: 23 restarts in 20 s. It now answers 504 at the first, even to a write that only ran beside the cause. A gateway of 5eba9b2 still goes on.
+A flusher that was short of descriptors got up to five of five harmless queued writes given up, so that is no longer marked.
+With 15 clients beside one that sent such writes, on real processes and also in mid-upgrade, none of 337 writes that got 503 had an effect, and none ran twice.
+By reading, a write that does this just as its answer becomes a stream still gets an unknown outcome, and is sent again.
 
-**Tests.** `TestAWritePastTheLargestFileFailsAndKillsNobody`, `TestAWritePastTheLargestFileIsAnErrorToTheAppAlone`, `TestACutSaysWhetherTheAppIsWhyItFailed`, `TestAWriteThatCannotBeSavedIsNotSentAgainAndAgain`, `TestAQueuedWriteThatCannotBeSavedIsGivenUp`.
+**Tests.** `TestAWritePastTheLargestFileFailsAndKillsNobody`, `TestAWritePastTheLargestFileIsAnErrorToTheAppAlone`, `TestACutSaysWhetherTheAppIsWhyItFailed`, `TestAWriteThatCannotBeSavedIsNotSentAgainAndAgain`, `TestAQueuedWriteThatCannotBeSavedIsGivenUp`,
+`TestAWriteThatWasUndoneIsNotSentAgainThoughAnEarlierAttemptIsInDoubt`, `TestAFlusherWithoutDescriptorsIsNotTheAppsFault`.
