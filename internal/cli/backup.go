@@ -75,6 +75,7 @@ func newBackupCommand() *cobra.Command {
 		if err != nil {
 			return usageError{err}
 		}
+		defer outliveBrokenPipes()()
 		progress := newDisplay(cmd)
 		err = place.Save(cmd.Context(), func(out io.Writer) error { return summary.take(cmd.Context(), client, name, out, progress) })
 		progress.close()

@@ -57,6 +57,13 @@ func executeUntilSignal(root *cobra.Command) int {
 	return execute(ctx, root)
 }
 
+// outliveBrokenPipes is for a command that must clear up. Whoever reads its progress may be gone, and to write that would then end the process.
+func outliveBrokenPipes() (restore func()) {
+	brokenPipes := make(chan os.Signal, 1)
+	signal.Notify(brokenPipes, syscall.SIGPIPE)
+	return func() { signal.Stop(brokenPipes) }
+}
+
 func execute(ctx context.Context, root *cobra.Command) int {
 	started := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {

@@ -78,3 +78,22 @@ func TestAnExportWhoseUserHasGoneLeavesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupOutlivesWhoeverReadsItsProgress(t *testing.T) {
+	const destinationEnv = "DRIFTWELL_TEST_BACKUP"
+	if destination := os.Getenv(destinationEnv); destination != "" {
+		os.Args = []string{"driftwell", "backup", "shop", destination}
+		os.Exit(Main())
+	}
+	sh, dir := newShell(t), t.TempDir()
+	sh.withCluster()
+	sh.write("state/stalls", "figs")
+	sh.run("deploy $DIR/driftwell.yaml --import $DIR/state", exitOK)
+	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), destinationEnv+"="+filepath.Join(dir, "shop.backup"))
+	testkit.Check(t, testkit.Must(child.StderrPipe()).Close())
+	ended := child.Run()
+	if left := testkit.Must(os.ReadDir(dir)); ended != nil || len(left) != 1 || left[0].Name() != "shop.backup" {
+		t.Errorf("it ends with %v, and leaves %v", ended, left)
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"sync"
 
@@ -70,10 +69,7 @@ func unpackState(cmd *cobra.Command, source, dir string, export func(unpack func
 	if _, err := checkEmpty(dir); err != nil {
 		return err
 	}
-	// Whoever reads the progress may be gone, and to write it would then end the process before it has cleared up.
-	brokenPipes := make(chan os.Signal, 1)
-	signal.Notify(brokenPipes, unix.SIGPIPE)
-	defer signal.Stop(brokenPipes)
+	defer outliveBrokenPipes()()
 	progress, unquiet := newDisplay(cmd), false
 	var root *os.File // set once the directory is this command's
 	var absent bool

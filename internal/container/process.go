@@ -118,6 +118,8 @@ func detachMounts() error {
 func runIsolated() (status int, err error) {
 	runtime.LockOSThread() // the parent-death signal follows the thread, not the process
 	defer runtime.UnlockOSThread()
+	// Under nohup a hangup is caught and dropped. If it stayed ignored, the apps would inherit that.
+	nohup := signal.Ignored(unix.SIGHUP)
 	signals := make(chan os.Signal, 8)
 	signal.Notify(signals, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2)
 	defer signal.Stop(signals)
@@ -132,7 +134,9 @@ func runIsolated() (status int, err error) {
 	for {
 		select {
 		case received := <-signals:
-			_ = child.Process.Signal(received) // it may have just exited
+			if received != unix.SIGHUP || !nohup {
+				_ = child.Process.Signal(received) // it may have just exited
+			}
 		case err := <-exited:
 			if child.ProcessState == nil {
 				return 0, err

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/opencontainers/cgroups"
 	"golang.org/x/sys/unix"
@@ -33,6 +34,17 @@ var roles = map[string]func() error{
 			panic("as asked")
 		}
 		Exit(2)
+		return nil
+	},
+	"isolated-wait": func() error {
+		if err := Isolate(); err != nil {
+			return err
+		}
+		stop := make(chan os.Signal, 1)
+		signal.Notify(stop, unix.SIGTERM)
+		fmt.Println("ignoring hangups:", signal.Ignored(unix.SIGHUP))
+		<-stop
+		os.Exit(stoppedStatus)
 		return nil
 	},
 	"on-hierarchy": onHierarchy,
@@ -104,6 +116,25 @@ func TestContainersDieWithAnIsolatedNode(t *testing.T) {
 			t.Errorf("after %v the node ended with %v", signal, node.ProcessState)
 		}
 		eventually(t, "the container is dead", func() bool { return !populated(group) })
+	}
+}
+
+func TestAnIsolatedNodeUnderNohupOutlivesAHangup(t *testing.T) {
+	newRuntime(t, t.TempDir()) // which needs what Isolate needs
+	node := exec.Command("sh", "-c", `trap '' HUP && exec "$@"`, "sh", os.Args[0], "isolated-wait")
+	node.Stderr = os.Stderr
+	output, err := node.StdoutPipe()
+	check(t, err)
+	check(t, node.Start())
+	// Its containers would inherit an ignored signal.
+	if said, _ := bufio.NewReader(output).ReadString('\n'); said != "ignoring hangups: false\n" {
+		t.Errorf("it says %q", said)
+	}
+	check(t, node.Process.Signal(unix.SIGHUP))
+	time.Sleep(100 * time.Millisecond)
+	_ = node.Process.Signal(unix.SIGTERM) // it may have ended
+	if _ = node.Wait(); node.ProcessState.ExitCode() != stoppedStatus {
+		t.Errorf("the node ended with %v", node.ProcessState)
 	}
 }
 
