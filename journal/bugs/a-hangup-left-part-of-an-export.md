@@ -11,3 +11,6 @@
 **Cost.** None. SIGKILL, a power cut, or a second signal after a second still leaves what was written.
 
 **Tests.** `TestAnExportWhoseUserHasGoneLeavesNothing`.
+
+**Review.** Two siblings showed on real processes, and are fixed. A broken pipe on stderr ended `backup`, and left its hidden temporary file (`TestABackupOutlivesWhoeverReadsItsProgress`).
+A hangup ended `nohup driftwell node`, since its first process passed the signal on (`TestAnIsolatedNodeUnderNohupOutlivesAHangup`).

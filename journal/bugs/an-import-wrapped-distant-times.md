@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestATimeThatAVolumeCannotHoldIsClampedAndDoesNotWrap`.
+
+**Review.** Files dated 2300, 1970 and 1966 went through an import, an export, a backup and a restore on real processes. The first was clamped once, and the others kept their nanoseconds.

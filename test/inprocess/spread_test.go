@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,4 +59,32 @@ func TestARecoveredServiceAcknowledgesNoCommandOnOneCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// All but one of the spec's sites are lost, so the recovered group cannot grow until a deploy allows others.
+func TestADeployGivesARecoveredServiceTheSitesThatItNeeds(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 5)
+		founder := c.machines[0]
+		c.create(awakeSpec("sites: [a, b, c]\n"))
+		c.powerOff(c.machines[1])
+		c.powerOff(c.machines[2])
+		c.recoverIfStuck(founder)
+		deploy := func(request release.Request) error {
+			_, err := founder.operator.Deploy(t.Context(), serviceName, request, func(operator.Progress) {})
+			return err
+		}
+
+		request := requestFor("second", awakeSpec("sites: [a, d, e]\n"), "NAME")
+		rebuilt := requestFor("rebuilt", request.Code.Spec, "NAME")
+		rebuilt.Code.ImageDigest = "sha256:1"
+		if err := deploy(rebuilt); err == nil || !strings.Contains(err.Error(), "the image that it runs") {
+			t.Errorf("a new image, which only one member would have, gives %v", err)
+		}
+		testkit.Check(t, deploy(request))
+		if copies, voters := c.liveCopies(founder); copies < 2 || voters < 2 {
+			t.Errorf("it is acknowledged with %d copies and %d voters", copies, voters)
+		}
+		c.awaitRedundantAt(founder)
+	})
 }

@@ -243,6 +243,13 @@ func (r *Rollout) stage(next release.Release, from id.Node) error {
 	if unable > 0 && copies <= next.Spec.F {
 		return fmt.Errorf("only %d full copies could fetch the image, so the service could not fail over: %w", copies, errors.Join(failures...))
 	}
+	// Only a recovered group is so small. It may need other sites in order to grow, and nothing is acknowledged until it has.
+	if len(members) <= next.Spec.F {
+		if next.ImageDigest != r.history().Current().ImageDigest {
+			return fmt.Errorf("until the service has %d members, a release must keep the image that it runs", next.Spec.F+1)
+		}
+		return errors.Join(failures...)
+	}
 	if holders := len(members) - len(failures); holders <= next.Spec.F {
 		return fmt.Errorf("only %d members could fetch the image, and %d must: %w", holders, next.Spec.F+1, errors.Join(failures...))
 	}
