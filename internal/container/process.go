@@ -55,7 +55,6 @@ func Init() {
 	}
 	switch {
 	case startedAsContainer():
-		signal.Ignore(unix.SIGXFSZ) // The app inherits this, and so is not killed for passing maxFileBytes.
 		exitIf(confineSelf())
 		libcontainer.Init()
 	case os.Getenv(copierEnv) != "":

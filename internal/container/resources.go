@@ -19,9 +19,6 @@ const (
 	defaultFiles      = 1 << 16
 	cpuPeriodMicros   = 20_000 // short, so that a throttled app pauses for little
 	maxPendingSignals = 4096
-	// maxFileBytes is the largest file that a state directory can hold. The kernel does not know that, and would take
-	// a write past it into its cache. So it is every process's limit, and the write fails with EFBIG, as it does on ext4.
-	maxFileBytes = 1 << 44
 	// tenantLockedBytes is enough for keys. A locked page of a shared image may be one that another container paid for.
 	tenantLockedBytes = 64 << 10
 	// A preferred container has preferredWeight times the kernel's usualCPUShares.
@@ -91,15 +88,14 @@ func canLimitSwap(memoryDir string) bool {
 
 // processLimits allows no core dumps, which the host's handler would store.
 func (c Config) processLimits() ([]configs.Rlimit, error) {
-	var own, size unix.Rlimit
-	if err := cmp.Or(unix.Getrlimit(unix.RLIMIT_NOFILE, &own), unix.Getrlimit(unix.RLIMIT_FSIZE, &size)); err != nil {
+	var own unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &own); err != nil {
 		return nil, os.NewSyscallError("getrlimit", err)
 	}
 	files := min(uint64(cmp.Or(c.Resources.Files, defaultFiles)), own.Max)
 	limits := []configs.Rlimit{
 		{Type: unix.RLIMIT_NOFILE, Soft: files, Hard: files}, {Type: unix.RLIMIT_CORE},
 		{Type: unix.RLIMIT_SIGPENDING, Soft: maxPendingSignals, Hard: maxPendingSignals},
-		{Type: unix.RLIMIT_FSIZE, Soft: min(size.Cur, maxFileBytes), Hard: size.Max}, // A script may well say `ulimit -f unlimited`.
 	}
 	if c.Tenant != "" {
 		limits = append(limits, configs.Rlimit{Type: unix.RLIMIT_MEMLOCK, Soft: tenantLockedBytes, Hard: tenantLockedBytes})

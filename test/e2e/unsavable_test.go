@@ -8,23 +8,27 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-func TestAWritePastTheLargestFileIsAnErrorToTheAppAlone(t *testing.T) {
+func TestAWritePastTheLargestFileIsUndoneOnce(t *testing.T) {
 	t.Parallel()
 	c := opsUp(t)
 	s := c.Deploy(opsSpec(nil), "--primary", "london")
 	opsAwait(s, "200", "london-1", fmt.Sprint("POST /patch?at=", volume.MaxFileBytes-1), "")
-	opsAwait(s, "500", "london-1", fmt.Sprint("POST /patch?at=", volume.MaxFileBytes), "")
-	if restarts := countEvents(c.Events(s.Name), "primary-restarted"); restarts > 0 {
+	// It is in doubt if a cut happened to take its ID before it wrote.
+	if got := s.Send("london-1", fmt.Sprint("POST /patch?at=", volume.MaxFileBytes), "").Outcome(); got != "503 full" && got != "409 in-doubt" {
+		t.Errorf("the write gives %s", got)
+	}
+	opsAwait(s, "200", "london-1", "POST /notes", "another")
+	if restarts := countEvents(c.Events(s.Name), "primary-restarted"); restarts > 1 {
 		t.Errorf("the primary has been restarted %d times", restarts)
 	}
 }
 
-// The app has lifted its limit, so the kernel accepts what the volume then refuses.
+// The kernel accepts what the volume then refuses.
 func TestAQueuedWriteThatCannotBeSavedIsGivenUp(t *testing.T) {
 	t.Parallel()
 	c := opsUp(t)
 	s := c.Deploy(opsSpec(rig.Spec{"writes": []rig.Spec{{"match": "POST /patch", "consistency": "eventual", "queue": "always"}}}), "--primary", "london")
-	opsAwait(s, "202", "london-1", fmt.Sprint("POST /patch?unlimited=1&at=", volume.MaxFileBytes), "", "Idempotency-Key", "far")
+	opsAwait(s, "202", "london-1", fmt.Sprint("POST /patch?at=", volume.MaxFileBytes), "", "Idempotency-Key", "far")
 	if listing := opsAwaitSettledQueue(s); len(listing.Ended) != 1 {
 		t.Errorf("the queue has %+v", listing)
 	}

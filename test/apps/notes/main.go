@@ -15,13 +15,11 @@ import (
 	"io"
 	"io/fs"
 	"log"
-	"math"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -102,13 +100,8 @@ func app() error {
 		size, _ := strconv.ParseInt(r.FormValue("bytes"), 10, 64)
 		return store(filepath.Join(dir, r.PathValue("name")), os.O_TRUNC, io.LimitReader(rand.Reader, size))
 	})
-	// This writes where its client says, as WebDAV does. It may first do as `ulimit -f unlimited` does.
+	// This writes where its client says, as WebDAV does.
 	handle("POST /patch", func(_ http.ResponseWriter, r *http.Request) error {
-		if r.FormValue("unlimited") != "" {
-			if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: math.MaxUint64, Max: math.MaxUint64}); err != nil {
-				return err
-			}
-		}
 		f, err := os.OpenFile(filepath.Join(dir, "patched"), os.O_WRONLY|os.O_CREATE, 0o644)
 		if err != nil {
 			return err
