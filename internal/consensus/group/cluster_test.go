@@ -52,6 +52,9 @@ type node struct {
 	suspects  map[id.Node]bool
 	inquiring bool
 	mayFail   bool // its Group's error is for the test to judge
+
+	site   id.Site             // empty until it moves
+	mirror map[id.Node]id.Site // the moves that it has heard of
 }
 
 func (c *cluster) printf(format string, args ...any) {
@@ -194,6 +197,7 @@ func (n *node) run(begin func(Options) (*Group, error)) {
 	n.suspects = map[id.Node]bool{}
 	n.group, err = begin(Options{
 		Self: n.name, Boot: c.boots, Log: n.wal.Log(logName), Peers: n, Mark: n.disk.mark, RetainBytes: 1 << 20, BurstBytes: 1 << 20,
+		Site: n.site, ListedSite: func(node id.Node) id.Site { return n.mirror[node] },
 		Contacts:  func() []id.Node { return nil },
 		Upgraded:  func() bool { return !c.mixed },
 		WallClock: func() time.Time { return time.Unix(0, 0).Add(c.now + c.clockAhead) },

@@ -34,7 +34,7 @@ type follower struct {
 	replicating bool // Raft is streaming to it rather than probing
 
 	// since is the configuration that a member must know for its progress to count. One
-	// that is behind may yet learn that it was made a witness, and drop its copy.
+	// that is behind may yet learn that it was made a witness, and drop its copy, or that it is not at its site.
 	since    id.Index
 	heard    bool
 	progress progress
@@ -89,7 +89,7 @@ func (g *Group) trackFollowers(old *Configuration) {
 	for _, m := range old.Members {
 		if now := g.configuration.member(m.ID); now == nil {
 			delete(l.followers, m.ID)
-		} else if now.Kind != m.Kind {
+		} else if now.Kind != m.Kind || now.Site != m.Site && !now.Voter {
 			l.followers[m.ID].forget()
 			l.followers[m.ID].since = g.configuration.At.Index
 		}

@@ -28,11 +28,17 @@ func (g *Group) leavesRecoveryToOthers() bool {
 	if g.self != 0 || !g.hasMoved() {
 		return false
 	}
-	another := func(m *Member) bool { return m.Node != g.options.Self }
+	// A voter that has moved and lost its log would leave the recovery to this one.
+	recovers := func(m *Member) bool {
+		r := g.rejoin.reports[m.Node]
+		return m.Node != g.options.Self && (r == nil || !r.lost || g.listedSite(m) == m.Site)
+	}
 	crowds := slices.ContainsFunc(g.configuration.Members, func(m Member) bool {
-		return another(&m) && (m.Voter || m.Returning) && m.Site == g.options.Site && g.listedSite(&m) == m.Site
+		// Of two voters that have moved to one site, the first by name may vote.
+		first := m.Site == g.options.Site && (m.Voter || m.Returning) || m.Voter && m.Node < g.options.Self && recovers(&m)
+		return m.Node != g.options.Self && g.listedSite(&m) == g.options.Site && first
 	})
-	return crowds || g.lost && g.configuration.hasQuorum(another)
+	return crowds || g.lost && g.configuration.hasQuorum(recovers)
 }
 
 // listedSite returns where the catalog has a member's node, or else where the configuration has it.
@@ -43,27 +49,42 @@ func (g *Group) listedSite(m *Member) id.Site {
 	return cmp.Or(g.options.ListedSite(m.Node), m.Site)
 }
 
-// planRelocation has a leader without a copy record the new site of a copy that waits for that, since there may be no other
+// planRelocation has a leader without a copy record the new site of a member that waits for that, since there may be no copy
 // to become the primary and do it. A wrong site gives no vote: the member still checks it against its own.
 func (g *Group) planRelocation() *Configuration {
 	if g.copy.present {
 		return nil
 	}
 	for _, m := range g.configuration.Members {
-		if p := g.lead.followers[m.ID].progress; m.Voter || !p.hasCopy || p.checkpoint != 0 {
+		// A witness's vote may be needed before a crashed copy can be admitted.
+		f := g.lead.followers[m.ID]
+		if m.Voter || !g.live(&m) || !f.heard || f.progress.caughtUp || f.progress.checkpoint != 0 || !f.progress.hasCopy && !m.Returning {
 			continue
 		}
 		site := g.listedSite(&m)
-		if slices.ContainsFunc(g.configuration.Members, func(o Member) bool { return o.ID != m.ID && g.listedSite(&o) == site }) {
+		if site == m.Site || slices.ContainsFunc(g.configuration.Members, func(o Member) bool {
+			return o.ID != m.ID && g.listedSite(&o) == site && (o.Voter || g.live(&o))
+		}) {
 			continue
 		}
-		if next, err := g.plan(Change{Op: Relocate, Node: m.Node, Site: site}); err == nil && next != nil {
-			g.event("relocated", "%s has moved to %s", m.Node, site)
+		// A member that the configuration has there has left, or is down and has no vote. It makes way first.
+		c := Change{Op: Relocate, Node: m.Node, Site: site}
+		if i := slices.IndexFunc(g.configuration.Members, func(o Member) bool { return o.Site == site }); i >= 0 {
+			c.Node = g.configuration.Members[i].Node
+			c.Site = SiteBetween(c.Node)
+		}
+		if next, err := g.plan(c); err == nil && next != nil {
+			if c.Node == m.Node {
+				g.event("relocated", "%s has moved to %s", m.Node, site)
+			}
 			return next
 		}
 	}
 	return nil
 }
+
+// SiteBetween is where a configuration has a member that has made way for another, until its own site is recorded. No node is there.
+func SiteBetween(node id.Node) id.Site { return id.Site("moving-" + node) }
 
 func (g *Group) describeMove() string {
 	return fmt.Sprintf("it has no vote while it is at the site %s and the group has it at %s", g.options.Site, g.configuration.On(g.options.Self).Site)

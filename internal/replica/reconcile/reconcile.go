@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -333,7 +334,7 @@ func (r *Reconciler) relocate(ctx context.Context) bool {
 		}
 		// A member that has left that site may be waiting for this one's, so this one first goes to a site of its own.
 		if slices.ContainsFunc(members, func(o driver.MemberStatus) bool { return o.Site == site }) {
-			if between := id.Site("moving-" + m.Node); m.Site != between && r.cfg.Group.Relocate(ctx, m.Node, between) == nil {
+			if between := group.SiteBetween(m.Node); m.Site != between && r.cfg.Group.Relocate(ctx, m.Node, between) == nil {
 				return true
 			}
 		} else if r.cfg.Group.Relocate(ctx, m.Node, site) == nil {
