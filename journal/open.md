@@ -116,6 +116,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`, `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`,
   `TestACleanStopOutlivesAPendingChangeOfVoters`.
   [The cures that we know of could let an old disk vote](bugs/a-clean-restart-left-no-proof.md#what-remains).
+- **A node that has moved and crashed waits for its vote under a witness whose mirror is stale, or a leader of 5eba9b2:** `TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite`, `TestANodeThatHasMovedGetsItsVoteBackFromAnOlderPrimary`.
+  [To vote unchecked could lose writes](bugs/a-node-took-its-vote-to-another-voters-site.md). To try, for the first: let a member name its site in its progress, which changes a message.
 - **A backup is not replaced because its links have broken,** even if it reaches no possible witness, or not another backup: `TestABackupIsReplacedIfItReachesOnlyThePrimary`.
   [Only witnesses are](bugs/a-first-deploy-failed-on-a-broken-link.md). `status` names the link. To try: count such a backup as unfit, once some node is known to be better.
   It misleads, but breaks no promise (P60). Ask through another node. To try: name the members that did not answer.

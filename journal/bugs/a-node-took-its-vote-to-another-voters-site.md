@@ -27,7 +27,16 @@ As a primary it records no new site either, so an upgraded node that has moved, 
 **Review.** On real processes, the second fix stopped a service for good in two cases that 5eba9b2 came through. After a power cut, the nodes at a, b and c were started at x, a and b, and two refused to recover,
 since the configuration still had a voter at their sites. And the only copy among the voters crashed and returned at a new site, which only a primary could have recorded. Now a voter that the catalog lists elsewhere
 is in nobody's way, and a leader without a copy records the site itself (`TestAGroupRecoversThoughItsNodesHaveTakenEachOthersFormerSites`, `TestTheOnlyCopyGetsItsVoteBackAtANewSite`).
-By reading, an only copy that moves to a site where the configuration has a lost member still waits until it is started at another. A move with f = 0, and a clean one in mid-upgrade, held.
+A move with f = 0, and a clean one in mid-upgrade, held.
+
+**Review.** A second review stopped a service for good in three more ways on real processes, none of which stopped it before the second fix. The only copy moved to the site of a revoked member, or to one that a witness had just left.
+Such a member now makes way: the configuration has it at `moving-NODE`, which `status` may show (`TestTheOnlyCopyGetsItsVoteBackAtAMembersFormerSite`, and `TestTheOnlyCopyGetsNoVoteBesideAWitness` for the limit).
+And with f = 2 and four voters, two nodes with new disks and sites each left the recovery to the other (`TestTwoNodesWithNewDisksAndSitesDoNotLeaveARecoveryToEachOther`).
+Two voters that had both moved to one site under 5eba9b2 recovered there after a crash, in two tries of five, and acknowledged a write by themselves. Now only the first by name does (`TestOnlyOneOfTwoVotersThatHaveMovedToOneSiteRecovers`).
+One more case showed only in a test, and is mended too: a crashed copy needed the vote of a witness that had moved (`TestAWitnessThatHasMovedGetsItsVoteBackWithoutAPrimary`). The cost is that a witness that leads with a stale mirror may record a wrong site for another, which then waits for its vote.
+
+**What remains** are two waits. If the witnesses cannot reach the catalog, an only copy that has crashed and moved waits until they can (`TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite`).
+A leader of 5eba9b2 records no site (`TestANodeThatHasMovedGetsItsVoteBackFromAnOlderPrimary`, whose leader only acts as one). To drop the check in either case would let two votes meet at one site again.
 
 **Tests.** `TestANodeTakesNoVoteToAnotherNodesSite`, `TestARebuiltCatalogLetsNoNodeTakeItsVoteToAnothersSite`, and `TestAGroupNoticesThatTwoOfItsVotersShareASite`,
 which used to accept the move if the group replaced the member in time, and now demands that it is refused.
