@@ -17,7 +17,7 @@ A bad disk, a flusher that is dead or short of memory or descriptors, and an abo
 **Review.** A gateway that did not know the fate of an earlier attempt went on trying through these refusals, and those for `ENOSPC`: 23 restarts in 20 s. It now answers 504 at the first, even to a write that only ran beside the cause. A gateway of 5eba9b2 still goes on.
 A flusher that was short of descriptors got up to five of five harmless queued writes given up, so that is no longer marked.
 With 15 clients beside one that sent such writes, on real processes and also in mid-upgrade, none of 337 writes that got 503 had an effect, and none ran twice.
-By reading, a write that does this just as its answer becomes a stream still gets an unknown outcome, and is sent again.
+A write that did this just as its answer became a stream still got an unknown outcome, and was sent again. It is now refused too: `TestAStreamedWriteThatIsUndoneIsNotSentAgainAndAgain`.
 
 **Tests.** `TestAWritePastTheLargestFileIsUndoneOnce`, `TestACutSaysWhetherTheAppIsWhyItFailed`, `TestAWriteThatCannotBeSavedIsNotSentAgainAndAgain`, `TestAQueuedWriteThatCannotBeSavedIsGivenUp`,
 `TestAWriteThatWasUndoneIsNotSentAgainThoughAnEarlierAttemptIsInDoubt`, `TestAFlusherWithoutDescriptorsIsNotTheAppsFault`.

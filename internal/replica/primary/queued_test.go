@@ -205,3 +205,11 @@ func TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain(t *testing.T) 
 		r.expect(r.send(r.t.Context(), retry), "refused too-late")
 	})
 }
+
+func TestAStreamedWriteThatIsUndoneIsNotSentAgainAndAgain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.post("a", "/greedy-stream"), "refused full")
+		r.failOver()
+		r.expect(r.get(), "0")
+	})
+}

@@ -304,6 +304,10 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 			header.Set("Content-Type", "text/event-stream")
 		}
 		return &exchange.Answer{Status: http.StatusOK, Header: header, Stream: appStream{near}}, nil
+	case "/greedy-stream":
+		c.overQuota.Store(true)
+		near, _ := net.Pipe()
+		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Stream: appStream{near}}, nil
 	case "/socket":
 		near, far := net.Pipe()
 		c.appEnds <- far

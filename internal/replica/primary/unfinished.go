@@ -41,7 +41,7 @@ func (p *Primary) releaseHead(a *attempt, current *run, req *exchange.Request, a
 	p.gateStream(current, req, answer)
 	if err := hold.Wait(context.Background()); err != nil {
 		answer.Close()
-		return nil, &exchange.Unknown{Reason: err.Error()}
+		return nil, a.fateAfter(err)
 	}
 	answer.Version = hold.Version
 	answer.Timing = exchange.Timing{Queue: a.began - a.arrived, App: headAt - a.began, Commit: p.now() - headAt}

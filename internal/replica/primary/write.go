@@ -352,9 +352,14 @@ func (p *Primary) release(a *attempt, answer *exchange.Answer, fate exchange.Cod
 	case answer != nil:
 		answer.Close()
 	}
+	return nil, a.fateAfter(err)
+}
+
+// fateAfter returns what to say of a write that has run, and whose cut has failed with err.
+func (a *attempt) fateAfter(err error) error {
 	if why := undoneFor(err); why != nil && !a.sealed() {
 		// The write has had no effect, and a gateway that tried again would only end the next Primary.
-		return nil, &exchange.Refused{Code: exchange.Full, Reason: why.Error()}
+		return &exchange.Refused{Code: exchange.Full, Reason: why.Error()}
 	}
-	return nil, &exchange.Unknown{Reason: err.Error()}
+	return &exchange.Unknown{Reason: err.Error()}
 }
