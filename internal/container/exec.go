@@ -52,6 +52,8 @@ type Process struct {
 	// input is the command's stdin, and outputs are read into the Command's writers. With a terminal, all is one file.
 	input   *os.File
 	outputs map[*os.File]io.Writer
+	// held is the command's end of its terminal. Ours reads as ended whenever nobody has that open, though the command may open it again.
+	held *os.File
 }
 
 // Exec starts a command in a container that is ready, with its user, environment, limits and filter.
@@ -137,8 +139,20 @@ func (p *Process) startOnTerminal(command Command, start func() error) error {
 		_, _ = p.inner.Wait() // it was killed
 		return fmt.Errorf("receive the terminal: %w", err)
 	}
-	p.outputs[p.input] = command.Stdout
+	p.outputs[p.input], p.held = command.Stdout, openOtherEnd(p.input)
 	return nil
+}
+
+// openOtherEnd returns nil if it fails. The command is running by then, and most have no need of it.
+func openOtherEnd(terminal *os.File) (other *os.File) {
+	if raw, err := terminal.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if opened, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, unix.TIOCGPTPEER, unix.O_RDWR|unix.O_NOCTTY|unix.O_CLOEXEC); errno == 0 {
+				other = os.NewFile(opened, "terminal")
+			}
+		})
+	}
+	return other
 }
 
 // receiveFile takes a descriptor that has been sent already.
@@ -191,6 +205,7 @@ func (p *Process) Wait(ctx context.Context) (status int, err error) {
 	// A server that is ending hangs up on a command, which may take that for the end of its work.
 	interrupted := cmp.Or(p.in.app, p.in).Ending()
 	p.kill()
+	_ = p.held.Close() // there may be none
 	copying.Wait()
 	p.release()
 	if state == nil {

@@ -60,3 +60,15 @@ func TestAFreezeAndAKillCoverACommand(t *testing.T) {
 		t.Errorf("the command ended with %v", err)
 	}
 }
+
+func TestATerminalLastsAsLongAsItsCommand(t *testing.T) {
+	t.Parallel()
+	for _, config := range []Config{probe("wait", ""), of("mallory", "wait", "")} {
+		var out strings.Builder
+		p, err := start(t, config).Exec(Command{Args: probe("prompt", "Password:").args(), Terminal: true, Rows: 24, Columns: 80, Stdout: &out})
+		check(t, err)
+		if status, err := p.Wait(t.Context()); status != 0 || err != nil || out.String() != "Password:" {
+			t.Errorf("the command said %q, and ended with %d, %v", out.String(), status, err)
+		}
+	}
+}

@@ -335,4 +335,5 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A node whose new disk was full ended by itself](a-node-on-a-full-new-disk-ended.md)
 - [A recovered service acknowledged a deploy on one copy](a-recovered-service-acknowledged-a-deploy-on-one-copy.md)
 - [A hangup left part of an export](a-hangup-left-part-of-an-export.md)
+- [A command's terminal ended early](a-commands-terminal-ended-early.md)
 - [An import wrapped distant times](an-import-wrapped-distant-times.md)

@@ -88,6 +88,10 @@ func run(verb, arg string) {
 	switch verb {
 	case "say":
 		fmt.Println(arg)
+	case "prompt": // on the terminal, after a while without any descriptor of it
+		check(errors.Join(os.Stdin.Close(), os.Stdout.Close(), os.Stderr.Close()))
+		time.Sleep(300 * time.Millisecond)
+		check(os.WriteFile("/dev/tty", []byte(arg), 0))
 	case "exit":
 		os.Exit(number)
 	case "env":
