@@ -33,6 +33,8 @@ A move with f = 0, and a clean one in mid-upgrade, held.
 Such a member now makes way: the configuration has it at `moving-NODE`, which `status` may show (`TestTheOnlyCopyGetsItsVoteBackAtAMembersFormerSite`, and `TestTheOnlyCopyGetsNoVoteBesideAWitness` for the limit).
 And with f = 2 and four voters, two nodes with new disks and sites each left the recovery to the other (`TestTwoNodesWithNewDisksAndSitesDoNotLeaveARecoveryToEachOther`).
 Two voters that had both moved to one site under 5eba9b2 recovered there after a crash, in two tries of five, and acknowledged a write by themselves. Now only the first by name does (`TestOnlyOneOfTwoVotersThatHaveMovedToOneSiteRecovers`).
+A node that had moved to another voter's site under 5eba9b2 also kept its vote through a clean upgrade, with the same result. It now gives up its proof if the catalog lists both there (`TestACleanStopKeepsNoVoteAtAnotherVotersSite`,
+and `TestACleanStopKeepsAVoteAtTheSiteOfAVoterThatIsNoLongerListed` for the limit). With no spare site, the service then pauses whenever another voter's node restarts.
 One more case showed only in a test, and is mended too: a crashed copy needed the vote of a witness that had moved (`TestAWitnessThatHasMovedGetsItsVoteBackWithoutAPrimary`). The cost is that a witness that leads with a stale mirror may record a wrong site for another, which then waits for its vote.
 
 **What remains** are two waits. If the witnesses cannot reach the catalog, an only copy that has crashed and moved waits until they can (`TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite`).

@@ -225,7 +225,7 @@ func (g *Group) advanceClaim() {
 	// there is nothing to gain by giving up, since a recovery would need the holders too.
 	overdue := g.due(s.began+claimTimeout) && s.leader != "" && g.alive(s.leader)
 	switch {
-	case m == nil || m.ID != s.claim.member || denied || overdue:
+	case m == nil || m.ID != s.claim.member || denied || overdue || g.isListedBesideAVoter():
 		s.claim = claim{}
 		s.resend.reset()
 	case silent || g.synced < s.claimTakenAt:

@@ -41,6 +41,16 @@ func (g *Group) leavesRecoveryToOthers() bool {
 	return crowds || g.lost && g.configuration.hasQuorum(recovers)
 }
 
+// isListedBesideAVoter reports whether this voter must not resume even after a clean stop: it has moved, and the catalog has it
+// at another voter's site, as 5eba9b2 allowed. One listing must show both there, since a claim that is given up is gone.
+func (g *Group) isListedBesideAVoter() bool {
+	self, here, listed := g.options.Self, g.options.Site, g.options.ListedSite
+	return g.hasMoved() && g.configuration.On(self).Voter && listed != nil && listed(self) == here &&
+		slices.ContainsFunc(g.configuration.Members, func(m Member) bool {
+			return m.Voter && m.Node != self && listed(m.Node) == here && (m.Site == here || m.Node < self)
+		})
+}
+
 // listedSite returns where the catalog has a member's node, or else where the configuration has it.
 func (g *Group) listedSite(m *Member) id.Site {
 	if g.options.ListedSite == nil {

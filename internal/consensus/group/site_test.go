@@ -131,6 +131,28 @@ func TestOnlyOneOfTwoVotersThatHaveMovedToOneSiteRecovers(t *testing.T) {
 	}
 }
 
+// A node of an earlier version could move there, and is then stopped cleanly for its upgrade.
+func TestACleanStopKeepsNoVoteAtAnotherVotersSite(t *testing.T) {
+	c := &cluster{t: t}
+	c.form(1, []id.Node{"a", "b", "c"}, nil, nil)
+	recorded := c.node("a").group.configuration
+	c.stop([]id.Node{"b"})
+	c.move("a", "a")
+	c.move("b", "a")
+	c.start([]id.Node{"b"}, "")
+	if c.expectVotes(recorded, "a", "c"); c.node("a").group.configuration.On("b").Voter {
+		t.Error("two voters share a site")
+	}
+}
+
+func TestACleanStopKeepsAVoteAtTheSiteOfAVoterThatIsNoLongerListed(t *testing.T) {
+	c, expectLeader := twoOfThree(t)
+	c.stop([]id.Node{"b"})
+	c.move("b", "c")
+	c.start([]id.Node{"b"}, "")
+	expectLeader()
+}
+
 func TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite(t *testing.T) {
 	if testkit.KnownBug(t, noVoteAtANewSite) {
 		return
