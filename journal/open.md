@@ -48,6 +48,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
 - **To keep them, a node may keep a deleted service's copy that has none (P64):** `TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged`. To lose a write is worse.
 - **If a primary of 5eba9b2 took such writes, a deletion can erase them** when the clocks put them all before it, or only a witness has them: `TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished`. [Nothing else orders the two](bugs/a-write-after-a-forced-deletion-was-erased.md).
+- **A node of 5eba9b2 that gets to a `delete` late erases the next service of that name:** `TestALateDeleteAtAnEarlierVersionsNodeLeavesTheNextServiceOfItsNameAlone`. [No other node can tell it from a fresh one](bugs/a-late-delete-erased-the-next-service.md).
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).

@@ -154,7 +154,8 @@ func (s *Server) alive(nodes []catalog.Node) []catalog.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n catalog.Node) bool { return !s.Peers.Alive(n.Name) })
 }
 
-func (s *Server) fitness(*http.Request) (Fitness, error) {
+func (s *Server) fitness(r *http.Request) (Fitness, error) {
+	greetingOf(r.Context()).Store(s.Catalog.Changes())
 	return Fitness{InTouch: s.inTouch(), Catalog: s.Catalog.Connected()}, nil
 }
 

@@ -102,7 +102,10 @@ func (c *Client) Delete(ctx context.Context, name string, force bool) error {
 // DeleteIf is [Client.Delete] if confirm succeeds. It deletes only the incarnation that had the name before confirm was called.
 func (c *Client) DeleteIf(ctx context.Context, name string, force bool, confirm func() error) error {
 	path := servicePath(name)
-	ticket, err := atAnyNode(ctx, c, func(address string) (*operator.Ticket, error) { return c.takeTicket(ctx, address, path+"/deletion") })
+	take := func(address string) (*operator.Ticket, error) {
+		return c.takeTicket(ctx, address, servicePath(name)+"/deletion")
+	}
+	ticket, err := atAnyNode(ctx, c, take)
 	if err != nil {
 		return err
 	}
@@ -112,7 +115,20 @@ func (c *Client) DeleteIf(ctx context.Context, name string, force bool, confirm 
 	if force {
 		path += "?force"
 	}
-	_, err = order[struct{}](ctx, c, "DELETE", showing(path, ticket), nil)
+	_, err = atOneNode(ctx, c, func(address string) (struct{}, error) {
+		for tickets := 1; ; tickets++ {
+			done, err := call[struct{}](ctx, c, address, "DELETE", showing(path, ticket), nil)
+			if !isCode(err, Overtaken) || ticket == nil || tickets == maxTickets {
+				return done, err
+			}
+			later, err := take(address)
+			if err != nil {
+				return done, err
+			} else if later != nil {
+				ticket.Serial = later.Serial // The incarnation stays.
+			}
+		}
+	})
 	return err
 }
 

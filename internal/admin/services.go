@@ -194,17 +194,22 @@ func (s *Server) recover(r *http.Request) (status.Service, error) {
 // delete stops a service's group before it frees the name, so that no gateway,
 // however far behind, can get a write acknowledged by a deleted service.
 func (s *Server) delete(r *http.Request) (struct{}, error) {
-	// An earlier version's client names no incarnation, so at least the name is not looked up once it is known to have gone.
+	greeted := greetingOf(r.Context()).Load()
 	service, err := s.Catalog.Fetch(r.Context(), r.PathValue("name"))
 	if err = cmp.Or(err, r.Context().Err()); err != nil {
 		return struct{}{}, err
 	}
 	// Half a delete would leave a dead service that holds its name.
 	ctx := context.WithoutCancel(r.Context())
+	ticket, shown := operator.TicketOf(ctx)
 	switch err = checkIncarnation(ctx, service); {
 	case service.State == catalog.Deleted:
 		err = s.unknown(service.ID.Name)
 	case err != nil:
+	case shown && uint64(service.Release) > ticket.Serial:
+		err = operator.ErrOvertaken
+	case !shown && !s.Catalog.Knew(service.ID, greeted):
+		err = errorf(Conflict, "%s may have been deployed anew, restored or recovered since this command was given; see `driftwell status %[1]s` before you repeat it", service.ID.Name)
 	case service.Contested():
 		err = errorf(Conflict, "%v", catalog.ErrContested)
 	case service.State == catalog.Creating:

@@ -8,9 +8,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -42,6 +44,21 @@ func checkIncarnation(ctx context.Context, service catalog.Service) error {
 	return nil
 }
 
+type greetingKey struct{}
+
+// greet gives a connection its greeting: the [catalog.Mirror.Changes] when it was accepted, or when its client last asked for this node's fitness.
+// A client of 5eba9b2 waits for both before it sends a command, so for its delete the greeting can stand in for a ticket.
+func (s *Server) greet(ctx context.Context, _ net.Conn) context.Context {
+	greeting := new(atomic.Uint64)
+	greeting.Store(s.Catalog.Changes())
+	return context.WithValue(ctx, greetingKey{}, greeting)
+}
+
+func greetingOf(ctx context.Context) *atomic.Uint64 {
+	greeting, _ := ctx.Value(greetingKey{}).(*atomic.Uint64)
+	return cmp.Or(greeting, new(atomic.Uint64))
+}
+
 func errReplaced(name string) error {
 	return errorf(Conflict, "%s has been deployed anew, restored or recovered since this command was given; see `driftwell status %[1]s` before you repeat it", name)
 }
@@ -59,13 +76,13 @@ func (s *Server) primaryTicket(r *http.Request) (operator.Ticket, error) {
 	return ticket, nil
 }
 
-// deletionTicket needs no primary, since a service that has none can be deleted too.
+// deletionTicket needs no primary, since a service that has none can be deleted too. Its serial is the release.
 func (s *Server) deletionTicket(r *http.Request) (operator.Ticket, error) {
 	service, err := s.Catalog.Fetch(r.Context(), r.PathValue("name"))
 	if err == nil && service.State == catalog.Deleted {
 		err = s.unknown(r.PathValue("name"))
 	}
-	return operator.Ticket{Incarnation: service.ID.Incarnation}, err
+	return operator.Ticket{Incarnation: service.ID.Incarnation, Serial: uint64(service.Release)}, err
 }
 
 func (s *Server) tenantTicket(r *http.Request) (operator.Ticket, error) {

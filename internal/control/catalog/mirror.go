@@ -167,6 +167,19 @@ func (m *Mirror) ChangedSince(seen uint64) (names []string, now uint64) {
 	return slices.Collect(maps.Keys(m.services)), m.changes
 }
 
+// Changes counts the changes to services that the mirror has seen.
+func (m *Mirror) Changes() uint64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.changes
+}
+
+// Knew reports whether an incarnation has had its name in the mirror ever since [Mirror.Changes] returned changes.
+func (m *Mirror) Knew(service id.Service, changes uint64) bool {
+	record := m.record(service.Name)
+	return record != nil && record.ID == service && record.knownAfter < changes
+}
+
 // PrimariesOn counts the services whose hints put their primary on a node.
 func (m *Mirror) PrimariesOn(node id.Node) int {
 	m.mu.RLock()
@@ -289,6 +302,9 @@ func (m *Mirror) putService(s Service, hearsay bool) (bool, error) {
 		if claim != name {
 			m.claimants[claim] = append(m.claimants[claim], name)
 		}
+	}
+	if record.knownAfter = m.changes; known.ID == s.ID && m.services[name] != nil {
+		record.knownAfter = m.services[name].knownAfter
 	}
 	m.services[name] = record
 	m.unpacked.keep(record, s)
