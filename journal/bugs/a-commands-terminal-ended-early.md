@@ -11,3 +11,5 @@
 **Cost.** One more descriptor for each such command.
 
 **Test.** `TestATerminalLastsAsLongAsItsCommand`.
+
+**Review.** On real processes, commands left a daemon on the terminal, stopped its output, locked it, lost their client, and were cut short by a move. None hung, and the node kept no descriptor.

@@ -9,3 +9,5 @@
 **Fix.** It refuses such a spec, and asks for `--spec`. What a route for one of several old hosts should become is for the owner to say.
 
 **Test.** `TestARestoreUnderAnotherNameLosesNoRoute`.
+
+**Review.** After such a restore, a sidecar cannot look up the app by the old name. That may be in an image or in the state, where no command can find it, so the documents now say what to do.

@@ -18,6 +18,7 @@ A bad disk, a flusher that is dead or short of memory or descriptors, and an abo
 A flusher that was short of descriptors got up to five of five harmless queued writes given up, so that is no longer marked.
 With 15 clients beside one that sent such writes, on real processes and also in mid-upgrade, none of 337 writes that got 503 had an effect, and none ran twice.
 A write that did this just as its answer became a stream still got an unknown outcome, and was sent again. It is now refused too: `TestAStreamedWriteThatIsUndoneIsNotSentAgainAndAgain`.
+A second review repeated that load with three answers in four streamed. None of 482 writes that got 503 had an effect, and none ran twice.
 
 **Tests.** `TestAWritePastTheLargestFileIsUndoneOnce`, `TestACutSaysWhetherTheAppIsWhyItFailed`, `TestAWriteThatCannotBeSavedIsNotSentAgainAndAgain`, `TestAQueuedWriteThatCannotBeSavedIsGivenUp`,
 `TestAWriteThatWasUndoneIsNotSentAgainThoughAnEarlierAttemptIsInDoubt`, `TestAFlusherWithoutDescriptorsIsNotTheAppsFault`.
