@@ -44,6 +44,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A backup that had passed its check could not be restored](a-sound-backup-could-not-be-restored.md)
 - [A failed upload deleted the last backup](a-failed-upload-deleted-the-last-backup.md)
 - [A service that had once been full never worked again](a-full-service-never-worked-again.md)
+- [MariaDB at its quota never started again](mariadb-at-its-quota-never-started-again.md)
 - [A member that missed a rebuild split the catalog](a-member-that-missed-a-rebuild-split-the-catalog.md)
 - [A rebuilt or restored catalog forgot who owns what](a-rebuilt-catalog-forgot-who-owns-what.md)
 - [A full state lacked one byte to make its pid file again](a-full-state-lacked-a-byte-for-its-pid-file.md)

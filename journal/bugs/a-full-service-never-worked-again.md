@@ -13,7 +13,7 @@ out of the same 64 MiB of overdraft. So does a `DELETE`, since a database must w
 A rehearsal has a quota of its own. A write that is refused for want of disk lets the ledger age.
 
 **Cost.** Each write to a full state asks the node first. `--skip-rehearsal` no longer gets a migration past the check of the disks, however well it compresses. An app whose job takes all the room at each start
-is left, after some 15 starts, with only what it frees, as on a disk of its own. A deploy with a larger `resources.disk` always helps.
+is left, after some 15 starts, or [as few as two if it does so before it is healthy](mariadb-at-its-quota-never-started-again.md), with only what it frees, as on a disk of its own. A deploy with a larger `resources.disk` always helps.
 
 **Tests.** `TestAFullStateLetsAnAppStartAndGrowsNoFurther`, `TestAMigrationThatADiskCannotTakeFailsWithoutARehearsalToo`, and all of `test/e2e/full_test.go`.
 

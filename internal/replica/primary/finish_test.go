@@ -102,6 +102,21 @@ func TestAnAppThatIsStillStartingKeepsAllOfItsGrace(t *testing.T) {
 	})
 }
 
+func TestRoomIsLentToEachStartUntilItIsHealthy(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.startTime = 10 * time.Second
+		r.failOver()
+		for start := range 2 {
+			<-time.After(r.startTime / 2)
+			starting := r.loans.Load()
+			if <-time.After(r.startTime); starting != 1 || r.loans.Load() != 0 {
+				r.t.Errorf("run %d had %d loans as it started, and %d once healthy", start, starting, r.loans.Load())
+			}
+			r.primary.app.current().kill(errors.New("a crash"))
+		}
+	})
+}
+
 func TestAStopBetweenTwoRunsHoldsBackTheNext(t *testing.T) {
 	withRig(t, func(r *rig) {
 		for i := range 2 { // The second failure is followed by a pause.

@@ -50,6 +50,7 @@ type Mount interface {
 	Cut(ctx context.Context, freezer capture.Freezer, seal func() error) error
 	WriteBackEarly()
 	MakeRoom()
+	Starting() (done func())
 	Hold() (release func())
 	Activity() <-chan struct{}
 	Locks() []byte
@@ -208,7 +209,7 @@ func Start(cfg Config) (*Primary, error) {
 	p.work.inherit(cfg.Locks, cfg.Release)
 	p.streams = stream.Set{Gate: p, Room: cfg.Streams, Holder: cfg.Spool.Holder, Limit: maxStreams(cfg.Spec)}
 	p.ctx, p.fail = context.WithCancelCause(context.Background())
-	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, endStart: p.forgetTheDead, started: func() {
+	p.app = &supervisor{launch: cfg.Launch, report: cfg.Report, lendRoom: cfg.Mount.Starting, endStart: p.forgetTheDead, started: func() {
 		if p.update(p.pipeline.AppStarted); cfg.Unquiet || p.hasLiveReaders() || p.unansweredHasChanged() {
 			p.wantCut(0) // Readers are not shown what an earlier primary or run left half done until a quiet cut follows it.
 		}

@@ -71,6 +71,7 @@ type rig struct {
 	proven func() error
 
 	holds           atomic.Int32 // on the mount
+	loans           atomic.Int32 // of room, for a start
 	full            atomic.Bool
 	overQuota       atomic.Bool // until the next cut, which fails
 	unsavable       atomic.Bool // likewise
@@ -152,9 +153,10 @@ func (r *rig) failOver() {
 	}
 }
 
-func (r *rig) MakeRoom()              {}
-func (r *rig) WriteBackEarly()        {}
-func (r *rig) Hold() (release func()) { r.holds.Add(1); return func() { r.holds.Add(-1) } }
+func (r *rig) MakeRoom()               {}
+func (r *rig) Starting() (done func()) { r.loans.Add(1); return func() { r.loans.Add(-1) } }
+func (r *rig) WriteBackEarly()         {}
+func (r *rig) Hold() (release func())  { r.holds.Add(1); return func() { r.holds.Add(-1) } }
 
 func (r *rig) holdCommits() {
 	r.mu.Lock()

@@ -100,6 +100,8 @@ func (r *run) answersPromptly() bool {
 type supervisor struct {
 	launch func() (App, error)
 	report func(kind, message string)
+	// lendRoom is [capture.Mount.Starting].
+	lendRoom func() (done func())
 	// As each run becomes healthy, endStart is called before any cut can know that, and started after.
 	endStart func(*run)
 	started  func()
@@ -158,6 +160,8 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	if !s.awaitRestart(ctx) {
 		return nil
 	}
+	endLoan := sync.OnceFunc(s.lendRoom())
+	defer endLoan()
 	s.launching.Lock()
 	started, err := s.launch()
 	if err == nil {
@@ -188,6 +192,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	} else if err != nil {
 		return err
 	}
+	endLoan()
 	s.endStart(current)
 	s.recovered.Store(current)
 	s.started()

@@ -141,6 +141,7 @@ func (r *Rollout) rehearse(pending release.Release) (err error) {
 	}
 	defer func() { err = errors.Join(err, mount.Close()) }()
 
+	defer mount.Starting()()
 	started, unhealthy := box.Platform.Start(launcher, mount)
 	if unhealthy == nil {
 		if unhealthy = started.WaitHealthy(r.ctx); unhealthy == nil {

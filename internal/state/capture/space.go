@@ -47,6 +47,8 @@ type room struct {
 	mu sync.Mutex
 	// levelBytes is zero while the state is not full.
 	levelBytes int64
+	// startBytes is how large the state may get for the sake of a start, and zero at other times.
+	startBytes int64
 	// grantedBytes counts the writes that have been let in, and flushedBytes those of them that the view is sure to have had.
 	grantedBytes, flushedBytes atomic.Int64
 }
@@ -62,6 +64,28 @@ func (m *Mount) MakeRoom() {
 		fs.checkRoom()
 	}
 }
+
+// Starting lets the state grow by half of the overdraft, or of a smaller quota, until done is called, which calls [Mount.MakeRoom].
+// Many apps make again at each start what they deleted as they stopped, or a moment ago, and no level remembers that room.
+// The other half is for what the kernel may cache before the state is known to be full. No number of starts passes the ceiling.
+func (m *Mount) Starting() (done func()) {
+	fs := m.fs
+	lend := func(bytes int64) {
+		fs.room.mu.Lock()
+		defer fs.room.mu.Unlock()
+		fs.room.startBytes = bytes
+		fs.view.AllowUpTo(fs.room.limit())
+	}
+	if used, quota, _ := fs.view.Usage(); quota > 0 {
+		lend(min(used+min(quota, fs.opts.OverdraftBytes)/2, fs.ceiling(quota)))
+	}
+	return func() {
+		m.MakeRoom()
+		lend(0)
+	}
+}
+
+func (r *room) limit() int64 { return max(r.levelBytes, r.startBytes) }
 
 // nearly is down to where a level is kept, since an app may free some room before it takes more.
 func nearly(quota int64) int64 { return quota - min(spareBytes, quota/8) }
@@ -82,7 +106,7 @@ func (fs *fileSystem) checkRoom() (full bool) {
 	} else {
 		fs.room.levelBytes = 0
 	}
-	fs.view.AllowUpTo(fs.room.levelBytes)
+	fs.view.AllowUpTo(fs.room.limit())
 	full = full || fs.crowded(used)
 	fs.full.Store(full)
 	return full
@@ -114,9 +138,9 @@ func (fs *fileSystem) grant(bytes int64, intoHoles bool) bool {
 	defer fs.room.mu.Unlock()
 	pending := fs.room.grantedBytes.Load() - fs.room.flushedBytes.Load()
 	used, quota, _ := fs.view.Usage()
-	limit := fs.room.levelBytes
+	limit := fs.room.limit()
 	switch {
-	case intoHoles && limit == 0: // it is the node that is short of room
+	case intoHoles && fs.room.levelBytes == 0: // it is the node that is short of room
 		return true
 	case intoHoles:
 		limit = max(limit, fs.ceiling(quota))

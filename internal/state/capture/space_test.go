@@ -3,6 +3,7 @@ package capture
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync/atomic"
 	"syscall"
@@ -85,6 +86,74 @@ func TestAFullStateLetsAnAppStartAndGrowsNoFurther(t *testing.T) {
 	p.mustFail(syscall.ENOSPC, call{Op: "write", Offset: 1 << 29, Len: overdraftBytes, Seed: 1})
 	p.must(call{Op: "write", Len: quotaBytes, Seed: 2})
 	p.commit()
+}
+
+// MariaDB deletes its 12 MiB ibtmp1 as it stops, or else as it starts, and then allocates it again.
+func TestAStartCanMakeAgainTheFileThatTheAppDeleted(t *testing.T) {
+	t.Parallel()
+	const quotaBytes, tempBytes = 32 << 20, 12 << 20
+	for name, test := range map[string]struct {
+		dataBytes int64
+		asItStops bool
+	}{"as it starts": {21 << 20, false}, "as it stops": {21 << 20, true}, "far past the quota": {56 << 20, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v, opts := newVolume(t, volume.Options{}), Options{OverdraftBytes: UsualOverdraftBytes}
+			p := startPrimary(t, v, opts)
+			makeTemp := []call{create(0, "temp"), {Op: "fallocate", Len: tempBytes}, {Op: "write", Len: 1 << 16, Seed: 1}, {Op: "close"}}
+			deleteTemp := func() {
+				p.must(call{Op: "unlink", Path: "temp"})
+				for used := int64(math.MaxInt64); used >= test.dataBytes+tempBytes; used, _, _ = p.head.Usage() { // the kernel lets go of it a moment later
+					p.commit()
+				}
+			}
+			v.SetQuota(1 << 30)
+			p.must(create(1, "data"), call{Op: "fallocate", Slot: 1, Len: test.dataBytes})
+			p.must(makeTemp...)
+			v.SetQuota(quotaBytes)
+			for range 3 {
+				if p.commit(); test.asItStops {
+					deleteTemp()
+				}
+				p.stop()
+				p = startPrimary(t, v, opts)
+				done := p.Starting()
+				if !test.asItStops {
+					deleteTemp()
+				}
+				p.must(makeTemp...)
+				p.commit()
+				done()
+				p.must(create(1, "more"))
+				p.mustFail(syscall.ENOSPC, call{Op: "fallocate", Slot: 1, Len: 2 * spareBytes})
+			}
+		})
+	}
+}
+
+func TestNoNumberOfStartsPassesTheOverdraft(t *testing.T) {
+	t.Parallel()
+	const quotaBytes, overdraftBytes = 8 << 20, 8 << 20
+	v := newVolume(t, volume.Options{QuotaBytes: quotaBytes})
+	for start := range 5 {
+		p := startPrimary(t, v, Options{OverdraftBytes: overdraftBytes})
+		if start == 0 {
+			p.must(create(0, "job"), call{Op: "write", Len: quotaBytes, Seed: 1})
+			p.commit()
+		}
+		p.must(call{Op: "open", Slot: 1, Path: "job", Flags: os.O_WRONLY | os.O_APPEND})
+		for range 2 {
+			done := p.Starting()
+			for p.try(call{Op: "write", Slot: 1, Len: 256 << 10, Seed: 1}).Errno == 0 {
+				p.commit()
+			}
+			done()
+		}
+		if used, _, _ := p.head.Usage(); used > quotaBytes+overdraftBytes {
+			t.Fatalf("after start %d the state has %d bytes", start, used)
+		}
+		p.stop()
+	}
 }
 
 func TestAStateThatIsPastAllSpareRoomCanMakeItsPidFileAgain(t *testing.T) {
