@@ -4,6 +4,7 @@ Each entry gives its evidence, and what to try next where we have an idea.
 An entry leaves this page when a test or a benchmark shows that it is gone.
 
 Bugs are under [Promises and availability](#promises-and-availability) and [Security](#security). The sections from [Overload](#overload) on are missed speeds, and notes on the code.
+Their figures for `linearizable` reads and for streams were measured with leases, and [such waits are now longer](fixes-cost.md#reads-without-leases).
 
 ## Promises and availability
 
@@ -16,6 +17,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 ### Clocks
 
 - **A staleness bound outlasts its time if all of a machine's clocks stop:** `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped`. [A cut-off copy cannot tell](bugs/a-lease-outlasted-a-stopped-clock.md).
+  So does the lease of a primary that still runs 5eba9b2.
 - **A queued write can run twice if its gateway's boot clock stops for longer than keys are kept, and no machine that had read that clock still runs and answers:** `TestAQueuedWriteDoesNotRunAgainAfterAStopThatNoOtherMachineCanSee`, `TestAQueuedWriteDoesNotRunAgainAfterAStopOfAClockThatWasNeverRead`. [It then looks just like a fresh one](bugs/a-write-ran-again-after-a-clock-had-missed-time.md).
 
 ### Former members
@@ -24,6 +26,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. By reading, queued writes that still wait are then treated as at any deletion.
   A service that restarted with 5eba9b2, which leaves no mark, is erased: `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored`.
 - **Such machines can [bring back a service that was deleted after the restore](bugs/a-deleted-service-came-back-after-a-restore.md),** if they and the nodes that are down are enough for its quorum: `TestAServiceThatWasDeletedAfterARestoreStaysDeletedThoughItsQuorumWasLeftOut`.
+  By reading, and untested: the fix for that can end a service that still serves, at a node whose record is so old that it lacks the present voters, or a lower `f`. Its copies are then set aside.
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
 - **After all voters have gone back and restarted with 5eba9b2, a copy without a vote that has their lost writes is replaced** if it has had that restart's term, or returns after the upgrade has finished:
@@ -48,7 +51,10 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
 - **To keep them, a node may keep a deleted service's copy that has none (P64):** `TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged`. To lose a write is worse.
 - **If a primary of 5eba9b2 took such writes, a deletion can erase them** when the clocks put them all before it, or only a witness has them: `TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished`. [Nothing else orders the two](bugs/a-write-after-a-forced-deletion-was-erased.md).
+  The same goes for a primary that reaches another catalog, which lacks the deletion. By reading, any log can also drop its last date, if its disk is nearly full or many entries other than cuts follow. Only the wall clocks are left then.
 - **A node of 5eba9b2 that gets to a `delete` late erases the next service of that name:** `TestALateDeleteAtAnEarlierVersionsNodeLeavesTheNextServiceOfItsNameAlone`. [No other node can tell it from a fresh one](bugs/a-late-delete-erased-the-next-service.md).
+  At an upgraded node, a late `delete` can still erase the incarnation that it was given for, with what was written since, unless the catalog has a newer release by then.
+- **A recovered service does not refuse a deploy, a rollback or a change of secrets while it has too few copies.** The command fails, but the release may serve and be on one disk alone. [It may be the one that allows the `sites` that the group needs](bugs/a-recovered-service-acknowledged-a-deploy-on-one-copy.md).
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
@@ -56,6 +62,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **A leader with an old record forgets that a host was given up,** if only a failed deploy had it: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
   That matters only to a node of 5eba9b2, since [no other leads a reserved host anywhere](bugs/a-leader-forgot-the-deploys-that-it-had-missed.md). The cure that was tried failed every tenant's deploys after any rebuild, while a node was down.
 - **After a restore of the catalog, a deletion through a node that is as far behind forgets the hosts that both have missed:** `TestADeletionAfterARestoreForgetsNoHostThatOnlyACutOffNodeKnows`. [It looks like any other deletion](bugs/an-ending-forgot-the-hosts-that-it-had-missed.md).
+  By reading, so does a recovery from a copy that has missed them too.
+- By reading, and untested: after a rebuild of the catalog, [an ACME account's key and its registration could be mixed](bugs/a-rebuilt-catalog-lost-the-certificates.md), if that account had been made twice before.
 - A restore records no sources if both the command and the node that carries it out are of 5eba9b2, and no later upgrade supplies them. No new code runs then, and [an upgraded one of either refuses](bugs/a-restored-service-forgot-its-source.md).
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
 - By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
@@ -68,7 +76,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [It looks just like one that has run](bugs/a-recovery-made-queued-writes-expire.md).
 - **After a restore of all members before the upgrade has finished, [a queued retry can run again](bugs/a-restored-ledger-was-younger-than-its-dates.md)** if its gateway knows a lost age of the ledger,
   of which the primary's node hears nothing until the ledger has passed it: `TestALostDateCoversNoForgottenKeyInAClusterThatIsNotUpgraded`. Dates have no names until then, since 5eba9b2 would make and judge them without.
-  So it can if all members go back with their memory, nothing notices that, and the service is recovered before it has reached the lost age or heard of it: `TestARecoveryAfterAnUnnoticedRestoreRunsNoWriteTwice`.
+  It can also run again if all members go back with their memory, nothing notices that, and the service is recovered before it has reached the lost age or heard of it: `TestARecoveryAfterAnUnnoticedRestoreRunsNoWriteTwice`.
+  By calculation, a lost date also passes for a good one by a chance of one in 160,000, since names are short.
 - **A `Location` can say `in-doubt` of a write that still waits,** if the catalog was rebuilt and [no node in reach has heard of its holders](bugs/a-location-gave-up-on-a-write-that-waited.md): `TestASearchIsNotCompleteWhenNoNodeInReachHasHeardOfTheHolders`.
   A `Location` that named the accepting node cured only part of that, and differed for a retry.
 - A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
@@ -119,9 +128,9 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
   [The cures that we know of could let an old disk vote](bugs/a-clean-restart-left-no-proof.md#what-remains).
 - **A node that has moved and crashed waits for its vote under a witness whose mirror is stale, or a leader of 5eba9b2:** `TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite`, `TestANodeThatHasMovedGetsItsVoteBackFromAnOlderPrimary`.
   [To vote unchecked could lose writes](bugs/a-node-took-its-vote-to-another-voters-site.md). To try, for the first: let a member name its site in its progress, which changes a message.
+  By reading, such a witness may also record a wrong site for another member, which then waits for its vote.
 - **A backup is not replaced because its links have broken,** even if it reaches no possible witness, or not another backup: `TestABackupIsReplacedIfItReachesOnlyThePrimary`.
   [Only witnesses are](bugs/a-first-deploy-failed-on-a-broken-link.md). `status` names the link. To try: count such a backup as unfit, once some node is known to be better.
-  It misleads, but breaks no promise (P60). Ask through another node. To try: name the members that did not answer.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - The alarm about a wrong `state` is the running primary's, so after a failover, which has lost those files, it returns with the next write, and before any sleep. It passes over empty files, `/run`, locks and pid files.
@@ -132,6 +141,10 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 - **So it can of a write that the app has left unanswered, and works on for over 30 seconds more:** `TestASnapshotHoldsNoPartOfAnUnansweredWriteThatGoesOnForLong`. The command says so. It says nothing of a job, a WebSocket's message,
   or work that follows a whole answer other than a 504: `TestASnapshotDoesNotHoldHalfOfUnseenWorkInSilence`. [Nothing shows when such work ends](bugs/a-backup-held-half-of-an-unanswered-write.md).
 - **A file lease that its app does not give up can still hold up answers for 45 s,** [if the app's stores race its zeroing of part of a block](bugs/a-lease-held-up-every-answer.md): `TestACutDoesNotWaitForALeaseAfterAStoreThatRacedAZeroing`.
+- **Each write at an offset of 16 TiB or more still restarts the primary once,** and the writes beside it are refused. A gateway of 5eba9b2 may keep sending it. [A limit on the size of files would keep some apps from starting](bugs/one-write-at-16-tib-kept-ending-the-primary.md).
+- By reading, a debugger that holds a node's flusher, or a control group that freezes it alone, [still stops the writes of that node's primaries](bugs/a-stopped-flusher-stopped-its-services.md), with no failover.
+- **An app at its quota [cannot start](bugs/mariadb-at-its-quota-never-started-again.md) if that takes over 32 MiB, or half of the quota,** or if its earlier starts have used up the overdraft. A deploy with a larger `resources.disk` mends it.
+- SIGKILL, a power cut or a second signal still [leaves part of an export](bugs/a-hangup-left-part-of-an-export.md).
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 
 ## Security
@@ -279,6 +292,7 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds. A poll on a write route stays in the app until its deadline, even if its client has left.
+- **A move does not send what the app says after the last cut has begun,** even of a write that has committed. [Ten moves lost two such events](bugs/a-lease-outlasted-a-stopped-clock.md).
 - **One client's long write delays a move,** by up to twice `limits.request_timeout` for each try, and can have all other writes held for one.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
@@ -310,6 +324,8 @@ Bugs are under [Promises and availability](#promises-and-availability) and [Secu
 ## Code and tests
 
 - **`TestSoak` fails at seed 1740256700 on a busy machine,** where nodes with the race detector are too slow to be called redundant. [The cause is likely, and not proved](soak.md#the-last-runs).
+- **The seeds in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs,** since [reads send other messages now](bugs/a-lease-outlasted-a-stopped-clock.md). Scripted tests cover each of those fixes.
+- No test shows that a leader has a quorum confirm [a `move` that has nothing to do](bugs/a-move-succeeded-with-the-primary-elsewhere.md).
 - A machine has room for the kernel's programs of at most 64 nodes. Beyond that, as beside other clusters, some tests of killed workers are skipped, and `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF` can fail.
 - `TestHandoversInARowFailNoRequest` has failed once with several times more work than cores. Everything stood still for 1.8 s, and the load generator gave up a gateway and cancelled its own dial.
 - **Separating the commit pipeline made `primary` longer,** 2,460 lines against 1,937, and admission with the throttle has about as many constants as the rules that it replaced.

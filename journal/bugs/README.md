@@ -2,6 +2,7 @@
 
 One file for each bug that has been found since 5eba9b2: how it showed, who found it, what caused it, how it was fixed, what that cost, and which test shows it.
 [bugs.md](../bugs.md) has the earlier ones, and [open.md](../open.md) those that remain.
+A bug is marked "(open)" here if none of it is fixed. Many others have a part left, which their files and that list describe.
 [fixes-cost.md](../fixes-cost.md) has what the fixes cost in speed, all together.
 
 - [Clients got each other's answers and passwords](clients-got-each-others-answers.md)
@@ -163,7 +164,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A primary was passed to and from a full disk](a-primary-was-passed-to-and-from-a-full-disk.md)
 - [A queued retry ran again after keys were shortened](a-retry-ran-again-after-keys-were-shortened.md)
 - [A handover took away a vote, and gave none](a-handover-took-away-a-vote-and-gave-none.md)
-- [A recovery amid a removal waits for one voter](a-recovery-amid-a-removal-waits-for-one-voter.md)
+- [A recovery amid a removal waits for one voter (open)](a-recovery-amid-a-removal-waits-for-one-voter.md)
 - [A signal stopped a mount](a-signal-stopped-a-mount.md)
 - [Filled room could not be restored](filled-room-could-not-be-restored.md)
 - [A machine was restored with its memory](a-machine-was-restored-with-its-memory.md)
@@ -201,7 +202,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A drain stopped a service's writes](a-drain-stopped-a-services-writes.md)
 - [A full primary stayed though a node had room](a-full-primary-stayed-though-a-node-had-room.md)
 - [`dev stop` killed a node that was stopping in order](dev-stop-killed-a-node-early.md)
-- [A revocation that every disk has forgotten](a-revocation-that-every-disk-forgot.md)
+- [A revocation that every disk has forgotten (open)](a-revocation-that-every-disk-forgot.md)
 - [A service that was half deleted was said to be deployed](a-half-deleted-service-was-said-to-be-deployed.md)
 - [A recovered service could not be deployed](a-recovered-service-could-not-be-deployed.md)
 - [`check` blamed an app for a job that ended between two looks](check-blamed-an-app-for-a-job-that-ended.md)
@@ -209,7 +210,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 - [A lock that was handed on went unseen](a-lock-that-was-handed-on-went-unseen.md)
 - [A lock's owner was forgotten at start-up](a-locks-owner-was-forgotten-at-start-up.md)
 - [Nobody asked `health` after a write that succeeded](nobody-asked-health-after-a-write-that-succeeded.md)
-- [A live reader answered from a transaction that it had left open](a-live-reader-answered-from-an-open-transaction.md)
+- [A live reader answered from a transaction that it had left open (open)](a-live-reader-answered-from-an-open-transaction.md)
 - [An upgrade from before 0.2.0 never finished](an-upgrade-from-before-0.2.0-never-finished.md)
 - [A restore moved the only directory](a-restore-moved-the-only-directory.md)
 - [A drain forgot a queued route that had gone](a-drain-forgot-a-queued-route-that-had-gone.md)

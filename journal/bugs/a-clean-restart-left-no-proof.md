@@ -39,7 +39,7 @@ The disk is then as old as it was when that run began, and the next run can do n
 It could then resume with A and commit a write, go back to that disk, and resume with C. One old disk would lose the write.
 
 If B has seen C go, as in the test, there is a way, which we rejected by reasoning and did not build: B could leave its proof with A at once, while it still runs. But suppose that B is [put back with its memory](a-machine-was-restored-with-its-memory.md),
-finds no network, and is restarted. Today it must reach A to leave a proof, and A then exposes it. With a proof left in advance it would write a claim on an old disk, which A would vouch for. That trades a wait for a lost write.
+finds no network, and is restarted. As things are, it must reach A to leave a proof, and A then exposes it. With a proof left in advance it would write a claim on an old disk, which A would vouch for. That trades a wait for a lost write.
 To be safe, the claim would have to carry the mesh's count of pongs, which needs new formats in both layers.
 
 **A second stop after a holder has heard the hello, and before its answer has arrived.** The proof is used up, and the holder cannot tell that run from one that resumed. The run could give the proof back only over the link that has just failed it.
