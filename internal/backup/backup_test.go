@@ -146,6 +146,44 @@ func TestABackupAppearsWholeOrNotAtAll(t *testing.T) {
 	}
 }
 
+// A node ends a download that is not read for five minutes, and a slow store takes longer than that over one part.
+func TestABackupIsReadOnWhileTheStoreTakesAPart(t *testing.T) {
+	env := backuptest.Store(t)
+	for name, value := range env {
+		t.Setenv(name, value)
+	}
+	store := httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(env["AWS_ENDPOINT_URL_S3"])))
+	readOn := make(chan struct{})
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("partNumber") == "1" {
+			half, _ := io.ReadAll(io.LimitReader(r.Body, partBytes/2)) // the store checks the part
+			select {
+			case <-readOn:
+			case <-time.After(30 * time.Second):
+				t.Error("the store has taken half of a part, and no more of the backup has been read")
+			}
+			r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(half), r.Body))
+		}
+		store.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	t.Setenv("AWS_ENDPOINT_URL_S3", front.URL)
+	const earlyBytes = partBytes + partBytes/4
+	place, want := testkit.Must(Locate(backuptest.Bucket+"/shop")), noise(2*partBytes+100)
+	testkit.Check(t, place.Save(t.Context(), func(w io.Writer) error {
+		_, early := w.Write(want[:earlyBytes])
+		close(readOn)
+		_, late := w.Write(want[earlyBytes:])
+		return errors.Join(early, late)
+	}))
+	content, _, err := place.Open(t.Context())
+	testkit.Check(t, err)
+	if got := testkit.Must(io.ReadAll(content)); !bytes.Equal(got, want) {
+		t.Errorf("%d bytes were saved, and %d other ones read", len(want), len(got))
+	}
+	testkit.Check(t, content.Close())
+}
+
 // Something in front of the store answers the request that begins an upload with a page of its own.
 // The upload then has no ID, and the request that aborts it must not delete the backup that is there.
 func TestAnUploadThatNeverBeganSparesTheLastBackup(t *testing.T) {

@@ -12,13 +12,14 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// partBytes is held in memory. An object has at most 10,000 parts, so 312 GiB.
+// partBytes is held in memory twice. An object has at most 10,000 parts, so 312 GiB.
 const partBytes = 32 << 20
 
 // abortTimeout bounds the clearing up after an upload that failed.
@@ -52,6 +53,8 @@ func locateObject(path string) (Place, error) {
 // Save does not use the client's PutObject, which goes on with an upload that got no ID. A store takes
 // the parts of such an upload for the object itself, and the request that aborts it for one to delete that.
 func (o object) Save(ctx context.Context, write func(io.Writer) error) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
 	u := &upload{object: o, ctx: ctx, core: minio.Core{Client: o.client}}
 	var err error
 	u.id, err = u.core.NewMultipartUpload(ctx, o.bucket, o.key, minio.PutObjectOptions{ContentType: "application/octet-stream"})
@@ -65,6 +68,8 @@ func (o object) Save(ctx context.Context, write func(io.Writer) error) error {
 		err = u.complete()
 	}
 	if err != nil {
+		giveUp()
+		u.land()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 		defer cancel()
 		_ = u.core.AbortMultipartUpload(ctx, o.bucket, o.key, u.id) // parts that are left only take room
@@ -73,43 +78,87 @@ func (o object) Save(ctx context.Context, write func(io.Writer) error) error {
 }
 
 // upload sends what it is given in parts. After an error it sends no more.
+// It takes the next part as fast as the store takes the last, since a node ends a download that pauses for long.
 type upload struct {
 	object
 	ctx  context.Context
 	core minio.Core
 	id   string
 
-	part []byte
-	sent []minio.CompletePart
-	err  error
+	part, spare []byte
+	flight      *flight // or nil
+	sent        []minio.CompletePart
+	err         error
+}
+
+// flight is a part on its way to the store.
+type flight struct {
+	io.ReadSeeker
+	taken       atomic.Int64
+	moved, done chan struct{}
+	// These are set before done is closed.
+	stored minio.ObjectPart
+	err    error
+}
+
+func (f *flight) Read(p []byte) (int, error) {
+	n, err := f.ReadSeeker.Read(p)
+	f.taken.Add(int64(n))
+	select {
+	case f.moved <- struct{}{}:
+	default:
+	}
+	return n, err
 }
 
 func (u *upload) Write(p []byte) (written int, _ error) {
 	for written < len(p) && u.err == nil {
-		if len(u.part) == partBytes {
-			u.send()
-			continue
+		room := partBytes
+		if u.flight != nil {
+			room = int(min(partBytes, u.flight.taken.Load()))
 		}
-		n := min(len(p)-written, partBytes-len(u.part))
-		u.part, written = append(u.part, p[written:written+n]...), written+n
+		switch n := min(len(p)-written, room-len(u.part)); {
+		case n > 0:
+			u.part, written = append(u.part, p[written:written+n]...), written+n
+		case u.flight == nil:
+			u.send()
+		default:
+			select {
+			case <-u.flight.moved:
+			case <-u.flight.done:
+				u.land()
+			}
+		}
 	}
 	return written, u.err
 }
 
 // send gives each part an MD5, which every store checks, in place of the signed chunks that some cannot read.
 func (u *upload) send() {
-	number, sum := len(u.sent)+1, md5.Sum(u.part)
-	part, err := u.core.PutObjectPart(u.ctx, u.bucket, u.key, u.id, number, bytes.NewReader(u.part), int64(len(u.part)),
-		minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:]), DisableContentSha256: true})
-	if err != nil {
-		u.err = u.failed(err)
+	part, number, sum := u.part, len(u.sent)+1, md5.Sum(u.part)
+	f := &flight{ReadSeeker: bytes.NewReader(part), moved: make(chan struct{}, 1), done: make(chan struct{})}
+	u.flight, u.part, u.spare = f, u.spare[:0], part
+	go func() {
+		defer close(f.done)
+		f.stored, f.err = u.core.PutObjectPart(u.ctx, u.bucket, u.key, u.id, number, f, int64(len(part)),
+			minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:]), DisableContentSha256: true})
+	}()
+}
+
+// land waits for the part that is on its way, if one is.
+func (u *upload) land() {
+	if f := u.flight; f != nil {
+		if <-f.done; f.err != nil {
+			u.err = u.failed(f.err)
+		}
+		u.flight, u.sent = nil, append(u.sent, minio.CompletePart{PartNumber: len(u.sent) + 1, ETag: f.stored.ETag})
 	}
-	u.part, u.sent = u.part[:0], append(u.sent, minio.CompletePart{PartNumber: number, ETag: part.ETag})
 }
 
 func (u *upload) complete() error {
-	if u.err == nil {
+	if u.land(); u.err == nil {
 		u.send()
+		u.land()
 	}
 	if u.err != nil {
 		return u.err

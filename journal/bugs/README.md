@@ -46,6 +46,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A failed upload deleted the last backup](a-failed-upload-deleted-the-last-backup.md)
 - [A service that had once been full never worked again](a-full-service-never-worked-again.md)
 - [MariaDB at its quota never started again](mariadb-at-its-quota-never-started-again.md)
+- [A backup to a slow store always failed](a-backup-to-a-slow-store-always-failed.md)
 - [A member that missed a rebuild split the catalog](a-member-that-missed-a-rebuild-split-the-catalog.md)
 - [A rebuilt or restored catalog forgot who owns what](a-rebuilt-catalog-forgot-who-owns-what.md)
 - [A full state lacked one byte to make its pid file again](a-full-state-lacked-a-byte-for-its-pid-file.md)
