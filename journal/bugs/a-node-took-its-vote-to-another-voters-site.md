@@ -37,6 +37,10 @@ A node that had moved to another voter's site under 5eba9b2 also kept its vote t
 and `TestACleanStopKeepsAVoteAtTheSiteOfAVoterThatIsNoLongerListed` for the limit). With no spare site, the service then pauses whenever another voter's node restarts.
 One more case showed only in a test, and is mended too: a crashed copy needed the vote of a witness that had moved (`TestAWitnessThatHasMovedGetsItsVoteBackWithoutAPrimary`). The cost is that a witness that leads with a stale mirror may record a wrong site for another, which then waits for its vote.
 
+**Review.** A third review looked for harm where no node has moved, and found none. On real processes it tried f = 0, 1 and 2, power cuts during drains within a site in mid-upgrade,
+and clean restarts with a site and the catalog down. In a simulator patched to move nodes and to give them wrong mirrors, 400 seeds broke no rule of safety. But a leader recorded a new site only three times in them,
+and nothing there acts as the primary that would, so they show nothing about how soon a group goes on.
+
 **What remains** are two waits. If the witnesses cannot reach the catalog, an only copy that has crashed and moved waits until they can (`TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite`).
 A leader of 5eba9b2 records no site (`TestANodeThatHasMovedGetsItsVoteBackFromAnOlderPrimary`, whose leader only acts as one). To drop the check in either case would let two votes meet at one site again.
 
