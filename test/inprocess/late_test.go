@@ -396,3 +396,36 @@ func TestAWriteAfterAForcedDeletionIsKeptThoughTheLogHasDroppedItsBeginning(t *t
 		u.keptAt(u.primary)
 	})
 }
+
+// With so little room a member takes writes, but keeps no log for others. After a restart it decides that anew.
+func TestAWriteAfterAForcedDeletionIsKeptThoughTheDiskIsNearlyFull(t *testing.T) {
+	for name, writes := range map[string]bool{"it took one": true, "control, it took none": false} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 2)
+				c.create(specWith("3s", "f: 0\n"))
+				u := unheard{cluster: c, primary: c.machines[0], witness: c.machines[0], deleter: c.machines[1]}
+				u.primary.disk.SetCapacity(u.primary.disk.Used() + 400<<20)
+				u.write("in touch")
+				record, _ := c.registry.Service(serviceName)
+				u.service = record.ID
+				u.primary.oldRecord.Store(&record)
+				u.primary.routesBy.Store(&record)
+				u.delete(time.Minute)
+				if writes {
+					if code, _ := c.send(u.primary, http.MethodPost, storePath+"?4096", ""); code != http.StatusOK {
+						t.Fatalf("the write gives %d", code)
+					}
+					time.Sleep(5 * time.Minute)
+					u.restart(u.primary, func() {})
+				}
+				time.Sleep(5 * time.Minute)
+				if u.hear(nil); writes {
+					u.keptAt(u.primary)
+				} else {
+					u.expectAllErased()
+				}
+			})
+		})
+	}
+}

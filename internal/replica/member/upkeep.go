@@ -49,13 +49,19 @@ func (r *run) roomForWrite(req *exchange.Request, stateBytes int64) error {
 	return err
 }
 
+// logToKeep has room for the last date, however full the disk, while a deletion may have to be ordered by that.
+func (r *run) logToKeep(freeBytes int64) int64 {
+	wanted := r.space.RetainBytes(freeBytes)
+	if r.keepsLittleLog && wanted > sleepingLogBytes || wanted < sleepingLogBytes && r.mayBeDeleted() {
+		return sleepingLogBytes
+	}
+	return wanted
+}
+
 // fitLogTo keeps as much log as the free disk allows. A member that cannot keep up for
 // want of space ends its run, so that the group knows and can replace it.
 func (r *run) fitLogTo(freeBytes int64) {
-	wanted := r.space.RetainBytes(freeBytes)
-	if r.keepsLittleLog {
-		wanted = min(wanted, sleepingLogBytes)
-	}
+	wanted := r.logToKeep(freeBytes)
 	if max(wanted-r.retainedBytes, r.retainedBytes-wanted) > wanted/retainSteps {
 		r.retainedBytes = wanted
 		r.driver.Retain(wanted)
