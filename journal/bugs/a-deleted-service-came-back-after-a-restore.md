@@ -22,7 +22,8 @@ On real nodes the record sometimes went unnoticed. It had the tombstone's revisi
 If a service that has outlived its deletion loses its quorum's disks while the catalog has gone back to the tombstone, it must be salvaged and not recovered.
 
 **Review.** `TestAServiceThatWasDeletedAfterARestoreStaysDeleted` now calls what a node calls each second, and says that no node has a log. So it no longer shows that this happens unaided, as the test on real processes does. What it demands afterwards is stricter.
-By reading, a service that can serve is ended only by a node whose record is so old that it lacks the present voters' nodes, or a lower `f`. Its copies are then set aside. That was not tried.
+On real nodes, one with an old record ended a service that had moved to a machine which neither it nor the restored catalog knew, once the former member had lost its disk.
+Voters that any node's record or log names now count as holders (`TestANodeWithAnOldRecordEndsNoServiceThatHasMovedToANewMachine`). By reading, it still happens if no listed node knows of those voters, and the copies are then set aside. An incarnation's `f` cannot be lowered.
 
 **Still open.** The record stays while the machines that were left out and those that are down are enough for a quorum. If the former are, the service serves again from their copies.
 Every disk is then as in the case that undid the attempt, where it must serve. `delete --force` frees the name.

@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -44,4 +45,54 @@ func TestAMachineThatWasLeftOutOfARestoreBringsNoDeletedServiceBack(t *testing.T
 		return nil
 	})
 	c.Eventually("a new service of that name", func() error { _, err := c.Try(deployArgs(c, spec)...); return err })
+}
+
+// A restore undoes a deletion, and the service then moves to a new machine, of which d, being off, hears nothing.
+// While that machine is down, the catalog alone is restored to after the deletion, and d returns.
+func TestANodeWithAnOldRecordEndsNoServiceThatHasMovedToANewMachine(t *testing.T) {
+	t.Parallel()
+	c, ctx := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "d", "new")), t.Context()
+	old := []string{"a-1", "d-1"}
+	everything, members := append(slices.Clone(old), devcluster.Catalog), testkit.Must(c.Status(ctx)).Catalog
+	faults.Together(c, c.PowerOff, append(slices.Clone(everything), "new-1")...)
+	faults.Together(c, c.Wipe, old...) // so that nobody has heard of the new machine
+	for _, member := range members {
+		c.Must(os.RemoveAll(member.Dir))
+	}
+	faults.Together(c, c.Start, everything...)
+	at := c.At("a-1")
+	s := at.Deploy(rig.Quaystall().With(rig.Spec{"f": 0, "placement": "manual"}), "--primary", "a")
+	saveCatalog(c)
+	faults.Together(c, c.PowerOff, old...)
+	faults.Together(c, c.SaveDisk, old...)
+	faults.Together(c, c.Start, old...)
+	c.Eventually("the deletion", func() error { _, err := at.Try("delete", s.Name, "--yes"); return err })
+
+	faults.Together(c, c.PowerOff, everything...)
+	for _, member := range members {
+		c.Must(os.CopyFS(member.Dir+".deleted", os.DirFS(member.Dir)))
+	}
+	restoreCatalog(c)
+	faults.Together(c, c.RestoreDisk, old...)
+	faults.Together(c, c.Start, everything...)
+	book(s, "d-1", 1, "restored")
+	time.Sleep(3 * time.Second) // for the restart to be published
+	c.Must(c.Stop(ctx, "d-1"))
+	c.Must(c.Start(ctx, "new-1"))
+	c.Eventually("the move", func() error { _, err := at.Try("move", s.Name, "--primary", "new"); return err })
+	c.Eventually("the drain", func() error { _, err := at.Try("node", "drain", "a-1"); return err })
+	c.Must(c.Wipe(ctx, "a-1")) // A former member keeps its log.
+	c.Must(c.Start(ctx, "a-1"))
+	book(s, "a-1", 2, "moved")
+
+	c.Must(c.Stop(ctx, "new-1"))
+	c.Must(c.PowerOff(ctx, devcluster.Catalog))
+	for _, member := range members {
+		c.Must(os.Rename(member.Dir+".deleted", member.Dir+savedSuffix))
+	}
+	restoreCatalog(c)
+	faults.Together(c, c.Start, devcluster.Catalog, "d-1")
+	time.Sleep(8 * time.Second) // d looks every second
+	c.Must(c.Start(ctx, "new-1"))
+	book(s, "new-1", 3, "still served")
 }

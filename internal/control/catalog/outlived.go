@@ -27,7 +27,7 @@ func (m *Mirror) Unconfirmed() (names []string) {
 }
 
 // EndIfErased makes etcd's tombstone prevail over the record that has outlived it in this mirror, if that is so, and too few nodes are left for a quorum.
-// mayHold returns those of the given nodes that do not deny having a log of the service. Whatever they have is set aside, as the tombstone's [Ending] still lacks the restart.
+// mayHold returns those of the given nodes that do not deny having a log of the service, and any other voters that they name. Whatever they have is set aside, as the tombstone's [Ending] still lacks the restart.
 func (c *Catalog) EndIfErased(ctx context.Context, name string, mayHold func(context.Context, id.Service, []id.Node) []id.Node) error {
 	record := c.record(name).service()
 	if record.Voting.Restarts.Count == 0 || record.Contested() {
