@@ -26,7 +26,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
   `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. By reading, queued writes that still wait are then treated as at any deletion.
   A service that restarted with 5eba9b2, which leaves no mark, is erased: `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored`.
 - **Such machines can [bring back a service that was deleted after the restore](bugs/a-deleted-service-came-back-after-a-restore.md),** if they and the nodes that are down are enough for its quorum: `TestAServiceThatWasDeletedAfterARestoreStaysDeletedThoughItsQuorumWasLeftOut`.
-  By reading, and untested: the fix for that can end a service that still serves, at a node whose record is so old that it lacks the present voters, or a lower `f`. Its copies are then set aside.
+  By reading, and untested: the fix for that can end a service that still serves, if no listed node knows of its present voters. Its copies are then set aside.
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
 - **After all voters have gone back and restarted with 5eba9b2, a copy without a vote that has their lost writes is replaced** if it has had that restart's term, or returns after the upgrade has finished:
@@ -145,6 +145,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - By reading, a debugger that holds a node's flusher, or a control group that freezes it alone, [still stops the writes of that node's primaries](bugs/a-stopped-flusher-stopped-its-services.md), with no failover.
 - **An app at its quota [cannot start](bugs/mariadb-at-its-quota-never-started-again.md) if that takes over 32 MiB, or half of the quota,** or if its earlier starts have used up the overdraft. A deploy with a larger `resources.disk` mends it.
 - SIGKILL, a power cut or a second signal still [leaves part of an export](bugs/a-hangup-left-part-of-an-export.md).
+- By reading, [a backup still fails](bugs/a-backup-to-a-slow-store-always-failed.md) if its store takes nothing new for five minutes, as when a slow part must be sent again.
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 
 ## Security
