@@ -54,7 +54,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
   The same goes for a primary that reaches another catalog, which lacks the deletion. By reading, any log can also drop its last date, if many entries other than cuts follow. Only the wall clocks are left then.
 - **A node of 5eba9b2 that gets to a `delete` late erases the next service of that name:** `TestALateDeleteAtAnEarlierVersionsNodeLeavesTheNextServiceOfItsNameAlone`. [No other node can tell it from a fresh one](bugs/a-late-delete-erased-the-next-service.md).
   At an upgraded node, a late `delete` can still erase the incarnation that it was given for, with what was written since, unless the catalog has a newer release by then.
-- **A recovered service does not refuse a deploy, a rollback or a change of secrets while it has too few copies.** The command fails, but the release may serve and be on one disk alone. [It may be the one that allows the `sites` that the group needs](bugs/a-recovered-service-acknowledged-a-deploy-on-one-copy.md).
+- **A recovered service does not refuse a deploy, a rollback or a change of secrets while it has too few copies.** The command fails, but the release may serve and be on one disk alone. [It may be the one that allows the `sites` that the group needs](bugs/a-recovered-service-acknowledged-a-deploy-on-one-copy.md): `TestARecoveredServiceRunsNoNewReleaseOnOneCopy`. To try: refuse those that leave `sites` as it is.
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).

@@ -10,7 +10,7 @@
 
 **Cost.** Such a command fails if the copies take over ten seconds more, and must be repeated.
 
-**Tests.** `TestARecoveredServiceAcknowledgesNoCommandOnOneCopy`.
+**Tests.** `TestARecoveredServiceAcknowledgesNoCommandOnOneCopy`. Expected to fail: `TestARecoveredServiceRunsNoNewReleaseOnOneCopy`.
 
 **Review.** On real processes, with the second copy held back by a slow link, `deploy`, `secrets set`, `placement pause` and `rollback` all exited 0 at db7d3388. Now none does until that copy is there.
 First deploys, restores, f = 0 and deploys with a site down are as before. `releases` still shows a release that is on one disk, since an operator needs it to mend the service.

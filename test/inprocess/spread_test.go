@@ -88,3 +88,25 @@ func TestADeployGivesARecoveredServiceTheSitesThatItNeeds(t *testing.T) {
 		c.awaitRedundantAt(founder)
 	})
 }
+
+// A deploy may be what gives the group the sites that it needs, so it goes ahead, though its command fails.
+func TestARecoveredServiceRunsNoNewReleaseOnOneCopy(t *testing.T) {
+	if testkit.KnownBug(t, "the deploy took effect with one copy") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		founder := c.machines[0]
+		c.create(awakeSpec(""))
+		c.powerOff(c.machines[1])
+		c.powerOff(c.machines[2])
+		c.recoverIfStuck(founder)
+		before := testkit.Must(founder.operator.Status(t.Context(), serviceName)).Release
+		if _, err := founder.operator.Deploy(t.Context(), serviceName, requestFor("second", awakeSpec(""), "NAME"), func(operator.Progress) {}); err == nil {
+			t.Fatal("it is acknowledged")
+		}
+		if after := testkit.Must(founder.operator.Status(t.Context(), serviceName)).Release; after > max(before, 1) {
+			t.Errorf("the deploy took effect with one copy: release %d serves", after)
+		}
+	})
+}
