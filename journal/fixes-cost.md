@@ -54,6 +54,7 @@ A record [lists the restarts of its name's ended incarnations](bugs/an-old-tombs
 A clean stop that leaves a group without a quorum [waits for other voters to record it](bugs/a-clean-restart-left-no-proof.md), for up to ten seconds. It takes all ten if they are silent.
 `node drain` and `node remove` [exit 1 for a node that is down or runs 5eba9b2](bugs/a-dead-node-was-removed-with-a-service-that-the-catalog-lacked.md).
 After `delete --force`, a node that was cut off [may keep the deleted data](bugs/a-write-after-a-forced-deletion-was-erased.md), even if it has served only reads. A leader without the catalog adds up to four small entries a second to its log while it takes writes, and one for each 128 KiB.
+A member without the catalog keeps 256 KiB of its log even on a nearly full disk, where it kept none. That is 250 MiB for 1,000 services whose logs are that long.
 One 504 from an app to a write [costs it its live readers until it next starts](bugs/a-backup-held-half-of-an-unanswered-write.md).
 A record that has [missed more releases than its history holds](bugs/a-host-was-forgotten-with-its-release.md) makes every tenant's deploys need all nodes, until one has reached them all.
 

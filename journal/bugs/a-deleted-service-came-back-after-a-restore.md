@@ -23,7 +23,8 @@ If a service that has outlived its deletion loses its quorum's disks while the c
 
 **Review.** `TestAServiceThatWasDeletedAfterARestoreStaysDeleted` now calls what a node calls each second, and says that no node has a log. So it no longer shows that this happens unaided, as the test on real processes does. What it demands afterwards is stricter.
 On real nodes, one with an old record ended a service that had moved to a machine which neither it nor the restored catalog knew, once the former member had lost its disk.
-Voters that any node's record or log names now count as holders (`TestANodeWithAnOldRecordEndsNoServiceThatHasMovedToANewMachine`). By reading, it still happens if no listed node knows of those voters, and the copies are then set aside. An incarnation's `f` cannot be lowered.
+Voters that any node's record or log names now count as holders (`TestANodeWithAnOldRecordEndsNoServiceThatHasMovedToANewMachine`). It still happens if no listed node knows of those voters, and the copies are then set aside: `TestAServiceWhoseVotersNoListedNodeKnowsOutlivesATombstoneInTheCatalog` is expected to fail.
+A second review saw that on real nodes, by emptying the former member's disk again while the voter and the catalog were down. An incarnation's `f` cannot be lowered.
 
 **Still open.** The record stays while the machines that were left out and those that are down are enough for a quorum. If the former are, the service serves again from their copies.
 Every disk is then as in the case that undid the attempt, where it must serve. `delete --force` frees the name.

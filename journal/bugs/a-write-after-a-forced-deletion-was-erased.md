@@ -30,7 +30,8 @@ A node of 5eba9b2 neither records nor heeds this, and drops it from a record tha
 A node counted as in touch before it had read the tombstone, and one cut then undid the dates of all before it. Cuts are now dated until the mirror has caught up, and once it has the tombstone (`TestAWriteAfterAForcedDeletionIsKeptThoughTheLastCameAsTheCatalogReturned`).
 A service that fell asleep after a large write dropped the date with the beginning of its log, and a wrong clock then had it erased. A date is now repeated after any cut that ends over 128 KiB beyond it (`TestAWriteAfterAForcedDeletionIsKeptThoughTheLogHasDroppedItsBeginning`).
 A nearly full disk dropped it too. A member that is out of touch with the catalog now keeps 256 KiB of log however full that is (`TestAWriteAfterAForcedDeletionIsKeptThoughTheDiskIsNearlyFull`).
-By reading, a log can still drop its last date if many entries other than cuts follow. Only the wall clocks are left then.
+With a log of 1 MiB, no catalog, a backup down and nearly full disks, real nodes took and refused writes as they did before that change.
+A log can still drop its last date if many entries other than cuts follow, and only the wall clocks are left then. With hosts in one process, 10,000 runs of `verify` did that, and 100 did not: `TestAWriteAfterAForcedDeletionIsKeptThoughManyOtherEntriesFollow` is expected to fail.
 Machines that were off through an ordinary deletion, a forced one, or one after a `recover` kept nothing. Members of 5eba9b2 followed a leader without the catalog through crashes and moves.
 
 **Its cost.** A date is an entry of about 130 bytes, which earlier versions take for a barrier and pass over. There is one new call between nodes, for which a sweep may wait 5 s.

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/tail"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -425,6 +427,36 @@ func TestAWriteAfterAForcedDeletionIsKeptThoughTheDiskIsNearlyFull(t *testing.T)
 				} else {
 					u.expectAllErased()
 				}
+			})
+		})
+	}
+}
+
+// Each `verify` adds an entry to the log, and a date is repeated only after a cut. The deleter's clock is ahead.
+// Long names let a hundred such entries stand for many thousands.
+func TestAWriteAfterAForcedDeletionIsKeptThoughManyOtherEntriesFollow(t *testing.T) {
+	for name, entries := range map[string]int{"many": 100, "control, few": 10} {
+		t.Run(name, func(t *testing.T) {
+			if name == "many" && testkit.KnownBug(t, "has set nothing aside") {
+				return
+			}
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 2)
+				c.create(specWith("3s", "f: 0\n"))
+				u := unheard{cluster: c, primary: c.machines[0], witness: c.machines[0], deleter: c.machines[1]}
+				record, _ := c.registry.Service(serviceName)
+				u.service = record.ID
+				u.primary.oldRecord.Store(&record)
+				u.primary.routesBy.Store(&record)
+				u.delete(time.Minute)
+				u.write("late")
+				for range entries {
+					pin := operator.PinRequest{Service: u.service, Name: strings.Repeat("x", 8<<10)}
+					testkit.Must(peer.CallJSON[struct{}](t.Context(), u.primary.operator.Peers, u.primary.Name, operator.MethodPin, pin))
+				}
+				time.Sleep(5 * time.Minute)
+				u.hear(nil)
+				u.keptAt(u.primary)
 			})
 		})
 	}

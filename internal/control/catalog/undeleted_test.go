@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
@@ -151,5 +152,29 @@ func TestNothingIsSparedOfADeployThatWasWithdrawn(t *testing.T) {
 	shop := testkit.Must(c.Create(t.Context(), "", declare("shop"), "sha256:0", "a"))
 	if testkit.Must(c.Withdraw(t.Context(), shop.ID)).EndedWithout(shop.ID, afterRestart(catalog.Voting{}, 1).Restarts) {
 		t.Error("a restart keeps the files of a service that never took a request")
+	}
+}
+
+// As above, but the service has moved to a machine that joined after the snapshot, and no listed node remembers that.
+func TestAServiceWhoseVotersNoListedNodeKnowsOutlivesATombstoneInTheCatalog(t *testing.T) {
+	t.Parallel()
+	for name, voter := range map[string]id.Node{"it has moved": "unlisted", "control, it has not": "a"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if voter == "unlisted" && testkit.KnownBug(t, "has been ended, though") {
+				return
+			}
+			c, records := deletion(t)
+			old := records[1]
+			old.Voting = afterRestart(old.Voting, 99)
+			old.Voting.Voters = []id.Node{"a"}
+			check(t, c.Learn(old))
+			check(t, c.EndIfErased(t.Context(), "shop", func(_ context.Context, _ id.Service, asked []id.Node) []id.Node {
+				return slices.DeleteFunc(asked, func(n id.Node) bool { return n != voter })
+			}))
+			if !testkit.Must(c.Fetch(t.Context(), "shop")).Runs(old.ID) {
+				t.Errorf("the service has been ended, though its only voter, %s, has it", voter)
+			}
+		})
 	}
 }
