@@ -11,3 +11,6 @@
 **Cost.** It holds two parts in memory, where it held one. A store that takes nothing new for five minutes, as when a slow part must be sent again, still fails the backup.
 
 **Tests.** `TestABackupIsReadOnWhileTheStoreTakesAPart`.
+
+**Review.** A real cluster saved four parts to a store that was slow, or answered each part's first try with 500, an early 503 or a broken connection. Each backup passed `restore --check`.
+When the store refused the first, third or last part, or failed to complete the upload, or the command was interrupted while the store hung, it failed, aborted the upload and stored nothing.

@@ -12,3 +12,11 @@
 A start that needs more than the loan still needs a larger `resources.disk`.
 
 **Tests.** `TestAStartCanMakeAgainTheFileThatTheAppDeleted`, `TestNoNumberOfStartsPassesTheOverdraft`, `TestRoomIsLentToEachStartUntilItIsHealthy`.
+
+**Review.** On real nodes with a quota of 100 MiB, apps that took all the room at each start stayed within the overdraft through moves and crashes, and no loan outlived its start. The loan has three more costs:
+
+- A start that deletes enough to fall below the quota is no longer known to be full, and `fallocate` does not make it known. If that uses the loan up to the end of the overdraft, cached writes fail the mount, where the app got `ENOSPC` before.
+  Such an app was away for up to half a minute after a move (`TestAStartThatHasUsedUpItsLoanKeepsItsMount`, an expected failure).
+  Keeping the state full through the start cured that, and was withdrawn: by the next point, an app that made its 45 MiB file again could then create no other.
+- While a state is full, `fallocate` counts twice until the next cut. So such a start can get as little as half of its loan.
+- An allocation at the start that the app could do without now succeeds. One of 30 MiB took a state from 75 MiB past its quota, and writes were then refused as `full`.

@@ -131,6 +131,34 @@ func TestAStartCanMakeAgainTheFileThatTheAppDeleted(t *testing.T) {
 	}
 }
 
+// Once the file is deleted the state is not full, and fallocate does not make it known to be so again.
+func TestAStartThatHasUsedUpItsLoanKeepsItsMount(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "a write was let in that cannot be kept") {
+		return
+	}
+	const quotaBytes, overdraftBytes, tempBytes = 8 << 20, 8 << 20, 14 << 20
+	v, opts := newVolume(t, volume.Options{QuotaBytes: 1 << 30}), Options{OverdraftBytes: overdraftBytes}
+	p := startPrimary(t, v, opts)
+	makeTemp := []call{create(0, "temp"), {Op: "fallocate", Len: tempBytes}, {Op: "close"}}
+	p.must(makeTemp...)
+	p.commit()
+	p.stop()
+	v.SetQuota(quotaBytes)
+	p = startPrimary(t, v, opts)
+	defer p.Starting()()
+	p.must(call{Op: "unlink", Path: "temp"})
+	for used := int64(tempBytes); used >= tempBytes; used, _, _ = p.head.Usage() { // the kernel lets go of it a moment later
+		p.commit()
+	}
+	p.must(makeTemp...)
+	p.try(create(1, "more")) // either may be refused
+	p.try(call{Op: "write", Slot: 1, Len: 4 << 20, Seed: 1})
+	if err := p.Cut(t.Context(), p, func() error { return sealAndCommit(v, p.head) }); err != nil {
+		t.Fatalf("a write was let in that cannot be kept: %v", err)
+	}
+}
+
 func TestNoNumberOfStartsPassesTheOverdraft(t *testing.T) {
 	t.Parallel()
 	const quotaBytes, overdraftBytes = 8 << 20, 8 << 20
