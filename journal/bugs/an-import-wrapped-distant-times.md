@@ -13,3 +13,5 @@
 **Tests.** `TestATimeThatAVolumeCannotHoldIsClampedAndDoesNotWrap`.
 
 **Review.** Files dated 2300, 1970 and 1966 went through an import, an export, a backup and a restore on real processes. The first was clamped once, and the others kept their nanoseconds.
+
+**Review.** The first fix clamped up to two seconds early, so a backup changed the very first and last times that a volume can hold. `TestEveryStateComesBackFromABackupAndFromAnExport` showed that. It now clamps exactly.

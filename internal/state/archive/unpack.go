@@ -205,8 +205,7 @@ func (u *unpacker) add(ctx context.Context, h *tar.Header, data io.Reader) error
 
 // unixNanos stops at the times that a volume can hold.
 func unixNanos(t time.Time) int64 {
-	const limit = math.MaxInt64/int64(time.Second) - 1
-	return max(-limit, min(t.Unix(), limit))*int64(time.Second) + int64(t.Nanosecond())
+	return int64(t.Sub(time.Unix(0, 0))) // which saturates
 }
 
 func describe(at place, h *tar.Header) (e entry, err error) {
