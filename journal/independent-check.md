@@ -215,6 +215,12 @@ They found several more, most of them caused or left by a fix. What remains is i
 One of the simulation's new seeds at 8976e76, 927257969173, never fell silent. A member failed just as it asked to fetch a copy, and the model stopped waiting for that turn, so never gave it back.
 The real member always waits. The model now does too, and the seed is kept.
 
+`queue-clocks` (seed 717578) broke P42, P48 and P60, and the scenario was at fault. By chance a move needed a node's first copy, and so a new connection, while clocks were three years back, before the certificates' life.
+[The guarantees](../docs/guarantees.md) except that, as they did at 5eba9b2. The scenario put the clocks right only after the move had waited for 120 s, so queued writes with keys of 30 s expired, as they may.
+With that order of moves forced, db7d3388 failed in the same way. With the clocks put right after 4 s, the move ended and nothing expired.
+Now the move at three years ahead, the last within the certificates' life, goes to the node that has no copy, if there still is one. No limit or claim has changed, and every run makes a first copy while clocks are stepped.
+A review confirmed the cause, and put this in place of a first draft that could make that copy with the clocks right. That seed and three others held.
+
 ## A review of checks that had become easier
 
 Somebody who had changed none of these read each against its earlier form.

@@ -134,7 +134,18 @@ func queueClocks(s *Stage) {
 		s.Wait(2 * time.Second)
 		stop()
 		s.mendLinks()
-		s.MoveCalmly(s.Shuffled(s.Others(append([]string{s.Primary()}, holders...)...))[0])
+		target := s.Shuffled(s.Others(append([]string{s.Primary()}, holders...)...))[0]
+		if round.by == 3*year {
+			// A first copy needs a new connection, and this is the last round within the certificates' life.
+			status, err := s.Status(serviceName)
+			s.Must(err)
+			for _, member := range status.Members {
+				if member.Role == "witness" && !slices.Contains(holders, member.Node) {
+					target = member.Node
+				}
+			}
+		}
+		s.MoveCalmly(target)
 		if round.by.Abs() > year { // A node whose clock is outside its peers' certificates' life need not connect.
 			step(0, round.nodes)
 		}
