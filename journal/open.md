@@ -51,8 +51,8 @@ Their figures for `linearizable` reads and for streams were measured with leases
   [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
 - **To keep them, a node may keep a deleted service's copy that has none (P64):** `TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged`. To lose a write is worse.
 - **If a primary of 5eba9b2 took such writes, a deletion can erase them** when the clocks put them all before it, or only a witness has them: `TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished`. [Nothing else orders the two](bugs/a-write-after-a-forced-deletion-was-erased.md).
-  The same goes for a primary that reaches another catalog, which lacks the deletion. Any log can also drop its last date, if some 128 KiB or more of entries other than cuts follow, and only the wall clocks are left then: `TestAWriteAfterAForcedDeletionIsKeptThoughManyOtherEntriesFollow`.
-  Not tried: repeat the date after those too, unless a cut is half proposed.
+  The same goes for a primary that reaches another catalog, which lacks the deletion. Any log can also drop its last date, if 128 KiB or more of entries other than cuts follow and no one process has proposed that much. Only the wall clocks are left then: `TestAWriteAfterAForcedDeletionIsKeptThoughOtherEntriesFollowEachOfManyRestarts`.
+  Not tried: have a new leader read from its log how far back the last date lies.
 - **A node of 5eba9b2 that gets to a `delete` late erases the next service of that name:** `TestALateDeleteAtAnEarlierVersionsNodeLeavesTheNextServiceOfItsNameAlone`. [No other node can tell it from a fresh one](bugs/a-late-delete-erased-the-next-service.md).
   At an upgraded node, a late `delete` can still erase the incarnation that it was given for, with what was written since, unless the catalog has a newer release by then.
 - **A recovered service does not refuse a deploy, a rollback or a change of secrets while it has too few copies.** The command fails, but the release may serve and be on one disk alone. [It may be the one that allows the `sites` that the group needs](bugs/a-recovered-service-acknowledged-a-deploy-on-one-copy.md): `TestARecoveredServiceRunsNoNewReleaseOnOneCopy`. To try: refuse those that leave `sites` as it is.

@@ -31,7 +31,10 @@ A node counted as in touch before it had read the tombstone, and one cut then un
 A service that fell asleep after a large write dropped the date with the beginning of its log, and a wrong clock then had it erased. A date is now repeated after any cut that ends over 128 KiB beyond it (`TestAWriteAfterAForcedDeletionIsKeptThoughTheLogHasDroppedItsBeginning`).
 A nearly full disk dropped it too. A member that is out of touch with the catalog now keeps 256 KiB of log however full that is (`TestAWriteAfterAForcedDeletionIsKeptThoughTheDiskIsNearlyFull`).
 With a log of 1 MiB, no catalog, a backup down and nearly full disks, real nodes took and refused writes as they did before that change.
-A log can still drop its last date if many entries other than cuts follow, and only the wall clocks are left then. With hosts in one process, 10,000 runs of `verify` did that, and 100 did not: `TestAWriteAfterAForcedDeletionIsKeptThoughManyOtherEntriesFollow` is expected to fail.
+Many entries other than cuts, such as those of 10,000 runs of `verify`, also pushed the last date out of the log. A leader without the catalog now repeats it after those too (`TestAWriteAfterAForcedDeletionIsKeptThoughManyOtherEntriesFollow`).
+It waits while a cut is half proposed, which a date would discard, so a member's proposals now take turns (`TestOtherEntriesBringNoDateIntoACut`).
+After a sleep or a restart it does not know the last date, and gives the present. That can keep a copy that has no late write (`TestAWriteAfterAForcedDeletionIsKeptThoughOtherEntriesFollowARestart` shows one that has).
+The count of bytes is in memory, and leaves out the group's own entries. So the date is still dropped if no one process proposes 128 KiB, and only the wall clocks are left then: `TestAWriteAfterAForcedDeletionIsKeptThoughOtherEntriesFollowEachOfManyRestarts` is expected to fail, at the witness.
 Machines that were off through an ordinary deletion, a forced one, or one after a `recover` kept nothing. Members of 5eba9b2 followed a leader without the catalog through crashes and moves.
 
 **Its cost.** A date is an entry of about 130 bytes, which earlier versions take for a barrier and pass over. There is one new call between nodes, for which a sweep may wait 5 s.

@@ -1,10 +1,12 @@
 package inprocess
 
 import (
+	"context"
 	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -432,14 +434,30 @@ func TestAWriteAfterAForcedDeletionIsKeptThoughTheDiskIsNearlyFull(t *testing.T)
 	}
 }
 
-// Each `verify` adds an entry to the log, and a date is repeated only after a cut. The deleter's clock is ahead.
-// Long names let a hundred such entries stand for many thousands.
+// cutOffAlone returns a service with one member, which is out of touch with the catalog.
+func cutOffAlone(t *testing.T) unheard {
+	c := newCluster(t, 1, 2)
+	c.create(specWith("3s", "f: 0\n"))
+	u := unheard{cluster: c, primary: c.machines[0], witness: c.machines[0], deleter: c.machines[1]}
+	record, _ := c.registry.Service(serviceName)
+	u.service = record.ID
+	u.primary.oldRecord.Store(&record)
+	u.primary.routesBy.Store(&record)
+	c.separate(u.primary, u.deleter)
+	return u
+}
+
+// pin adds an entry to the log, as each `verify` does.
+func (u unheard) pin(nameBytes int) error {
+	pin := operator.PinRequest{Service: u.service, Name: strings.Repeat("x", nameBytes)}
+	_, err := peer.CallJSON[struct{}](u.t.Context(), u.primary.operator.Peers, u.primary.Name, operator.MethodPin, pin)
+	return err
+}
+
+// The deleter's clock is ahead. Long names let a hundred entries stand for many thousands.
 func TestAWriteAfterAForcedDeletionIsKeptThoughManyOtherEntriesFollow(t *testing.T) {
 	for name, entries := range map[string]int{"many": 100, "control, few": 10} {
 		t.Run(name, func(t *testing.T) {
-			if name == "many" && testkit.KnownBug(t, "has set nothing aside") {
-				return
-			}
 			inBubble(t, func(t *testing.T) {
 				c := newCluster(t, 1, 2)
 				c.create(specWith("3s", "f: 0\n"))
@@ -460,4 +478,121 @@ func TestAWriteAfterAForcedDeletionIsKeptThoughManyOtherEntriesFollow(t *testing
 			})
 		})
 	}
+}
+
+// keepThroughOtherEntries adds 80 KiB to the log six times after a late write, with a break before each.
+func (u *unheard) keepThroughOtherEntries(pause func(round int)) {
+	u.delete(time.Minute)
+	u.write("late")
+	away := u.primary // the record names this one, whoever leads later
+	for round := range 6 {
+		pause(round)
+		time.Sleep(time.Minute)
+		for range 10 {
+			testkit.Check(u.t, u.pin(8<<10))
+		}
+	}
+	time.Sleep(5 * time.Minute)
+	u.primary = away
+	u.hear(nil)
+	u.keptAt(away)
+	u.keptAt(u.witness)
+}
+
+func TestAWriteAfterAForcedDeletionIsKeptThoughOtherEntriesFollowEachOfManySleeps(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := cutOffAlone(t)
+		u.keepThroughOtherEntries(func(int) {})
+	})
+}
+
+// cutOffAllVoters returns a group that can restart without the catalog. It sleeps, and so keeps little log.
+func cutOffAllVoters(t *testing.T) *unheard {
+	c := newCluster(t, 1, 4)
+	c.create(specWith("3s", ""))
+	u := &unheard{cluster: c, primary: c.awaitRedundant()}
+	record := c.awaitRecord("three voters", func(voters []id.Node) bool { return len(voters) == 3 })
+	members := testkit.Must(u.primary.operator.Status(t.Context(), serviceName)).Members
+	var voters []*machine
+	for _, m := range c.machines {
+		i := slices.IndexFunc(members, func(s status.MemberStatus) bool { return s.Node == m.Name })
+		if i < 0 {
+			u.deleter = m
+		} else if voters = append(voters, m); members[i].Role == status.RoleWitness {
+			u.witness = m
+		}
+	}
+	u.service = record.ID
+	for _, m := range voters {
+		m.oldRecord.Store(&record)
+		m.routesBy.Store(&record)
+		c.separate(m, u.deleter)
+	}
+	return u
+}
+
+// restartPrimary finds out who leads afterwards, and takes no write.
+func (u *unheard) restartPrimary() {
+	u.restart(u.primary, func() {})
+	time.Sleep(30 * time.Second)
+	testkit.Must(u.primary.operator.Verify(u.t.Context(), serviceName)) // it wakes the group
+	u.primary = u.machines[testkit.Must(u.primary.operator.Status(u.t.Context(), serviceName)).Primary.Node[0]-'a']
+}
+
+func TestAWriteAfterAForcedDeletionIsKeptThoughOtherEntriesFollowARestart(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := cutOffAllVoters(t)
+		u.keepThroughOtherEntries(func(round int) {
+			if round == 0 {
+				u.restartPrimary()
+			}
+		})
+	})
+}
+
+// No process proposes enough to repeat the date.
+func TestAWriteAfterAForcedDeletionIsKeptThoughOtherEntriesFollowEachOfManyRestarts(t *testing.T) {
+	if testkit.KnownBug(t, "has set nothing aside") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		u := cutOffAllVoters(t)
+		u.keepThroughOtherEntries(func(int) { u.restartPrimary() })
+	})
+}
+
+func TestAForcedDeletionErasesEarlierWritesThoughManyOtherEntriesFollow(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := cutOffAlone(t)
+		u.write("early")
+		for range 100 {
+			testkit.Check(t, u.pin(8<<10))
+		}
+		time.Sleep(time.Second)
+		u.delete(0)
+		u.hear(nil)
+		u.expectAllErased()
+	})
+}
+
+// A date between the parts of a cut would discard the first of them, and the rest would fail every copy.
+func TestOtherEntriesBringNoDateIntoACut(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := cutOffAlone(t)
+		u.write("first")
+		ctx, stop := context.WithCancel(t.Context())
+		var pins sync.WaitGroup
+		pins.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				_ = u.pin(8 << 10) // only the writes matter
+			}
+		})
+		for range 3 {
+			if code, _ := u.send(u.primary, http.MethodPost, storePath+"?4096", ""); code != http.StatusOK {
+				t.Errorf("a write gives %d", code)
+			}
+		}
+		stop()
+		pins.Wait()
+	})
 }

@@ -89,6 +89,7 @@ type Memory struct {
 	opensStateAtStart, findsStateAtStart atomic.Bool
 
 	suspects primary.Suspects
+	logEnd   logEnd
 }
 
 // Leader is the leading role of one member. It is safe for concurrent use.
@@ -103,8 +104,7 @@ type Leader struct {
 	// finishedInShutdown is set once the app has had a stop_grace that ended after the node began to stop.
 	finishedInShutdown atomic.Bool
 	// date is the last that was proposed. It is nil or zero if cuts are not being dated.
-	date           atomic.Pointer[entry.CutOff]
-	bytesSinceDate atomic.Int64
+	date atomic.Pointer[entry.CutOff]
 	// appFailed wakes the supervisor.
 	appFailed chan struct{}
 
@@ -125,6 +125,9 @@ type Leader struct {
 // New returns a Leader that lasts until ctx ends. It must then be run.
 func New(ctx context.Context, cfg Config) *Leader {
 	l := &Leader{cfg: cfg, ctx: ctx, appFailed: make(chan struct{}, 1)}
+	if end := &cfg.Memory.logEnd; end.turn == nil {
+		end.turn = make(chan struct{}, 1)
+	}
 	l.timer = time.AfterFunc(lifecycle.Never, l.poll)
 	if cfg.Store.Retired() {
 		l.life.Retire()
@@ -235,6 +238,9 @@ func (l *Leader) Propose(data []byte) error {
 	if delay := l.cfg.Flood.Delay(time.Now(), len(data)); delay > 0 && !notify.Sleep(l.ctx, delay) {
 		return ErrNotPrimary
 	}
+	turn := l.cfg.Memory.logEnd.turn
+	turn <- struct{}{}
+	defer func() { <-turn }()
 	if err := l.dateCut(data); err != nil {
 		return err
 	}
