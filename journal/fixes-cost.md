@@ -40,7 +40,7 @@ So a write waits about 2 ms longer than at 5eba9b2.
 
 A 404 for an unknown host now [waits for the catalog](bugs/a-node-that-had-just-been-cut-off-denied-a-service.md), and a deploy that gains a host [for all live nodes](bugs/a-lost-services-host-went-to-another-tenant.md). Neither has been timed.
 
-Moves, failovers and a state of 8 GB have not been timed since the fixes.
+[Moves and failovers](#a-move-and-a-power-loss) have been compared only with a state of 256 MiB.
 
 One cost is in none of these figures, since the benchmarks' clients do not look like browsers: [a browser's reads at the session levels are now linearizable](bugs/a-browsers-cookies-passed-for-its-session.md).
 
@@ -74,3 +74,22 @@ go test -tags seccomp ./bench -run '^$' -bench '^BenchmarkReads$/live-linearizab
 | Its p99 | 20.7 (20.7-20.9) | 26.4 (26.0-26.5) |
 
 Both commits miss the benchmark's aim of 2 ms for a read. The writes' figures include all the earlier fixes. How much of their 4 ms is due to this one is not known.
+
+## A move and a power loss
+
+Quaystall at `linearizable`, with 256 MiB and 6,000 requests/s. The commits ran in turn, three times each, on a machine of 32 cores that ran nothing else. Its host withheld the processors for 2 to 81 s in all in each run.
+
+```sh
+go test -tags seccomp ./bench -run '^$' -bench 'Move$' -benchtime 1x -state-mib 256 -length 10s -move-level linearizable
+```
+
+| Median, and range | 5eba9b2 | 33547e0b |
+|---|---|---|
+| The copy, in s | 6.7 (6.6-7.3) | 8.0 (7.4-8.0) |
+| Writes from Asia stop at the handover, in ms | 116 (94-156) | 140 (95-164) |
+| Writes from Europe do, in ms | 380 (359-413) | 434 (388-457) |
+| Writes from Asia resume after the power loss, in ms | 1,049 (998-1,065) | 1,069 (1,048-1,161) |
+| Asia's backlog is gone, in ms | 2,634 (2,616-2,635) | 2,818 (2,299-3,234) |
+
+So the copy takes about a second longer. The other ranges meet. No request failed in a move. Both commits miss some of the benchmark's aims, so it exits 1.
+In each run of either, the power loss broke the connections of one to three writes without a key. At 33547e0b one of those was due just after the fault, which that version of the benchmark counts as a miss.

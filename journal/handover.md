@@ -145,7 +145,7 @@ on five 8-core virtual machines with real TCP, 225 to 240 ms across the ocean, a
 | The generator's lateness, p99 | 2 ms | 1.4 ms | 0.2 ms |
 
 - These runs excused writes that were due just after the power loss and ended in doubt, or had no key and were lost with their gateway. The
-  benchmark counts them as unanswered again, and has not been run since, so expect it to miss that row.
+  benchmark counts them as unanswered again, and [misses that row](fixes-cost.md#a-move-and-a-power-loss).
 - The 194 ms flatters: the app itself stood still for about 400, and a retry that the ledger answers counts as an answer.
 - The margins are thin. The run before on one machine, with 150 ms of filling and a generator 2.6 ms late, had stops of 546 and 581 ms and a p99 30 ms worse.
 - **The separate machines were out of CPU.** The new primary's 8 cores also ran the only reader for 4,300 reads a second, with 16 to 22 threads

@@ -210,10 +210,13 @@ That work is 0e817de3 in the history. Three new testers spent up to an hour on i
 Their own storms, with over half a million requests, lost and doubled nothing. Their aimed cases found 13 bugs: four that lost data, five wrong answers and four refusals. Ten more testers attacked the fixes, and those of the known issues.
 They found several more, most of them caused or left by a fix. What remains is in [open.md](open.md).
 
-**All 138 scenarios held at 3610d36e, and again on the last program, df8a52f8,** each in one run with new seeds on a busy machine. [soak.md](soak.md#the-last-runs) has the other runs.
+**All 138 scenarios held at 3610d36e, and again at df8a52f8,** each in one run with new seeds on a busy machine. [soak.md](soak.md#the-runs-at-df8a52f8) has the other runs.
 
 One of the simulation's new seeds at 8976e76, 927257969173, never fell silent. A member failed just as it asked to fetch a copy, and the model stopped waiting for that turn, so never gave it back.
 The real member always waits. The model now does too, and the seed is kept.
+
+All 138 held again at db7d3388. Four new testers then found 13 more bugs: one that lost data, four wrong answers, and eight outages, refusals or leftovers. Their own storms lost and doubled nothing.
+Further testers attacked each batch of fixes, and found that several had caused or left a bug. Those were fixed in turn, or are in [open.md](open.md). At 33547e0b 137 scenarios held, and the other is next.
 
 `queue-clocks` (seed 717578) broke P42, P48 and P60, and the scenario was at fault. By chance a move needed a node's first copy, and so a new connection, while clocks were three years back, before the certificates' life.
 [The guarantees](../docs/guarantees.md) except that, as they did at 5eba9b2. The scenario put the clocks right only after the move had waited for 120 s, so queued writes with keys of 30 s expired, as they may.
@@ -231,7 +234,7 @@ Somebody who had changed none of these read each against its earlier form.
 | `TestThePrimaryFollowsACrowdAndSaysWhy` allowed any second copy. | Narrowed. It must be the one for the other western site, whose clients ask from the start. |
 | `BenchmarkOverload` fails over at 80% of the capacity that remains. | Warranted. 80% of three nodes is 120% of two, which must be refused, while that row allows no refusal. |
 | No test asserts that a restarted reader keeps its cache. | It does not keep it. Since 9b87549 the old reader answers while its successor starts on a mount of its own, and the test that replaced this one checks each of those answers. The cold mount is a missed speed in [open.md](open.md#failovers-and-moves). |
-| `BenchmarkMove`'s excuses | Put back by f4314bf: as at ee1446f, no request that is due after the fault is excused. It has not been run since. |
+| `BenchmarkMove`'s excuses | Put back by f4314bf: as at ee1446f, no request that is due after the fault is excused. It [misses that row](fixes-cost.md#a-move-and-a-power-loss). |
 | The examples' repeated `GET` | Warranted as f4314bf left it. A `GET` that is a write may be in doubt only if its attempt overlapped the power loss, and what it shows when repeated is judged as before. |
 | The group's scripts, and the tests of inquiries | As strict. Indexes rose by one for each restart's entry, and each way to go on now needs more. An empty catalog vouches with a whole list of nodes, which is the new rule. |
 | The tests of two groups | The one in one process had lost its demands for a warning and an event for each copy that is set aside. Both are back. That of the catalog rightly demands a noticed fork in place of a winner. |

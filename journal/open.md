@@ -326,7 +326,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 ## Code and tests
 
-- **`TestSoak` fails at seed 1740256700 on a busy machine,** where nodes with the race detector are too slow to be called redundant. [The cause is likely, and not proved](soak.md#the-last-runs).
+- **`TestSoak` fails at seed 1740256700 on a busy machine,** where nodes with the race detector are too slow to be called redundant. [The cause is likely, and not proved](soak.md#the-runs-at-df8a52f8).
 - **The seeds in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs,** since [reads send other messages now](bugs/a-lease-outlasted-a-stopped-clock.md). Scripted tests cover each of those fixes.
 - No test shows that a leader has a quorum confirm [a `move` that has nothing to do](bugs/a-move-succeeded-with-the-primary-elsewhere.md).
 - A machine has room for the kernel's programs of at most 64 nodes. Beyond that, as beside other clusters, some tests of killed workers are skipped, and `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF` can fail.
@@ -339,7 +339,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - Only the pure code takes its time as an argument. Polls and timeouts in `store`, `reconcile` and `rollout` use Go's own timers, which only `synctest` can fake.
 - `test/inprocess` has no readers and cannot pause a process, and it did not catch a leader that skips confirming its reads. The simulation and `test/e2e` cover those.
 - A retained copy's day is counted from its node's start, since `disk.FS` has no file times.
-- `BenchmarkMove` again requires an answer to every request that is due after a power loss, and has not been run since. Expect it to miss that row, as 34 requests once did:
+- `BenchmarkMove` again requires an answer to every request that is due after a power loss, and [misses that row](fixes-cost.md#a-move-and-a-power-loss):
   a write with no key cannot be sent again, and its client may choose the dead gateway for 1.5 s.
 - The counts for each client, and the watch on sockets, add about 0.8 µs and 8 allocations to a read at the primary, and more at the gateway. They have not been timed on a cluster.
 - The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.

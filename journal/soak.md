@@ -125,9 +125,9 @@ These ran with new seeds on eight cores of a busy machine, at six commits from 0
 | `upgrade` from 5eba9b2 | In full | Passed | 7 |
 | `upgrade` from ee1446f | In full | **Two tests failed,** until [this fix](bugs/an-upgrade-from-before-0.2.0-never-finished.md). | 6 |
 
-### The last runs
+### The runs at df8a52f8
 
-These ran with new seeds and at full size, side by side on 32 cores that were often fully used. The program has not changed since df8a52f8.
+These ran with new seeds and at full size, side by side on 32 cores that were often fully used.
 
 | | At | Result |
 |---|---|---|
@@ -143,6 +143,18 @@ Seed 1740256700 runs Quaystall with live readers and a log of 1 MiB, on nodes bu
 It went on committing, about twice a second, and its primary was refusing requests for want of CPU. Its backup was a few versions behind, which at that pace is over the second that a member may lag.
 The seed passed without the detector. With it, 098a227b passed once, on a quieter machine. Three runs of each version side by side were alike in their slowness, and were cut off after 280 s.
 So the likely cause is the detector's cost. That is not proved, and the test is as it was.
+
+### After leases were removed
+
+These too had new seeds and a busy machine. Two small changes came after 33547e0b: the clamping of imported times (4f3f8537), and the dates in a cut-off leader's log (dcefef43).
+
+| | At | Result |
+|---|---|---|
+| `upgrade` from 5eba9b2, `soak-streams`, `soak-queue` | 33547e0b | Passed |
+| `soak-deploys` | 4f3f8537 | Passed |
+| The service's and the former members' simulations | 60,000 seeds each at 72239215 | Passed. `internal/consensus` and `test/sim` have not changed since. |
+
+The simulation gives its members no sites of their own, so it does not reach `consensus/group/site.go`. The failure of seed 1740256700 has not been traced further.
 
 ## Separate machines
 
