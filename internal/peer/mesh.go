@@ -40,6 +40,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // MaxMessageBytes bounds a message, and each direction of a call.
@@ -60,6 +61,8 @@ type Config struct {
 	DownAfter time.Duration
 	// Mixed says that some nodes may still run an older program ([Mesh.Upgraded]).
 	Mixed bool
+	// Version is the cluster's version as far as the node knows at its start. Default [version.Newest].
+	Version version.Cluster
 	// Starting says that handlers are still to come, so that no call fails with [ErrUnhandled] until [Mesh.Started].
 	Starting bool
 	// Rewound, if set, is called when a peer shows that this process has been restored with its memory. It should end the process.
@@ -87,6 +90,7 @@ type Mesh struct {
 	log         *slog.Logger
 	server      *server
 	speech      speech
+	gate        *version.Gate
 	rewound     func()
 
 	started   time.Time
@@ -116,6 +120,7 @@ func New(cfg Config) (*Mesh, error) {
 		credentials: cfg.Credentials,
 		started:     time.Now(),
 		rewound:     cfg.Rewound,
+		gate:        version.NewGate(cmp.Or(cfg.Version, version.Newest)),
 		network:     cmp.Or[Network](cfg.Network, tcpNetwork{}),
 		downAfter:   cmp.Or(cfg.DownAfter, 600*time.Millisecond),
 		log:         cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),

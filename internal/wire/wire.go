@@ -56,8 +56,9 @@ func (w *Writer) Text(s string) {
 // Reader decodes what a [Writer] wrote. After an error it returns zero values.
 // The slices that it returns share memory with its input.
 type Reader struct {
-	rest []byte
-	err  error
+	rest    []byte
+	err     error
+	lastTag Tag // of the last tagged field that was read or passed over
 }
 
 // NewReader returns a Reader of b.

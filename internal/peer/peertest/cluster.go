@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // patience bounds every wait, so that a broken test fails instead of hanging.
@@ -21,10 +22,11 @@ const patience = 30 * time.Second
 type Cluster struct {
 	Authority *pki.Authority
 
-	t      testing.TB
-	meshes map[id.Node]*peer.Mesh
-	paths  map[pair]*path
-	relays map[pair]*relay
+	t       testing.TB
+	version version.Cluster
+	meshes  map[id.Node]*peer.Mesh
+	paths   map[pair]*path
+	relays  map[pair]*relay
 }
 
 type pair struct{ from, to id.Node }
@@ -32,12 +34,18 @@ type pair struct{ from, to id.Node }
 // New returns once each node is alive to each other.
 func New(t testing.TB, nodes ...id.Node) *Cluster {
 	t.Helper()
+	return NewAt(t, version.Newest, nodes...)
+}
+
+// NewAt is [New] for a cluster at a given version. A test raises it by each mesh's [peer.Mesh.Gate].
+func NewAt(t testing.TB, v version.Cluster, nodes ...id.Node) *Cluster {
+	t.Helper()
 	authority, err := pki.NewAuthority()
 	if err != nil {
 		t.Fatal(err)
 	}
 	c := &Cluster{
-		Authority: authority, t: t,
+		Authority: authority, t: t, version: v,
 		meshes: map[id.Node]*peer.Mesh{}, paths: map[pair]*path{}, relays: map[pair]*relay{},
 	}
 	for _, from := range nodes {
@@ -62,7 +70,11 @@ func New(t testing.TB, nodes ...id.Node) *Cluster {
 // Start gives node a new mesh, without handlers, as a restart would.
 func (c *Cluster) Start(node id.Node) *peer.Mesh {
 	c.t.Helper()
-	mesh := Listen(c.t, c.Authority, node)
+	v := c.version
+	if former := c.meshes[node]; former != nil {
+		v = former.Gate().Version()
+	}
+	mesh := listenAt(c.t, v, c.Authority, node)
 	c.meshes[node] = mesh
 	addrs := map[id.Node]string{}
 	for p, r := range c.relays {
@@ -79,11 +91,16 @@ func (c *Cluster) Start(node id.Node) *peer.Mesh {
 // Listen returns a mesh that has no peers yet.
 func Listen(t testing.TB, authority *pki.Authority, node id.Node) *peer.Mesh {
 	t.Helper()
+	return listenAt(t, version.Newest, authority, node)
+}
+
+func listenAt(t testing.TB, v version.Cluster, authority *pki.Authority, node id.Node) *peer.Mesh {
+	t.Helper()
 	credentials, err := authority.Issue(pki.Node, string(node))
 	if err != nil {
 		t.Fatal(err)
 	}
-	mesh, err := peer.New(peer.Config{Credentials: credentials, Listen: "127.0.0.1:0"})
+	mesh, err := peer.New(peer.Config{Credentials: credentials, Listen: "127.0.0.1:0", Version: v})
 	if err != nil {
 		t.Fatal(err)
 	}

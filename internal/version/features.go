@@ -1,0 +1,19 @@
+package version
+
+// The cluster versions that this program works at. A release that adds a feature to the table raises Newest.
+const (
+	// Oldest is the version of the previous release. Its nodes can run beside this program's.
+	Oldest Cluster = 2
+	// Newest is this release's version. A new cluster starts at it.
+	Newest Cluster = 3
+)
+
+// This table has a row for each thing that an earlier release would misread or drop: on the wire, in the catalog, in
+// a log or on disk. A node reads the new form from the start, and writes it only if [Gate.Allows] the feature. Once
+// Oldest has reached a feature's version, delete its row, and the code that writes the old form.
+//
+// Keep the rows in alphabetical order.
+var (
+	// ConfigurationFields gives a group's configuration tagged fields.
+	ConfigurationFields = Feature{since: 3}
+)
