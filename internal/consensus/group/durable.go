@@ -75,6 +75,8 @@ func (g *Group) load() {
 		return
 	}
 	g.commit = max(min(g.commit, g.log.Last()), g.base())
+	// The last run may have inferred this commit, and then have stood for election.
+	g.copy.awaitsLeader = g.commit == g.log.Last() && g.last().Term < g.term
 	g.prunePending()
 	g.commitBeforeRestart()
 	g.history.after = max(g.configuration.At.Index, g.base())

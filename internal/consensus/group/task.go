@@ -43,6 +43,10 @@ type localCopy struct {
 	led        id.Term  // of the last Lead, until its Follow
 	ledThrough id.Index // the commit when that leadership ended
 
+	// awaitsLeader stops the applying of entries from an inferred commit until a later leader is known. Until then
+	// the old leader may win its quorum back, and confirm a read that lacks entries which this copy had shown.
+	awaitsLeader bool
+
 	fetching bool
 	fetches  int // begun since a copy last proved usable
 	fetchAt  time.Duration
@@ -86,7 +90,7 @@ func (g *Group) nextTask() Task {
 		}
 	case c.led == 0 && g.lead != nil && g.holdsEarlierTerms(next) && g.lead.transferee == 0 && !g.restarting():
 		return Task{Kind: Lead, Term: g.term}
-	case next <= g.commit:
+	case next <= g.commit && !g.copy.awaitsLeader:
 		return Task{Kind: Apply, From: next, Through: g.commit}
 	}
 	return Task{}
@@ -164,7 +168,8 @@ func (g *Group) Checkpointed(now time.Duration, mark []byte) {
 }
 
 func (g *Group) dropCopy() {
-	g.copy = localCopy{led: g.copy.led, fetches: g.copy.fetches, fetchAt: g.copy.fetchAt}
+	c := g.copy
+	g.copy = localCopy{led: c.led, awaitsLeader: c.awaitsLeader, fetches: c.fetches, fetchAt: c.fetchAt}
 }
 
 // advanceCopy gives up a copy that the log does not continue.
