@@ -114,6 +114,6 @@ So the planner is punished for being on time, and its extra moves and copy are p
 - The copy that died at the first fault kept its place among the five for a minute, though a new one takes 5 s. It is now waited for no longer than a new one would take.
 - Dropping a copy and adding the one that it made room for were two plans, and a move or a failover could come between them. That cost 9 s. They are now one.
 
-At full load the mean then fell from 51–55 ms to 45–50, and the unanswered from about 20 to between 1 and 4 ([the runs](../docs/performance.md#against-earlier-versions)). It is still over ee1446f's 39–41 on a quiet host.
+At full load the mean then fell from 51–55 ms to 45–50, and the unanswered from about 20 to between 1 and 4 ([the runs](earlier-figures.md#against-earlier-versions)). It is still over ee1446f's 39–41 on a quiet host.
 Toronto's copy now arrives about a second after the cut-off. In one run of three the free place went to Paris instead, and America had no copy for the rest of its peak. Probably the 16 s over
 which demand's trend is taken are too long for such a day. That was left alone, since it would be tuning to a day that exists only to compare commits.

@@ -276,7 +276,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - **The main job scores 122 ms at `linearizable` and 218 at `session`, against 15, with means of 0.62× and 0.26×, against 0.55× and 0.18×** ([why](main-job.md#with-a-warm-standby-and-admission-control)).
   One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
 - **Those figures are from 323e01e, and no later reference day has a score.** Two were played at `linearizable`, and [both records were lost](main-job.md#two-days-whose-records-were-lost) before they were checked.
-- **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](../docs/performance.md#against-earlier-versions)).
+- **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](earlier-figures.md#against-earlier-versions)).
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.
 - **A generated day scored 4,072 ms at `linearizable`, and left 15 requests unanswered,** on a primary whose host withheld 30% of its processors ([the day](main-job.md#a-generated-day)). At `session` it scored 169 ms,
   with a mean of 0.50×, against 0.30×. To try: move a primary that is overloaded by its node's CPU to a nearby copy that has more.

@@ -1,0 +1,76 @@
+# Earlier figures of the main job
+
+These runs are of commits before eb61d048, when linearizable reads still rested on leases. [docs/performance.md](../docs/performance.md) has the present figures, and defines the terms.
+
+## The whole day, on separate machines
+
+At 323e01e, one run each, with impatient clients, on twelve 8-core virtual machines and one more for the clients. Their traffic went through tunnels, which add 1 to
+2 ms, and their hosts were shared. The figures in brackets are e2e87f2's, whose clients were patient.
+
+| | Bare, at its best site | `linearizable` | `session` | Target |
+|---|---|---|---|---|
+| Broken promises, in 8.2 million requests | | 0 | 0 | 0: met |
+| Unanswered or in doubt | 0 | 19 (40) | 12 (445) | |
+| **Score** | 8.2 ms (5.1) | **122 ms** (3,496) | **218 ms** (4,496) | 15 to 18 ms: **missed** |
+| p99 excess of writes: Asia, Europe, America | 0, 0, 0 | 105, 122, 106 | 110, 93, 103 | |
+| p99 excess of reads | 7, 8, 7 | 25, 37, 27 | 23, 218, 88 | |
+| The score without the day's first tenth | | 122 ms | 103 ms | |
+| Mean wait | 90.1 ms (89.0) | 55.3 ms, **0.62×** (0.75×) | 23.5 ms, **0.26×** (0.43×) | 0.55×, 0.18×: **missed** |
+| Writes resume: power loss, cut-off | restarts in 57 ms | 1.27 s, 0.90 s | 0.99 s, 0.97 s | 2.05 s: met |
+| Longest stop for a move | | 241 ms (968) | **516 ms** (551) | 500 ms: one missed |
+| Attempts failed by moves; most copies at once | | 0; 5 | 0; 5 | 0; 5: met |
+| Generator's p99 lateness | **2.9 ms** (1.1) | 1.7 ms | 1.0 ms | 2 ms |
+
+The bare container, with its syncs off, shared one such machine with its clients. Its generator was late, which by the job's rule voids that run, so the ratios use
+the earlier 89.0 ms. An attempt that an impatient client abandoned, and retried with success, does not count as failed. [A generated day](main-job.md#a-generated-day) of 15 minutes scored 169 ms at `session`, and **4,072 ms** at `linearizable`, where a slow machine was overloaded.
+
+The clients do not look like browsers, whose session reads [are linearizable](../docs/consistency.md#tokens) unless they send the header.
+
+The plot is of the earlier day, at e2e87f2, with its long backlogs after each fault.
+
+![The day at both levels, and bare, at e2e87f2](earlier-figures.svg)
+
+On one machine, `make bench` runs all three. For separate ones, [set up a cluster](../docs/operating.md) with the sites and round trips of `bench/reference.go`:
+
+```sh
+go test -tags seccomp ./bench -run '^$' -benchtime 1x -timeout 2h -bench MainJob/session \
+    -cluster cluster/config.yaml -gateways tokyo=http://10.0.1.5:8080,tokyo=http://10.0.1.6:8080,seoul=...
+```
+
+It says when to strike which node, and dates each fault by the old primary's last answer. Run `MainJob/bare`, and then `MainJob/score`.
+
+## Against earlier versions
+
+The baseline (610bb50), ee1446f and a69b84e in turn on a 32-core machine, three times each, at `session`. All had a69b84e's generator, with impatient clients. The load is the full one,
+but two faults fill much of so short a day, so it compares commits and cannot meet the targets. No promise was broken. Times are in ms.
+
+```sh
+DRIFTWELL_BINARY=/path/to/driftwell go test -tags seccomp ./bench -run '^$' -benchtime 1x -bench MainJob/session -length 70s -state-mib 256 -settled
+```
+
+| | Baseline | ee1446f | a69b84e |
+|---|---|---|---|
+| Score | 916, 1,139, 1,071 | 460, 736, 467 | 532, 430, 385 |
+| Mean wait | 70, 74, 75 | 41, 51, 39 | **49, 45, 50** |
+| of which network time | 23, 24, 24 | 23, 23, 23 | 25, 23, 31 |
+| of which excess around moves | 6, 8, 6 | 1, 3, 1 | 4, 3, 3 |
+| Slower of the two failovers | 1,311, 1,336, 1,459 | 1,529, 1,388, 1,449 | 1,068, 991, 925 |
+| Writes with no key whose connection a fault broke | 3, 1, 4 | 5, 5, 2 | 4, 1, 1 |
+| Other requests with no answer | 0 | 0 | 0 |
+| CPU seconds, with the generator's | 987, 979, 960 | 863, 836, 840 | **910, 907, 885** |
+| Generator's p99 lateness | 2.1, 2.3, 2.7 | 1.7, 4.2, 1.6 | 3.0, 2.1, 1.9 |
+
+**The median mean is 18% worse than ee1446f's, and the run takes 8% more CPU.** The planner now makes three or four moves and a copy where it made one or two moves. It reaches America before the
+second fault, which then takes that continent's only copy ([the trace](main-job.md#a-short-day-that-seemed-slower)). Six of the nine runs had a generator over 2 ms late,
+which by the job's rule voids their waits. ee1446f's second run also waited much longer for the machine's host than any other.
+
+At `linearizable` there are only earlier comparisons, of two versions each.
+
+| | Score | Mean wait | Slower of the two failovers |
+|---|---|---|---|
+| ee1446f, on the same day | 661, 640, 682 | 134, 124, 130 | 1,374, 1,539, 1,383 |
+| 323e01e, in turn with it | 459, 410, 402 | 123, 112, 116 | 1,249, 1,168, 1,023 |
+| The baseline, on a 2-minute day with its own generator | 1,191, 832, 967 | 141, 126, 131 | 1,723, 1,730, 1,932 |
+| e2e87f2, in turn with it | 378, 375, 408 | 101, 97, 102 | 1,413, 1,489, 1,384 |
+
+The generator was late in all of these but e2e87f2's.
