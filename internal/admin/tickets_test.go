@@ -14,7 +14,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type transportFunc func(*http.Request) (*http.Response, error)
@@ -159,19 +158,6 @@ func TestTwoChangesToATenantsTermsAtOnceBothHold(t *testing.T) {
 	}
 }
 
-func TestCommandsGoThroughANodeThatHasNoTickets(t *testing.T) {
-	f := start(t).through(func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
-		r.URL.Path = strings.Replace(r.URL.Path, "/ticket", "/unknown", 1)
-		return next.RoundTrip(r)
-	})
-	f.mustDeploy("a")
-	check(t, setSecret("value")(f))
-	check(t, moveTo("b")(f))
-	check(t, f.client.Undrain(t.Context(), "d"))
-	f.asTenant("alice", tenant.DefaultTerms())
-	check(t, deleteShop(f))
-}
-
 func TestALateDeleteUndoesNoLaterRelease(t *testing.T) {
 	f := start(t)
 	f.mustDeploy("a")
@@ -201,50 +187,14 @@ func TestALateDeleteUndoesNoLaterRelease(t *testing.T) {
 	check(t, f.client.DeleteIf(t.Context(), "shop", false, publish))
 }
 
-func TestALateDeleteWithoutATicketLeavesTheNextServiceOfItsNameAlone(t *testing.T) {
-	f, late := start(t), true
+// Nothing would show that it is not late, and meant for an earlier service of the name.
+func TestADeleteWithoutATicketIsRefused(t *testing.T) {
+	f := start(t)
 	f.mustDeploy("a")
-	earlier := f.through(func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
-		r.URL.Path = strings.Replace(r.URL.Path, "/ticket", "/unknown", 1)
-		if r.Method == http.MethodDelete && late {
-			check(t, deleteShop(f))
-			f.mustDeploy("a")
-		} else if r.Method == http.MethodDelete { // Other changes to the record are no reason to refuse.
-			for _, node := range f.Nodes {
-				record, _ := node.Catalog.Service("shop")
-				check(t, node.Catalog.PublishLedgerAge(t.Context(), record.ID, record.LedgerAge+1))
-			}
-		}
+	ticketless := f.through(func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
+		r.URL.RawQuery = ""
 		return next.RoundTrip(r)
 	})
-	wantError(t, deleteShop(earlier), admin.Conflict, "since this command was given")
+	wantError(t, deleteShop(ticketless), admin.Invalid, "needs a ticket")
 	f.wantLookup(nil, "a")
-	late = false
-	check(t, deleteShop(earlier))
-}
-
-func TestALateDeleteAtAnEarlierVersionsNodeLeavesTheNextServiceOfItsNameAlone(t *testing.T) {
-	t.Parallel()
-	if testkit.KnownBug(t, "the next service was deleted") {
-		return
-	}
-	f := newFixture(t)
-	f.mustDeploy("a")
-	// Only a says that it is fit. It stands for a node of 5eba9b2, which issues no ticket, and looks at neither a request's ticket nor its connection.
-	_ = deleteShop(f.through(func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
-		if r.URL.Host == f.Config.Endpoints[0].Address {
-			r.URL.Path, r.URL.RawQuery = strings.Replace(r.URL.Path, "/ticket", "/unknown", 1), ""
-			next = &http.Transport{TLSClientConfig: f.Config.TLS(), DisableKeepAlives: true}
-		} else if r.URL.Path == "/v1/fitness" {
-			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
-		}
-		if r.Method == http.MethodDelete {
-			check(t, deleteShop(f))
-			f.mustDeploy("a")
-		}
-		return next.RoundTrip(r)
-	}))
-	if _, err := f.Nodes["a"].Catalog.Lookup("shop"); err != nil {
-		t.Errorf("the next service was deleted: %v", err)
-	}
 }

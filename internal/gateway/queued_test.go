@@ -235,16 +235,6 @@ func TestAHolderIsToldThatTheAppGaveNoAnswer(t *testing.T) {
 	}
 }
 
-func TestNoWriteIsQueuedWhileAPrimaryCouldForgetItsKeyUnrecorded(t *testing.T) {
-	q := new(fakeQueue)
-	w := newWorld(t, func(cfg *Config) { cfg.Queue, cfg.HasUnnumberedNodes = q, func() bool { return true } })
-	w.svc = queueingWorld(t, q).svc
-	w.set("a", primaryAt("a", 1))
-	if expect(t, w.do(request(http.MethodPost, "/always", "x")), http.StatusOK, ""); len(q.keys) > 0 {
-		t.Errorf("%v were queued", q.keys)
-	}
-}
-
 func TestAPageThatTheAppAllowsCanReadThatItsWriteIsQueued(t *testing.T) {
 	t.Parallel()
 	testkit.Bubble(t, func(t *testing.T) {

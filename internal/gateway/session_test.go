@@ -70,21 +70,6 @@ func TestABurstLeavesFewCookiesAndSetsNoBrowserBack(t *testing.T) {
 	}
 }
 
-// An older gateway takes a shared cookie for the version that set it last, which may not be the latest that the browser has seen.
-func TestNoCookieIsSharedUntilEveryGatewayUnderstandsThat(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w := newWorld(t, func(cfg *Config) { cfg.HasOldGateways = func() bool { return true } })
-		for version := range id.Version(4 * exactNames) {
-			w.set("a", primaryAt("a", version+1))
-			for _, cookie := range w.do(request(http.MethodGet, "/session", "")).Cookies() {
-				if strings.Contains(cookie.Name, ceilingInfix) {
-					t.Fatalf("version %d was given as %s", version+1, cookie.Name)
-				}
-			}
-		}
-	})
-}
-
 func TestWhatIsMadeOfATokenFromElsewhere(t *testing.T) {
 	w := newWorld(t)
 	w.set("a", primaryAt("a", 5))

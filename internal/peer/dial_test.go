@@ -128,7 +128,7 @@ func TestAnIdleConnectionOutlastsSeveralLostProbes(t *testing.T) {
 	}
 }
 
-func TestAnOlderNodeIsRefusedOnlyOnceTheUpgradeHasFinished(t *testing.T) {
+func TestANodeOfTheFirstProtocolIsRefused(t *testing.T) {
 	t.Parallel()
 	d := serve(t, func(conn net.Conn, secure *tls.Config) {
 		if (versions{1, 1}).greet(conn) == nil {
@@ -136,11 +136,7 @@ func TestAnOlderNodeIsRefusedOnlyOnceTheUpgradeHasFinished(t *testing.T) {
 		}
 	})
 	d.speech.mixed.Store(true)
-	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); h.err != nil || d.heard.Load() != 1 {
-		t.Errorf("during the upgrade: heard version %d, and %v", d.heard.Load(), h.err)
-	}
-	d.speech.mixed.Store(false)
 	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); !strings.Contains(fmt.Sprint(h.err), "upgrade that one") {
-		t.Errorf("after the upgrade: %v", h.err)
+		t.Errorf("got %v", h.err)
 	}
 }

@@ -219,80 +219,6 @@ func TestAForcedDeletionErasesTheCopiesOfMachinesThatWereOff(t *testing.T) {
 	})
 }
 
-// undoADeletionInMidUpgrade is [undoADeletion] while no restart may be listed.
-func undoADeletionInMidUpgrade(t *testing.T, restarts int) (*cluster, catalog.Service) {
-	c := newCluster(t, 1, 3)
-	c.create(awakeSpec(""))
-	c.book(c.awaitRedundant(), "old")
-	for _, m := range c.machines {
-		m.mixed = true
-	}
-	c.restartAll()
-	record, _ := c.registry.Service(serviceName)
-	var disks []*crashdisk.Disk
-	for _, m := range c.machines {
-		disks = append(disks, m.disk.Clone())
-	}
-	for range restarts {
-		c.restartAll()
-	}
-	tombstone := c.retire()
-	c.spread(tombstone)
-	c.expectAllErased()
-	for _, m := range c.machines {
-		c.powerOff(m)
-	}
-	c.registry.update(func(r *catalog.Service) bool { record.Revision = r.Revision; *r = record; return true })
-	c.restartAll(disks...)
-	c.book(c.machines[0], "new")
-	time.Sleep(time.Second)
-	return c, tombstone
-}
-
-func TestAnOldTombstoneDoesNotEraseAServiceThatWasRestoredInMidUpgrade(t *testing.T) {
-	for name, restarts := range map[string]int{"it had not restarted since": 0, "it had": 1, "5eba9b2 deleted it": -1} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c, tombstone := undoADeletionInMidUpgrade(t, restarts)
-				if restarts < 0 {
-					tombstone.Endings = nil
-				}
-				restored := c.awaitRedundantAt(c.machines[0])
-				c.spread(tombstone)
-				c.expectAllKept(restored)
-			})
-		})
-	}
-}
-
-func TestADeletionErasesAServiceThatHasRestartedInMidUpgrade(t *testing.T) {
-	for name, confirmed := range map[string]bool{"one machine is off": true, "only the record tells of the restart": false} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c, _ := undoADeletionInMidUpgrade(t, 0)
-				off := c.machines
-				if confirmed {
-					off = off[2:]
-				}
-				for _, m := range off {
-					c.powerOff(m)
-				}
-				record, _ := c.registry.Service(serviceName)
-				tombstone := catalog.Service{ID: record.ID, State: catalog.Deleted, Endings: record.EndingsWith(catalog.Retired{})}
-				if confirmed {
-					tombstone = c.retire()
-				}
-				c.spread(tombstone)
-				for _, m := range off {
-					c.boot(m)
-				}
-				c.spread(tombstone)
-				c.expectAllErased()
-			})
-		})
-	}
-}
-
 // With f = 0 that copy is all there is.
 func TestAnOldTombstoneDoesNotEraseARestoredCopyThatHasLostItsLog(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
@@ -331,8 +257,8 @@ func TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored(t *test
 	})
 }
 
-// takeAnUndatedWrite has the primary behave as one of 5eba9b2, and the deleter's clock run ahead.
-func takeAnUndatedWrite(t *testing.T, upgraded bool) {
+// takeAnUndatedWrite has the primary date no cuts, and the deleter's clock run ahead.
+func takeAnUndatedWrite(t *testing.T) {
 	u := newUnheard(t)
 	u.primary.seemsInTouch.Store(true)
 	u.write("undated")
@@ -340,7 +266,6 @@ func takeAnUndatedWrite(t *testing.T, upgraded bool) {
 	u.write("late")
 	time.Sleep(20 * time.Second)
 	for _, m := range []*machine{u.primary, u.witness} {
-		m.mixed = !upgraded
 		u.restart(m, func() {})
 	}
 	u.hear(nil)
@@ -348,15 +273,11 @@ func takeAnUndatedWrite(t *testing.T, upgraded bool) {
 	u.keptAt(u.witness)
 }
 
-func TestAnUndatedWriteAfterAForcedDeletionIsKeptInMidUpgrade(t *testing.T) {
-	inBubble(t, func(t *testing.T) { takeAnUndatedWrite(t, false) })
-}
-
 func TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished(t *testing.T) {
 	if testkit.KnownBug(t, "has set nothing aside") {
 		return
 	}
-	inBubble(t, func(t *testing.T) { takeAnUndatedWrite(t, true) })
+	inBubble(t, takeAnUndatedWrite)
 }
 
 // A node is connected to the catalog before it has read what it has missed.

@@ -288,24 +288,15 @@ func (n *node) tooOld(err error) bool {
 		n.w.note("unproved", "%s", n.name)
 		return true
 	}
-	if was := own.On(n.name); n.w.upgradedAt > 0 && own.Restarts.Count == 0 && was != nil && !slices.ContainsFunc(present.Members, func(m group.Member) bool { return m.ID == was.ID }) {
-		return true // its ID is retired, and a restart may not have been listed
-	}
 	return present.Restarts.Count >= own.Restarts.Count+lineage.MaxRestarts
 }
 
-// isUnproved reports whether the node's copy has no vote, and may have missed a restart that cannot show that it has kept that copy: one that is
-// not listed, if the copy must be given up, or one in whose term or elections the copy ends, if the node's log does not reach it.
+// isUnproved reports whether the node's copy has no vote, and ends in the term or the elections of a restart that its
+// log does not reach. Nothing then shows that the restart has kept that copy.
 func (n *node) isUnproved() bool {
-	const termsInEra = 1 << 20
 	c, s := &n.w.checker, n.group.Status()
 	if !s.HasCopy || s.Configuration != nil && slices.Contains(s.Configuration.VoterNodes(), n.name) {
 		return false
-	}
-	own, present := max(c.terms[s.Applied], s.LastTerm), c.configuration.At.Term
-	givenUp := s.Applied < c.configuration.Floor.Index || c.record(n).lastUnwanted > s.Configuration.Lineage().Index
-	if givenUp && (own/termsInEra < present/termsInEra || own < present && n.w.now < n.w.upgradedAt) {
-		return true
 	}
 	logged, _ := n.log().Term(s.Applied)
 	return (s.LastTerm == 0 || logged != c.terms[s.Applied]) && slices.ContainsFunc(c.configuration.RestartsAt, func(at group.RestartPlace) bool {

@@ -216,7 +216,6 @@ func (n *node) config() group.Options {
 	return group.Options{
 		Self: n.name, Boot: group.Boot(w.rng.Uint64() | 1), Log: n.log(), Peers: n, Mark: n.mark,
 		Contacts: func() []id.Node { return w.hints }, RetainBytes: w.retain,
-		Upgraded: func() bool { return w.now >= w.upgradedAt }, WallClock: n.wallClock,
 		// Entries here are tiny, so only a tiny window is ever shut.
 		BurstBytes: []int64{4 << 20, 16 << 10, 1 << 10}[w.Seed%3],
 		OnEvent: func(kind, message string) {

@@ -365,5 +365,3 @@ func (m *machine) Fetch(_ context.Context, from []id.Node) ([]byte, error) {
 	m.now, m.durable = copied, copied
 	return copied.mark, nil
 }
-
-func (*testNode) Upgraded() bool { return true }

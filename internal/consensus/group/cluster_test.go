@@ -22,8 +22,6 @@ type cluster struct {
 	inFlight   []envelope
 	savedDisks map[string]storedDisk
 	boots      Boot
-	mixed      bool // some node runs an earlier version
-	clockAhead time.Duration
 
 	output []string
 	quiet  bool // messages are left out of the output
@@ -198,10 +196,8 @@ func (n *node) run(begin func(Options) (*Group, error)) {
 	n.group, err = begin(Options{
 		Self: n.name, Boot: c.boots, Log: n.wal.Log(logName), Peers: n, Mark: n.disk.mark, RetainBytes: 1 << 20, BurstBytes: 1 << 20,
 		Site: n.site, ListedSite: func(node id.Node) id.Site { return n.mirror[node] },
-		Contacts:  func() []id.Node { return nil },
-		Upgraded:  func() bool { return !c.mixed },
-		WallClock: func() time.Time { return time.Unix(0, 0).Add(c.now + c.clockAhead) },
-		OnEvent:   func(_, message string) { c.printf("event: %s", message) },
+		Contacts: func() []id.Node { return nil },
+		OnEvent:  func(_, message string) { c.printf("event: %s", message) },
 	})
 	testkit.Check(c.t, err)
 }

@@ -3,7 +3,6 @@ package group
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -24,14 +23,9 @@ func (c *cluster) cutPower(nodes []id.Node) *Group {
 	return c.node(c.node(nodes[0]).group.leader.node).group
 }
 
-// A node of an earlier version could not read a configuration that lists a restart.
-func TestARestartIsListedOnlyOnceAllNodesAreUpgraded(t *testing.T) {
-	c, nodes := &cluster{t: t, mixed: true}, []id.Node{"a", "b", "c"}
+func TestARestartIsListed(t *testing.T) {
+	c, nodes := &cluster{t: t}, []id.Node{"a", "b", "c"}
 	c.form(1, nodes, nil, nil)
-	if leader := c.cutPower(nodes); leader.configuration.Restarts.Count != 0 || leader.copy.led == 0 {
-		t.Errorf("want a primary, and no restart listed: %+v", leader.configuration.Restarts)
-	}
-	c.mixed = false
 	if leader := c.cutPower(nodes); leader.configuration.Restarts.Count != 1 || leader.copy.led == 0 {
 		t.Errorf("want a primary, and one restart listed: %+v", leader.configuration.Restarts)
 	}
@@ -194,13 +188,10 @@ func TestAMemberTakesNoEntryFromALeaderThatIsInBothHistories(t *testing.T) {
 	}
 }
 
-// restoredLater is a cluster whose machines have been put back to a moment during an upgrade. Their clocks have not.
-func restoredLater(t *testing.T) *cluster { return &cluster{t: t, mixed: true, clockAhead: time.Hour} }
-
-// meetDuringAnUpgrade has a second group go on from before a change, after which the present one restarts some times.
-func meetDuringAnUpgrade(t *testing.T, restarts int, cleanly bool) {
+// meetAfterRestarts has a second group go on from before a change, after which the present one restarts some times.
+func meetAfterRestarts(t *testing.T, restarts int, cleanly bool) {
 	nodes := []id.Node{"a", "b", "c"}
-	present, second := &cluster{t: t, mixed: true}, restoredLater(t)
+	present, second := &cluster{t: t}, &cluster{t: t}
 	present.form(1, nodes, nil, []id.Node{"d"})
 	present.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
 	present.runFor(time.Second, present.settle)
@@ -222,25 +213,23 @@ func meetDuringAnUpgrade(t *testing.T, restarts int, cleanly bool) {
 	}
 }
 
-// While some node runs an earlier version, only the term marks where a second group has left the present one's history.
-func TestASecondGroupThatFormsDuringAnUpgradeIsSeenToBeOne(t *testing.T) {
-	meetDuringAnUpgrade(t, 0, false)
-	meetDuringAnUpgrade(t, 0, true)
+func TestASecondGroupIsSeenToBeOne(t *testing.T) {
+	meetAfterRestarts(t, 0, false)
+	meetAfterRestarts(t, 0, true)
 }
 
-// The present group has put a mark on its term too.
-func TestASecondGroupIsSeenThoughBothRestartDuringAnUpgrade(t *testing.T) {
-	meetDuringAnUpgrade(t, 1, false)
-	meetDuringAnUpgrade(t, 3, true)
+func TestASecondGroupIsSeenThoughBothRestart(t *testing.T) {
+	meetAfterRestarts(t, 1, false)
+	meetAfterRestarts(t, 3, true)
 }
 
 // presentBoots is where the present group's runs are numbered from. Real ones are random, so no two groups have the same.
 const presentBoots = 1 << 12
 
-// replaceDuringAnUpgrade restarts a trio, and then gives the votes of some followers to nodes that a snapshot of it does not know.
-func replaceDuringAnUpgrade(t *testing.T, joiners ...id.Node) *cluster {
+// replaceVoters restarts a trio, and then gives some followers' votes to nodes that a snapshot of it does not know.
+func replaceVoters(t *testing.T, joiners ...id.Node) *cluster {
 	c, nodes := newTrio(t), []id.Node{"a", "b", "c"}
-	c.mixed, c.boots = true, presentBoots
+	c.boots = presentBoots
 	leader := c.node(c.cutPower(nodes).options.Self)
 	followers := slices.DeleteFunc(nodes, func(name id.Node) bool { return name == leader.name })
 	c.commitAt(leader, passAll)
@@ -255,15 +244,15 @@ func replaceDuringAnUpgrade(t *testing.T, joiners ...id.Node) *cluster {
 	return c
 }
 
-// shareVotersDuringAnUpgrade has a second group on a, b and c take a write, and then meet the present one, of which a is a voter too.
-func shareVotersDuringAnUpgrade(t *testing.T, clockAhead time.Duration, boots Boot, running bool, joiners ...id.Node) {
-	meetASecondGroup(t, replaceDuringAnUpgrade(t, joiners...), clockAhead, boots, running, joiners...)
+// shareVoters has a second group on a, b and c take a write, and then meet the present one, of which a is a voter too.
+func shareVoters(t *testing.T, boots Boot, running bool, joiners ...id.Node) {
+	meetASecondGroup(t, replaceVoters(t, joiners...), boots, running, joiners...)
 }
 
-func meetASecondGroup(t *testing.T, present *cluster, clockAhead time.Duration, boots Boot, running bool, joiners ...id.Node) {
+func meetASecondGroup(t *testing.T, present *cluster, boots Boot, running bool, joiners ...id.Node) {
 	c, nodes := newTrio(t), []id.Node{"a", "b", "c"}
 	present.crash(nodes)
-	c.mixed, c.clockAhead, c.boots = true, clockAhead, boots
+	c.boots = boots
 	c.commitAt(c.node(c.cutPower(nodes).options.Self), passAll)
 	if c.now, c.boots = max(c.now, present.now), c.boots+present.boots; !running {
 		c.crash(nodes)
@@ -278,17 +267,10 @@ func meetASecondGroup(t *testing.T, present *cluster, clockAhead time.Duration, 
 		before[name] = c.node(name).group.last()
 	}
 	c.announce(all)
-	c.runFor(10*time.Second, func() {
-		// Members without a leader wait only briefly for the news of a fork, which a node passes on at once.
-		if c.settle(); !running && clockAhead == 0 && slices.ContainsFunc(c.nodes, func(n *node) bool { return n.group.forked }) {
-			for _, name := range all {
-				c.node(name).step(func(g *Group) { g.Forked(c.now) })
-			}
-		}
-	})
+	c.runFor(10*time.Second, c.settle)
 	seen := slices.ContainsFunc(c.nodes, func(n *node) bool { return n.group.forked })
 	for _, name := range all {
-		if seen { // During an upgrade it is that member's node that tells the others.
+		if seen { // That member's node tells the others.
 			c.node(name).step(func(g *Group) { g.Forked(c.now) })
 		}
 		if g := c.node(name).group; !g.forked || !g.copy.present || !g.holds(before[name]) {
@@ -298,190 +280,30 @@ func meetASecondGroup(t *testing.T, present *cluster, clockAhead time.Duration, 
 }
 
 // Entries of both would have the same index and term, so a shared voter would take one log for the other's beginning.
-func TestTwoGroupsThatShareVotersDuringAnUpgradeBothStop(t *testing.T) {
+func TestTwoGroupsThatShareVotersBothStop(t *testing.T) {
 	for _, running := range []bool{true, false} {
-		shareVotersDuringAnUpgrade(t, time.Hour, presentBoots/2, running, "d")
-		shareVotersDuringAnUpgrade(t, time.Hour, presentBoots/2, running, "d", "e")
+		shareVoters(t, presentBoots/2, running, "d")
+		shareVoters(t, presentBoots/2, running, "d", "e")
 	}
 }
 
-func TestTwoGroupsThatShareVotersDuringAnUpgradeBothStopThoughClocksWentBack(t *testing.T) {
-	for _, boots := range []Boot{presentBoots / 2, presentBoots * 2} {
-		shareVotersDuringAnUpgrade(t, 0, boots, true, "d")
-		shareVotersDuringAnUpgrade(t, 0, boots, true, "d", "e")
-	}
-}
-
-// It has the lower term and no leader, so it passes for the present one's past. Only that one's log shows otherwise.
-func TestASecondGroupThatIsDownDuringAnUpgradeStopsTheOtherThoughClocksWentBack(t *testing.T) {
-	shareVotersDuringAnUpgrade(t, 0, presentBoots/2, false, "d", "e")
-}
-
-// The present group's disks are then the same as if the second had been its past.
-func TestASecondGroupThatIsDownDuringAnUpgradeStopsOneThatHasCompactedItsLog(t *testing.T) {
-	if testkit.KnownBug(t, "nothing shows that this member is of its history") {
-		return
-	}
-	present := replaceDuringAnUpgrade(t, "d", "e")
+func TestASecondGroupThatIsDownStopsOneThatHasCompactedItsLog(t *testing.T) {
+	present := replaceVoters(t, "d", "e")
 	for _, n := range present.nodes {
 		n.step(func(g *Group) { g.Retain(present.now, 1) })
 	}
 	for range 20 {
 		present.commitAt(present.node(present.node("d").group.leader.node), passAll)
 	}
-	meetASecondGroup(t, present, 0, presentBoots/2, false, "d", "e")
+	meetASecondGroup(t, present, presentBoots/2, false, "d", "e")
 }
 
-// Of two groups, 5eba9b2 lets the one with the higher IDs win. A second group has always restarted, so that alone must not raise them.
-func TestARestartDuringAnUpgradeDoesNotOutbidThePresentGroupsIDs(t *testing.T) {
-	present, second := newTrio(t), newTrio(t)
-	present.mixed, second.mixed, second.clockAhead = true, true, time.Hour
-	moved := present.moveAway().group.configuration
-	if restarted := second.cutPower([]id.Node{"a", "b", "c"}).configuration; restarted.NextID >= moved.NextID {
-		t.Errorf("the second group's next ID is %d, and the present one's is %d", restarted.NextID, moved.NextID)
-	}
-}
-
-func TestFormerVotersThatShowTheirConfigurationDuringAnUpgradeStopNothing(t *testing.T) {
-	c, nodes := newTrio(t), []id.Node{"a", "b", "c"}
-	c.mixed, c.savedDisks = true, map[string]storedDisk{}
-	c.cutPower(nodes)
-	for _, name := range nodes {
-		c.savedDisks[string(name)], c.node(name).mayFail = c.node(name).disk.clone(), true
-	}
-	leader := c.moveAway()
-	c.commitAt(leader, passAll)
-	c.crash(nodes)
-	c.start(nodes, "saved")
-	c.runWithCatalog(10*time.Second, leader.group.configuration, passAll)
-	for _, name := range nodes {
-		if g := c.node(name).group; !g.doubted || !errors.Is(g.Err(), ErrTooOld) {
-			t.Errorf("it has not waited, and then given way: %s", c.node(name).describe())
-		}
-	}
-	c.commitAt(leader, passAll)
-}
-
-// A term tells only of the last restart, so nothing shows that the present group's is not in the second one's past.
-func TestASecondGroupDoesNotPassForTheFutureOfOneThatHasRestartedDuringAnUpgrade(t *testing.T) {
-	if testkit.KnownBug(t, "it has seen no fork") {
-		return
-	}
-	present, nodes := newTrio(t), []id.Node{"a", "b", "c"}
-	second := newTrio(t)
-	present.mixed, second.mixed, second.clockAhead = true, true, time.Hour
-	present.cutPower(nodes)
-	second.commitAt(second.node("a"), passAll)
-	other, g := second.cutPower(nodes).configuration, present.node("a").group
-	if lineage.Compare(other.Lineage(), g.configuration.Lineage()) != lineage.Later {
-		t.Fatalf("%v does not seem later than %v, so the test shows nothing", other, g.configuration)
-	}
-	testkit.Check(t, g.Receive(present.now, "d", encode(&message{body: &configurationNotice{other}})))
-	if !g.forked {
-		t.Errorf("it has seen no fork, though it has heard of %v: %s", other, present.node("a").describe())
-	}
-}
-
-// The second group has written more and given out more IDs, so the present one passes for its past. All that is left of that is on d.
-func TestAMemberThatHasMissedARestartDuringAnUpgradeErasesNothing(t *testing.T) {
-	present, second, nodes := replaceDuringAnUpgrade(t, "d"), newTrio(t), []id.Node{"a", "b", "c"}
-	present.crash(nodes)
-	second.mixed, second.clockAhead = true, time.Hour
-	leader := second.node(second.cutPower(nodes).options.Self)
-	for range 4 {
-		followers := slices.DeleteFunc(slices.Clone(nodes), func(name id.Node) bool { return name == leader.name })
-		for _, name := range followers {
-			second.crash([]id.Node{name})
-			second.start([]id.Node{name}, "")
-			second.runFor(2*time.Second, second.settle)
-		}
-	}
-	g, other := present.node("d").group, leader.group.configuration
-	if lineage.Compare(other.Lineage(), g.configuration.Lineage()) != lineage.Later || other.Contradicts(g.configuration) {
-		t.Fatalf("%v does not pass for the future of %v, so the test shows nothing", other, g.configuration)
-	}
-	last := g.last()
-	testkit.Check(t, g.Receive(present.now, leader.name, encode(&message{body: &removalNotice{configurationNotice{other}}})))
-	if !errors.Is(g.Err(), ErrTooOld) || !g.copy.present || g.last() != last {
-		t.Errorf("the error is %v: %s", g.Err(), present.node("d").describe())
-	}
-}
-
-// partDuringAnUpgrade returns a second group on a, b and c, and the configuration of the present one, for whose past it passes.
-// That one has restarted too, and has then moved to nodes that the second does not know.
-func partDuringAnUpgrade(t *testing.T) (second *cluster, moved *Configuration) {
-	nodes := []id.Node{"a", "b", "c"}
-	present, second := newTrio(t), newTrio(t)
-	present.mixed, second.mixed = true, true
-	present.cutPower(nodes)
-	leader := present.moveAway()
-	present.commitAt(leader, passAll)
-	other := second.cutPower(nodes)
-	second.commitAt(second.node(other.options.Self), passAll)
-	moved = leader.group.configuration
-	if lineage.Compare(other.configuration.Lineage(), moved.Lineage()) != lineage.Earlier || moved.Contradicts(other.configuration) {
-		t.Fatalf("%v does not pass for the past of %v, so the test shows nothing", other.configuration, moved)
-	}
-	return second, moved
-}
-
-// A leader that a quorum still confirms cannot be in the past of anything.
-func TestARunningSecondGroupIsSeenThoughBothRestartDuringAnUpgrade(t *testing.T) {
-	for name, tell := range map[string]func(*Group, time.Duration, *Configuration){
-		"by the catalog": func(g *Group, now time.Duration, r *Configuration) { g.Heard(now, r.Lineage(), r.VoterNodes()) },
-		"by a member": func(g *Group, now time.Duration, r *Configuration) {
-			testkit.Check(t, g.Receive(now, "d", encode(&message{body: &configurationNotice{r}})))
-		},
-	} {
-		c, moved := partDuringAnUpgrade(t)
-		leader := c.node(c.node("a").group.leader.node)
-		for _, n := range c.nodes[:3] {
-			n.step(func(g *Group) { tell(g, c.now, moved) })
-		}
-		// During an upgrade it is the leader's node that tells the others.
-		if c.runFor(time.Second, c.settle); !leader.group.forked || slices.ContainsFunc(c.nodes[:3], func(n *node) bool { return !n.group.copy.present }) {
-			t.Errorf("told %s, %s", name, leader.describe())
-		}
-	}
-}
-
-// It cannot be told from a former member, so it must leave its log and its copy to be set aside.
-func TestAVoterThatMayBeOfASecondGroupDuringAnUpgradeErasesNothing(t *testing.T) {
-	for _, hasLeader := range []bool{false, true} {
-		c, moved := partDuringAnUpgrade(t)
-		follower := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.group.lead == nil })]
-		g, last := follower.group, follower.group.last()
-		if !hasLeader {
-			follower.believe([]id.Node{g.leader.node}, false)
-		}
-		for _, now := range []time.Duration{c.now, c.now + doubtTimeout} {
-			g.Tick(now)
-			testkit.Check(t, g.Receive(now, "d", encode(&message{body: &removalNotice{configurationNotice{moved}}})))
-		}
-		if !errors.Is(g.Err(), ErrTooOld) || !g.copy.present || g.last() != last {
-			t.Errorf("the error is %v: %s", g.Err(), follower.describe())
-		}
-	}
-}
-
-// A second group that formed now could not be told from the first, so all that can expose it must answer.
-func TestAWholeGroupWaitsForAllNodesDuringAnUpgrade(t *testing.T) {
-	c := &cluster{t: t}
-	c.form(0, []id.Node{"a"}, nil, nil)
-	findings := &Findings{CatalogRead: true, Answered: 3, Silent: []id.Node{"d"}}
-	for _, c.mixed = range []bool{false, true} {
-		if objection := c.node("a").group.objection(findings); (objection != "") != c.mixed || strings.Contains(objection, "node revoke") != c.mixed {
-			t.Errorf("mixed is %v, and the objection %q", c.mixed, objection)
-		}
-	}
-}
-
-// Neither history lists a restart, but they have given one ID to two nodes.
-func TestTwoHistoriesWithOtherMembersBothStopDuringAnUpgrade(t *testing.T) {
+// They have given one ID to two nodes.
+func TestTwoHistoriesWithOtherMembersBothStop(t *testing.T) {
 	nodes, spares := []id.Node{"a", "b", "c"}, []id.Node{"d", "e"}
 	var sides [2]*cluster
 	for i, added := range spares {
-		c := &cluster{t: t, mixed: true}
+		c := &cluster{t: t}
 		c.form(1, nodes, nil, spares)
 		leader := c.node("a").group
 		if i == 1 {
@@ -641,33 +463,12 @@ type absentee struct {
 	witness    bool // it is made one
 	restarts   int  // after the first
 	firstFails bool // its leader is cut off as soon as it is elected
-	mixed      bool
-	noEra      bool // the restart is an earlier version's, which looks like an election
 	losesLog   bool // but not its copy
-}
-
-// goBackUnmarked leaves a trio that has just been given a copy on d as a restart of an earlier version would, from disks of that moment.
-func (c *cluster) goBackUnmarked(voters []id.Node) {
-	past := newTrio(c.t)
-	past.mixed = true
-	past.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
-	past.runFor(time.Second, past.settle)
-	passes := past.split([]id.Node{"d"})
-	for _, to := range []id.Node{"b", "a"} {
-		past.node(past.node("a").group.leader.node).step(func(g *Group) { testkit.Must(g.Handover(past.now, to, Swap{})) })
-		past.runFor(time.Second, func() { past.settleWith(passes) })
-	}
-	c.now = max(c.now, past.now)
-	for i := range voters {
-		c.nodes[i] = past.nodes[i]
-		c.nodes[i].cluster = c
-	}
 }
 
 // comesBack reports whether the copy is then set aside as it was.
 func (a absentee) comesBack(t *testing.T) (setAside bool) {
 	c, voters := newTrio(t), []id.Node{"a", "b", "c"}
-	c.mixed = a.mixed
 	d := c.node("d")
 	leader := func() *node { return c.node(c.node("a").group.leader.node) }
 	leader().change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
@@ -689,11 +490,6 @@ func (a absentee) comesBack(t *testing.T) (setAside bool) {
 	g, written, recorded := d.group, testkit.Must(ParseMark(d.disk.mark)), leader().group.configuration
 	var passes func(envelope) bool
 	for i := range 1 + a.restarts {
-		if a.noEra {
-			passes = c.split([]id.Node{"d"})
-			c.goBackUnmarked(voters)
-			continue
-		}
 		if c.crash(voters); a.restored && i == 0 {
 			c.start(voters, "saved")
 		} else {
@@ -774,23 +570,20 @@ func TestACopyThatHasOnlyAnElectionBeforeARestartIsNotSetAside(t *testing.T) {
 
 // Without its configuration it seems to have missed every restart.
 func TestACopyThatLosesItsLogInALaterTermThanARestartIsNotSetAside(t *testing.T) {
-	for _, mixed := range []bool{false, true} {
-		c := newTrio(t)
-		c.mixed = mixed
-		c.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
-		c.runFor(time.Second, c.settle)
-		leader := c.node(c.cutPower([]id.Node{"a", "b", "c"}).options.Self)
-		next := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n != leader })]
-		leader.step(func(g *Group) { testkit.Must(g.Handover(c.now, next.name, Swap{})) })
-		c.runFor(time.Second, c.settle)
-		c.commitAt(next, passAll)
-		c.crash([]id.Node{"d"})
-		c.node("d").disk.files = crashdisk.New(1)
-		c.start([]id.Node{"d"}, "")
-		c.runFor(10*time.Second, c.settle)
-		if written := c.commitAt(next, passAll); c.node("d").group.copy.applied != written {
-			t.Errorf("it has not caught up: %s", c.node("d").describe())
-		}
+	c := newTrio(t)
+	c.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
+	c.runFor(time.Second, c.settle)
+	leader := c.node(c.cutPower([]id.Node{"a", "b", "c"}).options.Self)
+	next := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n != leader })]
+	leader.step(func(g *Group) { testkit.Must(g.Handover(c.now, next.name, Swap{})) })
+	c.runFor(time.Second, c.settle)
+	c.commitAt(next, passAll)
+	c.crash([]id.Node{"d"})
+	c.node("d").disk.files = crashdisk.New(1)
+	c.start([]id.Node{"d"}, "")
+	c.runFor(10*time.Second, c.settle)
+	if written := c.commitAt(next, passAll); c.node("d").group.copy.applied != written {
+		t.Errorf("it has not caught up: %s", c.node("d").describe())
 	}
 }
 
@@ -808,19 +601,17 @@ func TestACopyThatIsJustAheadOfAFailedRestartIsSetAside(t *testing.T) {
 	}
 }
 
-// No configuration may say where such a restart stands, because earlier versions could not read it.
-func TestACopyThatARestartDuringAnUpgradeHasNotKeptIsSetAside(t *testing.T) {
+func TestACopyThatARestartHasNotKeptIsSetAsideWhateverBecameOfIt(t *testing.T) {
 	for _, a := range []absentee{{crashes: true}, {}, {crashes: true, losesLog: true}, {crashes: true, restarts: 2}, {removed: true}, {crashes: true, witness: true}} {
-		if a.restored, a.writes, a.mixed = true, 6, true; !a.comesBack(t) {
+		if a.restored, a.writes = true, 6; !a.comesBack(t) {
 			t.Errorf("%+v: the only copy of some writes has been replaced", a)
 		}
 	}
 }
 
 // It is still wanted, and the log still has all that it has missed, so it need not be given up.
-func TestACopyThatCanCatchUpAfterARestartDuringAnUpgradeIsNotSetAside(t *testing.T) {
+func TestACopyThatCanCatchUpAfterARestartIsNotSetAside(t *testing.T) {
 	c, voters := newTrio(t), []id.Node{"a", "b", "c"}
-	c.mixed = true
 	c.node("a").change(Change{Op: Add, Node: "d", Site: "d", Kind: Full})
 	c.runFor(time.Second, c.settle)
 	c.commitAt(c.node("a"), passAll)
@@ -829,7 +620,7 @@ func TestACopyThatCanCatchUpAfterARestartDuringAnUpgradeIsNotSetAside(t *testing
 	c.start(voters, "")
 	c.runWithCatalog(10*time.Second, recorded, c.split([]id.Node{"d"}))
 	leader := c.node(c.node("a").group.leader.node)
-	if era(d.group.last().Term) >= era(leader.group.configuration.At.Term) {
+	if d.group.configuration.Restarts.Count >= leader.group.configuration.Restarts.Count {
 		t.Fatalf("it has not missed the restart, so the test shows nothing: %s", d.describe())
 	}
 	testkit.Check(t, d.group.Receive(c.now, leader.name, encode(&message{body: &configurationNotice{leader.group.configuration}})))
@@ -839,24 +630,6 @@ func TestACopyThatCanCatchUpAfterARestartDuringAnUpgradeIsNotSetAside(t *testing
 	c.runFor(10*time.Second, c.settle)
 	if written := c.commitAt(leader, passAll); d.group.Err() != nil || d.group.copy.applied != written {
 		t.Errorf("it has not caught up (%v): %s", d.group.Err(), d.describe())
-	}
-}
-
-func TestACopyThatAnEarlierVersionsRestartHasNotKeptIsSetAside(t *testing.T) {
-	for _, a := range []absentee{{crashes: true}, {removed: true}, {crashes: true, witness: true}} {
-		if a.noEra, a.writes, a.mixed = true, 6, true; !a.comesBack(t) {
-			t.Errorf("%+v: the only copy of some writes has been replaced", a)
-		}
-	}
-}
-
-// The copy has had the restart's term, so it looks like one that has only fallen behind within that.
-func TestACopyThatHasHadTheTermOfAnEarlierVersionsRestartIsSetAside(t *testing.T) {
-	if testkit.KnownBug(t, "the only copy of some writes has been replaced") {
-		return
-	}
-	if !(absentee{noEra: true, mixed: true, handovers: []id.Node{"b", "a"}, writes: 6, crashes: true}).comesBack(t) {
-		t.Error("the only copy of some writes has been replaced")
 	}
 }
 

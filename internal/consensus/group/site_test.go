@@ -162,16 +162,3 @@ func TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite(t *testing.T) {
 	c.start([]id.Node{"a"}, "")
 	c.expectVotes(recorded, "a")
 }
-
-// A primary of 5eba9b2 asks for no [Relocate], and neither does the leader here.
-func TestANodeThatHasMovedGetsItsVoteBackFromAnOlderPrimary(t *testing.T) {
-	if testkit.KnownBug(t, noVoteAtANewSite) {
-		return
-	}
-	c := &cluster{t: t, mixed: true}
-	c.form(1, []id.Node{"a", "b", "c"}, nil, nil)
-	c.crash([]id.Node{"b"})
-	c.move("b", "x")
-	c.start([]id.Node{"b"}, "")
-	c.expectVotes(c.node("a").group.configuration, "b")
-}

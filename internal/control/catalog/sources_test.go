@@ -10,32 +10,14 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func TestARestoredServiceKeepsItsSourcesThoughAnOlderNodeDropsThem(t *testing.T) {
+func TestARestoredServiceHasSourcesAndTheNextOfItsNameHasNone(t *testing.T) {
 	t.Parallel()
 	cluster := controltest.NewCluster(t, 1)
 	config := cluster.Config(node("founder"))
-	founder, stop := follow(t, config)
+	founder, _ := follow(t, config)
 	await(t, "the catalog answers", founder.Connected)
 	service, source := deploy(t, founder, declare("shop")).ID, id.Incarnation(7)
 	check(t, founder.RecordSources(t.Context(), service, catalog.Sources{Incarnations: []id.Incarnation{source}}))
-	stop()
-
-	// To store the record without its sources is what an older node does at any change.
-	old, stopOld := follow(t, cluster.Config(node("old")))
-	await(t, "the catalog answers", old.Connected)
-	check(t, old.RecordSources(t.Context(), service, catalog.Sources{}))
-	dropped := testkit.Must(old.FetchStored(t.Context(), "shop"))
-	stopOld()
-
-	upgraded, _ := follow(t, cluster.Config(node("upgraded")))
-	await(t, "the catalog answers", upgraded.Connected)
-	founder, _ = follow(t, config)
-	for _, c := range []*catalog.Catalog{upgraded, founder} {
-		await(t, "the source is known at the later revision", func() bool {
-			record, _ := c.Service("shop")
-			return record.Revision == dropped.Revision && slices.Contains(record.Predecessors(), source)
-		})
-	}
 	if stored, err := founder.FetchStored(t.Context(), "shop"); err != nil || !slices.Contains(stored.Predecessors(), source) {
 		t.Errorf("the catalog has %+v (%v)", stored, err)
 	}

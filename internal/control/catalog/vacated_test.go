@@ -43,21 +43,3 @@ func TestARecordDropsTheHostsThatAllNodesKnowItToHaveLost(t *testing.T) {
 		t.Error("news of the first deletion passed for news of the second")
 	}
 }
-
-// A node of 5eba9b2 caches a record without its vacancies, and starts from that cache once it is upgraded.
-func TestAMirrorTakesTheVacanciesThatAnOlderProgramLeftOutOfItsCache(t *testing.T) {
-	t.Parallel()
-	cluster, ctx := controltest.NewCluster(t, 1), t.Context()
-	a, _ := follow(t, cluster.Config(node("a")))
-	shop := deploy(t, a, declare("shop", "shop.example"))
-	cached := testkit.Must(a.Delete(ctx, shop.ID))
-	cached.Vacancies = nil
-	config := cluster.Config(node("b"))
-	check(t, catalog.Open(config).Learn(cached))
-
-	b, _ := follow(t, config)
-	heir := deploy(t, b, declare("heir", "shop.example"))
-	if host := testkit.Must(b.Vacated(ctx, "heir", heir.Spec.Hosts)); host != "shop.example" {
-		t.Errorf("a node may still lead shop.example to shop, and Vacated gave %q", host)
-	}
-}

@@ -1,7 +1,6 @@
 package inquiry_test
 
 import (
-	"bytes"
 	"context"
 	"reflect"
 	"slices"
@@ -12,12 +11,10 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
 	"github.com/driftwell/driftwell/internal/replica/inquiry"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 var shop = id.Service{Name: "shop", Incarnation: 1}
@@ -33,8 +30,6 @@ type node struct {
 	rebuilt bool
 	// damagedCache has left its mirror without some records.
 	damagedCache bool
-	// oldReport is all that a program from before 0.2.0 can say.
-	oldReport string
 }
 
 func (n node) Service(string) (catalog.Service, bool) { return n.mirror, true }
@@ -101,20 +96,6 @@ func TestWhatAnInquiryFinds(t *testing.T) {
 		"another node's whole list will do": {
 			a: bereft, b: node{lists: []id.Node{"d"}}, c: damaged, want: group.Findings{CatalogRead: true, Silent: []id.Node{"d"}, Answered: 3},
 		},
-		"a node from before 0.2.0 answers if it has no member": {
-			b: node{oldReport: `{}`}, want: group.Findings{Answered: 3},
-		},
-		"a node from before 0.2.0 tells of its member's configuration": {
-			b:    node{oldReport: `{"service":SHOP,"Running":true,"Group":{"Roster":{"At":{"Index":9,"Term":2},"Members":[{"Node":"x","Voter":true}]}}}`},
-			want: group.Findings{Latest: latest, Contacts: []id.Node{"x", "b"}, Answered: 3},
-		},
-		"a node from before 0.2.0 is silent while its member is stopped": {
-			b: node{oldReport: `{"service":SHOP}`}, want: group.Findings{Silent: []id.Node{"b"}, Answered: 2},
-		},
-		"a node from before 0.2.0 is silent until it has started a member that the record lists": {
-			a: node{mirror: catalog.Service{ID: shop, Members: []id.Node{"b"}}}, b: node{oldReport: `{}`},
-			want: group.Findings{Contacts: []id.Node{"b"}, Silent: []id.Node{"b"}, Answered: 2},
-		},
 		"a later incarnation outweighs any configuration": {
 			b: node{mirror: catalog.Service{ID: id.Service{Name: shop.Name, Incarnation: 2}}}, c: node{mirror: moved}, want: group.Findings{Ended: true, Answered: 3},
 		},
@@ -122,12 +103,6 @@ func TestWhatAnInquiryFinds(t *testing.T) {
 		t.Run(name, func(t *testing.T) { // Side by side, their handshakes would starve each other's heartbeats.
 			cluster, services := peertest.New(t, "a", "b", "c"), map[id.Node]*inquiry.Service{}
 			for name, n := range map[id.Node]node{"a": test.a, "b": test.b, "c": test.c} {
-				if n.oldReport != "" {
-					cluster.Mesh(name).Handle(status.Method, func(_ context.Context, _ id.Node, service []byte) ([]byte, error) {
-						return bytes.ReplaceAll([]byte(n.oldReport), []byte("SHOP"), service), nil
-					})
-					continue
-				}
 				services[name] = inquiry.New(cluster.Mesh(name), n, n.log)
 				t.Cleanup(services[name].Stop)
 			}
@@ -141,36 +116,5 @@ func TestWhatAnInquiryFinds(t *testing.T) {
 				t.Errorf("got %+v, want %+v", got, test.want)
 			}
 		})
-	}
-}
-
-func TestANodeThatIsStartingIsNotTakenForAnOldOne(t *testing.T) {
-	cluster := peertest.New(t, "a", "b")
-	starting := node{mirror: catalog.Service{ID: shop, Voting: catalog.Voting{Index: 9, Term: 2}}}
-	cluster.Mesh("b").Handle(status.Method, func(context.Context, id.Node, []byte) ([]byte, error) {
-		t.Cleanup(inquiry.New(cluster.Mesh("b"), starting, starting.log).Stop)
-		return []byte("{}"), nil
-	})
-	asker, found := inquiry.New(cluster.Mesh("a"), node{}, node{}.log), make(chan group.Findings, 1)
-	t.Cleanup(asker.Stop)
-	asker.Inquire(shop, func(f group.Findings) { found <- f })
-	if got := <-found; got.Latest.Index != 9 {
-		t.Errorf("got %+v", got)
-	}
-}
-
-// The group has moved to b, which the record does not list yet. Its report is that of a node with no member, until it has started that.
-func TestAStartingNodeFromBeforeInquiriesDoesNotPassForOneThatKnowsNothing(t *testing.T) {
-	t.Parallel()
-	if testkit.KnownBug(t, "nothing holds up the former member") {
-		return
-	}
-	cluster, former := peertest.New(t, "a", "b"), node{mirror: catalog.Service{ID: shop, Members: []id.Node{"a"}}, catalog: true, connectedFor: time.Hour}
-	cluster.Mesh("b").Handle(status.Method, func(context.Context, id.Node, []byte) ([]byte, error) { return []byte("{}"), nil })
-	asker, found := inquiry.New(cluster.Mesh("a"), former, former.log), make(chan group.Findings, 1)
-	t.Cleanup(asker.Stop)
-	asker.Inquire(shop, func(f group.Findings) { found <- f })
-	if got := <-found; len(got.Silent) == 0 {
-		t.Errorf("nothing holds up the former member: %+v", got)
 	}
 }

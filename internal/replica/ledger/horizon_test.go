@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -14,6 +15,17 @@ func (r *rig) committedAge() time.Duration {
 	view := r.volume.View()
 	defer view.Close()
 	return testkit.Must(Age(view))
+}
+
+// dateAgo returns the date that a holder's clock gives a write which it accepted some time ago.
+func (r *rig) dateAgo(ago time.Duration) time.Duration {
+	_, date := r.Covers(0)
+	return namedAfter(max(r.committedAge()-ago, 0), date)
+}
+
+// namedAfter rounds an age up to the next that has a date's name.
+func namedAfter(age, date time.Duration) time.Duration {
+	return exchange.NamedLike(age+exchange.DateNames-1, date)
 }
 
 // Each key is retried on a queued route, at some time within its lifetime, and that retry then waits for ever.
@@ -76,11 +88,11 @@ func TestAQueuedWriteIsCoveredForItsLifetime(t *testing.T) {
 		r.pass(time.Hour)
 		r.must(r.Put(Key{Text: fmt.Sprint(hour)}, Record{State: AnswerGone}))
 		r.commit()
-		if covers, _ := r.Covers(max(r.committedAge()-r.options.QueueLifetime, 0)); !covers {
+		if covers, _ := r.Covers(r.dateAgo(r.options.QueueLifetime)); !covers {
 			t.Fatalf("after %d hours, a write expires early", hour)
 		}
 	}
-	acceptedAt := r.committedAge()
+	acceptedAt := r.dateAgo(0)
 	r.pass(100 * time.Hour)
 	if covers, _ := r.Covers(acceptedAt); !covers {
 		t.Error("the first write after an idle time expires the others that were accepted with it")
@@ -106,7 +118,7 @@ func TestARetryThatWaitsWhileKeysAreShortenedDoesNotRunAgain(t *testing.T) {
 			r.failOver()
 			r.pass(time.Minute)
 			r.commit()
-			if covers, _ := r.Covers(r.committedAge() - shorter.QueueLifetime); !covers {
+			if covers, _ := r.Covers(r.dateAgo(shorter.QueueLifetime)); !covers {
 				t.Fatalf("with keys of %v, a write that is within its lifetime expires", shorter.KeepKeys)
 			}
 		}
@@ -172,7 +184,7 @@ func TestALostDateCoversNoKeyThatHasRunSince(t *testing.T) {
 			if covers && testkit.Must(r.Lookup(key)).State == Absent {
 				t.Fatalf("the retry runs again if its date is heard after %d hours", hours)
 			}
-			if covers, _ := r.Covers(age - r.options.QueueLifetime); !covers && age > lost {
+			if covers, _ := r.Covers(namedAfter(age-r.options.QueueLifetime, age)); !covers && age > lost {
 				t.Fatalf("a write that a clock dates within its lifetime expires, if the date is heard after %d hours", hours)
 			}
 			r.pass(time.Hour)

@@ -16,9 +16,9 @@ import (
 
 const lifetime = 12 * time.Hour
 
-func newQueueingRig(t testkit.T, upgraded bool) *rig {
+func newQueueingRig(t testkit.T) *rig {
 	r := newRig(t, 1<<30)
-	r.options.QueueLifetime, r.options.Upgraded = lifetime, func() bool { return upgraded }
+	r.options.QueueLifetime = lifetime
 	r.failOver()
 	return r
 }
@@ -64,7 +64,7 @@ func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 			key Key
 			at  time.Duration
 		}
-		r := newQueueingRig(t, true)
+		r := newQueueingRig(t)
 		var now time.Duration
 		var runs []run // of the present history
 		var restores []func()
@@ -114,14 +114,13 @@ func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 	})
 }
 
-// Each hour has a failover. The cluster is upgraded after the ledger has begun to forget.
-func TestDatesLastThroughFailoversAndAnUpgrade(t *testing.T) {
+// Each hour has a failover.
+func TestDatesLastThroughFailovers(t *testing.T) {
 	t.Parallel()
-	r := newQueueingRig(t, false)
+	r := newQueueingRig(t)
 	var published []time.Duration
 	var known time.Duration
 	for hour := range 200 {
-		r.options.Upgraded = func() bool { return hour == 60 } // Its successors may not have heard.
 		r.failOver()
 		r.work(1)
 		d := r.dating()
@@ -133,10 +132,10 @@ func TestDatesLastThroughFailoversAndAnUpgrade(t *testing.T) {
 		covers, age := r.Covers(waited)
 		byClock, _ := r.Covers(exchange.NamedLike(age-lifetime+time.Second, age))
 		byName, _ := r.Covers(exchange.OnlyByName(waited))
-		if !covers || !byClock || waited > 0 && byName != (hour >= 71) {
+		if !covers || !byClock || waited > 0 && !byName {
 			t.Fatalf("after %d hours a write is covered by its date: %v, by a clock: %v, by its name: %v", hour, covers, byClock, byName)
 		}
-		if (len(d.milestones) > 0) != (hour >= 60) || len(d.milestones) > maxMilestones {
+		if len(d.milestones) == 0 || len(d.milestones) > maxMilestones {
 			t.Fatalf("after %d hours there are %d milestones", hour, len(d.milestones))
 		}
 	}
@@ -144,36 +143,16 @@ func TestDatesLastThroughFailoversAndAnUpgrade(t *testing.T) {
 
 func TestABackupsLedgerHasNoMilestones(t *testing.T) {
 	t.Parallel()
-	r := newQueueingRig(t, true)
+	r := newQueueingRig(t)
 	r.work(5)
 	r.must(RemoveMilestones(r.head))
 	r.must(Rebase(r.head))
 }
 
-// A program that keeps no milestones may be the next primary, so no date has a name.
-func TestALostDateCoversNoForgottenKeyInAClusterThatIsNotUpgraded(t *testing.T) {
-	t.Parallel()
-	if testkit.KnownBug(t, "the retry runs again") {
-		return
-	}
-	r, key := newQueueingRig(t, false), Key{Text: "one"}
-	restore := r.snapshot()
-	r.work(40)
-	lost := r.dating().Date
-	restore()
-	r.must(r.Put(key, Record{State: AnswerGone}))
-	r.work(48)
-	r.expect(key, Absent)
-	r.Reach(lost)
-	if covers, _ := r.Covers(lost); covers {
-		t.Error("the retry runs again")
-	}
-}
-
 // A node from before milestones leaves them in the backups that it serves.
 func TestABackupThatHasMilestonesCanBeRestored(t *testing.T) {
 	t.Parallel()
-	r := newQueueingRig(t, true)
+	r := newQueueingRig(t)
 	r.work(5)
 	r.must(Rebase(r.head))
 	r.commit()
@@ -185,11 +164,12 @@ func TestABackupThatHasMilestonesCanBeRestored(t *testing.T) {
 // Only queued writes come, so the ledger has no Tick unless one runs or it asks for one.
 func TestALedgerThatHasOutlivedItsMilestonesTakesQueuedWritesAgain(t *testing.T) {
 	t.Parallel()
-	r := newQueueingRig(t, true)
+	r := newQueueingRig(t)
 	r.work(5)
-	r.milestones, r.options.Upgraded = nil, nil // as in a primary from before milestones, which leaves their file as it is
-	r.Ledger.options = r.options
+	stale := testkit.Must(r.dir.readAll(milestonesName, 1<<30))
 	r.work(60)
+	r.must(r.dir.replace(milestonesName, stale)) // as a primary from before milestones left it
+	r.commit()
 	r.failOver()
 	_, refusal := r.Covers(0)
 	if r.Lags() {

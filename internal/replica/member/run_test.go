@@ -58,5 +58,3 @@ func TestGatewaysAreToldWhenACopyIsAboutToAnswer(t *testing.T) {
 		}
 	}
 }
-
-func (noNetwork) Upgraded() bool { return true }

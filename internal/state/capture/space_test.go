@@ -379,14 +379,14 @@ func TestRoomThatWasMadeBeforeTheUpgradeCanBeFilled(t *testing.T) {
 	if testkit.KnownBug(t, "the room was not there") {
 		return
 	}
-	var upgraded atomic.Bool
-	v := newVolume(t, volume.Options{QuotaBytes: tableQuotaBytes, HasOldCopies: func() bool { return !upgraded.Load() }})
+	v := newVolume(t, volume.Options{QuotaBytes: tableQuotaBytes})
 	head := testkit.Must(v.Head())
 	table := testkit.Must(head.Create(volume.RootInode, "table", volume.NewFile{Mode: 0o644}, 1))
+	v.SetQuota(0) // without which nothing is reserved
 	testkit.Must(head.WriteAt(table.Inode, make([]byte, tableBytes), 0, 1))
 	check(t, sealAndCommit(v, head))
 	v.Rollback()
-	upgraded.Store(true)
+	v.SetQuota(tableQuotaBytes)
 	fillTableAtTheQuota(t, v)
 }
 

@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"bytes"
-	"fmt"
 	"sync"
 	"testing"
 
@@ -20,20 +19,16 @@ func (s *source) write(block []byte, n int64) {
 }
 
 func TestAnOldBlockIsNotTakenForItsTwin(t *testing.T) {
-	for _, o := range []Options{{}, {OldSource: true}} {
-		t.Run(fmt.Sprint("old source ", o.OldSource), func(t *testing.T) {
-			plain, steered := testkit.TwinBlocks()
-			sourceDisk := crashdisk.New(1)
-			s := newSource(t, sourceDisk, 4*mib)
-			s.write(steered, 7)
-			target := sourceDisk.Clone()
-			s.write(plain, 7)
-			if _, p, err := s.copyTo(target, o); err != nil || p.DoneBytes != p.TotalBytes || !o.OldSource && p.WireBytes > mib/4 {
-				t.Fatalf("%+v, %v", p, err)
-			}
-			s.expectCopy(target)
-		})
+	plain, steered := testkit.TwinBlocks()
+	sourceDisk := crashdisk.New(1)
+	s := newSource(t, sourceDisk, 4*mib)
+	s.write(steered, 7)
+	target := sourceDisk.Clone()
+	s.write(plain, 7)
+	if _, p, err := s.copyTo(target, Options{}); err != nil || p.DoneBytes != p.TotalBytes || p.WireBytes > mib/4 {
+		t.Fatalf("%+v, %v", p, err)
 	}
+	s.expectCopy(target)
 }
 
 // The block is fetched in the first round, and is then replaced by its twin.

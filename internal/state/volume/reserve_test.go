@@ -93,15 +93,6 @@ func TestReservedBlocksAreWithinTheQuotaAndTakeNoDisk(t *testing.T) {
 	must(head.WriteAt(file, filled(1, 100), 1<<29, 1))
 }
 
-func TestNoBlockIsReservedWhileAnOlderProgramMayHaveToReadIt(t *testing.T) {
-	_, head := newHead(t, crashdisk.New(1), Options{QuotaBytes: 1 << 30, HasOldCopies: func() bool { return true }})
-	file := writeFile(head, RootInode, "f", filled(0, 3))
-	check(head.Fallocate(file, 0, 0, 1<<20, 1))
-	if reserved := head.ReservedBytes(); reserved != 0 {
-		t.Errorf("%d bytes are reserved", reserved)
-	}
-}
-
 // Any spec may name such a quota, even the one in a backup that is only being checked.
 func TestAHugeQuotaDoesNotLetOneCallTakeTheHeap(t *testing.T) {
 	_, head := newHead(t, crashdisk.New(1), Options{QuotaBytes: 1 << 60})

@@ -10,13 +10,9 @@ import (
 )
 
 func TestABlockThatHashesToZeroIsNoHole(t *testing.T) {
-	block, old := testkit.BlockThatHashesToZero(), true
-	v, head := newHead(t, crashdisk.New(1), Options{HasOldCopies: func() bool { return old }})
+	block := testkit.BlockThatHashesToZero()
+	v, head := newHead(t, crashdisk.New(1), Options{})
 	ino := writeFile(head, RootInode, "file", nil)
-	if _, err := head.WriteAt(ino, block, 0, 1); err == nil {
-		t.Error("the block was taken, though a copy would read it as zeros")
-	}
-	old = false
 	must(head.WriteAt(ino, block, 0, 1))
 	backup := must(Create(crashdisk.New(2), "backup", Options{}))
 	cut := must(head.Seal())
