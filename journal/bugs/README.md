@@ -341,3 +341,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A command's terminal ended early](a-commands-terminal-ended-early.md)
 - [An import wrapped distant times](an-import-wrapped-distant-times.md)
 - [A copy showed an inferred commit that a later read lacked](a-copy-showed-an-inferred-commit.md)
+- [A node that had missed many deploys did not follow the catalog again](a-node-that-missed-many-deploys-lost-the-catalog.md)

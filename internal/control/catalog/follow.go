@@ -345,7 +345,7 @@ func (c *Catalog) load(s *session) error {
 		if ends {
 			c.noteCaughtUp(s)
 		}
-		return errors.Join(c.checkUnwatched(ctx, s), c.payOwed(s))
+		return errors.Join(c.checkUnwatched(s), c.payOwed(s))
 	}
 	c.oweAll()
 	var read bookmark

@@ -164,18 +164,28 @@ func (m *Mirror) noteUnwatched(name string) {
 }
 
 // checkUnwatched looks for the records that are later than the bookmark, which an etcd may lack although the bookmark holds.
-func (c *Catalog) checkUnwatched(ctx context.Context, s *session) error {
+// Each batch has its own time, and what it has found stays found if a later one fails.
+func (c *Catalog) checkUnwatched(s *session) error {
+	const batch = 128 // etcd's limit on a transaction's operations
 	c.mu.RLock()
 	lacking := maps.Clone(c.unwatched)
 	c.mu.RUnlock()
-	for name := range lacking {
-		reply, err := s.client.Get(ctx, recordsPrefix+serviceKind+name)
+	for names := range slices.Chunk(slices.Collect(maps.Keys(lacking)), batch) {
+		var gets []clientv3.Op
+		for _, name := range names {
+			gets = append(gets, clientv3.OpGet(recordsPrefix+serviceKind+name))
+		}
+		ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
+		reply, err := s.client.Txn(ctx).Then(gets...).Commit()
+		cancel()
 		if err != nil {
 			return err
 		}
-		for _, record := range reply.Kvs {
-			c.take(record)
-			lacking.dropIfShown(record)
+		for _, response := range reply.Responses {
+			for _, record := range response.GetResponseRange().Kvs {
+				c.take(record)
+				lacking.dropIfShown(record)
+			}
 		}
 	}
 	c.markUnstored(lacking)
