@@ -27,7 +27,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
   A service that restarted with 5eba9b2, which leaves no mark, is erased: `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored`.
 - **Such machines can [bring back a service that was deleted after the restore](bugs/a-deleted-service-came-back-after-a-restore.md),** if they and the nodes that are down are enough for its quorum: `TestAServiceThatWasDeletedAfterARestoreStaysDeletedThoughItsQuorumWasLeftOut`.
   The fix for that can end a service that still has its quorum, if no listed node knows of its present voters: `TestAServiceWhoseVotersNoListedNodeKnowsOutlivesATombstoneInTheCatalog`. Its copies are then set aside.
-- **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/guarantees.md#where-former-members-can-still-serve)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
+- **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/fault-model.md#stable-storage)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
 - **After all voters have gone back and restarted with 5eba9b2, a copy without a vote that has their lost writes is replaced** if it has had that restart's term, or returns after the upgrade has finished:
   `TestACopyThatHasHadTheTermOfAnEarlierVersionsRestartIsSetAside`. That program leaves no mark of a restart. See [the attempts](bugs/a-copy-kept-answering-from-a-history-that-its-voters-had-lost.md).
@@ -187,7 +187,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
   It has been tested with a small limit, and never against a pool that was really full.
 - By reading, [the quarter of a disk's last room that a tenant's images and imports leave](bugs/a-tenant-took-the-last-room-for-deploys.md) may be too little for another's deploy. An image that a node fetches for a copy need not leave it.
 - By reading, tenants still share [an ACME authority's limit for one domain](bugs/a-tenant-used-up-the-acme-account.md), such as the cluster's, and a node's pace of about one new order a second.
-- **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, and one service's requests between its clients. [docs/security.md](../docs/security.md#every-input-its-bound-and-who-pays)
+- **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, and one service's requests between its clients. [docs/input-bounds.md](../docs/input-bounds.md)
   lists them. To try: a `fair.Pool` for each.
 - **The queue to each peer, a link's bandwidth and the log's pace are shared by service, not by tenant.** On a congested link, several services of one tenant could fill
   the queue, and others' messages would be dropped and sent again. This was found by reading. Strangers who flood the services of several tenants can still empty a pool.

@@ -8,6 +8,6 @@
 
 **Not fixed.** A queued write [goes on while its bytes move](a-queued-write-was-given-up-while-its-bytes-moved.md), but no client waits for that. For a live request the same cure would break the promise
 of an answer within 20 s and `limits.request_timeout` (P53). To use all of that time would only move the limit from 35 s to 50 s. Neither was built.
-[The guide](../../docs/deploying.md#large-bodies-and-streams) says to raise `limits.request_timeout` so that it covers the trip.
+[The guide](../../docs/http.md#large-bodies-and-hanging-writes) says to raise `limits.request_timeout` so that it covers the trip.
 
 **Test.** `TestALargeBodyCrossesANarrowLinkWhileItsBytesMove` is an expected failure.
