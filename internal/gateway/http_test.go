@@ -134,6 +134,7 @@ func TestBadRequestsReachNoMemberAndKeepTheSession(t *testing.T) {
 		{"GET x:http://other/bump HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
 		{"GET http:bump HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
 		{"GET * HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
+		{"OPTIONS * HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
 		{"GET /bump#x HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
 		{"CONNECT shop:443 HTTP/1.1\nHost: shop:443", "", 501, codeUnsupported},
 		{"CONNECT elsewhere:443 HTTP/1.1\nHost: elsewhere:443", "", 501, codeUnsupported},
