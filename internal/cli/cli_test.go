@@ -223,8 +223,8 @@ func TestAnExportThatFailsLeavesAnotherAlone(t *testing.T) {
 			return good, bad
 		},
 		"the other has written nothing yet": func(dir string) (good, bad error) {
-			good = export(dir, func(unpack unpacker) error {
-				return unpack(io.MultiReader(onRead(func() { bad = export(dir, whole) }), bytes.NewReader(state.Bytes())))
+			bad = export(dir, func(unpack unpacker) error { // The first to be whole wins.
+				return unpack(io.MultiReader(onRead(func() { good = export(dir, whole) }), bytes.NewReader(state.Bytes())))
 			})
 			return good, bad
 		},

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/packaging"
 )
 
@@ -26,15 +28,14 @@ func newFilesCommand() *cobra.Command {
 			}
 			for _, name := range names {
 				path := filepath.Join(args[1], filepath.Base(name))
-				if _, err := os.Lstat(path); err == nil {
-					note(cmd, "Kept %s, which exists.", path)
-					continue
-				}
 				content, err := packaging.Files.ReadFile(name)
 				if err == nil {
-					err = os.WriteFile(path, content, 0o644)
+					err = disk.WriteNew(path, 0o644, content)
 				}
-				if err != nil {
+				if errors.Is(err, fs.ErrExist) {
+					note(cmd, "Kept %s, which exists.", path)
+					continue
+				} else if err != nil {
 					return err
 				}
 				note(cmd, "Wrote %s.", path)

@@ -101,7 +101,7 @@ func newInitCommand() *cobra.Command {
 			_, err := io.WriteString(cmd.OutOrStdout(), text)
 			return err
 		}
-		if err := disk.WriteFile(*output, os.O_EXCL, 0o644, strings.NewReader(text)); errors.Is(err, fs.ErrExist) {
+		if err := disk.WriteNew(*output, 0o644, []byte(text)); errors.Is(err, fs.ErrExist) {
 			return fmt.Errorf("%s exists already: remove it, or name another file with --output", *output)
 		} else if err != nil {
 			return err

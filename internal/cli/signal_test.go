@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/fstest"
@@ -54,6 +55,7 @@ func TestAnExportWhoseUserHasGoneLeavesNothing(t *testing.T) {
 		nohup, noReader bool
 	}{
 		"a hangup":                   {signal: syscall.SIGHUP},
+		"a kill":                     {signal: syscall.SIGKILL},
 		"nohup":                      {signal: syscall.SIGTERM, nohup: true},
 		"nobody reads what it notes": {signal: syscall.SIGTERM, noReader: true},
 	} {
@@ -75,6 +77,11 @@ func TestAnExportWhoseUserHasGoneLeavesNothing(t *testing.T) {
 		ended := child.Wait()
 		if _, err := os.Stat(dir); ended == nil || !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("%s: it ends with %v, and looking for its directory gives %v", name, ended, err)
+		}
+		for _, left := range testkit.Must(os.ReadDir(filepath.Dir(dir))) {
+			if c.signal != syscall.SIGKILL || !strings.HasPrefix(left.Name(), partialPrefix) {
+				t.Errorf("%s: it leaves %s", name, left.Name())
+			}
 		}
 	}
 }

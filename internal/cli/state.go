@@ -1,18 +1,13 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -62,82 +57,6 @@ func newSalvageCommand() *cobra.Command {
 	}
 	cmd.Flags().StringArrayVar(&logs, "log", nil, "a `FILE` in which another member of the copy's group has set its log aside; may be repeated")
 	return cmd
-}
-
-// unpackState fills a new or empty directory from the tar stream that export gives it.
-func unpackState(cmd *cobra.Command, source, dir string, export func(unpack func(io.Reader) error) error) error {
-	if _, err := checkEmpty(dir); err != nil {
-		return err
-	}
-	defer outliveBrokenPipes()()
-	progress, unquiet := newDisplay(cmd), false
-	var root *os.File // set once the directory is this command's
-	var absent bool
-	err := export(func(tar io.Reader) (err error) {
-		if root == nil {
-			if root, absent, err = claimDir(dir); err != nil { // now, since a sync reports only the failures that come after
-				return err
-			}
-		}
-		stream := bufio.NewReaderSize(io.TeeReader(tar, progress.meter("receiving the state", 0)), streamBufferBytes)
-		unquiet = archive.IsUnquiet(stream)
-		if err := archive.UnpackDir(cmd.Context(), stream, dir); err != nil {
-			return err
-		}
-		return os.NewSyscallError("syncfs", unix.Syncfs(int(root.Fd()))) // the source may be deleted next
-	})
-	progress.close()
-	switch {
-	case root == nil:
-		return err
-	case err == nil:
-		note(cmd, "Exported %s to %s.", source, dir)
-		if unquiet {
-			note(cmd, unquietNote)
-		}
-	case absent: // part of an export could be taken for a whole one
-		err = errors.Join(err, os.RemoveAll(dir))
-	default:
-		err = errors.Join(err, emptyDir(dir))
-	}
-	return errors.Join(err, root.Close())
-}
-
-func checkEmpty(dir string) (absent bool, _ error) {
-	_, err := os.Lstat(filepath.Clean(dir)) // A link that leads nowhere is not this command's to remove.
-	absent = errors.Is(err, fs.ErrNotExist)
-	if entries, err := os.ReadDir(dir); err != nil && !absent || len(entries) > 0 {
-		return false, usagef("%s must be a new or empty directory", dir)
-	}
-	return absent, nil
-}
-
-// claimDir returns dir, empty and locked against other exports.
-func claimDir(dir string) (root *os.File, wasAbsent bool, err error) {
-	if wasAbsent, err = checkEmpty(dir); err != nil {
-		return nil, false, err
-	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return nil, false, err
-	}
-	if root, err = os.Open(dir); err != nil {
-		return nil, false, err
-	}
-	// Any other error says that the filesystem cannot lock a directory.
-	taken := errors.Is(unix.Flock(int(root.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
-	// This reads the open directory, and fails if its last holder has removed it.
-	if _, err := root.Readdirnames(1); taken || !errors.Is(err, io.EOF) {
-		return nil, false, errors.Join(usagef("%s is being filled by another command", dir), root.Close())
-	}
-	return root, wasAbsent, nil
-}
-
-func emptyDir(dir string) error {
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
-	}
-	return err
 }
 
 func newVerifyCommand() *cobra.Command {

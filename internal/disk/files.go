@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"time"
@@ -14,9 +15,20 @@ import (
 
 // Replace puts what write writes at path, atomically and durably, in a file that only its
 // owner can read. If write fails, whatever was there before stays.
-func Replace(path string, write func(*os.File) error) error {
+func Replace(path string, write func(*os.File) error) error { return replace(path, 0o600, write) }
+
+// WriteNew makes a file that appears whole or not at all. If path exists, the error is [fs.ErrExist].
+func WriteNew(path string, mode fs.FileMode, content []byte) error {
+	if _, err := os.Lstat(path); err == nil {
+		return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+	}
+	return replace(path, mode, func(file *os.File) error { _, err := file.Write(content); return err })
+}
+
+func replace(path string, mode fs.FileMode, write func(*os.File) error) error {
 	dir := filepath.Dir(path)
-	temporary, err := os.CreateTemp(dir, "."+filepath.Base(path)+"-")
+	name := filepath.Join(dir, fmt.Sprintf(".%s-%d", filepath.Base(path), rand.Uint32()))
+	temporary, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
