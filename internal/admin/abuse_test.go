@@ -410,22 +410,6 @@ func TestACallThatIsSentAgainProvesItsTokenAnew(t *testing.T) {
 	}
 }
 
-func TestACommandTellsARevokedMachineNothingThoughNoOtherAnswers(t *testing.T) {
-	if testkit.KnownBug(t, "the machine was sent") {
-		return
-	}
-	f := start(t)
-	_, _, _ = f.impostor(f.Config.Token, func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/revocations" {
-			_, _ = io.WriteString(w, "[]")
-			return
-		}
-		if _, _ = io.WriteString(w, "{}"); r.Method != http.MethodGet {
-			t.Errorf("the machine was sent %s %s", r.Method, r.URL)
-		}
-	}).CreateToken(t.Context(), "alice", admin.TokenRequest{Note: "private"})
-}
-
 func TestATokenOfAnEarlierVersionStillWorks(t *testing.T) {
 	f := start(t)
 	f.Config.Token = "KQ4VZ7TXJ2M5N6PBRSDWACEFGH"

@@ -42,6 +42,8 @@ type Client struct {
 
 	surveying sync.Mutex
 	surveyed  time.Time
+	// heard are the nodes that answered the last survey.
+	heard []id.Node
 }
 
 // NewClient returns a client, which connects when it is first used.
@@ -67,7 +69,7 @@ func (e *lostError) Unwrap() []error { return []error{&Error{Code: Unavailable},
 // pick returns the first node to say that it is fit, or else the best of those
 // that answer at all. Dead, paused and isolated nodes cost almost no time.
 func (c *Client) pick(ctx context.Context, except []string) (string, error) {
-	if err := c.surveyRevocations(ctx); err != nil {
+	if err := c.surveyRevocations(ctx, false); err != nil {
 		return "", err
 	}
 	race, cancel := context.WithTimeout(ctx, raceTimeout+time.Duration(len(c.config.Endpoints))*raceStagger)

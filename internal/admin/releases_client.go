@@ -39,6 +39,11 @@ func (c *Client) RollBack(ctx context.Context, name string, request Rollback, pr
 
 // ChangeSecrets returns once a release with the changed secrets is serving.
 func (c *Client) ChangeSecrets(ctx context.Context, name string, request SecretsChange, progress func(operator.Progress)) (Deployed, error) {
+	if len(request.Secrets) > 0 {
+		if err := c.checkVouched(ctx); err != nil {
+			return Deployed{}, err
+		}
+	}
 	request.ID = rand.Text()
 	return c.roll(ctx, name, "/secrets", request, noImage, progress)
 }

@@ -20,7 +20,8 @@ import (
 
 // A revoked machine still has a valid certificate, and will not admit to being
 // revoked. So before a client calls any node, it asks several for the
-// revocations that they know.
+// revocations that they know. If only that machine answers, the client learns nothing. So a call
+// that carries secrets is made only once most of the endpoints have answered.
 const (
 	// surveySize is how many nodes it hears, or a majority of its endpoints if that is less.
 	surveySize = 3
@@ -68,59 +69,103 @@ func withToken(request *http.Request, token string) *http.Request {
 	}}))
 }
 
+// checkVouched comes before a call that carries secrets. It fails unless most nodes have said who is revoked, or the
+// user has named the nodes to trust.
+func (c *Client) checkVouched(ctx context.Context) error {
+	return c.surveyRevocations(ctx, len(c.config.Trusted) == 0)
+}
+
 // surveyRevocations brings the client's list of revoked nodes up to date.
-func (c *Client) surveyRevocations(ctx context.Context) error {
+func (c *Client) surveyRevocations(ctx context.Context, needsMost bool) error {
 	c.surveying.Lock()
 	defer c.surveying.Unlock()
-	if time.Since(c.surveyed) < surveyLifetime {
+	known, endpoints := c.trust.Load(), c.config.Endpoints
+	if time.Since(c.surveyed) < surveyLifetime && (!needsMost || areMost(c.heard, endpoints, known.revoked)) {
 		return nil
 	}
-	known := c.trust.Load()
-	news, err := known.survey(ctx, c.config.Endpoints)
+	heard, news, err := known.survey(ctx, endpoints, needsMost)
 	if err != nil {
 		return err
 	}
-	if c.surveyed = time.Now(); len(news) > 0 {
-		c.trust.Store(newTrust(credentials.ClientConfig{CA: c.config.CA, Revoked: slices.Concat(known.revoked, news)}))
+	config := c.config
+	config.Revoked = slices.Concat(known.revoked, news)
+	if c.surveyed, c.heard = time.Now(), heard; len(news) > 0 {
+		c.trust.Store(newTrust(config))
 		known.http.CloseIdleConnections()
 		if c.OnRevoked != nil {
 			c.OnRevoked(news)
 		}
 	}
+	if needsMost && !areMost(heard, endpoints, config.Revoked) {
+		return errorf(Unavailable, "this command can carry secrets, and was not sent: of the %d nodes in its "+
+			"configuration only %v answer, which is too few to rule out a machine that has been revoked. Try again, "+
+			"or add --trust NODE for a node that you know to be yours", len(endpoints), heard)
+	}
 	return nil
 }
 
-// survey returns the revoked nodes that t does not list.
-func (t *trust) survey(ctx context.Context, endpoints []credentials.Endpoint) (news []id.Node, failure error) {
+// areMost reports whether the nodes that were heard are a majority of the endpoints, leaving out the revoked.
+func areMost(heard []id.Node, endpoints []credentials.Endpoint, revoked []id.Node) bool {
+	listed, unnamed := map[id.Node]bool{}, 0
+	for _, endpoint := range endpoints {
+		if endpoint.Node == "" {
+			unnamed++
+		} else if !slices.Contains(revoked, endpoint.Node) {
+			listed[endpoint.Node] = true
+		}
+	}
+	// Machines that were revoked long ago could answer at any address, so a stranger counts only for one without a name.
+	named, strangers := 0, 0
+	for _, node := range heard {
+		if listed[node] {
+			named++
+		} else if !slices.Contains(revoked, node) {
+			strangers++
+		}
+	}
+	return named+min(strangers, unnamed) > (len(listed)+unnamed)/2
+}
+
+// survey returns the nodes that have answered, and the revoked nodes that t does not list.
+func (t *trust) survey(
+	ctx context.Context, endpoints []credentials.Endpoint, needsMost bool,
+) (heard, news []id.Node, failure error) {
 	race, cancel := context.WithTimeout(ctx, raceTimeout+time.Duration(len(endpoints))*raceStagger)
 	defer cancel()
 	reports := make(chan report, len(endpoints))
 	for i, endpoint := range endpoints {
 		go func() {
-			notify.Sleep(race, time.Duration(i/surveySize)*raceStagger)
+			if !needsMost {
+				notify.Sleep(race, time.Duration(i/surveySize)*raceStagger)
+			}
 			reports <- t.askRevocations(race, endpoint.Address)
 		}()
 	}
-	heard := map[id.Node]bool{}
 	for range endpoints {
 		r := <-reports
 		if r.err != nil {
 			failure = cmp.Or(failure, r.err)
 			continue
 		}
-		if len(heard) == 0 {
+		if len(heard) == 0 && !needsMost {
 			defer time.AfterFunc(surveyGrace, cancel).Stop()
 		}
-		heard[r.from], news = true, append(news, r.revoked...)
-		if len(heard) >= min(surveySize, len(endpoints)/2+1) {
+		if news = append(news, r.revoked...); !slices.Contains(heard, r.from) {
+			heard = append(heard, r.from)
+		}
+		enough := len(heard) >= min(surveySize, len(endpoints)/2+1)
+		if needsMost {
+			enough = areMost(heard, endpoints, slices.Concat(t.revoked, news))
+		}
+		if enough {
 			break
 		}
 	}
 	if len(heard) == 0 || ctx.Err() != nil {
-		return nil, noNodeAnswers(ctx, failure)
+		return nil, nil, noNodeAnswers(ctx, failure)
 	}
 	slices.Sort(news)
-	return slices.Compact(news), nil
+	return heard, slices.Compact(news), nil
 }
 
 // report is one node's answer to a survey.

@@ -155,6 +155,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().String("config", "", "the cluster's configuration `file` (default $"+configEnv+")")
+	root.PersistentFlags().StringSlice("trust", nil,
+		"speak only to this `node`, and send it secrets even if most others do not answer; may be repeated")
 
 	addGroup(root, "Services:",
 		newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newReleasesCommand(), newRollbackCommand(), newSecretsCommand(),
@@ -225,6 +227,19 @@ func connect(cmd *cobra.Command) (*admin.Client, error) {
 	path, config, err := loadConfig(cmd)
 	if err != nil {
 		return nil, err
+	}
+	trusted, err := cmd.Flags().GetStringSlice("trust")
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range trusted {
+		if err := spec.CheckName(name); err != nil {
+			return nil, usagef("--trust: %v", err)
+		}
+		config.Trusted = append(config.Trusted, id.Node(name))
+	}
+	if cmd.Flags().Changed("trust") && len(trusted) == 0 {
+		return nil, usagef("--trust needs the name of a node")
 	}
 	client := admin.NewClient(config)
 	client.OnRevoked = func(nodes []id.Node) {

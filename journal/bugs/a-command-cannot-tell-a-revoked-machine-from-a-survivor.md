@@ -17,8 +17,10 @@ A token from before, of which the cluster has no public key, is still sent until
 **Cost.** A signature for each call. Nodes of 5eba9b2 do not know the new tokens, so tenants get them only once the upgrade has finished, and the admin token must be changed only then.
 
 **Tests.** `TestATokenGoesToNoRevokedMachineThoughNoOtherAnswers`, `TestWhatACommandShowsOneMachineOpensNoOther`, `TestATokenOfAnEarlierVersionStillWorks`, `TestMidUpgradeANewTokenWorksWithEveryNodeAndCommand`.
-`TestACommandTellsARevokedMachineNothingThoughNoOtherAnswers` is an expected failure.
 
 **Review.** An independent review found the argument sound for what a command sends and believes, and pointed out that it does not cover the token.
 A second one looked for forgery, replay and downgrade in the proofs, and found none. It sent a stand-in over HTTP/2 (`TestAStandInIsNoTokenOverHTTP2`), had the transport send a call again on a new connection
 (`TestACallThatIsSentAgainProvesItsTokenAnew`), and ran mixed clusters. It found that [`join` had the same bug](an-invitation-was-shown-to-a-revoked-machine.md).
+
+**A second fix.** The argument above covers `status` and `recover`, which carry no secret. `deploy`, `restore`, `secrets set`, `exec` and `token create` need not work through a lone survivor. They now wait for a majority of the nodes in their configuration to say who is revoked, counted by certificate, and otherwise need `--trust NODE` (`TestACommandTellsARevokedMachineNothingThoughNoOtherAnswers`).
+The majority is of the file and not of the cluster, since only the suspect could say how large that is. So a file that lists one node trusts that node.

@@ -31,6 +31,8 @@ type ClientConfig struct {
 	Authority string `yaml:"authority,omitempty"`
 	// Revoked nodes are never shown the token, wherever they turn up.
 	Revoked []id.Node `yaml:"revoked,omitempty"`
+	// Trusted, if it names any, are the only nodes that are spoken to. It is the user's word for one command.
+	Trusted []id.Node `yaml:"-"`
 }
 
 // Endpoint is one node's admin API.
@@ -93,8 +95,12 @@ func (c ClientConfig) TLS() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: ClusterName,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if server := pki.Remote(state); slices.Contains(c.Revoked, id.Node(server.Name)) {
+			server := pki.Remote(state)
+			if slices.Contains(c.Revoked, id.Node(server.Name)) {
 				return fmt.Errorf("%s %w", server, pki.ErrRevoked)
+			}
+			if len(c.Trusted) > 0 && !slices.Contains(c.Trusted, id.Node(server.Name)) {
+				return fmt.Errorf("--trust does not name %s", server.Name)
 			}
 			return nil
 		},
