@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // namesPerService bounds the names that a tenant can hold by having used them.
@@ -32,6 +33,10 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	declared, err := request.parseSpec()
 	if err != nil {
 		return declared, "", err
+	}
+	if declared.RequireFraming && !s.Peers.Gate().Allows(version.RequiredFraming) {
+		return declared, "", errorf(Conflict, "nodes of the previous release would ignore require_framing; "+
+			"deploy this spec after `driftwell upgrade finish`")
 	}
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")

@@ -112,6 +112,8 @@ func (s *Spec) read(root value) {
 		"resources":   s.Resources.read,
 		"limits":      s.Limits.read,
 		"idempotency": s.Idempotency.read,
+
+		"require_framing": scalar(&s.RequireFraming, parseBool),
 	}, "name", "image", "port")
 
 	if sidecars, ok := given["sidecars"]; ok {

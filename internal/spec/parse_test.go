@@ -35,6 +35,7 @@ health: /healthz
 hosts: [Book.Example.]
 outbound: true
 keep_alive: true
+require_framing: true
 sites: [london, frankfurt, paris]
 resources: {cpus: 0.5, memory: 1.5GiB, disk: 20 GB, processes: 100, files: 200}
 limits: {body: 1MiB, request_timeout: 5s, start_timeout: 2m, log: 2GiB, ledger: 1GiB, saved_answer: 4KiB}
@@ -79,7 +80,7 @@ func TestEveryField(t *testing.T) {
 		Sites:     []id.Site{"london", "frankfurt", "paris"},
 		Resources: spec.Resources{CPUs: 0.5, MemoryBytes: 3 << 29, DiskBytes: 20e9, Processes: 100, Files: 200},
 		Outbound:  true,
-		KeepAlive: true,
+		KeepAlive: true, RequireFraming: true,
 		Limits: spec.Limits{
 			BodyBytes: 1 << 20, RequestTimeout: 5 * time.Second, StartTimeout: 2 * time.Minute,
 			LogBytes: 2 << 30, LedgerBytes: 1 << 30, SavedAnswerBytes: 4 << 10,

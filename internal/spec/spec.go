@@ -76,6 +76,10 @@ type Spec struct {
 	// answered 13,700 and 16,400 reads a second with it, and 9,300 without. Turn it on only for a server that reads every body, frames
 	// every answer and serves many connections at once. See journal/bugs/clients-got-each-others-answers.md.
 	KeepAlive bool `json:"keep_alive,omitempty"`
+	// RequireFraming refuses an answer that has neither a length nor chunks, since it looks whole even if it is not.
+	// Off by default, since CGI and other servers of HTTP/1.0 answer only so. It costs no time. Turn it on for a server
+	// that frames every answer, or can be told to. See journal/bugs/what-was-cut-short-looked-whole.md.
+	RequireFraming bool `json:"require_framing,omitempty"`
 	// Outbound lets the primary, and never a reader, connect to the outside network.
 	// Off by default, so as to open no network that nobody asked for (journal/real-apps.md), and a service with it has no readers
 	// (journal/bugs/a-reader-answered-without-the-outside.md). Turn it on for an app that calls other services. No gain was measured.
@@ -201,6 +205,14 @@ func (s Spec) Lacks(hosts []string) []string {
 // AllowsSite reports whether the service's data and log may be at site.
 func (s Spec) AllowsSite(site id.Site) bool {
 	return len(s.Sites) == 0 || slices.Contains(s.Sites, site)
+}
+
+// IsWidenedBy reports whether next allows a site that s does not.
+func (s Spec) IsWidenedBy(next Spec) bool {
+	if len(next.Sites) == 0 {
+		return len(s.Sites) > 0
+	}
+	return slices.ContainsFunc(next.Sites, func(site id.Site) bool { return !s.AllowsSite(site) })
 }
 
 // CheckSuccessor returns why a running service cannot go from s to next. If it is forced, it may give up directories.

@@ -16,4 +16,6 @@ const (
 var (
 	// ConfigurationFields gives a group's configuration tagged fields.
 	ConfigurationFields = Feature{since: 3}
+	// RequiredFraming is the spec's require_framing.
+	RequiredFraming = Feature{since: 3}
 )

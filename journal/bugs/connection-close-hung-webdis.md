@@ -15,3 +15,7 @@ Another tester killed Webdis during the question, which was then never asked aga
 **Cost.** One more request for each release at each primary, which costs a server that dies of an unknown path two restarts. With such a server, the first long write after each start waits for three seconds.
 
 **Tests.** `TestOnlyAServerThatStallsOnItIsNotToldToClose`, `TestAServerThatIsSlowOrDiesIsNotTakenToStall`.
+
+**Later: the question is gone.** It asked several connections and took their answers for one server's. With three or more workers, each with its own queue, the first and second could wait behind slow requests while the third was answered. The server then passed for one that stalls, and a body could run as a request. No number of questions rules that out.
+Now only the spec's `keep_alive: true`, which already says that a server reads every body, leaves the field out. The Webdis example declares it. A key of its own would have been more exact, but could not be deployed before the upgrade, so Webdis would have hung in between.
+The cost is that such a server hangs on long writes until its tenant declares it. `TestOnlyTheSpecKeepsAServerFromBeingToldToClose` replaces the tests above.

@@ -16,3 +16,5 @@ To go on asking would kill the second kind at every start. To leave the field ou
 `TestAServerThatDiesDuringItsFirstTwoQuestionsIsAskedAgain` is an expected failure.
 
 **Test.** `TestAServerThatHasStalledIsAskedAgainHoweverOftenItDies`.
+
+**Later.** [A declaration has replaced the question](connection-close-hung-webdis.md), so this bug and its tests are gone.

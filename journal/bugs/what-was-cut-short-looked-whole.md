@@ -25,3 +25,5 @@ The watch on crashes missed some, and [the kernel now counts them](a-workers-cra
 
 **Review.** An independent review added the watch on crashes (`TestAnAnswerWhoseWorkerCrashesIsNotWhole`), and a test of what remains, which is expected to fail: `TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole`.
 A second review found that a process which was slow to die was counted at every look, and so could spoil later answers too: `TestAProcessThatIsSlowToDieIsOneCrash`.
+
+**Later.** A spec can say `require_framing: true`, and every such answer is then refused (`TestASpecCanRefuseAnswersWithoutALength`). It is not the default, since CGI servers give no other kind.

@@ -95,7 +95,8 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 		dial: dial, ending: c.Ending, killed: c.Killed, deaths: func() uint64 { return c.OutOfMemoryKills() + c.Crashes() },
 		watch: func(conn net.Conn, killed uint64) handlers { return c.WatchHandlers(conn, killed) }, killedWorkers: c.KilledWorkers,
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor,
-		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, stallsOnClose: parser.stallsOnClose, unread: unread{crowded: c.SocketsCrowded},
+		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},
+		requireFraming: l.Spec.RequireFraming,
 	}}, nil
 }
 

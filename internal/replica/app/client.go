@@ -34,6 +34,7 @@ var (
 	ErrTimeout = errors.New("the app did not answer in time")
 
 	errDied     = errors.New("the app died before it finished its answer")
+	errUnframed = errors.New("the app's answer has neither a length nor chunks, which require_framing forbids")
 	errLongHead = fmt.Errorf("the head of the app's answer has more than %d KiB or %d fields", exchange.MaxHeadBytes>>10, exchange.MaxHeadFields)
 )
 
@@ -66,8 +67,8 @@ type client struct {
 	keepAlive bool
 	// needsProtocol, if set, reports whether the server is known to refuse a request line that names none.
 	needsProtocol func() bool
-	// stallsOnClose, if set, reports whether the server reads whole bodies, but not after "Connection: close".
-	stallsOnClose func() bool
+	// requireFraming refuses an answer that has neither a length nor chunks.
+	requireFraming bool
 
 	mu       sync.Mutex
 	idle     []*conn // the most recently used last
@@ -231,6 +232,12 @@ func (c *client) receive(cn *conn, req *exchange.Request) (answer *exchange.Answ
 
 	crashed := c.killed // A proxy in the container may finish the answer of a server that was killed just before it.
 	if resp.ContentLength < 0 && len(resp.TransferEncoding) == 0 && req.Method != http.MethodHead {
+		if c.requireFraming {
+			if req.Write { // Only the end of its answer shows that the app is done with it.
+				_, _ = io.Copy(io.Discard, resp.Body)
+			}
+			return nil, false, errUnframed
+		}
 		c.unframed.Store(true)
 		c.lostWorker(cn) // The container may watch a worker only once it has been asked.
 		killed := c.watchHandlers(cn)

@@ -298,6 +298,23 @@ func TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole(t *testing.T) {
 	}
 }
 
+func TestASpecCanRefuseAnswersWithoutALength(t *testing.T) {
+	for answer, want := range map[string]error{
+		"HTTP/1.0 200 OK\r\n\r\nhalf":                                              errUnframed,
+		"HTTP/1.1 500 Oops\r\nConnection: close\r\n\r\n":                           errUnframed,
+		"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\ndata: ha":       errUnframed,
+		"HTTP/1.0 200 OK\r\nContent-Length: 3\r\n\r\nall":                          nil,
+		"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n": nil,
+		"HTTP/1.0 204 No Content\r\n\r\n":                                          nil,
+	} {
+		c := serve(t, func(*http.Request) (string, bool) { return answer, true })
+		c.requireFraming = true
+		if got, err := post(c, nil); !errors.Is(err, want) {
+			t.Errorf("%q gives %q, %v", answer, got, err)
+		}
+	}
+}
+
 func TestACrashBeforeARequestDoesNotSpoilItsAnswer(t *testing.T) {
 	var deaths atomic.Uint64
 	c := serve(t, func(*http.Request) (string, bool) { return "HTTP/1.0 200 OK\r\n\r\nall", true })

@@ -15,11 +15,8 @@ import (
 // announcesClose reports whether to tell the app that no request follows this one. That keeps a body from
 // being run as a request, which would pass by the spec's routes. It is not said without need, since some
 // servers then end an answer by closing the connection, and it no longer shows whether it is whole.
+// Only the spec's keep_alive says that a server reads every body. No probe can: the next worker may behave otherwise.
 func (c *client) announcesClose(req *exchange.Request) bool {
-	return c.mayHideRequest(req) && (c.stallsOnClose == nil || !c.stallsOnClose())
-}
-
-func (c *client) mayHideRequest(req *exchange.Request) bool {
 	switch {
 	case c.keepAlive || req.Body.Len() == 0:
 		return false

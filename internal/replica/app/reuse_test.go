@@ -259,109 +259,15 @@ func TestAServerThatDiesOfTheQuestionIsNotAskedAtItsNextStart(t *testing.T) {
 	}
 }
 
-func TestOnlyAServerThatStallsOnItIsNotToldToClose(t *testing.T) {
-	for name, server := range map[string]struct{ stalls, readsBodies, busy, told bool }{
-		"Webdis":                       {stalls: true, readsBodies: true},
-		"an ordinary one":              {readsBodies: true, told: true},
-		"one that leaves bodies":       {stalls: true, told: true},
-		"one that answers nothing now": {busy: true, told: true},
-	} {
-		testkit.Bubble(t, func(t *testing.T) {
-			p := &parser{dial: func(context.Context) (net.Conn, error) {
-				near, far := net.Pipe()
-				go func() {
-					defer far.Close()
-					r := testkit.Must(http.ReadRequest(bufio.NewReaderSize(far, 2*stallBodyBytes)))
-					if _, err := io.CopyN(io.Discard, r.Body, map[bool]int64{true: r.ContentLength}[server.readsBodies]); err != nil {
-						return
-					}
-					if !server.busy && (!server.stalls || !r.Close) {
-						_, _ = io.WriteString(far, ok)
-					}
-					_, _ = io.Copy(io.Discard, far)
-				}()
-				return near, nil
-			}}
-			c := &client{stallsOnClose: p.stallsOnClose}
-			if got := c.announcesClose(&exchange.Request{Method: http.MethodPut, Body: exchange.NewBody([]byte("GET"))}); got != server.told {
-				t.Errorf("%s is told: %v", name, got)
+// Nothing that a server does can talk the client out of it.
+func TestOnlyTheSpecKeepsAServerFromBeingToldToClose(t *testing.T) {
+	for _, body := range []string{"GET /admin", strings.Repeat("x", maxInlineBytes+1)} {
+		for _, declared := range []bool{false, true} {
+			c := &client{keepAlive: declared, needsProtocol: func() bool { return true }}
+			req := &exchange.Request{Method: http.MethodPut, Body: exchange.NewBody([]byte(body))}
+			if told := c.announcesClose(req); told == declared {
+				t.Errorf("with keep_alive: %v, a server that gets %.10q is told: %v", declared, body, told)
 			}
-		})
+		}
 	}
-}
-
-func TestAServerThatIsSlowOrDiesIsNotTakenToStall(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		// It has one thread, and another's slow request comes before every other question.
-		turn, asked := make(chan struct{}, 1), 0
-		slow := &parser{dial: func(context.Context) (net.Conn, error) {
-			near, far := net.Pipe()
-			asked++
-			wait := time.Duration(asked%2) * parserTimeout * 13 / 10
-			go func() { _, _ = io.Copy(io.Discard, far) }()
-			go func() {
-				turn <- struct{}{}
-				time.Sleep(wait)
-				<-turn
-				_, _ = io.WriteString(far, ok)
-			}()
-			return near, nil
-		}}
-		if slow.stallsOnClose() {
-			t.Error("a busy server is not told to close")
-		}
-		time.Sleep(time.Minute) // for its last answers
-
-		var memory Parsers
-		deaths := 0
-		for start := range 3 {
-			dying := &parser{memory: &memory, release: 1, dial: func(context.Context) (net.Conn, error) {
-				near, far := net.Pipe()
-				deaths++
-				return near, far.Close()
-			}}
-			if dying.stallsOnClose() || deaths != min(start+1, 2) { // The first death may have had another cause.
-				t.Errorf("a server that dies of the question has been asked %d times", deaths)
-			}
-		}
-	})
-}
-
-// Otherwise two crashes, however far apart, would have every long write hang until the next release.
-func TestAServerThatHasStalledIsAskedAgainHoweverOftenItDies(t *testing.T) {
-	askAtEachStart(t, true, false, true, false, true, true, false)
-}
-
-func TestAServerThatDiesDuringItsFirstTwoQuestionsIsAskedAgain(t *testing.T) {
-	if testkit.KnownBug(t, "at start 2 it is taken to stall: false") {
-		return
-	}
-	askAtEachStart(t, true, true, false)
-}
-
-// askAtEachStart plays a server that stalls, and that dies at some of its starts.
-func askAtEachStart(t *testing.T, deaths ...bool) {
-	testkit.Bubble(t, func(t *testing.T) {
-		var memory Parsers
-		for start, dies := range deaths {
-			p := &parser{memory: &memory, release: 1, dial: func(context.Context) (net.Conn, error) {
-				near, far := net.Pipe()
-				if dies {
-					return near, far.Close()
-				}
-				go func() {
-					defer far.Close()
-					r := testkit.Must(http.ReadRequest(bufio.NewReader(far)))
-					if _, err := io.Copy(io.Discard, r.Body); err == nil && !r.Close {
-						_, _ = io.WriteString(far, ok)
-					}
-					_, _ = io.Copy(io.Discard, far)
-				}()
-				return near, nil
-			}}
-			if stalls := p.stallsOnClose(); stalls == dies {
-				t.Errorf("at start %d it is taken to stall: %v", start, stalls)
-			}
-		}
-	})
 }
