@@ -55,7 +55,6 @@ Their figures for `linearizable` reads and for streams were measured with leases
   Not tried: have a new leader read from its log how far back the last date lies.
 - **A node of 5eba9b2 that gets to a `delete` late erases the next service of that name:** `TestALateDeleteAtAnEarlierVersionsNodeLeavesTheNextServiceOfItsNameAlone`. [No other node can tell it from a fresh one](bugs/a-late-delete-erased-the-next-service.md).
   At an upgraded node, a late `delete` can still erase the incarnation that it was given for, with what was written since, unless the catalog has a newer release by then.
-- **A recovered service does not refuse a deploy, a rollback or a change of secrets while it has too few copies.** The command fails, but the release may serve and be on one disk alone. [It may be the one that allows the `sites` that the group needs](bugs/a-recovered-service-acknowledged-a-deploy-on-one-copy.md): `TestARecoveredServiceRunsNoNewReleaseOnOneCopy`. To try: refuse those that leave `sites` as it is.
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
@@ -105,11 +104,8 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). To try: give browsers a cookie of one name, now that [their session reads are linearizable anyway](bugs/a-browsers-cookies-passed-for-its-session.md).
-- Go's HTTP server answers `OPTIONS *` itself, with 200 and no session token (P18), and gives a request that has `Pragma: no-cache` a `Cache-Control: no-cache` too (P81). A tester saw both. Neither shows or changes any state.
 - A member's gateway that is cut off from both other voters answers 503, though a node that is no member could relay. A tester saw that on real processes. Only a way through a member is promised (P55).
 - An app whose listen queue overflows can leave a write unread for all of `request_timeout`. That write is then in doubt, and [the app may be restarted](bugs/a-full-listen-queue-was-taken-for-death.md), where a refusal would be better.
-- By reading, and untested: a server with three or more workers, each with its own queue, might be taken for [one that stalls on `Connection: close`](bugs/connection-close-hung-webdis.md).
-- **Such a server hangs on long writes if it has crashed during its release's first two questions at a node:** `TestAServerThatDiesDuringItsFirstTwoQuestionsIsAskedAgain`. [It looks like one that dies of them](bugs/two-crashes-made-webdis-hang-for-good.md).
 
 ### Disks
 
@@ -146,7 +142,6 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - By reading, a debugger that holds a node's flusher, or a control group that freezes it alone, [still stops the writes of that node's primaries](bugs/a-stopped-flusher-stopped-its-services.md), with no failover.
 - **An app at its quota [cannot start](bugs/mariadb-at-its-quota-never-started-again.md) if that takes over 32 MiB, or half of the quota,** or if its earlier starts have used up the overdraft. A deploy with a larger `resources.disk` mends it.
   If it deletes enough to fall below the quota, allocates its loan and writes on, its mount can fail: `TestAStartThatHasUsedUpItsLoanKeepsItsMount`.
-- SIGKILL, a power cut or a second signal still [leaves part of an export](bugs/a-hangup-left-part-of-an-export.md).
 - By reading, [a backup still fails](bugs/a-backup-to-a-slow-store-always-failed.md) if its store takes nothing new for five minutes, as when a slow part must be sent again.
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 
@@ -204,8 +199,6 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
 - **A revoked token works again if the catalog is restored and every node that knew loses its disk:** `TestATokenStaysRevokedThoughAllWhoKnewOfThatAreWiped`. [No record of it is left](bugs/a-revocation-that-every-disk-forgot.md).
-- **A command that has never heard of a revocation, and can reach too few other nodes, still sends its request to the revoked machine,** and a token from before the upgrade: `TestACommandTellsARevokedMachineNothingThoughNoOtherAnswers`.
-  [It sees just what it would see were that the last node alive](bugs/a-command-cannot-tell-a-revoked-machine-from-a-survivor.md), which is when `recover` is needed.
 
 ## Overload
 

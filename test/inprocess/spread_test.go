@@ -89,24 +89,37 @@ func TestADeployGivesARecoveredServiceTheSitesThatItNeeds(t *testing.T) {
 	})
 }
 
-// A deploy may be what gives the group the sites that it needs, so it goes ahead, though its command fails.
+// Only a release that allows another site can help the group to grow.
 func TestARecoveredServiceRunsNoNewReleaseOnOneCopy(t *testing.T) {
-	if testkit.KnownBug(t, "the deploy took effect with one copy") {
-		return
+	vault := testkit.Must(release.NewVault(make([]byte, 32)))
+	sealed := testkit.Must(vault.Seal(serviceName, map[string]string{"TOKEN": "a new one"}))
+	for name, test := range map[string]struct {
+		sites   string
+		request release.Request
+	}{
+		"a deploy":         {"", requestFor("second", awakeSpec(""), "NAME")},
+		"secrets":          {"", release.Request{ID: "secrets", Set: sealed}},
+		"fewer sites":      {"", requestFor("second", awakeSpec("sites: [a, b, c]\n"), "NAME")},
+		"in another order": {"sites: [a, b, c]\n", requestFor("second", awakeSpec("sites: [c, b, a]\n"), "NAME")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 3)
+				founder := c.machines[0]
+				c.create(awakeSpec(test.sites))
+				c.powerOff(c.machines[1])
+				c.powerOff(c.machines[2])
+				c.recoverIfStuck(founder)
+				before := testkit.Must(founder.operator.Status(t.Context(), serviceName)).Release
+				_, err := founder.operator.Deploy(t.Context(), serviceName, test.request, func(operator.Progress) {})
+				if err == nil {
+					t.Fatal("it is acknowledged")
+				}
+				after := testkit.Must(founder.operator.Status(t.Context(), serviceName)).Release
+				if after > max(before, 1) {
+					t.Errorf("the deploy took effect with one copy: release %d serves", after)
+				}
+			})
+		})
 	}
-	inBubble(t, func(t *testing.T) {
-		c := newCluster(t, 1, 3)
-		founder := c.machines[0]
-		c.create(awakeSpec(""))
-		c.powerOff(c.machines[1])
-		c.powerOff(c.machines[2])
-		c.recoverIfStuck(founder)
-		before := testkit.Must(founder.operator.Status(t.Context(), serviceName)).Release
-		if _, err := founder.operator.Deploy(t.Context(), serviceName, requestFor("second", awakeSpec(""), "NAME"), func(operator.Progress) {}); err == nil {
-			t.Fatal("it is acknowledged")
-		}
-		if after := testkit.Must(founder.operator.Status(t.Context(), serviceName)).Release; after > max(before, 1) {
-			t.Errorf("the deploy took effect with one copy: release %d serves", after)
-		}
-	})
 }

@@ -65,6 +65,8 @@ type Config struct {
 	Busy func() bool
 	// Engage keeps the member awake until done is called.
 	Engage func() (done func())
+	// CheckSpread returns why one lost disk could undo a commit, as after a recovery, or nil.
+	CheckSpread func() error
 }
 
 // Rollout carries out one leader's deploys. It is safe for concurrent use.
@@ -125,6 +127,11 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 	}
 	if err != nil || len(intended) == len(history) {
 		return next, err
+	}
+	// A release that allows other sites may be just what the group needs in order to grow. Any other waits for that.
+	addsSites := history.Current().Spec.IsWidenedBy(next.Spec)
+	if thin := r.cfg.CheckSpread(); thin != nil && !addsSites {
+		return next, fmt.Errorf("no release was begun, since it would be on too few disks: %w", thin)
 	}
 	view := r.cfg.Store.Volume.View()
 	err = r.checkQuota(next, view)
