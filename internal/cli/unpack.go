@@ -1,6 +1,6 @@
 package cli
 
-// Part of an export could be taken for a whole one. So it is written beside its directory, and renamed when it is whole.
+// Part of an export could pass for the whole. So it is written beside its directory, and renamed once it is whole.
 
 import (
 	"bufio"
