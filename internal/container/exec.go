@@ -16,6 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
+	"github.com/driftwell/driftwell/internal/container/reaper"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	enterTimeout = 5 * time.Second
 	// endNotice is how long the death of a command may precede that of the container which caused it.
 	endNotice = time.Second
+	// killPoll is how often what is left of a command is killed again, since it may have forked meanwhile.
+	killPoll = 10 * time.Millisecond
 	// SignalStatus is added to the number of the signal that ended a command, as shells do.
 	SignalStatus = 128
 )
@@ -45,8 +49,10 @@ type Command struct {
 
 // Process is a [Command] that has started, with all its descendants. Its methods may be called at the same time.
 type Process struct {
-	in       *Container
+	in *Container
+	// inner is the command's [reaper], which tells of the command's own end in report.
 	inner    *libcontainer.Process
+	report   *os.File
 	group    cgroup.Group
 	terminal bool
 	// input is the command's stdin, and outputs are read into the Command's writers. With a terminal, all is one file.
@@ -93,7 +99,13 @@ func (p *Process) start() error {
 	if p.in.fate.ending() {
 		return errEnded
 	}
-	defer time.AfterFunc(enterTimeout, p.kill).Stop()
+	report, theirs, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = theirs.Close() }() // the reaper has its own copy
+	p.report, p.inner.ExtraFiles = report, []*os.File{theirs}
+	defer time.AfterFunc(enterTimeout, p.killAll).Stop()
 	return p.in.startProcess(p.inner)
 }
 
@@ -135,8 +147,7 @@ func (p *Process) startOnTerminal(command Command, start func() error) error {
 		return err
 	}
 	if p.input, err = receiveFile(sockets[0], "terminal"); err != nil {
-		p.kill()
-		_, _ = p.inner.Wait() // it was killed
+		_, _ = p.end() // it was killed
 		return fmt.Errorf("receive the terminal: %w", err)
 	}
 	p.outputs[p.input], p.held = command.Stdout, openOtherEnd(p.input)
@@ -196,22 +207,27 @@ func (p *Process) Resize(rows, columns uint16) {
 // Wait returns the command's exit status, once all that it left running is killed and all its
 // output has been written. It returns an error if the end of ctx, or of any of the containers, may have cut the command short.
 func (p *Process) Wait(ctx context.Context) (status int, err error) {
-	defer context.AfterFunc(ctx, func() { p.kill(); p.closeFiles() })()
+	// Its files stay open until it is dead, so that it cannot take the end of a part of its input for that of the whole.
+	defer context.AfterFunc(ctx, func() { _ = p.report.Close() })()
 	var copying sync.WaitGroup
 	for output, sink := range p.outputs {
 		copying.Go(func() { _, _ = io.Copy(sink, output) }) // a terminal ends with an error, and a sink knows of its own
 	}
-	state, err := p.inner.Wait()
+	end, unreported := reaper.ReadStatus(p.report)
 	// A server that is ending hangs up on a command, which may take that for the end of its work.
 	interrupted := cmp.Or(p.in.app, p.in).Ending()
-	p.kill()
+	reapersEnd, err := p.end()
 	_ = p.held.Close() // there may be none
+	defer context.AfterFunc(ctx, p.closeFiles)()
 	copying.Wait()
 	p.release()
-	if state == nil {
+	if reapersEnd == nil {
 		return 0, fmt.Errorf("wait for the command: %w", err)
 	}
-	switch end := state.Sys().(syscall.WaitStatus); {
+	if unreported != nil {
+		end = reapersEnd.Sys().(syscall.WaitStatus)
+	}
+	switch {
 	case ctx.Err() != nil:
 		return 0, context.Cause(ctx)
 	case interrupted:
@@ -225,8 +241,32 @@ func (p *Process) Wait(ctx context.Context) (status int, err error) {
 	}
 }
 
-// kill and release leave what they cannot end to the container's own Close, which reports it.
-func (p *Process) kill() { _ = p.group.Kill(killTimeout) }
+// end kills the command and its descendants, and returns how the reaper ended. That is spared
+// until it has waited for them all, or else they would pass to the container's first process.
+func (p *Process) end() (*os.ProcessState, error) {
+	reaping, done := context.WithTimeout(context.Background(), killTimeout)
+	spared, _ := p.inner.Pid() // it fails only for a process that was never started
+	var killing sync.WaitGroup
+	killing.Go(func() {
+		for more := true; more; more = notify.Sleep(reaping, killPoll) {
+			pids, _ := p.group.Pids() // the next round tries again
+			for _, pid := range pids {
+				signal := unix.SIGKILL
+				if pid == spared {
+					signal = unix.SIGCONT // in case the command has stopped it
+				}
+				_ = unix.Kill(pid, signal) // it may have just died
+			}
+		}
+		p.killAll()
+	})
+	defer killing.Wait()
+	defer done()
+	return p.inner.Wait()
+}
+
+// killAll and release leave what they cannot end to the container's own Close, which reports it.
+func (p *Process) killAll() { _ = p.group.Kill(killTimeout) }
 
 func (p *Process) release() {
 	p.closeFiles()
@@ -235,6 +275,7 @@ func (p *Process) release() {
 
 func (p *Process) closeFiles() {
 	_ = p.input.Close() // any may be closed already
+	_ = p.report.Close()
 	for output := range p.outputs {
 		_ = output.Close()
 	}

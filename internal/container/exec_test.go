@@ -1,6 +1,7 @@
 package container
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +12,10 @@ import (
 	"testing"
 
 	"github.com/opencontainers/runc/libcontainer/seccomp"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // execProbe runs the probe as a command, and returns a function that waits for its end.
@@ -50,7 +54,7 @@ func TestAFreezeAndAKillCoverACommand(t *testing.T) {
 		eventually(t, "the command counts", func() bool { return count() > before })
 		check(t, c.Freeze())
 		frozen := count()
-		if pids, err := c.cgroup.Pids(); err != nil || len(pids) != 2 || count() != frozen {
+		if pids, err := c.cgroup.Pids(); err != nil || len(pids) != 3 || count() != frozen {
 			t.Fatalf("frozen at %d, now at %d, with processes %v, %v", frozen, count(), pids, err)
 		}
 		check(t, c.Thaw())
@@ -69,6 +73,47 @@ func TestATerminalLastsAsLongAsItsCommand(t *testing.T) {
 		check(t, err)
 		if status, err := p.Wait(t.Context()); status != 0 || err != nil || out.String() != "Password:" {
 			t.Errorf("the command said %q, and ended with %d, %v", out.String(), status, err)
+		}
+	}
+}
+
+func TestNothingOfACommandPassesToTheFirstProcess(t *testing.T) {
+	t.Parallel()
+	for _, config := range []Config{probe("wait", ""), of("mallory", "wait", "")} {
+		c := start(t, config)
+		// The probe waits for no child, so whatever it has inherited stays listed.
+		wantNoChild := func(after string) {
+			for _, process := range testkit.Must(procfs.AllProcs()) {
+				if stat, err := process.Stat(); err == nil && stat.PPID == int(c.pid.Load()) {
+					t.Fatalf("after %s, the app is the parent of %d", after, stat.PID)
+				}
+			}
+		}
+		command := func(args ...string) Command {
+			return Command{Args: probe(args...).args(), Stdout: io.Discard, Stderr: io.Discard}
+		}
+
+		status, err := testkit.Must(c.Exec(command("brood", "3", "exit", "7"))).Wait(t.Context())
+		if status != 7 || err != nil {
+			t.Errorf("the command ended with %d, %v", status, err)
+		}
+		wantNoChild("a command that left children behind")
+
+		p := testkit.Must(c.Exec(command("brood", "3", "wait", "")))
+		ctx, interrupt := context.WithCancel(t.Context())
+		eventually(t, "the children run", func() bool { return len(testkit.Must(p.group.Pids())) > 3 })
+		interrupt()
+		if _, err := p.Wait(ctx); !errors.Is(err, context.Canceled) {
+			t.Errorf("the command ended with %v", err)
+		}
+		wantNoChild("a command that was interrupted")
+
+		if _, err := c.Exec(Command{Args: []string{"/missing"}, Stdout: io.Discard, Stderr: io.Discard}); err == nil {
+			t.Error("a missing program was started")
+		}
+		wantNoChild("a command that could not start")
+		if pids := testkit.Must(c.Pids()); len(pids) != 1 {
+			t.Errorf("the processes %v are left", pids)
 		}
 	}
 }
