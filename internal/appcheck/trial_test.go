@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-var notesApp = images.App{Name: "notes", Package: "./internal/appcheck/testdata/notes"}
+var notesApp = images.App{Name: "jotter", Package: "./internal/appcheck/testdata/jotter"}
 
 // trialsAtOnce keeps the machine from running out of mounts and patience.
 var trialsAtOnce = make(chan struct{}, 6)

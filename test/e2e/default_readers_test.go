@@ -16,8 +16,9 @@ import (
 func TestByDefaultNoAnswerShowsAReadersOwnRecovery(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "paris", "rome"))
+	jotter := images.App{Name: "jotter", Package: "./internal/appcheck/testdata/jotter"}
 	spec := rig.Spec{
-		"name": "jobs", "image": images.App{Name: "notes", Package: "./internal/appcheck/testdata/notes"}, "command": []string{"/notes", "fails-jobs"},
+		"name": "jobs", "image": jotter, "command": []string{"/jotter", "fails-jobs"},
 		"port": 8080, "state": "/data", "consistency": "session", "reads": []string{"GET /"}, "placement": "manual",
 	}
 	s := deployEverywhere(c, spec)

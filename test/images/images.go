@@ -34,7 +34,7 @@ const prebuiltVariable = "DRIFTWELL_IMAGES"
 
 // An App is a Go command that serves HTTP on port 8080 and keeps its state in /data.
 type App struct {
-	Name    string   // of the image, and of the binary at its root
+	Name    string   // of the image, of the binary at its root and of their files in build/, so it must be unique
 	Package string   // relative to the repository's root
 	Args    []string // the image's default arguments
 }

@@ -1,4 +1,4 @@
-// Notes keeps a list of lines, with the flaw that its argument names, if any.
+// Jotter keeps a list of lines, with the flaw that its argument names, if any.
 package main
 
 import (
