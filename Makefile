@@ -5,6 +5,8 @@ SHELL := bash
 TAGS := -tags seccomp
 # A cluster keeps about three cores busy, and a package under the race detector twice that.
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
+# The commit of the last release.
+RELEASED := eb61d048
 LINT := .cache/bin/golangci-lint
 NFPM := .cache/bin/nfpm
 GO_TEST := go test $(TAGS) -count 1
@@ -49,25 +51,41 @@ help:
 	@sed -n 's/^### \(.*\)/\n\1/p; s/^## /  /p' Makefile
 
 ### Tests
-.PHONY: test lint unit e2e
+.PHONY: quick quick-unit quick-e2e test lint unit e2e
 
-## test: all that CI runs
-test: lint unit e2e
+# Runs the targets that follow side by side, if the machine has the cores, and prints the output of each when it ends.
+SIDE_BY_SIDE = $(MAKE) --no-print-directory --keep-going --output-sync=target --jobs $$((($$(nproc) + 7) / 8))
 
-## lint: formatting and static checks
+## quick: lint, the unit tests but for the slowest packages, and one cluster under faults (3 minutes on 32 cores)
+quick: can-test $(LINT)
+	@$(SIDE_BY_SIDE) quick-unit quick-e2e lint
+
+quick-unit:
+	go test $(TAGS) $$(go list ./... | grep -Ev '/test/(e2e|soak|inprocess|sim)$$|/state/capture$$')
+
+quick-e2e:
+	go test $(TAGS) ./test/e2e -run BookingsSurvive
+
+## test: all that CI runs: lint, unit and e2e (under 20 minutes on 32 cores)
+test: can-test $(LINT)
+	@$(SIDE_BY_SIDE) e2e unit lint
+
+## lint: formatting and static checks, and at most 120 columns in the lines that are new since the last release
 lint: setup $(LINT)
-	$(LINT) run
+	$(LINT) run --allow-parallel-runners
+	$(LINT) run --allow-parallel-runners --enable-only lll --new-from-rev $(RELEASED)
 
 ## unit: every package but the cluster tests, under the race detector
-# The slowest package goes first. Three of its tests take minutes each under that detector, and are left to e2e, which runs them without it, and to soak.
+# The slowest packages go first. Three tests take minutes each under that detector, and are left to e2e, which runs
+# them without it, and to soak.
 SLOW_UNDER_RACE := TestASecondGroupThatKeepsRestarting|TestACopyThatIsTooOldToPlace
 unit: can-test
 	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m -skip '$(SLOW_UNDER_RACE)' \
-		./test/inprocess $$(go list ./... | grep -Ev "/test/(e2e|soak)")
+		./test/inprocess ./test/sim ./internal/state/capture $$(go list ./... | grep -Ev "/test/(e2e|soak)")
 
 ## e2e: clusters of real processes, with every kind of fault, and the hosts in one process again, on many threads
 e2e: can-test
-	$(GO_TEST) -p 1 -parallel $(AT_ONCE) -timeout 1h ./test/inprocess ./test/e2e/... ./test/soak
+	$(GO_TEST) -p 2 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/inprocess ./test/soak
 
 ### Longer trials
 .PHONY: promises test-examples upgrade old-program moves soak soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
