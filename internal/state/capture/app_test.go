@@ -235,6 +235,8 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 	case "write":
 		_, err := unix.Pwrite(fd, pageAligned(c.data()), c.Offset)
 		return err
+	case "writeback": // which takes no lock on the file
+		return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	case "writeUnreadable":
 		page, err := unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
 		if err == nil {

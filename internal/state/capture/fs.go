@@ -47,6 +47,7 @@ type fileSystem struct {
 	cutting   atomic.Bool   // a cut will cover them, so they are no news
 	timesMu   sync.Mutex    // see applyAttrs
 	zeroingMu sync.RWMutex  // shared by each writeback; the zeroing of a range excludes them
+	marker    marker
 	activity  signal
 	writeGate writeGate
 	failure   atomic.Pointer[error]
@@ -79,6 +80,7 @@ func newFileSystem(view *volume.View, opts Options) *fileSystem {
 		opts:          opts,
 		nodes:         newNodeTable(opts),
 		keeper:        newKeeper(),
+		marker:        marker{arrived: newSignal()},
 		activity:      newSignal(),
 		warming:       newWarming(opts.Hot, opts.MaxHotBytes),
 		prefetch:      prefetcher{due: make(chan volume.Inode, 1), treeDue: newSignal()},

@@ -56,6 +56,9 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse
 
 func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	inode, writeback := volume.Inode(in.NodeId), in.WriteFlags&fuse.WRITE_CACHE != 0
+	if !writeback && !fs.opts.Follow && !fs.admitDirect(in) {
+		return 0, fuse.Status(syscall.ENOSPC)
+	}
 	var n int
 	status := fs.change(func(now int64) (err error) {
 		if !writeback || !fs.opts.Follow {

@@ -203,6 +203,10 @@ func (fs *fileSystem) outdateAttrs(inode volume.Inode) {
 }
 
 func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if fs.keeper.sent(&in.InHeader) {
+		out.Fh = markerHandle
+		return fuse.OK
+	}
 	if fs.nodes.crowded() {
 		return errTooManyOpen
 	}
@@ -210,7 +214,13 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 	return fs.keepUnlessDisplaced(&in.InHeader, out.Fh)
 }
 
-func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.nodes.release(in.Fh) }
+func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
+	if in.Fh == markerHandle {
+		fs.marker.arrived.raise()
+		return
+	}
+	fs.nodes.release(in.Fh)
+}
 
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return fs.readDir(in, out.AddDirEntry)

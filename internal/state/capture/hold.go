@@ -1,8 +1,10 @@
 package capture
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -68,11 +70,51 @@ func (v *writeGate) shutFor() time.Duration {
 }
 
 // limitDirtyPages applies maxDirtyBytes to the mount at dir. It sends the mount no request.
+//
+// Before Linux 6.2 the limit is a whole percentage of the machine's, and at least one.
+// On a large machine that is more than maxDirtyBytes, which gives an error.
 func limitDirtyPages(dir string) error {
-	var stat unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat); err != nil {
+	settings, err := writebackSettings(dir)
+	if err != nil {
 		return err
 	}
-	path := fmt.Sprintf("/sys/class/bdi/%d:%d/max_bytes", stat.Dev_major, stat.Dev_minor)
-	return os.WriteFile(path, []byte(strconv.Itoa(maxDirtyBytes)), 0)
+	if _, err := os.Stat(settings + "max_bytes"); err == nil {
+		return os.WriteFile(settings+"max_bytes", []byte(strconv.Itoa(maxDirtyBytes)), 0)
+	}
+	machineBytes, err := machineDirtyBytes()
+	if err != nil {
+		return err
+	}
+	percent := min(100*maxDirtyBytes/machineBytes, 100)
+	if err := os.WriteFile(settings+"max_ratio", []byte(strconv.Itoa(max(percent, 1))), 0); err != nil {
+		return err
+	}
+	if percent == 0 {
+		return fmt.Errorf("this kernel limits them only to 1%% of the machine's, which is %d MiB and should be at most %d",
+			machineBytes/100>>20, maxDirtyBytes>>20)
+	}
+	return nil
+}
+
+// writebackSettings returns the kernel's directory of settings for the mount at dir, with a final slash.
+func writebackSettings(dir string) (string, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat)
+	return fmt.Sprintf("/sys/class/bdi/%d:%d/", stat.Dev_major, stat.Dev_minor), err
+}
+
+var dirtyThreshold = regexp.MustCompile(`(?m)^nr_dirty_threshold ([1-9]\d*)$`)
+
+// machineDirtyBytes returns the limit on the dirty pages of all filesystems together.
+func machineDirtyBytes() (int, error) {
+	statistics, err := os.ReadFile("/proc/vmstat")
+	if err != nil {
+		return 0, err
+	}
+	match := dirtyThreshold.FindSubmatch(statistics)
+	if match == nil {
+		return 0, errors.New("/proc/vmstat has no nr_dirty_threshold")
+	}
+	pages, err := strconv.Atoi(string(match[1]))
+	return pages * os.Getpagesize(), err
 }

@@ -181,9 +181,19 @@ func (k *keeper) isOpen(inode volume.Inode) bool {
 // mayLookUp reports whether a lookup by number is the keeper's, for a lookup by name that waits.
 // Only then is every way to the file shut until the kernel has used the answer.
 func (k *keeper) mayLookUp(in *fuse.InHeader) bool {
+	if !k.sent(in) {
+		return false
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return in.Pid != 0 && slices.Contains(k.threads, in.Pid) && k.wanted[volume.Inode(in.NodeId)]
+	return k.wanted[volume.Inode(in.NodeId)]
+}
+
+// sent reports whether a request comes from one of the keeper's links.
+func (k *keeper) sent(in *fuse.InHeader) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return in.Pid != 0 && slices.Contains(k.threads, in.Pid)
 }
 
 // beginListing makes a listing a user of files, and keeps those of known that the kernel still has.

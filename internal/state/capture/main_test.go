@@ -155,6 +155,14 @@ func startPrimary(t testing.TB, v *volume.Volume, opts Options) *primary {
 	return &primary{Mount: m, app: startApp(t, "puppet", m.Dir()), volume: v, head: head}
 }
 
+// cacheInFull lets the app dirty all the pages that the mount allows, from the start. Older kernels
+// make a new mount earn that by its writeback, so that a test which holds writeback could cache nothing.
+func (p *primary) cacheInFull() {
+	p.t.Helper()
+	settings := testkit.Must(writebackSettings(p.Dir()))
+	check(p.t, os.WriteFile(settings+"min_ratio", testkit.Must(os.ReadFile(settings+"max_ratio")), 0))
+}
+
 // commit takes a cut and commits it. It returns the cut's lock report.
 func (p *primary) commit() (report []byte) {
 	p.t.Helper()

@@ -41,6 +41,7 @@ type node struct {
 	pinned     bool      // by the flusher, when the mount was a standby
 	cursor     dirCursor // of a directory
 	calls      lastCalls
+	direct     directCall
 }
 
 // handle is an open file or directory.

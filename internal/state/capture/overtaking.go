@@ -93,7 +93,7 @@ func (fs *fileSystem) applyAttrs(in *fuse.SetAttrIn, update volume.Update) (volu
 }
 
 // zeroRange carries out a fallocate that zeroes bytes of the primary's. It has the kernel drop their pages,
-// which waits for their writeback, so that none with the old bytes is left by the time of the answer.
+// and waits for their writeback, so that none with the old bytes is left by the time of the answer.
 func (fs *fileSystem) zeroRange(in *fuse.FallocateIn) fuse.Status {
 	inode, zeroed := volume.Inode(in.NodeId), flusher.Span{Offset: int64(in.Offset), Length: int64(in.Length)}
 	status := fs.change(func(int64) error {
@@ -112,7 +112,7 @@ func (fs *fileSystem) zeroRange(in *fuse.FallocateIn) fuse.Status {
 	if err := notified(fs.server.InodeNotify(in.NodeId, zeroed.Offset, zeroed.Length)); err != nil {
 		return fs.status(err)
 	}
-	return fuse.OK
+	return fs.status(fs.awaitWriteback())
 }
 
 // writeBack writes the kernel's pages to the primary's view. It may change data.

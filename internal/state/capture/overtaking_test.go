@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/state/capture/fusedev"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -146,6 +148,49 @@ func TestACutHasWhatTheAppSeesOfCallsThatRaceItsStores(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Before Linux 6.16 a page counts as clean while its copy waits in the kernel's queue, here behind a flood.
+func TestAWritebackThatIsQueuedDuringAPunchBringsNothingBack(t *testing.T) {
+	t.Parallel()
+	// Time enough for a call to reach the mount, or for a punch that does not wait to be answered.
+	// A slower one only misses the race.
+	const pause = 300 * time.Millisecond
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})
+	p.cacheInFull()
+	storer, flooder := startApp(t, "puppet", p.Dir()), startApp(t, "puppet", p.Dir())
+	p.must(create(0, "f"), call{Op: "write", Len: volume.BlockSize, Seed: 1})
+	storer.must(create(0, "f"), call{Op: "mmap"}, call{Op: "load", Len: 1})
+	flooder.must(create(0, "flood"))
+	p.commit()
+	func() {
+		p.flushMu.Lock() // keeps the probe from flushing
+		defer p.flushMu.Unlock()
+		defer p.Hold()()
+		writes := p.server.Requests()["write"]
+		flood := call{Op: "write", Len: (maxBackgroundRequests + 8) * fusedev.MaxDataBytes, Seed: 2}
+		flooder.must(flood)
+		flooder.send(call{Op: "writeback"})
+		eventually(t, "the kernel's queue is full", func() bool {
+			return p.server.Requests()["write"] >= writes+maxBackgroundRequests
+		})
+		p.fs.zeroingMu.Lock()
+		p.send(call{Op: "fallocate", Mode: unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, Len: volume.BlockSize})
+		eventually(t, "the punch has arrived", func() bool { return p.server.Requests()["fallocate"] == 1 })
+		storer.must(call{Op: "store", Text: "x"})
+		storer.send(call{Op: "writeback"})
+		time.Sleep(pause)
+		p.fs.zeroingMu.Unlock()
+		time.Sleep(pause)
+	}()
+	if errno := p.receive().Errno; errno != 0 {
+		t.Fatalf("the punch gave %v", errno)
+	}
+	p.commit()
+	if rest := testkit.Must(readFile(p.head, "f"))[1:]; len(bytes.Trim(rest, "\x00")) > 0 {
+		t.Error("the punched bytes have come back")
+	}
+	sameTree(t, "the cut", committedTree(t, p.volume), p.must(call{Op: "tree"}).Tree)
 }
 
 func TestATruncationThatChangesNothingLeavesTheCopiesWithTheAppsTimes(t *testing.T) {

@@ -39,6 +39,7 @@ func TestALockEndsWithCloseThoughTheReleaseIsLate(t *testing.T) {
 
 func TestALockIsFreeThoughItsReleaseIsQueuedBehindWriteback(t *testing.T) {
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	p.cacheInFull()
 	p.must(call{Op: "put", Path: "lock", Text: "x"}, call{Op: "relock", Path: "lock"})
 	writer, release := startApp(t, "puppet", p.Dir()), p.Hold()
 	writer.send(call{Op: "put", Path: "large", Len: 2 * maxBackgroundRequests * fusedev.MaxDataBytes})

@@ -247,7 +247,7 @@ func vectorBytes(thread uint32, address, count uint64) (bytes uint64) {
 
 // callOf returns the system call in which a thread waits for us, or -1.
 func callOf(thread uint32) (call int, args [6]uint64) {
-	const tries = 100 // it may not have gone to sleep yet
+	const tries = 10_000 // it may not have gone to sleep yet, and a busy machine can keep it from that
 	for range tries {
 		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
 		if err != nil {

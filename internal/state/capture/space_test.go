@@ -146,6 +146,7 @@ func TestAStartThatHasUsedUpItsLoanKeepsItsMount(t *testing.T) {
 	p.stop()
 	v.SetQuota(quotaBytes)
 	p = startPrimary(t, v, opts)
+	p.cacheInFull()
 	defer p.Starting()()
 	p.must(call{Op: "unlink", Path: "temp"})
 	for used := int64(tempBytes); used >= tempBytes; used, _, _ = p.head.Usage() { // the kernel lets go of it a moment later
@@ -408,16 +409,6 @@ func fillTableAtTheQuota(t *testing.T, v *volume.Volume) {
 }
 
 // An error would tell the kernel that nothing of the request was written, and it would keep the file shorter than the copies have it.
-func TestADirectWriteThatRunsOutOfRoomLeavesTheCopiesWithWhatTheAppSees(t *testing.T) {
-	t.Parallel()
-	const roomBytes = 300 << 10
-	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: roomBytes + volume.BlockSize/2}), Options{})
-	p.must(call{Op: "open", Path: "f", Flags: os.O_RDWR | os.O_CREATE | syscall.O_DIRECT, Mode: 0o666})
-	p.must(call{Op: "write", Len: roomBytes + 512, Seed: 1})
-	p.commit()
-	sameTree(t, "the cut", committedTree(t, p.volume), p.must(call{Op: "tree"}).Tree)
-}
-
 func TestACutSaysWhetherTheAppIsWhyItFailed(t *testing.T) {
 	for name, test := range map[string]struct {
 		spoil func(*primary)

@@ -146,6 +146,12 @@ func (l *Link) List(dir uint64) error {
 	return err
 }
 
+// ReopenRoot opens and closes the mount's root, so that the kernel queues its release.
+func (l *Link) ReopenRoot() error {
+	_, err := l.call(request{op: opReopenRoot})
+	return err
+}
+
 // Prefetch has the kernel read parts of a tracked file, and does not wait for it.
 func (l *Link) Prefetch(f File, spans []Span) error {
 	_, err := l.call(request{op: opPrefetch, files: []File{f}, spans: spans})

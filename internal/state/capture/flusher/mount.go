@@ -45,6 +45,8 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 		answer, err = m.cached(r.files[0].Node, r.spans, m.openAfterLease)
 	case opTimes:
 		answer.times, err = m.times(r.files)
+	case opReopenRoot:
+		err = m.reopenRoot()
 	case opTrack:
 		m.files.track(r.files)
 		fallthrough
@@ -144,6 +146,14 @@ func (m *mount) list(dir uint64) error {
 			return err
 		}
 	}
+}
+
+func (m *mount) reopenRoot() error {
+	fd, err := unix.Openat(m.root, ".", unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
 }
 
 func (m *mount) stat(files []File) error {

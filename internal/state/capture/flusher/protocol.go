@@ -33,6 +33,7 @@ const (
 	opCached
 	opCachedAfterLease
 	opTimes
+	opReopenRoot
 )
 
 type request struct {

@@ -38,6 +38,7 @@ type Device struct {
 	requests opCounts
 	// begun and ended count the work that [Device.Idle] waits for.
 	begun, ended atomic.Int64
+	taken        taken
 	retrieved    chan []byte
 }
 

@@ -105,9 +105,11 @@ func (s *server) drain() (connected bool) {
 	defer buffers.Put(in)
 	for taken := 0; ; {
 		s.begun.Add(1) // before the request leaves the kernel's queue, so that Idle cannot miss it
+		unanswered := s.taken.begin()
 		n, err := s.read(in)
 		if err != nil {
 			s.begun.Add(-1)
+			unanswered.Add(-1)
 		}
 		switch {
 		case errors.Is(err, unix.EINTR), errors.Is(err, unix.ENOENT): // the request was withdrawn
@@ -118,8 +120,9 @@ func (s *server) drain() (connected bool) {
 		if taken++; taken%longBurst == 0 {
 			s.addHelper()
 		}
-		s.dispatch(in[:n])
+		s.dispatch(in[:n], unanswered)
 		s.ended.Add(1)
+		unanswered.Add(-1)
 	}
 }
 
@@ -138,7 +141,8 @@ func (d *Device) AwaitQuickOpens() {
 	defer d.opening.Unlock()
 }
 
-func (s *server) dispatch(request []byte) {
+// dispatch is given the count of [taken] that has the request until it returns.
+func (s *server) dispatch(request []byte, unanswered *atomic.Int64) {
 	op := Op(headerOf(request).Opcode)
 	s.requests.add(op)
 	allRequests.add(op)
@@ -165,8 +169,14 @@ func (s *server) dispatch(request []byte) {
 		if op != OpSetLkw {
 			s.waiting.Store(unique, nil)
 		}
+		if op == OpWrite {
+			unanswered.Add(1)
+		}
 		s.handOff(op, func() {
 			defer s.waiting.Delete(unique)
+			if op == OpWrite {
+				defer unanswered.Add(-1)
+			}
 			for answered := false; !answered; answered = s.answer(request) {
 				s.fs.AwaitTurn(op)
 			}

@@ -1,0 +1,70 @@
+package capture
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/fusedev"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// A write with O_DIRECT reaches the mount before it returns, so it can be refused, and needs no overdraft.
+// But the kernel splits a large one into requests. If one after the first is refused, older kernels put the rest
+// into the cache, and tell the app that all was written. So the first request is judged for the whole call.
+//
+// The length of a vectored or asynchronous call is not known. Its rest then has the overdraft, as any cached write has.
+
+// maxCallBytes is more than the kernel writes in one call.
+const maxCallBytes = 2 << 30
+
+// directCall is the part of a file's last direct write that has been admitted and has yet to arrive.
+// The kernel makes one such call at a time.
+type directCall struct{ next, end int64 }
+
+// admitDirect reports whether the primary's state has room for a direct write.
+func (fs *fileSystem) admitDirect(in *fuse.WriteIn) bool {
+	used, quota, _ := fs.view.Usage()
+	if quota == 0 || quota-used >= maxCallBytes {
+		return true
+	}
+	inode, start := volume.Inode(in.NodeId), int64(in.Offset)
+	rest := directCall{next: start + int64(in.Size)}
+	var last directCall
+	fs.nodes.withNode(inode, func(n *node) { last = n.direct })
+	if continues := last.next == start && rest.next <= last.end; continues {
+		rest.end = last.end
+	} else if rest.end = start + directBytes(in); !fs.hasRoomFor(inode, start, rest.end) {
+		return false
+	}
+	fs.nodes.withNode(inode, func(n *node) { n.direct = rest })
+	return true
+}
+
+// directBytes returns how much the call that begins with a request writes, as far as that can be told.
+func directBytes(in *fuse.WriteIn) int64 {
+	bytes := uint64(in.Size)
+	if mayGoOn := bytes > fusedev.MaxDataBytes-volume.BlockSize; mayGoOn { // its buffer may begin within a page
+		if call, args := callOf(in.Pid); call == unix.SYS_WRITE || call == unix.SYS_PWRITE64 {
+			bytes = max(bytes, min(args[2], maxCallBytes))
+		}
+	}
+	return int64(bytes)
+}
+
+// hasRoomFor reports whether a range of a file can be written. As in [fileSystem.grant], only one within
+// the file may use the overdraft.
+func (fs *fileSystem) hasRoomFor(inode volume.Inode, start, end int64) bool {
+	attr, err := fs.view.GetAttr(inode)
+	if err != nil || end > volume.MaxFileBytes {
+		return true // the write itself says what is wrong
+	}
+	bytes := fs.view.HoleBytes(inode, start, end)
+	fs.room.mu.Lock()
+	defer fs.room.mu.Unlock()
+	used, quota, _ := fs.view.Usage()
+	limit := max(quota, fs.room.limit())
+	if end <= attr.Size {
+		limit = max(limit, fs.ceiling(quota))
+	}
+	return bytes == 0 || used+bytes <= limit
+}
