@@ -37,3 +37,40 @@ repeated calls to the outside, side effects of reads, the tenant's word on reade
 
 Two defects that break P13 and P48 were only in journal/open.md, and in no document: a former member can resume under its old ID, and a group can wait for `recover` with only one disk lost. Both are fixed, and are in `TestTheSeedsThatOnceFailed`.
 Two more limits were missing from this table: `recover` made every queued write expire, which is [fixed](bugs/a-recovery-made-queued-writes-expire.md), and [an answer with neither a length nor chunks](bugs/what-was-cut-short-looked-whole.md) can look whole.
+
+## What the check found at 5eba9b2
+
+These are scenarios of [the black-box check](../test/promises/README.md).
+
+| Scenario | Breaks | Because |
+|---|---|---|
+| `former-catalog`, `former-usurp` | P1, P3, P13, P16; the second also P14 | Former members form a second group, and can displace the first. |
+| `supervised-proxy`, `supervised-locked` | P3, P4, P16, P17 | Live readers show a write in which the server died. |
+| `event-writes`, `background-job` | P4, and P3 after a failover | Live readers show work that is half done. |
+| `dropped-connection` | P3, P4, P31 | The same, and the write takes effect after `in-doubt`. |
+| `event-writes-moved`, `chunked-writes-moved` | P54; the first also P32 | A move stops a streamed write half way, and a retry of one with events is told that it ran. |
+| `cookies` | P25, P33 | A retry is told to use a new key, though the write has run. |
+| `queue-expiry` | P42 | Writes expire because the node that took them is lost. |
+| `recover-witness` | P1, P3, P16 | `recover` throws away the writes that only a witness has. |
+| `recover-alone` | P80 | It then answers writes that are on one disk. |
+| `name-twice` | P77 | The later of two services takes the name, and the earlier one's clients get its answers. |
+| `queue-refused`, `queue-restored` | P43 | A write is dropped unlisted if the app answers 503, or if a cut-off site took it after a restore. |
+| `quota`, `restore-awkward` | P78, P79; the first also P48 | Past its quota an app can neither start nor take a `DELETE`, its backup cannot be restored, and `move` never ends. |
+| `stop-grace` | P10 | A stop with no successor gives no grace. |
+| `sloppy-server` | P74, and so P1 | Clients get each other's answers. |
+| `spellings` | P16, P24 | Another spelling of a path gets a weaker level, or runs twice for one key. |
+| `raised-level` | P16 | The second deploy succeeds while a cut-off site still answers at the old level. |
+| `slow-client` | P75 | Over HTTP/1.0, a stream that a move cuts short ends cleanly. |
+| `lasting-outage` | P47 | With one site down, a clean restart on a slow network stops the service. |
+| `hostile-tenant` | P69 | After the catalog is restored, a node on a new disk admits a revoked token. |
+| `greedy-tenant` | P68 | Small services grow past the point at which a larger neighbour is refused. |
+| `socket-halves` | P4 | Live readers show half of what a WebSocket's message does. |
+| `broken-answers` | P75 | Over HTTP/1.0, an answer that the app gives up ends cleanly. |
+| `ledger-full` | P86 | Answers are dropped to make room. |
+| `quota-queued` | P78 | As in `quota`. |
+
+Three were added later, and tried at 85bcca7: `fork` broke P45, since a recovery made queued writes expire, `host-moved` P22, and `busy-export` P62.
+The rest of `edges.go` and `mixes.go` held there, and most of it has not been tried at 5eba9b2.
+`fleets.go`, `advice.go` and `unqueued.go` were first tried at 542e8ac. `unqueued-cut-off` broke P22, `sites-narrowed` P15 and `extra-voter` P60. `storm-sites` broke P47 in one run, when a site failed just as it had two voters.
+
+All others held. Among them is `memory-limit`, though that commit can lose an append under memory pressure: it takes a rare race.

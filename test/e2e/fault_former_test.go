@@ -280,7 +280,7 @@ func TestTwoGroupsBothStopUntilAnOperatorChooses(t *testing.T) {
 	testkit.Await(t, "the deletion erases that copy too", func() bool { return len(testkit.Must(filepath.Glob(copies))) == 0 })
 }
 
-// These are the steps of "Restoring machines from snapshots" in docs/operating.md.
+// These are the steps of "Restoring machines from snapshots" in docs/disasters.md.
 func TestMachinesAreRestoredAsTheGuideSays(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c", "d"))

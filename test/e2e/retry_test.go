@@ -22,7 +22,7 @@ func TestARetryThatHasPickedUpACookieIsNotToldToUseANewKey(t *testing.T) {
 	}
 }
 
-// docs/deploying.md: "A retry of a write that is in the backup gets its saved answer."
+// docs/backups.md: "A retry of a write that is in the backup gets its saved response".
 func TestARestoreKnowsARetryFromBeforeTheCallerChanged(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())

@@ -43,7 +43,7 @@ func TestSessionCookiesDoNotCostABrowserTheAppsOwn(t *testing.T) {
 	}
 }
 
-// docs/deploying.md: a backup "needs nothing of its cluster", and "Old session tokens count as absent."
+// docs/backups.md: a backup needs nothing of its cluster, and old session tokens count as absent.
 func TestOldTokensCountAsAbsentAfterARestoreIntoANewCluster(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "backup")
