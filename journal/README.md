@@ -26,6 +26,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Witnesses](witnesses.md) | How much log must a member with no state keep? |
 | [Rejoining](rejoin.md) | What may a member believe after a crash? |
 | [Former members](former-members.md) | How do members that have all restarted know that they are still the group? |
+| [Erasing](erasing.md) | What may a node erase when it learns of a deletion late? |
 | [Liveness](liveness.md) | How do nodes connect, and notice a death? |
 | [Disks that hang](hung-disks.md) | How is a node found out that answers heartbeats, and can do nothing else? |
 

@@ -23,7 +23,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 ### Former members
 
 - **A machine that was left out of a restore stops a restored service,** if it knows that the name was deleted and deployed again, or that 5eba9b2 had deleted it. [The copies are set aside](bugs/an-old-tombstone-erased-a-restored-service.md):
-  `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. By reading, queued writes that still wait are then treated as at any deletion.
+  `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. Queued writes that still wait are then kept only by holders that have such a copy.
   A service that restarted with 5eba9b2, which leaves no mark, is erased: `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored`.
 - **Such machines can [bring back a service that was deleted after the restore](bugs/a-deleted-service-came-back-after-a-restore.md),** if they and the nodes that are down are enough for its quorum: `TestAServiceThatWasDeletedAfterARestoreStaysDeletedThoughItsQuorumWasLeftOut`.
   The fix for that can end a service that still has its quorum, if no listed node knows of its present voters: `TestAServiceWhoseVotersNoListedNodeKnowsOutlivesATombstoneInTheCatalog`. Its copies are then set aside.
@@ -49,10 +49,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 - **A quorum that is cut off through a `recover` or a `delete --force` goes on serving,** and its writes are then set aside: `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`.
   [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
-- **To keep them, a node may keep a deleted service's copy that has none (P64):** `TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged`. To lose a write is worse.
-- **If a primary of 5eba9b2 took such writes, a deletion can erase them** when the clocks put them all before it, or only a witness has them: `TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished`. [Nothing else orders the two](bugs/a-write-after-a-forced-deletion-was-erased.md).
-  The same goes for a primary that reaches another catalog, which lacks the deletion. Any log can also drop its last date, if 128 KiB or more of entries other than cuts follow and no one process has proposed that much. Only the wall clocks are left then: `TestAWriteAfterAForcedDeletionIsKeptThoughOtherEntriesFollowEachOfManyRestarts`.
-  Not tried: have a new leader read from its log how far back the last date lies.
+- **Three cases escape [the rule for erasing](erasing.md#what-the-rule-leaves):** queued writes after an ordinary `delete`, a first group beside a restored one that is deleted, and a witness of the previous release.
 - **A node of 5eba9b2 that gets to a `delete` late erases the next service of that name:** `TestALateDeleteAtAnEarlierVersionsNodeLeavesTheNextServiceOfItsNameAlone`. [No other node can tell it from a fresh one](bugs/a-late-delete-erased-the-next-service.md).
   At an upgraded node, a late `delete` can still erase the incarnation that it was given for, with what was written since, unless the catalog has a newer release by then.
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).

@@ -282,14 +282,14 @@ func TestADeployThatNobodyRunsIsSweptUp(t *testing.T) {
 	}
 }
 
-func TestOnlyADeletionThatIsNotConfirmedNamesTheNodesThatMissIt(t *testing.T) {
+func TestOnlyADeletionThatIsNotConfirmedIsRecordedAsForced(t *testing.T) {
 	f := start(t)
 	f.Nodes["d"].Kill()
 	for _, node := range []id.Node{"a", "b", "c"} {
 		f.Network.Await(node, "d", false)
 	}
 	var deleted []id.Service
-	for _, failure := range []error{errors.New("no quorum"), nil} {
+	for _, failure := range []error{nil, errors.New("no quorum"), nil} {
 		f.mustDeploy("b")
 		deleted = append(deleted, testkit.Must(f.Nodes["b"].Catalog.Fetch(t.Context(), "shop")).ID)
 		f.Host.Edit(func(s *admintest.State) { s.Failure = failure })
@@ -298,11 +298,12 @@ func TestOnlyADeletionThatIsNotConfirmedNamesTheNodesThatMissIt(t *testing.T) {
 	}
 	record := testkit.Must(f.Nodes["b"].Catalog.Fetch(t.Context(), "shop"))
 	for i, service := range deleted {
-		for _, node := range []id.Node{"b", "d"} {
-			if _, missed := record.MissedDeletion(service, node); missed != (i == 0 && node == "d") {
-				t.Errorf("deletion %d, at %s: missed is %t", i, node, missed)
-			}
+		if forced := record.DeletedByForce(service); forced != (i == 1) {
+			t.Errorf("deletion %d was forced: %t", i, forced)
 		}
+	}
+	if len(record.Forced) != 1 || !slices.Equal(record.Forced[0].Away, []id.Node{"d"}) {
+		t.Errorf("a node of the previous release would not know whether to keep its copy: %+v", record.Forced)
 	}
 }
 

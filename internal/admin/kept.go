@@ -34,7 +34,7 @@ var errUnseen = errors.New("the node cannot be asked")
 type kept struct {
 	InPlace []id.Service `json:"in_place"`
 	Aside   []id.Service `json:"aside"`
-	// Late are those of Aside that no deletion erases.
+	// Late are those of Aside that were deleted. The previous release tells of no others that were.
 	Late []id.Service `json:"late,omitempty"`
 	// Unerased are those of which it has anything but what is set aside. An earlier version does not say.
 	Unerased []id.Service `json:"unerased,omitempty"`
@@ -52,6 +52,12 @@ func (s *Server) reportKept(context.Context, id.Node, struct{}) (k kept, err err
 	}
 	k.InPlace, k.Aside, err = s.Host.Kept()
 	k.Late = s.Host.KeptDespiteDeletion()
+	queued, _ := s.Queue.Leftovers() // The drain asks the queue itself whether it can be read.
+	for service := range queued {
+		if !slices.Contains(k.Aside, service) {
+			k.Aside = append(k.Aside, service)
+		}
+	}
 	var unlisted error
 	k.Unerased, unlisted = s.Host.Unerased()
 	k.Unlisted = unlisted != nil // A node whose log cannot be opened must still be drained.
@@ -147,12 +153,15 @@ func (s *Server) lookAtDisk(ctx context.Context, node id.Node) (aside []catalog.
 		}
 		return nil, s.checkMirrors(ctx, node)
 	}
-	needed := those(s.undeleted(node, k.InPlace, nil), func(held catalog.Service) bool { return !s.runsWithout(ctx, node, held.ID) })
+	needed := those(s.undeleted(k.InPlace), func(held catalog.Service) bool { return !s.runsWithout(ctx, node, held.ID) })
 	if len(needed) > 0 {
 		return nil, errorf(Conflict, "%s is draining, but keeps a copy or a log of %s that no drain can move, and that may be the last; see `driftwell status %s`, "+
 			"and drain again once that is redundant, or use `driftwell node revoke` if that data is not needed", node, names(needed), needed[0].ID.Name)
 	}
-	return s.undeleted(node, k.Aside, k.Late), nil
+	for _, service := range k.Aside {
+		aside = append(aside, catalog.Service{ID: service})
+	}
+	return aside, nil
 }
 
 // checkMirrors names any service that another mirror has at node, and this one lacks, as it may after the catalog was lost.
@@ -189,11 +198,11 @@ func (s *Server) runsWithout(ctx context.Context, node id.Node, service id.Servi
 	return err == nil && status.Primary.Node != "" && status.Member(node).Node == ""
 }
 
-// undeleted returns the incarnations that are not known to have been deleted, or that node may have served since, as records that have only an ID.
-func (s *Server) undeleted(node id.Node, incarnations, late []id.Service) (services []catalog.Service) {
+// undeleted returns the incarnations whose groups are not known to have confirmed a deletion, as bare records.
+func (s *Server) undeleted(incarnations []id.Service) (services []catalog.Service) {
 	for _, service := range incarnations {
 		record, _ := s.Catalog.Service(service.Name)
-		if _, missed := record.MissedDeletion(service, node); missed || slices.Contains(late, service) || !record.ShowsDeleted(service) {
+		if record.DeletedByForce(service) || !record.ShowsDeleted(service) {
 			services = append(services, catalog.Service{ID: service})
 		}
 	}

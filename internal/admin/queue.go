@@ -18,6 +18,8 @@ const maxClearedAtOnce = 10_000
 type Queue interface {
 	List(ctx context.Context, name string, after queue.ID) (queue.Listing, error)
 	Clear(ctx context.Context, name string, requests []queue.ID) (unreachable []id.Node)
+	Leftovers() (map[id.Service]queue.Depth, error)
+	Purge(service id.Service) error
 	Depths() map[string]queue.Depth
 	DepthsAt(ctx context.Context, node id.Node) (map[string]queue.Depth, error)
 }

@@ -68,10 +68,30 @@ func TestTheDeletionOfARecoveredServiceNamesTheNodesThatMissIt(t *testing.T) {
 		check(t, f.client.Delete(t.Context(), "shop", false))
 	}
 	record := testkit.Must(c.Fetch(t.Context(), "shop"))
-	if deletion, missed := record.MissedDeletion(old[0], "d"); !missed || deletion.Incarnation != old[0].Incarnation || deletion.Instant.At == 0 {
+	if !record.DeletedByForce(old[0]) || !record.DeletedByForce(old[4]) {
 		t.Errorf("d would erase what it has taken since: %+v", record.Forced)
 	}
-	if _, missed := record.MissedDeletion(recovered[4], "d"); missed {
+	if record.DeletedByForce(recovered[0]) || record.DeletedByForce(recovered[4]) {
 		t.Errorf("the recovered group has confirmed its deletion: %+v", record.Forced)
+	}
+}
+
+// What an earlier deletion has left may be another tenant's, and has writes that nobody has given up.
+func TestADeletionErasesWhatIsSetAsideOfItsOwnServiceOnly(t *testing.T) {
+	f := start(t)
+	c := f.Nodes["b"].Catalog
+	f.mustDeploy("b")
+	earlier := testkit.Must(c.Fetch(t.Context(), "shop")).ID
+	check(t, f.client.Delete(t.Context(), "shop", false))
+	f.mustDeploy("b")
+	first := testkit.Must(c.Fetch(t.Context(), "shop")).ID
+	recovered := testkit.Must(c.Reincarnate(t.Context(), first, "b"))
+	for _, node := range f.Nodes {
+		check(t, node.Catalog.Learn(recovered))
+	}
+	f.Host.Edit(func(s *admintest.State) { s.Aside = []id.Service{earlier, first, recovered.ID} })
+	check(t, f.client.Delete(t.Context(), "shop", false))
+	if left := f.Host.State().Aside; len(left) != 1 || left[0] != earlier {
+		t.Errorf("%v are left, want %v", left, earlier)
 	}
 }

@@ -162,6 +162,9 @@ func newDeleteCommand() *cobra.Command {
 			return err
 		}
 		note(cmd, "Deleted %s.", name)
+		if *force {
+			note(cmd, "A node that is down or cut off will keep its data until `driftwell purge %s`.", name)
+		}
 		return nil
 	})
 	return cmd

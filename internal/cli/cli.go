@@ -162,7 +162,8 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newReleasesCommand(), newRollbackCommand(), newSecretsCommand(),
 		newListCommand(), newStatusCommand(), newLogsCommand(), newExecCommand(), newEventsCommand(), newQueueCommand(),
 		newBackupCommand(), newRestoreCommand(), newExportCommand(), newSalvageCommand(), newVerifyCommand(),
-		newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(), newRecoverCommand(), newDeleteCommand())
+		newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(), newRecoverCommand(), newDeleteCommand(),
+		newPurgeCommand())
 	addGroup(root, "Clusters:",
 		newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(),
 		newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())

@@ -81,6 +81,8 @@ type Service struct {
 	Deleted bool
 	// ShowsDeleted reports whether an incarnation of the name is known to have been deleted, even if the name is in use again.
 	ShowsDeleted func(id.Service) bool
+	// Spares, if set, reports whether only [Queue.Purge] may erase the writes of an incarnation that was deleted.
+	Spares func(id.Service) bool
 	// RecoveredFrom lists the incarnations whose history this one goes on with.
 	RecoveredFrom []id.Incarnation
 	// RecoveredAges has at most the age that the ledger had when each of those, or this one, took over.
@@ -214,19 +216,16 @@ func (q *Queue) tend(b *backlog) {
 		b.tend(svc)
 		return
 	}
+	if b.isQuarantined(svc) {
+		return
+	}
 	if !b.outlive(svc) {
 		if !svc.Deleted {
 			b.tend(svc)
 		}
 		return
 	}
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.backlogs[b.service] == b {
-		b.close()
-		delete(q.backlogs, b.service)
-		_ = q.wal.Remove(b.service.String()) // a log that has failed is read again, and erased then
-	}
+	_ = q.erase(b) // a log that has failed is read again, and erased then
 }
 
 // maintainLog gives back disk, and recovers from a failed write by reading what the disk really has.

@@ -33,9 +33,11 @@ func (h *Host) followServices(ctx context.Context) {
 		}
 		var retry <-chan time.Time
 		if sweep {
-			err := h.sweepEnded()
-			if sweep = err != nil; sweep {
+			var err error
+			if sweep, err = h.sweepEnded(); err != nil {
 				h.Logger.Warn("following the catalog", "error", err)
+			}
+			if sweep {
 				retry = time.After(sweepRetryDelay)
 			}
 		}

@@ -8,12 +8,19 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/purge"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/member"
 )
+
+// commandPatience is how long a node that has read of a deletion waits to hear the command itself. It delays only the
+// setting aside, and never decides what is erased.
+const commandPatience = 4 * time.Second
 
 type fate int
 
@@ -25,7 +32,7 @@ const (
 
 // fateOf is the one place that decides that an incarnation's copies may be erased. It takes an operator's
 // deletion, or the founder's knowledge that the deploy never finished. Every guess only sets them aside.
-// Even then, a copy that went on changing after a deletion that it had missed is set aside, and so is one whose group was restored to before it.
+// Even after a deletion, [Host.settleDeleted] sets aside what may have gone on without it.
 // A group that works may also drop a copy of its own, but only once f+1 others have all that it has (I7).
 func fateOf(service id.Service, record catalog.Service, neverServed bool) fate {
 	switch {
@@ -42,62 +49,142 @@ func fateOf(service id.Service, record catalog.Service, neverServed bool) fate {
 }
 
 // sweepEnded stops the members whose incarnation may no longer run, and deals with what they leave.
-func (h *Host) sweepEnded() error {
+// It reports whether it has left something for a later sweep.
+func (h *Host) sweepEnded() (again bool, _ error) {
+	patience, cancel := context.WithTimeout(context.Background(), sweepStopTimeout)
+	defer cancel()
+	errs := []error{h.stopEnded(patience, "")}
+	for _, service := range h.onDisk() {
+		waits, err := h.sweep(service)
+		again, errs = again || waits || err != nil, append(errs, err)
+	}
+	return again || errs[0] != nil, errors.Join(errs...)
+}
+
+// stopEnded stops the members whose incarnation may no longer run. It keeps to one name, unless that is empty.
+func (h *Host) stopEnded(ctx context.Context, name string) (err error) {
 	var ended []*member.Member
 	for _, m := range h.allMembers() {
+		if name != "" && name != m.ID.Name {
+			continue
+		}
 		if record, ok := h.Catalog.Service(m.ID.Name); ok && !record.Runs(m.ID) {
 			m.Stop(false)
 			ended = append(ended, m)
 		}
 	}
-	var errs []error
-	patience, cancel := context.WithTimeout(context.Background(), sweepStopTimeout)
-	defer cancel()
 	for _, m := range ended {
-		if notify.Await(patience, m.Done()); !notify.Closed(m.Done()) {
-			errs = append(errs, fmt.Errorf("%s has not stopped yet", m.ID))
+		if notify.Await(ctx, m.Done()); !notify.Closed(m.Done()) {
+			err = errors.Join(err, fmt.Errorf("%s has not stopped yet", m.ID))
 		}
 	}
-	for _, service := range h.onDisk() {
-		h.mu.Lock()
-		h.noteHeld(service)
-		inUse := h.founding[service.Name] || h.members[service] != nil
-		h.mu.Unlock()
-		if inUse {
-			continue
-		}
-		switch record, _ := h.Catalog.Service(service.Name); fateOf(service, record, h.Files(service).NeverServed()) {
-		case erased:
-			if err := h.spare(service, record); err != nil {
-				errs = append(errs, err)
-				continue
-			}
-			errs = append(errs, h.clear(service), h.SetAside.Erase(service))
-		case setAside:
-			err := member.New(h.Node, catalog.Service{ID: service}).SetCopyAside(whyEnded(service, record))
-			if err == nil {
-				err = h.clear(service)
-			}
-			errs = append(errs, err)
-		case leftAlone:
-		}
-	}
-	return errors.Join(errs...)
+	return err
 }
 
-// spare sets aside, for good, what the node has of a deleted incarnation, if that may have writes which the operator did not give up.
-func (h *Host) spare(service id.Service, record catalog.Service) error {
-	if h.WentOnAfter(record, service) {
-		err := member.New(h.Node, catalog.Service{ID: service}).SetLateCopyAside("the service was deleted, but its group has had a restart " +
-			"that the deletion did not know of, as it does when a whole cluster is restored")
-		if err != nil {
-			return err
+func (h *Host) sweep(service id.Service) (waits bool, _ error) {
+	h.erasing <- struct{}{}
+	defer func() { <-h.erasing }()
+	h.mu.Lock()
+	h.noteHeld(service)
+	inUse := h.founding[service.Name] || h.members[service] != nil
+	h.mu.Unlock()
+	if inUse {
+		return false, nil
+	}
+	switch record, _ := h.Catalog.Service(service.Name); fateOf(service, record, h.Files(service).NeverServed()) {
+	case erased:
+		return h.settleDeleted(service, record)
+	case setAside:
+		if err := member.New(h.Node, catalog.Service{ID: service}).SetCopyAside(whyEnded(service, record)); err != nil {
+			return false, err
+		}
+		return false, h.clear(service)
+	case leftAlone:
+	}
+	return false, nil
+}
+
+// settleDeleted erases what is known to precede a deletion, and sets the rest aside. Only [Host.Purge] erases that,
+// and what was set aside before, which is of other histories. The caller holds h.erasing.
+func (h *Host) settleDeleted(service id.Service, record catalog.Service) (waits bool, _ error) {
+	if record.EndingOf(service).Unready {
+		return false, h.erase(service)
+	}
+	if !disk.LacksDir(h.Disk, h.Files(service).Dir) && !h.PrecedesDeletion(record, service) {
+		// A command that is still running will have it erased. To set it aside first would only take room.
+		if _, seen := h.awaitsCommand[service]; !seen {
+			h.awaitsCommand[service] = time.Now()
+		}
+		if time.Since(h.awaitsCommand[service]) < commandPatience {
+			return true, nil
+		}
+		const why = "this node missed the service's deletion, and cannot rule out that it took writes after that"
+		if err := member.New(h.Node, catalog.Service{ID: service}).SetLateCopyAside(why); err != nil {
+			return false, err
 		}
 	}
-	if deletion, missed := record.MissedDeletion(service, h.Peers.Self()); missed {
-		return member.New(h.Node, catalog.Service{ID: service}).SetAsideIfChangedAfter(deletion)
+	delete(h.awaitsCommand, service)
+	if err := h.SetAside.MarkAllLate(service); err != nil {
+		return false, err
 	}
-	return nil
+	return false, h.clear(service)
+}
+
+// Leftovers returns the directories that only [Host.Purge] is sure to erase: those that are set aside, and those of
+// deleted incarnations. It keeps to one name, unless that is empty. What it lists takes no more writes.
+func (h *Host) Leftovers(ctx context.Context, name string) ([]purge.Item, error) {
+	var items []purge.Item
+	for _, service := range h.onDisk() {
+		if name != "" && name != service.Name {
+			continue
+		}
+		record, _ := h.Catalog.Service(service.Name)
+		deleted, dir := record.ShowsDeleted(service), h.Files(service).Dir
+		// Files move from the first of these to the second, so they are looked for in that order.
+		inPlace := deleted && disk.HasDir(h.Disk, dir)
+		dirs := h.SetAside.Dirs(service)
+		if inPlace {
+			dirs = append(dirs, dir)
+		}
+		for _, dir := range dirs {
+			items = append(items, purge.Item{
+				Name: service.Name, Incarnation: service.Incarnation, Deleted: deleted,
+				Kind: purge.Files, Path: dir, Bytes: disk.UsedBytes(dir),
+			})
+		}
+	}
+	return items, h.stopEnded(ctx, name)
+}
+
+// Purge erases, on an operator's word, all that the node has of a deleted incarnation. Of any other it erases only dir,
+// and only if that is set aside.
+func (h *Host) Purge(service id.Service, dir string) error {
+	h.erasing <- struct{}{}
+	defer func() { <-h.erasing }()
+	if record, _ := h.Catalog.Service(service.Name); !record.ShowsDeleted(service) {
+		if dir == h.Files(service).Dir {
+			return fmt.Errorf("%s is not known to be deleted", service)
+		}
+		return h.SetAside.Erase(service, dir)
+	}
+	if h.member(service) != nil {
+		return fmt.Errorf("%s has not stopped yet", service)
+	}
+	return h.erase(service)
+}
+
+// Spares reports whether the node may have gone on with a deleted incarnation, so that only a purge may erase its
+// queued writes. While its files are in place, that has yet to be decided.
+func (h *Host) Spares(service id.Service) bool {
+	record, _ := h.Catalog.Service(service.Name)
+	return record.DeletedByForce(service) ||
+		!disk.LacksDir(h.Disk, h.Files(service).Dir) || len(h.SetAside.Dirs(service)) > 0
+}
+
+// erase removes all that the node has of an incarnation. The caller holds h.erasing.
+func (h *Host) erase(service id.Service) error {
+	delete(h.awaitsCommand, service)
+	return errors.Join(h.clear(service), h.SetAside.Erase(service, h.SetAside.Dirs(service)...))
 }
 
 func whyEnded(service id.Service, record catalog.Service) string {
@@ -147,14 +234,21 @@ func (h *Host) Kept() (inPlace, aside []id.Service, _ error) {
 	return inPlace, slices.DeleteFunc(h.SetAside.List(), func(service id.Service) bool { return len(h.SetAside.Dirs(service)) == 0 }), nil
 }
 
-// KeptDespiteDeletion returns the incarnations of which the node has set something aside that no deletion erases.
+// KeptDespiteDeletion returns the incarnations of which the node has set something aside, and that are deleted.
 func (h *Host) KeptDespiteDeletion() []id.Service {
 	return slices.DeleteFunc(h.SetAside.List(), func(service id.Service) bool { return !h.SetAside.HasLate(service) })
 }
 
 // clear removes all that the node has of a service, but for what is set aside.
 func (h *Host) clear(service id.Service) error {
-	err := errors.Join(h.Disk.RemoveAll(h.Files(service).Dir), h.Disk.RemoveAll(h.MountsDir(service)), h.Logs.Remove(service.String()))
+	var err error
+	// The log goes last. Without it, files that a power cut had brought back could not be placed, and would be kept.
+	if dir := h.Files(service).Dir; !disk.LacksDir(h.Disk, dir) {
+		err = errors.Join(h.Disk.RemoveAll(dir), h.Disk.SyncDir(h.ServicesDir()))
+	}
+	if err == nil {
+		err = errors.Join(h.Disk.RemoveAll(h.MountsDir(service)), h.Logs.Remove(service.String()))
+	}
 	if err != nil {
 		return fmt.Errorf("erase %s: %w", service, err)
 	}

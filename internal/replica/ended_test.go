@@ -46,7 +46,7 @@ func TestOnlyADeletionErasesACopyThatHasServed(t *testing.T) {
 // Whoever adds a way to remove files must say here why it cannot lose a saved write.
 func TestNothingElseErasesACopy(t *testing.T) {
 	allowed := map[string]int{
-		"ended.go":              2, // as fateOf says
+		"ended.go":              2, // as fateOf says, or an operator
 		"setaside/setaside.go":  1, // for ended.go
 		"member/found.go":       2, // a first deploy that failed
 		"member/fetch.go":       1, // a copy that was already being overwritten

@@ -42,6 +42,11 @@ type Host struct {
 	*member.Node
 	demand telemetry.Tally
 
+	// erasing is a lock on the files of ended incarnations, and guards awaitsCommand.
+	erasing chan struct{}
+	// awaitsCommand says since when a deleted incarnation has waited for [commandPatience].
+	awaitsCommand map[id.Service]time.Time
+
 	mu      sync.RWMutex
 	members map[id.Service]*member.Member
 	// held has the incarnation of each name that the node has had files of, or zero if there were several.
@@ -62,6 +67,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{declined: rate.Sometimes{Interval: time.Minute}, Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}, held: map[string]id.Incarnation{}}
+	h.erasing, h.awaitsCommand = make(chan struct{}, 1), map[id.Service]time.Time{}
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(func(node id.Node) {
 		h.Inquiries.PeerChanged(node)

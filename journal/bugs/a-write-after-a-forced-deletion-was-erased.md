@@ -49,3 +49,5 @@ A witness's log is of use only with a copy of its group. If the primary's is los
 **Tests.** `TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion`, `TestAQuorumThatIsCutOffErasesWhatItTookBeforeAForcedDeletion`, `TestOnlyADeletionThatIsNotConfirmedNamesTheNodesThatMissIt`,
 and on real processes `TestAWriteThatFollowsAForcedDeletionCanBeSalvaged`. For the second fix, `TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore`, `TestTheDeletionOfARecoveredServiceNamesTheNodesThatMissIt` and those in `test/inprocess/late_test.go`.
 Expected to fail: `TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished`, and `TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged` for the cost to P64.
+
+**Later: one rule for all of it.** The proof above assumes that a forced deletion must erase at nodes that are away. [Without that promise](../erasing.md) no clock is needed, the dates are gone, and both expected failures pass.

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/purge"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
@@ -165,6 +167,76 @@ func TestAWriteThatFollowsAForcedDeletionCanBeSalvaged(t *testing.T) {
 	again := c.Deploy(at("london").With(rig.Spec{"name": "again"}), "--import", salvaged)
 	if notes := opsNotes(again, "london-1"); !slices.Equal(notes, []string{"old", "late"}) {
 		t.Errorf("the copy has %q", notes)
+	}
+
+	opsNote(s, "london-1", "new")
+	var erased purge.Report
+	c.Must(c.TryJSON(&erased, "purge", s.Name))
+	if len(erased.Items) != 1 || erased.Items[0].Path != copies[0] || disk.Exists(copies[0]) {
+		t.Errorf("a purge of %s reports %+v", copies[0], erased)
+	}
+	if notes := opsNotes(s, "tokyo-1"); !slices.Equal(notes, []string{"new"}) {
+		t.Errorf("after the purge, the next service of the name has %q", notes)
+	}
+}
+
+// Europe hears the command. The quorum is in Asia, which is cut off.
+func TestAForcedDeletionLeavesDataOnlyWhereItWasNotHeard(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t, "tokyo", "seoul")
+	s := c.Deploy(opsSpec(rig.Spec{"sites": []string{"london", "tokyo", "seoul"}}), "--primary", "tokyo")
+	opsNote(s, "tokyo-1", "old")
+	opsCutOff(s, "tokyo", "seoul")
+	c.At("london-1").Run("delete", s.Name, "--yes", "--force")
+	dirs := func(node, kind string) []string {
+		dir := testkit.Must(c.Status(t.Context())).Node(node).Dir
+		return testkit.Must(filepath.Glob(filepath.Join(dir, kind, "*")))
+	}
+	if left := slices.Concat(dirs("london-1", "services"), dirs("london-1", "set-aside")); len(left) > 0 {
+		t.Errorf("a node that heard the command has %q", left)
+	}
+	if _, err := c.At("london-1").Try("purge", s.Name); err == nil {
+		t.Error("a purge succeeds, though it cannot reach all nodes")
+	}
+	c.Must(c.Heal(t.Context()))
+	c.Eventually("both to set their data aside", func() error {
+		if kept := slices.Concat(dirs("tokyo-1", "set-aside"), dirs("seoul-1", "set-aside")); len(kept) != 2 {
+			return fmt.Errorf("they keep %q", kept)
+		}
+		return nil
+	})
+	c.Eventually("a purge", func() error { _, err := c.Try("purge", s.Name); return err })
+	for _, node := range []string{"tokyo-1", "seoul-1"} {
+		if left := slices.Concat(dirs(node, "services"), dirs(node, "set-aside")); len(left) > 0 {
+			t.Errorf("%s still has %q", node, left)
+		}
+	}
+}
+
+func TestAQueuedWriteThatFollowsAForcedDeletionIsKeptUntilItIsPurged(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t, "tokyo")
+	s := c.Deploy(opsSpec(opsQueued).With(rig.Spec{"f": 0}), "--primary", "rome")
+	opsCutOff(s, "tokyo")
+	c.Must(c.Kill(t.Context(), "rome-1"))
+	c.At("london-1").Run("delete", s.Name, "--yes", "--force")
+	opsAwait(s, "202", "tokyo-1", "POST /queued", "late", "Idempotency-Key", "late")
+	c.Must(c.Heal(t.Context()))
+	opsAwait(s, "404 unknown-service", "tokyo-1", "GET /notes", "")
+	c.Must(c.Start(t.Context(), "rome-1"))
+	c.Eventually("a copy that is set aside, and the write", func() error {
+		var found purge.Report
+		err := c.TryJSON(&found, "purge")
+		if err != nil || len(found.Items) != 2 || !strings.Contains(found.Items[0].Path, "set-aside") ||
+			found.Items[1].Writes != 1 {
+			return fmt.Errorf("it lists %+v, %w", found, err)
+		}
+		return nil
+	})
+	c.Run("purge", s.Name)
+	var left purge.Report
+	if c.Must(c.TryJSON(&left, "purge")); len(left.Items) > 0 {
+		t.Errorf("the purge has left %+v", left.Items)
 	}
 }
 

@@ -6,12 +6,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/purge"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
@@ -47,15 +47,49 @@ func (u unheard) write(customer string) id.Version {
 	return testkit.Must(u.primary.operator.Status(u.t.Context(), serviceName)).Version
 }
 
-// delete is carried out by a node whose wall clock is ahead by skew.
-func (u unheard) delete(skew time.Duration) {
-	u.registry.update(func(r *catalog.Service) bool {
-		r.State, r.Forced = catalog.Deleted, []catalog.ForcedDeletion{{
-			Incarnation: u.service.Incarnation, At: time.Now().Add(skew), Instant: u.deleter.host.Instant(), Away: []id.Node{u.primary.Name, u.witness.Name},
-		}}
+// delete is a `delete --force` that the quorum does not hear.
+func (u unheard) delete() {
+	u.deleteByForce(u.deleter)
+	time.Sleep(10 * time.Second)
+}
+
+// deleteByForce writes the tombstone, and then does as the command does at the machines that one can reach.
+func (c *cluster) deleteByForce(at *machine) {
+	c.registry.update(func(r *catalog.Service) bool {
+		r.State, r.Forced = catalog.Deleted, []catalog.ForcedDeletion{{Incarnation: r.ID.Incarnation}}
 		return true
 	})
-	time.Sleep(10 * time.Second)
+	record, _ := c.registry.Service(serviceName)
+	if erased := at.purger.Erase(c.t.Context(), c.leftovers(at).OfDeleted(0, record.ID)); len(erased.Failures) > 0 {
+		c.t.Errorf("the deletion fails at %v", erased.Failures)
+	}
+}
+
+func (c *cluster) leftovers(at *machine) purge.Report {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	defer cancel()
+	return at.purger.List(ctx, catalog.Names(c.registry.Nodes()), serviceName)
+}
+
+// expectKeptUntilPurged checks that exactly those machines keep anything, and that a purge erases it.
+func (c *cluster) expectKeptUntilPurged(absent ...*machine) {
+	c.t.Helper()
+	found := c.leftovers(absent[0])
+	for _, m := range c.machines {
+		listed := slices.ContainsFunc(found.Items, func(item purge.Item) bool { return item.Node == m.Name })
+		inPlace, aside, err := m.host.Kept()
+		if want := slices.Contains(absent, m); err != nil || len(inPlace) > 0 || len(aside) > 0 != want || listed != want {
+			c.t.Errorf("%s has %v in place and %v aside, and is listed: %v (%v)", m.Name, inPlace, aside, listed, err)
+		}
+	}
+	if erased := absent[0].purger.Erase(c.t.Context(), found.Items); len(found.Failures)+len(erased.Failures) > 0 {
+		c.t.Errorf("the purge fails: %v, %v", found.Failures, erased.Failures)
+	}
+	for _, m := range absent {
+		c.powerOff(m)
+		c.boot(m)
+	}
+	c.expectAllErased()
 }
 
 // hear shows the quorum a record, or else the catalog's.
@@ -109,7 +143,7 @@ func (u unheard) expectSalvaged(late id.Version) {
 func TestAWriteAfterAForcedDeletionIsKeptIfOnlyAWitnessHasIt(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		u := newUnheard(t)
-		u.delete(0)
+		u.delete()
 		late := u.write("late")
 		u.restart(u.primary, func() { u.damageLog(u.primary) })
 		u.restart(u.witness, func() {})
@@ -121,7 +155,7 @@ func TestAWriteAfterAForcedDeletionIsKeptIfOnlyAWitnessHasIt(t *testing.T) {
 func TestAWitnessKeepsAWriteAfterAForcedDeletionThoughThePrimaryIsLost(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		u := newUnheard(t)
-		u.delete(0)
+		u.delete()
 		u.write("late")
 		u.restart(u.primary, func() { u.primary.disk = crashdisk.New(1) })
 		u.hear(nil)
@@ -134,7 +168,7 @@ func TestAWriteAfterAForcedDeletionIsKeptIfOnlyADamagedCopyHasIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				u := newUnheard(t)
-				u.delete(0)
+				u.delete()
 				u.write("late")
 				u.restart(u.witness, func() { u.witness.disk = crashdisk.New(1) })
 				u.restart(u.primary, func() { testkit.Check(t, u.primary.disk.RemoveAll(path)) })
@@ -149,13 +183,13 @@ func TestAWriteAfterAForcedDeletionIsKeptIfOnlyADamagedCopyHasIt(t *testing.T) {
 
 // The quorum hears of the recovery first, and so has set all that it has aside when it hears of the deletion.
 func TestAWriteAfterTheDeletionOfARecoveredServiceIsKept(t *testing.T) {
-	for name, writes := range map[string]bool{"it took one": true, "control, it took none": false} {
+	for name, writes := range map[string]bool{"it took one": true, "it took none": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				u := newUnheard(t)
 				testkit.Check(t, u.recoverNow(u.deleter))
 				recovered := u.awaitRecord("three voters", func(voters []id.Node) bool { return len(voters) == 3 })
-				u.delete(0)
+				u.delete()
 				var late id.Version
 				if writes {
 					late = u.write("late")
@@ -164,16 +198,14 @@ func TestAWriteAfterTheDeletionOfARecoveredServiceIsKept(t *testing.T) {
 				u.keptAt(u.primary)
 				if u.hear(nil); writes {
 					u.expectSalvaged(late)
-				} else {
-					u.expectAllErased()
 				}
+				u.expectKeptUntilPurged(u.primary, u.witness)
 			})
 		})
 	}
 }
 
-// By the time that the quorum hears, nothing shows that a wall clock was wrong.
-func TestAWriteAfterAForcedDeletionIsKeptWhateverTheWallClocksSay(t *testing.T) {
+func TestAWriteAfterAForcedDeletionIsKeptWhoeverRestarts(t *testing.T) {
 	for name, meanwhile := range map[string]func(unheard){
 		"all keep running":     func(unheard) {},
 		"the primary restarts": func(u unheard) { u.restart(u.primary, func() {}) },
@@ -183,7 +215,7 @@ func TestAWriteAfterAForcedDeletionIsKeptWhateverTheWallClocksSay(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				u := newUnheard(t)
-				u.delete(20 * time.Second)
+				u.delete()
 				late := u.write("late")
 				time.Sleep(20 * time.Second)
 				meanwhile(u)
@@ -192,31 +224,6 @@ func TestAWriteAfterAForcedDeletionIsKeptWhateverTheWallClocksSay(t *testing.T) 
 			})
 		})
 	}
-}
-
-func TestAForcedDeletionErasesWhatTheBootClocksPutBeforeIt(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		u := newUnheard(t)
-		u.delete(0)
-		u.hear(nil)
-		u.expectAllErased()
-	})
-}
-
-// The usual case: the quorum was off. An earlier loss of the catalog leaves no doubt behind.
-func TestAForcedDeletionErasesTheCopiesOfMachinesThatWereOff(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		u := newUnheard(t)
-		u.primary.oldRecord.Store(nil)
-		u.write("in touch")
-		u.powerOff(u.primary)
-		u.powerOff(u.witness)
-		u.delete(0)
-		u.boot(u.primary)
-		u.boot(u.witness)
-		u.hear(nil)
-		u.expectAllErased()
-	})
 }
 
 // With f = 0 that copy is all there is.
@@ -257,12 +264,12 @@ func TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored(t *test
 	})
 }
 
-// takeAnUndatedWrite has the primary date no cuts, and the deleter's clock run ahead.
+// takeAnUndatedWrite has the primary reach a catalog that lacks the deletion, and so suspect nothing.
 func takeAnUndatedWrite(t *testing.T) {
 	u := newUnheard(t)
 	u.primary.seemsInTouch.Store(true)
 	u.write("undated")
-	u.delete(20 * time.Second)
+	u.delete()
 	u.write("late")
 	time.Sleep(20 * time.Second)
 	for _, m := range []*machine{u.primary, u.witness} {
@@ -274,9 +281,6 @@ func takeAnUndatedWrite(t *testing.T) {
 }
 
 func TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished(t *testing.T) {
-	if testkit.KnownBug(t, "has set nothing aside") {
-		return
-	}
 	inBubble(t, takeAnUndatedWrite)
 }
 
@@ -284,7 +288,7 @@ func TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished(t *te
 func TestAWriteAfterAForcedDeletionIsKeptThoughTheLastCameAsTheCatalogReturned(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		u := newUnheard(t)
-		u.delete(20 * time.Second)
+		u.delete()
 		u.write("late")
 		u.primary.catchingUp.Store(true)
 		last := u.write("last")
@@ -302,7 +306,7 @@ func TestATombstoneWithoutATimeDoesNotEraseARestoredCopyThatHasLostItsLog(t *tes
 	})
 }
 
-// A date comes before its cut, and a member that sleeps keeps less of its log than this cut takes.
+// A member that sleeps keeps less of its log than this cut takes.
 func TestAWriteAfterAForcedDeletionIsKeptThoughTheLogHasDroppedItsBeginning(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 2)
@@ -312,7 +316,7 @@ func TestAWriteAfterAForcedDeletionIsKeptThoughTheLogHasDroppedItsBeginning(t *t
 		u.service = record.ID
 		u.primary.oldRecord.Store(&record)
 		u.primary.routesBy.Store(&record)
-		u.delete(time.Minute)
+		u.delete()
 		if code, _ := c.send(u.primary, http.MethodPost, storePath+"?4096", ""); code != http.StatusOK {
 			t.Fatalf("the write gives %d", code)
 		}
@@ -324,7 +328,7 @@ func TestAWriteAfterAForcedDeletionIsKeptThoughTheLogHasDroppedItsBeginning(t *t
 
 // With so little room a member takes writes, but keeps no log for others. After a restart it decides that anew.
 func TestAWriteAfterAForcedDeletionIsKeptThoughTheDiskIsNearlyFull(t *testing.T) {
-	for name, writes := range map[string]bool{"it took one": true, "control, it took none": false} {
+	for name, writes := range map[string]bool{"it took one": true, "it took none": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
 				c := newCluster(t, 1, 2)
@@ -336,7 +340,7 @@ func TestAWriteAfterAForcedDeletionIsKeptThoughTheDiskIsNearlyFull(t *testing.T)
 				u.service = record.ID
 				u.primary.oldRecord.Store(&record)
 				u.primary.routesBy.Store(&record)
-				u.delete(time.Minute)
+				u.delete()
 				if writes {
 					if code, _ := c.send(u.primary, http.MethodPost, storePath+"?4096", ""); code != http.StatusOK {
 						t.Fatalf("the write gives %d", code)
@@ -345,11 +349,8 @@ func TestAWriteAfterAForcedDeletionIsKeptThoughTheDiskIsNearlyFull(t *testing.T)
 					u.restart(u.primary, func() {})
 				}
 				time.Sleep(5 * time.Minute)
-				if u.hear(nil); writes {
-					u.keptAt(u.primary)
-				} else {
-					u.expectAllErased()
-				}
+				u.hear(nil)
+				u.expectKeptUntilPurged(u.primary)
 			})
 		})
 	}
@@ -375,35 +376,9 @@ func (u unheard) pin(nameBytes int) error {
 	return err
 }
 
-// The deleter's clock is ahead. Long names let a hundred entries stand for many thousands.
-func TestAWriteAfterAForcedDeletionIsKeptThoughManyOtherEntriesFollow(t *testing.T) {
-	for name, entries := range map[string]int{"many": 100, "control, few": 10} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c := newCluster(t, 1, 2)
-				c.create(specWith("3s", "f: 0\n"))
-				u := unheard{cluster: c, primary: c.machines[0], witness: c.machines[0], deleter: c.machines[1]}
-				record, _ := c.registry.Service(serviceName)
-				u.service = record.ID
-				u.primary.oldRecord.Store(&record)
-				u.primary.routesBy.Store(&record)
-				u.delete(time.Minute)
-				u.write("late")
-				for range entries {
-					pin := operator.PinRequest{Service: u.service, Name: strings.Repeat("x", 8<<10)}
-					testkit.Must(peer.CallJSON[struct{}](t.Context(), u.primary.operator.Peers, u.primary.Name, operator.MethodPin, pin))
-				}
-				time.Sleep(5 * time.Minute)
-				u.hear(nil)
-				u.keptAt(u.primary)
-			})
-		})
-	}
-}
-
 // keepThroughOtherEntries adds 80 KiB to the log six times after a late write, with a break before each.
 func (u *unheard) keepThroughOtherEntries(pause func(round int)) {
-	u.delete(time.Minute)
+	u.delete()
 	u.write("late")
 	away := u.primary // the record names this one, whoever leads later
 	for round := range 6 {
@@ -460,60 +435,9 @@ func (u *unheard) restartPrimary() {
 	u.primary = u.machines[testkit.Must(u.primary.operator.Status(u.t.Context(), serviceName)).Primary.Node[0]-'a']
 }
 
-func TestAWriteAfterAForcedDeletionIsKeptThoughOtherEntriesFollowARestart(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		u := cutOffAllVoters(t)
-		u.keepThroughOtherEntries(func(round int) {
-			if round == 0 {
-				u.restartPrimary()
-			}
-		})
-	})
-}
-
-// No process proposes enough to repeat the date.
 func TestAWriteAfterAForcedDeletionIsKeptThoughOtherEntriesFollowEachOfManyRestarts(t *testing.T) {
-	if testkit.KnownBug(t, "has set nothing aside") {
-		return
-	}
 	inBubble(t, func(t *testing.T) {
 		u := cutOffAllVoters(t)
 		u.keepThroughOtherEntries(func(int) { u.restartPrimary() })
-	})
-}
-
-func TestAForcedDeletionErasesEarlierWritesThoughManyOtherEntriesFollow(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		u := cutOffAlone(t)
-		u.write("early")
-		for range 100 {
-			testkit.Check(t, u.pin(8<<10))
-		}
-		time.Sleep(time.Second)
-		u.delete(0)
-		u.hear(nil)
-		u.expectAllErased()
-	})
-}
-
-// A date between the parts of a cut would discard the first of them, and the rest would fail every copy.
-func TestOtherEntriesBringNoDateIntoACut(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		u := cutOffAlone(t)
-		u.write("first")
-		ctx, stop := context.WithCancel(t.Context())
-		var pins sync.WaitGroup
-		pins.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-				_ = u.pin(8 << 10) // only the writes matter
-			}
-		})
-		for range 3 {
-			if code, _ := u.send(u.primary, http.MethodPost, storePath+"?4096", ""); code != http.StatusOK {
-				t.Errorf("a write gives %d", code)
-			}
-		}
-		stop()
-		pins.Wait()
 	})
 }

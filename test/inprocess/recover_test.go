@@ -578,21 +578,17 @@ func TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery(t *testing.T) {
 	})
 }
 
-// deleteBehindAQuorum deletes the service by force, at a node whose clock is ahead by skew. The quorum that is cut off may then take
-// a write, and hears of the deletion. It returns the copies that are left, on any machine.
-func deleteBehindAQuorum(t *testing.T, skew time.Duration, writes, losesPower bool) (left []string) {
-	c, quorum, _ := cutOffAQuorum(t)
+// deleteBehindAQuorum deletes the service by force. The quorum that is cut off then takes a write, and hears of the
+// deletion. It returns the copies that are left, on any machine.
+func deleteBehindAQuorum(t *testing.T, losesPower bool) (left []string) {
+	c, quorum, rest := cutOffAQuorum(t)
 	if !c.tryToBook(quorum[0], "cut off") {
 		t.Fatal("the quorum does not serve")
 	}
 	time.Sleep(time.Second)
-	c.registry.update(func(r *catalog.Service) bool {
-		forced := catalog.ForcedDeletion{Incarnation: r.ID.Incarnation, At: time.Now().Add(skew), Away: []id.Node{quorum[0].Name, quorum[1].Name}}
-		r.State, r.Forced = catalog.Deleted, []catalog.ForcedDeletion{forced}
-		return true
-	})
+	c.deleteByForce(rest[0])
 	time.Sleep(30 * time.Second)
-	if writes && !c.tryToBook(quorum[0], "late") {
+	if !c.tryToBook(quorum[0], "late") {
 		t.Fatal("the quorum does not serve")
 	}
 	for _, m := range quorum {
@@ -626,37 +622,10 @@ func TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion(t *testi
 	for name, losesPower := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
-				if left := deleteBehindAQuorum(t, 0, true, losesPower); len(left) == 0 {
+				if left := deleteBehindAQuorum(t, losesPower); len(left) == 0 {
 					t.Error("a write that was acknowledged after the deletion has been erased")
 				}
 			})
 		})
 	}
-}
-
-func TestAQuorumThatIsCutOffErasesWhatItTookBeforeAForcedDeletion(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		if left := deleteBehindAQuorum(t, 0, false, false); len(left) > 0 {
-			t.Errorf("%q are left", left)
-		}
-	})
-}
-
-func TestAForcedDeletionErasesACopyThatOnlySeemsToHaveChanged(t *testing.T) {
-	if testkit.KnownBug(t, "are left") {
-		return
-	}
-	inBubble(t, func(t *testing.T) {
-		if left := deleteBehindAQuorum(t, -time.Hour, false, false); len(left) > 0 {
-			t.Errorf("%q are left", left)
-		}
-	})
-}
-
-func TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		if left := deleteBehindAQuorum(t, time.Hour, true, false); len(left) == 0 {
-			t.Error("a write that was acknowledged after the deletion has been erased")
-		}
-	})
 }

@@ -6,15 +6,16 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/control/purge"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
@@ -197,8 +198,25 @@ func (h *Host) Retire(context.Context, id.Service) (catalog.Retired, error) {
 	return catalog.Retired{Restarts: h.State().Restarts}, h.State().Failure
 }
 
-// Instant reads the machine's clock.
-func (*Host) Instant() bootclock.Instant { return bootclock.Instant{At: bootclock.Now()} }
+// Leftovers returns a deleted copy for each service that the state has set aside.
+func (h *Host) Leftovers(_ context.Context, name string) (items []purge.Item, _ error) {
+	for _, service := range h.State().Aside {
+		if name == "" || name == service.Name {
+			items = append(items, purge.Item{
+				Name: service.Name, Incarnation: service.Incarnation, Deleted: true, Kind: purge.Files, Path: "/copy",
+			})
+		}
+	}
+	return items, nil
+}
+
+// Purge takes a service out of those.
+func (h *Host) Purge(service id.Service, _ string) error {
+	h.Edit(func(s *State) {
+		s.Aside = slices.DeleteFunc(slices.Clone(s.Aside), func(kept id.Service) bool { return kept == service })
+	})
+	return nil
+}
 
 // KeptDespiteDeletion returns what the state says.
 func (h *Host) KeptDespiteDeletion() []id.Service { return h.State().Late }

@@ -31,8 +31,8 @@ const (
 
 	kinds
 
-	// Date says when the next cuts were taken: see [CutOff]. It comes only between cuts, and is
-	// encoded as a Barrier with a payload, so that earlier versions pass over it.
+	// Date is in logs that the previous release wrote, as a Barrier with a payload. It has no effect, and does not even
+	// end a leader's fencing.
 	Date = kinds
 )
 

@@ -5,16 +5,11 @@ import (
 	"testing"
 )
 
-// 5eba9b2 takes it for a barrier, and ignores that one's payload.
-func TestADateIsABarrierWithAPayload(t *testing.T) {
-	want := CutOff{WallUntil: 7}
-	data := want.Entry().Encode()
-	decoded, err := Decode(data)
-	if got, _ := decoded.CutOff(); err != nil || data[0] != byte(Barrier) || decoded.Kind != Date || got != want {
-		t.Errorf("%q decodes as %+v, %v", data, decoded, err)
-	}
-	if decoded, _ = Decode(CutOff{}.Entry().Encode()); decoded.Kind != Date {
-		t.Error("a date that says nothing would end a leader's fencing")
+func TestADateInAnOldLogIsReadButIsNoBarrier(t *testing.T) {
+	for _, payload := range []string{`{}`, `{"until":{"node":"a","process":1,"at_ns":2},"wall_until":7}`} {
+		if decoded, err := Decode(append([]byte{byte(Barrier)}, payload...)); err != nil || decoded.Kind != Date {
+			t.Errorf("%s decodes as %+v, %v", payload, decoded, err)
+		}
 	}
 }
 

@@ -49,10 +49,10 @@ func (r *run) roomForWrite(req *exchange.Request, stateBytes int64) error {
 	return err
 }
 
-// logToKeep has room for the last date, however full the disk, while a deletion may have to be ordered by that.
+// logToKeep returns how much log the member keeps for those that are behind.
 func (r *run) logToKeep(freeBytes int64) int64 {
 	wanted := r.space.RetainBytes(freeBytes)
-	if r.keepsLittleLog && wanted > sleepingLogBytes || wanted < sleepingLogBytes && r.mayBeDeleted() {
+	if r.keepsLittleLog && wanted > sleepingLogBytes {
 		return sleepingLogBytes
 	}
 	return wanted

@@ -1,5 +1,6 @@
 // Package setaside keeps the copies and logs that a node may neither serve nor erase: those that a recovery did not go on
-// from, and those of a service that has lost its name in any way but by an operator's deletion, or that went on changing after that.
+// from, and those of a service that has lost its name in any way but by an operator's deletion,
+// or that may have gone on after one.
 // They can hold acknowledged writes, and only an operator may accept their loss (I8).
 //
 // A node tells its peers for which names it has any, so that the status finds it from
@@ -93,7 +94,8 @@ func (r *Register) Dirs(service id.Service) (dirs []string) {
 	return dirs
 }
 
-// MarkLate records, durably, that a volume or a log may have changed since its service was deleted. It must come before [Register.Erase].
+// MarkLate records, durably, that a volume or a log may have changed since its service was deleted.
+// The previous release erases what lacks that mark.
 func (r *Register) MarkLate(volumeDir string) error {
 	if err := r.cfg.Disk.MkdirAll(filepath.Join(volumeDir, lateMark)); err != nil {
 		return err
@@ -110,22 +112,27 @@ func (r *Register) HasLate(service id.Service) bool {
 	return slices.ContainsFunc(r.Dirs(service), r.isLate)
 }
 
-// Erasable returns the directories of a service that lack that mark.
-func (r *Register) Erasable(service id.Service) []string {
-	return slices.DeleteFunc(r.Dirs(service), r.isLate)
+// MarkAllLate gives that mark to all that is kept of a service.
+func (r *Register) MarkAllLate(service id.Service) (err error) {
+	for _, dir := range slices.DeleteFunc(r.Dirs(service), r.isLate) {
+		err = errors.Join(err, r.MarkLate(dir))
+	}
+	return err
 }
 
-// Erase removes the copies of a service that has been deleted, but for any that have changed since.
-func (r *Register) Erase(service id.Service) error {
-	doomed := []string{r.dirOf(service)}
-	if dirs := r.Dirs(service); slices.ContainsFunc(dirs, r.isLate) {
-		doomed = slices.DeleteFunc(dirs, r.isLate)
+// Erase removes, durably, those of a service's directories that are among dirs.
+func (r *Register) Erase(service id.Service, dirs ...string) (err error) {
+	kept := r.Dirs(service)
+	doomed := slices.DeleteFunc(slices.Clone(kept), func(dir string) bool { return !slices.Contains(dirs, dir) })
+	if len(doomed) == len(kept) {
+		doomed = []string{r.dirOf(service)}
 	}
-	var errs []error
 	for _, dir := range doomed {
-		errs = append(errs, r.cfg.Disk.RemoveAll(dir))
+		if !disk.LacksDir(r.cfg.Disk, dir) {
+			err = errors.Join(err, r.cfg.Disk.RemoveAll(dir), r.cfg.Disk.SyncDir(filepath.Dir(dir)))
+		}
 	}
-	return errors.Join(errs...)
+	return err
 }
 
 // Keep moves a volume that is closed out of the way, durably, and records an event.
@@ -152,27 +159,25 @@ func (r *Register) Notices(name string) (notices []string) {
 			continue
 		}
 		for _, dir := range r.Dirs(service) {
-			files, _ := r.cfg.Disk.List(dir)
-			if slices.Equal(files, []string{lateMark, tail.LogName}) {
-				notices = append(notices, fmt.Sprintf("A log of an earlier service of this name has been set aside, because its group went on after it was deleted. %s keeps it as %s. "+
-					"Give it to `driftwell salvage --log` with a copy of its group, and then remove its directory.", r.cfg.Peers.Self(), filepath.Join(dir, tail.LogName)))
-				continue
-			}
-			if r.isLate(dir) {
-				notices = append(notices, fmt.Sprintf("A copy of an earlier service of this name has been set aside, because it went on changing after `delete --force`, or was restored to before a deletion. %s keeps it in %s, and it may have "+
-					"writes that were acknowledged after the deletion. Read it there with `driftwell salvage`, and then remove it.", r.cfg.Peers.Self(), dir))
-				continue
-			}
-			if slices.Equal(files, []string{tail.LogName}) {
-				notices = append(notices, fmt.Sprintf("A log has been set aside, after a recovery or because this name has had two groups. %s keeps it as %s, and it may have acknowledged "+
-					"writes that this service lacks. Give it to `driftwell salvage --log` with a copy of its group, and then remove its directory.", r.cfg.Peers.Self(), filepath.Join(dir, tail.LogName)))
-				continue
-			}
-			notices = append(notices, fmt.Sprintf("A copy has been set aside, after a recovery or because this name has had two groups. %s keeps it in %s, and it may have "+
-				"acknowledged writes that this service lacks. Read it there with `driftwell salvage`, and then remove it.", r.cfg.Peers.Self(), dir))
+			notices = append(notices, r.describe(dir))
 		}
 	}
 	return notices
+}
+
+func (r *Register) describe(dir string) string {
+	why := "has been set aside, after a recovery or because this name has had two groups"
+	if r.isLate(dir) {
+		why = "of an earlier service of this name has been set aside, because its node missed the deletion"
+	}
+	files, _ := r.cfg.Disk.List(dir)
+	if slices.Equal(slices.DeleteFunc(files, func(name string) bool { return name == lateMark }), []string{tail.LogName}) {
+		return fmt.Sprintf("A log %s. %s keeps it as %s, and it may have acknowledged writes that this service lacks. "+
+			"Give it to `driftwell salvage --log` with a copy of its group, and then run `driftwell purge`.",
+			why, r.cfg.Peers.Self(), filepath.Join(dir, tail.LogName))
+	}
+	return fmt.Sprintf("A copy %s. %s keeps it in %s, and it may have acknowledged writes that this service lacks. "+
+		"Read it there with `driftwell salvage`, and then run `driftwell purge`.", why, r.cfg.Peers.Self(), dir)
 }
 
 // Elsewhere returns the other nodes that have said that they keep something under a name.

@@ -19,6 +19,7 @@ const day = 24 * time.Hour
 
 var (
 	deletedIsSilent = Promise{"once a name has been deployed again, the deleted service answers nowhere", 64}
+	keptUntilPurged = Promise{"a node that misses a forced deletion keeps its data until a purge", 64}
 	nothingIsLeft   = Promise{"a service's data leaves a node that is drained, and all nodes once it is deleted", 91}
 	clocksKeepAll   = Promise{"no step of the wall clocks forgets a key, an answer, a release or a queued write", 23}
 )
@@ -41,6 +42,10 @@ func operatorScenarios() []Scenario {
 		{Name: "queue-rot", About: "one holder's queue rots while both are cut off, and once it has restarted the other is lost", Nodes: 5, Service: plain, Play: queueRot},
 		{Name: "full-targets", About: "a move and a drain meet a copy whose disk is full, and a restore a moment in which all are", Nodes: 4, Service: live, Play: fullTargets},
 		{Name: "erasure", About: "a neighbour's node is drained, and the neighbour is deleted while another node is down", Nodes: 4, Service: plain, Play: erasure},
+		{
+			Name: "forced-erasure", Nodes: 6, Service: plain, Play: forcedErasure,
+			About: "a neighbour is deleted by force while its quorum is down, and purged when that is back",
+		},
 		{Name: "name-reused", About: "a service is deleted and its name used again, while a site with its reader is cut off", Nodes: 4, Service: live, Play: nameReused},
 	}
 }
@@ -269,23 +274,52 @@ func erasure(s *Stage) {
 	if s.Wait(2 * time.Second); !s.hasMark(mark, "a-1") {
 		s.Must(errNoControl)
 	}
-	leaves := func(nodes ...string) {
-		s.Await(nothingIsLeft, recoveryBound, func() (err error) {
-			for _, node := range nodes {
-				if paths := cluster.Holding(s.Node(node).Dir, mark); len(paths) > 0 {
-					err = errors.Join(err, fmt.Errorf("it is in %v", paths))
-				}
-			}
-			return err
-		})
-	}
 	s.Must(s.Operate("node", "drain", "a-1"))
-	leaves("a-1")
+	s.awaitErased(mark, "a-1")
 	s.Must(s.Operate("node", "drain", "--undo", "a-1"))
 	s.Strike("power-off", "b-1")
 	s.Await(nothingIsLeft, recoveryBound, func() error { return s.Operate("delete", name, "--yes") })
 	s.Recover()
-	leaves(s.Names()...)
+	s.awaitErased(mark, s.Names()...)
+}
+
+func (s *Stage) awaitErased(mark string, nodes ...string) {
+	s.Await(nothingIsLeft, recoveryBound, func() (err error) {
+		for _, node := range nodes {
+			if paths := cluster.Holding(s.Node(node).Dir, mark); len(paths) > 0 {
+				err = errors.Join(err, fmt.Errorf("it is in %v", paths))
+			}
+		}
+		return err
+	})
+}
+
+func forcedErasure(s *Stage) {
+	const name = "doomed"
+	s.Murmur()
+	spec := s.specFile(map[string]any{"name": name, "sites": []string{"d", "e", "f"}})
+	s.Must(s.Operate("deploy", spec, "--primary", "d"))
+	status, err := s.Status(name)
+	s.Must(err)
+	primary, backup, witness := status.Primary.Node, status.Voters("backup")[0], status.Voters("witness")[0]
+	_, mark := marked()
+	s.askOf(name, "POST", "/write", fmt.Sprintf(`{"Write": "w", "Padding": %q}`, mark), primary)
+	if s.Wait(2 * time.Second); !s.hasMark(mark, backup) {
+		s.Must(errNoControl)
+	}
+	s.Strike("power-off", primary, witness)
+	s.Await(nothingIsLeft, recoveryBound, func() error { return s.Operate("delete", name, "--yes", "--force") })
+	s.awaitErased(mark, backup)
+	s.Do("start", primary, witness)
+	s.mended()
+	s.Await(keptUntilPurged, recoveryBound, func() error {
+		if len(cluster.Holding(filepath.Join(s.Node(primary).Dir, "set-aside"), mark)) == 0 {
+			return fmt.Errorf("%s has not set the write aside", primary)
+		}
+		return nil
+	})
+	s.Await(nothingIsLeft, recoveryBound, func() error { return s.Operate("purge", name, "--yes") })
+	s.awaitErased(mark, s.Names()...)
 }
 
 func queueRot(s *Stage) {

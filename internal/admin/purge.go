@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/purge"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// purgeTimeout allows for large copies on slow disks. A node goes on erasing after it.
+const purgeTimeout = time.Minute
+
+// purges serves `driftwell purge`, and ends each deletion.
+type purges struct {
+	*Config
+	nodes *purge.Purger
+}
+
+func newPurges(cfg *Config) purges {
+	keepers := map[purge.Kind]purge.Keeper{purge.Files: cfg.Host, purge.QueuedWrites: queuedWrites{cfg.Queue}}
+	return purges{cfg, purge.New(cfg.Peers, keepers)}
+}
+
+func (p purges) list(r *http.Request) (purge.Report, error) {
+	if !p.Catalog.Loaded() {
+		return purge.Report{}, catalog.ErrNotLoaded
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), peerTimeout)
+	defer cancel()
+	return p.nodes.List(ctx, catalog.Names(p.Catalog.Nodes()), r.FormValue("name")), nil
+}
+
+func (p purges) erase(r *http.Request, items []purge.Item) (purge.Report, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), purgeTimeout)
+	defer cancel()
+	report := p.nodes.Erase(ctx, items)
+	for _, item := range report.Items {
+		p.Events.Record(item.Name, "purged",
+			fmt.Sprintf("%s erased the %s that %s had set aside", callerOf(ctx), item.Kind, item.Node))
+	}
+	return report, nil
+}
+
+// finishDeletion has the nodes that know of a service's deletion erase all that they have of it.
+func (p purges) finishDeletion(ctx context.Context, deleted catalog.Service, aware []id.Node) {
+	listing, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	items := p.nodes.List(listing, aware, deleted.ID.Name).OfDeleted(deleted.DeployedAs, deleted.ID)
+	erasing, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	p.nodes.Erase(erasing, items) // Whatever is left, `driftwell purge` finds.
+}
+
+// queuedWrites is a queue as a [purge.Keeper].
+type queuedWrites struct{ queue Queue }
+
+func (q queuedWrites) Leftovers(_ context.Context, name string) (items []purge.Item, _ error) {
+	depths, err := q.queue.Leftovers()
+	for service, depth := range depths {
+		if name == "" || name == service.Name {
+			items = append(items, purge.Item{
+				Name: service.Name, Incarnation: service.Incarnation, Deleted: true,
+				Kind: purge.QueuedWrites, Bytes: depth.Bytes, Writes: depth.Waiting + depth.Ended,
+			})
+		}
+	}
+	return items, err
+}
+
+func (q queuedWrites) Purge(service id.Service, _ string) error { return q.queue.Purge(service) }
+
+// Leftovers returns what nodes have set aside under a name, or under all if that is empty.
+func (c *Client) Leftovers(ctx context.Context, name string) (purge.Report, error) {
+	return ask[purge.Report](ctx, c, "GET", "/v1/leftovers?name="+url.QueryEscape(name), nil)
+}
+
+// Purge erases items that [Client.Leftovers] has returned, and reports those that are gone.
+func (c *Client) Purge(ctx context.Context, items []purge.Item) (purge.Report, error) {
+	return ask[purge.Report](ctx, c, "POST", "/v1/purges", items)
+}

@@ -1,0 +1,173 @@
+// Package purge finds and erases what nodes keep only because nobody has told them that it may go.
+//
+// A node that reads of a deletion erases only what it knows to have come before that. The rest needs a command, which
+// has two steps. The node first stops serving, and lists what it has. It is then told to erase exactly that. So an
+// order that arrives late erases no write that was acknowledged after its command had ended.
+//
+// The package starts no goroutine that outlives a call.
+package purge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+const (
+	methodList  = "purge.list"
+	methodErase = "purge.erase"
+)
+
+// Kind says what an [Item] is.
+type Kind string
+
+// The kinds.
+const (
+	// Files are a member's copy, its log, or both.
+	Files        Kind = "files"
+	QueuedWrites Kind = "queued-writes"
+)
+
+// Item is one thing that a node keeps.
+type Item struct {
+	Node        id.Node        `json:"node"`
+	Name        string         `json:"name"`
+	Incarnation id.Incarnation `json:"incarnation"`
+	// Deleted is false for what a recovery, or a choice between two histories, has left behind.
+	Deleted bool `json:"deleted"`
+	Kind    Kind `json:"kind"`
+	// Path is the directory of [Files] on the node.
+	Path  string `json:"path,omitempty"`
+	Bytes int64  `json:"bytes"`
+	// Writes counts [QueuedWrites].
+	Writes int `json:"writes,omitempty"`
+}
+
+// Service returns the incarnation that the item is of.
+func (i Item) Service() id.Service { return id.Service{Name: i.Name, Incarnation: i.Incarnation} }
+
+// Report is what some nodes have listed, or have erased.
+type Report struct {
+	Items []Item `json:"items"`
+	// Failures are the nodes that may have more.
+	Failures []Failure `json:"failures"`
+}
+
+// Failure says why a node did not list or erase all that it has.
+type Failure struct {
+	Node  id.Node `json:"node"`
+	Error string  `json:"error"`
+}
+
+// Keeper is the part of a node that has items of one kind.
+type Keeper interface {
+	// Leftovers lists those under a name, or under all if that is empty. They take no more writes once it returns.
+	Leftovers(ctx context.Context, name string) ([]Item, error)
+	// Purge erases an item by its incarnation and path. It succeeds if that is gone already.
+	Purge(service id.Service, path string) error
+}
+
+// Purger lists and erases items at any node, and answers for its own.
+type Purger struct {
+	peers   *peer.Mesh
+	keepers map[Kind]Keeper
+}
+
+// New returns a Purger that listens to its peers.
+func New(peers *peer.Mesh, keepers map[Kind]Keeper) *Purger {
+	p := &Purger{peers, keepers}
+	peer.HandleJSON(peers, methodList, p.listOwn)
+	peer.HandleJSON(peers, methodErase, p.eraseOwn)
+	return p
+}
+
+// listing is a node's answer. One keeper's failure must not hide what another has.
+type listing struct {
+	Items []Item `json:"items"`
+	Error string `json:"error,omitempty"`
+}
+
+func (p *Purger) listOwn(ctx context.Context, _ id.Node, name string) (own listing, _ error) {
+	for _, keeper := range p.keepers {
+		if items, err := keeper.Leftovers(ctx, name); err != nil {
+			own.Error = err.Error()
+		} else {
+			own.Items = append(own.Items, items...)
+		}
+	}
+	return own, nil
+}
+
+// eraseOwn is sent the items of all nodes.
+func (p *Purger) eraseOwn(_ context.Context, _ id.Node, items []Item) (_ struct{}, err error) {
+	for _, item := range items {
+		if item.Node != p.peers.Self() {
+			continue
+		}
+		if keeper := p.keepers[item.Kind]; keeper != nil {
+			err = errors.Join(err, keeper.Purge(item.Service(), item.Path))
+		} else {
+			err = errors.Join(err, fmt.Errorf("it keeps nothing of the kind %q", item.Kind))
+		}
+	}
+	return struct{}{}, err
+}
+
+// List asks some nodes what they keep under a name, or under all if that is empty.
+func (p *Purger) List(ctx context.Context, nodes []id.Node, name string) Report {
+	report := Report{Items: []Item{}, Failures: []Failure{}}
+	for _, r := range peer.CallAll[listing](ctx, p.peers, nodes, methodList, name) {
+		if r.Err != nil {
+			report.fail(r.Node, r.Err)
+		} else if r.Value.Error != "" {
+			report.fail(r.Node, errors.New(r.Value.Error))
+		}
+		for _, item := range r.Value.Items {
+			item.Node = r.Node
+			report.Items = append(report.Items, item)
+		}
+	}
+	slices.SortFunc(report.Items, func(a, b Item) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Incarnation, b.Incarnation),
+			cmp.Compare(a.Node, b.Node), cmp.Compare(a.Path, b.Path))
+	})
+	return report
+}
+
+// Erase has items that [Purger.List] has returned erased, and reports those that are gone. It is safe to repeat.
+func (p *Purger) Erase(ctx context.Context, items []Item) Report {
+	var nodes []id.Node
+	for _, item := range items {
+		if !slices.Contains(nodes, item.Node) {
+			nodes = append(nodes, item.Node)
+		}
+	}
+	report := Report{Items: append([]Item{}, items...), Failures: []Failure{}}
+	for _, r := range peer.CallAll[struct{}](ctx, p.peers, nodes, methodErase, items) {
+		if r.Err != nil {
+			report.fail(r.Node, r.Err)
+			report.Items = slices.DeleteFunc(report.Items, func(item Item) bool { return item.Node == r.Node })
+		}
+	}
+	return report
+}
+
+func (r *Report) fail(node id.Node, err error) {
+	if errors.Is(err, peer.ErrUnhandled) {
+		err = errors.New("it runs the previous release")
+	}
+	r.Failures = append(r.Failures, Failure{node, err.Error()})
+}
+
+// OfDeleted returns the items of the service that was deployed as first, and has been deleted as last.
+func (r Report) OfDeleted(first id.Incarnation, last id.Service) []Item {
+	return slices.DeleteFunc(slices.Clone(r.Items), func(item Item) bool {
+		ofService := item.Name == last.Name && first <= item.Incarnation && item.Incarnation <= last.Incarnation
+		return !ofService || !item.Deleted
+	})
+}
