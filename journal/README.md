@@ -36,6 +36,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Overload](overload.md) | How many requests enter the app, and which are refused? |
 | [At most once](at-most-once.md) | How do request IDs commit with their effects? |
 | [Queued writes](queued-writes.md) | How can a site that is cut off take a write, with no consensus and no wall clock? |
+| [Stamps](stamps.md) | What dates a queued write, if no node's clock may? |
 | [Readers](readers.md) | How can an unmodified app answer from a copy? |
 | [Tampering](tampering.md) | How is a reader kept from answering with data that it changed itself? |
 | [Read index](read-index.md) | How can a copy answer a linearizable read, and when is that worth it? |

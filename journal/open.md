@@ -18,7 +18,6 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 - **A staleness bound outlasts its time if all of a machine's clocks stop:** `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped`. [A cut-off copy cannot tell](bugs/a-lease-outlasted-a-stopped-clock.md).
   So does the lease of a primary that still runs 5eba9b2.
-- **A queued write can run twice if its gateway's boot clock stops for longer than keys are kept, and no machine that had read that clock still runs and answers:** `TestAQueuedWriteDoesNotRunAgainAfterAStopThatNoOtherMachineCanSee`, `TestAQueuedWriteDoesNotRunAgainAfterAStopOfAClockThatWasNeverRead`. [It then looks just like a fresh one](bugs/a-write-ran-again-after-a-clock-had-missed-time.md).
 
 ### Former members
 
@@ -67,18 +66,9 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 ### Queued writes
 
-- A queued write can expire early if the machines of all its holders restart together, at sites that have been cut off from the catalog for over eight hours, and every machine that had read their clocks has restarted too.
-  [No clock then says how long it has waited](bugs/a-fresh-queued-write-expired-with-its-gateway.md), so it is listed and not run: `TestAFreshWriteOutlivesTheRestartOfAllItsHoldersMachines`.
-  One whose date was lost in a recovery or [a restore of all members](bugs/a-restored-ledger-was-younger-than-its-dates.md) may need such a clock however fresh that date, and then lasts only for its lifetime: `TestAWriteOutlivesTheLossOfItsDateThoughNoClockCanDateIt`.
-  [It looks just like one that has run](bugs/a-recovery-made-queued-writes-expire.md).
-- **After a restore of all members before the upgrade has finished, [a queued retry can run again](bugs/a-restored-ledger-was-younger-than-its-dates.md)** if its gateway knows a lost age of the ledger,
-  of which the primary's node hears nothing until the ledger has passed it: `TestALostDateCoversNoForgottenKeyInAClusterThatIsNotUpgraded`. Dates have no names until then, since 5eba9b2 would make and judge them without.
-  It can also run again if all members go back with their memory, nothing notices that, and the service is recovered before it has reached the lost age or heard of it: `TestARecoveryAfterAnUnnoticedRestoreRunsNoWriteTwice`.
-  By calculation, a lost date also passes for a good one by a chance of one in 160,000, since names are short.
+- Sites that all restart while they are cut off from the primary take no queued writes until they reach it, since [none knows its stamp's age](stamps.md).
 - **A `Location` can say `in-doubt` of a write that still waits,** if the catalog was rebuilt and [no node in reach has heard of its holders](bugs/a-location-gave-up-on-a-write-that-waited.md): `TestASearchIsNotCompleteWhenNoNodeInReachHasHeardOfTheHolders`.
   A `Location` that named the accepting node cured only part of that, and differed for a retry.
-- A primary of ee1446f takes neither deliveries nor recalls, so writes wait for its upgrade.
-  It does not record which keys it forgets either. Upgraded gateways [queue nothing while there is such a node](bugs/a-write-was-queued-beside-a-node-that-forgets-unrecorded.md), but those of 5eba9b2 do.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
   ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.
 - **A write of 8 MiB cannot be delivered through a relay whose link to the primary is below about 1 Mbit/s,** since [its holder sees no progress beyond the relay](bugs/a-queued-write-was-given-up-while-its-bytes-moved.md):

@@ -35,6 +35,8 @@ A recall has a method of its own between nodes. With a flag in the request, an o
 
 ## Age without a wall clock
 
+The clocks in this section have since been [replaced by one rule](stamps.md).
+
 A delivery is safe only if the ledger would still have the key of any earlier run: another holder's, or that of an attempt which the client made up to `idempotency.keys` before.
 
 | Option | Outcome |

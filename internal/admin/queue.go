@@ -11,13 +11,14 @@ import (
 	"github.com/driftwell/driftwell/internal/queue"
 )
 
-// maxClearedAtOnce keeps a request to clear within the bound on bodies.
-const maxClearedAtOnce = 10_000
+// maxIDsAtOnce keeps a request to clear or to run within the bound on bodies.
+const maxIDsAtOnce = 10_000
 
 // Queue knows what all nodes hold of queued writes. It is a *[queue.Queue].
 type Queue interface {
 	List(ctx context.Context, name string, after queue.ID) (queue.Listing, error)
 	Clear(ctx context.Context, name string, requests []queue.ID) (unreachable []id.Node)
+	RunExpired(ctx context.Context, name string, requests []queue.ID) (queue.Revival, error)
 	Leftovers() (map[id.Service]queue.Depth, error)
 	Purge(service id.Service) error
 	Depths() map[string]queue.Depth
@@ -44,6 +45,17 @@ func (s *Server) clearQueue(r *http.Request) (unreachable []id.Node, err error) 
 		return nil, err
 	}
 	return s.Queue.Clear(r.Context(), service.ID.Name, requests), nil
+}
+
+func (s *Server) runExpired(r *http.Request) (revival queue.Revival, err error) {
+	service, requests, err := readyWithBody[[]queue.ID](s, r)
+	if err != nil {
+		return revival, err
+	}
+	if revival, err = s.Queue.RunExpired(r.Context(), service.ID.Name, requests); err != nil {
+		return revival, errorf(Unavailable, "%v, so nothing was run; see `driftwell status %s`", err, service.ID.Name)
+	}
+	return revival, nil
 }
 
 // queuedAt returns a function that reports whether a node holds queued writes of a service.
@@ -79,10 +91,25 @@ func (c *Client) Queue(ctx context.Context, name string) (queue.Listing, error) 
 
 // ClearQueue has the nodes that can be reached forget some queued writes that have ended.
 func (c *Client) ClearQueue(ctx context.Context, name string, requests []queue.ID) error {
-	for some := range slices.Chunk(requests, maxClearedAtOnce) {
+	for some := range slices.Chunk(requests, maxIDsAtOnce) {
 		if _, err := ask[[]id.Node](ctx, c, "POST", servicePath(name)+"/queue/clearances", some); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// RunExpired has some queued writes that have expired delivered again. After an error, some may have been.
+func (c *Client) RunExpired(ctx context.Context, name string, requests []queue.ID) (queue.Revival, error) {
+	all := queue.Revival{Waiting: []queue.ID{}, Unreachable: []id.Node{}}
+	for some := range slices.Chunk(requests, maxIDsAtOnce) {
+		part, err := ask[queue.Revival](ctx, c, "POST", servicePath(name)+"/queue/runs", some)
+		if err != nil {
+			return all, err
+		}
+		all.Waiting, all.Unreachable = append(all.Waiting, part.Waiting...), append(all.Unreachable, part.Unreachable...)
+	}
+	slices.Sort(all.Unreachable)
+	all.Unreachable = slices.Compact(all.Unreachable)
+	return all, nil
 }

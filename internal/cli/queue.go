@@ -18,9 +18,16 @@ const shownWaiting = 10
 func newQueueCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "queue NAME", Short: "Show the queued writes that wait, and those that ended without an answer", Args: exactArgs("NAME")}
 	forget := cmd.Flags().Bool("clear", false, "forget the ended writes, once they have been printed")
+	run := cmd.Flags().StringArray("run", nil,
+		"run the expired write with this `KEY` or ID, though it may have run before; can be repeated")
+	runAll := cmd.Flags().Bool("run-all", false, "run every expired write, though each may have run before")
+	cmd.MarkFlagsMutuallyExclusive("clear", "run", "run-all")
 	addJSONFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		listing, err := client.Queue(cmd.Context(), args[0])
+		if err == nil && (*runAll || cmd.Flags().Changed("run")) {
+			return runExpired(cmd, client, args[0], listing, *run)
+		}
 		if err == nil {
 			err = printResult(cmd, listing, printQueue)
 		}

@@ -36,30 +36,45 @@ func (req *Request) code(c wire.Codec) {
 	wire.Text(c, &req.RelayTo)
 }
 
-// The kinds of request. A node that knows only the first two finds the third malformed, and so cannot run it unchecked.
+// The kinds of request. A node finds one that it does not know malformed, and so cannot run it unchecked.
 const (
 	kindRead byte = iota
 	kindWrite
 	kindQueuedWrite
+	kindQueuedWriteWithLongName
 )
 
 func (req *Request) codeKind(c wire.Codec) {
+	kind := req.kind()
+	if c.R == nil {
+		c.W.Byte(kind)
+	} else if kind = c.R.Byte(); kind > kindQueuedWriteWithLongName {
+		c.R.Fail()
+	} else {
+		req.Write, req.Queued = kind != kindRead, kind >= kindQueuedWrite
+	}
+	if !req.Queued {
+		return
+	}
+	date, longName := req.Stamp.Split()
+	if wire.Signed(c, &date); kind == kindQueuedWriteWithLongName {
+		wire.Number(c, &longName)
+	}
+	if c.R != nil {
+		req.Stamp = JoinStamp(date, longName)
+	}
+}
+
+func (req *Request) kind() byte {
 	switch {
-	case c.R != nil:
-		kind := c.R.Byte()
-		if req.Write, req.Queued = kind != kindRead, kind == kindQueuedWrite; kind > kindQueuedWrite {
-			c.R.Fail()
-		}
+	case req.Queued && req.Stamp.HasLongName():
+		return kindQueuedWriteWithLongName
 	case req.Queued:
-		c.W.Byte(kindQueuedWrite)
+		return kindQueuedWrite
 	case req.Write:
-		c.W.Byte(kindWrite)
-	default:
-		c.W.Byte(kindRead)
+		return kindWrite
 	}
-	if req.Queued {
-		wire.Signed(c, &req.AcceptedAt)
-	}
+	return kindRead
 }
 
 func decodeRequest(r *wire.Reader) *Request {

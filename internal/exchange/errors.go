@@ -73,7 +73,7 @@ const (
 	// NoRecord answers a [Request.Recall] of a key that the ledger does not have.
 	NoRecord Code = "no-record"
 	// TooLate means that the ledger has no record of a [Request.Queued], but may have forgotten one. That is
-	// committed, so no attempt with the same AcceptedAt will run from now on. The refusal carries a LedgerAge.
+	// committed, so no attempt with the same Stamp will run from now on.
 	TooLate Code = "too-late"
 	// Undone means that a [Request.Queued] was running when the app wrote more than it may. That ended the primary, and was undone.
 	Undone Code = "undone"
@@ -112,7 +112,7 @@ type Refused struct {
 	// Release and Spec, which is JSON, come with [Outdated].
 	Release id.Release
 	Spec    string
-	// LedgerAge, which is committed, comes with [TooLate].
+	// LedgerAge, which is committed, comes with [TooLate]. Only a holder of the previous release reads it.
 	LedgerAge time.Duration
 }
 

@@ -51,7 +51,8 @@ func holds(b *Body, want []byte) bool {
 func sampleRequest() *Request {
 	return &Request{
 		Service: id.Service{Name: "shop", Incarnation: 3}, Method: "POST", URI: "/a%2Fb?c", Host: "shop.localhost",
-		Header: http.Header{"Accept": {"a", "b"}, "User-Agent": nil}, Write: true, Key: "k", Queued: true, AcceptedAt: 6,
+		Header: http.Header{"Accept": {"a", "b"}, "User-Agent": nil}, Write: true, Key: "k",
+		Queued: true, Stamp: Stamp{Age: 6, Name: 1 << 63},
 		Need:   consistency.Need{MinVersion: 7, MaxStaleness: 8, Linearizable: true},
 		Nearby: true, MaxWait: 9, Unreachable: "c",
 	}

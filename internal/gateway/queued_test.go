@@ -23,10 +23,15 @@ type fakeQueue struct {
 	err      error
 	state    queue.State
 	complete bool
+	noStamp  bool
 	keys     []string // of the writes that it was given
 }
 
-func (q *fakeQueue) Accept(_ queue.Service, req *exchange.Request, _ time.Duration) (queue.ID, error) {
+func (q *fakeQueue) Stamp(context.Context, queue.Service) (exchange.Stamp, bool) {
+	return exchange.Stamp{}, !q.noStamp
+}
+
+func (q *fakeQueue) Accept(_ queue.Service, req *exchange.Request, _ exchange.Stamp) (queue.ID, error) {
 	q.keys = append(q.keys, req.Key)
 	return queue.ID{7}, q.err
 }
@@ -90,6 +95,31 @@ func TestOutcomesOfQueuedWrites(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestWithoutAFreshStampOnlyThePrimaryTakesAWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		member memberFunc
+		status int
+		code   exchange.Code
+	}{
+		"the primary answers": {primaryAt("a", 1), 200, ""},
+		"no primary":          {refusing(exchange.NoQuorum), 503, codeUnavailable},
+		"it may have run":     {failing(&exchange.Unknown{}), 504, codeOutcomeUnknown},
+	} {
+		for _, path := range []string{"/always", "/fallback"} {
+			t.Run(name+path, func(t *testing.T) {
+				testkit.Bubble(t, func(t *testing.T) {
+					q := &fakeQueue{noStamp: true}
+					w := queueingWorld(t, q)
+					w.set("a", test.member)
+					if expect(t, w.do(request("POST", path, "x")), test.status, test.code); len(q.keys) > 0 {
+						t.Error("the write was queued")
+					}
+				})
+			})
+		}
 	}
 }
 

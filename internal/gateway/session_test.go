@@ -438,7 +438,7 @@ func TestABrowserWhoseFirstRequestsOverlapMissesNothing(t *testing.T) {
 		"a weak read":              {http.MethodGet, "/eventual", primaryAt("a", 7)},
 	} {
 		for first := range 2 {
-			w, b := newWorld(t), newBrowser()
+			w, b := newWorld(t, func(cfg *Config) { cfg.Queue = new(fakeQueue) }), newBrowser()
 			w.redeploy("writes: [{match: POST /fallback, consistency: eventual, queue: fallback}]")
 			answers := []func(){b.send(w, http.MethodGet, "/session", primaryAt("a", 5)), b.send(w, c.method, c.path, c.primary)}
 			answers[first]()

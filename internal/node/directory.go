@@ -39,7 +39,7 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 	svc := gateway.Service{
 		ID: record.ID, Tenant: record.Tenant, Release: record.Release, Spec: &record.Spec, Router: record.Router, TokenKey: record.TokenKey,
 		SourceKeys: record.RestoredFrom.TokenKeys, KeylessSources: record.RestoredFrom.Keyless(), Predecessors: record.Predecessors(),
-		Members: record.Members, Primary: record.Primary, LedgerAge: record.LedgerAge,
+		Members: record.Members, Primary: record.Primary,
 	}
 	if before := record.RestoredFrom.UnlistedBefore; before != 0 { // A service that runs here may pass its keys on, and those must run.
 		svc.MayPrecede = func(incarnation id.Incarnation) bool { return incarnation < before && !d.mirror.InUse(incarnation) }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
@@ -13,18 +12,18 @@ import (
 )
 
 // Accept puts a write on disk at f+1 of its service's sites, the nearest that take it.
-// arrived is on the boot clock. It and the service's LedgerAge were read before any attempt at the write.
+// The stamp is from [Queue.Stamp].
 // The error is an [*exchange.Refused] or an [*exchange.Unknown].
 //
 // That takes one round trip, so a holder cannot know whether the others have confirmed, and must deliver
 // what it has if this node dies. One that has given the write back may forget that it has, if its disk goes back
 // in time. The write can therefore be refused only if no node has taken it.
-func (q *Queue) Accept(svc Service, req *exchange.Request, arrived time.Duration) (ID, error) {
+func (q *Queue) Accept(svc Service, req *exchange.Request, stamp exchange.Stamp) (ID, error) {
 	var r record
 	giveBack, err := q.reserve(svc.owner(svc.ID.Name), req.Body.Len())
 	if err == nil {
 		defer giveBack()
-		r, err = q.newRecord(svc, req, arrived)
+		r, err = q.newRecord(svc, req, stamp)
 	}
 	if err != nil {
 		return r.id, &exchange.Refused{Code: exchange.Overloaded, Reason: err.Error()}
@@ -66,14 +65,14 @@ func (q *Queue) Accept(svc Service, req *exchange.Request, arrived time.Duration
 	return r.id, &exchange.Unknown{Reason: why}
 }
 
-func (q *Queue) newRecord(svc Service, req *exchange.Request, arrived time.Duration) (r record, err error) {
+func (q *Queue) newRecord(svc Service, req *exchange.Request, stamp exchange.Stamp) (r record, err error) {
 	c := content{Request: *req}
 	sum, err := exchange.BindingOf(svc.Spec).Fingerprint(req, svc.Spec)
 	if err == nil {
 		c.body, err = req.Body.Bytes()
 	}
 	r.status = status{id: ID(sum[:]), state: Waiting, client: req.Client(), since: q.cfg.Clock()}
-	r.origin = origin{ledgerAge: svc.LedgerAge, node: q.self, boot: q.cfg.Boot, at: arrived, lifetime: svc.Spec.QueueLifetime()}
+	r.origin = origin{stamp: stamp, lifetime: svc.Spec.QueueLifetime()}
 	r.content = encode(&c)
 	return r, err
 }
@@ -93,9 +92,6 @@ func (o *outcome) add(more outcome) {
 // offer asks some nodes at once to hold a request.
 func (q *Queue) offer(ctx context.Context, nodes []id.Node, offered message) (o outcome) {
 	offered.record.since -= q.cfg.Clock()
-	if !q.clockStillRuns(offered.record.origin) { // A new holder can no longer read it.
-		offered.record.origin, _ = q.onOwnClock(offered.record.origin)
-	}
 	replies := atOnce(nodes, func(node id.Node) (string, error) { return q.call(ctx, node, holdMethod, new(offered)) })
 	for i, reply := range replies {
 		switch node := nodes[i]; {
@@ -116,10 +112,7 @@ func (q *Queue) offer(ctx context.Context, nodes []id.Node, offered message) (o 
 
 // hold answers an offer once the request is on disk. Its reply is empty then, or else says why the node does not have it.
 // In an offer, the time of acceptance counts from the moment of sending.
-func (q *Queue) hold(ctx context.Context, from id.Node, m *message) (refusal string, err error) {
-	if from != q.self && from == m.record.origin.node { // This node must be able to date the request if that one is lost.
-		_, _ = q.readingOf(ctx, from, 2*readClocksEvery)
-	}
+func (q *Queue) hold(_ context.Context, _ id.Node, m *message) (refusal string, err error) {
 	r, svc, now := m.record, q.cfg.Service(m.service.Name), q.cfg.Clock()
 	if svc.Deleted || svc.ID.Incarnation < m.service.Incarnation || m.fresh && svc.ID != m.service ||
 		svc.ShowsDeleted(m.service) && r.state != Orphaned || r.state == Orphaned && m.tenant != svc.Tenant {
@@ -135,7 +128,7 @@ func (q *Queue) hold(ctx context.Context, from id.Node, m *message) (refusal str
 	r.since += now
 	b, err := q.ensure(m.service)
 	if err == nil {
-		err = b.hold(r, m.fresh, svc, v.stampOf(r.holders))
+		err = b.hold(r, m.fresh, svc, v.sumOf(r.holders))
 	}
 	if errors.Is(err, errMaybeLogged) {
 		return "", err

@@ -40,18 +40,14 @@ type entry struct {
 	status
 	index id.Index // of its latest record
 	bytes int64    // as it counts against the bounds
-	// stamp is the [view.stamp] of the nodes that were last known to have it as it is now.
-	stamp uint64
+	// copiedTo is the [view.sum] of the nodes that were last known to have it as it is now.
+	copiedTo uint64
 	// private is set while nothing has come of the request but this copy, so that its gateway may still take it back.
 	private bool
 	// released is set once its gateway has said that it will not.
 	released bool
 	// scheduled is set while it is in line or being delivered, and sending only for the latter.
 	scheduled, sending bool
-	// late is set once the ledger has refused it as too late. The unasked nodes, which
-	// could not be reached then, may yet redate it, until its lifetime ends.
-	late    bool
-	unasked []id.Node
 	// undone counts the deliveries under which the primary has ended. The first time, any write may have been to blame.
 	undone int
 	// hardToCopy is set once an attempt at that has had no answer. The next ones go on for as long as their bytes move.
@@ -62,7 +58,7 @@ type entry struct {
 	cleared bool
 }
 
-func (e *entry) needsPrimary() bool { return !e.gone && e.state == Waiting && !e.late }
+func (e *entry) needsPrimary() bool { return !e.gone && e.state == Waiting }
 
 // backlog is the requests that one node holds for one incarnation of a service.
 // It ignores the errors of changes to its log that nobody waits for, because the whole log is then read again.
@@ -161,7 +157,7 @@ func (b *backlog) close() {
 
 // hold adds a request, or what another holder knows of it, without syncing. After any error but errMaybeLogged the backlog is as it was.
 // fresh marks one that a client has just sent.
-func (b *backlog) hold(r record, fresh bool, svc Service, stamp uint64) error {
+func (b *backlog) hold(r record, fresh bool, svc Service, copiedTo uint64) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.closed || b.wal.Err() != nil {
@@ -170,8 +166,8 @@ func (b *backlog) hold(r record, fresh bool, svc Service, stamp uint64) error {
 	b.noteTenant(svc)
 	if e := b.entries[r.id]; e != nil {
 		e.private = false
-		if merged := b.q.merge(e.status, r.status, fresh); !merged.equal(e.status) {
-			if e.late = e.late && merged.origin == e.origin; e.state.final() {
+		if merged := merge(e.status, r.status, fresh); !merged.equal(e.status) {
+			if e.state.final() {
 				e.undone = 0
 			}
 			return b.update(e, merged, r.content)
@@ -193,7 +189,7 @@ func (b *backlog) hold(r record, fresh bool, svc Service, stamp uint64) error {
 	b.q.freeBytes.Add(-bytes)
 	b.pooledBytes += bytes
 	e := b.remember(r, index)
-	e.private, e.stamp = fresh, stamp
+	e.private, e.copiedTo = fresh, copiedTo
 	if b.schedule.add(e); len(b.entries) == 1 {
 		notify.Wake(b.q.wake)
 	}
@@ -224,18 +220,21 @@ func (b *backlog) idle() bool {
 }
 
 // merge returns what a holder knows of a request once it has been sent it again.
-func (q *Queue) merge(mine, theirs status, fresh bool) status {
+func merge(mine, theirs status, fresh bool) status {
 	mine.holders = union(mine.holders, theirs.holders)
+	renewed := false
 	switch {
-	case mine.state.final() && theirs.state == Waiting && q.mayBeNew(theirs.origin, mine.origin):
-		mine.state, mine.origin, mine.since = Waiting, theirs.origin, theirs.since
-	case mine.state.final(), theirs.state.final() && q.mayBeNew(mine.origin, theirs.origin):
+	case mine.state.final():
+		renewed = theirs.state == Waiting && theirs.origin.mayBeNewAfter(mine.origin)
 	case theirs.state.final():
-		mine.state = theirs.state
-	case fresh: // A client's retry begins a new lifetime.
-		mine.state, mine.origin, mine.since = Waiting, later(mine.origin, theirs.origin), theirs.since
-	case mine.state == Waiting && theirs.state == Waiting && q.canDate(theirs.origin) && !q.canDate(mine.origin):
-		mine.origin = later(mine.origin, theirs.origin)
+		if !mine.origin.mayBeNewAfter(theirs.origin) {
+			mine.state = theirs.state
+		}
+	default: // A client's retry begins a new lifetime, as does one that only another holder was sent.
+		renewed = fresh || theirs.state == Waiting && theirs.origin.stamp.Age > mine.origin.stamp.Age
+	}
+	if renewed {
+		mine.state, mine.origin, mine.since = Waiting, theirs.origin, theirs.since
 	}
 	return mine
 }
@@ -275,7 +274,7 @@ func (b *backlog) release(request ID, holders []id.Node) {
 		return
 	}
 	if next := e.status; e.private && !slices.Equal(e.holders, holders) {
-		next.holders, e.stamp = holders, 0
+		next.holders, e.copiedTo = holders, 0
 		_ = b.update(e, next, nil)
 	}
 	e.private, e.released = false, true
@@ -358,7 +357,7 @@ func (b *backlog) drop(e *entry) {
 }
 
 func (b *backlog) expire(e *entry) {
-	e.state, e.late = Expired, false
+	e.state = Expired
 	_, _ = b.append(kindExpire, &e.id)
 }
 

@@ -36,8 +36,11 @@ type cluster struct {
 	ledger     map[string]ledgerRecord
 	runs       map[string]int
 	deliveries int
-	// published has what began was when each age was published. The ledger has that age's milestone until it goes back.
-	published map[time.Duration]time.Time
+	// stampsDown keeps the ledger's stamps from the nodes. Otherwise each node can read them, as if it led the service.
+	stampsDown bool
+	// milestones are those of the ledger's present history.
+	milestones []exchange.Stamp
+	shortNames bool
 	// app, if set, gives the answer to a write that runs.
 	app func() error
 	// undoes, if set, is asked about a write that is to run, and reports whether the primary has ended meanwhile.
@@ -70,7 +73,6 @@ type machine struct {
 	stop             func()
 	handlers         map[string]func(context.Context, id.Node, []byte) ([]byte, error)
 	up, draining     bool
-	hidesClock       bool
 	process, machine uint64
 	booted           time.Time
 	// mirror, if set, is what the node takes the service to be, because it is cut off from the catalog.
@@ -88,8 +90,9 @@ func inCluster(t *testing.T, names string, change func(*spec.Spec), test func(*c
 		}
 		c := &cluster{
 			t: t, began: time.Now(), machines: map[id.Node]*machine{}, ledger: map[string]ledgerRecord{}, runs: map[string]int{},
-			published: map[time.Duration]time.Time{},
-			service:   Service{ID: id.Service{Name: "shop", Incarnation: 1}, Spec: &s, ShowsDeleted: func(id.Service) bool { return false }},
+			service: Service{
+				ID: id.Service{Name: "shop", Incarnation: 1}, Spec: &s, ShowsDeleted: func(id.Service) bool { return false },
+			},
 		}
 		for _, letter := range names {
 			name := id.Node(letter)
@@ -111,7 +114,9 @@ func (c *cluster) change(edit func()) {
 func (m *machine) service(string) Service {
 	m.c.mu.Lock()
 	defer m.c.mu.Unlock()
-	return *cmp.Or(m.mirror, &m.c.service)
+	svc := *cmp.Or(m.mirror, &m.c.service)
+	svc.Primary = cmp.Or(svc.Primary, m.name)
+	return svc
 }
 
 func (c *cluster) start(name id.Node) {
@@ -122,8 +127,10 @@ func (c *cluster) start(name id.Node) {
 		fs = m.wrapDisk(fs)
 	}
 	q := New(Config{
-		FS: fs, Dir: "queue", Peers: m, Service: m.service, Deliver: m.deliver,
-		Boot: m.machine, Clock: func() time.Duration { return time.Since(booted) },
+		FS: fs, Dir: "queue", Peers: m, Service: m.service, Deliver: m.deliver, ReadStamp: m.readStamp,
+		Changed:      func() <-chan struct{} { return nil },
+		ChangedSince: func(uint64) ([]string, uint64) { return []string{"shop"}, 0 },
+		Boot:         m.machine, Clock: func() time.Duration { return time.Since(booted) },
 		Nodes: func() (nodes []Node) {
 			c.change(func() {
 				for _, other := range c.machines {
@@ -181,9 +188,7 @@ func (m *machine) Boot(other id.Node) (process uint64) {
 }
 
 func (m *machine) Handle(method string, fn func(context.Context, id.Node, []byte) ([]byte, error)) {
-	if method != clockMethod || !m.hidesClock {
-		m.c.change(func() { m.handlers[method] = fn })
-	}
+	m.c.change(func() { m.handlers[method] = fn })
 }
 
 func (m *machine) ShareBy(string, func([]byte) string) {}
@@ -240,15 +245,15 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 	sum := testkit.Must(exchange.BindingOf(c.service.Spec).Fingerprint(req, c.service.Spec))
 	c.deliveries++
 	keys := c.service.Spec.Idempotency.Keys
-	keep, age := keys+c.service.Spec.QueueLifetime(), time.Since(c.began)
-	date := req.AcceptedAt
-	if named := date.Abs(); date == exchange.OnlyByName(named) && c.published[named].Equal(c.began) {
-		date = named
+	lifetime := c.service.Spec.QueueLifetime()
+	keep, age, worth := keys+exchange.StampLife(lifetime)+lifetime+lifetime/8, time.Since(c.began), time.Duration(0)
+	if slices.Contains(c.milestones, req.Stamp) {
+		worth = req.Stamp.Age
 	}
 	r, known := c.ledger[req.Key]
 	switch known = known && time.Since(r.at) < keep; {
-	case !known && req.Queued && age >= keep && date <= age-keep+keys:
-		return 0, &exchange.Refused{Code: exchange.TooLate, LedgerAge: age}
+	case !known && req.Queued && age >= keep && worth <= age-keep+keys:
+		return 0, &exchange.Refused{Code: exchange.TooLate}
 	case !known && givenUp:
 		c.ledger[req.Key] = ledgerRecord{at: time.Now(), inDoubt: true}
 		return 0, &exchange.Final{Code: exchange.InDoubt}
@@ -266,12 +271,34 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 	return 0, r.answer
 }
 
-// publishAge does what the primary does now and then.
-func (c *cluster) publishAge() {
-	c.change(func() {
-		c.service.LedgerAge = time.Since(c.began)
-		c.published[c.service.LedgerAge] = c.began
-	})
+func (m *machine) readStamp(_ context.Context, service id.Service) (exchange.Reading, error) {
+	c := m.c
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stampsDown || !m.up || service != c.service.ID && m.mirror == nil {
+		return exchange.Reading{}, errors.New("the node does not lead the service")
+	}
+	return c.reading(), nil
+}
+
+// reading passes a milestone if one is due. It needs c.mu.
+func (c *cluster) reading() exchange.Reading {
+	age, n := time.Since(c.began), len(c.milestones)
+	if n == 0 || age-c.milestones[n-1].Age >= c.service.Spec.QueueLifetime()/8 {
+		next := exchange.Stamp{Age: age, Name: rand.Uint64() | 1<<63}
+		if c.shortNames {
+			next.Name = 1234567
+		}
+		c.milestones = append(c.milestones, exchange.JoinStamp(next.Split()))
+	}
+	last := c.milestones[len(c.milestones)-1]
+	return exchange.Reading{Stamp: last, Lag: age - last.Age}
+}
+
+// goBackTo takes the ledger back to an earlier age. It needs c.mu.
+func (c *cluster) goBackTo(age time.Duration) {
+	c.began = time.Now().Add(-age)
+	c.milestones = slices.DeleteFunc(c.milestones, func(s exchange.Stamp) bool { return s.Age > age })
 }
 
 // send returns the status that a client would get.
@@ -283,10 +310,15 @@ func (c *cluster) sendFrom(client string, at id.Node, key, body string) int {
 	c.mu.Lock()
 	q, svc := c.machines[at].queue, c.service
 	c.mu.Unlock()
+	svc.Primary = cmp.Or(svc.Primary, at)
+	stamp, ok := q.Stamp(c.t.Context(), svc)
+	if !ok {
+		return http.StatusServiceUnavailable
+	}
 	_, err := q.Accept(svc, &exchange.Request{
 		Service: svc.ID, Method: "POST", URI: "/events", Write: true, Key: key, Body: exchange.NewBody([]byte(body)),
 		Header: http.Header{"Authorization": {"secret"}, "X-Forwarded-For": {client}},
-	}, q.cfg.Clock())
+	}, stamp)
 	if _, refused := errors.AsType[*exchange.Refused](err); refused {
 		return http.StatusServiceUnavailable
 	} else if err != nil {
@@ -307,7 +339,7 @@ func (c *cluster) settle() { time.Sleep(15 * time.Second) }
 
 // heal lets the primary be reached, and then settles.
 func (c *cluster) heal() {
-	c.change(func() { c.primaryUp = true })
+	c.change(func() { c.primaryUp, c.stampsDown = true, false })
 	c.settle()
 }
 
@@ -348,16 +380,5 @@ func (c *cluster) expectEnded(at id.Node, state State, body string) {
 	c.t.Helper()
 	if e := c.ended(at); len(e) != 1 || e[0].State != state || string(e[0].Body) != body || e[0].Header.Get("Authorization") != "" {
 		c.t.Fatalf("the writes that ended are %+v, want one that is %s with the body %q and no credentials", e, state, body)
-	}
-}
-
-// hideClocks makes the nodes of a version that does not tell others its clock.
-func (c *cluster) hideClocks() {
-	for name, m := range c.machines {
-		c.crash(name)
-		m.hidesClock = true
-	}
-	for name := range c.machines {
-		c.start(name)
 	}
 }

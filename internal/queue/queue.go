@@ -10,8 +10,9 @@
 //     only if no holder has the request and none ever will. Otherwise the outcome is unknown.
 //   - A holder forgets a request only when the app has taken it or refused it for good, f+1 other holders have
 //     it, the service is deleted, or its owner clears it after it has ended. One that it loses to damage is sent to it again.
-//   - Each delivery names an age that the ledger had reached when the request was accepted, so that the
-//     ledger can refuse one whose key it may have forgotten (I13). Only then can a request expire.
+//   - Each request carries a stamp of its service's ledger, from before it was accepted, so that the ledger can
+//     refuse one whose key it may have forgotten (I13). Only then does a request expire. No node's clock dates it.
+//   - [Queue.Stamp] gives out a stamp only while a request with it can still wait for its whole lifetime.
 //   - No one client can fill a service's queue.
 //
 // Which nodes hold a request (view.go) and when it is delivered (schedule.go) are decided without I/O
@@ -85,26 +86,19 @@ type Service struct {
 	Spares func(id.Service) bool
 	// RecoveredFrom lists the incarnations whose history this one goes on with.
 	RecoveredFrom []id.Incarnation
-	// RecoveredAges has at most the age that the ledger had when each of those, or this one, took over.
-	RecoveredAges map[id.Incarnation]time.Duration
 	// Contested is set while an operator has yet to choose among services of this name.
 	Contested bool
 	Spec      *spec.Spec
-	// LedgerAge is one that the service's ledger has committed. Only [Queue.Accept] needs it.
+	Release   id.Release
+	// Primary and Members are hints of whom to ask for a stamp.
+	Primary id.Node
+	Members []id.Node
+	// LedgerAge is the stamp that a primary of the previous release has told the catalog.
 	LedgerAge time.Duration
 }
 
 func (s Service) continues(old id.Service) bool {
 	return slices.Contains(s.RecoveredFrom, old.Incarnation)
-}
-
-// leastAgeSince returns an age below which no recovery has taken the ledger of an incarnation that the service continues.
-func (s Service) leastAgeSince(old id.Service) time.Duration {
-	least := s.RecoveredAges[s.ID.Incarnation]
-	for _, between := range s.RecoveredFrom[slices.Index(s.RecoveredFrom, old.Incarnation)+1:] {
-		least = min(least, s.RecoveredAges[between])
-	}
-	return least
 }
 
 func (s Service) owner(name string) fair.Holder {
@@ -121,6 +115,12 @@ type Config struct {
 	// Nodes and Service read the catalog's mirror, and never block. Service returns the zero value for an unknown name.
 	Nodes   func() []Node
 	Service func(name string) Service
+	// Changed returns a channel that is closed at the mirror's next change. ChangedSince returns the names of the
+	// services that have changed since it last returned seen, or of all if that is zero.
+	Changed      func() <-chan struct{}
+	ChangedSince func(seen uint64) (names []string, now uint64)
+	// ReadStamp reads a service's committed ledger. It fails unless this node leads the service.
+	ReadStamp func(context.Context, id.Service) (exchange.Reading, error)
 	// NodesAreCurrent reports whether that mirror has lately heard from the catalog.
 	NodesAreCurrent func() bool
 	// Deliver gives a write to the primary, and begins no attempt once the time within has passed. It returns how
@@ -147,7 +147,7 @@ type Queue struct {
 	work      sync.WaitGroup
 	wake      chan struct{}
 	nodes     nodeHistory
-	clocks    clocks
+	stamps    stamps
 	cleared   clearings
 	// losses counts the times that the node may have lost requests.
 	losses   atomic.Uint64
@@ -168,10 +168,9 @@ type Queue struct {
 func New(cfg Config) *Queue {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	q := &Queue{cfg: cfg, self: cfg.Peers.Self(), wake: make(chan struct{}, 1)}
-	q.clocks.readings, q.clocks.earlier = map[id.Node]reading{}, map[id.Node][]reading{}
+	q.stamps.keepers = map[string]*stampKeeper{}
 	q.room, q.memory, q.listing = fair.NewPool(maxNodeBytes), fair.NewPool(maxMemoryBytes), semaphore.NewWeighted(maxListings)
 	q.ctx, q.stop = context.WithCancel(context.Background())
-	q.loadClocks()
 	q.reopen()
 	q.handlePeers()
 	return q
@@ -181,11 +180,11 @@ func New(cfg Config) *Queue {
 func (q *Queue) Run(ctx context.Context) {
 	q.running.Store(true)
 	var upkeep sync.WaitGroup
-	upkeep.Go(func() { q.keepInTouch(ctx) })
+	upkeep.Go(func() { q.tellOfLosses(ctx) })
+	upkeep.Go(func() { q.keepStamps(ctx) })
 	upkeep.Go(func() {
 		for notify.Sleep(ctx, idleTick) {
 			q.maintainLog()
-			q.saveClocks()
 			q.cleared.expire(q.cfg.Clock())
 		}
 	})

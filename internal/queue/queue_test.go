@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -36,7 +35,7 @@ func TestAWriteTakesOneRoundTripAndOneDelivery(t *testing.T) {
 		if c.deliveries != 1 {
 			c.t.Errorf("it was delivered %d times", c.deliveries)
 		}
-		if files := c.machines["c"].disk.Files(); !slices.Equal(files, []string{"/queue" + clockFileSuffix}) {
+		if files := c.machines["c"].disk.Files(); len(files) > 0 {
 			c.t.Errorf("a node that held nothing has the files %v", files)
 		}
 	})
@@ -265,7 +264,6 @@ func TestALateRetryThatWaitsDoesNotRunAgain(t *testing.T) {
 			c.heal()
 			c.expect(202, "a", "one", "x")
 			time.Sleep(c.service.Spec.Idempotency.Keys - time.Second)
-			c.publishAge()
 			c.change(func() { c.primaryUp = false })
 			c.expect(202, "a", "one", "x")
 			time.Sleep(wait)
@@ -278,7 +276,6 @@ func TestALateRetryThatWaitsDoesNotRunAgain(t *testing.T) {
 func TestAWriteOutlivesThePowerOfAllItsHolders(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		time.Sleep(time.Hour)
-		c.publishAge()
 		c.expect(202, "a", "one", "x")
 		c.crash("a")
 		c.crash("b")
@@ -288,55 +285,6 @@ func TestAWriteOutlivesThePowerOfAllItsHolders(t *testing.T) {
 		c.heal()
 		c.expectRuns("one", 1)
 		c.expectHolders("")
-	})
-}
-
-func TestANodeThatWasLongOutOfTouchDeliversWhatItAcceptedLately(t *testing.T) {
-	inCluster(t, "ab", shortKeys, func(c *cluster) {
-		c.expect(202, "a", "early", "x")
-		time.Sleep(time.Hour)
-		c.expect(202, "a", "lately", "y")
-		c.settle() // so that the other holder tries too
-		c.heal()
-		c.expectRuns("early", 0)
-		c.expectRuns("lately", 1)
-		c.expectEnded("b", Expired, "x")
-
-		// It now knows the ledger's age without the catalog, and passes that on.
-		c.change(func() { c.primaryUp = false })
-		c.expect(202, "a", "next", "z")
-		c.destroy("a")
-		c.heal()
-		c.expectRuns("next", 1)
-	})
-}
-
-func TestHoldersAskTheNodeThatAcceptedAWriteToDateIt(t *testing.T) {
-	inCluster(t, "abc", func(s *spec.Spec) { shortKeys(s); s.Sites = []id.Site{"b", "c"} }, func(c *cluster) {
-		c.hideClocks()
-		time.Sleep(time.Hour) // without the catalog
-		c.expect(202, "a", "one", "x")
-		c.settle()
-		c.crash("a")
-		c.heal()
-		c.expectRuns("one", 0)
-		c.start("a")
-		c.settle()
-		c.expectRuns("one", 1)
-		c.expectHolders("")
-	})
-}
-
-func TestANodeCountsBackOnlyWithinAWritesLifetime(t *testing.T) {
-	inCluster(t, "a", shortKeys, func(c *cluster) {
-		q := c.machines["a"].queue
-		o := origin{ledgerAge: time.Second, node: "a", boot: q.cfg.Boot, lifetime: time.Minute}
-		for _, want := range []time.Duration{time.Hour - 40*time.Second, o.ledgerAge} {
-			time.Sleep(40 * time.Second)
-			if got, _ := q.askAround(c.service.ID, o, time.Hour); got != want {
-				c.t.Errorf("it dates the write at %v, want %v", got, want)
-			}
-		}
 	})
 }
 
@@ -353,24 +301,6 @@ func TestAMachineThatHasRestartedDoesNotGoByItsClock(t *testing.T) {
 	})
 }
 
-func TestAWriteExpiresOnlyOnceNoHolderCanDeliverIt(t *testing.T) {
-	inCluster(t, "ab", shortKeys, func(c *cluster) {
-		c.hideClocks()
-		time.Sleep(time.Hour)
-		c.expect(202, "a", "one", "x")
-		c.crash("a")
-		c.heal()
-		if ended := c.ended("b"); len(ended) > 0 {
-			c.t.Fatalf("%+v has ended, though the node that accepted it can still deliver it", ended)
-		}
-		time.Sleep(time.Minute)
-		c.expectEnded("b", Expired, "x")
-		c.start("a")
-		c.settle()
-		c.expectRuns("one", 0)
-	})
-}
-
 func TestAWriteThatShorterKeysHaveMadeTooLateStopsWaiting(t *testing.T) {
 	inCluster(t, "ab", nil, func(c *cluster) {
 		c.expect(202, "a", "one", "x")
@@ -378,13 +308,7 @@ func TestAWriteThatShorterKeysHaveMadeTooLateStopsWaiting(t *testing.T) {
 		shortKeys(&next)
 		c.change(func() { c.service.Spec = &next })
 		time.Sleep(10 * time.Minute)
-		c.crash("a")
 		c.heal()
-		if ended := c.ended("b"); len(ended) > 0 {
-			c.t.Fatalf("%+v has ended, though a node that might date it has not been asked", ended)
-		}
-		c.start("a")
-		time.Sleep(2 * time.Minute)
 		c.expectEnded("a", Expired, "x")
 		c.expectRuns("one", 0)
 	})
@@ -490,7 +414,7 @@ func TestAHolderThatWasAwayForTooLongDoesNotDeliver(t *testing.T) {
 				c.crash("b")
 				c.heal()
 				c.crash("a") // so it forgets that b has yet to hear
-				time.Sleep(4 * time.Minute)
+				time.Sleep(5 * time.Minute)
 				comeBack(c, "b")
 				time.Sleep(2 * time.Minute)
 				c.expectRuns("one", 1)
@@ -503,9 +427,8 @@ func TestAHolderThatWasAwayForTooLongDoesNotDeliver(t *testing.T) {
 func TestAnExpiredWriteStaysSoUntilItsClientRetries(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		c.expect(202, "a", "one", "x")
-		time.Sleep(3 * time.Minute)
+		time.Sleep(5 * time.Minute)
 		c.heal()
-		c.publishAge()
 		c.expect(202, "a", "synced", "y")
 		c.settle()
 		c.expectRuns("one", 0)
@@ -573,10 +496,8 @@ func TestAnotherIncarnationListsWritesAndADeletionErasesThem(t *testing.T) {
 func (c *cluster) recoverTo(age time.Duration) {
 	c.change(func() {
 		c.service.RecoveredFrom = append(c.service.RecoveredFrom, c.service.ID.Incarnation)
-		ages := map[id.Incarnation]time.Duration{c.service.ID.Incarnation + 1: age}
-		maps.Copy(ages, c.service.RecoveredAges)
-		c.service.RecoveredAges = ages
-		c.service.ID.Incarnation, c.service.LedgerAge, c.began = c.service.ID.Incarnation+1, 0, time.Now().Add(-age)
+		c.service.ID.Incarnation++
+		c.goBackTo(age)
 	})
 }
 
@@ -584,11 +505,13 @@ func TestAWriteThatWaitsOutlivesARecovery(t *testing.T) {
 	for name, age := range map[string]time.Duration{"of a young ledger": 0, "of one that has forgotten keys": 100 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, "ab", nil, func(c *cluster) {
+				c.change(func() { c.goBackTo(age) })
+				c.restartMachines("a", "b")
 				c.expect(202, "a", "one", "x")
 				c.change(func() { c.service.ID.Incarnation, c.service.Contested = 2, true }) // a rival, which is not chosen
 				c.settle()
 				c.change(func() { c.service.ID.Incarnation, c.service.Contested = 1, false })
-				c.recoverTo(age)
+				c.recoverTo(age + time.Second)
 				c.settle()
 				c.heal()
 				c.expectRuns("one", 1)
@@ -598,8 +521,8 @@ func TestAWriteThatWaitsOutlivesARecovery(t *testing.T) {
 	}
 }
 
-// The ledger has forgotten keys, and no clock can date the write: what led to the recovery has stopped them all, or lasted for longer than a write's lifetime.
-func TestAWriteOutlivesARecoveryThoughNoClockCanDateIt(t *testing.T) {
+// The ledger has forgotten keys. It does not age while the service is down, however long that lasts.
+func TestAWriteOutlivesARecoveryThatKeepsItsMilestone(t *testing.T) {
 	for name, outage := range map[string]func(*cluster){
 		"a loss of power": func(c *cluster) { c.restartMachines("a", "b") },
 		"a long one":      func(*cluster) { time.Sleep(5 * time.Minute) },
@@ -607,10 +530,9 @@ func TestAWriteOutlivesARecoveryThoughNoClockCanDateIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, "ab", shortKeys, func(c *cluster) {
 				time.Sleep(10 * time.Minute)
-				c.publishAge()
 				c.expect(202, "a", "one", "x")
 				outage(c)
-				c.recoverTo(9 * time.Minute)
+				c.recoverTo(10 * time.Minute)
 				c.heal()
 				c.expectRuns("one", 1)
 			})
@@ -618,49 +540,24 @@ func TestAWriteOutlivesARecoveryThoughNoClockCanDateIt(t *testing.T) {
 	}
 }
 
-func TestAWriteOutlivesTwoRecoveriesThoughNoClockCanDateIt(t *testing.T) {
+func TestAWriteOutlivesTwoRecoveriesThatKeepItsMilestone(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		time.Sleep(10 * time.Minute)
-		c.publishAge()
 		c.expect(202, "a", "one", "x")
 		c.restartMachines("a", "b")
-		c.recoverTo(9*time.Minute + 30*time.Second)
-		c.recoverTo(9 * time.Minute)
+		c.recoverTo(10*time.Minute + 5*time.Second)
+		c.recoverTo(10 * time.Minute)
 		c.heal()
 		c.expectRuns("one", 1)
 	})
 }
 
-// chooseHistory is a recovery that goes on with one of two histories, and so tells of no age.
-func (c *cluster) chooseHistory() {
-	c.recoverTo(time.Since(c.began))
-	c.change(func() { c.service.RecoveredAges = nil })
-}
-
-func TestAWriteOutlivesAChoiceOfHistoryThoughNoClockCanDateIt(t *testing.T) {
+func TestAWriteOutlivesAChoiceOfHistoryThatKeepsItsMilestone(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		time.Sleep(10 * time.Minute)
-		c.publishAge()
 		c.expect(202, "a", "one", "x")
 		c.restartMachines("a", "b")
-		c.chooseHistory()
-		c.heal()
-		c.expectRuns("one", 1)
-	})
-}
-
-// No holder or ledger can tell this write from that of the next test.
-func TestAWriteOutlivesTheLossOfItsDateThoughNoClockCanDateIt(t *testing.T) {
-	if testkit.KnownBug(t, "ran 0 times") {
-		return
-	}
-	inCluster(t, "ab", shortKeys, func(c *cluster) {
-		time.Sleep(10 * time.Minute)
-		c.publishAge()
-		c.expect(202, "a", "one", "x")
-		c.restartMachines("a", "b")
-		c.change(func() { c.service.LedgerAge, c.began = 0, time.Now().Add(-5*time.Minute) })
-		c.chooseHistory()
+		c.recoverTo(time.Since(c.began))
 		c.heal()
 		c.expectRuns("one", 1)
 	})
@@ -670,32 +567,27 @@ func TestAWriteOutlivesTheLossOfItsDateThoughNoClockCanDateIt(t *testing.T) {
 func TestAChoiceOfHistoryRunsNoWriteTwice(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		time.Sleep(10 * time.Minute)
-		c.publishAge()
 		c.expect(202, "a", "one", "x")
 		c.crash("b")
-		c.change(func() { c.service.LedgerAge, c.began = 0, time.Now() })
+		c.change(func() { c.goBackTo(0) })
 		c.heal()
 		c.destroy("a")
 		time.Sleep(10 * time.Minute)
-		c.chooseHistory()
+		c.recoverTo(time.Since(c.began))
 		c.start("b")
 		c.settle()
 		c.expectRuns("one", 1)
 	})
 }
 
-// All members go back with their memory, and nothing notices. So the group has had no restart, and a recovery tells its age.
-// That stands in for the date of a retry which waits at b, though the date is of the lost history and the key has been forgotten.
+// All members go back with their memory, and nothing notices. The write that waits at b has a stamp of the lost
+// history, which is later than the recovered ledger's age, and its key has been forgotten.
 func TestARecoveryAfterAnUnnoticedRestoreRunsNoWriteTwice(t *testing.T) {
-	if testkit.KnownBug(t, "ran 2 times") {
-		return
-	}
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		time.Sleep(20 * time.Minute)
-		c.publishAge()
 		c.expect(202, "a", "one", "x")
 		c.crash("b")
-		c.change(func() { c.service.LedgerAge, c.began = 0, time.Now() })
+		c.change(func() { c.goBackTo(0) })
 		c.heal()
 		c.destroy("a")
 		time.Sleep(10 * time.Minute)
@@ -710,7 +602,6 @@ func TestARecoveryAfterAnUnnoticedRestoreRunsNoWriteTwice(t *testing.T) {
 func TestTwoRecoveriesRunNoWriteTwice(t *testing.T) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		time.Sleep(10 * time.Minute)
-		c.publishAge()
 		c.expect(202, "a", "one", "x")
 		c.crash("b")
 		c.recoverTo(0)
@@ -728,7 +619,6 @@ func TestTwoRecoveriesRunNoWriteTwice(t *testing.T) {
 func TestARecoveryThatTakesTheLedgerBackRunsNoWriteTwice(t *testing.T) {
 	inCluster(t, "ab", func(s *spec.Spec) { s.Idempotency.Keys = time.Minute }, func(c *cluster) {
 		time.Sleep(10 * time.Minute)
-		c.publishAge()
 		c.expect(202, "a", "one", "x")
 		c.crash("b")
 		c.recoverTo(0)
@@ -1016,7 +906,6 @@ func TestAWriteThatHasEndedRunsIfItIsSentAgainOnceItsKeyIsForgotten(t *testing.T
 			c.expectRuns("one", 1)
 			c.expectEnded("a", Failed, "x")
 			time.Sleep(time.Hour)
-			c.publishAge()
 			c.change(func() { c.app, c.primaryUp = nil, false })
 			c.expect(202, gateway, "one", "x")
 			c.restartMachines("b") // The others send it what they have.
@@ -1027,21 +916,7 @@ func TestAWriteThatHasEndedRunsIfItIsSentAgainOnceItsKeyIsForgotten(t *testing.T
 	}
 }
 
-func TestAWriteThatHasEndedRunsIfItIsSentAgainWithoutTheCatalog(t *testing.T) {
-	inCluster(t, "ab", shortKeys, func(c *cluster) {
-		c.change(func() { c.app = func() error { return &TurnedAway{Status: 500} } })
-		c.expect(202, "a", "one", "x")
-		c.heal()
-		time.Sleep(time.Hour)
-		c.change(func() { c.app = nil })
-		c.expect(202, "a", "one", "x")
-		c.settle()
-		c.expectRuns("one", 2)
-	})
-}
-
-// Its gateway's age of the ledger is then the same both times.
-func TestAWriteThatIsSentAgainWithoutTheCatalogIsNotTakenForTheOneThatEnded(t *testing.T) {
+func TestAWriteThatIsSentAgainIsNotTakenForTheOneThatEnded(t *testing.T) {
 	for name, sendAgain := range map[string]func(*cluster){
 		"its holders' machines have restarted": func(c *cluster) {
 			c.restartMachines("a", "b")

@@ -13,6 +13,9 @@ import (
 // ID is the beginning of a request's fingerprint. A retry has the same one, and another request with the same key does not.
 type ID [16]byte
 
+// String returns the ID in hexadecimal.
+func (i ID) String() string { return hex.EncodeToString(i[:]) }
+
 // MarshalText writes the ID in hexadecimal.
 func (i ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, i[:]), nil }
 
@@ -40,6 +43,7 @@ type State string
 const (
 	Waiting State = "waiting"
 	// Expired means that the ledger has no record of it, but may have forgotten one: another holder may have delivered it, unheard.
+	// It waits again if its client sends it again, or its owner runs it.
 	Expired State = "expired"
 	// InDoubt, KeyReused and CallerChanged are the ledger's last word.
 	InDoubt       = State(exchange.InDoubt)
@@ -72,16 +76,6 @@ type status struct {
 	since time.Duration
 }
 
-// outlived reports whether a request that the ledger finds too late has waited for long enough to expire. If a deploy has
-// shortened the keys, their new life counts, unless a node that might redate the request is yet to be asked.
-func (s status) outlived(now time.Duration, svc Service, unasked []id.Node) bool {
-	waited := now - s.since
-	if svc.Spec != nil && svc.Spec.Idempotency.Keys > 0 && len(unasked) == 0 {
-		return waited >= min(s.origin.lifetime, svc.Spec.Idempotency.Keys/2)
-	}
-	return waited >= s.origin.lifetime
-}
-
 // record is a request as it is stored, and as it is sent to another holder.
 type record struct {
 	status
@@ -91,14 +85,52 @@ type record struct {
 }
 
 func (r *record) code(c wire.Codec) {
+	r.codeFixed(c)
+	r.origin.codeTagged(c)
+}
+
+func (r *record) codeFixed(c wire.Codec) {
 	r.id.code(c)
 	wire.Text(c, &r.state)
 	codeNodes(c, &r.holders)
 	wire.Text(c, &r.client)
-	r.origin.code(c)
+	r.origin.codeFixed(c)
 	wire.Signed(c, &r.since)
 	wire.Number(c, &r.boot)
 	c.Bytes(&r.content)
+}
+
+// origin says when a request was accepted, in a way that stays true however long a holder is paused or off.
+type origin struct {
+	stamp exchange.Stamp
+	// lifetime is the spec's at that time.
+	lifetime time.Duration
+}
+
+// mayBeNewAfter reports whether a request may have been sent again so long after one that has ended that its key counts
+// as new. A key is kept for two lifetimes. To be wrong costs only a delivery, since the ledger decides whether it runs.
+func (o origin) mayBeNewAfter(ended origin) bool { return o.stamp.Age-ended.stamp.Age > 2*o.lifetime }
+
+func (o *origin) codeFixed(c wire.Codec) {
+	date, _ := o.stamp.Split()
+	if wire.Signed(c, &date); c.R != nil {
+		o.stamp = exchange.JoinStamp(date, 0)
+	}
+	// The previous release has a reading of a node's clock here. These values are of a clock that no node has.
+	node, boot, at := "", uint64(1), time.Duration(0)
+	wire.Text(c, &node)
+	wire.Number(c, &boot)
+	wire.Signed(c, &at)
+	wire.Signed(c, &o.lifetime)
+}
+
+// codeTagged ends a record or a message.
+func (o *origin) codeTagged(c wire.Codec) {
+	_, longName := o.stamp.Split()
+	if wire.TaggedNumber(c, 1, &longName); c.R != nil {
+		o.stamp = exchange.JoinStamp(o.stamp.Age, longName)
+	}
+	c.EndTagged()
 }
 
 func codeNodes(c wire.Codec, nodes *[]id.Node) {

@@ -89,8 +89,9 @@ func (v view) firstToAsk(nodes []id.Node) []id.Node {
 	return avoided
 }
 
-// stamp sums up which runs of which nodes have a request. While it stays the same, none can have lost it. It is never zero.
-func (v view) stamp(holders []id.Node) (sum uint64) {
+// sum stands for which runs of which nodes have a request. While it stays the same, none can have lost it.
+// It is never zero.
+func (v view) sum(holders []id.Node) (sum uint64) {
 	for _, node := range holders {
 		c, _ := v.find(node)
 		sum += c.boot // these are random
@@ -98,9 +99,10 @@ func (v view) stamp(holders []id.Node) (sum uint64) {
 	return sum | 1
 }
 
-// stampOf is the stamp of a request that some nodes are taken to have.
-func (v view) stampOf(holders []id.Node) uint64 {
-	return v.stamp(slices.DeleteFunc(v.choose(holders, nil), func(node id.Node) bool { return !slices.Contains(holders, node) }))
+// sumOf is the sum for a request that some nodes are taken to have.
+func (v view) sumOf(holders []id.Node) uint64 {
+	lacks := func(node id.Node) bool { return !slices.Contains(holders, node) }
+	return v.sum(slices.DeleteFunc(v.choose(holders, nil), lacks))
 }
 
 // union returns the nodes of a, followed by those that only b has. It changes neither.

@@ -170,6 +170,14 @@ func (h *Host) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answ
 	return m.Serve(ctx, req)
 }
 
+// ReadStamp is [member.Member.ReadStamp], if this node leads the service.
+func (h *Host) ReadStamp(ctx context.Context, service id.Service) (exchange.Reading, error) {
+	if m := h.member(service); m != nil {
+		return m.ReadStamp(ctx)
+	}
+	return exchange.Reading{}, errNotMember
+}
+
 // StepDown hands over every service whose primary is here, as far as it can. It
 // spares the clients a failover when the node is about to stop.
 func (h *Host) StepDown() {

@@ -16,6 +16,9 @@ const (
 var (
 	// ConfigurationFields gives a group's configuration tagged fields.
 	ConfigurationFields = Feature{since: 3}
+	// LongStampNames gives the name of a ledger's milestone a field of its own, in the ledger, the queue's log and a
+	// delivery. From then on gateways get their stamps only from the primary, which stops telling them to the catalog.
+	LongStampNames = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 )

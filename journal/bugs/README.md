@@ -346,3 +346,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An import wrapped distant times](an-import-wrapped-distant-times.md)
 - [A copy showed an inferred commit that a later read lacked](a-copy-showed-an-inferred-commit.md)
 - [A node that had missed many deploys did not follow the catalog again](a-node-that-missed-many-deploys-lost-the-catalog.md)
+- [A test of the catalog's date trusted its random load](a-test-of-the-catalogs-date-trusted-its-load.md)

@@ -26,3 +26,5 @@ Readings on disk cannot help then either: each ties two clocks together, and bot
 **Readings on disk.** They do help where only a node's process has restarted, so each node keeps them in `queue.clocks`, which counts only in the boot that wrote it. That is one small write, never synced, after each reading
 (`TestAFreshWriteIsDatedByANodeThatRestartedOnARunningMachine`, `TestReadingsFromBeforeAMachineRestartedDateNothing`). An independent review read `onOwnClock` for a date that is too late, and found none.
 A second read the file's ways of being stale or restored. Its checksum ties it to one boot, and an old reading of that boot is still true.
+
+**Since then.** Clocks, recovered ages and the leap are gone: [only the ledger's stamp dates a queued write](../stamps.md). No write runs twice in these ways, and the owner can run one that has expired.

@@ -29,3 +29,5 @@ That costs one more refusal.
 
 **What remains.** If the ledger lacks that milestone, or the date is from before the upgrade, and no age was told, the write needs a clock. Without one it is listed as expired (`TestAWriteOutlivesTheLossOfItsDateThoughNoClockCanDateIt`).
 It may have been dated in one history, and have run in the other at any age since they parted. No age is told after `--from`, a recovery that failed half way, or one of a group that has had a restart.
+
+**Since then.** Clocks, recovered ages and the leap are gone: [only the ledger's stamp dates a queued write](../stamps.md). No write runs twice in these ways, and the owner can run one that has expired.

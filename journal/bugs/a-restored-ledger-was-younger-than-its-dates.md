@@ -48,3 +48,5 @@ Restores of all members doubled nothing either, but did not test the names: memb
 An upgrade from db7d3388, which has the same protocol and no milestones, showed two bugs, both now fixed. A backup that such a node served kept the file, and could not be restored (`TestABackupThatHasMilestonesCanBeRestored`).
 And if such a node was the primary until the ledger had forgotten past its last milestone, every queued write expired from then on, since only a write that ran could add another.
 A refusal now adds it (`TestALedgerThatHasOutlivedItsMilestonesTakesQueuedWritesAgain`). Dates that such a node gives out still have no names, so their writes may need a clock, and an upgraded holder.
+
+**Since then.** Clocks, recovered ages and the leap are gone: [only the ledger's stamp dates a queued write](../stamps.md). No write runs twice in these ways, and the owner can run one that has expired.

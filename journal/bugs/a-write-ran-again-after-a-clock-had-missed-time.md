@@ -27,3 +27,5 @@ Expected to fail: `TestAQueuedWriteDoesNotRunAgainAfterAStopThatNoOtherMachineCa
 
 **Review.** An independent review read the dating for stops of a third node's clock, nodes that do not answer and nodes of 5eba9b2, and found no new fault. The case that first showed the bug, a stop in a node's first second,
 still fails if no clock has been read by then, and is kept: `TestAQueuedWriteDoesNotRunAgainAfterAStopOfAClockThatWasNeverRead`.
+
+**Since then.** Clocks, recovered ages and the leap are gone: [only the ledger's stamp dates a queued write](../stamps.md). No write runs twice in these ways, and the owner can run one that has expired.

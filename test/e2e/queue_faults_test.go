@@ -67,16 +67,16 @@ func TestANodeHoldsQueuedWritesOnceItsDiskHasRoomAgain(t *testing.T) {
 	}
 }
 
-// The write has waited for a few seconds of its twelve, and only one of its two holders is lost.
+// The ledger has forgotten keys, the write has waited for a few seconds, and only one of its two holders is lost.
 func TestAQueuedWriteOutlivesTheNodeThatAcceptedIt(t *testing.T) {
 	t.Parallel()
 	for name, lost := range map[string]string{"control": "seoul-1", "its gateway is lost": "tokyo-1"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := opsUp(t, "tokyo", "seoul")
-			s := c.Deploy(opsSpec(opsQueued).With(rig.Spec{"idempotency": rig.Spec{"keys": "24s"}}), "--primary", "london")
-			opsCutOff(s, "tokyo", "seoul")
+			s := c.Deploy(opsSpec(opsQueued).With(rig.Spec{"idempotency": rig.Spec{"keys": "4s"}}), "--primary", "london")
 			opsAgeLedger(s)
+			opsCutOff(s, "tokyo", "seoul")
 			opsAwait(s, "202", "tokyo-1", "POST /queued", "fresh", "Idempotency-Key", "fresh")
 			c.Must(c.Wipe(t.Context(), lost))
 			c.Must(c.Heal(t.Context()))
@@ -186,4 +186,14 @@ func opsAgeLedger(s *rig.Service) {
 		}
 		return nil
 	})
+}
+
+// The gateway must not stamp the write with what it knew of the ledger before the deploy, or with nothing.
+func TestARouteThatGetsAQueueLateDeliversItsFirstWrite(t *testing.T) {
+	t.Parallel()
+	c, keys := opsUp(t, "tokyo"), rig.Spec{"idempotency": rig.Spec{"keys": "4s"}}
+	opsAgeLedger(c.Deploy(opsSpec(keys), "--primary", "london"))
+	s := c.Deploy(opsSpec(opsQueued).With(keys))
+	accepted := opsAwait(s, "202", "tokyo-1", "POST /queued", "first", "Idempotency-Key", "queued")
+	opsAwait(s, "200", "tokyo-1", "GET "+accepted.Header.Get("Location"), "")
 }

@@ -185,3 +185,35 @@ func TestAnExpiredWriteIsKeptUntilItsServiceIsDeleted(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSitesThatAreLongCutOffRefuseWritesAndAnOwnerRunsThoseThatExpired(t *testing.T) {
+	t.Parallel()
+	c, s := deployQueueing(t, rig.Spec{"idempotency": rig.Spec{"keys": "4s"}}, "tokyo", "seoul")
+	cutOffFromEurope(s, "tokyo", "seoul")
+	first := awaitOutcome(s, "202", "tokyo-1", alwaysQueued, aBooking, "Idempotency-Key", "first")
+	awaitOutcome(s, "202", "seoul-1", alwaysQueued, aBooking, "Idempotency-Key", "second")
+	awaitAKeyForgotten(s)
+	for _, node := range []string{"tokyo-1", "seoul-1"} {
+		s.Expect("503 unavailable", node, alwaysQueued, aBooking, "Idempotency-Key", "refused")
+		s.Expect("503 unavailable", node, fallbackQueued, aBooking, "Idempotency-Key", "refused")
+	}
+	c.Must(c.Heal(t.Context()))
+	awaitQueue(s, "london-1", "both writes to expire", func(l queue.Listing) bool {
+		return len(l.Ended) == 2 && len(l.Waiting) == 0 && len(l.Unreachable) == 0
+	})
+	awaitOutcome(s, "409 expired", "tokyo-1", "GET "+first.Header.Get("Location"), "")
+	fresh := awaitOutcome(s, "202", "tokyo-1", alwaysQueued, aBooking, "Idempotency-Key", "fresh")
+	awaitOutcome(s, "201", "tokyo-1", "GET "+fresh.Header.Get("Location"), "")
+
+	london := c.At("london-1")
+	if _, err := london.Try("queue", s.Name, "--run", "first", "--run", "refused"); err == nil {
+		t.Error("a write that was never accepted can be run")
+	}
+	expectBookingsAt(s, 1, 1)
+	london.Run("queue", s.Name, "--run", "first")
+	awaitOutcome(s, "201", "tokyo-1", "GET "+first.Header.Get("Location"), "")
+	expectBookingsAt(s, 1, 2)
+	london.Run("queue", s.Name, "--run-all")
+	awaitQueue(s, "london-1", "the queue to empty", func(l queue.Listing) bool { return len(l.Holders) == 0 })
+	expectBookingsAt(s, 1, 3)
+}

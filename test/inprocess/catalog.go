@@ -122,13 +122,6 @@ func (m mirror) PublishLedgerAge(_ context.Context, _ id.Service, age time.Durat
 	})
 }
 
-func (m mirror) PublishRecoveredAge(_ context.Context, _ id.Service, age time.Duration) error {
-	return m.write(func(s *catalog.Service) bool {
-		s.RecoveredAges, s.LedgerAge = map[id.Incarnation]time.Duration{s.ID.Incarnation: age}, age
-		return true
-	})
-}
-
 func (m mirror) PublishRelease(_ context.Context, _ id.Service, p catalog.Publication) error {
 	if m.hostsTaken.Load() && len(p.ReservedHosts) > 0 {
 		return catalog.ErrConflict
@@ -185,7 +178,10 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 	if !ok {
 		return gateway.Service{}, gateway.ErrUnknownService
 	}
-	return gateway.Service{ID: s.ID, Release: s.Release, Spec: &s.Spec, Router: s.Router, TokenKey: s.TokenKey, Members: s.Members, Primary: s.Primary, LedgerAge: s.LedgerAge}, nil
+	return gateway.Service{
+		ID: s.ID, Release: s.Release, Spec: &s.Spec, Router: s.Router, TokenKey: s.TokenKey,
+		Members: s.Members, Primary: s.Primary,
+	}, nil
 }
 
 // Sites implements [gateway.Directory].

@@ -4,85 +4,160 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/queue"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/test/load"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
-// A holder whose machine has restarted has nothing else by which to show that a write is not too old.
+const queuedRoute = "writes: [{match: POST /events, consistency: eventual, queue: always}]\n"
+
+// bookFor makes a booking at each interval, so that the ledger ages. It does so only when it records a write.
+func (c *cluster) bookFor(at *machine, length, interval time.Duration) {
+	for range length / interval {
+		c.book(at, time.Now().String())
+		time.Sleep(interval)
+	}
+}
+
+// Gateways of the previous release have no other source of stamps.
 func TestTheCatalogFollowsTheLedgersAgeOnlyIfARouteHasAQueue(t *testing.T) {
-	const queued = "writes: [{match: POST /events, consistency: eventual, queue: always}]\n"
-	const longKeys, shortKeys = "idempotency: {keys: 160s}\n", "idempotency: {keys: 1s}\n" // a step is 10 s with either
+	const longKeys, shortKeys = "idempotency: {keys: 160s}\n", "idempotency: {keys: 1s}\n"
+	const s = time.Second
 	for name, test := range map[string]struct {
-		spec                    string
-		runFor, atLeast, atMost time.Duration
+		spec                          string
+		upgraded                      bool
+		lull, runFor, atLeast, atMost time.Duration
 	}{
-		"none":                 {longKeys, 40 * time.Second, 0, 0},
-		"one":                  {longKeys + queued, 40 * time.Second, 20 * time.Second, 40 * time.Second},
-		"forgetting in a step": {shortKeys + queued, 8 * time.Second, time.Second, 8 * time.Second},
+		"none":                 {spec: longKeys, runFor: 40 * s},
+		"after the upgrade":    {spec: longKeys + queuedRoute, upgraded: true, runFor: 40 * s},
+		"one":                  {spec: longKeys + queuedRoute, runFor: 40 * s, atLeast: 20 * s, atMost: 40 * s},
+		"forgetting in a step": {spec: shortKeys + queuedRoute, runFor: 8 * s, atLeast: s, atMost: 8 * s},
+		// The first age is told during the lull, and the next must keep its distance.
+		"soon after a lull": {spec: shortKeys + queuedRoute, lull: 2 * s, runFor: 5 * s, atLeast: s / 2, atMost: 2 * s},
+		"long after a lull": {spec: shortKeys + queuedRoute, lull: 2 * s, runFor: 11 * s, atLeast: 8 * s, atMost: 15 * s},
 	} {
 		follow := func(t *testing.T) {
 			c := newCluster(t, 1, 2)
+			if !test.upgraded {
+				for _, m := range c.machines {
+					c.powerOff(m)
+					m.version = version.Oldest
+					c.boot(m)
+				}
+			}
 			c.create(testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"f: 0\n"+test.spec))))
-			m := c.machines[0]
-			run := testkit.Must(load.Start(t.Context(), load.Config{
-				Host: serviceName, Path: filepath.Join(t.TempDir(), "record"), Patience: time.Minute, Dial: port{c.net, "", t.Context()}.Dial,
-				Gateways: []load.Gateway{{Site: string(m.Site), URL: "http://" + m.Gateway}}, Demand: func(string, time.Duration) float64 { return 10 },
-			}))
-			time.Sleep(test.runFor)
+			if test.lull > 0 {
+				c.bookFor(c.machines[0], 1500*time.Millisecond, s/4)
+				time.Sleep(test.lull)
+			}
+			c.bookFor(c.machines[0], test.runFor, s/4)
 			record, _ := c.registry.Service(serviceName)
 			if age := record.LedgerAge; age > test.atMost || age < test.atLeast {
 				t.Errorf("the catalog has the age %v after %v", age, test.runFor)
 			}
-			testkit.Check(t, run.Finish())
 		}
 		t.Run(name, func(t *testing.T) { inBubble(t, follow) })
 	}
 }
 
-func TestARecoveryTellsTheAgeFromWhichItsLedgerGoesOn(t *testing.T) {
+// readStamp asks each machine that runs, and returns the answer of the one that leads.
+func (c *cluster) readStamp(machines ...*machine) (exchange.Reading, error) {
+	record, _ := c.registry.Service(serviceName)
+	var all error
+	for _, m := range machines {
+		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+		reading, err := m.host.ReadStamp(ctx, record.ID)
+		if cancel(); err == nil {
+			return reading, nil
+		}
+		all = errors.Join(all, err)
+	}
+	return exchange.Reading{}, all
+}
+
+// isTooLate delivers a queued write.
+func (c *cluster) isTooLate(from *machine, key string, stamp exchange.Stamp) bool {
+	record, _ := c.registry.Service(serviceName)
+	_, err := from.gateway.DeliverQueued(c.t.Context(), &exchange.Request{
+		Service: record.ID, Host: serviceName, Method: http.MethodPost, URI: "/stalls/1/bookings", Header: http.Header{},
+		Write: true, Queued: true, Stamp: stamp, Key: key, Body: exchange.NewBody(nil),
+	}, 10*time.Second)
+	refused, ok := errors.AsType[*exchange.Refused](err)
+	if err != nil && (!ok || refused.Code != exchange.TooLate) {
+		c.t.Fatal(err)
+	}
+	return ok
+}
+
+func TestOnlyALeaderWithAQuorumGivesStamps(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 3)
-		c.create(specWith("never", "writes: [{match: POST /events, consistency: eventual, queue: always}]\n"))
-		backup, began := c.machines[1], time.Now()
-		time.Sleep(5 * time.Second)
-		c.bookMany(backup, "saved", 1)
-		c.powerOff(c.machines[0])
-		c.powerOff(c.machines[2])
-		most := time.Since(began) + 10*time.Second
-		time.Sleep(20 * time.Second)
-		testkit.Check(t, c.recoverNow(backup))
-		record, _ := c.registry.Service(serviceName)
-		if age := record.RecoveredAges[record.ID.Incarnation]; age < 5*time.Second || age > most {
-			t.Errorf("the catalog has the age %v", age)
+		c.create(specWith("never", queuedRoute))
+		leader, others := c.machines[0], c.machines[1:]
+		testkit.Must(c.readStamp(leader))
+		if _, err := c.readStamp(others...); err == nil {
+			t.Error("a follower gave a stamp")
+		}
+		for _, m := range others {
+			c.separate(leader, m)
+		}
+		if _, err := c.readStamp(leader); err == nil {
+			t.Error("a leader that is cut off gave a stamp")
 		}
 	})
 }
 
-// The members may know of two histories though the catalog does not. One history's ages say nothing of the other's.
-func TestARecoveryFromAChosenCopyTellsOfNoAge(t *testing.T) {
+func TestASleepingServiceGivesStampsAndSleepsOn(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 3)
-		c.create(specWith("never", "writes: [{match: POST /events, consistency: eventual, queue: always}]\n"))
+		c.create(specWith("5s", "idempotency: {keys: 16s}\n"+queuedRoute))
+		c.bookFor(c.machines[0], time.Minute, time.Second)
+		awake := testkit.Must(c.readStamp(c.machines...))
+		c.await("sleep", func(s status.Service) bool { return s.Asleep })
+		for range 60 {
+			time.Sleep(time.Second)
+			if asleep := testkit.Must(c.readStamp(c.machines...)); asleep.Stamp != awake.Stamp || awake.Name == 0 {
+				t.Fatalf("the stamp was %v, and is %v", awake, asleep)
+			}
+			if s := testkit.Must(c.machines[0].operator.Status(t.Context(), serviceName)); !s.Asleep {
+				t.Fatal("the service has woken")
+			}
+		}
+	})
+}
+
+func TestAStampOutlivesARecovery(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(specWith("never", "idempotency: {keys: 16s}\n"+queuedRoute))
 		backup := c.machines[1]
-		c.bookMany(backup, "saved", 1)
+		old := testkit.Must(c.readStamp(c.machines...)).Stamp
+		if c.isTooLate(backup, "old", old) {
+			t.Fatal("the first attempt did not run")
+		}
+		c.bookFor(backup, 90*time.Second, time.Second)
+		fresh := testkit.Must(c.readStamp(c.machines...)).Stamp
 		c.powerOff(c.machines[0])
 		c.powerOff(c.machines[2])
-		time.Sleep(20 * time.Second)
-		plan := testkit.Must(backup.operator.PlanRecoveryFrom(t.Context(), serviceName, backup.Name))
-		testkit.Check(t, backup.operator.Recover(t.Context(), serviceName, plan))
-		if record, _ := c.registry.Service(serviceName); len(record.RecoveredAges) > 0 {
-			t.Errorf("the catalog has the ages %v", record.RecoveredAges)
+		time.Sleep(5 * time.Minute)
+		testkit.Check(t, c.recoverNow(backup))
+		c.boot(c.machines[0])
+		c.boot(c.machines[2])
+		c.await("new copies", func(s status.Service) bool { return s.Redundant })
+		if c.isTooLate(backup, "fresh", fresh) {
+			t.Errorf("the stamp %v does not count at %v", fresh, testkit.Must(c.readStamp(c.machines...)))
+		}
+		if !c.isTooLate(backup, "old", old) {
+			t.Errorf("the stamp %v still counts", old)
 		}
 	})
 }
@@ -153,100 +228,33 @@ func TestACallGoesOnOnlyWhileItsBytesMove(t *testing.T) {
 	})
 }
 
-// A write's first attempt may run and be forgotten while its retry waits at holders that are away, so no delivery tells the ledger of that date.
-func TestALedgerThatHasGoneBackMakesUpTheAgeInTheCatalog(t *testing.T) {
+// The retry has a stamp of the lost history, and the ledger has passed its age when it comes.
+func TestAStampFromBeforeARestoreOfEverythingRunsNoWriteTwice(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 2)
-		c.create(specWith("never", "f: 0\nidempotency: {keys: 8s}\nwrites: [{match: POST /events, consistency: eventual, queue: always}]\n"))
+		c.create(specWith("never", "f: 0\nidempotency: {keys: 80s}\n"+queuedRoute))
 		member, other := c.machines[0], c.machines[1]
-		ageAfter := func(seconds int) time.Duration {
-			for range seconds {
-				c.book(other, time.Now().String())
-				time.Sleep(time.Second)
-			}
-			record, _ := c.registry.Service(serviceName)
-			return record.LedgerAge
+		stampAfter := func(length time.Duration) exchange.Stamp {
+			c.bookFor(other, length, 5*time.Second)
+			return testkit.Must(c.readStamp(member)).Stamp
 		}
-		ageAfter(1)
+		early := stampAfter(5 * time.Second)
 		snapshot := member.disk.Clone()
-		lost := ageAfter(60)
+		lost := stampAfter(200 * time.Second)
 		c.powerOff(member)
 		member.disk = snapshot
 		c.boot(member)
-		if age := ageAfter(30); age <= lost {
-			t.Errorf("writes are still dated %v, which is ahead of the ledger", age)
-		}
-	})
-}
-
-// The catalog goes back with the member, so only the retry has the lost date, and the ledger has passed that when it comes.
-func TestADateFromBeforeARestoreOfEverythingRunsNoWriteTwice(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newCluster(t, 1, 2)
-		c.create(specWith("never", "f: 0\nidempotency: {keys: 80s}\nwrites: [{match: POST /events, consistency: eventual, queue: always}]\n"))
-		member, other := c.machines[0], c.machines[1]
-		dateAfter := func(seconds int) time.Duration {
-			for range seconds / 5 {
-				c.book(other, time.Now().String())
-				time.Sleep(5 * time.Second)
-			}
-			record, _ := c.registry.Service(serviceName)
-			return record.LedgerAge
-		}
-		record, _ := c.registry.Service(serviceName)
-		tooLate := func(key string, date time.Duration) bool {
-			_, err := other.gateway.DeliverQueued(t.Context(), &exchange.Request{
-				Service: record.ID, Host: serviceName, Method: http.MethodPost, URI: "/stalls/1/bookings", Header: http.Header{},
-				Write: true, Queued: true, AcceptedAt: date, Key: key, Body: exchange.NewBody(nil),
-			}, 10*time.Second)
-			refused, ok := errors.AsType[*exchange.Refused](err)
-			if err != nil && (!ok || refused.Code != exchange.TooLate) {
-				t.Fatal(err)
-			}
-			return ok
-		}
-		early := dateAfter(5)
-		snapshot := member.disk.Clone()
-		lost := dateAfter(160)
-		c.powerOff(member)
-		member.disk = snapshot
-		c.registry.update(func(s *catalog.Service) bool { s.LedgerAge = early; return true })
-		c.boot(member)
-		if tooLate("one", early) {
+		if c.isTooLate(other, "one", early) {
 			t.Fatal("the first attempt did not run")
 		}
-		present := dateAfter(175)
-		if !tooLate("one", lost) {
-			t.Errorf("the retry with the date %v was taken at %v", lost, present)
+		present := stampAfter(225 * time.Second)
+		if !c.isTooLate(other, "one", lost) {
+			t.Errorf("the retry with the stamp %v was taken at %v", lost, present)
 		}
 		c.powerOff(member)
 		c.boot(member)
-		if tooLate("two", present) || tooLate("three", exchange.OnlyByName(present)) {
-			t.Error("a date of the present history did not outlast a loss of power")
-		}
-	})
-}
-
-// A restart may have been a restore. A write with a later date than the recovered age could then have run at any age since.
-func TestARecoveryAfterARestartTellsOfNoAge(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newCluster(t, 1, 3)
-		c.create(specWith("never", "writes: [{match: POST /events, consistency: eventual, queue: always}]\n"))
-		backup := c.machines[1]
-		for _, m := range c.machines {
-			c.powerOff(m)
-		}
-		for _, m := range c.machines {
-			c.boot(m)
-		}
-		time.Sleep(20 * time.Second)
-		c.bookMany(backup, "saved", 1)
-		c.powerOff(c.machines[0])
-		c.powerOff(c.machines[2])
-		time.Sleep(20 * time.Second)
-		testkit.Check(t, c.recoverNow(backup))
-		if record, _ := c.registry.Service(serviceName); len(record.RecoveredAges) > 0 {
-			t.Errorf("the catalog has the ages %v", record.RecoveredAges)
+		if c.isTooLate(other, "two", present) {
+			t.Error("a stamp of the present history did not outlast a loss of power")
 		}
 	})
 }

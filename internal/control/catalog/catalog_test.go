@@ -93,10 +93,6 @@ func TestLifeOfAName(t *testing.T) {
 	if check(t, err); second.LedgerAge != 0 {
 		t.Error("a new incarnation has the age of another's ledger")
 	}
-	check(t, b.PublishRecoveredAge(ctx, second.ID, time.Hour))
-	if s, _ := b.Service("shop"); s.RecoveredAges[second.ID.Incarnation] != time.Hour {
-		t.Errorf("the recovered ledger's age is %v", s.RecoveredAges)
-	}
 	if second.ShowsDeleted(first.ID) || !slices.Equal(second.RecoveredFrom(), []id.Incarnation{first.ID.Incarnation}) {
 		t.Error("a recovery counts as a deletion")
 	}
@@ -114,7 +110,9 @@ func TestLifeOfAName(t *testing.T) {
 	if s, _ := b.Service("shop"); s.State != catalog.Deleted {
 		t.Errorf("a late record took the mirror back to %+v", s)
 	}
-	if third := deploy(t, b, declare("shop")); third.ID.Incarnation <= second.ID.Incarnation || !third.ShowsDeleted(first.ID) || !third.ShowsDeleted(second.ID) || third.RecoveredFrom() != nil || third.RecoveredAges != nil || !bytes.Equal(third.TokenKey, first.TokenKey) {
+	third := deploy(t, b, declare("shop"))
+	endsBoth := third.ShowsDeleted(first.ID) && third.ShowsDeleted(second.ID) && third.RecoveredFrom() == nil
+	if third.ID.Incarnation <= second.ID.Incarnation || !endsBoth || !bytes.Equal(third.TokenKey, first.TokenKey) {
 		t.Errorf("the name was reused as %+v", third)
 	}
 }

@@ -3,7 +3,6 @@ package catalog_test
 import (
 	"os"
 	"testing"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
@@ -101,18 +100,6 @@ func TestARestartedGroupMayGoBackToAnEarlierRelease(t *testing.T) {
 	check(t, a.PublishMembers(t.Context(), service, "a", []id.Node{"a"}, voting))
 	if record, _ := startB().Service("shop"); record.Release != 1 {
 		t.Errorf("b routes by release %d, which the group does not have", record.Release)
-	}
-}
-
-// Without that age, the queued writes that waited through a recovery would expire.
-func TestAnOldRecordThatIsWrittenBackLosesNoRecoveredAge(t *testing.T) {
-	t.Parallel()
-	a, startB, service := rebuildBehind(t, true, func(b *catalog.Catalog, service id.Service) {
-		check(t, b.PublishRecoveredAge(t.Context(), service, time.Hour))
-	})
-	check(t, a.PublishMembers(t.Context(), service, "a", []id.Node{"a"}, catalog.Voting{Voters: []id.Node{"a"}, Index: 9, Term: 2}))
-	if record, _ := startB().Service("shop"); record.Voting.Index != 9 || record.RecoveredAges[service.Incarnation] != time.Hour {
-		t.Errorf("b has the voters %+v, and the ages %v", record.Voting, record.RecoveredAges)
 	}
 }
 

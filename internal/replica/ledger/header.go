@@ -75,7 +75,7 @@ func Rebase(view *volume.View) error {
 	dir := directory{view}
 	found, err := h.load(dir)
 	if err == nil {
-		err = RemoveMilestones(view) // A node from before them leaves them in a backup.
+		err = RemoveMilestones(view) // An old backup may have them.
 	}
 	if err != nil {
 		return err

@@ -11,21 +11,12 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func (r *rig) committedAge() time.Duration {
-	view := r.volume.View()
-	defer view.Close()
-	return testkit.Must(Age(view))
-}
+func (r *rig) committedAge() time.Duration { return r.dating().Age }
 
-// dateAgo returns the date that a holder's clock gives a write which it accepted some time ago.
-func (r *rig) dateAgo(ago time.Duration) time.Duration {
-	_, date := r.Covers(0)
-	return namedAfter(max(r.committedAge()-ago, 0), date)
-}
-
-// namedAfter rounds an age up to the next that has a date's name.
-func namedAfter(age, date time.Duration) time.Duration {
-	return exchange.NamedLike(age+exchange.DateNames-1, date)
+// coversAge is [Ledger.Covers] for the best stamp that a write of that age can have.
+func (r *rig) coversAge(age time.Duration) bool {
+	covers, _ := r.Covers(exchange.Stamp{Age: age, Name: r.milestones.orBeginAt(0).last().Name})
+	return covers
 }
 
 // Each key is retried on a queued route, at some time within its lifetime, and that retry then waits for ever.
@@ -70,7 +61,7 @@ func TestAForgottenKeyIsNeverCovered(t *testing.T) {
 			"": func(t *rapid.T) {
 				for i, q := range retries {
 					retries[i].lapsed = q.lapsed || now-q.ranAt >= r.options.KeepKeys
-					covers, _ := r.Covers(max(q.sentIn, r.committedAge()-(now-q.sentAt)))
+					covers := r.coversAge(max(q.sentIn, r.committedAge()-(now-q.sentAt)))
 					if covers && testkit.Must(r.Lookup(q.key)).State == Absent {
 						t.Fatalf("%+v could run again at %v", q, now)
 					}
@@ -81,6 +72,7 @@ func TestAForgottenKeyIsNeverCovered(t *testing.T) {
 }
 
 func TestAQueuedWriteIsCoveredForItsLifetime(t *testing.T) {
+	longest := exchange.StampLife(lifetime) + lifetime // The stamp was as old as a gateway may use.
 	r := newRig(t, 1<<30)
 	r.options.QueueLifetime = 12 * time.Hour
 	r.failOver()
@@ -88,13 +80,13 @@ func TestAQueuedWriteIsCoveredForItsLifetime(t *testing.T) {
 		r.pass(time.Hour)
 		r.must(r.Put(Key{Text: fmt.Sprint(hour)}, Record{State: AnswerGone}))
 		r.commit()
-		if covers, _ := r.Covers(r.dateAgo(r.options.QueueLifetime)); !covers {
+		if !r.coversAge(max(r.committedAge()-longest, 0)) {
 			t.Fatalf("after %d hours, a write expires early", hour)
 		}
 	}
-	acceptedAt := r.dateAgo(0)
+	acceptedAt := r.committedAge() - longest
 	r.pass(100 * time.Hour)
-	if covers, _ := r.Covers(acceptedAt); !covers {
+	if !r.coversAge(acceptedAt) {
 		t.Error("the first write after an idle time expires the others that were accepted with it")
 	}
 }
@@ -118,76 +110,37 @@ func TestARetryThatWaitsWhileKeysAreShortenedDoesNotRunAgain(t *testing.T) {
 			r.failOver()
 			r.pass(time.Minute)
 			r.commit()
-			if covers, _ := r.Covers(r.dateAgo(shorter.QueueLifetime)); !covers {
+			if !r.coversAge(r.committedAge() - shorter.QueueLifetime) {
 				t.Fatalf("with keys of %v, a write that is within its lifetime expires", shorter.KeepKeys)
 			}
 		}
-		if covers, _ := r.Covers(acceptedAt); covers {
+		if r.coversAge(acceptedAt) {
 			t.Errorf("with keys of %v, the retry runs again", shorter.KeepKeys)
 		}
-		if took := r.committedAge() - acceptedAt; took > shorter.QueueLifetime+5*time.Minute {
+		const closedAt = 12 * time.Hour // The key counts as made when its table was closed.
+		due := max(acceptedAt, closedAt+shorter.KeepKeys) + 2*shorter.QueueLifetime
+		if took := r.committedAge() - acceptedAt; acceptedAt+took > due+5*time.Minute {
 			t.Errorf("with keys of %v, the key was kept for another %v", shorter.KeepKeys, took)
 		}
 	}
 }
 
-func TestALedgerThatMakesUpALostAgeForgetsNothingEarly(t *testing.T) {
-	const lost = 1000 * time.Hour
-	r := newRig(t, 1<<30)
-	r.options.QueueLifetime = 12 * time.Hour
-	r.failOver()
-	forgotten, closed, open := Key{Text: "forgotten"}, Key{Text: "closed"}, Key{Text: "open"}
-	for i, key := range []Key{forgotten, closed} {
-		r.must(r.Put(key, Record{State: AnswerGone}))
-		for range 35 - 15*i {
-			r.pass(time.Hour)
+// A key ran after the restore, and its retry was queued with a stamp of the lost history. It may come at any time.
+func TestALostStampCoversNoKeyThatHasRunSince(t *testing.T) {
+	r, key := newQueueingRig(t), Key{Text: "one"}
+	restore := r.snapshot()
+	r.work(100)
+	lost := r.dating().Reading().Stamp
+	restore()
+	r.must(r.Put(key, Record{State: AnswerGone}))
+	for hours := range 150 {
+		if covers, _ := r.Covers(lost); covers && testkit.Must(r.Lookup(key)).State == Absent {
+			t.Fatalf("the retry runs again after %d hours", hours)
 		}
-	}
-	r.must(r.Put(open, Record{State: Answered, Answer: []byte("a")}))
-	r.commit()
-	reached, remembered := r.committedAge()+lost, r.committedAge()-r.header.keyHorizon()
-	r.Reach(reached)
-	r.pass(time.Minute)
-	r.commit()
-	r.failOver()
-	if age := r.committedAge(); age != reached+1+remembered+time.Minute { // The horizon is just beyond the lost age.
-		t.Errorf("the age is %v", age)
-	}
-	r.expect(forgotten, Absent)
-	r.expect(closed, AnswerGone)
-	r.expect(open, Answered)
-	if covers, _ := r.Covers(lost + time.Hour); covers { // A clock counts back from the present age.
-		t.Error("a retry of the forgotten key is covered")
-	}
-	for testkit.Must(r.Lookup(closed)).State != Absent {
-		r.pass(time.Hour)
-	}
-	if covers, _ := r.Covers(reached); covers {
-		t.Error("a retry with the lost history's date runs again")
-	}
-}
-
-// A key ran after the restore, and its retry was queued with the lost age. The ledger hears of that age at any time before it has reached it.
-func TestALostDateCoversNoKeyThatHasRunSince(t *testing.T) {
-	const lost = 100 * time.Hour
-	for hours := 0; hours < 99; hours += 7 {
-		r, key := newRig(t, 1<<30), Key{Text: "one"}
-		r.options.QueueLifetime = 12 * time.Hour
-		r.failOver()
-		r.must(r.Put(key, Record{State: AnswerGone}))
-		for range hours {
-			r.pass(time.Hour)
+		if covers, _ := r.Covers(r.dating().Reading().Stamp); !covers {
+			t.Fatalf("a new write expires after %d hours", hours)
 		}
-		r.Reach(lost)
-		for range 50 {
-			covers, age := r.Covers(lost)
-			if covers && testkit.Must(r.Lookup(key)).State == Absent {
-				t.Fatalf("the retry runs again if its date is heard after %d hours", hours)
-			}
-			if covers, _ := r.Covers(namedAfter(age-r.options.QueueLifetime, age)); !covers && age > lost {
-				t.Fatalf("a write that a clock dates within its lifetime expires, if the date is heard after %d hours", hours)
-			}
-			r.pass(time.Hour)
-		}
+		r.work(1)
 	}
+	r.expect(key, Absent)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 const lifetime = 12 * time.Hour
@@ -56,7 +57,7 @@ func (r *rig) snapshot() (restore func()) {
 	}
 }
 
-// The ledger goes back to any snapshot and is not told. Gateways date retries by any age that it has ever given out.
+// The ledger goes back to any snapshot and is not told. Retries carry any stamp that it has ever given out.
 func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
@@ -68,7 +69,10 @@ func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 		var now time.Duration
 		var runs []run // of the present history
 		var restores []func()
-		var dates, datedAt []time.Duration
+		var stamps []exchange.Stamp
+		var datedAt []time.Duration
+		r.options.Gate = version.NewGate(version.Oldest)
+		r.failOver()
 		t.Repeat(map[string]func(*rapid.T){
 			"work": func(t *rapid.T) {
 				for range rapid.SampledFrom([]int{1, 5, 30}).Draw(t, "hours") {
@@ -77,7 +81,10 @@ func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 					key := Key{Text: now.String()}
 					r.must(r.Put(key, Record{State: AnswerGone}))
 					r.commit()
-					runs, dates, datedAt = append(runs, run{key, now}), append(dates, r.dating().Date), append(datedAt, now)
+					// A node of the previous release has the date.
+					d := r.dating()
+					stamps = append(stamps, d.Reading().Stamp, exchange.JoinStamp(d.Date(), 0))
+					runs, datedAt = append(runs, run{key, now}), append(datedAt, now, now)
 				}
 			},
 			"take a snapshot": func(*rapid.T) {
@@ -89,22 +96,16 @@ func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 					rapid.SampledFrom(restores).Draw(t, "snapshot")()
 				}
 			},
-			"hear of a date": func(t *rapid.T) {
-				if len(dates) > 0 {
-					r.Reach(rapid.SampledFrom(dates).Draw(t, "date"))
-				}
-			},
-			"fail over": func(*rapid.T) { r.failOver() },
+			"finish the upgrade": func(*rapid.T) { r.options.Gate.Raise(version.Newest) },
+			"fail over":          func(*rapid.T) { r.failOver() },
 			"": func(t *rapid.T) {
 				for _, last := range slices.Backward(runs) {
 					if testkit.Must(r.Lookup(last.key)).State != Absent {
 						continue
 					}
-					for i := 0; i < len(dates) && datedAt[i] < last.at+r.options.KeepKeys; i++ {
-						for _, date := range []time.Duration{dates[i], exchange.OnlyByName(dates[i])} {
-							if covers, _ := r.Covers(date); covers {
-								t.Fatalf("the key that ran at %v runs again with the date %v, of %v", last.at, date, datedAt[i])
-							}
+					for i := 0; i < len(stamps) && datedAt[i] < last.at+r.options.KeepKeys; i++ {
+						if covers, _ := r.Covers(stamps[i]); covers {
+							t.Fatalf("the key that ran at %v runs again with the stamp %v, of %v", last.at, stamps[i], datedAt[i])
 						}
 					}
 					return
@@ -114,30 +115,63 @@ func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 	})
 }
 
-// Each hour has a failover.
-func TestDatesLastThroughFailovers(t *testing.T) {
+// Each hour has a failover. A gateway uses a stamp for as long as it may, and the write then waits for its lifetime.
+func TestStampsLastThroughFailoversAndAnUpgrade(t *testing.T) {
 	t.Parallel()
 	r := newQueueingRig(t)
-	var published []time.Duration
-	var known time.Duration
+	r.options.Gate = version.NewGate(version.Oldest)
+	var stamps []exchange.Stamp
 	for hour := range 200 {
+		if hour == 60 {
+			r.options.Gate.Raise(version.Newest)
+		}
 		r.failOver()
 		r.work(1)
 		d := r.dating()
-		if d.Outdates(known, AgeStep(lifetime)) {
-			known = d.Date
+		stamps = append(stamps, d.Reading().Stamp)
+		for _, stamp := range stamps {
+			mayWait := d.Age-stamp.Age <= exchange.StampLife(lifetime)+lifetime
+			if covers, _ := r.Covers(stamp); mayWait && !covers {
+				t.Fatalf("after %d hours a write with the stamp %v has expired", hour, stamp)
+			}
 		}
-		published = append(published, known)
-		waited := published[max(hour-10, 0)]
-		covers, age := r.Covers(waited)
-		byClock, _ := r.Covers(exchange.NamedLike(age-lifetime+time.Second, age))
-		byName, _ := r.Covers(exchange.OnlyByName(waited))
-		if !covers || !byClock || waited > 0 && !byName {
-			t.Fatalf("after %d hours a write is covered by its date: %v, by a clock: %v, by its name: %v", hour, covers, byClock, byName)
+		_, _, err := r.dir.stat(longNamesFile)
+		if long := d.Reading().HasLongName(); long != (err == nil) || long && hour < 60 || !long && hour > 61 {
+			t.Fatalf("after %d hours the stamp is %v, and the file of long names gives %v", hour, d.Reading(), err)
 		}
-		if len(d.milestones) == 0 || len(d.milestones) > maxMilestones {
-			t.Fatalf("after %d hours there are %d milestones", hour, len(d.milestones))
+		if len(d.milestones) > maxMilestones || d.Reading().Lag > ageStep(lifetime) {
+			t.Fatalf("after %d hours there are %d milestones, and the last lags by %v", hour, len(d.milestones), d.Reading().Lag)
 		}
+	}
+}
+
+func TestAStampWithOnlyAMilestonesLastDigitsIsOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	r := newQueueingRig(t)
+	r.work(100)
+	own := r.dating().Reading().Stamp
+	for _, name := range []uint64{own.Name + exchange.ShortNames, own.Name % exchange.ShortNames} {
+		if covers, _ := r.Covers(exchange.Stamp{Age: own.Age, Name: name}); covers {
+			t.Errorf("the name %d passes for %d", name, own.Name)
+		}
+	}
+}
+
+// A restored backup has no milestones until its first Tick.
+func TestALedgerWithoutMilestonesTakesNoStampForMoreThanItsAge(t *testing.T) {
+	t.Parallel()
+	r := newQueueingRig(t)
+	r.work(100)
+	r.must(Rebase(r.head))
+	r.commit()
+	r.failOver()
+	own, ahead := r.dating().Reading().Stamp, exchange.Stamp{Age: 1000 * time.Hour, Name: 7}
+	if covers, _ := r.Covers(own); !covers {
+		t.Error("its own stamp does not count")
+	}
+	r.work(70)
+	if covers, _ := r.Covers(ahead); covers {
+		t.Error("a stamp of a lost history covers keys that have been forgotten")
 	}
 }
 
@@ -156,28 +190,40 @@ func TestABackupThatHasMilestonesCanBeRestored(t *testing.T) {
 	r.work(5)
 	r.must(Rebase(r.head))
 	r.commit()
-	if left := r.dating().milestones; len(left) > 0 {
+	var left milestones
+	if r.must(left.load(r.dir)); len(left) > 0 {
 		t.Errorf("the restored ledger has the milestones %v", left)
 	}
 }
 
-// Only queued writes come, so the ledger has no Tick unless one runs or it asks for one.
-func TestALedgerThatHasOutlivedItsMilestonesTakesQueuedWritesAgain(t *testing.T) {
+func TestALedgerWhoseLastMilestoneIsTooOldAsksForATick(t *testing.T) {
 	t.Parallel()
-	r := newQueueingRig(t)
-	r.work(5)
-	stale := testkit.Must(r.dir.readAll(milestonesName, 1<<30))
-	r.work(60)
-	r.must(r.dir.replace(milestonesName, stale)) // as a primary from before milestones left it
-	r.commit()
-	r.failOver()
-	_, refusal := r.Covers(0)
-	if r.Lags() {
-		r.pass(time.Second)
-	}
-	r.commit()
-	byClock, _ := r.Covers(exchange.NamedLike(refusal-time.Minute, refusal))
-	if published, _ := r.Covers(r.dating().Date); !byClock || !published || r.Lags() {
-		t.Errorf("a new write is covered by a clock: %v, by the ledger's own date: %v; the ledger lags: %v", byClock, published, r.Lags())
+	for name, outlive := range map[string]func(*rig){
+		"a deploy has added a queued route": func(r *rig) {
+			r.options.QueueLifetime = 0
+			r.failOver()
+			r.work(20)
+			r.options.QueueLifetime = lifetime
+		},
+		"an old primary kept no milestones": func(r *rig) {
+			stale := testkit.Must(r.dir.readAll(datesFile, 1<<30))
+			r.work(70)
+			r.must(r.dir.replace(datesFile, stale))
+			r.commit()
+		},
+	} {
+		r := newQueueingRig(t)
+		r.options.Gate = version.NewGate(version.Oldest)
+		r.failOver()
+		r.work(5)
+		outlive(r)
+		if r.failOver(); r.NeedsMilestone() {
+			r.pass(time.Second)
+		}
+		r.commit()
+		reading := r.dating().Reading()
+		if covers, _ := r.Covers(reading.Stamp); !covers || reading.Lag > time.Second || r.NeedsMilestone() {
+			t.Errorf("%s: the reading %v is covered: %v", name, reading, covers)
+		}
 	}
 }

@@ -83,10 +83,9 @@ type Member struct {
 	// changed is broadcast when the view, the primary, the plan, the spec or a member's liveness may have changed.
 	changed notify.Signal
 
-	// publishedSpec, publishedRelease and publishedAge are the catalog's, and releases the copy's while there is one.
+	// publishedSpec and publishedRelease are the catalog's, and releases the copy's while there is one.
 	publishedSpec    atomic.Pointer[spec.Spec]
 	publishedRelease atomic.Uint64
-	publishedAge     atomic.Int64
 	releases         atomic.Pointer[store.Releases]
 	// stagedImage is the last that the member was asked to fetch for a deploy.
 	stagedImage atomic.Pointer[string]
@@ -149,7 +148,6 @@ func New(node *Node, record catalog.Service) *Member {
 	m.view.Store(new(m.next))
 	m.publishedSpec.Store(new(record.Spec))
 	m.publishedRelease.Store(uint64(record.Release))
-	m.publishedAge.Store(int64(record.LedgerAge))
 	if record.State == catalog.Creating || record.Spec.Sleep == 0 {
 		m.life.Use(1)
 	}
@@ -275,7 +273,6 @@ func (m *Member) AddDemand(site id.Site, span time.Duration, count placement.Cou
 func (m *Member) RecordChanged(record catalog.Service) {
 	m.publishedSpec.Store(new(record.Spec))
 	m.publishedRelease.Store(uint64(record.Release))
-	m.publishedAge.Store(int64(record.LedgerAge))
 	switch r := m.view.Load().run; {
 	case r == nil:
 	case record.Voting.Forked:

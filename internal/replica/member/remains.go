@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
@@ -17,7 +16,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/replica/tail"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -147,18 +145,6 @@ func (m *Member) Salvage(plan operator.Recovery, logs []operator.Remains, read t
 		return err
 	}
 	return errors.Join(tail.Refound(v), v.Close())
-}
-
-// SalvagedAge returns the age of the ledger in the copy that [Member.Salvage] has made. The member must not have started.
-func (m *Member) SalvagedAge() (time.Duration, error) {
-	v, err := m.files.Open(m.volumeOptions())
-	if err != nil {
-		return 0, err
-	}
-	view := v.View()
-	dating, err := ledger.ReadDating(view)
-	view.Close()
-	return dating.Date, errors.Join(err, v.Close())
 }
 
 // applyTail takes a copy as far as the logs reach, durably. If it cannot, the next plan will say so.

@@ -72,15 +72,7 @@ func (p *Primary) wantCut(within time.Duration) {
 	p.update(func(now time.Duration) { p.pipeline.WantCut(now + within) })
 }
 
-// reachPublishedAge comes before the ledger may forget anything. A key can run while its retry waits in a queue, unseen.
-func (p *Primary) reachPublishedAge() {
-	if p.cfg.PublishedAge != nil {
-		p.ledger.Reach(p.cfg.PublishedAge())
-	}
-}
-
 func (p *Primary) writeLedger(task pipeline.Task) error {
-	p.reachPublishedAge()
 	err := task.WriteTo(p.ledger, p.now(), p.cfg.Head.Version()+1)
 	room := p.ledger.RoomForAnswers()
 	p.update(func(now time.Duration) { p.pipeline.SetAnswerRoom(now, room) })
@@ -89,7 +81,6 @@ func (p *Primary) writeLedger(task pipeline.Task) error {
 
 func (p *Primary) cut(task pipeline.Task, sealed chan<- sealedCut) error {
 	if p.mustAge.Swap(false) {
-		p.reachPublishedAge()
 		if err := p.ledger.Tick(p.now(), p.cfg.Head.Version()+1); err != nil {
 			return err
 		}

@@ -14,40 +14,51 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
+func (r *rig) dating() ledger.Dating {
+	view := r.volume.View()
+	defer view.Close()
+	return testkit.Must(ledger.ReadDating(view))
+}
+
+func (r *rig) deliverStamped(key string, stamp exchange.Stamp) *call {
+	req := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: key, Queued: true, Stamp: stamp}
+	return r.send(r.t.Context(), req)
+}
+
+// writeHourly returns how many writes have run by the end, given how many had before.
+func (r *rig) writeHourly(writes, hours int) int {
+	for range hours {
+		time.Sleep(time.Hour)
+		writes++
+		r.expect(r.post(fmt.Sprint(writes), "/"), fmt.Sprint(writes))
+	}
+	return writes
+}
+
 func TestAQueuedWriteIsRefusedOnceItsKeyMayBeForgotten(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.queues = map[string]spec.Queue{"POST /": spec.QueueAlways}
 		r.failOver()
-		deliver := func(key string, acceptedAt time.Duration) *call {
-			return r.send(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: key, Queued: true, AcceptedAt: acceptedAt})
-		}
-		writes := 1
-		passHours := func(hours int) {
-			for range hours {
-				time.Sleep(time.Hour)
-				writes++
-				r.expect(r.post(fmt.Sprint(writes), "/"), fmt.Sprint(writes))
-			}
-		}
-		r.expect(deliver("one", 0), "1")
-		passHours(35)
-		r.expect(deliver("one", 23*time.Hour), "answer-gone") // a late retry, which has waited for 12 hours
-		passHours(11)
+		r.expect(r.deliverStamped("one", exchange.Stamp{}), "1")
+		writes := r.writeHourly(1, 23)
+		retry := r.dating().Reading().Stamp
+		writes = r.writeHourly(writes, 22)
+		r.expect(r.deliverStamped("one", retry), "answer-gone")
+		recent := r.dating().Reading().Stamp
+		writes = r.writeHourly(writes, 16)
 		r.failOver()
 		r.holdCommits()
 		r.expect(r.post("uncommitted", "/"), "held")
-		late := deliver("one", 23*time.Hour)
+		late := r.deliverStamped("one", retry)
 		r.expect(late, "held")
 		r.releaseCommits()
 		r.expect(late, "refused too-late")
 
-		view := r.volume.View()
-		defer view.Close()
 		refused, _ := errors.AsType[*exchange.Refused](late.err)
-		if age := testkit.Must(ledger.Age(view)); refused.LedgerAge > age || refused.LedgerAge < 46*time.Hour {
+		if age := r.dating().Age; refused.LedgerAge > age || refused.LedgerAge < 60*time.Hour {
 			r.t.Errorf("the refusal names the age %v, and %v is committed", refused.LedgerAge, age)
 		}
-		r.expect(deliver("two", refused.LedgerAge-11*time.Hour), fmt.Sprint(writes+2))
+		r.expect(r.deliverStamped("two", recent), fmt.Sprint(writes+2))
 	})
 }
 
@@ -145,65 +156,23 @@ func TestADeposedPrimaryDoesNotSayThatAWriteHasNoRecord(t *testing.T) {
 	})
 }
 
-// The group has been restored to an earlier state, and gateways still date writes by the age that was lost.
-func TestAWriteWithALostHistorysDateRunsOnce(t *testing.T) {
-	withRig(t, func(r *rig) {
-		r.queues = map[string]spec.Queue{"POST /": spec.QueueAlways}
-		r.failOver()
-		deliver := func() *call {
-			return r.send(r.t.Context(), &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "one", Queued: true, AcceptedAt: 100 * time.Hour})
-		}
-		r.expect(deliver(), "1")
-		r.failOver()
-		for writes := 2; writes < 50; writes++ {
-			time.Sleep(time.Hour)
-			r.expect(r.post(fmt.Sprint(writes), "/"), fmt.Sprint(writes))
-		}
-		r.expect(deliver(), "refused too-late")
-	})
-}
-
-// The same, but the primary hears of the lost age only from a queued retry, which has waited until its key was forgotten.
-func TestARetryWithALostDateThatThePrimaryNeverKnewDoesNotRunAgain(t *testing.T) {
-	withRig(t, func(r *rig) {
-		r.queues = map[string]spec.Queue{"POST /": spec.QueueFallback}
-		r.failOver()
-		r.expect(r.post("one", "/"), "1")
-		for writes := 2; writes < 50; writes++ {
-			time.Sleep(time.Hour)
-			r.expect(r.post(fmt.Sprint(writes), "/"), fmt.Sprint(writes))
-		}
-		retry := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "one", Queued: true, AcceptedAt: 100 * time.Hour}
-		late := r.send(r.t.Context(), retry)
-		r.expect(late, "refused too-late")
-
-		// The refusal lasts, and names an age by which a clock can date a write that is really new.
-		r.failOver()
-		view := r.volume.View()
-		defer view.Close()
-		refused, _ := errors.AsType[*exchange.Refused](late.err)
-		if age := testkit.Must(ledger.Age(view)); refused.LedgerAge > age {
-			r.t.Errorf("the refusal names the age %v, and %v is committed", refused.LedgerAge, age)
-		}
-		r.expect(r.send(r.t.Context(), retry), "refused too-late")
-		redated := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "new", Queued: true, AcceptedAt: refused.LedgerAge - 11*time.Hour}
-		r.expect(r.send(r.t.Context(), redated), "50")
-	})
-}
-
-// The same, but the ledger has passed the lost age by itself before it hears of it.
-func TestARetryWithALostDateThatTheLedgerHasPassedDoesNotRunAgain(t *testing.T) {
-	withRig(t, func(r *rig) {
-		r.queues = map[string]spec.Queue{"POST /": spec.QueueFallback}
-		r.failOver()
-		r.expect(r.post("one", "/"), "1")
-		for writes := 2; writes < 50; writes++ {
-			time.Sleep(time.Hour)
-			r.expect(r.post(fmt.Sprint(writes), "/"), fmt.Sprint(writes))
-		}
-		retry := &exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "one", Queued: true, AcceptedAt: 40 * time.Hour}
-		r.expect(r.send(r.t.Context(), retry), "refused too-late")
-	})
+// The group has been restored to an earlier state, and a gateway still has a stamp of the history that was lost.
+// The ledger may or may not have passed that age by the time that the write comes again.
+func TestAWriteWithALostHistorysStampRunsOnce(t *testing.T) {
+	for _, age := range []time.Duration{50 * time.Hour, 100 * time.Hour} {
+		withRig(t, func(r *rig) {
+			r.queues = map[string]spec.Queue{"POST /": spec.QueueAlways}
+			r.failOver()
+			lost := exchange.Stamp{Age: age, Name: 1 << 63}
+			r.expect(r.deliverStamped("one", lost), "1")
+			r.failOver()
+			writes := r.writeHourly(1, 62)
+			r.expect(r.deliverStamped("one", lost), "refused too-late")
+			r.failOver()
+			r.expect(r.deliverStamped("one", lost), "refused too-late")
+			r.expect(r.deliverStamped("new", r.dating().Reading().Stamp), fmt.Sprint(writes+1))
+		})
+	}
 }
 
 func TestAStreamedWriteThatIsUndoneIsNotSentAgainAndAgain(t *testing.T) {

@@ -17,6 +17,7 @@ var (
 
 	outlivesAHolder = Promise{"a fresh queued write is delivered, though one holder is lost", 42}
 	holdersAccept   = Promise{"two sites that are cut off take queued writes", 46}
+	holdersRefuse   = Promise{"sites that are long cut off refuse writes that could expire early", 46}
 )
 
 func queueScenarios() []Scenario {
@@ -90,22 +91,52 @@ func queueScenarios() []Scenario {
 			s.resume()
 		}},
 		{Name: "queue-clocks", About: "wall clocks are stepped by hours and years while writes wait, and keys are short", Nodes: 5, Service: brief, Play: queueClocks},
-		{Name: "queue-expiry", About: "two sites are long cut off, take writes at the last moment, and one is lost", Nodes: 5, Service: brief, Play: func(s *Stage) {
-			s.Play(3, 50*ms, load.Writer(record.Linearizable, chain.Order{}), s.Others(holders...)...)
-			s.Wait(3 * time.Second)
-			s.cutOffHolders()
-			s.Wait(70 * time.Second)
-			since := s.recorder.Now()
-			stop := s.Play(4, 50*ms, load.Queuer(chain.Order{}, "always"), holders...)
-			s.Wait(2 * time.Second)
-			stop()
-			s.Strike("wipe", "d-1")
-			s.mendLinks()
-			s.Wait(25 * time.Second)
-			s.Must(s.Poll(failoverBound, func() error { _, err := s.listQueue(); return err }))
-			s.claimDelivered(since)
-		}},
+		{
+			Name: "queue-expiry", Nodes: 5, Service: brief, Play: queueExpiry,
+			About: "two sites take writes until they have been cut off for too long, and an owner runs those that expire",
+		},
 	}
+}
+
+// queueExpiry cuts the holders off twice. The first time, they take writes for as long as they will, and one is lost.
+// The second time, they stay away until their writes have expired.
+func queueExpiry(s *Stage) {
+	s.Play(3, 50*ms, load.Writer(record.Linearizable, chain.Order{}), s.Others(holders...)...)
+	s.Wait(90 * time.Second) // The ledger has begun to forget.
+	since := s.recorder.Now()
+	s.cutOffHolders()
+	stop := s.Play(4, 50*ms, load.Queuer(chain.Order{}, "always"), holders...)
+	s.Await(holdersRefuse, failoverBound, func() error {
+		for _, node := range holders {
+			if a := s.sendQueued(node); a.Code != "unavailable" {
+				return fmt.Errorf("%v", a)
+			}
+		}
+		return nil
+	})
+	stop()
+	s.Strike("wipe", "d-1")
+	s.mendLinks()
+	s.Wait(25 * time.Second)
+	s.Must(s.Poll(failoverBound, func() error { _, err := s.listQueue(); return err }))
+	s.claimDelivered(since)
+
+	s.Recover()
+	since = s.recorder.Now()
+	s.cutOffHolders()
+	s.Wait(90 * time.Second)
+	s.mendLinks()
+	s.Await(everythingEnds, recoveryBound, s.readQueue)
+	s.Must(s.Operate("queue", serviceName, "--run-all"))
+	s.Await(everythingEnds, recoveryBound, s.readQueue)
+	s.claimDelivered(since)
+}
+
+func (s *Stage) sendQueued(nodes ...string) *record.Attempt {
+	c := s.NewClient(nodes...)
+	r := c.NewRequest(chain.Order{})
+	r.Path = "/queue/always"
+	return c.Send(r)
 }
 
 func queueClocks(s *Stage) {
@@ -158,10 +189,7 @@ func queueClocks(s *Stage) {
 func (s *Stage) cutOffHolders() {
 	s.Cut(holders, append(s.Others(holders...), cluster.Catalog))
 	s.Await(holdersAccept, failoverBound, func() error {
-		c := s.NewClient(holders...)
-		r := c.NewRequest(chain.Order{})
-		r.Path = "/queue/always"
-		if a := c.Send(r); !a.Queued {
+		if a := s.sendQueued(holders...); !a.Queued {
 			return fmt.Errorf("%v", a)
 		}
 		return nil

@@ -1,0 +1,75 @@
+//go:build upgrade
+
+package e2e_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+// The ledger has forgotten keys, so a write runs only if its stamp means the same to both programs.
+func TestQueuedWritesCrossAnUpgradeInEachDirection(t *testing.T) {
+	t.Parallel()
+	asia := []string{"tokyo", "seoul"}
+	installed := filepath.Join(t.TempDir(), "driftwell")
+	testkit.Check(t, os.Symlink(*oldBinary, installed))
+	topology := rig.Sites(20*time.Millisecond, slices.Concat(opsEurope, asia)...)
+	c := mixedCluster{rig.UpWith(t, devcluster.Options{Binary: installed, Topology: topology}), installed}
+	s := c.Deploy(opsSpec(opsQueued).With(rig.Spec{"idempotency": rig.Spec{"keys": "40s"}}), "--primary", "london")
+	opsAgeLedger(s)
+	restart := func(sites ...string) {
+		for _, site := range sites {
+			c.Must(c.Stop(t.Context(), site+"-1"))
+			c.Must(c.Start(t.Context(), site+"-1"))
+		}
+	}
+	var sent []string
+	queueAt := func(sites ...string) {
+		for _, site := range sites {
+			note := fmt.Sprintf("note-%02d", len(sent))
+			opsAwait(s, "202", site+"-1", "POST /queued", note, "Idempotency-Key", note)
+			sent = append(sent, note)
+		}
+	}
+	expectDelivered := func() {
+		if ended := opsAwaitSettledQueue(s).Ended; len(ended) > 0 {
+			t.Fatalf("these writes have ended: %+v", ended)
+		}
+		notes := opsNotes(s, "london-1")
+		if slices.Sort(notes); !slices.Equal(notes, sent) {
+			t.Fatalf("the app has %v, and was sent %v", notes, sent)
+		}
+	}
+
+	// The new program delivers what the old one stored, to an old primary.
+	opsCutOff(s, asia...)
+	queueAt(asia...)
+	c.install(testkit.Must(rig.Binary()))
+	restart(asia...)
+	c.Must(c.Heal(t.Context()))
+	expectDelivered()
+	queueAt("tokyo", "paris")
+	expectDelivered()
+
+	// Old gateways and new ones have a new primary.
+	restart("london")
+	c.Run("move", s.Name, "--primary", "london")
+	queueAt("tokyo", "rome", "london")
+	expectDelivered()
+
+	// The old program delivers what the new one stored.
+	opsCutOff(s, asia...)
+	queueAt(asia...)
+	c.install(*oldBinary)
+	restart(asia...)
+	c.Must(c.Heal(t.Context()))
+	expectDelivered()
+}
