@@ -20,7 +20,7 @@ No further mending could work: a machine that was off and one that served with a
 
 ## The rule
 
-A node that only *reads* of a deletion erases its copy if the group committed a tombstone, and its own log is of the history that did: its last restart is one that the deletion lists.
+A node that only *reads* of a deletion erases its copy if the group committed a tombstone, and its own log is of the history that did: its last restart is one that the deletion lists, and its configuration is no later than the one from which the next restart went on.
 It sets everything else aside, and never erases what it has set aside.
 
 *Hearing* the command has two steps. The deleter asks each node to stop the service and list what it has, and then tells it to erase what it has listed. `driftwell purge` is the same two steps.
@@ -29,6 +29,8 @@ One message would not do. A paused node gets it minutes later, and may acknowled
 A node waits four seconds before it sets a deleted service aside. The catalog's watch usually outruns the command, and to set a copy aside writes out its log, on disks that may be full. That wait decides nothing.
 
 The record only has to say which incarnations ended without a tombstone. Those are the forced ones, and all from which a service was recovered. It first said "this one and all before", which made a forced deletion spare the copies of an earlier, ordinary one. So it now has both ends.
+
+The check of histories at first compared only restarts, as the old code had. That misses the case in which restored former members form a second group, and *that* one confirms a deletion. The real group has no restart that the second lacks, and erased itself (`TestTheDeletionOfASecondGroupDoesNotEraseTheFirst`). So a deletion also lists where each restart began.
 
 A power cut after a purge first brought files back, since nothing had synced their removal. That never mattered while a node would erase them again by itself. Now it might keep them, so erasing is durable, and takes the files before the log.
 
@@ -49,5 +51,4 @@ They do not answer the command's calls, and erase by themselves as before. If on
 These are from reading, and have no tests.
 
 - After an *ordinary* `delete`, a holder that was away erases its queued writes, unless their tenant uses the name again. Some may have got their 202 after the deletion. A queue has no history to compare, and to keep them all would break the promise for every holder that was down.
-- A group's restart says from which configuration it began, and not from which entry. Suppose that former members are restored and form a second group, and that one confirms a deletion. The first group, if it is cut off and has not restarted, passes for its ancestor.
 - A witness of the previous release finds no dates from an upgraded leader, and erases its log. The primary keeps its copy, so a late write is lost only with that disk too.

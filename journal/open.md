@@ -48,7 +48,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 - **A quorum that is cut off through a `recover` or a `delete --force` goes on serving,** and its writes are then set aside: `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`.
   [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
-- **Three cases escape [the rule for erasing](erasing.md#what-the-rule-leaves):** queued writes after an ordinary `delete`, a first group beside a restored one that is deleted, and a witness of the previous release.
+- **Two cases escape [the rule for erasing](erasing.md#what-the-rule-leaves):** queued writes after an ordinary `delete`, and a witness of the previous release.
 - **A node of 5eba9b2 that gets to a `delete` late erases the next service of that name:** `TestALateDeleteAtAnEarlierVersionsNodeLeavesTheNextServiceOfItsNameAlone`. [No other node can tell it from a fresh one](bugs/a-late-delete-erased-the-next-service.md).
   At an upgraded node, a late `delete` can still erase the incarnation that it was given for, with what was written since, unless the catalog has a newer release by then.
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).

@@ -119,3 +119,25 @@ func TestAPurgeErasesWhatARecoveryLeftAndNotTheService(t *testing.T) {
 		}
 	})
 }
+
+// The present group has had no restart that the deleted one lacks. But it has gone on from where that one parted.
+func TestTheDeletionOfASecondGroupDoesNotEraseTheFirst(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 6)
+		c.leaveOldDisksBehind()
+		former, present := c.machines[:3], c.machines[3:]
+		c.restoreWithTheCatalog(former, present)
+		c.awaitRedundantAt(former[0])
+		c.book(present[0], "present")
+		time.Sleep(time.Second)
+		served := c.awaitRedundantAt(present[0])
+		record, _ := former[0].restored.Service(serviceName)
+		retired := testkit.Must(former[0].operator.Retire(t.Context(), record.ID))
+		c.spread(catalog.Service{ID: record.ID, State: catalog.Deleted, Endings: record.EndingsWith(retired)})
+		for _, m := range present {
+			if c.keptAt(m); m.Name == served.Primary.Node {
+				c.expectSetAside(m, served)
+			}
+		}
+	})
+}

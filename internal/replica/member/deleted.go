@@ -17,7 +17,7 @@ import (
 
 // PrecedesDeletion reports whether all that the node has in place of a deleted incarnation is known to have come before
 // the tombstone in its group's log. That holds for a member that was merely behind. It does not if the group never
-// committed a tombstone, or if the member's history has a restart that the deleted one lacks, as after a restore.
+// committed a tombstone, or if the member's history has parted from the deleted one, as after a restore.
 func (n *Node) PrecedesDeletion(record catalog.Service, service id.Service) bool {
 	files := n.Files(service)
 	if files.NeverServed() || record.EndingOf(service).Unready {
@@ -33,7 +33,7 @@ func (n *Node) PrecedesDeletion(record catalog.Service, service id.Service) bool
 	if saved == nil || unread != "" || n.Logs.isDamaged(service.String()) { // Nothing says of which history it is.
 		return confirmed && saved == nil && disk.LacksDir(n.Disk, files.VolumeDir())
 	}
-	return confirmed && !record.EndedWithout(service, saved.Restarts) || hasTombstone(log)
+	return confirmed && record.EndedAfter(service, saved.Lineage()) || hasTombstone(log)
 }
 
 // SetLateCopyAside is [Member.SetCopyAside] for a service that was deleted.
