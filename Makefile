@@ -88,25 +88,29 @@ e2e: can-test
 	$(GO_TEST) -p 2 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/inprocess ./test/soak
 
 ### Longer trials
-.PHONY: promises test-examples upgrade old-program moves soak soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
+.PHONY: promises test-examples upgrade moves soak soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
+
+# The last release, and those before it whose data must still open.
+PREVIOUS := eb61d048
+OLDER := 5eba9b2 ee1446f
 
 ## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour and a half in series; SCENARIOS chooses some)
 JOBS ?= $(AT_ONCE)
-promises: can-run build old-program
-	test/promises/run -jobs $(JOBS) -old build/driftwell-old bin/driftwell $(SCENARIOS)
+promises: can-run build $(CURDIR)/build/driftwell-$(PREVIOUS)
+	test/promises/run -jobs $(JOBS) -old build/driftwell-$(PREVIOUS) bin/driftwell $(SCENARIOS)
 
 ## test-examples: other people's apps through a power loss and a move (about 15 minutes, and 5 more to build their images; TENANT=1 runs them as a tenant)
 test-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 1h -parallel $$((($$(nproc) + 7) / 8)) ./test/examples $(if $(TENANT),-tenant)
 
-## upgrade: a cluster that runs the commit FROM is upgraded node by node, under load and through failovers (about 8 minutes; FROM=ee1446f for the last version before 0.2.0)
-FROM ?= 5eba9b2
-upgrade: can-run old-program
-	go test $(TAGS),upgrade -count 1 -timeout 30m -v ./test/e2e -run Upgrade -old-binary $(CURDIR)/build/driftwell-old
+## upgrade: node by node from the PREVIOUS release, under load and faults, and by a full stop from the OLDER ones (needs the git history)
+OLD_PROGRAMS := $(addprefix $(CURDIR)/build/driftwell-,$(PREVIOUS) $(OLDER))
+upgrade: can-run $(OLD_PROGRAMS)
+	go test $(TAGS),upgrade -count 1 -timeout 20m -parallel $(AT_ONCE) ./test/e2e -run Upgrade -old-programs '$(OLD_PROGRAMS)'
 
-old-program: can-run
-	rm -rf build/old && mkdir -p build/old && git archive $(FROM) | tar -x -C build/old
-	go build -C build/old $(TAGS) -o ../driftwell-old ./cmd/driftwell && rm -rf build/old
+$(OLD_PROGRAMS): $(CURDIR)/build/driftwell-%: | can-run
+	rm -rf $@.src && mkdir -p $@.src && git archive -o $@.src/tar $* && tar -x -f $@.src/tar -C $@.src
+	go build -C $@.src $(TAGS) -trimpath -buildvcs=false -o $@ ./cmd/driftwell && rm -rf $@.src
 
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run

@@ -166,7 +166,7 @@ func newRootCommand() *cobra.Command {
 		newPurgeCommand())
 	addGroup(root, "Clusters:",
 		newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(),
-		newCatalogCommand(), newNodeCommand(), newNodesCommand(), newDashboardCommand())
+		newCatalogCommand(), newNodeCommand(), newNodesCommand(), newUpgradeCommand(), newDashboardCommand())
 	addGroup(root, "Tenants:", newTenantCommand(), newTokenCommand())
 	root.AddCommand(newSchemaCommand(), newVersionCommand())
 	return root

@@ -92,7 +92,7 @@ func newNodeCommand() *cobra.Command {
 			f.Rewound = func() { crashAfterRestore(cmd.ErrOrStderr()) }
 			// As after a mistake in the flags, systemd leaves it down. It would otherwise take over at the other's next restart.
 			f.Doubled = func(why error) { crash(cmd.ErrOrStderr(), exitUsage, why.Error()) }
-			f.Misplaced = f.Doubled
+			f.Misplaced, f.Outdated = f.Doubled, f.Doubled
 			if generation, stop, err := rewind.Watch(rewind.KernelLog, f.Rewound); err != nil {
 				f.Logger.Info("the node will learn only from its peers if this machine is restored with its memory", "error", err)
 			} else {

@@ -26,8 +26,8 @@ const (
 )
 
 func (c Config) checkDirectory() Finding {
-	if err := datadir.CheckFormat(c.Dir); err != nil {
-		return failure(err, "see the upgrade notes in docs/operating.md")
+	if _, err := datadir.Format(c.Dir); err != nil {
+		return failure(err, "see docs/upgrading.md")
 	}
 	if datadir.IsHeld(c.Dir) {
 		return okf("a node is running in %s", c.Dir)

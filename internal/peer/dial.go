@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -34,7 +35,7 @@ type dialer struct {
 	network Network
 	tls     *tls.Config
 	traffic traffic
-	speech  *speech
+	gate    *version.Gate
 	// heard is the newest version in the greeting of the last connection that was made.
 	heard atomic.Int64
 }
@@ -152,7 +153,7 @@ func (d *dialer) attempt(ctx context.Context, protocol string, r *race, eager bo
 	}
 	var theirs versions
 	greeted := &greetedConn{countedConn: counted, first: func() (err error) {
-		if theirs, err = d.speech.versions().hear(counted); err != nil {
+		if theirs, err = versionsAt(d.gate).hear(counted); err != nil {
 			return err
 		}
 		if silence.Stop(); !r.takeTurn() && !eager {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 func TestABusyPeerIsNotFloodedWithHandshakes(t *testing.T) {
@@ -30,7 +31,7 @@ func TestABusyPeerIsNotFloodedWithHandshakes(t *testing.T) {
 		}
 		attempts <- n
 	}()
-	d := &dialer{network: tcpNetwork{}, speech: &speech{}, addr: listener.Addr().String(), tls: &tls.Config{ServerName: "busy"}}
+	d := &dialer{network: tcpNetwork{}, addr: listener.Addr().String(), tls: &tls.Config{ServerName: "busy"}}
 	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); h.err == nil {
 		t.Error("a silent peer was connected to")
 	}
@@ -58,7 +59,7 @@ func serve(t *testing.T, handle func(conn net.Conn, secure *tls.Config)) *dialer
 			go handle(conn, creds.ServerTLS(pki.Node))
 		}
 	}()
-	return &dialer{network: tcpNetwork{}, speech: &speech{}, addr: listener.Addr().String(), tls: creds.ClientTLS(pki.Node, "a")}
+	return &dialer{network: tcpNetwork{}, addr: listener.Addr().String(), tls: creds.ClientTLS(pki.Node, "a")}
 }
 
 func TestAPeerThatIsSlowerThanTheTimeoutIsReached(t *testing.T) {
@@ -96,10 +97,10 @@ func TestPeersNeedAVersionInCommon(t *testing.T) {
 	t.Parallel()
 	for theirs, want := range map[versions]string{
 		{spoken.newest, spoken.newest + 1}:     "<nil>",
-		{Protocol - 1, Protocol}:               "<nil>",
-		{spoken.oldest, Protocol - 1}:          "upgrade that one",
+		{version.Oldest, version.Newest}:       "<nil>",
+		{version.Oldest, version.Oldest}:       "upgrade that one",
 		{spoken.newest + 1, spoken.newest + 2}: "upgrade this one",
-		{0, spoken.oldest - 1}:                 "upgrade that one",
+		{0, version.Oldest - 1}:                "stop all nodes",
 		{1e9, 1e9}:                             "not the peer port",
 	} {
 		d := serve(t, func(conn net.Conn, secure *tls.Config) {
@@ -135,8 +136,28 @@ func TestANodeOfTheFirstProtocolIsRefused(t *testing.T) {
 			_ = tls.Server(conn, secure).Handshake()
 		}
 	})
-	d.speech.mixed.Store(true)
-	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); !strings.Contains(fmt.Sprint(h.err), "upgrade that one") {
+	d.gate = version.NewGate(version.Oldest)
+	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); !strings.Contains(fmt.Sprint(h.err), "stop all") {
 		t.Errorf("got %v", h.err)
+	}
+}
+
+// spoken is the range of a node whose cluster is at the newest version.
+var spoken = versionsAt(nil)
+
+func TestThePreviousReleaseIsRefusedOnlyOnceTheUpgradeHasFinished(t *testing.T) {
+	t.Parallel()
+	d := serve(t, func(conn net.Conn, secure *tls.Config) {
+		if (versions{version.Oldest, version.Oldest}).greet(conn) == nil {
+			_ = tls.Server(conn, secure).Handshake()
+		}
+	})
+	d.gate = version.NewGate(version.Oldest)
+	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); h.err != nil || d.heard.Load() != 2 {
+		t.Errorf("during the upgrade: heard version %d, and %v", d.heard.Load(), h.err)
+	}
+	d.gate.Raise(version.Newest)
+	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); !strings.Contains(fmt.Sprint(h.err), "upgrade that") {
+		t.Errorf("after the upgrade: %v", h.err)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 func TestStalledHandshakesAreBounded(t *testing.T) {
 	const excess = 10
-	in := inbound{speech: &speech{}}
+	in := inbound{}
 	var handshakes sync.WaitGroup
 	defer handshakes.Wait()
 	ended := make(chan struct{}, maxHandshakes+excess)

@@ -59,8 +59,6 @@ type Config struct {
 	// a lost packet or a busy peer for a failure. It need not cover the round trip.
 	// Default 600 ms.
 	DownAfter time.Duration
-	// Mixed says that some nodes may still run an older program ([Mesh.Upgraded]).
-	Mixed bool
 	// Version is the cluster's version as far as the node knows at its start. Default [version.Newest].
 	Version version.Cluster
 	// Starting says that handlers are still to come, so that no call fails with [ErrUnhandled] until [Mesh.Started].
@@ -89,7 +87,6 @@ type Mesh struct {
 	downAfter   time.Duration
 	log         *slog.Logger
 	server      *server
-	speech      speech
 	gate        *version.Gate
 	rewound     func()
 
@@ -136,9 +133,8 @@ func New(cfg Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
-	m.speech.mixed.Store(cfg.Mixed)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.server = newServer(listener, cfg.Credentials, &m.speech, m.answerHeartbeats, m.log)
+	m.server = newServer(listener, cfg.Credentials, m.gate, m.answerHeartbeats, m.log)
 	m.server.starting.Store(cfg.Starting)
 	m.Return()
 	m.remotes = map[id.Node]*remote{m.self: m.startSelf()}

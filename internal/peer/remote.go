@@ -55,7 +55,7 @@ func (m *Mesh) newRemote(node id.Node, addr string) (context.Context, *remote) {
 	ctx, stop := context.WithCancel(m.ctx)
 	r := &remote{mesh: m, node: node, outbox: newOutbox(), stop: stop}
 	r.interest.hurry = make(chan struct{}, 1)
-	r.dialer.addr, r.dialer.network, r.dialer.speech = addr, m.network, &m.speech
+	r.dialer.addr, r.dialer.network, r.dialer.gate = addr, m.network, m.gate
 	r.dialer.tls = m.credentials.ClientTLS(pki.Node, string(node))
 	return ctx, r
 }
@@ -114,7 +114,7 @@ func (r *remote) runSession(ctx context.Context) error {
 	if heartbeats.err != nil {
 		return heartbeats.err
 	}
-	s := &session{ctx: ctx, remote: r, answered: make(chan struct{})}
+	s := &session{ctx: ctx, end: end, remote: r, answered: make(chan struct{})}
 	r.pongsUntilSteady.Store(pongsAfterStart)
 	s.callLane(0) // so that the first call does not wait for handshakes
 

@@ -19,6 +19,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // maxStreams bounds the streams on one connection; more wait their turn, whoever they are for.
@@ -50,7 +51,10 @@ type server struct {
 	senders      map[id.Node]*sender
 }
 
-func newServer(listener net.Listener, creds *pki.Credentials, speech *speech, heartbeats func(id.Node, net.Conn), log *slog.Logger) *server {
+func newServer(
+	listener net.Listener, creds *pki.Credentials, gate *version.Gate, heartbeats func(id.Node, net.Conn),
+	log *slog.Logger,
+) *server {
 	s := &server{listener: listener, log: log, callHandlers: map[string]callHandler{}, senders: map[id.Node]*sender{}}
 	secure := creds.ServerTLS(pki.Node)
 	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol, callsProtocol, messagesProtocol}
@@ -63,7 +67,7 @@ func newServer(listener net.Listener, creds *pki.Credentials, speech *speech, he
 		},
 		conns:   map[net.Conn]id.Node{},
 		refuses: creds.Refuses,
-		speech:  speech,
+		gate:    gate,
 	}
 	s.handlers = map[string]handler{}
 	s.grpc = grpc.NewServer(
@@ -141,7 +145,7 @@ type inbound struct {
 	credentials.TransportCredentials
 	bare      map[string]func(from id.Node, conn net.Conn)
 	refuses   func(name string) error
-	speech    *speech
+	gate      *version.Gate
 	strangers fair.Crowd
 
 	mu     sync.Mutex
@@ -156,7 +160,7 @@ func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	address, _, _ := net.SplitHostPort(raw.RemoteAddr().String()) // all that are malformed count as one
 	stranger := in.strangers.Join(address, func() { _ = raw.Close() })
 	defer stranger.Leave()
-	if err := in.speech.versions().greet(raw); err != nil {
+	if err := versionsAt(in.gate).greet(raw); err != nil {
 		return nil, nil, err
 	}
 	in.track(raw, "")

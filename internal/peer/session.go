@@ -15,6 +15,7 @@ const bulkLanes = 8
 // is reached until it is down. They all end with ctx.
 type session struct {
 	ctx        context.Context
+	end        context.CancelCauseFunc // nil for a node's session with itself
 	remote     *remote
 	answered   chan struct{} // closed once the peer has no sign that this process was put back: see rewound.go
 	heartbeats *heartbeats   // set before the peer is up; nil for a node's session with itself

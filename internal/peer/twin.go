@@ -80,7 +80,7 @@ func (m *Mesh) answerTwinQuestion(ctx context.Context, from id.Node, q twinQuest
 
 // dialAfresh makes a new connection, which lasts until ctx ends.
 func (m *Mesh) dialAfresh(ctx context.Context, node id.Node, addr string) (conn io.ReadWriter, ok bool) {
-	d := dialer{addr: addr, network: m.network, speech: &m.speech, tls: m.credentials.ClientTLS(pki.Node, string(node))}
+	d := dialer{addr: addr, network: m.network, gate: m.gate, tls: m.credentials.ClientTLS(pki.Node, string(node))}
 	h := d.dial(ctx, heartbeatProtocol, maxStagger)
 	if h.err != nil {
 		return nil, false

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/status"
-	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/test/rig"
 )
 
 // Each move is to the node with no copy, so the upgraded node copies from old ones, with a retained copy and without, and they from it.
@@ -17,7 +15,7 @@ func TestMidUpgradeCopiesAreMadeInBothDirections(t *testing.T) {
 	s := c.Deploy(stateFiler(), "--primary", "london")
 	content := strings.Repeat("a line\n", 100_000)
 	s.Expect("200", "paris-1", "PUT /files/a", content)
-	c.restartWith(testkit.Must(rig.Binary()), nodeWithRole(s, status.RoleWitness))
+	c.restartWith(newProgram(), nodeWithRole(s, status.RoleWitness))
 	for range 4 {
 		old := s.Primary()
 		c.Run("move", s.Name, "--primary", stateSiteOf(nodeWithRole(s, status.RoleWitness)))

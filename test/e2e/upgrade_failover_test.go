@@ -8,9 +8,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/node/datadir"
-	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -19,15 +16,13 @@ import (
 // After each node's upgrade, a primary that runs the new program is killed and one that runs the old takes over, and then the reverse.
 func TestAnUpgradeThroughFailoversLosesNothing(t *testing.T) {
 	c := mixedUp(t)
-	newBinary := testkit.Must(rig.Binary())
+	newBinary := newProgram()
 	services := []*rig.Service{
 		c.Deploy(rig.Quaystall(), "--primary", "london"),
 		c.Deploy(rig.Quaystall().With(rig.Spec{"name": "sessions", "consistency": "session", "readers": "live"}), "--primary", "london"),
+		c.Deploy(rig.Hostile("journal").Queueing(), "--primary", "london"),
 	}
-	mixes := []load.Mix{load.DefaultMix, load.DefaultMix}
-	if !runsUnnumbered(c.Cluster) { // which has no queues
-		services, mixes = append(services, c.Deploy(rig.Hostile("journal").Queueing(), "--primary", "london")), append(mixes, load.QueueMix)
-	}
+	mixes := []load.Mix{load.DefaultMix, load.DefaultMix, load.QueueMix}
 	var runs []*rig.Load
 	for i, s := range services {
 		runs = append(runs, s.Load(load.Config{Rate: 100, Mix: mixes[i]}))
@@ -60,9 +55,9 @@ func TestAnUpgradeThroughFailoversLosesNothing(t *testing.T) {
 		c.restartWith(newBinary, fmt.Sprint("catalog-", i+1), node)
 		next, itsProgram := nodes[0], newBinary
 		if i+1 < len(nodes) {
-			next, itsProgram = nodes[i+1], *oldBinary
+			next, itsProgram = nodes[i+1], previousProgram()
 		} else {
-			c.Eventually("the end of the upgrade", c.allHaveFinished)
+			c.finishUpgrade()
 		}
 		failOver(node, newBinary, next)
 		failOver(next, itsProgram, node)
@@ -77,6 +72,7 @@ func TestAnUpgradeThroughFailoversLosesNothing(t *testing.T) {
 
 // The members must agree on what their disks hold, whichever program wrote it, and whichever reads it.
 func TestAnUpgradeOfNodesThatAllWentDownLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"stopped", "powered off"} {
 		t.Run(fault, func(t *testing.T) {
 			c := mixedUp(t)
@@ -100,10 +96,10 @@ func TestAnUpgradeOfNodesThatAllWentDownLosesNothing(t *testing.T) {
 				for _, node := range nodes {
 					c.Must(goDown(t.Context(), node))
 				}
-				c.install(testkit.Must(rig.Binary()))
+				c.install(newProgram())
 				for i, node := range nodes {
 					if i == upgraded {
-						c.install(*oldBinary)
+						c.install(previousProgram())
 					}
 					c.Must(c.Start(t.Context(), node))
 				}
@@ -132,13 +128,4 @@ func (c mixedCluster) keepCopiesAt(s *rig.Service, primary, backup string) {
 	s.Await(fmt.Sprintf("copies at %s and %s", primary, backup), func(now status.Service) bool {
 		return now.Redundant && string(now.Primary.Node) == primary && now.Member(id.Node(backup)).Role == status.RoleBackup
 	})
-}
-
-func (c mixedCluster) allHaveFinished() error {
-	for _, node := range c.Nodes() {
-		if !datadir.Upgraded(node.Dir, peer.Protocol) {
-			return fmt.Errorf("%s has not found that all nodes are upgraded", node.Name)
-		}
-	}
-	return nil
 }

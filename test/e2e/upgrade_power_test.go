@@ -4,24 +4,18 @@ package e2e_test
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-// Such restarts raise the term a great deal. Members of both programs must lead, join and leave in it, and none may take it for a fork.
+// Members of both programs must lead, join and leave after such restarts, and none may take one for a fork.
 func TestPowerCutsAndMovesDuringAnUpgradeSetNothingAside(t *testing.T) {
-	installed := filepath.Join(t.TempDir(), "driftwell")
-	testkit.Check(t, os.Symlink(*oldBinary, installed))
-	c := mixedCluster{rig.UpWith(t, devcluster.Options{Binary: installed, Topology: rig.Sites(4*time.Millisecond, "london", "paris", "rome", "oslo")}), installed}
+	c := upOn(t, previousProgram(), 4*time.Millisecond, "london", "paris", "rome", "oslo")
 	services := []*rig.Service{
 		c.Deploy(rig.Quaystall().With(rig.Spec{"consistency": "session"}), "--primary", "london"),
 		c.Deploy(rig.Quaystall().With(rig.Spec{"name": "alone", "f": 0}), "--primary", "london"),
@@ -32,7 +26,7 @@ func TestPowerCutsAndMovesDuringAnUpgradeSetNothingAside(t *testing.T) {
 		runs = append(runs, s.Load(load.Config{Rate: 50}))
 	}
 	nodes := []string{"london-1", "paris-1", "rome-1", "oslo-1"}
-	for _, step := range []struct {
+	for i, step := range []struct {
 		upgraded int
 		goDown   func(context.Context, string) error
 		moves    []string
@@ -50,10 +44,10 @@ func TestPowerCutsAndMovesDuringAnUpgradeSetNothingAside(t *testing.T) {
 		for _, node := range nodes {
 			c.Must(step.goDown(t.Context(), node))
 		}
-		c.install(testkit.Must(rig.Binary()))
+		c.install(newProgram())
 		for i, node := range nodes {
 			if i == step.upgraded {
-				c.install(*oldBinary)
+				c.install(previousProgram())
 			}
 			c.Must(c.Start(t.Context(), node))
 		}
@@ -68,8 +62,8 @@ func TestPowerCutsAndMovesDuringAnUpgradeSetNothingAside(t *testing.T) {
 				t.Errorf("the events are:\n%s", events)
 			}
 		}
-		if step.upgraded == len(nodes) {
-			c.Eventually("the end of the upgrade", c.allHaveFinished)
+		if i == 3 { // the first step with no old node
+			c.finishUpgrade()
 		}
 	}
 	for i, s := range services {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -14,11 +13,8 @@ import (
 
 func TestMidUpgradeReadersFollowAPrimaryOfTheOtherProgram(t *testing.T) {
 	c := mixedUp(t)
-	if runsUnnumbered(c.Cluster) {
-		t.Skip("that program knows no `disposable`, so its Quaystall loses its readers")
-	}
 	s := deployEverywhere(c.Cluster, rig.Quaystall().With(rig.Spec{"consistency": "session", "readers": "live"}))
-	c.restartWith(testkit.Must(rig.Binary()), "rome-1")
+	c.restartWith(newProgram(), "rome-1")
 	clients := s.Load(load.Config{Rate: 100, Mix: load.Mix{Writes: 0.3, ReadAfterWrite: 0.3, Hops: 0.2}})
 	for _, primary := range []string{"paris", "rome", "london"} {
 		c.Run("move", s.Name, "--primary", primary)

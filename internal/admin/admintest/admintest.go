@@ -24,12 +24,14 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/traffic"
+	"github.com/driftwell/driftwell/internal/control/upgrade"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/event"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
 	"github.com/driftwell/driftwell/internal/queue"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Cluster is some nodes, each at a site of its own name.
@@ -92,7 +94,8 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	events := event.Open(t.TempDir(), name, quiet)
 	t.Cleanup(events.Close)
 
-	config := c.Etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Admin: address})
+	config := c.Etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Admin: address, Protocol: version.Newest})
+	keeper := upgrade.NewKeeper(upgrade.Config{Peers: c.Network.Mesh(name), Logger: quiet}) // which has nothing to save
 	node := &Node{Credentials: issued, Catalog: catalog.Open(config), CacheDir: config.CacheDir, Images: new(Images)}
 	node.LoseCatalog = testkit.Run(t, node.Catalog.Run)
 	vault, err := release.NewVault(issued.SecretsKey)
@@ -104,6 +107,7 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	server := admin.NewServer(admin.Config{
 		Credentials: issued, Catalog: node.Catalog, Peers: c.Network.Mesh(name), Host: c.Host, Images: node.Images, Vault: vault,
 		Events: events, Traffic: &node.Traffic, Queue: queued, Metrics: c.Metrics, Domain: "localhost", Logger: quiet,
+		Upgrade: keeper,
 	})
 	node.Server = server
 	stopSweeping := testkit.Run(t, server.Run)

@@ -334,6 +334,9 @@ func (b bookmark) holdsAt(ctx context.Context, kv clientv3.KV) (holds, ends bool
 func (c *Catalog) load(s *session) error {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
+	if err := c.exchangeVersion(ctx, s.client); err != nil {
+		return err
+	}
 	if listed, err := c.register(ctx, s); listed && isFull(err) {
 		c.owe(owedRegistration)
 	} else if err != nil {

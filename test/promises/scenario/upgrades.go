@@ -62,7 +62,7 @@ func install(program, path string) error {
 // Install changes the program that commands and restarted machines run, in a scenario that began with the old one.
 func (s *Stage) Install(program string) { s.Must(install(program, s.path(installed))) }
 
-// upgrade takes the machines through the loop of docs/operating.md under load, and calls between after each node.
+// upgrade takes the machines through the loop of docs/upgrading.md under load, and calls between after each node.
 func (s *Stage) upgrade(between func(upgraded, rest []string)) {
 	s.Bustle()
 	s.Play(1, 200*ms, load.Queuer(chain.Order{PauseMillis: 20}, "always"))
@@ -81,7 +81,9 @@ func (s *Stage) upgrade(between func(upgraded, rest []string)) {
 		between(slices.Clone(nodes[:i+1]), nodes[i+1:])
 		s.Recover()
 	}
+	err := s.Operate("upgrade", "finish")
+	s.Claim(upgrades, err == nil, "%v", err)
 	s.Await(deploysAreTrue, recoveryBound, s.Deploy)
-	err := s.Backup()
+	err = s.Backup()
 	s.Claim(restores, err == nil, "%v", err)
 }

@@ -1,0 +1,116 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+// versionKey holds the cluster's version, which only ever rises. A catalog without it is at [version.Oldest].
+const versionKey = "/driftwell/version"
+
+// VersionKeeper is a node's own memory of the cluster's version, which makes up for a catalog that has gone back.
+type VersionKeeper interface {
+	Version() version.Cluster
+	// Learn takes a version that the cluster has reached. It fails if this program is too old for that.
+	Learn(version.Cluster) error
+}
+
+// exchangeVersion leaves etcd and this node at the higher of their versions. It comes before the node registers.
+func (c *Catalog) exchangeVersion(ctx context.Context, kv clientv3.KV) error {
+	keeper := c.config.Version
+	if keeper == nil {
+		return nil
+	}
+	stored, err := readVersion(ctx, kv)
+	if err != nil {
+		return err
+	}
+	wanted, ifUnchanged := keeper.Version(), []clientv3.Cmp(nil)
+	if len(c.Nodes()) == 0 && wanted < version.Newest {
+		// If no node has ever registered, the cluster is new, and has no older program to wait for.
+		wanted, ifUnchanged = version.Newest, []clientv3.Cmp{nodesUnchangedSince(0)}
+	}
+	if stored < wanted {
+		if stored, err = raiseVersion(ctx, kv, wanted, ifUnchanged...); isFull(err) {
+			return nil // The node remembers it, and a full catalog must still be read.
+		} else if err != nil {
+			return err
+		}
+	}
+	return keeper.Learn(stored)
+}
+
+// StoredVersion returns the cluster's version as etcd has it.
+func (c *Catalog) StoredVersion(ctx context.Context) (stored version.Cluster, _ error) {
+	err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) (err error) {
+		stored, err = readVersion(ctx, kv)
+		return err
+	})
+	return stored, err
+}
+
+// RaiseVersion raises the cluster's version, unless object has a reason against it, which is then an [ErrConflict].
+// It gives object the nodes that etcd lists at the very moment of the change, revoked ones too.
+func (c *Catalog) RaiseVersion(ctx context.Context, to version.Cluster, object func(listed []Node) error) error {
+	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
+		for {
+			reply, err := kv.Get(ctx, recordsPrefix+nodeKind, clientv3.WithPrefix())
+			if err != nil {
+				return err
+			}
+			listed := make([]Node, len(reply.Kvs))
+			for i, record := range reply.Kvs {
+				if err := json.Unmarshal(record.Value, &listed[i]); err != nil {
+					return conflictf("the catalog's record %s cannot be read; restart that node: %v", record.Key, err)
+				}
+			}
+			if err := object(listed); err != nil {
+				return conflictf("%v", err)
+			}
+			stored, err := raiseVersion(ctx, kv, to, nodesUnchangedSince(reply.Header.Revision))
+			if err != nil || stored >= to {
+				return err
+			}
+		}
+	})
+}
+
+func nodesUnchangedSince(revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(recordsPrefix+nodeKind).WithPrefix(), "<", revision+1)
+}
+
+// raiseVersion stores a version if it is higher and the conditions hold. It returns the version that etcd then has.
+func raiseVersion(
+	ctx context.Context, kv clientv3.KV, to version.Cluster, conditions ...clientv3.Cmp,
+) (version.Cluster, error) {
+	text := fmt.Sprintf("%04d", to) // so that etcd's order of values is that of versions
+	put := clientv3.OpPut(versionKey, text)
+	isAbsent := clientv3.Compare(clientv3.CreateRevision(versionKey), "=", 0)
+	isLower := clientv3.Compare(clientv3.Value(versionKey), "<", text)
+	_, err := kv.Txn(ctx).If(conditions...).Then(clientv3.OpTxn(
+		[]clientv3.Cmp{isAbsent}, []clientv3.Op{put},
+		[]clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{isLower}, []clientv3.Op{put}, nil)},
+	)).Commit()
+	if err != nil {
+		return 0, err
+	}
+	return readVersion(ctx, kv)
+}
+
+func readVersion(ctx context.Context, kv clientv3.KV) (version.Cluster, error) {
+	reply, err := kv.Get(ctx, versionKey)
+	if err != nil || len(reply.Kvs) == 0 {
+		return version.Oldest, err
+	}
+	stored, err := strconv.Atoi(string(reply.Kvs[0].Value))
+	if err != nil {
+		return 0, fmt.Errorf("read the cluster's version: %w", err)
+	}
+	return version.Cluster(stored), nil
+}
