@@ -16,6 +16,8 @@ const (
 var (
 	// ConfigurationFields gives a group's configuration tagged fields.
 	ConfigurationFields = Feature{since: 3}
+	// LockReportFields gives the report of an app's locks tagged fields, in place of locks on no file.
+	LockReportFields = Feature{since: 3}
 	// LongStampNames gives the name of a ledger's milestone a field of its own, in the ledger, the queue's log and a
 	// delivery. From then on gateways get their stamps only from the primary, which stops telling them to the catalog.
 	LongStampNames = Feature{since: 3}

@@ -2,7 +2,11 @@ package catalog
 
 import (
 	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
@@ -10,34 +14,42 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func recode[T any](t *testing.T, from any) (to T) {
-	t.Helper()
-	testkit.Check(t, json.Unmarshal(testkit.Must(json.Marshal(from)), &to))
-	return to
+var restartedOnce = Voting{
+	Voters: []id.Node{"a"}, Index: 9, Term: 3,
+	Restarts: lineage.Restarts{}.With(lineage.Restart{Nonce: 7, Term: 3, FromIndex: 4, FromTerm: 1}),
 }
 
-// A machine that still has an earlier version is refused by its peers, but it follows the catalog, and saves what it understands of each record.
-func TestARecordThatAnOlderNodeHasCopiedIsNoFork(t *testing.T) {
-	type olderVoting struct {
-		Voters []id.Node `json:"voters"`
-		Index  id.Index  `json:"index"`
-		Term   id.Term   `json:"term"`
+func TestAVotingIsReadInEveryFormThatWasStored(t *testing.T) {
+	present := string(testkit.Must(json.Marshal(restartedOnce)))
+	withheld := strings.Replace(present, `"term":3`, `"term":18446744073709551615,"term_after_restart":3`, 1)
+	if present == withheld {
+		t.Fatalf("the term is not stored as it is: %s", present)
 	}
-	record := Service{ID: id.Service{Name: "shop", Incarnation: 1}, State: Ready, Revision: 5, Voting: Voting{Voters: []id.Node{"a"}, Index: 9, Term: 3}}
-	if older := recode[olderVoting](t, record.Voting); older.Index != 9 || older.Term != 3 || !reflect.DeepEqual(recode[Voting](t, older), record.Voting) {
-		t.Errorf("without restarts, an older node must read and keep all: it has %+v", older)
+	for stored, want := range map[string]Voting{
+		present: restartedOnce, withheld: restartedOnce,
+		`{"voters":["a"],"index":9,"term":18446744073709551615}`: {Voters: []id.Node{"a"}},
+	} {
+		var got Voting
+		if err := json.Unmarshal([]byte(stored), &got); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s gave %+v, %v", stored, got, err)
+		}
 	}
+}
 
-	record.Voting.Restarts = record.Voting.Restarts.With(lineage.Restart{Nonce: 7, Term: 3, FromIndex: 4, FromTerm: 1})
-	if got := recode[Voting](t, record.Voting); !reflect.DeepEqual(got, record.Voting) {
-		t.Errorf("got %+v, want %+v", got, record.Voting)
+// A machine that was off during the upgrade has started with its old program, and has followed the catalog.
+func TestARecordThatWasCachedWithoutItsRestartsIsNoFork(t *testing.T) {
+	record := Service{ID: id.Service{Name: "shop", Incarnation: 1}, State: Ready, Revision: 5, Voting: restartedOnce}
+	copied, dir := record, t.TempDir()
+	copied.Voting.Restarts = lineage.Restarts{}
+	lines := append(seal(serviceKind+"shop", testkit.Must(json.Marshal(copied))), seal(wholeKey, nil)...)
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, recordsFile), lines, 0o600), MigrateCache(dir), MigrateCache(dir))
+
+	c := Open(Config{CacheDir: dir, Logger: slog.New(slog.DiscardHandler)})
+	cached, _ := c.Service("shop")
+	if !c.whole.Load() || cached.Revision != 5 || len(cached.Voting.Voters) != 1 {
+		t.Fatalf("the cache is whole: %v, and has %+v", c.whole.Load(), cached)
 	}
-	older, copied := recode[olderVoting](t, record.Voting), record
-	if older.Index != 9 {
-		t.Errorf("an older node must see that the group has reached entry 9: it has %+v", older)
-	}
-	copied.Voting = recode[Voting](t, older)
-	for _, pair := range [][2]Service{{copied, record}, {record, copied}} {
+	for _, pair := range [][2]Service{{cached, record}, {record, cached}} {
 		if both, _ := pair[0].with(pair[1]); !reflect.DeepEqual(both.Voting, record.Voting) {
 			t.Errorf("the record and its copy together say %+v, want %+v", both.Voting, record.Voting)
 		}

@@ -18,14 +18,14 @@ import (
 // that is in the directory: the log, volumes, images and caches. A program reads every format up to its own.
 const FormatPrefix = "format-"
 
-// Format returns dir's format, which is at least [version.Oldest], or an error if this program must not use dir.
+// Format returns dir's format, which is zero if it is new, or an error if this program must not use dir.
 // A member takes what it cannot read for damage, and erases it, so this comes before all else.
 func Format(dir string) (version.Cluster, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	found := version.Oldest
+	var found version.Cluster
 	for _, entry := range entries {
 		if text, ok := strings.CutPrefix(entry.Name(), FormatPrefix); ok {
 			format, _ := strconv.Atoi(text) // zero for some other file

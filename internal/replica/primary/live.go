@@ -18,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // healthRetry is the rest after an app has not become healthy again in all the time that a start may take.
@@ -94,9 +95,8 @@ func (p *Primary) hasLiveReaders() bool { return p.cfg.Spec.ReaderKind() == spec
 // inherit takes over what an earlier primary's last report says.
 func (w *work) inherit(lastReport []byte, release id.Release) {
 	report, _ := locks.ParseReport(lastReport) // one that is missing says nothing
-	forRelease, barred := report.Bar()
-	w.barred, w.background = barred, barred && forRelease != 0 && forRelease == uint64(release)
-	w.unanswered = locks.Unanswered(lastReport)
+	w.barred, w.unanswered = report.Barred, report.Unanswered
+	w.background = report.BarredForRelease != 0 && report.BarredForRelease == uint64(release)
 }
 
 // beginWork must come before a write or a command reaches the app.
@@ -190,7 +190,7 @@ func (p *Primary) unansweredHasChanged() bool {
 
 // markUnanswered tells backups that the last run which became healthy has left a write unanswered, if it has.
 // The caller holds w.mu.
-func (w *work) markUnanswered(moment *entry.Moment, last *run) {
+func (w *work) markUnanswered(moment *entry.Moment, last *run, cluster *version.Gate) {
 	if w.unanswered = 0; last != nil {
 		w.unanswered = last.doubts.unanswered.Load()
 	}
@@ -199,7 +199,8 @@ func (w *work) markUnanswered(moment *entry.Moment, last *run) {
 		if err != nil { // without live readers there is none
 			report.Taken = locks.Everything()
 		}
-		moment.Locks = report.WithUnanswered(w.unanswered).Encode()
+		report.Unanswered = w.unanswered
+		moment.Locks = report.Encode(cluster)
 	}
 }
 
@@ -270,7 +271,7 @@ func (p *Primary) concludeCut(c cutWatch, seen sighting, moment *entry.Moment) {
 		} else {
 			w.barred = false // An inherited bar has gone with this report.
 		}
-		w.markUnanswered(moment, c.run)
+		w.markUnanswered(moment, c.run, p.cfg.Gate)
 	}
 	w.mu.Unlock()
 	if ask {
@@ -353,10 +354,12 @@ func (p *Primary) barIfNeeded(moment *entry.Moment, report locks.Report, last *r
 	if news == nil && !w.barred {
 		news = why
 	}
-	if w.barred = why != nil; w.background {
-		moment.Locks = report.WithBar(uint64(p.cfg.Release)).Encode()
-	} else if w.barred {
-		moment.Locks = report.WithBar(0).Encode()
+	if w.background {
+		report.BarredForRelease = uint64(p.cfg.Release)
+	}
+	if w.barred = why != nil; w.barred {
+		report.Barred = true
+		moment.Locks = report.Encode(p.cfg.Gate)
 	}
 	return news
 }

@@ -423,10 +423,10 @@ func (r *rig) LockOwnersSoFar() (locks.Owners, bool) {
 
 func (r *rig) Locks() []byte {
 	if r.locked.Load() {
-		return locks.Report{Held: []locks.Lock{{Inode: 7, Write: true}}}.Encode()
+		return locks.Report{Held: []locks.Lock{{Inode: 7, Write: true}}}.Encode(nil)
 	}
 	if r.tookLock.Swap(false) {
-		return locks.Report{Taken: locks.Everything()}.Encode()
+		return locks.Report{Taken: locks.Everything()}.Encode(nil)
 	}
-	return locks.Report{}.Encode()
+	return locks.Report{}.Encode(nil)
 }

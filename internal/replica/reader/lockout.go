@@ -40,7 +40,7 @@ func (l *lockout) end() {
 // locksAllow reports whether a quiet cut may be shown, given its locks (rule 2).
 func (r *Reader) locksAllow(version id.Version, report locks.Report) bool {
 	switch {
-	case !report.WriteHeld():
+	case !report.WriteHeld() && !report.BarsLiveReaders():
 		r.lockout.end()
 		return true
 	case r.lockout.demoted:
@@ -49,7 +49,7 @@ func (r *Reader) locksAllow(version id.Version, report locks.Report) bool {
 	if view, err := r.cfg.Volume.ViewAt(version); err == nil { // else the volume has failed, which its owner deals with
 		r.lockout.hide(view)
 	}
-	if _, r.lockout.barred = report.Bar(); r.lockout.since.IsZero() || r.lockout.barred {
+	if r.lockout.barred = report.BarsLiveReaders(); r.lockout.since.IsZero() || r.lockout.barred {
 		r.lockout.since = time.Now()
 		r.wakeSupervisor()
 	}

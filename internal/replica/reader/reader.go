@@ -19,7 +19,7 @@
 //  2. The reader is shown only cuts at which no write lock was held. While the
 //     primary's app keeps one for good, snapshot readers stand in. An app that dies
 //     loses its locks, so the primary then calls no cut quiet until it has recovered.
-//     Where no lock shows half-done work, the primary bars live readers by one that it makes up.
+//     Where no lock shows half-done work, the primary's report bars live readers.
 //  3. Reads are drained before it moves, and whatever it changed is undone.
 //  4. The primary's read locks are held on its mount.
 //  5. It is replaced if the primary took a write lock where it holds a lock, or if

@@ -119,7 +119,7 @@ func snapshotOf(t *testing.T, s *Store) (whole, quiet bool) {
 
 func TestASnapshotWaitsForAnUnansweredWriteAndSaysSo(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
-		s, finish := halfDone(t, locks.Report{}.WithUnanswered(1).Encode())
+		s, finish := halfDone(t, locks.Report{Unanswered: 1}.Encode(nil))
 		defer time.AfterFunc(29*time.Second, finish).Stop()
 		if whole, quiet := snapshotOf(t, s); !whole || quiet {
 			t.Errorf("whole is %v, and quiet %v", whole, quiet)
@@ -133,7 +133,7 @@ func TestASnapshotWaitsForAnUnansweredWriteAndSaysSo(t *testing.T) {
 
 func TestASnapshotWaitsForNoUnansweredWriteOfAnAppThatHasStartedSince(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
-		s, _ := halfDone(t, locks.Report{}.WithUnanswered(1).Encode())
+		s, _ := halfDone(t, locks.Report{Unanswered: 1}.Encode(nil))
 		began := time.Now()
 		time.AfterFunc(time.Second, func() {
 			s.mu.Lock()
@@ -152,7 +152,7 @@ func TestASnapshotHoldsNoPartOfAnUnansweredWriteThatGoesOnForLong(t *testing.T) 
 		return
 	}
 	testkit.Bubble(t, func(t *testing.T) {
-		s, finish := halfDone(t, locks.Report{}.WithUnanswered(1).Encode())
+		s, finish := halfDone(t, locks.Report{Unanswered: 1}.Encode(nil))
 		defer time.AfterFunc(time.Minute, finish).Stop()
 		if whole, _ := snapshotOf(t, s); !whole {
 			t.Error("it holds half of a write")

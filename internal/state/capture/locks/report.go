@@ -15,6 +15,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -118,7 +119,17 @@ func (h History) Overlaps(l Lock) bool { return h.all || slices.ContainsFunc(h.r
 type Report struct {
 	Held  []Lock  // at the cut; sorted and merged
 	Taken History // since the report before
+	// Barred keeps the cut from live readers, although no lock may show half-done work.
+	Barred bool
+	// BarredForRelease, unless it is zero, asks the next primary to keep the bar while it runs that release.
+	BarredForRelease uint64
+	// Unanswered, unless it is zero, says that the app may still be working on a write that it did not answer.
+	// The number tells one such write from the next.
+	Unanswered uint64
 }
+
+// BarsLiveReaders reports whether the primary has asked for snapshots to stand in for live readers.
+func (r Report) BarsLiveReaders() bool { return r.Barred || r.Unanswered != 0 }
 
 // WriteHeld reports whether the app was changing a file under a lock.
 func (r Report) WriteHeld() bool {
@@ -132,46 +143,25 @@ func (r Report) Covers(l Lock) bool {
 	})
 }
 
-// WithBar adds a write lock on no file, by which a primary keeps its cuts from live readers. Every version of the
-// program understands that. The lock carries a number for the next primary.
-func (r Report) WithBar(number uint64) Report {
-	r.Held = append([]Lock{{Start: number, End: number, Write: true}}, r.Held...)
-	return r
-}
-
-// Bar returns what [Report.WithBar] was given, if it made the report.
-func (r Report) Bar() (number uint64, barred bool) {
-	if len(r.Held) == 0 || r.Held[0].Inode != 0 {
-		return 0, false
-	}
-	return r.Held[0].Start, true
-}
-
-// WithUnanswered adds another write lock on no file, which says that the app may still be working on a write that it
-// did not answer. The mark, which is not zero, tells one such write from the next. To live readers it is a bar.
-func (r Report) WithUnanswered(mark uint64) Report {
-	r.Held = append(slices.Clone(r.Held), Lock{End: mark, Write: true, Flock: true})
-	return r
-}
-
-// Unanswered returns what [Report.WithUnanswered] was given for an encoded report, or zero.
+// Unanswered returns [Report.Unanswered] of an encoded report.
 func Unanswered(encoded []byte) (mark uint64) {
 	if len(encoded) == 0 {
 		return 0
 	}
 	r, _ := ParseReport(encoded) // one that is damaged says nothing
-	if last := len(r.Held) - 1; last >= 0 && r.Held[last].Inode == 0 && r.Held[last].Flock {
-		return r.Held[last].End
-	}
-	return 0
+	return r.Unanswered
 }
 
-// Encode returns the report as it travels in the log. It is never empty.
-func (r Report) Encode() []byte {
+// Encode returns the report as it travels in the log, at the cluster's version. It is never empty.
+func (r Report) Encode(cluster *version.Gate) []byte {
+	if !cluster.Allows(version.LockReportFields) {
+		r = r.withFieldsAsLocks()
+	}
 	var w wire.Writer
 	WriteList(&w, r.Held)
 	WriteList(&w, Merge(slices.Clone(r.Taken.ranges)))
 	w.Bool(r.Taken.all)
+	r.codeTagged(wire.Codec{W: &w})
 	return w
 }
 
@@ -181,10 +171,41 @@ func ParseReport(b []byte) (Report, error) {
 	r := Report{Held: ReadList(in)}
 	r.Taken.ranges = ReadList(in)
 	r.Taken.all = in.Bool()
+	r.codeTagged(wire.Codec{R: in})
 	if err := in.Finish(); err != nil {
 		return Report{}, fmt.Errorf("parse lock report: %w", err)
 	}
-	return r, nil
+	return r.withLocksAsFields(), nil
+}
+
+func (r *Report) codeTagged(c wire.Codec) {
+	c.TaggedFlag(1, &r.Barred)
+	wire.TaggedNumber(c, 2, &r.BarredForRelease)
+	wire.TaggedNumber(c, 3, &r.Unanswered)
+	c.EndTagged()
+}
+
+// withFieldsAsLocks returns a report as cluster version 2 has it, with write locks on no file for its tagged fields.
+func (r Report) withFieldsAsLocks() Report {
+	old := Report{Held: slices.Clone(r.Held), Taken: r.Taken}
+	if r.Barred {
+		old.Held = slices.Insert(old.Held, 0, Lock{Start: r.BarredForRelease, End: r.BarredForRelease, Write: true})
+	}
+	if r.Unanswered != 0 {
+		old.Held = append(old.Held, Lock{End: r.Unanswered, Write: true, Flock: true})
+	}
+	return old
+}
+
+// withLocksAsFields reverses [Report.withFieldsAsLocks].
+func (r Report) withLocksAsFields() Report {
+	if last := len(r.Held) - 1; last >= 0 && r.Held[last].Inode == 0 && r.Held[last].Flock {
+		r.Unanswered, r.Held = r.Held[last].End, r.Held[:last]
+	}
+	if len(r.Held) > 0 && r.Held[0].Inode == 0 {
+		r.Barred, r.BarredForRelease, r.Held = true, r.Held[0].Start, r.Held[1:]
+	}
+	return r
 }
 
 // WriteList appends locks to an encoding.
