@@ -10,7 +10,7 @@ import (
 //go:embed VERSION
 var version string
 
-// Version returns the number of the release, such as 0.2.0.
+// Version returns the number of the release, such as 1.2.3.
 func Version() string { return strings.TrimSpace(version) }
 
 // Files has the systemd units under systemd/, and examples for Prometheus under prometheus/.

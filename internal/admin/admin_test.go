@@ -404,7 +404,6 @@ func TestEverythingNeedsTheToken(t *testing.T) {
 	}
 }
 
-// The command of 5eba9b2 sends no sources.
 func TestARestoreMustNameItsSource(t *testing.T) {
 	f := start(t)
 	request := admin.Deployment{Spec: shop, ImageDigest: digest, Restore: true}

@@ -36,7 +36,7 @@ type kept struct {
 	Aside   []id.Service `json:"aside"`
 	// Late are those of Aside that were deleted. The previous release tells of no others that were.
 	Late []id.Service `json:"late,omitempty"`
-	// Unerased are those of which it has anything but what is set aside. An earlier version does not say.
+	// Unerased are those of which it has anything but what is set aside.
 	Unerased []id.Service `json:"unerased,omitempty"`
 	// Unlisted says that it cannot tell which those are.
 	Unlisted bool `json:"unlisted,omitempty"`
@@ -104,7 +104,7 @@ func (s *Server) awaitImages(ctx context.Context, node id.Node, left []catalog.S
 }
 
 // withLastImageAt returns the services that need an image which no node that stays is known to have.
-// A member that does not say is taken to have the current release's, since even one of 5eba9b2 fetches that.
+// A member that does not say is taken to have the current release's, since every member fetches that.
 func (s *Server) withLastImageAt(ctx context.Context, node id.Node) []catalog.Service {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()

@@ -117,9 +117,6 @@ func newRecoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *from != "" && !plan.Chosen {
-			return errors.New("the node that answered does not know --from; upgrade it first")
-		}
 		if *dryRun && *asJSON {
 			return printJSON(cmd, plan)
 		}

@@ -91,7 +91,8 @@ func newChangeTokenCommand() *cobra.Command {
 			return err
 		}
 		config.Token = authority.ClientConfig(nil).Token
-		note(cmd, "Copy %s into each node's directory of credentials. It then takes only the new token, without a restart. Upgrade the nodes first: those of an earlier version may not know its form.", hashPath)
+		note(cmd, "Copy %s into each node's directory of credentials. "+
+			"It then takes only the new token, without a restart.", hashPath)
 		return config.Save(configPath)
 	}
 	return cmd

@@ -9,7 +9,7 @@ const routedBy = "Driftwell-Routed-By-"
 // has been restored to before that release, and has given its number to another.
 func (r *Request) SetRouting(digest string) { Flag(routedBy + digest).Set(r.Header) }
 
-// Misrouted reports whether a read was routed by a spec with another digest. An older gateway does not say.
+// Misrouted reports whether a read was routed by a spec with another digest.
 // A write is safe as one under any spec.
 func (r *Request) Misrouted(digest string) bool {
 	if r.Write {

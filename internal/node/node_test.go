@@ -180,7 +180,7 @@ func deployer(t *testing.T) func(name string, sources catalog.Sources) (catalog.
 	}
 }
 
-// A backup of 5eba9b2 names only its service's last incarnation, though its ledger has forgotten keys of earlier ones.
+// An early backup names only its service's last incarnation, though its ledger has forgotten keys of earlier ones.
 func TestAServiceThatIsRestoredFromAnOldBackupInheritsKeysFromBeforeARecovery(t *testing.T) {
 	t.Parallel()
 	deploy := deployer(t)

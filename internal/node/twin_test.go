@@ -32,7 +32,7 @@ func joined(t *testing.T, cluster *controltest.Cluster, name id.Node) *node {
 	return n
 }
 
-// Its peers would take it for a program that holds no queued writes and tells no time.
+// Its peers would take it for a program that lacks the method.
 func TestANodeThatIsStartingDoesNotPassForAnOlderProgram(t *testing.T) {
 	cluster := controltest.NewCluster(t, 0)
 	a, b := joined(t, cluster, "a"), joined(t, cluster, "b")

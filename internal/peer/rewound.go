@@ -3,8 +3,6 @@ package peer
 // A process that is restored with its memory has forgotten votes and acknowledgements, and nothing on its machine need show that.
 // But its peers have heard its later self. So it numbers its pongs to each, and begins a session by asking for the highest number
 // that the peer has had. If that is one that it has yet to give, it has been put back. It sends no message before the answer.
-//
-// An older program echoes the question like any ping, and reads the second half of a session's first pong only.
 
 import (
 	"errors"
@@ -31,7 +29,7 @@ func (m *Mesh) answerQuestion(from id.Node, asked uint64) uint64 {
 
 // checkAnswer takes the reply to the question.
 func (r *remote) checkAnswer(reply uint64) error {
-	if reply&answerBits != answerBits || reply&^answerBits <= r.mesh.server.sender(r.node).pongs.Load() {
+	if reply&^answerBits <= r.mesh.server.sender(r.node).pongs.Load() {
 		return nil
 	}
 	if r.mesh.rewound != nil {
@@ -40,9 +38,9 @@ func (r *remote) checkAnswer(reply uint64) error {
 	return errRewound
 }
 
-// notePong takes the second half of a pong that is not its session's first. An older program repeats its boot number there.
+// notePong takes the second half of a pong that is not its session's first.
 func (r *remote) notePong(number uint64) {
-	if number != r.boot.Load() && number > r.highestPong.Load() {
+	if number > r.highestPong.Load() {
 		r.highestPong.Store(number)
 	}
 }

@@ -32,7 +32,7 @@ func (m *Mesh) HasTwinAt(ctx context.Context, addr string) bool {
 }
 
 // HasTwinFrom is [Mesh.HasTwinAt] as seen from another node, which addr may lead elsewhere.
-// A node that has another address for this one, or runs an older program, finds none.
+// A node that has another address for this one finds none.
 func (m *Mesh) HasTwinFrom(ctx context.Context, node id.Node, addr string) bool {
 	ask := func(dial bool) bool {
 		ctx, cancel := context.WithTimeout(ctx, 2*twinTimeout)

@@ -29,7 +29,7 @@ func (m *Mesh) Return() {
 	m.server.inbound.acceptOnly("")
 }
 
-// withdrawnNotice takes the place of the first pong. It is shorter than one, so a node that does not know it only sees the connection end.
+// withdrawnNotice takes the place of the first pong. It is shorter than one.
 const withdrawnNotice = "withdrawn"
 
 var errWithdrawn = errors.New("that node has withdrawn, as one does while its disk hangs")

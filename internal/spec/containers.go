@@ -44,7 +44,7 @@ func (p Paths) String() string {
 	return "[" + strings.Join(p, ", ") + "]"
 }
 
-// MarshalJSON writes a single path as a string, which is all that older nodes can read.
+// MarshalJSON writes a single path as a string, as a spec does.
 func (p Paths) MarshalJSON() ([]byte, error) {
 	if len(p) == 1 {
 		return json.Marshal(p[0])

@@ -46,7 +46,7 @@ func TestSeveralDirectoriesAndSidecars(t *testing.T) {
 	}
 }
 
-func TestASingleDirectoryIsStoredAsOlderNodesExpect(t *testing.T) {
+func TestASingleDirectoryIsStoredAsAString(t *testing.T) {
 	for _, text := range []string{minimal, stateless + "state: [/data]"} {
 		s := parse(t, text+"\nscratch: [/data/cache]")
 		stored := string(testkit.Must(json.Marshal(s)))

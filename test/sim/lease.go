@@ -8,10 +8,11 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// leaseDuration is for how long a leader of an earlier version answers reads by itself, from an ask that a quorum has granted.
+// leaseDuration is for how long the voters' promises would let a leader answer reads by itself, from an ask that a
+// quorum has granted.
 const leaseDuration = 480 * time.Millisecond
 
-// lease is what such a leader would make of the grants that a node has had. Its followers must keep that safe during an upgrade.
+// lease is what such a leader would make of the grants that a node has had. Its followers must keep that safe.
 type lease struct {
 	group.Confirmation
 	voters []id.Node

@@ -18,7 +18,7 @@ const (
 	walDir    = "wal"
 	logName   = "service@1"
 	diskBytes = 1 << 40
-	// maxDrift keeps any two clocks within the 4% that an earlier version's leases allow for.
+	// maxDrift keeps any two clocks within the 4% that a lease allows for.
 	maxDrift = 0.019
 )
 

@@ -86,7 +86,7 @@ type Configuration struct {
 	// Restarts tell this history from any other.
 	Restarts lineage.Restarts
 	// RestartsAt is where the latest of them stand, oldest first.
-	// They show a member that it is of another history when the log no longer can. Earlier versions noted none.
+	// They show a member that it is of another history when the log no longer can. A stored one may lack them.
 	RestartsAt []RestartPlace
 }
 

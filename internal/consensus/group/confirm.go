@@ -20,7 +20,7 @@ const (
 	// repeatAfter is how long an answer may be overdue before its ask is taken for lost.
 	repeatAfter = maxUnanswered * askSpacing
 
-	// promiseDuration is for leaders of earlier versions, which answer reads for 480 ms from when they have asked.
+	// promiseDuration is how long a voter that has granted an ask neither votes nor stands, which allows for a lease.
 	// It is below the time in which a lost node is noticed.
 	promiseDuration = 500 * time.Millisecond
 )
@@ -42,7 +42,7 @@ func (c Confirmation) Confirms(term id.Term, ask Ask) bool {
 	return c.Term == term && term != 0 && c.Granted >= ask
 }
 
-// promise is a member's word that it will neither vote nor stand. No leader of this version relies on it.
+// promise is a member's word that it will neither vote nor stand. No read relies on it.
 type promise struct {
 	to    id.Member // zero if an earlier run may have given it
 	term  id.Term

@@ -109,7 +109,7 @@ func (m *message) code(c wire.Codec) {
 	wire.Number(c, &m.to)
 	wire.Number(c, &m.term)
 	m.body.code(c)
-	// The zero stamp is left out, which is the form that earlier versions know.
+	// The zero stamp is left out.
 	if m.stamp.count > 0 || c.R != nil && c.R.Len() > 0 && isStamped(m.body) {
 		wire.Number(c, &m.stamp.count)
 		wire.Number(c, &m.stamp.latest)
@@ -222,7 +222,7 @@ func (b *progress) code(c wire.Codec) {
 	c.Flags(&b.hasCopy, &b.caughtUp, &b.electable)
 }
 
-// confirmAsk carries a number, which confirmGrant returns unread. A leader of an earlier version sends its own time.
+// confirmAsk carries a number, which confirmGrant returns unread.
 type confirmAsk struct{ ask Ask }
 
 func (b *confirmAsk) code(c wire.Codec) { wire.Number(c, &b.ask) }

@@ -42,7 +42,8 @@ func (g *Group) leavesRecoveryToOthers() bool {
 }
 
 // isListedBesideAVoter reports whether this voter must not resume even after a clean stop: it has moved, and the catalog has it
-// at another voter's site, as 5eba9b2 allowed. One listing must show both there, since a claim that is given up is gone.
+// at another voter's site, as a catalog from disk format 1 may. One listing must show both there, since a claim that is
+// given up is gone.
 func (g *Group) isListedBesideAVoter() bool {
 	self, here, listed := g.options.Self, g.options.Site, g.options.ListedSite
 	return g.hasMoved() && g.configuration.On(self).Voter && listed != nil && listed(self) == here &&

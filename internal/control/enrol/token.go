@@ -20,7 +20,7 @@ const (
 	tokenPrefix = "dwjoin1_"
 	// maxAddresses keeps a token on one line, however large the cluster.
 	maxAddresses = 4
-	// revokedMark begins the names that follow the addresses. To a `join` of 5eba9b2 those are addresses at which nobody answers.
+	// revokedMark begins the names that follow the addresses.
 	revokedMark = "!"
 )
 

@@ -45,7 +45,7 @@ type ReleaseReply struct {
 
 // HistoryReply is a primary's committed history.
 type HistoryReply struct {
-	History release.History `json:"Book"` // the name that earlier versions send
+	History release.History `json:"Book"`
 	// Phase is that of the pending release.
 	Phase string
 }
@@ -62,7 +62,7 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 	var accepted ReleaseReply
 	ticket, _ := TicketOf(ctx)
 	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) error {
-		// The primary looks too, unless it is of an earlier version.
+		// The primary looks too, but its mirror may have gone back with it.
 		current, err := cl.wentBackTo(ctx, c, primary)
 		if recordedIn = c.Record.ID; current != 0 {
 			accepted.Refusal = release.Refusal(status.WentBack(name, current, c.Record.Release))

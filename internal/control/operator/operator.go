@@ -69,7 +69,7 @@ func (cl *Client) Status(ctx context.Context, name string) (status.Service, erro
 	return status, nil
 }
 
-// Retire commits a service's tombstone, after which its group answers nothing. It returns the group's restarts, unless an earlier version leads that.
+// Retire commits a service's tombstone, after which its group answers nothing. It returns the group's restarts.
 func (cl *Client) Retire(ctx context.Context, service id.Service) (catalog.Retired, error) {
 	// The name may pass to another incarnation meanwhile, which must not be stopped in its place.
 	return askPrimary[catalog.Retired](ctx, cl, service.Name, MethodRetire, func(id.Service) any { return service })

@@ -221,7 +221,7 @@ func anyForked(all []Remains) bool {
 func Survey(ctx context.Context, peers *peer.Mesh, nodes []id.Node, request RemainsRequest) (all []Remains, err error) {
 	for _, r := range peer.CallAll[[]Remains](ctx, peers, nodes, MethodRemains, request) {
 		if r.Err != nil && (r.Node == peers.Self() || peers.Alive(r.Node)) {
-			return nil, fmt.Errorf("%s cannot say what it holds (%w); try again, upgrade it if it is old, or stop it to go on without it", r.Node, r.Err)
+			return nil, fmt.Errorf("%s cannot say what it holds (%w); try again, or stop it to go on without it", r.Node, r.Err)
 		}
 		all = append(all, r.Value...)
 	}

@@ -213,7 +213,7 @@ func (c *Reports) Status() Service {
 func (c *Reports) brokenLink(members []MemberStatus) (from, to id.Node, broken bool) {
 	for _, m := range members {
 		r := c.Reports[m.Node]
-		if !m.Voter || m.Role != RolePrimary && m.Role != RoleBackup || len(r.Alive) == 0 { // An earlier version does not say.
+		if !m.Voter || m.Role != RolePrimary && m.Role != RoleBackup {
 			continue
 		}
 		for _, other := range members {

@@ -11,7 +11,7 @@ import (
 
 // A command cannot always tell a revoked machine from a node, so it does not send a token that is *provable*. It signs its
 // TLS session with a key that is derived from the token, which is of no use on any other. The cluster keeps the hash of the token's
-// stand-in: its prefix and the public key. Nodes of protocol 1 know only plain tokens, whose stand-in is the token itself.
+// stand-in: its prefix and the public key. A plain token, as early releases made them, is its own stand-in.
 const (
 	// provableMark begins what follows a token's last underscore. That of a plain one is in upper case.
 	provableMark = "k"

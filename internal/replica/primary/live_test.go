@@ -39,7 +39,7 @@ func (r *rig) expectShown(want string) {
 	got := toAll
 	if !r.lastQuiet {
 		got = toNone
-	} else if testkit.Must(locks.ParseReport(r.lastLocks)).WriteHeld() {
+	} else if report := testkit.Must(locks.ParseReport(r.lastLocks)); report.WriteHeld() || report.BarsLiveReaders() {
 		got = toSnapshots
 	}
 	if got != want {

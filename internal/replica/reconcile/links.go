@@ -26,10 +26,10 @@ type Breakage struct {
 	lasting bool
 }
 
-// unreached returns the nodes that a node knows of and does not reach. An older program does not say.
+// unreached returns the nodes that a node knows of and does not reach.
 func unreached(from id.Node, r status.Report) (nodes []id.Node) {
 	for node := range r.RTTs {
-		if len(r.Alive) > 0 && node != from && !slices.Contains(r.Alive, node) {
+		if node != from && !slices.Contains(r.Alive, node) {
 			nodes = append(nodes, node)
 		}
 	}

@@ -9,10 +9,11 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// The commit 5eba9b2 wrote this volume, in two checkpoints, and exported it. It has links of both kinds, a pipe, holes and zeros.
+// This volume is in disk format 1, with two checkpoints and an export.
+// It has links of both kinds, a pipe, holes and zeros.
 func TestAVolumeAndAnArchiveOfAnEarlierVersionStillServe(t *testing.T) {
-	dir, saved, opts := t.TempDir(), must(os.ReadFile("testdata/5eba9b2/state.tar")), volume.Options{QuotaBytes: 1 << 30}
-	check(os.CopyFS(dir, os.DirFS("testdata/5eba9b2/volume")))
+	dir, saved, opts := t.TempDir(), must(os.ReadFile("testdata/format1/state.tar")), volume.Options{QuotaBytes: 1 << 30}
+	check(os.CopyFS(dir, os.DirFS("testdata/format1/volume")))
 	export := func(view *volume.View) []byte {
 		var stream bytes.Buffer
 		check(Export(t.Context(), view, volume.RootInode, &stream))
