@@ -70,15 +70,24 @@ func TaggedText[T ~string](c Codec, tag Tag, p *T) {
 // present is set. A reader ignores present, and calls code if the field is there.
 func (c Codec) TaggedRecord(tag Tag, present bool, code func(Codec)) {
 	if c.R == nil && present {
+		*c.W = protowire.AppendTag(*c.W, tag, protowire.BytesType)
+		c.Record(code)
+	} else if c.R != nil && c.R.seek(tag, protowire.BytesType) {
+		c.Record(code)
+	}
+}
+
+// Record codes a record with its length, so that it can end in tagged fields although something follows it.
+func (c Codec) Record(code func(Codec)) {
+	if c.R == nil {
 		var inner Writer
 		code(Codec{W: &inner})
-		*c.W = protowire.AppendTag(*c.W, tag, protowire.BytesType)
 		c.W.Bytes(inner)
-	} else if c.R != nil && c.R.seek(tag, protowire.BytesType) {
-		inner := NewReader(c.R.Bytes())
-		if code(Codec{R: inner}); inner.Finish() != nil {
-			c.R.Fail()
-		}
+		return
+	}
+	inner := NewReader(c.R.Bytes())
+	if code(Codec{R: inner}); inner.Finish() != nil {
+		c.R.Fail()
 	}
 }
 

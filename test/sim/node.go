@@ -215,7 +215,7 @@ func (n *node) config() group.Options {
 	w := n.w
 	return group.Options{
 		Self: n.name, Boot: group.Boot(w.rng.Uint64() | 1), Log: n.log(), Peers: n, Mark: n.mark,
-		Contacts: func() []id.Node { return w.hints }, RetainBytes: w.retain,
+		Contacts: func() []id.Node { return w.hints }, RetainBytes: w.retain, Version: w.version,
 		// Entries here are tiny, so only a tiny window is ever shut.
 		BurstBytes: []int64{4 << 20, 16 << 10, 1 << 10}[w.Seed%3],
 		OnEvent: func(kind, message string) {

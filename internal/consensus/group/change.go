@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -63,6 +64,7 @@ func (g *Group) mayChange() bool {
 
 func (g *Group) proposeConfiguration(next *Configuration) {
 	next.At = Position{g.log.Last() + 1, g.term}
+	next.tagged = next.tagged || g.options.Version.Allows(version.ConfigurationFields)
 	g.dateVotes(next)
 	g.proposed(g.raft.ProposeConfChange(&pb.ConfChangeV2{Context: encode(next)}))
 }

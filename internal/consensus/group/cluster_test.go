@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 const logName = "shop"
@@ -22,6 +23,7 @@ type cluster struct {
 	inFlight   []envelope
 	savedDisks map[string]storedDisk
 	boots      Boot
+	version    *version.Gate
 
 	output []string
 	quiet  bool // messages are left out of the output
@@ -195,7 +197,8 @@ func (n *node) run(begin func(Options) (*Group, error)) {
 	n.suspects = map[id.Node]bool{}
 	n.group, err = begin(Options{
 		Self: n.name, Boot: c.boots, Log: n.wal.Log(logName), Peers: n, Mark: n.disk.mark, RetainBytes: 1 << 20, BurstBytes: 1 << 20,
-		Site: n.site, ListedSite: func(node id.Node) id.Site { return n.mirror[node] },
+		Version: c.version,
+		Site:    n.site, ListedSite: func(node id.Node) id.Site { return n.mirror[node] },
 		Contacts: func() []id.Node { return nil },
 		OnEvent:  func(_, message string) { c.printf("event: %s", message) },
 	})

@@ -46,10 +46,6 @@ func (p *Position) code(c wire.Codec) {
 	wire.Number(c, &p.Term)
 }
 
-// These are added to the f of a configuration that lists any restarts, dates any votes, or says where any restarts stand. One
-// that does none of that has the form that earlier versions know, and they refuse the others.
-const listsRestarts, datesVotes, placesRestarts = maxMembers, 2 * maxMembers, 4 * maxMembers
-
 // codeRestarts puts any outlines first, behind a count of zero.
 func codeRestarts(c wire.Codec, r *lineage.Restarts) {
 	count := r.Count
@@ -74,8 +70,63 @@ func codeRestarts(c wire.Codec, r *lineage.Restarts) {
 	})
 }
 
+// code begins with the index of a configuration in the untagged form, and with zero, which is no index, in the other.
 func (r *Configuration) code(c wire.Codec) {
+	index := r.At.Index
+	if r.tagged {
+		index = 0
+	}
+	if wire.Number(c, &index); c.R != nil {
+		r.At.Index, r.tagged = index, index == 0
+	}
+	if r.tagged {
+		c.Record(r.codeTagged)
+	} else {
+		r.codeUntagged(c)
+	}
+	if c.R != nil && (len(r.Members) > maxMembers || !r.valid()) {
+		c.R.Fail()
+	}
+}
+
+func (r *Configuration) codeTagged(c wire.Codec) {
 	r.At.code(c)
+	wire.Number(c, &r.F)
+	r.Floor.code(c)
+	wire.Number(c, &r.NextID)
+	wire.List(c, &r.Members, func(m *Member) {
+		c.Record(func(c wire.Codec) {
+			m.codeFixed(c)
+			wire.TaggedNumber(c, 1, &m.VotesSince)
+			c.EndTagged()
+		})
+	})
+	c.TaggedRecord(1, r.Restarts.Count > 0, func(c wire.Codec) { codeRestarts(c, &r.Restarts) })
+	c.TaggedRecord(2, len(r.RestartsAt) > 0, r.codeRestartsAt)
+	c.EndTagged()
+}
+
+func (m *Member) codeFixed(c wire.Codec) {
+	wire.Number(c, &m.ID)
+	wire.Text(c, &m.Node)
+	wire.Text(c, &m.Site)
+	wire.Number(c, &m.Kind)
+	wire.Number(c, &m.Boot)
+	c.Flags(&m.Voter, &m.Returning, &m.Checkpointed)
+}
+
+func (r *Configuration) codeRestartsAt(c wire.Codec) {
+	wire.List(c, &r.RestartsAt, func(at *RestartPlace) {
+		at.code(c)
+		wire.Number(c, &at.Elections)
+	})
+}
+
+// codeUntagged codes all but the index, in the form of disk formats 1 and 2. That cannot grow: it adds a flag to f for
+// each of its optional parts.
+func (r *Configuration) codeUntagged(c wire.Codec) {
+	const listsRestarts, datesVotes, placesRestarts = maxMembers, 2 * maxMembers, 4 * maxMembers
+	wire.Number(c, &r.At.Term)
 	f := r.F
 	if r.Restarts.Count > 0 {
 		f += listsRestarts
@@ -89,10 +140,7 @@ func (r *Configuration) code(c wire.Codec) {
 	wire.Number(c, &f)
 	if f >= placesRestarts {
 		f -= placesRestarts
-		wire.List(c, &r.RestartsAt, func(at *RestartPlace) {
-			at.code(c)
-			wire.Number(c, &at.Elections)
-		})
+		r.codeRestartsAt(c)
 	}
 	dated := f >= datesVotes
 	if dated {
@@ -108,19 +156,10 @@ func (r *Configuration) code(c wire.Codec) {
 	r.Floor.code(c)
 	wire.Number(c, &r.NextID)
 	wire.List(c, &r.Members, func(m *Member) {
-		wire.Number(c, &m.ID)
-		wire.Text(c, &m.Node)
-		wire.Text(c, &m.Site)
-		wire.Number(c, &m.Kind)
-		wire.Number(c, &m.Boot)
-		c.Flags(&m.Voter, &m.Returning, &m.Checkpointed)
-		if dated {
+		if m.codeFixed(c); dated {
 			wire.Number(c, &m.VotesSince)
 		}
 	})
-	if c.R != nil && (len(r.Members) > maxMembers || !r.valid()) {
-		c.R.Fail()
-	}
 }
 
 // Mark returns the form in which a state stores the position that it has reached.

@@ -88,6 +88,9 @@ type Configuration struct {
 	// RestartsAt is where the latest of them stand, oldest first.
 	// They show a member that it is of another history when the log no longer can. A stored one may lack them.
 	RestartsAt []RestartPlace
+
+	// tagged is set if it was proposed at a version with [version.ConfigurationFields], and so is encoded with those.
+	tagged bool
 }
 
 // RestartPlace is where a restart's entry stands. The entry before it is of the same term.

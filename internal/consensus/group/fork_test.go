@@ -2,10 +2,12 @@ package group
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
@@ -67,14 +69,31 @@ func TestAConfigurationWithoutRestartsKeepsItsForm(t *testing.T) {
 
 func TestAConfigurationThatDoesNotSayWhereItsRestartsStandIsStillRead(t *testing.T) {
 	const earlier = "\x09\x02\x41\x01\x01\x07\x02\x01\x01\x01\x01\x02\x01\x01\x01a\x01s\x01\x03\x01\x00\x00"
-	var r, again Configuration
+	var r Configuration
 	testkit.Check(t, decode([]byte(earlier), &r))
 	if r.F != 1 || r.Restarts.Latest() != (lineage.Restart{Nonce: 7, Term: 2, FromIndex: 1, FromTerm: 1}) || string(encode(&r)) != earlier {
 		t.Errorf("got %+v", r)
 	}
-	r.RestartsAt = []RestartPlace{{r.At, 2}}
-	if testkit.Check(t, decode(encode(&r), &again)); again.F != 1 || !slices.Equal(again.RestartsAt, r.RestartsAt) {
-		t.Errorf("got %+v, want %+v", again, r)
+	r.RestartsAt, r.Members[0].VotesSince = []RestartPlace{{r.At, 2}}, 4
+	for _, r.tagged = range []bool{false, true} {
+		var again Configuration
+		if testkit.Check(t, decode(encode(&r), &again)); !reflect.DeepEqual(again, r) {
+			t.Errorf("got %+v, want %+v", again, r)
+		}
+	}
+}
+
+func TestAConfigurationHasTaggedFieldsOnlyOnceTheUpgradeHasFinished(t *testing.T) {
+	c, nodes := &cluster{t: t, version: version.NewGate(version.Oldest)}, []id.Node{"a", "b", "c"}
+	c.form(1, nodes, nil, nil)
+	for _, v := range []version.Cluster{version.Oldest, version.Newest} {
+		c.version.Raise(v)
+		c.cutPower(nodes)
+		for _, n := range c.nodes {
+			if r := n.group.configuration; (encode(r)[0] == 0) != (v == version.Newest) || r.Restarts.Count == 0 {
+				t.Errorf("at version %d, %s has %q", v, n.name, encode(r))
+			}
+		}
 	}
 }
 

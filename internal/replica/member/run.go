@@ -104,6 +104,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 		WAL: r.logs, Network: network{r.node.Peers, r.Member, r.ID.String()}, Machine: r, Speculate: r.speculate,
 		Inquire:  func(done func(driver.Findings)) { r.node.Inquiries.Inquire(r.ID, done) },
 		Contacts: r.contacts, ListedSite: r.node.listedSite, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
+		Version: r.node.Peers.Gate(),
 	}
 	if s != nil {
 		config.Mark = s.Mark()
