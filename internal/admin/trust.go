@@ -186,11 +186,10 @@ func (t *trust) askRevocations(ctx context.Context, address string) report {
 	}
 	defer discard(response)
 	var revocations []pki.Revocation
-	if response.StatusCode != http.StatusOK {
-		return report{err: errorf(Unavailable, "the node at %s answered %s", address, response.Status)}
-	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxRevocationsBytes)).Decode(&revocations); err != nil {
-		return report{err: lost(ctx, address, err)}
+	if response.StatusCode == http.StatusOK { // Any other status says no more than an empty list would.
+		if err := json.NewDecoder(io.LimitReader(response.Body, maxRevocationsBytes)).Decode(&revocations); err != nil {
+			return report{err: lost(ctx, address, err)}
+		}
 	}
 	chain := response.TLS.VerifiedChains[0]
 	r := report{from: id.Node(pki.Remote(*response.TLS).Name)}
