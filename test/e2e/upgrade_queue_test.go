@@ -4,25 +4,17 @@ package e2e_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/devcluster"
-	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
 // The ledger has forgotten keys, so a write runs only if its stamp means the same to both programs.
 func TestQueuedWritesCrossAnUpgradeInEachDirection(t *testing.T) {
-	t.Parallel()
 	asia := []string{"tokyo", "seoul"}
-	installed := filepath.Join(t.TempDir(), "driftwell")
-	testkit.Check(t, os.Symlink(*oldBinary, installed))
-	topology := rig.Sites(20*time.Millisecond, slices.Concat(opsEurope, asia)...)
-	c := mixedCluster{rig.UpWith(t, devcluster.Options{Binary: installed, Topology: topology}), installed}
+	c := upOn(t, previousProgram(), 20*time.Millisecond, slices.Concat(opsEurope, asia)...)
 	s := c.Deploy(opsSpec(opsQueued).With(rig.Spec{"idempotency": rig.Spec{"keys": "40s"}}), "--primary", "london")
 	opsAgeLedger(s)
 	restart := func(sites ...string) {
@@ -52,7 +44,7 @@ func TestQueuedWritesCrossAnUpgradeInEachDirection(t *testing.T) {
 	// The new program delivers what the old one stored, to an old primary.
 	opsCutOff(s, asia...)
 	queueAt(asia...)
-	c.install(testkit.Must(rig.Binary()))
+	c.install(newProgram())
 	restart(asia...)
 	c.Must(c.Heal(t.Context()))
 	expectDelivered()
@@ -68,8 +60,20 @@ func TestQueuedWritesCrossAnUpgradeInEachDirection(t *testing.T) {
 	// The old program delivers what the new one stored.
 	opsCutOff(s, asia...)
 	queueAt(asia...)
-	c.install(*oldBinary)
+	c.install(previousProgram())
 	restart(asia...)
 	c.Must(c.Heal(t.Context()))
+	expectDelivered()
+
+	// The queue goes on through the end of the upgrade.
+	opsCutOff(s, asia...)
+	queueAt(asia...)
+	c.install(newProgram())
+	restart("paris", "rome")
+	restart(asia...)
+	c.Must(c.Heal(t.Context()))
+	c.Run("nodes", "--wait")
+	c.finishUpgrade()
+	queueAt("tokyo", "rome")
 	expectDelivered()
 }

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 func passAll(envelope) bool { return true }
