@@ -27,6 +27,8 @@ type header struct {
 	// is recorded after the version at which it was made, so one made at the
 	// horizon or later is either still here or never ran.
 	ownHorizon id.Version
+	// keyHorizon is the last age at which a client's key that is now forgotten had to be remembered.
+	keyHorizon time.Duration
 	// answersEnd is the address of the next answer. It outlives the segments, so
 	// that an old key can never point at a new answer.
 	answersEnd int64
@@ -45,9 +47,12 @@ type file struct {
 	openedAt time.Duration
 	closed   bool
 	closedAt time.Duration
-	closedIn id.Version // or in a table of clients' keys, [file.owedUntil]
-	start    int64      // a segment's first address, or in the oldest table of clients' keys, [header.keyHorizon]
+	closedIn id.Version // unused in a table of clients' keys
+	start    int64      // a segment's first address
 	records  int64      // roughly how many a table holds
+	// owedUntil, in a closed table of clients' keys, is the age before which a retry of its keys may have been accepted,
+	// under any spec that has been in force.
+	owedUntil time.Duration
 
 	// These come from the volume and are not saved.
 	inode volume.Inode
@@ -141,6 +146,8 @@ func (h *header) load(dir directory) (found bool, err error) {
 	return true, nil
 }
 
+// encode keeps the form that backups of format 1 have. In a table of clients' keys, which has no use for them, the
+// place of closedIn holds owedUntil, and that of the oldest one's start holds keyHorizon.
 func (h *header) encode() []byte {
 	var w wire.Writer
 	w.Byte(headerFormat)
@@ -158,13 +165,19 @@ func (h *header) encode() []byte {
 			w.Fixed64(uint64(h.overflowEnd))
 		}
 		w.Uint(uint64(len(*files)))
-		for _, f := range *files {
+		for i, f := range *files {
+			closedIn, start := uint64(f.closedIn), f.start
+			if files == &h.keys {
+				if closedIn = uint64(f.owedUntil); i == 0 {
+					start = int64(h.keyHorizon)
+				}
+			}
 			w.Uint(f.number)
 			w.Int(int64(f.openedAt))
 			w.Bool(f.closed)
 			w.Int(int64(f.closedAt))
-			w.Uint(uint64(f.closedIn))
-			w.Int(f.start)
+			w.Uint(closedIn)
+			w.Int(start)
 			w.Fixed64(uint64(f.records))
 		}
 	}
@@ -193,6 +206,12 @@ func (h *header) decode(data []byte) error {
 				start: r.Int(), records: int64(r.Fixed64()),
 			})
 		}
+	}
+	for i, f := range h.keys {
+		if i == 0 {
+			h.keyHorizon, f.start = time.Duration(f.start), 0
+		}
+		f.owedUntil, f.closedIn = time.Duration(f.closedIn), 0 // Disk format 1 left a version there, which is far lower.
 	}
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("%w: header: %w", ErrCorrupt, err)
