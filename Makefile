@@ -90,21 +90,20 @@ e2e: can-test
 ### Longer trials
 .PHONY: promises test-examples upgrade moves soak soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
-# The last release, and those before it whose data must still open.
-PREVIOUS := eb61d048
+# The releases before the last, whose data must still open.
 OLDER := 5eba9b2 ee1446f
 
 ## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour and a half in series; SCENARIOS chooses some)
 JOBS ?= $(AT_ONCE)
-promises: can-run build $(CURDIR)/build/driftwell-$(PREVIOUS)
-	test/promises/run -jobs $(JOBS) -old build/driftwell-$(PREVIOUS) bin/driftwell $(SCENARIOS)
+promises: can-run build $(CURDIR)/build/driftwell-$(RELEASED)
+	test/promises/run -jobs $(JOBS) -old build/driftwell-$(RELEASED) bin/driftwell $(SCENARIOS)
 
 ## test-examples: other people's apps through a power loss and a move (about 15 minutes, and 5 more to build their images; TENANT=1 runs them as a tenant)
 test-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 1h -parallel $$((($$(nproc) + 7) / 8)) ./test/examples $(if $(TENANT),-tenant)
 
-## upgrade: node by node from the PREVIOUS release, under load and faults, and by a full stop from the OLDER ones (needs the git history)
-OLD_PROGRAMS := $(addprefix $(CURDIR)/build/driftwell-,$(PREVIOUS) $(OLDER))
+## upgrade: node by node from the last release, under load and faults, and by a full stop from the OLDER ones (needs the git history)
+OLD_PROGRAMS := $(addprefix $(CURDIR)/build/driftwell-,$(RELEASED) $(OLDER))
 upgrade: can-run $(OLD_PROGRAMS)
 	go test $(TAGS),upgrade -count 1 -timeout 20m -parallel $(AT_ONCE) ./test/e2e -run Upgrade -old-programs '$(OLD_PROGRAMS)'
 

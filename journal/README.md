@@ -60,6 +60,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Containers and images](containers.md) | How does an image become a process? |
 | [Running a command](exec.md) | How does a shell in the primary show only what is saved? |
 | [Sidecars and several directories](sidecars.md) | How do an app and its database share one cut? |
+| [One cluster version](versions.md) | How do formats grow, with a way back until an operator says otherwise? |
 | [Releases, secrets and backups](releases.md) | How does new code take over, with the data safe if it fails? |
 | [Tenants](tenants.md) | What keeps one from reading, or slowing, another? |
 | [Abuse](abuse.md) | What bounds the time and memory that an input causes? |

@@ -17,30 +17,20 @@ Their figures for `linearizable` reads and for streams were measured with leases
 ### Clocks
 
 - **A staleness bound outlasts its time if all of a machine's clocks stop:** `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped`. [A cut-off copy cannot tell](bugs/a-lease-outlasted-a-stopped-clock.md).
-  So does the lease of a primary that still runs 5eba9b2.
 
 ### Former members
 
 - **A machine that was left out of a restore stops a restored service,** if it knows that the name was deleted and deployed again, or that 5eba9b2 had deleted it. [The copies are set aside](bugs/an-old-tombstone-erased-a-restored-service.md):
   `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. Queued writes that still wait are then kept only by holders that have such a copy.
-  A service that restarted with 5eba9b2, which leaves no mark, is erased: `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored`.
 - **Such machines can [bring back a service that was deleted after the restore](bugs/a-deleted-service-came-back-after-a-restore.md),** if they and the nodes that are down are enough for its quorum: `TestAServiceThatWasDeletedAfterARestoreStaysDeletedThoughItsQuorumWasLeftOut`.
   The fix for that can end a service that still has its quorum, if no listed node knows of its present voters: `TestAServiceWhoseVotersNoListedNodeKnowsOutlivesATombstoneInTheCatalog`. Its copies are then set aside.
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/fault-model.md#stable-storage)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
-- **After all voters have gone back and restarted with 5eba9b2, a copy without a vote that has their lost writes is replaced** if it has had that restart's term, or returns after the upgrade has finished:
-  `TestACopyThatHasHadTheTermOfAnEarlierVersionsRestartIsSetAside`. That program leaves no mark of a restart. See [the attempts](bugs/a-copy-kept-answering-from-a-history-that-its-voters-had-lost.md).
 - **With f = 0, a machine that is cut off serves beside a copy of its disk:** `TestAMachineThatIsCutOffDoesNotServeBesideItsCopy`. [Neither can know of the other](bugs/a-machine-and-its-copy-both-served.md).
 - **A machine that is restored with its memory, unannounced, asks nobody** unless it reaches a peer that has heard its later self. One can lose a write, and a quorum serves a second history: `TestAMemberWhoseMemoryIsRestoredUnannouncedLosesNothing`,
   `TestFormerMembersWhoseMemoryIsRestoredUnannouncedDoNotServe`. [It cannot tell that from a pause](bugs/a-machine-was-restored-with-its-memory.md).
-- **A second group that forms from snapshots of *all* nodes, taken before the upgrade from 5eba9b2 had finished, may pass for the present one's future,** whose copies are then set aside:
-  `TestASecondGroupDoesNotPassForTheFutureOfOneThatHasRestartedDuringAnUpgrade`.
-  If the restored machines' clocks are not past the present group's last restart in mid-upgrade, and it has no leader, and the present group has compacted its log since, it may pass for its past instead: `TestASecondGroupThatIsDownDuringAnUpgradeStopsOneThatHasCompactedItsLog`.
-  If members run the old program, which cannot be helped, the two can merge and lose writes ([the attempts](bugs/a-second-group-went-unseen-during-an-upgrade.md)).
 - With f of 2 or more, [a recovery in the middle of a removal](bugs/a-recovery-amid-a-removal-waits-for-one-voter.md) may wait for one voter: `TestARecoveryInTheMiddleOfARemovalOutlivesOneVoter`.
 - With f = 0, a former member's disk that has missed over 1,032 restarts stops its service until `recover --from`: `TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing`. [No bounded list can tell it from a group that was down](bugs/a-group-that-kept-restarting-displaced-another.md).
-- **A node of ee1446f that has yet to start a member passes for one that has none,** unless the record lists it, so former members may go on: `TestAStartingNodeFromBeforeInquiriesDoesNotPassForOneThatKnowsNothing`. [Its report is the same](bugs/an-upgrade-from-before-0.2.0-never-finished.md).
-- A node of ee1446f drops a record's ancestors when it writes it, so a node that then returns with an older record can make the name seem to have been deployed twice. The fault is in the old program alone.
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so.
 - By reading, and untested: without the catalog an unfit primary may stay, because the mover picks a transferee whose site already has a voter.
 
@@ -49,8 +39,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - **A quorum that is cut off through a `recover` or a `delete --force` goes on serving,** and its writes are then set aside: `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`.
   [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
 - **Two cases escape [the rule for erasing](erasing.md#what-the-rule-leaves):** queued writes after an ordinary `delete`, and a witness of the previous release.
-- **A node of 5eba9b2 that gets to a `delete` late erases the next service of that name:** `TestALateDeleteAtAnEarlierVersionsNodeLeavesTheNextServiceOfItsNameAlone`. [No other node can tell it from a fresh one](bugs/a-late-delete-erased-the-next-service.md).
-  At an upgraded node, a late `delete` can still erase the incarnation that it was given for, with what was written since, unless the catalog has a newer release by then.
+- A late `delete` can erase the incarnation that it was given for, with what was written since, unless the catalog has a newer release by then.
 - **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
 - **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
   [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
@@ -60,7 +49,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - **After a restore of the catalog, a deletion through a node that is as far behind forgets the hosts that both have missed:** `TestADeletionAfterARestoreForgetsNoHostThatOnlyACutOffNodeKnows`. [It looks like any other deletion](bugs/an-ending-forgot-the-hosts-that-it-had-missed.md).
   By reading, so does a recovery from a copy that has missed them too.
 - By reading, and untested: after a rebuild of the catalog, [an ACME account's key and its registration could be mixed](bugs/a-rebuilt-catalog-lost-the-certificates.md), if that account had been made twice before.
-- A restore records no sources if both the command and the node that carries it out are of 5eba9b2, and no later upgrade supplies them. No new code runs then, and [an upgraded one of either refuses](bugs/a-restored-service-forgot-its-source.md).
+- A service that 5eba9b2 restored has no recorded sources, and [no upgrade supplies them](bugs/a-restored-service-forgot-its-source.md).
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
 - By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
 
@@ -110,7 +99,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`, `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`,
   `TestACleanStopOutlivesAPendingChangeOfVoters`.
   [The cures that we know of could let an old disk vote](bugs/a-clean-restart-left-no-proof.md#what-remains).
-- **A node that has moved and crashed waits for its vote under a witness whose mirror is stale, or a leader of 5eba9b2:** `TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite`, `TestANodeThatHasMovedGetsItsVoteBackFromAnOlderPrimary`.
+- **A node that has moved and crashed waits for its vote under a witness whose mirror is stale:** `TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite`.
   [To vote unchecked could lose writes](bugs/a-node-took-its-vote-to-another-voters-site.md). To try, for the first: let a member name its site in its progress, which changes a message.
   By reading, such a witness may also record a wrong site for another member, which then waits for its vote.
 - **A backup is not replaced because its links have broken,** even if it reaches no possible witness, or not another backup: `TestABackupIsReplacedIfItReachesOnlyThePrimary`.
@@ -125,7 +114,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - **So it can of a write that the app has left unanswered, and works on for over 30 seconds more:** `TestASnapshotHoldsNoPartOfAnUnansweredWriteThatGoesOnForLong`. The command says so. It says nothing of a job, a WebSocket's message,
   or work that follows a whole answer other than a 504: `TestASnapshotDoesNotHoldHalfOfUnseenWorkInSilence`. [Nothing shows when such work ends](bugs/a-backup-held-half-of-an-unanswered-write.md).
 - **A file lease that its app does not give up can still hold up answers for 45 s,** [if the app's stores race its zeroing of part of a block](bugs/a-lease-held-up-every-answer.md): `TestACutDoesNotWaitForALeaseAfterAStoreThatRacedAZeroing`.
-- **Each write at an offset of 16 TiB or more still restarts the primary once,** and the writes beside it are refused. A gateway of 5eba9b2 may keep sending it. [A limit on the size of files would keep some apps from starting](bugs/one-write-at-16-tib-kept-ending-the-primary.md).
+- **Each write at an offset of 16 TiB or more still restarts the primary once,** and the writes beside it are refused. [A limit on the size of files would keep some apps from starting](bugs/one-write-at-16-tib-kept-ending-the-primary.md).
 - By reading, a debugger that holds a node's flusher, or a control group that freezes it alone, [still stops the writes of that node's primaries](bugs/a-stopped-flusher-stopped-its-services.md), with no failover.
 - **An app at its quota [cannot start](bugs/mariadb-at-its-quota-never-started-again.md) if that takes over 32 MiB, or half of the quota,** or if its earlier starts have used up the overdraft. A deploy with a larger `resources.disk` mends it.
   If it deletes enough to fall below the quota, allocates its loan and writes on, its mount can fail: `TestAStartThatHasUsedUpItsLoanKeepsItsMount`.

@@ -247,23 +247,6 @@ func (c *cluster) expectKeptWithoutItsLog(tombstone catalog.Service, restored st
 	c.expectSetAside(m, restored)
 }
 
-// 5eba9b2 has carried out both the deletion and the restart after the restore, and marks neither.
-// What is left is a group that has taken writes, and a tombstone that says nothing.
-func TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored(t *testing.T) {
-	if testkit.KnownBug(t, "has erased the restored service") {
-		return
-	}
-	inBubble(t, func(t *testing.T) {
-		c := newCluster(t, 1, 3)
-		c.create(awakeSpec(""))
-		c.book(c.awaitRedundant(), "new")
-		restored := c.awaitRedundantAt(c.machines[0])
-		record, _ := c.registry.Service(serviceName)
-		c.spread(catalog.Service{ID: record.ID, State: catalog.Deleted})
-		c.expectAllKept(restored)
-	})
-}
-
 // takeAnUndatedWrite has the primary reach a catalog that lacks the deletion, and so suspect nothing.
 func takeAnUndatedWrite(t *testing.T) {
 	u := newUnheard(t)
