@@ -176,3 +176,18 @@ func TestAnAnswerWhoseWorkerIsKilledAtOnceIsNotWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestAServiceThatRequiresFramingPassesOnNoAnswerWithoutIt(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(time.Millisecond, "london"))
+	s := c.Deploy(tillSpec().With(rig.Spec{"f": 0, "require_framing": true}))
+	for range 2 {
+		s.Expect("409 no-answer", "london-1", "POST /unframed?name=once", "", "Idempotency-Key", "k")
+	}
+	if a := s.Send("london-1", "GET /unframed", ""); a.Header.Get("Driftwell-Error") == "" {
+		t.Errorf("a read gives %s: %s", a.Outcome(), a.Body)
+	}
+	if a := s.Send("london-1", "GET /orders", ""); a.Body != "once\n" || hasEvent(s, "app-failed") {
+		t.Errorf("the orders are %q, and the events are:\n%s", a.Body, c.Run("events", s.Name))
+	}
+}

@@ -94,6 +94,11 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		_ = conn.Close()
 		pause(r)
 		order(name)
+	case "/unframed": // neither a length nor chunks
+		w.Header().Set("Transfer-Encoding", "identity")
+		if say("half"); r.Method == http.MethodPost {
+			order(name)
+		}
 	case "/picture":
 		w.Header().Set("Content-Length", "1000000")
 		_, _ = io.CopyN(w, rand.Reader, 1_000_000)
