@@ -105,6 +105,9 @@ func (q *Queue) takeBackBacklog(old *wal.WAL, service id.Service) error {
 	case err != nil || len(requests) == 0:
 		return err
 	case svc.spares(service): // They wait for a purge, with the rest.
+		if mark == nil {
+			mark = []byte(unknownTenantMark)
+		}
 	case svc.ShowsDeleted(service) && !svc.Deleted && !bytes.Equal(mark, tenantMark(svc)):
 		return nil // They are not known to be of the tenant who has the name now.
 	case svc.Deleted && svc.ShowsDeleted(service):

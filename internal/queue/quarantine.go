@@ -8,6 +8,9 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
+// unknownTenantMark replaces a [tenantMark] that was lost, and is no tenant's.
+const unknownTenantMark = "?"
+
 func (s Service) spares(service id.Service) bool {
 	return s.Spares != nil && s.ShowsDeleted(service) && s.Spares(service)
 }

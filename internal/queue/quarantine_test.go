@@ -1,9 +1,13 @@
 package queue
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -69,5 +73,30 @@ func TestAPurgeLeavesTheWritesOfAServiceThatRuns(t *testing.T) {
 		c.heal()
 		c.settle()
 		c.expectRuns("one", 1)
+	})
+}
+
+func TestWritesInALogThatWasUnreadableOutliveAForcedDeletion(t *testing.T) {
+	inCluster(t, "a", func(s *spec.Spec) { s.F = 0 }, func(c *cluster) {
+		c.expect(202, "a", "one", "private")
+		c.crash("a")
+		m, old := c.machines["a"], c.service.ID
+		m.disk.SetFault(func(op crashdisk.Op, path string) error {
+			if op == crashdisk.Read && strings.HasSuffix(path, ".wal") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		c.start("a")
+		c.settle()
+		c.change(func() {
+			isOld := func(s id.Service) bool { return s == old }
+			c.service.Tenant, c.service.ID.Incarnation, c.service.ShowsDeleted, c.service.Spares = "another", 2, isOld, isOld
+		})
+		m.disk.SetFault(nil)
+		c.settle()
+		if kept, shown := testkit.Must(m.queue.Leftovers()), c.ended("a"); kept[old].Waiting != 1 || len(shown) > 0 {
+			c.t.Errorf("it keeps %v, and shows another tenant %v", kept, shown)
+		}
 	})
 }
