@@ -135,6 +135,7 @@ func (r *remote) goUp(s *session, boot uint64) {
 		r.boot.Store(boot)
 	}
 	r.session.Store(s)
+	r.endIfTooOld()
 	r.mesh.log.Info("peer is up", "peer", r.node, "rtt", time.Duration(r.rtt.Load()), "restarted", last != 0 && last != boot)
 	r.mesh.announce(r.node)
 }
