@@ -41,6 +41,10 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")
 	}
+	if declared.NamesStopSignal() && !s.Peers.Gate().Allows(version.StopSignal) {
+		return declared, "", errorf(Invalid, "nodes of the previous release would ignore `stop_signal`; "+
+			"set STOPSIGNAL in the image, or deploy after `driftwell upgrade finish`")
+	}
 	if request.Restore && len(request.Sources.Incarnations) == 0 {
 		return declared, "", errorf(Invalid, "this driftwell command is too old to say which service the backup is of, so a retried write could run twice; restore with the cluster's version")
 	}

@@ -72,6 +72,9 @@ func composeText(d compose.Draft, name, dir string) string {
 		if len(c.Command) > 0 {
 			line("%scommand: %s", indent, yamlList(c.Command))
 		}
+		if c.StopSignal != "" {
+			line("%sstop_signal: %s", indent, yamlText(c.StopSignal))
+		}
 		if len(c.Env) > 0 {
 			line("%senv:", indent)
 		}
@@ -92,7 +95,7 @@ func composeText(d compose.Draft, name, dir string) string {
 	if d.Health != "" {
 		line("health: %s", yamlText(d.Health))
 	}
-	if d.StopGrace > 0 {
+	if d.StopGrace != spec.DefaultStopGrace {
 		line("stop_grace: %v", d.StopGrace)
 	}
 	if d.CPUs > 0 || d.MemoryBytes > 0 {

@@ -138,3 +138,15 @@ func FuzzCompose(f *testing.F) {
 		})
 	})
 }
+
+func TestInitFromComposeCarriesOverHowToStop(t *testing.T) {
+	sh := newShell(t)
+	sh.write("compose.yaml", `services:
+  web: {build: ., ports: ['80:80'], volumes: [/data], stop_signal: SIGQUIT, stop_grace_period: 0s}
+  db: {build: ., stop_signal: SIGINT, stop_grace_period: 0s}`)
+	sh.run("init --compose $DIR/compose.yaml -o $DIR/driftwell.yaml", exitOK)
+	file := testkit.Must(readSpec(filepath.Join(sh.dir, "driftwell.yaml")))
+	if file.StopSignal != "SIGQUIT" || file.Sidecars[0].StopSignal != "SIGINT" || file.Grace() != 0 {
+		t.Errorf("the spec is:\n%s", file.text)
+	}
+}

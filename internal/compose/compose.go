@@ -21,9 +21,6 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-// defaultStopGrace is Compose's. A spec's is none, and some stores save their data only at SIGTERM.
-const defaultStopGrace = 10 * time.Second
-
 // Options overrule what the file says, or settle what it does not. Only Inspect is required.
 type Options struct {
 	// Web names the service that becomes the app, and Port is where that speaks HTTP.
@@ -177,6 +174,7 @@ func (c *conversion) container(s *service, name string, port int) Container {
 		}
 	}
 	converted := Container{Name: name, Image: s.Image, Port: port, Env: env, Command: c.command(s), State: c.state(s)}
+	converted.StopSignal = s.StopSignal
 	if s.Hostname != "" && s.Hostname != name {
 		c.notef(s, "Its host name is no longer %s, but its name in the spec. That matters to a store that names its files after the host.", s.Hostname)
 	}
@@ -203,7 +201,7 @@ func (c *conversion) command(s *service) []string {
 
 func (c *conversion) combineStopGrace(kept []*service) {
 	for _, s := range kept {
-		grace := defaultStopGrace
+		grace := spec.DefaultStopGrace // which is Compose's too
 		if s.StopGracePeriod != nil {
 			grace = time.Duration(*s.StopGracePeriod)
 		}

@@ -12,7 +12,7 @@ import (
 // Every other key gets a note, so one that Compose adds later is never dropped in silence.
 var handledKeys = strings.Fields(`
 	build command container_name cpus depends_on entrypoint env_file environment expose healthcheck hostname image mem_limit
-	ports profiles stop_grace_period tmpfs volumes
+	ports profiles stop_grace_period stop_signal tmpfs volumes
 	annotations attach develop init labels label_file logging pull_policy restart stdin_open tty`)
 
 const (
@@ -34,7 +34,6 @@ var advice = map[string]string{
 	"privileged":   noPrivileges,
 	"secrets":      "Set them with `driftwell secrets set`, which gives them to the containers as variables and not as files.",
 	"security_opt": noPrivileges,
-	"stop_signal":  "The signal is always SIGTERM.",
 	"sysctls":      noPrivileges,
 	"user":         "The container runs as its image's user.",
 	"volumes_from": "No container sees another's directories.",
@@ -77,6 +76,5 @@ func (c *conversion) noteCommonDifferences() {
 			". A cluster stores specs unencrypted, so move passwords to `driftwell secrets set`.")
 	}
 	c.Notes = append(c.Notes, "A failover kills the containers, so each must write its data to its files before it answers. Redis, for one, needs `--appendonly yes`. `driftwell check` tests that.",
-		"A planned stop sends SIGTERM, as Compose's does. A container that ignores that delays each move and deploy by `stop_grace`.",
 		"Unlike Compose's, these containers reach the internet only with `outbound: true`, and stop when idle unless you add `sleep: never`.")
 }

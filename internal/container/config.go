@@ -39,6 +39,8 @@ type Config struct {
 	Image  *image.Image
 	// Command, if set, replaces the image's entry point and command.
 	Command []string
+	// StopSignal, if set, names the signal that [Container.Stop] sends in place of the image's.
+	StopSignal string
 	// Env adds to the image's environment and overrides it.
 	Env map[string]string
 	// StateSource, if set, is the directory of the node that State is taken from.

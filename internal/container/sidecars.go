@@ -17,7 +17,6 @@ import (
 
 	"github.com/opencontainers/runc/libcontainer/configs"
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/notify"
 )
@@ -196,30 +195,6 @@ func (f *fate) ended() (kill bool) {
 		close(f.done)
 	}
 	return f.running > 0 && !f.stopping.Load()
-}
-
-// Stop sends SIGTERM to the app and then to each sidecar, last first. Each has grace to exit, and is
-// then killed. It returns nil once all are dead. If ctx ends first, those that are left are killed at once.
-// So are any whose turn to start has not come.
-func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
-	c.fate.stopping.Store(true)
-	for _, each := range c.all() {
-		if ctx.Err() != nil {
-			break
-		}
-		each.executing.Lock() // From here on it is not started, nor started again.
-		begun := len(c.sidecars) == 0 || each.hadItsTurn.Load()
-		each.executing.Unlock()
-		if !begun {
-			continue
-		}
-		_ = each.process.Signal(unix.SIGTERM) // a signal fails only for a process that is dead
-		if !each.exitsWithin(ctx, grace) && ctx.Err() == nil {
-			_ = each.process.Signal(unix.SIGKILL)
-			each.exitsWithin(ctx, abortAfter)
-		}
-	}
-	return c.Kill()
 }
 
 func (c *Container) exitsWithin(ctx context.Context, timeout time.Duration) bool {

@@ -184,7 +184,7 @@ func TestStopSignalsTheSidecarsThatHaveStartedAndStartsNoOther(t *testing.T) {
 }
 
 func TestStopKillsAnAppThatOutlastsItsGrace(t *testing.T) {
-	c := start(t, probe("deaf", "", "echo", ":8080"))
+	c := start(t, probe("stubborn", "", "echo", ":8080"))
 	eventually(t, "the app listens", func() bool { return c.accepts(8080) })
 	check(t, c.Stop(t.Context(), 10*time.Millisecond))
 	if exit, _ := errors.AsType[*ExitError](c.Err()); exit == nil || exit.Signal != syscall.SIGKILL {

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 )
 
 const (
@@ -16,8 +15,6 @@ const (
 	// maxDirectories is for all of a service's containers together. Each directory is a mount.
 	maxDirectories = 32
 	maxPathBytes   = 1024
-	// MaxStopGrace bounds how long a service can delay a node's drain.
-	MaxStopGrace = time.Minute
 )
 
 // Sidecar is a container that starts before the app, and shares its network and its volume.
@@ -31,6 +28,8 @@ type Sidecar struct {
 	Port    int               `json:"port,omitempty"`
 	Env     map[string]string `json:"env,omitempty"`
 	Command []string          `json:"command,omitempty"`
+	// StopSignal is like [Spec.StopSignal].
+	StopSignal string `json:"stop_signal,omitempty"`
 }
 
 // Paths holds clean, absolute paths in one container, none inside another.
@@ -203,11 +202,12 @@ func (s *Spec) readSidecars(v value, directories *int) {
 			val.failf("%q is required", "image")
 		}
 		given := val.mapping(fields{
-			"image":   scalar(&sidecar.Image, parseImage),
-			"state":   readPaths(&sidecar.State, directories),
-			"port":    scalar(&sidecar.Port, between(1, 65535)),
-			"env":     readEnv(&sidecar.Env),
-			"command": list(&sidecar.Command, anyText),
+			"image":       scalar(&sidecar.Image, parseImage),
+			"state":       readPaths(&sidecar.State, directories),
+			"port":        scalar(&sidecar.Port, between(1, 65535)),
+			"env":         readEnv(&sidecar.Env),
+			"command":     list(&sidecar.Command, anyText),
+			"stop_signal": scalar(&sidecar.StopSignal, parseSignal),
 		}, "image")
 		if user, taken := users[sidecar.Port]; taken && sidecar.Port != 0 {
 			given["port"].failf("%s uses port %d already, and all of a service's containers share one network", user, sidecar.Port)
@@ -243,12 +243,4 @@ func (s *Spec) readScratch(v value) {
 		}
 		return "", fmt.Errorf("%q is not a directory inside the app's state, such as cache", text)
 	})(v)
-}
-
-func parseStopGrace(text string) (time.Duration, error) {
-	grace, err := parseDuration(text)
-	if err == nil && grace > MaxStopGrace {
-		err = fmt.Errorf("it may be at most %v", MaxStopGrace)
-	}
-	return grace, err
 }

@@ -102,6 +102,7 @@ func (s *Spec) read(root value) {
 		"env":         readEnv(&s.Env),
 		"sidecars":    later,
 		"stop_grace":  scalar(&s.StopGrace, parseStopGrace),
+		"stop_signal": scalar(&s.StopSignal, parseSignal),
 		"health":      scalar(&s.Health, parseHealth),
 		"keep_alive":  scalar(&s.KeepAlive, parseBool),
 		"outbound":    scalar(&s.Outbound, parseBool),

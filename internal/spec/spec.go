@@ -3,7 +3,7 @@
 //
 // A [Spec] that [Parse] returns is valid and has every default filled in, so
 // nothing downstream guesses, and a stored spec keeps its meaning when a later
-// release changes a default. Specs survive a JSON round trip unchanged.
+// release changes a default. [Spec.Grace] is the one exception. Specs survive a JSON round trip unchanged.
 //
 // The package is pure: it does no I/O and starts no goroutines.
 package spec
@@ -30,11 +30,10 @@ type Spec struct {
 	State Paths `json:"state"`
 	// Sidecars are in the order in which they start.
 	Sidecars []Sidecar `json:"sidecars,omitempty"`
-	// StopGrace is how long the containers have to finish at a planned stop. With zero they are killed at once.
-	// Off by default, since an app must survive a kill anyway, and a move or a deploy then waits for up to twice the grace. Set it for
-	// an app that saves things as it exits, or starts faster after a clean stop. That gain was not measured. See journal/sidecars.md,
-	// "A graceful stop".
+	// StopGrace is as the spec gives it: zero if it gives none, and [NoStopGrace] for `0s`. See [Spec.Grace].
 	StopGrace time.Duration `json:"stop_grace_ns,omitempty"`
+	// StopSignal, if set, names the signal that asks the app to exit, in place of its image's.
+	StopSignal string `json:"stop_signal,omitempty"`
 	// Consistency is the level of reads that name none of their own.
 	Consistency consistency.Level `json:"consistency"`
 	Reads       []Read            `json:"reads,omitempty"`

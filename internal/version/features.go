@@ -23,4 +23,6 @@ var (
 	LongStampNames = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
+	// StopSignal is a spec's `stop_signal`.
+	StopSignal = Feature{since: 3}
 )

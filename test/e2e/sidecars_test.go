@@ -123,7 +123,7 @@ func TestReleasesAddDirectoriesAndGiveThemUpOnlyByForce(t *testing.T) {
 func TestWhatContainersWriteAsTheyStopIsSaved(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
-	graceful := splitApp().With(rig.Spec{"stop_grace": "30s"})
+	graceful := splitApp() // with the default grace
 	s := c.Deploy(graceful, "--primary", "london")
 	expectFarewells := func(after string, want int) {
 		t.Helper()

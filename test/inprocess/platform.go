@@ -87,7 +87,7 @@ func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Stan
 func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
 	started := &process{graces: &p.graces, mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
 	started.startTime, _ = time.ParseDuration(launcher.Spec.Env[startEnv])
-	started.cutShort = &p.cutShort
+	started.cutShort, started.usesGrace = &p.cutShort, launcher.Spec.StopGrace > 0
 	started.dumpKiB, _ = strconv.Atoi(launcher.Spec.Env[dumpEnv])
 	started.alive, started.kill = context.WithCancelCause(context.Background())
 	p.mu.Lock()
@@ -159,6 +159,8 @@ func (*mount) ChangesSoFar() (uint64, error)         { return 0, nil }
 type process struct {
 	mount  *mount
 	graces *atomic.Int32
+	// usesGrace is set if its spec asks for a stop_grace. Otherwise it exits as soon as it is told to.
+	usesGrace bool
 	// It is loading for startTime.
 	startTime time.Duration
 	loading   atomic.Bool
@@ -302,6 +304,9 @@ func (p *process) interrupt() {
 
 func (p *process) Stop(ctx context.Context, grace time.Duration) error {
 	p.interrupt()
+	if !p.usesGrace {
+		return p.Close()
+	}
 	p.graces.Add(1)
 	if notify.Sleep(ctx, grace); p.dumpKiB > 0 && p.mount.holds.Load() == 0 {
 		_ = p.store("dump", p.dumpKiB) // a fault kills it

@@ -46,6 +46,8 @@ type Image struct {
 	Env        []string
 	WorkingDir string
 	User       User
+	// StopSignal is as the image has it. It may be empty, or no signal's name.
+	StopSignal string
 	// Sidecars holds the images that were packed with this one, by their containers' names.
 	Sidecars map[string]*Image
 
@@ -90,6 +92,7 @@ func describe(root string, rawConfig []byte) (*Image, error) {
 		Cmd:        config.Config.Cmd,
 		Env:        config.Config.Env,
 		WorkingDir: config.Config.WorkingDir,
+		StopSignal: config.Config.StopSignal,
 		User:       User{UID: account.Uid, GID: account.Gid, Groups: account.Sgids, Home: account.Home},
 	}, nil
 }

@@ -12,7 +12,7 @@ import (
 // containers describes the app's container and its sidecars, and returns what their output goes through.
 func (l Launcher) containers(stateDir string) (app container.Config, outputs []*lineWriter, err error) {
 	describe := func(c spec.Sidecar) (config container.Config, err error) {
-		config = container.Config{Name: c.Name, Command: c.Command, Env: map[string]string{}}
+		config = container.Config{Name: c.Name, Command: c.Command, StopSignal: c.StopSignal, Env: map[string]string{}}
 		maps.Copy(config.Env, c.Env)
 		maps.Copy(config.Env, l.Secrets)
 		for _, dir := range l.Spec.Directories() {
@@ -29,7 +29,8 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 		config.Image, err = l.Image.Of(c.Name)
 		return config, err
 	}
-	if app, err = describe(spec.Sidecar{Command: l.Spec.Command, Env: l.Spec.Env}); err != nil {
+	app, err = describe(spec.Sidecar{Command: l.Spec.Command, Env: l.Spec.Env, StopSignal: l.Spec.StopSignal})
+	if err != nil {
 		return app, nil, err
 	}
 	for _, declared := range l.Spec.Sidecars {

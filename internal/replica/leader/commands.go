@@ -31,6 +31,9 @@ const (
 	offerTimeout = 3 * time.Second
 	// logPatience bounds the wait for each entry of the last cut to reach the next primary.
 	logPatience = 10 * time.Second
+	// smallSaveBytes is how much of what an app saved as it stopped may still be on its way at the offer, like any
+	// other cut. To hear that it has arrived costs a round trip to the next primary.
+	smallSaveBytes = 64 << 10
 	// lastCutPoll is how often a primary that is stopping looks whether its last cut has got there.
 	lastCutPoll = 5 * time.Millisecond
 )
@@ -204,11 +207,14 @@ func (l *Leader) handOver(ctx, patience context.Context, to id.Node, swap driver
 		}
 		if p.HasStopGrace() {
 			ctx = l.ctx // the caller's deadline does not allow for the grace
+			shippedBefore := p.Stats().BytesShipped
 			if resume, err = l.finish(p, resume); err != nil {
 				return err
 			}
 			woundDown = true
-			l.awaitLog(to)
+			if p.Stats().BytesShipped-shippedBefore > smallSaveBytes {
+				l.awaitLog(to)
+			}
 		}
 	}
 	l.cfg.OnOffer(to)

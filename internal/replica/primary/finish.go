@@ -13,7 +13,7 @@ import (
 const lastCommitTimeout = 10 * time.Second
 
 // HasStopGrace reports whether a planned stop must go through [Primary.Finish].
-func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.StopGrace > 0 }
+func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.Grace() > 0 }
 
 // TooEarlyToFinish reports whether an app with a stop_grace is starting. It may have consumed what it saved as it
 // last stopped, and be unable to save that again until it is healthy. One whose last run failed may never be, and does not count.
@@ -38,7 +38,7 @@ func (p *Primary) AwaitStart(ctx context.Context) (waited bool) {
 // nil once all that it wrote has committed. Whether or not it succeeds, the caller must call
 // restart, and then resume, for the Primary to go on.
 func (p *Primary) Finish() (restart func(), err error) {
-	grace := p.cfg.Spec.StopGrace
+	grace := p.cfg.Spec.Grace()
 	p.cfg.Mount.MakeRoom() // for what a full app saves as it stops
 	// However many sidecars there are, they have one more grace between them.
 	stopping, cancel := context.WithTimeout(p.ctx, 2*grace)

@@ -165,6 +165,8 @@ func run(verb, arg string) {
 		memory = *(*[]byte)(nil)
 	case "deaf":
 		signal.Ignore(syscall.SIGTERM)
+	case "stubborn":
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
 	case "farewell": // after SIGTERM, and after the others' if they were all told at once
 		signals := make(chan os.Signal, 1)
 		signal.Notify(signals, syscall.SIGTERM)

@@ -1,0 +1,137 @@
+package container
+
+// A container's first process is process 1 of its namespace, so no signal but SIGKILL ends it against its will: the
+// kernel drops one that it has not arranged to receive. To wait for such a process would only lengthen each stop.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/moby/sys/signal"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+const (
+	// stopPoll is how often a process that is being stopped is looked at.
+	stopPoll = 2 * time.Millisecond
+	// A thread that has used busyTicks of the CPU's hundredths of a second is not merely on its way out of sigwait.
+	busyTicks  = 3
+	lastSignal = 64
+)
+
+var (
+	signalSent = findTracepoint("signal/signal_generate")
+
+	signalMasks     = regexp.MustCompile(`(?m)^Sig(?:Blk|Cgt):\t(\w+)$`)
+	contextSwitches = regexp.MustCompile(`(?s)\nvoluntary_ctxt_switches:.*`)
+)
+
+// Stop sends the app its stop signal, and then each sidecar its own, last first. Each has grace to exit, and is
+// then killed. One that cannot receive the signal is killed at once. Stop returns nil once all are dead.
+// If ctx ends first, those that are left are killed at once. So are any whose turn to start has not come.
+func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
+	c.fate.stopping.Store(true)
+	for _, each := range c.all() {
+		if ctx.Err() != nil {
+			break
+		}
+		each.executing.Lock() // From here on it is not started, nor started again.
+		begun := len(c.sidecars) == 0 || each.hadItsTurn.Load()
+		each.executing.Unlock()
+		if !begun {
+			continue
+		}
+		if each.askToExit(ctx, grace); ctx.Err() == nil {
+			_ = each.process.Signal(unix.SIGKILL) // a signal fails only for a process that is dead
+			each.exitsWithin(ctx, abortAfter)
+		}
+	}
+	return c.Kill()
+}
+
+// stopSignal takes a name that is no signal's for none, as Docker does. An image that has one must still run.
+func (c Config) stopSignal() unix.Signal {
+	named, err := signal.ParseSignal(cmp.Or(c.StopSignal, c.Image.StopSignal))
+	if err != nil || named < 1 || named > lastSignal {
+		return unix.SIGTERM
+	}
+	return named
+}
+
+// askToExit returns when the first process has exited, or there is no more reason to wait for that.
+func (c *Container) askToExit(ctx context.Context, grace time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, grace)
+	defer cancel()
+	pid, stop := int(c.pid.Load()), c.config.stopSignal()
+	// This is asked first, since a handler may remove itself as it begins to save.
+	if notify.Closed(c.exited) || !canReceive(ctx, pid, stop) {
+		return
+	}
+	// A handler may also end by raising the signal again, in order to die of it. Node.js does, unless the program has
+	// its own. Where the kernel cannot count that, the process gets its whole grace.
+	var raised counter
+	raised.follow(pid, tracepoint{signalSent, []string{fmt.Sprintf("sig == %d && group == 0", stop)}})
+	defer c.runtime.releasing.Go(raised.close)
+
+	_ = c.process.Signal(stop) // a signal fails only for a process that is dead
+	for ctx.Err() == nil && !c.exitsWithin(ctx, stopPoll) {
+		if times, _ := raised.count(); times > 0 && !canReceive(ctx, pid, stop) {
+			return
+		}
+	}
+}
+
+// canReceive reports whether the kernel would keep a signal for a container's first process. It does if the process
+// has a handler, or its first thread has blocked the signal, as it must for signalfd or sigwait. In doubt it says yes.
+func canReceive(ctx context.Context, pid int, sig unix.Signal) bool {
+	read := func(name string) string {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name)) // an empty text counts as a doubt
+		return string(text)
+	}
+	ticksAtFirst := firstThreadsTicks(pid)
+	for more := true; more; more = notify.Sleep(ctx, stopPoll) {
+		before, call, after := read("status"), read("syscall"), read("status")
+		// Inside sigwait, the signals that are awaited do not show as blocked.
+		inSigwait := strings.HasPrefix(call, fmt.Sprint(unix.SYS_RT_SIGTIMEDWAIT, " "))
+		if call == "" || inSigwait || catchesOrBlocks(before, sig) || catchesOrBlocks(after, sig) {
+			return true
+		}
+		sleptThroughout := call != "running\n" && contextSwitches.FindString(before) == contextSwitches.FindString(after)
+		if sleptThroughout || firstThreadsTicks(pid) >= ticksAtFirst+busyTicks {
+			return false
+		}
+	}
+	return true
+}
+
+// catchesOrBlocks reads the text of /proc/PID/status.
+func catchesOrBlocks(status string, sig unix.Signal) bool {
+	for _, line := range signalMasks.FindAllStringSubmatch(status, -1) {
+		if mask, _ := strconv.ParseUint(line[1], 16, 64); mask&(1<<(sig-1)) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// firstThreadsTicks returns zero for a process that is gone.
+func firstThreadsTicks(pid int) uint {
+	thread, err := procfs.NewProc(pid)
+	if err == nil {
+		thread, err = thread.Thread(pid)
+	}
+	if err != nil {
+		return 0
+	}
+	stat, _ := thread.Stat()
+	return stat.UTime + stat.STime
+}

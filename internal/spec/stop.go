@@ -1,0 +1,49 @@
+package spec
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/moby/sys/signal"
+)
+
+const (
+	// DefaultStopGrace is Docker's.
+	DefaultStopGrace = 10 * time.Second
+	// MaxStopGrace bounds how long a service can delay a node's drain.
+	MaxStopGrace = time.Minute
+	// NoStopGrace is how `stop_grace: 0s` is stored, since stored specs have zero for a key that was left out.
+	// Nodes of the previous release keep this value, and kill the app at once too.
+	NoStopGrace time.Duration = -1
+
+	lastSignal = 64
+)
+
+// Grace returns how long each container has to exit at a planned stop. With zero they are killed at once.
+// The default is applied here, and not by [Parse], so that it also protects the services that are deployed already.
+func (s Spec) Grace() time.Duration { return max(0, cmp.Or(s.StopGrace, DefaultStopGrace)) }
+
+// NamesStopSignal reports whether any container has a `stop_signal`.
+func (s Spec) NamesStopSignal() bool {
+	return s.StopSignal != "" || slices.ContainsFunc(s.Sidecars, func(c Sidecar) bool { return c.StopSignal != "" })
+}
+
+func parseStopGrace(text string) (time.Duration, error) {
+	if grace, err := time.ParseDuration(text); err == nil && grace == 0 {
+		return NoStopGrace, nil
+	}
+	grace, err := parseDuration(text)
+	if err == nil && grace > MaxStopGrace {
+		err = fmt.Errorf("it may be at most %v", MaxStopGrace)
+	}
+	return grace, err
+}
+
+func parseSignal(text string) (string, error) {
+	if number, err := signal.ParseSignal(text); err != nil || number < 1 || number > lastSignal {
+		return "", fmt.Errorf("%q is not a signal, such as SIGINT", text)
+	}
+	return text, nil
+}
