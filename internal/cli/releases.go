@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,7 +88,7 @@ func newSecretsCommand() *cobra.Command {
 	}
 	set := &cobra.Command{
 		Use:   "set NAME [VARIABLE]",
-		Short: "Set a secret to what stdin holds, or several from lines of VARIABLE=value",
+		Short: "Set a secret to what stdin holds, or several from a .env file",
 		Example: "  driftwell secrets set shop TLS_KEY < key.pem\n" +
 			"  driftwell secrets set shop < .env",
 		Args: cobra.RangeArgs(1, 2),
@@ -105,7 +102,7 @@ func setSecrets(cmd *cobra.Command, client *admin.Client, args []string, rollout
 	case isTerminal(stdin):
 		err = errors.New("secrets are read from stdin, and a terminal would show them; redirect a file or a pipe")
 	case len(args) == 1:
-		rollout.Secrets, err = parseSecrets(stdin)
+		rollout.Secrets, err = readSecrets(cmd, stdin)
 	default:
 		rollout.Secrets, err = readSecret(stdin, args[1])
 	}
@@ -131,70 +128,28 @@ func newSecretsListCommand() *cobra.Command {
 	})
 }
 
-// readSecret drops the one newline that `echo` or an editor puts at the end.
-func readSecret(r io.Reader, name string) (map[string]string, error) {
-	text, err := io.ReadAll(io.LimitReader(r, release.MaxSecretBytes+2))
-	value := strings.TrimSuffix(string(text), "\n")
-	return map[string]string{name: value}, cmp.Or(err, release.CheckSecret(name, value))
-}
-
-// parseSecrets reads lines of NAME=value, as `docker run --env-file` does: a value
-// is all that follows the sign, quotes included. A value of several lines follows
-// NAME<<END, up to a line that is just END. No error shows a line.
-func parseSecrets(r io.Reader) (map[string]string, error) {
-	secrets, lines := map[string]string{}, bufio.NewScanner(r)
-	lines.Split(scanWholeLines)
-	text := func() string { return strings.TrimSuffix(lines.Text(), "\r") }
-	for number := 1; lines.Scan() && len(secrets) <= release.MaxSecrets; number++ {
-		line := strings.TrimLeft(text(), " \t")
-		if line == "" || line[0] == '#' {
-			continue
-		}
-		// The padding of a bare base64 value would make a name of it.
-		name, value, _ := strings.Cut(line, "=")
-		if before, end, long := strings.Cut(name, "<<"); long && name == line {
-			var parts []string
-			for size := 0; lines.Scan() && text() != end && size <= release.MaxSecretBytes; size += len(lines.Text()) + 1 {
-				parts = append(parts, lines.Text())
-			}
-			if end == "" || text() != end {
-				return nil, fmt.Errorf("the secret that begins at line %d has no end, or is too long", number)
-			}
-			name, value, number = before, strings.Join(parts, "\n"), number+len(parts)+1
-		} else if strings.Trim(value, "=") == "" {
-			return nil, fmt.Errorf("line %d of the secrets is not VARIABLE=value", number)
-		}
-		if err := release.CheckSecret(name, value); err != nil {
-			return nil, fmt.Errorf("line %d: %w", number, err)
-		}
-		secrets[name] = value
+// readSecrets is [parseSecrets] that tells the user what it has left out.
+func readSecrets(cmd *cobra.Command, r io.Reader) (map[string]string, error) {
+	secrets, empty, err := parseSecrets(r)
+	if len(empty) > 0 {
+		note(cmd, "These have no value, and are left as they were: %s. `driftwell secrets unset` removes a secret.",
+			printable(strings.Join(empty, ", ")))
 	}
-	if len(secrets) == 0 || len(secrets) > release.MaxSecrets {
-		return nil, cmp.Or(lines.Err(), fmt.Errorf("give from 1 to %d secrets, as lines of VARIABLE=value", release.MaxSecrets))
-	}
-	return secrets, lines.Err()
-}
-
-// scanWholeLines is [bufio.ScanLines] that keeps carriage returns, which a secret may hold.
-func scanWholeLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
-	if advance, line, err = bufio.ScanLines(data, atEOF); advance > 0 {
-		line = bytes.TrimSuffix(data[:advance], []byte("\n"))
-	}
-	return advance, line, err
+	return secrets, err
 }
 
 // addSecretsFlag returns a function that reads the secrets that the flag names, if any.
 func addSecretsFlag(cmd *cobra.Command) func() (map[string]string, error) {
-	path := cmd.Flags().String("secrets", "", "set secrets from this `file` of VARIABLE=value lines, or - for stdin")
+	path := cmd.Flags().String("secrets", "", "set secrets from this .env `file`, or - for stdin")
 	return func() (secrets map[string]string, err error) {
 		switch *path {
 		case "":
 		case "-":
-			secrets, err = parseSecrets(cmd.InOrStdin())
+			secrets, err = readSecrets(cmd, cmd.InOrStdin())
 		default:
 			var file *os.File
 			if file, err = os.Open(*path); err == nil {
-				secrets, err = parseSecrets(file)
+				secrets, err = readSecrets(cmd, file)
 				err = errors.Join(err, file.Close())
 			}
 		}

@@ -340,6 +340,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A node whose new disk was full ended by itself](a-node-on-a-full-new-disk-ended.md)
 - [A recovered service acknowledged a deploy on one copy](a-recovered-service-acknowledged-a-deploy-on-one-copy.md)
 - [`exec` crashed PostgreSQL](exec-crashed-postgresql.md)
+- [`secrets set` misread a .env file](secrets-were-misread.md)
 - [A hangup left part of an export](a-hangup-left-part-of-an-export.md)
 - [`OPTIONS *` was answered by the library](options-star-was-answered-by-the-library.md)
 - [A command's terminal ended early](a-commands-terminal-ended-early.md)
