@@ -47,7 +47,7 @@ func executeUntilSignal(root *cobra.Command) int {
 	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	// A hangup must stay ignored under nohup. Nor may it be a daemon's clean exit, after which systemd would leave it down.
 	cmd, _, _ := root.Find(os.Args[1:])
-	if daemon := cmd.Parent() == root && (cmd.Name() == "node" || cmd.Name() == "catalog"); !daemon && !signal.Ignored(syscall.SIGHUP) {
+	if !isDaemon(cmd) && !signal.Ignored(syscall.SIGHUP) {
 		signals = append(signals, syscall.SIGHUP)
 	}
 	ctx, restore := signal.NotifyContext(context.Background(), signals...)
@@ -65,6 +65,7 @@ func outliveBrokenPipes() (restore func()) {
 }
 
 func execute(ctx context.Context, root *cobra.Command) int {
+	guardRepeats(root)
 	started := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := cmd.ValidateRequiredFlags()

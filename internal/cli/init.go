@@ -50,9 +50,10 @@ var (
 
 // starter is the little that a spec must say. What is left zero is taken from the image.
 type starter struct {
-	name, image, state string
-	port               int
-	command            []string
+	name, image string
+	state       spec.Paths
+	port        int
+	command     []string
 }
 
 func newInitCommand() *cobra.Command {
@@ -82,7 +83,8 @@ func newInitCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&d.name, "name", "", "the service's `name` (default: the image's, or the Compose project's)")
 	cmd.Flags().IntVar(&d.port, "port", 0, "the `port` on which the app speaks HTTP")
-	cmd.Flags().StringVar(&d.state, "state", "", "the `directory` in which the app keeps its data")
+	cmd.Flags().StringArrayVar((*[]string)(&d.state), "state", nil,
+		"a `directory` in which the app keeps its data; may be repeated")
 	output := cmd.Flags().StringP("output", "o", "driftwell.yaml", "the `file` to create, or - for stdout")
 	cmd.Flags().StringVar(&from.file, "compose", "", "a Compose `file` to convert")
 	cmd.Flags().StringVar(&from.web, "web", "", "the Compose `service` that clients reach (default: the one that publishes a port)")
@@ -127,8 +129,10 @@ func (d starter) draft(cmd *cobra.Command, args []string, output string) (string
 		return "", err
 	}
 	for _, volume := range declared.Volumes {
-		if !strings.HasPrefix(path.Clean(volume)+"/", path.Clean(d.state)+"/") {
-			note(cmd, "The image's volume %s is outside %s, so what the app writes there will not be kept.", printable(volume), printable(d.state))
+		holdsIt := func(dir string) bool { return strings.HasPrefix(path.Clean(volume)+"/", path.Clean(dir)+"/") }
+		if !slices.ContainsFunc(d.state, holdsIt) {
+			note(cmd, "The image's volume %s is outside %s, so what the app writes there will not be kept.",
+				printable(volume), printable(d.state.String()))
 		}
 	}
 	return text, nil
@@ -136,14 +140,18 @@ func (d starter) draft(cmd *cobra.Command, args []string, output string) (string
 
 // complete guesses nothing: a wrong directory would look fine until its data was lost.
 func (d *starter) complete(declared image.Declared) error {
-	var noCommand error
+	var noState, noCommand error
+	if len(d.state) == 0 {
+		d.state = make(spec.Paths, 1)
+		noState = theOnly(&d.state[0], declared.Volumes, "volume",
+			"give --state for each directory that holds the app's data")
+	}
 	if len(d.command)+len(declared.Command) == 0 {
 		noCommand = errors.New("the image has no command: give one after --")
 	}
 	return errors.Join(
 		theOnly(&d.port, declared.Ports, "TCP port", "say with --port where the app speaks HTTP"),
-		theOnly(&d.state, declared.Volumes, "volume", "say with --state which directory holds all of the app's data"),
-		noCommand)
+		noState, noCommand)
 }
 
 func theOnly[T comparable](into *T, declared []T, what, advice string) error {
@@ -165,7 +173,7 @@ func (d starter) text(declared image.Declared) string {
 	if len(d.command) > 0 {
 		command = "command: " + yamlList(d.command)
 	}
-	return fmt.Sprintf(starterText, yamlText(d.name), yamlText(d.image), d.port, yamlText(d.state), command)
+	return fmt.Sprintf(starterText, yamlText(d.name), yamlText(d.image), d.port, yamlPaths(d.state), command)
 }
 
 // yamlText writes any text on one line, and quotes it only if need be.
@@ -174,6 +182,14 @@ func yamlText(text string) string {
 		return text
 	}
 	return strconv.Quote(text) // YAML has all of Go's escapes
+}
+
+// yamlPaths writes a single path without brackets.
+func yamlPaths(paths spec.Paths) string {
+	if len(paths) == 1 {
+		return yamlText(paths[0])
+	}
+	return yamlList(paths)
 }
 
 func yamlList(texts []string) string {

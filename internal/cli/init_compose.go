@@ -64,10 +64,8 @@ func composeText(d compose.Draft, name, dir string) string {
 		if c.Port != 0 {
 			line("%sport: %d", indent, c.Port)
 		}
-		if len(c.State) == 1 {
-			line("%sstate: %s", indent, yamlText(c.State[0]))
-		} else if len(c.State) > 1 {
-			line("%sstate: %s", indent, yamlList(c.State))
+		if len(c.State) > 0 {
+			line("%sstate: %s", indent, yamlPaths(c.State))
 		}
 		if len(c.Command) > 0 {
 			line("%scommand: %s", indent, yamlList(c.Command))

@@ -150,3 +150,19 @@ func TestInitFromComposeCarriesOverHowToStop(t *testing.T) {
 		t.Errorf("the spec is:\n%s", file.text)
 	}
 }
+
+func TestInitFromComposeRefusesASharedVolume(t *testing.T) {
+	sh := newShell(t)
+	convert := func(job string, exit int, says ...string) {
+		sh.write("compose.yaml", `services:
+  web: {build: ., ports: ['80:80'], volumes: ['files:/data', '/srv/shop:/shop', '/srv/conf:/conf:ro']}
+  job: {build: ., `+job+"}")
+		sh.run("init --compose $DIR/compose.yaml --name shop -o -", exit, says...)
+	}
+	convert("volumes: ['files:/backup']", exitUsage, "volume files is shared by web at /data and job at /backup")
+	convert("volumes: ['files:/data:ro']", exitUsage, "volume files is shared")
+	convert("volumes: ['/srv/shop/inbox:/inbox']", exitUsage, "volume /srv/shop/inbox is shared")
+	convert("volumes: ['own:/a', 'own:/b']", exitUsage, "shared by job at /a and job at /b")
+	convert("volumes_from: [web]", exitUsage, "job takes the volumes of web")
+	convert("volumes: ['own:/data', '/srv/conf:/conf:ro']", exitOK)
+}

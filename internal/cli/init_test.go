@@ -57,6 +57,25 @@ func TestInitAsksForWhatTheImageDoesNotSettle(t *testing.T) {
 	}
 }
 
+func TestNoRepeatedFlagIsDropped(t *testing.T) {
+	sh := newShell(t)
+	sh.writeImage("shop.tar", []string{"/shop"}, []string{"80/tcp"}, nil)
+	sh.write("compose.yaml", "services: {web: {build: ., ports: ['80:80']}}")
+	for _, source := range []string{"$DIR/shop.tar", "--compose $DIR/compose.yaml --name shop"} {
+		text := sh.run("init "+source+" -o - --state /db --state /files --port 80 --port 80", exitOK)
+		if got, err := spec.Parse("", []byte(text)); err != nil || got.State.String() != "[/db, /files]" {
+			t.Errorf("the spec is:\n%s\n%v", text, err)
+		}
+	}
+	for _, line := range []string{
+		"init $DIR/shop.tar --port 80 --port 81", "init --compose a.yaml --compose b.yaml",
+		"init --compose a.yaml --image web=a --image db=b,web=c", "deploy a.yaml --secrets a.env --secrets b.env",
+		"deploy a.yaml --import a --import b", "--config a.yaml list --config b.yaml",
+	} {
+		sh.run(line, exitUsage, "takes only one value")
+	}
+}
+
 func TestNameOfImage(t *testing.T) {
 	for ref, want := range map[string]string{"./shop.tar.gz": "shop", "example.com:5000/team/shop:1.2": "shop", "shop@sha256:0f": "shop", ".": "app"} {
 		if got := nameOfImage(ref); got != want {
@@ -71,7 +90,7 @@ func FuzzDraft(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		d := starter{name: "shop", image: "shop", port: 80, state: "/data"}
+		d := starter{name: "shop", image: "shop", port: 80, state: spec.Paths{"/data"}}
 		want, _ := spec.Parse("", []byte(d.text(image.Declared{})))
 		if got, err := spec.Parse("", []byte(d.text(image.Declared{Command: []string{text}}))); err != nil || !got.Equal(want) {
 			t.Errorf("an image whose command is %q gives %+v, %v", text, got, err)

@@ -26,8 +26,8 @@ type Options struct {
 	// Web names the service that becomes the app, and Port is where that speaks HTTP.
 	Web  string
 	Port int
-	// State is one more directory of the app's to replicate.
-	State string
+	// State holds more directories of the app's to replicate.
+	State []string
 	// Images replaces the images of some services, by their names.
 	Images map[string]string
 	// Environ holds the variables that the file may use, as NAME=value. They override those in .env.
@@ -138,7 +138,9 @@ func (c *conversion) convertServices(ctx context.Context) (err error) {
 	if len(c.App.State) == 0 && !slices.ContainsFunc(c.Sidecars, func(s Container) bool { return len(s.State) > 0 }) {
 		return errors.New("no service has a volume, so there is nothing to replicate: say with --state which directory holds the app's data")
 	}
-	c.noteSharedVolumes(kept)
+	if err := refuseSharedVolumes(kept); err != nil {
+		return err
+	}
 	c.combineStopGrace(kept)
 	c.combineLimits(kept)
 	c.noteCommonDifferences()

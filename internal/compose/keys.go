@@ -36,7 +36,6 @@ var advice = map[string]string{
 	"security_opt": noPrivileges,
 	"sysctls":      noPrivileges,
 	"user":         "The container runs as its image's user.",
-	"volumes_from": "No container sees another's directories.",
 	"working_dir":  "The container starts in its image's directory.",
 }
 

@@ -1,6 +1,7 @@
 package compose
 
 import (
+	"fmt"
 	"os"
 	"path"
 	"slices"
@@ -30,8 +31,10 @@ func (c *conversion) state(s *service) (state []string) {
 			}
 		}
 	}
-	if s == c.web && c.options.State != "" {
-		dirs = append(dirs, path.Clean(c.options.State))
+	if s == c.web {
+		for _, dir := range c.options.State {
+			dirs = append(dirs, path.Clean(dir))
+		}
 	}
 	// With a slash after each, a directory comes just before those inside it.
 	slices.SortFunc(dirs, func(a, b string) int { return strings.Compare(a+"/", b+"/") })
@@ -126,19 +129,25 @@ func hasExtension(name string) bool {
 	return extension != "" && extension != ".d"
 }
 
-// noteSharedVolumes names each mount that showed the same files as an earlier one, or some of them.
-func (c *conversion) noteSharedVolumes(kept []*service) {
+// refuseSharedVolumes names each mount that shows the same files as an earlier one, or some of them, if either can
+// write. A spec would give each a directory of its own, so that a backup job, say, would find nothing to save.
+func refuseSharedVolumes(kept []*service) error {
 	type mount struct {
 		user           *service
 		source, target string
+		readOnly       bool
 	}
 	var earlier []mount
+	var shared []string
 	for _, s := range kept {
+		for _, from := range s.VolumesFrom {
+			shared = append(shared, fmt.Sprintf("%s takes the volumes of %s", s.Name, from))
+		}
 		for _, v := range s.Volumes {
 			if v.Source == "" || s.mountsFile(v) || v.Type == types.VolumeTypeBind && belongsToKernel(v.Source) {
 				continue
 			}
-			m := mount{s, path.Clean(v.Source), path.Clean(v.Target)}
+			m := mount{s, path.Clean(v.Source), path.Clean(v.Target), v.ReadOnly}
 			if v.Volume != nil {
 				m.source = path.Join(m.source, v.Volume.Subpath)
 			}
@@ -147,16 +156,23 @@ func (c *conversion) noteSharedVolumes(kept []*service) {
 				return outer.user == inner.user && outer.target+strings.TrimPrefix(inner.source, outer.source) == inner.target
 			}
 			i := slices.IndexFunc(earlier, func(other mount) bool {
-				return within(m.source, other.source) && !leadsTo(other, m) || within(other.source, m.source) && !leadsTo(m, other)
+				inside := within(m.source, other.source) && !leadsTo(other, m)
+				around := within(other.source, m.source) && !leadsTo(m, other)
+				written := !m.readOnly || !other.readOnly
+				return written && (inside || around)
 			})
-			if i >= 0 && earlier[i].user != s {
-				c.notef(s, "%s is no longer shared with %s, because no container sees another's directories. If they need the same files, run both from one image.", v.Target, earlier[i].user.Name)
-			} else if i >= 0 {
-				c.notef(s, "%s no longer shows the same files as %s, because each directory is kept by itself.", v.Target, earlier[i].target)
+			if i >= 0 {
+				shared = append(shared, fmt.Sprintf("the volume %s is shared by %s at %s and %s at %s",
+					v.Source, earlier[i].user.Name, earlier[i].target, s.Name, m.target))
 			}
 			if len(earlier) < maxComparedMounts {
 				earlier = append(earlier, m)
 			}
 		}
 	}
+	if len(shared) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s. A spec cannot share a directory, so each mount would miss the other's files. "+
+		"Mount it only once: run the programs that need it from one image", strings.Join(shared, "; "))
 }

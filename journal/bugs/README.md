@@ -341,6 +341,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A recovered service acknowledged a deploy on one copy](a-recovered-service-acknowledged-a-deploy-on-one-copy.md)
 - [`exec` crashed PostgreSQL](exec-crashed-postgresql.md)
 - [`secrets set` misread a .env file](secrets-were-misread.md)
+- [A repeated flag was dropped](a-repeated-flag-was-dropped.md)
+- [A Compose volume that two services shared was empty for one](a-shared-compose-volume-was-empty.md)
 - [A hangup left part of an export](a-hangup-left-part-of-an-export.md)
 - [`OPTIONS *` was answered by the library](options-star-was-answered-by-the-library.md)
 - [A command's terminal ended early](a-commands-terminal-ended-early.md)

@@ -5,7 +5,7 @@ services:
     volumes:
       - /srv/shop.example.com:/app/data
       - media:/app/uploads
-      - media:/app/public/media
+      - public:/app/public/media
     depends_on: [db]
   db:
     image: postgres:16
@@ -14,4 +14,4 @@ services:
   importer:
     image: redis:7
     volumes:
-      - /srv/shop.example.com/inbox:/inbox
+      - /srv/inbox.example.com:/inbox

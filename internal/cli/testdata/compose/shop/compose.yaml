@@ -18,6 +18,7 @@ services:
   worker:
     <<: *app
     command: celery worker
+    volumes: [/app/media]
     depends_on: [web]
   migrate:
     <<: *app
