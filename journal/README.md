@@ -59,6 +59,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [A fleet](fleet.md) | What must an idle service, and an idle peer, stop doing? |
 | [Containers and images](containers.md) | How does an image become a process? |
 | [Running a command](exec.md) | How does a shell in the primary show only what is saved? |
+| [Stopping an app](stopping.md) | Whom does a planned stop wait for, and what tells a job from an idle server? |
 | [Sidecars and several directories](sidecars.md) | How do an app and its database share one cut? |
 | [One cluster version](versions.md) | How do formats grow, with a way back until an operator says otherwise? |
 | [Releases, secrets and backups](releases.md) | How does new code take over, with the data safe if it fails? |

@@ -88,8 +88,8 @@ type Spec struct {
 	// Sites confines data and log. If it is empty, any site will do.
 	Sites     []id.Site `json:"sites,omitempty"`
 	Placement Placement `json:"placement"`
-	// Sleep is how long the app goes on running with no request and no change to its
-	// files. Zero means for ever.
+	// Sleep is how long the app goes on running with no request, no change to its
+	// files and no job. Zero means for ever.
 	// That, `sleep: never`, is off by default, since an idle service would keep its container and its open volume. Turn it on for an
 	// app with timers of its own, which cannot be told from an idle one. That gain was not measured. See journal/fleet.md.
 	Sleep       time.Duration `json:"sleep_ns"`

@@ -115,6 +115,22 @@ func TestAnAppWithBackgroundWorkStaysAwake(t *testing.T) {
 	services[2].Await("a primary that sleeps", func(s status.Service) bool { return s.Asleep && s.Primary.Site != "london" })
 }
 
+func TestSleepWaitsForAJobThatChangesNoFile(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "paris", "dublin"))
+	patient := errandSpec().With(rig.Spec{"sleep": "2s"})
+	services := c.DeployMany("london", patient.With(rig.Spec{"name": "compute"}), patient.With(rig.Spec{"name": "wait"}))
+	for _, s := range services {
+		s.Expect("200", "london-1", "POST /jobs/"+s.Name, "")
+	}
+	for _, s := range services {
+		awaitShelved(c, s.Name)
+		if _, err := os.Stat(filepath.Join(exported(s), "done")); err != nil {
+			t.Errorf("the job %q did not reach its end: %v", s.Name, err)
+		}
+	}
+}
+
 func isMount(path string) bool { return strings.Contains(path, "/mounts/") }
 
 func TestRotInASleepingCopyIsFoundAndRepaired(t *testing.T) {

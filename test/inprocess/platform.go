@@ -325,6 +325,7 @@ func (p *process) store(name string, kib int) error {
 	return err
 }
 
+func (*process) Working(bool) bool          { return false }
 func (*process) Responsive() bool           { return true }
 func (*process) Healthy(time.Duration) bool { return true }
 func (*process) Exits() (uint64, bool)      { return 0, true }

@@ -54,6 +54,8 @@ type Relay struct {
 	streams *net.TCPListener
 	queries *net.UDPConn
 
+	carriedBytes atomic.Int64
+
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -132,6 +134,19 @@ func (r *Relay) carry(accepted *net.TCPConn) {
 	r.join(app, socket.New(dialed))
 }
 
+// CarriedBytes returns how much has passed through the relay's connections, in both directions.
+func (r *Relay) CarriedBytes() int64 { return r.carriedBytes.Load() }
+
+type countingWriter struct {
+	to    io.Writer
+	total *atomic.Int64
+}
+
+func (w countingWriter) Write(data []byte) (int, error) {
+	w.total.Add(int64(len(data)))
+	return w.to.Write(data)
+}
+
 // join passes each end's bytes to the other, and closes both.
 func (r *Relay) join(app, far *socket.Conn) {
 	abort := func() { app.Reset(); far.Reset() }
@@ -147,7 +162,7 @@ func (r *Relay) join(app, far *socket.Conn) {
 	}
 	pass := func(to, from *socket.Conn) {
 		// These types keep the copy from splice, which takes two more descriptors each way.
-		if _, err := io.Copy(to, from); err != nil {
+		if _, err := io.Copy(countingWriter{to, &r.carriedBytes}, from); err != nil {
 			abort()
 		}
 		_ = to.CloseWrite() // if it has gone, the other direction finds out

@@ -72,6 +72,7 @@ type App struct {
 	exits   *EarlyExits
 	// healthy is set from the end of WaitHealthy until Close.
 	healthy atomic.Bool
+	work    work
 }
 
 // Start runs the app with stateDir as its state. The caller must close it.
@@ -155,6 +156,7 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 			err = a.Ready()
 		}
 		if err == nil {
+			a.beginWork()
 			a.healthy.Store(true)
 			return nil
 		}

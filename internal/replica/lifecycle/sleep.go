@@ -3,7 +3,7 @@ package lifecycle
 // A member falls asleep when its service has gone unused for as long as the spec
 // says. It then stops its app, suspends its copy, and keeps only its place in the
 // group, which needs neither messages nor timers. Each member decides for itself,
-// and no promise rests on the decision: to the app it is a kill -9 with nothing
+// and no promise rests on the decision: to the app it is a stop with nothing
 // left to commit, and the group does not notice it.
 
 import "time"
@@ -35,6 +35,8 @@ const (
 type activity struct {
 	awake   bool
 	engaged int
+	// working is set while the member's app is in the middle of a job.
+	working bool
 	// uses counts since the last tick, and earlierUses before it, fading.
 	uses, earlierUses int64
 	usedAt            time.Duration
@@ -73,6 +75,12 @@ func (m *Member) Alert() {
 	}
 }
 
+// SleepIsDue reports whether the service has gone unused for sleepAfter, as far as the last Tick knew.
+func (m *Member) SleepIsDue(now, sleepAfter time.Duration) bool { return now-m.usedAt >= sleepAfter }
+
+// SetWorking says whether the member's app is in the middle of a job. That puts off sleep, but wakes nobody.
+func (m *Member) SetWorking(working bool) { m.working = working }
+
 // Tick must be called about once a second. It puts the member to sleep once it has
 // gone unused for sleepAfter, unless that is zero. Time in which the app is
 // unavailable, as during an election, says nothing about its use and does not count.
@@ -85,7 +93,7 @@ func (m *Member) Tick(now, sleepAfter time.Duration, unavailable bool) {
 			m.usedAt = now
 		}
 		m.earlierUses, m.uses = m.earlierUses*(busynessMemoryTicks-1)/busynessMemoryTicks+m.uses, 0
-		m.awake = sleepAfter == 0 || now-m.usedAt < sleepAfter
+		m.awake = sleepAfter == 0 || m.working || !m.SleepIsDue(now, sleepAfter)
 	}
 	if !m.awake && m.copy == open {
 		m.idleTicks++

@@ -279,7 +279,16 @@ func (m *Member) Tick(freeBytes int64) {
 		m.Use(1)
 	}
 	unavailable := before.awake && before.run != nil && before.unavailable()
-	m.step(func() { m.life.Tick(m.node.Clock(), sleepAfter, unavailable) })
+	now, working := m.node.Clock(), false
+	if p := before.primary(); p != nil && sleepAfter > 0 {
+		var due bool
+		m.step(func() { due = m.life.SleepIsDue(now, sleepAfter) })
+		working = p.Working(due)
+	}
+	m.step(func() {
+		m.life.SetWorking(working)
+		m.life.Tick(now, sleepAfter, unavailable)
+	})
 	v := m.view.Load()
 	fellAsleep := before.awake && !v.awake
 	if fellAsleep {

@@ -15,6 +15,12 @@ const lastCommitTimeout = 10 * time.Second
 // HasStopGrace reports whether a planned stop must go through [Primary.Finish].
 func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.Grace() > 0 }
 
+// Working is [App.Working] for the run that is healthy, if there is one.
+func (p *Primary) Working(due bool) bool {
+	current := p.app.current()
+	return current != nil && current.Working(due)
+}
+
 // TooEarlyToFinish reports whether an app with a stop_grace is starting. It may have consumed what it saved as it
 // last stopped, and be unable to save that again until it is healthy. One whose last run failed may never be, and does not count.
 func (p *Primary) TooEarlyToFinish() bool {

@@ -372,6 +372,7 @@ func (c *counter) WaitHealthy(ctx context.Context) error {
 }
 
 func (c *counter) Exits() (uint64, bool) { return c.exits.Load(), true }
+func (*counter) Working(bool) bool       { return false }
 func (c *counter) Responsive() bool      { return !notify.Closed(c.stopping) }
 func (c *counter) Ending() bool          { return c.lostSidecar.Load() }
 func (c *counter) Done() <-chan struct{} { return c.dead }

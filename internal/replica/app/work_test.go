@@ -1,0 +1,51 @@
+package app
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/container"
+)
+
+func TestSleepWaitsForJobsAndNotForTimers(t *testing.T) {
+	const sleep, server = 60, 1
+	cpu := func(used time.Duration) container.Usage { return container.Usage{CPU: used} }
+	sent := func(bytes int64) container.Usage { return container.Usage{OutboundBytes: bytes} }
+	for name, tc := range map[string]struct {
+		// Until end, the app uses burst once in every so many seconds, and runs the program that child returns.
+		burst      container.Usage
+		every, end int
+		child      func(second int) (pid int)
+		sleepsAt   int
+	}{
+		"a timer":                  {burst: cpu(5 * time.Millisecond), every: 1, end: 9000, sleepsAt: sleep},
+		"a rare collection":        {burst: cpu(100 * time.Millisecond), every: 30, end: 9000, sleepsAt: sleep + 4},
+		"keep-alives":              {burst: sent(100), every: 1, end: 9000, sleepsAt: sleep},
+		"a computation":            {burst: cpu(time.Second), every: 1, end: 500, sleepsAt: 500 + sleep},
+		"a job that pauses":        {burst: cpu(time.Second), every: 20, end: 500, sleepsAt: 500 + sleep},
+		"a download":               {burst: sent(64 << 10), every: 1, end: 500, sleepsAt: 500 + sleep},
+		"a program that waits":     {every: 1, end: 500, child: func(int) int { return 7 }, sleepsAt: 501},
+		"a helper that never ends": {every: 1, end: 9000, child: func(int) int { return 7 }, sleepsAt: sleep + 3600},
+		"a loop in a script":       {every: 1, end: 9000, child: func(s int) int { return 7 + s/25 }, sleepsAt: 75},
+	} {
+		began := time.Now()
+		w := work{cpus: workingCPUs, servers: []int{server}, sampledAt: began}
+		var used container.Usage
+		for second := 1; ; second++ {
+			now, programs := began.Add(time.Duration(second)*time.Second), []int{server}
+			if second <= tc.end && second%tc.every == 0 {
+				used.CPU, used.OutboundBytes = used.CPU+tc.burst.CPU, used.OutboundBytes+tc.burst.OutboundBytes
+			}
+			if second <= tc.end && tc.child != nil {
+				programs = append(programs, tc.child(second))
+			}
+			w.sample(now, used, sleep*time.Second)
+			if due := second >= sleep; !w.goesOn(now, due, func() []int { return programs }) && due {
+				if second != tc.sleepsAt {
+					t.Errorf("with %s, the app sleeps after %d s, want %d", name, second, tc.sleepsAt)
+				}
+				break
+			}
+		}
+	}
+}
