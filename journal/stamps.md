@@ -20,7 +20,7 @@ refused or expire, and can never make it run twice.
 | The same, and only while most voters answer heartbeats | This was my first design. It holds in clean partitions. But the catalog's date is also stale after a deploy that adds the first queued route, after `recover`, after `restore`, after a rebuilt catalog, and while etcd is full. Clocks had hidden all five, and each would have needed a rule. |
 | Stop the ledger from forgetting beyond the published date | Rejected on paper. An outage of the catalog would fill ledgers, and waiting writes would expire the moment that it ended. |
 | Send a delivery that is sure to be refused, and read the refusal's date | It needs no new call, and works with old primaries. But it wakes a sleeping service, for every node. |
-| **Ask the leader, and time the answer on the asker's clock** | Chosen. It is how staleness is bounded too. A quorum confirms the leader first. A suspended copy answers from memory. |
+| **Ask the leader, and time the answer on the asker's clock** | Chosen. It is how staleness is bounded too. A quorum confirms the leader first. A suspended copy answers from memory. My first version counted the question as a use of an open copy, so a sleeping service that was asked often was never suspended. |
 
 A stamp is tied to the release that the asker knew, since a deploy can change how long keys are kept. A node that cannot
 reach the primary asks the other members and its four nearest neighbours, and takes their stamp with its age. That replaces

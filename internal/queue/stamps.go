@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -188,7 +189,11 @@ func (q *Queue) beginAsking(k *stampKeeper) {
 		return
 	}
 	svc, done := k.svc, make(chan struct{})
-	k.asking, k.primaryBoot = done, q.bootOf(svc.Primary)
+	if boot := q.bootOf(svc.Primary); boot != k.primaryBoot {
+		k.primaryBoot = boot
+		k.backoff.Reset()
+	}
+	k.asking, k.dueAt = done, math.MaxInt64
 	q.work.Go(func() {
 		defer close(done)
 		got, fromLedger := q.askForStamp(q.ctx, svc)
@@ -203,9 +208,7 @@ func (q *Queue) beginAsking(k *stampKeeper) {
 		} else {
 			pause = min(pause, k.backoff.Next(minAskPause, maxAskPause))
 		}
-		if k.dueAt = k.askedAt + pause; k.svc.Release > svc.Release || k.svc.Primary != svc.Primary {
-			k.dueAt = 0 // The record has changed meanwhile.
-		}
+		k.dueAt = min(k.dueAt, k.askedAt+pause) // A change of the record may have made another question due.
 	})
 }
 

@@ -122,15 +122,21 @@ func TestASleepingServiceGivesStampsAndSleepsOn(t *testing.T) {
 		c.create(specWith("5s", "idempotency: {keys: 16s}\n"+queuedRoute))
 		c.bookFor(c.machines[0], time.Minute, time.Second)
 		awake := testkit.Must(c.readStamp(c.machines...))
-		c.await("sleep", func(s status.Service) bool { return s.Asleep })
+		// Only a copy that is open has an index.
+		isOpen := func(status.Service) bool { return c.machines[0].host.Stats()[0].IndexReady }
+		c.await("an index", isOpen)
+		last := c.await("sleep", func(s status.Service) bool { return s.Asleep })
 		for range 60 {
 			time.Sleep(time.Second)
 			if asleep := testkit.Must(c.readStamp(c.machines...)); asleep.Stamp != awake.Stamp || awake.Name == 0 {
 				t.Fatalf("the stamp was %v, and is %v", awake, asleep)
 			}
-			if s := testkit.Must(c.machines[0].operator.Status(t.Context(), serviceName)); !s.Asleep {
+			if last = testkit.Must(c.machines[0].operator.Status(t.Context(), serviceName)); !last.Asleep {
 				t.Fatal("the service has woken")
 			}
+		}
+		if isOpen(last) {
+			t.Error("the questions keep the copy from being suspended")
 		}
 	})
 }

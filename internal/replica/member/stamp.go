@@ -23,8 +23,11 @@ func (m *Member) ReadStamp(ctx context.Context) (reading exchange.Reading, err e
 	if v := m.view.Load(); v.store == nil && v.suspended != nil {
 		return v.suspended.stamp, v.suspended.stampErr
 	}
-	err = m.WithLead(func(l *Lead) (err error) { reading, err = readStamp(l.Store); return err })
-	return reading, err
+	defer m.release(lifecycle.Inspection) // Every node asks, so this must not put off the suspension of a sleeping copy.
+	if v = m.hold(lifecycle.Inspection); v.lead == nil {
+		return reading, leader.ErrNotPrimary
+	}
+	return readStamp(v.store)
 }
 
 func readStamp(s *store.Store) (exchange.Reading, error) {
