@@ -140,6 +140,22 @@ func TestFallbackWaitsOnlyOnceForAPrimaryThatIsOutOfReach(t *testing.T) {
 	})
 }
 
+func TestAClientThatHangsUpDoesNotMakeOthersWaitForAPrimaryThatIsOutOfReach(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := queueingWorld(t, &fakeQueue{noStamp: true})
+		w.down = map[id.Node]bool{"a": true, "b": true, "c": true}
+		expect(t, w.do(request("POST", "/always", "x")), 503, codeUnavailable)
+		time.Sleep(fallbackAfter) // The next request looks for the primary again.
+		impatient, cancel := context.WithTimeout(t.Context(), fallbackAfter/2)
+		defer cancel()
+		w.do(request("POST", "/always", "x").WithContext(impatient))
+		began := time.Now()
+		if expect(t, w.do(request("POST", "/always", "x")), 503, codeUnavailable); time.Since(began) > 0 {
+			t.Errorf("the refusal took %v", time.Since(began))
+		}
+	})
+}
+
 func TestALocationTellsItsCallerAlone(t *testing.T) {
 	none, down := refusing(exchange.NoRecord), refusing(exchange.NoQuorum)
 	for name, test := range map[string]struct {

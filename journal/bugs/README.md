@@ -351,3 +351,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A copy showed an inferred commit that a later read lacked](a-copy-showed-an-inferred-commit.md)
 - [A node that had missed many deploys did not follow the catalog again](a-node-that-missed-many-deploys-lost-the-catalog.md)
 - [A test of the catalog's date trusted its random load](a-test-of-the-catalogs-date-trusted-its-load.md)
+- [A client that hung up made others wait for a primary that was out of reach](a-client-that-hung-up-ended-an-outage.md)
