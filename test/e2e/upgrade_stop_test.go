@@ -4,6 +4,7 @@ package e2e_test
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,12 +17,12 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-// fromEachRelease runs a test on three sites that begin with each old program.
-func fromEachRelease(t *testing.T, test func(*testing.T, mixedCluster)) {
+// fromEachRelease runs a test on three sites, and any further ones, that begin with each old program.
+func fromEachRelease(t *testing.T, test func(*testing.T, mixedCluster), moreSites ...string) {
 	t.Parallel()
 	for _, program := range strings.Fields(*oldPrograms) {
 		t.Run(filepath.Base(program), func(t *testing.T) {
-			test(t, upOn(t, program, 4*time.Millisecond, "london", "paris", "rome"))
+			test(t, upOn(t, program, 4*time.Millisecond, slices.Concat(opsEurope, moreSites)...))
 		})
 	}
 }
@@ -34,6 +35,7 @@ func (c mixedCluster) stopAllAndUpgrade() {
 	}
 	c.Must(c.Stop(ctx, devcluster.Catalog))
 	c.install(newProgram())
+	c.Must(c.Heal(ctx))
 	c.Must(c.Start(ctx, devcluster.Catalog))
 	for _, node := range c.Nodes() {
 		c.Must(c.Start(ctx, node.Name))
@@ -102,6 +104,40 @@ func TestStateKeysAndBackupsFromBeforeAnUpgradeAreWhole(t *testing.T) {
 		c.Run("restore", file)
 		expectWhole("after the restore")
 	})
+}
+
+func TestTenantsReleasesAndQueuedWritesOutliveAnUpgradeByAFullStop(t *testing.T) {
+	asia := []string{"tokyo", "seoul"}
+	fromEachRelease(t, func(t *testing.T, c mixedCluster) {
+		hasQueues, spec := !c.runsUnnumbered(), opsSpec(nil)
+		if hasQueues {
+			spec = opsSpec(opsQueued)
+		}
+		alice, s := c.Tenant("alice"), c.Deploy(spec, "--primary", "london")
+		withStdin(c.Cluster, "secret", "secrets", "set", s.Name, "PASSWORD")
+		c.Deploy(spec.WithEnv("LATER", "1"))
+		opsNote(s, "paris-1", "direct")
+		sent := []string{"direct"}
+		if hasQueues {
+			opsCutOff(s, asia...)
+			opsAwait(s, "202", "tokyo-1", "POST /queued", "queued", "Idempotency-Key", "queued")
+			sent = append(sent, "queued")
+		}
+
+		c.stopAllAndUpgrade()
+		if ended := opsAwaitSettledQueue(s).Ended; len(ended) > 0 {
+			t.Errorf("these writes have ended: %+v", ended)
+		}
+		c.finishUpgrade()
+		alice.Run("list")
+		c.Run("rollback", s.Name)
+		if secrets := string(c.Run("secrets", "list", s.Name)); !strings.Contains(secrets, "PASSWORD") {
+			t.Errorf("the secrets are %q", secrets)
+		}
+		if notes := opsNotes(s, "london-1"); !slices.Equal(notes, sent) {
+			t.Errorf("the app has %v, and was sent %v", notes, sent)
+		}
+	}, asia...)
 }
 
 // The oldest backups lack the key that signed them, and another cluster has none.
