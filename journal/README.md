@@ -58,6 +58,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Following the guide](operating.md) | What happened on four machines with systemd? |
 | [A fleet](fleet.md) | What must an idle service, and an idle peer, stop doing? |
 | [Containers and images](containers.md) | How does an image become a process? |
+| [Stock kernels](stock-kernels.md) | What differs on the kernels that users have, and how does a node find out? |
 | [Running a command](exec.md) | How does a shell in the primary show only what is saved? |
 | [Stopping an app](stopping.md) | Whom does a planned stop wait for, and what tells a job from an idle server? |
 | [Sidecars and several directories](sidecars.md) | How do an app and its database share one cut? |

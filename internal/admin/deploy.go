@@ -47,7 +47,7 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 		return Deployed{}, err
 	}
 	self, _ := s.Catalog.Node(s.self)
-	if _, err := s.awaitFounder(r.Context(), declared, self.Site, false); err != nil {
+	if _, err := s.awaitFounder(r.Context(), declared, owner, self.Site, false); err != nil {
 		return Deployed{}, err
 	}
 	if _, running := s.deploying.LoadOrStore(declared.Name, true); running {

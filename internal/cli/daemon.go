@@ -121,6 +121,8 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&f.catalogCredentialsDir, "catalog-credentials", "", "for an outside etcd, a `directory` with ca.pem, cert.pem and key.pem")
 	flags.StringVar(&f.Domain, "domain", "localhost", "the cluster's `domain`: a service answers to NAME.domain")
 	addOutboundFlags(cmd, &f.Outbound)
+	flags.BoolVar(&f.TrustTenants, "trust-tenants", false,
+		"run tenants' apps even if this machine cannot give them limits or a root of their own")
 	flags.DurationVar(&f.PeerTimeout, "peer-timeout", 600*time.Millisecond, "how long a silent node counts as up; it adds to a failover, or half of it on steady links")
 	flags.DurationVar(&f.DiskTimeout, "disk-timeout", 10*time.Second, "how long a write to the disk may take before the node counts as down")
 	flags.DurationVar(&f.RequestDeadline, "request-deadline", gateway.DefaultDeadline, "how long the gateway tries to get a request answered")

@@ -140,6 +140,10 @@ func newDeployCommand() *cobra.Command {
 		if request.Primary != "" && request.Primary != deployed.Primary.Site {
 			note(cmd, "--primary places only the first primary; `driftwell move %s --primary %s` moves this one.", file.Name, request.Primary)
 		}
+		if len(deployed.Unlimited) > 0 {
+			note(cmd, "The app has no limits on memory, CPU or processes at the nodes %v; `driftwell doctor` there says why.",
+				deployed.Unlimited)
+		}
 		if advice := file.advice(deployed); advice != "" {
 			note(cmd, "%s", advice)
 		}

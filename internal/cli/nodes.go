@@ -52,6 +52,11 @@ func printNodes(cmd *cobra.Command, nodes []admin.NodeStatus) error {
 		if n.Problem != "" {
 			note(cmd, "%s is down: %s", n.Name, printable(n.Problem))
 		}
+		if n.NoTenants != "" {
+			note(cmd, "%s runs no tenant's app, because %s", n.Name, printable(n.NoTenants))
+		} else if n.NoLimits {
+			note(cmd, "%s sets no limits on its containers: run `driftwell doctor` there", n.Name)
+		}
 	}
 	return err
 }

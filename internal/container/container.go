@@ -51,7 +51,7 @@ type Container struct {
 	exited   chan struct{} // closed once its own processes are dead
 	fate     *fate
 	faults   counter
-	exits    counter
+	exits    exitCount
 
 	// pid is that of process, for those who may look while it is being replaced.
 	pid atomic.Int64
@@ -211,7 +211,7 @@ func (c *Container) spawn() error {
 	pid, _ := process.Pid() // it fails only for a process that was never started
 	c.pid.Store(int64(pid))
 	c.faults.follow(pid, faultPoint)
-	c.exits.follow(pid, exitPoint)
+	c.exits.follow(c.runtime.cgroup.Child(c.ownGroup))
 	// Libcontainer begins each later process in this directory of the node's, and the bundle will be gone by then.
 	isolation.Rootfs = "/"
 	return nil

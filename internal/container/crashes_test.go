@@ -51,8 +51,8 @@ func TestTheCrashOfAProcessThatWasNeverSeenIsCounted(t *testing.T) {
 }
 
 func TestEveryExitIsCountedThoughItLeavesNoTrace(t *testing.T) {
-	// It asks about another tracepoint, so that a mistake in this one's name or filters fails.
-	if _, err := faultPoint.id(); err != nil { // Exits then says that it has not counted, and the primary assumes the worst.
+	// It asks about other programs, so that a mistake in this one fails.
+	if err := CheckHangUps(); err != nil { // Exits then says that it has not counted, and the primary assumes the worst.
 		t.Skip(err)
 	}
 	config := probe("write", "/data/began", "await", "/data/go", "traceless", "exit", "traceless", "crash", "write", "/data/ended", "pause", "")

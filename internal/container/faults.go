@@ -2,9 +2,11 @@ package container
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,25 +18,49 @@ import (
 // faultSignals leaves out the signals with which an app ends its own helpers.
 var faultSignals = []unix.Signal{unix.SIGSEGV, unix.SIGBUS, unix.SIGABRT, unix.SIGILL, unix.SIGFPE, unix.SIGTRAP, unix.SIGSYS}
 
-// A tracepoint is one of the kernel's, with the ways to pick out what is to be counted. The first that the kernel accepts is used.
+// A tracepoint is one of the kernel's, with a filter that picks out what is to be counted.
 type tracepoint struct {
-	id      func() (uint64, error)
-	filters []string
+	id     func() (uint64, error)
+	filter string
 }
 
 var (
-	// A fault is counted as its signal is delivered, which is before any connection closes.
-	faultPoint = tracepoint{findTracepoint("signal/signal_deliver"), []string{faultFilter()}}
-	// An exit is counted before the process's files are closed. Before Linux 6.16 a thread's cannot be left out.
-	exitPoint = tracepoint{findTracepoint("sched/sched_process_exit"), []string{"group_dead == 1", "pid != 0"}}
+	// A signal is delivered before any connection of the process that it kills is closed.
+	signalDelivered = findTracepoint("signal/signal_deliver")
+	// faultPoint has no number unless the kernel has been seen to count a death there.
+	faultPoint = tracepoint{sync.OnceValues(func() (uint64, error) {
+		if err := tryDeathCount(); err != nil {
+			return 0, err
+		}
+		return signalDelivered()
+	}), diesOf(faultSignals...)}
 )
 
-func faultFilter() string {
-	var anyFault []string
-	for _, signal := range faultSignals {
-		anyFault = append(anyFault, fmt.Sprintf("sig == %d", signal))
+func diesOf(signals ...unix.Signal) (filter string) {
+	var anySignal []string
+	for _, signal := range signals {
+		anySignal = append(anySignal, fmt.Sprintf("sig == %d", signal))
 	}
-	return "sa_handler == 0 && (" + strings.Join(anyFault, " || ") + ")"
+	return "sa_handler == 0 && (" + strings.Join(anySignal, " || ") + ")"
+}
+
+// tryDeathCount uses SIGKILL, since a fault would leave a core file.
+func tryDeathCount() error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	event, err := tracepoint{signalDelivered, diesOf(unix.SIGKILL)}.open(unix.Gettid())
+	if err != nil {
+		return err
+	}
+	trial := counter{event: event}
+	defer trial.close()
+	if err := runKilledChild(); err != nil {
+		return err
+	}
+	if n, _ := trial.count(); n == 0 {
+		return errors.New("the kernel did not count a child's death")
+	}
+	return nil
 }
 
 // counter has the kernel count what befalls a process or any of its descendants, however many there are and however briefly they live.
@@ -79,11 +105,8 @@ func (t tracepoint) open(pid int) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, filter := range t.filters {
-		if err = setFilter(fd, filter); err == nil {
-			err = unix.IoctlSetInt(fd, unix.PERF_EVENT_IOC_ENABLE, 0)
-			break
-		}
+	if err = setFilter(fd, t.filter); err == nil {
+		err = unix.IoctlSetInt(fd, unix.PERF_EVENT_IOC_ENABLE, 0)
 	}
 	if err != nil {
 		_ = unix.Close(fd)
@@ -127,23 +150,10 @@ func findTracepoint(name string) func() (uint64, error) {
 	})
 }
 
-// Exits returns how many processes of the app and its sidecars have begun to exit, and whether the kernel has counted them all.
-func (c *Container) Exits() (total uint64, counted bool) {
-	counted = true
-	for _, each := range c.all() {
-		n, counting := each.exits.count()
-		total, counted = total+n, counted && counting
-	}
-	return total, counted
-}
-
 // CheckFaults reports why this machine's kernel cannot count the crashes of apps' processes.
 func CheckFaults() error {
-	event, err := faultPoint.open(os.Getpid())
-	if err != nil {
-		return err
-	}
-	return event.Close()
+	_, err := faultPoint.id()
+	return err
 }
 
 // mountNowhere returns the root of a new mount that is attached nowhere, and lasts until that is closed.

@@ -60,6 +60,7 @@ func playNode() error {
 	if err != nil {
 		return err
 	}
+	rt.TrustTenants = true // a hierarchy by itself may have no controllers
 	for _, tenant := range []string{"", "acme"} {
 		c, err := rt.Start(of(tenant, "wait", ""))
 		if err != nil {

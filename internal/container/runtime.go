@@ -40,7 +40,6 @@ import (
 
 	"github.com/opencontainers/cgroups"
 	cgroupv1 "github.com/opencontainers/cgroups/fs"
-	"github.com/opencontainers/runc/libcontainer/seccomp"
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
@@ -61,6 +60,8 @@ type Runtime struct {
 	SpareDisk func() int64
 	// DiskRoomOf returns how much a tenant may add to the disk before others' writes are at risk. The same holds for it.
 	DiskRoomOf func(tenant string) int64
+	// TrustTenants lets tenants' containers start though [CheckTenants] fails. It may be set likewise.
+	TrustTenants bool
 
 	logger     *slog.Logger
 	tenants    *tenants
@@ -69,7 +70,8 @@ type Runtime struct {
 	namespaced bool   // whether containers can have user namespaces
 	cgroupPath string // relative to the node's own
 	cgroup     cgroup.Group
-	limits     bool // whether the kernel lets us set any
+	limits     bool  // whether the kernel lets us set any
+	unconfined error // why a tenant's container would not be kept from the machine and its neighbours
 
 	starting, releasing sync.WaitGroup
 	mu                  sync.Mutex
@@ -126,27 +128,10 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	if err := rt.cgroup.MatchCaller(); err != nil {
 		logger.Warn("containers may get too little of a busy machine", "reason", err)
 	}
-	if err := CheckUserNamespaces(dir); err != nil {
-		logger.Warn("containers have no user namespaces, so their root is the host's: do not run apps that you do not trust", "reason", err)
-	} else {
-		rt.namespaced = true
-	}
-	if !rt.limits {
-		logger.Warn("containers' resource limits are not enforced: run the node in a control group of its own, as systemd's Delegate=yes gives")
-	}
-	_, _ = exitPoint.id() // now, since the kernel is slow to switch a tracepoint on
-	if _, err := faultPoint.id(); err != nil {
-		logger.Warn("some crashes of apps' workers will be missed, and an answer without a length that one cuts short then looks whole", "reason", err)
-	}
-	if err := CheckHangUps(); err != nil {
-		logger.Warn("an answer without a length may look whole if a new worker is killed just as it begins that", "reason", err)
-	}
-	// The build tag seccomp is off in a plain `go build`, as the container library has it, since it needs libseccomp. It filters
-	// system calls and makes syncs return at once, so always turn it on, as the Makefile does. No journal entry measures that gain.
-	// See journal/containers.md, "System calls".
-	if !seccomp.Enabled {
-		logger.Warn("containers' system calls are not filtered and their syncs are slower: this binary was built without the tag seccomp")
-	}
+	noUsers := CheckUserNamespaces(dir)
+	rt.namespaced, rt.unconfined = noUsers == nil, whyUnconfined(CheckLimits(), noUsers)
+	// Now, since the kernel is slow to switch a tracepoint on. Package doctor says what is lost without each.
+	_, _, _ = CheckFaults(), CheckExits(), CheckHangUps()
 	return rt, nil
 }
 
@@ -229,6 +214,9 @@ func (rt *Runtime) beginStart() error {
 }
 
 func (rt *Runtime) admit(config Config) (*Container, error) {
+	if config.Tenant != "" && rt.unconfined != nil && !rt.TrustTenants {
+		return nil, fmt.Errorf("start container %s: this node runs no tenant's app, because %w", config.Name, rt.unconfined)
+	}
 	if err := rt.beginStart(); err != nil {
 		return nil, err
 	}

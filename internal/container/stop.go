@@ -79,7 +79,7 @@ func (c *Container) askToExit(ctx context.Context, grace time.Duration) {
 	// A handler may also end by raising the signal again, in order to die of it. Node.js does, unless the program has
 	// its own. Where the kernel cannot count that, the process gets its whole grace.
 	var raised counter
-	raised.follow(pid, tracepoint{signalSent, []string{fmt.Sprintf("sig == %d && group == 0", stop)}})
+	raised.follow(pid, tracepoint{signalSent, fmt.Sprintf("sig == %d && group == 0", stop)})
 	defer c.runtime.releasing.Go(raised.close)
 
 	_ = c.process.Signal(stop) // a signal fails only for a process that is dead

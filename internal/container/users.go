@@ -46,8 +46,11 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/opencontainers/runc/libcontainer/configs"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/fusetrial"
 )
 
 // Each container has a slot of the host's IDs to itself, for the accounts that
@@ -124,16 +127,21 @@ func (u users) shifted(dir string, flags uint64) (*os.File, error) {
 	if u == 0 {
 		return tree, nil
 	}
-	namespace, err := u.namespace(0)
-	if err != nil {
-		return nil, errors.Join(err, tree.Close())
-	}
-	defer func() { _ = namespace.Close() }()
-	attr := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP | flags, Userns_fd: uint64(namespace.Fd())}
-	if err := unix.MountSetattr(fd, "", unix.AT_EMPTY_PATH, &attr); err != nil {
+	if err := u.shift(fd, flags); err != nil {
 		return nil, errors.Join(fmt.Errorf("map the owners of %s: %w", dir, err), tree.Close())
 	}
 	return tree, nil
+}
+
+// shift changes a mount that is attached nowhere.
+func (u users) shift(root int, flags uint64) error {
+	namespace, err := u.namespace(0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = namespace.Close() }()
+	attr := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP | flags, Userns_fd: uint64(namespace.Fd())}
+	return unix.MountSetattr(root, "", unix.AT_EMPTY_PATH, &attr)
 }
 
 // mountShifted attaches [users.shifted] at target, which it makes.
@@ -152,16 +160,11 @@ func (u users) mountShifted(dir, target string, flags uint64) error {
 // CheckUserNamespaces returns why this machine cannot give containers user
 // namespaces, with their images on the filesystem of dir, or nil if it can.
 func CheckUserNamespaces(dir string) error {
-	var system unix.Utsname
-	if err := unix.Uname(&system); err != nil {
-		return err
-	}
-	var major, minor int
-	if _, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor); err != nil {
-		return err
-	}
-	if major < 6 || major == 6 && minor < 12 {
-		return fmt.Errorf("mapping the owners of a FUSE mount needs Linux 6.12, and this is %d.%d", major, minor)
+	err := fusetrial.With(fuse.CAP_ALLOW_IDMAP, func(root int) error { return usersOfSlot(0).shift(root, 0) })
+	if errors.Is(err, fusetrial.ErrLacking) {
+		return errors.New("this kernel cannot map the owners of a FUSE mount, which needs Linux 6.12")
+	} else if err != nil {
+		return fmt.Errorf("map the owners of a FUSE mount: %w", err)
 	}
 	tree, err := usersOfSlot(0).shifted(dir, 0)
 	if err != nil {

@@ -97,6 +97,9 @@ func newPlan(options Options) (p plan, err error) {
 	if err != nil {
 		return p, err
 	}
+	if _, err := cgroup.Vacate(); err != nil { // so that the nodes' groups can have limits
+		return p, fmt.Errorf("prepare control groups: %w", err)
+	}
 	p.Cgroup, err = cgroup.Beneath("driftwell-dev-" + strings.ToLower(rand.Text()[:12]))
 	return p, err
 }

@@ -8,6 +8,7 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"slices"
 )
 
 // Verdict is how much a finding matters.
@@ -40,20 +41,39 @@ type Config struct {
 	Catalog []string
 }
 
+type check struct {
+	name string
+	run  func() Finding
+}
+
 // Examine runs every check.
-func Examine(ctx context.Context, c Config) (findings []Finding) {
-	for _, check := range []struct {
-		name string
-		run  func() Finding
-	}{
-		{"root", checkRoot}, {"fuse", checkFUSE}, {"cgroups", checkCgroups}, {"seccomp", checkSeccomp},
-		{"lock tracing", checkLockTracing}, {"crash tracing", checkCrashTracing},
+func Examine(ctx context.Context, c Config) []Finding {
+	return run(slices.Concat([]check{{"root", checkRoot}}, kernelChecks(c.inScratch(checkUserNamespaces)), []check{
 		{"open files", checkOpenFiles}, {"tenants' shares", checkShares}, {"TCP memory", checkTCPMemory},
-		{"directory", c.checkDirectory}, {"filesystem", c.inScratch(checkFilesystem)}, {"overlays", c.inScratch(checkOverlays)},
-		{"user namespaces", c.inScratch(checkUserNamespaces)}, {"scratch disks", checkScratchDisks},
+		{"directory", c.checkDirectory}, {"filesystem", c.inScratch(checkFilesystem)},
+		{"overlays", c.inScratch(checkOverlays)}, {"scratch disks", checkScratchDisks},
 		{"free space", c.inScratch(checkSpace)}, {"disk syncs", c.inScratch(checkSyncs)},
-		{"ports", c.checkPorts}, {"credentials", c.checkCredentials}, {"catalog", func() Finding { return c.checkCatalog(ctx) }},
-	} {
+		{"ports", c.checkPorts}, {"credentials", c.checkCredentials},
+		{"catalog", func() Finding { return c.checkCatalog(ctx) }},
+	}))
+}
+
+// ExamineKernel tries what a node in the directory dir assumes of the kernel. It writes nothing to the disk.
+func ExamineKernel(dir string) []Finding {
+	return run(kernelChecks(func() Finding { return checkUserNamespaces(dir) }))
+}
+
+func kernelChecks(userNamespaces func() Finding) []check {
+	return []check{
+		{"cgroups", checkCgroups}, // first, since it may move the process
+		{"fuse", checkFUSE}, {"dirty pages", checkDirtyPages},
+		{"seccomp", checkSeccomp}, {"user namespaces", userNamespaces},
+		{"lock tracing", checkLockTracing}, {"exit tracing", checkExitTracing}, {"crash tracing", checkCrashTracing},
+	}
+}
+
+func run(checks []check) (findings []Finding) {
+	for _, check := range checks {
 		finding := check.run()
 		finding.Check = check.name
 		findings = append(findings, finding)

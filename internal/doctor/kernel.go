@@ -11,8 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/disk/loop"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
@@ -30,30 +32,45 @@ func checkRoot() Finding {
 }
 
 func checkFUSE() Finding {
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
-		return failure(err, "run `modprobe fuse`, or in a container pass the device in")
+	if err := capture.CheckKernel(); err != nil {
+		return failure(err, "use Linux 6.1 or later, and run `modprobe fuse`, or in a container pass the device in")
 	}
-	_ = device.Close()
-	return okf("/dev/fuse opens")
+	return okf("a mount can be made, with the writeback cache")
+}
+
+func checkDirtyPages() Finding {
+	if err := capture.CheckDirtyLimit(); err != nil {
+		return warning(fmt.Sprint("a flood of writes will make large cuts, and can restart an app at its quota: ", err),
+			"use Linux 6.2 or later, or put `vm.dirty_bytes = 3200000000` "+
+				"in /etc/sysctl.d/driftwell.conf and run `sysctl --system`")
+	}
+	return okf("the kernel keeps at most 32 MiB of an app's writes to itself")
 }
 
 func checkCgroups() Finding {
-	version, needed := 2, []string{"cpu", "memory", "pids"}
-	if !cgroups.IsCgroup2UnifiedMode() {
-		version, needed = 1, append(needed, "freezer")
+	if cgroups.IsCgroup2UnifiedMode() {
+		if err := cgroup.Obtain(); err != nil {
+			return warning(fmt.Sprint("containers have no limits on memory, CPU or processes, so tenants are refused: ", err),
+				"run the node under systemd, or alone in a control group that has the cpu, memory and pids controllers")
+		}
+		return okf("version 2, and a node started from here can limit its containers")
 	}
 	present, err := cgroups.GetAllSubsystems()
 	if err != nil {
 		return failure(err, "mount control groups at /sys/fs/cgroup")
 	}
+	needed := []string{"cpu", "memory", "pids", "freezer"}
 	missing := slices.DeleteFunc(slices.Clone(needed), func(name string) bool { return slices.Contains(present, name) })
 	if len(missing) > 0 {
-		return failure(fmt.Sprintf("version %d, without %s", version, strings.Join(missing, ", ")), "enable them on the kernel's command line, with cgroup_enable")
+		return failure("version 1, without "+strings.Join(missing, ", "),
+			"enable them on the kernel's command line, with cgroup_enable")
 	}
-	return okf("version %d, with %s", version, strings.Join(needed, ", "))
+	return okf("version 1, with %s", strings.Join(needed, ", "))
 }
 
+// The build tag seccomp is off in a plain `go build`, as the container library has it, since it needs libseccomp.
+// It filters system calls and makes syncs return at once, so always turn it on, as the Makefile does.
+// No journal entry measures that gain. See journal/containers.md, "System calls".
 func checkSeccomp() Finding {
 	if !seccomp.Enabled {
 		return warning("this program cannot filter containers' system calls", "build it with `make build`")
@@ -66,7 +83,8 @@ func checkSeccomp() Finding {
 
 func checkUserNamespaces(dir string) Finding {
 	if err := container.CheckUserNamespaces(dir); err != nil {
-		return warning(fmt.Sprint("root in a container will be this machine's root: ", err), "use Linux 6.12 or later, on ext4, XFS or Btrfs, or run only apps that you trust")
+		return warning(fmt.Sprint("root in a container is this machine's root, so tenants are refused: ", err),
+			"use Linux 6.12 or later, on ext4, XFS or Btrfs, or give the node --trust-tenants if you trust all their apps")
 	}
 	return okf("root in a container is nobody on this machine")
 }
@@ -79,12 +97,18 @@ func checkScratchDisks() Finding {
 }
 
 func checkLockTracing() Finding {
-	watch, err := locks.NewWatch(0, 0)
-	if err != nil {
+	if err := locks.Check(); err != nil {
 		return warning(fmt.Sprint("live readers cannot see an app's file locks: ", err), "use a kernel with tracefs and perf events, or only snapshot readers")
 	}
-	watch.Close()
 	return okf("live readers can see an app's file locks")
+}
+
+func checkExitTracing() Finding {
+	if err := container.CheckExits(); err != nil {
+		return warning(fmt.Sprint("live readers will wait for `health` after each change under an flock: ", err),
+			"use a kernel with tracefs and BPF, and mount the cgroup v2 hierarchy")
+	}
+	return okf("the exits of apps' processes are counted")
 }
 
 func checkCrashTracing() Finding {

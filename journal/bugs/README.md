@@ -188,6 +188,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A killed worker left the copies with an old mtime](a-killed-worker-left-an-old-mtime.md)
 - [A direct write that ran out of room left the copies with a longer file](a-direct-write-left-the-copies-longer.md)
 - [A direct write that ran out of room failed the mount](a-direct-write-failed-the-mount.md)
+- [Exits were not counted on Linux 6.1 and 6.12](exits-were-not-counted-on-older-kernels.md)
+- [Tenants ran unconfined, and `doctor` said ok](tenants-ran-unconfined.md)
 - [Punched bytes came back on Linux 6.1 and 6.12](punched-bytes-came-back-on-older-kernels.md)
 - [An export was called done before it was on the disk](an-export-was-not-on-the-disk.md)
 - [`tar --sparse` saved zeros for a file that had just been written](tar-saved-zeros-for-a-new-file.md)

@@ -61,6 +61,15 @@ func TestAReaderShowsNoHalfOfAWorkerThatDiedUnderItsParentsLock(t *testing.T) {
 	purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=dying-heir", "") })
 }
 
+// With `health`, that is asked after any write. Without it, only the kernel's count of exits tells.
+func TestAReaderShowsNoHalfOfAWorkerThatOnlyItsExitGivesAway(t *testing.T) {
+	t.Parallel()
+	declared := purseSpec()
+	delete(declared, "health")
+	s := purseDeploy(t, declared)
+	purseStaysWhole(s, func() { s.Expect("200", "london-1", "POST /move?pause=2s&how=dying-heir", "") })
+}
+
 // The write succeeds, its lock is let go and no process ends. Only `health` tells.
 func TestAReaderShowsNoHalfOfWorkThatOnlyHealthGivesAway(t *testing.T) {
 	t.Parallel()

@@ -36,6 +36,8 @@ import (
 
 // Cluster is some nodes, each at a site of its own name.
 type Cluster struct {
+	// Records has what else a node says of itself at its next start.
+	Records map[id.Node]catalog.Node
 	Etcd    *controltest.Cluster
 	Network *peertest.Cluster
 	// Host and Metrics stand for those of all nodes.
@@ -94,7 +96,9 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	events := event.Open(t.TempDir(), name, quiet)
 	t.Cleanup(events.Close)
 
-	config := c.Etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Admin: address, Protocol: version.Newest})
+	self := c.Records[name]
+	self.Name, self.Site, self.Admin, self.Protocol = name, id.Site(name), address, version.Newest
+	config := c.Etcd.Config(self)
 	keeper := upgrade.NewKeeper(upgrade.Config{Peers: c.Network.Mesh(name), Logger: quiet}) // which has nothing to save
 	node := &Node{Credentials: issued, Catalog: catalog.Open(config), CacheDir: config.CacheDir, Images: new(Images)}
 	node.LoseCatalog = testkit.Run(t, node.Catalog.Run)

@@ -2,7 +2,8 @@
 // the same way on cgroup v1, v2 and the hybrid of the two.
 //
 // Groups are made beneath the caller's own, so whatever limits and
-// accounts for the caller also covers them. The package starts no goroutines.
+// accounts for the caller also covers them. [Obtain] first moves the caller, if its
+// own group cannot have such children. No goroutine outlasts a call.
 package cgroup
 
 import (
@@ -15,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/opencontainers/cgroups"
@@ -33,6 +35,9 @@ const (
 
 	controllers = "+cpu +memory +pids"
 )
+
+// anchored is set by [Anchor], on a hybrid machine.
+var anchored atomic.Bool
 
 // ErrNotSettled means that some process had not stopped when time ran out.
 var ErrNotSettled = errors.New("some processes did not stop")
@@ -65,6 +70,7 @@ func Anchor() error {
 	if err != nil {
 		return err
 	}
+	anchored.Store(true)
 	return os.NewSyscallError("bind control group", unix.Mount(own[unified], hybridMount, "", unix.MS_BIND, ""))
 }
 
@@ -92,8 +98,7 @@ func home() (string, error) {
 }
 
 // Vacate prepares the caller's group to have children, and reports whether they
-// can be given limits. On v2 they cannot if the group holds other processes or
-// was not delegated the controllers.
+// can be given limits. If they cannot, [Obtain] says why.
 //
 // Libcontainer takes a relative path on v2 to mean a sibling of the caller's
 // group, which afterwards is a child of the one that it came from.
@@ -101,11 +106,12 @@ func Vacate() (limits bool, err error) {
 	if !cgroups.IsCgroup2UnifiedMode() {
 		return true, nil
 	}
+	_ = Obtain() // without it there are no limits
 	home, err := home()
 	if err != nil {
 		return false, err
 	}
-	if _, err := os.Stat(filepath.Join(home, "cgroup.type")); err == nil { // the root has none, and is exempt
+	if !isRoot(home) {
 		if err := (Group{unified: filepath.Join(home, leafName)}).Add(os.Getpid()); err != nil {
 			return false, err
 		}
@@ -147,6 +153,28 @@ func (g Group) ID() (id uint64, ok bool) {
 	var stat unix.Stat_t
 	err := unix.Stat(g[unified], &stat)
 	return stat.Ino, err == nil
+}
+
+// OwnID returns the [Group.ID] of the caller's group. It works after [Anchor] too.
+func OwnID() (uint64, error) {
+	if !HaveIDs() {
+		return 0, errors.New("the cgroup v2 hierarchy is not mounted")
+	}
+	own, err := cgroups.ParseCgroupFile("/proc/self/cgroup")
+	if err != nil {
+		return 0, err
+	}
+	dir := filepath.Join(fs2.UnifiedMountpoint, own[unified])
+	if anchored.Load() {
+		dir = hybridMount
+	} else if cgroups.IsCgroup2HybridMode() {
+		dir = filepath.Join(hybridMount, own[unified])
+	}
+	id, ok := Group{unified: dir}.ID()
+	if !ok {
+		return 0, fmt.Errorf("the control group %s is not there", dir)
+	}
+	return id, nil
 }
 
 // Add moves a process into g, which it creates if need be.

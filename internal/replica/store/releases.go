@@ -9,8 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
-	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -51,9 +49,6 @@ func (s *Store) loadReleases() error {
 	}
 	if old == nil || old.Current.Number != current.Number {
 		s.Reader.Switch(s.cfg.Sandbox.BareLauncher(current, sandbox.Reader))
-		if current.Spec.ReaderKind() == spec.ReadersLive {
-			locks.Prepare()
-		}
 	}
 	s.releases.Store(&Releases{History: history, Current: current, SpecJSON: string(specJSON), Routing: current.Spec.RoutingDigest(), revision: revision})
 	s.released.Broadcast()

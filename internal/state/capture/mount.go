@@ -144,7 +144,7 @@ func mount(dir string, view *volume.View, opts Options, standingBy bool) (*Mount
 	if !opts.Follow {
 		view.AllowOverdraft(opts.OverdraftBytes)
 		if err := limitDirtyPages(dir); err != nil {
-			opts.Logger.Warn("a flood of writes will make larger cuts, because the kernel's dirty pages cannot be limited", "error", err)
+			opts.Logger.Debug("the kernel's dirty pages cannot be limited", "error", err) // see CheckDirtyLimit
 		}
 	}
 	return m, nil

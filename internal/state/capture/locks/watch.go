@@ -40,6 +40,13 @@ type ring struct {
 // NewWatch watches the filesystem with a device number. It needs a kernel with
 // event tracing, and the right to use it.
 func NewWatch(major, minor uint32) (*Watch, error) {
+	if err := Check(); err != nil {
+		return nil, err
+	}
+	return newWatch(major, minor)
+}
+
+func newWatch(major, minor uint32) (*Watch, error) {
 	tracepoint, err := findTracepoint()
 	if err != nil {
 		return nil, err
@@ -59,17 +66,46 @@ func NewWatch(major, minor uint32) (*Watch, error) {
 	}
 }
 
-// Prepare makes every later [NewWatch] quick. The kernel takes about 100 ms to
-// switch a tracepoint on, which a new primary cannot spare, so this holds it on
-// for the life of the process, with an event that records nothing.
-var Prepare = sync.OnceFunc(func() {
-	if tracepoint, err := findTracepoint(); err == nil {
-		attr := unix.PerfEventAttr{
-			Type: unix.PERF_TYPE_TRACEPOINT, Size: uint32(unsafe.Sizeof(unix.PerfEventAttr{})), Config: tracepoint.id, Bits: unix.PerfBitDisabled,
-		}
-		_, _ = unix.PerfEventOpen(&attr, allProcesses, 0, noGroup, unix.PERF_FLAG_FD_CLOEXEC) // NewWatch reports what is wrong
+// Check reports why this machine's kernel cannot tell which locks are taken, which it finds out by taking one.
+//
+// It also makes every later [NewWatch] quick. The kernel takes about 100 ms to switch a tracepoint on, which a new
+// primary cannot spare, so this holds it on for the life of the process, with an event that records nothing.
+func Check() error { return check() }
+
+var check = sync.OnceValue(func() error {
+	tracepoint, err := findTracepoint()
+	if err != nil {
+		return err
 	}
+	attr := unix.PerfEventAttr{Type: unix.PERF_TYPE_TRACEPOINT, Config: tracepoint.id, Bits: unix.PerfBitDisabled}
+	attr.Size = uint32(unsafe.Sizeof(attr))
+	_, _ = unix.PerfEventOpen(&attr, allProcesses, 0, noGroup, unix.PERF_FLAG_FD_CLOEXEC) // the trial reports any fault
+	return tryWatch()
 })
+
+func tryWatch() error {
+	fd, err := unix.MemfdCreate("lock", unix.MFD_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("memfd_create", err)
+	}
+	defer func() { _ = unix.Close(fd) }()
+	var stat unix.Stat_t
+	if err := unix.Fstat(fd, &stat); err != nil {
+		return os.NewSyscallError("fstat", err)
+	}
+	w, err := newWatch(unix.Major(stat.Dev), unix.Minor(stat.Dev))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = w.Close() }()
+	if err := unix.FcntlFlock(uintptr(fd), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		return os.NewSyscallError("take a lock", err)
+	}
+	if _, by := w.Taken(); !by.shared {
+		return errors.New("the kernel did not report a lock that was taken")
+	}
+	return nil
+}
 
 var errNoSuchCPU = errors.New("no such CPU")
 

@@ -1,0 +1,45 @@
+# Stock kernels
+
+**The problem.** Every test had run on one kernel, 7.3, with the hybrid of cgroup v1 and v2. The first run on Debian 12, with Linux 6.1 and 6.12 and cgroup v2, found four bugs:
+[punched bytes came back](bugs/punched-bytes-came-back-on-older-kernels.md), [exits were not counted](bugs/exits-were-not-counted-on-older-kernels.md),
+[a direct write failed the mount](bugs/a-direct-write-failed-the-mount.md), and [tenants ran unconfined](bugs/tenants-ran-unconfined.md). In each, the kernel had accepted what it was asked, and then did something else.
+
+## Trying, not asking
+
+So a node tries each assumption as it starts, with the checks that `doctor` uses. A child dies, and the counts of exits and of deaths must move. A lock is taken, and must be reported.
+A FUSE mount that is attached nowhere is given the writeback cache, a bound on dirty pages and mapped owners. That last replaced a comparison of version numbers, which is wrong for a kernel with backports.
+
+On 7.3, on a busy machine, the checks took these times in three runs:
+
+| Check | ms |
+|---|---|
+| FUSE, dirty pages and user namespaces together | 3.7 to 5.1 |
+| Locks | 5.0 to 7.9 |
+| Exits | 2.5 to 3.3 |
+| Crashes, which is nearly all the loading of programs that a node did before | 48 to 147 |
+
+A race cannot be tried in a millisecond. For those, the code takes one path on all kernels, and the tests run in guests.
+
+## Limits on cgroup v2
+
+| Option | |
+|---|---|
+| Move the shell's other processes into a child group | It changes a group that systemd owns, and processes that are not ours. |
+| Make a group directly under the root | It works, but breaks systemd's rule of one writer, and nothing removes the group. |
+| Run again under `systemd-run --scope` | A test program or a library call cannot run itself again. |
+| **Ask systemd over its socket for a scope that holds the caller** | Chosen. The process and its descriptors stay as they are, and the scope ends with its last process. |
+
+A node that is alone in a unit without `Delegate=yes` moves too. Its limits would work at first, but by systemd's rules such a unit's group is systemd's to reset.
+
+## Tenants on 6.1
+
+User namespaces there would need the mount to translate owners itself. But a mount is made before its container has IDs, and a standby's long before. So 6.1 refuses tenants.
+`--trust-tenants` is for an operator whose tenants are its own teams, and who would otherwise lose their services at the upgrade.
+
+A refusing node counts as drained for tenants' services. That needed no new rule in the mover.
+
+## Dirty pages on 6.1
+
+The bound was said to be absent there. In fact FUSE's default holds: 1% of the machine's limit, or 0.2% of its memory. So it was too low on a small machine, and is too high on one above 16 GiB. The node now sets the nearest percentage, and `doctor` warns if 1% is too much.
+
+A wrong guess: that this alone failed two tests on 6.1. Both older kernels also make a new mount earn its share by writing back, so a test that holds writeback could cache almost nothing. Those tests now set `min_ratio`.
