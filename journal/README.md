@@ -53,6 +53,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | Running it | |
 |---|---|
 | [The catalog](catalog.md) | How do nodes agree on what exists, and manage without? |
+| [A sealed catalog](sealed-catalog.md) | What may a catalog answer after it has lost its data? |
 | [Joining, renewing and revoking](enrolment.md) | Who may say that a machine belongs? |
 | [HTTPS and DNS](https-and-dns.md) | How does every site get a certificate, and every client a site? |
 | [Following the guide](operating.md) | What happened on four machines with systemd? |

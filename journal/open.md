@@ -20,10 +20,6 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 ### Former members
 
-- **A machine that was left out of a restore stops a restored service,** if it knows that the name was deleted and deployed again, or that 5eba9b2 had deleted it. [The copies are set aside](bugs/an-old-tombstone-erased-a-restored-service.md):
-  `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName`. Queued writes that still wait are then kept only by holders that have such a copy.
-- **Such machines can [bring back a service that was deleted after the restore](bugs/a-deleted-service-came-back-after-a-restore.md),** if they and the nodes that are down are enough for its quorum: `TestAServiceThatWasDeletedAfterARestoreStaysDeletedThoughItsQuorumWasLeftOut`.
-  The fix for that can end a service that still has its quorum, if no listed node knows of its present voters: `TestAServiceWhoseVotersNoListedNodeKnowsOutlivesATombstoneInTheCatalog`. Its copies are then set aside.
 - **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/fault-model.md#stable-storage)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
   Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
 - **With f = 0, a machine that is cut off serves beside a copy of its disk:** `TestAMachineThatIsCutOffDoesNotServeBesideItsCopy`. [Neither can know of the other](bugs/a-machine-and-its-copy-both-served.md).
@@ -40,15 +36,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
   [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
 - **Two cases escape [the rule for erasing](erasing.md#what-the-rule-leaves):** queued writes after an ordinary `delete`, and a witness of the previous release.
 - A late `delete` can erase the incarnation that it was given for, with what was written since, unless the catalog has a newer release by then.
-- **After a rebuild of the catalog, another tenant can take the host of a service whose nodes are all down:** `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown`. [Nothing that runs knows of it](bugs/a-lost-services-host-went-to-another-tenant.md).
-- **After a rebuild of the catalog, a node with a new disk denies a service until it is in touch with a node that knows it:** `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown`.
-  [Nothing tells it of nodes that are down](bugs/a-service-without-a-leader-was-unknown-after-a-rebuild.md).
 - **A restored catalog ends a node that 5eba9b2 had moved to another's site:** `TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion`. [Nothing says whether the catalog or the node's disk has gone back](bugs/a-restored-catalog-ended-a-node-that-had-changed-its-site.md).
-- **A leader with an old record forgets that a host was given up,** if only a failed deploy had it: `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp`.
-  That matters only to a node of 5eba9b2, since [no other leads a reserved host anywhere](bugs/a-leader-forgot-the-deploys-that-it-had-missed.md). The cure that was tried failed every tenant's deploys after any rebuild, while a node was down.
-- **After a restore of the catalog, a deletion through a node that is as far behind forgets the hosts that both have missed:** `TestADeletionAfterARestoreForgetsNoHostThatOnlyACutOffNodeKnows`. [It looks like any other deletion](bugs/an-ending-forgot-the-hosts-that-it-had-missed.md).
-  By reading, so does a recovery from a copy that has missed them too.
-- By reading, and untested: after a rebuild of the catalog, [an ACME account's key and its registration could be mixed](bugs/a-rebuilt-catalog-lost-the-certificates.md), if that account had been made twice before.
 - A service that 5eba9b2 restored has no recorded sources, and [no upgrade supplies them](bugs/a-restored-service-forgot-its-source.md).
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
 - By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
@@ -56,7 +44,6 @@ Their figures for `linearizable` reads and for streams were measured with leases
 ### Queued writes
 
 - Sites that all restart while they are cut off from the primary take no queued writes until they reach it, since [none knows its stamp's age](stamps.md).
-- **A `Location` can say `in-doubt` of a write that still waits,** if the catalog was rebuilt and [no node in reach has heard of its holders](bugs/a-location-gave-up-on-a-write-that-waited.md): `TestASearchIsNotCompleteWhenNoNodeInReachHasHeardOfTheHolders`.
   A `Location` that named the accepting node cured only part of that, and differed for a retry.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
   ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.

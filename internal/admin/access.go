@@ -69,10 +69,15 @@ func (s *Server) Identify(token string) (Caller, error) {
 	if record, ok := s.Catalog.Tenant(name); ok && record.Admits(token, time.Now()) {
 		return Caller{Tenant: name}, nil
 	}
-	if name != "" && !s.Catalog.Loaded() {
+	refusal := errorf(Unauthorized, "the token is not this cluster's, or has expired or been revoked")
+	if name == "" {
+		return Caller{}, refusal
+	} else if s.Catalog.Sealed() {
+		return Caller{}, catalog.ErrSealed // which names no node to a stranger
+	} else if !s.Catalog.Loaded() {
 		return Caller{}, catalog.ErrNotLoaded
 	}
-	return Caller{}, errorf(Unauthorized, "the token is not this cluster's, or has expired or been revoked")
+	return Caller{}, refusal
 }
 
 // serve is the way in for every call. It finds who the caller is, and holds the
@@ -107,7 +112,7 @@ func (s *Server) guard(to route) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := callerOf(r.Context())
 		if to.audience == owners && caller != (Caller{}) {
-			s.seekUnlessReady(r.Context(), r.PathValue("name"))
+			s.catchUpUnlessReady(r.Context(), r.PathValue("name"))
 		}
 		var err error
 		switch {

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/tenant"
@@ -53,11 +52,7 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if !caller.is(owner) {
 		return declared, "", errorf(Forbidden, "this token speaks only for %s", caller)
 	}
-	var seeking sync.WaitGroup
-	seeking.Go(func() { s.seekUnlessReady(ctx, declared.Name) })
-	newHosts, claimants := s.seekClaimants(ctx, declared)
-	seeking.Wait()
-	existing, err := s.Catalog.Fetch(ctx, declared.Name)
+	existing, err := s.Catalog.FetchOnceOpen(ctx, declared.Name)
 	if err != nil {
 		return declared, "", err
 	}
@@ -67,12 +62,8 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if err := existing.CheckOwner(owner); err != nil {
 		return declared, "", err
 	}
-	// A service that has a host already keeps it, though this node has only just heard of that.
-	newHosts = slices.DeleteFunc(newHosts, func(host string) bool {
-		return slices.Contains(existing.Spec.Hosts, host) || host == declared.Name && existing.State == catalog.Ready
-	})
-	if err := s.Catalog.CheckLostClaims(ctx, owner, declared.Name, newHosts, claimants); err != nil || owner == "" {
-		return declared, "", err
+	if owner == "" {
+		return declared, "", nil
 	}
 	record, ok := s.Catalog.Tenant(owner)
 	if !ok {

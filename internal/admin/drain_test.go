@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/admin"
@@ -100,33 +101,43 @@ func TestADrainFailsIfALiveNodeCannotBeToldOfIt(t *testing.T) {
 	wantError(t, err, admin.Conflict, "have not heard of that: [c]")
 }
 
-// drainWithLostRecord drains d, which is off. It has the only copy of a service that is in some mirrors, and not in the catalog.
-func drainWithLostRecord(t *testing.T, refusal string, mirrors ...id.Node) {
+// drainWithLostRecord drains d, which is off. It has the only copy of a service that is in some mirrors, and not in
+// the catalog. The drain is interrupted if it comes to wait for that service, and then gives what it waits for.
+func drainWithLostRecord(t *testing.T, mirrors ...id.Node) (waitsFor string, err error) {
 	f := start(t)
 	declared := spec.Default()
 	declared.Name = "stranger"
 	record := catalog.Service{ID: id.Service{Name: "stranger", Incarnation: 1}, Revision: 2, State: catalog.Ready, Members: []id.Node{"d"}}
 	record.Release, record.Spec = 1, declared
+	f.Nodes["d"].Kill()
+	f.Etcd.Stop(0)
 	for _, node := range mirrors {
 		check(t, f.Nodes[node].Catalog.Learn(record))
 	}
-	f.Nodes["d"].Kill()
+	f.sealWithout("d")
 	f.Config.Endpoints = f.Config.Endpoints[:1]
 	client := admin.NewClient(f.Config)
 	defer client.Close()
-	_, err := client.Drain(t.Context(), "d", func(operator.Progress) {})
-	if err == nil {
-		t.Fatal("the node with the only copy is said to hold nothing")
-	}
-	wantError(t, err, admin.Conflict, refusal)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	_, err = client.Drain(ctx, "d", func(p operator.Progress) {
+		if strings.Contains(p.Phase, "stranger") {
+			waitsFor = p.Phase
+			interrupt()
+		}
+	})
+	return waitsFor, err
 }
 
 func TestADrainOfADeadNodeHeedsRecordsThatOnlyOtherNodesHave(t *testing.T) {
-	drainWithLostRecord(t, "a member of stranger", "c", "d")
+	if waitsFor, err := drainWithLostRecord(t, "c", "d"); err == nil || waitsFor != "waiting for stranger to leave" {
+		t.Errorf("it waits for %q, and gives %v", waitsFor, err)
+	}
 }
 
 func TestADrainOfADeadNodeHeedsARecordThatOnlyThatNodeHas(t *testing.T) {
-	drainWithLostRecord(t, "cannot say what else it has", "d")
+	_, err := drainWithLostRecord(t, "d")
+	wantError(t, err, admin.Conflict, "cannot say what else it has")
 }
 
 func TestADrainDoesNotCallANodeEmptyThatIsTooOldToSay(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A peer that fails to take an offer is tried ever less often. One of 5eba9b2 never does.
+	// A peer that fails to take an offer is tried ever less often.
 	firstOfferRetry = 100 * time.Millisecond
 	lastOfferRetry  = 10 * time.Second
 	// offerPage keeps a call short on a narrow link.
@@ -34,12 +34,6 @@ type ending struct {
 	serial uint64
 }
 
-// offeredRecord is the whole record that an [ending] outlines.
-type offeredRecord struct {
-	catalog.Service
-	Hearsay bool `json:"hearsay,omitempty"`
-}
-
 // endings are those that one mirror shows, numbered in the order in which it learned them.
 type endings struct {
 	changed notify.Signal
@@ -52,7 +46,7 @@ type endings struct {
 // note counts a service of which this node is a member too, since its name may have been deployed twice.
 func (e *endings) note(record catalog.Service, self id.Node) {
 	next := ending{ID: record.ID, Stopped: !record.Runs(record.ID), ready: record.State == catalog.Ready}
-	// ee1446f listed no ancestors, but counted from 1.
+	// The oldest records list no ancestors, but count from 1.
 	follows := len(record.Ancestors) > 0 || record.Ends(id.Service{Name: record.ID.Name, Incarnation: 1})
 	if !next.Stopped && !follows && (record.State != catalog.Ready || !slices.Contains(record.Members, self)) {
 		return
@@ -143,8 +137,8 @@ func (s *Server) offer(ctx context.Context, node id.Node, news []ending) (failur
 			return err
 		}
 		for _, name := range wanted {
-			record, hearsay := s.Catalog.Offer(name)
-			if _, err := callWithin[struct{}](ctx, s, node, methodLearnEnding, offeredRecord{record, hearsay}); err != nil {
+			record, _ := s.Catalog.Service(name)
+			if _, err := callWithin[struct{}](ctx, s, node, methodLearnEnding, record); err != nil {
 				failure = err
 			}
 		}
@@ -175,9 +169,6 @@ func (s *Server) chooseEndings(_ context.Context, _ id.Node, offered []ending) (
 	return wanted, nil
 }
 
-func (s *Server) learnEnding(_ context.Context, _ id.Node, record offeredRecord) (struct{}, error) {
-	if record.Hearsay {
-		return struct{}{}, s.Catalog.HearEnding(record.Service)
-	}
-	return struct{}{}, s.Catalog.LearnEnding(record.Service)
+func (s *Server) learnEnding(_ context.Context, _ id.Node, record catalog.Service) (struct{}, error) {
+	return struct{}{}, s.Catalog.LearnEnding(record)
 }

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -25,7 +26,7 @@ func TestAMemberHearsFromItsPeersThatItsIncarnationHasEnded(t *testing.T) {
 	creating.State = catalog.Creating
 	for name, records := range map[string][2]catalog.Service{
 		"recovered":                   {old, shopAt("d", second, first)},
-		"recovered by 5eba9b2":        {shopAt("a", 1), shopAt("d", 2)},
+		"recovered, and counted":      {shopAt("a", 1), shopAt("d", 2)},
 		"deleted":                     {old, {ID: old.ID, Revision: 3, State: catalog.Deleted}},
 		"deleted, and being deployed": {old, creating},
 		"deployed twice":              {old, shopAt("b", second)},
@@ -99,9 +100,7 @@ func TestAPeersRecordThatFollowsADeletionTakesNoHost(t *testing.T) {
 	check(t, a.Catalog.Learn(catalog.Service{ID: shopAt("a", first).ID, Revision: 3, State: catalog.Deleted}))
 	check(t, a.Catalog.Learn(live))
 	check(t, a.Catalog.LearnEnding(stale))
-	if record, err := a.Catalog.Lookup("shop.example"); err != nil || record.ID != live.ID {
-		t.Errorf("the host leads to %v: %v", record.ID, err)
-	}
+	wantRefused(t, a.Catalog, "shop.example")
 }
 
 func TestANodeThatIsToldOfASecondDeletionDoesNotReviveTheService(t *testing.T) {
@@ -160,8 +159,8 @@ func TestARecordIsOfferedAgainWhenItBecomesReady(t *testing.T) {
 	await(t, "it finds the new service", func() bool { _, err := a.Lookup("shop"); return err == nil })
 }
 
-// b has only heard of the second service, which may have given up its host since.
-func TestHearsayThatIsPassedOnTakesNoHost(t *testing.T) {
+// b has an old record of the second service, which may have given up its host since.
+func TestARecordThatIsPassedOnTakesNoHost(t *testing.T) {
 	const first, second id.Incarnation = 1 << 40, 1 << 41
 	f := startWithoutCatalog(t)
 	a := f.Nodes["a"].Catalog
@@ -170,9 +169,15 @@ func TestHearsayThatIsPassedOnTakesNoHost(t *testing.T) {
 	live.Spec.Hosts, stale.Spec.Hosts = []string{"shop.example"}, []string{"shop.example"}
 	check(t, a.Learn(shopAt("a", first)))
 	check(t, a.Learn(live))
-	f.Nodes["b"].Catalog.Hear([]catalog.Service{stale})
+	check(t, f.Nodes["b"].Catalog.Learn(stale))
 	await(t, "the first may not run", func() bool { record, _ := a.Service("shop"); return record.ID == stale.ID })
-	if record, err := a.Lookup("shop.example"); err != nil || record.ID != live.ID {
-		t.Errorf("the host leads to %v: %v", record.ID, err)
+	wantRefused(t, a, "shop.example")
+}
+
+// wantRefused expects a host to lead to no service, and not to be denied either.
+func wantRefused(t *testing.T, mirror *catalog.Catalog, host string) {
+	t.Helper()
+	if record, err := mirror.Lookup(host); err == nil || errors.Is(err, catalog.ErrUnknownService) {
+		t.Errorf("%s leads to %v: %v", host, record.ID, err)
 	}
 }

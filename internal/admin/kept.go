@@ -151,7 +151,7 @@ func (s *Server) lookAtDisk(ctx context.Context, node id.Node) (aside []catalog.
 			return nil, errorf(Conflict, "%s is draining, but cannot say whether it has a copy of %s, which waits for `driftwell recover`; "+
 				"bring it back or recover first, or use `driftwell node revoke` if it is lost for good", node, names(stranded))
 		}
-		return nil, s.checkMirrors(ctx, node)
+		return nil, errUnseen
 	}
 	needed := those(s.undeleted(k.InPlace), func(held catalog.Service) bool { return !s.runsWithout(ctx, node, held.ID) })
 	if len(needed) > 0 {
@@ -162,31 +162,6 @@ func (s *Server) lookAtDisk(ctx context.Context, node id.Node) (aside []catalog.
 		aside = append(aside, catalog.Service{ID: service})
 	}
 	return aside, nil
-}
-
-// checkMirrors names any service that another mirror has at node, and this one lacks, as it may after the catalog was lost.
-// If there is none, node may have the only record of one.
-func (s *Server) checkMirrors(ctx context.Context, node id.Node) error {
-	var unknown []catalog.Service
-	for _, service := range slices.Concat(askAll[[]id.Service](ctx, s, peerTimeout, methodListedAt, node)...) {
-		if record, _ := s.Catalog.Service(service.Name); record.ID != service && !record.Supersedes(service) {
-			unknown = append(unknown, catalog.Service{ID: service})
-		}
-	}
-	if len(unknown) == 0 {
-		return errUnseen
-	}
-	return errorf(Conflict, "%s is draining, but cannot say what it has, and other nodes know it as a member of %s, which %s does not find in the catalog; "+
-		"bring it back, or use `driftwell node revoke` if it is lost for good", node, names(unknown), s.self)
-}
-
-func (s *Server) reportListedAt(_ context.Context, _, node id.Node) (services []id.Service, _ error) {
-	for record := range s.Catalog.All() {
-		if record.State == catalog.Ready && slices.Contains(record.Members, node) {
-			services = append(services, record.ID)
-		}
-	}
-	return services, nil
 }
 
 // runsWithout reports whether that very incarnation has a primary, and no member at node.

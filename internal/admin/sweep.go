@@ -23,13 +23,10 @@ const (
 
 // Run clears up after deploys and deletes until ctx ends: it abandons deploys
 // that nobody is running, and removes the images that no service uses.
-// It also looks for services that the catalog has lost, and tells peers of those that have ended.
+// It also tells peers of the services that have ended.
 func (s *Server) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
-	background.Go(func() { s.keepGathering(ctx) })
-	background.Go(func() { s.keepEndingErased(ctx) })
-	background.Go(func() { s.runFirstRounds(ctx) })
 	background.Go(func() { s.spreadEndings(ctx) })
 	var heard map[id.Service]time.Time
 	var changed <-chan struct{}
@@ -40,7 +37,8 @@ func (s *Server) Run(ctx context.Context) {
 			swept = time.Time{}
 		default:
 		}
-		if !s.Catalog.Loaded() || len(heard) == 0 && time.Since(swept) < quietSweepInterval {
+		mayLackRecords := !s.Catalog.Loaded() || s.Catalog.Sealed()
+		if mayLackRecords || len(heard) == 0 && time.Since(swept) < quietSweepInterval {
 			continue
 		}
 		changed, swept = s.Catalog.Changed(), time.Now()

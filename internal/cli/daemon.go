@@ -242,5 +242,6 @@ func newCatalogCommand() *cobra.Command {
 	flags.StringSliceVar(&config.EnterThrough, "enter-through", nil, "to replace a lost member or add one, the `addresses` at which the others listen for nodes")
 	log.register(cmd)
 	requireFlags(cmd, "cluster")
+	cmd.AddCommand(newUnsealCommand())
 	return cmd
 }

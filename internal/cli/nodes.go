@@ -36,6 +36,10 @@ func newNodesCommand() *cobra.Command {
 				return nil, err
 			}
 		}
+		// A node of the previous release does not know the question, and keeps to no seal.
+		if seal, _ := client.CatalogSeal(ctx); seal.Sealed {
+			note(cmd, "Warning: %s.", printable(seal.Problem))
+		}
 		return client.Nodes(ctx)
 	})
 }

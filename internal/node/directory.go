@@ -20,12 +20,10 @@ type directory struct {
 	mirror *catalog.Catalog
 	self   id.Node
 	alive  func(id.Node) bool
-	// hearFromAll is [admin.Server.HearFromAll].
-	hearFromAll func(context.Context) error
 }
 
 func (n *node) directory() directory {
-	return directory{n.catalog, n.name, n.peers.Alive, func(ctx context.Context) error { return n.admin.HearFromAll(ctx) }}
+	return directory{n.catalog, n.name, n.peers.Alive}
 }
 
 func (d directory) Lookup(host string) (gateway.Service, error) {
@@ -47,13 +45,9 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 	return svc, err
 }
 
-// lookUpAfresh is for a host that [directory.Lookup] does not know. The mirror may have only just been cut off,
-// or the catalog may have lost a service that other nodes know.
+// lookUpAfresh is for a host that [directory.Lookup] does not know. The mirror may have only just been cut off.
 func (d directory) lookUpAfresh(ctx context.Context, host string) (gateway.Service, error) {
 	failure := d.mirror.CatchUp(ctx)
-	if failure == nil {
-		failure = d.hearFromAll(ctx)
-	}
 	svc, err := d.Lookup(host)
 	if failure != nil && errors.Is(err, gateway.ErrUnknownService) {
 		err = errCutOff

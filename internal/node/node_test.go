@@ -47,7 +47,7 @@ func TestOnlyANodeInTouchDeniesAService(t *testing.T) {
 }
 
 func inTouchWithAll(c *catalog.Catalog) directory {
-	return directory{c, "a", func(id.Node) bool { return true }, func(context.Context) error { return nil }}
+	return directory{c, "a", func(id.Node) bool { return true }}
 }
 
 // denies asks as the gateway does.
@@ -96,15 +96,23 @@ func TestANodeThatWasAwayDeniesNothingUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
-func TestANodeDeniesNothingUntilItHasHeardFromItsPeers(t *testing.T) {
+func TestANodeDeniesNothingUntilARebuiltCatalogHasHeardFromAllNodes(t *testing.T) {
 	t.Parallel()
-	c := catalog.Open(controltest.NewCluster(t, 1).Config(catalog.Node{Name: "a", Site: "london"}))
-	testkit.Run(t, c.Run)
-	testkit.Await(t, "it follows the catalog", func() bool { return denies(c, "shop") })
-	d := inTouchWithAll(c)
-	d.hearFromAll = func(context.Context) error { return context.DeadlineExceeded }
-	if _, err := d.lookUpAfresh(t.Context(), "shop"); !errors.Is(err, errCutOff) {
-		t.Errorf("got %v", err)
+	cluster := controltest.NewCluster(t, 1)
+	b := catalog.Open(cluster.Config(catalog.Node{Name: "b", Site: "paris"}))
+	leave := testkit.Run(t, b.Run)
+	deployAt(t, b, "shop")
+	leave()
+	cluster.Rebuild()
+	a := catalog.Open(cluster.Config(catalog.Node{Name: "a", Site: "london"}))
+	testkit.Run(t, a.Run)
+	if testkit.Await(t, "the empty catalog answers", a.Connected); denies(a, "shop") {
+		t.Error("a node with a new disk denies a service whose node is down")
+	}
+	testkit.Run(t, b.Run)
+	testkit.Await(t, "it denies what does not exist", func() bool { return denies(a, "nothing") })
+	if denies(a, "shop") {
+		t.Error("the catalog is open, and the service is denied")
 	}
 }
 

@@ -79,15 +79,13 @@ func TestAWriteThatOneHolderWasRefusedStillWaitsAtAnother(t *testing.T) {
 // The holders joined while the others were cut off from the catalog, which was then lost and rebuilt.
 func TestASearchIsNotCompleteWhenNoNodeInReachHasHeardOfTheHolders(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "the write waits, and a complete search") {
-		return
-	}
 	inCluster(t, "abcd", nil, func(c *cluster) {
 		a, b, holders := c.machines["a"], c.machines["b"], []id.Node{"c", "d"}
 		c.expect(202, "d", "one", "the body")
 		c.expectHolders("cd")
 		request := testkit.Must(a.queue.List(c.t.Context(), "shop", ID{})).Waiting[0].ID
-		c.change(func() { a.unknown, b.unknown = holders, holders })
+		// A catalog that was rebuilt is sealed until it lists all nodes, and no mirror counts as current meanwhile.
+		c.change(func() { a.unknown, b.unknown, a.mirror, b.mirror = holders, holders, &c.service, &c.service })
 		if state, complete := a.queue.Find(c.t.Context(), c.service.ID, request); complete {
 			c.t.Errorf("the write waits, and a complete search finds it %q", state)
 		}

@@ -31,3 +31,5 @@ Every disk is then as in the case that undid the attempt, where it must serve. `
 
 **Tests.** `TestAServiceThatWasDeletedAfterARestoreStaysDeleted`, `TestAServiceWhoseQuorumMayLiveOutlivesATombstoneInTheCatalog`, and on real processes `TestAMachineThatWasLeftOutOfARestoreBringsNoDeletedServiceBack`.
 Expected to fail: `TestAServiceThatWasDeletedAfterARestoreStaysDeletedThoughItsQuorumWasLeftOut`.
+
+**Since then.** [The sealed catalog](../sealed-catalog.md) has replaced this fix, and closed the cases that it left open after a rebuild or a restore.

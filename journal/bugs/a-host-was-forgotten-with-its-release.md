@@ -17,3 +17,5 @@ A tenant cannot bring that about, since no release begins until the record shows
 and a catalog that was rebuilt or put back while the mirrors were current. It exited 4 once the catalog and all mirrors had been put back. One deploy that reached all nodes ended that, even if the service had been deleted meanwhile.
 
 **Tests.** `TestALeaderThatMissedMoreThanItsHistoryHoldsListsEveryHostAsGivenUp`, and `TestAHistoryThatDropsWhatTheRecordHasSeenHoldsUpNoDeploy` for the limits.
+
+**Since then.** [The sealed catalog](../sealed-catalog.md) has replaced this fix, and closed the cases that it left open after a rebuild or a restore.

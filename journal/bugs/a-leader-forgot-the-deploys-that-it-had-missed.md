@@ -26,3 +26,6 @@ By reading, to do so only in mid-upgrade would narrow that, but not help under a
 
 **Tests.** `TestALeaderThatMissedThePassingOfAHostKeepsIt`, `TestALeaderThatMissedAHostAltogetherListsItAsGivenUp`, `TestARestartedGroupWithAnOldRecordTakesNoMirrorBack`,
 and `TestNoReleaseOfAGroupThatHasGoneBackTakesAnotherServicesHost` for the limits. `TestAHostThatIsOnlyReservedLeadsNowhere` is for the later fix. `TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp` is expected to fail.
+
+**Since then.** [The sealed catalog](../sealed-catalog.md) gives no host away until every node has answered. The expected failure
+concerned only nodes that can no longer join a cluster, and is deleted.

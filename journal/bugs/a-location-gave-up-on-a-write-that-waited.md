@@ -27,3 +27,5 @@ and so differs for a retry, or a 503 without end for every write whose key is fo
 - With the name of another node, as from an earlier attempt, the search was still complete while the retry waited at the unknown holders.
 
 **Tests.** `TestAListingNamesTheNodesThatOnlyOthersKnowOf`, `TestASearchIsNotCompleteAtANodeThatDoesNotKnowOfTheHolders`, `TestAWriteThatOneHolderWasRefusedStillWaitsAtAnother`, `TestALocationGivesNoVerdictThatRestsOnAGuess`.
+
+**Since then.** [The sealed catalog](../sealed-catalog.md) has replaced this fix, and closed the cases that it left open after a rebuild or a restore.

@@ -17,3 +17,5 @@ An old mirror can now stop a host that had rightly passed to another tenant, at 
 
 **Tests.** `TestAnotherTenantDoesNotGetTheHostOfAServiceThatTheCatalogHasLost`, `TestADeployTakesNoHostThatOnlyAnotherMirrorShowsAsTaken`, and `TestAnOldMirrorDoesNotHoldUpAHostThatTheCatalogShowsAsFree` for the limit.
 `TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown` is expected to fail.
+
+**Since then.** [The sealed catalog](../sealed-catalog.md) has replaced this fix, and closed the cases that it left open after a rebuild or a restore.

@@ -12,3 +12,5 @@ those records, with one round trip for each name, and all within the 30 seconds 
 
 **Test.** `TestANodeThatMissedManyDeploysFollowsAgainAfterFewRoundTrips` counts round trips at a relay. It counted 511 for
 400 deploys before the fix, and allows 100.
+
+**Since then.** [The sealed catalog](../sealed-catalog.md) has replaced this fix. The load now checks no names, and the test stays.

@@ -16,3 +16,5 @@
 A node with a new disk found a certificate without its key, and ordered with a new key, over which the old one was then written. certmagic neither uses nor replaces such a pair.
 A certificate that is not for the stored key now counts as missing, so the next handshake waits for an order: `TestACertificateThatIsNotForTheStoredKeyIsReplaced`.
 By reading, an ACME account's key and its registration could be mixed in the same way, but only if that account had been made twice before the rebuild. That is untested.
+
+**Since then.** [The sealed catalog](../sealed-catalog.md) has replaced this fix, and closed the cases that it left open after a rebuild or a restore.

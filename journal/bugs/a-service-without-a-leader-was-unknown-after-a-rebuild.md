@@ -25,3 +25,5 @@
 
 **Tests.** `TestANodeWithANewDiskKnowsAServiceThatOnlyOtherMirrorsHave`, `TestAnOldMirrorDoesNotReviveADeletedService`, `TestANodeDeniesNothingUntilItHasHeardFromItsPeers`, `TestHearsayDisplacesNothing` and `TestHearsayVouchesForNothingUntilTheCatalogShowsIt`.
 `TestANodeWithANewDiskDoesNotDenyAServiceWhoseNodesAreDown` is expected to fail.
+
+**Since then.** [The sealed catalog](../sealed-catalog.md) has replaced this fix, and closed the cases that it left open after a rebuild or a restore.

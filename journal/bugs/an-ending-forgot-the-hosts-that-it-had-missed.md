@@ -20,3 +20,5 @@ The only cure is then to doubt all hosts at every deletion, which would let any 
 **Tests.** `TestAnEndingFromAnOldRecordForgetsNoHostThatItMissed`, `TestARecoveredCopyNamesTheHostsThatARestoredRecordHasMissed`.
 
 **Review.** On real processes, a recovery and a forced deletion just after a rebuild, with two nodes down, each made later deploys exit 4. That ended when those nodes returned, or were revoked.
+
+**Since then.** [The sealed catalog](../sealed-catalog.md) has replaced this fix, and closed the cases that it left open after a rebuild or a restore.

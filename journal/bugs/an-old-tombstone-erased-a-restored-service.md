@@ -39,3 +39,5 @@ Queued writes that still wait are treated as at any deletion.
 and `TestADrainTellsOfACopyThatItsDeletionHasSpared`. For the third, `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatWasRestored`, `TestADeletionErasesAServiceThatRestartedAfterItHadStopped`
 and `TestNothingIsSparedOfADeployThatWasWithdrawn`. For the fourth, `TestAnOldTombstoneDoesNotEraseAServiceThatWasRestoredInMidUpgrade`, `TestADeletionErasesAServiceThatHasRestartedInMidUpgrade` and `TestAnOldTombstoneDoesNotEraseARestoredCopyThatHasLostItsLog`.
 Expected to fail: `TestAServiceThatWasRestoredOutlivesALaterOneOfItsName` and `TestAnEarlierVersionsTombstoneDoesNotEraseAServiceThatItHasRestored`.
+
+**Since then.** [The sealed catalog](../sealed-catalog.md) has replaced this fix, and closed the cases that it left open after a rebuild or a restore.

@@ -28,6 +28,17 @@ func opsWithCatalogDown(c *rig.Cluster, change func(dir string) error) {
 	c.Must(c.Start(ctx, devcluster.Catalog))
 }
 
+// awaitSealed waits until the catalog is sealed, and has heard from all nodes but one.
+func awaitSealed(c *rig.Cluster, awaited string) {
+	c.T.Helper()
+	c.Eventually("the catalog to wait for "+awaited, func() error {
+		if _, err := c.Try("status", "no-such-service"); err == nil || !strings.Contains(err.Error(), "["+awaited+"]") {
+			return fmt.Errorf("an unknown name gives %w", err)
+		}
+		return nil
+	})
+}
+
 // opsReplaceDisk gives a node an empty disk, and waits until it knows of the service again.
 func opsReplaceDisk(s *rig.Service, node string) {
 	c := s.Cluster
@@ -36,7 +47,8 @@ func opsReplaceDisk(s *rig.Service, node string) {
 	opsNotes(s, node)
 }
 
-// The catalog is rebuilt while the only node that knows a service is off, and its name is deployed again.
+// The catalog is rebuilt while the only node that knows a service is off. An operator
+// unseals it all the same, and the name is deployed again.
 func TestANameThatIsDeployedTwiceWaitsForAnOperator(t *testing.T) {
 	t.Parallel()
 	for chosen, other := range map[string]string{"london-1": "paris-1", "paris-1": "london-1"} {
@@ -52,6 +64,9 @@ func TestANameThatIsDeployedTwiceWaitsForAnOperator(t *testing.T) {
 			opsWithCatalogDown(c, os.RemoveAll)
 			c.Must(c.Start(ctx, "paris-1"))
 			c.Must(c.Start(ctx, "rome-1"))
+			expectFailure(c.At("paris-1"), deployArgs(c, at("paris")), "sealed", "driftwell catalog unseal")
+			s.Expect("503 unavailable", "paris-1", "GET /notes", "")
+			c.At("paris-1").Run("catalog", "unseal", "--yes")
 			c.Eventually("a deploy", func() error { _, err := c.At("paris-1").Try(deployArgs(c, at("paris"))...); return err })
 			opsNote(s, "paris-1", "paris-1")
 
@@ -161,6 +176,8 @@ func TestAMemberThatMissedTheCatalogsRebuildMisleadsNoNode(t *testing.T) {
 			for _, member := range emptied {
 				c.Must(c.Start(t.Context(), member))
 			}
+			awaitSealed(c.At("london-1"), "rome-1")
+			c.At("london-1").Run("catalog", "unseal", "--yes")
 			shop := c.At("london-1").Deploy(named("shop"), "--primary", "london")
 			shop.Expect("201", "london-1", "POST /stalls/1/bookings", `{"customer":"Saved"}`)
 
@@ -216,7 +233,7 @@ func TestARevokedTokenStaysRevokedAfterTheCatalogIsRestored(t *testing.T) {
 	}
 }
 
-// These are the steps under "When something is down" in docs/operating.md, with all that it says of the time after them.
+// These are the steps under "Rebuilding" in docs/catalog.md, with all that it says of the time after them.
 func TestTheCatalogIsRebuiltAsTheGuideSays(t *testing.T) {
 	t.Parallel()
 	c, ctx := opsUp(t, "oslo"), t.Context()
@@ -239,9 +256,23 @@ func TestTheCatalogIsRebuiltAsTheGuideSays(t *testing.T) {
 		c.Must(os.RemoveAll(member.Dir))
 	}
 	expectService("meanwhile", "paris-1")
+	c.Must(c.PowerOff(ctx, "london-1"))
 	c.Must(c.Start(ctx, devcluster.Catalog))
 
-	opsReplaceDisk(s, "oslo-1") // which then knows only what has been written back
+	awaitSealed(c, "london-1")
+	opsReplaceDisk(s, "oslo-1") // which then knows only what has been merged
+	expectService("sealed", "oslo-1")
+	other := &rig.Service{Cluster: c, Name: "other"}
+	other.Expect("503 unavailable", "oslo-1", "GET /", "")
+	otherSpec := opsSpec(rig.Spec{"name": other.Name, "f": 0})
+	expectFailure(c, deployArgs(c, otherSpec), "sealed", "london-1", "node revoke")
+	s.Await("a warning", func(reported status.Service) bool {
+		return strings.Contains(fmt.Sprint(reported.Warnings), "sealed until these nodes have told it what they know")
+	})
+
+	c.Must(c.Start(ctx, "london-1"))
+	opsAwait(other, "404 unknown-service", "oslo-1", "GET /", "")
+	c.Deploy(otherSpec)
 	expectService("afterwards", "oslo-1")
 	c.Eventually("the nodes and the drain to be written back", func() error {
 		var nodes []struct {
@@ -255,7 +286,7 @@ func TestTheCatalogIsRebuiltAsTheGuideSays(t *testing.T) {
 	})
 }
 
-// This is the procedure in operating.md. Leaders write their services' records back, and nobody writes the tenants'.
+// This is the procedure in docs/catalog.md. A tenant has no leader to publish its record.
 func TestTenantsOutliveARebuiltCatalog(t *testing.T) {
 	t.Parallel()
 	for name, rebuilt := range map[string]bool{"control": false, "rebuilt": true} {

@@ -5,9 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/faults"
@@ -38,6 +40,11 @@ func TestAMachineThatWasLeftOutOfARestoreBringsNoDeletedServiceBack(t *testing.T
 	c.Eventually("the deletion", func() error { _, err := c.At("a-1").Try("delete", s.Name, "--yes", "--force"); return err })
 	c.Must(c.Start(ctx, "c-1"))
 
+	awaitContested(c, s.Name, all...)
+	c.Eventually("the deletion to be confirmed", func() error {
+		_, err := c.Try("delete", s.Name, "--yes", "--force")
+		return err
+	})
 	c.Eventually("the machine to give the service up", func() error {
 		if left := testkit.Must(filepath.Glob(filepath.Join(testkit.Must(c.Status(ctx)).Node("c-1").Dir, "services", "*"))); len(left) > 0 {
 			return fmt.Errorf("it still has %q", left)
@@ -61,6 +68,7 @@ func TestANodeWithAnOldRecordEndsNoServiceThatHasMovedToANewMachine(t *testing.T
 	}
 	faults.Together(c, c.Start, everything...)
 	at := c.At("a-1")
+	c.Eventually("an open catalog", func() error { _, err := at.Try("catalog", "unseal", "--yes"); return err })
 	s := at.Deploy(rig.Quaystall().With(rig.Spec{"f": 0, "placement": "manual"}), "--primary", "a")
 	saveCatalog(c)
 	faults.Together(c, c.PowerOff, old...)
@@ -92,7 +100,27 @@ func TestANodeWithAnOldRecordEndsNoServiceThatHasMovedToANewMachine(t *testing.T
 	}
 	restoreCatalog(c)
 	faults.Together(c, c.Start, devcluster.Catalog, "d-1")
-	time.Sleep(8 * time.Second) // d looks every second
+	awaitContested(c, s.Name, "a-1", "d-1")
 	c.Must(c.Start(ctx, "new-1"))
+	awaitContested(c, s.Name, "new-1")
+	c.Eventually("the choice", func() error {
+		_, err := at.Try("recover", s.Name, "--from", "new-1", "--yes")
+		return err
+	})
 	book(s, "new-1", 3, "still served")
+	if restored, moved := countBookings(s, "d-1", 1), countBookings(s, "d-1", 2); restored != 1 || moved != 1 {
+		t.Errorf("the stalls have %d and %d bookings, want one each", restored, moved)
+	}
+}
+
+// awaitContested waits until each of some nodes refuses a service's requests, and says how an operator may choose.
+func awaitContested(c *rig.Cluster, name string, nodes ...string) {
+	c.T.Helper()
+	for _, node := range nodes {
+		there := &rig.Service{Cluster: c.At(node), Name: name}
+		there.Await("the name to be contested", func(reported status.Service) bool {
+			return strings.Contains(reported.Problem, "--from") && strings.Contains(reported.Problem, "--force")
+		})
+		there.Expect("503 unavailable", node, "GET /stalls/1", "")
+	}
 }

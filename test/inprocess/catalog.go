@@ -142,7 +142,6 @@ func (m mirror) ConnectedFor() time.Duration {
 	return time.Hour
 }
 
-func (*registry) Unstored(string) bool                            { return false }
 func (m mirror) Connected() bool                                  { return m.connected() }
 func (m mirror) Current() bool                                    { return m.connected() && !m.catchingUp.Load() }
 func (r *registry) Changed() <-chan struct{}                      { return r.changed.Wait() }

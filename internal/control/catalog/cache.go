@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// wholeKey is saved once the cache has held all that etcd did, and etcd has shown every service that the cache held.
+	// wholeKey is saved once the cache has held all that etcd did. A sealed etcd does not count.
 	wholeKey    = "whole"
 	recordsFile = "records"
 	// partialFile is where that is written anew before it takes its name.

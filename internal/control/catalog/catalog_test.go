@@ -41,7 +41,7 @@ func declare(name string, hosts ...string) spec.Spec {
 
 func deploy(t *testing.T, c *catalog.Catalog, declared spec.Spec) catalog.Service {
 	t.Helper()
-	await(t, "the catalog answers", c.Connected)
+	awaitOpen(t, c)
 	service, err := c.Create(t.Context(), "", declared, "sha256:0", "a")
 	check(t, err)
 	service, err = c.Activate(t.Context(), service.ID)
@@ -198,9 +198,8 @@ func TestARebuiltCatalogReusesNoIncarnation(t *testing.T) {
 	cluster := controltest.NewCluster(t, 1)
 	c, _ := follow(t, cluster.Config(node("a")))
 	first := deploy(t, c, declare("shop"))
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
+	awaitOpen(t, c)
 
 	_, err := c.Create(t.Context(), "", declare("shop"), "", "a")
 	wantConflict(t, "taking the name of a running service", err)

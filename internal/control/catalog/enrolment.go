@@ -44,7 +44,8 @@ func (c *Catalog) Redeem(ctx context.Context, invitation, holder string) error {
 	if err != nil {
 		return err
 	}
-	return c.WriteFile(ctx, path, []byte(holder))
+	// Even a sealed catalog takes this, since it may be waiting for a node that has lost its credentials.
+	return c.writeFile(ctx, path, []byte(holder))
 }
 
 // LearnRevocations takes those that are genuine. Unless the disk refuses, they are

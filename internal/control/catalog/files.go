@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 
@@ -39,7 +41,6 @@ func fileKey(path string) string { return fmt.Sprintf("%s%x", fileKind, sha256.S
 type files struct {
 	mu    sync.RWMutex
 	byKey map[string]file
-	owed  owed
 }
 
 func (f *files) get(key string) file {
@@ -90,7 +91,15 @@ func (c *Catalog) RefreshFile(ctx context.Context, path string) error {
 }
 
 // WriteFile replaces a file, or with no data removes it. Writers that could race use [Catalog.Lock].
+// A sealed catalog refuses, since a file that goes with this one, such as its key, may still be on its way.
 func (c *Catalog) WriteFile(ctx context.Context, path string, data []byte) error {
+	if err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error { return checkOpen(ctx, kv) }); err != nil {
+		return err
+	}
+	return c.writeFile(ctx, path, data)
+}
+
+func (c *Catalog) writeFile(ctx context.Context, path string, data []byte) error {
 	key := fileKey(path)
 	return c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
 		record := file{Path: path, Data: bytes.Clone(data)}
@@ -99,7 +108,7 @@ func (c *Catalog) WriteFile(ctx context.Context, path string, data []byte) error
 			return json.Marshal(record)
 		})
 		if err == nil && c.files.put(record) {
-			c.cache.touch(key)
+			c.noteLearnt(key)
 		}
 		return err
 	})
@@ -112,40 +121,10 @@ func revisionOf(stored []byte) uint64 {
 	return shown.Revision
 }
 
-// amend returns this node's copy of a file if it is later than the one stored, or else nil.
-func (f *files) amend(key string, stored []byte) ([]byte, error) {
-	if known := f.get(key); known.Revision > revisionOf(stored) {
-		return json.Marshal(known)
-	}
-	return nil, nil
-}
-
-// oweAll comes before all of etcd's records are read.
-func (f *files) oweAll() {
+func (f *files) keys() []string {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	for key := range f.byKey {
-		f.owed.set(key, true)
-	}
-}
-
-// keepPayingFiles writes back those that etcd lacks, while a session lasts. Tombstones go too, or a node with a new disk
-// would number its writes below the others' copies. There may be many, so nothing waits for this.
-func (c *Catalog) keepPayingFiles(s *session) {
-	for s.ctx.Err() == nil {
-		for _, key := range c.files.owed.list() {
-			if !c.files.owed.take(key) {
-				continue // another node has written it meanwhile
-			}
-			if err := c.pay(s, key); err != nil {
-				if c.files.owed.set(key, true); !isFull(err) {
-					s.end(err)
-				}
-				break
-			}
-		}
-		notify.Sleep(s.ctx, fullPause)
-	}
+	return slices.Collect(maps.Keys(f.byKey))
 }
 
 // Lock waits for a name, and holds it until unlock is called. It only saves work being done twice:
@@ -154,6 +133,9 @@ func (c *Catalog) Lock(ctx context.Context, name string) (unlock func(), err err
 	for {
 		var holder *concurrency.Session
 		err := c.do(ctx, func(ctx context.Context, client *clientv3.Client) error {
+			if err := checkOpen(ctx, client); err != nil {
+				return err // The work could not be stored.
+			}
 			lease, err := client.Grant(ctx, lockTTLSeconds)
 			if err == nil {
 				holder, err = concurrency.NewSession(client, concurrency.WithLease(lease.ID), concurrency.WithTTL(lockTTLSeconds))

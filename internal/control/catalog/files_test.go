@@ -3,7 +3,6 @@ package catalog_test
 import (
 	"context"
 	"errors"
-	"os"
 	"testing"
 	"time"
 
@@ -54,9 +53,7 @@ func TestFilesOutliveARebuiltCatalog(t *testing.T) {
 	stop()
 	check(t, errors.Join(a.WriteFile(ctx, "challenge", nil), a.WriteFile(ctx, "certificate", []byte("renewed"))))
 
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	b, _ = follow(t, outdated)
 	fresh, _ := follow(t, cluster.Config(node("fresh")))
 	for _, c := range []*catalog.Catalog{fresh, b} {
@@ -64,6 +61,7 @@ func TestFilesOutliveARebuiltCatalog(t *testing.T) {
 			return string(c.File("certificate")) == "renewed" && c.File("challenge") == nil && len(b.Files("c")) == 1
 		})
 	}
+	awaitOpen(t, fresh)
 	check(t, fresh.WriteFile(ctx, "challenge", []byte("second")))
 	await(t, "the others take what the new disk writes", func() bool { return string(a.File("challenge")) == "second" })
 }

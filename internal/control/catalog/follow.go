@@ -45,6 +45,9 @@ const (
 	fullPause = time.Second
 )
 
+// followedEnd ends the range of keys that mirrors follow: the records, and after them the seal.
+var followedEnd = clientv3.GetPrefixRangeEnd(sealPrefix)
+
 var errConnectionLost = errors.New("the connection was lost")
 
 // errFull is an [ErrUnavailable] from an etcd that answers, and has no room.
@@ -208,10 +211,10 @@ func (c *Catalog) mirror(s *session) error {
 	s.began = time.Now()
 	c.session.Store(s)
 	c.connected.Broadcast()
-	probing.Go(func() { c.keepPaying(s) })
-	probing.Go(func() { c.keepPayingFiles(s) })
+	probing.Go(func() { c.keepMerging(s) })
 	c.config.Logger.Info("following the catalog", "endpoint", s.client.Endpoints()[0])
-	watch := s.client.Watch(clientv3.WithRequireLeader(s.ctx), recordsPrefix, clientv3.WithPrefix(), clientv3.WithRev(c.reached.revision+1), clientv3.WithFilterDelete())
+	watch := s.client.Watch(clientv3.WithRequireLeader(s.ctx), recordsPrefix,
+		clientv3.WithRange(followedEnd), clientv3.WithRev(c.reached.revision+1), clientv3.WithFilterDelete())
 	probing.Go(s.askIfCaughtUp)
 	s.catchUps.advance(c.reached.revision)
 	probing.Go(func() { c.keepCatchingUp(s) })
@@ -228,12 +231,10 @@ func (c *Catalog) mirror(s *session) error {
 			continue
 		}
 		for _, change := range changes.Events {
-			c.take(change.Kv)
-			delete(c.unconfirmed, string(change.Kv.Key))
-			lacking := c.contradicted(change.Kv)
-			c.markUnstored(lacking)
-			if err := c.writeBackLeaderless(s, lacking); err != nil {
-				return err
+			if isSealKey(change.Kv.Key) {
+				c.editSeal(func(s *sealState) { s.take(change.Kv) })
+			} else {
+				c.take(change.Kv)
 			}
 			c.reached.revision = change.Kv.ModRevision
 			c.reached.note(change.Kv)
@@ -241,9 +242,6 @@ func (c *Catalog) mirror(s *session) error {
 		}
 		s.catchUps.advance(c.reached.revision)
 		c.markIfWhole()
-		if err := c.payOwed(s); err != nil {
-			return err
-		}
 	}
 	return cmp.Or(context.Cause(s.ctx), errors.New("the watch ended"))
 }
@@ -331,6 +329,7 @@ func (b bookmark) holdsAt(ctx context.Context, kv clientv3.KV) (holds, ends bool
 }
 
 // load registers this node, and reads all records unless the mirror can go on from its bookmark.
+// It takes a round trip for each page, and none for each record, so a distant node finishes it too.
 func (c *Catalog) load(s *session) error {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
@@ -338,7 +337,7 @@ func (c *Catalog) load(s *session) error {
 		return err
 	}
 	if listed, err := c.register(ctx, s); listed && isFull(err) {
-		c.owe(owedRegistration)
+		c.unregistered.Store(true)
 	} else if err != nil {
 		return err
 	}
@@ -348,28 +347,24 @@ func (c *Catalog) load(s *session) error {
 		if ends {
 			c.noteCaughtUp(s)
 		}
-		return errors.Join(c.checkUnwatched(s), c.payOwed(s))
+		return nil
 	}
-	c.oweAll()
+	c.unshown.mark(c.keys()...)
 	var read bookmark
-	lacking, nodes := c.snapshot(), c.Nodes()
+	seal := sealState{sealed: true}
 	for from, more := recordsPrefix, true; more; {
 		var err error
-		if from, more, err = c.loadPage(s, from, &read, lacking); err != nil {
+		if from, more, err = c.loadPage(s, from, &read, &seal); err != nil {
 			return err
 		}
 	}
-	for name := range lacking {
-		if record := c.record(name); record.contested {
-			lacking[name] = record
-		}
-	}
-	if err := errors.Join(c.writeBackLeaderless(s, lacking), c.noteLostSites(s, nodes), c.payOwed(s)); err != nil {
+	c.editSeal(func(s *sealState) { *s = seal })
+	// This comes before the session is used, so that a node which knows better never takes such a catalog for open.
+	if err := c.sealIfBehind(s); err != nil && !isFull(err) {
 		return err
 	}
 	c.reached = read
 	c.followed.Store(read.revision)
-	c.markUnstored(lacking)
 	c.markIfWhole()
 	c.noteCaughtUp(s)
 	c.setLoaded()
@@ -378,6 +373,9 @@ func (c *Catalog) load(s *session) error {
 
 // register also reports whether etcd had any record of this node at its site.
 func (c *Catalog) register(ctx context.Context, s *session) (listed bool, err error) {
+	if err := c.found(ctx, s.client); err != nil && !isFull(err) {
+		return false, err
+	}
 	var marked Node
 	enter := func(n *Node) error {
 		listed = n.Name != ""
@@ -385,15 +383,7 @@ func (c *Catalog) register(ctx context.Context, s *session) (listed bool, err er
 			c.config.BeforeMoving(ctx, n.Addr)
 		}
 		known, _ := c.Node(c.config.Self.Name)
-		if marked = cmp.Or(*n, known).withDrainOf(known); known.Moves > marked.Moves {
-			marked.Site, marked.Moves = known.Site, known.Moves
-		}
-		if marked.Name == "" {
-			var err error
-			if marked, err = lostSite(ctx, s.client, c.config.Self.Name); err != nil {
-				return err
-			}
-		}
+		marked = cmp.Or(*n, known).with(known)
 		if marked.Name != "" && marked.Site != c.config.Self.Site {
 			return errOtherSite
 		}
@@ -411,54 +401,68 @@ func (c *Catalog) register(ctx context.Context, s *session) (listed bool, err er
 	}
 }
 
+// stayRegistered registers again if etcd had no room before, or if another mirror has listed this node at another site.
+func (c *Catalog) stayRegistered(s *session) error {
+	self, listed := c.Node(c.config.Self.Name)
+	if moved := listed && self.Site != c.config.Self.Site; !moved && !c.unregistered.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
+	defer cancel()
+	_, err := c.register(ctx, s)
+	c.unregistered.Store(err != nil)
+	return err
+}
+
 // isFull reports whether etcd refused a write for want of room. That never ends a session,
 // since etcd still answers reads, and a group that has restarted waits for one.
 func isFull(err error) bool { return errors.Is(err, rpctypes.ErrNoSpace) }
 
 // markIfWhole may be called only once all of etcd's records have been read.
 func (c *Catalog) markIfWhole() {
-	if len(c.unconfirmed) == 0 && !c.whole.Swap(true) {
+	if !c.Sealed() && !c.whole.Swap(true) {
+		if c.config.Founding {
+			c.config.Founded()
+		}
 		c.cache.touch(wholeKey)
 	}
 }
 
-// loadPage reads records from a key on, at the revision of the first page. It takes the services that etcd is not behind on out of lacking.
-func (c *Catalog) loadPage(s *session, from string, read *bookmark, lacking recordSet) (next string, more bool, err error) {
+// loadPage reads records from a key on, at the revision of the first page.
+func (c *Catalog) loadPage(
+	s *session, from string, read *bookmark, seal *sealState,
+) (next string, more bool, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
 	defer cancel()
 	reply, err := s.client.Get(ctx, from,
-		clientv3.WithRange(clientv3.GetPrefixRangeEnd(recordsPrefix)), clientv3.WithRev(read.revision), clientv3.WithLimit(pageRecords))
+		clientv3.WithRange(followedEnd), clientv3.WithRev(read.revision), clientv3.WithLimit(pageRecords))
 	if err != nil {
 		return "", false, err
 	}
 	read.generation, read.revision = reply.Header.ClusterId, cmp.Or(read.revision, reply.Header.Revision)
 	for _, record := range reply.Kvs {
-		c.take(record)
+		if isSealKey(record.Key) {
+			seal.take(record)
+		} else {
+			c.take(record)
+		}
 		read.note(record)
-		delete(c.unconfirmed, string(record.Key))
-		lacking.dropIfShown(record)
 		next = string(record.Key) + "\x00"
 	}
 	return next, reply.More, nil
 }
 
 func (c *Catalog) take(record *mvccpb.KeyValue) {
-	if string(record.Key) == StartKey {
+	key, isRecord := strings.CutPrefix(string(record.Key), recordsPrefix)
+	if !isRecord || string(record.Key) == StartKey {
 		return
 	}
-	key := strings.TrimPrefix(string(record.Key), recordsPrefix)
 	if news, err := c.decode(key, record.Value); err != nil {
 		c.config.Logger.Warn("ignoring a record in the catalog", "key", key, "error", err)
 	} else if news {
 		c.cache.touch(key)
 	}
-	if name, isService := strings.CutPrefix(key, serviceKind); isService {
-		c.confirm(name, func() []byte { return record.Value })
-	}
-	c.noteOwed(key, record.Value)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.unwatched.dropIfShown(record)
+	c.noteShown(key, record.Value)
 }
 
 func (c *Catalog) endSession(s *session, cause error) {
@@ -485,6 +489,10 @@ func (c *Catalog) do(caller context.Context, op func(context.Context, *clientv3.
 		cancel()
 		if err == nil || errors.Is(err, ErrConflict) {
 			return err
+		}
+		if errors.Is(err, ErrSealed) {
+			seal, _ := c.Seal()
+			return seal
 		}
 		if isFull(err) {
 			failure = errFull{}

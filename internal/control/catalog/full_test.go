@@ -3,7 +3,6 @@ package catalog_test
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -78,9 +77,7 @@ func TestWhatAFullCatalogRefusedIsWrittenOnceItHasRoom(t *testing.T) {
 	a, stop := follow(t, config)
 	testkit.Must(a.Delete(t.Context(), deploy(t, a, declare("shop")).ID))
 	stop()
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	b, _ := follow(t, cluster.Config(node("b")))
 	emptied, stop := follow(t, cluster.Config(node("a")))
 	await(t, "both have registered", func() bool { return b.Connected() && emptied.Connected() })

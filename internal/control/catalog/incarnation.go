@@ -39,6 +39,9 @@ func (s Service) Ends(service id.Service) bool {
 // ShowsDeleted reports whether the incarnation's service was deleted, and not only abandoned or recovered.
 // A lower count does not show that: it may be of another service, whose record was lost.
 func (s Service) ShowsDeleted(service id.Service) bool {
+	if s.hasLiveHead(service) {
+		return false
+	}
 	if service == s.ID {
 		return s.State == Deleted && !s.Abandoned
 	}
@@ -57,10 +60,6 @@ func (s Service) RecoveredFrom() []id.Incarnation {
 func (s Service) Supersedes(service id.Service) bool {
 	return s.Ends(service) || slices.Contains(s.Displaced, service.Incarnation)
 }
-
-// Contested reports whether the name was deployed twice, as it can be once the catalog has lost
-// its record. Both services may have acknowledged writes, and nothing tells which is the real one.
-func (s Service) Contested() bool { return len(s.Rivals) > 0 }
 
 // Runs reports whether an incarnation may have members that run.
 func (s Service) Runs(service id.Service) bool {
@@ -101,7 +100,7 @@ func (s Service) follows(other Service) bool {
 	return other.ID.Incarnation == 0 || listed || s.related(other) && (tooLongAgo || s.Ends(other.ID))
 }
 
-// lacksAncestry reports whether a node of ee1446f may have dropped what the record said of earlier incarnations.
+// lacksAncestry reports whether an early release may have dropped what the record said of earlier incarnations.
 func (s Service) lacksAncestry() bool {
 	return s.ID.Incarnation >= countedBelow && s.DeployedAs == 0 && len(s.Ancestors) == 0
 }
@@ -127,9 +126,6 @@ func (s Service) outranks(other Service) bool {
 
 // with returns what two records of a name say together, and whether that is more than s does.
 func (s Service) with(other Service) (_ Service, news bool) {
-	rivals := func(a, b Service) bool {
-		return a.ID != b.ID && a.State == Ready && b.State == Ready && !a.follows(b) && !b.follows(a)
-	}
 	if other.ID.Incarnation == 0 {
 		return s, false
 	}
@@ -143,12 +139,22 @@ func (s Service) with(other Service) (_ Service, news bool) {
 			news = heads[i].catchUp(head) || news
 			head.catchUp(heads[i])
 		}
-		if !slices.ContainsFunc(heads, func(known Service) bool { return !rivals(known, head) && !head.newerThan(known) }) {
-			heads = append(slices.DeleteFunc(heads, func(known Service) bool { return !rivals(known, head) && head.newerThan(known) }), head)
+		covers := func(known Service) bool { return !known.contests(head) && !head.newerThan(known) }
+		givesWay := func(known Service) bool { return !known.contests(head) && head.newerThan(known) }
+		if !slices.ContainsFunc(heads, covers) {
+			heads = append(slices.DeleteFunc(heads, givesWay), head)
 			news = true
 		}
 	}
-	slices.SortFunc(heads, func(a, b Service) int { return cmp.Compare(b.ID.Incarnation, a.ID.Incarnation) })
+	// A ready one comes first, so that a contested name never reads as deleted, or as a deploy to abandon.
+	slices.SortFunc(heads, func(a, b Service) int {
+		if (a.State == Ready) == (b.State == Ready) {
+			return cmp.Compare(b.ID.Incarnation, a.ID.Incarnation)
+		} else if a.State == Ready {
+			return -1
+		}
+		return 1
+	})
 	if heads[0].Rivals = nil; len(heads) > 1 {
 		heads[0].Rivals = slices.Clone(heads[1:])
 	}

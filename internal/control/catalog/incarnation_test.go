@@ -2,7 +2,6 @@ package catalog_test
 
 import (
 	"bytes"
-	"os"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -18,11 +17,10 @@ func TestANameThatIsUsedAgainAfterALossIsAnotherService(t *testing.T) {
 	a, stop := follow(t, away)
 	lost := deploy(t, a, declare("shop"))
 	stop()
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 
 	b, _ := follow(t, cluster.Config(node("b")))
+	unseal(t, b)
 	first := deploy(t, b, declare("shop"))
 	if first.ID == lost.ID {
 		t.Fatalf("two services are both %s, and so share their files and messages", first.ID)
@@ -37,6 +35,7 @@ func TestANameThatIsUsedAgainAfterALossIsAnotherService(t *testing.T) {
 	for _, c := range []*catalog.Catalog{a, b} {
 		await(t, "neither keeps the name", lookupFails(c, "shop", catalog.ErrContested))
 	}
+	awaitOpen(t, b)
 	_, err = b.Delete(t.Context(), second.ID)
 	wantConflict(t, "deleting one of two", err)
 	chosen, err := b.Reincarnate(t.Context(), lost.ID, "a")
@@ -62,11 +61,10 @@ func TestAServiceOutranksTheAbandonmentOfItsDeploy(t *testing.T) {
 			a, stop := follow(t, member)
 			testkit.Must(a.Activate(ctx, served))
 			stop()
-			cluster.Stop(0)
-			check(t, os.RemoveAll(cluster.Members[0].Dir))
-			cluster.Start(0)
+			cluster.Rebuild()
 
 			b, _ = follow(t, behind)
+			awaitOpen(t, b) // It has never heard of a.
 			record := testkit.Must(b.Abandon(ctx, served))
 			if usedAgain {
 				record = deploy(t, b, declare("shop"))
@@ -74,13 +72,11 @@ func TestAServiceOutranksTheAbandonmentOfItsDeploy(t *testing.T) {
 			if record.ShowsDeleted(served) {
 				t.Error("a guess lets the copies be erased")
 			}
-			a, _ = follow(t, member)
+			follow(t, member)
 			if usedAgain {
 				await(t, "both wait for an operator", lookupFails(b, "shop", catalog.ErrContested))
 				return
 			}
-			await(t, "the loss is noticed", func() bool { return a.Unstored("shop") })
-			check(t, a.PublishMembers(ctx, served, "a", []id.Node{"a"}, catalog.Voting{}))
 			await(t, "the service is back", func() bool { record, _ := b.Service("shop"); return record.Runs(served) })
 		})
 	}

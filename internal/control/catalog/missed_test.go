@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -24,11 +23,23 @@ func TestAnEndingFromAnOldRecordForgetsNoHostThatItMissed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, _, service := rebuildBehind(t, name != "a withdrawal", func(b *catalog.Catalog, service id.Service) {
+			a, startB, service := rebuildBehind(t, name != "a withdrawal", func(b *catalog.Catalog, service id.Service) {
 				testkit.Must(b.Activate(t.Context(), service))
 				publish(t, b, service, 2, "brief.example")
 			})
+			_, err := end(t, a, service)
+			wantSealed(t, "the ending", err)
+			startB()
+			if name == "a withdrawal" {
+				_, err := end(t, a, service)
+				wantConflict(t, "withdrawing a deploy that has finished", err)
+				return
+			}
 			ended := testkit.Must(end(t, a, service))
+			if name == "a recovery" { // Its copy has missed the deploy too.
+				check(t, a.PublishRelease(t.Context(), ended.ID, deployed(declare("shop"))))
+				ended = testkit.Must(a.Fetch(t.Context(), "shop"))
+			}
 			wantVacated(t, a, "brief.example")
 			check(t, a.SettleHosts(t.Context(), ended))
 			if host := testkit.Must(a.Vacated(t.Context(), "heir", []string{"brief.example"})); host != "" {
@@ -38,27 +49,31 @@ func TestAnEndingFromAnOldRecordForgetsNoHostThatItMissed(t *testing.T) {
 	}
 }
 
-// restoreBehind puts the catalog back to when a last followed it. Meanwhile shop has gained a host, of which b has heard, and given it up.
-func restoreBehind(t *testing.T) (a *catalog.Catalog, service id.Service, serving catalog.Publication) {
-	cluster := controltest.NewCluster(t, 1)
-	behind := cluster.Config(node("a"))
-	a, stop := follow(t, behind)
-	service = deploy(t, a, declare("shop")).ID
-	stop()
-	restore := snapshot(t, cluster)
-	b, stop := follow(t, cluster.Config(node("b")))
+// restoreBehind puts the catalog back to when a last followed it, and says so. Meanwhile
+// shop has gained a host, of which only b has heard. The catalog is sealed until b is started.
+func restoreBehind(t *testing.T) (a *catalog.Catalog, startB func(), service id.Service) {
+	cluster, behind, ahead, service := pair(t)
+	restore := cluster.AnnouncedSnapshot()
+	b, stop := follow(t, ahead)
 	publish(t, b, service, 2, "brief.example")
 	stop()
 	restore()
 	a, _ = follow(t, behind)
-	return a, service, deployed(declare("shop"), declare("shop", "brief.example"), declare("shop"))
+	return a, func() {
+		_, stop := follow(t, ahead)
+		awaitOpen(t, a)
+		stop()
+	}, service
 }
 
-func TestARecoveredCopyNamesTheHostsThatARestoredRecordHasMissed(t *testing.T) {
+func TestARecoveryAfterARestoreForgetsNoHostThatItsCopyHasMissedToo(t *testing.T) {
 	t.Parallel()
-	a, service, serving := restoreBehind(t)
+	a, startB, service := restoreBehind(t)
+	_, err := a.Reincarnate(t.Context(), service, "a")
+	wantSealed(t, "the recovery", err)
+	startB()
 	recovered := testkit.Must(a.Reincarnate(t.Context(), service, "a"))
-	check(t, a.PublishRelease(t.Context(), recovered.ID, serving))
+	check(t, a.PublishRelease(t.Context(), recovered.ID, deployed(declare("shop"))))
 	wantVacated(t, a, "brief.example")
 	other := deploy(t, a, declare("other", "other.example"))
 	if host := testkit.Must(a.Vacated(t.Context(), "other", other.Spec.Hosts)); host != "" {
@@ -66,13 +81,12 @@ func TestARecoveredCopyNamesTheHostsThatARestoredRecordHasMissed(t *testing.T) {
 	}
 }
 
-// To the catalog and to a, this is a deletion like any other.
 func TestADeletionAfterARestoreForgetsNoHostThatOnlyACutOffNodeKnows(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "it is forgotten that a node may still lead") {
-		return
-	}
-	a, service, _ := restoreBehind(t)
+	a, startB, service := restoreBehind(t)
+	_, err := a.Delete(t.Context(), service)
+	wantSealed(t, "the deletion", err)
+	startB()
 	testkit.Must(a.Delete(t.Context(), service))
 	wantVacated(t, a, "brief.example")
 }

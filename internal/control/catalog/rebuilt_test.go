@@ -1,7 +1,6 @@
 package catalog_test
 
 import (
-	"os"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -13,10 +12,12 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-// rebuildBehind loses the catalog's data, after b has made changes to a first deploy that a has missed. It returns with only a running.
+// rebuildBehind loses the catalog's data, after b has made changes to a first deploy that a has missed. It returns with
+// only a running, so the catalog is sealed until b is started.
 func rebuildBehind(t *testing.T, activated bool, missed func(b *catalog.Catalog, service id.Service)) (a *catalog.Catalog, startB func() *catalog.Catalog, service id.Service) {
 	cluster := controltest.NewCluster(t, 1)
 	behind, ahead := cluster.Config(node("a")), cluster.Config(node("b"))
+	visit(t, ahead)
 	a, stop := follow(t, behind)
 	service = testkit.Must(a.Create(t.Context(), "", declare("shop", "first.example"), "sha256:0", "b")).ID
 	if activated {
@@ -26,13 +27,13 @@ func rebuildBehind(t *testing.T, activated bool, missed func(b *catalog.Catalog,
 	b, stop := follow(t, ahead)
 	missed(b, service)
 	stop()
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	a, _ = follow(t, behind)
+	awaitSealed(t, a, "b")
 	return a, func() *catalog.Catalog {
 		b, _ := follow(t, ahead)
-		await(t, "b has read all records", b.Connected)
+		awaitOpen(t, b)
+		awaitOpen(t, a)
 		return b
 	}, service
 }
@@ -125,9 +126,7 @@ func TestALeaderThatMissedThePassingOfAHostKeepsIt(t *testing.T) {
 	check(t, b.PublishRelease(ctx, shop, givenUp))
 	check(t, b.PublishRelease(ctx, heir, taken))
 	stop()
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 
 	a, _ = follow(t, behind)
 	check(t, a.PublishRelease(ctx, heir, taken))
@@ -135,6 +134,7 @@ func TestALeaderThatMissedThePassingOfAHostKeepsIt(t *testing.T) {
 	if holder, err := a.Lookup("first.example"); holder.ID != heir {
 		t.Errorf("the host leads to %q: %v", holder.ID.Name, err)
 	}
+	awaitOpen(t, a)
 	_, err := a.Create(ctx, "", declare("third", "first.example"), "sha256:0", "a")
 	wantConflict(t, "taking a host that is in use", err)
 }
@@ -182,7 +182,8 @@ func deployedSince(oldest id.Release) catalog.Publication {
 	return rollout.Serving(release.History{{Number: oldest, State: release.Superseded, Code: code}, {Number: oldest + 1, State: release.Current, Code: code}})
 }
 
-func TestALeaderThatMissedMoreThanItsHistoryHoldsListsEveryHostAsGivenUp(t *testing.T) {
+// No group can name the host any more. Only b's mirror has it, so no other service may have it until b has answered.
+func TestALeaderThatMissedMoreThanItsHistoryHoldsLeavesNoNodeWithAnOldHost(t *testing.T) {
 	t.Parallel()
 	for name, writeBack := range map[string]func(*testing.T, *catalog.Catalog, id.Service) error{
 		"with its voters": func(t *testing.T, a *catalog.Catalog, service id.Service) error {
@@ -194,19 +195,14 @@ func TestALeaderThatMissedMoreThanItsHistoryHoldsListsEveryHostAsGivenUp(t *test
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			a, _, service := rebuildBehind(t, true, func(b *catalog.Catalog, service id.Service) {
+			a, startB, service := rebuildBehind(t, true, func(b *catalog.Catalog, service id.Service) {
 				publish(t, b, service, 2, "brief.example")
-				check(t, b.PublishRelease(t.Context(), service, deployedSince(3)))
 			})
 			check(t, writeBack(t, a, service))
-			wantVacated(t, a, "brief.example")
-
-			// The first deploy that reaches all nodes ends the doubt, whoever's it is.
-			shop, heir := testkit.Must(a.Fetch(t.Context(), "shop")), testkit.Must(a.Fetch(t.Context(), "heir"))
-			shop.Vacancies = testkit.Must(a.FormerHolders(t.Context(), heir))["shop"]
-			check(t, a.SettleHosts(t.Context(), shop))
-			if host := testkit.Must(a.Vacated(t.Context(), "heir", heir.Spec.Hosts)); host != "" {
-				t.Errorf("all nodes have heard, and %s is still in doubt", host)
+			_, err := a.Create(t.Context(), "", declare("heir", "brief.example"), "sha256:0", "a")
+			wantSealed(t, "taking the host", err)
+			if found, err := startB().Lookup("brief.example"); err == nil {
+				t.Errorf("the catalog is open, and b still leads the host to %v", found.ID)
 			}
 		})
 	}
@@ -244,23 +240,6 @@ func TestAHostThatIsOnlyReservedLeadsNowhere(t *testing.T) {
 	testkit.Must(c.Lookup("brief.example"))
 }
 
-// Only a node of 5eba9b2 leads such a host to the service.
-func TestALeaderThatMissedAFailedDeployListsItsHostAsGivenUp(t *testing.T) {
-	t.Parallel()
-	if testkit.KnownBug(t, "it is forgotten that a node may still lead") {
-		return
-	}
-	serving := deployed(declare("shop", "first.example"))
-	a, startB, service := rebuildBehind(t, true, func(b *catalog.Catalog, service id.Service) {
-		pending := serving
-		pending.ReservedHosts = []string{"brief.example"}
-		check(t, b.PublishRelease(t.Context(), service, pending))
-		check(t, b.PublishRelease(t.Context(), service, serving))
-	})
-	check(t, a.PublishGroup(t.Context(), service, "a", []id.Node{"a"}, catalog.Voting{}, serving))
-	wantVacated(t, startB(), "brief.example")
-}
-
 func TestARestartedGroupWithAnOldRecordTakesNoMirrorBack(t *testing.T) {
 	t.Parallel()
 	serving := deployed(declare("shop", "first.example"), declare("shop", "new.example"))
@@ -278,7 +257,8 @@ func TestARestartedGroupWithAnOldRecordTakesNoMirrorBack(t *testing.T) {
 // A group that has gone back gives a lost release's number to another. An earlier version let it do so beside the lost one's record.
 func TestARecordOfALostReleaseGivesWayToTheNextOfItsNumber(t *testing.T) {
 	t.Parallel()
-	a, _, service := rebuildBehind(t, true, func(*catalog.Catalog, id.Service) {})
+	a, startB, service := rebuildBehind(t, true, func(*catalog.Catalog, id.Service) {})
+	startB()
 	record, _ := a.Service("shop")
 	p := catalog.Publication{Release: 2, Spec: record.Spec, ImageDigest: record.ImageDigest}
 	p.Spec.Hosts = []string{"lost.example"}
@@ -314,15 +294,11 @@ func TestARebuildIsNoticedThoughTheLastRecordHasItsOldRevision(t *testing.T) {
 	register("last")
 	await(t, "a has seen the last record", func() bool { _, known := a.Node("last"); return known })
 	stop()
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	for _, name := range []id.Node{"b", "c", "d", "last"} {
 		register(name)
 	}
 	testkit.Run(t, a.Run)
 	await(t, "the catalog answers", a.Connected)
-	if !a.Unstored("shop") {
-		t.Error("the mirror has not noticed that the catalog lacks a service, so its leader would never write it back")
-	}
+	wantStored(t, cluster, "shop", isReady)
 }

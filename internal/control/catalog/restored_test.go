@@ -2,7 +2,7 @@ package catalog_test
 
 import (
 	"encoding/json"
-	"os"
+	"slices"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -14,21 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-// snapshot copies the directory of a catalog's only member. The result puts that copy back.
-func snapshot(t *testing.T, cluster *controltest.Cluster) (restore func()) {
-	dir, saved := cluster.Members[0].Dir, t.TempDir()
-	cluster.Stop(0)
-	check(t, os.CopyFS(saved, os.DirFS(dir)))
-	cluster.Start(0)
-	return func() {
-		cluster.Stop(0)
-		check(t, os.RemoveAll(dir))
-		check(t, os.CopyFS(dir, os.DirFS(saved)))
-		cluster.Start(0)
-	}
-}
-
-// visit runs a node until the catalog has listed it, or told it to exit.
+// visit runs a node until the catalog has listed it and has its records, or has told it to exit.
 func visit(t *testing.T, config catalog.Config) (listed bool) {
 	refused := make(chan error, 1)
 	config.Misplaced = func(err error) {
@@ -39,7 +25,10 @@ func visit(t *testing.T, config catalog.Config) (listed bool) {
 	}
 	c := catalog.Open(config)
 	defer testkit.Run(t, c.Run)()
-	await(t, "the node is judged", func() bool { return len(refused) > 0 || c.Connected() })
+	await(t, "the node is judged", func() bool {
+		seal, _ := c.Seal()
+		return len(refused) > 0 || c.Connected() && !slices.Contains(seal.Awaited, config.Self.Name)
+	})
 	return len(refused) == 0
 }
 
@@ -48,7 +37,7 @@ func TestARestoreIsNoticedThoughTheLastRecordHasItsOldRevision(t *testing.T) {
 	cluster := controltest.NewCluster(t, 1)
 	config := cluster.Config(node("a"))
 	visit(t, config)
-	restore := snapshot(t, cluster)
+	restore := cluster.Snapshot()
 	a, stop := follow(t, config)
 	deploy(t, a, declare("shop")) // which takes two revisions
 	visit(t, cluster.Config(node("last")))
@@ -60,9 +49,7 @@ func TestARestoreIsNoticedThoughTheLastRecordHasItsOldRevision(t *testing.T) {
 	}
 	testkit.Run(t, a.Run)
 	await(t, "the catalog answers", a.Connected)
-	if !a.Unstored("shop") {
-		t.Error("the mirror has not noticed that the catalog lacks a service, so its leader would never write it back")
-	}
+	wantStored(t, cluster, "shop", isReady)
 }
 
 func TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion(t *testing.T) {
@@ -74,9 +61,9 @@ func TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion(t *testing.T) {
 	config := cluster.Config(node("a"))
 	visit(t, config)
 	visit(t, cluster.Config(catalog.Node{Name: "b", Site: "paris"}))
-	restore := snapshot(t, cluster)
+	restore := cluster.Snapshot()
 
-	// 5eba9b2 just writes the record, and its cache follows.
+	// An early release just wrote the record, and its cache followed.
 	config.Self.Site, config.CacheDir = "paris", t.TempDir()
 	client := testkit.Must(clientv3.New(clientv3.Config{Endpoints: []string{"https://" + config.Endpoints[0]}, TLS: config.TLS, Logger: zap.NewNop()}))
 	await(t, "the catalog takes the record", func() bool {
@@ -102,9 +89,7 @@ func TestANodeWithANewDiskTakesNoVoteToAnothersSiteAfterARebuild(t *testing.T) {
 	b, stop := follow(t, config)
 	testkit.Must(b.Create(t.Context(), "", declare("shop"), "sha256:0", "a"))
 	stop()
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	visit(t, config)
 	if visit(t, cluster.Config(catalog.Node{Name: "a", Site: "paris"})) {
 		t.Error("a node with a new disk has taken its place in a group to another node's site")

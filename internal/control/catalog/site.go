@@ -17,10 +17,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// lostSitesKey is outside recordsPrefix. It holds the sites of nodes that etcd has lost, by name. To write their
-// records back would list nodes again that are gone for good.
-const lostSitesKey = "/driftwell/lost-sites"
-
 var errOtherSite = errors.New("the node is listed at another site")
 
 // ConfirmSite must come before [Catalog.Run], and before the node does anything for a service. It needs etcd only if
@@ -51,17 +47,8 @@ func (c *Catalog) changeSite(ctx context.Context, kv clientv3.KV, was Node) erro
 	if err != nil {
 		return err
 	}
-	lost, err := kv.Get(ctx, lostSitesKey)
-	if err != nil {
-		return err
-	}
 	// A catalog that has been rebuilt lacks records that this mirror has, or others have.
 	sites, groups := map[id.Node]id.Site{}, map[string]bool{}
-	for _, stored := range lost.Kvs {
-		for name, former := range decodeLostSites(stored.Value) {
-			sites[name] = former.Site
-		}
-	}
 	for _, n := range c.Nodes() {
 		sites[n.Name] = n.Site
 	}
@@ -97,73 +84,11 @@ func (c *Catalog) changeSite(ctx context.Context, kv clientv3.KV, was Node) erro
 	swap, err := kv.Txn(ctx).If(unchanged).Then(clientv3.OpPut(NodesPrefix+string(self.Name), string(value))).Commit()
 	if err == nil && swap.Succeeded {
 		if _, err = c.putNode(self); err == nil {
-			c.cache.touch(nodeKind + string(self.Name))
+			c.noteLearnt(nodeKind + string(self.Name))
 			c.Flush()
 		}
 	}
 	return err
-}
-
-// noteLostSites stores where those of some nodes were that etcd does not list, for any that returns with a new disk.
-func (c *Catalog) noteLostSites(s *session, nodes []Node) error {
-	if len(nodes) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
-	defer cancel()
-	reply, err := s.client.Get(ctx, NodesPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
-	if err != nil {
-		return err
-	}
-	listed := map[string]bool{}
-	for _, record := range reply.Kvs {
-		listed[string(record.Key)] = true
-	}
-	if nodes = slices.DeleteFunc(nodes, func(n Node) bool { return listed[NodesPrefix+string(n.Name)] }); len(nodes) == 0 {
-		return nil
-	}
-	err = compareAndSwap(ctx, s.client, lostSitesKey, func(stored []byte) ([]byte, error) {
-		sites, news := decodeLostSites(stored), false
-		for _, n := range nodes {
-			if was, noted := sites[n.Name]; !noted || was.Moves < n.Moves {
-				sites[n.Name], news = formerSite{n.Site, n.Moves}, true
-			}
-		}
-		if !news {
-			return nil, nil
-		}
-		return json.Marshal(sites)
-	})
-	if isFull(err) {
-		return nil // each group checks its voters' sites too
-	}
-	return err
-}
-
-type formerSite struct {
-	Site  id.Site `json:"site"`
-	Moves uint64  `json:"moves,omitempty"`
-}
-
-func decodeLostSites(stored []byte) (sites map[id.Node]formerSite) {
-	if json.Unmarshal(stored, &sites) != nil || sites == nil {
-		return map[id.Node]formerSite{}
-	}
-	return sites
-}
-
-// lostSite returns what other mirrors have said of a node that etcd does not list, or the zero record.
-func lostSite(ctx context.Context, kv clientv3.KV, name id.Node) (Node, error) {
-	reply, err := kv.Get(ctx, lostSitesKey)
-	if err != nil {
-		return Node{}, err
-	}
-	for _, stored := range reply.Kvs {
-		if was, noted := decodeLostSites(stored.Value)[name]; noted {
-			return Node{Name: name, Site: was.Site, Moves: was.Moves}, nil
-		}
-	}
-	return Node{}, nil
 }
 
 func (s Service) lists(node id.Node) bool {

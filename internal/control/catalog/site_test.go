@@ -66,9 +66,7 @@ func TestARebuiltCatalogLetsNoNodeTakeItsVoteToAnothersSite(t *testing.T) {
 	await(t, "a has read the catalog", a.Connected)
 	stopA()
 	stopB()
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	c, _ := follow(t, cluster.Config(node("c")))
 	await(t, "the catalog answers", c.Connected)
 	config.Self.Site = "paris"
@@ -110,22 +108,18 @@ func TestARestoredCatalogUndoesNoChangeOfSite(t *testing.T) {
 	}
 }
 
-func TestALostSiteListsNoNodeAndStopsNoneThatReturnsToIt(t *testing.T) {
+func TestARebuiltCatalogListsANodeThatIsDownAndLetsItReturnToItsSite(t *testing.T) {
 	t.Parallel()
 	cluster := controltest.NewCluster(t, 1)
 	atParis := func(name id.Node) catalog.Config { return cluster.Config(catalog.Node{Name: name, Site: "paris"}) }
 	visit(t, atParis("a"))
 	b := atParis("b")
 	visit(t, b)
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	visit(t, b)
 	c, _ := follow(t, cluster.Config(node("c")))
 	await(t, "c has read the catalog", c.Connected)
-	if _, listed := c.Node("a"); listed {
-		t.Error("a node that may be gone for good is listed again")
-	}
+	awaitSealed(t, c, "a")
 	if !visit(t, atParis("a")) {
 		t.Error("a node with a new disk is refused at the site that it had")
 	}
@@ -139,9 +133,7 @@ func TestANodeWithANewDiskDoesNotJoinOneThatIsDownAfterARebuild(t *testing.T) {
 	visit(t, atParis("b"))
 	c := cluster.Config(catalog.Node{Name: "c", Site: "oslo"})
 	visit(t, c)
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	visit(t, c)
 	if visit(t, atParis("a")) {
 		t.Error("a node has taken its place in any group to another node's site")

@@ -59,8 +59,7 @@ func (m *Mirror) putTenant(t tenant.Tenant) (bool, error) {
 func (c *Catalog) LearnTenant(t tenant.Tenant) error {
 	news, err := c.putTenant(t)
 	if news {
-		c.cache.touch(tenantKind + string(t.Name))
-		c.owe(tenantKind + string(t.Name))
+		c.noteLearnt(tenantKind + string(t.Name))
 	}
 	c.Flush()
 	return err

@@ -5,7 +5,6 @@ package catalog
 // alone, since a rebuilt etcd that has lost it merely makes a deploy wait.
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -35,9 +34,6 @@ type Vacancy struct {
 // ownCopies stands in a vacancy for no host, but for the right of the service's copies to answer alone. It matters to the next service of that name.
 const ownCopies = 0
 
-// anyHost stands in a vacancy for the hosts of releases that the record may have missed, and that no group can name.
-const anyHost = 1
-
 func answersAlone(s Service) bool {
 	return s.State == Ready && slices.ContainsFunc(s.heads(), func(head Service) bool { return head.Spec.AnswersAlone() })
 }
@@ -48,14 +44,15 @@ func hashClaim(claim string) uint64 {
 }
 
 // vacate gives a change's result the vacancies that still matter, and those that the change makes.
-// blind says that before may have missed any number of deploys.
-func (c *change) vacate(ctx context.Context, kv clientv3.KV, before Service, blind bool) error {
-	open, err := unheard(ctx, kv, c.name, before.Vacancies)
+func (c *change) vacate(ctx context.Context, kv clientv3.KV, before Service) error {
+	var listed []Vacancy
+	for _, head := range before.heads() {
+		listed = append(listed, head.Vacancies...)
+	}
+	open, err := unheard(ctx, kv, c.name, listed)
 	if err != nil {
 		return err
 	}
-	// What the record had missed by a recovery gives the service no claim, but some node may lead it there.
-	before.Release = cmp.Or(before.Release, before.RecoveredAt)
 	wanted := c.catalog.claims(c.result)
 	for _, claim := range c.catalog.held(before, c.deploys) {
 		if before.State == Ready && !slices.Contains(wanted, claim) {
@@ -63,12 +60,8 @@ func (c *change) vacate(ctx context.Context, kv clientv3.KV, before Service, bli
 			open = append(open, Vacancy{hashClaim(claim), c.result.ID.Incarnation, c.result.Revision})
 		}
 	}
-	forgotten := blind || before.Release != 0 && before.Release < c.oldest
-	if forgotten {
-		open = slices.DeleteFunc(open, func(v Vacancy) bool { return v.Claim == anyHost })
-		open = append(open, Vacancy{anyHost, c.result.ID.Incarnation, c.result.Revision})
-	}
-	answeredAlone := forgotten || answersAlone(before) || slices.ContainsFunc(before.missed(c.deploys), func(d Deploy) bool { return d.AnswersAlone })
+	answeredAlone := answersAlone(before) ||
+		slices.ContainsFunc(before.missed(c.deploys), func(d Deploy) bool { return d.AnswersAlone })
 	if answeredAlone && !answersAlone(c.result) {
 		lost := Vacancy{ownCopies, before.ID.Incarnation, c.result.Revision}
 		if i := slices.IndexFunc(open, func(v Vacancy) bool { return v.Claim == ownCopies }); i < 0 {
@@ -107,9 +100,9 @@ func unheard(ctx context.Context, kv clientv3.KV, name string, vacancies []Vacan
 
 // othersVacancies returns other services' vacancies of a service's name and hosts, by service, and the host of each claim.
 func (m *Mirror) othersVacancies(name string, hosts []string) (map[string][]Vacancy, map[uint64]string) {
-	claimed := map[uint64]string{hashClaim(name): name + m.domainSuffix, anyHost: name + m.domainSuffix}
+	claimed := map[uint64]string{hashClaim(name): name + m.domainSuffix}
 	for _, host := range hosts {
-		claimed[hashClaim(m.claim(host))], claimed[anyHost] = host, host
+		claimed[hashClaim(m.claim(host))] = host
 	}
 	found := map[string][]Vacancy{}
 	for other := range m.All() {

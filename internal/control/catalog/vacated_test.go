@@ -1,7 +1,6 @@
 package catalog_test
 
 import (
-	"os"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -16,10 +15,7 @@ func TestARebuiltCatalogKnowsWhichHostsWereGivenUp(t *testing.T) {
 	shop := deploy(t, c, declare("shop", "shop.example"))
 	check(t, c.PublishRelease(ctx, shop.ID, catalog.Publication{Release: 2, Spec: declare("shop")}))
 
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
-	await(t, "the loss is seen", func() bool { return c.Unstored("shop") && c.Connected() })
+	cluster.Rebuild()
 	heir := deploy(t, c, declare("heir", "shop.example"))
 	if host := testkit.Must(c.Vacated(ctx, "heir", heir.Spec.Hosts)); host != "shop.example" {
 		t.Errorf("a node may still lead shop.example to shop, and Vacated gave %q", host)

@@ -31,13 +31,21 @@ func (c *Catalog) exchangeVersion(ctx context.Context, kv clientv3.KV) error {
 	if err != nil {
 		return err
 	}
-	wanted, ifUnchanged := keeper.Version(), []clientv3.Cmp(nil)
-	if len(c.Nodes()) == 0 && wanted < version.Newest {
-		// If no node has ever registered, the cluster is new, and has no older program to wait for.
-		wanted, ifUnchanged = version.Newest, []clientv3.Cmp{nodesUnchangedSince(0)}
+	wanted := keeper.Version()
+	var ifNew []clientv3.Cmp
+	if c.takesClusterForNew() && wanted < version.Newest {
+		// It has no older program to wait for, unless one has registered. Nodes of this one that came first have sealed it.
+		state, err := get(ctx, kv, SealKey)
+		if err != nil {
+			return err
+		}
+		wanted, ifNew = version.Newest, []clientv3.Cmp{nodesUnchangedSince(0)}
+		if neverOpen := state.Version == 1 && string(state.Value) != stateOpen; neverOpen {
+			ifNew = nil
+		}
 	}
 	if stored < wanted {
-		if stored, err = raiseVersion(ctx, kv, wanted, ifUnchanged...); isFull(err) {
+		if stored, err = raiseVersion(ctx, kv, wanted, ifNew...); isFull(err) {
 			return nil // The node remembers it, and a full catalog must still be read.
 		} else if err != nil {
 			return err
@@ -72,6 +80,9 @@ func (c *Catalog) RaiseVersion(ctx context.Context, to version.Cluster, object f
 			}
 			if err := object(listed); err != nil {
 				return conflictf("%v", err)
+			}
+			if err := checkOpen(ctx, kv); err != nil {
+				return err // It may not list all nodes.
 			}
 			stored, err := raiseVersion(ctx, kv, to, nodesUnchangedSince(reply.Header.Revision))
 			if err != nil || stored >= to {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -22,7 +23,10 @@ func TestARebuiltCatalogMakesNoListOfNodesWhole(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer func() { stop(); <-stopped }()
 		go func() { c.Run(ctx); close(stopped) }()
-		await(t, "the catalog answers", c.Connected)
+		await(t, "the catalog has this node's records", func() bool {
+			seal, _ := c.Seal()
+			return c.Connected() && !slices.Contains(seal.Awaited, "a")
+		})
 		use(c)
 	}
 	damage := func() {
@@ -41,19 +45,20 @@ func TestARebuiltCatalogMakesNoListOfNodesWhole(t *testing.T) {
 	damage()
 	run(wantWhole("refilled from the same catalog", true))
 
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	visit(t, cluster.Config(node("down")))
 	run(wantWhole("with a sound cache", true))
+	cluster.Rebuild()
+	config.Founding = false
+	run(wantWhole("with a sound cache, and a sealed catalog", true))
 	damage()
-	run(wantWhole("refilled from an empty catalog", false))
+	run(wantWhole("refilled from a sealed catalog", false))
 	run(wantWhole("after another restart", false))
 	fresh, _ := follow(t, cluster.Config(node("b")))
 	await(t, "the catalog answers", fresh.Connected)
 	wantWhole("on a new disk", false)(fresh)
 
+	follow(t, cluster.Config(node("down")))
 	run(func(c *catalog.Catalog) {
-		check(t, c.PublishMembers(t.Context(), shop, "a", []id.Node{"a"}, catalog.Voting{Index: 1}))
-		await(t, "the list is whole once the record is back", func() bool { return c.ListsNodesFor(shop) })
+		await(t, "the list is whole once the catalog is open", func() bool { return c.ListsNodesFor(shop) })
 	})
 }

@@ -5,9 +5,11 @@ package controltest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -26,6 +28,8 @@ type Cluster struct {
 
 	t     testing.TB
 	stops []func()
+	// hasLost is set once the catalog has lost data, after which no new node takes the cluster for new.
+	hasLost bool
 }
 
 // NewCluster starts a catalog of that many members.
@@ -69,6 +73,49 @@ func (c *Cluster) Start(member int) {
 // Stop stops a member, and keeps its disk.
 func (c *Cluster) Stop(member int) { c.stops[member]() }
 
+// Rebuild starts all members again, without their data.
+func (c *Cluster) Rebuild() { c.replaceData(func(int, string) error { return nil }) }
+
+// Snapshot copies the members' directories. The result puts those copies back, and tells nobody.
+func (c *Cluster) Snapshot() (restore func()) { return c.snapshot(false) }
+
+// AnnouncedSnapshot is [Cluster.Snapshot] for an operator who says that the catalog has been restored.
+func (c *Cluster) AnnouncedSnapshot() (restore func()) { return c.snapshot(true) }
+
+func (c *Cluster) snapshot(announce bool) (restore func()) {
+	var saved []string
+	c.whileStopped(func(_ int, dir string) error {
+		saved = append(saved, c.t.TempDir())
+		return os.CopyFS(saved[len(saved)-1], os.DirFS(dir))
+	})
+	return func() {
+		c.replaceData(func(i int, dir string) error {
+			err := os.CopyFS(dir, os.DirFS(saved[i]))
+			if err == nil && announce {
+				err = os.WriteFile(filepath.Join(dir, "restored"), nil, 0o600)
+			}
+			return err
+		})
+	}
+}
+
+func (c *Cluster) replaceData(fill func(member int, dir string) error) {
+	c.hasLost = true
+	c.whileStopped(func(i int, dir string) error { return errors.Join(os.RemoveAll(dir), fill(i, dir)) })
+}
+
+func (c *Cluster) whileStopped(change func(member int, dir string) error) {
+	for i := range c.Members {
+		c.Stop(i)
+	}
+	for i, member := range c.Members {
+		testkit.Check(c.t, change(i, member.Dir))
+	}
+	for i := range c.Members {
+		c.Start(i)
+	}
+}
+
 // Issue returns a new directory of credentials for a node.
 func (c *Cluster) Issue(name id.Node) string {
 	dir := c.t.TempDir()
@@ -88,7 +135,7 @@ func (c *Cluster) Config(self catalog.Node) catalog.Config {
 	issued := c.Load(self.Name)
 	config := catalog.Config{
 		Self: self, Credentials: issued.Credentials, TLS: issued.CatalogTLS(), Domain: "localhost",
-		CacheDir: c.t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		CacheDir: c.t.TempDir(), Logger: slog.New(slog.DiscardHandler), Founding: !c.hasLost, Founded: func() {},
 	}
 	for _, member := range c.Members {
 		config.Endpoints = append(config.Endpoints, member.Listen)

@@ -47,17 +47,26 @@ type Authority struct {
 	token  []byte
 	// secretsKey is the content of its file.
 	secretsKey []byte
+	// isNew is set if this process has created it, and with it a cluster.
+	isNew bool
 }
 
 // OpenAuthority returns the authority in dir, and first creates one if there is
 // none.
 func OpenAuthority(dir string) (*Authority, error) {
-	if _, err := os.Stat(filepath.Join(dir, pki.AuthorityFile)); errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Stat(filepath.Join(dir, pki.AuthorityFile))
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
 		if err := createAuthority(dir); err != nil {
 			return nil, err
 		}
 	}
-	return LoadAuthority(dir)
+	authority, err := LoadAuthority(dir)
+	if err != nil {
+		return nil, err
+	}
+	authority.isNew = isNew
+	return authority, nil
 }
 
 // LoadAuthority returns the authority in dir, which must exist.
@@ -106,6 +115,11 @@ func (a *Authority) Issue(name id.Node, dir string) error {
 	issued, err := a.Issuer.Issue(pki.Node, string(name), ClusterName)
 	if err != nil {
 		return err
+	}
+	if a.isNew {
+		if err := writeFounding(dir); err != nil {
+			return err
+		}
 	}
 	return SaveNode(dir, issued, Shared{tokenHashFile: a.tokenHash(), secretsKeyFile: a.secretsKey})
 }

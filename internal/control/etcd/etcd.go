@@ -117,7 +117,7 @@ func Run(ctx context.Context, config Config) error {
 func (c Config) serve(ctx context.Context, g *guard, token string) error {
 	trusted := g.trustedMembers()
 	settings := c.settings(trusted, token)
-	settings.GRPCAdditionalServerOptions = g.options()
+	settings.GRPCAdditionalServerOptions = g.options(c.Dir)
 	var least slog.LevelVar
 	least.Set(slog.LevelError)
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zaplog.New(c.Logger.With("part", "etcd"), &least).WithOptions(zap.WithPanicHook(explainer{c})))

@@ -100,8 +100,10 @@ func (g *guard) take(record *mvccpb.KeyValue) {
 	}
 }
 
-func (g *guard) options() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(g.guardCall, markStart()), grpc.ChainStreamInterceptor(g.guardStream)}
+func (g *guard) options(dir string) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(g.guardCall, sealIfRestored(dir), markStart()), grpc.ChainStreamInterceptor(g.guardStream),
+	}
 }
 
 func (g *guard) admit(ctx context.Context, method string) error {

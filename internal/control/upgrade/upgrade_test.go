@@ -159,6 +159,25 @@ func TestARebuiltCatalogHidesNoOldNode(t *testing.T) {
 	c.expectRefusal(c.connect(a), "away, caller")
 }
 
+func TestANodeWithANewDiskDoesNotTakeARebuiltCatalogForANewCluster(t *testing.T) {
+	c := newCluster(t, "a")
+	c.registerOld("away")
+	c.etcd.Rebuild()
+	a := c.connect(c.open("a"))
+	if _, err := a.Finish(t.Context(), a.catalog); !errors.Is(err, catalog.ErrSealed) || a.Version() != version.Oldest {
+		t.Errorf("the node is at version %d, and finishing gives %v", a.Version(), err)
+	}
+}
+
+func TestANewClusterStartsAtTheNewestVersionThoughALaterNodeComesFirst(t *testing.T) {
+	c := newCluster(t, "later", "first")
+	later := c.open("later")
+	later.config.Founding = false
+	if c.connect(later); !c.connect(c.open("first")).isAtNewest() {
+		t.Error("a new cluster is in the middle of an upgrade")
+	}
+}
+
 func TestANodeThatMissedTheFinishCatchesUp(t *testing.T) {
 	for name, catchUp := range map[string]func(*cluster, *node){
 		"from the catalog": func(c *cluster, n *node) { c.connect(n) },

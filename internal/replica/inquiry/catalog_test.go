@@ -1,7 +1,6 @@
 package inquiry_test
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -27,12 +26,15 @@ func (listless) ListsNodesFor(id.Service) bool { return false }
 
 // A catalog that was rebuilt knows nothing of the group, so all rests on counting the nodes. If the
 // asker's own mirror stood in for it, a former member on an old disk would vouch for itself.
-func TestARebuiltCatalogVouchesForNobodyUntilALeaderHasWrittenToIt(t *testing.T) {
+func TestARebuiltCatalogVouchesForNobodyUntilAllNodesHaveAnswered(t *testing.T) {
 	t.Parallel()
 	members, ctx := controltest.NewCluster(t, 1), t.Context()
 	c := catalog.Open(members.Config(catalog.Node{Name: "a", Site: "london"}))
 	testkit.Run(t, c.Run)
-	testkit.Await(t, "the catalog answers", c.Connected)
+	other := catalog.Open(members.Config(catalog.Node{Name: "b", Site: "paris"}))
+	leave := testkit.Run(t, other.Run)
+	testkit.Await(t, "both have joined", func() bool { return other.Connected() && len(c.Nodes()) == 2 })
+	leave()
 	declared := spec.Default()
 	declared.Name = shop.Name
 	shop := testkit.Must(c.Create(ctx, "", declared, "sha256:0", "a")).ID
@@ -52,16 +54,11 @@ func TestARebuiltCatalogVouchesForNobodyUntilALeaderHasWrittenToIt(t *testing.T)
 	publish()
 	testkit.Await(t, "the catalog vouches", catalogRead)
 
-	members.Stop(0)
-	testkit.Check(t, os.RemoveAll(members.Members[0].Dir))
-	members.Start(0)
-	testkit.Await(t, "the empty catalog answers", func() bool {
-		_, err := c.Fetch(ctx, shop.Name)
-		return err == nil
-	})
-	if catalogRead() {
-		t.Error("an empty catalog vouched for the voters in the asker's own mirror")
+	members.Rebuild()
+	testkit.Await(t, "the catalog is sealed", c.Sealed)
+	if publish(); catalogRead() {
+		t.Error("a rebuilt catalog vouched for the voters in the asker's own mirror")
 	}
-	publish()
+	testkit.Run(t, other.Run)
 	testkit.Await(t, "the catalog vouches again", catalogRead)
 }

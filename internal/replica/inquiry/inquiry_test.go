@@ -42,7 +42,7 @@ func (n node) FetchStored(context.Context, string) (catalog.Service, error) {
 		return catalog.Service{}, catalog.ErrUnavailable
 	}
 	if n.rebuilt {
-		return catalog.Service{}, catalog.ErrUnstored
+		return catalog.Service{}, catalog.ErrSealed
 	}
 	return n.mirror, nil
 }

@@ -216,9 +216,7 @@ func Serving(history release.History) catalog.Publication {
 		if r.State != release.Current && r.State != release.Superseded {
 			continue
 		}
-		if last.Number == 0 {
-			p.Oldest = r.Number
-		} else if !r.Equal(last.Code) {
+		if last.Number != 0 && !r.Equal(last.Code) {
 			p.Deploys = append(p.Deploys, catalog.Deploy{Release: r.Number, Hosts: r.Spec.Hosts, AnswersAlone: r.Spec.AnswersAlone()})
 		}
 		last = r

@@ -287,9 +287,12 @@ func nameTwice(s *Stage) {
 	s.Strike("wipe", present...)
 	s.Must(s.WipeCatalog())
 	s.Do("start", append([]string{cluster.Catalog}, present...)...)
-	if s.Poll(20*time.Second, func() error { return s.Operate("deploy", s.specFile(nil), "--primary", "d") }) != nil {
-		return // To refuse the name is safe too.
-	}
+	deploy := func() error { return s.Operate("deploy", s.specFile(nil), "--primary", "d") }
+	s.Claim(sealHolds, s.Poll(10*time.Second, deploy) != nil, "the name of a service whose nodes are down was taken")
+	denial := s.askOf(serviceName, "GET", "/read/linearizable", "", "d-1")
+	s.Claim(sealHolds, denial.Status == 503, "a service whose nodes are down gives %v", denial)
+	s.Must(s.Operate("catalog", "unseal", "--yes"))
+	s.Must(s.Poll(20*time.Second, deploy))
 	order, mark := marked()
 	a := s.askOf(serviceName, "POST", "/write", fmt.Sprintf(`{"Write": "second", "Padding": %q}`, order.Padding), "d-1")
 	if s.Wait(2 * time.Second); a.Status != 200 || !s.hasMark(mark, present...) {

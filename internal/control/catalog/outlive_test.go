@@ -27,9 +27,7 @@ func TestDrainsOutliveARebuiltCatalog(t *testing.T) {
 	check(t, a.SetDraining(ctx, "dead", true))
 	await(t, "the mirror has all drains", func() bool { n, _ := a.Node("dead"); return n.Draining })
 
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	b, _ = follow(t, undrained)
 	fresh, _ := follow(t, cluster.Config(node("fresh")))
 	await(t, "the drain is written back", func() bool { n, _ := fresh.Node("dead"); return n.Draining })
@@ -71,9 +69,7 @@ func TestAnInvitationStaysUsedInARebuiltCatalog(t *testing.T) {
 	cluster := controltest.NewCluster(t, 1)
 	c, _ := follow(t, cluster.Config(node("a")))
 	check(t, c.Redeem(t.Context(), "invitation", "first"))
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	wantConflict(t, "using it again", c.Redeem(t.Context(), "invitation", "second"))
 	check(t, c.Redeem(t.Context(), "invitation", "first"))
 }

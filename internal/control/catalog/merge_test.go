@@ -1,9 +1,6 @@
 package catalog_test
 
 import (
-	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,42 +11,32 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func TestAMirrorNoticesWhatARestoredCatalogHasLost(t *testing.T) {
+func TestAMirrorMergesWhatARestoredCatalogHasLost(t *testing.T) {
 	t.Parallel()
 	cluster := controltest.NewCluster(t, 1)
 	c, _ := follow(t, cluster.Config(node("a")))
-	await(t, "the catalog answers", c.Connected)
-	moved, kept := deploy(t, c, declare("moved")).ID, deploy(t, c, declare("kept")).ID
-	publish := func() {
-		check(t, c.PublishMembers(t.Context(), moved, "b", []id.Node{"b"}, catalog.Voting{Voters: []id.Node{"b"}, Index: 9}))
-	}
-	dir, saved := cluster.Members[0].Dir, filepath.Join(t.TempDir(), "saved")
-	cluster.Stop(0)
-	check(t, os.CopyFS(saved, os.DirFS(dir)))
-	cluster.Start(0)
-	publish()
-	_, seen := c.ChangedSince(0)
-
-	cluster.Stop(0)
-	stopped := time.Now()
-	check(t, os.RemoveAll(dir))
-	check(t, os.Rename(saved, dir))
-	cluster.Start(0)
-	await(t, "the loss is reported", func() bool {
-		names, _ := c.ChangedSince(seen)
-		return slices.Contains(names, moved.Name) && c.Unstored(moved.Name) && c.Connected()
-	})
-	if c.Unstored(kept.Name) {
-		t.Error("a record that the catalog still has counts as lost")
-	}
-	if c.ConnectedFor() > time.Since(stopped) {
+	moved := deploy(t, c, declare("moved")).ID
+	restore := cluster.Snapshot()
+	check(t, c.PublishMembers(t.Context(), moved, "b", []id.Node{"b"}, catalog.Voting{Voters: []id.Node{"b"}, Index: 9}))
+	before := time.Now()
+	restore()
+	wantStored(t, cluster, "moved", func(stored catalog.Service) bool { return stored.Voting.Index == 9 })
+	if awaitOpen(t, c); c.ConnectedFor() > time.Since(before) {
 		t.Error("the connection is older than the member that it leads to")
 	}
-	publish()
-	if _, err := c.FetchStored(t.Context(), moved.Name); err != nil || c.Unstored(moved.Name) {
-		t.Errorf("the record has not been written back: %v", err)
-	}
 }
+
+// wantStored waits until a node with a new disk reads such a record.
+func wantStored(t *testing.T, cluster *controltest.Cluster, name string, wanted func(catalog.Service) bool) {
+	t.Helper()
+	fresh, _ := follow(t, cluster.Config(node("fresh")))
+	await(t, "the catalog has "+name+" again", func() bool {
+		stored, listed := fresh.Service(name)
+		return listed && wanted(stored)
+	})
+}
+
+func isReady(s catalog.Service) bool { return s.State == catalog.Ready }
 
 func TestAMirrorNoticesTheLossOfARecordThatItsWatchNeverShowed(t *testing.T) {
 	t.Parallel()
@@ -65,36 +52,32 @@ func TestAMirrorNoticesTheLossOfARecordThatItsWatchNeverShowed(t *testing.T) {
 	record.Revision++
 	check(t, c.Learn(record))
 	cluster.Start(0)
-	await(t, "the loss is reported", func() bool { return c.Unstored(record.ID.Name) })
+	wantStored(t, cluster, "moved", func(stored catalog.Service) bool { return stored.Revision == record.Revision })
 }
 
 func TestATombstoneSparesAServiceThatTookItsNameAfterALoss(t *testing.T) {
 	t.Parallel()
 	cluster := controltest.NewCluster(t, 1)
-	rebuild := func() {
-		cluster.Stop(0)
-		check(t, os.RemoveAll(cluster.Members[0].Dir))
-		cluster.Start(0)
-	}
 	retired, present := cluster.Config(node("a")), cluster.Config(node("b"))
 	a, stop := follow(t, retired)
 	_, err := a.Delete(t.Context(), deploy(t, a, declare("shop")).ID)
 	check(t, err)
 	stop()
-	rebuild()
+	cluster.Rebuild()
+	present.Founding = false
 	b, stop := follow(t, present)
+	unseal(t, b)
 	live := deploy(t, b, declare("shop")).ID
 	stop()
-	rebuild()
+	cluster.Rebuild()
 
 	a, _ = follow(t, retired)
-	await(t, "the tombstone is written back", a.Connected)
+	awaitOpen(t, a)
 	b, _ = follow(t, present)
 	await(t, "the mirror has read all records", b.Connected)
-	if record, _ := b.Service("shop"); record.State != catalog.Ready || !b.Unstored("shop") {
-		t.Fatalf("the service is %s, and its loss is noticed: %v", record.State, b.Unstored("shop"))
+	if record, _ := b.Service("shop"); !record.Runs(live) {
+		t.Fatalf("the service is %s", record.State)
 	}
-	check(t, b.PublishMembers(t.Context(), live, "b", []id.Node{"b"}, catalog.Voting{}))
 	await(t, "the tombstone gives way", func() bool { record, _ := a.Service("shop"); return record.State == catalog.Ready })
 }
 
@@ -109,9 +92,7 @@ func TestALeaderThatMissedADeletionDoesNotUndoIt(t *testing.T) {
 	_, err := a.Delete(t.Context(), service)
 	check(t, err)
 	stop()
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 
 	leader, _ = follow(t, cutOff)
 	for range 3 {
@@ -139,9 +120,7 @@ func TestASecondGroupCannotKeepTheRecord(t *testing.T) {
 	check(t, publish(b, shop, "b", 9))
 	wantConflict(t, "publishing a second group to a sound catalog", publish(b, shop, "a", 100))
 	stop()
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	a, _ = follow(t, formerNode)
 	for range 3 {
 		check(t, publish(a, shop, "a", 100))
@@ -153,18 +132,14 @@ func TestASecondGroupCannotKeepTheRecord(t *testing.T) {
 		t.Fatalf("the present group's mirror has not noticed the fork: %+v", record.Voting)
 	}
 	wantConflict(t, "publishing over another history", publish(b, shop, "b", 200))
-	check(t, publish(a, shop, "a", 101))
-	await(t, "a later record arrives", func() bool { record, _ := b.Service("shop"); return record.Voting.Index == 101 })
-	if record, _ := b.Service("shop"); !record.Voting.Forked {
-		t.Error("a later record has made the mirror forget the fork")
-	}
+	awaitOpen(t, b)
+	wantConflict(t, "publishing the second group again", publish(a, shop, "a", 101))
 	if record, err := b.Reincarnate(t.Context(), shop, "b"); err != nil || record.Voting.Forked {
 		t.Errorf("a recovery does not end the fork: %+v, %v", record.Voting, err)
 	}
 }
 
-// The catalog is rebuilt as docs/operating.md advises. Until a service's leader has written its record back, etcd
-// has no claim on its hosts. Every mirror still knows whose they are, so no other tenant may be given one.
+// Until the mirrors have been merged, etcd has no claim on a service's hosts. No other tenant may be given one.
 func TestAHostKeepsItsTenantWhileTheCatalogIsRebuilt(t *testing.T) {
 	t.Parallel()
 	for name, rebuilt := range map[string]bool{"rebuilt": true, "control, only restarted": false} {
@@ -177,11 +152,12 @@ func TestAHostKeepsItsTenantWhileTheCatalogIsRebuilt(t *testing.T) {
 			_, err = c.Activate(ctx, victim.ID)
 			check(t, err)
 
-			cluster.Stop(0)
 			if rebuilt {
-				check(t, os.RemoveAll(cluster.Members[0].Dir))
+				cluster.Rebuild()
+			} else {
+				cluster.Stop(0)
+				cluster.Start(0)
 			}
-			cluster.Start(0)
 			if thief, err := c.Create(ctx, "mallory", declare("thief", "shop.example"), "sha256:0", "a"); err == nil {
 				_, err = c.Activate(ctx, thief.ID)
 				check(t, err)
@@ -201,7 +177,7 @@ func TestAHostKeepsItsTenantWhileTheCatalogIsRebuilt(t *testing.T) {
 	}
 }
 
-// A node with an empty mirror knows no better than the rebuilt catalog, and gives the host away.
+// An operator unseals the catalog too early, and a node with an empty mirror gives the host away.
 func TestAHostThatTwoTenantsClaimLeadsToNeither(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := controltest.NewCluster(t, 1), t.Context()
@@ -209,10 +185,9 @@ func TestAHostThatTwoTenantsClaimLeadsToNeither(t *testing.T) {
 	a, stop := follow(t, knowing)
 	victim := testkit.Must(a.Activate(ctx, testkit.Must(a.Create(ctx, "alice", declare("shop", "shop.example"), "sha256:0", "a")).ID))
 	stop()
-	cluster.Stop(0)
-	check(t, os.RemoveAll(cluster.Members[0].Dir))
-	cluster.Start(0)
+	cluster.Rebuild()
 	b, _ := follow(t, cluster.Config(node("b")))
+	unseal(t, b)
 	thief := testkit.Must(b.Activate(ctx, testkit.Must(b.Create(ctx, "mallory", declare("thief", "shop.example"), "sha256:0", "b")).ID))
 
 	a, _ = follow(t, knowing)
@@ -221,6 +196,7 @@ func TestAHostThatTwoTenantsClaimLeadsToNeither(t *testing.T) {
 		t.Errorf("the host leads to %s", got.ID)
 	}
 	check(t, a.PublishMembers(ctx, victim.ID, "a", []id.Node{"a"}, catalog.Voting{}))
+	awaitOpen(t, a)
 	testkit.Must(a.Delete(ctx, thief.ID))
 	if got, err := a.Lookup("shop.example"); err != nil || got.ID != victim.ID {
 		t.Errorf("the host leads to %s (%v)", got.ID, err)
