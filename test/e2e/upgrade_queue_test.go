@@ -77,3 +77,23 @@ func TestQueuedWritesCrossAnUpgradeInEachDirection(t *testing.T) {
 	queueAt("tokyo", "rome")
 	expectDelivered()
 }
+
+// The service is down, so the write is on one disk in the old program's form, with that program's date.
+func TestAQueuedWriteOutlivesAnUpgradeByAFullStop(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, c mixedCluster) {
+		if c.runsUnnumbered() {
+			t.Skip("this program has no queues")
+		}
+		alone := rig.Spec{"f": 0, "idempotency": rig.Spec{"keys": "40s"}}
+		s := c.Deploy(opsSpec(opsQueued).With(alone), "--primary", "london")
+		opsAgeLedger(s)
+		c.Must(c.Stop(t.Context(), "london-1"))
+		accepted := opsAwait(s, "202", "paris-1", "POST /queued", "stored", "Idempotency-Key", "stored")
+		c.Must(c.Stop(t.Context(), "paris-1"))
+		c.stopAllAndUpgrade()
+		opsAwait(s, "200", "rome-1", "GET "+accepted.Header.Get("Location"), "")
+		if notes := opsNotes(s, "london-1"); !slices.Equal(notes, []string{"stored"}) {
+			t.Errorf("the app has %v", notes)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
@@ -137,6 +138,21 @@ func TestASleepingServiceGivesStampsAndSleepsOn(t *testing.T) {
 		}
 		if isOpen(last) {
 			t.Error("the questions keep the copy from being suspended")
+		}
+	})
+}
+
+// A ledger without a queue passes few milestones, and no write need come before a site is cut off.
+func TestADeployThatAddsAQueuedRouteLeavesAFreshStamp(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		const keys = "idempotency: {keys: 80s}\n"
+		c := newCluster(t, 1, 3)
+		c.create(specWith("never", keys))
+		c.bookFor(c.machines[0], time.Minute, 5*time.Second)
+		request := requestFor("queued", specWith("never", keys+queuedRoute), "NAME")
+		testkit.Must(c.machines[0].operator.Deploy(t.Context(), serviceName, request, func(operator.Progress) {}))
+		if reading := testkit.Must(c.readStamp(c.machines...)); reading.Lag > 5*time.Second {
+			t.Errorf("the stamp is %v old", reading.Lag)
 		}
 	})
 }
