@@ -249,6 +249,10 @@ bench-move: can-run
 bench-failover: can-run
 	$(BENCH) -timeout 1h -bench 'Failover$$' $(BENCHFLAGS)
 
+## bench-crashes: how soon writes resume after crashes, and after `node vouch` for a fleet (about 5 minutes)
+bench-crashes: can-run
+	$(BENCH) -timeout 1h -bench 'Crashes$$|Vouch$$' $(BENCHFLAGS)
+
 ## bench-releases: what good and bad deploys, and a backup, cost the clients (about 5 minutes)
 bench-releases: can-run
 	$(BENCH) -timeout 1h -bench 'Releases$$' -state-mib 2048 $(BENCHFLAGS)

@@ -83,7 +83,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 ### Nodes and apps
 
-- **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`, `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`,
+- **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`,
   `TestACleanStopOutlivesAPendingChangeOfVoters`.
   [The cures that we know of could let an old disk vote](bugs/a-clean-restart-left-no-proof.md#what-remains).
 - **A node that has moved and crashed waits for its vote under a witness whose mirror is stale:** `TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite`.

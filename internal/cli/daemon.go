@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -48,9 +49,13 @@ type nodeFlags struct {
 }
 
 // crashAfterRestore ends a node that has forgotten what it did after a snapshot. A clean stop would vouch for
-// its disk, whereas after a crash no member trusts that (I8).
-func crashAfterRestore(stderr io.Writer) {
-	crash(stderr, 1, "this machine was restored with its memory, so the node must start again")
+// its disk, and so would its memos (I8). If it could not erase those, it exits so that systemd leaves it down.
+func crashAfterRestore(stderr io.Writer, erasing error) {
+	const restored = "this machine was restored with its memory, so "
+	if erasing != nil {
+		crash(stderr, exitUsage, fmt.Sprintf("%sit must be rebooted: %v", restored, erasing))
+	}
+	crash(stderr, 1, restored+"the node must start again")
 }
 
 func crash(stderr io.Writer, status int, why string) {
@@ -89,7 +94,7 @@ func newNodeCommand() *cobra.Command {
 			defer tuneCollector()()
 			defer threads.Fit(leastThreads)()
 			f.Version = buildInfo().Version
-			f.Rewound = func() { crashAfterRestore(cmd.ErrOrStderr()) }
+			f.Rewound = func() { crashAfterRestore(cmd.ErrOrStderr(), f.EraseMemos()) }
 			// As after a mistake in the flags, systemd leaves it down. It would otherwise take over at the other's next restart.
 			f.Doubled = func(why error) { crash(cmd.ErrOrStderr(), exitUsage, why.Error()) }
 			f.Misplaced, f.Outdated = f.Doubled, f.Doubled
@@ -111,6 +116,8 @@ func newNodeCommand() *cobra.Command {
 	})
 	flags.Float64Var(&f.Capacity, "capacity", 0, "its `share` of its site's services, against the other nodes there (default: its number of CPUs)")
 	flags.StringVar(&f.Dir, "dir", defaultNodeDir, "the `directory` for all that the node stores")
+	flags.StringVar(&f.RuntimeDir, "runtime-dir", cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/run/driftwell-node"),
+		"a `directory` on a tmpfs, by which the node keeps its votes through a crash")
 	flags.StringVar(&f.credentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
 	flags.StringVar(&f.Gateway, "gateway", ":"+gatewayPort, "the `address` on which to listen for clients")
 	flags.StringVar(&f.Peer, "peer", ":"+peerPort, "the `address` on which to listen for other nodes")
@@ -130,7 +137,7 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&f.CertificateLifetime, "certificate-lifetime", enrol.DefaultLifetime, "at a signer, how long the certificates that it gives to nodes last")
 	f.front.register(cmd, &f.Config)
 	f.log.register(cmd)
-	cmd.AddCommand(newInviteCommand(), newDrainCommand(), newRemoveCommand(), newRevokeCommand())
+	cmd.AddCommand(newInviteCommand(), newDrainCommand(), newRemoveCommand(), newRevokeCommand(), newVouchCommand())
 	return cmd
 }
 

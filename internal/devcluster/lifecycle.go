@@ -55,6 +55,8 @@ type Options struct {
 type plan struct {
 	Options
 	Cgroup cgroup.Group
+	// RuntimeDir is on a tmpfs, and has a directory for each machine.
+	RuntimeDir string
 }
 
 // Up starts a new, empty cluster and returns once every node is healthy and in
@@ -100,7 +102,9 @@ func newPlan(options Options) (p plan, err error) {
 	if _, err := cgroup.Vacate(); err != nil { // so that the nodes' groups can have limits
 		return p, fmt.Errorf("prepare control groups: %w", err)
 	}
-	p.Cgroup, err = cgroup.Beneath("driftwell-dev-" + strings.ToLower(rand.Text()[:12]))
+	name := "driftwell-dev-" + strings.ToLower(rand.Text()[:12])
+	p.RuntimeDir = filepath.Join("/dev/shm", name)
+	p.Cgroup, err = cgroup.Beneath(name)
 	return p, err
 }
 
@@ -138,7 +142,7 @@ func (c *Cluster) spawn(p plan, lock *os.File) error {
 	if err := os.Mkdir(c.dir.machines(), 0o700); err != nil {
 		return err
 	}
-	if err := c.dir.savePlan(p); err != nil {
+	if err := errors.Join(c.dir.savePlan(p), os.Mkdir(p.RuntimeDir, 0o700)); err != nil {
 		return err
 	}
 	socket, err := c.listen()
@@ -247,7 +251,7 @@ func teardown(dir layout) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(dir.config()), os.RemoveAll(dir.machines()))
+	return errors.Join(os.RemoveAll(p.RuntimeDir), os.RemoveAll(dir.config()), os.RemoveAll(dir.machines()))
 }
 
 func inParallel[T any](items []T, work func(T) error) error {

@@ -43,6 +43,7 @@ type machine struct {
 	listen      string // a node's gateway, or where a member of the catalog listens for the others
 	admin, peer string
 	dir         string
+	runtimeDir  string        // stands for the machine's /run, which a power cut empties
 	disk        loopdisk.Disk // nodes only
 	diskBytes   int64
 	cpus        []int // empty if it may use all
@@ -112,7 +113,7 @@ func (m *machine) perform(ctx context.Context, req request) error {
 	case verbStop:
 		return m.stop(ctx)
 	case verbPowerOff:
-		return m.powerOff()
+		return errors.Join(m.powerOff(), os.RemoveAll(m.runtimeDir))
 	case verbPause:
 		return m.pause()
 	case verbResume:
@@ -141,7 +142,7 @@ func (m *machine) performOnDisk(req request) error {
 	case verbSaveDisk:
 		return m.disk.Save()
 	case verbWipe:
-		return m.replaceDisk(func() error { return m.disk.Format(m.diskBytes) })
+		return m.replaceDisk(func() error { return errors.Join(m.disk.Format(m.diskBytes), os.RemoveAll(m.runtimeDir)) })
 	case verbRestoreDisk:
 		if !m.disk.Saved() {
 			return errors.New("its disk has not been saved")
@@ -195,7 +196,7 @@ func (m *machine) command(extra Extra) *exec.Cmd {
 	gate := []string{"-c", `read -r _ && exec "$@"`, "sh", m.binary}
 	own := []string{"--name", m.name, "--dir", m.dir, "--credentials", m.credentials()}
 	cmd := exec.Command("/bin/sh", slices.Concat(gate, m.args, own, m.extra.Flags, extra.Flags)...)
-	cmd.Env = slices.Concat(os.Environ(), m.extra.Env, extra.Env)
+	cmd.Env = slices.Concat(os.Environ(), []string{"RUNTIME_DIRECTORY=" + m.runtimeDir}, m.extra.Env, extra.Env)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}
 	if m.isNode() {
 		container.SetIsolated(cmd)

@@ -75,7 +75,7 @@ func (s *supervisor) addMachine(name, site string) *machine {
 	n := len(s.machines)
 	m := &machine{
 		name: name, site: site, layout: s.dir, binary: s.plan.Binary, logger: s.logger,
-		cgroup: s.plan.Cgroup.Child(name),
+		cgroup: s.plan.Cgroup.Child(name), runtimeDir: filepath.Join(s.plan.RuntimeDir, name),
 		// Other clusters use the same ones, but never towards our relays.
 		sourceIP: netip.AddrFrom4([4]byte{127, 1, byte(n / perBlock), byte(n%perBlock + 1)}),
 	}

@@ -21,6 +21,9 @@ var (
 	// LongStampNames gives the name of a ledger's milestone a field of its own, in the ledger, the queue's log and a
 	// delivery. From then on gateways get their stamps only from the primary, which stops telling them to the catalog.
 	LongStampNames = Feature{since: 3}
+	// Memos lets a member that has crashed keep its ID, by its memo or on an operator's word. It adds fields to
+	// a group's messages and to its saved state, and every voter must keep its side of the rules.
+	Memos = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 	// StopSignal is a spec's `stop_signal`.

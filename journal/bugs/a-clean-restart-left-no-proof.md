@@ -58,4 +58,6 @@ A stop amid a change of voters stopped the service in one of six tries, over a r
 `TestTwoCleanRestartsInARowSurviveWhileOneSiteIsDown`, `TestTheLastNodesOfAClusterStopAtOnce`, and those in `proof_test.go`. In the simulation, `TestNoOldDiskResumesAmidCleanRestarts` and `TestNoFormerMemberResumesAmidCleanRestarts`
 passed seeds 1 to 1,500, in which 1,547 members resumed after two stops and 230 after a long one.
 
-Expected to fail: `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`, `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer` and `TestACleanStopOutlivesAPendingChangeOfVoters`.
+[The memo](../crashes.md) has since covered the broken link, if the machine runs on: `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`. After a reboot, `driftwell node vouch` ends the wait.
+
+Expected to fail: `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer` and `TestACleanStopOutlivesAPendingChangeOfVoters`.

@@ -6,11 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -35,6 +37,14 @@ func TestANodeEndsWhenTheKernelAnnouncesARestore(t *testing.T) {
 	check(exec.Command("sh", "-c", `printf %s "$1" >"$0" && chmod +x "$0"`, program, fmt.Sprintf(withKernelLog, binary, pipe)).Run())
 
 	c := rig.UpWith(t, devcluster.Options{Topology: rig.Sites(time.Millisecond, "a"), Binary: program})
+	// They have gone back with the disk, and must not outlive the node.
+	memos := func() []string {
+		environment := testkit.Must(os.ReadFile(fmt.Sprintf("/proc/%d/environ", c.Nodes()[0].Pid)))
+		dirs := regexp.MustCompile("RUNTIME_DIRECTORY=([^\x00]*)").FindAllSubmatch(environment, -1)
+		return testkit.Must(filepath.Glob(string(dirs[len(dirs)-1][1]) + "/*.memos"))
+	}
+	testkit.Await(t, "the memos", func() bool { return len(memos()) == 1 })
+	memoFile := memos()[0]
 	_, err = log.WriteString("5,812,5200311,-;random: crng reseeded due to virtual machine fork\n")
 	check(err)
 	c.Eventually("the node to end", func() error {
@@ -43,6 +53,9 @@ func TestANodeEndsWhenTheKernelAnnouncesARestore(t *testing.T) {
 		}
 		return nil
 	})
+	if _, err := os.Stat(memoFile); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("its memos are still there: %v", err)
+	}
 	check(c.Start(t.Context(), "a-1"))
 	for _, e := range c.Events("") {
 		if e.Kind == "node-stopping" {

@@ -63,7 +63,7 @@ var (
 	RottenImage = Fault{Name: "rotten-image", harm: disables, occupies: true, sign: `node=NODE event=image-damaged`, strike: rotImage}
 	// Vandalism flips bits in, truncates or deletes any of a stopped node's files.
 	Vandalism = Fault{Name: "vandalism", harm: destroys, occupies: true, bitesOnReturn: true, strike: vandalise,
-		sign: `msg="NODE (joins as member|has compared logs|has proved)|damaged.* node=NODE |node=NODE .*damaged`}
+		sign: signContinued + "|" + signRejoined + `|msg="NODE has proved|damaged.* node=NODE |node=NODE .*damaged`}
 )
 
 // ColdState returns a directory to import, with a file that no app touches. A young

@@ -44,13 +44,15 @@ type Fault struct {
 const (
 	signUnreachable = `msg="peer is down".* peer=NODE `
 	signRejoined    = `msg="NODE (joins as member|has compared logs)`
+	signContinued   = `msg="NODE has shown that its disk is as it left it`
 	signAppFailed   = `node=NODE event=app-failed`
 )
 
 // Faults of processes.
 var (
 	// Kill is SIGKILL to a node and its containers.
-	Kill = Fault{Name: "kill", harm: disables, occupies: true, sign: signRejoined, bitesOnReturn: true,
+	Kill = Fault{Name: "kill", harm: disables, occupies: true, bitesOnReturn: true,
+		sign:   signContinued + "|" + signRejoined,
 		strike: func(b *Blow) func() { b.do(b.cluster.Kill); return b.start }}
 	// PowerLoss also drops what was not synced, and closes no connection.
 	PowerLoss = Fault{Name: "power-loss", harm: disables, occupies: true, sign: signRejoined, bitesOnReturn: true,

@@ -135,7 +135,7 @@ func (m mirror) PublishRelease(_ context.Context, _ id.Service, p catalog.Public
 	})
 }
 
-func (m mirror) ConnectedFor() time.Duration {
+func (m mirror) UpFor() time.Duration {
 	if !m.connected() {
 		return 0
 	}

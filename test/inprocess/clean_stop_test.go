@@ -102,9 +102,6 @@ func TestACleanStopOutlivesAStallThatBeginsWithinItWhileOneSiteIsDown(t *testing
 }
 
 func TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown(t *testing.T) {
-	if testkit.KnownBug(t, noPrimaryAfterACleanRestart) {
-		return
-	}
 	restartASurvivor(t, func(s *survivors) {
 		s.isolate(s.backup, true)
 		time.Sleep(10 * time.Second)

@@ -18,6 +18,7 @@ var errSecondGroup = errors.New("a second group has formed")
 type catalog struct {
 	record    *group.Configuration // nil if it has none
 	downUntil time.Duration
+	ended     bool // the service has been deleted or recovered
 	// earlier holds all the records that it has had.
 	earlier []*group.Configuration
 }
@@ -163,6 +164,7 @@ func (n *node) inquire() {
 	record, goneBack := w.catalog.record, w.catalog.hasGoneBack()
 	if f.CatalogRead = w.catalogUp(); f.CatalogRead {
 		see(record, votersOf(record))
+		f.Ended = w.catalog.ended
 		if f.RecordedVoters = votersOf(record); isLater(n.disk.mirror, record) {
 			f.RecordedVoters = votersOf(n.disk.mirror)
 		}

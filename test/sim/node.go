@@ -52,6 +52,10 @@ type node struct {
 	rate  float64 // of its clock
 	disk  medium
 	old   []medium // copies that it may come back with
+	// memory is the machine's tmpfs, and original the machine whose disk was copied into this one, if any.
+	memory   *crashdisk.Disk
+	original *idleMachine
+	offUntil time.Duration // it does not start before then
 	// harmed is set from when its disk loses data until the group has made that
 	// good. At most f nodes are harmed at once.
 	harmed bool
@@ -139,6 +143,10 @@ func (n *node) boot() {
 		return
 	}
 	w := n.w
+	if w.now < n.offUntil {
+		w.after(n.offUntil-w.now, n.boot)
+		return
+	}
 	n.up = true
 	n.disk.SetCapacity(diskBytes)
 	n.process++
@@ -147,7 +155,9 @@ func (n *node) boot() {
 	}
 	w.network.changed(n)
 	var err error
-	if n.wal, err = wal.Open(n.disk, walDir, walOptions(w.rng.Uint32())); !n.check(err) {
+	options := walOptions(w.rng.Uint32())
+	options.Memos = n.memoFile()
+	if n.wal, err = wal.Open(n.disk, walDir, options); !n.check(err) {
 		return
 	}
 	w.checker.synced(n)
@@ -193,6 +203,7 @@ func (n *node) powerOff() {
 		n.kill()
 		n.disk.Crash()
 	}
+	n.memory = nil
 }
 
 // kill loses the process. What it had not synced can be read, and may yet be lost.

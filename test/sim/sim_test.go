@@ -148,6 +148,24 @@ func TestNoFormerMemberResumesAmidCleanRestarts(t *testing.T) {
 	sample(t, Config{GroupOnly: true, Restarts: true, Migrates: true}, "resumed after two stops", "former quorum")
 }
 
+func TestNoOldOrCopiedDiskResumesAmidCrashes(t *testing.T) {
+	t.Parallel()
+	goals := []string{"continued", "vouched", "old disk", "empty disk", "original returns"}
+	for name, config := range map[string]Config{
+		"group":     {GroupOnly: true},
+		"restarts":  {GroupOnly: true, Restarts: true, LosesForGood: true},
+		"migration": {GroupOnly: true, Migrates: true},
+		"restores":  {GroupOnly: true, Migrates: true, Restores: true},
+		"service":   {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config.Crashes = true
+			sample(t, config, slices.Clone(goals)...)
+		})
+	}
+}
+
 func TestServiceKeepsItsPromisesWhileReadsFail(t *testing.T) {
 	t.Parallel()
 	sample(t, Config{FailsReads: true}, "read failed")

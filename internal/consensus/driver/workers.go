@@ -25,6 +25,12 @@ func (d *Driver) LivenessChanged(node id.Node) {
 	d.inputs.Raise()
 }
 
+// Tick has the group look again at all that may have become due. It never blocks.
+func (d *Driver) Tick() {
+	d.wantTick.Store(true)
+	d.inputs.Raise()
+}
+
 func (d *Driver) takeInputs() {
 	if d.wantAsk.Swap(false) {
 		d.with(d.group.WantConfirmation)

@@ -219,7 +219,8 @@ func (n *node) step(input func(*Group)) {
 		if slices.ContainsFunc(c.inFlight, func(e envelope) bool { return e.from == n.name && e.To == p.To && slices.Equal(e.Data, p.Data) }) {
 			continue
 		}
-		if c.inFlight = append(c.inFlight, envelope{n.name, p}); !c.quiet {
+		// Introductions follow every new ID, and would only clutter the scripts.
+		if c.inFlight = append(c.inFlight, envelope{n.name, p}); !c.quiet && p.Data[0] != tagIntroduction {
 			c.printf("%s->%s %s", n.name, p.To, describeMessage(p.Data))
 		}
 	}

@@ -31,7 +31,8 @@
 //   - I7: no log begins after [Configuration.Floor], which rises only as far as the
 //     durable checkpoints of copies at f+1 sites.
 //   - I8: a run starts with no member ID, whatever its disk says. It gets one from a
-//     leader or by a recovery (rejoin.go), or by proof of a clean stop (proof.go).
+//     leader or by a recovery (rejoin.go), by proof of a clean stop (proof.go), by the
+//     memo that its last run left in memory (memo.go), or on an operator's word (vouch.go).
 //     Former members become a group again only if the catalog and most nodes are restored
 //     with them (inquiry.go). Both groups then stop when they meet (fork.go).
 //   - I9: a [Confirmation] rests on no clock, but on a quorum's answers to an ask that was drawn after the read arrived.

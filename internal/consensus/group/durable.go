@@ -30,6 +30,7 @@ type durable struct {
 	pending       []*Configuration // later ones in the log; on disk, also some that never got there
 	lost          bool             // the log may lack entries that this node acknowledged
 	removed       bool
+	behind        bool // it has recovered, and its log has not reached its minimum since
 	forked        bool // the group has two histories
 	claim         claim
 	proofs        []proof
@@ -58,6 +59,8 @@ func (d *durable) code(c wire.Codec) {
 		wire.Number(c, &p.boot)
 		wire.Number(c, &p.usedBy)
 	})
+	c.TaggedFlag(1, &d.behind)
+	c.EndTagged()
 }
 
 // load reads the disk. A damaged log counts as empty, but is left as it is for

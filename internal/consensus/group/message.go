@@ -58,6 +58,7 @@ const (
 	tagRemovalNotice
 	tagForkNotice
 	tagDoubtNotice
+	tagIntroduction
 )
 
 var bodies = [...]func() body{
@@ -81,6 +82,7 @@ var bodies = [...]func() body{
 	tagRemovalNotice:       func() body { return new(removalNotice) },
 	tagForkNotice:          func() body { return new(forkNotice) },
 	tagDoubtNotice:         func() body { return new(doubtNotice) },
+	tagIntroduction:        func() body { return new(introduction) },
 }
 
 // tags is the reverse of bodies.
@@ -286,12 +288,32 @@ type removalNotice struct{ configurationNotice }
 
 // hello asks for a report. From a run that has no ID, it also asks a leader for one.
 type hello struct {
+	greeting
+	runs []Boot    // in the memo by which it hopes to resume, if any
+	off  []id.Node // the voters without which it is about to go on, on an operator's word
+}
+
+func (b *hello) code(c wire.Codec) {
+	b.greeting.code(c)
+	c.TaggedRecord(1, len(b.runs) > 0, func(c wire.Codec) { codeRuns(c, &b.runs) })
+	codeTaggedNodes(c, 2, &b.off)
+	c.EndTagged()
+}
+
+func codeTaggedNodes(c wire.Codec, tag wire.Tag, nodes *[]id.Node) {
+	c.TaggedRecord(tag, len(*nodes) > 0, func(c wire.Codec) {
+		wire.List(c, nodes, func(node *id.Node) { wire.Text(c, node) })
+	})
+}
+
+// greeting is the part of a hello that a report repeats.
+type greeting struct {
 	boot  Boot
 	round uint64
 	claim Boot // the run whose clean stop it hopes to prove, if any
 }
 
-func (b *hello) code(c wire.Codec) {
+func (b *greeting) code(c wire.Codec) {
 	wire.Number(c, &b.boot)
 	wire.Number(c, &b.round)
 	wire.Number(c, &b.claim)
@@ -299,7 +321,7 @@ func (b *hello) code(c wire.Codec) {
 
 // report is what a node's disk says, in answer to a hello.
 type report struct {
-	answers       hello
+	answers       greeting
 	boot          Boot
 	term          id.Term
 	last          Position
@@ -309,6 +331,9 @@ type report struct {
 	votes         bool // it holds an ID and its log has reached its minimum
 	leads         bool
 	vouches       bool // for the hello's claim
+	recognises    bool // the hello's runs include the last that it has heard of that node
+	// forgot repeats the hello's voters that are off, once it has given up its proofs and runs of them.
+	forgot []id.Node
 }
 
 func (b *report) code(c wire.Codec) {
@@ -319,6 +344,18 @@ func (b *report) code(c wire.Codec) {
 	codeConfiguration(c, &b.configuration)
 	codeConfigurations(c, &b.pending)
 	c.Flags(&b.lost, &b.votes, &b.leads, &b.vouches)
+	c.TaggedFlag(1, &b.recognises)
+	codeTaggedNodes(c, 2, &b.forgot)
+	c.EndTagged()
+}
+
+// introduction tells a voter which run holds another voter's ID. Unless it answers one, it asks for the same.
+type introduction struct{ boot, answers Boot }
+
+func (b *introduction) code(c wire.Codec) {
+	wire.Number(c, &b.boot)
+	wire.Number(c, &b.answers)
+	c.EndTagged()
 }
 
 // stopNotice asks the receiver to keep proof that the sender has stopped cleanly.

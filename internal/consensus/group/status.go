@@ -94,10 +94,13 @@ func (g *Group) problem() (problem string, stuck bool) {
 		return "it is not a member", false
 	case g.self == 0 && (g.rejoin.problem == "" || g.rejoin.leaderSeen > max(g.rejoin.began, g.now-stuckAfter)):
 		return "it is rejoining the group", false
+	case g.self == 0 && lasting:
+		return g.rejoin.problem + g.adviseWord(), true
 	case g.self == 0:
-		return g.rejoin.problem, lasting
+		return g.rejoin.problem, false
 	case g.leader.id == 0 && !g.configuration.hasQuorum(g.live):
-		return fmt.Sprintf("it has no quorum: of %d voters, %s cannot be reached or crashed", g.configuration.voters(), g.missingVoters()), lasting
+		return fmt.Sprintf("it has no quorum: of %d voters, %s cannot be reached or must rejoin",
+			g.configuration.voters(), g.missingVoters()), lasting
 	case g.leader.id == 0 && !g.configuration.hasQuorum(func(m *Member) bool { return g.live(m) && g.stays(m) }):
 		return "it has no quorum without a voter that is being removed, and is waiting for " + g.missingVoters(), lasting
 	case g.leader.id == 0 && g.belowMinLog() && g.rejoin.problem != "":

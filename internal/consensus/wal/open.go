@@ -24,7 +24,7 @@ func open(fs disk.FS, dir string, options Options, load func(*WAL) error) (*WAL,
 	w := &WAL{fs: fs, dir: dir, options: options, logs: map[string]*Log{}, unreadable: map[position]int64{}}
 	w.flushed.L = &w.mu
 	if err := load(w); err != nil {
-		return nil, fmt.Errorf("open write-ahead log: %w", errors.Join(err, w.closeSegments()))
+		return nil, fmt.Errorf("open write-ahead log: %w", errors.Join(err, w.closeSegments(), w.memos.close()))
 	}
 	return w, nil
 }
@@ -61,6 +61,10 @@ func (w *WAL) resume(found *findings) error {
 		w.segments = []*segment{w.newSegment(0)}
 		w.sealed = true
 	} else if err := w.repairTail(w.segments[len(w.segments)-1], found.tail, found.last); err != nil {
+		return err
+	}
+	var err error
+	if w.memos, err = openMemos(w.options.Memos, found.lastFrames); err != nil {
 		return err
 	}
 	if err := w.holdBallast(); err != nil {

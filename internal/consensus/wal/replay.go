@@ -18,6 +18,8 @@ type replay struct {
 	lastLoss position // the end of the latest stretch whose records are unknown
 	removals bool     // some records of a removed log may remain
 	keepsAll bool     // see [WAL.Remnants]
+	// lastFrames are the last two that have records, in order. See [MemoFile].
+	lastFrames [2]frameID
 }
 
 // span is the place of a frame in its segment.
@@ -93,6 +95,10 @@ func (r *replay) frames(s *segment, content []byte, frames []span, end position)
 		}
 	}
 	r.skip(next, end)
+	frames = slices.DeleteFunc(slices.Clone(frames), func(f span) bool { return f.end-f.start <= frameHeaderBytes })
+	for _, f := range frames[max(len(frames)-len(r.lastFrames), 0):] {
+		r.lastFrames = [2]frameID{r.lastFrames[1], identify(content[f.start:f.end], s.start+position(f.start))}
+	}
 }
 
 // skip notes a stretch that could not be read. One no longer than a frame's

@@ -60,6 +60,8 @@ type Options struct {
 	// Mend, if set, may change the logs that replace those with a sector that cannot be read. No crash leaves them in
 	// place without those changes, although only this Open will know of the sector.
 	Mend func(*WAL) error
+	// Memos, if set, lets the logs have memos.
+	Memos *MemoFile
 	// patient makes Open fail with [ErrUnreadable], rather than take a sector that cannot be read for damage.
 	patient bool
 }
@@ -70,6 +72,7 @@ type WAL struct {
 	dir     string
 	options Options
 
+	memos       *memos
 	unreadPages int
 	// remnants is nil unless the WAL is only being inspected.
 	remnants map[string][]event
@@ -139,6 +142,9 @@ func (w *WAL) Names() []string {
 // Remove deletes a log, if it exists. Its [Log] fails from then on, and the name
 // is free for a new one. Later calls of [WAL.Reclaim] take its records off the disk.
 func (w *WAL) Remove(name string) error {
+	if err := w.memos.set(name, nil); err != nil {
+		return err
+	}
 	return w.change(func() error {
 		if l := w.logs[name]; l != nil {
 			l.remove()
@@ -202,6 +208,9 @@ func (w *WAL) flush() {
 
 	w.mu.Unlock()
 	err := w.writeFrame(target, frame, at)
+	if err == nil {
+		err = w.memos.noteSynced(frame, at)
+	}
 	w.mu.Lock()
 
 	defer w.flushed.Broadcast()
@@ -256,5 +265,5 @@ func (w *WAL) Close() error {
 		w.flushed.Wait()
 	}
 	w.err = ErrClosed
-	return errors.Join(err, w.closeSegments())
+	return errors.Join(err, w.closeSegments(), w.memos.close())
 }

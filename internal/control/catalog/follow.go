@@ -20,6 +20,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	grpcpeer "google.golang.org/grpc/peer"
 
 	"github.com/driftwell/driftwell/internal/notify"
@@ -71,6 +72,8 @@ type session struct {
 	member pki.Identity
 	// began is when all records had been read.
 	began time.Time
+	// upSince is when the member became part of a quorum, if it has said.
+	upSince atomic.Pointer[time.Time]
 	// caughtUp is set once the mirror has all that etcd had when the session began.
 	caughtUp atomic.Bool
 	catchUps catchUps
@@ -191,7 +194,11 @@ func (s *session) probe(ctx context.Context) (pki.Identity, int64, error) {
 	request := &etcdserverpb.RangeRequest{Key: []byte(recordsPrefix)}
 	// Unlike the client's Get, this fails at once if the connection is refused.
 	var member grpcpeer.Peer
-	reply, err := etcdserverpb.NewKVClient(s.client.ActiveConnection()).Range(ctx, request, grpc.Peer(&member))
+	var header metadata.MD
+	ctx = metadata.AppendToOutgoingContext(ctx, UptimeHeader, "?")
+	kv := etcdserverpb.NewKVClient(s.client.ActiveConnection())
+	reply, err := kv.Range(ctx, request, grpc.Peer(&member), grpc.Header(&header))
+	s.noteUptime(header)
 	security, _ := member.AuthInfo.(credentials.TLSInfo)
 	return pki.Remote(security.State), reply.GetHeader().GetRevision(), err
 }

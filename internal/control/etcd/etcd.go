@@ -27,6 +27,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/credentials"
@@ -117,7 +118,8 @@ func Run(ctx context.Context, config Config) error {
 func (c Config) serve(ctx context.Context, g *guard, token string) error {
 	trusted := g.trustedMembers()
 	settings := c.settings(trusted, token)
-	settings.GRPCAdditionalServerOptions = g.options(c.Dir)
+	var up uptime
+	settings.GRPCAdditionalServerOptions = append(g.options(c.Dir), grpc.ChainUnaryInterceptor(up.report))
 	var least slog.LevelVar
 	least.Set(slog.LevelError)
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zaplog.New(c.Logger.With("part", "etcd"), &least).WithOptions(zap.WithPanicHook(explainer{c})))
@@ -136,6 +138,7 @@ func (c Config) serve(ctx context.Context, g *guard, token string) error {
 	defer cancel()
 	background.Go(func() { g.follow(ctx, store) })
 	background.Go(func() { enrol.KeepRenewed(ctx, c.Credentials, c.askSigners(store), c.Logger) })
+	background.Go(func() { up.follow(ctx, func() bool { return member.Server.Leader() != 0 }) })
 	background.Go(func() { c.keepSpace(ctx, member.Server) })
 	superseded := make(chan struct{})
 	background.Go(func() {

@@ -17,7 +17,7 @@ import (
 // longConnected spares a test the time for which a catalog that has just started is not believed.
 type longConnected struct{ *catalog.Catalog }
 
-func (longConnected) ConnectedFor() time.Duration { return time.Hour }
+func (longConnected) UpFor() time.Duration { return time.Hour }
 
 // listless is a mirror whose list of the nodes is not whole.
 type listless struct{ longConnected }
@@ -61,4 +61,30 @@ func TestARebuiltCatalogVouchesForNobodyUntilAllNodesHaveAnswered(t *testing.T) 
 	}
 	testkit.Run(t, other.Run)
 	testkit.Await(t, "the catalog vouches again", catalogRead)
+}
+
+// A node that has just started must not take a catalog for young that has been serving all along, nor the reverse.
+func TestTheCatalogSaysHowLongItHasBeenUp(t *testing.T) {
+	t.Parallel()
+	members := controltest.NewCluster(t, 1)
+	connect := func(name id.Node) *catalog.Catalog {
+		c := catalog.Open(members.Config(catalog.Node{Name: name, Site: "london"}))
+		testkit.Run(t, c.Run)
+		testkit.Await(t, "the catalog answers", c.Connected)
+		return c
+	}
+	first := connect("a")
+	testkit.Await(t, "the catalog ages", func() bool { return first.ConnectedFor() > 2*time.Second })
+	if second := connect("b"); second.UpFor() < second.ConnectedFor()+time.Second {
+		t.Errorf("a new connection finds the catalog up for %v", second.UpFor())
+	}
+
+	members.Stop(0)
+	testkit.Await(t, "the connection ends", func() bool { return !first.Connected() })
+	restarted := time.Now()
+	members.Start(0)
+	testkit.Await(t, "the catalog answers again", first.Connected)
+	if up := first.UpFor(); up > time.Since(restarted) {
+		t.Errorf("a catalog that has just started has been up for %v", up)
+	}
 }

@@ -34,7 +34,7 @@ type node struct {
 
 func (n node) Service(string) (catalog.Service, bool) { return n.mirror, true }
 func (n node) ListsNodesFor(id.Service) bool          { return !n.damagedCache }
-func (n node) ConnectedFor() time.Duration            { return n.connectedFor }
+func (n node) UpFor() time.Duration                   { return n.connectedFor }
 func (n node) Revoked(name id.Node) bool              { return name == "revoked" }
 
 func (n node) FetchStored(context.Context, string) (catalog.Service, error) {

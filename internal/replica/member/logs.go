@@ -22,6 +22,7 @@ type Logs struct {
 	disk  disk.FS
 	dir   string
 	clock func() time.Duration
+	memos *wal.MemoFile
 
 	// aside is held for reading while a log that was set aside is open, and for writing while one is changed.
 	aside sync.RWMutex
@@ -40,7 +41,7 @@ func (k *Logs) Get() (*wal.WAL, error) {
 		k.current = nil
 	}
 	if k.current == nil {
-		w, err := k.opener.Open(k.clock(), k.disk, k.dir, wal.Options{})
+		w, err := k.opener.Open(k.clock(), k.disk, k.dir, wal.Options{Memos: k.memos})
 		if err != nil {
 			return nil, fmt.Errorf("open the log: %w", err)
 		}

@@ -290,6 +290,14 @@ func (m *Member) HeedNews() {
 	}
 }
 
+// Vouch is [driver.Driver.Vouch].
+func (m *Member) Vouch(off []id.Node) error {
+	if r := m.view.Load().run; r != nil {
+		return r.driver.Vouch(off)
+	}
+	return errors.New("it is not running")
+}
+
 // NodeChanged reports a change to a node's record in the catalog, such as a drain.
 func (m *Member) NodeChanged(node id.Node) {
 	if slices.Contains(m.view.Load().standing.nodes, node) {

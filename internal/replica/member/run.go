@@ -24,6 +24,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/state/transfer"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // smallCommitBytes tells a commit that a client waits for from a part of a flood.
@@ -66,6 +67,7 @@ type run struct {
 	crowdedSince          time.Time
 	tickets               *operator.Tickets
 	// Only Tick uses these.
+	clusterVersion version.Cluster
 	retainedBytes  int64
 	keepsLittleLog bool
 }
@@ -101,10 +103,10 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 	defer close(r.joined)
 	config := driver.Config{
 		Self: r.node.Self, PresentSite: r.node.Site, Site: r.node.Site, F: r.Spec().F, Service: r.ID, Clock: r.node.Clock,
-		WAL: r.logs, Network: network{r.node.Peers, r.Member, r.ID.String()}, Machine: r, Speculate: r.speculate,
+		Version: r.node.Peers.Gate(),
+		WAL:     r.logs, Network: network{r.node.Peers, r.Member, r.ID.String()}, Machine: r, Speculate: r.speculate,
 		Inquire:  func(done func(driver.Findings)) { r.node.Inquiries.Inquire(r.ID, done) },
 		Contacts: r.contacts, ListedSite: r.node.listedSite, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
-		Version: r.node.Peers.Gate(),
 	}
 	if s != nil {
 		config.Mark = s.Mark()
@@ -306,6 +308,10 @@ func (m *Member) Tick(freeBytes int64) {
 	}
 	m.HeedNews() // it may have come between two runs
 	r.fitLogTo(freeBytes)
+	if now := m.node.Peers.Gate().Version(); now != r.clusterVersion {
+		r.clusterVersion = now
+		r.driver.Tick() // An idle group would not notice what the version now allows.
+	}
 	if v.state == lifecycle.Witness || v.state == lifecycle.Following || v.state == lifecycle.Leading {
 		r.fetchKeptImages()
 	}

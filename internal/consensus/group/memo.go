@@ -1,0 +1,239 @@
+package group
+
+// A member whose process dies while its machine runs on may come back under its old ID, and so needs no quorum of
+// the others. It has to show two things (I8).
+//
+// Its disk is as its last run left it. The log's memo shows that: see [wal.MemoFile]. But a run may have found an old
+// disk, and left it so. Therefore the memo names an ID only if the run held it, and had on its disk all that it must.
+//
+// No other machine has run as this member since, on a copy of the disk. Such a run gets the ID only by a recovery,
+// in which every voter hears from it, or by proof of a clean stop, and leaving a proof ends the memo. It gets a new
+// ID only by a change of the voters. So each voter keeps, in its own memo, the last run that it has heard of every
+// other voter, and forgets them all when the voters change. The member resumes once f other voters say that its memo
+// lists that run. For an old disk to pass, those f would have to be old too. A voter that has forgotten says no.
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/version"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+const (
+	// maxMemoRuns is how many runs in a row a voter may miss, and still recognise the next.
+	maxMemoRuns = 16
+	// maxIntroductions is about ten seconds' worth. They begin again when the other voter restarts or reconnects.
+	maxIntroductions = 8
+)
+
+// memo is what a run leaves for the next one on the same machine.
+type memo struct {
+	member       id.Member // zero unless the next run may resume
+	restartedIn  id.Term   // the term of the last restart that a run knew of while it held that ID
+	restartAfter id.Term
+	runs         []Boot // that have had this memo, oldest first
+	heard        map[id.Member]Boot
+}
+
+func (m *memo) code(c wire.Codec) {
+	wire.Number(c, &m.member)
+	wire.Number(c, &m.restartedIn)
+	wire.Number(c, &m.restartAfter)
+	codeRuns(c, &m.runs)
+	voters := slices.Sorted(maps.Keys(m.heard))
+	wire.List(c, &voters, func(voter *id.Member) {
+		wire.Number(c, voter)
+		run := m.heard[*voter]
+		if wire.Number(c, &run); c.R != nil {
+			m.heard[*voter] = run
+		}
+	})
+	c.EndTagged()
+}
+
+func codeRuns(c wire.Codec, runs *[]Boot) {
+	wire.List(c, runs, func(run *Boot) { wire.Number(c, run) })
+}
+
+// memory is a run's memo, and what it needs to keep that true.
+type memory struct {
+	memo
+	// resuming is set from the start of a run that has found a memo, until it has an ID or gives up.
+	resuming bool
+	// soundAt is the change to the log that makes the disk worthy of this run's ID, or zero if that is yet to come.
+	soundAt uint64
+	// kept says that the cluster's version has allowed memos.
+	kept          bool
+	introductions map[id.Node]*introductions
+}
+
+func newMemory(run Boot) memory {
+	return memory{
+		memo:          memo{runs: []Boot{run}, heard: map[id.Member]Boot{}},
+		introductions: map[id.Node]*introductions{},
+	}
+}
+
+// introductions is how far a run has got in making itself known to another voter.
+type introductions struct {
+	resend retry
+	left   int
+}
+
+// loadMemo comes before the run has written or sent anything.
+func (g *Group) loadMemo() {
+	m := &g.memory
+	found := memo{heard: map[id.Member]Boot{}}
+	sound := !g.damaged && !g.lost && !g.removed && !g.forked
+	if sound && g.options.Version.Allows(version.Memos) && decode(g.log.Memo(), &found) == nil {
+		m.heard = found.heard
+		if m.resuming = found.member != 0; m.resuming {
+			earlier := found.runs[max(len(found.runs)+1-maxMemoRuns, 0):]
+			m.member, m.restartedIn, m.runs = found.member, found.restartedIn, append(earlier, g.options.Boot)
+			g.restartAfter = found.restartAfter
+		}
+	}
+	g.storeMemo()
+}
+
+// storeMemo follows each change to the memo at once, so the change precedes any message or write that rests on it.
+func (g *Group) storeMemo() {
+	var stored []byte
+	if g.memory.kept = g.options.Version.Allows(version.Memos); g.memory.kept && g.err == nil {
+		g.memory.restartAfter = g.restartAfter
+		stored = encode(&g.memory.memo)
+	}
+	if err := g.log.SetMemo(stored); err != nil && g.err == nil {
+		g.err = err
+	}
+}
+
+// endMemo keeps the next run from resuming, unless this one comes to hold an ID again.
+func (g *Group) endMemo() {
+	m := &g.memory
+	if m.resuming {
+		m.resuming, m.runs = false, []Boot{g.options.Boot}
+		g.rejoin.resend.reset() // to ask for a new ID
+	}
+	m.member, m.soundAt = 0, 0
+	g.storeMemo()
+}
+
+// forgetRuns makes this member say no to every memo, until the other voters have introduced themselves again.
+func (g *Group) forgetRuns() {
+	clear(g.memory.heard)
+	clear(g.memory.introductions)
+	g.storeMemo()
+}
+
+// advanceMemo lets the next run resume, once this one has an ID and its disk has all that goes with that.
+func (g *Group) advanceMemo() {
+	m := &g.memory
+	if g.self == 0 || g.belowMinLog() || g.configuration.F == 0 || !g.options.Version.Allows(version.Memos) {
+		return
+	}
+	if m.soundAt == 0 {
+		m.soundAt = g.written
+	}
+	restartedIn := g.newest().Restarts.Latest().Term
+	current := m.kept && m.member == g.self && m.restartedIn == restartedIn && m.restartAfter == g.restartAfter
+	if !current && g.synced >= m.soundAt {
+		m.member, m.restartedIn = g.self, restartedIn
+		g.storeMemo()
+	}
+	g.advanceIntroductions()
+}
+
+// advanceIntroductions makes this run known to the other voters, and theirs to it. Hellos do not suffice, since a
+// voter may have been away for them, or have forgotten them at a change of the voters.
+func (g *Group) advanceIntroductions() {
+	if !g.configuration.isVoter(g.self) || !g.votersSettled() {
+		return
+	}
+	for i := range g.configuration.Members {
+		voter := &g.configuration.Members[i]
+		if !voter.Voter || voter.ID == g.self {
+			continue
+		}
+		sent := g.memory.introductions[voter.Node]
+		if sent == nil {
+			sent = &introductions{left: maxIntroductions}
+			g.memory.introductions[voter.Node] = sent
+		}
+		if sent.left > 0 && g.alive(voter.Node) && g.retryDue(&sent.resend, g.options.Peers.RTT(voter.Node)) {
+			sent.left--
+			g.send(voter.contact(), &introduction{boot: g.options.Boot})
+		}
+	}
+}
+
+func (g *Group) onIntroduction(b *introduction) {
+	voter := g.configuration.On(g.sender.node)
+	if g.self == 0 || voter == nil || !voter.Voter || voter.ID != g.sender.id || !g.votersSettled() {
+		return
+	}
+	g.noteRun(voter, b.boot)
+	if b.answers == 0 {
+		g.send(g.sender, &introduction{boot: g.options.Boot, answers: b.boot})
+	} else if sent := g.memory.introductions[voter.Node]; sent != nil && b.answers == g.options.Boot {
+		sent.left = 0
+	}
+}
+
+func (g *Group) noteRun(voter *Member, run Boot) {
+	if g.memory.heard[voter.ID] != run {
+		g.memory.heard[voter.ID] = run
+		g.storeMemo()
+	}
+}
+
+// recognises reports whether the last run that this member has heard of the sender's node is in the sender's memo.
+// It does not note a run that it refuses, or that run's next hello would pass.
+func (g *Group) recognises(h *hello) bool {
+	voter := g.configuration.On(g.sender.node)
+	if voter == nil || !voter.Voter {
+		return false
+	}
+	last, heard := g.memory.heard[voter.ID]
+	listed := heard && slices.Contains(h.runs, last)
+	if listed || len(h.runs) == 0 {
+		g.noteRun(voter, h.boot)
+	}
+	return listed
+}
+
+// advanceResuming takes back the ID in the memo once f other voters recognise this run. It gives up if they do not,
+// and there is another way to an ID.
+func (g *Group) advanceResuming() {
+	s, r := &g.rejoin, g.configuration
+	own := r.On(g.options.Self)
+	if own == nil || own.ID != g.memory.member || !own.Voter || g.hasMoved() {
+		g.endMemo()
+		return
+	}
+	others := func(matches func(*report) bool) int {
+		return r.countVoters(func(m *Member) bool {
+			return m.ID != own.ID && s.reports[m.Node] != nil && matches(s.reports[m.Node])
+		})
+	}
+	recognised := others(func(r *report) bool { return r.recognises }) >= r.F
+	// Voters that have restarted too may be former members, or have been off while this one ran elsewhere on an
+	// operator's word. An inquiry shows the first, and a restart that this member has missed may mean the second.
+	besideRunning := others(func(r *report) bool { return r.recognises && r.votes }) >= r.F && !g.foundLater()
+	mayInquire := recognised && !g.hasRestartedSince(g.memory.restartedIn)
+	allReported := others(func(*report) bool { return true }) == r.voters()-1
+	hasLeader := s.leader != "" && g.alive(s.leader)
+	switch {
+	case g.synced < g.written:
+	case besideRunning || mayInquire && g.confirmCurrent(r.F):
+		g.oweRestart()
+		g.takeID(own.ID)
+		g.event("continued", "%s has shown that its disk is as it left it, and stays member %d", g.options.Self, own.ID)
+	case allReported && !recognised:
+		g.endMemo()
+	case (hasLeader || allReported && (!mayInquire || g.foundLater())) && g.due(s.began+claimTimeout):
+		g.endMemo()
+	}
+}

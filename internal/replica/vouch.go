@@ -1,0 +1,17 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// vouch gives an operator's word to every member, and returns why some have yet to rejoin their groups.
+func (h *Host) vouch(off []id.Node) (waiting []string) {
+	for _, m := range h.allMembers() {
+		if err := m.Vouch(off); err != nil {
+			waiting = append(waiting, fmt.Sprintf("%s: %v", m.ID.Name, err))
+		}
+	}
+	return waiting
+}

@@ -1,0 +1,66 @@
+# Going on after a crash
+
+## The problem
+
+[A member that restarts does not trust its disk](rejoin.md). It needs a quorum of the *others*, or all the voters. A black-box
+comparison with etcd under load showed what that costs. With one of three sites down, one `kill -9` stopped a service until
+that site returned, where etcd went on in 1.4 s. Six such cases needed an operator, whose only tool was `recover`: one command
+for each service, which starts a new incarnation. A restart of all nodes also cost 9.5 to 11.9 s beside a catalog that had never stopped.
+
+The rule had to stay, since a disk that comes back old must not lose a write. So a node needed ways to *show* that its disk is not old.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Trust every sound log, as Raft does | One disk that is restored unnoticed loses a write. |
+| A flag such as `--trust-disk` | The same, with a switch. Nobody can say in advance that a silent voter is off. |
+| A note in memory, and "a log that reaches the note may vote" | Lost writes in the simulation in five different ways. |
+| That note, with the rules below: the **memo** | Built, for processes that die on a machine that runs on. |
+| An operator's **word**, once for the fleet | Built, for power cuts. Nothing else can tell a sound disk from an old one then. |
+
+## The rules, and what breaks without each
+
+Random seeds seldom find these holes. Each rule has a script in `test/sim/crashes_test.go`, and we took out each rule in turn to see its script fail.
+
+| Rule | Without it |
+|---|---|
+| The memo counts only if the log ends with the frame that it names, or the next | An old disk under a live machine leads without a committed entry. |
+| It names an ID only if a run held it | An old disk need only start and be killed. |
+| And only once that run's disk has reached its minimum log | An old disk recovers, is killed, and resumes without the minimum. |
+| A damaged log has no memo | Rot before the last frame goes unheeded. |
+| f other voters must recognise the run | A copy of the disk runs elsewhere, and then the original machine resumes. |
+| A voter that has forgotten says no, and does not note a run that it refuses | The same, after a reboot of that voter, or at the second hello. |
+| A voter forgets all runs when the voters change | The original takes back an ID that its copy has retired. |
+| Leaving a proof of a clean stop ends the memo | The copy resumes by the proof, and the original by the memo. |
+| If those voters have no IDs, it takes an inquiry | Killed nodes revive a service that has been recovered or deleted. |
+| A word is refused for a log below its minimum, which is now on the disk | A true word lets in a disk that was restored before the power cut. |
+| Every voter reports, or is named as off | One that is cut off keeps an unused proof, with which an old disk resumes later. |
+| The voters that report forget their proofs and runs of those that are off | An off voter returns with its ID, and with that unused proof. |
+| A member that recovers, or is vouched for, forgets its own | The same, by way of a recovery. |
+| The voters that report owe a restart, and a member that has missed one heeds no voter without an ID | The off voter speaks for an old disk, or an idle original, before it has rejoined. |
+
+## Wrong guesses
+
+- **"A restart drops all proofs."** The design closed the unused proof that way. But only a vouched member owed the restart, so a primary
+  that had never stopped would lead without one. And restarts follow ordinary handovers too, so planned reboots would have lost proofs
+  that they need. The last three rules replace it. Their first version lacked the middle one, and a script made an old disk resume.
+- **Runs in the nodes' heartbeats.** A run belongs to one group, and heartbeats are between nodes. Voters now introduce themselves to each
+  other once, after a new ID, a change of voters or a reconnection. An idle group stays silent.
+- **One random name for all the runs of a memo,** in place of a list of the last 16. It is shorter, but voters could then not refuse a memo
+  from a snapshot of memory after they had heard a later run.
+- **A mapped file.** A plain write into one page of a tmpfs cannot be cut short by a kill either, and a full tmpfs gives an error and no
+  signal. It also goes through `disk.FS`, so the simulation runs the real code.
+- **Dropping the wait for a young catalog once every node has answered.** "Every node" goes by lists that may be as old as the disks.
+  What went is the wait for a catalog that never stopped: each of its members now says for how long it has been in a quorum.
+
+## What gets worse
+
+A machine is restored *with its memory*, unannounced, to a moment when its node was not running, and f voters have heard no run since.
+That was safe, and can now lose a write (`TestAnUnannouncedRestoreOfMemoryCanBringBackAMemo`). No rule closes it. We accept it because
+the same restore to any moment when the node was running could already lose one.
+
+By reasoning, one more case is open. A copy of a disk is vouched for on another machine while the original stands idle with its memo, and so does the
+voter that was called off. If both start again, reach no other voter, and the catalog has missed the restart, they form a second history.
+
+A member that has kept its ID owes a restart, so its next term as leader begins with one more commit.
