@@ -59,7 +59,9 @@ lists or that merely call, since a rebuilt catalog is short, and a live node's g
 of the catalog's reach has a stale record.
 
 A new cluster must start at the newest version, or every user would have to finish an upgrade that they never made. It
-is recognised by a catalog in which no node has ever registered.
+was first recognised by a catalog in which no node had ever registered. But a catalog that is rebuilt in mid-upgrade looks
+the same to a node with a new disk, which would then have locked all old nodes out. Since [founding is explicit](catalog.md),
+it also takes credentials that say that the cluster is new.
 
 ## Tagged fields
 
@@ -81,3 +83,10 @@ machine that is off during a full-stop upgrade and boots its old program is refu
 catalog, and caches each record without its restarts. Once upgraded, it would take its own cache for a second history, and
 stop the service. The false term had prevented that. Now the migration from format 1 drops the log position from each
 cached record (`catalog.MigrateCache`), which costs nothing once the catalog answers.
+
+## What was measured
+
+`make upgrade` passed in 341 s with five clusters side by side on five cores of a busy 32-core machine, not counting the
+builds of the old programs. Its longest test took 174 s. The rolling upgrade, in which one node goes back and comes forward
+again, failed no request at 600 a second. In `test/promises`, `upgrade-moves` and `upgrade-faults` held from eb61d048, with
+longest stops of 0.3 s and 10.6 s; the second includes a blackout. Each figure is from one run.
