@@ -50,6 +50,8 @@ func deny(mirror *catalog.Catalog, notFound error) error {
 		return seal
 	} else if !mirror.Loaded() {
 		return catalog.ErrNotLoaded
+	} else if !mirror.Current() {
+		return errorf(Unavailable, "this node knows no such name, but it cannot reach the catalog to make sure")
 	}
 	return notFound
 }

@@ -96,6 +96,11 @@ func TestASealedCatalogSaysWhomItWaitsFor(t *testing.T) {
 	if warnings := testkit.Must(f.client.Status(ctx, "shop")).Warnings; !strings.Contains(fmt.Sprint(warnings), advice) {
 		t.Errorf("the status warns of %q", warnings)
 	}
+	for _, node := range testkit.Must(f.client.Nodes(ctx)) {
+		if node.Awaited != (node.Name == "d") {
+			t.Errorf("the list of nodes has %+v", node)
+		}
+	}
 	check(t, f.client.RevokeToken(ctx, "acme", token.ID))
 
 	if lifted := testkit.Must(f.client.UnsealCatalog(ctx)); !slices.Equal(lifted.Awaited, []id.Node{"d"}) {
@@ -201,4 +206,13 @@ func TestADeployTakesNoHostOfALostServiceWhoseNodesAreDown(t *testing.T) {
 	testkit.Run(t, f.Nodes["d"].Catalog.Run)
 	_, err = f.deploy(t.Context(), shop+"hosts: [lost.example]", "a", nil)
 	wantError(t, err, admin.Conflict, `belongs to the service "lost"`)
+}
+
+func TestANodeThatCannotReachTheCatalogDeniesNoName(t *testing.T) {
+	f := start(t)
+	f.Nodes["a"].LoseCatalog()
+	check(t, f.Nodes["b"].Catalog.Learn(shopAt("b", 1<<40))) // a has missed the news
+	if code, body := f.call(0, f.Config.Token, "GET /v1/services/shop"); code != http.StatusServiceUnavailable {
+		t.Errorf("got %d %s", code, body)
+	}
 }

@@ -129,6 +129,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	node.report("memory_bytes", float64(ownMemoryBytes()), "The memory of the node's process, without what the kernel can take back.")
 	node.report("catalog_up", oneIf(m.node.catalog.Connected()), "1 if the catalog answers.")
+	node.report("catalog_sealed", oneIf(m.node.catalog.Sealed()), "1 while a rebuilt or restored catalog waits for nodes.")
 	node.with("node", string(m.node.name)).with("site", string(m.node.Site)).with("version", m.node.Version).report("node_info", 1,
 		"1, with the node's name, site and program.")
 	if free, err := (disk.OS{}).Free(m.node.Dir); err == nil {

@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach the catalog; requests go on, but deploys do not"
 
+      - alert: DriftwellCatalogSealed
+        expr: driftwell_catalog_sealed == 1 and driftwell_catalog_up == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The catalog has lost data, and allows no deploys until it has heard from every node"
+
       - alert: DriftwellDiskFilling
         expr: driftwell_disk_free_bytes < 2^30 or predict_linear(driftwell_disk_free_bytes[1h], 4 * 3600) < 0
         for: 15m

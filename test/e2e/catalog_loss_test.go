@@ -13,6 +13,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -260,6 +262,9 @@ func TestTheCatalogIsRebuiltAsTheGuideSays(t *testing.T) {
 	c.Must(c.Start(ctx, devcluster.Catalog))
 
 	awaitSealed(c, "london-1")
+	if events := string(c.Run("events")); !strings.Contains(events, "catalog-sealed") {
+		t.Errorf("no event says why:\n%s", events)
+	}
 	opsReplaceDisk(s, "oslo-1") // which then knows only what has been merged
 	expectService("sealed", "oslo-1")
 	other := &rig.Service{Cluster: c, Name: "other"}
@@ -284,6 +289,35 @@ func TestTheCatalogIsRebuiltAsTheGuideSays(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// These are the steps under "Backing up" and "Restoring" in docs/catalog.md. Only rome knows of the later service.
+func TestTheCatalogIsRestoredAsTheGuideSays(t *testing.T) {
+	t.Parallel()
+	c, ctx := opsUp(t), t.Context()
+	at := func(name, site string) rig.Spec {
+		return opsSpec(rig.Spec{"name": name, "f": 0, "sites": []string{site}})
+	}
+	earlier := c.Deploy(at("earlier", "london"))
+	saveCatalog(c)
+	later := c.Deploy(at("later", "rome"))
+	opsNote(later, "rome-1", "saved")
+	faults.Together(c, c.PowerOff, "rome-1", devcluster.Catalog)
+	faults.Together(c, c.Wipe, "london-1", "paris-1")
+	restoreCatalog(c)
+	for _, member := range testkit.Must(c.Status(ctx)).Catalog {
+		c.Must(os.WriteFile(filepath.Join(member.Dir, "restored"), nil, 0o600))
+	}
+	faults.Together(c, c.Start, devcluster.Catalog, "london-1", "paris-1")
+
+	awaitSealed(c, "rome-1")
+	later.Expect("503 unavailable", "paris-1", "GET /notes", "")
+	expectFailure(c, []string{"delete", earlier.Name, "--yes", "--force"}, "sealed", "rome-1")
+	c.Must(c.Start(ctx, "rome-1"))
+	if notes := opsNotes(later, "paris-1"); !slices.Equal(notes, []string{"saved"}) {
+		t.Errorf("the later service shows %q", notes)
+	}
+	c.Run("delete", earlier.Name, "--yes", "--force")
 }
 
 // This is the procedure in docs/catalog.md. A tenant has no leader to publish its record.

@@ -189,6 +189,11 @@ func (c *Catalog) setSeal(ctx context.Context, kv clientv3.KV, revision int64, s
 	if err == nil && reply.Succeeded && state != stateOpen {
 		stored := &mvccpb.KeyValue{Key: []byte(SealKey), Value: []byte(state), ModRevision: reply.Header.Revision}
 		c.editSeal(func(s *sealState) { s.take(stored) })
+		if c.config.Sealing != nil && revision == 0 {
+			c.config.Sealing("the catalog is empty, and nothing says that the cluster is new")
+		} else if c.config.Sealing != nil {
+			c.config.Sealing(errBehind.Error())
+		}
 	}
 	return err
 }

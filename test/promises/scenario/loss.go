@@ -287,8 +287,15 @@ func nameTwice(s *Stage) {
 	s.Strike("wipe", present...)
 	s.Must(s.WipeCatalog())
 	s.Do("start", append([]string{cluster.Catalog}, present...)...)
-	deploy := func() error { return s.Operate("deploy", s.specFile(nil), "--primary", "d") }
-	s.Claim(sealHolds, s.Poll(10*time.Second, deploy) != nil, "the name of a service whose nodes are down was taken")
+	deploy := func() error { return s.Operate("deploy", s.specFile(nil), "--primary", "d", "--trust", "d-1") }
+	s.Must(s.Poll(20*time.Second, func() error {
+		err := deploy()
+		s.Claim(sealHolds, err != nil, "the name of a service whose nodes are down was taken")
+		if err != nil && !strings.Contains(err.Error(), "sealed") {
+			return err
+		}
+		return nil
+	}))
 	denial := s.askOf(serviceName, "GET", "/read/linearizable", "", "d-1")
 	s.Claim(sealHolds, denial.Status == 503, "a service whose nodes are down gives %v", denial)
 	s.Must(s.Operate("catalog", "unseal", "--yes"))
