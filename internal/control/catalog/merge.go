@@ -221,16 +221,17 @@ func (c *Catalog) keepMerging(s *session) {
 		} else if seal, sealed := c.Seal(); sealed {
 			err = seal
 		}
-		if now := describe(err); now != said && s.ctx.Err() == nil {
+		pause, cancel := context.WithTimeout(s.ctx, mergePause)
+		stillChanging := notify.Await(pause, changed)
+		cancel()
+		// Only a state that lasts is logged, and not each of a thousand nodes' answers.
+		if now := describe(err); now != said && !stillChanging && s.ctx.Err() == nil {
 			if said = now; err != nil {
-				c.config.Logger.Warn("the catalog is not whole", "reason", err)
+				c.config.Logger.Warn("the catalog may lack records", "reason", err)
 			} else {
 				c.config.Logger.Info("the catalog is open")
 			}
 		}
-		pause, cancel := context.WithTimeout(s.ctx, mergePause)
-		notify.Await(pause, changed)
-		cancel()
 	}
 }
 
