@@ -54,13 +54,37 @@ Random seeds seldom find these holes. Each rule has a script in `test/sim/crashe
 - **Dropping the wait for a young catalog once every node has answered.** "Every node" goes by lists that may be as old as the disks.
   What went is the wait for a catalog that never stopped: each of its members now says for how long it has been in a quorum.
 
+## What it gains
+
+`make bench-crashes`: three sites 30 ms apart, 400 requests/s, all on four cores of a machine that was busy with other work. Times are from the nodes' start
+to the next acknowledged write, in three rounds. The figures before are from the black-box comparison, under another load.
+
+| | Before | Now | By |
+|---|---|---|---|
+| A site is down, and the primary is killed | until the site returns | 1.03, 0.78, 0.83 s | the memo |
+| A site is down, and both others are killed | until the site returns | 1.45, 1.30, 1.59 s | the memo; the inquiry waits 1 s for the silent node |
+| All nodes are killed | about 10 s | 2.15, 0.84, 0.32 s | the memo, and the catalog's uptime |
+| All nodes lose power, and the catalog stays up | about 10 s | 0.78, 0.64, 0.67 s | the catalog's uptime alone |
+
 ## What gets worse
 
 A machine is restored *with its memory*, unannounced, to a moment when its node was not running, and f voters have heard no run since.
-That was safe, and can now lose a write (`TestAnUnannouncedRestoreOfMemoryCanBringBackAMemo`). No rule closes it. We accept it because
+That was safe, and can now lose a write (`TestAnUnannouncedRestoreOfMemoryCanBringBackAMemo`). So can a restore to a moment when it was running, if the process then ends
+before a peer has exposed it. No rule closes either. We accept it because
 the same restore to any moment when the node was running could already lose one.
 
 By reasoning, one more case is open. A copy of a disk is vouched for on another machine while the original stands idle with its memo, and so does the
 voter that was called off. If both start again, reach no other voter, and the catalog has missed the restart, they form a second history.
 
 A member that has kept its ID owes a restart, so its next term as leader begins with one more commit.
+
+## What still needs an operator
+
+A voter forgets the others' runs once its log has a change of the voters, and learns them again a round trip after that has committed.
+A crash in between, with f sites down, leaves the member unrecognised (`TestACrashAmidAChangeOfVotersNeedsNoOperator`). A word ends that wait.
+
+Not built, and only reasoned: a voter could keep the runs of the voters that stay, and forget all only when it gains or loses its own vote. The member would then need f
+voters in *every* configuration that the reports name, pending ones too. No later change can have committed without one of those, so a copy that recovered has been heard by them.
+That needs scripts of its own at f = 2, since random seeds would not find its holes.
+
+A machine that reboots has no memo, so a rolling reset that takes more than f voters at once still stops a service until all are back.

@@ -83,6 +83,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 ### Nodes and apps
 
+- **While f sites are down, a crash amid a change of voters needs an operator's word:** `TestACrashAmidAChangeOfVotersNeedsNoOperator`. [Why](crashes.md#what-still-needs-an-operator).
 - **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`,
   `TestACleanStopOutlivesAPendingChangeOfVoters`.
   [The cures that we know of could let an old disk vote](bugs/a-clean-restart-left-no-proof.md#what-remains).

@@ -482,3 +482,34 @@ func TestAWordEndsTheWaitAfterABlackout(t *testing.T) {
 		s.wait(0)
 	}
 }
+
+func crashAmidAChangeOfVoters(t *testing.T) *scene {
+	s := newNearScene(t, 1)
+	s.witness.powerOff()
+	s.wait(2 * time.Second)
+	demotion := group.Change{Op: group.Demote, Node: s.witness.name}
+	s.primary.step(func(g *group.Group) { testkit.Must(g.Change(s.primary.now(), demotion)) })
+	s.wait(6 * time.Millisecond) // one way, and not back
+	s.bounce(s.primary)
+	return s
+}
+
+// A voter forgets the others' runs as soon as its log has a change of the voters, and they introduce themselves again
+// only once that has committed.
+func TestACrashAmidAChangeOfVotersNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the group did not take writes") {
+		return
+	}
+	s := crashAmidAChangeOfVoters(t)
+	before := s.checker.commit()
+	s.until("take writes", func() bool { return s.checker.commit() > before+10 })
+}
+
+func TestAWordEndsTheWaitAfterACrashAmidAChangeOfVoters(t *testing.T) {
+	t.Parallel()
+	s := crashAmidAChangeOfVoters(t)
+	s.vouchFor([]*node{s.primary}, s.witness)
+	s.until("lead", func() bool { return s.leader() != nil && s.leader().leading != 0 })
+	s.expectWrites()
+}
