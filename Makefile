@@ -66,9 +66,9 @@ quick-unit:
 quick-e2e:
 	go test $(TAGS) ./test/e2e -run BookingsSurvive
 
-## test: all that CI runs: lint, unit and e2e (under 20 minutes on 32 cores)
+## test: all that CI runs: lint, unit, e2e and upgrade (under 20 minutes on 32 cores)
 test: can-test $(LINT)
-	@$(SIDE_BY_SIDE) e2e unit lint
+	@$(SIDE_BY_SIDE) e2e unit lint upgrade
 
 ## lint: formatting and static checks, and at most 120 columns in the lines that are new since the last release
 lint: setup $(LINT)
