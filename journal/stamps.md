@@ -62,4 +62,10 @@ began. A ledger that had no milestones yet used to take any date at its word, an
   forgotten a key. Clocks used to save most of them. They are listed, and the owner can run them.
 - A write that the previous release accepted after more than eight hours without the catalog has an old date. A new holder
   lists it as expired, where an old one would have asked the clocks.
+- After a blackout of all nodes, none queues until the service has a leader again. In `TestStormsWithQueuedWrites` with
+  `-seed 1817808132 -faults 12`, a trace showed refusals for want of a stamp only in the 12 s after the blackout. With that seed
+  and the next, 33% and 22% of queued writes were refused, where eb61d048 refused 21% and 11%. Each figure is one run on a busy
+  machine, and a second run of the first seed gave 22%.
+- The product has about 200 more lines, where a loss of 300 was expected. Keeping stamps fresh, `queue --run` and the two forms
+  of a name take more than the clocks did.
 - Tests with keys of a few seconds wait about 25 s longer for a key to be forgotten, since a stamp lasts for at least 20 s.
