@@ -68,7 +68,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). To try: give browsers a cookie of one name, now that [their session reads are linearizable anyway](bugs/a-browsers-cookies-passed-for-its-session.md).
 - A member's gateway that is cut off from both other voters answers 503, though a node that is no member could relay. A tester saw that on real processes. Only a way through a member is promised (P55).
-- An app whose listen queue overflows can leave a write unread for all of `request_timeout`. That write is then in doubt, and [the app may be restarted](bugs/a-full-listen-queue-was-taken-for-death.md), where a refusal would be better.
+- A full listen queue [can still leave a write in doubt](bugs/a-full-listen-queue-left-a-write-in-doubt.md) if the app uses `TCP_DEFER_ACCEPT` or connects to its own port, or on a busy kernel before 6.5. No test shows it.
 
 ### Disks
 

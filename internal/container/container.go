@@ -64,22 +64,23 @@ type Container struct {
 	port int
 
 	// Only an app has these.
-	sidecars  []*Container
-	relay     *outbound.Relay // nil without an outbound network
-	network   *os.File        // its namespace
-	owner     *os.File        // the user namespace that owns it; nil with neither sidecars nor a tenant
-	copiers   *copiers        // nil if its sendfile is the kernel's
-	freezer   freezer
-	uncharged uncharged
-	crashes   crashes
-	workers   workers
-	hangUps   *hangUps // nil if the kernel takes no such notes
-	ownNotes  ownHangUps
-	searching sync.Mutex    // for a connection's [Handlers]
-	handled   atomic.Int32  // how many of those are open
-	commands  atomic.Uint64 // how many have been started by Exec
-	closeOnce sync.Once
-	closeErr  error
+	sidecars   []*Container
+	relay      *outbound.Relay // nil without an outbound network
+	network    *os.File        // its namespace
+	handshakes handshakes
+	owner      *os.File // the user namespace that owns it; nil with neither sidecars nor a tenant
+	copiers    *copiers // nil if its sendfile is the kernel's
+	freezer    freezer
+	uncharged  uncharged
+	crashes    crashes
+	workers    workers
+	hangUps    *hangUps // nil if the kernel takes no such notes
+	ownNotes   ownHangUps
+	searching  sync.Mutex    // for a connection's [Handlers]
+	handled    atomic.Int32  // how many of those are open
+	commands   atomic.Uint64 // how many have been started by Exec
+	closeOnce  sync.Once
+	closeErr   error
 }
 
 // ExitError says how a container's first process ended.

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"runtime"
-	"strconv"
-	"syscall"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -29,27 +28,19 @@ func routeToNode() error {
 	return add(nodeAddress4)
 }
 
-// bindLate allows an address that no interface has, and leaves the choice of a port to connect, which alone can share one between connections.
-func bindLate(_, _ string, raw syscall.RawConn) (err error) {
-	held := raw.Control(func(fd uintptr) {
-		err = errors.Join(unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_FREEBIND, 1), unix.SetsockoptInt(int(fd), unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1))
-	})
-	return errors.Join(held, err)
-}
-
 // Dial connects to a TCP port on the container's loopback, over IPv4 or else IPv6.
+// While the listener's queue is full it waits, until ctx ends.
 func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
 	if groups := c.hangUpGroups(); len(groups) > 0 {
 		c.ownNotes.open(c.hangUps, groups) // Any answer may come without a length, even the first.
 	}
 	var conn net.Conn
 	err := inNetwork(c.network, func() (err error) {
-		// Given one literal address, the dialer makes its socket on this thread.
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: nodeAddress4}, Control: bindLate}
-		conn, err = dialer.DialContext(ctx, "tcp4", net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
+		from4, _ := netip.AddrFromSlice(nodeAddress4)
+		conn, err = c.handshakes.dial(ctx, from4, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)))
 		if errors.Is(err, unix.ECONNREFUSED) {
-			dialer.LocalAddr = &net.TCPAddr{IP: nodeAddress6}
-			six, err6 := dialer.DialContext(ctx, "tcp6", net.JoinHostPort("::1", strconv.Itoa(port)))
+			from6, _ := netip.AddrFromSlice(nodeAddress6)
+			six, err6 := c.handshakes.dial(ctx, from6, netip.AddrPortFrom(netip.IPv6Loopback(), uint16(port)))
 			if failure, ok := errors.AsType[net.Error](err6); err6 == nil || ok && failure.Timeout() { // It listens there, perhaps with a full queue.
 				conn, err = six, err6
 			}

@@ -266,6 +266,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A test took a node for live that its peers had given up](a-test-took-a-starved-node-for-live.md)
 - [A restore under another name turned writes into reads](a-renamed-service-lost-its-routes.md)
 - [A busy app was taken for dead](a-full-listen-queue-was-taken-for-death.md)
+- [A full listen queue left a write in doubt](a-full-listen-queue-left-a-write-in-doubt.md)
 - [A stopping node told waiting clients that they had left](a-stopping-node-said-that-clients-had-left.md)
 - [A stopping node still told writers that they had left](a-stopping-node-said-that-writers-had-left.md)
 - [A pattern with a host hid a write](a-pattern-with-a-host-hid-a-write.md)

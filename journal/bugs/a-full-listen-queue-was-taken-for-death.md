@@ -10,6 +10,6 @@
 
 **Cost.** None. Such an answer is still delayed by up to five seconds.
 
-**Left.** Under that load some writes still wait in vain for the whole `request_timeout`, with a length or without, and are then in doubt like any that the app does not answer in time.
+**Left.** Under that load some writes still wait in vain for the whole `request_timeout`, with a length or without, and are then in doubt like any that the app does not answer in time. That was [fixed later](a-full-listen-queue-left-a-write-in-doubt.md).
 
 **Test.** `TestAnAppWhoseListenQueueIsFullHasNotDied`.

@@ -286,6 +286,13 @@ func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answ
 	return &exchange.Answer{Status: w.Code, Header: w.Header(), Body: exchange.NewBody(w.Body.Bytes())}, nil
 }
 
+func (p *process) OpenWrite(req *exchange.Request, connected func() error) (*exchange.Answer, error) {
+	if err := connected(); err != nil {
+		return nil, errors.Join(app.ErrNotSent, err)
+	}
+	return p.Open(context.Background(), req)
+}
+
 func (p *process) Close() error {
 	p.mount.mu.Lock()
 	defer p.mount.mu.Unlock()

@@ -140,6 +140,20 @@ func (a *App) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer
 	return a.client.open(ctx, req, time.Now().Add(a.spec.Limits.RequestTimeout), exchange.TakesStream.In(req.Header))
 }
 
+// OpenWrite is Open for a write. It calls connected once the app's listen queue has taken the
+// connection, and before any byte is sent. If that fails, so does OpenWrite, with [ErrNotSent].
+func (a *App) OpenWrite(req *exchange.Request, connected func() error) (*exchange.Answer, error) {
+	cn, err := a.client.connect(req, time.Now().Add(a.spec.Limits.RequestTimeout))
+	if err != nil {
+		return nil, err
+	}
+	if err := connected(); err != nil {
+		a.client.put(cn)
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	return a.client.roundTrip(context.Background(), cn, req, exchange.TakesStream.In(req.Header))
+}
+
 // WaitHealthy returns nil once the app is ready for requests, and an error if it
 // exits first or takes longer than its spec allows. Until then an app with sidecars is started again if it exits.
 func (a *App) WaitHealthy(ctx context.Context) error {

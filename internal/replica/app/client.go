@@ -25,6 +25,8 @@ import (
 var (
 	// ErrNotSent means that no byte of the request reached the app.
 	ErrNotSent = errors.New("the request did not reach the app")
+	// ErrQueueFull is why a request was not sent, if the app's listen queue had no place for it in time.
+	ErrQueueFull = errors.New("the app's listen queue is full")
 	// ErrAnswerDropped means that the app finished its answer, and there was no room to keep it.
 	ErrAnswerDropped = errors.New("the app's answer could not be kept")
 	// ErrEndless means that the app answered with a stream, which the caller cannot take,
@@ -87,6 +89,7 @@ type conn struct {
 	r             *bufio.Reader
 	w             *bufio.Writer
 	deadline      time.Time // of the present request
+	last          bool      // no request is to follow that one
 	knownDeaths   uint64    // the client's, as that began
 	killedWorkers uint64    // the container's, as that began
 	idleSince     time.Time
@@ -123,25 +126,56 @@ func (c *client) do(req *exchange.Request, deadline time.Time) (*exchange.Answer
 
 // open hangs up on an answer that is a stream, unless takesStream is set.
 func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.Time, takesStream bool) (*exchange.Answer, error) {
+	cn, err := c.connect(req, deadline)
+	if err != nil {
+		return nil, err
+	}
+	return c.roundTrip(ctx, cn, req, takesStream)
+}
+
+// connect returns a connection for a request that must end by deadline. A write waits for one for only half
+// of its time: one that was sent at the last moment would miss its deadline, and be in doubt.
+func (c *client) connect(req *exchange.Request, deadline time.Time) (*conn, error) {
 	last := c.announcesClose(req) // It may ask the app, whose only worker this request's connection would hold.
-	cn, err := c.get(deadline)
+	connectBy := deadline
+	if req.Write {
+		connectBy = deadline.Add(-time.Until(deadline) / 2)
+	}
+	cn, err := c.get(connectBy, deadline)
+	if isTimeout(err) {
+		err = ErrQueueFull
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
+	cn.deadline, cn.last = deadline, last
+	return cn, nil
+}
+
+// isTimeout reports whether a dial got no reply. Only a listener whose queue is full gives none.
+func isTimeout(err error) bool {
+	failure, ok := errors.AsType[net.Error](err)
+	return ok && failure.Timeout()
+}
+
+// roundTrip takes over a connection from [client.connect].
+func (c *client) roundTrip(
+	ctx context.Context, cn *conn, req *exchange.Request, takesStream bool,
+) (*exchange.Answer, error) {
 	// A queued write's holder would pause at a refusal, and delivers only a few at a time.
 	var body deposit
 	if n := req.Body.Len(); n > 0 && !req.Queued && !c.unread.add(req.Client(), &body, n) {
 		c.put(cn)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, ErrUnread)
 	}
-	cn.deadline, cn.knownDeaths = deadline, c.deathsSoFar()
+	cn.knownDeaths = c.deathsSoFar()
 	if cn.killedWorkers = math.MaxUint64; c.unframed.Load() && c.killedWorkers != nil { // Other servers need not pay for it.
 		cn.killedWorkers = c.killedWorkers(cn.socket)
 	}
 	// An app may answer without reading the body, so a failed send proves nothing.
 	sent := make(chan error, 1)
 	if req.Body.Len() <= maxInlineBytes {
-		sent <- cn.send(req, last)
+		sent <- cn.send(req)
 	} else {
 		if tcp, ok := cn.socket.(*socket.Conn); ok {
 			tcp.LimitUnsent(maxInlineBytes) // What the app does not read then waits in the spool, and not in the kernel.
@@ -149,7 +183,7 @@ func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.
 		own := *req // A stream may begin before the app has read the body.
 		own.Body = req.Body.Retain()
 		go func() {
-			err := cn.send(&own, last)
+			err := cn.send(&own)
 			own.Body.Close()
 			sent <- err
 		}()
@@ -182,14 +216,14 @@ func (c *client) open(ctx context.Context, req *exchange.Request, deadline time.
 	return answer, err
 }
 
-func (cn *conn) send(req *exchange.Request, last bool) error {
+func (cn *conn) send(req *exchange.Request) error {
 	_, _ = cn.w.WriteString(req.Method + " " + req.URI + " HTTP/1.1\r\nHost: " + req.Host + "\r\n")
 	if n := req.Body.Len(); n > 0 || req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch {
 		_, _ = cn.w.WriteString("Content-Length: " + strconv.FormatInt(n, 10) + "\r\n")
 	}
 	if req.Upgrades() {
 		_, _ = cn.w.WriteString("Connection: Upgrade\r\nUpgrade: websocket\r\n")
-	} else if last {
+	} else if cn.last {
 		_, _ = cn.w.WriteString("Connection: close\r\n")
 	}
 	_ = req.Header.WriteSubset(cn.w, framingHeaders)
@@ -339,8 +373,8 @@ func (c *client) died() bool {
 	probe, err := c.dial(ctx)
 	if err == nil {
 		_ = probe.Close()
-	} else if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
-		return c.ending != nil && c.ending() // Only a listener whose queue is full says nothing.
+	} else if isTimeout(err) {
+		return c.ending != nil && c.ending()
 	}
 	return err != nil
 }
@@ -385,14 +419,14 @@ func (w *watchedReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *client) get(deadline time.Time) (*conn, error) {
+func (c *client) get(connectBy, deadline time.Time) (*conn, error) {
 	for cn := c.takeIdle(); cn != nil; cn = c.takeIdle() {
 		if time.Since(cn.idleSince) < maxIdle && cn.SetDeadline(deadline) == nil && cn.silent() {
 			return cn, nil
 		}
 		_ = cn.Close()
 	}
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	ctx, cancel := context.WithDeadline(context.Background(), connectBy)
 	defer cancel()
 	raw, err := c.dial(ctx)
 	if err != nil {

@@ -397,3 +397,14 @@ func TestAnAppWhoseListenQueueIsFullHasNotDied(t *testing.T) {
 		t.Error("an app that has stopped listening is taken for alive")
 	}
 }
+
+func TestAWriteGivesUpAtAFullListenQueueWhileItStillHasTime(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		c := &client{dial: func(ctx context.Context) (net.Conn, error) { <-ctx.Done(); return nil, ctx.Err() }}
+		deadline := time.Now().Add(time.Minute)
+		_, err := c.do(&exchange.Request{Method: http.MethodPost, URI: "/", Write: true}, deadline)
+		if !errors.Is(err, ErrNotSent) || !errors.Is(err, ErrQueueFull) || time.Until(deadline) < 30*time.Second {
+			t.Errorf("got %v, with %v left", err, time.Until(deadline))
+		}
+	})
+}

@@ -260,6 +260,21 @@ type counter struct {
 	closing     sync.Once
 }
 
+// OpenWrite has /crowded wait for a place in the listen queue until finishSlow, and gives it up after a second.
+func (c *counter) OpenWrite(req *exchange.Request, connected func() error) (*exchange.Answer, error) {
+	if req.URI == "/crowded" {
+		select {
+		case <-c.finishSlow:
+		case <-time.After(time.Second):
+			return nil, errors.Join(app.ErrNotSent, app.ErrQueueFull)
+		}
+	}
+	if err := connected(); err != nil {
+		return nil, errors.Join(app.ErrNotSent, err)
+	}
+	return c.Open(context.Background(), req)
+}
+
 func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	c.inApp.Add(1)
 	defer c.inApp.Add(-1)

@@ -106,7 +106,7 @@ func (p *Primary) newAttempt() *attempt {
 
 func (p *Primary) attemptAt(req *exchange.Request) *attempt {
 	a := p.newAttempt()
-	a.Write, a.Key.Client = req.Write, req.Client()
+	a.Write, a.Unsent, a.Key.Client = req.Write, req.Write, req.Client()
 	a.Path, _, _ = strings.Cut(req.URI, "?")
 	a.MayPoll = !req.Write || req.Method == http.MethodGet
 	a.SpareFiles = maxStreamsAndPolls(p.cfg.Spec) - int64(p.streams.Len())
@@ -159,6 +159,11 @@ func (a *attempt) waitTurn(ctx context.Context) (pipeline.Step, error) {
 func (a *attempt) cancel() (cancelled bool) {
 	a.p.update(func(now time.Duration) { cancelled = a.p.pipeline.Cancel(now, &a.Attempt) })
 	return cancelled
+}
+
+// connected returns nil once a write that has a connection to the app may be sent.
+func (a *attempt) connected() error {
+	return a.p.await(context.Background(), func() bool { return a.p.pipeline.Send(&a.Attempt) })
 }
 
 func (a *attempt) turnBack() (refusable bool) {

@@ -80,6 +80,9 @@ type Attempt struct {
 	// Of a read's Key, only the Client is set.
 	Key         ledger.Key
 	Fingerprint ledger.Fingerprint
+	// Unsent marks a write that the app is not given until [Pipeline.Send] allows it. Until then no
+	// cut lists it as running, so it can still be refused, and a failover does not leave it in doubt.
+	Unsent bool
 	// AnyCopy marks a read that a reader could answer. It gives way to writes in an overload.
 	AnyCopy bool
 	Path    string
@@ -244,6 +247,18 @@ func (p *Pipeline) keepPlace(now time.Duration, a *Attempt) {
 		p.left = p.left[1:]
 	}
 	p.places[a.Key.Text], p.left = a.ticket.Arrived, append(p.left, a.Key.Text)
+}
+
+// Send reports whether an admitted write may go to the app now. If not, a cut that does not list it
+// is being sealed, and could catch its effects (I3). The caller asks again after [Pipeline.Sealed].
+func (p *Pipeline) Send(a *Attempt) (now bool) {
+	if p.phase == sealing {
+		return false
+	}
+	if a.Unsent = false; a.aside {
+		p.listInNextCut(a)
+	}
+	return true
 }
 
 // Finished takes a request that the app has done with. For a write, record is what the

@@ -44,6 +44,10 @@ func (s *scene) do(verb, arg string) {
 		}
 		s.attempts[arg] = a
 		s.Arrive(s.now, a)
+	case "unsent":
+		a.Unsent = true
+	case "send":
+		s.said = append(s.said, fmt.Sprint(s.Send(a)))
 	case "absent", "known", "stale":
 		s.LookedUp(s.now, a, map[string]ledger.State{"known": ledger.Answered, "stale": ledger.Stale}[verb])
 	case "finish":
@@ -122,6 +126,22 @@ func TestAStaleKeyIsRefusedOnlyAfterACommit(t *testing.T) {
 		stale a    -> seal quietly
 		sealed
 		commit     -> refuse a`)
+}
+
+func TestAWriteIsListedOnlyOnceItIsSentAndIsNotSentDuringASeal(t *testing.T) {
+	play(t, `
+		write a    -> look up a
+		unsent a
+		absent a   -> run a
+		read r     -> run r
+		finish r
+		wait 20ms  -> seal
+		send a     -> false
+		sealed
+		send a     -> true
+		read s     -> run s
+		wait 20ms
+		finish s   -> record a as running, seal`)
 }
 
 func TestAWriteThatACutHasListedCannotBeRefused(t *testing.T) {

@@ -110,10 +110,7 @@ func (p *Pipeline) setAside(now time.Duration, a *Attempt) *pollPath {
 	if p.stopAwaiting(a); a.Write {
 		p.asideWrites++
 	}
-	if a.Write && a.recordedIn == nil {
-		p.results = append(p.results, Record{a.Key, ledger.Record{State: ledger.Running, Fingerprint: a.Fingerprint}})
-		a.recordedIn = p.next
-	}
+	p.listInNextCut(a)
 	path := p.pollPaths[a.Path]
 	if path == nil {
 		path = &pollPath{since: now}
@@ -125,6 +122,16 @@ func (p *Pipeline) setAside(now time.Duration, a *Attempt) *pollPath {
 	}
 	return path
 }
+
+func (p *Pipeline) listInNextCut(a *Attempt) {
+	if a.needsListing() {
+		p.results = append(p.results, Record{a.Key, ledger.Record{State: ledger.Running, Fingerprint: a.Fingerprint}})
+		a.recordedIn = p.next
+	}
+}
+
+// needsListing reports whether a running attempt may have had effects, and no cut has its ID.
+func (a *Attempt) needsListing() bool { return a.Write && !a.Unsent && a.recordedIn == nil }
 
 // leaveApp ends an admitted attempt's time in the app. Only one that was answered says something of the app's speed.
 func (p *Pipeline) leaveApp(now time.Duration, a *Attempt, answered bool) {

@@ -1,0 +1,78 @@
+package container
+
+// A listener whose queue is full ignores a new connection, and the kernel tries again only after seconds. Worse, two
+// handshakes that overlap can both be offered the queue's last place. The loser then counts as connected at our end,
+// though the app cannot see it, and nothing shows whether the app has what is sent on it. So handshakes take turns.
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A handshake over loopback takes microseconds. One that gets no reply in this time, which doubles, is begun again.
+const firstHandshakeWait, maxHandshakeWait = time.Millisecond, 64 * time.Millisecond
+
+var errIgnored = errors.New("the listener has ignored a connection")
+
+// handshakes makes connections over loopback one at a time, in the order of the calls. The zero value is ready.
+type handshakes struct {
+	once sync.Once
+	turn chan struct{}
+}
+
+// dial returns a connection that has a place in the listener's queue. It makes its socket on the calling thread.
+func (h *handshakes) dial(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error) {
+	h.once.Do(func() { h.turn = make(chan struct{}, 1) })
+	select {
+	case h.turn <- struct{}{}:
+		defer func() { <-h.turn }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	for wait := firstHandshakeWait; ; wait = min(2*wait, maxHandshakeWait) {
+		// The dialer's own connect then only reports how the handshake has ended.
+		dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+			held := raw.Control(func(fd uintptr) { err = shakeHands(int(fd), from, to, wait) })
+			return errors.Join(held, err)
+		}}
+		if conn, err := dialer.DialContext(ctx, "tcp", to.String()); !errors.Is(err, errIgnored) {
+			return conn, err
+		}
+	}
+}
+
+// shakeHands returns nil once the listener has accepted or refused.
+func shakeHands(fd int, from netip.Addr, to netip.AddrPort, wait time.Duration) error {
+	// These allow an address that no interface has, and leave the choice of a port to connect,
+	// which alone can share one between connections.
+	err := errors.Join(
+		unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_FREEBIND, 1),
+		unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1),
+		unix.Bind(fd, socketAddress(from, 0)),
+	)
+	if err != nil {
+		return err
+	}
+	if err := unix.Connect(fd, socketAddress(to.Addr(), to.Port())); !errors.Is(err, unix.EINPROGRESS) {
+		return err
+	}
+	ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(wait.Milliseconds()))
+	if ready == 0 || errors.Is(err, unix.EINTR) {
+		return errIgnored
+	}
+	return err
+}
+
+func socketAddress(ip netip.Addr, port uint16) unix.Sockaddr {
+	if ip.Is4() {
+		return &unix.SockaddrInet4{Addr: ip.As4(), Port: int(port)}
+	}
+	return &unix.SockaddrInet6{Addr: ip.As16(), Port: int(port)}
+}

@@ -1,0 +1,64 @@
+package container
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// The listener's queue has one place. Whoever is told that it has connected must be the next to be accepted.
+func TestNoConnectionCountsAsMadeThatAFullListenQueueHasDropped(t *testing.T) {
+	t.Parallel()
+	const callers, rounds = 8, 40
+	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	raw, to := testkit.Must(listener.SyscallConn()), netip.MustParseAddrPort(listener.Addr().String())
+	testkit.Check(t, raw.Control(func(fd uintptr) { testkit.Check(t, syscall.Listen(int(fd), 0)) }))
+
+	var h handshakes
+	ctx, cancel := context.WithCancel(t.Context())
+	var dialing sync.WaitGroup
+	defer dialing.Wait()
+	defer cancel()
+	for range rounds {
+		made := make(chan net.Conn, callers)
+		for range callers {
+			dialing.Go(func() {
+				if conn, err := h.dial(ctx, to.Addr(), to); err == nil {
+					made <- conn
+				} else if ctx.Err() == nil {
+					t.Error(err)
+					made <- nil
+				}
+			})
+		}
+		for range callers {
+			ours := <-made
+			if ours == nil {
+				return
+			}
+			theirs := testkit.Must(listener.Accept())
+			if theirs.RemoteAddr().String() != ours.LocalAddr().String() {
+				t.Fatalf("%v counts as connected, but the listener has %v", ours.LocalAddr(), theirs.RemoteAddr())
+			}
+			testkit.Check(t, theirs.Close())
+			if _, err := ours.Read(make([]byte, 1)); err != io.EOF { //nolint:errorlint // it is never wrapped
+				t.Fatal(err)
+			}
+			testkit.Check(t, ours.Close())
+		}
+	}
+	testkit.Check(t, listener.Close())
+	if _, err := h.dial(ctx, to.Addr(), to); !errors.Is(err, unix.ECONNREFUSED) {
+		t.Errorf("a port that nobody listens on gave %v", err)
+	}
+}
