@@ -83,8 +83,8 @@ func TestLiveReadersTellTheTenantWhenARuleBreaks(t *testing.T) {
 	c := rig.Up(t, rig.Sites(60*time.Millisecond, "london", "newyork", "tokyo"))
 	live := rig.Spec{"consistency": "session", "readers": "live"}
 
-	// A new primary's SQLite recovers, under a lock that the reader shares.
-	s := deployEverywhere(c, rig.Quaystall().With(live))
+	// After a kill, a new primary's SQLite recovers, under a lock that the reader shares.
+	s := deployEverywhere(c, rig.Quaystall().With(live).With(rig.Spec{"stop_grace": "0s"}))
 	awaitLocalRead(s, node, bookOnce(s, node, "first"), 1)
 	awaitLocalRead(s, node, bookOnce(s, node, "second"), 2)
 	if starts := readerCount(s, node, "starts"); starts != 1 {
