@@ -32,6 +32,7 @@ Random seeds seldom find these holes. Each rule has a script in `test/sim/crashe
 | f other voters must recognise the run | A copy of the disk runs elsewhere, and then the original machine resumes. |
 | A voter that has forgotten says no, and does not note a run that it refuses | The same, after a reboot of that voter, or at the second hello. |
 | A voter forgets all runs when the voters change | The original takes back an ID that its copy has retired. |
+| Those f must be voters in each pending configuration too | A voter that is being removed, and so never heard the copy, [lets the original in](bugs/a-leaving-voter-let-an-original-in.md). |
 | Leaving a proof of a clean stop ends the memo | The copy resumes by the proof, and the original by the memo. |
 | If those voters have no IDs, it takes an inquiry | Killed nodes revive a service that has been recovered or deleted. |
 | A word is refused for a log below its minimum, which is now on the disk | A true word lets in a disk that was restored before the power cut. |

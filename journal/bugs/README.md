@@ -355,3 +355,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A node that had missed many deploys did not follow the catalog again](a-node-that-missed-many-deploys-lost-the-catalog.md)
 - [A test of the catalog's date trusted its random load](a-test-of-the-catalogs-date-trusted-its-load.md)
 - [A client that hung up made others wait for a primary that was out of reach](a-client-that-hung-up-ended-an-outage.md)
+- [A voter that was being removed let an old disk resume](a-leaving-voter-let-an-original-in.md)
+- [A voter that came back and went off again blocked `node vouch`](a-voter-that-went-off-again-blocked-a-word.md)

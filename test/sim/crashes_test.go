@@ -213,6 +213,42 @@ func TestAnOriginalDoesNotResumeAfterItsCopyHasProvedACleanStop(t *testing.T) {
 	s.expectNoID(s.backup)
 }
 
+// The witness is cut off and loses its vote, so a recovery does not ask it. The original has that change in its log,
+// but not its commit.
+func TestAVoterThatIsLeavingLetsNoOriginalIn(t *testing.T) {
+	t.Parallel()
+	s := newNearScene(t, 1)
+	fourth := s.nodes[3]
+	s.change(group.Change{Op: group.Add, Node: fourth.name, Site: fourth.site, Kind: group.Witness})
+	s.change(group.Change{Op: group.Promote, Node: fourth.name})
+	s.wait(2 * time.Second)
+	s.cutOff(s.witness)
+	s.wait(2 * time.Second)
+	last := s.checker.configuration.At
+	demotion := group.Change{Op: group.Demote, Node: s.witness.name}
+	s.primary.step(func(g *group.Group) { testkit.Must(g.Change(s.primary.now(), demotion)) })
+	for s.checker.configuration.At == last && s.now < patience {
+		s.wait(time.Millisecond)
+	}
+	s.backup.kill()
+	s.backup.moveAway()
+	s.wait(time.Second)
+	s.link(s.primary, false, fourth) // so that no leader gives the copy a new ID
+	s.wait(time.Second)
+	s.backup.boot()
+	s.until("recover", s.backup.hasID)
+	s.writeWithout(fourth)
+	s.expect("recovered", 1)
+	s.primary.powerOff()
+	s.backup.powerOff()
+	s.backup.comeHome()
+	s.link(s.backup, true, s.witness)
+	s.backup.boot()
+	s.wait(time.Second)
+	s.connect(fourth)
+	s.expectNoID(s.backup)
+}
+
 func TestMembersWithMemosDoNotReviveAGroupThatHasMovedOn(t *testing.T) {
 	t.Parallel()
 	s := newNearScene(t, 1)
@@ -481,6 +517,26 @@ func TestAWordEndsTheWaitAfterABlackout(t *testing.T) {
 		s.awaitWrites()
 		s.wait(0)
 	}
+}
+
+func TestAWordEndsTheWaitThoughAVoterReportedBeforeItWentOff(t *testing.T) {
+	t.Parallel()
+	s := newNearScene(t, 2)
+	for _, n := range s.nodes[:5] {
+		n.powerOff()
+	}
+	for _, n := range s.nodes[:4] {
+		n.boot()
+	}
+	s.wait(10 * time.Second)
+	s.nodes[3].powerOff()
+	s.wait(10 * time.Second)
+	if problem := s.primary.group.Summary().Problem; !strings.Contains(problem, "vouch n0 n1 n2 --off n3 --off n4`") {
+		t.Errorf("the problem is %q, which gives the wrong command", problem)
+	}
+	s.vouchFor(s.nodes[:3], s.nodes[3:5]...)
+	s.until("lead", func() bool { return s.leader() != nil && s.leader().leading != 0 })
+	s.expectWrites()
 }
 
 func crashAmidAChangeOfVoters(t *testing.T) *scene {

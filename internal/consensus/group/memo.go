@@ -204,8 +204,8 @@ func (g *Group) recognises(h *hello) bool {
 	return listed
 }
 
-// advanceResuming takes back the ID in the memo once f other voters recognise this run. It gives up if they do not,
-// and there is another way to an ID.
+// advanceResuming takes back the ID in the memo once f other voters recognise this run, in each configuration that
+// may be in force. It gives up if they do not, and there is another way to an ID.
 func (g *Group) advanceResuming() {
 	s, r := &g.rejoin, g.configuration
 	own := r.On(g.options.Self)
@@ -213,17 +213,22 @@ func (g *Group) advanceResuming() {
 		g.endMemo()
 		return
 	}
-	others := func(matches func(*report) bool) int {
-		return r.countVoters(func(m *Member) bool {
+	others := func(in *Configuration, matches func(*report) bool) int {
+		return in.countVoters(func(m *Member) bool {
 			return m.ID != own.ID && s.reports[m.Node] != nil && matches(s.reports[m.Node])
 		})
 	}
-	recognised := others(func(r *report) bool { return r.recognises }) >= r.F
+	// A pending change may have committed, and a recovery would then not have asked the voter that it removes.
+	enough := func(matches func(*report) bool) bool {
+		tooFew := func(in *Configuration) bool { return others(in, matches) < r.F }
+		return !slices.ContainsFunc(g.knownConfigurations(), tooFew)
+	}
+	recognised := enough(func(r *report) bool { return r.recognises })
 	// Voters that have restarted too may be former members, or have been off while this one ran elsewhere on an
 	// operator's word. An inquiry shows the first, and a restart that this member has missed may mean the second.
-	besideRunning := others(func(r *report) bool { return r.recognises && r.votes }) >= r.F && !g.foundLater()
+	besideRunning := enough(func(r *report) bool { return r.recognises && r.votes }) && !g.foundLater()
 	mayInquire := recognised && !g.hasRestartedSince(g.memory.restartedIn)
-	allReported := others(func(*report) bool { return true }) == r.voters()-1
+	allReported := others(r, func(*report) bool { return true }) == r.voters()-1
 	hasLeader := s.leader != "" && g.alive(s.leader)
 	switch {
 	case g.synced < g.written:
