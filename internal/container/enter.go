@@ -2,7 +2,6 @@ package container
 
 // A tenant's process does two things for itself as it enters its container, before libcontainer's own steps. It lowers its
 // limits, since the node does not own its user namespace and may lack the right to. And it hands its calls of sendfile to the node.
-// Any command lowers its own limits too, since the process that libcontainer knows is only its reaper.
 
 import (
 	"cmp"
@@ -17,21 +16,16 @@ import (
 	"github.com/opencontainers/runc/libcontainer/seccomp"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/container/reaper"
 	"github.com/driftwell/driftwell/internal/container/sendfile"
 )
 
 // distrusted reports whether c is a tenant's, on a machine that is fit for tenants.
 func (c *Container) distrusted() bool { return c.tenant != nil && c.users != 0 && seccomp.Enabled }
 
-// confinement is what a process does for itself.
-type confinement struct {
-	Limits            []configs.Rlimit
-	InterceptSendfile bool
-}
-
 // startProcess starts a container's first process or a command. If it fails, there is nothing to wait for.
 func (c *Container) startProcess(process *libcontainer.Process) error {
-	if process.Init && !c.distrusted() {
+	if !c.distrusted() {
 		return c.inner.Start(process)
 	}
 	limits, err := c.config.processLimits()
@@ -44,12 +38,12 @@ func (c *Container) startProcess(process *libcontainer.Process) error {
 	}
 	theirs := os.NewFile(uintptr(sockets[1]), "socket to the node")
 	defer func() { _ = errors.Join(unix.Close(sockets[0]), theirs.Close()) }()
-	text, _ := json.Marshal(confinement{limits, c.distrusted()}) // plain data
+	text, _ := json.Marshal(limits) // they are only numbers
 	if _, err := unix.Write(sockets[0], text); err != nil {
 		return os.NewSyscallError("write", err)
 	}
 	process.ExtraFiles = append([]*os.File{theirs}, process.ExtraFiles...)
-	if err := c.inner.Start(process); err != nil || !c.distrusted() {
+	if err := c.inner.Start(process); err != nil {
 		return err
 	}
 	listener, err := receiveFile(sockets[0], "sendfile listener")
@@ -62,35 +56,34 @@ func (c *Container) startProcess(process *libcontainer.Process) error {
 	return nil
 }
 
-// confineSelf is the other side of [Container.startProcess]. None of libcontainer's own sockets is for datagrams.
-func confineSelf() error {
+// enter prepares this process for libcontainer's steps. None of libcontainer's own sockets is for datagrams.
+func enter() error {
 	if kind, _ := unix.GetsockoptInt(firstExtraFile, unix.SOL_SOCKET, unix.SO_TYPE); kind != unix.SOCK_DGRAM {
-		return nil
+		return reaper.Install(firstExtraFile)
 	}
+	return errors.Join(reaper.Install(firstExtraFile+1), confineSelf())
+}
+
+// confineSelf is the other side of [Container.startProcess].
+func confineSelf() error {
 	unix.CloseOnExec(firstExtraFile)
 	text := make([]byte, 4096)
 	n, _, err := unix.Recvfrom(firstExtraFile, text, unix.MSG_DONTWAIT)
 	if err != nil {
 		return os.NewSyscallError("recvfrom", err)
 	}
-	var wanted confinement
-	if err := json.Unmarshal(text[:n], &wanted); err != nil {
+	var limits []configs.Rlimit
+	if err := json.Unmarshal(text[:n], &limits); err != nil {
 		return err
 	}
-	// This comes first, because the kernel compares the limit on files with all that this user has on the way.
-	if wanted.InterceptSendfile {
-		err = handOverSendfile()
-	}
-	for _, limit := range wanted.Limits {
-		err = errors.Join(err, syscall.Setrlimit(limit.Type, &syscall.Rlimit{Cur: limit.Soft, Max: limit.Hard}))
-	}
-	return err
-}
-
-func handOverSendfile() error {
 	listener, err := sendfile.Intercept()
 	if err != nil {
 		return err
 	}
-	return errors.Join(unix.Sendmsg(firstExtraFile, []byte{0}, unix.UnixRights(listener), nil, 0), unix.Close(listener))
+	// This comes first, because the kernel compares the limit on files with all that this user has on the way.
+	err = errors.Join(unix.Sendmsg(firstExtraFile, []byte{0}, unix.UnixRights(listener), nil, 0), unix.Close(listener))
+	for _, limit := range limits {
+		err = errors.Join(err, syscall.Setrlimit(limit.Type, &syscall.Rlimit{Cur: limit.Soft, Max: limit.Hard}))
+	}
+	return err
 }

@@ -95,16 +95,16 @@ func (c *Container) Exec(command Command) (_ *Process, err error) {
 	return p, nil
 }
 
-func (p *Process) start() error {
+func (p *Process) start() (err error) {
 	if p.in.fate.ending() {
 		return errEnded
 	}
-	report, theirs, err := os.Pipe()
-	if err != nil {
+	if p.report, err = reaper.Prepare(p.inner); err != nil {
 		return err
 	}
-	defer func() { _ = theirs.Close() }() // the reaper has its own copy
-	p.report, p.inner.ExtraFiles = report, []*os.File{theirs}
+	for _, theirs := range p.inner.ExtraFiles {
+		defer func() { _ = theirs.Close() }() // the reaper has its own copy
+	}
 	defer time.AfterFunc(enterTimeout, p.killAll).Stop()
 	return p.in.startProcess(p.inner)
 }

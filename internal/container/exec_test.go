@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -116,4 +118,44 @@ func TestNothingOfACommandPassesToTheFirstProcess(t *testing.T) {
 			t.Errorf("the processes %v are left", pids)
 		}
 	}
+}
+
+func TestACommandGetsNothingOfItsReaper(t *testing.T) {
+	t.Parallel()
+	for _, config := range []Config{probe("wait", ""), of("mallory", "wait", "")} {
+		config.Env = map[string]string{"WHO": "app"}
+		c := start(t, config)
+		var out strings.Builder
+		args := probe("env", "WHO", "parent", "", "exit", "7").args()
+		p := testkit.Must(c.Exec(Command{Args: args, Env: []string{"WHO=command"}, Stdout: &out, Stderr: io.Discard}))
+		// The parent can be neither read nor ended by a signal that it could catch.
+		if status, err := p.Wait(t.Context()); status != 7 || err != nil || out.String() != "command\n[]\n" {
+			t.Errorf("the command said %q, and ended with %d, %v", out.String(), status, err)
+		}
+
+		var ready spoke
+		p = testkit.Must(c.Exec(Command{Args: probe("say", "", "wait", "").args(), Stdout: &ready, Stderr: io.Discard}))
+		go func() { _, _ = p.Wait(t.Context()) }() // it ends with the test
+		eventually(t, "the command runs", ready.Load)
+		pids := testkit.Must(p.group.Pids())
+		command := pids[slices.IndexFunc(pids, func(pid int) bool { return pid != testkit.Must(p.inner.Pid()) })]
+		if got, want := confinementOf(command), confinementOf(int(c.pid.Load())); got != want {
+			t.Errorf("the command has\n%s\nand the app\n%s", got, want)
+		}
+	}
+}
+
+// confinementOf describes a process's identity, limits, signals and inherited files.
+func confinementOf(pid int) string {
+	read := func(name string) string {
+		return string(testkit.Must(os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name))))
+	}
+	lines := regexp.MustCompile(`(?m)^(Umask|Uid|Gid|Groups|Cap|NoNewPrivs|Seccomp|SigIgn).*`)
+	facts := append(lines.FindAllString(read("status"), -1), read("limits"), read("oom_score_adj"))
+	for _, fd := range testkit.Must(os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))) {
+		if !closesOnExec(pid, fd.Name()) {
+			facts = append(facts, fd.Name())
+		}
+	}
+	return strings.Join(facts, "\n")
 }

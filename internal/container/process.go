@@ -55,7 +55,7 @@ func Init() {
 	}
 	switch {
 	case startedAsContainer():
-		exitIf(confineSelf())
+		exitIf(enter())
 		libcontainer.Init()
 	case os.Getenv(copierEnv) != "":
 		exitIf(sendfile.Serve(firstExtraFile))

@@ -3,13 +3,9 @@ package container
 import (
 	"context"
 	"errors"
-	"os/exec"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/driftwell/driftwell/internal/container/image"
 )
 
 // spoke is set by the first write to it.
@@ -19,11 +15,6 @@ func (s *spoke) Write(text []byte) (int, error) { s.Store(true); return len(text
 
 func TestStopWaitsOnlyForAnAppThatCanReceiveItsSignal(t *testing.T) {
 	t.Parallel()
-	root := t.TempDir()
-	build := exec.Command("cc", "-static", "-o", filepath.Join(root, "stopper"), "testdata/stopper/stopper.c")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
 	for name, tc := range map[string]struct {
 		way, imageSignal, signal string
 		saves                    bool
@@ -34,8 +25,8 @@ func TestStopWaitsOnlyForAnAppThatCanReceiveItsSignal(t *testing.T) {
 		"a handler for another signal":   {way: "quit"},
 		"a handler that raises it again": {way: "raise"},
 		"a handler that removes itself":  {way: "once", saves: true},
-		"sigwait":                        {way: "sigwait", saves: true},
-		"signalfd":                       {way: "signalfd", saves: true},
+		"sigwait":                        {way: "sigwait", signal: "USR1", saves: true},
+		"signalfd":                       {way: "signalfd", signal: "USR1", saves: true},
 		"the image's signal":             {way: "quit", imageSignal: "SIGQUIT", saves: true},
 		"the image's signal, by number":  {way: "quit", imageSignal: "3", saves: true},
 		"the spec's signal":              {way: "quit", imageSignal: "SIGINT", signal: "quit", saves: true},
@@ -47,8 +38,9 @@ func TestStopWaitsOnlyForAnAppThatCanReceiveItsSignal(t *testing.T) {
 				t.Skip("the kernel does not count signals:", err)
 			}
 			var ready spoke
-			stopper := &image.Image{Root: root, Cmd: []string{"/stopper", tc.way}, StopSignal: tc.imageSignal}
-			c := start(t, Config{Image: stopper, StopSignal: tc.signal, Output: &ready})
+			config := probe("take-signal", tc.way)
+			config.Image.StopSignal, config.StopSignal, config.Output = tc.imageSignal, tc.signal, &ready
+			c := start(t, config)
 			eventually(t, "the app is ready", ready.Load)
 			patience, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()

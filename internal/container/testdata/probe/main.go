@@ -101,6 +101,19 @@ func run(verb, arg string) {
 		host, _ := os.Hostname()
 		devices, _ := net.Interfaces()
 		fmt.Println(os.Getpid(), os.Getuid(), os.Getgid(), dir, host, len(devices))
+	case "take-signal":
+		takeSignal(arg)
+	case "parent": // is sent some signals, and those of its entries in /proc that open are listed
+		for _, sig := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM} {
+			check(syscall.Kill(os.Getppid(), sig))
+		}
+		var open []string
+		for _, name := range []string{"exe", "mem", "environ", "fd/3", "root"} {
+			if _, err := os.Open(fmt.Sprintf("/proc/%d/%s", os.Getppid(), name)); err == nil {
+				open = append(open, name)
+			}
+		}
+		fmt.Println(open)
 	case "become":
 		check(syscall.Setuid(number))
 	case "read":
