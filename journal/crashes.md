@@ -67,6 +67,8 @@ to the next acknowledged write, in three rounds. The figures before are from the
 | All nodes are killed | about 10 s | 2.15, 0.84, 0.32 s | the memo, and the catalog's uptime |
 | All nodes lose power, and the catalog stays up | about 10 s | 0.78, 0.64, 0.67 s | the catalog's uptime alone |
 
+With `-vouched 1000`, the command returned after 1.1 s, and all 1,000 sleeping services had leaders after 4.2 s (one run).
+
 ## What gets worse
 
 A machine is restored *with its memory*, unannounced, to a moment when its node was not running, and f voters have heard no run since.

@@ -142,7 +142,7 @@ func (c *Cluster) spawn(p plan, lock *os.File) error {
 	if err := os.Mkdir(c.dir.machines(), 0o700); err != nil {
 		return err
 	}
-	if err := errors.Join(c.dir.savePlan(p), os.Mkdir(p.RuntimeDir, 0o700)); err != nil {
+	if err := c.dir.savePlan(p); err != nil {
 		return err
 	}
 	socket, err := c.listen()

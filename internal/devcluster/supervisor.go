@@ -56,6 +56,9 @@ func Supervise(ctx context.Context, dir string, logger *slog.Logger) error {
 			cancel()
 		}()
 	}
+	if err := os.Mkdir(s.plan.RuntimeDir, 0o700); err != nil {
+		return err
+	}
 	if err := s.wire(); err != nil {
 		return err
 	}
