@@ -14,7 +14,8 @@ const (
 	kindRefused
 	kindFinal
 	kindUnknown
-	kindStream // an answer whose ticket is for a stream
+	kindStream      // an answer whose ticket is for a stream
+	kindUnconfirmed // a claim, and then the answer that rests on it
 )
 
 // code covers all but the body.
@@ -132,7 +133,7 @@ func encodeError(w *wire.Writer, err error) {
 // r has no error.
 func decodeOutcome(kind byte, r *wire.Reader) (*Answer, error) {
 	switch kind {
-	case kindAnswer, kindStream:
+	case kindAnswer, kindStream, kindUnconfirmed:
 		answer := &Answer{}
 		answer.code(wire.Codec{R: r})
 		return answer, nil

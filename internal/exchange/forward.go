@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -26,7 +27,7 @@ const (
 )
 
 // Forward makes one attempt at another node, whose [Server] was set with
-// [Register]. Its error is a [*Refused], a [*Final] or an [*Unknown].
+// [Register]. Its error is a [*Refused], a [*Final], an [*Unknown] or an [*Unconfirmed].
 func Forward(ctx context.Context, mesh *peer.Mesh, spool *Spool, to id.Node, req *Request) (*Answer, error) {
 	send := call
 	if !req.Body.fitsCall() {
@@ -40,8 +41,9 @@ func Forward(ctx context.Context, mesh *peer.Mesh, spool *Spool, to id.Node, req
 	}
 
 	answer, parked, err := decodeReply(reply)
+	answer, claim, err := unwrap(answer, err)
 	if err != nil || parked.number == 0 {
-		return answer, err
+		return wrap(answer, claim, err)
 	}
 	// The request has run, so from here on nothing is a refusal.
 	if parked.stream {
@@ -52,7 +54,7 @@ func Forward(ctx context.Context, mesh *peer.Mesh, spool *Spool, to id.Node, req
 	if err != nil {
 		return nil, &Unknown{Reason: "collect the answer's body: " + err.Error()}
 	}
-	return answer, nil
+	return wrap(answer, claim, nil)
 }
 
 func call(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]byte, error) {
@@ -94,6 +96,11 @@ func upload(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]b
 func decodeReply(reply []byte) (*Answer, ticket, error) {
 	r := wire.NewReader(reply)
 	kind := r.Byte()
+	var claim *endorse.Claim
+	if kind == kindUnconfirmed {
+		claim = new(endorse.Claim)
+		claim.Code(wire.Codec{R: r})
+	}
 	answer, err := decodeOutcome(kind, r)
 	parked := ticket{stream: kind == kindStream}
 	if answer != nil {
@@ -106,6 +113,7 @@ func decodeReply(reply []byte) (*Answer, ticket, error) {
 	if r.Finish() != nil {
 		return nil, ticket{}, &Unknown{Reason: "the member's reply is malformed"}
 	}
+	answer, err = wrap(answer, claim, err)
 	return answer, parked, err
 }
 

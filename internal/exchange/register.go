@@ -92,9 +92,9 @@ func (e *endpoint) serveCall(ctx context.Context, data []byte, recall bool) ([]b
 		return nil, err
 	}
 	answer, err := e.serve(ctx, req)
-	if err == nil && answer.Body.Len() > TinyBytes && answer.Body.fitsCall() {
+	if held, _, err := unwrap(answer, err); err == nil && held.Body.Len() > TinyBytes && held.Body.fitsCall() {
 		// The reply may wait for a congested link, so its body keeps its room in the spool until the call ends.
-		context.AfterFunc(ctx, answer.Body.Retain().Close)
+		context.AfterFunc(ctx, held.Body.Retain().Close)
 	}
 	return e.reply(req, answer, err), nil
 }
@@ -135,6 +135,7 @@ func readUpload(spool *Spool, stream io.Reader) (*Request, error) {
 
 // reply encodes the outcome of an attempt, and takes over the answer's body.
 func (e *endpoint) reply(req *Request, answer *Answer, err error) []byte {
+	answer, claim, err := unwrap(answer, err)
 	var small []byte
 	if err == nil && answer.Body.fitsCall() {
 		small, err = answer.Body.Bytes()
@@ -145,9 +146,13 @@ func (e *endpoint) reply(req *Request, answer *Answer, err error) []byte {
 		encodeError(&w, err)
 		return w
 	}
-	if answer.Stream != nil {
+	switch {
+	case claim != nil:
+		w.Byte(kindUnconfirmed)
+		claim.Code(wire.Codec{W: &w})
+	case answer.Stream != nil:
 		w.Byte(kindStream)
-	} else {
+	default:
 		w.Byte(kindAnswer)
 	}
 	answer.code(wire.Codec{W: &w})

@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/fair"
-	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // downloadChunkBytes is how much a client must take in each clientStallTimeout.
@@ -41,7 +40,7 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 	if a.Replayed {
 		h.Set(headerReplayed, "true")
 	}
-	if a.Stream != nil && v.state.newestRules.update(v.svc).Spec.ReaderKind() != spec.ReadersNone { // A write may have met a later release.
+	if a.Stream != nil {
 		v.session.markStream()
 	} else if exchange.NoStreams.In(a.Header) {
 		v.session.streamMark = 0

@@ -282,3 +282,26 @@ func TestNoCrowdOfClientsCanTakeAllTheStreamsToANode(t *testing.T) {
 		t.Errorf("clients can keep %d of %d streams open, which leaves too few for other tenants and for copies", most, peer.MaxStreams)
 	}
 }
+
+// A deposed primary may serve session reads, and would not have what the stream has shown.
+func TestAStreamMarksTheSessionOfAServiceWithoutReaders(t *testing.T) {
+	w := newWorld(t)
+	w.svc.Spec.Readers = spec.ReadersNone
+	var fresh bool
+	w.set("a", func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		answer := &exchange.Answer{Status: 200, Version: 1, Header: http.Header{}}
+		if fresh = req.Need.Linearizable; req.URI == "/events" {
+			app := newAppEnd()
+			answer.Stream = app
+			return answer, app.send.Close()
+		}
+		return answer, nil
+	})
+	if w.do(request("GET", "/session", "")); fresh {
+		t.Fatal("a session read is linearizable without a mark")
+	}
+	token := w.do(request("GET", "/events", "")).Header.Get(headerSession)
+	if w.do(request("GET", "/session", "", headerSession, token)); !fresh {
+		t.Error("a session read that follows a stream is not linearizable")
+	}
+}

@@ -122,6 +122,12 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for operation, count := range capture.Requests() {
 		node.with("operation", operation).report("mount_requests_total", float64(count), "Requests from the kernel to the mounts of this node's apps.")
 	}
+	confirmer := m.node.confirmer
+	claims := map[string]uint64{"confirmed": confirmer.Confirmed.Load(), "rejected": confirmer.Rejected.Load()}
+	for outcome, count := range claims {
+		node.with("outcome", outcome).report("gateway_claims_total", float64(count),
+			"Responses and read indexes for which this gateway asked the voters. A rejected one costs a second trip.")
+	}
 	m.collectQueue(node)
 	spool := m.node.spool.Stats()
 	for medium, bytes := range map[string]int64{"memory": spool.MemoryBytes, "disk": spool.DiskBytes} {

@@ -249,8 +249,9 @@ func (s Spec) HasWeakReads() bool {
 	return slices.ContainsFunc(s.Reads, func(r Read) bool { return r.Consistency != consistency.Linearizable })
 }
 
-// AnswersAlone reports whether a copy that is cut off may go on answering some reads.
-func (s Spec) AnswersAlone() bool { return s.HasWeakReads() && s.Readers != ReadersNone }
+// AnswersAlone reports whether a member that is cut off may go on answering some reads. Without readers, that is a
+// primary which has yet to find out that it has been replaced.
+func (s Spec) AnswersAlone() bool { return s.HasWeakReads() }
 
 // MayUndercut reports whether a site that still goes by s could answer, without
 // the primary, a request that next treats differently, or could serve a host that next gives up.

@@ -21,7 +21,7 @@ func TestWhenASiteThatHasNotHeardMayUndercutARelease(t *testing.T) {
 		{lax, lax + "staleness: 1s", true},
 		{lax, lax + "staleness: 1m", false},
 		{lax, lax + "env: {A: b}", false},
-		{"reads: [GET /]\nconsistency: eventual", strict, false},
+		{"reads: [GET /]\nconsistency: eventual", strict, true}, // by a deposed primary,
 		{strict, "", false},
 		{queued, "writes: [POST /q]", true},
 		{queued, queued + "sites: [a, b, c]", true},

@@ -16,6 +16,8 @@ const (
 var (
 	// ConfigurationFields gives a group's configuration tagged fields.
 	ConfigurationFields = Feature{since: 3}
+	// GatewaysConfirm lets a gateway ask voters for their endorsements, and take a response that has only a claim.
+	GatewaysConfirm = Feature{since: 3}
 	// LockReportFields gives the report of an app's locks tagged fields, in place of locks on no file.
 	LockReportFields = Feature{since: 3}
 	// LongStampNames gives the name of a ledger's milestone a field of its own, in the ledger, the queue's log and a
@@ -28,4 +30,7 @@ var (
 	RequiredFraming = Feature{since: 3}
 	// StopSignal is a spec's `stop_signal`.
 	StopSignal = Feature{since: 3}
+	// WeakReadsWithoutQuorum lets the primary's container serve session and eventual reads unconfirmed. Every gateway
+	// must then mark the sessions that have opened a stream, also for a service without readers.
+	WeakReadsWithoutQuorum = Feature{since: 3}
 )

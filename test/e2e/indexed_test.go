@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -49,7 +50,16 @@ func TestAPausedLeaseholderNamesNoStaleVersionToACopy(t *testing.T) {
 		}
 	}
 	bookOnce(s, "london-1", "first")
-	awaitLocalRead(s, stranded, "", 1)
+	// The stranded gateway must be one that confirms the primary itself, or only the primary's check would be tried.
+	c.Eventually("the gateway to confirm a read index", func() error {
+		const confirmed = `driftwell_gateway_claims_total{outcome="confirmed"}`
+		awaitLocalRead(s, stranded, "", 1)
+		before := c.Metrics(stranded)[confirmed]
+		if !servedAt(s.Send(stranded, readStall, ""), stranded) || c.Metrics(stranded)[confirmed] == before {
+			return errors.New("it has left that to the primary")
+		}
+		return nil
+	})
 	for _, m := range s.AwaitRedundant().Members {
 		if m.Voter && string(m.Node) == stranded {
 			t.Fatalf("%s has been given a vote", stranded)

@@ -374,6 +374,5 @@ func (b History) forgetOld(state State) History {
 
 // isLaxerThan reports whether next cannot stand in for r, and those before it, in [History.MayBeUndercut].
 func (r Release) isLaxerThan(next Release) bool {
-	losesReaders := r.Spec.HasWeakReads() && r.Spec.Readers != spec.ReadersNone && next.Spec.Readers == spec.ReadersNone
-	return r.FollowsLaxer && !r.Heard || losesReaders || r.Spec.MayUndercut(next.Spec)
+	return r.FollowsLaxer && !r.Heard || r.Spec.MayUndercut(next.Spec)
 }

@@ -208,7 +208,10 @@ func TestASiteMayGoByAnyReleaseSinceAllHaveHeard(t *testing.T) {
 		first, between string
 		heard          id.Release
 		want           bool
-	}{{lax, strict, 0, true}, {lax, alone, 0, true}, {lax, strict, 1, true}, {lax, strict, 2, false}, {lax, alone, 2, false}, {alone, strict, 0, false}} {
+	}{
+		{lax, strict, 0, true}, {lax, alone, 0, true}, {lax, strict, 1, true}, {lax, strict, 2, false},
+		{lax, alone, 2, true}, {alone, strict, 0, true}, {alone, strict, 2, false}, {strict, strict, 0, false},
+	} {
 		for _, count := range []int{3, 30} { // by then the first is forgotten
 			b := release.Found(with(1, tc.first), now).Hear(tc.heard)
 			for i := 2; i <= count; i++ {
