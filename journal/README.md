@@ -17,6 +17,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Full copies](copies.md) | How do gigabytes cross an ocean while they change? |
 | [Partial copies](partial-copies.md) | Should a copy answer reads before it is whole? |
 | [Bounds](bounds.md) | What happens when an app writes faster than a link or a disk can take? |
+| [Floods at the quota](quota-floods.md) | How does a write that cannot be refused in time spare the writes beside it? |
 | [Deletions](deletions.md) | Which small mechanisms for speed really pay? |
 
 | Consensus | |

@@ -106,6 +106,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - By reading, a debugger that holds a node's flusher, or a control group that freezes it alone, [still stops the writes of that node's primaries](bugs/a-stopped-flusher-stopped-its-services.md), with no failover.
 - **An app at its quota [cannot start](bugs/mariadb-at-its-quota-never-started-again.md) if that takes over 32 MiB, or half of the quota,** or if its earlier starts have used up the overdraft. A deploy with a larger `resources.disk` mends it.
   If it deletes enough to fall below the quota, allocates its loan and writes on, its mount can fail: `TestAStartThatHasUsedUpItsLoanKeepsItsMount`.
+- A flood past the quota [still leaves a few of its neighbours in doubt](quota-floods.md#left).
 - By reading, [a backup still fails](bugs/a-backup-to-a-slow-store-always-failed.md) if its store takes nothing new for five minutes, as when a slow part must be sent again.
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 

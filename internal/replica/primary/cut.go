@@ -23,6 +23,8 @@ const (
 	roomPoll     = 50 * time.Millisecond
 	// EntryPatience is for how long a stop waits for the next entry to commit.
 	EntryPatience = lastCommitTimeout
+	// sealedPatience is for how long a Primary whose mount has failed waits for its sealed cuts. No write runs meanwhile.
+	sealedPatience = 2 * time.Second
 )
 
 var errNothingCommits = errors.New("what the app has written is not committing")
@@ -38,9 +40,16 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 	err := p.awaitTrial()
 	p.proven.Store(err == nil)
 	p.progress.Broadcast()
+	p.flood = newFloodWatch(p.cfg.Head)
 	for finished := 0; err == nil && p.ctx.Err() == nil; {
 		var task pipeline.Task
-		p.update(func(now time.Duration) { task = p.pipeline.NextTask(now) })
+		flooding := p.flood.stepped()
+		p.update(func(now time.Duration) {
+			if flooding {
+				p.pipeline.AvoidListingUntil(now + floodPause)
+			}
+			task = p.pipeline.NextTask(now)
+		})
 		finished += task.Finished
 		switch task.Kind {
 		case pipeline.Wait:
@@ -56,7 +65,18 @@ func (p *Primary) cutLoop(sealed chan<- sealedCut) error {
 			}
 		}
 	}
+	if undoneFor(err) != nil {
+		p.awaitSealed()
+	}
 	return err
+}
+
+// awaitSealed lets the cuts that were sealed before one that cannot be saved commit. They are
+// sound, and have the answers of writes that earlier cuts listed, which would otherwise be in doubt.
+func (p *Primary) awaitSealed() {
+	ctx, cancel := context.WithTimeout(context.Background(), sealedPatience)
+	defer cancel()
+	_ = p.await(ctx, func() bool { return !p.pipeline.Status(p.now()).Committing }) // The Primary ends either way.
 }
 
 func (p *Primary) waitForTask() {
@@ -161,6 +181,9 @@ func (p *Primary) seal(noWrites bool) (s sealedCut, due bool, err error) {
 	var seen sighting
 	err = p.app.withContainer(func(container capture.Freezer) error {
 		return p.cfg.Mount.Cut(p.ctx, container, func() (err error) {
+			if err := p.flood.beforeSeal(!noWrites); err != nil {
+				return err
+			}
 			if s.cut, err = p.cfg.Head.Seal(); err != nil {
 				return err
 			}

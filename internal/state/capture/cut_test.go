@@ -189,7 +189,7 @@ func TestFailedWritebackFailsEveryLaterCut(t *testing.T) {
 	for _, flushedBy := range []string{"cut", "close"} {
 		t.Run(flushedBy, func(t *testing.T) {
 			p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: 64 << 10}), Options{})
-			p.must(create(0, "f"))
+			p.must(create(0, "f"), call{Op: "write", Text: "a first write would be refused in time"})
 			p.try(call{Op: "write", Len: 256 << 10})
 			if flushedBy == "close" {
 				p.try(call{Op: "close"})

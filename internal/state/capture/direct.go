@@ -23,8 +23,7 @@ type directCall struct{ next, end int64 }
 
 // admitDirect reports whether the primary's state has room for a direct write.
 func (fs *fileSystem) admitDirect(in *fuse.WriteIn) bool {
-	used, quota, _ := fs.view.Usage()
-	if quota == 0 || quota-used >= maxCallBytes {
+	if !fs.oneCallCanFill() {
 		return true
 	}
 	inode, start := volume.Inode(in.NodeId), int64(in.Offset)

@@ -194,15 +194,15 @@ func (fs *fileSystem) describeEntry(attr volume.Attr, out *fuse.EntryOut) {
 	out.NodeId = uint64(attr.Inode)
 	out.Attr = fuseAttr(attr)
 	out.SetEntryTimeout(cacheTime)
-	out.SetAttrTimeout(fs.unguardedAttrTime())
+	out.SetAttrTimeout(fs.unguardedAttrTime(attr))
 }
 
 // unguardedAttrTime is how long the kernel may keep attributes that come with any answer
 // but getattr's. On a following mount, an advance can pass between making such an answer
 // and the kernel's using it. The kernel may have no inode yet for the advance to invalidate,
 // or may apply the answer regardless. Only for getattr does it notice, and drop the answer.
-func (fs *fileSystem) unguardedAttrTime() time.Duration {
-	if fs.opts.Follow || fs.full.Load() { // a write to a full state must ask, too
+func (fs *fileSystem) unguardedAttrTime(attr volume.Attr) time.Duration {
+	if fs.opts.Follow || fs.full.Load() || fs.awaitsFirstWrite(attr) { // a write that may not fit must ask, too
 		return 0
 	}
 	return cacheTime
@@ -262,7 +262,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.A
 		}
 		attr, err := fs.applyAttrs(in, update)
 		out.Attr = fuseAttr(attr)
-		out.SetTimeout(fs.unguardedAttrTime())
+		out.SetTimeout(fs.unguardedAttrTime(attr))
 		return err
 	})
 }

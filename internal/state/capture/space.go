@@ -157,6 +157,9 @@ func (fs *fileSystem) grant(bytes int64, intoHoles bool) bool {
 // refreshAnswer returns how long attributes may be cached, or why they are refused.
 func (fs *fileSystem) refreshAnswer(in *fuse.GetAttrIn) (time.Duration, fuse.Status) {
 	if !fs.stillFull() {
+		if attr, err := fs.view.GetAttr(volume.Inode(in.NodeId)); err == nil && fs.awaitsFirstWrite(attr) {
+			return fs.judgeFirstWrite(in)
+		}
 		return cacheTime, fuse.OK
 	}
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
@@ -174,19 +177,8 @@ func (fs *fileSystem) growth(in *fuse.GetAttrIn) (bytes int64, intoHoles bool) {
 	if err != nil {
 		return 0, false
 	}
-	var count uint64
 	call, args := callOf(in.Pid)
-	switch call {
-	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		count = args[2]
-	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		count = vectorBytes(in.Pid, args[1], args[2])
-	case unix.SYS_SPLICE, unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE: // which read one file and write another
-		writable := false
-		if fs.nodes.withHandle(in.Fh(), func(h *handle) { writable = h.writable }); writable {
-			count = math.MaxUint64
-		}
-	}
+	count, _ := fs.writtenBy(in, call, args)
 	if bytes = int64(min(count, volume.MaxFileBytes)); bytes == 0 {
 		return 0, false
 	}
@@ -199,6 +191,24 @@ func (fs *fileSystem) growth(in *fuse.GetAttrIn) (bytes int64, intoHoles bool) {
 		return holes, true
 	}
 	return max(1, holes), false
+}
+
+// unknownBytes is the length of a write that cannot be told.
+const unknownBytes = math.MaxUint64
+
+// writtenBy returns how much a call writes to the file whose attributes it refreshes, if it is a write.
+func (fs *fileSystem) writtenBy(in *fuse.GetAttrIn, call int, args [6]uint64) (count uint64, writes bool) {
+	switch call {
+	case unix.SYS_WRITE, unix.SYS_PWRITE64:
+		return args[2], true
+	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
+		return vectorBytes(in.Pid, args[1], args[2]), true
+	case unix.SYS_SPLICE, unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE: // which read one file and write another
+		if fs.nodes.withHandle(in.Fh(), func(h *handle) { writes = h.writable }); writes {
+			return unknownBytes, true
+		}
+	}
+	return 0, false
 }
 
 // startOf returns where in its file a thread's call writes, unless it appends or that cannot be told.
@@ -232,12 +242,12 @@ func vectorBytes(thread uint32, address, count uint64) (bytes uint64) {
 	const maxVectors, vectorSize = 1024, 16
 	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", thread))
 	if err != nil {
-		return math.MaxUint64
+		return unknownBytes
 	}
 	defer func() { _ = memory.Close() }() // it was only read
 	vectors := make([]byte, min(count, maxVectors)*vectorSize)
 	if _, err := memory.ReadAt(vectors, int64(address)); err != nil {
-		return math.MaxUint64
+		return unknownBytes
 	}
 	for vector := range slices.Chunk(vectors, vectorSize) {
 		bytes += min(binary.NativeEndian.Uint64(vector[vectorSize/2:]), volume.MaxFileBytes)

@@ -49,6 +49,29 @@ func TestAnAppWithoutRoomIsToldAndLosesNothing(t *testing.T) {
 	}
 }
 
+func TestOneWriteThatPassesTheOverdraftIsRefusedWhole(t *testing.T) {
+	const quotaBytes, overdraftBytes = 1 << 20, 4 << 20
+	for name, emptied := range map[string][]call{
+		"a new file":              nil,
+		"after a read":            {{Op: "read", Len: 1}},
+		"a file that was emptied": {{Op: "write", Text: "old"}, {Op: "ftruncate"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: quotaBytes}), Options{OverdraftBytes: overdraftBytes})
+			p.must(create(0, "f"))
+			p.must(emptied...)
+			for _, op := range []string{"write", "writev"} {
+				p.mustFail(syscall.ENOSPC, call{Op: op, Len: 2 * overdraftBytes, Seed: 1})
+			}
+			p.must(call{Op: "write", Text: "fits"})
+			p.commit()
+			if saved, err := readFile(p.head, "f"); err != nil || string(saved) != "fits" {
+				t.Errorf("%d bytes were saved: %v", len(saved), err)
+			}
+		})
+	}
+}
+
 // Each start finds a little room for its own files, and none takes the state past the overdraft.
 func TestAFullStateLetsAnAppStartAndGrowsNoFurther(t *testing.T) {
 	const quotaBytes, overdraftBytes = 1 << 20, 8 << 20
@@ -153,7 +176,8 @@ func TestAStartThatHasUsedUpItsLoanKeepsItsMount(t *testing.T) {
 		p.commit()
 	}
 	p.must(makeTemp...)
-	p.try(create(1, "more")) // either may be refused
+	p.try(create(1, "more")) // any of these may be refused
+	p.try(call{Op: "write", Slot: 1, Text: "a file's first write is always asked about"})
 	p.try(call{Op: "write", Slot: 1, Len: 4 << 20, Seed: 1})
 	if err := p.Cut(t.Context(), p, func() error { return sealAndCommit(v, p.head) }); err != nil {
 		t.Fatalf("a write was let in that cannot be kept: %v", err)

@@ -113,7 +113,15 @@ func app() error {
 	// This builds a file in memory, and saves it in one call.
 	handle("POST /render", func(_ http.ResponseWriter, r *http.Request) error {
 		size, _ := strconv.Atoi(r.FormValue("bytes"))
-		return os.WriteFile(filepath.Join(dir, "rendering"), bytes.Repeat([]byte("x"), size), 0o644)
+		f, err := os.Create(filepath.Join(dir, "rendering"))
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		if _, err = f.WriteString("head"); err == nil { // Only a file's first write could be refused in time.
+			_, err = f.Write(bytes.Repeat([]byte("x"), size))
+		}
+		return err
 	})
 	return serve(":8080", duration("WARMUP"), mux)
 }

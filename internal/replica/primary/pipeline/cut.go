@@ -71,6 +71,9 @@ type cutter struct {
 	// slowest is the time in the app of a write that was answered at slowestAt.
 	slowest, slowestAt time.Duration
 
+	// listsFrom is when cuts may list running writes again. See [Pipeline.AvoidListingUntil].
+	listsFrom time.Duration
+
 	hasReaders bool
 	// overlapSince is when the present run of unquiet cuts began, or zero.
 	overlapSince, pausedUntil, nextPause time.Duration
@@ -173,8 +176,21 @@ func (p *Pipeline) slack() time.Duration {
 	return min(max(2*p.sealTime-cutInterval, 0), maxSettle/2)
 }
 
-// settledAt returns when a cut has waited long enough for the running writes.
+// AvoidListingUntil has cuts wait for the running writes until then, since
+// the primary may be about to end, and any that a cut had listed would be in doubt.
+func (p *Pipeline) AvoidListingUntil(at time.Duration) { p.listsFrom = at }
+
+// settledAt returns when a cut may go ahead.
 func (p *Pipeline) settledAt() time.Duration {
+	at := p.patientUntil()
+	if p.listsFrom > at && slices.ContainsFunc(p.writing, (*Attempt).needsListing) {
+		return p.listsFrom
+	}
+	return at
+}
+
+// patientUntil returns when a cut has waited long enough for the running writes.
+func (p *Pipeline) patientUntil() time.Duration {
 	running := p.writing
 	if len(running) == 0 || running[len(running)-1].recordedIn != nil {
 		return 0 // A write that an earlier cut has listed holds up no other.
