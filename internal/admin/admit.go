@@ -44,6 +44,10 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 		return declared, "", errorf(Invalid, "nodes of the previous release would ignore `stop_signal`; "+
 			"set STOPSIGNAL in the image, or deploy after `driftwell upgrade finish`")
 	}
+	if declared.StopGrace == spec.NoStopGrace && !s.Peers.Gate().Allows(version.NoStopGrace) {
+		return declared, "", errorf(Invalid, "the previous release cannot read `stop_grace: 0s`; "+
+			"use 1ms, or deploy after `driftwell upgrade finish`")
+	}
 	if request.Restore && len(request.Sources.Incarnations) == 0 {
 		return declared, "", errorf(Invalid, "this driftwell command is too old to say which service the backup is of, so a retried write could run twice; restore with the cluster's version")
 	}

@@ -26,6 +26,8 @@ var (
 	// Memos lets a member that has crashed keep its ID, by its memo or on an operator's word. It adds fields to
 	// a group's messages and to its saved state, and every voter must keep its side of the rules.
 	Memos = Feature{since: 3}
+	// NoStopGrace is a spec's `stop_grace: 0s`. A release and its backups keep the spec's text.
+	NoStopGrace = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 	// StopSignal is a spec's `stop_signal`.

@@ -19,6 +19,10 @@ func TestAnUpgradeGivesADeployedServiceTheDefaultGrace(t *testing.T) {
 
 	signalled := kioskSpec("kiosk").With(rig.Spec{"stop_signal": "SIGINT"})
 	expectFailure(c.Cluster, deployArgs(c.Cluster, signalled), "stop_signal", "upgrade finish")
+	killed := kioskSpec("kiosk").With(rig.Spec{"stop_grace": "0s"})
+	expectFailure(c.Cluster, deployArgs(c.Cluster, killed), "stop_grace", "upgrade finish")
+	c.Deploy(killed.With(rig.Spec{"stop_grace": "1ms"}))
 	c.finishUpgrade()
 	c.Deploy(signalled)
+	c.Deploy(killed)
 }
