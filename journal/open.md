@@ -134,9 +134,9 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - The process that answers a tenant's `sendfile` has not run with cgroup v2's controllers, nor on a kernel that [can lose an answer](bugs/a-signal-could-make-sendfile-send-bytes-twice.md). That its remedy works there is known from the kernel's source alone.
 - **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
   Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limit on terminals, and about fifty containers can use it up.
-- **A tenant can still fill a disk until it is short.** [Each tenant may then add only 32 MiB](../docs/security.md#fair-shares), its logs included, and others' images are refused: `TestATenantsWritesLeaveRoomForANeighboursImage`.
-  That limit refuses only new requests, so [those that are running can get a neighbour's writes refused too](bugs/a-tenant-was-refused-with-room-to-spare.md): `TestATenantsRunningWritesLeaveANeighbourItsRoom`.
-  To try: hold a running request to the limit as well. All this needs a disk about as small as the tenant's terms, or one that others have nearly filled. The node looks only now and then, and forgets at a restart what each has added.
+- **A tenant can still fill a disk until it is short.** [Each tenant may then add only 32 MiB](../docs/security.md#fair-shares), its logs included. A tenant that has nothing on the node yet may find only 72 MiB for its image.
+  A tenant that is [held at its floor](bugs/a-tenants-burst-took-a-neighbours-room.md) still gains 8 MiB every 20 s. What its apps have written and no cut has logged is not limited by that floor.
+  All this needs a disk about as small as the tenant's terms, or one that others have nearly filled. The node looks only now and then, and forgets at a restart what each has added.
   Scratch does not count towards a tenant's earlier limit, and any tenant that fills a disk can get scratch beyond a sixteenth of it taken back from others. To try: scale the limit with the size of the disk.
 - **An app that is within all its limits can be stopped,** by reading. When all tenants pass their share of memory, sockets or scratch, the one with the most pays, and another can bring that about by holding a little less.
   For memory that takes a node whose other tenants hold over a quarter of it. An app with 97% of its memory in use is stopped if it rereads the other 3% within 2 s, even if it answers well enough.

@@ -117,7 +117,7 @@ func (h *Host) Run(ctx context.Context) error {
 }
 
 func (h *Host) keepTime(ctx context.Context) {
-	for notify.Sleep(ctx, tickInterval) {
+	for h.awaitTick(ctx) {
 		h.SweepRetained(h.WantedFreeBytes())
 		freeBytes, members := h.FreeBytes(), h.allMembers()
 		for _, m := range members {
@@ -128,6 +128,20 @@ func (h *Host) keepTime(ctx context.Context) {
 		h.Flaps.Look(time.Now(), h.Catalog.Nodes(), h.Peers.Alive)
 		if err := h.Logs.Reclaim(h.Unwanted()); err != nil {
 			h.Logger.Warn("reclaiming the log's space", "error", err)
+		}
+	}
+}
+
+// awaitTick reports whether ctx has lasted until the next tick. Meanwhile it shares a disk that is filling fast.
+func (h *Host) awaitTick(ctx context.Context) bool {
+	for tick := time.After(tickInterval); ; {
+		select {
+		case <-h.DiskHasShrunk():
+			h.ShareDisk(h.allMembers())
+		case <-tick:
+			return true
+		case <-ctx.Done():
+			return false
 		}
 	}
 }

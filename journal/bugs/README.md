@@ -298,6 +298,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A recovery forgot `placement pin` and `pause`, and that a write had been running](a-recovery-forgot-its-orders.md)
 - [A full primary that slept between writes never sought room](a-full-primary-that-slept-never-sought-room.md)
 - [A tenant's writes were refused on a small disk that had room to spare](a-tenant-was-refused-with-room-to-spare.md)
+- [A tenant's burst took a neighbour's room](a-tenants-burst-took-a-neighbours-room.md)
 - [A page at another origin could not read a 202, or Driftwell's errors](a-page-at-another-origin-cannot-read-a-202.md)
 - [Large queued writes never crossed a narrow link](large-queued-writes-never-crossed-a-narrow-link.md)
 - [A queued write was given up while its bytes were still moving](a-queued-write-was-given-up-while-its-bytes-moved.md)

@@ -17,4 +17,4 @@ And six requests that wrote 70 MiB each, just before the disk counted as short, 
 The fix is kept, because the old bug was worse: it refused an honest tenant's writes in plain use. A larger burst, of six times 150 MiB, already stopped the neighbour before it, and nothing is lost in either case.
 A wider margin would bring the old bug back. To hold a running request to its tenant's limit should end the second case, but would fail writes half way, and has not been tried.
 
-**Tests.** `TestATenantWritesOnASmallDiskUntilOthersNeedTheRoom`. `TestATenantsWritesLeaveRoomForANeighboursImage` and `TestATenantsRunningWritesLeaveANeighbourItsRoom` show what is left, as expected failures.
+**Tests.** `TestATenantWritesOnASmallDiskUntilOthersNeedTheRoom`. `TestATenantsWritesLeaveRoomForANeighboursImage` and `TestATenantsRunningWritesLeaveANeighbourItsRoom` showed what was left, until [that was fixed](a-tenants-burst-took-a-neighbours-room.md).

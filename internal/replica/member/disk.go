@@ -6,16 +6,12 @@ import (
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
-const (
-	// graceBytes is what a tenant may add to a disk that is short.
-	graceBytes = 32 << 20
-	// A disk is short for tenants' writes once the node's largest service is within marginBytes of being refused.
-	// That allows for their grace, and for what they add between two looks.
-	marginBytes = 256 << 20
-)
+// Within watchedBytes of being short, a disk is shared again whenever it has lost lookStepBytes.
+const watchedBytes, lookStepBytes = 1 << 30, 16 << 20
 
 // headrooms are in bytes, and never change.
 type headrooms struct {
@@ -24,6 +20,8 @@ type headrooms struct {
 	largest           int64
 	// ofState is how much earlier than a small service the node's largest is refused writes.
 	ofState int64
+	// outdatedBelow is the free disk at which these must be worked out again.
+	outdatedBelow int64
 }
 
 // ShareDisk makes the disk look fuller to the members of tenants that have much of it, so that those give way first, however
@@ -52,31 +50,22 @@ func (n *Node) ShareDisk(members []*Member) {
 	// Files stop well before writes do, which leaves room for others' deploys.
 	freeBytes := n.FreeBytes()
 	next.ofFiles = maps.Clone(next.byTenant)
-	n.filesGrowth.stop(held, freeBytes, retainedReserveBytes+next.largest, next.ofFiles)
-	n.writesGrowth.stop(held, freeBytes, diskspace.WriteReserveBytes+next.ofState+marginBytes+next.largest, next.byTenant)
+	wantedBytes := retainedReserveBytes + next.largest
+	for tenant := range n.filesGrowth.excess(held, freeBytes, func(id.Tenant) int64 { return wantedBytes }) {
+		next.ofFiles[tenant] = max(next.ofFiles[tenant], freeBytes-stoppedBytes)
+	}
+	n.writeLimits.raise(next.byTenant, held, freeBytes, diskspace.WriteReserveBytes+next.ofState+next.largest)
+	if len(held) > 0 {
+		next.outdatedBelow = min(freeBytes-lookStepBytes, wantedBytes+watchedBytes)
+	}
 	n.headrooms.Store(next)
 }
 
-// growth knows what each tenant held when the disk last had room.
-type growth struct{ heldWithRoom map[id.Tenant]int64 }
-
-// stop makes a disk with less than wantedBytes look full to each tenant that has added to it since it last had room, as package container does for scratch files.
-func (g *growth) stop(held map[id.Tenant]int64, freeBytes, wantedBytes int64, headroom map[id.Tenant]int64) {
-	kept := g.heldWithRoom
-	g.heldWithRoom = maps.Clone(held)
-	if kept == nil || freeBytes >= wantedBytes {
-		return
-	}
-	for tenant, bytes := range held {
-		g.heldWithRoom[tenant] = min(bytes, kept[tenant])
-		if bytes-kept[tenant] > graceBytes {
-			headroom[tenant] = max(headroom[tenant], freeBytes-diskspace.WriteReserveBytes+graceBytes)
-		}
-	}
-}
+// DiskHasShrunk receives when [Node.ShareDisk] must be called at once, since a burst could fill the disk in a second.
+func (n *Node) DiskHasShrunk() <-chan struct{} { return n.diskHasShrunk }
 
 // RoomOfTenant returns how much of roomBytes a new copy of a tenant's can count on. A voter's copy
-// has a smaller reserve, and so goes on where [growth.stop] may end any other.
+// has a smaller reserve, and so goes on where [writeLimits] may end any other.
 func (n *Node) RoomOfTenant(tenant id.Tenant, roomBytes int64, voter bool) int64 {
 	ownBytes := max(0, roomBytes-n.HeadroomOf(tenant))
 	if tenant == "" || voter {
@@ -150,5 +139,9 @@ func (m *Member) measureDisk() int64 {
 
 // FreeBytes returns how much of the node's disk is free for this member.
 func (m *Member) FreeBytes() int64 {
-	return max(0, m.node.FreeBytes()-m.node.HeadroomOf(m.Sandbox.Tenant))
+	freeBytes := m.node.FreeBytes()
+	if now := m.node.headrooms.Load(); now != nil && freeBytes < now.outdatedBelow {
+		notify.Wake(m.node.diskHasShrunk)
+	}
+	return max(0, freeBytes-m.node.HeadroomOf(m.Sandbox.Tenant))
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type diskWith struct {
@@ -154,9 +153,6 @@ func takesWrites(m *Member) bool {
 }
 
 func TestATenantsWritesLeaveRoomForANeighboursImage(t *testing.T) {
-	if testkit.KnownBug(t, "the neighbour's image may take only") {
-		return
-	}
 	const mib = 1 << 20
 	d := fillUntilRefused(900*mib, 0, 1)
 	othersBytes, end := d.node.BeginUpload("alice")
@@ -168,9 +164,6 @@ func TestATenantsWritesLeaveRoomForANeighboursImage(t *testing.T) {
 
 // The last request that each service has taken writes 70 MiB. Being under way, it is stopped only at the floor.
 func TestATenantsRunningWritesLeaveANeighbourItsRoom(t *testing.T) {
-	if testkit.KnownBug(t, "the neighbour's writes are refused") {
-		return
-	}
 	const mib = 1 << 20
 	d := fillUntilRefused(1200*mib, 400*mib, 6)
 	for written := 0; written < 70 && d.greedy[0].FreeBytes() >= diskspace.FloorBytes; written++ {
@@ -178,5 +171,38 @@ func TestATenantsRunningWritesLeaveANeighbourItsRoom(t *testing.T) {
 	}
 	if !takesWrites(d.neighbour) {
 		t.Errorf("the neighbour's writes are refused, with %d MiB free", d.freeBytes/mib)
+	}
+}
+
+// The node looks again only when it is told to, and not once a second.
+func TestABurstIsStoppedBetweenTwoTicksAndItsTenantCanThenDelete(t *testing.T) {
+	const mib = 1 << 20
+	d := fillUntilRefused(200*mib, 400*mib, 1)
+	d.freeBytes, d.node.diskHasShrunk = 3000*mib, make(chan struct{}, 1)
+	greedy, all := d.greedy[0], append(d.greedy, d.neighbour)
+	for d.node.ShareDisk(all); greedy.FreeBytes() >= diskspace.FloorBytes; {
+		greedy.volumeBytes, d.freeBytes = greedy.volumeBytes+mib, d.freeBytes-mib
+		if len(d.node.DiskHasShrunk()) > 0 {
+			<-d.node.DiskHasShrunk()
+			d.node.ShareDisk(all)
+		}
+	}
+	for range 10 * reliefLooks {
+		d.node.ShareDisk(all)
+	}
+	if !takesWrites(d.neighbour) {
+		t.Errorf("the neighbour's writes are refused, with %d MiB free", d.freeBytes/mib)
+	}
+	if free := greedy.FreeBytes(); free < diskspace.FloorBytes+4*mib || takesWrites(greedy) {
+		t.Errorf("the greedy tenant should have room only to delete, and has %d MiB", free/mib)
+	}
+}
+
+func TestATenantThatHasStoppedWritingIsNotPutBelowTheFloorByOthers(t *testing.T) {
+	const mib = 1 << 20
+	d := fillUntilRefused(900*mib, 0, 1)
+	d.freeBytes = 200 * mib
+	if d.grow(); d.greedy[0].FreeBytes() < 190*mib {
+		t.Errorf("it sees %d MiB", d.greedy[0].FreeBytes()/mib)
 	}
 }
