@@ -35,6 +35,29 @@ disks. A probe costs about 0.4 ms of CPU, which every 2 s is 0.02% of a core.
 
 With the primary's disk frozen, writes resumed after 10 and 11 s in the two cases that never recovered before.
 
+## An early verdict
+
+Ten seconds is long for a client. Under steady writes it seldom applied, since the others commit without the primary's disk. It did when a request had to wake a service, start its app or read its volume.
+
+| | |
+|---|---|
+| A timeout of 2 s for all | Rejected on paper. Disks that share a server stall together, and every node would withdraw. |
+| Tell peers of the stall, and let them treat it as a suspicion | Not tried. A sleeping service's followers do not know that a request waits, and gateways would go on waiting for the stuck primary. |
+| **Withdraw early, on more evidence** | Chosen (`watchdog/early.go`). It reuses withdrawal, and adds only a question to peers, which an older node's refusal answers with no. |
+
+The evidence is that a request waits, that the disk has finished no write for 1.4 s, that a quorum of other voters can write at once, and that this disk has not stalled in ten minutes.
+The last bounds the cost of a wrong verdict to one failover in that time. Such a failover is not free: a long request that would have outlived a stall of 2 s ends in doubt.
+
+Three sites, on four cores of a machine with a load average of about 100. The primary's filesystem is frozen while its service sleeps, and then one write is sent.
+
+| | Three writes took |
+|---|---|
+| Before | 10.8, 11.2 and 10.7 s |
+| After | 2.0, 2.1 and 2.3 s |
+
+Under 200 requests a second, no node withdrew when all three disks froze together for 3 s, four times. Nor did one when the primary's froze for 1 s fifteen times, or for 3 s six times, since no request waited for it.
+The time for one file that hangs was checked only on a fake clock. No throttled cloud volume or spinning disk was tried.
+
 ## Not solved
 
 See [the open list](open.md#promises-and-availability).

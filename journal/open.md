@@ -76,7 +76,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
   Nobody can tell whose that sector is, so to erase it could lose the other's only copy of a write. `queue.unread` stays for as long as any sector fails, unless an operator removes it:
   `TestADeletionErasesQueuedWritesBesideASectorThatStillFails`. Meanwhile every `Location` that no node knows answers 503, for any service, and only that node's log and its drain say why.
 - **A gateway with a full disk loses large answers beyond [those that fit its memory](bugs/a-gateways-full-disk-lost-answers.md):** `TestAGatewayWithAFullDiskPassesOnMoreAnswersThanFitItsMemory`. To try: pass them on as they come.
-- **A hung disk costs 10 to 13 s, and a very slow one about half a minute.** One file that hangs costs 20 s or more, and takes the whole node down. A node that has
+- **A hung disk costs 10 to 13 s where [no early verdict](hung-disks.md#an-early-verdict) applies, and a very slow one about half a minute.** One file that hangs then costs 20 s or more. It always takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.

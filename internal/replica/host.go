@@ -184,6 +184,16 @@ func (h *Host) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answ
 	return m.Serve(ctx, req)
 }
 
+// VotersOfBusyLeaders has an entry for each service that is led here, and has a request in progress.
+func (h *Host) VotersOfBusyLeaders() (groups []member.Voters) {
+	for _, m := range h.allMembers() {
+		if voters, serving := m.VotersIfServing(); serving {
+			groups = append(groups, voters)
+		}
+	}
+	return groups
+}
+
 // ReadStamp is [member.Member.ReadStamp], if this node leads the service.
 func (h *Host) ReadStamp(ctx context.Context, service id.Service) (exchange.Reading, error) {
 	if m := h.member(service); m != nil {

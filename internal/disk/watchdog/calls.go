@@ -23,6 +23,8 @@ const (
 type Calls struct {
 	// brief counts the brief calls that began since the last tick. They are many, and take no lock.
 	brief atomic.Pointer[batch]
+	// writtenBytes adds up all writes, and syncs counts those that have ended and had something to write.
+	writtenBytes, syncs atomic.Int64
 
 	mu      sync.Mutex
 	batches []*batch
@@ -79,6 +81,18 @@ func (c *Calls) tick() (overdue bool) {
 	c.batches = append(c.batches, next)
 	c.brief.Store(next)
 	return overdue
+}
+
+// oldestTicks returns how many ticks the oldest brief call that is running has seen.
+func (c *Calls) oldestTicks() (ticks int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, b := range c.batches {
+		if b.running.Load() > 0 {
+			ticks = max(ticks, briefTicks-b.ticksLeft)
+		}
+	}
+	return ticks
 }
 
 // Begin counts a brief call that goes through no [disk.FS], until end is called. c may be nil.
@@ -177,6 +191,7 @@ func (f *watchedFile) ReadDiskAt(p []byte, offset int64) (int, error) {
 func (f *watchedFile) WriteAt(p []byte, offset int64) (int, error) {
 	defer f.calls.beginBrief().end()
 	f.writtenBytes.Add(int64(len(p)))
+	f.calls.writtenBytes.Add(int64(len(p)))
 	return f.File.WriteAt(p, offset)
 }
 
@@ -186,6 +201,9 @@ func (f *watchedFile) flushTicks() int {
 }
 
 func (f *watchedFile) Sync() error {
+	if f.writtenBytes.Load() > f.syncedBytes.Load() {
+		defer f.calls.syncs.Add(1)
+	}
 	defer f.syncedBytes.Store(f.writtenBytes.Load())
 	defer f.calls.begin(f.flushTicks()).end()
 	return f.File.Sync()

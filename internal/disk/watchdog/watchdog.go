@@ -5,7 +5,7 @@
 // It times the disk's other users too, through [Calls], since a part of a disk can hang by itself.
 // A write that fails is no hang, since every other user of the disk is told of such errors too.
 //
-// [Run] owns both goroutines.
+// [Run] owns both goroutines, and [Early.Run] two of its own.
 package watchdog
 
 import (

@@ -80,6 +80,8 @@ type Member struct {
 
 	view     atomic.Pointer[view]
 	busyness atomic.Int64
+	// serving counts the requests in progress that came while the member led.
+	serving atomic.Int64
 	// changed is broadcast when the view, the primary, the plan, the spec or a member's liveness may have changed.
 	changed notify.Signal
 
@@ -123,6 +125,7 @@ type standing struct {
 	// nodes are the members, and leader the last that was known.
 	nodes   []id.Node
 	leader  status.Place
+	voters  Voters
 	witness bool
 	// mayAnswer is set once the member has a copy and has caught up (I8).
 	mayAnswer bool

@@ -160,7 +160,7 @@ func (r *run) observe() {
 	}
 	r.step(func() {
 		s := &standing{nodes: group.Nodes(), leader: r.next.standing.leader, witness: group.Kind == driver.Witness, mayAnswer: group.Admitted && group.HasCopy}
-		if len(s.nodes) == 0 {
+		if s.voters = votersOf(group); len(s.nodes) == 0 {
 			s.nodes = r.next.standing.nodes
 		}
 		for _, m := range group.Members {
