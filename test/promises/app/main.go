@@ -9,6 +9,7 @@
 //	app tally            the proxy, which also notes each write in a directory of its own, before and after
 //	app sloppy           the server, behind an HTTP implementation that frames some answers wrongly
 //	app append FILE      adds its input to a file
+//	app toil HOW         a long job, which writes a file at its end
 //	app call ATTEMPT ORDER   makes a write through the server, and prints the view
 //
 // RELEASE numbers the release, LOCKS=1 guards the files with flock, and BAD=1 makes a release
@@ -66,6 +67,8 @@ func main() {
 		log.Fatal(http.ListenAndServe(":"+frontPort, tally(backend())))
 	case "append":
 		must(io.Copy(must(os.OpenFile(os.Args[2], os.O_WRONLY|os.O_APPEND, 0)), os.Stdin))
+	case "toil":
+		toil(os.Args[2])
 	case "call":
 		if err := call(os.Args[2], os.Args[3]); err != nil {
 			log.Fatal(err)

@@ -34,6 +34,7 @@ func routes(s *store) http.Handler {
 	mux.HandleFunc("POST /append", s.serveAppend)
 	mux.HandleFunc("/broken/{how}", serveBroken)
 	mux.HandleFunc("GET /meddle/{how}", s.serveMeddling)
+	mux.HandleFunc("POST /toil/{how}", serveToil)
 	mux.HandleFunc("POST /hog", serveHog)
 	mux.HandleFunc("POST /nest", s.serveNest)
 	mux.HandleFunc("POST /stray", s.serveStray)

@@ -94,12 +94,22 @@ func (s *Stage) mendLinks() { s.Must(s.Dev("heal")) }
 // Heal undoes every fault, the latest first.
 func (s *Stage) Heal() {
 	for _, f := range slices.Backward(s.faults) {
-		if undo := f.undo; undo != nil {
-			f.undo = nil
-			undo()
-			s.recorder.With(func(*record.Record) { f.End = s.recorder.Now() })
-			s.Logf("healed %s %v", f.What, f.Nodes)
-		}
+		s.heal(f)
+	}
+}
+
+// Bounce strikes machines and cures them at once, while other faults go on.
+func (s *Stage) Bounce(verb string, machines ...string) {
+	s.Strike(verb, machines...)
+	s.heal(s.faults[len(s.faults)-1])
+}
+
+func (s *Stage) heal(f *fault) {
+	if undo := f.undo; undo != nil {
+		f.undo = nil
+		undo()
+		s.recorder.With(func(*record.Record) { f.End = s.recorder.Now() })
+		s.Logf("healed %s %v", f.What, f.Nodes)
 	}
 }
 

@@ -19,7 +19,6 @@ var (
 	servesLocally    = Promise{"a site that is cut off serves the weak levels", 50}
 	relays           = Promise{"a gateway that has lost only the primary goes round", 55}
 	catalogMends     = Promise{"a catalog that has lost its data is rebuilt", 51}
-	sealHolds        = Promise{"a rebuilt catalog gives away and denies nothing until all nodes have answered", 51}
 	repairs          = Promise{"a member that is lost for good is replaced", 48}
 	stopIsUnseen     = Promise{"a clean stop fails no request at the other nodes", 54}
 	waitsForOperator = Promise{"with more than f disks lost, the service refuses", 11}

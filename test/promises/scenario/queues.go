@@ -1,8 +1,10 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
@@ -17,6 +19,7 @@ var (
 
 	outlivesAHolder = Promise{"a fresh queued write is delivered, though one holder is lost", 42}
 	holdersAccept   = Promise{"two sites that are cut off take queued writes", 46}
+	expiredCanRun   = Promise{"an owner can run the writes that have expired", 97}
 	holdersRefuse   = Promise{"sites that are long cut off refuse writes that could expire early", 46}
 )
 
@@ -124,12 +127,32 @@ func queueExpiry(s *Stage) {
 	s.Recover()
 	since = s.recorder.Now()
 	s.cutOffHolders()
-	s.Wait(90 * time.Second)
+	stop = s.Play(4, 50*ms, load.Queuer(chain.Order{}, "always"), holders...)
+	s.Wait(3 * time.Second)
+	stop()
+	s.Wait(87 * time.Second)
 	s.mendLinks()
 	s.Await(everythingEnds, recoveryBound, s.readQueue)
-	s.Must(s.Operate("queue", serviceName, "--run-all"))
-	s.Await(everythingEnds, recoveryBound, s.readQueue)
+	if queue, _ := s.listQueue(); len(queue.Ended) == 0 {
+		s.Must(errors.New("no write has expired"))
+	}
+	s.runExpired()
 	s.claimDelivered(since)
+}
+
+// runExpired gives the command twice at once, while a holder loses power, and then again until it succeeds.
+func (s *Stage) runExpired() {
+	run := func() error { return s.Operate("queue", serviceName, "--run-all") }
+	var owners sync.WaitGroup
+	for range 2 {
+		owners.Go(func() { _ = run() })
+	}
+	s.Wait(s.Between(0, 400*ms))
+	s.Strike("power-off", s.Shuffled(holders)[0])
+	owners.Wait()
+	s.Recover()
+	s.Await(expiredCanRun, recoveryBound, func() error { return errors.Join(s.readQueue(), run()) })
+	s.Await(expiredCanRun, recoveryBound, s.readQueue)
 }
 
 func (s *Stage) sendQueued(nodes ...string) *record.Attempt {

@@ -36,7 +36,8 @@ func All() []Scenario {
 	return slices.Concat(storms(), requestScenarios(), formerScenarios(), queueScenarios(), diskScenarios(), lossScenarios(),
 		answerScenarios(), lastingScenarios(), loadScenarios(), commandScenarios(), securityScenarios(), otherScenarios(),
 		upgradeScenarios(), mixedScenarios(), edgeScenarios(), appScenarios(), intruderScenarios(), operatorScenarios(),
-		fleetScenarios(), adviceScenarios(), unqueuedScenarios())
+		fleetScenarios(), adviceScenarios(), unqueuedScenarios(), crashScenarios(), catalogScenarios(), purgeScenarios(),
+		stopScenarios())
 }
 
 // Setting is what a run needs.

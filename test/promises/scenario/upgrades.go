@@ -14,9 +14,11 @@ import (
 
 const installed = "driftwell"
 
-var upgrades = Promise{"after each node's upgrade, all nodes are up and the service is redundant", 84}
+var (
+	upgrades     = Promise{"after each node's upgrade, all nodes are up and the service is redundant", 84}
+	finishIsTrue = Promise{"an upgrade finishes only with every node, and then shuts the old program out", 99}
+)
 
-// upgradeScenarios leave out the kinds of request at which the last release is known to break a promise.
 func upgradeScenarios() []Scenario {
 	live := Service{F: 1, Level: record.Session, Readers: "live", Locks: true}
 	return []Scenario{
@@ -47,7 +49,67 @@ func upgradeScenarios() []Scenario {
 				s.mended()
 			})
 		}},
+		{
+			Name: "upgrade-back", Nodes: 4, Service: live, Old: true, Play: upgradeAndGoBack,
+			About: "all nodes are upgraded, crash, go back to the old program, and are upgraded again for good",
+		},
 	}
+}
+
+// restartAllWith takes each machine in turn to a program, and has each node lead.
+func (s *Stage) restartAllWith(program string) {
+	s.Install(program)
+	for i, node := range s.Shuffled(s.Names()) {
+		s.restartMachine(i, node)
+		s.Recover()
+		s.MoveCalmly(node)
+	}
+}
+
+// restartMachine restarts a node, and the i-th member of the catalog if there is one.
+func (s *Stage) restartMachine(i int, node string) {
+	machines := []string{node}
+	if i < len(s.Catalog) {
+		machines = append(machines, s.Catalog[i].Name)
+	}
+	s.Strike("stop", machines...)
+	s.Heal()
+	err := s.Operate("nodes", "--wait")
+	s.Claim(upgrades, err == nil, "%v", err)
+}
+
+// upgradeAndGoBack has the new program write all that it can before the old one must read it.
+func upgradeAndGoBack(s *Stage) {
+	s.Bustle()
+	s.restartAllWith(s.setting.Driftwell)
+	shake := func() {
+		s.Await(deploysAreTrue, recoveryBound, s.Deploy)
+		s.Strike("kill", s.Primary())
+		s.Recover()
+		s.Strike("power-off", append(s.Names(), cluster.Catalog)...)
+		s.Recover()
+	}
+	shake()
+	s.restartAllWith(s.setting.Old)
+	shake()
+
+	s.Install(s.setting.Driftwell)
+	s.Claim(finishIsTrue, s.Operate("upgrade", "finish") != nil, "it finished, though all nodes run the old program")
+	s.restartAllWith(s.setting.Driftwell)
+	s.Await(finishIsTrue, recoveryBound, func() error { return s.Operate("upgrade", "finish") })
+	shake()
+
+	node := s.Primary()
+	s.Strike("stop", node)
+	s.Install(s.setting.Old)
+	_ = s.Dev("start", node) // It must exit, which the command may or may not see.
+	s.Install(s.setting.Driftwell)
+	s.Await(finishIsTrue, failoverBound, func() error {
+		if machines, err := s.Look(); err != nil || machines.Node(node).Up {
+			return errors.Join(errors.New("the old program runs after the upgrade has finished"), err)
+		}
+		return nil
+	})
 }
 
 // install replaces a program as a package manager would, so that running processes keep theirs.
@@ -70,14 +132,7 @@ func (s *Stage) upgrade(between func(upgraded, rest []string)) {
 	s.Install(s.setting.Driftwell)
 	nodes := s.Shuffled(s.Names())
 	for i, node := range nodes {
-		machines := []string{node}
-		if i < len(s.Catalog) {
-			machines = append(machines, s.Catalog[i].Name)
-		}
-		s.Strike("stop", machines...)
-		s.Heal()
-		err := s.Operate("nodes", "--wait")
-		s.Claim(upgrades, err == nil, "%v", err)
+		s.restartMachine(i, node)
 		between(slices.Clone(nodes[:i+1]), nodes[i+1:])
 		s.Recover()
 	}
