@@ -100,7 +100,7 @@ func TestAPeersRecordThatFollowsADeletionTakesNoHost(t *testing.T) {
 	check(t, a.Catalog.Learn(catalog.Service{ID: shopAt("a", first).ID, Revision: 3, State: catalog.Deleted}))
 	check(t, a.Catalog.Learn(live))
 	check(t, a.Catalog.LearnEnding(stale))
-	wantRefused(t, a.Catalog, "shop.example")
+	wantHostHeldUntilTheRecordIsPast(t, a.Catalog, live, stale)
 }
 
 func TestANodeThatIsToldOfASecondDeletionDoesNotReviveTheService(t *testing.T) {
@@ -171,7 +171,24 @@ func TestARecordThatIsPassedOnTakesNoHost(t *testing.T) {
 	check(t, a.Learn(live))
 	check(t, f.Nodes["b"].Catalog.Learn(stale))
 	await(t, "the first may not run", func() bool { record, _ := a.Service("shop"); return record.ID == stale.ID })
-	wantRefused(t, a, "shop.example")
+	wantHostHeldUntilTheRecordIsPast(t, a, live, stale)
+}
+
+// wantHostHeldUntilTheRecordIsPast expects a stale record to cost a live service only the host that both claim, and
+// only until the mirror has the stale one's successor.
+func wantHostHeldUntilTheRecordIsPast(t *testing.T, mirror *catalog.Catalog, live, stale catalog.Service) {
+	t.Helper()
+	wantLive := func(host string) {
+		if record, err := mirror.Lookup(host); err != nil || record.ID != live.ID {
+			t.Errorf("%s leads to %v: %v", host, record.ID, err)
+		}
+	}
+	wantRefused(t, mirror, "shop.example")
+	wantLive(live.ID.Name)
+	deleted := stale
+	deleted.State, deleted.Revision = catalog.Deleted, stale.Revision+1
+	check(t, mirror.LearnEnding(deleted))
+	wantLive("shop.example")
 }
 
 // wantRefused expects a host to lead to no service, and not to be denied either.

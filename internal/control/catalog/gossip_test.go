@@ -56,3 +56,19 @@ func TestAHostThatTwoRecordsClaimLeadsToNeitherWhateverTheirOrder(t *testing.T) 
 		t.Errorf("the host leads to %v", found.ID)
 	}
 }
+
+// An early release wrote tombstones without ancestors, and counted incarnations from 1.
+func TestAnOldRecordDoesNotOutrankATombstoneThatHasLostItsAncestors(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "is ready again") {
+		return
+	}
+	old := elsewhere("shop")
+	tombstone := catalog.Service{ID: old.ID, Revision: 3, State: catalog.Deleted, TokenKey: old.TokenKey}
+	old.ID.Incarnation = 1
+	for _, merged := range []catalog.Service{mirrorOf(t, tombstone, old), mirrorOf(t, old, tombstone)} {
+		if merged.State != catalog.Deleted {
+			t.Errorf("%v is %s again", merged.ID, merged.State)
+		}
+	}
+}

@@ -432,7 +432,6 @@ func fillTableAtTheQuota(t *testing.T, v *volume.Volume) {
 	}
 }
 
-// An error would tell the kernel that nothing of the request was written, and it would keep the file shorter than the copies have it.
 func TestACutSaysWhetherTheAppIsWhyItFailed(t *testing.T) {
 	for name, test := range map[string]struct {
 		spoil func(*primary)
