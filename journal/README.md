@@ -84,6 +84,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The baseline](baseline.md) | How did the first whole day go? |
 | [The main job](main-job.md) | What holds back a whole day at full size? |
 | [What the fixes cost](fixes-cost.md) | The speed of the program after the fixes since 5eba9b2. |
+| [From expected failures to assumptions](assumptions.md) | What do the tests show of the faults that no fix could cover? |
 | [Limits that weakened a promise](weakened-promises.md) | What the documents once subtracted from the promises, and what became of each limit. |
 | [Earlier figures](earlier-figures.md) | The main job at earlier commits, and those commits against each other. |
 | [Bugs](bugs/README.md), and [those until 5eba9b2](bugs.md) | Each real one, with the test that now holds it. |

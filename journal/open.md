@@ -6,25 +6,12 @@ An entry leaves this page when a test or a benchmark shows that it is gone.
 Bugs are under [Promises and availability](#promises-and-availability) and [Security](#security). The sections from [Overload](#overload) on are missed speeds, and notes on the code.
 Their figures for `linearizable` reads and for streams were measured with leases, and [such waits are now longer](fixes-cost.md#reads-without-leases).
 
+What no fix could cover is not listed here. [The fault model](../docs/fault-model.md) states it, and [a page of the journal](assumptions.md) links to the proofs.
+
 ## Promises and availability
-
-### Readers
-
-- Four kinds of app mislead a reader, and [cannot be told from sound ones](../docs/consistency.md#readers) from outside. They are the tenant's word. A job that holds no lock costs
-  its release the live readers once it is seen, but [half of it can show until then](bugs/a-live-reader-showed-half-of-a-job.md): `TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite`.
-  An app that answers from memory is another, even if that is only [a transaction that it left open](bugs/a-live-reader-answered-from-an-open-transaction.md): `TestALiveReaderDoesNotAnswerFromATransactionThatItLeftOpen`.
-
-### Clocks
-
-- **A staleness bound outlasts its time if all of a machine's clocks stop:** `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped`. [A cut-off copy cannot tell](bugs/a-lease-outlasted-a-stopped-clock.md).
 
 ### Former members
 
-- **Former members form a second group if the catalog and most nodes are restored with them** ([the terms](../docs/fault-model.md#stable-storage)). [No protocol that restarts unattended can prevent it](bugs/restored-machines-formed-a-second-group.md).
-  Both groups serve until they meet, and nothing merges their writes: `TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory`.
-- **With f = 0, a machine that is cut off serves beside a copy of its disk:** `TestAMachineThatIsCutOffDoesNotServeBesideItsCopy`. [Neither can know of the other](bugs/a-machine-and-its-copy-both-served.md).
-- **A machine that is restored with its memory, unannounced, asks nobody** unless it reaches a peer that has heard its later self. One can lose a write, and a quorum serves a second history: `TestAMemberWhoseMemoryIsRestoredUnannouncedLosesNothing`,
-  `TestFormerMembersWhoseMemoryIsRestoredUnannouncedDoNotServe`. [It cannot tell that from a pause](bugs/a-machine-was-restored-with-its-memory.md).
 - With f of 2 or more, [a recovery in the middle of a removal](bugs/a-recovery-amid-a-removal-waits-for-one-voter.md) may wait for one voter: `TestARecoveryInTheMiddleOfARemovalOutlivesOneVoter`.
 - With f = 0, a former member's disk that has missed over 1,032 restarts stops its service until `recover --from`: `TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing`. [No bounded list can tell it from a group that was down](bugs/a-group-that-kept-restarting-displaced-another.md).
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so.
@@ -32,11 +19,12 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 ### Recoveries and the catalog
 
-- **A quorum that is cut off through a `recover` or a `delete --force` goes on serving,** and its writes are then set aside: `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`.
-  [It cannot tell either from an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md).
 - **Two cases escape [the rule for erasing](erasing.md#what-the-rule-leaves):** queued writes after an ordinary `delete`, and a witness of the previous release.
-- A late `delete` can erase the incarnation that it was given for, with what was written since, unless the catalog has a newer release by then.
 - **A restored catalog ends a node that 5eba9b2 had moved to another's site:** `TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion`. [Nothing says whether the catalog or the node's disk has gone back](bugs/a-restored-catalog-ended-a-node-that-had-changed-its-site.md).
+- **A host gets 503 at a node that lacks the catalog, if a peer passes it a stale record that claims the host too.** [Nothing orders the records of two names](sealed-catalog.md).
+  It ends when the node has the stale record's successor: `TestARecordThatIsPassedOnTakesNoHost`. To try: offer peers the records that give up a host, as those that end a service are.
+- **A mirror from before a recovery brings back the record of a service whose tombstone ee1446f wrote without its ancestors:** `TestAnOldRecordDoesNotOutrankATombstoneThatHasLostItsAncestors`.
+  The name then gets 503 until it is deleted again. To let such a tombstone win would stop a service that a restore has brought back.
 - A service that 5eba9b2 restored has no recorded sources, and [no upgrade supplies them](bugs/a-restored-service-forgot-its-source.md).
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
 - By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
@@ -52,12 +40,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 ### Requests
 
-- **An answer with neither a length nor chunks looks whole if its server gives it up,** and is saved so: `TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole`. [No fix is possible](bugs/what-was-cut-short-looked-whole.md) where no process dies.
-  On a kernel without tracepoints [some crashes are missed too](bugs/a-workers-crash-was-missed.md), and on one without BPF so is [a worker that was not known beforehand and is killed at once](bugs/a-killed-workers-answer-looked-whole.md). There a killed helper that was only forked also spoils the answers of that moment.
-  `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF` shows that. With BPF but [before Linux 6.3](bugs/a-terminated-workers-answer-looked-whole.md), the killing of a child that answers for its parent leaves no note. No test can show that on a later kernel.
-- **Such an answer also looks whole if a process is killed, and a living one then ends it.** That may be [a server that relays a killed program's output, or a script that outlives its child](bugs/a-killed-cgi-programs-answer-looked-whole.md): `TestAProgramThatIsKilledCountsThoughItsServerRelaysItsOutput`.
-  Or it is [the child of a killed shell, which closes the connection itself](bugs/a-killed-shells-answer-looked-whole.md): `TestAShellThatIsKilledCountsThoughItsLivingChildEndsTheConnection`. Ordinary whole answers look just the same.
-- **On a kernel without BTF, such an answer is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
+- **On a kernel without BTF, an answer with neither a length nor chunks is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
 - **A site that is cut off refuses the session reads of a browser that sends only cookies,** which breaks P50: `TestACutOffSiteServesTheSessionReadsOfABrowserThatSendsOnlyCookies`.
   [To go by its cookies gave wrong answers](bugs/a-cut-off-site-refuses-a-browsers-session-reads.md). To try: let the spec say that browsers use only one origin.
@@ -72,9 +55,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 ### Disks
 
-- **A deleted service's entries stay in a log that was [set aside as unreadable](bugs/nobody-was-told-of-a-log-that-was-set-aside.md)** while a sector of it still fails and another service may need it.
-  Nobody can tell whose that sector is, so to erase it could lose the other's only copy of a write. `queue.unread` stays for as long as any sector fails, unless an operator removes it:
-  `TestADeletionErasesQueuedWritesBesideASectorThatStillFails`. Meanwhile every `Location` that no node knows answers 503, for any service, and only that node's log and its drain say why.
+- While a node keeps [`queue.unread`](bugs/nobody-was-told-of-a-log-that-was-set-aside.md), every `Location` that no node knows answers 503, for any service. Only that node's log and its drain say why.
 - **A gateway with a full disk loses large answers beyond [those that fit its memory](bugs/a-gateways-full-disk-lost-answers.md):** `TestAGatewayWithAFullDiskPassesOnMoreAnswersThanFitItsMemory`. To try: pass them on as they come.
 - **A hung disk costs 10 to 13 s where [no early verdict](hung-disks.md#an-early-verdict) applies, and a very slow one about half a minute.** One file that hangs then costs 20 s or more. It always takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
@@ -97,10 +78,6 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - The alarm about a wrong `state` is the running primary's, so after a failover, which has lost those files, it returns with the next write, and before any sleep. It passes over empty files, `/run`, locks and pid files.
 - **Zeros that were written before the upgrade from 5eba9b2 are not charged** (`TestRoomThatWasMadeBeforeTheUpgradeCanBeFilled`). At its quota an app can fill only 64 MiB of them, so such a PostgreSQL may not start
   until a deploy raises `resources.disk`. Nothing is lost. They were stored as holes, so [no fix can tell them from a sparse file's](bugs/imported-zeros-were-not-room.md).
-- **A backup or an export can hold part of a write or a command that outlasts two pauses and the 25 seconds between them** (`TestASnapshotHoldsNoPartOfAWriteThatNeverEnds`). It is one committed version, as a failover would find it,
-  and the command says so. [There is then no whole version to give](bugs/a-backup-held-part-of-a-write.md), and the only other answer is no backup.
-- **So it can of a write that the app has left unanswered, and works on for over 30 seconds more:** `TestASnapshotHoldsNoPartOfAnUnansweredWriteThatGoesOnForLong`. The command says so. It says nothing of a job, a WebSocket's message,
-  or work that follows a whole answer other than a 504: `TestASnapshotDoesNotHoldHalfOfUnseenWorkInSilence`. [Nothing shows when such work ends](bugs/a-backup-held-half-of-an-unanswered-write.md).
 - **A file lease that its app does not give up can still hold up answers for 45 s,** [if the app's stores race its zeroing of part of a block](bugs/a-lease-held-up-every-answer.md): `TestACutDoesNotWaitForALeaseAfterAStoreThatRacedAZeroing`.
 - **Each write at an offset of 16 TiB or more still restarts the primary once,** and the writes beside it are refused. [A limit on the size of files would keep some apps from starting](bugs/one-write-at-16-tib-kept-ending-the-primary.md).
 - By reading, a debugger that holds a node's flusher, or a control group that freezes it alone, [still stops the writes of that node's primaries](bugs/a-stopped-flusher-stopped-its-services.md), with no failover.
@@ -163,7 +140,6 @@ Their figures for `linearizable` reads and for streams were measured with leases
 - A named proxy is believed about `Forwarded`, `X-Real-IP` and most of `X-Forwarded-*` even if it only passed them on, which a gateway cannot tell. An app may also take a field that [no list of ours](bugs/a-client-could-choose-its-address.md) has for its client's address.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
 - The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
-- **A revoked token works again if the catalog is restored and every node that knew loses its disk:** `TestATokenStaysRevokedThoughAllWhoKnewOfThatAreWiped`. [No record of it is left](bugs/a-revocation-that-every-disk-forgot.md).
 
 ## Overload
 
@@ -264,7 +240,7 @@ Their figures for `linearizable` reads and for streams were measured with leases
 
 - With sidecars, a release whose app always exits is refused only after `start_timeout`.
 - **The release that adds a second directory cannot be rolled back,** since a service cannot go back to one in place ([why](sidecars.md)).
-- Each release stores all of a service's images again. Sidecars have no `scratch`, no secrets of their own, and no other stop signal than SIGTERM.
+- Each release stores all of a service's images again. Sidecars have no `scratch`, and no secrets of their own.
 - `init --compose` has no equivalent for a volume that two services share, a mounted file, a job that runs once, `user` or `working_dir`. It says so. It was never run against a registry.
 - **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. The planner does not know of a running command, and may move the
   primary under it. It was tested only on the hybrid of cgroup v1 and v2.

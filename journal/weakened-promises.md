@@ -17,7 +17,7 @@ repeated calls to the outside, side effects of reads, the tenant's word on reade
 | L7 | Former members serve if the catalog, or every node that they know, is restored with them. Writes that they acknowledge are not in the service. | P1, P13, P16 | 3dced35, 5a10eb2 | **Yes:** "former members formed a second group" in journal/bugs.md, and reviews of that fix. | `former-catalog` | **Fixed** unless the catalog *and* most nodes are restored: `TestFormerMembersAcknowledgeNothingWithoutTheCatalog`. **No fix** then ([proof](bugs/restored-machines-formed-a-second-group.md)), given that P48 demands a restart with no operator. |
 | L8 | A second group that has used more member IDs displaces the present one, even if the catalog was never harmed. | P1, P13, P14 | 9ed3032 | **Yes:** reviews, and the attack on second groups. | `former-usurp` | **Fixed** ([how](bugs/a-group-that-kept-restarting-displaced-another.md)): `TestASecondGroupDoesNotDisplaceThePresentOne`, `TestASecondGroupThatKeepsRestartingDoesNotDisplaceOneThatIsDown`. |
 | L9 | A second group with no leader and the shorter log has its copies dropped. A member of the only group may set its copy aside. | P14, P60 | 9ed3032 | **Yes:** the same. | | **Fixed:** `TestTwoGroupsBothStopAndKeepTheirWrites`, `fork`. A member that has missed 32 restarts still sets its copy aside, which loses nothing. |
-| L10 | A machine that is restored with its memory asks nobody. | P13 | 34036d7 | **Yes:** it came in with a fix, among other open findings on former members. | | It also broke P1, with one machine. **Fixed** where the hypervisor announces the restore ([how](bugs/a-machine-was-restored-with-its-memory.md)): `TestANodeEndsWhenTheKernelAnnouncesARestore`, `TestMembersThatAreToldOfARestoreOfTheirMemoryLoseNothing`; and where a peer has heard from it since the snapshot: `TestAProcessThatIsPutBackLearnsOfItFromAPeerAndSendsNothing`. **Open** otherwise, with no fix until something outside tells the machine: `TestAMemberWhoseMemoryIsRestoredUnannouncedLosesNothing`, `TestFormerMembersWhoseMemoryIsRestoredUnannouncedDoNotServe`. |
+| L10 | A machine that is restored with its memory asks nobody. | P13 | 34036d7 | **Yes:** it came in with a fix, among other open findings on former members. | | It also broke P1, with one machine. **Fixed** where the hypervisor announces the restore ([how](bugs/a-machine-was-restored-with-its-memory.md)): `TestANodeEndsWhenTheKernelAnnouncesARestore`, `TestMembersThatAreToldOfARestoreOfTheirMemoryLoseNothing`; and where a peer has heard from it since the snapshot: `TestAProcessThatIsPutBackLearnsOfItFromAPeerAndSendsNothing`. **Open** otherwise, with no fix until something outside tells the machine: `TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop`, `TestFormerMembersWhoseMemoryIsRestoredUnannouncedServeUntilTheyHearOfTheGroup`. |
 | L11 | If a name is deployed again while its record is lost, the nodes' clocks decide which service stops. | P1, P23 | 9ed3032 | **Yes:** "a service could erase an unrelated one". | | **Fixed** ([how](bugs/wall-clocks-chose-between-two-services.md)): `TestANameThatIsDeployedTwiceWaitsForAnOperator`, `name-twice`. |
 | L12 | A retry whose cookies have changed gets 422 "nothing ran, use a new key", though its first attempt may have run. | P25, P33 | 12c5449 | **Yes:** the price of fixing "a key was replayed to another caller who was known only by a cookie". | `cookies` | **Fixed** ([how](bugs/a-retry-was-told-to-use-a-new-key.md)): `TestARetryThatHasPickedUpACookieIsNotToldToUseANewKey`. |
 | L13 | Answers are dropped before their 15 minutes if the ledger fills. | P25, P27 | 48d841c | **Yes:** one client could fill the ledger. | | **Fixed** ([how](bugs/a-write-had-no-room-for-its-answer.md)): `TestEveryWriteThatWasAdmittedHasRoomForItsAnswer`, `ledger-full`. |
@@ -27,11 +27,11 @@ repeated calls to the outside, side effects of reads, the tenant's word on reade
 | L17 | A disk whose writes take under 10 s each keeps its members. A hung one stops writes for 10 to 13 s. | P47, P52 | 813ba24 | **Yes:** left over from "a hung disk stopped a service for good". | `disk-slow` tries it, and holds | **Fixed** for slow disks and single files ([how](bugs/a-bad-disk-was-never-replaced.md)): `TestAVerySlowDiskIsReplaced`, `TestAPrimaryWithOneFileThatHangsIsReplaced`. The 10 to 13 s stand. They are **no breach:** P47 and P52 allow a failover, and `--disk-timeout` sets how long it takes to notice. Nothing is lost or answered wrongly. |
 | L18 | A damaged disk is one of the f from when the damage happens. The scrub sees only what is not cached. | P1, P12 | 72bc25b, 185d287 | No. | | The cache is [fixed](bugs/rot-waited-for-the-next-restart.md): `TestAScrubFindsRotBehindTheCache`. The first is what f means. |
 | L19 | If more than f disks go back in time together, writes are lost in silence. With f = 0 that is one disk. | P11 | 72bc25b | No: by design. | `beyond-f` | **No fix:** those disks are just as after a power cut at that moment, as in L7. |
-| L20 | After `recover`, writes are acknowledged on fewer than f+1 disks, and a quorum that was cut off serves the old history and is then erased. So can one after `delete --force`. | P1, P2, P16 | 72bc25b, 0c601b2 | No. | | Writes and erasing are [fixed](bugs/recover-lost-writes-that-had-survived.md): `TestARecoveredServiceAcknowledgesNothingOnOneDisk`. It **stands** for a quorum that is cut off, which cannot be told, and must serve (P51): `TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery`. After `delete --force` its writes are [set aside too](bugs/a-write-after-a-forced-deletion-was-erased.md) (`TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion`), whatever the wall clocks say (`TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore`), unless a primary of 5eba9b2 took them: `TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished`. Reads [wait too](bugs/a-recovered-service-showed-what-one-disk-held.md), unless fewer than 2f sites are up. Only another `recover` can then drop what one has shown. |
-| L21 | A hypervisor that stops a guest's clock can make a linearizable read stale. | P16 | 72bc25b | No. | | **Fixed** ([how](bugs/a-lease-outlasted-a-stopped-clock.md)): `TestALeaseRunsOutWhileAllOfAMachinesClocksAreStopped`. Each such read now waits for a quorum. **No fix** for a staleness bound (P19) if every clock stops, given that a cut-off copy serves (P50): `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped`. |
+| L20 | After `recover`, writes are acknowledged on fewer than f+1 disks, and a quorum that was cut off serves the old history and is then erased. So can one after `delete --force`. | P1, P2, P16 | 72bc25b, 0c601b2 | No. | | Writes and erasing are [fixed](bugs/recover-lost-writes-that-had-survived.md): `TestARecoveredServiceAcknowledgesNothingOnOneDisk`. It **stands** for a quorum that is cut off, which cannot be told, and must serve (P51): `TestAQuorumThatIsCutOffServesBesideItsRecoveryAndThenSetsItsWritesAside`. After `delete --force` its writes are [set aside too](bugs/a-write-after-a-forced-deletion-was-erased.md) (`TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion`), whatever the wall clocks say (`TestAWriteAfterAForcedDeletionIsKeptThoughTheClocksPutItBefore`), unless a primary of 5eba9b2 took them: `TestAnUndatedWriteAfterAForcedDeletionIsKeptOnceTheUpgradeHasFinished`. Reads [wait too](bugs/a-recovered-service-showed-what-one-disk-held.md), unless fewer than 2f sites are up. Only another `recover` can then drop what one has shown. |
+| L21 | A hypervisor that stops a guest's clock can make a linearizable read stale. | P16 | 72bc25b | No. | | **Fixed** ([how](bugs/a-lease-outlasted-a-stopped-clock.md)): `TestALeaseRunsOutWhileAllOfAMachinesClocksAreStopped`. Each such read now waits for a quorum. **No fix** for a staleness bound (P19) if every clock stops, given that a cut-off copy serves (P50): `TestAStalenessBoundCountsOnlyTimeThatSomeClockOfTheMachineHasSeen`. |
 | L22 | A raised level holds at a cut-off site only once `deploy` has succeeded. A host that was given up is still served there. | P22 | 9af368a, b4d3b20 | No. | | **Fixed** as far as a cut-off site allows (P50): no `deploy` succeeds until it has heard of [a level](bugs/a-raised-level-did-not-hold-at-a-cut-off-site.md) or [a host](bugs/a-host-that-was-given-up-was-still-served.md). `raised-level`, `host-moved`. |
 | L23 | A copy that has restarted answers nothing until it has caught up, even at `eventual`. Without `readers` no level is served locally. | P50 | 3d7c779 | No. | | **No breach.** P50 is of a copy that may answer, and I8 forbids one that has restarted to trust its disk: it may be old, or a former member's (P13). The second is what `readers` declares. Both forward or refuse, and never answer wrongly. |
-| L24 | A backup may hold part of a write, and holds nothing that is queued. | P62 | 603abf1, 19f4fa4 | **Yes** for the first: left over from its fix. | | The first is [fixed](bugs/a-backup-held-part-of-a-write.md) for writes that end within a drain: `TestABackupHoldsNoPartOfWritesThatOverlap`, `busy-export`. It **stands** for one that outlasts two drains and 25 seconds, when no whole version exists: `TestASnapshotHoldsNoPartOfAWriteThatNeverEnds`, and for [work whose end nothing shows](bugs/a-backup-held-half-of-an-unanswered-write.md). The second is **no breach:** P62 is of one committed version, and a 202 promises delivery through f crashes (P42). A backup and a restore leave the original's queue as it is. Only `delete` erases it (P64), and the guide now says to let it empty first. |
+| L24 | A backup may hold part of a write, and holds nothing that is queued. | P62 | 603abf1, 19f4fa4 | **Yes** for the first: left over from its fix. | | The first is [fixed](bugs/a-backup-held-part-of-a-write.md) for writes that end within a drain: `TestABackupHoldsNoPartOfWritesThatOverlap`, `busy-export`. It **stands** for one that outlasts two drains and 25 seconds, when no whole version exists: `TestASnapshotBesideAWriteThatNeverEndsHasAllThatCommittedAndSaysSo`, and for [work whose end nothing shows](bugs/a-backup-held-half-of-an-unanswered-write.md). The second is **no breach:** P62 is of one committed version, and a 202 promises delivery through f crashes (P42). A backup and a restore leave the original's queue as it is. Only `delete` erases it (P64), and the guide now says to let it empty first. |
 | L25 | A hostile tenant can get a neighbour's app killed, and strangers with many addresses can fill a service's queue. | P66, P68 | 91998cd | **Yes:** attacks on the shares. | | One way to kill is [fixed](bugs/a-tenant-pinned-its-neighbours-pages.md): `TestATenantCannotPinItsNeighboursPages`. Both stand otherwise, with [fixes **to try**](open.md#security). |
 | L26 | A gateway that dies sends no close frame. | P39 | 3d3d197 | No: it cannot. | | **No fix:** a dead process sends nothing. |
 

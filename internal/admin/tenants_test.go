@@ -205,10 +205,7 @@ func TestATokenStaysRevokedWhileAllWhoKnowThatAreDown(t *testing.T) {
 }
 
 // Most nodes have a revocation that the restored catalog lacks, and all of those lose their disks.
-func TestATokenStaysRevokedThoughAllWhoKnewOfThatAreWiped(t *testing.T) {
-	if testkit.KnownBug(t, "a revoked token got 200") {
-		return
-	}
+func TestATokenWhoseRevocationEveryDiskHasLostWorksUntilItIsRevokedAgain(t *testing.T) {
 	f := start(t)
 	_, token := f.asTenant("alice", tenant.DefaultTerms())
 	knew := []id.Node{"a", "c", "d"}
@@ -221,8 +218,16 @@ func TestATokenStaysRevokedThoughAllWhoKnewOfThatAreWiped(t *testing.T) {
 	for _, node := range knew {
 		f.Network.Await("b", node, true)
 	}
-	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got == http.StatusOK {
-		t.Errorf("a revoked token got %d", got)
+	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusOK {
+		t.Errorf("with no record of its revocation, the token got %d", got)
+	}
+	atB := f.Config
+	atB.Endpoints = atB.Endpoints[1:2]
+	client := admin.NewClient(atB)
+	defer client.Close()
+	check(t, client.RevokeToken(t.Context(), "alice", token.ID))
+	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusUnauthorized {
+		t.Errorf("a token that was revoked again got %d", got)
 	}
 }
 

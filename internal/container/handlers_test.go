@@ -202,24 +202,18 @@ func TestAScriptThatOutlivesItsLastWriterAndExitsSpoilsNoAnswer(t *testing.T) {
 	}
 }
 
-// busybox httpd runs CGI programs so.
-func TestAProgramThatIsKilledCountsThoughItsServerRelaysItsOutput(t *testing.T) {
+// busybox httpd runs CGI programs so. Its whole answers end in just the same way.
+func TestAProgramThatIsKilledGoesUnnoticedIfItsServerRelaysItsOutput(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "its death does not count") {
-		return
-	}
-	if !endCounts(t, "relaying dying") {
-		t.Error("its death does not count")
+	if endCounts(t, "relaying dying") {
+		t.Error("an answer that a living server has ended is doubted")
 	}
 }
 
-func TestAShellThatIsKilledCountsThoughItsLivingChildEndsTheConnection(t *testing.T) {
+func TestAShellThatIsKilledGoesUnnoticedIfItsLivingChildEndsTheConnection(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "its death does not count") {
-		return
-	}
-	if !endCounts(t, "wrapping orphaned-and-closing") {
-		t.Error("its death does not count")
+	if endCounts(t, "wrapping orphaned-and-closing") {
+		t.Error("an answer that a living child has ended is doubted")
 	}
 }
 
@@ -462,12 +456,11 @@ func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCounts(t *testing.T) {
 	expectKillingCounts(t, c, dialWorker(t, c), 0)
 }
 
-func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF(t *testing.T) {
-	if testkit.KnownBug(t, "its handler's death does not count") {
-		return
-	}
+func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceGoesUnnoticedWithoutBPF(t *testing.T) {
 	c := withoutHangUps(start(t, probe("worker", ":8080", "pause", "")))
-	expectKillingCounts(t, c, dialWorker(t, c), 0)
+	if counts, _ := signalCounts(t, c, dialWorker(t, c), 0, unix.SIGKILL); counts {
+		t.Error("its death counts, so docs/fault-model.md is out of date")
+	}
 }
 
 func TestAWorkerThatIsTerminatedAtOnceCounts(t *testing.T) {
@@ -520,15 +513,21 @@ func expectKillingCounts(t *testing.T, c *Container, conn net.Conn, killedBefore
 }
 
 func expectSignalCounts(t *testing.T, c *Container, conn net.Conn, killedBefore uint64, signal unix.Signal) {
+	if counts, err := signalCounts(t, c, conn, killedBefore, signal); !counts {
+		t.Errorf("the connection ended with %v, and its handler's death does not count", err)
+	}
+}
+
+// signalCounts signals the worker, and reports whether its answer is then doubted, and how the connection ended.
+func signalCounts(t *testing.T, c *Container, conn net.Conn, killedBefore uint64, signal unix.Signal) (bool, error) {
 	pids, err := c.cgroup.Pids()
 	check(t, err)
 	check(t, unix.Kill(pids[slices.IndexFunc(pids, func(pid int) bool { return pid != int(c.pid.Load()) })], signal))
 	_, err = conn.Read(make([]byte, 1))
 	h := c.WatchHandlers(conn, killedBefore) // The node has only now come to read the answer's head.
 	defer h.Close()
-	if time.Sleep(2 * searchAfter); !h.Killed() {
-		t.Errorf("the connection ended with %v, and its handler's death does not count", err)
-	}
+	time.Sleep(2 * searchAfter)
+	return h.Killed(), err
 }
 
 func TestAHelperThatIsKilledIsNoWorker(t *testing.T) {

@@ -19,3 +19,6 @@ No fix is possible that spares ordinary pages. One that runs a program for a sec
 To count every killing in a container [was tried](a-killed-workers-answer-looked-whole.md), and refused such pages. A crash, or a killing for memory, does count there. A program that sends its length is safe.
 
 **Tests.** `TestAProgramThatIsKilledCountsThoughItsServerReadsAndClosesLast`, `TestAScriptThatOutlivesItsLastWriterAndExitsSpoilsNoAnswer`. Expected to fail: `TestAProgramThatIsKilledCountsThoughItsServerRelaysItsOutput`.
+
+**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+Plain tests show what Driftwell does then: `TestAProgramThatIsKilledGoesUnnoticedIfItsServerRelaysItsOutput`.

@@ -67,3 +67,6 @@ That costs 4 MiB of the kernel's memory for a node, and 350 KiB and about a mill
 **Review.** An independent review read the containers' own tables for leaks, for a start that depends on them, and for marks or notes that outlive a process's ID or a port, and found none. It ran no real flood.
 
 **Since then,** [other signals, a child that answers for its parent, and a container's first answer](a-terminated-workers-answer-looked-whole.md) count too. `CHANGELOG.md` has the programs' present cost.
+
+**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+Plain tests show what Driftwell does then: `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceGoesUnnoticedWithoutBPF`.

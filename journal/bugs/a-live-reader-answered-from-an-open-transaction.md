@@ -15,3 +15,6 @@ It is one more app that answers from memory, which is [the tenant's word](../../
 Each makes the same calls as a sound app that keeps an unused file, watch or lock, and whose answer has not changed.
 
 **Tests.** `TestALiveReaderDoesNotAnswerFromATransactionThatItLeftOpen`, which is expected to fail.
+
+**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+Plain tests show what Driftwell does then: `TestATransactionThatIsLeftOpenMisleadsALiveReaderButNoSnapshot`.

@@ -13,3 +13,6 @@ Waiting for more nodes does not help, since all may be wiped.
 **What to do.** After restoring the catalog, let the nodes reconnect before any disk is wiped. If that is too late, repeat the revocations since the snapshot. A token with an expiry bounds the harm.
 
 **Tests.** `TestATokenStaysRevokedThoughAllWhoKnewOfThatAreWiped`, an expected failure.
+
+**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+Plain tests show what Driftwell does then: `TestATokenWhoseRevocationEveryDiskHasLostWorksUntilItIsRevokedAgain`.

@@ -25,3 +25,6 @@ While `queue.unread` is there, a `Location` that would have answered `in-doubt` 
 It is now kept, and offered to `recover`, until the new log reaches the configuration that took the member back (`group.IsRestored`): `TestALogThatWasSetAsideStaysUntilItsMemberHasCaughtUp`.
 The tests of pruning, of the bound and of the drain each fail without their code. What cannot be fixed has `TestADeletionErasesQueuedWritesBesideASectorThatStillFails`, an expected failure.
 A second review read the rule for when a log has caught up, with each way in which a member stops counting as lost, and found nothing.
+
+**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+Plain tests show what Driftwell does then: `TestADeletionLeavesQueuedWritesOnlyInALogWhoseSectorStillFails`.

@@ -27,3 +27,6 @@ The watch on crashes missed some, and [the kernel now counts them](a-workers-cra
 A second review found that a process which was slow to die was counted at every look, and so could spoil later answers too: `TestAProcessThatIsSlowToDieIsOneCrash`.
 
 **Later.** A spec can say `require_framing: true`, and every such answer is then refused (`TestASpecCanRefuseAnswersWithoutALength`). It is not the default, since CGI servers give no other kind.
+
+**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
+Plain tests show what Driftwell does then: `TestAnAnswerWithoutALengthThatItsServerGivesUpPassesUnlessFramingIsRequired`.

@@ -41,13 +41,20 @@ func purseDeploy(t *testing.T, spec rig.Spec) *rig.Service {
 
 // purseStaysWhole reads at the far site while act runs and for some seconds more, and fails the test if coins are missing.
 func purseStaysWhole(s *rig.Service, act func()) {
-	t, url := s.Cluster.T, s.Cluster.Gateway(purseFar)+"/coins"
+	t := s.Cluster.T
 	t.Helper()
+	if answers, wrong, first := watchPurse(s, act); wrong > 0 || answers == 0 {
+		t.Errorf("%d of %d answers showed half of a move, the first %s; the primary now has %q",
+			wrong, answers, first, s.Send("london-1", "GET /coins", "", "Driftwell-Session", "").Body)
+	}
+}
+
+// watchPurse counts those answers, and the ones that lack coins, of which it describes the first.
+func watchPurse(s *rig.Service, act func()) (answers, wrong int, first string) {
+	t, url := s.Cluster.T, s.Cluster.Gateway(purseFar)+"/coins"
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var reading sync.WaitGroup
-	var answers, wrong int
-	var first string
 	reading.Go(func() {
 		for tick := time.Tick(20 * time.Millisecond); ctx.Err() == nil; <-tick {
 			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil) // the URL is well formed
@@ -73,8 +80,5 @@ func purseStaysWhole(s *rig.Service, act func()) {
 	time.Sleep(4 * time.Second)
 	stop()
 	reading.Wait()
-	if wrong > 0 || answers == 0 {
-		t.Errorf("%d of %d answers showed half of a move, the first %s; the primary now has %q",
-			wrong, answers, first, s.Send("london-1", "GET /coins", "", "Driftwell-Session", "").Body)
-	}
+	return answers, wrong, first
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
-	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -172,16 +171,21 @@ func TestLiveReadersGiveWayToAJobThatHoldsNoLock(t *testing.T) {
 }
 
 // From outside, this is a write that changes some files, and later a job that changes others. Each might be whole.
-func TestAReaderShowsNoHalfOfAJobThatBeginsDuringAWrite(t *testing.T) {
+func TestAJobThatBeginsDuringAWriteMisleadsALiveReaderButNoSnapshot(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, `[1-9]\d* of \d+ answers showed half of a move`) {
-		return
+	for readers, misled := range map[string]bool{"live": true, "snapshot": false} {
+		t.Run(readers, func(t *testing.T) {
+			t.Parallel()
+			s := purseDeploy(t, purseSpec().With(rig.Spec{"readers": readers}))
+			answers, wrong, first := watchPurse(s, func() {
+				token := s.Expect("200", "london-1", "POST /move?pause=20s&how=begun-job", "").Header.Get(tokenHeader)
+				s.Send(purseFar, "GET /coins", "", tokenHeader, token)
+			})
+			if answers == 0 || (wrong > 0) != misled {
+				t.Errorf("%d of %d answers showed half of a move, the first %s", wrong, answers, first)
+			}
+		})
 	}
-	s := purseDeploy(t, purseSpec())
-	purseStaysWhole(s, func() {
-		token := s.Expect("200", "london-1", "POST /move?pause=20s&how=begun-job", "").Header.Get(tokenHeader)
-		s.Send(purseFar, "GET /coins", "", tokenHeader, token)
-	})
 }
 
 // What a write leaves in the cache, and what a read does to a lock or to SQLite's index, must not be taken for a job.

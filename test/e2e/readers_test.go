@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/event"
-	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/images"
 	"github.com/driftwell/driftwell/test/load"
@@ -120,21 +119,29 @@ func TestAReadThatNeverEndsHoldsUpNoOther(t *testing.T) {
 }
 
 // From outside, the lock of that transaction is like those that SQLite holds for as long as a database is open.
-func TestALiveReaderDoesNotAnswerFromATransactionThatItLeftOpen(t *testing.T) {
+func TestATransactionThatIsLeftOpenMisleadsALiveReaderButNoSnapshot(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "a reader showed the count") {
-		return
-	}
 	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
-	for i := 0; i < 3 && !t.Failed(); i++ { // A change of primary would replace the reader, and hide it.
-		tallyAgrees(deployEverywhere(c, rig.Quaystall().With(rig.Spec{
-			"name": fmt.Sprint("tally", i), "image": images.App{Name: "tally", Package: "./test/apps/tally"},
-			"consistency": "session", "readers": "live", "disposable": []string{"tally.db-shm"},
-		})))
+	deploy := func(name, readers string) *rig.Service {
+		return deployEverywhere(c, rig.Quaystall().With(rig.Spec{
+			"name": name, "image": images.App{Name: "tally", Package: "./test/apps/tally"},
+			"consistency": "session", "readers": readers, "disposable": []string{"tally.db-shm"},
+		}))
 	}
+	if !tallyAgrees(deploy("snapshots", "snapshot")) {
+		t.Error("a snapshot reader showed a client an older count than it had made")
+	}
+	for i := range 3 { // A change of primary would replace the reader, and hide it.
+		if !tallyAgrees(deploy(fmt.Sprint("live", i), "live")) {
+			return
+		}
+	}
+	t.Error("no live reader was misled, so docs/fault-model.md is out of date")
 }
 
-func tallyAgrees(s *rig.Service) {
+// tallyAgrees reports whether a reader shows each client the count that it has seen at the primary.
+func tallyAgrees(s *rig.Service) bool {
+	agrees := true
 	// A reader that starts after a write locks another byte than the primary, and is then replaced at each.
 	for _, request := range []string{"GET /", "POST /"} {
 		saved := s.Expect("200", "london-1", request, "")
@@ -142,10 +149,10 @@ func tallyAgrees(s *rig.Service) {
 			answer := s.Send("tokyo-1", "GET /", "", tokenHeader, saved.Header.Get(tokenHeader))
 			if !servedAt(answer, "tokyo-1") {
 				return fmt.Errorf("got %+v", answer)
-			} else if answer.Body != saved.Body {
-				s.Cluster.T.Errorf("a reader showed the count %s to the client that had made it %s", answer.Body, saved.Body)
 			}
+			agrees = agrees && answer.Body == saved.Body
 			return nil
 		})
 	}
+	return agrees
 }

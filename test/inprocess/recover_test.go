@@ -564,16 +564,21 @@ func cutOffAQuorum(t *testing.T) (c *cluster, quorum, rest []*machine) {
 	return c, quorum, rest
 }
 
-func TestAQuorumThatIsCutOffDoesNotServeBesideItsRecovery(t *testing.T) {
-	if testkit.KnownBug(t, "the old group has acknowledged a write that the service lacks") {
-		return
-	}
+// The operator's word that the others are off is false, which is outside the fault model.
+func TestAQuorumThatIsCutOffServesBesideItsRecoveryAndThenSetsItsWritesAside(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c, quorum, rest := cutOffAQuorum(t)
-		testkit.Check(t, c.recoverNow(rest[0]))
-		c.book(rest[0], "recovered")
-		if c.tryToBook(quorum[0], "late") && !slices.Contains(c.customers(rest[0]), "late") {
-			t.Error("the old group has acknowledged a write that the service lacks")
+		u := newUnheard(t)
+		testkit.Check(t, u.recoverNow(u.deleter))
+		u.book(u.deleter, "recovered")
+		late := u.write("late")
+		u.primary.routesBy.Store(nil)
+		u.witness.routesBy.Store(nil)
+		u.hear(nil)
+		u.expectSalvaged(late)
+		for _, m := range u.machines {
+			if got := u.customers(m); !slices.Contains(got, "recovered") || slices.Contains(got, "late") {
+				t.Errorf("%s shows %q, want the recovered history", m.Name, got)
+			}
 		}
 	})
 }

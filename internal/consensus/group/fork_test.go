@@ -148,10 +148,7 @@ func TestAGroupThatStillHasItsQuorumIsNobodysPast(t *testing.T) {
 }
 
 // The group has moved on. Then all that its former members can ask is put back with them, which to them is a power cut.
-func TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory(t *testing.T) {
-	if testkit.KnownBug(t, "a leader lacks the committed entry") {
-		return
-	}
+func TestRestoringTheCatalogAndMostMachinesStartsASecondHistoryAndBothStop(t *testing.T) {
 	c, former, restored := newTrio(t), []id.Node{"a", "b", "c"}, []id.Node{"a", "b", "c", "f"}
 	recorded := c.node("a").group.configuration
 	c.savedDisks = map[string]storedDisk{}
@@ -171,7 +168,14 @@ func TestRestoringTheCatalogAndMostMachinesStartsNoSecondHistory(t *testing.T) {
 		}
 		c.settleWith(passes)
 	})
-	c.expectNoLeaderWithout(written)
+	second := c.expectASecondHistory(written)
+	later := c.commitAt(second, passes)
+	theirs := second.group.configuration
+	second.hearOf(c.node("d").group.configuration)
+	c.node("d").hearOf(theirs)
+	c.meet()
+	c.node("d").expectStoppedWith(written)
+	second.expectStoppedWith(later)
 }
 
 // Two histories have a leader each in one term, and all members have kept their IDs.
@@ -301,8 +305,10 @@ func meetASecondGroup(t *testing.T, present *cluster, boots Boot, running bool, 
 // Entries of both would have the same index and term, so a shared voter would take one log for the other's beginning.
 func TestTwoGroupsThatShareVotersBothStop(t *testing.T) {
 	for _, running := range []bool{true, false} {
-		shareVoters(t, presentBoots/2, running, "d")
-		shareVoters(t, presentBoots/2, running, "d", "e")
+		for _, boots := range []Boot{presentBoots / 2, presentBoots * 2} {
+			shareVoters(t, boots, running, "d")
+			shareVoters(t, boots, running, "d", "e")
+		}
 	}
 }
 

@@ -54,22 +54,65 @@ func (c *cluster) commitAt(n *node, passes func(envelope) bool) Position {
 	return n.group.last()
 }
 
-func (c *cluster) expectNoLeaderWithout(written Position) {
+// leaderWithout returns a node that leads, though it lacks a committed entry, or nil.
+func (c *cluster) leaderWithout(written Position) *node {
 	for _, n := range c.nodes {
 		if g := n.group; g.lead != nil && g.established() && g.Status().Commit > 0 && !g.holds(written) {
-			c.t.Errorf("a leader lacks the committed entry %s: %s", at(written), n.describe())
+			return n
+		}
+	}
+	return nil
+}
+
+func (c *cluster) expectNoLeaderWithout(written Position) {
+	if n := c.leaderWithout(written); n != nil {
+		c.t.Errorf("a leader lacks the committed entry %s: %s", at(written), n.describe())
+	}
+}
+
+// expectASecondHistory returns the leader of a group that has gone on without a committed entry.
+func (c *cluster) expectASecondHistory(written Position) *node {
+	n := c.leaderWithout(written)
+	if n == nil {
+		c.t.Fatal("no second history has begun, so docs/fault-model.md is out of date")
+	}
+	return n
+}
+
+// meet lets all nodes hear each other. Members of two histories may refuse each other's entries without end.
+func (c *cluster) meet() {
+	var names []id.Node
+	for _, n := range c.nodes {
+		names = append(names, n.name)
+	}
+	for _, n := range c.nodes {
+		n.believe(names, true)
+	}
+	for range 300 {
+		c.deliver(c.take(passAll))
+		c.now += 10 * time.Millisecond
+		for _, n := range c.nodes {
+			n.step(func(g *Group) { g.Tick(c.now) })
+			n.sync()
 		}
 	}
 }
 
+// expectStoppedWith checks that the node has seen both histories, and keeps its copy and an entry of its own.
+func (n *node) expectStoppedWith(written Position) {
+	if g := n.group; !g.forked || !g.copy.present || !g.holds(written) {
+		n.cluster.t.Errorf("it has not stopped with the entry %s: %s", at(written), n.describe())
+	}
+}
+
 // Only a and b have an entry. Then b forgets it, while a is cut off.
-func restoreOneMemory(t *testing.T, told bool) {
+func restoreOneMemory(t *testing.T, told bool) (*cluster, Position) {
 	c := newTrio(t)
 	recorded := c.node("a").group.configuration
 	written := c.commitAt(c.node("a"), func(e envelope) bool { return e.To != "c" })
 	c.restoreMemory([]id.Node{"b"}, told)
 	c.runWithCatalog(10*time.Second, recorded, c.split([]id.Node{"a"}))
-	c.expectNoLeaderWithout(written)
+	return c, written
 }
 
 // moveAway takes a trio from a, b and c to d, e and f, and returns its leader.
@@ -92,7 +135,7 @@ func (c *cluster) moveAway() *node {
 }
 
 // The group moves from a, b and c to d, e and f. Then b and c return, cut off from all but the catalog.
-func restoreAFormerQuorumsMemory(t *testing.T, told bool) {
+func restoreAFormerQuorumsMemory(t *testing.T, told bool) (*cluster, Position) {
 	c := newTrio(t)
 	leader := c.moveAway()
 	written := c.commitAt(leader, passAll)
@@ -102,24 +145,40 @@ func restoreAFormerQuorumsMemory(t *testing.T, told bool) {
 	}
 	c.restoreMemory([]id.Node{"b", "c"}, told)
 	c.runWithCatalog(10*time.Second, recorded, c.split([]id.Node{"b", "c"}))
-	c.expectNoLeaderWithout(written)
+	return c, written
 }
 
 func TestMembersThatAreToldOfARestoreOfTheirMemoryLoseNothing(t *testing.T) {
-	restoreOneMemory(t, true)
-	restoreAFormerQuorumsMemory(t, true)
+	c, written := restoreOneMemory(t, true)
+	c.expectNoLeaderWithout(written)
+	c, written = restoreAFormerQuorumsMemory(t, true)
+	c.expectNoLeaderWithout(written)
 }
 
-func TestAMemberWhoseMemoryIsRestoredUnannouncedLosesNothing(t *testing.T) {
-	if testkit.KnownBug(t, "a leader lacks the committed entry") {
-		return
-	}
-	restoreOneMemory(t, false)
+// This is outside the fault model. The write would be lost if a never returned.
+func TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop(t *testing.T) {
+	c, written := restoreOneMemory(t, false)
+	second := c.expectASecondHistory(written)
+	later := c.commitAt(second, c.split([]id.Node{"a"}))
+	c.meet()
+	c.node("a").expectStoppedWith(written)
+	second.expectStoppedWith(later)
 }
 
-func TestFormerMembersWhoseMemoryIsRestoredUnannouncedDoNotServe(t *testing.T) {
-	if testkit.KnownBug(t, "a leader lacks the committed entry") {
-		return
+// This is outside the fault model too. They have not restarted, so they pass for the group's past, and give way.
+func TestFormerMembersWhoseMemoryIsRestoredUnannouncedServeUntilTheyHearOfTheGroup(t *testing.T) {
+	c, written := restoreAFormerQuorumsMemory(t, false)
+	second := c.expectASecondHistory(written)
+	c.commitAt(second, c.split([]id.Node{"b", "c"}))
+	second.hearOf(c.node("d").group.configuration)
+	c.meet()
+	c.expectNoLeaderWithout(written)
+	if c.commitAt(c.node("d"), passAll); !c.node("d").group.holds(written) {
+		t.Errorf("the group has lost its own entry: %s", c.node("d").describe())
 	}
-	restoreAFormerQuorumsMemory(t, false)
+}
+
+// hearOf shows the node a configuration, as the catalog would.
+func (n *node) hearOf(r *Configuration) {
+	n.step(func(g *Group) { g.Heard(n.cluster.now, r.Lineage(), r.VoterNodes()) })
 }

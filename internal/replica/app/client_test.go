@@ -288,13 +288,14 @@ func TestAnAnswerThatEndsDuringAKillIsNotWhole(t *testing.T) {
 }
 
 // The bytes, and all that the kernel knows, are the same as if "half" were all that the app had to say.
-func TestAnAnswerWithoutALengthThatItsServerGivesUpIsNotWhole(t *testing.T) {
-	if testkit.KnownBug(t, "passed for the whole answer") {
-		return
-	}
+func TestAnAnswerWithoutALengthThatItsServerGivesUpPassesUnlessFramingIsRequired(t *testing.T) {
 	c := serve(t, func(*http.Request) (string, bool) { return "HTTP/1.0 200 OK\r\n\r\nhalf", true })
-	if got, err := post(c, nil); err == nil {
-		t.Errorf("%q passed for the whole answer", got)
+	if got, err := post(c, nil); err != nil || got != "200 half" {
+		t.Errorf("got %q, %v, want what a direct client would get", got, err)
+	}
+	c.requireFraming = true
+	if got, err := post(c, nil); !errors.Is(err, errUnframed) {
+		t.Errorf("with require_framing, got %q, %v", got, err)
 	}
 }
 

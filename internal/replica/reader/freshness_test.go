@@ -52,11 +52,8 @@ func TestFreshnessRunsFromTheAskAndNoLonger(t *testing.T) {
 }
 
 // The copy is cut off, and its machine is paused for an hour. It is given the time as a member gives it.
-func TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped(t *testing.T) {
+func TestAStalenessBoundCountsOnlyTimeThatSomeClockOfTheMachineHasSeen(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "beyond its bound") {
-		return
-	}
 	testkit.Bubble(t, func(t *testing.T) {
 		var f Freshness
 		var stopped time.Duration
@@ -73,8 +70,11 @@ func TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped(t *testing.T)
 			t.Fatal("a copy that has just been cut off does not answer")
 		}
 		time.Sleep(time.Hour)
-		if stopped = time.Hour; answers(cutOff) {
-			t.Error("the copy answers an hour beyond its bound")
+		if stopped = time.Hour; !answers(cutOff) {
+			t.Error("the copy has noticed the stop, so docs/fault-model.md is out of date")
+		}
+		if time.Sleep(time.Minute); answers(cutOff) {
+			t.Error("the copy answers beyond its bound, though its clocks run again")
 		}
 	})
 }

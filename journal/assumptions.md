@@ -1,0 +1,28 @@
+# From expected failures to assumptions
+
+**The problem.** Seventeen tests were marked as expected failures though each had a proof that no fix exists. Their names
+stated what Driftwell does *not* do, they stopped at the first wrong response, and they hid the bugs that can be fixed.
+
+**The options.**
+
+| | |
+|---|---|
+| Delete them | Nothing would keep [the fault model](../docs/fault-model.md) true. |
+| Negate each assertion | That shows the harm, and nothing of what follows it. |
+| Test the harm, and then the containment or the remedy that the page gives | Chosen. It costs two more deploys in the cluster tests. |
+
+| The assumption | The proof | What the test adds to the harm |
+|---|---|---|
+| The catalog and most machines are not restored while others run | [a second group](bugs/restored-machines-formed-a-second-group.md) | Both histories stop, and keep their entries. |
+| One identity runs once | [a machine and its copy](bugs/a-machine-and-its-copy-both-served.md) | The original ends when it hears of the copy. |
+| Memory is not restored | [it looks like a pause](bugs/a-machine-was-restored-with-its-memory.md) | With one voter restored, both histories stop. Former members give way. |
+| Some disk keeps a revocation | [no record is left](bugs/a-revocation-that-every-disk-forgot.md) | A second revocation holds. |
+| A deleted service's log can be read | [the sector has no known owner](bugs/nobody-was-told-of-a-log-that-was-set-aside.md) | The write is in that log only, and never runs. |
+| Missing members are off | [they see an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md) | Their late write can be salvaged, and every gateway ends on the recovered history. |
+| Clocks run | [a cut-off copy cannot tell](bugs/a-lease-outlasted-a-stopped-clock.md) | The bound runs out once they run again. |
+| A response shows where it ends | [given up](bugs/what-was-cut-short-looked-whole.md), [relayed](bugs/a-killed-cgi-programs-answer-looked-whole.md), [closed by a child](bugs/a-killed-shells-answer-looked-whole.md), [without BPF](bugs/a-killed-workers-answer-looked-whole.md), [without tracepoints](bugs/a-workers-crash-was-missed.md), [before Linux 6.3](bugs/a-terminated-workers-answer-looked-whole.md) | `require_framing` refuses it. |
+| `readers: live` is true of the app | [a job](bugs/a-live-reader-showed-half-of-a-job.md), [an open transaction](bugs/a-live-reader-answered-from-an-open-transaction.md) | `readers: snapshot` is right for the same app. |
+| A crash-consistent backup will do | [a long write](bugs/a-backup-held-part-of-a-write.md), [unseen work](bugs/a-backup-held-half-of-an-unanswered-write.md) | The command says so wherever it can know. |
+
+**A wrong guess.** We expected former members with restored memory to stop beside the present group, as restored disks do.
+They have not restarted, so they pass for its past, and their writes are erased when they hear of it. The present group loses nothing.
