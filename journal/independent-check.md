@@ -76,7 +76,7 @@ Below the cluster, a process walked a new following mount while it advanced, so 
 
 ### The two admitted cases
 
-[open.md](open.md#readers) had two cases from reasoning alone. Both were built, and both gave wrong answers on a cluster.
+[open.md](assumptions.md) had two cases from reasoning alone. Both were built, and both gave wrong answers on a cluster.
 
 - **A job that runs only at start-up,** and writes the same bytes each time, showed its entry from a snapshot reader. This is the tenant's word being wrong, since a second instance does not answer as the primary
   does, and `driftwell check` said so. Forbidding all writes at start-up would close it, and would end readers for every app with a pid file.
@@ -116,7 +116,7 @@ Rosters cannot prevent that, since a group that has given out more IDs looks lik
 | 20,000 new seeds of `TestFormerMembersNeverReviveTheGroup`, from 757732703293 | All passed, with 3,974 whole groups of former members, and no member gave way. The simulation forms no second group, and would let a member that gave way keep its disk. |
 | 2,000 further seeds | Seed 71143198230 left a service with f = 0 waiting for ever. That had nothing to do with rosters, and is [fixed](bugs.md#group-a-lone-voter-could-wait-for-ever-for-the-log-of-a-member-that-it-had-removed). |
 | Four deletes, deploys and moves under load, with two of four nodes at ee1446f | No request failed, and the copies were identical. |
-| A snapshot whose job stores at start-up into a file that is no longer disposable | It showed its own store. That case is [fixed](bugs.md#tamper-an-old-experiment-excused-what-a-snapshot-stored-while-it-started), and a narrower one is [open](open.md#readers). |
+| A snapshot whose job stores at start-up into a file that is no longer disposable | It showed its own store. That case is [fixed](bugs.md#tamper-an-old-experiment-excused-what-a-snapshot-stored-while-it-started), and a narrower one is [open](assumptions.md). |
 
 The rest was only read. While a record survives, a name's incarnations grow whatever the clock says. A wrong clock matters only after the record is lost, when it can give the name to the older service.
 `recover` and queued writes showed nothing beyond what [open.md](open.md#former-members) lists. Mounts are aborted only if a thread with SIGKILL pending has them within the directory, each node has a mount namespace of its own,
