@@ -30,6 +30,14 @@ func TestSecretsAreReadAsComposeReadsThem(t *testing.T) {
 	}
 }
 
+func TestAHashThatCannotBeginACommentIsKept(t *testing.T) {
+	got, _, err := parseSecrets(strings.NewReader("A=#a\nB= '#b\t# c'\nC=c # d\t# e\nD='\nA= x\t#\n'\n"))
+	want := map[string]string{"A": "#a", "B": "#b\t# c", "C": "c", "D": "\nA= x\t#\n"}
+	if err != nil || !maps.Equal(got, want) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
 func utf16(text string) string {
 	return testkit.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text))
 }
@@ -41,6 +49,7 @@ func TestAMistakeInSecretsNamesItsCauseAndShowsNoValue(t *testing.T) {
 		"A=1\nsword fish=1": "line 2", "A=1\nsword!fish": "line 2", "A=\"swordfish": "unterminated",
 		"A=a$swordfish": "single quotes", "A=\"sword$$fish\"": "single quotes", "A=${swordfish": "single quotes",
 		"B=1\nA=sword${B}": "single quotes", "A=${B:?swordfish}": "single quotes",
+		"A=swordfish\t# why": "comment", "export A= # swordfish": "comment", "A=\t# swordfish\r\n": "comment",
 		"A=swordfish\rB=1": "carriage return", utf16("A=swordfish")[2:]: "UTF-16", "A=swordfish\xe9": "not text",
 		"A=" + strings.Repeat("swordfish", 1<<14): "longer than", "A='\nB<<X\nswordfish\nX\n'": "inside quotes",
 	} {

@@ -29,6 +29,8 @@ const (
 
 var (
 	blockStart = regexp.MustCompile(`^[ \t]*(\w+)<<(.*?)\r?$`)
+	// missedComment matches a value without quotes, up to a # that follows a tab or has only blanks before it.
+	missedComment = regexp.MustCompile(`(?m)^[ \t]*(?:export[ \t]+)?(\w+)[ \t]*[=:]([ \t]+#|[ \t]*[^\s'"].*?\t#)`)
 	// dotenvMistake leaves out the rest of the library's message, which quotes the file.
 	dotenvMistake = regexp.MustCompile(`^line \d+: (unexpected character|unterminated quoted|key cannot \w+ a space)`)
 )
@@ -135,5 +137,16 @@ func parseDotenv(text string) (map[string]string, error) {
 			return nil, fmt.Errorf("the secret %s has a $ that Compose would replace. %s", printable(name), dollarAdvice)
 		}
 	}
-	return values, nil
+	return values, checkComments(text, values)
+}
+
+// checkComments refuses what people mean as a comment, if the library has put it into a value.
+func checkComments(text string, values map[string]string) error {
+	for _, line := range missedComment.FindAllStringSubmatch(text, -1) {
+		if name, rest := line[1], line[2]; strings.HasPrefix(values[name], strings.TrimSpace(rest)) {
+			return fmt.Errorf("the secret %s has a comment that Compose would take for a part of its value. "+
+				"Move the comment to a line of its own, or put the value in single quotes", printable(name))
+		}
+	}
+	return nil
 }
