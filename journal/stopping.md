@@ -16,6 +16,7 @@ The kernel drops a signal for process 1 unless that has a handler, or its first 
 | Look at the blocked signals too | Inside `sigwait` the awaited signals show as unblocked, so the current system call is read as well. A thread that has just been woken shows neither, so a running one is looked at again. |
 | Look after the signal, and kill if the handler has gone | Node's `process.once` removes the handler as it begins to save. |
 | Look only before | Node has a handler even if the program has none. It raises the signal again, which process 1 survives. A tracepoint now counts that raise. |
+| Kill after any such raise | Uvicorn raises the signal too when it has shut down, and under Docker goes on to run the app's exit handlers. Node's handler differs in having `SA_RESETHAND`, which a second tracepoint sees. |
 
 A program that ends its handler with `kill(getpid())` still gets its whole grace: the tracepoint cannot tell that from passing the signal to a child.
 

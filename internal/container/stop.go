@@ -26,6 +26,8 @@ const (
 	// A thread that has used busyTicks of the CPU's hundredths of a second is not merely on its way out of sigwait.
 	busyTicks  = 3
 	lastSignal = 64
+	// resetHandler is SA_RESETHAND.
+	resetHandler = 0x80000000
 )
 
 var (
@@ -76,15 +78,19 @@ func (c *Container) askToExit(ctx context.Context, grace time.Duration) {
 	if notify.Closed(c.exited) || !canReceive(ctx, pid, stop) {
 		return
 	}
-	// A handler may also end by raising the signal again, in order to die of it. Node.js does, unless the program has
-	// its own. Where the kernel cannot count that, the process gets its whole grace.
-	var raised counter
+	// Unless the program has a handler, Node.js has one that the kernel removes as it runs, and that only raises the
+	// signal again in order to die of it. A raise alone proves nothing: Uvicorn survives its own, and goes on to run
+	// the app's exit handlers. Where the kernel cannot count these, the process gets its whole grace.
+	var handledOnce, raised counter
+	handledOnce.follow(pid, tracepoint{signalDelivered, fmt.Sprintf("sig == %d && sa_flags & %#x", stop, resetHandler)})
 	raised.follow(pid, tracepoint{signalSent, fmt.Sprintf("sig == %d && group == 0", stop)})
-	defer c.runtime.releasing.Go(raised.close)
+	defer c.runtime.releasing.Go(func() { handledOnce.close(); raised.close() })
 
 	_ = c.process.Signal(stop) // a signal fails only for a process that is dead
 	for ctx.Err() == nil && !c.exitsWithin(ctx, stopPoll) {
-		if times, _ := raised.count(); times > 0 && !canReceive(ctx, pid, stop) {
+		handlings, _ := handledOnce.count()
+		raises, _ := raised.count()
+		if triedToDie := handlings > 0 && raises > 0; triedToDie && !canReceive(ctx, pid, stop) {
 			return
 		}
 	}

@@ -25,6 +25,7 @@ func TestStopWaitsOnlyForAnAppThatCanReceiveItsSignal(t *testing.T) {
 		"a handler for another signal":   {way: "quit"},
 		"a handler that raises it again": {way: "raise"},
 		"a handler that removes itself":  {way: "once", saves: true},
+		"saving after it raises it":      {way: "raise-and-go-on", saves: true},
 		"sigwait":                        {way: "sigwait", signal: "USR1", saves: true},
 		"signalfd":                       {way: "signalfd", signal: "USR1", saves: true},
 		"the image's signal":             {way: "quit", imageSignal: "SIGQUIT", saves: true},

@@ -12,8 +12,9 @@ import (
 const (
 	// DefaultStopGrace is Docker's.
 	DefaultStopGrace = 10 * time.Second
-	// MaxStopGrace bounds how long a service can delay a node's drain.
+	// MaxStopGrace and maxStopTime bound how long a container, and a whole service, can delay a node's drain.
 	MaxStopGrace = time.Minute
+	maxStopTime  = 2 * MaxStopGrace
 	// NoStopGrace is how `stop_grace: 0s` is stored, since stored specs have zero for a key that was left out.
 	// Nodes of the previous release keep this value, and kill the app at once too.
 	NoStopGrace time.Duration = -1
@@ -24,6 +25,12 @@ const (
 // Grace returns how long each container has to exit at a planned stop. With zero they are killed at once.
 // The default is applied here, and not by [Parse], so that it also protects the services that are deployed already.
 func (s Spec) Grace() time.Duration { return max(0, cmp.Or(s.StopGrace, DefaultStopGrace)) }
+
+// StopTime bounds the stop of all containers, one after another. With the default grace each has all of its own.
+// One grace is added for the time that they take to die.
+func (s Spec) StopTime() time.Duration {
+	return min(time.Duration(2+len(s.Sidecars))*s.Grace(), maxStopTime)
+}
 
 // NamesStopSignal reports whether any container has a `stop_signal`.
 func (s Spec) NamesStopSignal() bool {

@@ -34,5 +34,5 @@ func (s *Stall) Over() bool { return time.Since(s.since) > s.Patience }
 
 // PatienceFor allows for a service's slowest drain, stop and start, and for a wait behind other services' copies.
 func PatienceFor(s spec.Spec) time.Duration {
-	return s.Limits.RequestTimeout + 2*s.Grace() + s.Limits.StartTimeout + 10*time.Minute
+	return s.Limits.RequestTimeout + s.StopTime() + s.Limits.StartTimeout + 10*time.Minute
 }

@@ -46,8 +46,7 @@ func (p *Primary) AwaitStart(ctx context.Context) (waited bool) {
 func (p *Primary) Finish() (restart func(), err error) {
 	grace := p.cfg.Spec.Grace()
 	p.cfg.Mount.MakeRoom() // for what a full app saves as it stops
-	// However many sidecars there are, they have one more grace between them.
-	stopping, cancel := context.WithTimeout(p.ctx, 2*grace)
+	stopping, cancel := context.WithTimeout(p.ctx, p.cfg.Spec.StopTime())
 	defer cancel()
 	p.setInGrace(true)
 	restart = p.app.stop(stopping, grace)

@@ -13,8 +13,12 @@ import (
 )
 
 // Stop drops the slow requests, uses up its grace unless it is killed, and makes one more file.
-func (c *counter) Stop(_ context.Context, grace time.Duration) error {
+// With sidecars, each uses up a grace too, and it is the last that makes the file.
+func (c *counter) Stop(ctx context.Context, grace time.Duration) error {
 	close(c.stopping)
+	if c.sidecars > 0 && !notify.Sleep(ctx, time.Duration(c.sidecars)*grace) {
+		return c.Close()
+	}
 	select {
 	case <-time.After(grace):
 	case <-c.dead:
@@ -24,6 +28,18 @@ func (c *counter) Stop(_ context.Context, grace time.Duration) error {
 		return err
 	}
 	return c.Close()
+}
+
+func TestTheLastSidecarSavesThoughAllOthersUseUpTheirGrace(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.sidecars = 3
+		r.failOver()
+		r.expect(r.post("a", "/"), "1")
+		resume := testkit.Must(r.primary.Drain(context.Background()))
+		testkit.Must(r.primary.Finish())()
+		resume()
+		r.expect(r.post("b", "/"), "3") // after the farewell
+	})
 }
 
 func TestAPollThatIsDroppedDoesNotEndTheGrace(t *testing.T) {

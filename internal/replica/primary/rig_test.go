@@ -45,6 +45,8 @@ const (
 // rig is a Primary on a real volume and ledger. It plays the group, the mount and
 // the encoder itself, and each of its entries is one whole cut.
 type rig struct {
+	sidecars int
+
 	t       *testing.T
 	volume  *volume.Volume
 	service id.Service
@@ -127,7 +129,7 @@ func (r *rig) failOver() {
 	}
 	s, startTime := spec.Default(), r.startTime
 	s.Name, s.Hosts, s.Readers = "shop", r.hosts, cmp.Or(r.readers, spec.ReadersNone)
-	s.Health = r.health
+	s.Health, s.Sidecars = r.health, make([]spec.Sidecar, r.sidecars)
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
 	s.Limits.SavedAnswerBytes, s.Resources.Files = largeAnswerBytes-1, r.files
 	s.Resources.DiskBytes = r.diskBytes
@@ -142,7 +144,7 @@ func (r *rig) failOver() {
 			return &counter{
 				view: head, inApp: &r.inApp, overQuota: &r.overQuota, appEnds: r.appEnds, finishSlow: r.finishSlow, startTime: startTime,
 				turn: make(chan struct{}, 1), stopping: make(chan struct{}), dead: make(chan struct{}), lockedForHealth: &r.lockedForHealth,
-				cachedChanges: &r.cachedChanges, unsavable: &r.unsavable,
+				cachedChanges: &r.cachedChanges, unsavable: &r.unsavable, sidecars: len(s.Sidecars),
 			}, nil
 		},
 		RoomForWrite: func(*exchange.Request, int64) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
@@ -235,6 +237,8 @@ func (r *rig) Encode(_ *volume.Cut, emit func([]byte, bool) error) error { retur
 // counter is an app whose state is the number of files that its writes have made.
 // Each is a link to the key of its write.
 type counter struct {
+	sidecars int
+
 	healthLocks     atomic.Bool
 	lockedForHealth *atomic.Bool
 	// healthChanges has it change a file too.

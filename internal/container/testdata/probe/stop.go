@@ -44,6 +44,8 @@ func takeSignal(way string) {
 	case "quit":
 		swapAction(unix.SIGTERM, &sigaction{})
 		signal.Notify(caught, unix.SIGQUIT)
+	case "raise-and-go-on":
+		signal.Notify(caught, unix.SIGTERM)
 	case "once", "raise":
 		signal.Notify(caught, unix.SIGTERM)
 		action := swapAction(unix.SIGTERM, nil)
@@ -75,6 +77,11 @@ func takeSignal(way string) {
 		<-caught
 		check(unix.Tgkill(os.Getpid(), unix.Gettid(), unix.SIGTERM))
 		time.Sleep(time.Hour)
+	case "raise-and-go-on": // as Uvicorn does, before Python's exit handlers run
+		<-caught
+		swapAction(unix.SIGTERM, &sigaction{})
+		check(unix.Tgkill(os.Getpid(), unix.Gettid(), unix.SIGTERM))
+		time.Sleep(time.Second)
 	default:
 		<-caught
 	}
