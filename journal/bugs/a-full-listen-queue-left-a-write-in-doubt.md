@@ -16,7 +16,7 @@ One that is ignored is begun again within 64 ms, where the kernel would wait for
 **Rejected on paper.** To notice afterwards that the app's kernel has acknowledged no byte: acknowledgements can be delayed, and a retransmission can cross the look, so a write that had run could be refused.
 `tcp_abort_on_overflow` would reset the app's own connections to itself too, and its reset looks like an app that has dropped a request.
 
-**Cost.** One more lock for each write, and connections to one container are made one at a time. Neither was measured.
+**Cost.** One more lock for each write, and connections to one container are made one at a time. With 32 callers on four cores, a connection took 549, 706 and 758 µs, against 529, 608 and 593 µs before, in alternate runs. The load average was about 190, so those figures are rough. `keep_alive` avoids most of that cost.
 
 **Left.** Cause 2 remains if the app connects to its own port, or defers accepting (`TCP_DEFER_ACCEPT`), while its queue is full. Kernels before 6.5 may also put off a packet when they are busy, so that two handshakes still overlap.
 
