@@ -221,7 +221,7 @@ func (q *Queue) askForStamp(ctx context.Context, svc Service) (best *heldStamp, 
 	}
 	if errors.Is(err, peer.ErrUnhandled) && q.cfg.NodesAreCurrent() {
 		// A primary of the previous release tells its stamps only to the catalog.
-		if record := q.cfg.Service(svc.ID.Name); record.ID == svc.ID {
+		if record := q.cfg.Service(svc.ID.Name); record.hasLedgerAgeFor(svc) {
 			return &heldStamp{exchange.JoinStamp(record.LedgerAge, 0), svc.Release, q.cfg.Clock()}, true
 		}
 	}
@@ -247,6 +247,14 @@ func (q *Queue) askForStamp(ctx context.Context, svc Service) (best *heldStamp, 
 	}
 	asks.Wait()
 	return best, fromLedger
+}
+
+// hasLedgerAgeFor reports whether a record's LedgerAge is a stamp for a service as a gateway knows it. After a deploy
+// that adds the first queued route, a gateway hears of the release first, then the catalog does, and only then of the
+// age. So zero is a stamp only for a ledger that began with this release.
+func (s Service) hasLedgerAgeFor(known Service) bool {
+	beganWithRelease := s.Release <= 1 && len(s.RecoveredFrom) == 0
+	return s.ID == known.ID && s.Release >= known.Release && (s.LedgerAge > 0 || beganWithRelease)
 }
 
 func (q *Queue) askOne(ctx context.Context, node id.Node, svc Service) (_ *heldStamp, fromLedger bool, _ error) {
