@@ -25,9 +25,11 @@ func (s Service) contests(other Service) bool {
 // A group that is restored commits a restart before any write, so one of the two has a restart that the other lacks.
 func (s Service) disputes(other Service) bool {
 	ending := other.EndingOf(s.ID)
-	endedReady := ending.Incarnation != 0 && !ending.Unready
-	if s.State != Ready || !endedReady || slices.Contains(other.Displaced, s.ID.Incarnation) {
+	if s.State != Ready || ending.Incarnation == 0 || slices.Contains(other.Displaced, s.ID.Incarnation) {
 		return false
+	}
+	if ending.Unready { // No one history both finishes a deploy and withdraws it. One that is abandoned gives way.
+		return other.ShowsDeleted(s.ID)
 	}
 	wouldList := len(ending.Restarts) < maxEndingRestarts ||
 		ending.RestartCount > 0 && s.Voting.Restarts.Count+maxEndingRestarts > ending.RestartCount
@@ -66,6 +68,11 @@ func (c *Catalog) ConfirmDeletion(ctx context.Context, service id.Service) (Serv
 		}
 		heads := s.heads()
 		*s = heads[1]
+		// The live history has not confirmed it, whatever the tombstone says of its own.
+		s.Forced = s.forcedWith(ForcedDeletion{Incarnation: service.Incarnation})
+		s.Endings = slices.DeleteFunc(slices.Clone(s.Endings), func(e Ending) bool {
+			return e.Incarnation == service.Incarnation && e.Unready
+		})
 		s.Displaced = s.displacing(slices.Delete(heads, 1, 2)...)
 		return nil
 	}})

@@ -184,6 +184,27 @@ func TestAChoiceBetweenTwoGroupsIsNotContestedByTheOther(t *testing.T) {
 	}
 }
 
+// The catalog is opened without the nodes that saw the deploy finish, and an operator deletes what seems to be stuck.
+func TestAServiceThatHasServedContestsTheWithdrawalOfItsDeploy(t *testing.T) {
+	t.Parallel()
+	var served catalog.Service
+	a, _, service := rebuildBehind(t, false, func(b *catalog.Catalog, service id.Service) {
+		served = testkit.Must(b.Activate(t.Context(), service))
+	})
+	_, _, err := a.Unseal(t.Context())
+	check(t, err)
+	wantContested(t, served, testkit.Must(a.Withdraw(t.Context(), service)))
+
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("c")))
+	tombstone, _ := a.Service(service.Name)
+	check(t, errors.Join(c.Learn(served), c.Learn(tombstone)))
+	testkit.Must(c.FetchOnceOpen(t.Context(), service.Name))
+	settled := mirrorOf(t, tombstone, served, testkit.Must(c.ConfirmDeletion(t.Context(), service)))
+	if !settled.ShowsDeleted(service) || !settled.DeletedByForce(service) || settled.EndingOf(service).Unready {
+		t.Errorf("its copies would be erased, or it is not deleted: %+v", settled)
+	}
+}
+
 func TestNothingIsSparedOfADeployThatWasWithdrawn(t *testing.T) {
 	t.Parallel()
 	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
