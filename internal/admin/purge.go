@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/purge"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // purgeTimeout allows for large copies on slow disks. A node goes on erasing after it.
@@ -46,6 +48,24 @@ func (p purges) erase(r *http.Request, items []purge.Item) (purge.Report, error)
 	return report, nil
 }
 
+// checkNoOldNodeIsAway comes before a deletion after which a node that is cut off could still acknowledge writes.
+// The previous release may erase those when it reads of the deletion.
+func (p purges) checkNoOldNodeIsAway(service catalog.Service) error {
+	var away []id.Node
+	for _, node := range p.Catalog.Nodes() {
+		mayTakeWrites := service.Spec.AllowsSite(node.Site) || slices.Contains(service.Members, node.Name)
+		if mayTakeWrites && node.Protocol < version.Newest && !p.Peers.Alive(node.Name) {
+			away = append(away, node.Name)
+		}
+	}
+	if len(away) == 0 {
+		return nil
+	}
+	return errorf(Unavailable, "%v cannot be reached, and may still take writes for %s, which the previous release "+
+		"would then erase. Bring those nodes back, or run `driftwell node revoke NODE` for any that is gone for good, "+
+		"and delete again", away, service.ID.Name)
+}
+
 // finishDeletion has the nodes that know of a service's deletion erase all that they have of it.
 func (p purges) finishDeletion(ctx context.Context, deleted catalog.Service, aware []id.Node) {
 	listing, cancel := context.WithTimeout(ctx, peerTimeout)
@@ -60,19 +80,19 @@ func (p purges) finishDeletion(ctx context.Context, deleted catalog.Service, awa
 type queuedWrites struct{ queue Queue }
 
 func (q queuedWrites) Leftovers(_ context.Context, name string) (items []purge.Item, _ error) {
-	depths, err := q.queue.Leftovers()
-	for service, depth := range depths {
+	all, err := q.queue.Leftovers()
+	for service, left := range all {
 		if name == "" || name == service.Name {
 			items = append(items, purge.Item{
-				Name: service.Name, Incarnation: service.Incarnation, Deleted: true,
-				Kind: purge.QueuedWrites, Bytes: depth.Bytes, Writes: depth.Waiting + depth.Ended,
+				Name: service.Name, Incarnation: service.Incarnation, Deleted: left.Deleted,
+				Kind: purge.QueuedWrites, Bytes: left.Bytes, Writes: left.Waiting + left.Ended, Waiting: left.Waiting,
 			})
 		}
 	}
 	return items, err
 }
 
-func (q queuedWrites) Purge(service id.Service, _ string) error { return q.queue.Purge(service) }
+func (q queuedWrites) Purge(item purge.Item) error { return q.queue.Purge(item.Service()) }
 
 // Leftovers returns what nodes have set aside under a name, or under all if that is empty.
 func (c *Client) Leftovers(ctx context.Context, name string) (purge.Report, error) {

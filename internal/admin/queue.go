@@ -19,7 +19,7 @@ type Queue interface {
 	List(ctx context.Context, name string, after queue.ID) (queue.Listing, error)
 	Clear(ctx context.Context, name string, requests []queue.ID) (unreachable []id.Node)
 	RunExpired(ctx context.Context, name string, requests []queue.ID) (queue.Revival, error)
-	Leftovers() (map[id.Service]queue.Depth, error)
+	Leftovers() (map[id.Service]queue.Leftover, error)
 	Purge(service id.Service) error
 	Depths() map[string]queue.Depth
 	DepthsAt(ctx context.Context, node id.Node) (map[string]queue.Depth, error)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
@@ -101,10 +103,11 @@ func (q *Queue) takeBackBacklog(old *wal.WAL, service id.Service) error {
 	svc, log := q.cfg.Service(service.Name), old.Log(service.String())
 	requests, err := surviving(old, service.String())
 	mark := log.State()
+	mayBeLate := slices.ContainsFunc(slices.Collect(maps.Values(requests)), State.mayFollowDeletion)
 	switch {
 	case err != nil || len(requests) == 0:
 		return err
-	case svc.spares(service): // They wait for a purge, with the rest.
+	case svc.spares(service), svc.ShowsDeleted(service) && mayBeLate: // They wait for a purge, with the rest.
 		if mark == nil {
 			mark = []byte(unknownTenantMark)
 		}

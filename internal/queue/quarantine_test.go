@@ -64,6 +64,62 @@ func TestWritesThatOutliveAForcedDeletionAreShownWhenTheirTenantReturns(t *testi
 	})
 }
 
+// The group has confirmed the deletion, which says nothing of when a holder that was cut off took its writes.
+func TestOnlyWritesThatHaveEndedAreErasedOnReadingOfADeletion(t *testing.T) {
+	for state, kept := range map[State]int{Waiting: 1, Orphaned: 1, Expired: 0} {
+		t.Run(string(state), func(t *testing.T) {
+			inCluster(t, "ab", shortKeys, func(c *cluster) {
+				old := c.service.ID
+				if state == Expired {
+					c.letAWriteExpire()
+				} else {
+					c.expect(202, "a", "one", "x")
+				}
+				c.change(func() { c.service.ShowsDeleted = func(id.Service) bool { return true } })
+				if state == Orphaned { // The mirror catches up through a later service of the name.
+					c.change(func() { c.service.ID.Incarnation++ })
+					c.settle()
+				}
+				c.change(func() { c.service.Deleted = true })
+				c.settle()
+				for name, m := range c.machines {
+					if left := testkit.Must(m.queue.Leftovers())[old]; left.Waiting+left.Ended != kept {
+						c.t.Errorf("%s keeps %+v", name, left)
+					}
+					testkit.Check(c.t, m.queue.Purge(old))
+					if left := testkit.Must(m.queue.Leftovers()); len(left) > 0 {
+						c.t.Errorf("after the purge %s keeps %+v", name, left)
+					}
+				}
+			})
+		})
+	}
+}
+
+// A name passes to another tenant only through a catalog that has lost its record, so no deletion shows.
+func TestADrainPassesNoWriteToAnotherTenantOfTheName(t *testing.T) {
+	inCluster(t, "abc", nil, func(c *cluster) {
+		c.expect(202, "a", "one", "secret")
+		old, a := c.service.ID, c.machines["a"]
+		c.change(func() { c.service.Tenant, c.service.ID.Incarnation, c.service.Contested = "another", 2, true })
+		if a.queue.Purge(old) == nil {
+			c.t.Error("a purge has succeeded, though the operator may yet choose this service")
+		}
+		c.change(func() { c.service.Contested, a.draining = false, true })
+		c.settle()
+		if shown := c.ended("c"); len(shown) > 0 {
+			c.t.Errorf("another tenant is shown %q", shown[0].Body)
+		}
+		if left := testkit.Must(a.queue.Leftovers())[old]; left.Waiting != 1 || left.Deleted {
+			c.t.Errorf("the drained node keeps %+v", left)
+		}
+		testkit.Check(c.t, a.queue.Purge(old))
+		if left := testkit.Must(a.queue.Leftovers()); len(left) > 0 {
+			c.t.Errorf("after the purge it keeps %+v", left)
+		}
+	})
+}
+
 func TestAPurgeLeavesTheWritesOfAServiceThatRuns(t *testing.T) {
 	inCluster(t, "ab", nil, func(c *cluster) {
 		c.expect(202, "a", "one", "x")

@@ -9,7 +9,7 @@
 //   - [Queue.Accept] succeeds only once the request is on disk at f+1 of the spec's sites. It refuses
 //     only if no holder has the request and none ever will. Otherwise the outcome is unknown.
 //   - A holder forgets a request only when the app has taken it or refused it for good, f+1 other holders have
-//     it, the service is deleted, or its owner clears it after it has ended. One that it loses to damage is sent to it again.
+//     it, it hears the service deleted, or its owner clears it after it has ended. One that it loses to damage is sent to it again.
 //   - Each request carries a stamp of its service's ledger, from before it was accepted, so that the ledger can
 //     refuse one whose key it may have forgotten (I13). Only then does a request expire. No node's clock dates it.
 //   - [Queue.Stamp] gives out a stamp only while a request with it can still wait for its whole lifetime.
@@ -82,7 +82,7 @@ type Service struct {
 	Deleted bool
 	// ShowsDeleted reports whether an incarnation of the name is known to have been deleted, even if the name is in use again.
 	ShowsDeleted func(id.Service) bool
-	// Spares, if set, reports whether only [Queue.Purge] may erase the writes of an incarnation that was deleted.
+	// Spares, if set, reports whether a deleted incarnation may have run on, so that even its ended writes are kept.
 	Spares func(id.Service) bool
 	// RecoveredFrom lists the incarnations whose history this one goes on with.
 	RecoveredFrom []id.Incarnation
@@ -211,11 +211,11 @@ func (q *Queue) Run(ctx context.Context) {
 // tend does what is due in a backlog, or erases it if its service was deleted.
 func (q *Queue) tend(b *backlog) {
 	svc := q.cfg.Service(b.service.Name)
-	if !svc.ShowsDeleted(b.service) {
-		b.tend(svc)
+	if b.isQuarantined(svc) {
 		return
 	}
-	if b.isQuarantined(svc) {
+	if !svc.ShowsDeleted(b.service) {
+		b.tend(svc)
 		return
 	}
 	if !b.outlive(svc) {

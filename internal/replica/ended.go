@@ -156,12 +156,13 @@ func (h *Host) Leftovers(ctx context.Context, name string) ([]purge.Item, error)
 	return items, h.stopEnded(ctx, name)
 }
 
-// Purge erases, on an operator's word, all that the node has of a deleted incarnation. Of any other it erases only dir,
-// and only if that is set aside.
-func (h *Host) Purge(service id.Service, dir string) error {
+// Purge erases, on an operator's word, all that the node has of an incarnation that it has listed as deleted. Of any
+// other it erases only the item's directory, and only if that is set aside: the rest may have taken writes since.
+func (h *Host) Purge(item purge.Item) error {
+	service, dir := item.Service(), item.Path
 	h.erasing <- struct{}{}
 	defer func() { <-h.erasing }()
-	if record, _ := h.Catalog.Service(service.Name); !record.ShowsDeleted(service) {
+	if record, _ := h.Catalog.Service(service.Name); !item.Deleted || !record.ShowsDeleted(service) {
 		if dir == h.Files(service).Dir {
 			return fmt.Errorf("%s is not known to be deleted", service)
 		}
@@ -173,8 +174,8 @@ func (h *Host) Purge(service id.Service, dir string) error {
 	return h.erase(service)
 }
 
-// Spares reports whether the node may have gone on with a deleted incarnation, so that only a purge may erase its
-// queued writes. While its files are in place, that has yet to be decided.
+// Spares reports whether the node may have gone on with a deleted incarnation, so that only a purge may erase
+// even those of its queued writes that have ended. While its files are in place, that has yet to be decided.
 func (h *Host) Spares(service id.Service) bool {
 	record, _ := h.Catalog.Service(service.Name)
 	return record.DeletedByForce(service) ||

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/purge"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/queue"
 	"github.com/driftwell/driftwell/test/rig"
@@ -153,6 +154,39 @@ func TestAWriteThatIsAcceptedForADeletedServiceIsListedAndDoesNotRunInTheNext(t 
 	if slices.Contains(opsNotes(s, "london-1"), "for-the-old-one") {
 		t.Error("it has run in the new service")
 	}
+}
+
+// Its tenant may mean to restore the service, and come to that only after the sites have reconnected.
+func TestAWriteThatIsAcceptedAfterADeletionOutlivesTheNewsOfThat(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t, "tokyo", "seoul")
+	s := c.Deploy(opsSpec(opsQueued), "--primary", "london")
+	opsCutOff(s, "tokyo", "seoul")
+	london := c.At("london-1")
+	london.Run("delete", s.Name, "--yes")
+	opsAwait(s, "202", "tokyo-1", "POST /queued", "late", "Idempotency-Key", "k")
+	c.Must(c.Heal(t.Context()))
+	awaitKept := func(holders int) {
+		c.Eventually(fmt.Sprint(holders, " holders to have quarantined the write"), func() error {
+			var found purge.Report
+			if err := london.TryJSON(&found, "purge"); err != nil {
+				return err
+			}
+			queued := slices.DeleteFunc(found.Items, func(item purge.Item) bool { return item.Kind != purge.QueuedWrites })
+			if live := c.Metrics("tokyo-1").Sum("driftwell_queue_bytes"); len(queued) != holders || live > 0 {
+				return fmt.Errorf("these are kept: %+v, and tokyo has %v bytes in its queue", queued, live)
+			}
+			return nil
+		})
+	}
+	awaitKept(2)
+
+	london.Deploy(opsSpec(opsQueued), "--primary", "london")
+	if ended := opsAwaitSettledQueue(s).Ended; len(ended) != 1 || string(ended[0].Body) != "late" {
+		t.Errorf("these are listed: %+v", ended)
+	}
+	london.Run("delete", s.Name, "--yes")
+	awaitKept(0)
 }
 
 // A write that ends the primary is refused as `full`, so that its gateway does not send it again. Nor may its holders.

@@ -100,6 +100,24 @@ func TestAPurgeErasesNothingThatItHasNotListed(t *testing.T) {
 	})
 }
 
+// The operator has been shown one old copy. Before the answer comes, the quorum takes a write after a forced deletion.
+func TestAPurgeOfAnOldCopyErasesNoneThatWasServingWhenItWasListed(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUnheard(t)
+		aside := u.primary.host.SetAside
+		testkit.Check(t, u.primary.disk.MkdirAll("old-copy"))
+		testkit.Check(t, aside.Keep(u.service, "old-copy", "it is a test"))
+		listed := u.leftovers(u.primary).Items
+		u.delete()
+		late := u.write("late")
+		u.hear(nil)
+		if erased := u.deleter.purger.Erase(t.Context(), listed); len(erased.Items) != 1 {
+			t.Fatalf("of %+v it has erased %+v", listed, erased)
+		}
+		u.expectSalvaged(late)
+	})
+}
+
 func TestAPurgeErasesWhatARecoveryLeftAndNotTheService(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		u := newUnheard(t)

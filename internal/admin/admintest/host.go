@@ -211,7 +211,8 @@ func (h *Host) Leftovers(_ context.Context, name string) (items []purge.Item, _ 
 }
 
 // Purge takes a service out of those.
-func (h *Host) Purge(service id.Service, _ string) error {
+func (h *Host) Purge(item purge.Item) error {
+	service := item.Service()
 	h.Edit(func(s *State) {
 		s.Aside = slices.DeleteFunc(slices.Clone(s.Aside), func(kept id.Service) bool { return kept == service })
 	})

@@ -44,8 +44,9 @@ type Item struct {
 	// Path is the directory of [Files] on the node.
 	Path  string `json:"path,omitempty"`
 	Bytes int64  `json:"bytes"`
-	// Writes counts [QueuedWrites].
-	Writes int `json:"writes,omitempty"`
+	// Writes counts [QueuedWrites], and Waiting those of them that have not ended.
+	Writes  int `json:"writes,omitempty"`
+	Waiting int `json:"waiting,omitempty"`
 }
 
 // Service returns the incarnation that the item is of.
@@ -68,8 +69,8 @@ type Failure struct {
 type Keeper interface {
 	// Leftovers lists those under a name, or under all if that is empty. They take no more writes once it returns.
 	Leftovers(ctx context.Context, name string) ([]Item, error)
-	// Purge erases an item by its incarnation and path. It succeeds if that is gone already.
-	Purge(service id.Service, path string) error
+	// Purge erases an item that it has listed. It succeeds if that is gone already.
+	Purge(Item) error
 }
 
 // Purger lists and erases items at any node, and answers for its own.
@@ -110,7 +111,7 @@ func (p *Purger) eraseOwn(_ context.Context, _ id.Node, items []Item) (_ struct{
 			continue
 		}
 		if keeper := p.keepers[item.Kind]; keeper != nil {
-			err = errors.Join(err, keeper.Purge(item.Service(), item.Path))
+			err = errors.Join(err, keeper.Purge(item))
 		} else {
 			err = errors.Join(err, fmt.Errorf("it keeps nothing of the kind %q", item.Kind))
 		}
@@ -164,10 +165,12 @@ func (r *Report) fail(node id.Node, err error) {
 	r.Failures = append(r.Failures, Failure{node, err.Error()})
 }
 
-// OfDeleted returns the items of the service that was deployed as first, and has been deleted as last.
+// OfDeleted returns the items of the service that was deployed as first, and has been deleted as last. They include
+// the queued writes of earlier ones that it has shown as orphaned.
 func (r Report) OfDeleted(first id.Incarnation, last id.Service) []Item {
 	return slices.DeleteFunc(slices.Clone(r.Items), func(item Item) bool {
-		ofService := item.Name == last.Name && first <= item.Incarnation && item.Incarnation <= last.Incarnation
-		return !ofService || !item.Deleted
+		orphaned := item.Kind == QueuedWrites && item.Waiting == 0
+		ofService := (first <= item.Incarnation || orphaned) && item.Incarnation <= last.Incarnation
+		return item.Name != last.Name || !ofService || !item.Deleted
 	})
 }

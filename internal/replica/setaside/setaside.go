@@ -122,15 +122,14 @@ func (r *Register) MarkAllLate(service id.Service) (err error) {
 
 // Erase removes, durably, those of a service's directories that are among dirs.
 func (r *Register) Erase(service id.Service, dirs ...string) (err error) {
-	kept := r.Dirs(service)
-	doomed := slices.DeleteFunc(slices.Clone(kept), func(dir string) bool { return !slices.Contains(dirs, dir) })
-	if len(doomed) == len(kept) {
-		doomed = []string{r.dirOf(service)}
-	}
-	for _, dir := range doomed {
-		if !disk.LacksDir(r.cfg.Disk, dir) {
-			err = errors.Join(err, r.cfg.Disk.RemoveAll(dir), r.cfg.Disk.SyncDir(filepath.Dir(dir)))
+	for _, dir := range r.Dirs(service) {
+		if slices.Contains(dirs, dir) {
+			err = errors.Join(err, r.cfg.Disk.RemoveAll(dir), r.cfg.Disk.SyncDir(r.dirOf(service)))
 		}
+	}
+	// This fails, as it must, if a member has set another copy aside meanwhile.
+	if r.cfg.Disk.Remove(r.dirOf(service)) == nil {
+		err = errors.Join(err, r.cfg.Disk.SyncDir(r.cfg.Dir))
 	}
 	return err
 }
