@@ -46,9 +46,20 @@ A power cut after a purge first brought files back, since nothing had synced the
 Its logs have dates, which are still read, and have no effect. Its nodes keep a copy if the record lists them as away and the copy has changed since the record's time. The record now has no time, so by reading they keep every full copy.
 They do not answer the command's calls, and erase by themselves as before. If one of them runs the command, nobody hears it in the new sense, so upgraded nodes keep more.
 
-## What the rule leaves
+## Two cases that the rule first left
 
-These are from reading, and have no tests.
+**Queued writes after an ordinary `delete`.** A holder that was away erased its writes, though some had got their 202 after the deletion.
 
-- After an *ordinary* `delete`, a holder that was away erases its queued writes, unless their tenant uses the name again. Some may have got their 202 after the deletion. A queue has no history to compare, and to keep them all would break the promise for every holder that was down.
-- A witness of the previous release finds no dates from an upgraded leader, and erases its log. The primary keeps its copy, so a late write is lost only with that disk too.
+| Option | Outcome |
+|---|---|
+| Erase a write if one of its holders has heard the command, since that one would have refused a later write | Rejected on paper. A record lists the nodes that were *offered* the write, and the correction after a refusal can be lost. |
+| Erase if the write's stamp precedes the tombstone | Every stamp does. |
+| Keep all of the queue | Ended writes stay listed for long, so most nodes that were down would need a purge. |
+| **Keep the queue if a write in it still waits** | Chosen. Any other state is the ledger's word, and so is from before the tombstone. |
+
+An orphaned write counts as waiting, since a mirror that catches up may pass through a later service of the name. The next `delete` erases it where that is heard.
+The cost is that a holder which went down with writes on their way needs `purge`, even if another holder has delivered them.
+
+**Nodes of the previous release.** An old witness finds no dates from an upgraded leader, and erases its log. To write dates again until `upgrade finish` would have
+saved that log, at an entry for each cut. It would not have saved an old holder's queue. So a deletion that such a node could outlive is refused while one is away.
+`upgrade finish` needs that node back or revoked in any case. A node that is cut off in the moment of the command, or goes back to the previous release before it hears, still erases as that release did.

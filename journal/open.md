@@ -19,7 +19,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Recoveries and the catalog
 
-- **Two cases escape [the rule for erasing](erasing.md#what-the-rule-leaves):** queued writes after an ordinary `delete`, and a witness of the previous release.
 - **A restored catalog ends a node that 5eba9b2 had moved to another's site:** `TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion`. [Nothing says whether the catalog or the node's disk has gone back](bugs/a-restored-catalog-ended-a-node-that-had-changed-its-site.md).
 - **A host gets 503 at a node that lacks the catalog, if a peer passes it a stale record that claims the host too.** [Nothing orders the records of two names](sealed-catalog.md).
   It ends when the node has the stale record's successor: `TestARecordThatIsPassedOnTakesNoHost`. To try: offer peers the records that give up a host, as those that end a service are.

@@ -360,3 +360,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A client that hung up made others wait for a primary that was out of reach](a-client-that-hung-up-ended-an-outage.md)
 - [A voter that was being removed let an old disk resume](a-leaving-voter-let-an-original-in.md)
 - [A voter that came back and went off again blocked `node vouch`](a-voter-that-went-off-again-blocked-a-word.md)
+- [A write that was queued after a deletion was erased](a-write-queued-after-a-deletion-was-erased.md)
+- [A drain showed queued writes to another tenant](a-drain-showed-queued-writes-to-another-tenant.md)
+- [A purge erased a copy that it had not listed](a-purge-erased-a-copy-that-it-had-not-listed.md)
+- [Queued writes expired at once under a primary of the previous release](writes-expired-at-once-under-an-old-primary.md)
+- [A withdrawn deploy ended a service that had served](a-withdrawn-deploy-ended-a-service-that-had-served.md)
