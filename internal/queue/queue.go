@@ -9,7 +9,8 @@
 //   - [Queue.Accept] succeeds only once the request is on disk at f+1 of the spec's sites. It refuses
 //     only if no holder has the request and none ever will. Otherwise the outcome is unknown.
 //   - A holder forgets a request only when the app has taken it or refused it for good, f+1 other holders have
-//     it, it hears the service deleted, or its owner clears it after it has ended. One that it loses to damage is sent to it again.
+//     it, it hears the service deleted, or its owner clears it after it has ended. One that it loses to damage
+//     is sent to it again.
 //   - Each request carries a stamp of its service's ledger, from before it was accepted, so that the ledger can
 //     refuse one whose key it may have forgotten (I13). Only then does a request expire. No node's clock dates it.
 //   - [Queue.Stamp] gives out a stamp only while a request with it can still wait for its whole lifetime.
