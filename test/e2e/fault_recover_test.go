@@ -305,7 +305,7 @@ func TestARecoveryThatIsCutShortCanBeRepeated(t *testing.T) {
 	for _, node := range []string{"paris-1", "london-1", "rome-1"} {
 		c.Must(c.Start(t.Context(), node))
 	}
-	awaitStuck(s, "paris-1", "vouch")
+	awaitStuck(s, "paris-1", "nobody can check its disk")
 	c.Run("recover", s.Name, "--yes")
 	s.Verify()
 	expectBookings(s, map[int]int{1: 1, 9: 0})
