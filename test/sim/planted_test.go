@@ -55,7 +55,7 @@ var mutations = map[string]mutation{
 		file: "internal/consensus/group/confirm.go", old: "Next: g.lastAsk + 1,", new: "Next: g.lead.granted,", want: "linearizability", suspicious: true,
 	},
 	"a cut lists only the writes that have finished": {
-		file: pipelineDir + "cut.go", old: "a.recordedIn == nil {", new: "false {", want: "I3",
+		file: pipelineDir + "cut.go", old: "if a.needsListing() {", new: "if false {", want: "I3",
 	},
 	"the gate is open while a cut is sealed": {
 		file: pipelineDir + "gate.go", old: "case p.phase != open, p.drains > 0", new: "case p.drains > 0", want: "I3",
