@@ -39,7 +39,8 @@ Each run had eight moves. The two programs ran alternately, on four cores of a b
 That is about one more round trip to the quorum, for the commit of what the app saved.
 
 The first try cost a round trip to the next primary as well, and `TestAMoveAcrossAnOceanStopsWritesForTwoRoundTripsAtMost` failed: 519 ms against 289. After a grace, the old primary waited to hear that
-the whole log had arrived, for the sake of a large dump on a narrow link. It now does so only if the app saved more than 64 KiB.
+the whole log had arrived, for the sake of a large dump on a narrow link. It now does so only if the app saved more than 64 KiB, or if its last offer came to nothing:
+without that exception [a move over a narrow link never ended](bugs/a-move-behind-a-small-save-never-ended.md).
 
 ## What is work
 

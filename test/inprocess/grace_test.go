@@ -154,3 +154,19 @@ func TestAStopWaitsForTheStartThatItBroughtAbout(t *testing.T) {
 		}
 	})
 }
+
+// The save is small enough for the offer to travel behind it, but the old primary stands again before it arrives.
+func TestAMoveEndsThoughASmallSaveIsSlowToArrive(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, "stop_grace: 1s\nreaders: none\nenv: {"+dumpEnv+": '56', "+numberDumpsEnv+": y}\n")
+		c.book(c.witness, "before")
+		link := [2]string{string(c.primary.Name), string(c.backup.Name)}
+		c.net.update(func() { c.net.bulkBytesPerSecond[link] = 16 << 10 })
+		c.beginMove()
+		c.await("the move", func(s status.Service) bool { return s.Primary.Node == c.backup.Name })
+		if graces := c.primary.platform.graces.Load(); graces > 2 {
+			t.Errorf("the app was stopped %d times", graces)
+		}
+		c.book(c.witness, "after")
+	})
+}

@@ -42,6 +42,8 @@ const (
 	storePath, sizePath = "/store", "/size"
 	// dumpEnv is how many KiB the app saves in the file "dump" in its stop_grace, unless its mount is held.
 	dumpEnv = "DUMP_KIB"
+	// numberDumpsEnv gives each dump a name of its own.
+	numberDumpsEnv = "NUMBER_DUMPS"
 )
 
 var errKilled = errors.New("the app was killed")
@@ -89,6 +91,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck
 	started.startTime, _ = time.ParseDuration(launcher.Spec.Env[startEnv])
 	started.cutShort, started.usesGrace = &p.cutShort, launcher.Spec.StopGrace > 0
 	started.dumpKiB, _ = strconv.Atoi(launcher.Spec.Env[dumpEnv])
+	started.numbersDumps = launcher.Spec.Env[numberDumpsEnv] != ""
 	started.alive, started.kill = context.WithCancelCause(context.Background())
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -172,6 +175,8 @@ type process struct {
 	kill    context.CancelCauseFunc
 	handler http.Handler
 	dumpKiB int
+	// numbersDumps makes each dump a new file, which has to be shipped again.
+	numbersDumps bool
 }
 
 // call is a system call on the mount, which a dead process cannot make. A fault of the volume kills it.
@@ -314,9 +319,12 @@ func (p *process) Stop(ctx context.Context, grace time.Duration) error {
 	if !p.usesGrace {
 		return p.Close()
 	}
-	p.graces.Add(1)
+	name := "dump"
+	if graces := p.graces.Add(1); p.numbersDumps {
+		name = strconv.Itoa(int(graces)%10) + name // The first letter seeds its bytes.
+	}
 	if notify.Sleep(ctx, grace); p.dumpKiB > 0 && p.mount.holds.Load() == 0 {
-		_ = p.store("dump", p.dumpKiB) // a fault kills it
+		_ = p.store(name, p.dumpKiB) // a fault kills it
 	}
 	return p.Close()
 }

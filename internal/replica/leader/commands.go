@@ -212,11 +212,14 @@ func (l *Leader) handOver(ctx, patience context.Context, to id.Node, swap driver
 				return err
 			}
 			woundDown = true
-			if p.Stats().BytesShipped-shippedBefore > smallSaveBytes {
+			// On a narrow link even a small save delays the offer until it has lapsed, and each try would save again.
+			largeSave := p.Stats().BytesShipped-shippedBefore > smallSaveBytes
+			if largeSave || l.cfg.Memory.offerUnanswered.Load() {
 				l.awaitLog(to)
 			}
 		}
 	}
+	l.cfg.Memory.offerUnanswered.Store(true)
 	l.cfg.OnOffer(to)
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()

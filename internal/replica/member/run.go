@@ -152,7 +152,9 @@ func (r *run) observe() {
 	if s := r.view.Load().store; s != nil && r.lastLeader != "" && r.lastLeader != r.node.Self && group.Leader != r.lastLeader {
 		s.Reader.ExpectNewPrimary()
 	}
-	r.lastLeader = group.Leader
+	if r.lastLeader = group.Leader; group.Leader != "" && group.Leader != r.node.Self {
+		r.leaderMemory.SawAnotherLead()
+	}
 	_ = r.checkSpread() // while the new copies are sure to be up
 	if group.Forked && !r.toldOfFork {
 		r.toldOfFork = true
