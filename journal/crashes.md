@@ -21,7 +21,7 @@ The rule had to stay, since a disk that comes back old must not lose a write. So
 
 ## The rules, and what breaks without each
 
-Random seeds seldom find these holes. Each rule has a script in `test/sim/crashes_test.go`, and we took out each rule in turn to see its script fail.
+Random seeds seldom find these holes. Each rule has a script in `test/sim/crashes_test.go` or `clean_stop_test.go`, and we took out each rule in turn to see its script fail.
 
 | Rule | Without it |
 |---|---|
@@ -33,7 +33,7 @@ Random seeds seldom find these holes. Each rule has a script in `test/sim/crashe
 | A voter that has forgotten says no, and does not note a run that it refuses | The same, after a reboot of that voter, or at the second hello. |
 | A voter forgets all runs when the voters change | The original takes back an ID that its copy has retired. |
 | Those f must be voters in each pending configuration too | A voter that is being removed, and so never heard the copy, [lets the original in](bugs/a-leaving-voter-let-an-original-in.md). |
-| Leaving a proof of a clean stop ends the memo | The copy resumes by the proof, and the original by the memo. |
+| After a clean stop, the holders of its proof must recognise the run | The copy resumes by the proof, and the original by the memo, in either order. |
 | If those voters have no IDs, it takes an inquiry | Killed nodes revive a service that has been recovered or deleted. |
 | A word is refused for a log below its minimum, which is now on the disk | A true word lets in a disk that was restored before the power cut. |
 | Every voter reports, or is named as off | One that is cut off keeps an unused proof, with which an old disk resumes later. |
@@ -46,6 +46,7 @@ Random seeds seldom find these holes. Each rule has a script in `test/sim/crashe
 - **"A restart drops all proofs."** The design closed the unused proof that way. But only a vouched member owed the restart, so a primary
   that had never stopped would lead without one. And restarts follow ordinary handovers too, so planned reboots would have lost proofs
   that they need. The last three rules replace it. Their first version lacked the middle one, and a script made an old disk resume.
+- **"Leaving a proof ends the memo."** That was safe, but it made a clean stop [worse than a kill](bugs/a-clean-stop-was-worse-than-a-kill.md).
 - **Runs in the nodes' heartbeats.** A run belongs to one group, and heartbeats are between nodes. Voters now introduce themselves to each
   other once, after a new ID, a change of voters or a reconnection. An idle group stays silent.
 - **One random name for all the runs of a memo,** in place of a list of the last 16. It is shorter, but voters could then not refuse a memo
@@ -77,7 +78,13 @@ before a peer has exposed it. No rule closes either. We accept it because
 the same restore to any moment when the node was running could already lose one.
 
 By reasoning, one more case is open. A copy of a disk is vouched for on another machine while the original stands idle with its memo, and so does the
-voter that was called off. If both start again, reach no other voter, and the catalog has missed the restart, they form a second history.
+voter that was called off. If both start again, reach no other voter, and the catalog has missed the restart, they form a second history. So a word for a copy counts as false.
+
+Another is open too. Copies of two disks run elsewhere. One recovers, and the other reports to it, but has no link to the leader. That one's original then resumes,
+with no link to the first copy, and its memo still recognises the first original.
+
+The memo names only the last frame. Two disks with a common past that end in the same bytes at the same place both pass. Simulations saw that twice in 6,800 seeds, when two runs had
+recovered alike, and so had left the same log. A sum over the whole last segment would rule out disks that differ only earlier, and was not built.
 
 A member that has kept its ID owes a restart, so its next term as leader begins with one more commit.
 
@@ -89,5 +96,8 @@ A crash in between, with f sites down, leaves the member unrecognised (`TestACra
 Not built, and only reasoned: a voter could keep the runs of the voters that stay, and forget all only when it gains or loses its own vote. The member would then need f
 voters in *every* configuration that the reports name, pending ones too. No later change can have committed without one of those, so a copy that recovered has been heard by them.
 That needs scripts of its own at f = 2, since random seeds would not find its holes.
+
+With f = 2, two killed members may both have missed a restart that the other three committed. If two of those three are then lost, each of the killed members has
+only one running voter to recognise it. That ended 2 of 200 simulated storms of kills in which two voters were lost at a random moment. A word ends that wait too.
 
 A machine that reboots has no memo, so a rolling reset that takes more than f voters at once still stops a service until all are back.

@@ -366,3 +366,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A purge erased a copy that it had not listed](a-purge-erased-a-copy-that-it-had-not-listed.md)
 - [Queued writes expired at once under a primary of the previous release](writes-expired-at-once-under-an-old-primary.md)
 - [A withdrawn deploy ended a service that had served](a-withdrawn-deploy-ended-a-service-that-had-served.md)
+- [With f sites down, a clean stop was worse than a kill](a-clean-stop-was-worse-than-a-kill.md)

@@ -44,11 +44,15 @@ func (s *scene) bounce(n *node) {
 	s.wait(50 * time.Millisecond)
 }
 
-// stop is a clean one, after which the machine does as it is told.
-func (s *scene) stop(n *node, then func()) {
+// beginStop begins a clean one, after which the machine does as it is told.
+func (s *scene) beginStop(n *node, then func()) {
 	s.checker.leaving(n)
 	n.whenLeft = then
 	n.step(func(g *group.Group) { g.Leave(n.now()) })
+}
+
+func (s *scene) stop(n *node, then func()) {
+	s.beginStop(n, then)
 	s.until("stop", func() bool { return !n.up })
 }
 

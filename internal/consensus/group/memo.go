@@ -7,10 +7,13 @@ package group
 // disk, and left it so. Therefore the memo names an ID only if the run held it, and had on its disk all that it must.
 //
 // No other machine has run as this member since, on a copy of the disk. Such a run gets the ID only by a recovery,
-// in which every voter hears from it, or by proof of a clean stop, and leaving a proof ends the memo. It gets a new
+// in which every voter hears from it, or by proof of a clean stop, in which the holders do. It gets a new
 // ID only by a change of the voters. So each voter keeps, in its own memo, the last run that it has heard of every
 // other voter, and forgets them all when the voters change. The member resumes once f other voters say that its memo
 // lists that run. For an old disk to pass, those f would have to be old too. A voter that has forgotten says no.
+//
+// After a clean stop, the f must be the holders of its proof. Only they would have heard from a copy that had used
+// the proof. And by answering they use it up, so that no copy can use it later.
 
 import (
 	"maps"
@@ -35,6 +38,7 @@ type memo struct {
 	restartAfter id.Term
 	runs         []Boot // that have had this memo, oldest first
 	heard        map[id.Member]Boot
+	holders      []id.Node // of the proof that the last run with the ID left, if it did
 }
 
 func (m *memo) code(c wire.Codec) {
@@ -50,6 +54,7 @@ func (m *memo) code(c wire.Codec) {
 			m.heard[*voter] = run
 		}
 	})
+	codeTaggedNodes(c, 1, &m.holders)
 	c.EndTagged()
 }
 
@@ -92,7 +97,7 @@ func (g *Group) loadMemo() {
 		if m.resuming = found.member != 0; m.resuming {
 			earlier := found.runs[max(len(found.runs)+1-maxMemoRuns, 0):]
 			m.member, m.restartedIn, m.runs = found.member, found.restartedIn, append(earlier, g.options.Boot)
-			g.restartAfter = found.restartAfter
+			m.holders, g.restartAfter = found.holders, found.restartAfter
 		}
 	}
 	g.storeMemo()
@@ -117,7 +122,13 @@ func (g *Group) endMemo() {
 		m.resuming, m.runs = false, []Boot{g.options.Boot}
 		g.rejoin.resend.reset() // to ask for a new ID
 	}
-	m.member, m.soundAt = 0, 0
+	m.member, m.soundAt, m.holders = 0, 0, nil
+	g.storeMemo()
+}
+
+// noteHolders names the voters that must recognise the next run.
+func (g *Group) noteHolders(holders []id.Node) {
+	g.memory.holders = slices.Clone(holders)
 	g.storeMemo()
 }
 
@@ -223,10 +234,13 @@ func (g *Group) advanceResuming() {
 		tooFew := func(in *Configuration) bool { return others(in, matches) < r.F }
 		return !slices.ContainsFunc(g.knownConfigurations(), tooFew)
 	}
-	recognised := enough(func(r *report) bool { return r.recognises })
+	holdersRecognise := !slices.ContainsFunc(g.memory.holders, func(holder id.Node) bool {
+		return s.reports[holder] == nil || !s.reports[holder].recognises
+	})
+	recognised := holdersRecognise && enough(func(r *report) bool { return r.recognises })
 	// Voters that have restarted too may be former members, or have been off while this one ran elsewhere on an
 	// operator's word. An inquiry shows the first, and a restart that this member has missed may mean the second.
-	besideRunning := enough(func(r *report) bool { return r.recognises && r.votes }) && !g.foundLater()
+	besideRunning := recognised && enough(func(r *report) bool { return r.recognises && r.votes }) && !g.foundLater()
 	mayInquire := recognised && !g.hasRestartedSince(g.memory.restartedIn)
 	allReported := others(r, func(*report) bool { return true }) == r.voters()-1
 	hasLeader := s.leader != "" && g.alive(s.leader)
