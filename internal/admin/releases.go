@@ -160,7 +160,8 @@ func (d Deployment) code(declared spec.Spec) *release.Code {
 // checkSuccessor refuses a release for any reason that is known before its image is sent.
 func (s *Server) checkSuccessor(service catalog.Service, request Deployment, declared spec.Spec) error {
 	if request.Import {
-		return errorf(Conflict, "%s is already deployed, and neither --import nor a restore replaces a service's state; delete it first", declared.Name)
+		return errorf(Conflict, "%s is already deployed, and neither --import nor a restore replaces a service's state; "+
+			"use another name, or delete it first, which erases its data and secrets", declared.Name)
 	}
 	if err := service.Spec.CheckSuccessor(declared, request.Force); err != nil {
 		return errorf(Conflict, "%v", err)

@@ -16,6 +16,8 @@ type Seal struct {
 	Awaited []id.Node `json:"awaited,omitempty"`
 	// Problem says so in words, with the next step.
 	Problem string `json:"problem,omitempty"`
+	// Unreachable says that the node which answered cannot reach the catalog, so the rest may be out of date.
+	Unreachable bool `json:"unreachable,omitempty"`
 }
 
 func describeSeal(seal catalog.Seal, sealed bool) Seal {
@@ -25,7 +27,11 @@ func describeSeal(seal catalog.Seal, sealed bool) Seal {
 	return Seal{Sealed: true, Awaited: seal.Awaited, Problem: seal.Error()}
 }
 
-func (s *Server) reportSeal(*http.Request) (Seal, error) { return describeSeal(s.Catalog.Seal()), nil }
+func (s *Server) reportSeal(*http.Request) (Seal, error) {
+	seal := describeSeal(s.Catalog.Seal())
+	seal.Unreachable = !s.Catalog.Connected()
+	return seal, nil
+}
 
 func (s *Server) unseal(r *http.Request) (Seal, error) {
 	seal, sealed, err := s.Catalog.Unseal(r.Context())

@@ -69,6 +69,14 @@ func (f fixture) sealWithout(down id.Node) {
 	}
 }
 
+func TestANodeSaysThatItCannotReachTheCatalog(t *testing.T) {
+	f := start(t)
+	unreachable := func() bool { return testkit.Must(f.client.CatalogSeal(t.Context())).Unreachable }
+	await(t, "the catalog is within reach", func() bool { return !unreachable() })
+	f.Etcd.Stop(0)
+	await(t, "the node says that it is not", unreachable)
+}
+
 func TestASealedCatalogSaysWhomItWaitsFor(t *testing.T) {
 	f, ctx := start(t), t.Context()
 	f.mustDeploy("b")

@@ -43,6 +43,10 @@ func (b backupSummary) print(cmd *cobra.Command, verdict string, asJSON bool) er
 	}
 	note(cmd, "%s %s: %s, of %s at version %d and release %d, taken %s.",
 		b.Location, verdict, spec.FormatSize(b.Bytes), printable(b.Service.Name), b.Version, b.Release, b.Time.Local().Format(time.DateTime))
+	if len(b.Secrets) > 0 {
+		note(cmd, "It does not hold these secrets, which a restore needs in --secrets: %s.",
+			printable(strings.Join(b.Secrets, ", ")))
+	}
 	if b.Unquiet {
 		note(cmd, unquietNote)
 	}

@@ -1,6 +1,11 @@
 package cli
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
 
 func TestARestoreUnderAnotherNameKeepsTheOrderOfSidecars(t *testing.T) {
 	r := restoration{name: "007"}
@@ -34,5 +39,17 @@ func TestARestoreDoesNotMoveTheOnlyDirectory(t *testing.T) {
 		if _, err := r.chooseSpec(); (err != nil) != moved {
 			t.Errorf("with the state at %s: %v", state, err)
 		}
+	}
+}
+
+// Deleting the original erases its secrets, so the owner must learn of them before that.
+func TestABackupsSummaryNamesTheSecretsThatARestoreNeeds(t *testing.T) {
+	var summary backupSummary
+	summary.Secrets = []string{"PASSWORD", "TOKEN"}
+	var said strings.Builder
+	cmd := &cobra.Command{}
+	cmd.SetErr(&said)
+	if err := summary.print(cmd, "is sound", false); err != nil || !strings.Contains(said.String(), "PASSWORD, TOKEN") {
+		t.Errorf("got %v and:\n%s", err, &said)
 	}
 }

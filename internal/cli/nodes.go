@@ -37,7 +37,12 @@ func newNodesCommand() *cobra.Command {
 			}
 		}
 		// A node of the previous release does not know the question, and keeps to no seal.
-		if seal, _ := client.CatalogSeal(ctx); seal.Sealed {
+		seal, _ := client.CatalogSeal(ctx)
+		if seal.Unreachable {
+			note(cmd, "Warning: the node that answered cannot reach the catalog. Services go on, "+
+				"but deploys fail until most of the catalog's members are up and within reach.")
+		}
+		if seal.Sealed {
 			note(cmd, "Warning: %s.", printable(seal.Problem))
 		}
 		return client.Nodes(ctx)
