@@ -3,9 +3,11 @@ package catalog_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -72,4 +74,43 @@ func TestAnInvitationStaysUsedInARebuiltCatalog(t *testing.T) {
 	cluster.Rebuild()
 	wantConflict(t, "using it again", c.Redeem(t.Context(), "invitation", "second"))
 	check(t, c.Redeem(t.Context(), "invitation", "first"))
+}
+
+// Only b, which is down, knows of the tenant's last change.
+func TestASealedCatalogOnlyRevokesTokensAndThatUndoesNoLaterChange(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := controltest.NewCluster(t, 1), t.Context()
+	behind, ahead := cluster.Config(node("a")), cluster.Config(node("b"))
+	visit(t, ahead)
+	a, stop := follow(t, behind)
+	addToken := func(c *catalog.Catalog) (secret string, err error) {
+		token, secret := tenant.NewToken("acme", "", time.Now(), 0)
+		_, err = c.EditTenant(ctx, "acme", func(r *tenant.Tenant) error {
+			r.Exists, r.Tokens = true, append(slices.Clone(r.Tokens), token)
+			return nil
+		})
+		return secret, err
+	}
+	first, second := testkit.Must(addToken(a)), testkit.Must(addToken(a))
+	stop()
+	b, stop := follow(t, ahead)
+	later := testkit.Must(addToken(b))
+	stop()
+	cluster.Rebuild()
+	a, _ = follow(t, behind)
+	awaitSealed(t, a, "b")
+
+	for range 2 {
+		testkit.Must(a.EditTenant(ctx, "acme", func(r *tenant.Tenant) error { r.Tokens = r.Tokens[1:]; return nil }))
+	}
+	_, err := addToken(a)
+	wantSealed(t, "a new token", err)
+	b, _ = follow(t, ahead)
+	for _, c := range []*catalog.Catalog{b, a} {
+		awaitOpen(t, c)
+		record, _ := c.Tenant("acme")
+		if now := time.Now(); record.Admits(first, now) || record.Admits(second, now) || !record.Admits(later, now) {
+			t.Errorf("the tenant has the tokens %+v, and should have only the last", record.Tokens)
+		}
+	}
 }

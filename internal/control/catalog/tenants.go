@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 
@@ -68,6 +69,7 @@ func (c *Catalog) LearnTenant(t tenant.Tenant) error {
 // EditTenant applies edit to the record under a name, which does not exist if it
 // never did, and returns the result. edit may be called more than once, and must
 // not change the record's slices in place. An error from it is returned as it is.
+// A sealed catalog only revokes tokens, since a later record at a missing node would undo any other change.
 func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*tenant.Tenant) error) (tenant.Tenant, error) {
 	var (
 		record  tenant.Tenant
@@ -75,6 +77,10 @@ func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*ten
 		refusal error
 	)
 	err := c.do(ctx, func(ctx context.Context, kv *clientv3.Client) error {
+		sealed := checkOpen(ctx, kv)
+		if sealed != nil && !errors.Is(sealed, ErrSealed) {
+			return sealed
+		}
 		return compareAndSwap(ctx, kv, recordsPrefix+tenantKind+string(name), func(stored []byte) (_ []byte, err error) {
 			record = tenant.Tenant{Name: name}
 			if stored != nil {
@@ -91,9 +97,13 @@ func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*ten
 			}
 			before := record
 			if refusal = edit(&record); refusal != nil {
-				return nil, nil
+				return nil, sealed
 			}
-			record = record.Succeeding(before)
+			if record = record.Succeeding(before); sealed != nil {
+				if record.Revision = before.Revision; !record.Equal(before.Without(record.Revoked)) {
+					return nil, sealed
+				}
+			}
 			if sent, err = json.Marshal(record); err != nil {
 				return nil, conflictf("the record of %s cannot be stored: %v", name, err)
 			}
