@@ -229,7 +229,16 @@ func TestARevokedTokenStaysRevokedAfterTheCatalogIsRestored(t *testing.T) {
 	})
 	s.Cluster = c
 	opsReplaceDisk(s, "rome-1")
-	expectFailure(acme.At("london-1"), []string{"status", s.Name}, "revoked")
+	// While the catalog is sealed, a node does not say why it refuses a token.
+	c.Eventually("the refusal to give its reason", func() error {
+		_, err := acme.At("london-1").Try("status", s.Name)
+		if err == nil {
+			t.Fatal("a revoked token has read the status")
+		} else if strings.Contains(err.Error(), "revoked") {
+			return nil
+		}
+		return err
+	})
 	if _, err := acme.At("rome-1").Try("delete", s.Name, "--yes"); err == nil {
 		t.Error("a revoked token has deleted the service")
 	}
