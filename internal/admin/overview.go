@@ -83,6 +83,9 @@ type Traffic struct {
 	Reads           Flow    `json:"reads"`
 	Writes          Flow    `json:"writes"`
 	FailedPerSecond float64 `json:"failed_per_s"`
+	// The reads that apps answered are near if they waited for no far site: see [traffic.NearWithin].
+	NearReadsPerSecond float64 `json:"near_reads_per_s"`
+	FarReadsPerSecond  float64 `json:"far_reads_per_s"`
 }
 
 // Flow is the rate and the waits of one kind of request.
@@ -98,7 +101,10 @@ func trafficOf(counts traffic.Counts) Traffic {
 		millis := func(q float64) float64 { return float64(waits.Quantile(q).Microseconds()) / 1000 }
 		return Flow{float64(waits.Total()) / seconds, millis(0.5), millis(0.99)}
 	}
-	return Traffic{flow(counts.Reads), flow(counts.Writes), float64(counts.Failed) / seconds}
+	return Traffic{
+		Reads: flow(counts.Reads), Writes: flow(counts.Writes), FailedPerSecond: float64(counts.Failed) / seconds,
+		NearReadsPerSecond: float64(counts.NearReads) / seconds, FarReadsPerSecond: float64(counts.FarReads) / seconds,
+	}
 }
 
 // trafficQuery asks a gateway for the sum over a selection, and for some of its services apart.

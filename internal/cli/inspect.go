@@ -42,12 +42,29 @@ func newListCommand() *cobra.Command {
 
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status NAME", Short: "Show a service's primary and members", Args: exactArgs("NAME")}
-	return withResult(cmd, printStatus, func(ctx context.Context, client *admin.Client, args []string) (status.Service, error) {
-		return client.Status(ctx, args[0])
+	addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		service, err := client.Status(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		return printResult(cmd, service, func(cmd *cobra.Command, service status.Service) error {
+			var overview admin.Overview
+			if describeReads(service) != nil {
+				// Without the gateways' figures, the rest is still worth showing.
+				overview, _ = client.Overview(cmd.Context(), admin.Selection{Service: args[0]})
+			}
+			return printStatusWith(cmd, service, overview.Traffic)
+		})
 	})
+	return cmd
 }
 
 func printStatus(cmd *cobra.Command, status status.Service) error {
+	return printStatusWith(cmd, status, admin.Traffic{})
+}
+
+func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Traffic) error {
 	summary := [][]string{
 		{"Primary:", place(status.Primary)},
 		{"Release:", fmt.Sprint(status.Release)},
@@ -59,6 +76,9 @@ func printStatus(cmd *cobra.Command, status status.Service) error {
 	}
 	if len(status.Sidecars) > 0 {
 		summary = append(summary, []string{"Sidecars:", strings.Join(status.Sidecars, ", ")})
+	}
+	if nearness := describeNearness(latest); nearness != "" {
+		summary = append(summary, []string{"Near:", nearness})
 	}
 	label := "Reads:"
 	for _, line := range describeReads(status) {

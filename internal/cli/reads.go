@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/control/traffic"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -23,21 +25,33 @@ var refusalCauses = map[string]string{
 	"changed-files": "the app changed its files while reading; `driftwell check` says which",
 }
 
+// describeNearness says what share of the latest reads waited for no far site, or nothing if there were none.
+// Only the gateways know that: a reader beside the client may have waited for the primary or a voter.
+func describeNearness(latest admin.Traffic) string {
+	all := latest.NearReadsPerSecond + latest.FarReadsPerSecond
+	if all == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.1f%% of the last %v's %.0f reads waited at most %v beyond the app's own time",
+		100*latest.NearReadsPerSecond/all, traffic.Window, all*traffic.Window.Seconds(), traffic.NearWithin)
+}
+
 // describeReads says what share of a service's reads its readers have answered, and then each cause of the rest.
 func describeReads(service status.Service) (lines []string) {
-	var near, atPrimary, linearizable uint64
+	var byReaders, atPrimary, linearizable uint64
 	refused := map[string]uint64{}
 	for _, m := range service.Members {
-		near, atPrimary, linearizable = near+m.ReadsAnswered, atPrimary+m.ReadsAtPrimary, linearizable+m.LinearizableAtPrimary
+		byReaders, atPrimary = byReaders+m.ReadsAnswered, atPrimary+m.ReadsAtPrimary
+		linearizable += m.LinearizableAtPrimary
 		for reason, count := range m.ReadsRefused {
 			refused[reason] += count
 		}
 	}
-	if near+atPrimary == 0 {
+	if byReaders+atPrimary == 0 {
 		return nil
 	}
-	lines = append(lines, fmt.Sprintf("readers answered %.1f%% of %d near their clients, and the primary's app the other %d",
-		100*float64(near)/float64(near+atPrimary), near+atPrimary, atPrimary))
+	lines = append(lines, fmt.Sprintf("readers answered %.1f%% of %d, and the primary's app the other %d",
+		100*float64(byReaders)/float64(byReaders+atPrimary), byReaders+atPrimary, atPrimary))
 	cause := func(count uint64, text string) {
 		if count > 0 {
 			lines = append(lines, fmt.Sprintf("%d: %s", count, text))

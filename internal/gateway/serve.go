@@ -72,7 +72,7 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 
 // respond takes over the app's answer. A stream is relayed later, once the request has been counted.
 func (v *clientRequest) respond(answer *exchange.Answer, took time.Duration) {
-	v.seen.Status = answer.Status
+	v.seen.Status, v.seen.AppAnswered, v.seen.BesideApp = answer.Status, true, took-answer.Timing.App
 	if v.setHead(answer, took); answer.Stream != nil {
 		v.stream = answer
 		return

@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"errors"
 	"net/http"
+	"regexp"
 	"testing"
 	"time"
 
@@ -68,7 +69,8 @@ func TestAPausedLeaseholderNamesNoStaleVersionToACopy(t *testing.T) {
 
 	for _, node := range []string{stranded, "london-1"} {
 		c.Must(c.Pause(t.Context(), node))
-		for _, other := range majority {
+		// The catalog would name the new primary, and the gateway would then not ask the old one.
+		for _, other := range append([]string{devcluster.Catalog}, majority...) {
 			c.Must(c.Cut(t.Context(), node, other, false))
 		}
 	}
@@ -90,4 +92,36 @@ func TestAPausedLeaseholderNamesNoStaleVersionToACopy(t *testing.T) {
 
 func hasMemberAt(service status.Service, node string) bool {
 	return service.Member(id.Node(node)).Role != ""
+}
+
+func TestAReadThatWaitsForAFarSiteIsNotCalledNear(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(120*time.Millisecond, "london", "newyork", "tokyo"))
+	reads := []any{map[string]any{"match": "GET /stalls/2", "consistency": "eventual"}, "GET /"}
+	s := deployEverywhere(c, rig.Quaystall().With(rig.Spec{"readers": "live", "reads": reads}))
+	awaitLocalRead(s, "tokyo-1", bookOnce(s, "london-1", "first"), 1)
+	share := regexp.MustCompile(`Near: +([0-9.]+)%`)
+	nearness := func(request string) (percent string) {
+		c.Eventually("a share of near reads", func() error {
+			if !servedAt(s.Send("tokyo-1", request, ""), "tokyo-1") {
+				return errors.New("the read was not served beside its client")
+			}
+			found := share.FindSubmatch(c.Run("status", s.Name))
+			if found == nil {
+				return errors.New("the status has none")
+			}
+			percent = string(found[1])
+			return nil
+		})
+		return percent
+	}
+	if percent := nearness(readStall); percent != "0.0" {
+		t.Errorf("%s%% of linearizable reads are near, though the primary is not", percent)
+	}
+	c.Eventually("eventual reads to be near", func() error {
+		if nearness("GET /stalls/2") == "0.0" {
+			return errors.New("none is")
+		}
+		return nil
+	})
 }

@@ -38,7 +38,7 @@ func TestAClientsOwnReadsDoNotOutrunTheSnapshotForEver(t *testing.T) {
 	}
 	text := string(c.Run("status", s.Name))
 	t.Logf("%d reads went to the primary first:\n%s", far, text)
-	if !strings.Contains(text, "near their clients") || strings.Contains(text, "answered 100.0%") {
+	if !strings.Contains(text, "readers answered") || strings.Contains(text, "answered 100.0%") {
 		t.Error("the status does not explain the reads")
 	}
 }

@@ -39,7 +39,12 @@ func site(i int) id.Site { return id.Site(fmt.Sprintf("site-%02d", i)) }
 
 func demand(rank int) admin.Traffic {
 	reads := 8000 / float64(rank+1)
-	return admin.Traffic{Reads: admin.Flow{PerSecond: reads, P50Millis: 2, P99Millis: 30}, Writes: admin.Flow{PerSecond: reads / 4, P50Millis: 25, P99Millis: 210}}
+	return admin.Traffic{
+		Reads:  admin.Flow{PerSecond: reads, P50Millis: 2, P99Millis: 30},
+		Writes: admin.Flow{PerSecond: reads / 4, P50Millis: 25, P99Millis: 210},
+
+		NearReadsPerSecond: reads * 3 / 4, FarReadsPerSecond: reads / 4,
+	}
 }
 
 func (f *fleet) Overview(_ context.Context, of admin.Selection) (view admin.Overview, _ error) {

@@ -20,6 +20,9 @@ import (
 // Window is the time that a meter's counts cover.
 const Window = 2 * time.Second
 
+// NearWithin is the longest that a near read waits for anything but its app. It is a round trip within a region.
+const NearWithin = 50 * time.Millisecond
+
 // bucketsPerDoubling puts a quantile within 4.5% of the truth.
 const bucketsPerDoubling = 8
 
@@ -63,6 +66,9 @@ type Counts struct {
 	Writes Waits `json:"writes,omitempty"`
 	// Failed counts those among them that got a status of 500 or more.
 	Failed int `json:"failed,omitempty"`
+	// NearReads and FarReads count the reads that an app answered, by whether they kept within [NearWithin].
+	NearReads int `json:"near_reads,omitempty"`
+	FarReads  int `json:"far_reads,omitempty"`
 }
 
 // Total is the number of requests.
@@ -77,6 +83,8 @@ func (c *Counts) Add(other Counts) {
 		c.Writes.add(b, n)
 	}
 	c.Failed += other.Failed
+	c.NearReads += other.NearReads
+	c.FarReads += other.FarReads
 }
 
 // Meter counts one gateway's requests. The zero Meter is ready, and is safe for
@@ -92,12 +100,7 @@ func (m *Meter) Count(service string, write, failed bool, wait time.Duration) {
 	b := bucket(wait)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.turn()
-	counts := m.current[service]
-	if counts == nil {
-		counts = new(Counts)
-		m.current[service] = counts
-	}
+	counts := m.countsOf(service)
 	if write {
 		counts.Writes.add(b, 1)
 	} else {
@@ -106,6 +109,29 @@ func (m *Meter) Count(service string, write, failed bool, wait time.Duration) {
 	if failed {
 		counts.Failed++
 	}
+}
+
+// CountNearness notes how long a read that an app has answered waited for all else: the network, the voters, a commit,
+// a copy's catching up, or a queue. Going by the wait, and not by who answered, leaves no trip to a far site out.
+func (m *Meter) CountNearness(service string, besideApp time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if counts := m.countsOf(service); besideApp <= NearWithin {
+		counts.NearReads++
+	} else {
+		counts.FarReads++
+	}
+}
+
+// countsOf returns a service's part of the current window. m.mu is held.
+func (m *Meter) countsOf(service string) *Counts {
+	m.turn()
+	counts := m.current[service]
+	if counts == nil {
+		counts = new(Counts)
+		m.current[service] = counts
+	}
+	return counts
 }
 
 // Last returns the last whole window by service. The caller must not change it.

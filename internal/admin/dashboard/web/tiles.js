@@ -15,9 +15,14 @@ export function drawTiles(seen) {
   render(byID("tiles"),
     tile("Requests", `${count(seen.traffic.at(-1).rate)}/s`, [`${count(traffic.writes.per_s)} are writes`, failed],
       chart(seen.traffic, { demand: (s) => s.rate, failed: (s) => s.failed_per_s || null })),
-    waits("A read waits", "reads"),
+    waits(`A read waits${nearShare(traffic)}`, "reads"),
     waits("A write waits", "writes"),
     seen.service ? replicationTiles(seen) : fleetTiles(seen.overview, sites));
+}
+
+// A read is near if it waited for no far site, whoever answered it.
+function nearShare({ near_reads_per_s: near, far_reads_per_s: far }) {
+  return near + far > 0 ? ` · ${Math.floor((100 * near) / (near + far))}% near` : "";
 }
 
 function replicationTiles({ status, replication }) {
