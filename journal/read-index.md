@@ -1,7 +1,7 @@
 # Read index: linearizable reads at copies
 
 Why it is linearizable is in the comment of `internal/readindex`. The routing is in `internal/gateway/indexed.go`.
-The figures here are from when the primary answered under a lease. It [now asks a quorum](bugs/a-lease-outlasted-a-stopped-clock.md), which adds that round trip to every row.
+The figures here are from when the primary answered under a lease. It [now asks a quorum](bugs/a-lease-outlasted-a-stopped-clock.md), which added that round trip to every row until [gateways came to ask](gateways-confirm.md).
 
 ## The problem
 
