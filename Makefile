@@ -111,6 +111,13 @@ $(OLD_PROGRAMS): $(CURDIR)/build/driftwell-%: | can-run
 	rm -rf $@.src && mkdir -p $@.src && git archive -o $@.src/tar $* && tar -x -f $@.src/tar -C $@.src
 	go build -C $@.src $(TAGS) -trimpath -buildvcs=false -o $@ ./cmd/driftwell && rm -rf $@.src
 
+## stock-kernels: the tests of capture and containers, and the operator's guide, in emulated guests with Debian's Linux 6.1 and 6.12
+.PHONY: stock-kernels
+stock-kernels:
+	@scripts/setup --guests
+	$(MAKE) release
+	test/kernels/run
+
 ## moves: every fault in every phase of a move, and 100 handovers in a row (about 10 minutes on 8 cores)
 moves: can-run
 	$(GO_TEST) -v -timeout 1h -parallel $$((($$(nproc) + 1) / 2)) ./test/e2e -run 'AMoveSurvives|HandoversInARow' -all-moves

@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -32,6 +33,8 @@ func TestATenantsDeployAvoidsNodesThatRefuseTenantsOrSaysWhyItCannot(t *testing.
 	_, err := alice.deploy(t.Context(), shop, "d", nil)
 	wantError(t, err, admin.Invalid, why)
 	check(t, alice.deployNamed("fits", ""))
+	_, err = alice.client.Change(t.Context(), "fits", mover.Request{Verb: mover.MovePrimary, Site: "d"}, ignoreProgress)
+	wantError(t, err, admin.Invalid, why)
 	f.unconfine("c")
 	wantError(t, alice.deployNamed("does-not", ""), admin.Invalid, why)
 

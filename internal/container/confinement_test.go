@@ -7,6 +7,14 @@ import (
 	"testing"
 )
 
+// needUserNamespaces skips a test of what tenants have only with those. A node without them refuses tenants.
+func needUserNamespaces(t *testing.T) {
+	t.Helper()
+	if err := CheckUserNamespaces(t.TempDir()); errors.Is(err, errNoMappedFUSE) {
+		t.Skip(err)
+	}
+}
+
 // Whatever the kernel, either a tenant's app is confined, or it does not start.
 func TestATenantsAppIsConfinedOrRefused(t *testing.T) {
 	dir := t.TempDir()

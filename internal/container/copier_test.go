@@ -27,6 +27,9 @@ func TestATenantCannotPinItsNeighboursPages(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStreet(t, func(*Runtime) {})
+			if strings.HasPrefix(name, "sendfile") {
+				needUserNamespaces(t)
+			}
 			config := withBigFile(t, of("alice", "echo", ":80"), 64) // it may take 128 MiB
 			neighbour := s.settle(config)
 			command := func(ctx context.Context, args ...string) (status int, err error) {

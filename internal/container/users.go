@@ -157,12 +157,14 @@ func (u users) mountShifted(dir, target string, flags uint64) error {
 	return os.NewSyscallError("move_mount", unix.MoveMount(int(tree.Fd()), "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH))
 }
 
+var errNoMappedFUSE = errors.New("this kernel cannot map the owners of a FUSE mount, which needs Linux 6.12")
+
 // CheckUserNamespaces returns why this machine cannot give containers user
 // namespaces, with their images on the filesystem of dir, or nil if it can.
 func CheckUserNamespaces(dir string) error {
 	err := fusetrial.With(fuse.CAP_ALLOW_IDMAP, func(root int) error { return usersOfSlot(0).shift(root, 0) })
 	if errors.Is(err, fusetrial.ErrLacking) {
-		return errors.New("this kernel cannot map the owners of a FUSE mount, which needs Linux 6.12")
+		return errNoMappedFUSE
 	} else if err != nil {
 		return fmt.Errorf("map the owners of a FUSE mount: %w", err)
 	}

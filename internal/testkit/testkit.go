@@ -40,13 +40,17 @@ func Await(t testing.TB, what string, holds func() bool) {
 	Polling{Every: 10 * time.Millisecond, For: time.Minute}.Await(t, what, holds)
 }
 
+// patienceVariable may have a whole number by which to multiply the wait for a condition, on an emulated machine.
+const patienceVariable = "DRIFTWELL_PATIENCE"
+
 // Polling says how often a condition is looked at, and for how long.
 type Polling struct{ Every, For time.Duration }
 
 // Await is the package's [Await], with these times.
 func (p Polling) Await(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	deadline, poll := time.After(p.For), time.Tick(p.Every)
+	factor, _ := strconv.Atoi(os.Getenv(patienceVariable)) // anything else counts as one
+	deadline, poll := time.After(p.For*time.Duration(max(factor, 1))), time.Tick(p.Every)
 	for !holds() {
 		select {
 		case <-poll:

@@ -1,7 +1,7 @@
 // Mkimage builds images in build/ and prints their paths. The static binaries
 // of quaystall and hostile are left beside theirs.
 //
-//	mkimage hostile|EXAMPLE...
+//	mkimage hostile|churn|EXAMPLE...
 package main
 
 import (
@@ -22,9 +22,12 @@ func main() {
 
 func run(names []string) error {
 	if len(names) == 0 {
-		return errors.New("usage: mkimage NAME..., where NAME is hostile or a directory in examples")
+		return errors.New("usage: mkimage NAME..., where NAME is hostile, churn or a directory in examples")
 	}
-	apps := map[string]images.App{images.Quaystall.Name: images.Quaystall, images.Hostile.Name: images.Hostile}
+	apps := map[string]images.App{
+		images.Quaystall.Name: images.Quaystall, images.Hostile.Name: images.Hostile,
+		"churn": {Name: "churn", Package: "./test/apps/churn"},
+	}
 	for _, name := range names {
 		archive := images.Example(name).Archive
 		if app, ok := apps[name]; ok {
