@@ -110,6 +110,7 @@ func awaitCopiers(t *testing.T, c *Container, count int) (pids []int) {
 }
 
 func TestAContainerThatWaitsInSendfileIsFrozenAndKilled(t *testing.T) {
+	needUserNamespaces(t)
 	config := of("alice", "sendfile-for-ever", "/probe")
 	config.Sidecars = []Sidecar{sidecar("sender", 0, "sendfile-for-ever", "/probe"), sidecar("idle", 0, "wait", "")}
 	c := start(t, config)
@@ -125,6 +126,7 @@ func TestAContainerThatWaitsInSendfileIsFrozenAndKilled(t *testing.T) {
 }
 
 func TestACommandsCopierEndsWithIt(t *testing.T) {
+	needUserNamespaces(t)
 	c := start(t, of("alice", "wait", ""))
 	var output strings.Builder
 	p := testkit.Must(c.Exec(Command{Args: probe("copy-around", "").args(), Stdout: &output, Stderr: io.Discard}))
@@ -136,6 +138,7 @@ func TestACommandsCopierEndsWithIt(t *testing.T) {
 }
 
 func TestAContainerEndsIfItsCopierDies(t *testing.T) {
+	needUserNamespaces(t)
 	c := start(t, of("alice", "sendfile-for-ever", "/probe"))
 	check(t, unix.Kill(awaitCopiers(t, c, 1)[0], unix.SIGKILL))
 	street{t: t}.oneEnds("the process that answers its sendfile failed", c)
@@ -153,6 +156,7 @@ func (f *stuckFile) Read(ctx context.Context, _ fs.FileHandle, _ []byte, _ int64
 }
 
 func TestASendfileThatIsStuckOnItsMountHoldsUpNothingElse(t *testing.T) {
+	needUserNamespaces(t)
 	t.Parallel()
 	asked := make(chan struct{})
 	config := of("mallory", "sendfile-for-ever", "/data/file")

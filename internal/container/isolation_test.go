@@ -28,6 +28,7 @@ func ownerOf(t *testing.T, path string) string {
 }
 
 func TestEachContainersRootIsAnotherNobodyOnTheHost(t *testing.T) {
+	needUserNamespaces(t)
 	rt := newRuntime(t, t.TempDir())
 	owners := map[string]bool{"0:0": true}
 	for range 3 {
@@ -149,8 +150,12 @@ func TestNoStateDirectoryIsMountedThroughALink(t *testing.T) {
 	for _, source := range []string{"link", "link/inner"} {
 		config := of("mallory", "wait", "")
 		config.StateSource, config.State = state, []Directory{{Source: source, Target: "/data"}}
-		if _, err := newRuntime(t, t.TempDir()).Start(config); err == nil || !strings.Contains(err.Error(), unix.ELOOP.Error()) {
-			t.Errorf("mounting %s gave %v", source, err)
+		for _, namespaced := range []bool{true, false} {
+			rt := newRuntime(t, t.TempDir())
+			rt.namespaced = rt.namespaced && namespaced
+			if _, err := rt.Start(config); err == nil || !strings.Contains(err.Error(), unix.ELOOP.Error()) {
+				t.Errorf("mounting %s gave %v", source, err)
+			}
 		}
 	}
 }

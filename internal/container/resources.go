@@ -97,11 +97,19 @@ func (c Config) processLimits() ([]configs.Rlimit, error) {
 		{Type: unix.RLIMIT_NOFILE, Soft: files, Hard: files}, {Type: unix.RLIMIT_CORE},
 		{Type: unix.RLIMIT_SIGPENDING, Soft: maxPendingSignals, Hard: maxPendingSignals},
 	}
+	locked := lockedAtStart
 	if c.Tenant != "" {
-		limits = append(limits, configs.Rlimit{Type: unix.RLIMIT_MEMLOCK, Soft: tenantLockedBytes, Hard: tenantLockedBytes})
+		locked = unix.Rlimit{Cur: tenantLockedBytes, Max: tenantLockedBytes}
 	}
-	return limits, nil
+	return append(limits, configs.Rlimit{Type: unix.RLIMIT_MEMLOCK, Soft: locked.Cur, Hard: locked.Max}), nil
 }
+
+// lockedAtStart is the node's limit on locked memory as it was given. On cgroup v2, libcontainer lifts the
+// node's own when it makes the first container, so all later processes would inherit another limit than the first.
+var lockedAtStart = func() (limit unix.Rlimit) {
+	_ = unix.Getrlimit(unix.RLIMIT_MEMLOCK, &limit) // it fails only for a wrong argument
+	return limit
+}()
 
 // userLimits are the sysctls of a container's user namespace. The kernel charges the inotify
 // of all containers without a tenant to the host's root, so each may have only a part of that.

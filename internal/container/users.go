@@ -117,24 +117,23 @@ func (u users) namespace(owner int) (*os.File, error) {
 // shifted returns a mount of dir, attached nowhere, through which the container
 // sees each file's owner as it is stored. So neither an image nor a state ever
 // holds the IDs of a host, and neither is copied or changed for a container.
-// Without a user namespace, the kernel may be too old for the flags, and they are left out.
 func (u users) shifted(dir string, flags uint64) (*os.File, error) {
 	fd, err := unix.OpenTree(unix.AT_FDCWD, dir, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err != nil {
 		return nil, &os.PathError{Op: "open_tree", Path: dir, Err: err}
 	}
 	tree := os.NewFile(uintptr(fd), dir)
-	if u == 0 {
-		return tree, nil
-	}
 	if err := u.shift(fd, flags); err != nil {
 		return nil, errors.Join(fmt.Errorf("map the owners of %s: %w", dir, err), tree.Close())
 	}
 	return tree, nil
 }
 
-// shift changes a mount that is attached nowhere.
+// shift changes a mount that is attached nowhere. Without a user namespace it only sets the flags.
 func (u users) shift(root int, flags uint64) error {
+	if u == 0 {
+		return unix.MountSetattr(root, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: flags})
+	}
 	namespace, err := u.namespace(0)
 	if err != nil {
 		return err

@@ -190,6 +190,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A direct write that ran out of room failed the mount](a-direct-write-failed-the-mount.md)
 - [Exits were not counted on Linux 6.1 and 6.12](exits-were-not-counted-on-older-kernels.md)
 - [Tenants ran unconfined, and `doctor` said ok](tenants-ran-unconfined.md)
+- [Three bugs in containers that only stock kernels showed](three-differences-of-older-kernels-and-cgroup-v2.md)
 - [Punched bytes came back on Linux 6.1 and 6.12](punched-bytes-came-back-on-older-kernels.md)
 - [An export was called done before it was on the disk](an-export-was-not-on-the-disk.md)
 - [`tar --sparse` saved zeros for a file that had just been written](tar-saved-zeros-for-a-new-file.md)

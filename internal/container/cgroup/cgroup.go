@@ -308,7 +308,10 @@ func (g Group) Pids() ([]int, error) {
 func (g Group) Freeze(timeout time.Duration) error {
 	dir, v2 := g.freezer()
 	if v2 {
-		return poll(timeout, func() (bool, error) { return request(dir, "cgroup.freeze", "1", "cgroup.events", "frozen 1") })
+		if err := write(dir, "cgroup.freeze", "1"); err != nil {
+			return err
+		}
+		return poll(timeout, func() (bool, error) { return allFrozen(dir) })
 	}
 	// On v1, a thread in exec waits for the others to die, which they cannot while
 	// frozen. Only a thaw ends that.
@@ -325,6 +328,22 @@ func (g Group) Freeze(timeout time.Duration) error {
 		}
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// allFrozen asks each group, since one counts as frozen once its own processes are, whatever those beneath it do.
+// It also does once all beneath it are. So beside a child, a group's own processes may stop a moment later.
+func allFrozen(top string) (bool, error) {
+	dirs, err := tree(top)
+	if err != nil {
+		return false, err
+	}
+	for _, dir := range dirs {
+		events, err := os.ReadFile(filepath.Join(dir, "cgroup.events"))
+		if !gone(err) && !strings.Contains(string(events), "frozen 1") {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 const firstFreezePatience = 10 * time.Millisecond
