@@ -106,13 +106,13 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **Tenants' shares of memory can be outrun.** Two or more tenants that allocate gigabytes within a tenth of a second, or one on a machine that is nearly full, make the kernel choose
   among all tenants' processes, and it kills the largest. This is by reasoning. Two tenants together can also use up the processes of all. The shares cannot be configured.
 - **A tenant can fill the kernel's pool of memory for TCP for a moment,** about once a minute at each node: until the node next looks, and for up to 3 s more if its app is stuck on its mount.
-  To try: `net.core.bypass_prot_mem` in containers, on kernels that have it. [The shares](tenants.md#a-tenants-share-of-a-node) have not run with cgroup v2's controllers.
+  To try: `net.core.bypass_prot_mem` in containers, on kernels that have it.
 - **About fifty addresses can still get an app stopped by filling sockets that it does not read,** on a node of 16 GiB and by calculation: each may add 4 MiB [once they are crowded](../docs/streams.md#bounds).
   While a stranger keeps them crowded, an unnamed load balancer's clients share one such allowance, and its WebSockets use that up even if the app reads them. To try: ask the kernel what each socket holds.
   Connections that the app has not accepted are outside this rule, and so is an app that answers a request and then neither reads nor closes its connection.
   Any client's WebSockets count even after they have closed, so one that has sent 256 KiB on each of 16 has its bodies refused until the crowding ends.
 - By reading, a write with `O_DIRECT` from a mapped file still pins those pages for as long as it takes, which is long only while the app's own mount is slow. They may be [a neighbour's](bugs/a-tenant-pinned-its-neighbours-pages.md), if both run one image. To try: an unpacked image for each tenant.
-- The process that answers a tenant's `sendfile` has not run with cgroup v2's controllers, nor on a kernel that [can lose an answer](bugs/a-signal-could-make-sendfile-send-bytes-twice.md). That its remedy works there is known from the kernel's source alone.
+- The process that answers a tenant's `sendfile` has not run on a kernel that [can lose an answer](bugs/a-signal-could-make-sendfile-send-bytes-twice.md). That its remedy works there is known from the kernel's source alone.
 - **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
   Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limit on terminals, and about fifty containers can use it up.
 - **A tenant can still fill a disk until it is short.** [Each tenant may then add only 32 MiB](../docs/security.md#fair-shares), its logs included. A tenant that has nothing on the node yet may find only 72 MiB for its image.
