@@ -479,6 +479,7 @@ func BenchmarkMeasuringSockets(b *testing.B) {
 
 // The kernel counts these for the owner of a user namespace too. If that were the host's root, a few containers would have them all.
 func TestATenantUsesUpNoOthersInotifyOrMessageQueues(t *testing.T) {
+	needUserNamespaces(t)
 	s := newStreet(t, func(*Runtime) {})
 	for _, tenant := range []string{"mallory", "mallory", "mallory", "mallory", "mallory", "alice"} {
 		if err := s.settle(of(tenant, "hoard", "", "echo", ":80")).Err(); err != nil {

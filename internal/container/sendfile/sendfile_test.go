@@ -16,6 +16,11 @@ import (
 
 // receive makes a call of sendfile from a thread of its own, which takes no signals. The call waits unanswered until the test ends.
 func receive(t *testing.T, socket, file int) *call {
+	self, err := unix.PidfdOpen(os.Getpid(), anyThread)
+	if errors.Is(err, unix.EINVAL) {
+		t.Skip("this needs Linux 6.9, and no node intercepts sendfile before 6.12")
+	}
+	testkit.Check(t, errors.Join(err, unix.Close(self)))
 	listeners, ended := make(chan int), make(chan struct{})
 	go func() {
 		defer close(ended)
