@@ -343,7 +343,8 @@ func TestATenantWhoseSocketsOutranTheWatcherCannotDoItAgain(t *testing.T) {
 	s := newStreet(t, func(*Runtime) {})
 	s.tenants.cancel() // the watcher is late
 	neighbour, sibling := s.settle(holder("alice", 0)), s.settle(holder("mallory", 0))
-	attacker := s.settle(of("mallory", "unaccepted", "40", "echo", ":80"))
+	// They must really hold more than a share, or on an idle machine with few CPUs nobody is even measured.
+	attacker := s.settle(of("mallory", "unaccepted", "120", "echo", ":80"))
 	s.tenants.watching.Wait()
 	s.Shares.Sockets = fair.Share{Each: 4 * mib, All: 8 * mib}
 	s.tenants.checkSockets()
