@@ -43,3 +43,14 @@ A refusing node counts as drained for tenants' services. That needed no new rule
 The bound was said to be absent there. In fact FUSE's default holds: 1% of the machine's limit, or 0.2% of its memory. So it was too low on a small machine, and is too high on one above 16 GiB. The node now sets the nearest percentage, and `doctor` warns if 1% is too much.
 
 A wrong guess: that this alone failed two tests on 6.1. Both older kernels also make a new mount earn its share by writing back, so a test that holds writeback could cache almost nothing. Those tests now set `min_ratio`.
+
+## The guests
+
+`make stock-kernels` makes each test a job, and one-CPU guests take jobs by making a directory in a share. That needs no network, and balances itself. QEMU 7.2 had crashed guests with several emulated CPUs.
+A guest's jobs run in a unit that is not delegated and holds a shell, so every test of limits also tests the request for a scope.
+
+Its first run found [three more bugs](bugs/three-differences-of-older-kernels-and-cgroup-v2.md), and two tests that depended on a large machine. One passed only because the count of socket memory has 1 MiB of slack for each CPU.
+The other needed just over its 30 s to see 100 torn flushes, so guests wait ten times as long for any condition.
+
+The tests under memory pressure are slow on one CPU, where the loop that reclaims competes with the app: up to 460 s each. The slowest made 150 of its 4,000 steps in 53 s, so guests run 1,000.
+A wrong guess: that a thread of low priority was holding Go's only processor. With four processors it was still unfinished after 8 minutes.
