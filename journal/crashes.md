@@ -21,7 +21,7 @@ The rule had to stay, since a disk that comes back old must not lose a write. So
 
 ## The rules, and what breaks without each
 
-Random seeds seldom find these holes. Each rule has a script in `test/sim/crashes_test.go` or `clean_stop_test.go`, and we took out each rule in turn to see its script fail.
+Random seeds seldom find these holes. Each rule has a script in `test/sim/crashes_test.go`, `clean_stop_test.go` or `copies_test.go`, and we took out each rule in turn to see its script fail.
 
 | Rule | Without it |
 |---|---|
@@ -34,6 +34,8 @@ Random seeds seldom find these holes. Each rule has a script in `test/sim/crashe
 | A voter forgets all runs when the voters change | The original takes back an ID that its copy has retired. |
 | Those f must be voters in each pending configuration too | A voter that is being removed, and so never heard the copy, [lets the original in](bugs/a-leaving-voter-let-an-original-in.md). |
 | After a clean stop, the holders of its proof must recognise the run | The copy resumes by the proof, and the original by the memo, in either order. |
+| A run that may recover tells the voters which runs have answered it | A copy answers, and its original [later recognises an old disk](bugs/an-original-did-not-know-what-its-copy-had-answered.md). |
+| A run that resumes drops its unused proofs | The same, with a proof that the copy has used. |
 | If those voters have no IDs, it takes an inquiry | Killed nodes revive a service that has been recovered or deleted. |
 | A word is refused for a log below its minimum, which is now on the disk | A true word lets in a disk that was restored before the power cut. |
 | Every voter reports, or is named as off | One that is cut off keeps an unused proof, with which an old disk resumes later. |
@@ -80,8 +82,8 @@ the same restore to any moment when the node was running could already lose one.
 By reasoning, one more case is open. A copy of a disk is vouched for on another machine while the original stands idle with its memo, and so does the
 voter that was called off. If both start again, reach no other voter, and the catalog has missed the restart, they form a second history. So a word for a copy counts as false.
 
-Another is open too. Copies of two disks run elsewhere. One recovers, and the other reports to it, but has no link to the leader. That one's original then resumes,
-with no link to the first copy, and its memo still recognises the first original.
+Also by reasoning, and older than memos: a holder that has itself stopped cleanly can start, vouch for another's claim while it is cut off from its own holder, be restored,
+and resume with that proof unused again. A second restore, of the other disk, could then use it.
 
 The memo names only the last frame. Two disks with a common past that end in the same bytes at the same place both pass. Simulations saw that twice in 6,800 seeds, when two runs had
 recovered alike, and so had left the same log. A sum over the whole last segment would rule out disks that differ only earlier, and was not built.

@@ -369,3 +369,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A withdrawn deploy ended a service that had served](a-withdrawn-deploy-ended-a-service-that-had-served.md)
 - [With f sites down, a clean stop was worse than a kill](a-clean-stop-was-worse-than-a-kill.md)
 - [A revocation in a sealed catalog undid a tenant's later changes](a-revocation-under-seal-undid-later-changes.md)
+- [An original did not know what its copy had answered, and let an old disk in](an-original-did-not-know-what-its-copy-had-answered.md)

@@ -14,6 +14,9 @@ package group
 //
 // After a clean stop, the f must be the holders of its proof. Only they would have heard from a copy that had used
 // the proof. And by answering they use it up, so that no copy can use it later.
+//
+// A copy that never had the ID may still have answered another member, and the original would not know of that. So a
+// run that may recover tells all voters which runs have answered it, and a run that resumes drops its unused proofs.
 
 import (
 	"maps"
@@ -121,6 +124,7 @@ func (g *Group) endMemo() {
 	if m.resuming {
 		m.resuming, m.runs = false, []Boot{g.options.Boot}
 		g.rejoin.resend.reset() // to ask for a new ID
+		g.rejoin.previous = nil // This round's hellos have named no reporters.
 	}
 	m.member, m.soundAt, m.holders = 0, 0, nil
 	g.storeMemo()
@@ -215,6 +219,32 @@ func (g *Group) recognises(h *hello) bool {
 	return listed
 }
 
+// lastReporters returns the runs that answered the last round, but for any that another has replaced since.
+func (g *Group) lastReporters() (reporters []reporter) {
+	s := &g.rejoin
+	for _, node := range slices.Sorted(maps.Keys(s.previous)) {
+		if boot, now := s.previous[node].boot, s.reports[node]; now == nil || now.boot == boot {
+			reporters = append(reporters, reporter{node, boot})
+		}
+	}
+	return reporters
+}
+
+// heedReporters forgets the run of each voter for which another run has answered a third member.
+func (g *Group) heedReporters(reporters []reporter) {
+	for _, r := range reporters {
+		voter := g.configuration.On(r.node)
+		if voter == nil || r.node == g.sender.node {
+			continue
+		}
+		if last, heard := g.memory.heard[voter.ID]; heard && last != r.boot {
+			delete(g.memory.heard, voter.ID)
+			delete(g.memory.introductions, r.node)
+			g.storeMemo()
+		}
+	}
+}
+
 // advanceResuming takes back the ID in the memo once f other voters recognise this run, in each configuration that
 // may be in force. It gives up if they do not, and there is another way to an ID.
 func (g *Group) advanceResuming() {
@@ -248,6 +278,7 @@ func (g *Group) advanceResuming() {
 	case g.synced < g.written:
 	case besideRunning || mayInquire && g.confirmCurrent(r.F):
 		g.oweRestart()
+		g.proofs = slices.DeleteFunc(g.proofs, func(p proof) bool { return p.usedBy == 0 })
 		g.takeID(own.ID)
 		g.event("continued", "%s has shown that its disk is as it left it, and stays member %d", g.options.Self, own.ID)
 	case allReported && !recognised:

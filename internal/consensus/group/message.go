@@ -291,12 +291,26 @@ type hello struct {
 	greeting
 	runs []Boot    // in the memo by which it hopes to resume, if any
 	off  []id.Node // the voters without which it is about to go on, on an operator's word
+	// reporters answered its last round, so it may recover once they have answered this one.
+	reporters []reporter
+}
+
+// reporter is a run that has answered a hello.
+type reporter struct {
+	node id.Node
+	boot Boot
 }
 
 func (b *hello) code(c wire.Codec) {
 	b.greeting.code(c)
 	c.TaggedRecord(1, len(b.runs) > 0, func(c wire.Codec) { codeRuns(c, &b.runs) })
 	codeTaggedNodes(c, 2, &b.off)
+	c.TaggedRecord(3, len(b.reporters) > 0, func(c wire.Codec) {
+		wire.List(c, &b.reporters, func(r *reporter) {
+			wire.Text(c, &r.node)
+			wire.Number(c, &r.boot)
+		})
+	})
 	c.EndTagged()
 }
 

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// The backup's copy recovers with a report from the witness's copy, which the primary never hears. The witness's
+// original has missed that recovery, so its memo still recognises the backup's original.
+func TestAnOriginalDoesNotResumeAfterItsCopyHasReportedToARecovery(t *testing.T) {
+	t.Parallel()
+	s := newNearScene(t, 1)
+	for _, n := range []*node{s.backup, s.witness} {
+		n.kill()
+		n.moveAway()
+	}
+	s.link(s.witness, false, s.primary)
+	s.wait(2 * time.Second)
+	s.witness.boot()
+	s.backup.boot()
+	s.until("recover", s.backup.hasID)
+	s.witness.powerOff()
+	s.writeWithout(s.witness)
+
+	s.witness.comeHome()
+	s.link(s.witness, true, s.primary)
+	s.witness.boot()
+	s.until("repair the witness", s.witness.hasID)
+	s.wait(2 * time.Second)
+	s.writeWithout(s.witness)
+	s.primary.powerOff()
+	s.backup.powerOff()
+	s.backup.comeHome()
+	s.expectNoID(s.backup)
+}
+
+// The witness's copy vouches for the backup's clean stop. Its original still has that proof, unused.
+func TestAnOriginalKeepsNoProofThatItsCopyMayHaveUsed(t *testing.T) {
+	t.Parallel()
+	s := newNearScene(t, 1)
+	old := s.leaveProofWithTheWitness()
+	s.witness.kill()
+	s.witness.moveAway()
+	s.link(s.witness, false, s.primary)
+	s.wait(2 * time.Second)
+	s.stall(s.primary, s.backup, time.Second) // so that the backup needs only one round
+	s.witness.boot()
+	s.backup.boot()
+	s.until("resume", s.backup.hasID)
+	s.expect("resumed", 1)
+	s.witness.powerOff()
+	s.writeWithout(s.witness)
+
+	s.witness.comeHome()
+	s.link(s.witness, true, s.primary)
+	s.witness.boot()
+	s.until("repair the witness", s.witness.hasID)
+	s.wait(2 * time.Second)
+	s.writeWithout(s.witness)
+	s.primary.powerOff()
+	s.backup.powerOff()
+	s.backup.disk, s.backup.harmed = old, true
+	s.expectNoID(s.backup)
+}
