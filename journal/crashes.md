@@ -82,9 +82,6 @@ the same restore to any moment when the node was running could already lose one.
 By reasoning, one more case is open. A copy of a disk is vouched for on another machine while the original stands idle with its memo, and so does the
 voter that was called off. If both start again, reach no other voter, and the catalog has missed the restart, they form a second history. So a word for a copy counts as false.
 
-Also by reasoning, and older than memos: a holder that has itself stopped cleanly can start, vouch for another's claim while it is cut off from its own holder, be restored,
-and resume with that proof unused again. A second restore, of the other disk, could then use it.
-
 The memo names only the last frame. Two disks with a common past that end in the same bytes at the same place both pass. Simulations saw that twice in 6,800 seeds, when two runs had
 recovered alike, and so had left the same log. A sum over the whole last segment would rule out disks that differ only earlier, and was not built.
 

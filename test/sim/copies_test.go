@@ -62,3 +62,31 @@ func TestAnOriginalKeepsNoProofThatItsCopyMayHaveUsed(t *testing.T) {
 	s.backup.disk, s.backup.harmed = old, true
 	s.expectNoID(s.backup)
 }
+
+// The witness vouches for the backup, goes back to its own clean stop, and resumes by the proof of that.
+func TestARestoredHolderKeepsNoProofThatItMayHaveUsed(t *testing.T) {
+	t.Parallel()
+	s := newNearScene(t, 1)
+	old := s.leaveProofWithTheWitness()
+	s.stop(s.witness, s.witness.powerOff)
+	stopped := s.witness.disk.clone()
+	s.link(s.witness, false, s.primary)
+	s.wait(2 * time.Second)
+	s.witness.boot()
+	s.backup.boot()
+	s.until("resume", s.backup.hasID)
+	s.witness.powerOff()
+	s.writeWithout(s.witness)
+
+	s.witness.disk, s.witness.harmed = stopped, true
+	s.link(s.witness, true, s.primary)
+	s.witness.boot()
+	s.until("repair the witness", s.witness.hasID)
+	s.wait(2 * time.Second)
+	s.expect("resumed", 2)
+	s.writeWithout(s.witness)
+	s.primary.powerOff()
+	s.backup.powerOff()
+	s.backup.disk, s.backup.harmed = old, true
+	s.expectNoID(s.backup)
+}

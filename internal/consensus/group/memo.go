@@ -278,7 +278,7 @@ func (g *Group) advanceResuming() {
 	case g.synced < g.written:
 	case besideRunning || mayInquire && g.confirmCurrent(r.F):
 		g.oweRestart()
-		g.proofs = slices.DeleteFunc(g.proofs, func(p proof) bool { return p.usedBy == 0 })
+		g.dropUnusedProofs()
 		g.takeID(own.ID)
 		g.event("continued", "%s has shown that its disk is as it left it, and stays member %d", g.options.Self, own.ID)
 	case allReported && !recognised:
