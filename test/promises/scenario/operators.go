@@ -280,7 +280,26 @@ func erasure(s *Stage) {
 	s.Strike("power-off", "b-1")
 	s.Await(nothingIsLeft, recoveryBound, func() error { return s.Operate("delete", name, "--yes") })
 	s.Recover()
+	s.awaitErased(mark, s.Others("b-1")...)
+	s.Await(nothingIsLeft, recoveryBound, func() error { return s.keepsOnlyListedWrites(mark, name, "b-1") })
+	s.Await(nothingIsLeft, recoveryBound, func() error { return s.Operate("purge", name, "--yes") })
 	s.awaitErased(mark, s.Names()...)
+}
+
+// keepsOnlyListedWrites fails if a node that has missed a deletion has the text anywhere but in queued writes that
+// `purge` lists. The loss of power may have made a write that was delivered wait again.
+func (s *Stage) keepsOnlyListedWrites(mark, service, node string) error {
+	var listed struct{ Items []struct{ Writes int } }
+	if err := s.Run("purge", service, "--node", node, "--dry-run", "--json").Decode(&listed); err != nil {
+		return err
+	}
+	listsWrites := len(listed.Items) == 1 && listed.Items[0].Writes > 0
+	for _, path := range cluster.Holding(s.Node(node).Dir, mark) {
+		if !listsWrites || filepath.Base(filepath.Dir(path)) != "queue" {
+			return fmt.Errorf("it is in %s, and `purge` lists %+v", path, listed.Items)
+		}
+	}
+	return nil
 }
 
 func (s *Stage) awaitErased(mark string, nodes ...string) {

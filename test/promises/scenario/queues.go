@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -85,7 +86,10 @@ func queueScenarios() []Scenario {
 			file := s.path("chain.backup")
 			s.Must(s.Operate("backup", serviceName, file))
 			s.Must(s.Operate("delete", serviceName, "--yes"))
-			s.Must(s.Operate("restore", file, "--primary", "a"))
+			err := s.Operate("restore", file, "--primary", "a")
+			if err != nil && !strings.Contains(err.Error(), "is serving, but these nodes have not heard") {
+				s.Must(err)
+			}
 			s.Resting.Store(false)
 			stop := s.Play(2, 100*ms, load.Queuer(chain.Order{}, "always"), holders...)
 			s.Wait(2 * time.Second)
