@@ -54,3 +54,5 @@ The other needed just over its 30 s to see 100 torn flushes, so guests wait ten 
 
 The tests under memory pressure are slow on one CPU, where the loop that reclaims competes with the app: up to 460 s each. The slowest made 150 of its 4,000 steps in 53 s, so guests run 1,000.
 A wrong guess: that a thread of low priority was holding Go's only processor. With four processors it was still unfinished after 8 minutes.
+
+A dev cluster of three sites passed once on each kernel, and then failed on both when the host was busier: three nodes and three members of the catalog on one emulated CPU lost touch. The guests' tutorial now has two sites, and so one member.
