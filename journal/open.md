@@ -10,11 +10,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Promises and availability
 
-### Planned stops
-
-- **A clean stop of most voters costs the app its grace:** `TestWhatAnAppSavesOutlivesAStopOfAllNodes`. With three real nodes stopped together, saves that took 0.3 s survived twice, and one that took 8 s was lost twice.
-  To try: a stopping voter tells the leader, which winds the app down before it answers if no quorum would be left. The leader must start the app again if a quorum remains after all, and the voter must ask again after a handover.
-
 ### Former members
 
 - With f of 2 or more, [a recovery in the middle of a removal](bugs/a-recovery-amid-a-removal-waits-for-one-voter.md) may wait for one voter: `TestARecoveryInTheMiddleOfARemovalOutlivesOneVoter`.

@@ -42,6 +42,10 @@ The first try cost a round trip to the next primary as well, and `TestAMoveAcros
 the whole log had arrived, for the sake of a large dump on a narrow link. It now does so only if the app saved more than 64 KiB, or if its last offer came to nothing:
 without that exception [a move over a narrow link never ended](bugs/a-move-behind-a-small-save-never-ended.md).
 
+## When the quorum stops too
+
+A save needs a quorum, so [a voter that may be needed stays until it has committed](bugs/a-stop-of-all-nodes-lost-the-save.md).
+
 ## What is work
 
 | Option | |

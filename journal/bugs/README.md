@@ -350,6 +350,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A Compose volume that two services shared was empty for one](a-shared-compose-volume-was-empty.md)
 - [A planned stop killed the app, and sleep killed its jobs](a-planned-stop-killed-the-app.md)
 - [A planned stop still cut two kinds of save short](a-planned-stop-cut-saves-short.md)
+- [A stop of all nodes lost what the app saved](a-stop-of-all-nodes-lost-the-save.md)
 - [A move behind a small save never ended](a-move-behind-a-small-save-never-ended.md)
 - [A comment in a .env file became a password](a-comment-became-a-password.md)
 - [A hangup left part of an export](a-hangup-left-part-of-an-export.md)

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/event"
@@ -70,6 +72,30 @@ func TestKioskGetsItsGraceWhenItsNodeShutsDown(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The app takes longer to save than the other nodes take to drain, and consumes its save whenever it starts.
+func TestKioskKeepsItsSessionsThroughAStopOfAllNodes(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	kiosk := kioskSpec("kiosk").With(rig.Spec{"stop_grace": "20s"}).WithEnv("LOADING", "1s").WithEnv("LINGER", "4s")
+	s := c.Deploy(kiosk, "--primary", "london")
+	s.AwaitRedundant()
+	s.Expect("200", "london-1", "PUT /files/sessions", "alice")
+	nodes := []string{"london-1", "paris-1", "rome-1"}
+	var stopping errgroup.Group
+	for _, node := range nodes {
+		stopping.Go(func() error { return c.Stop(t.Context(), node) })
+	}
+	c.Must(stopping.Wait())
+	for _, node := range nodes {
+		c.Must(c.Start(t.Context(), node))
+	}
+	s.AwaitRedundant()
+	if answer := s.Expect("200", "london-1", "GET /sessions", ""); answer.Body != "alice" {
+		t.Errorf("its sessions are %q", answer.Body)
+	}
+	s.Expect("200", "london-1", "GET /files/farewell", "")
 }
 
 // The app takes longer to stop than a node waits for a handover.

@@ -10,14 +10,19 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/vouch"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
 // newVoters returns a cluster with a service that has saved some writes, and its voters, the primary first.
 func newVoters(t *testing.T, f, sites int) (c *cluster, voters []*machine, saved []string) {
+	return newVotersOf(t, f, sites, awakeSpec(fmt.Sprintf("f: %d\n", f)))
+}
+
+func newVotersOf(t *testing.T, f, sites int, service spec.Spec) (c *cluster, voters []*machine, saved []string) {
 	c = newCluster(t, 1, sites)
-	c.create(awakeSpec(fmt.Sprintf("f: %d\n", f)))
+	c.create(service)
 	primary := c.awaitRedundant()
 	voters = []*machine{primary}
 	record := c.awaitRecord("all voters", func(listed []id.Node) bool { return len(listed) == 2*f+1 })

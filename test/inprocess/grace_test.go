@@ -170,27 +170,3 @@ func TestAMoveEndsThoughASmallSaveIsSlowToArrive(t *testing.T) {
 		c.book(c.witness, "after")
 	})
 }
-
-// The other voters stop at once, so the primary has no quorum by the time that its app saves.
-func TestWhatAnAppSavesOutlivesAStopOfAllNodes(t *testing.T) {
-	if testkit.KnownBug(t, "the save is lost") {
-		return
-	}
-	inBubble(t, func(t *testing.T) {
-		c := newPolled(t, "stop_grace: 8s\nreaders: none\nenv: {"+dumpEnv+": '4'}\n")
-		c.book(c.witness, "before")
-		for _, m := range c.machines {
-			c.processes.Go(func() { m.host.StepDown(); m.stop() })
-		}
-		for _, m := range c.machines {
-			<-m.stopped
-		}
-		for _, m := range c.machines {
-			c.boot(m)
-		}
-		c.awaitRedundant()
-		if code, size := c.send(c.backup, http.MethodPost, sizePath+"?dump", ""); string(size) != "4" {
-			t.Errorf("the save is lost: %d %s", code, size)
-		}
-	})
-}

@@ -140,7 +140,12 @@ func (l *Leader) stepDown(ctx, patience context.Context, why error, fits func(id
 	if err != nil {
 		return err
 	}
-	return l.inTurn(ctx, lifecycle.HandOver, func() error { return l.handOver(ctx, patience, to, driver.Swap{}, why.Error(), longestDrain) })
+	return l.inTurn(ctx, lifecycle.HandOver, func() error {
+		if l.woundDown.Load() {
+			return errors.New("the app has been stopped for good, since its quorum is leaving")
+		}
+		return l.handOver(ctx, patience, to, driver.Swap{}, why.Error(), longestDrain)
+	})
 }
 
 // stepDownAfter hands over a primary that keeps failing. One that fails everywhere is not passed round
@@ -256,29 +261,38 @@ func (l *Leader) WindDown(patience time.Duration) error {
 	turn, cancel := l.untilStuck(max(patience, primary.EntryPatience))
 	defer cancel()
 	return l.inTurn(turn, lifecycle.HandOver, func() error {
-		p := l.Primary()
-		if p == nil || p.Err() != nil {
-			return nil
-		}
-		if l.finishedInShutdown.Load() { // This stop has started the app again, perhaps as its patience was running out.
-			starting, cancel := context.WithTimeout(l.ctx, ShutdownPatience)
-			p.AwaitStart(starting)
-			cancel()
-		}
-		_, resume, err := l.drainStreamed(l.ctx, l.cfg.Shutdown.overdue, p, longestDrain)
-		if errors.Is(err, errGaveWay) { // The other writes can still finish.
-			earlier := resume
-			resume, err = drain(l.ctx, p, longestDrain)
-			earlier()
-		}
-		resume, err = l.drainBacklog(p, resume, err)
-		if p.HasStopGrace() { // The node stops in any case, so a write that is still running must not cost the app its grace.
-			_, err = l.finish(p, resume)
-		} else if err != nil {
-			resume()
-		}
+		_, err := l.stopApp(l.cfg.Shutdown.overdue)
+		l.woundDown.Store(true)
 		return err
 	})
+}
+
+// stopApp is the body of [Leader.WindDown], which resume undoes. It waits for long writes until patience ends.
+func (l *Leader) stopApp(patience context.Context) (resume func(), err error) {
+	p := l.Primary()
+	if p == nil || p.Err() != nil || l.woundDown.Load() {
+		return func() {}, nil
+	}
+	if l.finishedInShutdown.Load() { // This stop has started the app again, perhaps as its patience was running out.
+		starting, cancel := context.WithTimeout(l.ctx, ShutdownPatience)
+		p.AwaitStart(starting)
+		cancel()
+	}
+	_, resume, err = l.drainStreamed(l.ctx, patience, p, longestDrain)
+	if errors.Is(err, errGaveWay) { // The other writes can still finish.
+		earlier := resume
+		resume, err = drain(l.ctx, p, longestDrain)
+		earlier()
+	}
+	resume, err = l.drainBacklog(p, resume, err)
+	if p.HasStopGrace() { // The app goes in any case, so a write that is still running must not cost it its grace.
+		return l.finish(p, resume)
+	}
+	if err != nil {
+		resume()
+		return func() {}, err
+	}
+	return resume, nil
 }
 
 // Pause holds new writes until the running ones have finished, so that a quiet cut follows although they overlap.

@@ -15,6 +15,10 @@ import (
 // stops a node will kill it in the end, and that would cost every app there its stop_grace.
 const ShutdownPatience = time.Minute
 
+// votingPatience is how long a stopping node stays in its groups for the sake of apps on other nodes.
+// It allows for one that starts and takes the longest stop twice, and is within the systemd unit's TimeoutStopSec.
+const votingPatience = 7 * time.Minute
+
 // Shutdown is a node's stop, as its leaders see it. It is safe for concurrent use.
 type Shutdown struct {
 	// Begin may be called any number of times.
@@ -22,6 +26,7 @@ type Shutdown struct {
 	// begun ends at Begin, and overdue ShutdownPatience later. A write that shows no sign of life is waited for until halfway,
 	// which is the default request_timeout.
 	begun, halfway, overdue context.Context
+	voting                  context.Context
 }
 
 // NewShutdown returns one that has not begun.
@@ -29,15 +34,20 @@ func NewShutdown() *Shutdown {
 	begun, begin := context.WithCancel(context.Background())
 	overdue, expire := context.WithCancel(context.Background())
 	halfway, passHalfway := context.WithCancel(context.Background())
-	return &Shutdown{begun: begun, halfway: halfway, overdue: overdue, Begin: sync.OnceFunc(func() {
+	voting, stopVoting := context.WithCancel(context.Background())
+	return &Shutdown{begun: begun, halfway: halfway, overdue: overdue, voting: voting, Begin: sync.OnceFunc(func() {
 		begin()
 		time.AfterFunc(ShutdownPatience/2, passHalfway)
 		time.AfterFunc(ShutdownPatience, expire)
+		time.AfterFunc(votingPatience, stopVoting)
 	})}
 }
 
 // Begun reports whether the node is stopping.
 func (s *Shutdown) Begun() bool { return s.begun.Err() != nil }
+
+// Voting ends when the node can wait no longer for an app on another node to stop.
+func (s *Shutdown) Voting() context.Context { return s.voting }
 
 // Leave is [Leader.StepDown] for a node that is stopping. It does not try again once the app has been stopped in
 // vain, since the graces would add up.

@@ -173,6 +173,9 @@ func (l *Leader) Deadline() time.Duration {
 	return Never
 }
 
+// Starting reports whether a StartPrimary is outstanding.
+func (l *Leader) Starting() bool { return l.primary == starting }
+
 // SetAwake reports whether the member is awake.
 func (l *Leader) SetAwake(awake bool) { l.awake = awake }
 
