@@ -20,7 +20,7 @@ The leader starts the app again only when those voters have gone and a quorum is
 The voter gives up when it has no leader, when one has refused for 5 s, or seven minutes after the signal, which is within the systemd unit's eight.
 A node of eb61d048 knows neither call. It counts as staying, and as a leader it is not waited for, so a rolling upgrade runs as before.
 
-**Cost.** With a drain of 1 s, one voter stops in just over 1 s of simulated time, with or without the wait. With `--drain 0` a stop waits for one round trip to the other voters.
+**Cost.** With a drain of 1 s, one voter stops in 1.004 s of simulated time, as before. The next, just after that one has restarted, takes 1.024 s against 1.012 s: probably it does not yet see the first as up, and asks the leader. With `--drain 0` a stop waits for one round trip to the other voters.
 
 **What remains.** An answer of "I stay" is kept. If that node then stops too, and both leave within one message's delay of each other, the app may just have been started again.
 A node that crashes or is cut off gives no notice, as at any failover.
