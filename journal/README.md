@@ -81,6 +81,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The development cluster](devcluster.md) | How do continents and power cuts fit on one machine? |
 | [Simulation](simulation.md) | What do seeded runs of a whole service cover? |
 | [The soak](soak.md) | What did thousands of faults on real processes find? |
+| [Quick tests](quick-tests.md) | How does the whole suite fit in 20 minutes? |
 | [An independent check](independent-check.md) | Do the promises hold for another app, other clients and another checker? |
 | [The baseline](baseline.md) | How did the first whole day go? |
 | [The main job](main-job.md) | What holds back a whole day at full size? |

@@ -117,3 +117,26 @@ So the planner is punished for being on time, and its extra moves and copy are p
 At full load the mean then fell from 51–55 ms to 45–50, and the unanswered from about 20 to between 1 and 4 ([the runs](earlier-figures.md#against-earlier-versions)). It is still over ee1446f's 39–41 on a quiet host.
 Toronto's copy now arrives about a second after the cut-off. In one run of three the free place went to Paris instead, and America had no copy for the rest of its peak. Probably the 16 s over
 which demand's trend is taken are too long for such a day. That was left alone, since it would be tuning to a day that exists only to compare commits.
+
+## Short days once gateways confirm the primary
+
+The 3-minute day at `linearizable`, with 256 MiB and both faults, on a machine of 32 cores that ran nothing else:
+`-bench MainJob/linearizable -length 3m -state-mib 256 -settled`. eb61d048 and d31c696a ran in turn. Times are in ms.
+No run broke a promise. The network's own share of the mean was 56 or 57 in each.
+
+| Run | Mean | Score | Failovers | Generator late, p99 | CPU seconds that the host withheld |
+|---|---|---|---|---|---|
+| eb61d048 | 138.1 | 1,306 | 1,773; 1,613 | 8.9 | 435 |
+| d31c696a | 91.6 | 512 | 1,176; 672 | 3.0 | 205 |
+| eb61d048 | 98.7 | 349 | 1,445; 1,124 | 2.4 | 27 |
+| d31c696a | 80.1 | 220 | 1,022; 718 | 2.0 | 23 |
+| eb61d048 | 96.3 | 213 | 1,029; 1,041 | 1.9 | 3 |
+| d31c696a | 1,226.5 | infinite | 2,382; 1,632 | 1,138 | 923 |
+
+- **Only the fifth run is clearly within the rule of 2 ms of lateness,** so these figures are leads. The score follows the
+  host more than the commit.
+- On a calm host the mean fell by 16 to 19 ms. That is about what [the gateways' confirmation](gateways-confirm.md) should
+  give, since four requests in five are reads. The score did not fall: writes in Asia and Europe set it.
+- **In the last run 19,970 requests got no answer in 30 s.** The host withheld 923 CPU seconds, beside 2,968 that it
+  gave. That is twice what eb61d048 met, so these runs cannot say whether it would have collapsed too. Its record was not
+  kept. The next step is to starve both commits alike, on purpose.
