@@ -36,6 +36,7 @@ Random seeds seldom find these holes. Each rule has a script in `test/sim/crashe
 | After a clean stop, the holders of its proof must recognise the run | The copy resumes by the proof, and the original by the memo, in either order. |
 | A run that may recover tells the voters which runs have answered it | A copy answers, and its original [later recognises an old disk](bugs/an-original-did-not-know-what-its-copy-had-answered.md). |
 | A run that resumes drops its unused proofs | The same, with a proof that the copy has used. |
+| It also forgets the runs that left those proofs | The member's own original still has that run's memo, and resumes by it. A review found this by reading, and a script then showed it. |
 | If those voters have no IDs, it takes an inquiry | Killed nodes revive a service that has been recovered or deleted. |
 | A word is refused for a log below its minimum, which is now on the disk | A true word lets in a disk that was restored before the power cut. |
 | Every voter reports, or is named as off | One that is cut off keeps an unused proof, with which an old disk resumes later. |

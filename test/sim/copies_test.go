@@ -90,3 +90,37 @@ func TestARestoredHolderKeepsNoProofThatItMayHaveUsed(t *testing.T) {
 	s.backup.disk, s.backup.harmed = old, true
 	s.expectNoID(s.backup)
 }
+
+// The backup's copy resumes by the proof at the witness's copy. The witness's original hears from neither, so the last
+// run that it has heard of the backup is the one whose memo the backup's original still has.
+func TestAnOriginalForgetsTheRunOfAProofThatItsCopyMayHaveUsed(t *testing.T) {
+	t.Parallel()
+	s := newNearScene(t, 1)
+	s.link(s.backup, false, s.primary)
+	s.wait(2 * time.Second)
+	s.stop(s.backup, s.backup.kill)
+	s.link(s.backup, true, s.primary)
+	s.backup.moveAway()
+	s.witness.kill()
+	s.witness.moveAway()
+	s.link(s.witness, false, s.primary)
+	s.wait(2 * time.Second)
+	s.stall(s.primary, s.backup, time.Second) // so that the backup needs only one round
+	s.witness.boot()
+	s.backup.boot()
+	s.until("resume", s.backup.hasID)
+	s.expect("resumed", 1)
+	s.witness.powerOff()
+	s.writeWithout(s.witness)
+
+	s.witness.comeHome()
+	s.link(s.witness, true, s.primary)
+	s.witness.boot()
+	s.until("repair the witness", s.witness.hasID)
+	s.wait(2 * time.Second)
+	s.writeWithout(s.witness)
+	s.primary.powerOff()
+	s.backup.powerOff()
+	s.backup.comeHome()
+	s.expectNoID(s.backup)
+}

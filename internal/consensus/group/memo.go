@@ -16,7 +16,8 @@ package group
 // the proof. And by answering they use it up, so that no copy can use it later.
 //
 // A copy that never had the ID may still have answered another member, and the original would not know of that. So a
-// run that may recover tells all voters which runs have answered it, and a run that resumes drops its unused proofs.
+// run that may recover tells all voters which runs have answered it, and a run that resumes drops its unused proofs,
+// and forgets the runs that left them.
 
 import (
 	"maps"
@@ -143,6 +144,13 @@ func (g *Group) forgetRuns() {
 	g.storeMemo()
 }
 
+// forgetRun is forgetRuns for one voter.
+func (g *Group) forgetRun(voter *Member) {
+	delete(g.memory.heard, voter.ID)
+	delete(g.memory.introductions, voter.Node)
+	g.storeMemo()
+}
+
 // advanceMemo lets the next run resume, once this one has an ID and its disk has all that goes with that.
 func (g *Group) advanceMemo() {
 	m := &g.memory
@@ -238,9 +246,7 @@ func (g *Group) heedReporters(reporters []reporter) {
 			continue
 		}
 		if last, heard := g.memory.heard[voter.ID]; heard && last != r.boot {
-			delete(g.memory.heard, voter.ID)
-			delete(g.memory.introductions, r.node)
-			g.storeMemo()
+			g.forgetRun(voter)
 		}
 	}
 }
