@@ -80,8 +80,9 @@ lint: setup $(LINT)
 # them without it, and to soak.
 SLOW_UNDER_RACE := TestASecondGroupThatKeepsRestarting|TestACopyThatIsTooOldToPlace
 unit: can-test
-	go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m -skip '$(SLOW_UNDER_RACE)' \
-		./test/inprocess ./test/sim ./internal/state/capture $$(go list ./... | grep -Ev "/test/(e2e|soak)")
+	all=$$(go list ./...) && \
+		go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m -skip '$(SLOW_UNDER_RACE)' \
+		./test/inprocess ./test/sim ./internal/state/capture $$(grep -Ev "/test/(e2e|soak)" <<<"$$all")
 
 ## e2e: clusters of real processes, with every kind of fault, and the hosts in one process again, on many threads
 e2e: can-test
@@ -105,11 +106,12 @@ test-examples: example-images
 ## upgrade: node by node from the last release, under load and faults, and by a full stop from the OLDER ones (needs the git history)
 OLD_PROGRAMS := $(addprefix $(CURDIR)/build/driftwell-,$(RELEASED) $(OLDER))
 upgrade: can-run $(OLD_PROGRAMS)
-	go test $(TAGS),upgrade -count 1 -timeout 20m -parallel $(AT_ONCE) ./test/e2e -run Upgrade -old-programs '$(OLD_PROGRAMS)'
+	go test $(TAGS),upgrade -count 1 -timeout 1h -parallel $$((($(AT_ONCE) + 2) / 3)) ./test/e2e -run Upgrade -old-programs '$(OLD_PROGRAMS)'
 
+# Their sources stay outside this tree, whose packages other targets list meanwhile.
 $(OLD_PROGRAMS): $(CURDIR)/build/driftwell-%: | can-run
-	rm -rf $@.src && mkdir -p $@.src && git archive -o $@.src/tar $* && tar -x -f $@.src/tar -C $@.src
-	go build -C $@.src $(TAGS) -trimpath -buildvcs=false -o $@ ./cmd/driftwell && rm -rf $@.src
+	src=$$(mktemp -d) && trap 'rm -rf $$src' EXIT && git archive -o $$src/tar $* && tar -x -f $$src/tar -C $$src && \
+		go build -C $$src $(TAGS) -trimpath -buildvcs=false -o $@ ./cmd/driftwell
 
 ## stock-kernels: the tests of capture and containers, and the operator's guide, in emulated guests with Debian's Linux 6.1 and 6.12
 .PHONY: stock-kernels
