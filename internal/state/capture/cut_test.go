@@ -190,6 +190,7 @@ func TestFailedWritebackFailsEveryLaterCut(t *testing.T) {
 		t.Run(flushedBy, func(t *testing.T) {
 			p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: 64 << 10}), Options{})
 			p.must(create(0, "f"), call{Op: "write", Text: "a first write would be refused in time"})
+			p.commit() // Until then the volume has the file empty, and the next write can pass for its first.
 			p.try(call{Op: "write", Len: 256 << 10})
 			if flushedBy == "close" {
 				p.try(call{Op: "close"})
