@@ -19,3 +19,13 @@ once would starve the tests that count failed requests: the machine was already 
 
 **What it found.** Two test apps were both called `notes`, and so were built into one file. Side by side, a test started the
 other's app. The cluster tests alone used both, so that race had always been there.
+
+The first whole run, with the upgrade tests beside the rest, took 15 min 27 s and showed three more things.
+
+- `go list ./...` failed while an old release was being unpacked under `build/`, and `make unit` went on with only the
+  three packages that it names. Old releases are now built outside the tree, and a failed listing fails the target.
+- `TestFailedWritebackFailsEveryLaterCut` failed in 2 of some 400 repeats. Its oversized write was rightly refused in time,
+  as a file's first, so no writeback failed. It now commits a first write before, and passed 960 repeats.
+- `TestACopyAtTheSameAddressEndsThoughOnlyOthersHearBoth` failed once, in the busiest minute: the copy had not ended after
+  12 s. That is not explained. The code that finds a copy has not changed, and 32 repeats under load passed. The test now
+  keeps the copy's log, and its limit stands. The upgrade tests now run four at a time, not eleven, to lower that peak.

@@ -47,6 +47,7 @@ func (w twin) start(ownAddress bool) <-chan error {
 		args = append(args, "--advertise", listener.Addr().String())
 	}
 	cmd := exec.Command(testkit.Must(rig.Binary()), args...)
+	cmd.Stderr = w.t.Output()
 	testkit.Check(w.t, cmd.Start())
 	exit := make(chan error, 1)
 	go func() { exit <- cmd.Wait(); close(exit) }()
