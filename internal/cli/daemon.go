@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -130,6 +131,9 @@ func newNodeCommand() *cobra.Command {
 	addOutboundFlags(cmd, &f.Outbound)
 	flags.BoolVar(&f.TrustTenants, "trust-tenants", false,
 		"run tenants' apps even if this machine cannot give them limits or a root of their own")
+	flags.StringVar(&f.WriteLog, "write-log", cmp.Or(os.Getenv("DRIFTWELL_WRITE_LOG"), node.WriteLogOff),
+		"the `mode` of the experimental log of write calls: off, on or compare")
+	flags.Lookup("write-log").Hidden = true
 	flags.DurationVar(&f.PeerTimeout, "peer-timeout", 600*time.Millisecond, "how long a silent node counts as up; it adds to a failover, or half of it on steady links")
 	flags.DurationVar(&f.DiskTimeout, "disk-timeout", 10*time.Second, "how long a write to the disk may take before the node counts as down")
 	flags.DurationVar(&f.RequestDeadline, "request-deadline", gateway.DefaultDeadline, "how long the gateway tries to get a request answered")
@@ -143,6 +147,9 @@ func newNodeCommand() *cobra.Command {
 
 // complete checks the flags, and fills in what follows from them.
 func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
+	if !slices.Contains([]string{node.WriteLogOff, node.WriteLogOn, node.WriteLogCompare}, f.WriteLog) {
+		return usageError{fmt.Errorf("--write-log is %q, and must be off, on or compare", f.WriteLog)}
+	}
 	joined, err := credentials.LoadSettings(f.credentialsDir)
 	if err != nil {
 		return usageError{err}
