@@ -10,6 +10,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The volume](volume.md) | How are versions kept, so that sealing one copies nothing? |
 | [Deltas](deltas.md) | How does 50 KB of changed pages become 1 KB, knowing no file format? |
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
+| [The write log](write-log.md) | Can a cut take the bytes of write calls from the kernel, and not stop the app? |
 | [Streams](streams.md) | How does a WebSocket keep the promises, and what tells a long poll from an overload? |
 | [The cost of a request](cost.md) | Where does the CPU of the primary's machine go, and what saves any? |
 | [The tail of writes](tail.md) | Why does a write wait 30 to 50 ms at p99, and what shortens that? |
