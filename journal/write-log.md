@@ -1,6 +1,6 @@
 # The write log: cuts that do not stop the app
 
-**State: built in part, and off.** `DRIFTWELL_WRITE_LOG=on` or `compare` in a node's environment turns it on, as does
+**State: built in part, off, and not yet faster.** `DRIFTWELL_WRITE_LOG=on` or `compare` in a node's environment turns it on, as does
 the hidden flag `--write-log`. Nobody but its author has attacked it. [What is left](#what-is-left) says when it may
 become the default.
 
@@ -54,16 +54,17 @@ before it was measured, to writebacks that overlap the call.
 | A full ring | From half full, calls are logged without bytes. A lost record ends the mount's log | `TestARingThatFillsFirstDropsBytesAndThenFails`, `TestALogThatOverflowsLosesNoWrite` |
 | The kernel skips a program | Its count is read in every pass, and a change ends the log | `TestNoCallIsMissedAmongThreadsThatPreemptEachOther` sees none. **No test can cause one.** |
 | A miss that nothing counts | Writeback mends the view and reports it | `TestAWriteThatTheLogMissedIsFound` |
-| A buffer or position that changes; calls that overlap | The two records differ, or interleave: passes | `TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt`, `TestCallsThatOverlapOnAFileAreBothOpaque` |
+| A buffer or position that changes; calls that overlap | The two records differ, or interleave: passes | `TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt`, `TestRecordsThatDoNotAgreeAreOpaqueOrEndTheLog` |
 | Two of the prototype's runs could take no cut | A cut waits 2 ms for a call, then flushes its file and may freeze the app. The prototype's cause is still unproven | `TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates` |
 | Times, and the quota | The record has the inode's times. A full state goes by passes | `TestALoggedWriteIsCutInOnePassWithNoWriteback`, `TestLoggedWritesMeetTheQuota` |
 | Stale disposable files | Only in prompt cuts, and only under the name that the file has now. This narrows I1 | `TestAPromptCutLeavesOutOnlyWhatIsDisposableNow` |
-| Reads wait longer | See the figures | None |
+| Reads wait longer | **Unanswered:** they still do | The figures below |
 | A slower failover | The programs are loaded once, and a standby has its ring ready | **Not measured** |
 | The licence | The programs declare "Dual BSD/GPL", which the kernel demands | |
 
-With the wait for running calls, the comparison of buffers, that of positions, or the check of the name taken out,
-the test of each failed.
+With the wait for running calls, the comparison of buffers, the rule for overlaps or the check of the name taken out,
+the test of each failed. A first test raced two threads, and failed on a busy machine because they never met. Now the
+write waits for the file's lock while it is disturbed.
 
 **One hole is open.** The programs look before and after a call. They miss a change that another thread makes *and
 undoes* within it, and the cut then has other bytes than the app. For a buffer, the next writeback mends that. For a
@@ -73,26 +74,65 @@ own state. Reading the pages from the kernel's cache, or a hook inside `write_it
 
 ## Measured
 
-FIGURES
+**No gain in the whole product has been shown, and the targets of 4 and 13 ms are missed.** `BenchmarkPeak` ran with
+`-state-mib 512 -third-copy=false -bare=false -length 12s` on a virtual machine of 32 cores, in three rounds. Its host
+was overloaded: "stolen" is how long its processors waited for the host's. So the rounds say little, and must be
+repeated. "Log only" is ebf0b48f with `CanCutPromptly` always false. Every run passed the checker and `verify`.
+
+| Round | Build | Stolen, s | Write's excess p50 / p99, ms | Read's p99 | Cuts/s | Node + flusher, µs a request |
+|---|---|---|---|---|---|---|
+| 1 | Before (ebd38bb6) | 203, with the seeding | 50.5 / 118.6 | 29.4 | 34 | 695 + 36 |
+| | Log only | 158 for both | 51.8 / 127.7 | 31.0 | 32 | 704 + 20 |
+| | Log and prompt cuts | | 12.4 / 53.5 | 14.3 | 310 | 661 + 40 |
+| 2 | Before | 0.2 | **11.2 / 29.2** | 5.7 | 162 | 566 + 44 |
+| | Log only | 8 for both | 16.6 / 46.4 | 7.2 | 95 | 632 + 33 |
+| | Log and prompt cuts | | 13.9 / 46.3 | 16.0 | 273 | 698 + 38 |
+| 3 | Before | 80 | 33.5 / 71.8 | 14.8 | 51 | 625 + 35 |
+| | Log only | 169 for both | 53.3 / 108.2 | 19.7 | 30 | 657 + 19 |
+| | Log and prompt cuts | | 32.1 / 82.1 | 22.2 | 141 | 695 + 31 |
+
+In the calmest round both builds were slower than before. The log by itself was slower in all three. Prompt cuts won
+some of that back, and made reads' p99 worse in two rounds. The node's CPU did not fall. These are guesses at why, none
+of them profiled: the log is applied while the gate is shut, where early writeback used to run beside the app; a longer
+seal adds slack; pages cross FUSE all the same; and cuts still queue for one encoder, which the prototype's did not.
+
+The mechanism by itself does gain. In `BenchmarkScatteredWrites`, an app writes 200 scattered pages before each of 400
+cuts. This is one run, on three shared cores, and nothing starts writeback early, as a primary would.
+
+| | The cut, p50 / p99, ms | The app's 200 writes | Fallbacks |
+|---|---|---|---|
+| Passes | 15.3 / 20.2 | 1.2 / 2.3 | |
+| Log | 0.55 / 5.9 | 1.9 / 5.0 | 1 |
+
+**Tests that passed, once each.**
+
+- All of package `capture`, with `-write-log on`, with `-write-log compare` and with neither.
+- In `compare` mode, before prompt cuts and the narrower rule for writeback: the examples Webdis, Miniflux and WordPress
+  through a power loss and a move, and live readers of PHP and of three ways to use SQLite. There was no difference.
+  The mounts that were closed in order had logged about 123,000 calls. WordPress's had logged none, so it shows
+  nothing. PostgreSQL fell back 222 times in 1,419 calls.
+- With the log on: `TestBookingsSurviveTheLossOfThePrimary`, and six seeds of `test/inprocess` with prompt cuts.
 
 ## What is left
 
 In this order.
 
-1. **An attack by somebody else.** Begin with the hole above, `judge` and `adopt` in `logged.go`, and what live readers
+1. **Make it gain, or drop it.** Repeat the rounds on a quiet machine, with a profile. Then add what the prototype had
+   and this lacks: encode cuts side by side, and let the self-check reuse its sources; open the gate at the cut's
+   instant, before the log is applied; cut during a burst; and copy disposable files by value in quiet cuts.
+2. **An attack by somebody else.** Begin with the hole above, `judge` and `adopt` in `logged.go`, and what live readers
    conclude from a prompt cut's locks, which are listed a moment after its instant.
-2. **`make soak`, `make promises`, all the examples and `make stock-kernels`,** with `DRIFTWELL_WRITE_LOG=compare` and
+3. **`make soak`, `make promises`, all the examples and `make stock-kernels`,** with `DRIFTWELL_WRITE_LOG=compare` and
    then `on`. The rig fails on a difference, and prints each line about the log, since a node whose log has ended
    passes too. Only one kernel, a 7.3, has ever loaded the programs. arm64 is refused.
-3. **Count the writes that a failover leaves in doubt.** Prompt cuts list running writes, so there will be more. Give
+4. **Count the writes that a failover leaves in doubt.** Prompt cuts list running writes, so there will be more. Give
    `test/sim` prompt cuts too.
-4. **A way back for a log that has ended,** which now lasts until the next mount. One skipped program ends every log
+5. **A way back for a log that has ended,** which now lasts until the next mount. One skipped program ends every log
    on the node. By reading, so does a tenant's `sendfile` into a file for its own mount, since the filter hands that
    call to a helper and it has an end with no beginning.
-5. **Memory.** Each primary and standby has 16 MiB of ring, which is charged to no tenant. Make it at the first busy
+6. **Memory.** Each primary and standby has 16 MiB of ring, which is charged to no tenant. Make it at the first busy
    moment. Loading also decodes all of the kernel's BTF once.
-6. **The rest of the speed:** encode cuts side by side, and let the self-check reuse its sources; open the gate at the
-   cut's instant, before the log is applied; cut during a burst; copy disposable files by value in quiet cuts; let
-   calls on different ranges of a file overlap, for PostgreSQL; log vectored writes.
-7. **Before it is the default:** metrics, a line in `doctor`, I1 and the pipeline in ARCHITECTURE.md, the refusal of
+7. **Other stores:** time bbolt, PostgreSQL and plain files. Let calls on different ranges of a file overlap, and log
+   vectored writes. A file becomes logged only at a cut, so one that is opened for each request gains nothing.
+8. **Before it is the default:** metrics, a line in `doctor`, I1 and the pipeline in ARCHITECTURE.md, the refusal of
    `io_setup` and the licence in the manual, and the changelog.
