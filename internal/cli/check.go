@@ -16,7 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/appcheck"
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
-	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 )
 
 const reportColumns = 100
@@ -106,7 +106,7 @@ func (f *checkFlags) try(ctx context.Context, file specFile, samples []appcheck.
 		return nil, file.unusableImage(err)
 	}
 	if f.importDir != "" {
-		config.State = func() (io.Reader, func()) { return archive.Packed(ctx, f.importDir, false) }
+		config.State = func() (io.Reader, func()) { return tarball.Packed(ctx, f.importDir, false) }
 	}
 	return appcheck.Run(ctx, config)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 )
 
 // streamBufferBytes batches the small reads and writes of a tar.
@@ -183,11 +183,11 @@ func deploy(ctx context.Context, client *admin.Client, file specFile, request ad
 
 	var state io.Reader
 	if importDir != "" {
-		total, err := archive.DirBytes(importDir)
+		total, err := tarball.DirBytes(importDir)
 		if err != nil {
 			return admin.Deployed{}, fmt.Errorf("read %s: %w", importDir, err)
 		}
-		tar, stop := archive.Packed(ctx, importDir, false)
+		tar, stop := tarball.Packed(ctx, importDir, false)
 		defer stop()
 		state = io.TeeReader(tar, progress.meter("sending the state", total))
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/tail"
-	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -46,7 +46,7 @@ func newSalvageCommand() *cobra.Command {
 			err = unpackState(cmd, args[0], args[1], func(unpack func(io.Reader) error) error {
 				tar, w := io.Pipe()
 				var exporting sync.WaitGroup
-				exporting.Go(func() { w.CloseWithError(archive.Export(cmd.Context(), view, volume.RootInode, w)) })
+				exporting.Go(func() { w.CloseWithError(tarball.Export(cmd.Context(), view, volume.RootInode, w)) })
 				defer exporting.Wait()
 				defer tar.Close()
 				return unpack(tar)

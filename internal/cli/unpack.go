@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/disk"
-	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 )
 
 // partialPrefix begins the name of an export that is not whole yet. It is not hidden, since a kill leaves it behind.
@@ -37,7 +37,7 @@ func unpackState(cmd *cobra.Command, source, dir string, export func(unpack func
 				"inside it: %w", dir, err)
 		}
 		stream := bufio.NewReaderSize(io.TeeReader(tar, progress.meter("receiving the state", 0)), streamBufferBytes)
-		unquiet = archive.IsUnquiet(stream)
+		unquiet = tarball.IsUnquiet(stream)
 		return unpackDurably(cmd.Context(), stream, partial)
 	})
 	progress.close()
@@ -98,7 +98,7 @@ func unpackDurably(ctx context.Context, tar io.Reader, dir string) error {
 	if err != nil {
 		return err
 	}
-	if err = archive.UnpackDir(ctx, tar, dir); err == nil {
+	if err = tarball.UnpackDir(ctx, tar, dir); err == nil {
 		err = os.NewSyscallError("syncfs", unix.Syncfs(int(root.Fd())))
 	}
 	return errors.Join(err, root.Close())

@@ -17,7 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/store"
-	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -37,11 +37,11 @@ func (h *Host) sendExport(ctx context.Context, subject string, stream io.ReadWri
 		defer view.Close()
 		w := bufio.NewWriterSize(stream, streamBufferBytes)
 		if !quiet {
-			if err := archive.MarkUnquiet(w); err != nil {
+			if err := tarball.MarkUnquiet(w); err != nil {
 				return nothing{}, err
 			}
 		}
-		if err := archive.Export(ctx, view, volume.RootInode, w); err != nil {
+		if err := tarball.Export(ctx, view, volume.RootInode, w); err != nil {
 			return nothing{}, err
 		}
 		return nothing{}, w.Flush()
@@ -72,10 +72,10 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadW
 		if err := errors.Join(release.Remove(view), ledger.RemoveMilestones(view)); err != nil {
 			return err
 		}
-		if err := archive.Export(ctx, view, volume.RootInode, w); err != nil {
+		if err := tarball.Export(ctx, view, volume.RootInode, w); err != nil {
 			return err
 		}
-		if err := archive.Export(ctx, view, volume.SystemInode, w); err != nil {
+		if err := tarball.Export(ctx, view, volume.SystemInode, w); err != nil {
 			return err
 		}
 		return w.Flush()

@@ -11,7 +11,7 @@ import (
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -25,7 +25,7 @@ func TestTheNodeNeverCachesAnImageAgainOnceItHasDroppedIt(t *testing.T) {
 	exported := func() []byte {
 		direct, done := img.Reading()
 		defer done()
-		stream, stop := archive.Packed(t.Context(), img.Root, direct)
+		stream, stop := tarball.Packed(t.Context(), img.Root, direct)
 		defer stop()
 		return testkit.Must(io.ReadAll(stream))
 	}

@@ -26,8 +26,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -57,7 +57,7 @@ func Populate(ctx context.Context, head *volume.View, c Contents) error {
 			return err
 		}
 	case c.Stream != nil:
-		if err := archive.Import(ctx, head, c.Stream, archive.Options{Skip: c.Spec.Scratch, Now: t.now}); err != nil {
+		if err := tarball.Import(ctx, head, c.Stream, tarball.Options{Skip: c.Spec.Scratch, Now: t.now}); err != nil {
 			return err
 		}
 		if err := t.checkForStrays(volume.RootInode, "."); err != nil {
@@ -96,7 +96,7 @@ func restoring(head *volume.View) (done func()) {
 // restore leaves nothing out. What lies under a scratch directory was there before that was named, and may have other names.
 func (t *tree) restore(ctx context.Context, stream io.Reader) error {
 	t.restored = true
-	err := archive.Import(ctx, t.view, stream, archive.Options{Now: t.now})
+	err := tarball.Import(ctx, t.view, stream, tarball.Options{Now: t.now})
 	if quota := t.spec.Resources.DiskBytes; errors.Is(err, syscall.ENOSPC) && quota > 0 {
 		return fmt.Errorf("%w (unless the disk is full, the state needs more than a resources.disk of %s: give a spec with more, by --spec)", err, spec.FormatSize(quota))
 	}
@@ -187,9 +187,9 @@ func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Dire
 	}
 	direct, done := img.Reading()
 	defer done()
-	stream, stop := archive.Packed(ctx, source, direct)
+	stream, stop := tarball.Packed(ctx, source, direct)
 	defer stop()
-	return archive.Import(ctx, t.view, stream, archive.Options{Into: into, Skip: t.spec.ScratchIn(dir), Now: t.now})
+	return tarball.Import(ctx, t.view, stream, tarball.Options{Into: into, Skip: t.spec.ScratchIn(dir), Now: t.now})
 }
 
 // makeScratch makes the mount points of the scratch directories.

@@ -15,7 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -37,7 +37,7 @@ func dirWith(t *testing.T, names ...string) string {
 
 func streamOf(t *testing.T, names ...string) io.Reader {
 	var stream bytes.Buffer
-	testkit.Check(t, archive.PackDir(t.Context(), dirWith(t, names...), &stream))
+	testkit.Check(t, tarball.PackDir(t.Context(), dirWith(t, names...), &stream))
 	return &stream
 }
 

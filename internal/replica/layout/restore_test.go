@@ -17,8 +17,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/backup"
 	"github.com/driftwell/driftwell/internal/disk"
-	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -249,7 +249,7 @@ func TestEveryStateComesBackFromABackupAndFromAnExport(t *testing.T) {
 			t.Logf("%d files take %d KiB", files, used>>10)
 			var saved bytes.Buffer
 			w := backup.NewWriter(&saved)
-			testkit.Check(t, errors.Join(archive.Export(t.Context(), state, volume.RootInode, w), w.Finish()))
+			testkit.Check(t, errors.Join(tarball.Export(t.Context(), state, volume.RootInode, w), w.Finish()))
 			stream := func() io.Reader { return testkit.Must(backup.NewReader(bytes.NewReader(saved.Bytes()))) }
 
 			restored := newHead(t, tightLimits)
@@ -257,10 +257,10 @@ func TestEveryStateComesBackFromABackupAndFromAnExport(t *testing.T) {
 			expectSameTree(t, "the backup", listTree(restored, false), listTree(state, false))
 
 			exported, imported := filepath.Join(t.TempDir(), "state"), newHead(t, volume.Options{})
-			testkit.Check(t, archive.UnpackDir(t.Context(), stream(), exported))
-			packed, stop := archive.Packed(t.Context(), exported, false)
+			testkit.Check(t, tarball.UnpackDir(t.Context(), stream(), exported))
+			packed, stop := tarball.Packed(t.Context(), exported, false)
 			defer stop()
-			testkit.Check(t, archive.Import(t.Context(), imported, packed, archive.Options{}))
+			testkit.Check(t, tarball.Import(t.Context(), imported, packed, tarball.Options{}))
 			expectSameTree(t, "the export", listTree(imported, true), listTree(state, true))
 		})
 	}
@@ -272,7 +272,7 @@ func TestARestoreIsBounded(t *testing.T) {
 		v := &vandal{Rand: rand.New(rand.NewPCG(1, 0)), t: t, view: newHead(t, volume.Options{QuotaBytes: quotaBytes, MetaBytes: 2 << 20})}
 		abuses[i+1](v)
 		var stream bytes.Buffer
-		testkit.Check(t, archive.Export(t.Context(), v.view, volume.RootInode, &stream))
+		testkit.Check(t, tarball.Export(t.Context(), v.view, volume.RootInode, &stream))
 		if err := Check(t.Context(), newHead(t, tightLimits), specWith("state: /data"), &stream); !errors.Is(err, syscall.ENOSPC) {
 			t.Errorf("abuse %d gave %v", i+1, err)
 		}
@@ -292,7 +292,7 @@ func TestScatteredRoomThatWasFilledCanBeRestored(t *testing.T) {
 		}
 	}
 	var stream bytes.Buffer
-	testkit.Check(t, archive.Export(t.Context(), v.view, volume.RootInode, &stream))
+	testkit.Check(t, tarball.Export(t.Context(), v.view, volume.RootInode, &stream))
 	testkit.Check(t, Check(t.Context(), newHead(t, tightLimits), specWith("state: /data"), &stream))
 }
 
@@ -301,6 +301,6 @@ func TestAStateWithALinkOnTheWayToScratchCanBeRestored(t *testing.T) {
 	testkit.Must(view.Create(volume.RootInode, "v2", volume.NewFile{Mode: syscall.S_IFDIR | 0o755}, 0))
 	testkit.Must(view.Create(volume.RootInode, "current", volume.NewFile{Mode: syscall.S_IFLNK | 0o777, Target: "v2"}, 0))
 	var stream bytes.Buffer
-	testkit.Check(t, archive.Export(t.Context(), view, volume.RootInode, &stream))
+	testkit.Check(t, tarball.Export(t.Context(), view, volume.RootInode, &stream))
 	testkit.Check(t, Check(t.Context(), newHead(t, tightLimits), specWith("state: /data\nscratch: [current/cache]"), &stream))
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/layout"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
-	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -110,7 +110,7 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding, 
 // begins from, so that a retry of a write in that snapshot does not run again.
 func RestoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budgetBytes int64) error {
 	const slackBytes = 256 << 10 // a ledger is a little over its budget when it is full
-	err := archive.ImportSystem(ctx, head, tar, 2*min(budgetBytes, math.MaxInt64/4)+slackBytes)
+	err := tarball.ImportSystem(ctx, head, tar, 2*min(budgetBytes, math.MaxInt64/4)+slackBytes)
 	if err == nil {
 		err = ledger.Rebase(head)
 	}

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/driftwell/driftwell/internal/state/archive"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/patch"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -262,8 +262,8 @@ func (w *twins) expectArchived(opts volume.Options) {
 	head.AllowOverdraft(UsualOverdraftBytes)
 	defer head.Restoring()()
 	var stream bytes.Buffer
-	check(w.t, archive.Export(w.t.Context(), view, volume.RootInode, &stream))
-	check(w.t, archive.Import(w.t.Context(), head, &stream, archive.Options{}))
+	check(w.t, tarball.Export(w.t.Context(), view, volume.RootInode, &stream))
+	check(w.t, tarball.Import(w.t.Context(), head, &stream, tarball.Options{}))
 	check(w.t, sealAndCommit(restored, head))
 	want := committedTree(w.t, w.backup)
 	maps.DeleteFunc(want, func(_ string, f fileState) bool { return f.Mode&unix.S_IFMT == unix.S_IFSOCK })

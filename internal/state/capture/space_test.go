@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/driftwell/driftwell/internal/state/archive"
+	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -390,10 +390,10 @@ func TestRoomThatWasImportedAsZerosCanBeFilled(t *testing.T) {
 	dir, v := t.TempDir(), newVolume(t, volume.Options{QuotaBytes: tableQuotaBytes})
 	check(t, os.Chmod(dir, 0o755))
 	check(t, os.WriteFile(dir+"/table", make([]byte, tableBytes), 0o644))
-	stream, stop := archive.Packed(t.Context(), dir, false)
+	stream, stop := tarball.Packed(t.Context(), dir, false)
 	defer stop()
 	head := testkit.Must(v.Head())
-	check(t, archive.Import(t.Context(), head, stream, archive.Options{}))
+	check(t, tarball.Import(t.Context(), head, stream, tarball.Options{}))
 	check(t, sealAndCommit(v, head))
 	v.Rollback()
 	fillTableAtTheQuota(t, v)

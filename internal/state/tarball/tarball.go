@@ -1,4 +1,4 @@
-// Package archive carries a tree of files in and out of a volume as a tar
+// Package tarball carries a tree of files in and out of a volume as a tar
 // stream. [PackDir] and [Import] bring a directory in; [Export] and [UnpackDir]
 // take one out.
 //
@@ -21,7 +21,7 @@
 // For a file on a disk it lists all that is no hole, so that imported zeros are reserved too.
 //
 // No goroutine outlives the call that started it.
-package archive
+package tarball
 
 import (
 	"slices"
