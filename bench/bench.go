@@ -43,11 +43,13 @@ var (
 	cores    = flag.Int("cores", 0, "confine each node, with its containers, to that many cores (default: the benchmark's own choice, mostly none)")
 
 	impatient = flag.Bool("impatient", true, "clients abandon an attempt after 0.3 to 3 s and retry, often at another site")
+	browsers  = flag.Float64("browsers", 0, "the share of clients that are browsers in all that they send and keep")
 )
 
-// Clients returns config with the kind of client that -impatient asks for.
+// Clients returns config with the kind of client that -impatient and -browsers ask for.
 func Clients(config load.Config) load.Config {
 	config.Impatient = *impatient
+	config.RealBrowsers = cmp.Or(config.RealBrowsers, *browsers)
 	return config
 }
 

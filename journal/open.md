@@ -41,8 +41,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 - **On a kernel without BTF, an answer with neither a length nor chunks is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
-- **A site that is cut off refuses the session reads of a browser that sends only cookies,** which breaks P50: `TestACutOffSiteServesTheSessionReadsOfABrowserThatSendsOnlyCookies`.
-  [To go by its cookies gave wrong answers](bugs/a-cut-off-site-refuses-a-browsers-session-reads.md). To try: let the spec say that browsers use only one origin.
 - **A key does not outlast the app's 401, nor a redirect from a read route:** `TestAClientThatAnswersAChallengeMayKeepItsKey`, `TestAChainOfRedirectsKeepsItsKeyThroughARead`.
   [Both cures that were tried ran a write twice](bugs/a-challenge-used-a-key-up.md).
 - **A body whose trip between gateway and primary outlasts `limits.request_timeout` may never get through:** `TestALargeBodyCrossesANarrowLinkWhileItsBytesMove`. [To wait while its bytes move would leave a request's wait without a bound](bugs/a-live-body-never-crossed-a-narrow-link.md).

@@ -48,6 +48,9 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 		return declared, "", errorf(Invalid, "the previous release cannot read `stop_grace: 0s`; "+
 			"use 1ms, or deploy after `driftwell upgrade finish`")
 	}
+	if err := s.checkHome(declared); err != nil {
+		return declared, "", err
+	}
 	if request.Restore && len(request.Sources.Incarnations) == 0 {
 		return declared, "", errorf(Invalid, "this driftwell command is too old to say which service the backup is of, so a retried write could run twice; restore with the cluster's version")
 	}
@@ -80,6 +83,19 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 		return declared, owner, err
 	}
 	return declared, owner, s.checkVacancies(ctx, existing, declared)
+}
+
+// checkHome returns an error unless this cluster can do what a spec says of browsers.
+func (s *Server) checkHome(declared spec.Spec) error {
+	if (declared.Home != "" || declared.LinearizableBrowsers) && !s.Peers.Gate().Allows(version.BrowserSessions) {
+		return errorf(Conflict, "the previous release cannot read `home` or `browsers`; "+
+			"deploy this spec after `driftwell upgrade finish`")
+	}
+	if domain := spec.CanonicalHost(s.Domain); declared.Home != "" && !declared.AnswersTo(declared.Home, domain) {
+		return errorf(Invalid, "`home: %s` is neither %s.%s nor one of the spec's `hosts`",
+			declared.Home, declared.Name, domain)
+	}
+	return nil
 }
 
 // checkVacancies bounds what a tenant's record keeps of the hosts that it has lost. They go with its next change, once all nodes have heard.

@@ -246,7 +246,8 @@ func (f *specFile) rename(name string) (err error) {
 	return err
 }
 
-// renameSpec gives a valid spec another name, and drops its hosts. It keeps the order of all else, since that of sidecars matters.
+// renameSpec gives a valid spec another name, and drops its hosts and its home. It keeps the order of all else,
+// since that of sidecars matters.
 func renameSpec(text, name string) (string, error) {
 	var document yaml.Node
 	if err := yaml.Unmarshal([]byte(text), &document); err != nil {
@@ -257,7 +258,7 @@ func renameSpec(text, name string) (string, error) {
 		if pair[0].Value == "name" {
 			pair[1].SetString(name)
 		}
-		if pair[0].Value != "hosts" {
+		if pair[0].Value != "hosts" && pair[0].Value != "home" {
 			renamed.Content = append(renamed.Content, pair...)
 		}
 	}

@@ -46,6 +46,7 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 		v.session.streamMark = 0
 	}
 	v.writeSession()
+	v.writeJar()
 }
 
 // mayBeCached reports whether a cache may keep an answer to GET, or update what it keeps (RFC 9111, section 3).
@@ -88,7 +89,7 @@ func copyAppHeader(to, app http.Header) {
 	}
 	removeHopByHop(to)
 	if cookies, ok := to["Set-Cookie"]; ok {
-		to["Set-Cookie"] = slices.DeleteFunc(cookies, isSessionCookie)
+		to["Set-Cookie"] = slices.DeleteFunc(cookies, isOwnCookie)
 	}
 	// The server would make these up, and a replay would then differ.
 	for _, name := range [...]string{"Content-Type", "Date"} {

@@ -94,43 +94,33 @@ func (all *bursts) ceiling(now time.Duration, client, sentHeader string, s *sess
 	return b.ceiling
 }
 
-// trail has the versions and the new marks that were last given to a browser, newest first. Zero stands for none.
-type trail struct{ versions, marks [trailLength]id.Version }
+// trail has the versions that were last given to a browser, newest first. Zero stands for none.
+type trail [trailLength]id.Version
 
 // overtaken returns the cookies that an answer replaces, though its request did not carry them. To take one
-// browser for another does no harm: any version replaces a lower one, and a new mark any that is older.
-func (all *bursts) overtaken(client, userAgent string, hasOwnName, hasNewMarkName bool, s *session) (names []string) {
+// browser for another does no harm, since any version replaces a lower one.
+func (all *bursts) overtaken(client, userAgent string, hasOwnName bool, s *session) (names []string) {
 	key := maphash.Comparable(burstSeed, struct {
 		service           id.Service
 		client, userAgent string
 	}{s.service, client, userAgent})
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	t := all.trails.get(key)
-	look := func(given []id.Version, service id.Service, isReplaced func(id.Version) bool) {
-		for i, version := range given {
-			if version == 0 || !isReplaced(version) {
-				continue
-			}
-			if name := cookieName(consistency.Token{Service: service, Version: version}); slices.Contains(s.cookies, name) {
-				given[i] = 0 // It has arrived, so this answer is sure to expire it.
-			} else {
-				names = append(names, name)
-			}
+	given := all.trails.get(key)
+	for i, version := range given {
+		if version == 0 || version >= s.token.Version {
+			continue
+		}
+		if name := cookieName(consistency.Token{Service: s.service, Version: version}); slices.Contains(s.cookies, name) {
+			given[i] = 0 // It has arrived, so this answer is sure to expire it.
+		} else {
+			names = append(names, name)
 		}
 	}
-	add := func(given []id.Version, version id.Version) {
-		copy(given[1:], given)
-		given[0] = version
+	if hasOwnName && !slices.Contains(given[:], s.token.Version) {
+		copy(given[1:], given[:])
+		given[0] = s.token.Version
 	}
-	look(t.versions[:], s.service, func(version id.Version) bool { return version < s.token.Version })
-	if hasOwnName && !slices.Contains(t.versions[:], s.token.Version) {
-		add(t.versions[:], s.token.Version)
-	}
-	if hasNewMarkName { // A mark that is only repeated may be dropped by an answer that is already on its way.
-		look(t.marks[:], id.Service{}, func(mark id.Version) bool { return mark != s.streamMark })
-		add(t.marks[:], s.streamMark)
-	}
-	all.trails.set(key, t)
+	all.trails.set(key, given)
 	return names
 }

@@ -50,7 +50,7 @@ func (v *clientRequest) showToOtherOrigin() bool {
 func (p *problem) forAnyPage() *problem {
 	told := *p
 	switch {
-	case p.Code == codeBodyTooLarge:
+	case p.Code == codeBodyTooLarge, p.Code == codeNotHome:
 	case p.Code == codeOutcomeUnknown:
 		told.Detail = "The write may yet take effect. To learn its outcome, send it again with the Idempotency-Key that this answer names."
 	case p.Status == http.StatusServiceUnavailable && p.Code != exchange.AppFailed:

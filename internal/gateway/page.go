@@ -37,6 +37,8 @@ func (p *problem) Advice() string {
 		return "The service cannot answer just now, and nothing was changed. Please try again in a few seconds."
 	case p.Code == exchange.NoAnswer:
 		return "Your change may have been made, or may still be under way. Do not reload this page. If it has not appeared after a long while, ask the site's owner before you send it again."
+	case p.Code == codeNotHome:
+		return p.Detail
 	case p.Code == codeUnknownRequest:
 		return "What you sent earlier cannot be looked up from here. It may have been saved, so check before you send it again."
 	case p.Status == http.StatusGatewayTimeout, p.Status == http.StatusConflict:

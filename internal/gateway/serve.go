@@ -39,6 +39,9 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
 		return p
 	}
+	if p := v.readJar(); p != nil {
+		return p
+	}
 	if isLocation(v.r) {
 		return v.serveLocation()
 	} else if route.Queue != "" && v.mayQueue() {
@@ -127,9 +130,13 @@ func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *probl
 		}
 		v.session.cover(d.shown)
 		if p != reroute {
+			v.session.jar.proves = !req.Write && req.Need.Linearizable
 			return answer, p
 		}
 		v.svc = v.state.newestRules.update(v.svc)
+		if p = v.readJar(); p != nil {
+			return nil, p
+		}
 		if req, p = v.newRequest(v.svc.Router.Route(v.r)); p != nil {
 			return nil, p
 		}

@@ -546,23 +546,16 @@ func TestASlowFirstAnswerDoesNotReplaceACookieThatWasCleared(t *testing.T) {
 // The browser has used one origin, and the copy at b has all that it has seen.
 func TestACutOffSiteServesTheSessionReadsOfABrowserThatSendsOnlyCookies(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "the browser's read got 503") {
-		return
-	}
 	testkit.Bubble(t, func(t *testing.T) {
 		w, _ := readers(t)
-		b := newBrowser()
-		b.read(w, 5)
+		withDomain(&w.cfg)
+		w.set("a", primaryAt("a", 5))
+		b := newVisitor(w)
+		b.reads(2)
 		w.locked(func() { w.down["a"], w.down["c"] = true, true })
 		w.set("b", copyAt(5))
-		expect(t, w.do(request(http.MethodGet, "/session", "", "Sec-Fetch-Site", "same-origin", headerSession, w.token(w.svc.ID.Incarnation, 5))), http.StatusOK, "")
-		r := request(http.MethodGet, "/session", "", "Sec-Fetch-Site", "same-origin")
-		for _, cookie := range b.jar.Cookies(r.URL) {
-			r.AddCookie(cookie)
-		}
-		if status := w.do(r).StatusCode; status != http.StatusOK {
-			t.Errorf("the browser's read got %d", status)
-		}
+		expect(t, b.start(http.MethodGet, home+"/session", headerSession, w.token(2, 5))(), http.StatusOK, "")
+		expect(t, b.start(http.MethodGet, home+"/session")(), http.StatusOK, "")
 	})
 }
 

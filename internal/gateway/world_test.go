@@ -111,7 +111,7 @@ func (w *world) locked(fn func()) {
 }
 
 func (w *world) Lookup(host string) (svc Service, err error) {
-	if host = spec.CanonicalHost(host); host != "shop" && host != "shop.edge.example" {
+	if host = spec.CanonicalHost(host); host != "shop" && !strings.HasPrefix(host, "shop.") {
 		return Service{}, ErrUnknownService
 	}
 	w.locked(func() { svc, err = w.svc, w.lookupErr })

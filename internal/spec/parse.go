@@ -107,6 +107,8 @@ func (s *Spec) read(root value) {
 		"keep_alive":  scalar(&s.KeepAlive, parseBool),
 		"outbound":    scalar(&s.Outbound, parseBool),
 		"hosts":       atMost(maxHosts, set(&s.Hosts, parseHost)),
+		"home":        scalar(&s.Home, parseHost),
+		"browsers":    scalar(&s.LinearizableBrowsers, parseBrowsers),
 		"sites":       set(&s.Sites, parseSite),
 		"placement":   scalar(&s.Placement, parsePlacement),
 		"sleep":       scalar(&s.Sleep, parseSleep),
@@ -139,6 +141,7 @@ func (s *Spec) read(root value) {
 		writes.items(func(item value) { s.readWrite(item, parsePattern) })
 	}
 
+	s.checkHome(given["home"])
 	if s.Copies <= s.F {
 		given["copies"].failf("f: %d needs at least %d full copies", s.F, s.F+1)
 	}

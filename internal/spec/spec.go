@@ -85,6 +85,12 @@ type Spec struct {
 	Outbound bool `json:"outbound,omitempty"`
 	// Hosts holds lower-case host names without ports.
 	Hosts []string `json:"hosts,omitempty"`
+	// Home is as the spec gives it, and may be empty. See [Spec.HomeIn].
+	Home string `json:"home,omitempty"`
+	// LinearizableBrowsers is `browsers: linearizable`, which lets browsers use all of the service's hosts.
+	// Off by default, since each of their session reads then waits for the primary. Turn it on for an app whose pages
+	// call it at a second host. See journal/browser-sessions.md.
+	LinearizableBrowsers bool `json:"linearizable_browsers,omitempty"`
 	// Sites confines data and log. If it is empty, any site will do.
 	Sites     []id.Site `json:"sites,omitempty"`
 	Placement Placement `json:"placement"`
@@ -260,7 +266,8 @@ func (s Spec) MayUndercut(next Spec) bool {
 	losesHost := slices.ContainsFunc(s.Hosts, func(host string) bool { return !slices.Contains(next.Hosts, host) })
 	losesSite := len(next.Sites) > 0 && (len(s.Sites) == 0 || slices.ContainsFunc(s.Sites, func(site id.Site) bool { return !next.AllowsSite(site) }))
 	queuesAlike := alike && !losesSite && maps.Equal(s.Queues, next.Queues) && slices.Equal(s.Idempotency.Caller, next.Idempotency.Caller)
-	return losesHost || s.AnswersAlone() && !alike || len(s.Queues) > 0 && !queuesAlike
+	readsDiffer := !alike || s.movesHome(&next)
+	return losesHost || s.AnswersAlone() && readsDiffer || len(s.Queues) > 0 && !queuesAlike
 }
 
 // Equal reports whether two specs declare the same service. Where the images

@@ -8,9 +8,10 @@ import (
 
 func TestWhenASiteThatHasNotHeardMayUndercutARelease(t *testing.T) {
 	const (
-		strict = "reads: [GET /]\nreaders: snapshot\n"
-		lax    = strict + "consistency: bounded-staleness\n"
-		queued = "writes: [{match: POST /q, consistency: eventual, queue: always}]\n"
+		strict  = "reads: [GET /]\nreaders: snapshot\n"
+		lax     = strict + "consistency: bounded-staleness\n"
+		session = strict + "consistency: session\n"
+		queued  = "writes: [{match: POST /q, consistency: eventual, queue: always}]\n"
 	)
 	for _, tc := range []struct {
 		old, next string
@@ -23,6 +24,9 @@ func TestWhenASiteThatHasNotHeardMayUndercutARelease(t *testing.T) {
 		{lax, lax + "env: {A: b}", false},
 		{"reads: [GET /]\nconsistency: eventual", strict, true}, // by a deposed primary,
 		{strict, "", false},
+		{session, session + "hosts: [a.example]", true}, // which moves the browsers' home
+		{session, session + "browsers: linearizable", true},
+		{session + "hosts: [a.example]", session + "hosts: [a.example, b.example]\nhome: a.example", false},
 		{queued, "writes: [POST /q]", true},
 		{queued, queued + "sites: [a, b, c]", true},
 		{queued + "sites: [a, b, c]", queued + "sites: [a, b, d]", true},

@@ -14,6 +14,9 @@ const (
 //
 // Keep the rows in alphabetical order.
 var (
+	// BrowserSessions lets a browser's cookies stand for its session. Every gateway must then send browsers to the
+	// service's home. It adds the spec's `home` and `browsers`.
+	BrowserSessions = Feature{since: 3}
 	// ConfigurationFields gives a group's configuration tagged fields.
 	ConfigurationFields = Feature{since: 3}
 	// GatewaysConfirm lets a gateway ask voters for their endorsements, and take a response that has only a claim.

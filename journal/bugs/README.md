@@ -251,7 +251,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A slow answer over HTTP hid a write over HTTPS](a-slow-answer-over-http-hid-a-secure-cookie.md)
 - [A first session read over HTTP hid a weak read over HTTPS](a-first-session-read-over-http-hid-a-read-over-https.md)
 - [A browser's cookies passed for its whole session](a-browsers-cookies-passed-for-its-session.md)
-- [A site that is cut off refuses a browser's session reads (open)](a-cut-off-site-refuses-a-browsers-session-reads.md)
+- [A site that is cut off refused a browser's session reads](a-cut-off-site-refuses-a-browsers-session-reads.md)
 - [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
 - [A challenge, or a redirect from a read route, uses a key up (open)](a-challenge-used-a-key-up.md)
 - [A clean stop broke off the writes that only passed through the node](a-clean-stop-broke-the-writes-that-passed-through.md)

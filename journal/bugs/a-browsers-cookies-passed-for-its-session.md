@@ -17,7 +17,7 @@ A `User-Agent` that begins with `Mozilla/` now shows a browser too: over plain H
 A copy that answers it must have heard of every write that any browser has been told of, which is what a linearizable read ensures. The other ways out are to refuse browsers at one form of the name,
 which breaks those who use it, or to hold every answer until all copies have its version, which lets one site that is cut off stop the service.
 
-**Cost.** This is large. Every browser's session read takes a round trip to the primary, and is refused at a site that is cut off. That breaks P50, and is [an open bug](a-cut-off-site-refuses-a-browsers-session-reads.md). With live readers a nearby copy still gives the answer; with snapshots the primary does.
+**Cost.** This is large. Every browser's session read takes a round trip to the primary, and is refused at a site that is cut off. That broke P50, and was [a bug of its own](a-cut-off-site-refuses-a-browsers-session-reads.md). With live readers a nearby copy still gives the answer; with snapshots the primary does.
 That was already so at a service with `hosts`. Weak reads, scripts that send the header, and other clients' jars are as before.
 The benchmarks' clients that keep cookies do not look like browsers, so for real ones the figures at `linearizable` apply. It was not timed apart.
 A key in the spec by which a tenant says that browsers use only one origin would win some of it back, and is a new feature.

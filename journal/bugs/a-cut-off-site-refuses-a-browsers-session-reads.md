@@ -1,4 +1,4 @@
-# A site that is cut off refuses a browser's session reads (open)
+# A site that is cut off refused a browser's session reads
 
 **How it shows.** A browser reads at `session`, with cookies and no header, at a site that is cut off with a copy. It gets 503, though the copy has all that it has seen. That breaks P50.
 The same read is served if it has the header. Nothing is lost or answered wrongly.
@@ -7,8 +7,6 @@ The same read is served if it has the header. Nothing is lost or answered wrongl
 
 **Cause.** Such a read is linearizable, because a browser may have seen more than its cookies say.
 
-**Not fixed.** What was tried is the code before that fix: a further cookie said when the others covered the whole session. It gave wrong answers in three ways.
-By reasoning, no cookie can do better while a service has two forms of its name: a read at the one is the same whether or not the browser has just written at the other.
-To try: let the spec say that browsers use only one origin, refuse them at the others, and go by cookies there. `Clear-Site-Data` would still need a cure.
+**Fix.** Browsers are served at one host, and [two more cookies show when the others cover the session](../browser-sessions.md).
 
-**Test.** `TestACutOffSiteServesTheSessionReadsOfABrowserThatSendsOnlyCookies`, an expected failure.
+**Test.** `TestACutOffSiteServesTheSessionReadsOfABrowserThatSendsOnlyCookies`.

@@ -1,4 +1,4 @@
-// Package browser drives a real Chromium for tests. Every method fails its test
+// Package browser drives a real Chromium or Firefox for tests. Every method fails its test
 // on an error, and the browser ends with the test.
 package browser
 
@@ -36,7 +36,8 @@ func Open(t testing.TB, url string) *Tab {
 	t.Helper()
 	// Tests run as root, for whom Chromium has no sandbox. The rule keeps it from reaching any other machine.
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox, chromedp.WSURLReadTimeout(patience),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE *.localhost"))
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE *.localhost"),
+		chromedp.Flag("ignore-certificate-errors", true))
 	allocator, endBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, endTab := chromedp.NewContext(allocator)
 	if err := chromedp.Do(ctx, chromedp.EmulateViewport(1440, 900)); err != nil {
@@ -90,6 +91,21 @@ func (tab *Tab) Eval(expression string) string {
 	ctx, cancel := context.WithTimeout(tab.ctx, patience)
 	defer cancel()
 	value, err := chromedp.Run(ctx, chromedp.Evaluate[string]("String("+expression+")"))
+	if err != nil {
+		tab.t.Fatalf("%s: %v", expression, err)
+	}
+	return value
+}
+
+// Visit implements [Page].
+func (tab *Tab) Visit(url string) { tab.Do(chromedp.Navigate(url)) }
+
+// Resolve implements [Page].
+func (tab *Tab) Resolve(expression string) string {
+	tab.t.Helper()
+	ctx, cancel := context.WithTimeout(tab.ctx, patience)
+	defer cancel()
+	value, err := chromedp.Run(ctx, chromedp.Evaluate[string](settled(expression), chromedp.EvalAwaitPromise))
 	if err != nil {
 		tab.t.Fatalf("%s: %v", expression, err)
 	}

@@ -10,9 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/test/browser"
+	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
+	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -40,6 +43,21 @@ func TestSessionCookiesDoNotCostABrowserTheAppsOwn(t *testing.T) {
 		if got := tab.Eval("document.body.textContent"); !strings.Contains(got, "[alice]") {
 			t.Fatalf("the app's login cookie is gone %s", got)
 		}
+	}
+}
+
+// The clients are browsers in all that they send and keep, and change site faster than a commit travels.
+func TestBrowsersReadAtCopiesAndKeepTheirSessionsUnderFaults(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(40*time.Millisecond, "london", "newyork", "tokyo"))
+	service := deployEverywhere(c, rig.Quaystall().With(rig.Spec{"readers": "live", "consistency": "session"}))
+	run := service.Load(load.Config{Rate: 300, Mix: restlessMix, RealBrowsers: 1})
+	run.Writes(300)
+	nemesis := faults.New(service, run, rand.Uint64())
+	nemesis.Alone(faults.Isolate, status.RoleBackup)
+	nemesis.Alone(faults.Pause, status.RolePrimary)
+	if run.Check(check.Options{}); readsAtCopies(c, run) == 0 {
+		t.Error("no read was answered away from the primary")
 	}
 }
 

@@ -52,6 +52,10 @@ type Config struct {
 	Demand func(site string, at time.Duration) float64
 	// Mix (DefaultMix) says how clients behave.
 	Mix Mix
+	// RealBrowsers (none) is the share of clients that are browsers in all that they send and keep. They know the
+	// service as Home (Host.localhost), send a browser's headers, and have no session but their cookies.
+	RealBrowsers float64
+	Home         string
 	// Streams (none) are held open beside the ordinary load.
 	Streams Streams
 	// Queue asks what `driftwell queue` says. A mix with queued writes needs it.
@@ -112,6 +116,7 @@ func (c Config) withDefaults() (Config, error) {
 		return c, errors.New("a run needs gateways, a path for its record, and a rate")
 	}
 	c.Host = cmp.Or(c.Host, "localhost")
+	c.Home = cmp.Or(c.Home, c.Host+".localhost")
 	c.Level = cmp.Or(c.Level, "linearizable")
 	c.Mix = cmp.Or(c.Mix, DefaultMix)
 	c.Seed = cmp.Or(c.Seed, rand.Uint64())

@@ -71,6 +71,7 @@ type outcome struct {
 func (r *Run) attempt(q *request, g *gateway, header http.Header) outcome {
 	o := outcome{Attempt: Attempt{Request: q.number, Kind: q.kind, Gateway: g.index, Home: q.home.gateways[0].index, Due: q.due, Heard: q.heard, Rival: q.rival}}
 	o.set(Timed, q.timed)
+	o.set(FromBrowser, isBrowsers(header))
 	if q.key != "" {
 		o.Traits |= Keyed
 		header.Set(keyHeader, q.key)
@@ -78,10 +79,14 @@ func (r *Run) attempt(q *request, g *gateway, header http.Header) outcome {
 	if q.body != nil {
 		header.Set("Content-Type", "application/json")
 		header.Set("Authorization", q.caller)
+		if page := header.Get("Referer"); page != "" {
+			header.Set("Origin", strings.TrimSuffix(page, "/"))
+		}
 	}
 	method, path := q.target()
 	o.Sent = r.Elapsed()
-	resp, body, err := r.roundTrip(g, message{method, path, r.config.Host, header, q.body}, cmp.Or(q.timeout, r.config.AttemptTimeout))
+	m := message{method, path, r.hostFor(header), header, q.body}
+	resp, body, err := r.roundTrip(g, m, cmp.Or(q.timeout, r.config.AttemptTimeout))
 	o.Done = r.Elapsed()
 	if err != nil {
 		o.Fate, o.Detail = Lost, err.Error()

@@ -95,6 +95,8 @@ const (
 	Abandoned  // an impatient client stopped waiting for it
 	OverSocket // a write that was a WebSocket's message, as was its answer
 	Receipt    // a 202 with a Location
+
+	FromBrowser // its client was one of [Config.RealBrowsers]
 )
 
 // Has reports whether t includes all of want.

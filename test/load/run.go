@@ -283,7 +283,8 @@ func (r *Run) page(c *client, at *site, after int64) (_ []booking, servedBy stri
 	header := http.Header{}
 	c.present(header)
 	path := fmt.Sprintf("/bookings?after=%d&limit=%d", after, closingPage)
-	resp, body, err := r.roundTrip(r.route(at), message{method: http.MethodGet, path: path, host: r.config.Host, header: header}, r.config.AttemptTimeout)
+	m := message{method: http.MethodGet, path: path, host: r.hostFor(header), header: header}
+	resp, body, err := r.roundTrip(r.route(at), m, r.config.AttemptTimeout)
 	if err != nil {
 		return nil, "", err
 	}

@@ -104,7 +104,8 @@ func (r *Run) openFeed(ctx context.Context, g *gateway, socket bool, header http
 		query += "&padded"
 	}
 	if socket {
-		conn, resp, err := websocket.Dial(ctx, g.URL+"/live/socket"+query, &websocket.DialOptions{HTTPClient: streamClient, Host: r.config.Host, HTTPHeader: header})
+		options := &websocket.DialOptions{HTTPClient: streamClient, Host: r.hostFor(header), HTTPHeader: header}
+		conn, resp, err := websocket.Dial(ctx, g.URL+"/live/socket"+query, options)
 		if err != nil {
 			return nil, resp, err
 		}
@@ -120,7 +121,7 @@ func (r *Run) openFeed(ctx context.Context, g *gateway, socket bool, header http
 		return nil, nil, err
 	}
 	// A browser says that it expects events, and many other clients do not.
-	if req.Host, req.Header = r.config.Host, header; rand.N(2) == 0 {
+	if req.Host, req.Header = r.hostFor(header), header; rand.N(2) == 0 {
 		header.Set("Accept", "text/event-stream")
 	}
 	resp, err := streamClient.Do(req)

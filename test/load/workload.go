@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/cookiejar"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -234,8 +235,10 @@ func (r *Run) revisit(p plan) {
 }
 
 func (r *Run) newClient() *client {
-	c := &client{id: r.clients.Add(1)}
-	if rand.Float64() < r.config.Mix.Browsers {
+	c := &client{id: r.clients.Add(1), isBrowser: rand.Float64() < r.config.RealBrowsers}
+	if c.isBrowser || rand.Float64() < r.config.Mix.Browsers {
+		scheme, _, _ := strings.Cut(r.config.Gateways[0].URL, ":")
+		c.origin = &url.URL{Scheme: scheme, Host: r.config.Home, Path: "/"}
 		c.jar, _ = cookiejar.New(nil) // never fails
 	}
 	return c

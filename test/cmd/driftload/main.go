@@ -60,6 +60,8 @@ func run(args []string) error {
 	flags.Float64Var(&config.Mix.Hops, "hops", config.Mix.Hops, "the share of requests whose client changes site")
 	flags.Float64Var(&config.Mix.ReadAfterWrite, "read-after-write", config.Mix.ReadAfterWrite, "the share of writes that are read back at once")
 	flags.Uint64Var(&config.Seed, "seed", 0, "the workload's seed (default random)")
+	flags.Float64Var(&config.RealBrowsers, "browsers", 0, "the share of clients that are browsers")
+	flags.StringVar(&config.Home, "home", "", "the host at which browsers know the service (default HOST.localhost)")
 	flags.BoolVar(&config.Bare, "bare", false, "the URL is the app's own, with no Driftwell before it")
 	flags.BoolVar(&config.Impatient, "impatient", false, "abandon attempts after 0.3 to 3 s and retry, often at another site")
 	day := flags.Duration("day", 0, "make demand follow the sun, which passes the sites in their order once in this time")
