@@ -29,6 +29,8 @@ const (
 	bareLeg   = "bare"
 	// A run whose generator was later than this at p99 says nothing about waits.
 	maxLateMillis = 2
+
+	scoreBeyondVoter = "the worst, less a read's trip to the nearest voter"
 )
 
 var (
@@ -119,8 +121,12 @@ func runDay(b *testing.B, level string) {
 		onFoot = append(onFoot, r.waited)
 	}
 	figures["later score on foot"] = waitFigures(d.report, onFoot, level, d.faults)["score"]
+	if level == "linearizable" {
+		figures[scoreBeyondVoter] = waitFigures(d.report, lessTheVotersTrip(d.waits), level, d.faults)["score"]
+	}
 	d.moveFigures(figures)
 	maps.Copy(figures, countUnanswered(d.record, span{0, d.length}, d.faults))
+	d.printTimeline()
 	d.printSlowSpells()
 	d.compareWithSimulation(demand, home)
 	d.explainMean(figures)
@@ -280,6 +286,9 @@ func scoreDays(b *testing.B) {
 		}
 		table.Notef(level+": the worst, less the day's first tenth", "%.1f ms", r.median("later score"))
 		table.Notef(level+": and less reads that outran the network", "%.1f ms", r.median("later score on foot"))
+		if level == "linearizable" {
+			table.Notef(level+": "+scoreBeyondVoter, "%.1f ms", r.median(scoreBeyondVoter))
+		}
 		table.Notef(level+": network time in the mean", "%.1f ms", r.median("network mean"))
 		table.Notef(level+": "+toldInDoubt, "%.0f, and %.0f %s", r.median(toldInDoubt), r.median(lostUnkeyed), lostUnkeyed)
 		table.AtMost(level+": "+otherwiseLost, "%.0f", r.worst(otherwiseLost), 0)
