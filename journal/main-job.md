@@ -140,3 +140,9 @@ No run broke a promise. The network's own share of the mean was 56 or 57 in each
 - **In the last run 19,970 requests got no answer in 30 s.** The host withheld 923 CPU seconds, beside 2,968 that it
   gave. That is twice what eb61d048 met, so these runs cannot say whether it would have collapsed too. Its record was not
   kept. The next step is to starve both commits alike, on purpose.
+## After the work on reads, writes and moves
+
+**The question for separate machines.** One machine shares its page cache, disk and processors among twelve nodes and the
+clients, and has too little disk for five copies of 8 GiB beside other work. So it cannot show whether a primary with
+eight cores of its own, and a cold cache, serves the peak straight after a move or a failover. That set the last score.
+Does it still, and if not, what does? The main job needs twelve machines, and one for its clients.
