@@ -45,6 +45,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Read index](read-index.md) | How can a copy answer a linearizable read, and when is that worth it? |
 | [Gateways confirm the primary](gateways-confirm.md) | How does a linearizable read take one trip, with no clock? |
 | [Browsers' sessions](browser-sessions.md) | When can a browser's cookies stand for all that it has seen? |
+| [Cached responses](cached-responses.md) | What may a gateway serve with no copy at all? |
 | [The read path](read-path.md) | Where does a read's time go, and how was it cut? |
 
 | Moving | |

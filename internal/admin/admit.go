@@ -48,6 +48,10 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 		return declared, "", errorf(Invalid, "the previous release cannot read `stop_grace: 0s`; "+
 			"use 1ms, or deploy after `driftwell upgrade finish`")
 	}
+	if declared.HasStaticReads() && !s.Peers.Gate().Allows(version.CachedResponses) {
+		return declared, "", errorf(Conflict, "the previous release cannot read `consistency: static`; "+
+			"deploy this spec after `driftwell upgrade finish`")
+	}
 	if err := s.checkHome(declared); err != nil {
 		return declared, "", err
 	}

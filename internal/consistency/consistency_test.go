@@ -70,6 +70,7 @@ func TestTokenVerifiesOnlyAsSigned(t *testing.T) {
 		token := Token{
 			Service: id.Service{Name: "shop", Incarnation: id.Incarnation(rapid.Uint64().Draw(t, "incarnation"))},
 			Version: id.Version(rapid.Uint64().Draw(t, "version")),
+			Release: id.Release(rapid.Uint64().Draw(t, "release")),
 		}
 		text := token.Sign(key)
 		if got, err := Verify(key, "shop", text); err != nil || got != token {

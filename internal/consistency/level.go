@@ -31,7 +31,13 @@ const (
 	Eventual          Level = "eventual"
 )
 
-// Levels returns every level, the strongest first.
+// Static is for single routes whose responses depend on the release alone, so that any gateway may keep them.
+const Static Level = "static"
+
+// RouteLevels returns every level that a route may have.
+func RouteLevels() []Level { return append(Levels(), Static) }
+
+// Levels returns every level of reads that show the state, the strongest first.
 func Levels() []Level {
 	return []Level{
 		Linearizable, Sequential, Causal, Session, ReadYourWrites, MonotonicReads,
@@ -39,8 +45,8 @@ func Levels() []Level {
 	}
 }
 
-// Valid reports whether l is one of [Levels].
-func (l Level) Valid() bool { return slices.Contains(Levels(), l) }
+// Valid reports whether l is one of [RouteLevels].
+func (l Level) Valid() bool { return slices.Contains(RouteLevels(), l) }
 
 // HasSession reports whether l is a session level, at which a client's token decides which copies may answer it.
 func (l Level) HasSession() bool {
@@ -57,7 +63,7 @@ func ParseLevel(name string) (Level, error) {
 		return l, nil
 	}
 	var names []string
-	for _, l := range Levels() {
+	for _, l := range RouteLevels() {
 		names = append(names, string(l))
 	}
 	return "", fmt.Errorf("%q is not a consistency level; choose one of %s", name, strings.Join(names, ", "))

@@ -32,7 +32,7 @@ type Need struct {
 func (p Policy) Need(write bool, seen id.Version) Need {
 	switch {
 	case write:
-	case p.Level == Eventual:
+	case p.Level == Eventual, p.Level == Static:
 		return Need{}
 	case p.Level.HasSession():
 		return Need{MinVersion: seen}

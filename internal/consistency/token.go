@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	tokenFormat   = 1
+	// The second format has a release after the version.
+	plainFormat, releaseFormat = 1, 2
+
 	macBytes      = 16
 	maxTokenChars = 64
 )
@@ -26,6 +28,13 @@ var ErrForged = errors.New("the session token was not issued for this service")
 type Token struct {
 	Service id.Service
 	Version id.Version
+	// Release is the one that Version belongs to, or zero if that is not known.
+	Release id.Release
+}
+
+// IsWithin reports whether the token is sure to cover nothing of a later release than that.
+func (t Token) IsWithin(release id.Release) bool {
+	return t.Version == 0 || t.Release != 0 && t.Release <= release
 }
 
 // Sign returns the form of t that clients carry, which is safe in a header, a
@@ -35,9 +44,13 @@ type Token struct {
 // a token of an incarnation that has ended, or that it has not yet heard of.
 func (t Token) Sign(key []byte) string {
 	w := make(wire.Writer, 0, maxTokenChars)
-	w.Byte(tokenFormat)
+	w.Byte(plainFormat)
 	w.Uint(uint64(t.Service.Incarnation))
 	w.Uint(uint64(t.Version))
+	if t.Release != 0 {
+		w[0] = releaseFormat
+		w.Uint(uint64(t.Release))
+	}
 
 	mac := signerFor(key)
 	defer signers.Put(mac)
@@ -65,22 +78,11 @@ func signerFor(key []byte) *signer {
 // Verify reverses [Token.Sign] for any incarnation of the named service. Its
 // only error is [ErrForged].
 func Verify(key []byte, service, text string) (Token, error) {
-	if len(text) > maxTokenChars {
-		return Token{}, ErrForged
-	}
-	raw, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil {
-		return Token{}, ErrForged
-	}
-	r := wire.NewReader(raw)
-	r.Byte()
-	t := Token{
-		Service: id.Service{Name: service, Incarnation: id.Incarnation(r.Uint())},
-		Version: id.Version(r.Uint()),
-	}
+	t, wellFormed := decode(text)
+	t.Service.Name = service
 	// Comparing the whole text covers the format byte and the length, and
 	// leaves each token exactly one spelling.
-	if !hmac.Equal([]byte(t.Sign(key)), []byte(text)) {
+	if !wellFormed || !hmac.Equal([]byte(t.Sign(key)), []byte(text)) {
 		return Token{}, ErrForged
 	}
 	return t, nil
@@ -88,15 +90,25 @@ func Verify(key []byte, service, text string) (Token, error) {
 
 // Claimed returns the incarnation that a token names, whoever made it.
 func Claimed(text string) (incarnation id.Incarnation, wellFormed bool) {
+	t, wellFormed := decode(text)
+	return t.Service.Incarnation, wellFormed
+}
+
+// decode returns all of a token but its service's name, and checks no signature.
+func decode(text string) (t Token, wellFormed bool) {
 	if len(text) > maxTokenChars {
-		return 0, false
+		return t, false
 	}
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	r := wire.NewReader(raw)
-	format, incarnation := r.Byte(), id.Incarnation(r.Uint())
-	r.Uint()
+	format := r.Byte()
+	t.Service.Incarnation, t.Version = id.Incarnation(r.Uint()), id.Version(r.Uint())
+	if format == releaseFormat {
+		t.Release = id.Release(r.Uint())
+	}
 	r.Raw(macBytes)
-	return incarnation, err == nil && format == tokenFormat && r.Finish() == nil
+	isKnown := format == plainFormat || format == releaseFormat
+	return t, err == nil && isKnown && r.Finish() == nil
 }
 
 // After reports whether t is later than u in the life of a service's name.

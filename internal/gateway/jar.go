@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/version"
 )
@@ -90,6 +91,9 @@ func (v *clientRequest) sendHome(home, port string) *problem {
 	if !surelySentByBrowser(v.r) || isPreflight(v.r) {
 		return nil
 	}
+	if !isNavigation(v.r) && v.svc.Router.Route(v.r).Level == consistency.Static { // It shows nothing of the state.
+		return nil
+	}
 	if p := malformed(v.r); p != nil {
 		return p
 	}
@@ -122,7 +126,7 @@ func surelySentByBrowser(r *http.Request) bool {
 // writeJar takes the browser one step nearer to a proof, on a response of the app's that sets a token.
 func (v *clientRequest) writeJar() {
 	switch j := &v.session.jar; {
-	case !j.counts:
+	case !j.counts, v.session.setsNoCookie:
 	case j.name == "":
 		v.session.setCookie(v.w.Header(), j.prefix+nameCookie, rand.Text())
 	case j.proves && !j.isProven:

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -23,6 +24,8 @@ type clientRequest struct {
 	bursts    *bursts
 	session   session
 	seen      Observation
+	// isStatic is set if the latest attempt was routed as a static read.
+	isStatic bool
 	// stream is an answer that is one. It is relayed once the request has been counted.
 	stream *exchange.Answer
 }
@@ -46,6 +49,8 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 		return v.serveLocation()
 	} else if route.Queue != "" && v.mayQueue() {
 		return v.serveQueued(route)
+	} else if v.serveCached(route) {
+		return nil
 	}
 	throttle := v.state.throttle(route.Write)
 	if p := throttle.refuse(v.r); p != nil {
@@ -110,6 +115,9 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 		req.SetRouting(v.svc.Router.Digest())
 	}
 	req.Need.Linearizable = req.Need.Linearizable || v.session.mayHaveSeenMore(route.Level, len(v.svc.Spec.Hosts) > 0)
+	if v.isStatic = route.Level == consistency.Static; v.isStatic && !v.session.token.IsWithin(v.svc.Release) {
+		req.Need.MinVersion = v.session.token.Version // A member that has it will name any later release.
+	}
 	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
 		// No token tells what the client's streams have shown it, but all of that is committed.
 		req.Need.Linearizable = true
@@ -128,7 +136,9 @@ func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *probl
 		if answer != nil && !d.choice.anyCopy {
 			v.seen.Trip = v.cfg.Peers.RTT(answer.PrimaryNode)
 		}
-		v.session.cover(d.shown)
+		if v.cover(d.shown, req.Release); answer != nil {
+			v.offerToCache(req, answer)
+		}
 		if p != reroute {
 			v.session.jar.proves = !req.Write && req.Need.Linearizable
 			return answer, p

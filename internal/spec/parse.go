@@ -154,7 +154,7 @@ func (s *Spec) readRead(item value, parsePattern func(string) (string, error)) {
 	read := Read{Consistency: s.Consistency}
 	match := scalar(&read.Match, parsePattern)
 	if item.node.Kind == yaml.MappingNode {
-		item.mapping(fields{"match": match, "consistency": scalar(&read.Consistency, parseLevel)}, "match")
+		item.mapping(fields{"match": match, "consistency": scalar(&read.Consistency, parseRouteLevel)}, "match")
 	} else {
 		match(item)
 	}
@@ -270,6 +270,10 @@ func parseFileName(text string) (string, error) {
 
 func parseLevel(text string) (consistency.Level, error) {
 	return oneOf(text, "a level", consistency.Levels()...)
+}
+
+func parseRouteLevel(text string) (consistency.Level, error) {
+	return oneOf(text, "a level", consistency.RouteLevels()...)
 }
 
 func parseReaders(text string) (Readers, error) {

@@ -138,7 +138,9 @@ func (r *Router) strictest(a, b Route) Route {
 	switch {
 	case a.Write != b.Write, a.Queue != b.Queue:
 		return r.fallback
-	case a.Level == b.Level, b.Level == consistency.Eventual:
+	case a.Level == consistency.Static:
+		return b
+	case a.Level == b.Level, b.Level == consistency.Eventual, b.Level == consistency.Static:
 		return a
 	case a.Level == consistency.Eventual:
 		return b

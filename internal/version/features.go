@@ -17,6 +17,8 @@ var (
 	// BrowserSessions lets a browser's cookies stand for its session. Every gateway must then send browsers to the
 	// service's home. It adds the spec's `home` and `browsers`.
 	BrowserSessions = Feature{since: 3}
+	// CachedResponses lets gateways keep responses. It adds the level `static`, and the release to session tokens.
+	CachedResponses = Feature{since: 3}
 	// ConfigurationFields gives a group's configuration tagged fields.
 	ConfigurationFields = Feature{since: 3}
 	// GatewaysConfirm lets a gateway ask voters for their endorsements, and take a response that has only a claim.

@@ -1,0 +1,127 @@
+package cache
+
+import (
+	"iter"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Terms are what a response's header allows a shared cache. The zero value says nothing.
+type Terms struct {
+	// Private forbids keeping the response, even on a static route.
+	Private bool
+	// Public allows keeping it though its request had credentials.
+	Public bool
+	// Lifetime is how much longer the response is fresh.
+	Lifetime time.Duration
+	// Immutable says that the resource will not change within its lifetime.
+	Immutable bool
+}
+
+// IsFresh reports whether the header lets a shared cache serve the response without asking the app.
+func (t Terms) IsFresh() bool { return !t.Private && t.Lifetime > 0 }
+
+// TermsOf reads a response's header. Where directives disagree or are malformed, the strictest reading wins.
+func TermsOf(h http.Header) Terms {
+	t := Terms{Private: h["Set-Cookie"] != nil || h["Clear-Site-Data"] != nil}
+	var forAll, forShared shortest
+	mustAsk := false
+	for directive := range items(h["Cache-Control"]) {
+		switch name, value, _ := strings.Cut(directive, "="); strings.ToLower(strings.TrimSpace(name)) {
+		case "private", "no-store":
+			t.Private = true
+		case "no-cache":
+			mustAsk = true
+		case "public":
+			t.Public = true
+		case "immutable":
+			t.Immutable = true
+		case "max-age":
+			forAll.add(seconds(value))
+		case "s-maxage":
+			t.Public = true
+			forShared.add(seconds(value))
+		}
+	}
+	switch {
+	case mustAsk:
+	case forShared.given:
+		t.Lifetime = forShared.time
+	case forAll.given:
+		t.Lifetime = forAll.time
+	case h["Expires"] != nil: // Both dates are by the app's clock.
+		expires, expiresErr := http.ParseTime(h.Get("Expires"))
+		if date, err := http.ParseTime(h.Get("Date")); err == nil && expiresErr == nil {
+			t.Lifetime = expires.Sub(date)
+		}
+	}
+	if t.Lifetime > 0 {
+		t.Lifetime -= seconds(h.Get("Age"))
+	}
+	return t
+}
+
+// shortest is the least of the times that were added.
+type shortest struct {
+	given bool
+	time  time.Duration
+}
+
+func (s *shortest) add(d time.Duration) {
+	if !s.given || d < s.time {
+		*s = shortest{true, d}
+	}
+}
+
+// seconds is zero for what is no number.
+func seconds(text string) time.Duration {
+	n, _ := strconv.ParseUint(strings.Trim(text, `"`), 10, 31) // One that is too large becomes the largest.
+	return time.Duration(n) * time.Second
+}
+
+// items yields the members of a field that is a list.
+func items(lines []string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, line := range lines {
+			for item := range strings.SplitSeq(line, ",") {
+				if item = strings.TrimSpace(item); item != "" && !yield(item) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// mayHaveCredentials errs towards yes, since an app may take a key from a header of any name.
+func mayHaveCredentials(request http.Header) bool {
+	for name := range request {
+		switch name {
+		case "Accept", "Accept-Charset", "Accept-Encoding", "Accept-Language", "Cache-Control", "Content-Length", "Dnt",
+			"If-Modified-Since", "If-None-Match", "Origin", "Pragma", "Priority", "Referer", "Save-Data",
+			"Upgrade-Insecure-Requests", "User-Agent", "Via",
+			"X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Port", "X-Forwarded-Proto", "X-Real-Ip":
+		default:
+			if !strings.HasPrefix(name, "Sec-") && !strings.HasPrefix(name, "Driftwell-") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// asksAfresh reports whether a request limits the age of its response, as a reload does.
+func asksAfresh(request http.Header) bool {
+	return request["Cache-Control"] != nil || request["Pragma"] != nil
+}
+
+// IsPlainGet reports whether a request is of the only kind whose responses are kept.
+func IsPlainGet(r *http.Request) bool {
+	for _, name := range [...]string{"Range", "If-Match", "If-Unmodified-Since", "Upgrade"} {
+		if r.Header[name] != nil {
+			return false
+		}
+	}
+	return r.Method == http.MethodGet && r.ContentLength == 0
+}

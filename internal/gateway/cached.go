@@ -1,0 +1,91 @@
+package gateway
+
+// Package cache says which responses HTTP lets the gateway keep. This file adds what a read's level demands.
+
+import (
+	"net/http"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/gateway/cache"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+// cacheBytes bounds the memory of all services' kept responses.
+const cacheBytes = 256 << 20
+
+func (v *clientRequest) cacheKey() cache.Key {
+	return cache.Key{
+		Service: v.svc.ID, Release: v.svc.Release, Routing: v.svc.Router.Digest(),
+		Secure: v.session.secure, Host: v.r.Host, URI: v.r.RequestURI,
+	}
+}
+
+// serveCached reports whether it has answered the request with a kept response.
+func (v *clientRequest) serveCached(route spec.Route) bool {
+	if !v.state.hasCached.Load() || route.Write || !cache.IsPlainGet(v.r) {
+		return false
+	}
+	variants := v.state.cache.Variants(v.cacheKey())
+	if len(variants) == 0 {
+		return false
+	}
+	req, p := v.newRequest(route)
+	if p != nil {
+		return false
+	}
+	now := v.cfg.Clock()
+	for _, e := range variants {
+		if e.Suits(req.Header, now) && v.isNewEnough(e, req.Need) {
+			v.respondFromCache(e.Answer(req.Header, now), e.Timeless)
+			return true
+		}
+	}
+	return false
+}
+
+func (v *clientRequest) isNewEnough(e *cache.Entry, need consistency.Need) bool {
+	if e.Timeless {
+		return v.session.token.Version <= e.Version || v.session.token.IsWithin(v.svc.Release)
+	}
+	return need.MetBy(e.Version, consistency.Unconfirmed)
+}
+
+// respondFromCache counts no demand, since no copy would serve the client sooner.
+func (v *clientRequest) respondFromCache(a *exchange.Answer, timeless bool) {
+	if a.ServedBy = v.cfg.Site; a.PrimaryNode != v.svc.Primary {
+		a.Primary = v.cfg.Directory.Sites()[v.svc.Primary]
+	}
+	if v.session.setsNoCookie = timeless || a.Version <= v.session.token.Version; !v.session.setsNoCookie {
+		v.cover(a.Version, v.svc.Release)
+	}
+	v.respond(a, 0)
+}
+
+// offerToCache takes note of the app's response, before it is relayed.
+func (v *clientRequest) offerToCache(req *exchange.Request, a *exchange.Answer) {
+	if isGone := a.Status == http.StatusNotFound || a.Status == http.StatusGone; req.Write || isGone {
+		if v.state.hasCached.Load() {
+			v.state.cache.Drop(v.cacheKey())
+		}
+		return
+	}
+	terms := cache.TermsOf(a.Header)
+	if a.Stream != nil || !v.isStatic && !terms.IsFresh() {
+		return
+	}
+	// Most caches keep no response that sets a cookie.
+	v.session.setsNoCookie = v.isStatic || terms.Immutable || !v.svc.Spec.HasSessionReads()
+	mayStayHere := v.isStatic || v.svc.Spec.AllowsSite(v.cfg.Site)
+	if !mayStayHere || !cache.IsPlainGet(v.r) || !v.cfg.Gate.Allows(version.CachedResponses) {
+		return
+	}
+	if e := cache.NewEntry(req.Header, a, v.isStatic, v.cfg.Clock()); e != nil {
+		key := v.cacheKey()
+		key.Host, key.URI = strings.Clone(key.Host), strings.Clone(key.URI) // or they might keep the whole head alive
+		v.state.cache.Put(v.svc.Tenant, key, e)
+		v.state.hasCached.Store(true)
+	}
+}

@@ -1,0 +1,217 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+const staticRoute = "  - {match: GET /static/, consistency: static}\n"
+
+// shelfWorld has an app whose responses have a header, and say which version they show.
+type shelfWorld struct {
+	*world
+	now     time.Duration
+	version id.Version
+	status  int
+}
+
+func newShelfWorld(t *testing.T, lines string, header ...string) *shelfWorld {
+	s := &shelfWorld{version: 5, status: http.StatusOK}
+	s.world = newWorld(t, withDomain, func(cfg *Config) {
+		cfg.Site, cfg.Clock = "here", func() time.Duration { return s.now }
+	})
+	s.redeploy(staticRoute + lines)
+	s.svc.Release = 1
+	s.set("a", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+		return &exchange.Answer{
+			Status: s.status, Header: request("GET", "/", "", header...).Header, Version: s.version,
+			Body: exchange.NewBody(fmt.Append(nil, s.version)), ServedBy: "a", PrimaryNode: "a",
+		}, nil
+	})
+	return s
+}
+
+func (s *shelfWorld) get(path string, header ...string) *http.Response {
+	return s.do(request(http.MethodGet, path, "", header...))
+}
+
+func isHit(response *http.Response) bool { return response.Header.Get(headerServedBy) == "here" }
+
+func bodyOf(response *http.Response) string { return string(testkit.Must(io.ReadAll(response.Body))) }
+
+func TestWhichResponsesAreServedAgain(t *testing.T) {
+	fields := func(text string) []string { return strings.FieldsFunc(text, func(r rune) bool { return r == '|' }) }
+	const fresh, public = "Cache-Control|max-age=60|", "Cache-Control|public, max-age=60|"
+	const immutable, static = "Cache-Control|max-age=60, immutable", "/static/a"
+	const dated = "Date|Mon, 01 Jan 2001 00:00:00 GMT|Expires|"
+	for name, c := range map[string]struct {
+		path, spec, response, first, second string
+		status                              int
+		later                               time.Duration
+		hit                                 bool
+	}{
+		"no lifetime":           {},
+		"fresh":                 {response: fresh, later: 59 * time.Second, hit: true},
+		"stale":                 {response: fresh, later: time.Minute},
+		"old when it came":      {response: fresh + "Age|50", later: 10 * time.Second},
+		"until a date":          {response: dated + "Mon, 01 Jan 2001 00:01:00 GMT", hit: true},
+		"until no date":         {response: dated + "0"},
+		"not for shared caches": {response: fresh + "Cache-Control|s-maxage=0"},
+		"to be revalidated":     {response: fresh + "Cache-Control|No-Cache"},
+		"private":               {response: public + `Cache-Control|private="x"`},
+		"an error":              {response: public, status: 500},
+		"a reload":              {response: public, second: "Cache-Control|max-age=0"},
+		"a range":               {response: public, second: "Range|bytes=0-0"},
+		"outside its sites":     {response: public, spec: "sites: [a, b, c]"},
+
+		"one login's":             {response: fresh, first: "Cookie|user=ada"},
+		"one key's":               {response: immutable, first: "X-Secret|ada"},
+		"a stranger's to a login": {response: fresh, second: "Authorization|ada"},
+		"public to two logins":    {response: public, first: "Cookie|u=ada", second: "Cookie|u=bob", hit: true},
+		"public, by login":        {response: public + "Vary|cookie", first: "Cookie|u=ada", second: "Cookie|u=bob"},
+		"by anything":             {response: public + "Vary|*"},
+		"by origin, unsaid":       {response: public, first: "Origin|http://a", second: "Origin|http://b"},
+		"compressed, unsaid":      {response: public + "Content-Encoding|br", first: "Accept-Encoding|br"},
+		"with Driftwell's cookie": {response: fresh + "Vary|Cookie", second: "Cookie|Driftwell-Jar=x", hit: true},
+
+		"linearizable":           {path: "/a", response: public},
+		"and immutable":          {path: "/a", response: immutable, hit: true},
+		"immutable and stale":    {path: "/a", response: immutable, later: time.Minute},
+		"static":                 {path: static, first: "Cookie|u=ada", later: 1000 * time.Hour, hit: true},
+		"static, to revalidate":  {path: static, response: "Cache-Control|no-cache", hit: true},
+		"static, but private":    {path: static, response: "Cache-Control|no-store"},
+		"static, with a cookie":  {path: static, response: "Set-Cookie|user=ada"},
+		"static, but missing":    {path: static, status: 404},
+		"not really static":      {path: "/static/../me"},
+		"nor is this":            {path: "/static/..%2feventual"},
+		"static and unchanged":   {path: static, status: 304, first: "If-None-Match|a", second: "If-None-Match|a", hit: true},
+		"but not for a newcomer": {path: static, status: 304, first: "If-None-Match|a"},
+	} {
+		s, path := newShelfWorld(t, c.spec, fields(c.response)...), cmp.Or(c.path, "/eventual")
+		s.status = cmp.Or(c.status, http.StatusOK)
+		s.get(path, fields(c.first)...)
+		s.now += c.later
+		response := s.get(path, fields(c.second)...)
+		if isHit(response) != c.hit || response.StatusCode != s.status || (len(s.attempts) == 1) != c.hit {
+			t.Errorf("%s: got %d %v, after %d attempts", name, response.StatusCode, response.Header, len(s.attempts))
+		}
+	}
+}
+
+func TestAKeptResponseHidesNoWriteThatTheLevelPromises(t *testing.T) {
+	const bounded = "  - {match: GET /bounded, consistency: bounded-staleness}\n"
+	for path, want := range map[string]string{"/linearizable": "6", "/session": "6", "/bounded": "6", "/eventual": "5"} {
+		s := newShelfWorld(t, bounded, "Cache-Control", "public, max-age=60")
+		s.get(path)
+		s.version++
+		token := s.do(request(http.MethodPost, "/elsewhere", "")).Header.Get(headerSession)
+		if response := s.get(path, headerSession, token); bodyOf(response) != want {
+			t.Errorf("%s does not show version %s", path, want)
+		} else if response.Header.Get(headerSession) != token {
+			t.Errorf("%s changed the token", path)
+		}
+		s.version++
+		if s.do(request(http.MethodPut, path, "")); bodyOf(s.get(path)) != "7" {
+			t.Errorf("%s was kept after a write to it", path)
+		}
+	}
+}
+
+func TestAKeptResponseSetsACookieOnlyIfItShowsTheSessionSomethingNew(t *testing.T) {
+	s := newShelfWorld(t, "", "Cache-Control", "public, max-age=60")
+	token := s.get("/session").Header.Get(headerSession)
+	if r := s.get("/session"); !isHit(r) || len(r.Cookies()) != 1 || r.Cookies()[0].Value != token {
+		t.Errorf("a new client got %v", r.Header)
+	}
+	immutable := newShelfWorld(t, "", "Cache-Control", "public, max-age=60, immutable")
+	for i, r := range []*http.Response{
+		s.get("/session", headerSession, token), s.get("/static/a"), s.get("/static/a"),
+		newVisitor(s.world).start(http.MethodGet, home+"/static/b")(), immutable.get("/a"), immutable.get("/a"),
+		s.get("/static/a", "Sec-Fetch-Site", "cross-site"), // at another host than the home
+	} {
+		if r.StatusCode != http.StatusOK || r.Header["Set-Cookie"] != nil || r.Header[headerSession] == nil {
+			t.Errorf("response %d is %d %v", i, r.StatusCode, r.Header)
+		}
+	}
+}
+
+func TestAKeptResponseDropsNoStreamsMarker(t *testing.T) {
+	flagged := http.Header{}
+	exchange.NoStreams.Set(flagged)
+	s := newShelfWorld(t, "", string(exchange.NoStreams), flagged.Get(string(exchange.NoStreams)))
+	s.get("/static/a")
+	marked := s.token(2, 5) + "," + s.token(0, 77)
+	if r := s.get("/static/a", headerSession, marked); !isHit(r) || r.Header.Get(headerSession) != marked {
+		t.Errorf("got %v", r.Header)
+	}
+}
+
+func TestAClientThatHasTheResponseGetsNoBody(t *testing.T) {
+	const monday, tuesday = "Mon, 01 Jan 2001 00:00:00 GMT", "Tue, 02 Jan 2001 00:00:00 GMT"
+	s := newShelfWorld(t, "", "Etag", `"b"`, "Last-Modified", monday, "Date", monday)
+	s.get("/static/a")
+	s.now += 24 * time.Hour
+	for want, headers := range map[int][][]string{
+		304: {{"If-None-Match", `"a", W/"b"`}, {"If-Modified-Since", monday}},
+		200: {{"If-None-Match", `"a"`, "If-Modified-Since", monday}, {"If-Modified-Since", tuesday}},
+	} {
+		for _, header := range headers {
+			if r := s.get("/static/a", header...); r.StatusCode != want || !isHit(r) || r.Header.Get("Date") != tuesday {
+				t.Errorf("%q got %d %v", header, r.StatusCode, r.Header)
+			}
+		}
+	}
+}
+
+// The client has a page of the second release, from another gateway.
+func TestAGatewayThatMissedADeployServesNoOldFileToAClientThatDidNot(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		behind, informed := newShelfWorld(t, ""), newShelfWorld(t, "")
+		behind.get("/static/a")
+		behind.version = 7
+		before := behind.get("/").Header.Get(headerSession)
+		informed.svc.Release, informed.version = 2, 9
+		after := informed.get("/").Header.Get(headerSession)
+
+		behind.locked(func() { behind.down["a"] = true })
+		if r := behind.get("/static/a", headerSession, before); !isHit(r) {
+			t.Errorf("a client of the first release got %d", r.StatusCode)
+		}
+		for _, token := range []string{after, behind.token(2, 9)} {
+			expect(t, behind.get("/static/a", headerSession, token), http.StatusServiceUnavailable, codeUnavailable)
+		}
+
+		behind.locked(func() { behind.down["a"] = false })
+		text := string(testkit.Must(json.Marshal(informed.svc.Spec)))
+		outdated := failing(&exchange.Refused{Code: exchange.Outdated, Release: 2, Spec: text})
+		behind.set("a", inTurn(outdated, informed.members["a"]))
+		behind.path()
+		if got := bodyOf(behind.get("/static/a", headerSession, after)) + bodyOf(behind.get("/static/a")); got != "99" {
+			t.Errorf("once the link was back, the file's versions were %s", got)
+		}
+		if need := behind.attempts[0].req.Need; need.MinVersion != 9 {
+			t.Errorf("a copy of the first release could have met %+v", need)
+		}
+	})
+}
+
+func TestDuringAnUpgradeNothingIsKeptAndTokensNameNoRelease(t *testing.T) {
+	s := newShelfWorld(t, "", "Cache-Control", "max-age=60, immutable")
+	s.cfg.Gate = version.NewGate(version.Oldest)
+	s.get("/a")
+	if r := s.get("/a"); isHit(r) || r.Header.Get(headerSession) != s.token(2, 5) {
+		t.Errorf("got %v", r.Header)
+	}
+}

@@ -1,0 +1,29 @@
+# Cached responses
+
+**The problem.** Most of a page's requests are for files of the image. For an app that can have no readers, such as one on PostgreSQL, each crossed an ocean.
+
+## Options
+
+These are first visits from Paris to a primary in Tokyo, in ms, with real apps and Chromium behind a model of the gateway. The requests that went to the primary are in brackets.
+
+| | No cache | Any `max-age` heeded | `static` routes too | A reader |
+|---|---|---|---|---|
+| WordPress, a post | 913 (6) | 836 (6) | 360 (1) | 188 |
+| DokuWiki | 1,239 (42) | 881 (39) | 575 (2) | 453 |
+| PocketBase's login | 2,099 (32) | 733 (2) | 792 (2) | 436 |
+| Miniflux, which says `immutable` | 1,244 (7) | 600 (2) | 610 (2) | 206 |
+| Node-RED's editor | 6,786 (89) | none allowed | 5,178 (33) | unfit |
+
+HTTP's own headers do little for three of the five, so the tenant's word is needed too. Both are built.
+
+## Decisions
+
+- **A lifetime does not override a level.** An entry notes its version, and must meet the read's need as a copy would. Only `immutable` and `static` say that no write matters.
+- **Tokens name their release.** A page of release 2 must not get a script of release 1 from a gateway that missed the deploy. One way needs no new format: remember the highest version seen under each release, and forward
+  any newer token. But under steady writes nearly every token from another gateway is newer, so a site that is cut off would refuse files that it has. That was reasoned, and not built.
+- **Unknown headers are credentials.** RFC 9111 knows only `Authorization`. Tenants did not ask for this cache, and an API that takes `X-Token` and says `max-age=60` must not begin to leak.
+- **A static 304 is kept,** for requests with the same validators. Otherwise, after a deploy that changes few files, returning browsers would revalidate across the ocean until a new visitor filled the cache.
+  To drop the validators on a miss would instead fetch, every time, a file that is too large to keep.
+- **Hits are not demand.** The planner should not copy gigabytes to a site for the sake of its style sheets.
+
+Requests that miss together are not merged, and ranges and `HEAD` always go to the app.
