@@ -15,6 +15,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/gateway/balance"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -357,12 +358,12 @@ func TestReadsGoToTheNearestCopyThatAnswers(t *testing.T) {
 		read("/session", 30, "b")
 
 		w.set("c", copyAt(30))
-		time.Sleep(maxAvoid)
+		time.Sleep(balance.MaxRest)
 		read("/session", 30, "c")
 		w.down["b"] = true
 		read("/session", 31, "c a")
 		read("/session", 30, "c")
-		time.Sleep(minAvoid)
+		time.Sleep(balance.MinRest)
 		w.set("c", copyAt(31))
 		read("/session", 31, "c")
 
@@ -380,7 +381,7 @@ func TestAWitnessOnThisNodeDoesNotSendReadsToThePrimary(t *testing.T) {
 		w.set("b", copyAt(30))
 		w.set("self", refusing(exchange.NoReader))
 		read("/session", 30, "self b")
-		time.Sleep(maxAvoid)
+		time.Sleep(balance.MaxRest)
 		read("/session", 30, "self b")
 	})
 }
@@ -392,13 +393,13 @@ func TestAReaderIsTriedSoonAfterItHasStarted(t *testing.T) {
 		w.set("b", refusing(exchange.NoReader))
 		for range 10 {
 			read("/session", 30, "b a")
-			time.Sleep(maxAvoid)
+			time.Sleep(balance.MaxRest)
 		}
 		w.set("b", refusing(exchange.Starting))
 		read("/session", 30, "b a")
 		read("/session", 30, "a")
 		w.set("b", copyAt(30))
-		time.Sleep(minAvoid)
+		time.Sleep(balance.MinRest)
 		read("/session", 30, "b")
 	})
 }

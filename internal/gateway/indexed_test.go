@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/gateway/balance"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/readindex"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -92,7 +93,7 @@ func TestACopyThatRefusesCostsFewReadsAnything(t *testing.T) {
 		w.read(t, "/", 300, ocean)
 		working := w.members["b"]
 		w.set("b", failing(&exchange.Refused{Code: exchange.Behind}))
-		if _, slow := w.read(t, "/", 300, ocean); slow > maxCredit/refusalCost {
+		if _, slow := w.read(t, "/", 300, ocean); slow > 1 {
 			t.Errorf("%d reads paid for two trips", slow)
 		}
 		w.set("b", working)
@@ -132,7 +133,7 @@ func TestReadsMakeWayForThePrimarysWrites(t *testing.T) {
 		want                   string
 	}{
 		"a near copy":                              {20 * ms, 0, 40 * ms, "b"},
-		"a distant copy":                           {2 * maxCourtesy, 0, 150 * ms, "a"},
+		"a distant copy":                           {2 * balance.MaxCourtesy, 0, 150 * ms, "a"},
 		"a copy that is busier":                    {20 * ms, 250 * ms, 40 * ms, "a"},
 		"the same, when the writes are far behind": {20 * ms, 250 * ms, 150 * ms, "b"},
 	} {

@@ -32,7 +32,7 @@ func (g *Gateway) Refuse(text []byte, r *http.Request) []byte {
 	state := g.stateOf(svc.ID)
 	svc = state.newestRules.update(svc)
 	route := svc.Router.Route(r)
-	throttle := state.throttle(route.Write)
+	throttle := state.throttle(svc, route)
 	if throttle.hasRoom(r) { // Unlike refuses, this does not count the request, which ServeHTTP will do.
 		return nil
 	}

@@ -56,9 +56,9 @@ func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 			t.Error("a read was refused for want of room for writes")
 		}
 		for range minWindow {
-			w.services["shop"].reads.enter(Proxies{}.clientOf(write))
+			w.services["shop"].primaryReads.enter(Proxies{}.clientOf(write))
 		}
-		w.services["shop"].reads.window = minWindow
+		w.services["shop"].primaryReads.window = minWindow
 		if !passes(request(http.MethodGet, HealthPath, "")) {
 			t.Error("a health check was refused")
 		}

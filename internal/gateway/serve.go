@@ -52,7 +52,7 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 	} else if v.serveCached(route) {
 		return nil
 	}
-	throttle := v.state.throttle(route.Write)
+	throttle := v.state.throttle(v.svc, route)
 	if p := throttle.refuse(v.r); p != nil {
 		v.seen.Unanswered = true
 		return p

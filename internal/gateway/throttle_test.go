@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -161,21 +160,6 @@ func TestAWriteThatIsStillWaitingIsCancelledSoonAfterItsClientLeaves(t *testing.
 		}
 		if w.services["shop"].writes.window != 0 {
 			t.Error("a client that left was taken for an overload")
-		}
-	})
-}
-
-func TestAnOverloadedCopysReadsDoNotGoToThePrimary(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w := newWorld(t)
-		w.svc.Spec.Readers = spec.ReadersLive
-		w.rtt["a"], w.rtt["c"] = time.Second, 2*time.Second
-		w.set("a", primaryAt("a", 1))
-		w.set("b", inTurn(failing(&exchange.Refused{Code: exchange.Overloaded}), primaryAt("b", 1)))
-		expect(t, w.do(request(http.MethodGet, "/session", "")), http.StatusServiceUnavailable, exchange.Overloaded)
-		expect(t, w.do(request(http.MethodGet, "/session", "")), http.StatusOK, "")
-		if got := w.path(); got != "b b" {
-			t.Errorf("the reads went to %q", got)
 		}
 	})
 }
