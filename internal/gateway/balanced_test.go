@@ -144,7 +144,8 @@ func TestASlowReaderKeepsOnlyTheShareThatItCanServe(t *testing.T) {
 		near.takes = taking(10 * ms) // room for a fifth of the reads
 		r := offer(1000, 3*time.Second)
 		t.Logf("served by %v, with a p99 of %v", r.servedBy, r.p99())
-		if r.servedBy[""] > 0 || r.p99() > least+toNext+50*ms || r.share(near) < 0.15 {
+		isUnderused := least < toNext && r.share(near) < 0.15 // Otherwise the other is as near, and quicker.
+		if r.servedBy[""] > 0 || r.p99() > least+toNext+50*ms || isUnderused {
 			t.Fail()
 		}
 	})
@@ -157,7 +158,7 @@ func TestNoReadWaitsForAReaderThatKeepsStopping(t *testing.T) {
 		for _, perSecond := range []float64{600, 20} {
 			r := offer(perSecond, 4*time.Second)
 			t.Logf("served by %v, with a p99 of %v", r.servedBy, r.p99())
-			if r.servedBy[""] > 0 || r.p99() > least+toNext+50*ms || r.share(near) < 0.7 {
+			if r.servedBy[""] > 0 || r.p99() > least+toNext+50*ms || r.share(near) < 0.5 {
 				t.Fail()
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 
@@ -52,11 +51,7 @@ func newProblem(status int, code exchange.Code, detail string) *problem {
 
 // refusal promises that the request had no effect and never will.
 func refusal(code exchange.Code, detail string) *problem {
-	p := newProblem(http.StatusServiceUnavailable, code, detail)
-	if code == exchange.Overloaded {
-		p.retrySeconds = 1 + rand.N(minRetrySeconds)
-	}
-	return p
+	return newProblem(http.StatusServiceUnavailable, code, detail)
 }
 
 func outcomeUnknown(key, reason string) *problem {

@@ -100,7 +100,7 @@ func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttl
 	start, client := time.Now(), req.Client()
 	throttle.enter(client)
 	answer, p := v.deliver(req)
-	throttle.leave(client, time.Since(start), answer, p)
+	throttle.leave(v.r.Context(), client, time.Since(start), answer, p)
 	return answer, p
 }
 

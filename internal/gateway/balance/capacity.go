@@ -11,9 +11,9 @@ const (
 	appSamples = 256
 	// appSpread is how many times its usual time the app may take before the rest counts as a wait.
 	appSpread = 2
-	// A measurement counts in full for freshFor, and then fades over as long again. So a member that has lost all
-	// of its reads gets some back.
-	freshFor = 500 * time.Millisecond
+	// Once a member has been left alone for idleAfter, its wait is taken to fall by one part in drainShare of the time
+	// that passes. So one that has lost all of its reads gets some back, and the sooner the less it was behind.
+	idleAfter, drainShare = 50 * time.Millisecond, 4
 	// A member is silent once so many reads in a row have no answer. Fewer may just be slow ones.
 	silentReads = 4
 	// probeEvery is how often a silent member is sent a read all the same, since those that it has may be long polls.
@@ -66,6 +66,7 @@ func (c Candidate) Send(now, usual time.Duration) Ticket {
 	if c.unanswered == 0 || wasIdle {
 		c.unanswered, c.silentSince = 0, now
 	}
+	c.waited = c.drained(now)
 	c.inFlight, c.unanswered, c.sentAt = c.inFlight+1, c.unanswered+1, now
 	return t
 }
@@ -114,14 +115,15 @@ func (t Ticket) lateness(now time.Duration) time.Duration {
 }
 
 func (c *capacity) sample(now time.Duration, t Ticket, wait time.Duration) {
-	c.waited *= c.freshness(now)
 	c.waited += sampleWeight * (float64(max(wait-noise, 0)) - c.waited)
 	c.crowd += sampleWeight * (float64(t.othersFlying) - c.crowd)
 	c.inFlight, c.sampledAt = c.inFlight-1, now
 }
 
-func (c *capacity) freshness(now time.Duration) float64 {
-	return min(max(2-float64(now-c.sampledAt)/float64(freshFor), 0), 1)
+// drained returns what is left of c.waited.
+func (c *capacity) drained(now time.Duration) float64 {
+	idle := max(now-max(c.sampledAt, c.sentAt)-idleAfter, 0)
+	return max(c.waited-float64(idle)/drainShare, 0)
 }
 
 // wait returns how much longer than at an idle member a read that is sent now is expected to take.
@@ -135,7 +137,7 @@ func (c *capacity) wait(now, trip, usual time.Duration) time.Duration {
 }
 
 func (c *capacity) queueWait(now time.Duration) time.Duration {
-	return time.Duration(c.waited * c.freshness(now) * float64(c.inFlight+1) / (c.crowd + 1))
+	return time.Duration(c.drained(now) * float64(c.inFlight+1) / (c.crowd + 1))
 }
 
 // silence returns for how long a reply, to any read, has been overdue.

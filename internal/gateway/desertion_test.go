@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// impatiently sends 160 requests a second. Each client makes up to six attempts, and leaves each after half a second.
+// It returns the share of the last second's requests whose first attempt was answered, and how many were refused.
+func (w *world) impatiently(method, path string, length time.Duration) (firstTime float64, refusals int64) {
+	const perSecond = 160
+	var clients sync.WaitGroup
+	var prompt, refused atomic.Int64
+	for began := time.Now(); time.Since(began) < length; <-time.After(time.Second / perSecond) {
+		isLast := time.Since(began) >= length-time.Second
+		clients.Go(func() {
+			for attempt := range 6 {
+				client, leave := context.WithTimeout(context.Background(), 500*ms)
+				resp := w.do(request(method, path, "").WithContext(client))
+				answered := resp.StatusCode == http.StatusOK && client.Err() == nil
+				if resp.Header.Get(headerError) == string(exchange.Overloaded) {
+					refused.Add(1)
+					<-client.Done()
+				}
+				if leave(); answered {
+					if attempt == 0 && isLast {
+						prompt.Add(1)
+					}
+					return
+				}
+			}
+		})
+	}
+	clients.Wait()
+	return float64(prompt.Load()) / perSecond, refused.Load()
+}
+
+// The requests wait where no member sees them, and cost as much after their clients have left. The load is 80%.
+func TestAStormOfRetriesEndsThoughNoMemberRefusesAnything(t *testing.T) {
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		testkit.Bubble(t, func(t *testing.T) {
+			w, idleAt := newWorld(t), time.Now().Add(2*time.Second) // It begins with a stall.
+			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				var wait time.Duration
+				w.locked(func() {
+					wait = max(time.Until(idleAt), 0) + 5*ms
+					idleAt = time.Now().Add(wait)
+				})
+				if !notify.Sleep(ctx, wait) {
+					return nil, ctx.Err()
+				}
+				return primaryAt("a", 1)(ctx, req)
+			})
+			if firstTime, _ := w.impatiently(method, "/", 40*time.Second); firstTime < 1 {
+				t.Errorf("in the end, %.0f%% of %s requests are answered at their first attempt", 100*firstTime, method)
+			}
+		})
+	}
+}
+
+func TestLongPollsThatTheirClientsLeaveAreNoOverload(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			if req.URI == "/poll" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return primaryAt("a", 1)(ctx, req)
+		})
+		var other sync.WaitGroup
+		defer other.Wait()
+		other.Go(func() {
+			for range 8 {
+				w.do(request(http.MethodGet, "/", ""))
+				<-time.After(2 * time.Second)
+			}
+		})
+		if _, refusals := w.impatiently(http.MethodGet, "/poll", 12*time.Second); refusals > 0 {
+			t.Errorf("%d polls were refused", refusals)
+		}
+	})
+}
