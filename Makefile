@@ -246,6 +246,11 @@ bench-rate: can-run
 bench-reads: can-run
 	$(BENCH) -timeout 1h -bench 'Reads$$' -state-mib 1024 $(BENCHFLAGS)
 
+## bench-slow-copy: what a copy that is short of CPU, or keeps stopping, costs the reads near it (about 5 minutes)
+.PHONY: bench-slow-copy
+bench-slow-copy: can-run
+	$(BENCH) -timeout 1h -bench 'SlowCopy$$' -state-mib 256 $(BENCHFLAGS)
+
 ## bench-bytes: bytes, CPU, memory and disk for four kinds of store, then the bounds at full size (70 minutes, 55 GB of disk)
 bench-bytes: can-run
 	$(BENCH) -timeout 3h -bench 'Bytes(Quaystall|Rollback|Bolt|Random)' $(BENCHFLAGS) || failed=1; \

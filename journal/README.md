@@ -43,6 +43,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Readers](readers.md) | How can an unmodified app answer from a copy? |
 | [Tampering](tampering.md) | How is a reader kept from answering with data that it changed itself? |
 | [Read index](read-index.md) | How can a copy answer a linearizable read, and when is that worth it? |
+| [One balancer for reads](balancer.md) | Which copy is sent a read when some are slow, and when is a second? |
 | [Gateways confirm the primary](gateways-confirm.md) | How does a linearizable read take one trip, with no clock? |
 | [Browsers' sessions](browser-sessions.md) | When can a browser's cookies stand for all that it has seen? |
 | [Cached responses](cached-responses.md) | What may a gateway serve with no copy at all? |

@@ -45,6 +45,8 @@ in time for the sake of a wait that is rarely paid.
 
 ## Detours
 
+This rule is now a part of [the balancer](balancer.md).
+
 A read that need not go to the primary tries the nearest member first. A member that refuses is avoided for 100 ms,
 doubling to 4 s, after which a single read goes to look. Letting all reads through when the time was up would have cost
 one round trip's worth of them a detour each time, which is enough to show at p99 (reasoned, not measured). A copy that

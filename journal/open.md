@@ -144,7 +144,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **Refusals can take half of a small node's CPU.** With one core for a gateway and its app, useful answers at four times capacity are 18–28% of it for the quickest app, 67–73% for Quaystall,
   and 81–108% for the others. At twice the load three cases of eight miss 90%, with 67–89%. The two quick apps' p99 is then up to 2.4 s ([the table](overload.md#where-it-stands)).
   A node that serves HTTPS lacks the cheaper refusals. **With two cores, five cases of eight miss 90% at four times capacity, and three at twice** ([the table](overload.md#with-two-cores)).
-  The clients were short of CPU in the heaviest of those, and nodes of more cores have not been measured. In an overload all reads often go to one copy, while the reader beside the primary is idle.
+  The clients were short of CPU in the heaviest of those, and nodes of more cores have not been measured. Neither table has been measured again with [the balancer](balancer.md).
 - A gateway that refuses for want of its own CPU is reported by the primary, so not while there is none, and it does not set `driftwell_overloaded`. Many services with under 64 requests in progress each can still saturate a node unrefused.
 - Live readers may still restart in an overload of a one-core node. Since they were given longer to drain, **one was started in 6 overloads** on one core, and none in 27 on two. That is too few to show a gain.
 - **On one-core nodes, five failovers of eight at 80% had refusals, and two were normal within 5 s.** The abandoned attempts of a backlog take the spare CPU

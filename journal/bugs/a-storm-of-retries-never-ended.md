@@ -1,0 +1,13 @@
+# A storm of retries never ended
+
+**How it showed.** Twelve nodes and their clients shared four cores. At 575 requests/s, impatient clients abandoned some 900,000 attempts, and not one was refused.
+
+**Found by.** A run of the main job on a starved machine, at eb61d048. Its generator was starved too, and that run has not been repeated. The test's model shows the same storm.
+
+**Cause.** A gateway throttled only after a member's refusal, or when its own run queue was long. Requests that wait in the kernel or on a link show in neither.
+Their clients leave and retry, and the work for those who have left keeps the rest waiting.
+
+**Fix.** The gateway counts the clients that leave (`gateway/desertion.go`), and starts a window after four seconds in which a third have, unless most answers were prompt. That exception spares long polls.
+For 15 s after the last such client, late answers shrink the window too. In a trial without that, the window opened as soon as the queue had drained, and the waiting retries brought the storm back within two seconds.
+
+**Tests.** `TestAStormOfRetriesEndsThoughNoMemberRefusesAnything`, `TestLongPollsThatTheirClientsLeaveAreNoOverload`.
