@@ -42,6 +42,9 @@ var (
 	seedsDir = flag.String("seeds", "", "where seeded states are kept between runs (default: build/seed)")
 	cores    = flag.Int("cores", 0, "confine each node, with its containers, to that many cores (default: the benchmark's own choice, mostly none)")
 
+	lossPercent  = flag.Float64("loss-percent", -1, "carry single packets between sites, and lose that share of them")
+	noisePercent = flag.Float64("noise-percent", 0, "withhold every node's processors for that share of the time")
+
 	impatient = flag.Bool("impatient", true, "clients abandon an attempt after 0.3 to 3 s and retry, often at another site")
 	browsers  = flag.Float64("browsers", 0, "the share of clients that are browsers in all that they send and keep")
 )
@@ -116,6 +119,10 @@ func withRoom(topology devcluster.Topology, stateBytes int64) devcluster.Topolog
 	for i := range topology.Sites {
 		topology.Sites[i].Disk = sizeName(2*stateBytes + 16*GiB)
 		topology.Sites[i].Cores = cmp.Or(*cores, topology.Sites[i].Cores)
+		topology.Sites[i].NoisePercent = *noisePercent
+	}
+	if *lossPercent >= 0 {
+		topology.LossPercent = lossPercent
 	}
 	return topology
 }

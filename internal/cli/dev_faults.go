@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,20 @@ func newDevActionCommand(use, short string, act func(context.Context, *devCluste
 	}
 }
 
+// newShareCommand makes a command that sets a percentage, for one target or everywhere.
+func newShareCommand(name, short string, set func(*devCluster, context.Context, string, float64) error) *cobra.Command {
+	var at string
+	cmd := newDevActionCommand(name+" PERCENT", short, func(ctx context.Context, c *devCluster, args []string) error {
+		percent, err := strconv.ParseFloat(strings.TrimSuffix(args[0], "%"), 64)
+		if isShare := percent >= 0 && percent <= 100; err != nil || !isShare {
+			return usagef("%q is not a percentage, such as 1 or 0.5", args[0])
+		}
+		return set(c, ctx, at, percent)
+	})
+	cmd.Flags().StringVar(&at, "at", devcluster.Everywhere, "the `node` or site (default: all)")
+	return cmd
+}
+
 func newDevProcessCommands() []*cobra.Command {
 	var extra devcluster.Extra
 	start := newFaultCommand("start", "Start a node that is down, at the addresses it had",
@@ -45,6 +60,8 @@ func newDevProcessCommands() []*cobra.Command {
 		newFaultCommand("power-off", "Kill a node, drop what it had not synced, and tell no other node", (*devCluster).PowerOff),
 		newFaultCommand("pause", "Stop a node and its containers where they are", (*devCluster).Pause),
 		newFaultCommand("resume", "Let a paused node go on", (*devCluster).Resume),
+		newShareCommand("noise", "Withhold the processors of a node or site, or of all nodes, for a share of the time",
+			(*devCluster).Noise),
 	}
 }
 
@@ -96,7 +113,9 @@ func newDevNetworkCommands() []*cobra.Command {
 	slow.Flags().DurationVar(&slowness.Jitter, "jitter", 0, "the most to add at random, in each direction")
 	slow.Flags().Float64Var(&slowness.Mbit, "mbit", 0, "the `rate` to allow in each direction, in Mbit/s")
 
-	heal := newDevActionCommand("heal", "Undo every isolate, cut and slow",
+	heal := newDevActionCommand("heal", "Undo every isolate, cut, slow and lose",
 		func(ctx context.Context, cluster *devCluster, _ []string) error { return cluster.Heal(ctx) })
-	return []*cobra.Command{isolate, cut, slow, heal}
+	lose := newShareCommand("lose", "Lose a share of the packets of a node or site, or of those between all sites",
+		(*devCluster).Lose)
+	return []*cobra.Command{isolate, cut, slow, lose, heal}
 }

@@ -50,7 +50,12 @@ func (s *supervisor) boot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return inParallel(s.nodes, func(m *machine) error { return s.awaitReady(ctx, m, config) })
+	return inParallel(s.nodes, func(m *machine) error {
+		if err := s.awaitReady(ctx, m, config); err != nil {
+			return err
+		}
+		return m.perform(ctx, request{Verb: verbNoise, Percent: s.plan.Topology.site(m.site).NoisePercent})
+	})
 }
 
 // awaitReady waits until m is healthy and in touch with every other node.

@@ -28,6 +28,9 @@ import (
 // there is one.
 const Catalog = "catalog"
 
+// Everywhere is the target that stands for all nodes, in [Cluster.Lose] and [Cluster.Noise].
+const Everywhere = ""
+
 // minMbit is a rate at which one packet takes about a second.
 const minMbit = 0.01
 
@@ -197,7 +200,19 @@ func (c *Cluster) Slow(ctx context.Context, a, b string, slowness Slowness) erro
 	return c.do(ctx, request{Verb: verbSlow, Target: a, Other: b, Slowness: slowness})
 }
 
-// Heal undoes every Isolate, Cut and Slow.
+// Lose sets the share of packets that is lost, each way, between the target and all other nodes. With
+// [Everywhere] it is those between all sites. The topology must have [Topology.LossPercent].
+func (c *Cluster) Lose(ctx context.Context, target string, percent float64) error {
+	return c.do(ctx, request{Verb: verbLose, Target: target, Percent: percent})
+}
+
+// Noise sets the share of the time for which the target's host withholds its processors, in stalls
+// that come about ten times a second. The target may be [Everywhere]. It outlasts restarts.
+func (c *Cluster) Noise(ctx context.Context, target string, percent float64) error {
+	return c.do(ctx, request{Verb: verbNoise, Target: target, Percent: percent})
+}
+
+// Heal undoes every Isolate, Cut, Slow and Lose.
 func (c *Cluster) Heal(ctx context.Context) error { return c.do(ctx, request{Verb: verbHeal}) }
 
 type verb string
@@ -222,6 +237,8 @@ const (
 	verbIsolate     verb = "isolate"
 	verbCut         verb = "cut"
 	verbSlow        verb = "slow"
+	verbLose        verb = "lose"
+	verbNoise       verb = "noise"
 	verbHeal        verb = "heal"
 )
 
@@ -231,6 +248,7 @@ type request struct {
 	Target, Other string
 	OneWay        bool
 	LeaveBytes    int64
+	Percent       float64
 	Slowness      Slowness
 	Extra         Extra
 }

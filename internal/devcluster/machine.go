@@ -55,9 +55,11 @@ type machine struct {
 	network     *relay.Network
 	logger      *slog.Logger
 
-	mu         sync.Mutex // one request at a time
-	diskFailed bool
-	run        atomic.Pointer[run] // the latest; status reads it without the lock
+	mu           sync.Mutex // one request at a time
+	diskFailed   bool
+	noisePercent float64
+	endNoise     func()              // nil unless the machine is being stalled
+	run          atomic.Pointer[run] // the latest; status reads it without the lock
 }
 
 // run is one life of a machine's process.
@@ -118,6 +120,8 @@ func (m *machine) perform(ctx context.Context, req request) error {
 		return m.pause()
 	case verbResume:
 		return m.resume()
+	case verbNoise:
+		return m.setNoise(req.Percent)
 	}
 	if !m.isNode() {
 		return errors.New("only nodes have a disk of their own")
@@ -180,6 +184,7 @@ func (m *machine) start(ctx context.Context, extra Extra) error {
 	if err := m.spawn(extra); err != nil {
 		return fmt.Errorf("start %s: %w", m.name, err)
 	}
+	m.makeNoise()
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	return m.await(ctx, func() error {
@@ -268,6 +273,7 @@ func (m *machine) halt() error {
 	if r == nil {
 		return nil
 	}
+	m.quieten()
 	_ = r.process.Kill() // first, so that it never sees a container die; it may have ended already
 	m.thawDisk()
 	// Its flusher must outlive it, to free any thread that was waiting for one of its own mounts.
@@ -341,6 +347,7 @@ func (m *machine) pause() error {
 	if r == nil {
 		return errDown
 	}
+	m.quieten()
 	if err := m.cgroup.Freeze(pauseTimeout); err != nil && !errors.Is(err, cgroup.ErrNotSettled) {
 		return err
 	}
@@ -353,6 +360,8 @@ func (m *machine) resume() error {
 	if r == nil {
 		return errDown
 	}
-	r.paused.Store(false)
+	if r.paused.Swap(false) {
+		defer m.makeNoise()
+	}
 	return m.cgroup.Thaw()
 }

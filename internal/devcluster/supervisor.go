@@ -127,8 +127,13 @@ func (s *supervisor) perform(ctx context.Context, req request) error {
 		return nil
 	case verbIsolate, verbCut, verbSlow:
 		return s.disturb(req)
+	case verbLose:
+		return s.lose(req.Target, req.Percent)
 	}
 	targets, err := s.find(req.Target, s.nodes)
+	if req.Verb == verbNoise && req.Target == Everywhere {
+		targets, err = s.nodes, nil
+	}
 	if err != nil {
 		return err
 	}
@@ -149,7 +154,7 @@ func (s *supervisor) disturb(req request) error {
 	if err != nil {
 		return err
 	}
-	far := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return slices.Contains(near, m) })
+	far := s.allBut(near)
 	if req.Verb != verbIsolate {
 		if far, err = s.find(req.Other, s.machines); err != nil {
 			return err
@@ -169,6 +174,32 @@ func (s *supervisor) disturb(req request) error {
 		s.network.Cut(to, from)
 	}
 	return nil
+}
+
+func (s *supervisor) lose(target string, percent float64) error {
+	if s.plan.Topology.LossPercent == nil {
+		return errors.New("this cluster's network cannot lose packets: start it with `loss_percent: 0` in its topology")
+	}
+	if !within(percent, 100) {
+		return errors.New("the share that is lost must be from 0 to 100 percent")
+	}
+	if target == Everywhere {
+		return inParallel(s.plan.Topology.Sites, func(site Site) error { return s.lose(site.Name, percent) })
+	}
+	near, err := s.find(target, s.nodes)
+	if err != nil {
+		return err
+	}
+	if !near[0].isNode() {
+		return errors.New("only the links between nodes can lose packets")
+	}
+	s.network.Lose(names(near), names(s.allBut(near)), percent)
+	s.network.Lose(names(s.allBut(near)), names(near), percent)
+	return nil
+}
+
+func (s *supervisor) allBut(these []*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return slices.Contains(these, m) })
 }
 
 // find returns the machines that target names. A site stands for those of

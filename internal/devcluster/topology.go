@@ -45,6 +45,10 @@ type Topology struct {
 	RTTMillis map[string]map[string]float64 `yaml:"rtt_ms" json:"rtt_ms"`
 	// LinkMbit limits each direction between each pair of sites. Zero means 1,000.
 	LinkMbit float64 `yaml:"link_mbit" json:"link_mbit"`
+	// LossPercent is the share of the packets between nodes at different sites that is lost, in each direction.
+	// If it is set, even to zero, the network carries single packets and [Cluster.Lose] works. That takes more CPU
+	// than relaying streams, so it is unset by default. Set it to study the nodes' own TCP. See journal/packet-loss.md.
+	LossPercent *float64 `yaml:"loss_percent" json:"loss_percent"`
 }
 
 // Site is a place with nodes, which are named NAME-1, NAME-2 and so on.
@@ -57,6 +61,8 @@ type Site struct {
 	Disk  string  `yaml:"disk" json:"disk"`   // of each node; empty means 16GiB, which is sparse
 	// Cores confines each node, with its containers, to that many of this machine's. Zero means all of them.
 	Cores int `yaml:"cores" json:"cores"`
+	// NoisePercent is the share of the time for which each node's host withholds its processors.
+	NoisePercent float64 `yaml:"noise_percent" json:"noise_percent"`
 }
 
 // DefaultTopology has two sites on each of three continents.
@@ -104,6 +110,7 @@ func (t Topology) check() error {
 	}
 	require(len(t.Sites) > 0, "there are no sites")
 	require(t.LinkMbit == 0 || t.LinkMbit >= minMbit, "link_mbit must be at least %g", minMbit)
+	require(t.LossPercent == nil || within(*t.LossPercent, 100), "loss_percent must be from 0 to 100")
 	sites, nodes := map[string]bool{}, 0
 	for _, s := range t.Sites {
 		require(siteName.MatchString(s.Name), "site %q: a name is up to 40 lower-case letters, digits and inner hyphens", s.Name)
@@ -112,6 +119,8 @@ func (t Topology) check() error {
 		require(math.Abs(s.Lat) <= 90 && math.Abs(s.Lon) <= 180, "site %q: lat must be within ±90 and lon within ±180", s.Name)
 		require(s.Nodes >= 0, "site %q: nodes must not be negative", s.Name)
 		require(s.Cores >= 0, "site %q: cores must not be negative", s.Name)
+		require(within(s.NoisePercent, maxNoisePercent),
+			"site %q: noise_percent must be from 0 to %d", s.Name, maxNoisePercent)
 		require(s.diskBytes() >= minDiskBytes, "site %q: disk must be a size such as 24GiB, and at least 16MiB", s.Name)
 		sites[s.Name] = true
 		nodes += min(max(s.Nodes, 1), maxNodes+1)
@@ -128,6 +137,8 @@ func (t Topology) check() error {
 	}
 	return errors.Join(mistakes...)
 }
+
+func within(percent, most float64) bool { return percent >= 0 && percent <= most }
 
 // namesMachine reports whether name, as a target, could mean something other than a site.
 func (t Topology) namesMachine(name string) bool {

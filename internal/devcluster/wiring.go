@@ -51,6 +51,9 @@ func (s *supervisor) wire() (err error) {
 		Mbit:     cmp.Or(topology.LinkMbit, defaultLinkMbit),
 		Identify: s.identifyMember,
 	}
+	if topology.LossPercent != nil {
+		config.LossPercent = *topology.LossPercent
+	}
 	for _, m := range s.machines {
 		config.Hosts = append(config.Hosts, relay.Host{Name: m.name, Site: m.site, IP: m.sourceIP})
 	}
@@ -150,27 +153,49 @@ func (s *supervisor) wireNodes(catalog string) error {
 	if err != nil {
 		return err
 	}
+	advertised, err := s.wirePeers()
+	if err != nil {
+		return err
+	}
 	for _, m := range s.nodes {
-		peer, advertised, peerErr := s.relayedAddress(m)
 		gateway, gatewayErr := reserveAddress()
 		admin, adminErr := reserveAddress()
-		if err := errors.Join(peerErr, gatewayErr, adminErr); err != nil {
+		if err := errors.Join(gatewayErr, adminErr); err != nil {
 			return err
 		}
-		if s.plan.Direct {
-			advertised = peer
-		}
-		m.listen, m.admin, m.peer, m.extra = gateway, admin, peer, s.plan.Extra
+		m.listen, m.admin, m.extra = gateway, admin, s.plan.Extra
 		site := s.plan.Topology.site(m.site)
 		// Nodes take their cores in turn, and share some only if there are too few.
 		own := min(site.Cores, len(cpus))
 		m.cpus, cpus = cpus[:own], slices.Concat(cpus[own:], cpus[:own])
 		m.args = []string{
-			"node", "--site", m.site, "--gateway", gateway, "--admin", admin, "--peer", peer, "--advertise", advertised,
+			"node", "--site", m.site, "--gateway", gateway, "--admin", admin,
+			"--peer", m.peer, "--advertise", advertised[m.name],
 			"--source-ip", m.sourceIP.String(), "--catalog", catalog, "--domain", "localhost", fmt.Sprintf("--location=%g,%g", site.Lat, site.Lon),
 		}
 	}
 	return nil
+}
+
+// wirePeers gives each node an address to listen on for the others, and returns those at which they reach it.
+func (s *supervisor) wirePeers() (advertised map[string]string, err error) {
+	advertised, listeners := map[string]string{}, map[string]netip.AddrPort{}
+	for _, m := range s.nodes {
+		if m.peer, advertised[m.name], err = s.relayedAddress(m); err != nil {
+			return nil, err
+		}
+		if listeners[m.name] = netip.MustParseAddrPort(m.peer); s.plan.Direct {
+			advertised[m.name] = m.peer
+		}
+	}
+	if s.plan.Topology.LossPercent == nil {
+		return advertised, nil
+	}
+	routed, err := s.network.Route(listeners)
+	for name, address := range routed {
+		advertised[name] = address.String()
+	}
+	return advertised, err
 }
 
 // usableCPUs lists those on which this process may run.

@@ -173,7 +173,7 @@ func (f *flow) deliverPiece(ctx context.Context, p piece) bool {
 	rest, begun := p.data, false
 	begin := func() {
 		if len(p.data) > 0 && len(p.data) <= maxPromptBytes && f.path.state.Load().open() && !f.conn.forgotten.Load() {
-			f.count(p)
+			f.path.link.count(len(p.data))
 			rest, begun = transmit(raw, p.data, false), true
 		}
 	}
@@ -188,15 +188,14 @@ func (f *flow) deliverPiece(ctx context.Context, p piece) bool {
 			_ = f.target.CloseWrite() // it may be gone already
 			return false
 		}
-		f.count(p)
+		f.path.link.count(len(p.data))
 	}
 	return len(rest) == 0 || len(transmit(raw, rest, true)) == 0
 }
 
 // count comes before a piece is written, so that whoever has the bytes also finds them in the count.
-func (f *flow) count(p piece) {
-	link := f.path.link
-	link.bytes.Add(int64(len(p.data)))
-	link.writes.Add(1)
-	link.packets.Add(int64((len(p.data) + segmentBytes - 1) / segmentBytes))
+func (l *link) count(bytes int) {
+	l.bytes.Add(int64(bytes))
+	l.writes.Add(1)
+	l.packets.Add(int64((bytes + segmentBytes - 1) / segmentBytes))
 }

@@ -11,6 +11,8 @@ const (
 	// credit is how much idle time a link makes up for, so that a flow that is
 	// woken late still gets the full rate.
 	credit = 4 * time.Millisecond
+	// maxQueue is how long a packet may wait for a link. One that would wait longer is dropped, as by a router.
+	maxQueue = 100 * time.Millisecond
 )
 
 // limiter shares out one direction of a link. It reads no clock. A nil limiter has no limit.
@@ -68,6 +70,20 @@ func (l *limiter) reserve(s *share, bytes int, now time.Time) (sent time.Time, q
 	s.finish = l.free
 	l.waiting++
 	return l.free, true
+}
+
+// enqueue books the link for a packet, behind all others, and returns when it will have been sent.
+func (l *limiter) enqueue(bytes int, now time.Time) (sent time.Time, fits bool) {
+	if l == nil {
+		return now, true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.free.Sub(now) > maxQueue {
+		return now, false
+	}
+	l.free = later(l.free, now.Add(-credit)).Add(l.timeFor(bytes))
+	return later(l.free, now), true
 }
 
 func (l *limiter) leave() {

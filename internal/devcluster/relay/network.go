@@ -7,10 +7,11 @@
 //
 // A cut path behaves as a real one does: nothing arrives, not even the news that
 // the other end has closed, and no error is raised. What was held arrives when
-// the path is healed. Loss, congestion control and TCP's own timeouts are not modelled.
+// the path is healed. A relay ends each TCP connection, so it cannot show loss,
+// congestion control or TCP's own timeouts. [Network.Route] can: it carries single packets.
 //
-// A [Network] owns a goroutine for its clock, one for each listener and four
-// for each connection. All have ended when [Network.Close] returns.
+// A [Network] owns a goroutine for its clock, one for each listener and routed path,
+// and four for each connection. All have ended when [Network.Close] returns.
 package relay
 
 import (
@@ -39,6 +40,8 @@ type Config struct {
 	Delay func(from, to string) time.Duration
 	// Mbit limits each direction between each pair of sites. Zero means no limit.
 	Mbit float64
+	// LossPercent is the share of the routed packets that is lost in each direction between sites.
+	LossPercent float64
 	// Pooled makes a new connection cost no round trip, as if a proxy had kept one open.
 	// Off by default, since a real connection does cost one. Turn it on for the bare container that benchmarks compare with, whose p99
 	// excess was otherwise 175 ms. See journal/baseline.md.
@@ -70,6 +73,7 @@ type Traffic struct {
 type link struct {
 	from, to               string
 	delay                  time.Duration
+	lossPercent            float64
 	limit                  *limiter
 	bytes, writes, packets atomic.Int64
 }
@@ -85,6 +89,7 @@ type path struct {
 type pathState struct {
 	cut, unplugged bool
 	impairment     Impairment
+	lossPercent    float64
 	limit          *limiter
 	replaced       chan struct{}
 }
@@ -136,7 +141,7 @@ func New(config Config) (*Network, error) {
 				links[sites] = n.addLink(config, from.Site, to.Site)
 			}
 			p := &path{from: from, to: to, link: links[sites]}
-			p.state.Store(&pathState{limit: p.link.limit, replaced: make(chan struct{})})
+			p.state.Store(&pathState{limit: p.link.limit, lossPercent: p.link.lossPercent, replaced: make(chan struct{})})
 			from.paths[to.Name] = p
 		}
 	}
@@ -148,7 +153,7 @@ func New(config Config) (*Network, error) {
 func (n *Network) addLink(config Config, from, to string) *link {
 	l := &link{from: from, to: to}
 	if from != to {
-		l.delay, l.limit = config.Delay(from, to), newLimiter(config.Mbit)
+		l.delay, l.limit, l.lossPercent = config.Delay(from, to), newLimiter(config.Mbit), config.LossPercent
 		n.links = append(n.links, l)
 	}
 	return l
@@ -184,13 +189,20 @@ func (n *Network) Impair(from, to []string, impairment Impairment) {
 	})
 }
 
-// Heal undoes every cut and impairment. Unplugged hosts stay so.
+// Lose sets the share of the routed packets that is lost on the way from some hosts to others.
+func (n *Network) Lose(from, to []string, percent float64) {
+	n.change(from, to, func(_ *path, s *pathState) { s.lossPercent = percent })
+}
+
+// Heal undoes every cut, impairment and change of loss. Unplugged hosts stay so.
 func (n *Network) Heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, h := range n.hosts {
 		for _, p := range h.paths {
-			p.update(func(p *path, s *pathState) { s.cut, s.impairment, s.limit = false, Impairment{}, p.link.limit })
+			p.update(func(p *path, s *pathState) {
+				s.cut, s.impairment, s.limit, s.lossPercent = false, Impairment{}, p.link.limit, p.link.lossPercent
+			})
 		}
 	}
 }
