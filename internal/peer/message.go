@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -94,6 +95,8 @@ type sender struct {
 	receiving atomic.Bool
 	// pongs is the number of the last pong that this process gave the node.
 	pongs atomic.Uint64
+	// replies counts the packets sent to the node, on the connections that it has made.
+	replies socket.Packets
 
 	mu      sync.Mutex
 	current origin

@@ -18,7 +18,6 @@ import (
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/pki"
-	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -59,6 +58,7 @@ func newServer(
 	secure := creds.ServerTLS(pki.Node)
 	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol, callsProtocol, messagesProtocol}
 	s.inbound = &inbound{
+		sender:               s.sender,
 		TransportCredentials: credentials.NewTLS(secure),
 		bare: map[string]func(id.Node, net.Conn){
 			heartbeatProtocol: heartbeats,
@@ -147,6 +147,7 @@ type inbound struct {
 	refuses   func(name string) error
 	gate      *version.Gate
 	strangers fair.Crowd
+	sender    func(id.Node) *sender
 
 	mu     sync.Mutex
 	conns  map[net.Conn]id.Node // the name is empty during the handshake
@@ -176,10 +177,8 @@ func (in *inbound) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		_ = raw.Close()
 	}
 	in.track(raw, nodeOf(auth))
+	controlCongestion(raw, info.State.NegotiatedProtocol, &in.sender(nodeOf(auth)).replies)
 	if answer := in.bare[info.State.NegotiatedProtocol]; answer != nil {
-		if tcp, ok := raw.(*socket.Conn); ok {
-			tcp.PreferSteadyDelay()
-		}
 		answer(nodeOf(auth), conn)
 		in.forget(raw)
 		_ = raw.Close()

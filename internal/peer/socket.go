@@ -72,6 +72,27 @@ func tuneSocket(_, _ string, conn syscall.RawConn) error {
 	})
 }
 
+// controlCongestion suits a connection to what its protocol carries. The packets of bulk are not counted,
+// since it loses some whenever it fills a link.
+func controlCongestion(conn net.Conn, protocol string, packets *socket.Packets) {
+	if tcp, ok := conn.(*socket.Conn); ok && protocol == grpcProtocol {
+		tcp.PreferThroughput()
+	} else if ok {
+		tcp.PreferSteadyDelay(packets)
+	}
+}
+
+// TakePacketCounts returns how many packets of heartbeats, messages and calls have gone to node since it was last
+// called, and how many were lost. That is negative if more have turned up late, after they were counted as lost.
+func (m *Mesh) TakePacketCounts(node id.Node) (sent, lost int64) {
+	r := m.remote(node)
+	if r == nil {
+		return 0, 0
+	}
+	dialled, accepted := &r.dialer.packets, &m.server.sender(node).replies
+	return dialled.Sent.Swap(0) + accepted.Sent.Swap(0), dialled.Lost.Swap(0) + accepted.Lost.Swap(0)
+}
+
 // traffic counts the bytes of many connections.
 type traffic struct {
 	sent, received atomic.Uint64

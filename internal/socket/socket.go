@@ -19,6 +19,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -34,6 +35,7 @@ type Conn struct {
 	tcp           *net.TCPConn
 	raw           syscall.RawConn
 	reads, writes transfer
+	tending       atomic.Pointer[tending]
 }
 
 // transfer is the state of one direction. It outlasts a call so that none allocates.
@@ -79,7 +81,10 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *Conn) Write(p []byte) (int, error) { return c.run(&c.writes, "write", p, c.raw.Write) }
+func (c *Conn) Write(p []byte) (int, error) {
+	c.tend()
+	return c.run(&c.writes, "write", p, c.raw.Write)
+}
 
 func (c *Conn) run(t *transfer, op string, p []byte, drive func(func(uintptr) bool) error) (int, error) {
 	t.mu.Lock()
@@ -100,15 +105,6 @@ func (c *Conn) run(t *transfer, op string, p []byte, drive func(func(uintptr) bo
 
 // CloseWrite makes the other end read the end of the stream.
 func (c *Conn) CloseWrite() error { return c.tcp.CloseWrite() }
-
-// PreferSteadyDelay gives the connection Linux's usual congestion control, if the
-// machine has chosen another and allows that. BBR all but stops sending for a round
-// trip and 200 ms in every 10 s, which bulk can afford and a commit cannot.
-func (c *Conn) PreferSteadyDelay() {
-	_ = c.raw.Control(func(fd uintptr) {
-		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") // it works without
-	})
-}
 
 // LimitUnsent makes a write wait while the kernel holds that many bytes which it has not yet sent.
 // Bytes in flight are not limited, so a long link stays full.

@@ -1,0 +1,47 @@
+package socket
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestWritesRestartBBRAndCountPackets(t *testing.T) {
+	a, b, err := pair()
+	testkit.Check(t, err)
+	defer func() { _, _ = a.Close(), b.Close() }()
+	var packets Packets
+	a.PreferSteadyDelay(&packets)
+	const exchanges = 20
+	for range exchanges {
+		for _, way := range [][2]*Conn{{a, b}, {b, a}} {
+			testkit.Must(way[0].Write([]byte{1}))
+			testkit.Must(io.ReadFull(way[1], make([]byte, 1)))
+		}
+	}
+	knowsBandwidth := func() (knows bool) {
+		testkit.Check(t, a.raw.Control(func(fd uintptr) {
+			if name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name != "bbr" {
+				t.Errorf("the connection uses %q", name)
+			}
+			info := testkit.Must(unix.GetsockoptTCPCCBBRInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_CC_INFO))
+			knows = info.Bw_lo|info.Bw_hi != 0
+		}))
+		return knows
+	}
+	if !knowsBandwidth() {
+		t.Error("BBR has learnt nothing")
+	}
+	state := a.tending.Load()
+	state.tendedAt, state.restartedAt = time.Time{}, time.Now().Add(-restartAfter)
+	if testkit.Must(a.Write(nil)); knowsBandwidth() {
+		t.Error("BBR was not restarted")
+	}
+	if sent := packets.Sent.Load(); sent < exchanges {
+		t.Errorf("%d packets were counted", sent)
+	}
+}
