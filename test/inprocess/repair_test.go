@@ -794,9 +794,6 @@ func TestASleepingServiceAvoidsABrokenLinkForAsLongAsItLasts(t *testing.T) {
 
 func TestABackupIsReplacedIfItReachesOnlyThePrimary(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "it has not been replaced.*cannot reach") {
-		return
-	}
 	testkit.Bubble(t, func(t *testing.T) {
 		c := newClusterOn(t, 1, 4, byAlphabet)
 		c.create(awakeSpec(""))

@@ -24,3 +24,9 @@ func (g Group) wellLinked(n Node) bool {
 	return g.count(func(o Node) bool { return g.staying(o) && g.apart(n, o) }) == 0 &&
 		g.HasSitesEnough(func(o Node) bool { return o.Down == 0 && g.reaches(n, o) })
 }
+
+// HasBetterLinked reports whether the primary could have all its backups at well-linked nodes, without n.
+func (g Group) HasBetterLinked(n Node) bool {
+	g.Nodes = slices.DeleteFunc(slices.Clone(g.Nodes), func(o Node) bool { return o.Name == n.Name })
+	return len(g.sites(func(o Node) bool { return o.Down == 0 && !g.leaving(o) && g.wellLinked(o) })) > g.F
+}

@@ -190,6 +190,7 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 	}
 	g.Broken = s.brokenLinks(now, f, g.Nodes)
 	s.markUnfit(now, f, g.Nodes)
+	markStranded(f, g)
 	s.describeTransferee(now, &g, f.Warm)
 	g.LevelSites()
 	for i := range g.Nodes {
