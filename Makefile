@@ -146,6 +146,11 @@ soak-deploys: can-run
 soak-disks: can-run
 	$(STORMS) -run TestStormsWithStalledDisks -rounds 16 -faults 15
 
+## soak-limps: storms in which links also lose packets, and hosts are noisy
+.PHONY: soak-limps
+soak-limps: can-run
+	$(STORMS) -run TestStormsWithLimpingNodes -rounds 16 -faults 15
+
 ## soak-lasting: up to f nodes are lost, or their disks become full, slow or unreadable, and nothing is ever mended
 soak-lasting: can-run
 	$(GO_TEST) -v -timeout 0 ./test/inprocess -run TestAServiceOutlivesFaultsThatAreNeverMended -seeds 280
@@ -263,6 +268,11 @@ bench-move: can-run
 ## bench-failover: the stop and the backlog of three failovers and three handovers at 8 GiB (about 5 minutes, 40 GB of disk)
 bench-failover: can-run
 	$(BENCH) -timeout 1h -bench 'Failover$$' $(BENCHFLAGS)
+
+## bench-loss: writes at 1% packet loss, and how soon a limping primary is replaced (about 10 minutes, 40 GB of disk)
+.PHONY: bench-loss
+bench-loss: can-run
+	$(BENCH) -timeout 1h -bench 'PacketLoss|LimpingPrimary' $(BENCHFLAGS)
 
 ## bench-crashes: how soon writes resume after crashes, and after `node vouch` for a fleet (about 5 minutes)
 bench-crashes: can-run

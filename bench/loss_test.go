@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/test/check"
+	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -53,4 +54,34 @@ func BenchmarkPacketLoss(b *testing.B) {
 	}
 	table.AtMost("growth of the median", "%.0f%%", 100*(medians[1]/medians[0]-1), 20)
 	table.Target("the primary", service.Primary(), "still "+string(primary), service.Primary() == string(primary))
+}
+
+// BenchmarkLimpingPrimary shows how soon a primary is replaced once its links lose packets, or its host stalls it.
+func BenchmarkLimpingPrimary(b *testing.B) {
+	const calm, target = 3 * time.Second, 10 * time.Second
+	for _, fault := range faults.Limps {
+		b.Run(fault.Name, func(b *testing.B) {
+			table, c := NewTable(b), Up(b, lossySites(), StateBytes())
+			service := Deploy(c, Quaystall(), Seed(b, StateBytes()), homeSite)
+			primary := service.AwaitRedundant().Primary
+			defer CollectRarely()()
+			clients := service.Load(load.Config{Rate: *lossyRate})
+			Hold(b, calm)
+			struck := clients.Elapsed()
+			blow := faults.New(service, clients, 1).Strike(fault, string(primary.Node))
+			Hold(b, Length(15*time.Second))
+			after := span{struck + target, clients.Elapsed()}
+			blow.Mend()
+			clients.Check(check.Options{Timeout: checkTimeout})
+			waits, replaced := check.Waits(clients.Record()), check.Forever
+			for _, w := range waits {
+				if answered := w.Kind == load.Write && w.Wait != check.Forever; answered && w.Primary != string(primary.Site) {
+					replaced = min(replaced, w.Due+w.Wait-struck)
+				}
+			}
+			table.AtMost("another primary answers after", "%.1f s", replaced.Seconds(), target.Seconds())
+			table.Notef("writes' median", "%.0f ms before, and %.0f ms from 10 s on",
+				finiteMillis(span{0, struck}.spread(waits, load.Write).P50), finiteMillis(after.spread(waits, load.Write).P50))
+		})
+	}
 }

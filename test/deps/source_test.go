@@ -19,7 +19,10 @@ var sourceRules = []struct {
 	forbidden *regexp.Regexp
 }{
 	{
-		[]string{"replica/lifecycle/*", "replica/reconcile/survey", "replica/follow/*", "replica/primary/*/*", "consensus/group/*", "control/mover/*", "control/placement/*"},
+		[]string{
+			"replica/lifecycle/*", "replica/reconcile/survey", "replica/follow/*", "replica/primary/*/*", "consensus/group/*",
+			"control/mover/*", "control/placement/*", "control/limp/*",
+		},
 		"what the simulations run must have no clock or goroutine of its own",
 		regexp.MustCompile(`^(go|time\.(Now|Since|Until|After|AfterFunc|Sleep|Tick|NewTimer|NewTicker)|bootclock\..*|notify\.(Sleep|NewWorker)|os\..*)$`),
 	},

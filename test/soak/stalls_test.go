@@ -18,17 +18,25 @@ func TestStormsWithStalledDisks(t *testing.T) {
 }
 
 func roundWithStalls(t *testing.T, seed uint64) (map[string]faults.Tally, *check.Report) {
+	return roundWithSlowFaults(t, seed, faults.Stalls, nil)
+}
+
+// roundWithSlowFaults adds some faults that take seconds to bite. lossPercent is the topology's.
+func roundWithSlowFaults(
+	t *testing.T, seed uint64, slow []faults.Fault, lossPercent *float64,
+) (map[string]faults.Tally, *check.Report) {
 	random := rand.New(rand.NewPCG(seed, seed))
 	spec := drawSpec(random)
 	topology := drawTopology(random, spec["f"].(int))
+	topology.LossPercent = lossPercent
 	t.Logf("spec %v\ntopology %+v", spec, topology)
 
 	service := rig.Up(t, topology).Deploy(spec, "--import", faults.ColdState(t, 1<<20))
 	clients := service.Load(load.Config{Rate: 300, Seed: seed, MaxInFlight: maxInFlight})
 	nemesis := faults.New(service, clients, seed)
 	for struck := 0; struck < *perRound; {
-		// A storm is often over before a stall has bitten, so each begins with one that has.
-		struck += nemesis.StormAfter(draw(random, faults.Stalls...), slices.Concat(faults.All, slices.Repeat(faults.Stalls, 4)))
+		// A storm is often over before such a fault has bitten, so each begins with one that has.
+		struck += nemesis.StormAfter(draw(random, slow...), slices.Concat(faults.All, slices.Repeat(slow, 4)))
 	}
 	clients.Writes(100)
 	return nemesis.Tallies(), clients.Check(check.Options{})

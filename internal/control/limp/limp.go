@@ -1,0 +1,133 @@
+// Package limp judges whether a node limps: it is alive, but its host stalls it or its links lose packets, so that
+// its members would do better elsewhere.
+//
+// It looks only at what a move could cure. The time that requests take plays no part, so neither a slow app nor an
+// overload makes a node limp. And a node is compared with its peers, so trouble that most of them share moves nothing.
+//
+// The package is pure. Times are read on any steady clock of the caller's. See journal/limping.md.
+package limp
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// RecoverAfter is how long trouble must stay away to be over.
+const RecoverAfter = time.Minute
+
+// Signs is what a node tells another of its own health.
+type Signs struct {
+	Stalls, Losses Windows
+	// LimpedAgo is how long ago it was last found to limp, or nil if it never was.
+	LimpedAgo *time.Duration
+}
+
+// symptom is one kind of trouble.
+type symptom struct {
+	of func(Signs) Windows
+	// limits has, for each window, the share of bad trials from which the node is in trouble.
+	limits [len(windowSeconds)]float64
+	format string
+}
+
+var symptoms = []symptom{
+	{func(s Signs) Windows { return s.Stalls }, [...]float64{0.3, 0.2, 0.1}, "its host stalls it %.0f%% of the time"},
+	{func(s Signs) Windows { return s.Losses }, [...]float64{0.04, 0.03, 0.02}, "its links lose %.0f%% of its packets"},
+}
+
+// shows reports whether the trouble has been there for most of a window, and has not ended.
+func (s symptom) shows(own Signs, window int) bool {
+	w, latest := s.of(own)[window], s.of(own)[0]
+	lasting := 4*w.BadSeconds >= 3*windowSeconds[window]
+	return lasting && w.share() >= s.limits[window] && latest.share() >= s.limits[window]
+}
+
+// Judge judges one node, the caller's own. The zero Judge is ready to use. It is not safe for concurrent use.
+type Judge struct {
+	seconds []Second
+	// troubledSince is when the present spell of trouble began, and troubledUntil when it will be over.
+	troubledSince, troubledUntil time.Duration
+	// why is empty until the node is first found to limp. limpedAt is the last time that it was.
+	why      string
+	limpedAt time.Duration
+}
+
+// Observe takes in a second, and reports whether the node is in trouble. If it is, ask some peers for their
+// [Judge.Signs] and call [Judge.Compare].
+func (j *Judge) Observe(now time.Duration, second Second) (troubled bool) {
+	j.seconds = append(j.latest(windowSeconds[len(windowSeconds)-1]-1), second)
+	own := j.own()
+	for _, s := range symptoms {
+		for window := range windowSeconds {
+			troubled = troubled || s.shows(own, window)
+		}
+	}
+	if troubled {
+		if now >= j.troubledUntil {
+			j.troubledSince = now
+		}
+		j.troubledUntil = now + RecoverAfter
+	}
+	return troubled
+}
+
+func (j *Judge) latest(n int) []Second { return j.seconds[max(0, len(j.seconds)-n):] }
+
+// own leaves out the losses to one site, which may be that site's fault, or its link's.
+func (j *Judge) own() Signs {
+	own := Signs{Stalls: windowsOf(j.seconds, stalls)}
+	for i, length := range windowSeconds {
+		own.Losses[i] = windowsOf(j.latest(length), lossesExceptTo(worstSite(j.latest(length))))[i]
+	}
+	return own
+}
+
+// Signs describes this node to one at some site. The losses to that site are left out, being no fault of this node's.
+func (j *Judge) Signs(now time.Duration, asker id.Site) Signs {
+	signs := Signs{Stalls: windowsOf(j.seconds, stalls), Losses: windowsOf(j.seconds, lossesExceptTo(asker))}
+	if j.why != "" {
+		signs.LimpedAgo = new(now - j.limpedAt)
+	}
+	return signs
+}
+
+// Compare finds that the node limps if most of the peers do clearly better. One that did not answer has zero Signs.
+func (j *Judge) Compare(now time.Duration, peers []Signs) {
+	own := j.own()
+	for _, s := range symptoms {
+		for window, mine := range s.of(own) {
+			better, inherited := 0, false
+			for _, peer := range peers {
+				theirs := s.of(peer)
+				if theirs[window].clearlyBetter(mine.Count) {
+					better++
+				}
+				recovered := 2*theirs[0].BadSeconds < windowSeconds[0] || theirs[window].clearlyBetter(mine.Count)
+				inherited = inherited || recovered && j.beganAfter(now, peer)
+			}
+			if standsOut := s.shows(own, window) && 2*better > len(peers); !standsOut || inherited {
+				continue
+			}
+			if j.Why(now) == "" {
+				j.why = fmt.Sprintf(s.format, 100*mine.share())
+			}
+			j.limpedAt = now
+		}
+	}
+}
+
+// beganAfter reports whether this node's trouble began at about the time that a peer last limped. If that peer has
+// recovered, the trouble came here with its load, and would go on with it to any other node.
+func (j *Judge) beganAfter(now time.Duration, peer Signs) bool {
+	return peer.LimpedAgo != nil && (now-*peer.LimpedAgo-j.troubledSince).Abs() < RecoverAfter
+}
+
+// Why says why the node limps, in words that can follow "because". It is empty if the node does not.
+func (j *Judge) Why(now time.Duration) string {
+	if now-j.limpedAt >= RecoverAfter {
+		return ""
+	}
+	return j.why
+}

@@ -1,0 +1,100 @@
+package limp
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Count says how many of some trials went badly.
+type Count struct{ Bad, All int64 }
+
+// Plus returns the sum of two counts.
+func (c Count) Plus(other Count) Count { return Count{c.Bad + other.Bad, c.All + other.All} }
+
+func (c Count) share() float64 { return float64(c.Bad) / float64(max(c.All, 1)) }
+
+// Second is what a node has measured of itself in one second.
+type Second struct {
+	// Stalls counts the times that it looked whether its host was running it.
+	Stalls Count
+	// Losses counts the packets that it sent to each other site.
+	Losses map[id.Site]Count
+}
+
+// windowSeconds are the spans over which a node is judged. The milder the trouble, the longer it must last.
+var windowSeconds = [...]int{5, 15, 60}
+
+// Window sums up the latest seconds.
+type Window struct {
+	Count
+	// BadSeconds is how many of them had any bad trial.
+	BadSeconds int
+}
+
+// Windows has one [Window] for each span, the shortest first.
+type Windows [len(windowSeconds)]Window
+
+func windowsOf(latestLast []Second, count func(Second) Count) (windows Windows) {
+	for i, length := range windowSeconds {
+		w := &windows[i]
+		for _, second := range latestLast[max(0, len(latestLast)-length):] {
+			c := count(second)
+			if w.Count = w.Plus(c); c.Bad > 0 {
+				w.BadSeconds++
+			}
+		}
+		w.Bad = max(w.Bad, 0) // A packet that was counted as lost before the window may have turned up in it.
+	}
+	return windows
+}
+
+func stalls(s Second) Count { return s.Stalls }
+
+func lossesExceptTo(ignored id.Site) func(Second) Count {
+	return func(s Second) (sum Count) {
+		for site, c := range s.Losses {
+			if site != ignored {
+				sum = sum.Plus(c)
+			}
+		}
+		return sum
+	}
+}
+
+// worstSite returns the site to which the most packets were lost.
+func worstSite(seconds []Second) (worst id.Site) {
+	lost := map[id.Site]int64{}
+	for _, second := range seconds {
+		for site, c := range second.Losses {
+			lost[site] += c.Bad
+		}
+	}
+	for _, site := range slices.Sorted(maps.Keys(lost)) {
+		if lost[site] > lost[worst] {
+			worst = site
+		}
+	}
+	return worst
+}
+
+const (
+	// betterBy is how many times less trouble another node must have, to be worth a move.
+	betterBy = 4
+	// leastEvidence is the logarithm of the odds against chance that a difference must reach: about 20,000 to 1.
+	leastEvidence = 10
+)
+
+// clearlyBetter reports whether c has much less trouble than worse, by more than luck could explain.
+// An idle node sends so few packets that it often loses none, even on a bad link.
+func (c Count) clearlyBetter(worse Count) bool {
+	common, evidence := c.Plus(worse).share(), 0.0
+	for _, side := range []Count{c, worse} {
+		if side.Bad > 0 {
+			evidence += float64(side.Bad) * math.Log(side.share()/common)
+		}
+	}
+	return c.share()*betterBy <= worse.share() && evidence >= leastEvidence
+}

@@ -1,0 +1,128 @@
+// Package vitals measures how often a node's host stalls it, and how many of its packets are lost. When either is
+// high it asks the nearest nodes for their figures, and has package limp judge.
+//
+// [Watch.Run] owns the one other goroutine, which has a thread to itself.
+package vitals
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/limp"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+const (
+	// method asks a node for its [limp.Signs]. One of a release that lacks it counts as doing no better.
+	method     = "node.vitals"
+	askTimeout = 1500 * time.Millisecond
+	maxAsked   = 7
+)
+
+// Config is what a Watch works with.
+type Config struct {
+	Site  id.Site
+	Peers *peer.Mesh
+	Nodes func() []catalog.Node
+	// OnChange is told why the node has begun to limp, or nothing once it has recovered.
+	OnChange func(why string)
+	Logger   *slog.Logger
+}
+
+// Watch watches one node.
+type Watch struct {
+	cfg   Config
+	began time.Time
+
+	mu     sync.Mutex
+	judge  limp.Judge
+	stalls limp.Count // in this second
+}
+
+// New returns a Watch that answers other nodes at once. It must then be run.
+func New(cfg Config) *Watch {
+	w := &Watch{cfg: cfg, began: time.Now()}
+	peer.HandleJSON(cfg.Peers, method, func(_ context.Context, _ id.Node, asker id.Site) (limp.Signs, error) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.judge.Signs(time.Since(w.began), asker), nil
+	})
+	return w
+}
+
+// Run returns when ctx ends.
+func (w *Watch) Run(ctx context.Context) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	probing.Go(func() {
+		if err := probeStalls(ctx, w.countProbe); err != nil {
+			w.cfg.Logger.Warn("the node cannot tell whether its host stalls it", "error", err)
+		}
+	})
+	for told, tick := "", time.Tick(time.Second); notify.Await(ctx, tick); {
+		var peers []limp.Signs
+		if troubled := w.observe(); troubled {
+			peers = w.askPeers(ctx)
+		}
+		if why := w.compare(peers); why != told {
+			told = why
+			w.cfg.OnChange(why)
+		}
+	}
+}
+
+func (w *Watch) countProbe(stalled bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.stalls.All++; stalled {
+		w.stalls.Bad++
+	}
+}
+
+func (w *Watch) observe() (troubled bool) {
+	second := limp.Second{Losses: map[id.Site]limp.Count{}}
+	for _, n := range w.cfg.Nodes() {
+		if sent, lost := w.cfg.Peers.TakePacketCounts(n.Name); n.Site != w.cfg.Site && sent > 0 {
+			second.Losses[n.Site] = second.Losses[n.Site].Plus(limp.Count{Bad: lost, All: sent})
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	second.Stalls, w.stalls = w.stalls, limp.Count{}
+	return w.judge.Observe(time.Since(w.began), second)
+}
+
+// askPeers asks the nearest nodes, since those would take this one's members.
+func (w *Watch) askPeers(ctx context.Context) (signs []limp.Signs) {
+	mesh := w.cfg.Peers
+	var nodes []id.Node
+	for _, n := range w.cfg.Nodes() {
+		if n.Name != mesh.Self() && mesh.Alive(n.Name) {
+			nodes = append(nodes, n.Name)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b id.Node) int { return cmp.Compare(mesh.RTT(a), mesh.RTT(b)) })
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	for _, reply := range peer.CallAll[limp.Signs](ctx, mesh, nodes[:min(len(nodes), maxAsked)], method, w.cfg.Site) {
+		signs = append(signs, reply.Value)
+	}
+	return signs
+}
+
+func (w *Watch) compare(peers []limp.Signs) (why string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Since(w.began)
+	if len(peers) > 0 {
+		w.judge.Compare(now, peers)
+	}
+	return w.judge.Why(now)
+}

@@ -1,0 +1,19 @@
+package faults
+
+const signLimping = `node=NODE event=node-limping`
+
+// Faults that leave a node alive, and much worse than the others.
+var (
+	// LossyLinks drops packets to and from a node. The topology must have loss_percent.
+	LossyLinks = Fault{Name: "lossy-links", harm: disables, sign: signLimping, strike: func(b *Blow) func() {
+		return b.lay(func() { b.cluster.Must(b.cluster.Lose(b.context(), b.node, 15)) })
+	}}
+	// NoisyHost withholds a node's processors for most of the time, but never for long.
+	NoisyHost = Fault{Name: "noisy-host", harm: disables, sign: signLimping, strike: func(b *Blow) func() {
+		b.cluster.Must(b.cluster.Noise(b.context(), b.node, 70))
+		return func() { b.cluster.Must(b.cluster.Noise(b.context(), b.node, 0)) }
+	}}
+)
+
+// Limps lists those. They take seconds to bite, and so have storms of their own and are not in [All].
+var Limps = []Fault{LossyLinks, NoisyHost}
