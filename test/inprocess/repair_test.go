@@ -803,5 +803,8 @@ func TestABackupIsReplacedIfItReachesOnlyThePrimary(t *testing.T) {
 		if s := testkit.Must(primary.operator.Status(t.Context(), serviceName)); !s.Redundant {
 			t.Errorf("it has not been replaced in five minutes, though the others all reach each other: %s", s.Problem)
 		}
+		if changes := c.count("copy-started") + c.count("witness-added"); changes > 4 { // The deploy takes two.
+			t.Errorf("%d members were added", changes)
+		}
 	})
 }

@@ -104,6 +104,17 @@ func (s *Surveyor) brokenLinks(now time.Time, f Facts, nodes []mover.Node) (link
 // markStranded has a backup replaced that has long reached too few sites to lead, if a copy elsewhere would do better.
 // It takes one at a time, so that the end of one broken link is not replaced together with the other.
 func markStranded(f Facts, g mover.Group) {
+	if len(f.Broken) == 0 {
+		return
+	}
+	// A new member counts as down until it first answers. The repair would be undone each time that it added one.
+	marked := g.Nodes
+	g.Nodes = slices.Clone(marked)
+	for i, n := range g.Nodes {
+		if n.Joining {
+			g.Nodes[i].Down = 0
+		}
+	}
 	for i, n := range g.Nodes {
 		if isBackup := n.HasCopy && n.Name != g.Primary && !n.Draining; !isBackup {
 			continue
@@ -111,7 +122,7 @@ func markStranded(f Facts, g mover.Group) {
 		up := func(o mover.Node) bool { return o.Down == 0 }
 		reached := func(o mover.Node) bool { return up(o) && !f.Broken[mover.Link{From: n.Name, To: o.Name}].lasting }
 		if stranded := g.HasSitesEnough(up) && !g.HasSitesEnough(reached); stranded && g.HasBetterLinked(n) {
-			g.Nodes[i].Unfit, g.Nodes[i].Draining = "it reaches too few other nodes", true
+			marked[i].Unfit, marked[i].Draining = "it reaches too few other nodes", true
 			return
 		}
 	}
