@@ -24,6 +24,8 @@ type Breakage struct {
 	since, lastingAt time.Time
 	// lasting says that this was at the last look.
 	lasting bool
+	// worthACopy says that it has been broken for as long as a group waits for a lost copy.
+	worthACopy bool
 }
 
 // unreached returns the nodes that a node knows of and does not reach.
@@ -59,10 +61,13 @@ func (l *Links) look(now time.Time, reports map[id.Node]status.Report, alive fun
 			if b.lasting = now.Sub(b.since) >= mover.ReplaceVoterAfter; b.lasting {
 				b.lastingAt = now
 			}
+			b.worthACopy = now.Sub(b.since) >= mover.ReplaceCopyAfter
 			broken[link] = b
 		}
 	}
-	changed = !maps.EqualFunc(l.broken, broken, func(a, b Breakage) bool { return a.lasting == b.lasting })
+	changed = !maps.EqualFunc(l.broken, broken, func(a, b Breakage) bool {
+		return a.lasting == b.lasting && a.worthACopy == b.worthACopy
+	})
 	l.broken = broken
 	return changed
 }
@@ -120,7 +125,7 @@ func markStranded(f Facts, g mover.Group) {
 			continue
 		}
 		up := func(o mover.Node) bool { return o.Down == 0 }
-		reached := func(o mover.Node) bool { return up(o) && !f.Broken[mover.Link{From: n.Name, To: o.Name}].lasting }
+		reached := func(o mover.Node) bool { return up(o) && !f.Broken[mover.Link{From: n.Name, To: o.Name}].worthACopy }
 		if stranded := g.HasSitesEnough(up) && !g.HasSitesEnough(reached); stranded && g.HasBetterLinked(n) {
 			marked[i].Unfit, marked[i].Draining = "it reaches too few other nodes", true
 			return
