@@ -59,6 +59,7 @@ func TestAPrimaryStaysWhileEveryNodeLimps(t *testing.T) {
 		c := newCluster(t, 1, 5)
 		c.create(awakeSpec(""))
 		c.awaitRedundant()
+		time.Sleep(time.Minute) // until what the nodes said during the deploy is out of date
 		changes := func() int { return c.count("handover-started") + c.count("copy-started") }
 		before := changes()
 		for _, m := range c.machines {

@@ -191,6 +191,7 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 	g.Broken = s.brokenLinks(now, f, g.Nodes)
 	s.markUnfit(now, f, g.Nodes)
 	markStranded(f, g)
+	s.passOverUnfit(now, g)
 	s.describeTransferee(now, &g, f.Warm)
 	g.LevelSites()
 	for i := range g.Nodes {
@@ -247,6 +248,16 @@ func (s *Surveyor) markUnfit(now time.Time, f Facts, nodes []mover.Node) {
 			n.Unfit = f.Unfit[m.Node]
 		}
 		n.Draining = n.Draining || n.Unfit != ""
+	}
+}
+
+// passOverUnfit keeps a new member from a node that says it would be unfit, unless the group is short of members.
+func (s *Surveyor) passOverUnfit(now time.Time, g mover.Group) {
+	for i, n := range g.Nodes {
+		r := s.reports[n.Name]
+		if unfit := r.Unfit != "" && now.Sub(r.askedAt) < reportMemory; unfit && !n.Member && g.Redundant() {
+			g.Nodes[i].Unfit, g.Nodes[i].Draining = r.Unfit, true
+		}
 	}
 }
 
