@@ -142,4 +142,4 @@ keeps the machine's own. `BenchmarkMove -cluster … -state-mib 2048`, before th
 | BBR | 705 | 622 | 271 |
 | CUBIC | 285 | 247 | 61 |
 
-The price is that CUBIC is slow on a long link that loses packets at random. That was not measured.
+The price is that CUBIC is slow on a long link that loses packets at random. It proved too high: see [Packet loss](packet-loss.md).

@@ -69,8 +69,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **A node that has moved and crashed waits for its vote under a witness whose mirror is stale:** `TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite`.
   [To vote unchecked could lose writes](bugs/a-node-took-its-vote-to-another-voters-site.md). To try, for the first: let a member name its site in its progress, which changes a message.
   By reading, such a witness may also record a wrong site for another member, which then waits for its vote.
-- **A backup is not replaced because its links have broken,** even if it reaches no possible witness, or not another backup: `TestABackupIsReplacedIfItReachesOnlyThePrimary`.
-  [Only witnesses are](bugs/a-first-deploy-failed-on-a-broken-link.md). `status` names the link. To try: count such a backup as unfit, once some node is known to be better.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - The alarm about a wrong `state` is the running primary's, so after a failover, which has lost those files, it returns with the next write, and before any sleep. It passes over empty files, `/run`, locks and pid files.

@@ -371,5 +371,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Queued writes expired at once under a primary of the previous release](writes-expired-at-once-under-an-old-primary.md)
 - [A withdrawn deploy ended a service that had served](a-withdrawn-deploy-ended-a-service-that-had-served.md)
 - [With f sites down, a clean stop was worse than a kill](a-clean-stop-was-worse-than-a-kill.md)
+- [A backup that reached only the primary was never replaced](a-backup-that-reached-only-the-primary-stayed.md)
 - [A revocation in a sealed catalog undid a tenant's later changes](a-revocation-under-seal-undid-later-changes.md)
 - [An original did not know what its copy had answered, and let an old disk in](an-original-did-not-know-what-its-copy-had-answered.md)

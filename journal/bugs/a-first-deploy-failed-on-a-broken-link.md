@@ -19,4 +19,4 @@ If every choice needs the broken link, as with only three sites, a first deploy 
 **What is left.** A backup that exists is never replaced for its links. That takes a whole copy, and where no node is better it would go from one to the next for ever.
 
 **Tests.** `TestAFirstDeployAvoidsBrokenLinks`, `TestAVoterIsReplacedIfTheBackupCannotReachTheWitness`, `TestBrokenLinksKeepNoVoteMoving`, `TestASleepingServiceAvoidsABrokenLinkForAsLongAsItLasts`.
-`TestABackupIsReplacedIfItReachesOnlyThePrimary` shows what is left, as an expected failure.
+What was left has [since been fixed](a-backup-that-reached-only-the-primary-stayed.md).

@@ -1,0 +1,38 @@
+# Packet loss
+
+## The problem
+
+Nodes [forced CUBIC](liveness.md#congestion-control) on their connections, because BBR pauses every 10 s. CUBIC takes each loss for congestion, so a connection carries at most about 1.2/√p packets in a round trip.
+At 1% loss and 80 ms that is 150 packets a second. In a trial, writes became ten times slower. No test could see it, because the development cluster's relay ends each TCP connection and so loses nothing.
+
+## A network that loses packets
+
+Loss matters only together with delay, so both must be under the nodes' own TCP. `netem` is missing from some kernels, and firewall rules would outlive a supervisor that is killed.
+So with `loss_percent` the supervisor routes a block of loopback addresses into a TUN device, and delays, drops and readdresses each packet itself. The device and its route end with the process.
+
+That takes two system calls for each 1,500 bytes, acknowledgements included, where the relay takes two for up to 64 KiB. So the relay stays the default, and the catalog always uses it.
+
+## Congestion control
+
+Linux's BBR pauses once its least round trip is 10 s old. Switching a socket to another algorithm and back starts that clock again, and keeps the congestion window.
+
+`make bench-loss BENCHFLAGS='-state-mib 32 -length 12s'`, with five sites 80 ms apart and 1,000 requests/s, on three cores of a busy machine, one run each. Writes' p50 / p99 in ms:
+
+| | No loss | 1% on every link |
+|---|---|---|
+| CUBIC | 186 / 233 | 334 / 1,197 |
+| BBR | 192 / 326 | 224 / 427 |
+| **BBR, restarted every 5 s** | 184 / 247 | 184 / 339 |
+| BBR, restarted every second | 184 / 250 | 182 / 340 |
+
+We expected the restart to cure only the pause, and the median under loss to stay a sixth higher. It cured that too. The likely reason is that BBR starts with a pacing rate of nearly three windows in a round trip,
+so a burst after a loss is not held to the connection's mean rate. That was not traced.
+
+A lost packet still holds up all that follows it on its connection, for a round trip or two. That is the p99. Sending each message twice, or with parity, could cure it, and was not built.
+
+## What it may cost
+
+- BBR never drains a queue to measure the link. On a link that messages and calls fill, it will keep the router's buffer full, as CUBIC does, and lose more packets. Not measured.
+- BBR paces, so a burst on a quiet connection takes part of a round trip to leave. The machines above default to BBR, which may leave pacing on under CUBIC too, so the table may hide that.
+- Copies now ask for plain BBR, where they had the machine's own choice. They still [yield to losses](repair.md#heeding-loss), so a copy over a lossy link is slow.
+- On a kernel without BBR, connections use CUBIC as before. The kernel loads `tcp_bbr` by itself when root asks for it.
