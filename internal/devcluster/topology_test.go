@@ -48,7 +48,9 @@ link_mbit: .nan`))
 			t.Errorf("%q is not in: %v", want, err)
 		}
 	}
-	for _, text := range []string{"", "sites: [{name: a, nods: 2}]"} {
+	for _, text := range []string{
+		"", "sites: [{name: a, nods: 2}]", "sites: [{name: a, noise_percent: 91}]", "sites: [{name: a}]\nloss_percent: .nan",
+	} {
 		if _, err := parseTopology([]byte(text)); err == nil {
 			t.Errorf("%q was accepted", text)
 		}
