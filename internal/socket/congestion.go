@@ -42,7 +42,7 @@ func (c *Conn) PreferThroughput() { _ = c.raw.Control(startBBR) } // fails only 
 // The congestion window is kept. On a kernel without BBR, CUBIC stays.
 func startBBR(fd uintptr) {
 	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
-	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+	_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 }
 
 // tend runs before each write, so an idle connection costs nothing.
