@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// noisePeriod is the mean time from one stall of a noisy host to the next. No stall is long enough to pass for a crash.
+	// noisePeriod is the mean time from one stall of a noisy host to the next. None is so long as to pass for a crash.
 	noisePeriod     = 100 * time.Millisecond
 	maxNoisePercent = 90
 )
