@@ -44,6 +44,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Stamps](stamps.md) | What dates a queued write, if no node's clock may? |
 | [Readers](readers.md) | How can an unmodified app answer from a copy? |
 | [Tampering](tampering.md) | How is a reader kept from answering with data that it changed itself? |
+| [Readers for real apps](readers-for-real-apps.md) | What of an app that calls out, or opens SQLite for each request? |
 | [Read index](read-index.md) | How can a copy answer a linearizable read, and when is that worth it? |
 | [One balancer for reads](balancer.md) | Which copy is sent a read when some are slow, and when is a second? |
 | [Gateways confirm the primary](gateways-confirm.md) | How does a linearizable read take one trip, with no clock? |

@@ -247,7 +247,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 - **Live readers of a SQLite app whose `-shm` file is not declared `disposable` answer few fresh reads,** if its `health` reads the database: 12 to 21% of those that followed a write, with 12 writers, against 96% when it is declared.
   The answers are right, and the primary gives the rest. No event says why.
-- **SQLite in WAL mode, opened anew for each request,** gets no use from live readers, and a store that rewrites itself at every start, such as PostgreSQL, gets none from either kind.
+- **A store that rewrites itself at every start,** such as PostgreSQL, gets no readers.
 - **Snapshot readers do little for a client that often writes,** or for one that reads without a pause from an app that takes 2 s or more to start
   ([readers.md](readers.md#a-client-that-outruns-its-snapshot)). An app whose reads write a log or a counter under `state` gets no use from readers unless that is in `scratch`.
   The allowance was not measured on real apps.

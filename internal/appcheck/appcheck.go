@@ -107,6 +107,11 @@ func (r *Report) find(q Question, outcome Outcome, detail string) {
 
 func (r *Report) failed(q Question) bool { return r.Finding(q).Outcome == Failed }
 
+// MayLoseData reports whether the app has failed a question that no choice of routes or readers can mend.
+func (r *Report) MayLoseData() bool {
+	return slices.ContainsFunc([]Question{StateInside, WritesFirst, Recovers}, r.failed)
+}
+
 func (r *Report) note(text string) {
 	if !slices.Contains(r.Notes, text) {
 		r.Notes = append(r.Notes, text)
@@ -164,7 +169,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 // mayBeDisposable names the files that kept the app from having readers, if a second trial could show them to hold no data.
 func (t *trial) mayBeDisposable() (names []string) {
 	const most = 8
-	if t.cfg.Spec.Outbound || !slices.Contains(t.shown, true) || slices.Contains(t.excused, true) || slices.ContainsFunc([]Question{StateInside, WritesFirst, Recovers}, t.failed) {
+	if !slices.Contains(t.shown, true) || slices.Contains(t.excused, true) || t.MayLoseData() {
 		return nil
 	}
 	for _, change := range t.changed {

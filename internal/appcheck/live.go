@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
@@ -38,7 +39,12 @@ func (t *trial) readLive(ctx context.Context) ([]*answer, error) {
 	}
 	answers := t.askLive()
 	if stats := t.live.Stats(); stats.Demotions+stats.Failed > 0 {
-		t.find(LiveReaders, Failed, "A live reader could not stay up: "+t.whyLiveEnded(reader.EventDemoted, reader.EventFailed)+".")
+		why := t.whyLiveEnded(reader.EventDemoted, reader.EventFailed)
+		t.find(LiveReaders, Failed, "A live reader could not stay up: "+why+".")
+		if strings.Contains(why, reader.ErrCalledOut.Error()) {
+			t.find(SnapshotReaders, Failed, "A second instance tried to reach the outside network, as it started or on a "+
+				"sample read. A reader may not answer after that.")
+		}
 		return nil, nil
 	}
 	return answers, nil

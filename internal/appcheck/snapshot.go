@@ -85,9 +85,6 @@ func (t *trial) tryRestart(ctx context.Context) error {
 
 // concludeSnapshots also passes what it finds on to live readers, which must meet the same conditions.
 func (t *trial) concludeSnapshots(context.Context) error {
-	if t.cfg.Spec.Outbound {
-		t.find(SnapshotReaders, Failed, "The spec has `outbound: true`. A reader cannot reach the outside, so none is run.")
-	}
 	if !slices.Contains(t.shown, true) {
 		t.find(SnapshotReaders, Untested, needSamples)
 	}
@@ -100,7 +97,7 @@ func (t *trial) concludeSnapshots(context.Context) error {
 
 // recommend returns the freshest kind of reader that has passed.
 func (r *Report) recommend() spec.Readers {
-	unsafe := slices.ContainsFunc([]Question{StateInside, WritesFirst, Recovers, PureReads}, r.failed)
+	unsafe := r.MayLoseData() || r.failed(PureReads)
 	switch {
 	case unsafe || r.Finding(SnapshotReaders).Outcome != Passed:
 		return spec.ReadersNone

@@ -70,7 +70,7 @@ func (s *stage) openRuntime(context.Context) error {
 	}
 	s.closers = append(s.closers, runtime.Close)
 	s.launcher = app.Launcher{Runtime: runtime, Image: s.cfg.Image, Spec: s.cfg.Spec, Spool: spool}
-	s.launcher.Spec.Readers, s.launcher.Spec.Outbound = spec.ReadersLive, false
+	s.launcher.Spec.Readers = spec.ReadersLive
 	return nil
 }
 

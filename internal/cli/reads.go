@@ -23,6 +23,7 @@ var refusalCauses = map[string]string{
 	"busy":          "the reader had too many reads",
 	"stream":        "they were streams or long polls",
 	"changed-files": "the app changed its files while reading; `driftwell check` says which",
+	"called-out":    "the app calls the outside network, which only the primary may",
 }
 
 // describeNearness says what share of the latest reads waited for no far site, or nothing if there were none.

@@ -58,6 +58,8 @@ type Config struct {
 	Resources Resources
 	// Outbound lets the app reach what the runtime's policy allows.
 	Outbound bool
+	// Trapped makes that network lead nowhere. See [outbound.Trap].
+	Trapped bool
 	// Output gets stdout and stderr, from one goroutine, and with Outbound the
 	// reasons for failed connections, from others. While it blocks, so may the app.
 	Output io.Writer

@@ -66,6 +66,7 @@ type Container struct {
 	// Only an app has these.
 	sidecars   []*Container
 	relay      *outbound.Relay // nil without an outbound network
+	trap       *outbound.Trap  // takes its place with [Config.Trapped]
 	network    *os.File        // its namespace
 	handshakes handshakes
 	owner      *os.File // the user namespace that owns it; nil with neither sidecars nor a tenant
@@ -218,6 +219,9 @@ func (c *Container) spawn() error {
 	return nil
 }
 
+// Trap returns nil unless the container is [Config.Trapped], and has been run.
+func (c *Container) Trap() *outbound.Trap { return c.trap }
+
 // Run executes the command of a container from [Runtime.Create]. It may be called once.
 // If it fails, the container can only be closed. With sidecars it returns before any
 // command runs, and a failure ends the container; see [Container.Awaited].
@@ -231,6 +235,10 @@ func (c *Container) Run() error {
 	}
 	if c.config.Outbound {
 		err := inNetwork(c.network, func() (err error) {
+			if c.config.Trapped {
+				c.trap, err = outbound.OpenTrap()
+				return err
+			}
 			c.relay, err = outbound.Open(c.runtime.Outbound, c.config.Tenant, cmp.Or(c.config.Output, io.Discard))
 			return err
 		})
@@ -429,6 +437,9 @@ func (c *Container) releaseOwn() error {
 	_ = c.upper.Close()
 	// The kernel takes its time over these, and a successor may be waiting.
 	c.runtime.releasing.Go(func() {
+		if c.trap != nil {
+			_ = c.trap.Close() // Its network goes with it.
+		}
 		if c.relay != nil {
 			_ = c.relay.Close()
 		}

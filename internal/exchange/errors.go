@@ -69,6 +69,7 @@ const (
 	AppFailed Code = "app-failed"
 	// Endless means that the app answers the read with a stream. Only the primary's container serves one,
 	// and only to a request with [TakesStream]. The gateway tries again with [SkipsReader], unless it had that.
+	// A reader says the same of a read that needs the outside network.
 	Endless Code = "endless"
 	// NoRecord answers a [Request.Recall] of a key that the ledger does not have.
 	NoRecord Code = "no-record"

@@ -42,8 +42,11 @@ type Router struct {
 // RoutingDigest sums up what decides whether a request is a read, and which copies may answer it. It leaves out
 // the hosts, of which a record may rightly have fewer than its release. Nodes compare it, so its form must not change.
 func (s Spec) RoutingDigest() string {
-	sum := sha256.New()
-	fmt.Fprintf(sum, "%q %q %d", s.Consistency, s.ReaderKind(), s.Staleness)
+	sum, readers := sha256.New(), s.ReaderKind()
+	if s.Outbound { // Nodes of the previous release run no readers for such a spec.
+		readers = ReadersNone
+	}
+	fmt.Fprintf(sum, "%q %q %d", s.Consistency, readers, s.Staleness)
 	for _, read := range s.Reads {
 		fmt.Fprintf(sum, " read %q %q", read.Match, read.Consistency)
 	}

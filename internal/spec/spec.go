@@ -80,8 +80,8 @@ type Spec struct {
 	// that frames every answer, or can be told to. See journal/bugs/what-was-cut-short-looked-whole.md.
 	RequireFraming bool `json:"require_framing,omitempty"`
 	// Outbound lets the primary, and never a reader, connect to the outside network.
-	// Off by default, so as to open no network that nobody asked for (journal/real-apps.md), and a service with it has no readers
-	// (journal/bugs/a-reader-answered-without-the-outside.md). Turn it on for an app that calls other services. No gain was measured.
+	// Off by default, so as to open no network that nobody asked for (journal/real-apps.md).
+	// Turn it on for an app that calls other services. No gain was measured.
 	Outbound bool `json:"outbound,omitempty"`
 	// Hosts holds lower-case host names without ports.
 	Hosts []string `json:"hosts,omitempty"`
@@ -230,22 +230,16 @@ func (s Spec) CheckSuccessor(next Spec, forced bool) error {
 
 // ReaderKind returns the kind of reader that is run, which may be less than the spec asks for.
 func (s Spec) ReaderKind() Readers {
-	switch {
-	case s.Outbound: // A reader has no way out, and would answer without what the primary would have asked for.
-		return ReadersNone
-	case s.Readers == ReadersLive && len(s.Scratch) > 0: // What a live reader kept there would be a cache that no write reaches.
-		return ReadersSnapshot
+	if s.Readers == ReadersLive && len(s.Scratch) > 0 {
+		return ReadersSnapshot // What a live reader kept there would be a cache that no write reaches.
 	}
 	return s.Readers
 }
 
 // ReadersNotice says why ReaderKind is not what the spec asks for, or is empty.
 func (s Spec) ReadersNotice() string {
-	switch s.ReaderKind() {
-	case s.Readers:
+	if s.ReaderKind() == s.Readers {
 		return ""
-	case ReadersNone:
-		return "With `outbound: true` the primary answers every read, since a reader cannot reach the outside. Remove `readers` from the spec."
 	}
 	return "With `scratch`, snapshot readers stand in for live ones, which would keep a stale cache there. Set `readers: snapshot`."
 }

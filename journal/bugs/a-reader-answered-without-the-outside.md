@@ -14,3 +14,5 @@ have been a guess, since an app can find out that it has no way out without tryi
 **Test.** `TestAReadThatNeedsTheOutsideIsNotAnsweredWithoutIt`.
 
 **Review.** An independent review read the fix and its tests, and found nothing.
+
+**Later.** A reader now has a network that it [cannot tell from the primary's](../readers-for-real-apps.md), so such a service has readers again.

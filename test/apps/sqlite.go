@@ -1,6 +1,7 @@
 package apps
 
 import (
+	"cmp"
 	"database/sql"
 	"errors"
 	"net/url"
@@ -13,10 +14,13 @@ import (
 // EnvReopens, if set, makes an app open its SQLite database anew for each transaction, as PHP and CGI programs do.
 const EnvReopens = "REOPENS_DATABASE"
 
+// EnvJournalMode, if set, replaces the rollback journal of the store "journal", as with WAL.
+const EnvJournalMode = "JOURNAL_MODE"
+
 type sqliteStore struct{ db *sql.DB }
 
 func openRollbackJournal(dir string) (store, error) {
-	return openSQLite(dir, "_journal_mode=DELETE&_synchronous=OFF")
+	return openSQLite(dir, "_synchronous=OFF&_journal_mode="+cmp.Or(os.Getenv(EnvJournalMode), "DELETE"))
 }
 
 func openSQLite(dir, settings string) (sqliteStore, error) {

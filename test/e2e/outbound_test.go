@@ -186,6 +186,14 @@ func TestAReadThatNeedsTheOutsideIsNotAnsweredWithoutIt(t *testing.T) {
 	s := deployEverywhere(c, purseSpec().With(rig.Spec{"outbound": true, "readers": "snapshot"}))
 	const read = "GET /rate?url=http://" + publicIP
 	says(t, s.Expect("200", "london-1", read, ""), "welcome") // the control
+	readerAnswers := func() error {
+		if answer := s.Send(purseFar, "GET /coins", ""); !servedAt(answer, purseFar) {
+			return fmt.Errorf("got %+v", answer)
+		}
+		return nil
+	}
+	c.Eventually("a reader to answer a read that needs no outside", readerAnswers)
+	defer c.Eventually("a reader to answer that read again", readerAnswers)
 	for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
 		if answer := s.Send(purseFar, read, ""); answer.Body != "welcome" {
 			t.Fatalf("%s answered %s %q", answer.Header.Get("Driftwell-Served-By"), answer.Outcome(), answer.Body)

@@ -44,15 +44,37 @@ type tenantName string
 
 var errUnread = errors.New("the app's connections hold too many unread bytes, and the node is short of memory for them")
 
+// ports are where a container's connections and DNS queries arrive.
+type ports struct {
+	streams *net.TCPListener
+	queries *net.UDPConn
+	tables  *nftables.Conn
+}
+
+// openPorts opens them in the calling thread's network namespace.
+func openPorts() (p ports, err error) {
+	if p.streams, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(relayAddress)); err != nil {
+		return p, err
+	}
+	if p.queries, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(relayAddress)); err != nil {
+		return p, errors.Join(err, p.streams.Close())
+	}
+	if p.tables, err = divert(); err != nil {
+		return p, errors.Join(err, p.streams.Close(), p.queries.Close())
+	}
+	return p, nil
+}
+
+func (p ports) close() error {
+	return errors.Join(p.streams.Close(), p.queries.Close(), p.tables.CloseLasting())
+}
+
 // Relay is one container's way out.
 type Relay struct {
 	policy *Policy
 	tenant string
 	report io.Writer
-	tables *nftables.Conn
-
-	streams *net.TCPListener
-	queries *net.UDPConn
+	ports
 
 	carriedBytes atomic.Int64
 
@@ -66,14 +88,8 @@ type Relay struct {
 // since the app sees only a reset. All relays of one tenant answer together for what their sockets hold.
 func Open(policy *Policy, tenant string, report io.Writer) (_ *Relay, err error) {
 	r := &Relay{policy: policy, tenant: tenant, report: report}
-	if r.streams, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(relayAddress)); err != nil {
+	if r.ports, err = openPorts(); err != nil {
 		return nil, err
-	}
-	if r.queries, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(relayAddress)); err != nil {
-		return nil, errors.Join(err, r.streams.Close())
-	}
-	if r.tables, err = divert(); err != nil {
-		return nil, errors.Join(err, r.streams.Close(), r.queries.Close())
 	}
 	// New goroutines run on other threads, which are in the node's network.
 	r.ctx, r.stop = context.WithCancel(context.Background())
@@ -85,7 +101,7 @@ func Open(policy *Policy, tenant string, report io.Writer) (_ *Relay, err error)
 // Close ends every connection.
 func (r *Relay) Close() error {
 	r.stop()
-	err := errors.Join(r.streams.Close(), r.queries.Close(), r.tables.CloseLasting())
+	err := r.close()
 	r.running.Wait()
 	return err
 }

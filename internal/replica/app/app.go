@@ -51,6 +51,8 @@ type Launcher struct {
 	Output io.Writer
 	// Primary gives the app the outbound network, if its spec asks for that.
 	Primary bool
+	// Reader gives it a network that looks like the primary's, and leads nowhere.
+	Reader bool
 	// Untried says that the release has never served, so that its `port` may be wrong.
 	Untried bool
 	// HeldFor, if set, returns how long the app's writes have been held back in all.

@@ -41,7 +41,8 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 		app.Sidecars = append(app.Sidecars, container.Sidecar{Config: config, Port: declared.Port})
 	}
 	limits := l.Spec.Resources
-	app.Name, app.StateSource, app.Outbound = l.Spec.Name, stateDir, l.Primary && l.Spec.Outbound
+	app.Name, app.StateSource, app.Outbound = l.Spec.Name, stateDir, (l.Primary || l.Reader) && l.Spec.Outbound
+	app.Trapped = l.Reader
 	app.Tenant, app.RetryUntilReady = string(l.Tenant), true
 	app.Resources = container.Resources{
 		CPUs: limits.CPUs, MemoryBytes: limits.MemoryBytes, ScratchBytes: limits.DiskBytes,

@@ -89,6 +89,7 @@ func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
 		launcher: r.cfg.Launcher, live: r.kind(now) == spec.ReadersLive, born: now, needed: needed,
 		at: r.newest, moved: now, reads: make(map[*read]struct{}),
 	}
+	in.launcher.Reader = true
 	in.ctx, in.stop = context.WithCancel(r.ctx)
 	r.alive++
 	r.created++
@@ -106,7 +107,7 @@ func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
 func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []locks.Lock) (err error) {
 	if in.mount, err = capture.New(dir, view, capture.Options{
 		Follow: true, Locks: in.live, Disposable: in.launcher.Spec.Disposable, MaxPrivateBytes: maxPrivateBytes, Reads: r.cfg.Reads, Logger: r.cfg.Logger,
-		Processes: func() ([]int, error) { return in.app.Pids() },
+		Processes: func() ([]int, error) { return in.app.Pids() }, UnnamedCompanions: true,
 	}); err != nil {
 		return err
 	}
@@ -138,6 +139,9 @@ func (r *Reader) runApp(in *instance, dir string, held []locks.Lock) (err error)
 	}
 	if err := in.app.Run(); err != nil {
 		return err
+	}
+	if in.app.Trap() != nil {
+		r.goroutines.Go(func() { r.watchTrap(in) })
 	}
 	stopReleasing := r.releaseLocksWithPrimary(in.mount, held)
 	took, err := awaitReady(in)
@@ -190,7 +194,7 @@ func awaitReady(in *instance) (took time.Duration, err error) {
 	took = time.Since(in.born)
 	switch {
 	case err == nil:
-		return took, judge(in.mount.Settle())
+		return took, in.check(judge(in.mount.Settle()))
 	case !in.live:
 		return took, err
 	}

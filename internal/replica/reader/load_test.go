@@ -86,9 +86,10 @@ func randomSQL(r *rand.Rand) string {
 func TestSQLiteUnderLoad(t *testing.T) {
 	const summary = "SELECT count(*) || ' ' || total(k * v) || ' ' || total(length(pad)) || ' ' || (SELECT count(*) FROM sqlite_schema) FROM t"
 	for name, env := range map[string][]string{
-		"wal":      {"JOURNAL=wal", "SETUP=PRAGMA wal_autocheckpoint=50"},
-		"mmap":     {"JOURNAL=wal", "SETUP=PRAGMA mmap_size=100000000"},
-		"rollback": {"JOURNAL=delete"},
+		"wal":       {"JOURNAL=wal", "SETUP=PRAGMA wal_autocheckpoint=50"},
+		"mmap":      {"JOURNAL=wal", "SETUP=PRAGMA mmap_size=100000000"},
+		"rollback":  {"JOURNAL=delete"},
+		"reopening": {"JOURNAL=wal", "REOPEN=1"},
 	} {
 		for _, kind := range []spec.Readers{spec.ReadersLive, spec.ReadersSnapshot} {
 			t.Run(name+"/"+string(kind), func(t *testing.T) {

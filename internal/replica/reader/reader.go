@@ -30,6 +30,8 @@
 //  6. It is demoted to a snapshot reader if it changes its files, even at start-up,
 //     other than by storing into disposable ones through mmap. Undoing that is not enough,
 //     because the counters by which a store notices changes could then collide with the primary's.
+//     So it may change a disposable file in other ways too, if it has closed the file by the end
+//     of its start-up and by each move. Otherwise it is demoted, or replaced.
 //
 // Containers start when reads arrive and stop when they cease. A Reader owns
 // one goroutine, the supervisor, that decides all of this, one for each mount, and
@@ -42,6 +44,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/fair"
@@ -114,6 +117,7 @@ type Reader struct {
 	gate       *gate
 	pollers    fair.Strikes  // the clients whose long polls have ended containers
 	settled    notify.Signal // when a start has ended
+	avoidsAny  atomic.Bool   // set once avoided has had a route
 
 	mu        sync.Mutex
 	routing   string // the digest of the launcher's spec
@@ -121,6 +125,8 @@ type Reader struct {
 	newest    *point        // nil if there is none
 	unshown   locks.History // the write locks taken since newest
 	lockout   lockout
+	avoided   avoidedRoutes
+	suspected uint64 // a route
 
 	current, starting *instance // either may be nil
 	spare             *instance // see [Reader.ExpectNewPrimary]; mostly nil

@@ -373,7 +373,7 @@ func TestRule5LockHeldBetweenReads(t *testing.T) {
 func TestRule6ReaderThatWrites(t *testing.T) {
 	g := startSQL(t, spec.ReadersLive, "JOURNAL=delete")
 	g.wantRefusal(sneakyWrite, 0, patience)
-	g.wantEvent(EventDemoted, `made "app.db-journal"`)
+	g.wantEvent(EventDemoted, `wrote to "app.db-journal"`)
 	// This takes the file's change counter to where the reader had taken its own.
 	version := g.write("/sql", "INSERT INTO t (v) VALUES (2)")
 	g.wantRead(query("SELECT group_concat(v) FROM t"), version, "2")

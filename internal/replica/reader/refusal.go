@@ -26,6 +26,8 @@ const (
 	RefusedBusy = "busy"
 	// RefusedChangedFiles: the answer was dropped, because the app had changed its files.
 	RefusedChangedFiles = "changed-files"
+	// RefusedCalledOut: the app had tried to reach the outside network, or does so on such reads.
+	RefusedCalledOut = "called-out"
 	// RefusedStream: the answer was a stream or seemed to be a long poll, which only the primary serves.
 	RefusedStream = "stream"
 	// RefusedFailed: the container gave no answer.
@@ -79,6 +81,8 @@ func (r *Reader) refuseAnswer(cause error) error {
 	refusal := &exchange.Refused{Code: r.absence(), Reason: "the reader gave no usable answer: " + cause.Error()}
 	if _, tampered := errors.AsType[tamperError](cause); tampered {
 		return r.refuse(RefusedChangedFiles, refusal)
+	} else if errors.Is(cause, ErrCalledOut) {
+		return r.refuse(RefusedCalledOut, refusal)
 	} else if errors.Is(cause, app.ErrUnread) { // Other clients' reads must keep coming.
 		refusal.Code = exchange.Starting
 		return r.refuse(RefusedBusy, refusal)

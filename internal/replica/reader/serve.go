@@ -31,6 +31,7 @@ type read struct {
 	in      *instance
 	version id.Version
 	began   time.Time
+	uri     string // set once the app has the request, and only if it could call out
 }
 
 // waiter is a request whose turn has not come.
@@ -65,17 +66,21 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 	if hasPrimary && r.pollers.Out(client) {
 		return nil, r.refuseAnswer(errPoller)
 	}
+	if err := r.refuseIfAvoided(req); err != nil {
+		return nil, err
+	}
 	rd, t, err := r.admit(ctx, req, atLeast)
 	if err != nil {
 		return nil, err
 	}
+	r.noteURI(rd, req)
 	answer, err := rd.in.app.DoAtCopy(req)
 	if hasPrimary && errors.Is(err, app.ErrTimeout) && !exchange.IsPrivateClient(client) { // which is likely to be a load balancer
 		r.pollers.Add(client)
 	}
 	r.gate.leave(t, err == nil)
 	// Another read may have made a change that this one saw, so every answer is checked.
-	verdict := judge(rd.in.mount.Tamperings())
+	verdict := rd.in.check(judge(rd.in.mount.Tamperings()))
 	if r.finish(rd, err, verdict); err != nil || verdict != nil {
 		if answer != nil {
 			answer.Body.Close()
@@ -210,6 +215,9 @@ func (r *Reader) finish(rd *read, appErr, verdict error) {
 	r.schedule.noteRead(now.Sub(rd.began))
 	switch {
 	case verdict != nil:
+		if errors.Is(verdict, ErrCalledOut) && len(in.reads) == 0 { // No read has waited longer.
+			r.suspect(rd.uri)
+		}
 		r.retireFaulty(now, in, verdict)
 	case errors.Is(appErr, app.ErrTimeout): // it may be reading still, so it can never be drained
 		r.retireFaulty(now, in, appErr)

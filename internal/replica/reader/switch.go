@@ -17,7 +17,7 @@ func (r *Reader) Switch(launcher app.Launcher) {
 	}
 	r.setNewest(nil)
 	r.lockout.end()
-	r.stats.Unfit = ""
+	r.stats.Unfit, r.avoided = "", nil
 	r.cfg.Launcher, r.waiters, r.schedule = launcher, nil, newSchedule()
 	r.routing = launcher.Spec.RoutingDigest()
 }

@@ -177,6 +177,9 @@ func (m *Mount) checkOpenFiles(changes []volume.Change) error {
 			note(e.Before)
 		}
 	}
+	for inode := range m.fs.tampering.takeRebuilt() { // The move has put the primary's bytes back.
+		displaced[inode] = true
+	}
 	for deadline := time.Now().Add(releaseGrace); ; time.Sleep(releaseGrace / 200) {
 		var held []volume.Inode
 		if m.fs.opts.Processes != nil && m.fs.nodes.knowsAny(displaced) {

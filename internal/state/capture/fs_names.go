@@ -98,7 +98,11 @@ func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 		return errTooManyOpen
 	}
 	fs.warming.hot() // so that this file, which is open at once, cannot be among those to fill
-	status := fs.create(&in.InHeader, name, volume.NewFile{Mode: syscall.S_IFREG | in.Mode&0o7777}, &out.EntryOut)
+	create := fs.create
+	if fs.makesUnnamed(name, in.Flags) {
+		create = fs.createUnnamed
+	}
+	status := create(&in.InHeader, name, volume.NewFile{Mode: syscall.S_IFREG | in.Mode&0o7777}, &out.EntryOut)
 	if status.Ok() {
 		fs.files.Add(1)
 		out.OpenOut = fs.open(volume.Inode(out.NodeId), in.Flags)
@@ -144,6 +148,9 @@ func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out 
 
 func (fs *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	dir := volume.Inode(in.NodeId)
+	if fs.keepsName(dir, name) {
+		return fuse.OK // The kernel will look the name up again.
+	}
 	return fs.change(func(now int64) error {
 		return fs.displace(in.Pid, dir, name, func() error { return fs.view.Unlink(dir, name, now) })
 	})

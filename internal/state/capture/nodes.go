@@ -119,6 +119,7 @@ func (t *nodeTable) count(attr volume.Attr, dir volume.Inode, name string) (firs
 			t.noteRoute(n.dir) // It can still be opened there, with no further lookup.
 		}
 		n.dir, n.name, n.displaced = dir, name, false
+		n.orphan = n.orphan && !t.notesRoutes // A move gives back what a live reader has removed.
 	}
 	n.lookups++
 	return !known

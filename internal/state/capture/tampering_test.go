@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func (f *follower) tamperings() []Tampering {
@@ -100,7 +102,7 @@ func TestWhatAReaderMayDoToADisposableFile(t *testing.T) {
 		"write":                {[]call{{Op: "write", Text: "x"}}, true, false},
 		"truncate":             {[]call{{Op: "ftruncate"}}, true, false},
 		"remove":               {[]call{{Op: "unlink", Path: "d/f"}}, true, false},
-		"make":                 {[]call{{Op: "put", Path: "new", Text: "x"}}, true, false},
+		"make":                 {[]call{{Op: "put", Path: "new", Text: "x"}}, true, true},
 		"rename":               {[]call{{Op: "rename", Path: "d/f", To: "new"}}, false, false},
 		"link":                 {[]call{{Op: "link", Path: "d/f", To: "new"}}, false, false},
 		"rename its directory": {[]call{{Op: "rename", Path: "d", To: "new"}}, false, false},
@@ -109,11 +111,77 @@ func TestWhatAReaderMayDoToADisposableFile(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", live ", live), func(t *testing.T) {
 				_, f := startWithDisposable(t, live)
 				f.must(append([]call{create(0, "d/f")}, test.calls...)...)
-				if changes := f.tamperings(); allowed != (len(changes) == 0) {
+				if changes := f.settle(); allowed != (len(changes) == 0) {
 					t.Errorf("the app's changes are %s", changes)
 				}
 			})
 		}
+	}
+}
+
+func TestALiveReadersChangeToADisposableFileDoesNotOutlastItsVersion(t *testing.T) {
+	for _, name := range []string{"new", "d/f"} {
+		t.Run(name, func(t *testing.T) {
+			p, f := startWithDisposable(t, true)
+			put := call{Op: "put", Path: name, Text: "the reader's own"}
+			for i, calls := range [][]call{{put}, {put, {Op: "unlink", Path: name}}} {
+				f.must(calls...)
+				f.wantTampering("[]")
+				p.must(call{Op: "put", Path: "g", Text: fmt.Sprint(i)})
+				check(t, f.advance())
+				sameTree(t, "the follower", f.must(call{Op: "tree"}).Tree, committedTree(t, p.volume))
+			}
+			f.must(put, create(0, name))
+			p.must(call{Op: "put", Path: "g", Text: "last"})
+			if err := f.advance(); !errors.Is(err, ErrFileReplaced) {
+				t.Errorf("a reader that has the file open moved on: %v", err)
+			}
+		})
+	}
+}
+
+func TestAReadersCompanionFileIsExcusedOnlyWhileItIsEmptyAndHasNoName(t *testing.T) {
+	made := create(0, "db-wal")
+	for name, test := range map[string]struct {
+		calls []call
+		want  string
+	}{
+		"made":            {[]call{made}, "[]"},
+		"twice":           {[]call{made, create(1, "db-wal"), {Op: "close"}}, "[]"},
+		"written":         {[]call{made, {Op: "write", Text: "x"}, {Op: "ftruncate"}}, `[wrote to "db-wal"]`},
+		"lengthened":      {[]call{made, {Op: "ftruncate", Len: 1}}, `[truncated "db-wal"]`},
+		"as a lock":       {[]call{{Op: "open", Path: "db-wal", Flags: os.O_CREATE | os.O_EXCL}}, `[made "db-wal"]`},
+		"as a directory":  {[]call{{Op: "mkdir", Path: "db-wal"}}, `[made "db-wal"]`},
+		"by another name": {[]call{create(0, "db.done")}, `[made "db.done"]`},
+		"the primary's":   {[]call{{Op: "unlink", Path: "db-given"}}, `[removed or renamed "db-given"]`},
+		"its empty one":   {[]call{{Op: "unlink", Path: "db-empty"}}, "[]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
+			p.must(call{Op: "put", Path: "db-given", Text: "x"}, call{Op: "put", Path: "db-empty"})
+			f := followWith(t, p, Options{Follow: true, Locks: true, Disposable: []string{"db-shm"}, UnnamedCompanions: true})
+			f.must(test.calls...)
+			if f.wantTampering(test.want); test.want != "[]" {
+				return
+			}
+			if _, err := os.Stat(f.Dir() + "/db-wal"); err == nil || len(testkit.Must(os.ReadDir(f.Dir()))) != 2 {
+				t.Error("the change shows")
+			} else if _, err := os.Stat(f.Dir() + "/db-empty"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAnEmptyCompanionFileIsNoWorkAtAPrimary(t *testing.T) {
+	t.Parallel()
+	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true, Disposable: []string{"db-shm"}})
+	p.must(create(0, "db-wal"), call{Op: "close"}, call{Op: "unlink", Path: "db-wal"})
+	idle := testkit.Must(p.ChangesSoFar())
+	p.must(call{Op: "put", Path: "db-wal", Text: "x"})
+	if busy := testkit.Must(p.ChangesSoFar()); idle != 0 || busy == 0 {
+		t.Errorf("an empty file counted as %d changes, and one with data as %d", idle, busy)
 	}
 }
 

@@ -122,3 +122,6 @@ func checkName(name string) error {
 
 // blocksFor returns how many blocks it takes to hold size bytes.
 func blocksFor(size int64) int64 { return (size + BlockSize - 1) / BlockSize }
+
+// IsPrivate reports whether a file was made in a view of a committed version, and so will never be in any version.
+func (i Inode) IsPrivate() bool { return i/2 > firstPrivateSerial }

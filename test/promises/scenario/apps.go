@@ -20,7 +20,7 @@ var (
 	givesWay     = Promise{"a primary that cannot run the app gives way", 56}
 	outsideStays = Promise{"data outside the state outlasts a rest, and if it is all of the data, a move and a drain", 83}
 	newestCounts = Promise{"of several tokens, whoever was given them, the newest counts", 88}
-	noneOutbound = Promise{"no reader answers for an app that may call the outside", 90}
+	withOutbound = Promise{"readers answer for an app that may call the outside, and does not", 90}
 
 	sessionLevels = []string{"sequential", "causal", "read-your-writes", "monotonic-reads", "monotonic-writes", "writes-follow-reads"}
 )
@@ -41,7 +41,7 @@ func appScenarios() []Scenario {
 			s.Wait(2 * time.Second)
 			s.Service.More, s.Service.MayLoseReaders = map[string]any{"outbound": true}, true
 			if s.Deploy() == nil { // To refuse such a spec is safe too.
-				s.Claim(noneOutbound, s.Poll(3*time.Second, s.askReaders) != nil, "one did")
+				s.Claim(withOutbound, s.Poll(20*time.Second, s.askReaders) == nil, "none did")
 			}
 		}},
 		{Name: "defaults", About: "an app with a cache stores by ten means, under a spec that leaves all it can unsaid", Nodes: 3, Service: bare, Play: loseEachWay},

@@ -8,9 +8,11 @@
 //	POST /file      replaces a file by rename
 //	GET  /file      reads that file, through a descriptor that it never closes
 //	POST /flock     shares the lock that START_LOCK asks for, until POST /unflock
+//	GET  /call/ID?by=&waits=  calls out by tcp or udp, as START_CALL has it do at its start
 //	GET  /exit      ends the process
 //
 // The environment's JOURNAL is the journal mode; its SETUP is run on each new connection, and START once.
+// With REOPEN, each request has a connection of its own.
 // With START_LOCK, a process does not start until it has had a file to itself for a moment.
 package main
 
@@ -20,6 +22,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -30,12 +33,16 @@ import (
 )
 
 func open(connections int) *sql.DB {
-	db, err := sql.Open("app", "file:/data/app.db?_busy_timeout=100&_synchronous=off&_journal_mode="+os.Getenv("JOURNAL"))
+	idle, options := connections, "_busy_timeout=100"
+	if os.Getenv("REOPEN") != "" { // A connection that opens waits for one that closes.
+		idle, options = 0, "_busy_timeout=20000"
+	}
+	db, err := sql.Open("app", "file:/data/app.db?"+options+"&_synchronous=off&_journal_mode="+os.Getenv("JOURNAL"))
 	if err != nil {
 		log.Fatal(err)
 	}
 	db.SetMaxOpenConns(connections)
-	db.SetMaxIdleConns(connections)
+	db.SetMaxIdleConns(idle)
 	return db
 }
 
@@ -58,6 +65,18 @@ func lockAtStart() {
 	}
 	handle("POST /flock", func(*http.Request, []byte) (string, error) { return "", flock(syscall.LOCK_SH) })
 	handle("POST /unflock", func(*http.Request, []byte) (string, error) { return "", flock(syscall.LOCK_UN) })
+}
+
+// call sends a byte to the resolver by UDP, or by TCP to an address that is kept for documentation.
+func call(network string, waits bool) error {
+	conn, err := net.Dial(network, map[string]string{"udp": "127.0.0.53:53", "tcp": "203.0.113.1:80"}[network])
+	if err != nil {
+		return err
+	}
+	if _, err = conn.Write([]byte{0}); err == nil && waits {
+		_, err = conn.Read([]byte{0})
+	}
+	return errors.Join(err, conn.Close())
 }
 
 func main() {
@@ -124,6 +143,12 @@ func main() {
 		b, err := io.ReadAll(io.NewSectionReader(f, 0, 1<<20))
 		return string(b), err
 	})
+	handle("GET /call/{id}", func(r *http.Request, _ []byte) (string, error) {
+		return "", call(r.FormValue("by"), r.FormValue("waits") != "")
+	})
+	if by := os.Getenv("START_CALL"); by != "" {
+		log.Print(call(by, true))
+	}
 	handle("GET /exit", func(*http.Request, []byte) (string, error) {
 		os.Exit(1)
 		return "", nil
