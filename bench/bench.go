@@ -44,6 +44,7 @@ var (
 
 	lossPercent  = flag.Float64("loss-percent", -1, "carry single packets between sites, and lose that share of them")
 	noisePercent = flag.Float64("noise-percent", 0, "withhold every node's processors for that share of the time")
+	leases       = flag.Bool("leases", false, "give each site at least two nodes, which time leases for linearizable reads")
 
 	impatient = flag.Bool("impatient", true, "clients abandon an attempt after 0.3 to 3 s and retry, often at another site")
 	browsers  = flag.Float64("browsers", 0, "the share of clients that are browsers in all that they send and keep")
@@ -123,6 +124,9 @@ func withRoom(topology devcluster.Topology, stateBytes int64) devcluster.Topolog
 	}
 	if *lossPercent >= 0 {
 		topology.LossPercent = lossPercent
+	}
+	if *leases {
+		return topology.WithLeases()
 	}
 	return topology
 }

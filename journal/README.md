@@ -47,6 +47,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Readers for real apps](readers-for-real-apps.md) | What of an app that calls out, or opens SQLite for each request? |
 | [Read index](read-index.md) | How can a copy answer a linearizable read, and when is that worth it? |
 | [One balancer for reads](balancer.md) | Which copy is sent a read when some are slow, and when is a second? |
+| [A lease on two clocks](two-clock-lease.md) | How can the primary's own site read without a trip, though a machine's clock may stop? |
 | [Gateways confirm the primary](gateways-confirm.md) | How does a linearizable read take one trip, with no clock? |
 | [Browsers' sessions](browser-sessions.md) | When can a browser's cookies stand for all that it has seen? |
 | [Cached responses](cached-responses.md) | What may a gateway serve with no copy at all? |

@@ -16,7 +16,7 @@ The primary's container did the same for `session` and `eventual` reads, which i
 | The primary asks before it reads | It hides only the app's time. The trips stay in series. |
 | **The gateway asks the voters, beside the read** | Chosen. The trips overlap, and no clock is involved. In a model of the reference day, the mean falls from 0.60 to 0.51 times a single site's. |
 | Place the spare voter for reads | About 1 ms more in the same model, which is not worth a term in the planner. |
-| A lease on two machines' clocks | Only a clock can help the primary's own site, which still pays a trip to the next voter. Not built. |
+| A lease on two machines' clocks | Only a clock can help the primary's own site, which still pays a trip to the next voter. [Built later](two-clock-lease.md), and off by default. |
 
 ## What each change gains
 

@@ -6,7 +6,7 @@ stop in a pause, and its election timeout comes from `crypto/rand`, which a simu
 
 ## Leases (I9)
 
-**Leases have since [been removed](bugs/a-lease-outlasted-a-stopped-clock.md),** because a clock can stop. Only the followers' promise is left, for leaders of earlier versions. This is how they were.
+**Leases have since [been removed](bugs/a-lease-outlasted-a-stopped-clock.md),** because a clock can stop. Only the followers' promise is left, for leaders of earlier versions. [A lease on two clocks](two-clock-lease.md) uses it too. This is how they were.
 
 A read asks for a lease. A follower that grants one promises not to vote or stand for 500 ms, and the leader relies on it for
 480 ms from when it asked, on `CLOCK_BOOTTIME`. That allows 4% between two clocks, and is less than the 600 ms in which a lost

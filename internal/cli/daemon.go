@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -130,6 +131,11 @@ func newNodeCommand() *cobra.Command {
 	addOutboundFlags(cmd, &f.Outbound)
 	flags.BoolVar(&f.TrustTenants, "trust-tenants", false,
 		"run tenants' apps even if this machine cannot give them limits or a root of their own")
+	flags.Func("lease-host", "time leases for linearizable reads; the `name` of the physical machine that runs this node",
+		func(name string) error {
+			f.LeaseHost = strings.ToLower(strings.TrimSpace(name)) // Two spellings must not count as two hosts.
+			return nil
+		})
 	flags.DurationVar(&f.PeerTimeout, "peer-timeout", 600*time.Millisecond, "how long a silent node counts as up; it adds to a failover, or half of it on steady links")
 	flags.DurationVar(&f.DiskTimeout, "disk-timeout", 10*time.Second, "how long a write to the disk may take before the node counts as down")
 	flags.DurationVar(&f.RequestDeadline, "request-deadline", gateway.DefaultDeadline, "how long the gateway tries to get a request answered")

@@ -54,7 +54,7 @@ func withDevCluster(run func(*cobra.Command, *devcluster.Cluster, []string) erro
 }
 
 func newDevUpCommand() *cobra.Command {
-	var options devcluster.Options
+	options := devcluster.Options{Topology: devcluster.DefaultTopology()}
 	var topologyFile string
 	cmd := &cobra.Command{
 		Use:     "up",
@@ -64,12 +64,16 @@ func newDevUpCommand() *cobra.Command {
 	}
 	asJSON := addJSONFlag(cmd)
 	cmd.Flags().StringVar(&topologyFile, "topology", "", "a YAML `file` of sites and links (default: six sites on three continents)")
+	leases := cmd.Flags().Bool("leases", false, "give each site at least two nodes, which time leases")
 	addExtraFlags(cmd, &options.Extra)
 	cmd.RunE = withDevCluster(func(cmd *cobra.Command, _ *devcluster.Cluster, _ []string) (err error) {
 		if topologyFile != "" {
 			if options.Topology, err = devcluster.LoadTopology(topologyFile); err != nil {
 				return usageError{err}
 			}
+		}
+		if *leases {
+			options.Topology = options.Topology.WithLeases()
 		}
 		options.Dir = devDir(cmd)
 		cluster, err := devcluster.Up(cmd.Context(), options)

@@ -49,6 +49,8 @@ type Topology struct {
 	// If it is set, even to zero, the network carries single packets and [Cluster.Lose] works. That takes more CPU
 	// than relaying streams, so it is unset by default. Set it to study the nodes' own TCP. See journal/packet-loss.md.
 	LossPercent *float64 `yaml:"loss_percent" json:"loss_percent"`
+	// Leases declares each node to be a physical host of its own, so a site with two nodes has leases.
+	Leases bool `yaml:"leases" json:"leases"`
 }
 
 // Site is a place with nodes, which are named NAME-1, NAME-2 and so on.
@@ -63,6 +65,15 @@ type Site struct {
 	Cores int `yaml:"cores" json:"cores"`
 	// NoisePercent is the share of the time for which each node's host withholds its processors.
 	NoisePercent float64 `yaml:"noise_percent" json:"noise_percent"`
+}
+
+// WithLeases turns leases on, and gives a second node to each site that lacks one.
+func (t Topology) WithLeases() Topology {
+	t.Leases, t.Sites = true, slices.Clone(t.Sites)
+	for i := range t.Sites {
+		t.Sites[i].Nodes = max(t.Sites[i].Nodes, 2)
+	}
+	return t
 }
 
 // DefaultTopology has two sites on each of three continents.

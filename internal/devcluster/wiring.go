@@ -173,6 +173,9 @@ func (s *supervisor) wireNodes(catalog string) error {
 			"--peer", m.peer, "--advertise", advertised[m.name],
 			"--source-ip", m.sourceIP.String(), "--catalog", catalog, "--domain", "localhost", fmt.Sprintf("--location=%g,%g", site.Lat, site.Lon),
 		}
+		if s.plan.Topology.Leases {
+			m.args = append(m.args, "--lease-host", m.name)
+		}
 	}
 	return nil
 }

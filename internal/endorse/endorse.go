@@ -12,6 +12,8 @@
 // The claim's leader therefore knew of every entry that any member had applied when the read arrived.
 // Neither the order of the replies nor any clock matters.
 //
+// lease.go has a second rule, which saves that trip by trusting one of two clocks.
+//
 // The package is pure.
 package endorse
 
@@ -75,7 +77,7 @@ func Quorum(voters []Voter) int { return len(voters)/2 + 1 }
 // Code reads or writes a claim.
 func (c *Claim) Code(codec wire.Codec) {
 	codec.Record(func(codec wire.Codec) {
-		c.code(codec)
+		c.CodeLead(codec)
 		wire.List(codec, &c.Configurations, func(voters *[]Voter) {
 			wire.List(codec, voters, func(v *Voter) { v.code(codec) })
 		})
@@ -86,11 +88,18 @@ func (c *Claim) Code(codec wire.Codec) {
 
 // Code reads or writes an endorsement.
 func (e *Endorsement) Code(codec wire.Codec) {
-	e.Of.code(codec)
+	e.Of.CodeLead(codec)
 	e.By.code(codec)
 }
 
-func (l *Lead) code(codec wire.Codec) {
+// CodeService reads or writes the service that a question is about.
+func CodeService(c wire.Codec, service *id.Service) {
+	wire.Text(c, &service.Name)
+	wire.Number(c, &service.Incarnation)
+}
+
+// CodeLead reads or writes a lead.
+func (l *Lead) CodeLead(codec wire.Codec) {
 	wire.Number(codec, &l.History)
 	wire.Number(codec, &l.Term)
 	wire.Number(codec, &l.Leader)

@@ -128,6 +128,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		node.with("outcome", outcome).report("gateway_claims_total", float64(count),
 			"Responses and read indexes for which this gateway asked the voters. A rejected one costs a second trip.")
 	}
+	leases := m.node.host.Leases
+	for outcome, count := range map[string]uint64{"confirmed": leases.Confirmed.Load(), "missed": leases.Missed.Load()} {
+		node.with("outcome", outcome).report("lease_reads_total", float64(count),
+			"Reads and read indexes that this node's primaries tried to confirm by leases. A missed one waits for a voter.")
+	}
 	m.collectQueue(node)
 	spool := m.node.spool.Stats()
 	for medium, bytes := range map[string]int64{"memory": spool.MemoryBytes, "disk": spool.DiskBytes} {

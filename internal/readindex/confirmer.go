@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/version"
+	"github.com/driftwell/driftwell/internal/wire"
 )
 
 // minVoterGap is the least time between two questions to one node, however many services and reads there are.
@@ -102,8 +103,8 @@ func (c *Confirmer) send(node id.Node, l *line, q *voterQuestion) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var replies endorsementList
-	data, err := c.network.Call(ctx, node, methodEndorsements, encode(services.code))
-	if err != nil || decode(data, replies.code) != nil || len(replies) != len(services) {
+	data, err := c.network.Call(ctx, node, methodEndorsements, wire.Encode(services.code))
+	if err != nil || wire.Decode(data, replies.code) != nil || len(replies) != len(services) {
 		replies = make(endorsementList, len(services))
 	}
 	for i, service := range services {

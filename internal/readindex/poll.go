@@ -216,13 +216,13 @@ var errNotConfirmed = errors.New("the voters did not confirm the primary's read 
 // Index asks the primary for an index, and returns it once it is confirmed.
 func (p *Poll) Index(ctx context.Context) (Index, error) {
 	v := p.voters
-	request := encode(func(c wire.Codec) { codeService(c, &v.service) })
+	request := wire.Encode(func(c wire.Codec) { endorse.CodeService(c, &v.service) })
 	data, err := v.confirmer.network.Call(ctx, p.primary, methodClaimedIndex, request)
 	if err != nil {
 		return Index{}, err
 	}
 	var reply claimedIndex
-	if err := decode(data, reply.code); err != nil {
+	if err := wire.Decode(data, reply.code); err != nil {
 		return Index{}, err
 	}
 	if reply.claim != nil && !p.Confirms(ctx, reply.claim) {

@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/internal/version"
+	"github.com/driftwell/driftwell/internal/wire"
 )
 
 const ms = time.Millisecond
@@ -240,14 +241,14 @@ func TestAnIndexCountsOnlyIfItIsConfirmed(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	claim := &endorse.Claim{Configurations: [][]endorse.Voter{{voter("p")}}}
-	f.Add(encode((&claimedIndex{Index{7, []id.Node{"p"}}, claim}).code))
-	f.Add(encode((&serviceList{shop}).code))
-	f.Add(encode((&endorsementList{{By: voter("p")}}).code))
+	f.Add(wire.Encode((&claimedIndex{Index{7, []id.Node{"p"}}, claim}).code))
+	f.Add(wire.Encode((&serviceList{shop}).code))
+	f.Add(wire.Encode((&endorsementList{{By: voter("p")}}).code))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		testkit.Cost{CPU: time.Second, AllocatedBytes: 1<<20 + 200*len(data)}.Bound(t, func() {
-			_ = decode(data, new(claimedIndex).code)
-			_ = decode(data, new(serviceList).code)
-			_ = decode(data, new(endorsementList).code)
+			_ = wire.Decode(data, new(claimedIndex).code)
+			_ = wire.Decode(data, new(serviceList).code)
+			_ = wire.Decode(data, new(endorsementList).code)
 		})
 	})
 }

@@ -2,7 +2,6 @@ package readindex
 
 import (
 	"context"
-	"errors"
 
 	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
@@ -36,40 +35,35 @@ type Handler interface {
 func Register(mesh Handler, members Members) {
 	mesh.Handle(methodEndorsements, func(_ context.Context, _ id.Node, req []byte) ([]byte, error) {
 		var services serviceList
-		if err := decode(req, services.code); err != nil {
+		if err := wire.Decode(req, services.code); err != nil {
 			return nil, err
 		}
 		reply := make(endorsementList, len(services))
 		for i, service := range services {
 			reply[i] = members.Endorsement(service)
 		}
-		return encode(reply.code), nil
+		return wire.Encode(reply.code), nil
 	})
 	mesh.Handle(methodClaimedIndex, func(ctx context.Context, _ id.Node, req []byte) (_ []byte, err error) {
 		var service id.Service
-		if err := decode(req, func(c wire.Codec) { codeService(c, &service) }); err != nil {
+		if err := wire.Decode(req, func(c wire.Codec) { endorse.CodeService(c, &service) }); err != nil {
 			return nil, err
 		}
 		var reply claimedIndex
 		if reply.index, reply.claim, err = members.ClaimedIndex(ctx, service); err != nil {
 			return nil, err
 		}
-		return encode(reply.code), nil
+		return wire.Encode(reply.code), nil
 	})
 }
 
 type serviceList []id.Service
 
 func (l *serviceList) code(c wire.Codec) {
-	wire.List(c, (*[]id.Service)(l), func(service *id.Service) { codeService(c, service) })
+	wire.List(c, (*[]id.Service)(l), func(service *id.Service) { endorse.CodeService(c, service) })
 	if c.R != nil && len(*l) > maxServices {
 		c.R.Fail()
 	}
-}
-
-func codeService(c wire.Codec, service *id.Service) {
-	wire.Text(c, &service.Name)
-	wire.Number(c, &service.Incarnation)
 }
 
 type endorsementList []endorse.Endorsement
@@ -94,20 +88,4 @@ func (x *claimedIndex) code(c wire.Codec) {
 		x.claim = new(endorse.Claim)
 	}
 	x.claim.Code(c)
-}
-
-func encode(code func(wire.Codec)) []byte {
-	w := make(wire.Writer, 0, 128)
-	code(wire.Codec{W: &w})
-	return w
-}
-
-var errMalformed = errors.New("a message about a read's confirmation is malformed")
-
-func decode(data []byte, code func(wire.Codec)) error {
-	r := wire.NewReader(data)
-	if code(wire.Codec{R: r}); r.Finish() != nil {
-		return errMalformed
-	}
-	return nil
 }

@@ -68,6 +68,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 	}
 	h := &Host{declined: rate.Sometimes{Interval: time.Minute}, Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}, held: map[string]id.Incarnation{}}
 	h.erasing, h.awaitsCommand = make(chan struct{}, 1), map[id.Service]time.Time{}
+	h.Leases = h.newLeaseKeeper()
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(func(node id.Node) {
 		h.Inquiries.PeerChanged(node)

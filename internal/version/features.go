@@ -23,6 +23,8 @@ var (
 	ConfigurationFields = Feature{since: 3}
 	// GatewaysConfirm lets a gateway ask voters for their endorsements, and take a response that has only a claim.
 	GatewaysConfirm = Feature{since: 3}
+	// Leases lets a node ask voters for their promises, and a neighbour for its lease.
+	Leases = Feature{since: 3}
 	// LockReportFields gives the report of an app's locks tagged fields, in place of locks on no file.
 	LockReportFields = Feature{since: 3}
 	// LongStampNames gives the name of a ledger's milestone a field of its own, in the ledger, the queue's log and a

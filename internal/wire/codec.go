@@ -68,3 +68,17 @@ func List[T any](c Codec, p *[]T, item func(*T)) {
 		item(&(*p)[i])
 	}
 }
+
+// Encode returns what code writes.
+func Encode(code func(Codec)) []byte {
+	w := make(Writer, 0, 128)
+	code(Codec{W: &w})
+	return w
+}
+
+// Decode has code read data, and fails unless that is all of it.
+func Decode(data []byte, code func(Codec)) error {
+	r := NewReader(data)
+	code(Codec{R: r})
+	return r.Finish()
+}

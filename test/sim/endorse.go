@@ -66,23 +66,29 @@ func (r *gatewayRead) askForEndorsement(n *node) {
 
 // confirm holds I9 for the claims that the gateway would now accept, and reports whether there are any.
 func (r *gatewayRead) confirm() (confirmed bool) {
-	w := r.w
 	r.claims = slices.DeleteFunc(r.claims, func(c claim) bool {
-		switch {
-		case w.split || !c.ConfirmedBy(r.endorsements):
+		if r.w.split || !c.ConfirmedBy(r.endorsements) {
 			return false
-		case c.Term < r.elected:
-			w.failf("I9: a gateway confirms a read in term %d that began after the election of term %d", c.Term, r.elected)
-		case c.commit < r.shown:
-			w.failf("I9: a gateway confirms a read at entry %d that began after a copy had applied %d", c.commit, r.shown)
 		}
-		if w.Counts["gateway confirmed"]++; len(c.Configurations) > 1 {
-			w.Counts["gateway confirmed amid a change"]++
-		}
+		r.accept(c, "gateway")
 		confirmed = true
 		return true
 	})
 	return confirmed
+}
+
+// accept holds I9 for a claim that a gateway, or leases, have confirmed.
+func (r *gatewayRead) accept(c claim, by string) {
+	w := r.w
+	switch {
+	case c.Term < r.elected:
+		w.failf("I9: the %s confirmed a read in term %d that began after the election of term %d", by, c.Term, r.elected)
+	case c.commit < r.shown:
+		w.failf("I9: the %s confirmed a read at entry %d that began after a copy had applied %d", by, c.commit, r.shown)
+	}
+	if w.Counts[by+" confirmed"]++; len(c.Configurations) > 1 {
+		w.Counts[by+" confirmed amid a change"]++
+	}
 }
 
 // deafenLeader loses what is sent to a leader for a while, and has its followers suspect it meanwhile.

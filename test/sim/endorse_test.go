@@ -208,23 +208,17 @@ func TestAGatewayConfirmsNoLessThanACopyHasApplied(t *testing.T) {
 	}
 }
 
-var mutateClauses = flag.Bool("clauses", false, "run TestEachClauseOfTheGatewaysRuleIsNeeded")
+var mutateClauses = flag.Bool("clauses", false, "run the tests that take each clause out of a rule")
 
 // TestEachClauseOfTheGatewaysRuleIsNeeded takes each clause out of the product, and expects its script to fail.
 func TestEachClauseOfTheGatewaysRuleIsNeeded(t *testing.T) {
-	if !*mutateClauses {
-		t.Skip("it needs -clauses")
-	}
 	const rule, member = "internal/endorse/endorse.go", "internal/consensus/group/endorse.go"
 	const match = "slices.Contains(endorsements, Endorsement{Of: c.Lead, By: voter})"
 	matchIf := func(condition string) mutation {
 		loose := "slices.ContainsFunc(endorsements, func(e Endorsement) bool { return " + condition + " })"
 		return mutation{file: rule, old: match, new: loose}
 	}
-	for clause, c := range map[string]struct {
-		mutation
-		script string
-	}{
+	expectScriptsToFail(t, "TestAGateway", map[string]clause{
 		"quorum": {mutation{file: rule, old: "len(voters)/2 + 1", new: "len(voters) / 2"}, "NeedsAQuorumIn"},
 		"term":   {matchIf("e.By == voter && e.Of.History == c.History"), "NeedsAQuorumIn"},
 		"ID":     {matchIf("e.Of == c.Lead && e.By.Node == voter.Node"), "CountsAVoterOnly"},
@@ -237,16 +231,29 @@ func TestEachClauseOfTheGatewaysRuleIsNeeded(t *testing.T) {
 		"inferred commit": {
 			mutation{file: "internal/consensus/group/elect.go", old: "|| last.Index > g.commit"}, "ConfirmsNoLessThan",
 		},
-	} {
-		t.Run(clause, func(t *testing.T) {
+	})
+}
+
+// clause is a part of a rule, and the end of the name of the test that must fail without it.
+type clause struct {
+	mutation
+	script string
+}
+
+func expectScriptsToFail(t *testing.T, prefix string, clauses map[string]clause) {
+	if !*mutateClauses {
+		t.Skip("it needs -clauses")
+	}
+	for name, c := range clauses {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			overlay, err := c.writeOverlay(t.TempDir())
 			if err != nil {
 				t.Fatal(err)
 			}
-			args := []string{"test", "-overlay", overlay, "-vet=off", "-count=1", "-run", "^TestAGateway" + c.script, "."}
+			args := []string{"test", "-overlay", overlay, "-vet=off", "-count=1", "-run", "^" + prefix + c.script, "."}
 			out, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput() // It is meant to fail.
-			if t.Logf("%s", out); !bytes.Contains(out, []byte("--- FAIL: TestAGateway"+c.script)) {
+			if t.Logf("%s", out); !bytes.Contains(out, []byte("--- FAIL: "+prefix+c.script)) {
 				t.Error("the script has not noticed")
 			}
 		})

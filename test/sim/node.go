@@ -45,6 +45,8 @@ func walOptions(salt uint32) wal.Options { return wal.Options{SegmentBytes: 64 <
 
 // node does for its Group what a driver does in production.
 type node struct {
+	keepers timekeepers
+
 	w     *world
 	index int
 	name  id.Node

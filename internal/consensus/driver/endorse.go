@@ -20,6 +20,16 @@ func (d *Driver) publishEndorsement(e endorse.Endorsement) {
 	}
 }
 
+// Promise is [group.Group.Promise].
+func (d *Driver) Promise(lead endorse.Lead) endorse.Endorsement {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.ctx.Err() != nil { // The next run may have begun, and keeps only the promises from before that.
+		return endorse.Endorsement{}
+	}
+	return d.group.Promise(d.config.Clock(), lead)
+}
+
 // Claim is [group.Group.Claim], or nil unless this member leads in the given term.
 func (d *Driver) Claim(term id.Term) *endorse.Claim {
 	d.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -19,10 +20,6 @@ const (
 	maxUnanswered = 240
 	// repeatAfter is how long an answer may be overdue before its ask is taken for lost.
 	repeatAfter = maxUnanswered * askSpacing
-
-	// promiseDuration is how long a voter that has granted an ask neither votes nor stands, which allows for a lease.
-	// It is below the time in which a lost node is noticed.
-	promiseDuration = 500 * time.Millisecond
 )
 
 // Ask numbers a request for confirmation. Numbers rise within a run, from 1.
@@ -42,7 +39,7 @@ func (c Confirmation) Confirms(term id.Term, ask Ask) bool {
 	return c.Term == term && term != 0 && c.Granted >= ask
 }
 
-// promise is a member's word that it will neither vote nor stand. No read relies on it.
+// promise is a member's word that it will neither vote nor stand. Leases rely on it: see package endorse.
 type promise struct {
 	to    id.Member // zero if an earlier run may have given it
 	term  id.Term
@@ -134,9 +131,13 @@ func (g *Group) advanceAsk(m *Member, a *asking) {
 
 func (g *Group) onConfirmAsk(b *confirmAsk) {
 	if g.leader == g.sender {
-		g.promise = promise{to: g.sender.id, term: g.term, until: g.now + promiseDuration}
+		g.promiseLeader(g.now)
 		g.send(g.sender, &confirmGrant{b.ask})
 	}
+}
+
+func (g *Group) promiseLeader(now time.Duration) {
+	g.promise = promise{to: g.leader.id, term: g.term, until: now + endorse.PromiseDuration}
 }
 
 func (g *Group) onConfirmGrant(b *confirmGrant) {

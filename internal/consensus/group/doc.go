@@ -36,6 +36,7 @@
 //     Former members become a group again only if the catalog and most nodes are restored
 //     with them (inquiry.go). Both groups then stop when they meet (fork.go).
 //   - I9: a [Confirmation] rests on no clock, but on a quorum's answers to an ask that was drawn after the read arrived.
+//     A member keeps a [Group.Promise] through a restart, and is freed early only by the leader that it was given for.
 //   - I10: a member is promoted only once it has caught up.
 //   - I11: one change of the configuration is in flight at a time.
 //

@@ -21,6 +21,16 @@ func (g *Group) Endorsement() endorse.Endorsement {
 	}
 }
 
+// Promise returns an endorsement that lasts for [endorse.PromiseDuration], or none unless this member follows lead.
+func (g *Group) Promise(now time.Duration, lead endorse.Lead) endorse.Endorsement {
+	e := g.Endorsement()
+	if e.Of != lead || lead.Term == 0 {
+		return endorse.Endorsement{}
+	}
+	g.promiseLeader(now)
+	return e
+}
+
 // Claim is nil unless this member leads and has committed in its term. Until then it may not know all that is
 // committed, nor who the voters are.
 func (g *Group) Claim() *endorse.Claim {

@@ -1,0 +1,172 @@
+package lease
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/endorse"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
+	"github.com/driftwell/driftwell/internal/wire"
+)
+
+// The one-way delays within the primary's site, and to the voter.
+const inSite, toVoter = time.Millisecond, 15 * time.Millisecond
+
+var (
+	shop   = id.Service{Name: "shop", Incarnation: 1}
+	voters = []endorse.Voter{{ID: 1, Node: "primary"}, {ID: 2, Node: "voter"}, {ID: 3, Node: "gone"}}
+	claim  = &endorse.Claim{Lead: endorse.Lead{Term: 5, Leader: 1}, Configurations: [][]endorse.Voter{voters}}
+)
+
+type handler = func(context.Context, id.Node, []byte) ([]byte, error)
+
+// site is a primary on host "a", its neighbours, and a voter elsewhere.
+type site struct {
+	holder   *Holder
+	gate     *version.Gate
+	handlers map[id.Node]map[string]handler
+	// silent has the nodes that get no message, though they seem to be up.
+	silent   sync.Map
+	resigned atomic.Bool
+	promises atomic.Int64
+}
+
+type port struct {
+	*site
+	self id.Node
+}
+
+func (p port) Handle(method string, fn handler) { p.handlers[p.self][method] = fn }
+func (p port) Answers(id.Node) bool             { return true }
+func (p port) Gate() *version.Gate              { return p.gate }
+
+func (p port) Call(ctx context.Context, to id.Node, method string, req []byte) ([]byte, error) {
+	if _, silent := p.silent.Load(to); silent {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	delay := inSite
+	if to == "voter" {
+		delay = toVoter
+	}
+	notify.Sleep(ctx, delay)
+	defer notify.Sleep(ctx, delay)
+	return p.handlers[to][method](ctx, p.self, req)
+}
+
+// testSite gives each neighbour its host.
+func testSite(t *testing.T, hosts map[id.Node]string, test func(*testing.T, *site)) {
+	testkit.Bubble(t, func(t *testing.T) {
+		s, born := &site{gate: version.NewGate(version.Newest), handlers: map[id.Node]map[string]handler{}}, time.Now()
+		s.silent.Store(id.Node("gone"), true)
+		var neighbours []id.Node
+		start := func(node id.Node, host string) *Keeper {
+			s.handlers[node] = map[string]handler{}
+			return NewKeeper(Config{
+				Self: node, Host: host, Network: port{s, node},
+				Clock: func() time.Duration { return time.Since(born) }, Neighbours: func() []id.Node { return neighbours },
+			}, func(_ id.Service, lead endorse.Lead) endorse.Endorsement {
+				s.promises.Add(1)
+				return endorse.Endorsement{Of: lead, By: voters[1]}
+			})
+		}
+		start("voter", "")
+		for node, host := range hosts {
+			start(node, host)
+			neighbours = append(neighbours, node)
+		}
+		slices.Sort(neighbours)
+		s.holder = start("primary", "a").Holder(shop, func() *endorse.Claim {
+			if s.resigned.Load() {
+				return nil
+			}
+			return claim
+		})
+		test(t, s)
+		<-time.After(2 * time.Second) // for the last questions to end
+	})
+}
+
+// read makes a read every 10 ms for a while, and returns the share that was confirmed.
+func (s *site) read(length time.Duration) float64 {
+	var reads, confirmed float64
+	for began := time.Now(); time.Since(began) < length; <-time.After(10 * time.Millisecond) {
+		if reads++; s.holder.Begin().Confirmed() {
+			confirmed++
+		}
+	}
+	return confirmed / reads
+}
+
+var oneNeighbour = map[id.Node]string{"second": "b"}
+
+func TestReadsKeepBothLeasesWithFewQuestionsUntilTheVotersAreLost(t *testing.T) {
+	testSite(t, oneNeighbour, func(t *testing.T, s *site) {
+		s.read(4 * toVoter)
+		if share := s.read(2 * time.Second); share < 1 || s.promises.Load() > 36 {
+			t.Errorf("%.2f of the reads were confirmed, by %d promises", share, s.promises.Load())
+		}
+		s.silent.Store(id.Node("voter"), true)
+		if s.read(endorse.LeaseDuration); s.read(time.Second) > 0 {
+			t.Error("a read was confirmed after the last promise had run out")
+		}
+	})
+}
+
+func TestAReadSharesNoQuestionThatLeftBeforeItArrived(t *testing.T) {
+	testSite(t, oneNeighbour, func(t *testing.T, s *site) {
+		s.read(4 * toVoter)
+		early := s.holder.Begin()
+		<-time.After(inSite / 2)
+		s.resigned.Store(true)
+		if late := s.holder.Begin(); !early.Confirmed() || late.Confirmed() {
+			t.Error("only the read that came before the leader gave up may be confirmed")
+		}
+	})
+}
+
+func TestOnlyANeighbourOnAnotherHostIsOfUse(t *testing.T) {
+	hosts := map[id.Node]string{"same host": "a", "undeclared": ""}
+	testSite(t, hosts, func(t *testing.T, s *site) {
+		if s.read(time.Second) > 0 {
+			t.Error("a read was confirmed on one host's clocks")
+		}
+	})
+	hosts["other"], hosts["yet another"] = "b", "c"
+	for _, lost := range []id.Node{"other", "yet another"} {
+		testSite(t, hosts, func(t *testing.T, s *site) {
+			s.read(time.Second)
+			s.silent.Store(lost, true)
+			if s.read(time.Second); s.read(time.Second) < 1 {
+				t.Errorf("without %q, the remaining neighbour was not found", lost)
+			}
+		})
+	}
+}
+
+func TestNoLeaseIsAskedForDuringAnUpgrade(t *testing.T) {
+	testSite(t, oneNeighbour, func(t *testing.T, s *site) {
+		if s.gate = version.NewGate(version.Oldest); s.read(time.Second) > 0 || s.promises.Load() > 0 {
+			t.Fail()
+		}
+	})
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(wire.Encode((&checkRequest{shop, *claim}).code))
+	f.Add(wire.Encode((&promiseRequest{shop, claim.Lead}).code))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		testkit.Cost{CPU: time.Second, AllocatedBytes: 1<<20 + 200*len(data)}.Bound(t, func() {
+			_ = wire.Decode(data, new(checkRequest).code)
+			_ = wire.Decode(data, new(promiseRequest).code)
+			_ = wire.Decode(data, new(endorse.Check).Code)
+		})
+	})
+}

@@ -1,0 +1,41 @@
+# A lease on two clocks
+
+The rule is in `internal/endorse/lease.go`, its messages are in `internal/lease`, and [docs/leases.md](../docs/leases.md) is for operators.
+
+## The problem
+
+Once [gateways confirmed the primary](gateways-confirm.md), a linearizable read at the primary's own site still waited 31 ms for the next voter. That site has 41% of the reference day's reads.
+Nothing without a clock can save that trip and still fail over when the site is cut off. But [one clock can stop](bugs/a-lease-outlasted-a-stopped-clock.md), and its machine cannot tell.
+
+## The options
+
+A model tried every interleaving of a primary, a second machine at its site and the voters, with messages that take any time.
+
+| Rule | With one machine's clock stopped |
+|---|---|
+| The primary's lease alone | Stale. |
+| The primary tells the second how long it has left | Stale: that message can be late. |
+| The second's lease alone | Stale. |
+| **Each asks the voters itself, and a read needs both** | Safe. It is stale if both stop, as two guests of one host may. |
+
+Driftwell cannot see which guests share a host. So the operator declares that, and without a declaration there are no leases.
+
+## Decisions
+
+- **One flag both declares the host and turns leases on.** The name travels in the second machine's reply, so the catalog knows nothing of it, and no stale record can make one host count as two.
+- **A promise is an endorsement that lasts.** So the gateway's rule judges it, with its terms, IDs, histories and pending configurations. The old lease had to be dropped at each change of voters.
+- **The second machine need not be a member.** A group has at most one voter at a site, and often no other member there.
+- **Both checks begin when the read arrives,** and run beside the app. One question to the neighbour is under way at a time, so reads share it with no timer.
+- **Gateways go on asking the voters.** That costs what it did before, and a read whose leases fail has lost nothing.
+- **A handover needs nothing new.** The old leader has no claim once it has offered its place, and the second machine never answers a read itself.
+
+## Tests
+
+`TestLeasesConfirmNoStaleRead` stops one of the two clocks again and again, among the simulation's other faults. SEEDS
+
+`go test ./test/sim -run OfTheLeasesRule -clauses` removes eleven clauses in turn. For ten a script then shows a stale read. Without the last, that a voter promises only for the leader it follows, a lost leader is never replaced.
+`TestAReadSharesNoQuestionThatLeftBeforeItArrived` covers the sharing of questions, which the simulation does not run.
+
+On real processes, `TestALeasedSiteThatIsPausedAndCutOffAnswersNothingStale` pauses the second machine and then both. Their clocks run on, since a process's boot clock cannot be stopped from outside.
+
+**A wrong guess, for [the second time](leases.md#wrong-guess).** With the voters' promise deleted, the scripts passed, because a lost leader took longer to notice than any lease lasts. They now suspect it at once.
