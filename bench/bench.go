@@ -44,7 +44,7 @@ var (
 
 	lossPercent  = flag.Float64("loss-percent", -1, "carry single packets between sites, and lose that share of them")
 	noisePercent = flag.Float64("noise-percent", 0, "withhold every node's processors for that share of the time")
-	leases       = flag.Bool("leases", false, "give each site at least two nodes, which time leases for linearizable reads")
+	leases       = flag.Bool("leases", false, "give each site at least two nodes, which time leases")
 
 	impatient = flag.Bool("impatient", true, "clients abandon an attempt after 0.3 to 3 s and retry, often at another site")
 	browsers  = flag.Float64("browsers", 0, "the share of clients that are browsers in all that they send and keep")

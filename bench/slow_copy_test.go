@@ -14,7 +14,8 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-var slowCopyRate = flag.Float64("slow-copy-rate", 4500, "the requests a second of BenchmarkSlowCopy, writes included")
+// The default leaves the copy's one core some room while it is calm. At 4,500 it has none.
+var slowCopyRate = flag.Float64("slow-copy-rate", 1000, "the requests a second of BenchmarkSlowCopy, writes included")
 
 // hindrance stops a copy for a part of each period. The copy's node has one core.
 type hindrance struct {
@@ -87,6 +88,9 @@ func runSlowCopy(b *testing.B, level string) {
 		table.Notef(h.name, "it served %.1f%%", percent(len(atCopy), len(near)))
 		if i == 0 {
 			table.Notef("  p99", "%.1f ms at Busan, %.1f at Seoul", p99(spans[0], "busan"), p99(spans[0], "seoul"))
+			if level == "session" {
+				table.AtLeast("  near reads", "%.1f%%", percent(len(atCopy), len(near)), 99.5)
+			}
 			continue
 		}
 		var growth float64

@@ -152,7 +152,8 @@ func TestLeasesDoNotKeepALostLeader(t *testing.T) {
 // Package lease tests that both checks follow the read's arrival.
 func TestEachClauseOfTheLeasesRuleIsNeeded(t *testing.T) {
 	const rule, voter = "internal/endorse/lease.go", "internal/consensus/group/endorse.go"
-	const noClaim = "	if g.err != nil || !g.established() {\n		return nil\n	}\n	claim := &endorse.Claim{Lead: g.Endorsement().Of}"
+	const noClaim = "	if g.err != nil || !g.established() {\n		return nil\n	}\n" +
+		"	claim := &endorse.Claim{Lead: g.Endorsement().Of}"
 	const oldClaim = "	claim := &endorse.Claim{Lead: g.Endorsement().Of}\n" +
 		"	if g.lead == nil { claim.Term, claim.Leader = g.resigned, g.self }"
 	expectScriptsToFail(t, "TestLeases", map[string]clause{
