@@ -42,6 +42,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [At most once](at-most-once.md) | How do request IDs commit with their effects? |
 | [Queued writes](queued-writes.md) | How can a site that is cut off take a write, with no consensus and no wall clock? |
 | [Stamps](stamps.md) | What dates a queued write, if no node's clock may? |
+| [The archive](archive.md) | How is any moment restored, without running a write twice? |
 | [Readers](readers.md) | How can an unmodified app answer from a copy? |
 | [Tampering](tampering.md) | How is a reader kept from answering with data that it changed itself? |
 | [Readers for real apps](readers-for-real-apps.md) | What of an app that calls out, or opens SQLite for each request? |

@@ -55,6 +55,10 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if err := s.checkHome(declared); err != nil {
 		return declared, "", err
 	}
+	if (declared.Private || declared.Archive != spec.Archive{}) && !s.Peers.Gate().Allows(version.Archives) {
+		return declared, "", errorf(Invalid, "nodes of the previous release would ignore `archive` and `private`; "+
+			"deploy this spec after `driftwell upgrade finish`")
+	}
 	if request.Restore && len(request.Sources.Incarnations) == 0 {
 		return declared, "", errorf(Invalid, "this driftwell command is too old to say which service the backup is of, so a retried write could run twice; restore with the cluster's version")
 	}

@@ -39,7 +39,22 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 			}
 		}
 	}
-	first, err = s.seal(declared.Name, request.Rollout, first)
+	return s.deployFirst(r, request, owner, first, progress,
+		func(ctx context.Context, service catalog.Service) (member.Founding, error) {
+			return s.receive(ctx, service, request, payload)
+		})
+}
+
+// supply gets all that a new service begins with, but for its release.
+type supply func(context.Context, catalog.Service) (member.Founding, error)
+
+// deployFirst records a service that has been admitted, and founds it on this node.
+func (s *Server) deployFirst(
+	r *http.Request, request Deployment, owner id.Tenant, first release.Request,
+	progress func(operator.Progress), supply supply,
+) (Deployed, error) {
+	declared := first.Code.Spec
+	first, err := s.seal(declared.Name, request.Rollout, first)
 	if err != nil {
 		return Deployed{}, err
 	}
@@ -62,7 +77,7 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 		return Deployed{}, err
 	}
 	s.announce(steady, service)
-	if err := s.found(r, service, request, first, payload, progress); err != nil {
+	if err := s.found(r, service, first, progress, supply); err != nil {
 		if failure := s.abandon(steady, s.Catalog.Withdraw, service, err.Error()); failure != nil {
 			s.Logger.Warn("a failed deploy will be cleared up later", "service", service.ID, "error", failure)
 		}
@@ -79,9 +94,11 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	return Deployed{Summary: s.summarize(service)}, nil
 }
 
-// found stores the image and starts the service. It gives up if the client goes
+// found starts the service. It gives up if the client goes
 // or another node abandons the deploy.
-func (s *Server) found(r *http.Request, service catalog.Service, request Deployment, first release.Request, payload io.Reader, progress func(operator.Progress)) error {
+func (s *Server) found(
+	r *http.Request, service catalog.Service, first release.Request, progress func(operator.Progress), supply supply,
+) error {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	go func() {
@@ -98,15 +115,27 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 	if err := s.reserveDisk(ctx, service.Tenant, service.ID, service.Spec); err != nil {
 		return err
 	}
-	if err := s.receiveImage(ctx, service, request, payload); err != nil {
+	founding, err := supply(ctx, service)
+	if err != nil {
 		return err
+	}
+	founding.First = first
+	err = s.Host.Create(ctx, service, founding, progress)
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// receive stores the image that a deploy's payload begins with. The rest of it is the state.
+func (s *Server) receive(
+	ctx context.Context, service catalog.Service, request Deployment, payload io.Reader,
+) (founding member.Founding, _ error) {
+	if err := s.receiveImage(ctx, service, request, payload); err != nil {
+		return founding, err
 	}
 	if request.Restore {
 		if err := s.Catalog.RecordSources(ctx, service.ID, request.Sources); err != nil {
-			return err
+			return founding, err
 		}
 	}
-	founding := member.Founding{First: first}
 	if request.Import {
 		founding.State, founding.Restored = payload, request.Restore
 	}
@@ -114,8 +143,7 @@ func (s *Server) found(r *http.Request, service catalog.Service, request Deploym
 		owner, _ := s.Catalog.Tenant(service.Tenant)
 		founding.LedgerBytes = max(owner.Resources.DiskBytes, service.Spec.Limits.LedgerBytes)
 	}
-	err := s.Host.Create(ctx, service, founding, progress)
-	return cmp.Or(context.Cause(ctx), err)
+	return founding, nil
 }
 
 // abandon undoes a deploy: the tombstone that end leaves makes every node give up what it has.

@@ -1,5 +1,5 @@
 // Package backup keeps a service's snapshot outside the cluster, in a file or an
-// S3-compatible store.
+// S3-compatible store. Its [Store] keeps many objects in either, for package archive.
 //
 // A backup is one stream of compressed frames. Each ends with a SHA-256 of itself
 // and of the sum before it, and an empty frame ends the stream. So a [Reader] hands

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -17,6 +18,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // partBytes is held in memory twice. An object has at most 10,000 parts, so 312 GiB.
@@ -25,8 +28,7 @@ const partBytes = 32 << 20
 // abortTimeout bounds the clearing up after an upload that failed.
 const abortTimeout = 30 * time.Second
 
-// object is a key in a bucket. Its store and credentials come from the
-// environment, as for Amazon's own tools.
+// object is a key in a bucket.
 type object struct {
 	client      *minio.Client
 	bucket, key string
@@ -37,17 +39,35 @@ func locateObject(path string) (Place, error) {
 	if bucket == "" || key == "" {
 		return nil, errors.New("an object is named by s3://BUCKET/KEY")
 	}
-	address := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
-	endpoint, err := url.Parse(address)
+	client, err := Server{}.client()
+	return object{client, bucket, key}, err
+}
+
+// Server is an S3-compatible store, and the way into it. Unless it has a KeyID, what it leaves out comes from the
+// environment, as for Amazon's own tools.
+type Server struct {
+	Endpoint, Region string
+	KeyID, SecretKey string
+	// Transport may be nil.
+	Transport http.RoundTripper
+}
+
+func (s Server) client() (*minio.Client, error) {
+	keys := credentials.NewStaticV4(s.KeyID, s.SecretKey, "")
+	if s.KeyID == "" {
+		s.Endpoint = cmp.Or(s.Endpoint, os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+		s.Region = cmp.Or(s.Region, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
+		keys = credentials.NewChainCredentials([]credentials.Provider{
+			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
+		})
+	}
+	endpoint, err := url.Parse(cmp.Or(s.Endpoint, "https://s3.amazonaws.com"))
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
 		return nil, errors.New("AWS_ENDPOINT_URL must be a URL such as https://s3.example.com")
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Secure: endpoint.Scheme == "https",
-		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
+	return minio.New(endpoint.Host, &minio.Options{
+		Secure: endpoint.Scheme == "https", Region: s.Region, Creds: keys, Transport: s.Transport,
 	})
-	return object{client, bucket, key}, err
 }
 
 // Save does not use the client's PutObject, which goes on with an upload that got no ID. A store takes
@@ -96,6 +116,8 @@ type flight struct {
 	io.ReadSeeker
 	taken       atomic.Int64
 	moved, done chan struct{}
+	// advance is the context's [notify.Progress], or nil.
+	advance func()
 	// These are set before done is closed.
 	stored minio.ObjectPart
 	err    error
@@ -103,7 +125,9 @@ type flight struct {
 
 func (f *flight) Read(p []byte) (int, error) {
 	n, err := f.ReadSeeker.Read(p)
-	f.taken.Add(int64(n))
+	if f.taken.Add(int64(n)); f.advance != nil {
+		f.advance()
+	}
 	select {
 	case f.moved <- struct{}{}:
 	default:
@@ -137,6 +161,7 @@ func (u *upload) Write(p []byte) (written int, _ error) {
 func (u *upload) send() {
 	part, number, sum := u.part, len(u.sent)+1, md5.Sum(u.part)
 	f := &flight{ReadSeeker: bytes.NewReader(part), moved: make(chan struct{}, 1), done: make(chan struct{})}
+	f.advance = notify.Progress(u.ctx)
 	u.flight, u.part, u.spare = f, u.spare[:0], part
 	go func() {
 		defer close(f.done)
@@ -191,6 +216,10 @@ func (d download) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// failed says where an error happened, if there is one.
 func (o object) failed(err error) error {
+	if err == nil {
+		return nil
+	}
 	return fmt.Errorf("s3://%s/%s at %s: %w", o.bucket, o.key, o.client.EndpointURL().Host, err)
 }

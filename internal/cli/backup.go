@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -115,24 +116,47 @@ type restoration struct {
 	name, specPath, primary string
 	tenant                  *id.Tenant
 	secrets                 func() (map[string]string, error)
+	checkOnly               bool
+
+	// These are for a restore from an archive.
+	at         string
+	source     sourceOf
+	yes, force bool
 }
 
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore SOURCE",
-		Short: "Deploy a service from a backup",
-		Long: "Deploy a backup's image, spec and state as a new service, whose name must be free.\n" +
-			"A damaged backup is found before any of it is served, and leaves nothing behind.\n\n" + placeHelp,
-		Example: "  driftwell restore shop.backup --check\n  driftwell restore s3://backups/shop/monday --name shop-monday --secrets .env",
-		Args:    exactArgs("SOURCE"),
+		Short: "Take a service back to any moment, or deploy one from a backup",
+		Long: "With --at, SOURCE is a service's name. It goes back to the state, image and spec of that time, from its\n" +
+			"archive, and keeps its secrets. It serves until that state is rebuilt, and what is replaced is set aside.\n\n" +
+			"Without --at, SOURCE is a backup, which is deployed as a new service, whose name must be free.\n" +
+			"A damaged backup or archive is found before any of it is served, and leaves nothing behind.\n\n" + placeHelp,
+		Example: "  driftwell restore shop --at 10m\n  driftwell restore shop.backup --check\n" +
+			"  driftwell restore s3://backups/shop/monday --name shop-monday --secrets .env",
+		Args: exactArgs("SOURCE"),
 	}
 	r := restoration{secrets: addSecretsFlag(cmd), tenant: addTenantFlag(cmd)}
 	cmd.Flags().StringVar(&r.name, "name", "", "restore under this `name`, and without the spec's hosts")
 	cmd.Flags().StringVar(&r.specPath, "spec", "", "use the spec in this `file`; the image is still the backup's")
 	cmd.Flags().StringVar(&r.primary, "primary", "", "the `site` of the first primary")
-	checkOnly := cmd.Flags().Bool("check", false, "only unpack all of the backup, and keep nothing; this needs no cluster")
+	cmd.Flags().BoolVar(&r.checkOnly, "check", false, "only rebuild the state, and keep nothing")
+	cmd.Flags().StringVar(&r.at, "at", "", atUsage)
+	cmd.Flags().BoolVarP(&r.yes, "yes", "y", false, "replace a running service without being asked")
+	// Off by default, since members that are only cut off go on taking writes, whose retries could then run again. Use it
+	// for a service whose members are gone for good. See journal/archive.md.
+	cmd.Flags().BoolVar(&r.force, "force", false, "go on without the service's members, or without its later request IDs")
+	r.source = addSourceFlags(cmd)
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("at") {
+			return withCluster(r.fromArchive)(cmd, args)
+		}
+		_, missing := os.Lstat(args[0])
+		isName := missing != nil && spec.CheckName(args[0]) == nil
+		if isName || slices.ContainsFunc([]string{"force", "from", "endpoint", "key"}, cmd.Flags().Changed) {
+			return usagef("give a backup that exists, or a service's name with --at, such as --at 10m or --at now")
+		}
 		progress := newDisplay(cmd)
 		defer progress.close()
 		source, err := r.open(cmd.Context(), args[0], progress)
@@ -140,7 +164,7 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		defer func() { _ = source.Close() }() // it was only read
-		if *checkOnly {
+		if r.checkOnly {
 			err = r.check(cmd.Context())
 			if progress.close(); err != nil {
 				return err

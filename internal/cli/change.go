@@ -148,17 +148,19 @@ func newRecoverCommand() *cobra.Command {
 
 func newDeleteCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "delete NAME", Short: "Delete a service and all its data", Args: exactArgs("NAME")}
-	confirmed := addFinalityFlag(cmd, "This erases every copy of %s. `driftwell backup` keeps one.")
+	confirmed := addFinalityFlag(cmd, "This erases every copy of %s, but not its archive. `driftwell backup` keeps one.")
 	// Off by default, since members that are cut off may then serve until they hear of the deletion. Use it for a service that cannot
 	// confirm, as when its disks are full and it must go to make room. No gain was measured. journal/tenants.md mentions that use, and
 	// no entry covers the rest: see docs/cli.md.
 	force := cmd.Flags().Bool("force", false, "delete even if the service's members do not confirm that they have stopped")
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name := args[0]
+		fate, _ := client.ArchiveFate(cmd.Context(), name) // If that cannot be asked, the deletion says why.
 		if err := client.DeleteIf(cmd.Context(), name, *force, func() error { return confirmed(name) }); err != nil {
 			return err
 		}
 		note(cmd, "Deleted %s.", name)
+		describeFate(cmd, name, fate)
 		if *force {
 			note(cmd, "A node that is down or cut off will keep its data until `driftwell purge %s`.", name)
 		}

@@ -162,7 +162,8 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Services:",
 		newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newReleasesCommand(), newRollbackCommand(), newSecretsCommand(),
 		newListCommand(), newStatusCommand(), newLogsCommand(), newExecCommand(), newEventsCommand(), newQueueCommand(),
-		newBackupCommand(), newRestoreCommand(), newExportCommand(), newSalvageCommand(), newVerifyCommand(),
+		newBackupCommand(), newRestoreCommand(), newForkCommand(), newArchiveCommand(),
+		newExportCommand(), newSalvageCommand(), newVerifyCommand(),
 		newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(), newRecoverCommand(), newDeleteCommand(),
 		newPurgeCommand())
 	addGroup(root, "Clusters:",

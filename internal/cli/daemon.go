@@ -46,6 +46,7 @@ type nodeFlags struct {
 	node.Config
 	name, credentialsDir, catalogCredentialsDir string
 	front                                       frontFlags
+	archive                                     archiveFlags
 	log                                         logFlags
 }
 
@@ -129,6 +130,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&f.catalogCredentialsDir, "catalog-credentials", "", "for an outside etcd, a `directory` with ca.pem, cert.pem and key.pem")
 	flags.StringVar(&f.Domain, "domain", "localhost", "the cluster's `domain`: a service answers to NAME.domain")
 	addOutboundFlags(cmd, &f.Outbound)
+	f.archive.register(cmd, &f.Config)
 	flags.BoolVar(&f.TrustTenants, "trust-tenants", false,
 		"run tenants' apps even if this machine cannot give them limits or a root of their own")
 	flags.Func("lease-host", "time leases for linearizable reads; the `name` of the physical machine that runs this node",
@@ -182,7 +184,7 @@ func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
 	if f.Dir, err = filepath.Abs(f.Dir); err != nil {
 		return err
 	}
-	if err := f.front.complete(&f.Config); err != nil {
+	if err := cmp.Or(f.front.complete(&f.Config), f.archive.complete(&f.Config)); err != nil {
 		return err
 	}
 	return f.loadCredentials()

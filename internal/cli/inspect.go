@@ -74,6 +74,9 @@ func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Tra
 		{"Written:", spec.FormatSize(int64(status.BytesWritten))},
 		{"Shipped:", spec.FormatSize(int64(status.BytesShipped))},
 	}
+	if status.Archive != nil {
+		summary = append(summary, []string{"Archive:", describeArchive(*status.Archive)})
+	}
 	if len(status.Sidecars) > 0 {
 		summary = append(summary, []string{"Sidecars:", strings.Join(status.Sidecars, ", ")})
 	}

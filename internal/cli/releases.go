@@ -56,6 +56,9 @@ func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
 func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
 	if deployed.Unchanged {
 		note(cmd, "%s is already deployed just so, as release %d, with its primary at %s.", deployed.Name, deployed.Release, deployed.Primary.Site)
+	} else if len(deployed.Hosts) == 0 {
+		note(cmd, "%s is ready as release %d, with its primary at %s. It is private, so no gateway serves it.",
+			deployed.Name, deployed.Release, deployed.Primary.Site)
 	} else {
 		note(cmd, "%s is ready as release %d, with its primary at %s. Every gateway serves it as %s.",
 			deployed.Name, deployed.Release, deployed.Primary.Site, strings.Join(deployed.Hosts, " and "))
@@ -71,7 +74,7 @@ func newRollbackCommand() *cobra.Command {
 		Use:   "rollback NAME",
 		Short: "Deploy an earlier release's image and spec again",
 		Long: "Deploy an earlier release's image and spec again, as a new release.\n" +
-			"The state and the secrets stay as they are now. To go back to earlier data, restore a backup.",
+			"The state and the secrets stay as they are now. To go back to earlier data, use `driftwell restore`.",
 		Args: exactArgs("NAME"),
 	}
 	to := cmd.Flags().Uint64("to", 0, "the `number` of the release (default: the last with another image or spec)")

@@ -15,6 +15,7 @@ const supervisorName = "supervisor"
 // layout is a cluster's directory:
 //
 //	config.yaml       how commands reach the cluster
+//	archive/          the cluster's store for archives
 //	logs/NAME.log     kept after Down
 //	supervisor.lock   locked while the supervisor lives, and holds its pid
 //	machines/         everything else
@@ -25,6 +26,7 @@ func (l layout) path(names ...string) string {
 }
 
 func (l layout) config() string             { return l.path("config.yaml") }
+func (l layout) archive() string            { return l.path("archive") }
 func (l layout) logs() string               { return l.path("logs") }
 func (l layout) log(name string) string     { return l.path("logs", name+".log") }
 func (l layout) lock() string               { return l.path("supervisor.lock") }

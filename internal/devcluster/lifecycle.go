@@ -111,7 +111,7 @@ func newPlan(options Options) (p plan, err error) {
 // launch takes the directory, clears what a killed supervisor left, and starts a new one.
 func (c *Cluster) launch(p plan) error {
 	if _, err := os.Stat(c.dir.lock()); err != nil {
-		for _, path := range []string{c.dir.machines(), c.dir.config()} {
+		for _, path := range []string{c.dir.machines(), c.dir.config(), c.dir.archive()} {
 			if _, err := os.Lstat(path); err == nil {
 				return fmt.Errorf("%s is in the way; choose an empty directory", path)
 			}
@@ -251,7 +251,8 @@ func teardown(dir layout) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(p.RuntimeDir), os.RemoveAll(dir.config()), os.RemoveAll(dir.machines()))
+	return errors.Join(os.RemoveAll(p.RuntimeDir), os.RemoveAll(dir.config()), os.RemoveAll(dir.archive()),
+		os.RemoveAll(dir.machines()))
 }
 
 func inParallel[T any](items []T, work func(T) error) error {

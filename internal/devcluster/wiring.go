@@ -164,6 +164,8 @@ func (s *supervisor) wireNodes(catalog string) error {
 			return err
 		}
 		m.listen, m.admin, m.extra = gateway, admin, s.plan.Extra
+		// This is no flag, since a node may be given an earlier release's program.
+		m.extra.Env = append([]string{"DRIFTWELL_ARCHIVE=" + s.dir.archive()}, m.extra.Env...)
 		site := s.plan.Topology.site(m.site)
 		// Nodes take their cores in turn, and share some only if there are too few.
 		own := min(site.Cores, len(cpus))

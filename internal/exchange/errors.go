@@ -93,6 +93,8 @@ const (
 	// AnswerGone: the write ran once, and its answer is too large or too old to
 	// replay.
 	AnswerGone Code = "answer-gone"
+	// RolledBack: the write ran once, and the service has since been restored to an earlier time.
+	RolledBack Code = "rolled-back"
 	// KeyReused: the key belongs to a different request or caller.
 	KeyReused Code = "key-reused"
 	// CallerChanged: the same request has come before with other cookies, and may have run.
@@ -140,7 +142,7 @@ func (e *Unknown) Error() string { return "outcome unknown: " + e.Reason }
 
 // Final reports the settled fate of a key that has no answer to give.
 type Final struct {
-	// Code is [InDoubt], [NoAnswer], [AnswerGone], [KeyReused] or [CallerChanged].
+	// Code is [InDoubt], [NoAnswer], [AnswerGone], [RolledBack], [KeyReused] or [CallerChanged].
 	Code Code
 	// Version is committed, and covers whatever the key's request did.
 	Version id.Version

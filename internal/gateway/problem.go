@@ -75,6 +75,10 @@ func settled(code exchange.Code, key string) *problem {
 	case exchange.AnswerGone:
 		p = newProblem(http.StatusConflict, code,
 			"The write ran once, but its answer cannot be replayed. Read the state to see what it did.")
+	case exchange.RolledBack:
+		p = newProblem(http.StatusConflict, code,
+			"The write ran once, and the service has since been restored to an earlier time. It will not run again. "+
+				"What it did outside the service was not undone. If it is still wanted, send it with a new key.")
 	case exchange.NoAnswer:
 		p = newProblem(http.StatusConflict, code,
 			"The app took the write, gave no answer, and may still be working on it. It will never be sent again. Do not repeat it with a new key: it may take effect after a read has shown nothing.")

@@ -28,6 +28,9 @@ func (n *node) directory() directory {
 
 func (d directory) Lookup(host string) (gateway.Service, error) {
 	record, err := d.mirror.Lookup(host)
+	if record.Spec.Private {
+		record, err = catalog.Service{}, catalog.ErrUnknownService
+	}
 	if errors.Is(err, catalog.ErrUnknownService) {
 		err = gateway.ErrUnknownService
 		if !d.mirror.Current() || d.alone() {

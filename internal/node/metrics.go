@@ -80,6 +80,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		if member.Role == status.RolePrimary {
 			service.report("service_redundant", oneIf(member.Redundant), "At a primary, 1 if the service could lose f members.")
 		}
+		collectArchive(service, member)
 		if member.Asleep {
 			continue // the rest describes work, and would swamp a scrape of thousands of members
 		}

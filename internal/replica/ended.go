@@ -193,7 +193,7 @@ func whyEnded(service id.Service, record catalog.Service) string {
 	case service == record.ID:
 		return "its deploy seems never to have finished"
 	case record.Supersedes(service):
-		return "an operator has recovered the service from another copy"
+		return "an operator has recovered the service from another copy, or restored it"
 	}
 	return "another service has taken the name, and the catalog has no record that this one was deleted"
 }

@@ -109,6 +109,8 @@ func (s *Spec) read(root value) {
 		"hosts":       atMost(maxHosts, set(&s.Hosts, parseHost)),
 		"home":        scalar(&s.Home, parseHost),
 		"browsers":    scalar(&s.LinearizableBrowsers, parseBrowsers),
+		"private":     scalar(&s.Private, parseBool),
+		"archive":     s.Archive.read,
 		"sites":       set(&s.Sites, parseSite),
 		"placement":   scalar(&s.Placement, parsePlacement),
 		"sleep":       scalar(&s.Sleep, parseSleep),
@@ -142,6 +144,9 @@ func (s *Spec) read(root value) {
 	}
 
 	s.checkHome(given["home"])
+	if s.Private && len(s.Queues) > 0 {
+		given["private"].failf("no gateway takes a private service's writes, so none can be queued")
+	}
 	if s.Copies <= s.F {
 		given["copies"].failf("f: %d needs at least %d full copies", s.F, s.F+1)
 	}

@@ -91,6 +91,9 @@ type Spec struct {
 	// Off by default, since each of their session reads then waits for the primary. Turn it on for an app whose pages
 	// call it at a second host. See journal/browser-sessions.md.
 	LinearizableBrowsers bool `json:"linearizable_browsers,omitempty"`
+	// Private keeps every gateway from serving the service.
+	Private bool    `json:"private,omitempty"`
+	Archive Archive `json:"archive,omitzero"`
 	// Sites confines data and log. If it is empty, any site will do.
 	Sites     []id.Site `json:"sites,omitempty"`
 	Placement Placement `json:"placement"`
@@ -263,6 +266,7 @@ func (s Spec) AnswersAlone() bool { return s.HasWeakReads() }
 func (s Spec) MayUndercut(next Spec) bool {
 	alike := slices.Equal(s.Reads, next.Reads) && slices.Equal(s.Writes, next.Writes) && s.Staleness <= next.Staleness
 	losesHost := slices.ContainsFunc(s.Hosts, func(host string) bool { return !slices.Contains(next.Hosts, host) })
+	losesHost = losesHost || next.Private && !s.Private
 	losesSite := len(next.Sites) > 0 && (len(s.Sites) == 0 || slices.ContainsFunc(s.Sites, func(site id.Site) bool { return !next.AllowsSite(site) }))
 	queuesAlike := alike && !losesSite && maps.Equal(s.Queues, next.Queues) && slices.Equal(s.Idempotency.Caller, next.Idempotency.Caller)
 	readsDiffer := !alike || s.movesHome(&next)

@@ -51,6 +51,25 @@ groups:
         annotations:
           summary: "Some queued writes of {{ $labels.service }} expired, ended in doubt, or reused a key"
 
+      - alert: DriftwellArchiveLagging
+        expr: max by (service) (driftwell_archive_lag_seconds) > 60
+        labels: {severity: ticket}
+        annotations:
+          summary: "The latest writes of {{ $labels.service }} are not in its archive"
+
+      - alert: DriftwellArchiveIncomplete
+        expr: max by (service) (driftwell_archive_incomplete) == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive of {{ $labels.service }} lacks a base or an image"
+
+      - alert: DriftwellArchiveGap
+        expr: time() - max by (service) (driftwell_archive_gap_timestamp_seconds) < 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some moments of {{ $labels.service }} can never be restored"
+
   - name: driftwell-nodes
     rules:
       - alert: DriftwellNodeDown

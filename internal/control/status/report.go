@@ -56,6 +56,8 @@ type MemberStats struct {
 	Queued       int                `json:"queued_requests"`
 	LedgerBytes  int64              `json:"ledger_bytes"`
 	Lag          map[id.Node]uint64 `json:"lag,omitempty"`
+	// Archive is nil unless the service has one.
+	Archive *Archive `json:"archive,omitempty"`
 	// Redundant is [Service.Redundant], as far as the primary can tell without asking.
 	Redundant bool `json:"redundant,omitempty"`
 }

@@ -74,6 +74,8 @@ type Service struct {
 	ImageDamaged bool `json:"image_damaged,omitempty"`
 	// Asleep is set while the service is idle, and its app is stopped until the next request.
 	Asleep bool `json:"asleep"`
+	// Archive is nil unless the service has one, and a primary.
+	Archive *Archive `json:"archive,omitempty"`
 	// Plan is the change that an operator or the planner asked for, until it is done.
 	Plan mover.Plan `json:"plan,omitzero"`
 
@@ -142,6 +144,7 @@ func (c *Reports) Status() Service {
 		Name: c.Record.ID.Name, Incarnation: c.Record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.Record.Release,
 		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
 		Warnings: best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles, Readers: c.Record.Spec.ReaderKind(),
+		Archive: best.Archive,
 	}
 	for _, sidecar := range c.Record.Spec.Sidecars {
 		status.Sidecars = append(status.Sidecars, sidecar.Name)

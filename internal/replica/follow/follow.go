@@ -234,6 +234,12 @@ func joinMark(logMark []byte, n notes) []byte {
 	return w
 }
 
+// ReadMark returns what the mark of a volume that follows a log says of its version.
+func ReadMark(stored []byte) (logMark []byte, _ entry.Moment, _ error) {
+	logMark, n, err := splitMark(stored)
+	return logMark, n.moment, err
+}
+
 // splitMark fails on the mark of a volume that no log was founded on.
 func splitMark(stored []byte) (logMark []byte, n notes, err error) {
 	r := wire.NewReader(stored)

@@ -28,6 +28,8 @@ const (
 	outcomeRunning = iota
 	outcomeNotKept
 	firstAnswer
+	// No answer has the address that this would stand for, so older programs read it as an answer that is gone.
+	outcomeRolledBack = 1<<(8*outcomeBytes) - 1
 )
 
 type salt [16]byte

@@ -35,6 +35,8 @@ const smallFoundingBytes = 1 << 20
 type Founding struct {
 	// First asks for its first release.
 	First release.Request
+	// Staged, if set, is its volume, which lacks only the release.
+	Staged *Staged
 	// State, if set, is a tar archive of its files.
 	State io.Reader
 	// Restored says that State goes on with the ledger of a snapshot.
@@ -51,6 +53,16 @@ func (m *Member) CreateVolume(ctx context.Context, founding Founding) error {
 	}
 	if err := m.files.MarkNeverServed(); err != nil {
 		return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
+	}
+	if founding.Staged != nil {
+		err := founding.Staged.Finish(release.Found(founding.First, time.Now()))
+		if err == nil {
+			err = m.Adopt(founding.Staged)
+		}
+		if err != nil {
+			return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
+		}
+		return nil
 	}
 	options := m.volumeOptions()
 	othersBytes, end := m.node.BeginUpload(m.Sandbox.Tenant)

@@ -58,6 +58,8 @@ func (m *Member) Report() (r status.Report) {
 
 func (m *Member) describeLead(v *view, r *status.Report) {
 	r.Role, r.Lag, r.Warnings = status.RolePrimary, map[id.Node]uint64{}, m.Gateways.Warnings()
+	r.Archive = v.run.archiver.Status()
+	r.Warnings = append(r.Warnings, r.Archive.Warnings()...)
 	voters, copies, f := map[id.Site]int{}, map[id.Site]bool{}, m.Spec().F
 	nodes := m.node.Catalog.Nodes()
 	for _, other := range r.Group.Members {
@@ -83,6 +85,10 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	}
 	if problem := m.wentBack(v); problem != "" {
 		r.Redundant, r.Problem = false, problem
+		return
+	}
+	if v.store != nil && v.store.Retired() {
+		r.Problem = "a delete or a restore has stopped the service, and has not finished; give that command again"
 		return
 	}
 	p := v.primary()

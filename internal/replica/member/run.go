@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/archive/archiver"
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
@@ -50,6 +51,7 @@ type run struct {
 	// spread is set once the group may acknowledge writes.
 	spread atomic.Bool
 
+	archiver  *archiver.Archiver
 	freshness reader.Freshness
 	// offer is the last handover that this member tried, and copying the progress of a fetch.
 	offer      atomic.Pointer[offer]
@@ -95,6 +97,7 @@ func (m *Member) newRun() (*run, error) {
 	}
 	r := &run{Member: m, logs: logs, joined: make(chan struct{})}
 	r.space = &diskspace.Budget{FreeBytes: diskspace.Sampled(m.FreeBytes), Log: logs.Log(m.ID.String()), LimitBytes: func() int64 { return m.Spec().Limits.LogBytes }}
+	r.archiver = r.newArchiver()
 	r.retainedBytes, r.observer = r.logToKeep(freeBytes), notify.NewWorker(r.observe)
 	return r, nil
 }
@@ -122,6 +125,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 
 func (r *run) leave(clean bool) {
 	r.driver.Stop(clean)
+	r.archiver.Stop()
 	r.observer.Stop()
 	r.keptImages.stop()
 }
@@ -216,7 +220,7 @@ func (r *run) Apply(committed driver.Entry) error {
 	defer r.release(lifecycle.Background)
 	kind, err := entry.Kind(0), store.ErrClosed
 	if v.store != nil {
-		kind, err = v.store.Apply(committed)
+		kind, err = r.applyAndDate(v.store, committed)
 	}
 	// The driver finishes a batch that it began before the member became a witness.
 	if errors.Is(err, store.ErrClosed) && !r.driver.Status().HasCopy {
@@ -258,10 +262,16 @@ func (r *run) speculate(previous []byte, e driver.Entry) (bool, error) {
 }
 
 // Lead implements [driver.Machine].
-func (r *run) Lead(term id.Term) { r.step(func() { r.life.Lead(term) }) }
+func (r *run) Lead(term id.Term) {
+	r.archiver.Lead(true)
+	r.step(func() { r.life.Lead(term) })
+}
 
 // Follow implements [driver.Machine].
-func (r *run) Follow() { r.stepUntil(r.life.Follow, func() bool { return !r.life.HasLeader() }) }
+func (r *run) Follow() {
+	r.archiver.Lead(false)
+	r.stepUntil(r.life.Follow, func() bool { return !r.life.HasLeader() })
+}
 
 // Fetch implements [driver.Machine].
 func (r *run) Fetch(ctx context.Context, from []id.Node) (mark []byte, err error) {
@@ -309,6 +319,9 @@ func (m *Member) Tick(freeBytes int64) {
 		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)
 	}
 	m.HeedNews() // it may have come between two runs
+	if r.archiver.Tick(!v.awake); freeBytes < diskspace.ImageReserveBytes {
+		r.archiver.Relieve()
+	}
 	r.fitLogTo(freeBytes)
 	if now := m.node.Peers.Gate().Version(); now != r.clusterVersion {
 		r.clusterVersion = now

@@ -52,7 +52,7 @@ func (r *run) roomForWrite(req *exchange.Request, stateBytes int64) error {
 // logToKeep returns how much log the member keeps for those that are behind.
 func (r *run) logToKeep(freeBytes int64) int64 {
 	wanted := r.space.RetainBytes(freeBytes)
-	if r.keepsLittleLog && wanted > sleepingLogBytes {
+	if r.keepsLittleLog && wanted > sleepingLogBytes && !r.archiver.NeedsLog() {
 		return sleepingLogBytes
 	}
 	return wanted

@@ -40,7 +40,8 @@ const (
 	commitTimeout = 10 * time.Second
 )
 
-const errRetired = release.Refusal("the service has been stopped by a delete that has not finished; delete it again, and then deploy")
+const errRetired = release.Refusal("the service has been stopped by a delete that has not finished, or by a restore; " +
+	"delete it again, or restore it again, and then deploy")
 
 // StageRequest asks a member to fetch the image of a release that is about to be deployed.
 type StageRequest struct {

@@ -28,6 +28,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -154,6 +155,8 @@ func (s *Sandbox) Launcher(ctx context.Context, r release.Release, kind string) 
 	l = s.BareLauncher(r, kind)
 	l.Untried = kind != Reader && (r.State == release.Pending || s.Creating())
 	if l.Secrets, err = s.Vault.Open(s.Service.Name, r.Secrets); err == nil {
+		delete(l.Secrets, spec.ArchiveKeyIDSecret)
+		delete(l.Secrets, spec.ArchiveKeySecret)
 		l.Image, err = s.Image(ctx, r.ImageDigest)
 	}
 	return l, err

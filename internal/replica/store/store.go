@@ -233,6 +233,13 @@ func (s *Store) Mark() []byte {
 	return s.follower.Mark()
 }
 
+// Moment reports whether no write was running at the committed version, and whether a later cut is half applied.
+func (s *Store) Moment() (quiet, midCut bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.follower.Moment().Quiet, s.follower.MidCut()
+}
+
 // Plan returns the committed plan, or none if it cannot be read.
 func (s *Store) Plan() (plan mover.Plan) {
 	s.mu.Lock()

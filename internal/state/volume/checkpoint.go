@@ -51,6 +51,9 @@ func (v *Volume) Checkpoint() (mark []byte, err error) {
 		return nil, err
 	}
 
+	if v.track != nil {
+		v.track.note(from.state, to.state)
+	}
 	v.mu.Lock()
 	v.durable, v.indexBytes = to, v.index.size
 	v.mu.Unlock()

@@ -177,21 +177,28 @@ func (b *Builder) PutBlock(ino Inode, n int64, block []byte) error {
 	if ino == 0 || ino > maxInode || n < 0 || n >= maxFileBlocks || len(block) != BlockSize {
 		return fmt.Errorf("put %d bytes as block %d of inode %d: out of range", len(block), n, ino)
 	}
+	return b.put(ino, n, block)
+}
+
+// put adds at most batchBlocks whole blocks.
+func (b *Builder) put(ino Inode, first int64, data []byte) error {
 	w := b.view
-	var one batch
-	defer one.empty()
-	one.fill(block)
+	var run batch
+	defer run.empty()
+	run.fill(data)
 	w.writing.Lock()
 	defer w.writing.Unlock()
 	if err := w.usable(); err != nil {
 		return err
 	}
-	if err := w.volume.store.put(&one); err != nil {
+	if err := w.volume.store.put(&run); err != nil {
 		return err
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.draft.setBlock(ino, n, one.refs()[0])
+	for i, stored := range run.refs() {
+		w.draft.setBlock(ino, first+int64(i), stored)
+	}
 	return nil
 }
 

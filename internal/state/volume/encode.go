@@ -72,7 +72,8 @@ type encoder struct {
 	run           Range // of blocks not yet written to out
 	refs          []ref // the run's, or empty if it is of holes
 
-	omitted []position // the new blocks, if the detail is holesOnly
+	omitted  []position // the new blocks, if the detail is holesOnly
+	unlisted bool       // if set, nobody needs that list
 }
 
 // encodeState emits what turns from into to, and then to's stamp.
@@ -138,7 +139,9 @@ func (e *encoder) changes(from, to *state) {
 		diffTries(before.blocks, after.blocks, func(n uint64, _, r ref) {
 			switch {
 			case !r.isHole() && e.detail == holesOnly:
-				e.omitted = append(e.omitted, position{ino, int64(n)})
+				if !e.unlisted {
+					e.omitted = append(e.omitted, position{ino, int64(n)})
+				}
 			case int64(n) < blocksFor(after.size): // The new size implies the holes past it.
 				e.block(int64(n), r)
 			}

@@ -1,0 +1,137 @@
+// Package archive keeps the history of services in a [backup.Store], so that any moment of one can be rebuilt.
+// Package archiver writes it, and package restore makes a service of it.
+//
+// The history of one log is a [Timeline]. A base holds the whole volume at one entry of that log, a segment holds a run
+// of its committed entries, and an increment holds the blocks that changed between two entries. An increment is only a
+// shortcut through the segments. The objects are:
+//
+//	KEY/services/NAME/TIMELINE/snapshots/...  bases, increments, and the starts after gaps
+//	KEY/services/NAME/TIMELINE/segments/...
+//	KEY/services/NAME/TIMELINE/releases/N     a spec and its secrets
+//	KEY/images/DIGEST                         once, for all services
+//	KEY/uses/DIGEST/...                       one for each release that needs the image
+//
+// KEY is a hash of the cluster's [Key], so clusters that share a store never touch each other's objects.
+//
+// It keeps these invariants:
+//
+//   - Writers need no lock. Committed entries never differ within a timeline, so two of them only make duplicates.
+//   - An object is encrypted, and opens only under its own name. Nobody who lacks the key can forge or move one.
+//   - Every cut and every snapshot is checked against the Sum that its primary had (I5, I6). So a damaged or missing
+//     object fails a rebuild, and never changes its result.
+//   - Times only label cuts. Nothing is pruned unless the store's clock agrees with the node's (I9).
+//
+// No goroutine outlives the call that started it.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+// stallTimeout gives up on a store that makes no progress.
+const stallTimeout = 30 * time.Second
+
+var (
+	// ErrDamaged reports an object that is missing, or is not what was written.
+	ErrDamaged = errors.New("the archive is damaged")
+	// ErrNotArchived reports a moment that the archive never had, or no longer has.
+	ErrNotArchived = errors.New("that moment is not in the archive")
+)
+
+// Archive is one cluster's part of a store. It is safe for concurrent use.
+type Archive struct {
+	Store backup.Store
+	Key   Key
+}
+
+func (a Archive) path(name string) string { return path.Join(a.Key.ID(), name) }
+
+// visit shows a directory's contents, in order, until see returns false.
+func (a Archive) visit(ctx context.Context, dir, after string, see func(backup.Listed) bool) error {
+	ctx, cancel := notify.WithStallTimeout(ctx, stallTimeout)
+	defer cancel()
+	advance := notify.Progress(ctx)
+	for listed, err := range a.Store.List(ctx, a.path(dir), after) {
+		if advance(); err != nil || !see(listed) {
+			return err
+		}
+	}
+	return nil
+}
+
+// list returns what parse makes of a directory's contents. It leaves out any name that no archiver wrote.
+func list[T any](ctx context.Context, a Archive, dir string, parse func(backup.Listed) (T, bool)) (all []T, _ error) {
+	err := a.visit(ctx, dir, "", func(listed backup.Listed) bool {
+		if item, ok := parse(listed); ok {
+			all = append(all, item)
+		}
+		return true
+	})
+	return all, err
+}
+
+func (a Archive) remove(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	return a.Store.Remove(ctx, a.path(name))
+}
+
+// Services returns the names that have an archive.
+func (a Archive) Services(ctx context.Context) ([]string, error) {
+	return list(ctx, a, "services", func(l backup.Listed) (string, bool) { return l.Name, l.IsDir })
+}
+
+// Timeline is the archive of one history of one incarnation. A group that restarts from its disks may have gone back
+// with them (I8), so each restart begins another.
+type Timeline struct {
+	Archive
+	Service id.Service
+	// Name sorts a service's timelines by age, with no help from a clock.
+	Name string
+}
+
+// Timeline returns that of a group with the given restarts.
+func (a Archive) Timeline(service id.Service, restarts lineage.Restarts) Timeline {
+	name := fmt.Sprintf("%016x-%08x-%08x", uint64(service.Incarnation), restarts.Count, restarts.Latest().Digest())
+	return Timeline{a, service, name}
+}
+
+// Timelines returns those of a name, newest first.
+func (a Archive) Timelines(ctx context.Context, name string) ([]Timeline, error) {
+	timelines, err := list(ctx, a, path.Join("services", name), func(l backup.Listed) (Timeline, bool) {
+		t := Timeline{a, id.Service{Name: name}, l.Name}
+		_, err := fmt.Sscanf(l.Name, "%16x-", &t.Service.Incarnation)
+		return t, l.IsDir && err == nil
+	})
+	slices.Reverse(timelines)
+	return timelines, err
+}
+
+func (t Timeline) object(names ...string) string {
+	return path.Join("services", t.Service.Name, t.Name, path.Join(names...))
+}
+
+// Point is a committed version that can be restored.
+type Point struct {
+	// Index is that of the log's entry.
+	Index   id.Index   `json:"-"`
+	Version id.Version `json:"version"`
+	Release id.Release `json:"release"`
+	// Time is when it committed, by the clock of the node that archived it.
+	Time time.Time `json:"time"`
+	// Quiet says that no write was running.
+	Quiet bool `json:"quiet"`
+}
+
+// FormatTime writes a time so that `restore --at` reads exactly the same one.
+func FormatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }

@@ -1,0 +1,307 @@
+// Package archiver ships a service's committed history to its archive.
+//
+// Every full copy notes when it applies each cut. The one that leads ships: a segment every two seconds while
+// entries commit, an increment whenever the log since the last would take long to replay, and now and then a base.
+// It learns from the store where the last leader stopped, so a failover or a move costs no new base.
+//
+// Writes never wait for it. It reads the log that is kept for absent members, and if that has moved on, it records
+// a gap and begins again with a base.
+//
+// An Archiver has no timer, and has goroutines only while it has work. They have ended when [Archiver.Stop] returns.
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// shipInterval is a little less than two ticks.
+	shipInterval = 1500 * time.Millisecond
+	// lagWarning is the lag at which the tenant is told.
+	lagWarning = 15 * time.Second
+	// stopTimeout is how long a member that stops may take over its last segment.
+	stopTimeout = 2 * time.Second
+	// Past these numbers of points that wait, every other one of the older half is forgotten.
+	maxLeadersPoints, maxFollowersPoints = 1 << 16, 1 << 12
+	// maxReleases bounds those that wait.
+	maxReleases = 64
+)
+
+// ErrNotArchived reports that this member does not archive its service.
+var ErrNotArchived = errors.New("the service is not being archived")
+
+// Config is what an Archiver works with. Its functions are called without any lock, unless they say otherwise.
+type Config struct {
+	Service id.Service
+	Tenant  id.Tenant
+	Stores  *archive.Stores
+	Slots   *Slots
+	Vault   *release.Vault
+	// Allowed reports whether the cluster's version allows archives. It must not block.
+	Allowed func() bool
+	// Record returns the service's record in the catalog.
+	Record func() catalog.Service
+	// Restarts returns the group's committed ones, or false if they are not known yet.
+	Restarts func() (lineage.Restarts, bool)
+	// Entries returns some committed entries from the first index on, or none if the log no longer has that one.
+	Entries func(from, through id.Index) ([]group.Entry, error)
+	// Hold keeps the copy open until letGo is called. The volume is nil if there is no copy, or if it is suspended
+	// and open is false.
+	Hold func(open bool) (v *volume.Volume, letGo func())
+	// WriteImage writes a packed image.
+	WriteImage func(ctx context.Context, digest string, w io.Writer) error
+	// Event adds to the service's events.
+	Event func(kind, message string)
+	// Clock times the work, and must not block. Now is the wall clock, which labels cuts.
+	Clock func() time.Duration
+	Now   func() time.Time
+}
+
+// Archiver belongs to one run of one member. It is safe for concurrent use.
+type Archiver struct {
+	cfg     Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	rounds  *notify.Worker
+	uploads sync.WaitGroup
+	// roundEnded is broadcast after each round, and after the pruning that one has begun.
+	roundEnded        notify.Signal
+	uploadedBytes     atomic.Int64
+	wasReady, pruning atomic.Bool
+	// cancelSnapshot ends the last upload of a snapshot.
+	cancelSnapshot atomic.Pointer[context.CancelCauseFunc]
+	// shipment is used only by the rounds. It is nil unless this member has found the end of its timeline.
+	shipment *shipment
+
+	mu sync.Mutex
+	// term counts the times that the member has begun to lead.
+	term    int
+	leading bool
+	// current is the copy's release, and releases are those that wait to be stored.
+	current  release.Release
+	releases []release.Release
+	points   []archive.Point
+	// applied is the copy's last entry. owed is the last that it applied while it led, and shipped the last stored.
+	applied, owed, shipped id.Index
+	// owedSince is when the oldest entry that is not stored was applied, if there is one.
+	owedSince time.Duration
+	// wantsRound is set if there is work besides entries, and wantsBase if somebody has asked for a base.
+	wantsRound, wantsBase bool
+	begun, ended          int
+	begunAt               time.Duration
+	last                  outcome
+	toldOfLag             bool
+}
+
+// outcome is how a round has left the archive.
+type outcome struct {
+	timeline, store string
+	// incomplete is set while a base or an image that a restore would need is not stored.
+	incomplete bool
+	// busy is set while any upload is running or due.
+	busy     bool
+	gapUntil time.Time
+	err      error
+}
+
+// New returns an Archiver whose member does not lead.
+func New(cfg Config) *Archiver {
+	a := &Archiver{cfg: cfg}
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.rounds = notify.NewWorker(a.round)
+	return a
+}
+
+// enabled needs mu.
+func (a *Archiver) enabled() bool {
+	return a.current.Number != 0 && a.cfg.Stores.Archives(a.current.Spec.Archive) && a.cfg.Allowed()
+}
+
+// owes needs mu.
+func (a *Archiver) owes() bool { return a.owed > a.shipped && a.enabled() }
+
+// owe takes on all that has been applied. It needs mu.
+func (a *Archiver) owe() {
+	if !a.owes() {
+		a.owedSince = a.cfg.Clock()
+	}
+	a.owed = a.applied
+}
+
+// Released reports the copy's current release, before the cut that made it so is reported.
+func (a *Archiver) Released(current release.Release) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if current.Number == a.current.Number {
+		return
+	}
+	if !a.enabled() { // It may be from now on.
+		a.owedSince = a.cfg.Clock()
+	} else if a.leading {
+		a.releases = append(a.releases[max(0, len(a.releases)-maxReleases):], a.current)
+	}
+	a.current, a.wantsRound = current, a.leading
+}
+
+// Applied reports a committed entry. If it has ended a cut, the point has a time, and otherwise only an index.
+func (a *Archiver) Applied(p archive.Point) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	limit := maxFollowersPoints
+	if a.applied = p.Index; a.leading || a.owes() {
+		limit = maxLeadersPoints
+	}
+	if a.leading {
+		a.owe()
+	}
+	if p.Time.IsZero() || !a.enabled() {
+		return
+	}
+	if len(a.points) >= limit {
+		kept := a.points[:0]
+		for i, old := range a.points {
+			if i%2 == 1 || i >= len(a.points)/2 {
+				kept = append(kept, old)
+			}
+		}
+		a.points = kept
+	}
+	a.points = append(a.points, p)
+}
+
+// Lead says whether the member leads. One that has ceased to still ships what committed while it did, since
+// its successor's log may begin later.
+func (a *Archiver) Lead(leading bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.leading, a.wantsRound = leading, true; leading {
+		a.term++
+		a.last = outcome{incomplete: true}
+		a.owe()
+	}
+	if a.enabled() {
+		a.rounds.Raise()
+	}
+}
+
+// Tick must be called about once a second.
+func (a *Archiver) Tick(asleep bool) {
+	a.mu.Lock()
+	if asleep && !a.owes() {
+		a.points = nil
+	}
+	// A round that finds the archive turned off ends the uploads.
+	hasWork := a.owes() || a.wantsRound && (a.enabled() || a.last.busy)
+	if hasWork && a.cfg.Clock()-a.begunAt >= shipInterval {
+		a.rounds.Raise()
+	}
+	lagging, told, err := a.leading && a.lag() >= lagWarning, a.toldOfLag, a.last.err
+	caughtUp := told && !lagging && a.leading && a.enabled()
+	a.toldOfLag = lagging
+	a.mu.Unlock()
+	if lagging && !told {
+		a.cfg.Event("archive-lagging", fmt.Sprintf("the archive is over %v behind, and writes go on: %v",
+			lagWarning, cmp.Or(err, errors.New("its store is slow"))))
+	} else if caughtUp {
+		a.cfg.Event("archive-caught-up", "the archive is up to date again")
+	}
+}
+
+// lag needs mu.
+func (a *Archiver) lag() time.Duration {
+	if !a.owes() {
+		return 0
+	}
+	return a.cfg.Clock() - a.owedSince
+}
+
+// NeedsLog reports whether the log has entries that wait to be shipped.
+func (a *Archiver) NeedsLog() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.owes()
+}
+
+// Status returns nil unless the member leads, and its service is archived.
+func (a *Archiver) Status() *status.Archive {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.leading || !a.enabled() {
+		return nil
+	}
+	s := &status.Archive{
+		Store: a.last.store, Keep: a.cfg.Stores.KeepOf(a.cfg.Tenant, a.current.Spec.Archive), LagSeconds: a.lag().Seconds(),
+		Incomplete: a.last.incomplete, GapUntil: a.last.gapUntil, UploadedBytes: a.uploadedBytes.Load(),
+	}
+	if a.last.err != nil {
+		s.Problem = a.last.err.Error()
+	} else if a.lag() >= lagWarning {
+		s.Problem = "its store is slow"
+	}
+	return s
+}
+
+// Flush returns once all that has been applied can be restored. It returns the name of the timeline, and the last entry
+// that this has. With newBase it also stores a base, after which no restore needs any earlier object.
+func (a *Archiver) Flush(ctx context.Context, newBase bool) (timeline string, through id.Index, err error) {
+	ctx, stop := notify.Either(ctx, a.ctx)
+	defer stop()
+	a.mu.Lock()
+	before := a.begun
+	a.wantsBase = a.wantsBase || newBase
+	a.mu.Unlock()
+	a.rounds.Raise()
+	interrupted := a.roundEnded.Until(ctx, func() bool {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if timeline, through, err = a.last.timeline, a.shipped, a.last.err; !a.leading || !a.enabled() {
+			err = ErrNotArchived
+			return true
+		}
+		unfinished := a.last.incomplete || newBase && a.last.busy
+		return a.ended > before && (err != nil || !unfinished)
+	})
+	return timeline, through, cmp.Or(interrupted, err)
+}
+
+// Stop makes one short attempt at what has not been shipped. The log must still be open.
+func (a *Archiver) Stop() {
+	ctx, cancel := context.WithTimeout(a.ctx, stopTimeout)
+	defer cancel()
+	a.mu.Lock()
+	before := a.begun
+	a.mu.Unlock()
+	a.Lead(false)
+	_ = a.roundEnded.Until(ctx, func() bool { // The next leader ships what is left.
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return !a.owes() || a.ended > before
+	})
+	a.cancel()
+	a.rounds.Stop()
+	a.uploads.Wait()
+}
+
+// Relieve gives up any snapshot that is being stored, since that keeps replaced blocks on the disk.
+func (a *Archiver) Relieve() {
+	if cancel := a.cancelSnapshot.Load(); cancel != nil {
+		(*cancel)(errors.New("the node's disk is nearly full"))
+	}
+}

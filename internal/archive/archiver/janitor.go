@@ -1,0 +1,46 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+)
+
+// Catalog is the node's mirror of the catalog.
+type Catalog interface {
+	Service(name string) (catalog.Service, bool)
+	FetchStored(ctx context.Context, name string) (catalog.Service, error)
+}
+
+// Sweep lets the archives expire that no leader looks after: those of services that were deleted, or whose spec
+// no longer uses the cluster's store. It returns the names whose archives it has erased. Only an open catalog's own
+// record counts, and a name that it does not know is left alone.
+func Sweep(ctx context.Context, in archive.Archive, records Catalog, now time.Time) (erased []string, _ error) {
+	hasLeft := func(record catalog.Service) bool {
+		declared := record.Spec.Archive
+		return record.ID.Incarnation != 0 && !record.Contested() &&
+			(record.State == catalog.Deleted || declared.None || declared.To != "" && declared.To != in.Store.String())
+	}
+	names, failures := in.Services(ctx)
+	for _, name := range names {
+		if mirrored, _ := records.Service(name); !hasLeft(mirrored) {
+			continue
+		}
+		record, err := records.FetchStored(ctx, name)
+		if err != nil {
+			return erased, err
+		} else if !hasLeft(record) {
+			continue
+		}
+		if expired, err := in.Expire(ctx, record.ID, record.Release, now); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("the archive of %s: %w", name, err))
+		} else if expired {
+			erased = append(erased, name)
+		}
+	}
+	return erased, failures
+}

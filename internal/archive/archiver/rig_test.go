@@ -1,0 +1,215 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/entry"
+	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/state/patch"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// faultyStore asks its fault about each upload, once all the bytes have been sent.
+type faultyStore struct {
+	backup.Store
+	fault   atomic.Pointer[func(ctx context.Context, name string) error]
+	uploads atomic.Int64
+}
+
+func (s *faultyStore) Put(ctx context.Context, name string, content []byte) error {
+	return s.Save(ctx, name, func(w io.Writer) error { _, err := w.Write(content); return err })
+}
+
+func (s *faultyStore) Save(ctx context.Context, name string, write func(io.Writer) error) error {
+	s.uploads.Add(1)
+	return s.Store.Save(ctx, name, func(w io.Writer) error {
+		err := write(w)
+		if fault := s.fault.Load(); fault != nil && err == nil {
+			return (*fault)(ctx, name)
+		}
+		return err
+	})
+}
+
+var errFull = errors.New("the store is full")
+
+func (s *faultyStore) fill() {
+	s.fault.Store(new(func(context.Context, string) error { return errFull }))
+}
+
+// rig is a group whose part is played by hand. All its members share one volume and one log.
+type rig struct {
+	t       *testing.T
+	dir     string
+	store   *faultyStore
+	archive archive.Archive
+	volume  *volume.Volume
+	head    *volume.View
+	file    volume.Inode
+	encoder *patch.Encoder
+	leader  *follow.Follower
+	members []*Archiver
+	// clock and wall are in nanoseconds.
+	clock, wall atomic.Int64
+
+	mu       sync.Mutex
+	record   catalog.Service
+	restarts lineage.Restarts
+	log      map[id.Index]group.Entry
+	last     id.Index
+	events   []string
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, dir: t.TempDir(), log: map[id.Index]group.Entry{}, last: group.Origin.Index}
+	r.record = catalog.Service{ID: id.Service{Name: "shop", Incarnation: 1}, State: catalog.Ready}
+	r.store = &faultyStore{Store: backup.Directory(r.dir)}
+	r.archive = archive.Archive{Store: r.store, Key: archive.Key{1}}
+	r.wall.Store(time.Now().UnixNano())
+	r.volume = testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{}))
+	r.head = testkit.Must(r.volume.Head())
+	r.file = testkit.Must(r.head.Create(volume.RootInode, "f", volume.NewFile{Mode: 0o600}, 1)).Inode
+	r.must(release.Found(release.Request{Code: &release.Code{}}, time.Time{}).Store(r.head))
+	testkit.Must(r.head.Seal()).Release()
+	r.must(follow.Found(r.volume, group.Origin.Mark()))
+	r.leader, r.encoder = testkit.Must(follow.New(r.volume)), patch.NewEncoder(r.volume, patch.Options{})
+	t.Cleanup(r.encoder.Close)
+	r.leader.Lead()
+	r.head = testkit.Must(r.volume.Head())
+	return r
+}
+
+func (r *rig) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+// now moves the wall clock on, so that no two times are equal.
+func (r *rig) now() time.Time { return time.Unix(0, r.wall.Add(1000)) }
+
+func (r *rig) member() *Archiver {
+	a := New(Config{
+		Service: r.record.ID, Slots: new(Slots), Vault: testkit.Must(release.NewVault(make([]byte, 32))),
+		Stores:   &archive.Stores{Key: r.archive.Key, Cluster: r.store, Keep: time.Hour},
+		Allowed:  func() bool { return true },
+		Record:   func() (record catalog.Service) { r.locked(func() { record = r.record }); return record },
+		Restarts: func() (now lineage.Restarts, _ bool) { r.locked(func() { now = r.restarts }); return now, true },
+		Entries: func(from, _ id.Index) (entries []group.Entry, _ error) {
+			r.locked(func() {
+				if e, kept := r.log[from]; kept {
+					entries = append(entries, e)
+				}
+			})
+			return entries, nil
+		},
+		Hold:       func(bool) (*volume.Volume, func()) { return r.volume, func() {} },
+		WriteImage: func(_ context.Context, digest string, w io.Writer) error { _, err := fmt.Fprint(w, digest); return err },
+		Event:      func(kind, _ string) { r.locked(func() { r.events = append(r.events, kind) }) },
+		Clock:      func() time.Duration { return time.Duration(r.clock.Load()) }, Now: r.now,
+	})
+	r.t.Cleanup(a.Stop)
+	a.Released(release.Release{Number: 1, Code: release.Code{ImageDigest: "sha256:1"}})
+	a.Applied(archive.Point{Index: r.last})
+	r.members = append(r.members, a)
+	return a
+}
+
+// lead returns a new member that leads, once it has stored a base.
+func (r *rig) lead() *Archiver {
+	a := r.member()
+	a.Lead(true)
+	r.must(r.flush(a, false))
+	return a
+}
+
+// flush lets every pause pass first.
+func (r *rig) flush(a *Archiver, newBase bool) error {
+	r.clock.Add(int64(time.Minute))
+	_, _, err := a.Flush(r.t.Context(), newBase)
+	return err
+}
+
+// moment is a time, and what the file held then.
+type moment struct {
+	at   time.Time
+	text string
+}
+
+func (r *rig) write(quiet bool) moment {
+	text := fmt.Sprintf("%08d", r.last)
+	testkit.Must(r.head.WriteAt(r.file, []byte(text), 0, 1))
+	cut := testkit.Must(r.head.Seal())
+	defer cut.Release()
+	r.must(r.encoder.Encode(cut, func(part []byte, _ bool) error {
+		e := group.Entry{Index: r.last + 1, Term: 1}
+		e.Data = entry.Entry{Kind: entry.Part, Moment: entry.Moment{Quiet: quiet}, Payload: part}.Encode()
+		r.locked(func() { r.log[e.Index], r.last = e, e.Index })
+		_, err := r.leader.Apply(e.Term, e.Data, e.Position().Mark())
+		return err
+	}))
+	for _, a := range r.members {
+		a.Applied(archive.Point{Index: r.last, Version: cut.Version(), Release: 1, Time: r.now(), Quiet: quiet})
+	}
+	return moment{r.now(), text}
+}
+
+func (r *rig) writes(n int) (moments []moment) {
+	for range n {
+		moments = append(moments, r.write(true))
+	}
+	return moments
+}
+
+func (r *rig) restore(at time.Time) (string, error) {
+	plan, err := r.archive.Plan(r.t.Context(), "shop", at)
+	if err != nil {
+		return "", err
+	}
+	v := testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{}))
+	if err := plan.Rebuild(r.t.Context(), v, func(int) {}); err != nil {
+		return "", err
+	}
+	text := make([]byte, 100)
+	return string(text[:testkit.Must(v.View().ReadAt(r.file, text, 0))]), nil
+}
+
+func (r *rig) expect(moments ...moment) {
+	r.t.Helper()
+	for _, m := range moments {
+		if text, err := r.restore(m.at); text != m.text {
+			r.t.Fatalf("the state %s was restored as %q: %v", m.text, text, err)
+		}
+	}
+}
+
+func (r *rig) expectFailure(m moment, want error, says string) {
+	r.t.Helper()
+	if text, err := r.restore(m.at); !errors.Is(err, want) || !strings.Contains(err.Error(), says) {
+		r.t.Fatalf("the state %s was restored as %q: %v", m.text, text, err)
+	}
+}

@@ -1,0 +1,333 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+const (
+	// segmentBytes is the size after which a segment takes no more entries.
+	segmentBytes = 4 << 20
+	// gapPatience is how long a new leader leaves the last one to ship the entries that its own log lacks.
+	gapPatience = 5 * time.Second
+)
+
+var errAwaitsEntries = errors.New("this member's log lacks some entries, which the last primary may yet store")
+
+// task is what a round has to do.
+type task struct {
+	term      int
+	leading   bool
+	through   id.Index
+	current   release.Release
+	releases  []release.Release
+	wantsBase bool
+}
+
+// shipment is a member's work on one timeline, during one term.
+type shipment struct {
+	*Archiver
+	ctx    context.Context
+	cancel context.CancelFunc
+	archive.End
+	timeline archive.Timeline
+	term     int
+	// beganAt is by [Config.Clock].
+	beganAt time.Duration
+	// declared is the release whose spec and secrets lead to the store, and stored the last that is in it.
+	declared release.Release
+	stored   id.Release
+	keep     time.Duration
+	// start is set while a start waits to be stored.
+	start *archive.Point
+
+	// trackedCost is the part of Cost that the next increment would save.
+	trackedCost int64
+	tracks      bool
+	// changed is set once a cut has been shipped since the last base, and wantsBase if somebody has asked for one.
+	changed, wantsBase bool
+	snapshots          lane
+	// images has the digests that may not be stored.
+	images       []string
+	imageUploads lane
+}
+
+// round does all that is due, and takes note of how that went.
+func (a *Archiver) round() {
+	a.mu.Lock()
+	a.begun, a.begunAt = a.begun+1, a.cfg.Clock()
+	t := task{a.term, a.leading, a.owed, a.current, a.releases, a.wantsBase}
+	active := a.enabled() && (a.leading || a.owes())
+	a.wantsRound = false
+	a.mu.Unlock()
+
+	var result outcome
+	var shipped id.Index
+	if active {
+		result.incomplete, result.err = true, a.prepare(t)
+	}
+	if s := a.shipment; active && result.err == nil && s != nil {
+		result = s.advance(t)
+		shipped = s.shipped()
+	}
+	if finished := !t.leading && shipped >= t.through; !active || finished {
+		a.endShipment()
+	}
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	defer a.roundEnded.Broadcast()
+	a.ended, a.last = a.begun, result
+	a.wantsRound = a.wantsRound || t.leading && (result.incomplete || result.busy || result.err != nil || !active)
+	if a.shipment != nil {
+		a.wantsBase = a.wantsBase && !t.wantsBase
+		a.releases = slices.DeleteFunc(slices.Clone(a.releases), func(r release.Release) bool {
+			return r.Number <= a.shipment.stored
+		})
+	}
+	if a.shipped = max(a.shipped, shipped); shipped >= t.through || a.shipment != nil && !a.shipment.ready() {
+		a.owedSince = a.begunAt
+	}
+	a.points = slices.DeleteFunc(a.points, func(p archive.Point) bool { return p.Index <= a.shipped })
+}
+
+func (a *Archiver) endShipment() {
+	if a.shipment != nil {
+		a.shipment.cancel()
+		a.shipment = nil
+	}
+}
+
+// prepare makes the shipment that of the group's present timeline, in the store that its spec names.
+func (a *Archiver) prepare(t task) error {
+	// The task was read first, so these cover all of its entries.
+	restarts, known := a.cfg.Restarts()
+	if !known {
+		a.endShipment()
+		return nil
+	}
+	s := a.shipment
+	var in archive.Archive
+	if s != nil && s.declared.Number == t.current.Number {
+		in = s.timeline.Archive
+	} else if secrets, err := a.cfg.Vault.Open(a.cfg.Service.Name, t.current.Secrets); err != nil {
+		return err
+	} else if in, err = a.cfg.Stores.Open(a.cfg.Tenant, t.current.Spec.Archive, secrets); err != nil {
+		return err
+	}
+	timeline := in.Timeline(a.cfg.Service, restarts)
+	if s == nil || s.term != t.term || !s.isOf(timeline, t.current) {
+		a.endShipment()
+		end, err := timeline.End(a.ctx)
+		if err != nil {
+			return err
+		}
+		s = &shipment{Archiver: a, End: end, term: t.term, beganAt: a.cfg.Clock()}
+		s.ctx, s.cancel = context.WithCancel(a.ctx)
+		a.shipment = s
+	}
+	s.timeline, s.declared, s.keep = timeline, t.current, a.cfg.Stores.KeepOf(a.cfg.Tenant, t.current.Spec.Archive)
+	return nil
+}
+
+func (s *shipment) isOf(timeline archive.Timeline, current release.Release) bool {
+	was, now := s.declared.Spec.Archive, current.Spec.Archive
+	return s.timeline.Name == timeline.Name && was.To == now.To && was.Endpoint == now.Endpoint
+}
+
+// ready reports whether the service's first deploy has succeeded. One that fails must leave nothing in the store.
+func (a *Archiver) ready() bool {
+	if !a.wasReady.Load() {
+		record := a.cfg.Record()
+		a.wasReady.CompareAndSwap(false, record.ID == a.cfg.Service && record.State == catalog.Ready)
+	}
+	return a.wasReady.Load()
+}
+
+// shipped returns the last entry that is no longer owed, or zero.
+func (s *shipment) shipped() id.Index {
+	if s.start != nil {
+		return 0
+	}
+	return s.Through
+}
+
+func (s *shipment) advance(t task) outcome {
+	s.wantsBase = s.wantsBase || t.wantsBase
+	s.snapshots.collect(s.cfg.Clock())
+	s.imageUploads.collect(s.cfg.Clock())
+	err := s.ship(t)
+	if err == nil && t.leading {
+		s.shipImage()
+		err = s.shipSnapshot()
+	}
+	return outcome{
+		timeline: s.timeline.Name, store: s.timeline.Store.String(), gapUntil: s.GapUntil,
+		incomplete: s.BaseAt.IsZero() || s.stored != t.current.Number || len(s.images) > 0,
+		busy:       s.wantsBase || s.snapshots.running() || s.imageUploads.running(),
+		err:        cmp.Or(err, s.snapshots.err, s.imageUploads.err),
+	}
+}
+
+// ship stores all that is small: a start, releases and segments.
+func (s *shipment) ship(t task) error {
+	if s.Through == 0 {
+		if err := s.begin(t); err != nil {
+			return err
+		}
+	}
+	if !s.ready() {
+		return nil
+	}
+	for s.start != nil || s.Through < t.through || t.leading && s.stored != t.current.Number {
+		entries, err := s.readEntries(t.through)
+		switch {
+		case err != nil:
+		case len(entries) == 0 && s.Through < t.through:
+			err = s.crossGap(t)
+		default:
+			err = s.store(t, entries)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// begin has the segments begin at the committed version, with a base of it.
+func (s *shipment) begin(t task) error {
+	if !t.leading {
+		s.Through = t.through // The next leader's base will hold all of that.
+		return nil
+	}
+	at, err := s.takeSnapshot(archive.Base)
+	if err == nil {
+		s.start, s.Through, s.BaseAt = &at, at.Index, time.Time{}
+	}
+	return err
+}
+
+// crossGap is for a log that lacks the next entry.
+func (s *shipment) crossGap(t task) error {
+	end, err := s.timeline.End(s.ctx)
+	switch {
+	case err != nil:
+		return err
+	case end.Through > s.Through:
+		s.Through = end.Through
+		return nil
+	case t.leading && s.cfg.Clock()-s.beganAt < gapPatience:
+		return errAwaitsEntries
+	}
+	if err := s.begin(t); err != nil || !t.leading {
+		return err
+	}
+	s.GapUntil = s.start.Time
+	s.cfg.Event("archive-gap", "the log has moved on without the archive, which begins again with a base; "+
+		"`driftwell archive list` shows the moments that cannot be restored")
+	return nil
+}
+
+func (s *shipment) readEntries(through id.Index) (entries []group.Entry, _ error) {
+	for next, bytes := s.Through+1, 0; next <= through && bytes < segmentBytes; {
+		more, err := s.cfg.Entries(next, through)
+		if err != nil || len(more) == 0 {
+			return entries, err
+		}
+		for _, e := range more {
+			bytes += len(e.Data)
+		}
+		entries, next = append(entries, more...), next+id.Index(len(more))
+	}
+	return entries, nil
+}
+
+// store stores any entries, after all that a restore of them would need.
+func (s *shipment) store(t task, entries []group.Entry) error {
+	if s.start != nil {
+		if err := s.timeline.PutStart(s.ctx, *s.start); err != nil {
+			return err
+		}
+		s.start = nil
+	}
+	for _, r := range append(slices.Clip(t.releases), t.current) {
+		if err := s.storeRelease(r); err != nil {
+			return err
+		}
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	points := s.pointsIn(entries[0].Index, entries[len(entries)-1].Index)
+	segment, err := s.timeline.PutSegment(s.ctx, entries, points, s.Cost+objectCost)
+	if err != nil {
+		return err
+	}
+	s.uploadedBytes.Add(segment.Bytes)
+	cost := objectCost + segment.Bytes*replayCost
+	s.Through, s.Cost, s.trackedCost = segment.Last, s.Cost+cost, s.trackedCost+cost
+	s.changed = s.changed || len(points) > 0
+	return nil
+}
+
+func (a *Archiver) pointsIn(first, last id.Index) []archive.Point {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	byIndex := func(p archive.Point, index id.Index) int { return cmp.Compare(p.Index, index) }
+	from, _ := slices.BinarySearchFunc(a.points, first, byIndex)
+	to, _ := slices.BinarySearchFunc(a.points, last+1, byIndex)
+	return slices.Clone(a.points[from:to])
+}
+
+func (s *shipment) storeRelease(r release.Release) error {
+	if r.Number <= s.stored {
+		return nil
+	}
+	secrets, err := s.cfg.Vault.Open(s.cfg.Service.Name, r.Secrets)
+	if err != nil {
+		return err
+	}
+	if err := s.timeline.PutRelease(s.ctx, archive.Release{
+		Number: r.Number, Tenant: s.cfg.Tenant, Spec: r.Source, ImageDigest: r.ImageDigest, Secrets: secrets,
+		Sources: s.cfg.Record().AsSource(), Keep: s.keep,
+	}); err != nil {
+		return err
+	}
+	s.stored = r.Number
+	s.wantImage(r.ImageDigest)
+	return nil
+}
+
+func (s *shipment) wantImage(digest string) {
+	if !slices.Contains(s.images, digest) {
+		s.images = append(s.images, digest)
+	}
+}
+
+// shipImage begins with the newest, so that one which the cluster has lost holds up no later one.
+func (s *shipment) shipImage() {
+	if len(s.images) == 0 || !s.imageUploads.free(s.cfg.Clock()) {
+		return
+	}
+	digest, in, slot := s.images[len(s.images)-1], s.timeline.Archive, s.slot(false)
+	s.imageUploads.run(s, func(ctx context.Context) (func(), error) {
+		if err := slot.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer slot.Release(1)
+		bytes, err := in.SaveImage(ctx, digest, func(w io.Writer) error { return s.cfg.WriteImage(ctx, digest, w) })
+		s.uploadedBytes.Add(bytes)
+		return func() { s.images = slices.DeleteFunc(s.images, func(d string) bool { return d == digest }) }, err
+	})
+}

@@ -1,0 +1,91 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Release is all that a restore needs besides the volume and the image.
+type Release struct {
+	Number id.Release `json:"number"`
+	Tenant id.Tenant  `json:"tenant,omitempty"`
+	// Spec is the YAML that the tenant wrote.
+	Spec        string `json:"spec"`
+	ImageDigest string `json:"image_digest"`
+	// Secrets has their values, since the volume has them only as one cluster can read them.
+	Secrets map[string]string `json:"secrets,omitempty"`
+	// Sources lets a restored service recognise the session tokens and keys that this one has given out.
+	Sources catalog.Sources `json:"sources"`
+	// Keep is how long the archive outlasts the service.
+	Keep time.Duration `json:"keep_ns"`
+}
+
+func (t Timeline) releaseObject(number id.Release) string {
+	return t.object("releases", strconv.FormatUint(uint64(number), 10))
+}
+
+func imageObject(digest string) string {
+	return path.Join("images", strings.TrimPrefix(digest, "sha256:"))
+}
+
+func usesDir(digest string) string { return path.Join("uses", strings.TrimPrefix(digest, "sha256:")) }
+
+func (t Timeline) useObject(r Release) string {
+	return path.Join(usesDir(r.ImageDigest), fmt.Sprintf("%s_%s_%d", t.Service.Name, t.Name, r.Number))
+}
+
+// PutRelease stores a release, and keeps its image from being pruned. The caller then calls [Archive.SaveImage].
+func (t Timeline) PutRelease(ctx context.Context, r Release) error {
+	encoded, _ := json.Marshal(r) // plain data
+	_, err := t.put(ctx, t.releaseObject(r.Number), encoded)
+	if err == nil {
+		_, err = t.put(ctx, t.useObject(r), nil)
+	}
+	return err
+}
+
+// Release reads the one of that number.
+func (t Timeline) Release(ctx context.Context, number id.Release) (r Release, _ error) {
+	err := t.read(ctx, t.releaseObject(number), nil, func(in io.Reader) error { return json.NewDecoder(in).Decode(&r) })
+	return r, err
+}
+
+// releases returns their numbers, in order.
+func (t Timeline) releases(ctx context.Context) ([]id.Release, error) {
+	numbers, err := list(ctx, t.Archive, t.object("releases"), func(l backup.Listed) (id.Release, bool) {
+		number, err := strconv.ParseUint(l.Name, 10, 64)
+		return id.Release(number), err == nil
+	})
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// SaveImage stores the packed image that write writes, unless the archive has it. It returns the bytes that it stored.
+func (a Archive) SaveImage(ctx context.Context, digest string, write func(io.Writer) error) (int64, error) {
+	asking, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	if stored, _, err := a.Store.Open(asking, a.path(imageObject(digest))); err == nil {
+		return 0, stored.Close()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	return a.save(ctx, imageObject(digest), func(_ context.Context, w io.Writer) error { return write(w) })
+}
+
+// ReadImage gives a packed image to use.
+func (a Archive) ReadImage(ctx context.Context, digest string, use func(io.Reader) error) error {
+	return a.read(ctx, imageObject(digest), nil, use)
+}

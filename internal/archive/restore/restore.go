@@ -1,0 +1,213 @@
+// Package restore prepares the volume of a service that is to begin at a moment of another's history, or of its own.
+// The moment comes from the archive, or for the present from the primary.
+//
+// It changes nothing but the volume that it is given, so it can be interrupted anywhere. Package admin then has a group
+// founded on that volume. No goroutine outlives the call that started it.
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// Restorer is one node's. It is safe for concurrent use.
+type Restorer struct {
+	Stores   *archive.Stores
+	Operator *operator.Client
+	Vault    *release.Vault
+	Stage    func(id.Tenant) (*member.Staged, error)
+	// Replace has a service go on from a finished volume, and calls replaced once the catalog says so.
+	Replace func(ctx context.Context, old id.Service, with *member.Staged,
+		replaced func(catalog.Service), progress func(operator.Progress)) error
+}
+
+// Origin is a name whose history is wanted.
+type Origin struct {
+	*Restorer
+	Name string
+	// Record is what the catalog has under the name. It is a tombstone if the name is free.
+	Record catalog.Service
+	// Serving is the release that the service runs. Its number is zero if there is none, and Silence says why if
+	// there should be one.
+	Serving release.Release
+	Silence error
+	// Archive is set by [Origin.OpenArchive].
+	Archive archive.Archive
+
+	// secrets are those of Serving.
+	secrets map[string]string
+}
+
+// Find asks the service that has a record's name, if there is one, what it runs.
+func (r *Restorer) Find(ctx context.Context, record catalog.Service) (o *Origin, err error) {
+	o = &Origin{Restorer: r, Name: record.ID.Name, Record: record}
+	if record.State != catalog.Ready {
+		return o, nil
+	}
+	var history release.History
+	history, o.Silence = r.Operator.Releases(ctx, o.Name)
+	o.Serving = history.Current()
+	o.secrets, err = r.Vault.Open(o.Name, o.Serving.Secrets)
+	return o, err
+}
+
+// Answers reports whether the service exists, and has a primary.
+func (o *Origin) Answers() bool { return o.Serving.Number != 0 && o.Silence == nil }
+
+// OpenArchive finds the archive in the store that the asker names, or else where the service keeps it.
+// The given secrets go before the service's own.
+func (o *Origin) OpenArchive(asker id.Tenant, named spec.Archive, given map[string]string) (err error) {
+	if named.To != "" {
+		o.Archive, err = o.Stores.Open(asker, named, given)
+	} else {
+		o.Archive, err = o.Stores.Open(o.Record.Tenant, o.Record.Spec.Archive, Overlay(o.secrets, given))
+	}
+	return err
+}
+
+// Overlay returns all of some sets of secrets. A later set's value replaces an earlier one's.
+func Overlay(sets ...map[string]string) map[string]string {
+	all := map[string]string{}
+	for _, secrets := range sets {
+		maps.Copy(all, secrets)
+	}
+	return all
+}
+
+// Moment is one version of an origin's history, with the release that goes with it.
+type Moment struct {
+	*Origin
+	archive.Point
+	Code archive.Release
+	// Plan is nil for the present.
+	Plan *archive.Plan
+	// MayBeShort is set for the last cut of a history that no primary has shown to be whole.
+	MayBeShort bool
+}
+
+// Present is the moment at which [Moment.Fill] is called. Until then its point has only a release.
+func (o *Origin) Present() (*Moment, error) {
+	if o.Silence != nil {
+		return nil, o.Silence
+	}
+	code := archive.Release{
+		Number: o.Serving.Number, Tenant: o.Record.Tenant, Spec: o.Serving.Source, ImageDigest: o.Serving.ImageDigest,
+	}
+	return &Moment{Origin: o, Point: archive.Point{Release: code.Number, Quiet: true}, Code: code}, nil
+}
+
+// Flush has the service's primary, if it has one, bring the archive up to date.
+func (o *Origin) Flush(ctx context.Context) operator.Flushed {
+	if !o.Answers() {
+		return operator.Flushed{}
+	}
+	flushed, err := o.Operator.FlushArchive(ctx, o.Record.ID, false)
+	if err != nil {
+		flushed.Problem = err.Error()
+	}
+	return flushed
+}
+
+// At chooses a moment in the archive. While the service has a primary, it never passes the archive's last
+// moment off as a later one.
+func (o *Origin) At(ctx context.Context, at time.Time) (*Moment, error) {
+	flushed := o.Flush(ctx)
+	plan, err := o.Archive.Plan(ctx, o.Name, at)
+	if err != nil {
+		return nil, err
+	}
+	if atEnd := plan.EndsAt != 0 && plan.Timeline.Service == o.Record.ID; atEnd && flushed.Problem != "" {
+		return nil, fmt.Errorf("%w, whose last is %s: %s",
+			archive.ErrNotArchived, archive.FormatTime(plan.Time), flushed.Problem)
+	} else if atEnd && plan.Timeline.Name == flushed.Timeline && plan.EndsAt < flushed.Through {
+		return nil, fmt.Errorf("%w: the segments after %s are missing", archive.ErrDamaged, archive.FormatTime(plan.Time))
+	}
+	code, err := plan.Timeline.Release(ctx, plan.Release)
+	mayBeShort := plan.EndsAt != 0 && plan.Timeline.Name != flushed.Timeline
+	return &Moment{Origin: o, Point: plan.Point, Code: code, Plan: &plan, MayBeShort: mayBeShort}, err
+}
+
+// Secrets returns those that the service has now, so that a restore brings back no value which has been replaced.
+// It adds those that the moment's release had and the service has dropped, since that release may need them.
+func (m *Moment) Secrets() map[string]string { return Overlay(m.Code.Secrets, m.secrets) }
+
+// ReadImage gives the packed image of the moment's release to use.
+func (m *Moment) ReadImage(ctx context.Context, use func(io.Reader) error) error {
+	if m.Plan == nil {
+		return m.Operator.ReadFromPrimary(ctx, m.Name, sandbox.MethodImage, m.Code.ImageDigest, use)
+	}
+	return m.Archive.ReadImage(ctx, m.Code.ImageDigest, use)
+}
+
+// Fill takes an empty volume to the moment, and opens its head. It fits the ledger there to a new incarnation,
+// and takes out the release history, which it returns.
+func (m *Moment) Fill(
+	ctx context.Context, s *member.Staged, progress func(operator.Progress),
+) (release.History, error) {
+	var err error
+	if m.Plan != nil {
+		err = m.Plan.Rebuild(ctx, s.Volume, Meter("reading the archive", m.Plan.Bytes, progress))
+	} else {
+		err = m.copyPresent(ctx, s, progress)
+	}
+	if err == nil {
+		s.Head, err = s.Volume.Head()
+	}
+	if err != nil {
+		return nil, err
+	}
+	history, err := release.Load(s.Head)
+	if err != nil {
+		return nil, err
+	}
+	if current := history.Current(); current.Number != m.Code.Number || current.ImageDigest != m.Code.ImageDigest {
+		return nil, errors.New("another release was deployed meanwhile; give the command again") // I12
+	}
+	if err := release.Remove(s.Head); err != nil {
+		return nil, err
+	}
+	return history, ledger.Rebase(s.Head)
+}
+
+// Meter returns a function that counts bytes as the progress of a phase.
+func Meter(phase string, total int64, report func(operator.Progress)) func(bytes int) {
+	const stepBytes = 1 << 20
+	progress := operator.Progress{Phase: phase, Total: total}
+	report(progress)
+	return func(bytes int) {
+		before := progress.Done
+		if progress.Done += int64(bytes); progress.Done/stepBytes > before/stepBytes || progress.Done == total {
+			report(progress)
+		}
+	}
+}
+
+func (m *Moment) copyPresent(ctx context.Context, s *member.Staged, progress func(operator.Progress)) error {
+	meter := &operator.Meter{Progress: operator.Progress{Phase: "copying the state"}, Report: progress}
+	m.Time = time.Now()
+	apply := func(r io.Reader) error {
+		return archive.Decompress(io.TeeReader(r, meter), func(r io.Reader) error { return archive.ApplyLeap(r, s.Volume) })
+	}
+	if err := m.Operator.ReadFromPrimary(ctx, m.Name, operator.MethodVolume, m.Record.ID.String(), apply); err != nil {
+		return err
+	}
+	version, _, mark := s.Volume.Committed()
+	_, moment, err := follow.ReadMark(mark)
+	m.Version, m.Quiet = version, moment.Quiet
+	return err
+}

@@ -1,0 +1,98 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// DefaultKeep is how far back a service can be restored, unless the operator or its spec says otherwise.
+const DefaultKeep = 30 * 24 * time.Hour
+
+// ErrNoStore reports that nothing says where a service's archive would be.
+var ErrNoStore = errors.New("there is no archive, since the node has no --archive and the spec names no store")
+
+// Stores finds the archive of each service on one node. It is safe for concurrent use.
+type Stores struct {
+	Key Key
+	// Cluster is the operator's store, or nil, and Keep its default.
+	Cluster backup.Store
+	Keep    time.Duration
+	// Confined is the way to the stores that tenants name. See [Confine].
+	Confined http.RoundTripper
+}
+
+// Confine returns a transport that connects only to the addresses which check allows, and never through a proxy.
+func Confine(check func(netip.Addr) error) http.RoundTripper {
+	dialer := net.Dialer{Control: func(_, address string, _ syscall.RawConn) error {
+		to, err := netip.ParseAddrPort(address)
+		if err != nil {
+			return err
+		}
+		return check(to.Addr().Unmap())
+	}}
+	return &http.Transport{DialContext: dialer.DialContext, IdleConnTimeout: time.Minute, DisableCompression: true}
+}
+
+// Locate returns an operator's store: an absolute path, or s3://BUCKET/PATH.
+func Locate(location string, server backup.Server) (backup.Store, error) {
+	if filepath.IsAbs(location) {
+		return backup.Directory(filepath.Clean(location)), nil
+	} else if !strings.Contains(location, "://") {
+		return nil, errors.New("an archive is kept at an absolute path, or at s3://BUCKET/PATH")
+	}
+	location, err := spec.ParseBucket(location)
+	if err != nil {
+		return nil, err
+	}
+	return backup.Bucket(location, server)
+}
+
+// Open returns the archive in the store that a spec names, or else in the cluster's. It makes no request.
+// A tenant's store is entered only with the tenant's own secrets, and only at an address that its app could reach.
+func (s *Stores) Open(owner id.Tenant, declared spec.Archive, secrets map[string]string) (Archive, error) {
+	if declared.To == "" && s.Cluster == nil {
+		return Archive{}, ErrNoStore
+	} else if declared.To == "" {
+		return Archive{s.Cluster, s.Key}, nil
+	}
+	server := backup.Server{
+		Endpoint: declared.Endpoint, Region: declared.Region,
+		KeyID: secrets[spec.ArchiveKeyIDSecret], SecretKey: secrets[spec.ArchiveKeySecret],
+	}
+	locate := Locate
+	if owner != "" {
+		if server.KeyID == "" || server.SecretKey == "" {
+			return Archive{}, fmt.Errorf("the store %s needs the secrets %s and %s",
+				declared.To, spec.ArchiveKeyIDSecret, spec.ArchiveKeySecret)
+		}
+		server.Transport, locate = s.Confined, backup.Bucket
+	}
+	store, err := locate(declared.To, server)
+	return Archive{store, s.Key}, err
+}
+
+// KeepOf returns how far back a service can be restored. In the operator's store a tenant gets at most the default.
+func (s *Stores) KeepOf(owner id.Tenant, declared spec.Archive) time.Duration {
+	keep := cmp.Or(declared.Keep, s.Keep)
+	if owner != "" && declared.To == "" {
+		return min(keep, s.Keep)
+	}
+	return keep
+}
+
+// Archives reports whether a service with that spec is archived.
+func (s *Stores) Archives(declared spec.Archive) bool {
+	return s != nil && !declared.None && (declared.To != "" || s.Cluster != nil)
+}

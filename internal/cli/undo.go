@@ -1,0 +1,240 @@
+package cli
+
+// `restore --at` and `fork`, which begin a service at a moment of a history.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v4"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const (
+	atUsage     = "the `time`: RFC 3339, such as 2027-01-08T14:30:00Z, or a duration ago, such as 10m, or now"
+	unquietTime = "A write or a command was running then, so the state may hold part of it, as kill -9 would have left it."
+)
+
+// parseMoment reads the value of --at.
+func parseMoment(text string) (request admin.MomentRequest, err error) {
+	if ago, err := time.ParseDuration(text); text == "now" || err == nil && ago == 0 {
+		request.Ago = new(time.Duration)
+	} else if ago, err := spec.ParseDuration(text); err == nil {
+		request.Ago = &ago
+	} else if request.At, err = time.Parse(time.RFC3339, text); err != nil || request.At.Unix() <= 0 {
+		return request, usagef("--at: %q is neither a time with its zone, such as 2027-01-08T14:30:00Z, "+
+			"nor a duration ago, such as 10m", text)
+	}
+	return request, nil
+}
+
+// describeMoment says which state a command has chosen.
+func describeMoment(cmd *cobra.Command, name string, m admin.Moment) {
+	note(cmd, "At %s, %s was at version %d and release %d. That state is from %s.",
+		archive.FormatTime(m.Asked), name, m.Version, m.Release, archive.FormatTime(m.Time))
+	if m.MayBeShort {
+		note(cmd, "It is the archive's last before the service stopped. If that was a crash, a few seconds may be missing.")
+	}
+	if m.Undated > 0 {
+		note(cmd, "The next %d versions have no time in the archive, and may be from before then too.", m.Undated)
+	}
+	if !m.Quiet {
+		note(cmd, unquietTime)
+	}
+}
+
+// fromArchive is `restore NAME --at TIME`.
+func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args []string) (err error) {
+	name := args[0]
+	request := admin.Restoration{Force: r.force}
+	request.Deployment = admin.Deployment{Primary: id.Site(r.primary), Tenant: *r.tenant}
+	if err := spec.CheckName(name); err != nil {
+		return usagef("with --at, give the name of a service, and not a backup: %v", err)
+	}
+	if request.Moment, err = parseMoment(r.at); err != nil {
+		return err
+	}
+	if request.Deployment.Secrets, err = r.secrets(); err != nil {
+		return err
+	}
+	if request.Moment.ArchiveSource, err = r.source(request.Deployment.Secrets); err != nil {
+		return err
+	}
+	chosen, err := client.ChooseMoment(cmd.Context(), name, request.Moment)
+	if err != nil {
+		return err
+	}
+	describeMoment(cmd, name, chosen)
+	if r.checkOnly {
+		return rehearse(cmd, client, name, request.Moment.ArchiveSource, chosen)
+	}
+	r.Spec = chosen.Spec
+	file, err := r.chooseSpec()
+	if err != nil {
+		return err
+	}
+	if request.Deployment.Spec = file.text; file.Name == name && chosen.Existing != nil {
+		request.Replaces = chosen.Existing.Incarnation
+		if chosen.Silent && !r.force {
+			return &admin.Error{Code: admin.Unavailable, Message: "nothing was changed: " + name + " has no primary that " +
+				"could confirm that it has stopped; bring its members back, or use --force if they are gone for good"}
+		}
+		if err := r.confirmReplacing(cmd, name); err != nil {
+			return err
+		}
+	}
+	began := time.Now()
+	if err := runRestoration(cmd, client, name, chosen, request); err != nil || request.Replaces == 0 {
+		return err
+	}
+	note(cmd, "`driftwell restore %s --at %s` undoes this. The replaced copies take disk until `driftwell purge %[1]s`.",
+		name, archive.FormatTime(began))
+	return nil
+}
+
+func rehearse(cmd *cobra.Command, client *admin.Client, name string, source admin.ArchiveSource, m admin.Moment) error {
+	progress := newDisplay(cmd)
+	err := client.Rehearse(cmd.Context(), name, source, m, progress.show)
+	if progress.close(); err != nil {
+		return err
+	}
+	return printResult(cmd, m, func(cmd *cobra.Command, _ admin.Moment) error {
+		note(cmd, "It was rebuilt, and can be restored. Nothing was changed.")
+		return nil
+	})
+}
+
+func (r *restoration) confirmReplacing(cmd *cobra.Command, name string) error {
+	note(cmd, "This undoes every write and deploy of %s since then. Its present state is set aside, and not erased.", name)
+	switch {
+	case r.yes:
+		return nil
+	case isTerminal(cmd.InOrStdin()):
+		return confirm(cmd, name)
+	}
+	return usageError{errors.New("nothing was changed: there is no terminal to ask on, so pass --yes to go on")}
+}
+
+func runRestoration(cmd *cobra.Command, client *admin.Client, name string, m admin.Moment, r admin.Restoration) error {
+	progress := newDisplay(cmd)
+	restored, err := client.Restore(cmd.Context(), name, m, r, progress.show)
+	if progress.close(); err != nil {
+		return err
+	}
+	if restored.Warning != "" {
+		note(cmd, "%s", printable(restored.Warning))
+	}
+	if m.Quiet && !restored.From.Quiet { // Only now is that known of the present.
+		note(cmd, unquietTime)
+	}
+	return printResult(cmd, restored, func(cmd *cobra.Command, r admin.Restored) error {
+		return printDeployed(cmd, r.Deployed)
+	})
+}
+
+// forkOptions say which of a service's ties to the world its fork keeps.
+// All are off by default, since a fork holds real data, and must neither show it nor act on it unasked. Turn them on
+// for a staging service that is meant to be used. They cost nothing. See journal/archive.md.
+type forkOptions struct{ public, outbound, secrets bool }
+
+func newForkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "fork NAME NEW",
+		Short: "Make a private copy of a service, as it is or as it was",
+		Long: "Deploy a copy of a service's image, spec and state under a new name, while it goes on serving.\n" +
+			"The copy is private, so only `exec` and `export` reach it. It has no hosts, secrets, outbound\n" +
+			"connections, queued writes or archive. A deploy gives it any of those.",
+		Example: "  driftwell fork shop shop-before --at 2h\n  driftwell fork shop staging --public --secrets staging.env",
+		Args:    exactArgs("NAME", "NEW"),
+	}
+	var keeps forkOptions
+	at := cmd.Flags().String("at", "", atUsage+" (default: the present, which needs no archive)")
+	primary := cmd.Flags().String("primary", "", "the `site` of the first primary")
+	cmd.Flags().BoolVar(&keeps.public, "public", false, "let the gateways serve the copy, at NEW.domain")
+	cmd.Flags().BoolVar(&keeps.outbound, "with-outbound", false, "keep the spec's outbound connections")
+	cmd.Flags().BoolVar(&keeps.secrets, "with-secrets", false, "give the copy the service's secrets")
+	secrets := addSecretsFlag(cmd)
+	addJSONFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) (err error) {
+		request := admin.Restoration{Fork: true, WithSecrets: keeps.secrets}
+		if err := spec.CheckName(args[1]); err != nil {
+			return usageError{err}
+		}
+		if cmd.Flags().Changed("at") {
+			if request.Moment, err = parseMoment(*at); err != nil {
+				return err
+			}
+		}
+		if request.Deployment.Secrets, err = secrets(); err != nil {
+			return err
+		}
+		request.Deployment.Primary = id.Site(*primary)
+		return keeps.fork(cmd, client, args[0], args[1], request)
+	})
+	return cmd
+}
+
+func (o forkOptions) fork(cmd *cobra.Command, client *admin.Client, name, newName string, r admin.Restoration) error {
+	chosen, err := client.ChooseMoment(cmd.Context(), name, r.Moment)
+	if err != nil {
+		return err
+	}
+	if !chosen.Asked.IsZero() {
+		describeMoment(cmd, name, chosen)
+	}
+	file := specFile{path: "the spec of " + name}
+	if file.text, err = o.cutTies(chosen.Spec); err != nil {
+		return err
+	}
+	if err := file.rename(newName); err != nil {
+		return err
+	}
+	r.Deployment.Spec = file.text
+	lacking := slices.DeleteFunc(chosen.Secrets, func(name string) bool { return r.Deployment.Secrets[name] != "" })
+	if len(lacking) > 0 && !o.secrets {
+		note(cmd, "%s does not get these secrets, unless you give --with-secrets or --secrets: %s.",
+			newName, printable(strings.Join(lacking, ", ")))
+	}
+	return runRestoration(cmd, client, name, chosen, r)
+}
+
+// cutTies turns a valid spec into that of a fork, but for its name and hosts.
+func (o forkOptions) cutTies(text string) (string, error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal([]byte(text), &document); err != nil || len(document.Content) == 0 {
+		return "", cmp.Or(err, errors.New("the spec is empty"))
+	}
+	root := expandAliases(document.Content[0])
+	root.Style = 0 // Keys are added below, as lines.
+	if dropKeys(root, "archive", "private"); !o.outbound {
+		dropKeys(root, "outbound")
+	}
+	for pair := range slices.Chunk(root.Content, 2) {
+		for _, write := range pair[1].Content {
+			if pair[0].Value == "writes" {
+				dropKeys(write, "queue")
+			}
+		}
+	}
+	out, err := yaml.Marshal(root)
+	return fmt.Sprintf("%sarchive: none\nprivate: %t\n", out, !o.public), err
+}
+
+func dropKeys(mapping *yaml.Node, keys ...string) {
+	var kept []*yaml.Node
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		if !slices.Contains(keys, pair[0].Value) {
+			kept = append(kept, pair...)
+		}
+	}
+	mapping.Content = kept
+}

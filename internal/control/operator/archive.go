@@ -1,0 +1,50 @@
+package operator
+
+import (
+	"context"
+	"io"
+
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// What a restore or a fork asks of a primary.
+const (
+	MethodFlush = "replica.flush" // FlushRequest, Flushed
+	// These are streams, whose subject is an id.Service.
+	MethodVolume = "replica.volume"
+	MethodKeys   = "replica.keys"
+)
+
+// FlushRequest asks a primary to store all that has committed in the service's archive.
+type FlushRequest struct {
+	Service id.Service
+	NewBase bool
+}
+
+// Flushed says how far an archive reaches, or why it may not be up to date.
+type Flushed struct {
+	Timeline string
+	Through  id.Index
+	Problem  string
+}
+
+// FlushArchive fails only if no primary answers.
+func (cl *Client) FlushArchive(ctx context.Context, service id.Service, newBase bool) (Flushed, error) {
+	request := func(id.Service) any { return FlushRequest{service, newBase} }
+	return askPrimary[Flushed](ctx, cl, service.Name, MethodFlush, request)
+}
+
+// ReadFromPrimary opens a stream at a service's primary, and gives it to read.
+func (cl *Client) ReadFromPrimary(ctx context.Context, name, method, subject string, read func(io.Reader) error) error {
+	var stream io.ReadCloser
+	if _, err := cl.atPrimary(ctx, name, func(_ *status.Reports, primary id.Node) (err error) {
+		stream, err = cl.download(ctx, primary, method, subject)
+		return err
+	}); err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }() // it was only read
+	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+	return read(stream)
+}

@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+)
+
+func (r *rig) keys() *bytes.Buffer {
+	var keys bytes.Buffer
+	r.must(WriteKeys(r.head, &keys))
+	return &keys
+}
+
+func TestKeysThatRanAfterARestoredMomentAreRolledBack(t *testing.T) {
+	const all = 5000
+	key := func(i int) Key { return Key{Text: fmt.Sprint(i), Own: i%3 == 0, Born: 1} }
+	for _, kept := range []int{0, 1, 700} {
+		r := newRig(t, 1<<30)
+		var restore func()
+		for i := range all {
+			if i == kept {
+				r.commit()
+				restore = r.snapshot()
+			}
+			r.must(r.Put(key(i), answered("201")))
+		}
+		later := r.keys()
+		restore()
+		r.must(r.RollBack(later))
+		r.commit()
+		r.failOver()
+		for i := range all {
+			if i < kept {
+				r.expect(key(i), Answered)
+			} else if r.expect(Key{Text: key(i).Text}, RolledBack).Fingerprint != answered("").Fingerprint {
+				t.Fatal("a key has lost its fingerprint")
+			}
+		}
+		r.expect(key(all), Absent)
+	}
+}
+
+func TestAnotherServicesKeysAreNotCarriedOver(t *testing.T) {
+	r, other := newRig(t, 1<<30), newRig(t, 1<<30)
+	other.options.Random = rand.NewChaCha8([32]byte{1})
+	other.failOver()
+	r.must(errors.Join(r.Put(Key{Text: "a"}, answered("")), other.Put(Key{Text: "b"}, answered(""))))
+	if err := r.RollBack(other.keys()); !errors.Is(err, ErrUnrelated) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The later ledger has run and forgotten keys that the restored one never had (I13).
+func TestARestoredLedgerTrustsNoEarlierStamp(t *testing.T) {
+	for _, hoursBefore := range []int{0, 5} {
+		r := newQueueingRig(t)
+		r.work(hoursBefore)
+		restore, stamps := r.snapshot(), []exchange.Stamp{r.dating().Reading().Stamp}
+		for range 80 {
+			r.work(1)
+			stamps = append(stamps, r.dating().Reading().Stamp)
+		}
+		restore()
+		r.must(r.ExpireStamps())
+		r.commit()
+		r.failOver()
+		for _, stamp := range stamps {
+			if covers, _ := r.Covers(stamp); covers {
+				t.Fatalf("a write with the stamp %+v would run", stamp)
+			}
+		}
+		if covers, _ := r.Covers(r.dating().Reading().Stamp); !covers {
+			t.Error("a new write would not run")
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package spec
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// The secrets with which a service's own store is entered. No container gets them.
+const (
+	ArchiveKeyIDSecret = "DRIFTWELL_ARCHIVE_ACCESS_KEY_ID"
+	ArchiveKeySecret   = "DRIFTWELL_ARCHIVE_SECRET_ACCESS_KEY"
+)
+
+// Archive says where a service's history is kept, and for how long. The zero value leaves both to the cluster.
+type Archive struct {
+	None bool `json:"none,omitempty"`
+	// To is s3://BUCKET, with any path. Endpoint and Region go with it.
+	To       string        `json:"to,omitempty"`
+	Endpoint string        `json:"endpoint,omitempty"`
+	Region   string        `json:"region,omitempty"`
+	Keep     time.Duration `json:"keep_ns,omitempty"`
+}
+
+var bucketPattern = regexp.MustCompile(`^s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[\w=-][\w.=-]{0,63}){0,8}$`)
+
+func (a *Archive) read(v value) {
+	if v.node.Kind != yaml.MappingNode {
+		scalar(&a.None, func(text string) (bool, error) {
+			_, err := oneOf(text, "a mapping such as {keep: 30d}, nor a word for no archive", "none")
+			return true, err
+		})(v)
+		return
+	}
+	given := v.mapping(fields{
+		"to": scalar(&a.To, ParseBucket), "endpoint": scalar(&a.Endpoint, ParseEndpoint),
+		"region": scalar(&a.Region, parseName), "keep": duration(&a.Keep),
+	})
+	_, hasStore := given["to"]
+	for _, key := range []string{"endpoint", "region"} {
+		if at, ok := given[key]; ok && !hasStore {
+			at.failf("it describes the store that `to` names, so give that too")
+		}
+	}
+}
+
+// ParseBucket reads the address of an archive in an S3-compatible store.
+func ParseBucket(text string) (string, error) {
+	if text = strings.TrimSuffix(text, "/"); !bucketPattern.MatchString(text) {
+		return "", fmt.Errorf("%q is not a bucket with an optional path, such as s3://bucket/shop", text)
+	}
+	return text, nil
+}
+
+// ParseEndpoint reads the URL of an S3-compatible store. The error does not show it, since it may hold a password.
+func ParseEndpoint(text string) (string, error) {
+	if parsed, err := url.Parse(text); err == nil && parsed.Host != "" {
+		bare := parsed.Scheme + "://" + parsed.Host
+		if isWeb := parsed.Scheme == "http" || parsed.Scheme == "https"; isWeb && bare == strings.TrimSuffix(text, "/") {
+			return bare, nil
+		}
+	}
+	return "", errors.New("it must be a URL with no path and no password, such as https://s3.example.com")
+}
+
+// ParseDuration reads a positive duration as a spec gives it, such as 90s or 30d.
+func ParseDuration(text string) (time.Duration, error) { return parseDuration(text) }
+
+// FormatDuration reverses [ParseDuration].
+func FormatDuration(d time.Duration) string {
+	if day := 24 * time.Hour; d > 0 && d%day == 0 {
+		return fmt.Sprintf("%dd", d/day)
+	}
+	return d.String()
+}
