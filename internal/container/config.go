@@ -68,6 +68,8 @@ type Config struct {
 	// directory, as the comparison with a bare app does. No gain was measured. journal/containers.md, "System calls", mentions the
 	// no-op, and no entry covers this switch.
 	RealSync bool
+	// NoAIO makes io_setup fail as on a kernel without it, as it always does for a tenant. The write log needs that.
+	NoAIO bool
 }
 
 // Directory is a part of [Config.StateSource] that a container sees.

@@ -1,0 +1,147 @@
+package writelog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxDevices bounds the minor number of a watched mount's device. The kernel gives out the lowest that is free.
+	maxDevices = 1 << 16
+	maxLogs    = 4096
+	// The kernel lets only programs whose licence is compatible with the GPL read its memory.
+	licence = "Dual BSD/GPL"
+)
+
+func ringSpec() *ebpf.MapSpec { return &ebpf.MapSpec{Type: ebpf.RingBuf, MaxEntries: ringBytes} }
+
+// Programs are the two programs, which serve all of a node's mounts. It is safe for concurrent use.
+type Programs struct {
+	rings    *ebpf.Map // by device
+	programs []*ebpf.Program
+	// losses counts, for each device, the records that found its ring full.
+	losses []atomic.Uint64
+	owned  resources
+
+	mu sync.Mutex
+	// logs says whose ring each device has. A device's number can pass to a new mount before the old log is closed.
+	logs map[uint32]*Log
+}
+
+// Load attaches the programs. allowedCalls are the system calls of this kernel that apps' filters let through.
+func Load(allowedCalls []string) (_ *Programs, err error) {
+	if err := checkCalls(allowedCalls); err != nil {
+		return nil, err
+	}
+	var a assembler
+	if a.layout, err = readLayout(); err != nil {
+		return nil, err
+	}
+	p := &Programs{logs: map[uint32]*Log{}}
+	defer p.owned.closeIfFailed(&err)
+	a.rings, err = ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.HashOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxLogs, InnerMap: ringSpec()})
+	if err != nil {
+		return nil, fmt.Errorf("make the table of rings: %w", err)
+	}
+	p.rings, p.owned = a.rings, append(p.owned, a.rings)
+	a.losses, err = ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Array, Flags: unix.BPF_F_MMAPABLE, KeySize: 4, ValueSize: 8, MaxEntries: maxDevices})
+	if err != nil {
+		return nil, fmt.Errorf("make the table of losses: %w", err)
+	}
+	p.owned = append(p.owned, a.losses)
+	memory, err := p.owned.mmap(a.losses, 0, 8*maxDevices, unix.PROT_READ)
+	if err != nil {
+		return nil, err
+	}
+	p.losses = unsafe.Slice(counterAt(memory), maxDevices)
+	for _, tracepoint := range []string{"sys_enter", "sys_exit"} {
+		a.ends = tracepoint == "sys_exit"
+		if err := p.attach(tracepoint, a.program()); err != nil {
+			return nil, fmt.Errorf("attach a program to %s: %w", tracepoint, err)
+		}
+	}
+	return p, nil
+}
+
+// attach uses a raw tracepoint. The kernel skips the programs of the other kind while any map is being used on that processor.
+func (p *Programs) attach(tracepoint string, instructions code) error {
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
+		Name: "writelog", Type: ebpf.RawTracepoint, Instructions: instructions, License: licence,
+	})
+	if err != nil {
+		return err
+	}
+	p.programs, p.owned = append(p.programs, program), append(p.owned, program)
+	attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: program})
+	if err == nil {
+		p.owned = append(p.owned, attached)
+	}
+	return err
+}
+
+// skips counts the times that the kernel has not run a program, because it was already running on that processor.
+func (p *Programs) skips() (total uint64, err error) {
+	for _, program := range p.programs {
+		// The library's Info would also copy the program's instructions out of the kernel, at every cut.
+		var info struct { // the start of bpf_prog_info
+			_               [208]byte
+			recursionMisses uint64
+		}
+		attr := struct {
+			fd, bytes uint32
+			info      unsafe.Pointer
+		}{uint32(program.FD()), uint32(unsafe.Sizeof(info)), unsafe.Pointer(&info)}
+		_, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_OBJ_GET_INFO_BY_FD, uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr))
+		if errno != 0 {
+			return 0, os.NewSyscallError("bpf", errno)
+		}
+		if attr.bytes < uint32(unsafe.Sizeof(info)) {
+			return 0, errors.New("this kernel does not count the runs of a program that it skips")
+		}
+		total += info.recursionMisses
+	}
+	return total, nil
+}
+
+// Close detaches the programs. Every [Log] must have been closed.
+func (p *Programs) Close() error { return p.owned.close() }
+
+// resources are what has to be closed.
+type resources []io.Closer
+
+type mapping []byte
+
+func (m mapping) Close() error { return unix.Munmap(m) }
+
+func (r *resources) mmap(of *ebpf.Map, offset, bytes, protection int) ([]byte, error) {
+	memory, err := unix.Mmap(of.FD(), int64(offset), bytes, protection, unix.MAP_SHARED)
+	if err != nil {
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	*r = append(*r, mapping(memory))
+	return memory, nil
+}
+
+func (r *resources) close() (err error) {
+	for _, each := range *r {
+		err = errors.Join(err, each.Close())
+	}
+	return err
+}
+
+func (r *resources) closeIfFailed(err *error) {
+	if *err != nil {
+		*err = errors.Join(*err, r.close())
+	}
+}
+
+func counterAt(memory []byte) *atomic.Uint64 { return (*atomic.Uint64)(unsafe.Pointer(&memory[0])) }
