@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// AllowedCalls lists the system calls of this kernel that a container's filter lets through, with any arguments at all.
+// AllowedCalls lists the system calls of this kernel that some container may make, with some arguments.
 // The names are those of the kernel's tracepoints.
-func AllowedCalls(config Config) (allowed []string, err error) {
-	filter := syscallFilter(config)
+func (rt *Runtime) AllowedCalls() (allowed []string, err error) {
+	filter := rt.syscallFilter(Config{RealSync: true}) // the one that refuses least
 	if filter == nil {
 		return nil, errors.New("this build has no filter for system calls")
 	}

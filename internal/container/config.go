@@ -68,8 +68,6 @@ type Config struct {
 	// directory, as the comparison with a bare app does. No gain was measured. journal/containers.md, "System calls", mentions the
 	// no-op, and no entry covers this switch.
 	RealSync bool
-	// NoAIO makes io_setup fail as on a kernel without it, as it always does for a tenant. The write log needs that.
-	NoAIO bool
 }
 
 // Directory is a part of [Config.StateSource] that a container sees.
@@ -154,7 +152,7 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		CgroupsPath:       filepath.Join(c.runtime.cgroupPath, c.ownGroup),
 		RootfsPropagation: "rprivate",
 		Resources:         &specs.LinuxResources{},
-		Seccomp:           syscallFilter(config),
+		Seccomp:           c.runtime.syscallFilter(config),
 		Sysctl:            map[string]string{"net.ipv4.ip_unprivileged_port_start": "0", "net.ipv4.tcp_max_tw_buckets": maxTimeWaits},
 		Namespaces: []specs.LinuxNamespace{
 			{Type: specs.PIDNamespace}, {Type: specs.MountNamespace}, {Type: specs.NetworkNamespace},

@@ -70,7 +70,7 @@ func tenantRules() []specs.LinuxSyscall {
 	return rules
 }
 
-func syscallFilter(config Config) *specs.LinuxSeccomp {
+func (rt *Runtime) syscallFilter(config Config) *specs.LinuxSeccomp {
 	if !seccomp.Enabled {
 		return nil
 	}
@@ -99,7 +99,7 @@ func syscallFilter(config Config) *specs.LinuxSeccomp {
 	if config.Tenant != "" {
 		rules = append(rules, tenantRules()...)
 	}
-	if config.NoAIO || config.Tenant != "" { // The whole machine has one fs.aio-max-nr.
+	if rt.NoAIO || config.Tenant != "" { // The whole machine has one fs.aio-max-nr.
 		rules = append(rules, returning(unix.ENOSYS, []string{"io_setup"}))
 	}
 	if !config.RealSync {

@@ -43,6 +43,8 @@
 // the cut freezes it. The proof does not rest on the freezer, only progress does.
 // Nor does it rest on [Mount.WriteBackEarly], which only sends pages on their way early.
 //
+// With [Options.WriteLog] the passes leave out the files whose writes the kernel logs. logged.go extends the proof to them.
+//
 // # Old answers
 //
 // The kernel uses an answer whenever the thread that asked runs again, and under the writeback
@@ -78,7 +80,8 @@
 // # Goroutines
 //
 // A Mount owns the FUSE server's goroutines, one that probes for background writes, one that
-// prefetches directories and one that lets go of kept files; Close ends them. The process that serves a mount must not make calls
+// prefetches directories, one that reads any write log and one that lets go of kept files; Close ends them.
+// The process that serves a mount must not make calls
 // on it (package flusher says why), nor change the app's files through the view,
 // which the kernel's caches would not show.
 package capture

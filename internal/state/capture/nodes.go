@@ -366,6 +366,20 @@ func (t *nodeTable) takeTracked() (files []flusher.File, changed bool) {
 	return files, true
 }
 
+// relist makes the next takeTracked list the files.
+func (t *nodeTable) relist() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.changed = true
+}
+
+// isWritable reports whether a file has a name, and is open for writing.
+func (t *nodeTable) isWritable(inode volume.Inode) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.tracked[inode]
+}
+
 func (t *nodeTable) countTracked() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -17,7 +17,7 @@ const ampleBytes = 1 << 30
 
 func newStandby(t testing.TB, v *volume.Volume, opts Options) *Standby {
 	t.Helper()
-	s, err := NewStandby(filepath.Join(t.TempDir(), "standby"), v, opts)
+	s, err := NewStandby(filepath.Join(t.TempDir(), "standby"), v, asFlagged(t, opts))
 	check(t, err)
 	t.Cleanup(func() { check(t, s.Close()) })
 	return s

@@ -18,13 +18,11 @@ import (
 )
 
 func TestEveryCallThatAContainerMayMakeIsClassified(t *testing.T) {
-	for _, config := range []container.Config{{NoAIO: true}, {Tenant: "tenant"}, {NoAIO: true, RealSync: true}} {
-		allowed := testkit.Must(container.AllowedCalls(config))
-		if !slices.Contains(allowed, "pwrite64") {
-			t.Fatalf("the allowed calls lack pwrite64: %v", allowed)
-		}
-		testkit.Check(t, checkCalls(allowed))
+	allowed := testkit.Must((&container.Runtime{NoAIO: true}).AllowedCalls())
+	if !slices.Contains(allowed, "pwrite64") {
+		t.Fatalf("the allowed calls lack pwrite64: %v", allowed)
 	}
+	testkit.Check(t, checkCalls(allowed))
 	names := slices.Sorted(slices.Values(classified()))
 	if len(slices.Compact(slices.Clone(names))) != len(names) {
 		t.Error("a call is in two classes")
@@ -33,7 +31,7 @@ func TestEveryCallThatAContainerMayMakeIsClassified(t *testing.T) {
 
 func TestLoadRefusesCallsThatItCannotFollow(t *testing.T) {
 	for name, allowed := range map[string][]string{
-		"io_setup":       testkit.Must(container.AllowedCalls(container.Config{})),
+		"io_setup":       testkit.Must(new(container.Runtime).AllowedCalls()),
 		"io_uring_enter": {"read", "io_uring_enter"},
 		"a_later_call":   {"a_later_call"},
 	} {

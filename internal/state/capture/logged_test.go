@@ -1,0 +1,313 @@
+package capture
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/writelog"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+var writeLogFlag = flag.String("write-log", "", "`on` or `compare` gives every test's mounts a write log")
+
+// The tests' apps have no filter, and make no call that the log does not know.
+var loadPrograms = sync.OnceValues(func() (*writelog.Programs, error) { return writelog.Load(nil) })
+
+func withLog(t testing.TB, opts Options) Options {
+	t.Helper()
+	programs, err := loadPrograms()
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	}
+	check(t, err)
+	opts.WriteLog = programs
+	return opts
+}
+
+func asFlagged(t testing.TB, opts Options) Options {
+	if *writeLogFlag == "" || opts.WriteLog != nil {
+		return opts
+	}
+	opts.CompareWriteLog = *writeLogFlag == "compare"
+	return withLog(t, opts)
+}
+
+func TestCutsKeepTheirPromisesWithTheWriteLog(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []string{"on", "compare"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			tests := "^(TestCutsAreAtomic|TestBackupMatchesPlainDirectory|TestActivity|TestCutCoversMappedThenClosedFiles)$"
+			if out, err := exec.Command("/proc/self/exe", "-write-log", mode, "-test.run", tests).CombinedOutput(); err != nil {
+				t.Fatalf("%v\n%s", err, out)
+			}
+		})
+	}
+}
+
+// startLogged returns a primary whose app has the logged file "f" in slot 0.
+func startLogged(t *testing.T, v *volume.Volume, opts Options) *primary {
+	t.Helper()
+	p := startPrimary(t, v, withLog(t, opts))
+	p.must(create(0, "f"))
+	p.becomeLogged()
+	return p
+}
+
+func (p *primary) isLogged(name string) (logged bool) {
+	inode := testkit.Must(p.head.Lookup(volume.RootInode, name)).Inode
+	p.fs.log.with(func() { logged = p.fs.log.files[inode] != nil && p.fs.log.files[inode].logged })
+	return logged
+}
+
+func (p *primary) becomeLogged() {
+	p.t.Helper()
+	p.must(call{Op: "write", Text: "plain"})
+	if p.commit(); !p.isLogged("f") {
+		p.t.Fatalf("a file with a plain write is not logged: %+v", p.Stats())
+	}
+}
+
+// commitAndCompare checks bytes, sizes and both times against what the app sees.
+func (p *primary) commitAndCompare() {
+	p.t.Helper()
+	p.commit()
+	view := p.volume.View()
+	defer view.Close()
+	committed := committedTree(p.t, p.volume)
+	sameTimes(p.t.(*testing.T), view, p.app)
+	sameTree(p.t, "the cut", committed, p.must(call{Op: "tree"}).Tree)
+}
+
+func TestALoggedWriteIsCutInOnePassWithNoWriteback(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	for _, length := range []int64{1, 128, 129, 4096, 8192, writelog.MaxCallBytes} {
+		before := p.Stats()
+		p.must(call{Op: "write", Offset: length / 3, Len: length, Seed: uint64(length)})
+		p.commitAndCompare()
+		after := p.Stats()
+		if after.Passes != before.Passes+1 || after.BytesWritten != before.BytesWritten+uint64(length) || after.Fallbacks > 0 {
+			t.Fatalf("a write of %d bytes took the mount from\n%+v to\n%+v", length, before, after)
+		}
+	}
+}
+
+func TestWhatCannotBeLoggedGoesByPassesAndComesBack(t *testing.T) {
+	for name, calls := range map[string][]call{
+		"a long write":    {{Op: "write", Len: writelog.MaxCallBytes + 1}},
+		"a failed write":  {{Op: "writeUnreadable"}},
+		"writev":          {{Op: "writev", Text: "vector"}},
+		"sendfile":        {{Op: "sendfile", Flags: 1, Len: 6}},
+		"copy_file_range": {{Op: "copy_file_range", Flags: 1, Len: 6}},
+		"a direct write":  {{Op: "open", Slot: 2, Path: "f", Flags: os.O_RDWR | unix.O_DIRECT}, {Op: "write", Slot: 2, Len: 4096}},
+		"a truncation":    {{Op: "ftruncate", Len: 2}},
+		"a hole":          {{Op: "fallocate", Mode: unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, Len: 4096}},
+		"a time":          {{Op: "mtime", Path: "f", Offset: 12345}},
+		"a link":          {{Op: "link", Path: "f", To: "g"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+			p.must(create(1, "source"), call{Op: "write", Slot: 1, Text: "source"}, call{Op: "write", Offset: 3, Len: 5000})
+			for _, c := range calls {
+				p.try(c)
+			}
+			if p.commitAndCompare(); p.Stats().Fallbacks == 0 {
+				t.Error("the file stayed logged")
+			}
+			p.becomeLogged()
+			p.must(call{Op: "write", Offset: 1, Text: "logged again"})
+			p.commitAndCompare()
+		})
+	}
+}
+
+func TestAMappedFileGoesByPassesUntilItIsClosed(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	p.must(call{Op: "mmap"})
+	for _, text := range []string{"one", "two", "six"} {
+		p.must(call{Op: "write", Offset: 4, Text: text}, call{Op: "store", Text: text})
+		p.commitAndCompare()
+	}
+	p.must(call{Op: "munmap"}, call{Op: "close"})
+	eventually(t, "the file is released", func() bool { return p.Stats().OpenFiles == 0 })
+	p.commit()
+	p.must(create(0, "f"))
+	p.becomeLogged()
+}
+
+func TestALogThatOverflowsLosesNoWrite(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	p.cacheInFull()
+	p.fs.log.mu.Lock() // as if the node had no processor
+	p.must(call{Op: "write", Text: "again and again", Repeat: 150_000}, call{Op: "write", Offset: 100, Text: "not in the log"})
+	p.fs.log.mu.Unlock()
+	if p.commitAndCompare(); p.fs.log.on.Load() {
+		t.Error("a log that lacks a call is still in use")
+	}
+}
+
+// A missed call is made by taking its records out of the log.
+func TestAWriteThatTheLogMissedIsFound(t *testing.T) {
+	miss := func(p *primary) {
+		p.fs.log.with(func() {
+			p.must(call{Op: "write", Text: "MISS"})
+			for more := true; more; {
+				_, more = p.fs.log.log.Next()
+			}
+		})
+	}
+	t.Run("by its writeback", func(t *testing.T) {
+		p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+		miss(p)
+		p.must(call{Op: "writeback"})
+		if p.commitAndCompare(); p.fs.log.differences.Swap(0) != 1 || p.fs.log.on.Load() {
+			t.Error("the difference was not reported, or the log is still in use")
+		}
+	})
+	t.Run("by the next cut that compares", func(t *testing.T) {
+		p := startLogged(t, newVolume(t, volume.Options{}), Options{CompareWriteLog: true})
+		miss(p)
+		if err := p.Cut(t.Context(), p, neverSeal(t)); !errors.Is(err, errLogDiffers) || p.fs.log.differences.Swap(0) != 1 {
+			t.Errorf("got %v, want %v", err, errLogDiffers)
+		}
+	})
+}
+
+func TestLoggedWritesMeetTheQuota(t *testing.T) {
+	const quota, piece = 4 << 20, 32 << 10
+	p := startLogged(t, newVolume(t, volume.Options{QuotaBytes: quota}), Options{OverdraftBytes: UsualOverdraftBytes})
+	var errno syscall.Errno
+	for offset := int64(0); errno == 0 && offset < 2*quota; offset += piece {
+		errno = p.try(call{Op: "write", Offset: offset, Len: piece, Seed: uint64(offset / piece)}).Errno
+		p.commit()
+	}
+	if errno != syscall.ENOSPC || p.Stats().LoggedCalls < quota/piece/2 {
+		t.Fatalf("got %v, want ENOSPC after logged writes: %+v", errno, p.Stats())
+	}
+	p.must(call{Op: "ftruncate", Len: 10})
+	p.commitAndCompare()
+	p.becomeLogged()
+}
+
+func openAll(names ...string) (fds []int) {
+	for _, name := range names {
+		fds = append(fds, testkit.Must(unix.Open(name, unix.O_RDWR|unix.O_CREAT, 0o644)))
+	}
+	return fds
+}
+
+// runEcho writes a page that has the lap's number to "first" and then to "second", and never stops.
+// Another thread copies the number that it reads in "first" to "echo", so it can pass on what a running call has written.
+func runEcho() error {
+	fds := openAll("first", "second", "echo")
+	go func() {
+		for last, b := uint64(0), make([]byte, 8); ; {
+			// A read beside a write may be torn, but not two that agree.
+			_, _ = unix.Pread(fds[0], b, 0)
+			if lap := binary.NativeEndian.Uint64(b); lap == last {
+				_, _ = unix.Pwrite(fds[2], b, 0)
+			} else {
+				last = lap
+			}
+		}
+	}()
+	fmt.Println("{}")
+	for lap, page := uint64(1), make([]byte, 4096); ; lap++ {
+		binary.NativeEndian.PutUint64(page, lap)
+		for _, fd := range fds[:2] {
+			if _, err := unix.Pwrite(fd, page, 0); err != nil {
+				return err
+			}
+		}
+		for began := time.Now(); time.Since(began) < 20*time.Microsecond; {
+		}
+	}
+}
+
+func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), withLog(t, Options{}))
+	echo := startApp(t, "echo", p.Dir())
+	echo.receive()
+	lap := func(name string) uint64 {
+		b, _ := readFile(p.head, name)
+		return binary.NativeEndian.Uint64(append(b, make([]byte, 8)...))
+	}
+	for fresh, last := 0, uint64(0); fresh < 5000; {
+		check(t, p.Cut(t.Context(), echo, func() error {
+			first, second, echoed := lap("first"), lap("second"), lap("echo")
+			if first-second > 1 || echoed > first {
+				return fmt.Errorf("kill -9 cannot leave laps %d and %d, and an echo of %d", first, second, echoed)
+			}
+			if first != last {
+				fresh, last = fresh+1, first
+			}
+			return sealAndCommit(p.volume, p.head)
+		}))
+	}
+	if t.Logf("%+v", p.Stats()); p.Stats().LoggedCalls == 0 {
+		t.Error("no call was logged")
+	}
+}
+
+// runRacer makes one write for each line of input, while another thread does what its argument says.
+func runRacer() error {
+	fd, page, other := openAll("f")[0], bytes.Repeat([]byte{1}, writelog.MaxCallBytes), bytes.Repeat([]byte{2}, writelog.MaxCallBytes)
+	var count uint64
+	disturb := map[string]func(){
+		"buffer":   func() { count++; atomic.StoreUint64((*uint64)(unsafe.Pointer(&page[len(page)/2])), count) },
+		"calls":    func() { _, _ = unix.Pwrite(fd, other, 0) },
+		"position": func() { count++; _, _ = unix.Seek(fd, int64(count%50_000), 0) },
+	}[os.Args[2]]
+	for in := make([]byte, 4096); ; fmt.Println("{}") {
+		if _, err := os.Stdin.Read(in); err != nil {
+			return err
+		}
+		var disturber sync.WaitGroup
+		var begun, done atomic.Bool
+		if bytes.Contains(in, []byte(`"race"`)) {
+			disturber.Go(func() {
+				for begun.Store(true); !done.Load(); {
+					disturb()
+				}
+			})
+			for !begun.Load() {
+			}
+		}
+		_, seekErr := unix.Seek(fd, 0, 0)
+		_, err := unix.Write(fd, page)
+		done.Store(true)
+		if disturber.Wait(); err != nil || seekErr != nil {
+			return errors.Join(err, seekErr)
+		}
+	}
+}
+
+func TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt(t *testing.T) {
+	for _, disturbed := range []string{"buffer", "calls", "position"} {
+		t.Run(disturbed, func(t *testing.T) {
+			p := startPrimary(t, newVolume(t, volume.Options{}), withLog(t, Options{}))
+			racer := startApp(t, "racer", p.Dir(), disturbed)
+			eventually(t, "races have sent the file back to passes", func() bool {
+				racer.must(call{Op: "calm"})
+				p.commit()
+				racer.must(call{Op: "race"})
+				p.commitAndCompare()
+				return p.Stats().Fallbacks >= 100
+			})
+		})
+	}
+}
