@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -138,6 +139,9 @@ func newNodeCommand() *cobra.Command {
 			f.LeaseHost = strings.ToLower(strings.TrimSpace(name)) // Two spellings must not count as two hosts.
 			return nil
 		})
+	flags.StringVar(&f.WriteLog, "write-log", cmp.Or(os.Getenv("DRIFTWELL_WRITE_LOG"), node.WriteLogOff),
+		"the `mode` of the experimental log of write calls: off, on or compare")
+	flags.Lookup("write-log").Hidden = true
 	flags.DurationVar(&f.PeerTimeout, "peer-timeout", 600*time.Millisecond, "how long a silent node counts as up; it adds to a failover, or half of it on steady links")
 	flags.DurationVar(&f.DiskTimeout, "disk-timeout", 10*time.Second, "how long a write to the disk may take before the node counts as down")
 	flags.DurationVar(&f.RequestDeadline, "request-deadline", gateway.DefaultDeadline, "how long the gateway tries to get a request answered")
@@ -151,6 +155,9 @@ func newNodeCommand() *cobra.Command {
 
 // complete checks the flags, and fills in what follows from them.
 func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
+	if !slices.Contains([]string{node.WriteLogOff, node.WriteLogOn, node.WriteLogCompare}, f.WriteLog) {
+		return usageError{fmt.Errorf("--write-log is %q, and must be off, on or compare", f.WriteLog)}
+	}
 	joined, err := credentials.LoadSettings(f.credentialsDir)
 	if err != nil {
 		return usageError{err}

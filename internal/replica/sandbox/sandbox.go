@@ -30,6 +30,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/capture/writelog"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -67,16 +68,25 @@ type Platform interface {
 }
 
 // Linux is the real Platform.
-type Linux struct{}
+type Linux struct {
+	// These are for every mount. See [capture.Options].
+	WriteLog        *writelog.Programs
+	CompareWriteLog bool
+}
+
+func (l Linux) complete(options capture.Options) capture.Options {
+	options.WriteLog, options.CompareWriteLog = l.WriteLog, l.CompareWriteLog
+	return options
+}
 
 // Mount implements [Platform].
-func (Linux) Mount(dir string, view *volume.View, options capture.Options) (Mount, error) {
-	return capture.New(dir, view, options)
+func (l Linux) Mount(dir string, view *volume.View, options capture.Options) (Mount, error) {
+	return capture.New(dir, view, l.complete(options))
 }
 
 // Standby implements [Platform].
-func (Linux) Standby(dir string, v *volume.Volume, options capture.Options) (*capture.Standby, error) {
-	return capture.NewStandby(dir, v, options)
+func (l Linux) Standby(dir string, v *volume.Volume, options capture.Options) (*capture.Standby, error) {
+	return capture.NewStandby(dir, v, l.complete(options))
 }
 
 // Start implements [Platform].
