@@ -116,14 +116,19 @@ func UpWith(t testing.TB, options devcluster.Options) *Cluster {
 	return c
 }
 
-// inspectLogs fails a test in which a node panicked or raced, even if no client noticed.
+// inspectLogs fails a test in which a node panicked, raced or found its write log wrong, even if no client noticed.
 func (c *Cluster) inspectLogs(dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*.log"))
 	logs := map[string]string{}
 	for _, path := range paths {
 		text, _ := os.ReadFile(path)
 		logs[path] = "\n" + string(text)
-		for _, sign := range []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE"} {
+		for line := range strings.Lines(string(text)) {
+			if strings.Contains(line, "write log") { // A node whose log has ended passes the test without it.
+				c.T.Logf("%s: %s", filepath.Base(path), strings.TrimSpace(line))
+			}
+		}
+		for _, sign := range []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE", "the write log differs"} {
 			if at := strings.Index(logs[path], sign); at >= 0 && !strings.HasPrefix(filepath.Base(path), devcluster.Catalog) {
 				c.T.Errorf("%s:%.6000s", filepath.Base(path), logs[path][at:])
 			}

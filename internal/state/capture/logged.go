@@ -364,8 +364,9 @@ func (l *writeLog) adopt() (err error) {
 			l.end()
 		}
 	})
-	if err != nil && l.fs.opts.CompareWriteLog {
-		l.fs.fail(err)
+	if err == nil || !l.fs.opts.CompareWriteLog {
+		return nil
 	}
-	return l.fs.err()
+	l.fs.fail(err)
+	return err
 }
