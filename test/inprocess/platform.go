@@ -3,6 +3,7 @@ package inprocess
 import (
 	"context"
 	"errors"
+	"flag"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -134,6 +135,14 @@ func (m *mount) Cut(_ context.Context, _ capture.Freezer, seal func() error) err
 	}
 	return seal()
 }
+
+func (m *mount) CutPromptly(ctx context.Context, freezer capture.Freezer, seal func() error) error {
+	return m.Cut(ctx, freezer, seal)
+}
+
+var promptCuts = flag.Bool("prompt-cuts", false, "let primaries cut without waiting for running writes, as with a write log")
+
+func (*mount) CanCutPromptly() bool { return *promptCuts }
 
 func (m *mount) Stats() capture.Stats {
 	m.mu.Lock()

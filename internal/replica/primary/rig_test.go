@@ -46,6 +46,8 @@ const (
 // the encoder itself, and each of its entries is one whole cut.
 type rig struct {
 	sidecars int
+	// prompt makes the mount like one that has a write log.
+	prompt bool
 
 	t       *testing.T
 	volume  *volume.Volume
@@ -155,6 +157,11 @@ func (r *rig) failOver() {
 	}
 }
 
+func (r *rig) CutPromptly(ctx context.Context, freezer capture.Freezer, seal func() error) error {
+	return r.Cut(ctx, freezer, seal)
+}
+
+func (r *rig) CanCutPromptly() bool    { return r.prompt }
 func (r *rig) MakeRoom()               {}
 func (r *rig) Starting() (done func()) { r.loans.Add(1); return func() { r.loans.Add(-1) } }
 func (r *rig) WriteBackEarly()         {}

@@ -24,6 +24,7 @@ type lockState struct {
 	// Later it may have finished and unlocked, with its writes still in the cache.
 	report   locks.Report
 	reported []locks.Lock    // held, by the last report
+	unsure   bool            // the last pass of a cut listed no write lock, but may have missed one
 	owners   locks.Owners    // see [Mount.LockOwners]
 	watch    *locks.Watch    // on a primary's mount
 	proxies  []locks.Lock    // on a reader's
@@ -59,7 +60,7 @@ func (s *lockState) note(taken locks.History, by locks.Owners) (some bool) {
 // LockOwners returns the processes that have taken write locks since the last call, and whether any such lock is held. Call it inside seal.
 func (m *Mount) LockOwners() (owners locks.Owners, held bool) {
 	owners, m.locks.owners = m.locks.owners, locks.Owners{}
-	return owners, m.locks.report.WriteHeld()
+	return owners, m.locks.report.WriteHeld() || m.prompt && m.locks.unsure
 }
 
 // LockOwnersSoFar is LockOwners between cuts.

@@ -269,10 +269,9 @@ func (l *writeLog) leave(inode volume.Inode, isWriteback bool) {
 	})
 }
 
-// spares reports whether a pass may leave a file out.
-func (l *writeLog) spares(inode volume.Inode) (spared bool) {
-	l.with(func() { spared = l.files[inode] != nil && l.files[inode].logged && !l.fs.opts.CompareWriteLog })
-	return spared
+func (l *writeLog) isLogged(inode volume.Inode) (logged bool) {
+	l.with(func() { logged = l.files[inode] != nil && l.files[inode].logged })
+	return logged
 }
 
 // hasBytes reports whether a writeback would change nothing in a logged file. If not, the view must take it.
@@ -328,25 +327,26 @@ func (l *writeLog) agrees(inode volume.Inode, compare func(*dispute) (same bool)
 	return same
 }
 
-// isAt reports whether the view still has the log as it was at a pass's instant. The caller holds the gate exclusively.
-// The locks are listed after that instant, so a mount that reports them also needs the app to have begun no call since.
-func (l *writeLog) isAt(position writelog.Position) bool {
+// isAt reports whether the view still has the log as it was at a pass's instant.
+// With paused, the app must also have begun no call since. The caller holds the gate exclusively.
+func (l *writeLog) isAt(position writelog.Position, paused bool) bool {
 	at := !l.on.Load()
-	l.with(func() { at = l.log.Position() == position && (!l.fs.opts.Locks || l.log.End() == position) })
+	l.with(func() { at = l.log.Position() == position && (!paused || l.log.End() == position) })
 	return at
 }
 
 var errLogDiffers = errors.New("the write log differs from the kernel's cache")
 
 // adopt ends a pass that was empty, and makes logged the files that can be. The caller holds the gate exclusively.
-func (l *writeLog) adopt() (err error) {
+func (l *writeLog) adopt(unflushed map[volume.Inode]bool) (err error) {
 	l.with(func() {
 		for inode, f := range l.files {
-			if lost := f.dispute.lost(l.fs.view, inode); lost != "" {
+			if lost := f.dispute.lost(l.fs.view, inode); lost != "" && !unflushed[inode] {
 				err = fmt.Errorf("%w in %s of %s", errLogDiffers, lost, l.fs.describe(inode))
 			}
 			f.dispute = nil
-			canLog := f.plain && !f.mapped && f.running == 0 && !l.fs.full.Load()
+			canLog := f.plain && !f.mapped && f.running == 0
+			canLog = canLog && !unflushed[inode] && !l.fs.full.Load()
 			switch writable := l.fs.nodes.isWritable(inode); {
 			case !writable && f.running == 0:
 				delete(l.files, inode)

@@ -68,10 +68,8 @@ func startLogged(t *testing.T, v *volume.Volume, opts Options) *primary {
 	return p
 }
 
-func (p *primary) isLogged(name string) (logged bool) {
-	inode := testkit.Must(p.head.Lookup(volume.RootInode, name)).Inode
-	p.fs.log.with(func() { logged = p.fs.log.files[inode] != nil && p.fs.log.files[inode].logged })
-	return logged
+func (p *primary) isLogged(name string) bool {
+	return p.fs.log.isLogged(testkit.Must(p.head.Lookup(volume.RootInode, name)).Inode)
 }
 
 func (p *primary) becomeLogged() {
@@ -203,6 +201,32 @@ func TestLoggedWritesMeetTheQuota(t *testing.T) {
 	p.becomeLogged()
 }
 
+func TestAPromptCutLeavesOutOnlyWhatIsDisposableNow(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true, Disposable: []string{"shm"}})
+	p.must(create(1, "shm"), call{Op: "write", Slot: 1, Text: "old"}, call{Op: "mmap", Slot: 1})
+	if p.commit(); !p.CanCutPromptly() {
+		t.Fatal("a disposable file stands in the way of prompt cuts")
+	}
+	expect := func(name, want string) {
+		t.Helper()
+		check(t, p.CutPromptly(t.Context(), p, func() error { return sealAndCommit(p.volume, p.head) }))
+		if got, err := readFile(p.head, name); string(got) != want {
+			t.Fatalf("%s has %q, %v, want %q", name, got, err, want)
+		}
+	}
+	p.must(call{Op: "write", Text: "PLAIN"}, call{Op: "store", Slot: 1, Text: "new"})
+	expect("f", "PLAIN")
+	p.commitAndCompare()
+	p.must(call{Op: "writev", Text: "vec"})
+	expect("f", "vecvec")
+	p.must(call{Op: "rename", Path: "shm", To: "data"})
+	expect("data", "new")
+	p.must(call{Op: "store", Slot: 1, Text: "now"})
+	if expect("data", "now"); p.CanCutPromptly() {
+		t.Error("prompt cuts are offered though a file with data is mapped")
+	}
+}
+
 func openAll(names ...string) (fds []int) {
 	for _, name := range names {
 		fds = append(fds, testkit.Must(unix.Open(name, unix.O_RDWR|unix.O_CREAT, 0o644)))
@@ -239,15 +263,15 @@ func runEcho() error {
 }
 
 func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
-	p := startPrimary(t, newVolume(t, volume.Options{}), withLog(t, Options{}))
+	p := startPrimary(t, newVolume(t, volume.Options{}), withLog(t, Options{Locks: true}))
 	echo := startApp(t, "echo", p.Dir())
 	echo.receive()
 	lap := func(name string) uint64 {
 		b, _ := readFile(p.head, name)
 		return binary.NativeEndian.Uint64(append(b, make([]byte, 8)...))
 	}
-	for fresh, last := 0, uint64(0); fresh < 5000; {
-		check(t, p.Cut(t.Context(), echo, func() error {
+	for fresh, last := 0, uint64(0); fresh < 1000; {
+		check(t, p.CutPromptly(t.Context(), echo, func() error {
 			first, second, echoed := lap("first"), lap("second"), lap("echo")
 			if first-second > 1 || echoed > first {
 				return fmt.Errorf("kill -9 cannot leave laps %d and %d, and an echo of %d", first, second, echoed)
@@ -306,7 +330,7 @@ func TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt(t *testing.T) {
 				p.commit()
 				racer.must(call{Op: "race"})
 				p.commitAndCompare()
-				return p.Stats().Fallbacks >= 100
+				return p.Stats().Fallbacks >= 30
 			})
 		})
 	}

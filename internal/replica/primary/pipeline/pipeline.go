@@ -107,6 +107,8 @@ type Attempt struct {
 	ticket admission.Ticket[*Attempt]
 	// recordedIn is the first cut to hold the write's ID.
 	recordedIn *cut
+	// listedPromptly is set while only prompt cuts have gone ahead without it.
+	listedPromptly bool
 	// heldFor is the cut whose commit releases it.
 	heldFor *cut
 	aside   bool

@@ -63,6 +63,8 @@ func (s *scene) do(verb, arg string) {
 		s.Sealed(s.now, Sealing{Version: s.newest, Empty: arg == "empty"})
 	case "commit":
 		s.Committed(s.now, 0, s.newest)
+	case "log":
+		s.AllowPromptCuts(arg == "on")
 	case "drain":
 		s.Drain(s.now)
 	case "resume":
@@ -81,7 +83,7 @@ func (s *scene) doTasks() {
 			s.said = append(s.said, "record "+r.Key.Text+map[bool]string{true: " as running"}[r.State == ledger.Running])
 		}
 		if task.Kind == Seal {
-			s.said = append(s.said, "seal"+map[bool]string{true: " quietly"}[task.Quiet])
+			s.said = append(s.said, "seal"+map[bool]string{true: " quietly"}[task.Quiet]+map[bool]string{true: " promptly"}[task.Prompt])
 		}
 	}
 }

@@ -1,0 +1,57 @@
+package pipeline
+
+import "testing"
+
+// afterAQuietCut leaves the writes b and c running, with a cut allowed at once and a quiet one due in 3 ms.
+const afterAQuietCut = `
+		log on
+		wait 1s
+		write a    -> look up a
+		absent a   -> run a
+		finish a   -> record a, seal quietly
+		sealed
+		commit     -> release a
+		write b    -> look up b
+		absent b   -> run b
+		write c    -> look up c
+		absent c   -> run c
+		wait 1ms`
+
+func TestAPromptCutListsTheRunningWritesAndAQuietOneFollows(t *testing.T) {
+	play(t, afterAQuietCut+`
+		finish b   -> record b, record c as running, seal promptly
+		write d    -> look up d
+		absent d
+		sealed     -> run d
+		commit     -> release b
+		finish c
+		finish d
+		wait 1ms   -> record c, record d, seal promptly
+		sealed
+		wait 2ms   -> seal quietly
+		sealed empty
+		wait 1s`)
+}
+
+func TestAQuietCutWaitsLongerOnceItIsOverdue(t *testing.T) {
+	play(t, afterAQuietCut+`
+		finish b   -> record b, record c as running, seal promptly
+		sealed
+		wait 3ms
+		wait 1ms   -> seal promptly
+		sealed empty
+		wait 7ms   -> seal promptly
+		sealed empty
+		wait 5ms
+		finish c   -> record c, seal quietly`)
+}
+
+func TestNoCutIsPromptInADrainOrOnceTheLogHasEnded(t *testing.T) {
+	for _, input := range []string{"drain", "log off"} {
+		play(t, afterAQuietCut+`
+		`+input+`
+		wait 1ms
+		finish b   -> record b
+		finish c   -> record c, seal quietly`)
+	}
+}
