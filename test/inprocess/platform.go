@@ -3,7 +3,6 @@ package inprocess
 import (
 	"context"
 	"errors"
-	"flag"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -140,9 +139,10 @@ func (m *mount) CutPromptly(ctx context.Context, freezer capture.Freezer, seal f
 	return m.Cut(ctx, freezer, seal)
 }
 
-var promptCuts = flag.Bool("prompt-cuts", false, "let primaries cut without waiting for running writes, as with a write log")
+// promptCuts follows the variable that turns on a real node's write log.
+var promptCuts = os.Getenv("DRIFTWELL_WRITE_LOG") == "on"
 
-func (*mount) CanCutPromptly() bool { return *promptCuts }
+func (*mount) CanCutPromptly() bool { return promptCuts }
 
 func (m *mount) Stats() capture.Stats {
 	m.mu.Lock()

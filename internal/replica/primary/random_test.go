@@ -15,11 +15,16 @@ import (
 
 // Clients retry at once and late, while the app breaks, commits lag, and failovers
 // keep any prefix of what was proposed.
-func TestPromisesHoldInRandomHistories(t *testing.T) {
+func TestPromisesHoldInRandomHistories(t *testing.T) { playRandomHistories(t, false) }
+
+func TestPromisesHoldInRandomHistoriesWithPromptCuts(t *testing.T) { playRandomHistories(t, true) }
+
+func playRandomHistories(t *testing.T, prompt bool) {
 	for range 40 {
 		seed := rand.Uint64()
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			withRig(t, func(r *rig) {
+				r.prompt.Store(prompt)
 				h := &history{rig: r, rng: rand.New(rand.NewPCG(seed, 0)), mayHaveRun: map[string]bool{}}
 				for range 400 {
 					h.step()

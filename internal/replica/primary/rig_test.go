@@ -47,7 +47,7 @@ const (
 type rig struct {
 	sidecars int
 	// prompt makes the mount like one that has a write log.
-	prompt bool
+	prompt atomic.Bool
 
 	t       *testing.T
 	volume  *volume.Volume
@@ -161,7 +161,7 @@ func (r *rig) CutPromptly(ctx context.Context, freezer capture.Freezer, seal fun
 	return r.Cut(ctx, freezer, seal)
 }
 
-func (r *rig) CanCutPromptly() bool    { return r.prompt }
+func (r *rig) CanCutPromptly() bool    { return r.prompt.Load() }
 func (r *rig) MakeRoom()               {}
 func (r *rig) Starting() (done func()) { r.loans.Add(1); return func() { r.loans.Add(-1) } }
 func (r *rig) WriteBackEarly()         {}

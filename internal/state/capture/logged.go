@@ -341,19 +341,20 @@ var errLogDiffers = errors.New("the write log differs from the kernel's cache")
 func (l *writeLog) adopt(unflushed map[volume.Inode]bool) (err error) {
 	l.with(func() {
 		for inode, f := range l.files {
-			if lost := f.dispute.lost(l.fs.view, inode); lost != "" && !unflushed[inode] {
+			n, _ := l.fs.nodes.get(inode)
+			flushed := !unflushed[inode] && !n.orphan
+			if lost := f.dispute.lost(l.fs.view, inode); flushed && lost != "" {
 				err = fmt.Errorf("%w in %s of %s", errLogDiffers, lost, l.fs.describe(inode))
 			}
 			f.dispute = nil
 			canLog := f.plain && !f.mapped && f.running == 0
-			canLog = canLog && !unflushed[inode] && !l.fs.full.Load()
 			switch writable := l.fs.nodes.isWritable(inode); {
 			case !writable && f.running == 0:
 				delete(l.files, inode)
 				if f.logged {
 					l.fs.nodes.relist() // It may have been opened again by now.
 				}
-			case canLog && !f.logged:
+			case canLog && flushed && !f.logged && !l.fs.full.Load():
 				f.logged = true
 				l.fs.nodes.relist()
 			}
