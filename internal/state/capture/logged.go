@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,8 @@ type writeLog struct {
 	running int
 	// run is consecutive writes that the view has yet to be given, with the size and times of the last.
 	run writelog.Event
+	// ours is a buffer for the view's bytes.
+	ours []byte
 
 	calls, fallbacks, differences atomic.Uint64
 }
@@ -57,6 +60,8 @@ type writeLog struct {
 type loggedFile struct {
 	logged  bool
 	running int
+	// from and to bound what its last call writes.
+	from, to int64
 	// mapped lasts while the file is open for writing. plain says that its last call could be logged.
 	mapped, plain bool
 	dispute       *dispute
@@ -184,6 +189,7 @@ func (l *writeLog) next() bool {
 		l.sendBack(f)
 		l.count(f, +1)
 	case writelog.Begun:
+		f.from, f.to = e.Offset, e.Offset+e.Length
 		l.count(f, +1)
 	case writelog.Wrote:
 		l.count(f, -1)
@@ -276,22 +282,27 @@ func (l *writeLog) isLogged(inode volume.Inode) (logged bool) {
 
 // hasBytes reports whether a writeback would change nothing in a logged file. If not, the view must take it.
 func (l *writeLog) hasBytes(inode volume.Inode, data []byte, offset int64) bool {
-	return l.agrees(inode, func(d *dispute) bool {
-		ours := make([]byte, len(data))
-		n, err := l.fs.view.ReadAt(inode, ours, offset)
-		if err == nil && bytes.Equal(ours[:n], data) {
+	return l.judge(inode, func(f *loggedFile, d *dispute) bool {
+		if f.running > 0 && f.from < offset+int64(len(data)) && offset < f.to {
+			return false // The pages would be clean, and no writeback could correct what the log is about to say.
+		}
+		l.ours = slices.Grow(l.ours[:0], len(data))[:len(data)]
+		n, err := l.fs.view.ReadAt(inode, l.ours, offset)
+		if err == nil && bytes.Equal(l.ours[:n], data) {
 			return true
 		}
-		d.noteBytes(offset, ours[:n], len(data))
+		d.noteBytes(offset, bytes.Clone(l.ours[:n]), len(data))
 		return false
 	})
 }
 
-// hasTimes is hasBytes for a writeback of times.
+// hasTimes reports whether the log has given a file the times of a writeback or later ones, or is about to.
+// If that is wrong, the first pass to visit the file again compares its times with the kernel's.
 func (l *writeLog) hasTimes(inode volume.Inode, update volume.Update) bool {
-	return l.agrees(inode, func(d *dispute) bool {
+	return l.judge(inode, func(f *loggedFile, d *dispute) bool {
 		attr, err := l.fs.view.GetAttr(inode)
-		if err == nil && attr.Mtime == update.Mtime && attr.Ctime == update.Ctime {
+		same := attr.Mtime == update.Mtime && attr.Ctime == update.Ctime
+		if covered := same || update.Ctime < attr.Ctime || f.running > 0; covered && err == nil {
 			return true
 		}
 		d.noteMtime(attr.Mtime)
@@ -299,32 +310,28 @@ func (l *writeLog) hasTimes(inode volume.Inode, update volume.Update) bool {
 	})
 }
 
-// agrees judges a writeback. One beside a running call may have bytes that the log will never have.
-func (l *writeLog) agrees(inode volume.Inode, compare func(*dispute) (same bool)) (same bool) {
+// judge reads the log, and then sends a file back to passes unless it has what a writeback brings.
+func (l *writeLog) judge(inode volume.Inode, has func(*loggedFile, *dispute) bool) (needless bool) {
 	if !l.on.Load() {
 		return false
 	}
 	l.fs.gate.RLock()
 	defer l.fs.gate.RUnlock()
 	l.with(func() {
-		if f := l.files[inode]; f == nil || !f.logged && f.dispute == nil {
+		f := l.files[inode]
+		if f == nil || !f.logged && f.dispute == nil {
 			return
 		}
-		l.catchUp()
-		switch f := l.files[inode]; {
-		case f.dispute != nil:
-			compare(f.dispute)
-		case f.logged && f.running == 0:
-			d := new(dispute)
-			if same = compare(d); !same {
-				f.dispute = d
+		if l.catchUp(); f.dispute != nil {
+			has(f, f.dispute)
+		} else if d := new(dispute); f.logged {
+			if needless = has(f, d); !needless {
+				f.dispute = d // The end of any call that is running drops it.
 				l.sendBack(f)
 			}
-		default:
-			l.sendBack(f)
 		}
 	})
-	return same
+	return needless
 }
 
 // isAt reports whether the view still has the log as it was at a pass's instant.
@@ -342,19 +349,19 @@ func (l *writeLog) adopt(unflushed map[volume.Inode]bool) (err error) {
 	l.with(func() {
 		for inode, f := range l.files {
 			n, _ := l.fs.nodes.get(inode)
-			flushed := !unflushed[inode] && !n.orphan
+			flushed := !unflushed[inode] && !n.orphan && f.running == 0
 			if lost := f.dispute.lost(l.fs.view, inode); flushed && lost != "" {
 				err = fmt.Errorf("%w in %s of %s", errLogDiffers, lost, l.fs.describe(inode))
 			}
 			f.dispute = nil
-			canLog := f.plain && !f.mapped && f.running == 0
+			canLog := f.plain && !f.mapped && !l.fs.full.Load()
 			switch writable := l.fs.nodes.isWritable(inode); {
 			case !writable && f.running == 0:
 				delete(l.files, inode)
 				if f.logged {
 					l.fs.nodes.relist() // It may have been opened again by now.
 				}
-			case canLog && flushed && !f.logged && !l.fs.full.Load():
+			case canLog && flushed && !f.logged:
 				f.logged = true
 				l.fs.nodes.relist()
 			}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -332,6 +334,47 @@ func TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt(t *testing.T) {
 				p.commitAndCompare()
 				return p.Stats().Fallbacks >= 30
 			})
+		})
+	}
+}
+
+// runCheckpointer writes 200 scattered pages of a large file for each line of input, as a database does.
+func runCheckpointer() error {
+	const pages = 1 << 15
+	fd, page := openAll("f")[0], testkit.Noise(4096)
+	for in := make([]byte, 4096); ; fmt.Println("{}") {
+		_, err := os.Stdin.Read(in)
+		for i := 0; i < 200 && err == nil; i++ {
+			binary.NativeEndian.PutUint64(page, rand.Uint64())
+			_, err = unix.Pwrite(fd, page, 4096*rand.Int64N(pages))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// BenchmarkScatteredWrites dirties far more than the kernel may keep, so its writeback runs beside the log.
+func BenchmarkScatteredWrites(b *testing.B) {
+	for name, opts := range map[string]Options{"passes": {}, "log": withLog(b, Options{})} {
+		b.Run(name, func(b *testing.B) {
+			p := startPrimary(b, newVolume(b, volume.Options{}), opts)
+			writer := startApp(b, "checkpointer", p.Dir())
+			var writes, cuts []time.Duration
+			for b.Loop() {
+				began := time.Now()
+				writer.must(call{})
+				written := time.Now()
+				p.commit()
+				writes, cuts = append(writes, written.Sub(began)), append(cuts, time.Since(written))
+				time.Sleep(10 * time.Millisecond)
+			}
+			for what, times := range map[string][]time.Duration{"writes": writes, "cut": cuts} {
+				slices.Sort(times)
+				b.ReportMetric(float64(times[len(times)/2].Microseconds()), what+"-p50-µs")
+				b.ReportMetric(float64(times[len(times)*99/100].Microseconds()), what+"-p99-µs")
+			}
+			b.ReportMetric(float64(p.Stats().Fallbacks), "fallbacks")
 		})
 	}
 }

@@ -29,8 +29,10 @@ type Event struct {
 	Kind  Kind
 	Inode uint64
 
+	// Offset and Length say where a call has written, or where one that has begun will have, if it ends as [Wrote].
+	Offset, Length int64
+
 	// The rest is for [Wrote]. Size and the times, in nanoseconds since 1970, are the file's as the call ended.
-	Offset             int64
 	Data               []byte
 	Size, Mtime, Ctime int64
 }
@@ -79,7 +81,7 @@ func (p *pairing) begin(h *header, data []byte) Event {
 	if h.call == unix.SYS_MMAP {
 		return Event{Kind: BegunMapping, Inode: h.inode}
 	}
-	return Event{Kind: Begun, Inode: h.inode}
+	return Event{Kind: Begun, Inode: h.inode, Offset: h.position, Length: int64(len(data))}
 }
 
 func (p *pairing) end(i int, h *header, data []byte) Event {
@@ -99,7 +101,7 @@ func (p *pairing) end(i int, h *header, data []byte) Event {
 		return Event{Kind: Opaque, Inode: h.inode}
 	}
 	return Event{
-		Kind: Wrote, Inode: h.inode, Offset: c.position, Data: data, Size: h.size,
+		Kind: Wrote, Inode: h.inode, Offset: c.position, Length: h.count, Data: data, Size: h.size,
 		Mtime: h.mtimeSeconds*int64(time.Second) + int64(h.mtimeNanos),
 		Ctime: h.ctimeSeconds*int64(time.Second) + int64(h.ctimeNanos),
 	}
