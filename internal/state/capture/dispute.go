@@ -44,7 +44,8 @@ func (d *dispute) noteMtime(logged int64) {
 	}
 }
 
-// lost says where the log was wrong, once the view has all of the file. It is empty if the log was right, or there is no dispute.
+// lost says where the log was wrong, once the view has all of the file. It is empty if the log was right, or there
+// is no dispute.
 func (d *dispute) lost(view *volume.View, inode volume.Inode) (where string) {
 	if d == nil {
 		return ""

@@ -43,7 +43,8 @@
 // the cut freezes it. The proof does not rest on the freezer, only progress does.
 // Nor does it rest on [Mount.WriteBackEarly], which only sends pages on their way early.
 //
-// With [Options.WriteLog] the passes leave out the files whose writes the kernel logs. logged.go extends the proof to them.
+// With [Options.WriteLog] the passes leave out the files whose writes the kernel logs. logged.go extends the proof
+// to them.
 //
 // # Old answers
 //

@@ -23,7 +23,7 @@ import (
 //     instant t, and the log that no call on it was running. The view is given each later call as it ends.
 //  2. Anything else sends the file back to passes: an opaque call, a mapping, a request that changes it, a writeback
 //     that differs from the view, a full state, or a log that may lack a call. That is safe at any moment. The kernel
-//     still has as dirty each page that it has not written back, and no writeback that would change the view is dropped.
+//     still has as dirty each page that it has not written back, and the view takes every page that differs.
 //  3. A pass takes for t a moment at which the log had a position with no call running on a logged file. It gives the
 //     view the log up to there before it lists the other files, and the cut seals only if nobody has read further.
 
@@ -151,7 +151,8 @@ func (l *writeLog) settle() (position writelog.Position) {
 	return position
 }
 
-// awaitCalls reads on until no call is running on a logged file. A call may be waiting for the mount, so the wait is short.
+// awaitCalls reads on until no call is running on a logged file. A call may be waiting for the mount, so the wait
+// is short.
 func (l *writeLog) awaitCalls() {
 	for began := time.Now(); l.running > 0; {
 		switch waited := time.Since(began); {
@@ -237,7 +238,8 @@ func (l *writeLog) applyRun() {
 	fs.countChange(inode)
 	n, err := fs.view.WriteAt(inode, run.Data, run.Offset, 0)
 	if err == nil {
-		_, err = fs.view.SetAttr(inode, volume.Update{Fields: volume.SetMtime | volume.SetCtime, Mtime: run.Mtime, Ctime: run.Ctime})
+		times := volume.Update{Fields: volume.SetMtime | volume.SetCtime, Mtime: run.Mtime, Ctime: run.Ctime}
+		_, err = fs.view.SetAttr(inode, times)
 	}
 	if !fs.status(err).Ok() {
 		l.sendBack(f)
@@ -368,7 +370,7 @@ func (l *writeLog) adopt(unflushed map[volume.Inode]bool) (err error) {
 		}
 		if err != nil {
 			l.differences.Add(1)
-			l.fs.opts.Logger.Error("earlier cuts may have had wrong bytes; this one is right, and cuts flush every file from now on", "error", err)
+			l.fs.opts.Logger.Error("earlier cuts may have had wrong bytes; cuts flush every file from now on", "error", err)
 			l.end()
 		}
 	})

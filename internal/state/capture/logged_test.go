@@ -100,7 +100,8 @@ func TestALoggedWriteIsCutInOnePassWithNoWriteback(t *testing.T) {
 		p.must(call{Op: "write", Offset: length / 3, Len: length, Seed: uint64(length)})
 		p.commitAndCompare()
 		after := p.Stats()
-		if after.Passes != before.Passes+1 || after.BytesWritten != before.BytesWritten+uint64(length) || after.Fallbacks > 0 {
+		passes, written := after.Passes-before.Passes, after.BytesWritten-before.BytesWritten
+		if passes != 1 || written != uint64(length) || after.Fallbacks > 0 {
 			t.Fatalf("a write of %d bytes took the mount from\n%+v to\n%+v", length, before, after)
 		}
 	}
@@ -113,7 +114,7 @@ func TestWhatCannotBeLoggedGoesByPassesAndComesBack(t *testing.T) {
 		"writev":          {{Op: "writev", Text: "vector"}},
 		"sendfile":        {{Op: "sendfile", Flags: 1, Len: 6}},
 		"copy_file_range": {{Op: "copy_file_range", Flags: 1, Len: 6}},
-		"a direct write":  {{Op: "open", Slot: 2, Path: "f", Flags: os.O_RDWR | unix.O_DIRECT}, {Op: "write", Slot: 2, Len: 4096}},
+		"a direct write":  {{Op: "open", Path: "f", Flags: os.O_RDWR | unix.O_DIRECT}, {Op: "write", Len: 4096}},
 		"a truncation":    {{Op: "ftruncate", Len: 2}},
 		"a hole":          {{Op: "fallocate", Mode: unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, Len: 4096}},
 		"a time":          {{Op: "mtime", Path: "f", Offset: 12345}},
@@ -128,6 +129,7 @@ func TestWhatCannotBeLoggedGoesByPassesAndComesBack(t *testing.T) {
 			if p.commitAndCompare(); p.Stats().Fallbacks == 0 {
 				t.Error("the file stayed logged")
 			}
+			p.must(create(0, "f"))
 			p.becomeLogged()
 			p.must(call{Op: "write", Offset: 1, Text: "logged again"})
 			p.commitAndCompare()
@@ -153,7 +155,8 @@ func TestALogThatOverflowsLosesNoWrite(t *testing.T) {
 	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
 	p.cacheInFull()
 	p.fs.log.mu.Lock() // as if the node had no processor
-	p.must(call{Op: "write", Text: "again and again", Repeat: 150_000}, call{Op: "write", Offset: 100, Text: "not in the log"})
+	p.must(call{Op: "write", Text: "again and again", Repeat: 150_000})
+	p.must(call{Op: "write", Offset: 100, Text: "not in the log"})
 	p.fs.log.mu.Unlock()
 	if p.commitAndCompare(); p.fs.log.on.Load() {
 		t.Error("a log that lacks a call is still in use")
@@ -237,7 +240,8 @@ func openAll(names ...string) (fds []int) {
 }
 
 // runEcho writes a page that has the lap's number to "first" and then to "second", and never stops.
-// Another thread copies the number that it reads in "first" to "echo", so it can pass on what a running call has written.
+// Another thread copies the number that it reads in "first" to "echo", so it can pass on what a running call has
+// written.
 func runEcho() error {
 	fds := openAll("first", "second", "echo")
 	go func() {
@@ -291,7 +295,8 @@ func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
 
 // runRacer makes one write for each line of input, while another thread does what its argument says.
 func runRacer() error {
-	fd, page, other := openAll("f")[0], bytes.Repeat([]byte{1}, writelog.MaxCallBytes), bytes.Repeat([]byte{2}, writelog.MaxCallBytes)
+	fd := openAll("f")[0]
+	page, other := bytes.Repeat([]byte{1}, writelog.MaxCallBytes), bytes.Repeat([]byte{2}, writelog.MaxCallBytes)
 	var count uint64
 	disturb := map[string]func(){
 		"buffer":   func() { count++; atomic.StoreUint64((*uint64)(unsafe.Pointer(&page[len(page)/2])), count) },

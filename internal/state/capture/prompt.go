@@ -7,12 +7,14 @@ import (
 )
 
 // CutPromptly is [Mount.Cut] for a version that no reader will be shown. It needs no pause in the app's logged
-// writes, and so promises less: a disposable file may be as an earlier cut had it, and the locks are those of a moment later.
+// writes, and so promises less: a disposable file may be as an earlier cut had it, and the locks are those of a
+// moment later.
 func (m *Mount) CutPromptly(ctx context.Context, freezer Freezer, seal func() error) error {
 	return m.cut(ctx, freezer, true, seal)
 }
 
-// CanCutPromptly reports whether, at the last cut, some file was logged and all others that were open for writing were disposable.
+// CanCutPromptly reports whether, at the last cut, some file was logged and all others that were open for writing
+// were disposable.
 func (m *Mount) CanCutPromptly() bool { return m.allLogged.Load() && m.fs.log.on.Load() }
 
 // noteLogged follows a cut. The caller holds flushMu.

@@ -83,7 +83,8 @@ func (s *scene) doTasks() {
 			s.said = append(s.said, "record "+r.Key.Text+map[bool]string{true: " as running"}[r.State == ledger.Running])
 		}
 		if task.Kind == Seal {
-			s.said = append(s.said, "seal"+map[bool]string{true: " quietly"}[task.Quiet]+map[bool]string{true: " promptly"}[task.Prompt])
+			how := map[bool]string{true: " quietly"}[task.Quiet] + map[bool]string{true: " promptly"}[task.Prompt]
+			s.said = append(s.said, "seal"+how)
 		}
 	}
 }

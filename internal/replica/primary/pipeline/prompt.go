@@ -10,7 +10,8 @@ const (
 	promptInterval = time.Millisecond
 	// quietInterval is the time from one usual cut to the next try at one. That also bounds how often `health` is asked.
 	quietInterval = 4 * time.Millisecond
-	// A try waits for the running writes for quietPatience. Once tries have failed for quietDelay, one waits as long as ever.
+	// A try waits for the running writes for quietPatience. Once tries have failed for quietDelay, one waits as long
+	// as ever.
 	quietPatience, quietDelay = time.Millisecond, 2 * quietInterval
 )
 

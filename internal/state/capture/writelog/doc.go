@@ -4,11 +4,13 @@
 //
 // Two eBPF programs run at the entry to and the exit from every system call. If the call can change the cached pages
 // of a regular file on a watched mount, the first logs its beginning before the kernel acts, and the second its end
-// before the app goes on. So when the log had a position at which every call that had begun had ended, none was running.
+// before the app goes on. So when the log had a position at which every call that had begun had ended, none was
+// running.
 //
 // A call ends with its bytes only if the two records agree on them and on where they went. Every other call is
 // [Opaque]: the reader learns that the file has changed, and must ask the kernel how. If a record may be missing,
-// [Log.Err] says so from then on. [Load] refuses a kernel that lets the app make a call which calls.go does not classify.
+// [Log.Err] says so from then on. [Load] refuses a kernel that lets the app make a call which calls.go does not
+// classify.
 //
 // # What it cannot see
 //

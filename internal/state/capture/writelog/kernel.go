@@ -48,12 +48,16 @@ func Load(allowedCalls []string) (_ *Programs, err error) {
 	}
 	p := &Programs{logs: map[uint32]*Log{}}
 	defer p.owned.closeIfFailed(&err)
-	a.rings, err = ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.HashOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxLogs, InnerMap: ringSpec()})
+	a.rings, err = ebpf.NewMap(&ebpf.MapSpec{
+		Type: ebpf.HashOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxLogs, InnerMap: ringSpec(),
+	})
 	if err != nil {
 		return nil, fmt.Errorf("make the table of rings: %w", err)
 	}
 	p.rings, p.owned = a.rings, append(p.owned, a.rings)
-	a.losses, err = ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.Array, Flags: unix.BPF_F_MMAPABLE, KeySize: 4, ValueSize: 8, MaxEntries: maxDevices})
+	a.losses, err = ebpf.NewMap(&ebpf.MapSpec{
+		Type: ebpf.Array, Flags: unix.BPF_F_MMAPABLE, KeySize: 4, ValueSize: 8, MaxEntries: maxDevices,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("make the table of losses: %w", err)
 	}
@@ -72,7 +76,8 @@ func Load(allowedCalls []string) (_ *Programs, err error) {
 	return p, nil
 }
 
-// attach uses a raw tracepoint. The kernel skips the programs of the other kind while any map is being used on that processor.
+// attach uses a raw tracepoint. The kernel skips the programs of the other kind while any map is being used on
+// that processor.
 func (p *Programs) attach(tracepoint string, instructions code) error {
 	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
 		Name: "writelog", Type: ebpf.RawTracepoint, Instructions: instructions, License: licence,
@@ -100,7 +105,8 @@ func (p *Programs) skips() (total uint64, err error) {
 			fd, bytes uint32
 			info      unsafe.Pointer
 		}{uint32(program.FD()), uint32(unsafe.Sizeof(info)), unsafe.Pointer(&info)}
-		_, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_OBJ_GET_INFO_BY_FD, uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr))
+		_, _, errno := unix.Syscall(unix.SYS_BPF, unix.BPF_OBJ_GET_INFO_BY_FD,
+			uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr))
 		if errno != 0 {
 			return 0, os.NewSyscallError("bpf", errno)
 		}

@@ -99,7 +99,8 @@ func TestPlainWritesAreLoggedWithTheirBytesPlaceAndTimes(t *testing.T) {
 			var st unix.Stat_t
 			e := w.expect(t, what, Begun, Wrote)[1]
 			testkit.Check(t, unix.Fstat(w.fd, &st))
-			got, want := [...]int64{int64(e.Inode), e.Offset, e.Size, e.Mtime, e.Ctime}, [...]int64{int64(st.Ino), offset, st.Size, st.Mtim.Nano(), st.Ctim.Nano()}
+			got := [...]int64{int64(e.Inode), e.Offset, e.Size, e.Mtime, e.Ctime}
+			want := [...]int64{int64(st.Ino), offset, st.Size, st.Mtim.Nano(), st.Ctim.Nano()}
 			if size = st.Size; got != want || !bytes.Equal(e.Data, data) {
 				t.Fatalf("%s of %d bytes: got %v, want %v, or the bytes differ", what, length, got, want)
 			}

@@ -117,12 +117,14 @@ func lookUpDevice(in *ebpf.Map) code {
 	}
 }
 
-// chooseCall ends unless the call is watched, and puts its descriptor in R0. Every call on the machine runs its first part.
+// chooseCall ends unless the call is watched, and puts its descriptor in R0. Every call on the machine runs its
+// first part.
 func (a assembler) chooseCall() code {
 	// The tracepoint's second argument is the call's number at its entry, and its result at its exit.
 	number := code{asm.LoadMem(registersAt, asm.R1, 0, asm.DWord), asm.LoadMem(asm.R0, asm.R1, 8, asm.DWord)}
 	if a.ends {
-		number = slices.Concat(number, code{keep(countSlot), asm.Mov.Reg(asm.R0, registersAt)}, follow(a.callNumber, asm.DWord))
+		number = slices.Concat(number,
+			code{keep(countSlot), asm.Mov.Reg(asm.R0, registersAt)}, follow(a.callNumber, asm.DWord))
 	}
 	var jumps, cases code
 	for _, call := range watchedCalls {
@@ -138,7 +140,8 @@ func (a assembler) chooseCall() code {
 	// The kernel ignores the upper half of a call's number, and of a descriptor.
 	lowerHalf := asm.Mov.Reg32(asm.R0, asm.R0)
 	return slices.Concat(
-		number, code{lowerHalf, keep(callSlot)}, jumps, code{asm.Ja.Label("end")}, cases, code{lowerHalf.WithSymbol("chosen")},
+		number, code{lowerHalf, keep(callSlot)}, jumps, code{asm.Ja.Label("end")},
+		cases, code{lowerHalf.WithSymbol("chosen")},
 	)
 }
 
@@ -147,7 +150,8 @@ func (a assembler) findFile() code {
 	const writable = 2 // FMODE_WRITE
 	return slices.Concat(
 		code{keep(descriptorSlot), asm.FnGetCurrentTask.Call()},
-		follow(a.taskFiles, asm.DWord), follow(a.filesTable, asm.DWord), code{keep(fileSlot)}, follow(a.tableLength, asm.Word),
+		follow(a.taskFiles, asm.DWord), follow(a.filesTable, asm.DWord), code{keep(fileSlot)},
+		follow(a.tableLength, asm.Word),
 		code{recall(asm.R1, descriptorSlot), asm.JGE.Reg(asm.R1, asm.R0, "end")},
 		read(fileSlot, a.tableFiles, asm.DWord),
 		code{recall(asm.R1, descriptorSlot), asm.LSh.Imm(asm.R1, 3), asm.Add.Reg(asm.R0, asm.R1)},
@@ -174,7 +178,8 @@ func (a assembler) reserve() code {
 		return code{
 			asm.Mov.Imm(asm.R0, headerBytes+capacity), keep(reservedSlot),
 			asm.Mov.Reg(asm.R1, ringAt), asm.Mov.Imm(asm.R2, headerBytes+capacity), asm.Mov.Imm(asm.R3, 0),
-			asm.FnRingbufReserve.Call(), asm.JEq.Imm(asm.R0, 0, otherwise), asm.Mov.Reg(recordAt, asm.R0), asm.Ja.Label("reserved"),
+			asm.FnRingbufReserve.Call(), asm.JEq.Imm(asm.R0, 0, otherwise),
+			asm.Mov.Reg(recordAt, asm.R0), asm.Ja.Label("reserved"),
 		}
 	}
 	var sized code
@@ -186,7 +191,8 @@ func (a assembler) reserve() code {
 	}
 	return slices.Concat(
 		count,
-		code{recall(asm.R0, callSlot), asm.JEq.Imm(asm.R0, unix.SYS_WRITE, "plain"), asm.JNE.Imm(asm.R0, unix.SYS_PWRITE64, "no data")},
+		code{recall(asm.R0, callSlot), asm.JEq.Imm(asm.R0, unix.SYS_WRITE, "plain")},
+		code{asm.JNE.Imm(asm.R0, unix.SYS_PWRITE64, "no data")},
 		label("plain"), waitingBytes(), code{asm.JGT.Imm(asm.R0, maxDataBytes, "no data")}, sized,
 		label("no data"), code{keep(dataBytesSlot)}, take(0, "lost"), label("reserved"),
 	)
@@ -219,7 +225,8 @@ func (a assembler) describe() code {
 		code{recall(asm.R0, countSlot)}, put(unsafe.Offsetof(h.count), asm.DWord),
 		read(inodeSlot, a.inodeNumber, asm.DWord), put(unsafe.Offsetof(h.inode), asm.DWord),
 		read(fileSlot, a.fileFlags, asm.Word), put(unsafe.Offsetof(h.openFlags), asm.Word),
-		code{asm.JSet.Imm(asm.R0, unix.O_APPEND, "appends"), recall(asm.R0, callSlot), asm.JEq.Imm(asm.R0, unix.SYS_PWRITE64, "offset")},
+		code{asm.JSet.Imm(asm.R0, unix.O_APPEND, "appends")},
+		code{recall(asm.R0, callSlot), asm.JEq.Imm(asm.R0, unix.SYS_PWRITE64, "offset")},
 		read(fileSlot, a.filePosition, asm.DWord), code{asm.Ja.Label("placed")},
 		label("offset"), a.argument(3), code{asm.Ja.Label("placed")},
 		label("appends"), read(inodeSlot, a.inodeSize, asm.DWord),
@@ -243,13 +250,16 @@ func (a assembler) copyData() code {
 func (a assembler) submit() code {
 	const prefixBytes = unix.BPF_RINGBUF_HDR_SZ
 	return slices.Concat(waitingBytes(), code{
-		asm.Mov.Reg(asm.R1, asm.R0), recall(asm.R2, reservedSlot), asm.Sub.Reg(asm.R1, asm.R2), asm.Sub.Imm(asm.R1, prefixBytes),
+		asm.Mov.Reg(asm.R1, asm.R0), recall(asm.R2, reservedSlot),
+		asm.Sub.Reg(asm.R1, asm.R2), asm.Sub.Imm(asm.R1, prefixBytes),
 		asm.RSh.Imm(asm.R0, burstShift), asm.RSh.Imm(asm.R1, burstShift),
-		asm.Mov.Imm(asm.R2, unix.BPF_RB_NO_WAKEUP), asm.JEq.Reg(asm.R0, asm.R1, "submit"), asm.Mov.Imm(asm.R2, unix.BPF_RB_FORCE_WAKEUP),
+		asm.Mov.Imm(asm.R2, unix.BPF_RB_NO_WAKEUP), asm.JEq.Reg(asm.R0, asm.R1, "submit"),
+		asm.Mov.Imm(asm.R2, unix.BPF_RB_FORCE_WAKEUP),
 		asm.Mov.Reg(asm.R1, recordAt).WithSymbol("submit"), asm.FnRingbufSubmit.Call(), asm.Ja.Label("end"),
 	})
 }
 
 func (a assembler) countLoss() code {
-	return slices.Concat(label("lost"), lookUpDevice(a.losses), code{asm.Mov.Imm(asm.R1, 1), asm.StoreXAdd(asm.R0, asm.R1, asm.DWord)})
+	return slices.Concat(label("lost"), lookUpDevice(a.losses),
+		code{asm.Mov.Imm(asm.R1, 1), asm.StoreXAdd(asm.R0, asm.R1, asm.DWord)})
 }
