@@ -253,3 +253,14 @@ func BenchmarkWriteOfAPage(b *testing.B) {
 	}
 	testkit.Check(b, w.Err())
 }
+
+func TestCallsThatOverlapOnAFileAreBothOpaque(t *testing.T) {
+	var p pairing
+	record := func(thread, ends uint32, inode uint64) Kind {
+		return p.take(&header{inode: inode, thread: thread, ends: ends, call: unix.SYS_PWRITE64, count: 1}, []byte{1}).Kind
+	}
+	got := []Kind{record(1, 0, 7), record(2, 0, 7), record(3, 0, 8), record(2, 1, 7), record(3, 1, 8), record(1, 1, 7)}
+	if want := []Kind{Begun, Begun, Begun, Opaque, Wrote, Opaque}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
