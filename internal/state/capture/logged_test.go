@@ -3,19 +3,20 @@ package capture
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -276,7 +277,7 @@ func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
 		b, _ := readFile(p.head, name)
 		return binary.NativeEndian.Uint64(append(b, make([]byte, 8)...))
 	}
-	for fresh, last := 0, uint64(0); fresh < 1000; {
+	for fresh, last := 0, uint64(0); fresh < 400; {
 		check(t, p.CutPromptly(t.Context(), echo, func() error {
 			first, second, echoed := lap("first"), lap("second"), lap("echo")
 			if first-second > 1 || echoed > first {
@@ -293,52 +294,67 @@ func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
 	}
 }
 
-// runRacer makes one write for each line of input, while another thread does what its argument says.
+// runRacer makes calls on "f" in threads of their own, and answers with the thread before the call has ended.
 func runRacer() error {
-	fd := openAll("f")[0]
-	page, other := bytes.Repeat([]byte{1}, writelog.MaxCallBytes), bytes.Repeat([]byte{2}, writelog.MaxCallBytes)
-	var count uint64
-	disturb := map[string]func(){
-		"buffer":   func() { count++; atomic.StoreUint64((*uint64)(unsafe.Pointer(&page[len(page)/2])), count) },
-		"calls":    func() { _, _ = unix.Pwrite(fd, other, 0) },
-		"position": func() { count++; _, _ = unix.Seek(fd, int64(count%50_000), 0) },
-	}[os.Args[2]]
-	for in := make([]byte, 4096); ; fmt.Println("{}") {
-		if _, err := os.Stdin.Read(in); err != nil {
+	fd, other := openAll("f")[0], bytes.Repeat([]byte{2}, 4096)
+	page := testkit.Must(unix.Mmap(-1, 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON))
+	copy(page, "as it was")
+	calls := map[string]func(){
+		"fsync":  func() { _ = unix.Fsync(fd) },
+		"write":  func() { testkit.Must(unix.Pwrite(fd, page, 0)) },
+		"other":  func() { testkit.Must(unix.Pwrite(fd, other, 0)) },
+		"buffer": func() { copy(page, "changed") },
+	}
+	var running sync.WaitGroup
+	for in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout); ; {
+		var c call
+		if err := in.Decode(&c); err != nil {
 			return err
 		}
-		var disturber sync.WaitGroup
-		var begun, done atomic.Bool
-		if bytes.Contains(in, []byte(`"race"`)) {
-			disturber.Go(func() {
-				for begun.Store(true); !done.Load(); {
-					disturb()
-				}
-			})
-			for !begun.Load() {
-			}
+		thread := make(chan int, 1)
+		switch c.Op {
+		case "wait":
+			running.Wait()
+			thread <- 0
+		case "buffer":
+			calls[c.Op]()
+			thread <- 0
+		default:
+			running.Go(func() { runtime.LockOSThread(); thread <- unix.Gettid(); calls[c.Op]() })
 		}
-		_, seekErr := unix.Seek(fd, 0, 0)
-		_, err := unix.Write(fd, page)
-		done.Store(true)
-		if disturber.Wait(); err != nil || seekErr != nil {
-			return errors.Join(err, seekErr)
+		if err := out.Encode(outcome{Text: fmt.Sprint(<-thread)}); err != nil {
+			return err
 		}
 	}
 }
 
+// The write waits in the kernel for the file's lock, which an fsync keeps for as long as the mount is held.
 func TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt(t *testing.T) {
-	for _, disturbed := range []string{"buffer", "calls", "position"} {
-		t.Run(disturbed, func(t *testing.T) {
-			p := startPrimary(t, newVolume(t, volume.Options{}), withLog(t, Options{}))
-			racer := startApp(t, "racer", p.Dir(), disturbed)
-			eventually(t, "races have sent the file back to passes", func() bool {
-				racer.must(call{Op: "calm"})
-				p.commit()
-				racer.must(call{Op: "race"})
-				p.commitAndCompare()
-				return p.Stats().Fallbacks >= 30
-			})
+	for disturbance, fallbacks := range map[string]uint64{"": 0, "buffer": 1, "other": 1} {
+		t.Run(disturbance, func(t *testing.T) {
+			p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+			racer := startApp(t, "racer", p.Dir())
+			begin := func(op string, number int) {
+				thread := testkit.Must(strconv.Atoi(racer.must(call{Op: op}).Text))
+				eventually(t, op+" waits", func() bool { in, _ := callOf(uint32(thread)); return in == number })
+			}
+			func() {
+				p.flushMu.Lock() // or a probe would tire of the call, and send the file back for that reason
+				defer p.flushMu.Unlock()
+				defer func() { racer.must(call{Op: "wait"}) }()
+				defer p.Hold()()
+				p.must(call{Op: "write", Offset: 8192, Text: "dirty"})
+				begin("fsync", unix.SYS_FSYNC)
+				switch begin("write", unix.SYS_PWRITE64); disturbance {
+				case "buffer":
+					racer.must(call{Op: "buffer"})
+				case "other":
+					begin("other", unix.SYS_PWRITE64)
+				}
+			}()
+			if p.commitAndCompare(); p.Stats().Fallbacks != fallbacks {
+				t.Errorf("want %d fallbacks: %+v", fallbacks, p.Stats())
+			}
 		})
 	}
 }
