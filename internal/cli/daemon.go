@@ -155,7 +155,7 @@ func newNodeCommand() *cobra.Command {
 
 // complete checks the flags, and fills in what follows from them.
 func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
-	if !slices.Contains([]string{node.WriteLogOff, node.WriteLogOn, node.WriteLogCompare}, f.WriteLog) {
+	if !slices.Contains([]string{"", node.WriteLogOff, node.WriteLogOn, node.WriteLogCompare}, f.WriteLog) {
 		return usageError{fmt.Errorf("--write-log is %q, and must be off, on or compare", f.WriteLog)}
 	}
 	joined, err := credentials.LoadSettings(f.credentialsDir)

@@ -6,7 +6,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture/writelog"
 )
 
-// The values of [Config.WriteLog].
+// The values of [Config.WriteLog]. An empty one means off.
 const (
 	WriteLogOff     = "off"
 	WriteLogOn      = "on"
