@@ -1,8 +1,5 @@
 # The write log: cuts that do not stop the app
 
-**This code is not in the product yet.** It is kept in the history, at commit bc870223: `git switch -c write-log bc870223`.
-The paths below are that commit's.
-
 **State: built in part, off, and not yet faster.** `DRIFTWELL_WRITE_LOG=on` or `compare` in a node's environment turns it on, as does
 the hidden flag `--write-log`. Nobody but its author has attacked it. [What is left](#what-is-left) says when it may
 become the default.
