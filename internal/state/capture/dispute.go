@@ -17,7 +17,7 @@ const maxDisputedBytes = 1 << 20
 type dispute struct {
 	pieces    []disputedPiece
 	keptBytes int
-	mtime     *int64
+	mtime     int64
 }
 
 type disputedPiece struct {
@@ -38,12 +38,6 @@ func (d *dispute) noteBytes(offset int64, logged []byte, length int) {
 	d.pieces, d.keptBytes = append(d.pieces, disputedPiece{offset, length, logged}), d.keptBytes+length
 }
 
-func (d *dispute) noteMtime(logged int64) {
-	if d.mtime == nil {
-		d.mtime = &logged
-	}
-}
-
 // lost says where the log was wrong, once the view has all of the file. It is empty if the log was right, or there
 // is no dispute.
 func (d *dispute) lost(view *volume.View, inode volume.Inode) (where string) {
@@ -56,7 +50,7 @@ func (d *dispute) lost(view *volume.View, inode volume.Inode) (where string) {
 			return fmt.Sprintf("the %d bytes from %d", p.length, p.offset)
 		}
 	}
-	if attr, err := view.GetAttr(inode); err == nil && d.mtime != nil && attr.Mtime != *d.mtime {
+	if attr, err := view.GetAttr(inode); err == nil && attr.Mtime != d.mtime {
 		return "the mtime"
 	}
 	return ""

@@ -301,14 +301,11 @@ func (l *writeLog) hasBytes(inode volume.Inode, data []byte, offset int64) bool 
 // hasTimes reports whether the log has given a file the times of a writeback or later ones, or is about to.
 // If that is wrong, the first pass to visit the file again compares its times with the kernel's.
 func (l *writeLog) hasTimes(inode volume.Inode, update volume.Update) bool {
-	return l.judge(inode, func(f *loggedFile, d *dispute) bool {
+	return l.judge(inode, func(f *loggedFile, _ *dispute) bool {
 		attr, err := l.fs.view.GetAttr(inode)
 		same := attr.Mtime == update.Mtime && attr.Ctime == update.Ctime
-		if covered := same || update.Ctime < attr.Ctime || f.running > 0; covered && err == nil {
-			return true
-		}
-		d.noteMtime(attr.Mtime)
-		return false
+		covered := same || update.Ctime < attr.Ctime || f.running > 0
+		return covered && err == nil
 	})
 }
 
@@ -328,7 +325,8 @@ func (l *writeLog) judge(inode volume.Inode, has func(*loggedFile, *dispute) boo
 			has(f, f.dispute)
 		} else if d := new(dispute); f.logged {
 			if needless = has(f, d); !needless {
-				f.dispute = d // The end of any call that is running drops it.
+				attr, _ := l.fs.view.GetAttr(inode) // A file that is gone is never judged.
+				d.mtime, f.dispute = attr.Mtime, d  // The end of any call that is running drops it.
 				l.sendBack(f)
 			}
 		}

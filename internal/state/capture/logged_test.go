@@ -2,11 +2,13 @@ package capture
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -18,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/capture/writelog"
@@ -46,6 +49,8 @@ func asFlagged(t testing.TB, opts Options) Options {
 		return opts
 	}
 	opts.CompareWriteLog = *writeLogFlag == "compare"
+	warnings := slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})
+	opts.Logger = cmp.Or(opts.Logger, slog.New(warnings))
 	return withLog(t, opts)
 }
 
@@ -189,6 +194,24 @@ func TestAWriteThatTheLogMissedIsFound(t *testing.T) {
 			t.Errorf("got %v, want %v", err, errLogDiffers)
 		}
 	})
+}
+
+// The kernel has read the old bytes and times just before the last call, and they arrive after it.
+func TestAnOldWritebackIsNoDifference(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	old := testkit.Must(p.head.Lookup(volume.RootInode, "f"))
+	header := fuse.InHeader{NodeId: uint64(old.Inode)}
+	times := fuse.SetAttrIn{}
+	times.InHeader, times.Valid = header, fuse.FATTR_FH|fuse.FATTR_MTIME|fuse.FATTR_CTIME
+	times.Mtime, times.Ctime = 1, 1
+	p.flushMu.Lock()
+	p.must(call{Op: "write", Text: "newer"})
+	p.fs.Write(nil, &fuse.WriteIn{InHeader: header, WriteFlags: fuse.WRITE_CACHE}, []byte("plain"))
+	p.fs.SetAttr(nil, &times, new(fuse.AttrOut))
+	p.flushMu.Unlock()
+	if p.commitAndCompare(); p.Stats().LogDifferences > 0 {
+		t.Error("the log was blamed")
+	}
 }
 
 func TestLoggedWritesMeetTheQuota(t *testing.T) {
