@@ -140,7 +140,7 @@ func newNodeCommand() *cobra.Command {
 			return nil
 		})
 	flags.StringVar(&f.WriteLog, "write-log", cmp.Or(os.Getenv("DRIFTWELL_WRITE_LOG"), node.WriteLogOff),
-		"the `mode` of the experimental log of write calls: off, on or compare")
+		"the `mode` of the experimental log of write calls: off, on, always or compare")
 	flags.Lookup("write-log").Hidden = true
 	flags.DurationVar(&f.PeerTimeout, "peer-timeout", 600*time.Millisecond, "how long a silent node counts as up; it adds to a failover, or half of it on steady links")
 	flags.DurationVar(&f.DiskTimeout, "disk-timeout", 10*time.Second, "how long a write to the disk may take before the node counts as down")
@@ -155,8 +155,9 @@ func newNodeCommand() *cobra.Command {
 
 // complete checks the flags, and fills in what follows from them.
 func (f *nodeFlags) complete(cmd *cobra.Command) (err error) {
-	if !slices.Contains([]string{"", node.WriteLogOff, node.WriteLogOn, node.WriteLogCompare}, f.WriteLog) {
-		return usageError{fmt.Errorf("--write-log is %q, and must be off, on or compare", f.WriteLog)}
+	modes := []string{"", node.WriteLogOff, node.WriteLogOn, node.WriteLogAlways, node.WriteLogCompare}
+	if !slices.Contains(modes, f.WriteLog) {
+		return usageError{fmt.Errorf("--write-log is %q, and must be off, on, always or compare", f.WriteLog)}
 	}
 	joined, err := credentials.LoadSettings(f.credentialsDir)
 	if err != nil {

@@ -12,8 +12,8 @@ import (
 
 // AllowedCalls lists the system calls of this kernel that some container may make, with some arguments.
 // The names are those of the kernel's tracepoints.
-func (rt *Runtime) AllowedCalls() (allowed []string, err error) {
-	filter := rt.syscallFilter(Config{RealSync: true}) // the one that refuses least
+func AllowedCalls() (allowed []string, err error) {
+	filter := syscallFilter(Config{RealSync: true}) // the one that refuses least
 	if filter == nil {
 		return nil, errors.New("this build has no filter for system calls")
 	}

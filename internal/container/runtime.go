@@ -62,9 +62,6 @@ type Runtime struct {
 	DiskRoomOf func(tenant string) int64
 	// TrustTenants lets tenants' containers start though [CheckTenants] fails. It may be set likewise.
 	TrustTenants bool
-	// NoAIO makes io_setup fail in every container, as it always does in a tenant's. The write log needs that.
-	// It may be set likewise.
-	NoAIO bool
 
 	logger     *slog.Logger
 	tenants    *tenants

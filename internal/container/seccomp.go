@@ -43,7 +43,7 @@ var lastProtocols = map[uint64]uint64{
 
 // tenantRules leave a tenant no way to take what nobody counts. Each error is that of a kernel without the feature.
 func tenantRules() []specs.LinuxSyscall {
-	var rules []specs.LinuxSyscall
+	rules := []specs.LinuxSyscall{returning(unix.ENOSYS, []string{"io_setup"})} // the whole machine has one fs.aio-max-nr
 	// These could keep cached pages from being dropped that a neighbour or the node is charged for. See also package sendfile.
 	rules = append(rules,
 		returning(unix.EINVAL, []string{"splice", "tee", "vmsplice"}), // Go copies instead after this error, but not after ENOSYS.
@@ -70,7 +70,7 @@ func tenantRules() []specs.LinuxSyscall {
 	return rules
 }
 
-func (rt *Runtime) syscallFilter(config Config) *specs.LinuxSeccomp {
+func syscallFilter(config Config) *specs.LinuxSeccomp {
 	if !seccomp.Enabled {
 		return nil
 	}
@@ -98,9 +98,6 @@ func (rt *Runtime) syscallFilter(config Config) *specs.LinuxSeccomp {
 	rules = append(rules, returning(unix.EAFNOSUPPORT, socketCalls, argumentOver(0, unix.AF_NETLINK)))
 	if config.Tenant != "" {
 		rules = append(rules, tenantRules()...)
-	}
-	if rt.NoAIO || config.Tenant != "" { // The whole machine has one fs.aio-max-nr.
-		rules = append(rules, returning(unix.ENOSYS, []string{"io_setup"}))
 	}
 	if !config.RealSync {
 		rules = append(rules, returning(0, syncCalls),

@@ -8,27 +8,28 @@ import (
 
 // The values of [Config.WriteLog]. An empty one means off.
 const (
-	WriteLogOff     = "off"
-	WriteLogOn      = "on"
+	WriteLogOff = "off"
+	// WriteLogOn gives a log to each primary while it is busy, and WriteLogAlways from its start.
+	WriteLogOn     = "on"
+	WriteLogAlways = "always"
+	// WriteLogCompare is like that, but each cut also flushes every file, and fails if the log was wrong.
 	WriteLogCompare = "compare"
 )
 
-// platform loads the write log's programs if the node is to use them. It must come before any container starts.
-func (n *node) platform(runtime *container.Runtime) (platform sandbox.Linux) {
-	if n.WriteLog != WriteLogOn && n.WriteLog != WriteLogCompare {
+// platform loads the write log's programs if the node is to use them.
+func (n *node) platform() (platform sandbox.Linux) {
+	if n.WriteLog == WriteLogOff || n.WriteLog == "" {
 		return platform
 	}
-	runtime.NoAIO = true
-	allowed, err := runtime.AllowedCalls()
+	allowed, err := container.AllowedCalls()
 	if err == nil {
 		platform.WriteLog, err = writelog.Load(allowed)
 	}
 	if err != nil {
-		runtime.NoAIO = false
 		n.Logger.Warn("this machine cannot have a write log, so cuts flush every file", "error", err)
 		return platform
 	}
-	platform.CompareWriteLog = n.WriteLog == WriteLogCompare
+	platform.CompareWriteLog, platform.AlwaysLog = n.WriteLog == WriteLogCompare, n.WriteLog != WriteLogOn
 	n.Logger.Info("write calls are logged in the kernel", "mode", n.WriteLog)
 	return platform
 }

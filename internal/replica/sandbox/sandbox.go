@@ -70,12 +70,12 @@ type Platform interface {
 // Linux is the real Platform.
 type Linux struct {
 	// These are for every mount. See [capture.Options].
-	WriteLog        *writelog.Programs
-	CompareWriteLog bool
+	WriteLog                   *writelog.Programs
+	CompareWriteLog, AlwaysLog bool
 }
 
 func (l Linux) complete(options capture.Options) capture.Options {
-	options.WriteLog, options.CompareWriteLog = l.WriteLog, l.CompareWriteLog
+	options.WriteLog, options.CompareWriteLog, options.AlwaysLog = l.WriteLog, l.CompareWriteLog, l.AlwaysLog
 	return options
 }
 

@@ -101,7 +101,7 @@ func (m *Mount) fence(primary locks.Report) error {
 	}
 	if m.updateTracked(); m.flusherBehind {
 		m.flusherBehind = false
-		if _, err := m.link.Track(m.tracked); err != nil { // now, since the move may take some of them away
+		if _, _, err := m.link.Track(m.tracked); err != nil { // now, since the move may take some of them away
 			m.fs.fail(err)
 			return m.fs.err()
 		}

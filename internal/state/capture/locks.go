@@ -24,7 +24,7 @@ type lockState struct {
 	// Later it may have finished and unlocked, with its writes still in the cache.
 	report   locks.Report
 	reported []locks.Lock    // held, by the last report
-	unsure   bool            // the last pass of a cut listed no write lock, but may have missed one
+	unsure   bool            // a write lock has been taken since the last listing began
 	owners   locks.Owners    // see [Mount.LockOwners]
 	watch    *locks.Watch    // on a primary's mount
 	proxies  []locks.Lock    // on a reader's
@@ -42,13 +42,13 @@ func (m *Mount) watchLocks() {
 	}
 }
 
-// noteTakenLocks reports whether any write lock is known to have been taken since the last call.
-func (m *Mount) noteTakenLocks() (seen bool) {
+// noteTakenLocks takes in the write locks that have been taken since the last call.
+func (m *Mount) noteTakenLocks() {
 	if !m.fs.opts.Locks || m.fs.opts.Follow {
-		return false
+		return
 	}
 	traced := m.locks.note(m.locks.watch.Taken()) && m.locks.watch != nil
-	return m.locks.note(m.fs.flocks.Taken()) || traced
+	m.locks.unsure = m.locks.note(m.fs.flocks.Taken()) || traced || m.locks.unsure
 }
 
 func (s *lockState) note(taken locks.History, by locks.Owners) (some bool) {
@@ -60,7 +60,7 @@ func (s *lockState) note(taken locks.History, by locks.Owners) (some bool) {
 // LockOwners returns the processes that have taken write locks since the last call, and whether any such lock is held. Call it inside seal.
 func (m *Mount) LockOwners() (owners locks.Owners, held bool) {
 	owners, m.locks.owners = m.locks.owners, locks.Owners{}
-	return owners, m.locks.report.WriteHeld() || m.prompt && m.locks.unsure
+	return owners, m.locks.report.WriteHeld() || m.locks.unsure
 }
 
 // LockOwnersSoFar is LockOwners between cuts.

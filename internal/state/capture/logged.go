@@ -1,16 +1,12 @@
 package capture
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/capture/writelog"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -42,14 +38,22 @@ type writeLog struct {
 	fs *fileSystem
 	// on spares a mount without a log the lock.
 	on atomic.Bool
+	// kept is set from when a log is about to be opened until another may be.
+	kept atomic.Bool
 
 	mu    sync.Mutex
-	log   *writelog.Log // nil once it has ended
+	log   *writelog.Log // nil while it is closed
 	files map[volume.Inode]*loggedFile
+	// trusted says that the log has the beginning of every running call. See logstate.go.
+	trusted    bool
+	rest       time.Duration
+	restsUntil time.Time
 	// running counts the calls that have begun on logged files and not ended.
 	running int
 	// run is consecutive writes that the view has yet to be given, with the size and times of the last.
 	run writelog.Event
+	// doubted is set when a cut has left blocks for the next to read.
+	doubted bool
 	// ours is a buffer for the view's bytes.
 	ours []byte
 
@@ -62,25 +66,11 @@ type loggedFile struct {
 	running int
 	// from and to bound what its last call writes.
 	from, to int64
-	// mapped lasts while the file is open for writing. plain says that its last call could be logged.
-	mapped, plain bool
-	dispute       *dispute
-}
-
-// open begins the log. A mount that cannot have one goes by passes.
-func (l *writeLog) open(fs *fileSystem, dir string) {
-	var root unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &root) // asks the server nothing
-	if err == nil {
-		l.log, err = fs.opts.WriteLog.Watch(root.Dev_major, root.Dev_minor)
-	}
-	if err != nil {
-		fs.opts.Logger.Warn("the write log cannot be opened, so cuts flush every file", "error", err)
-		return
-	}
-	l.fs, l.files = fs, map[volume.Inode]*loggedFile{}
-	l.on.Store(true)
-	go l.log.OnBursts(l.readBurst)
+	// plain says that its last call could be logged, and so that it was not mapped.
+	plain   bool
+	dispute *dispute
+	// unconfirmed has the blocks that the log has written, until the kernel writes back the same.
+	unconfirmed map[int64]unconfirmedBlock
 }
 
 // with calls use under the lock, unless the log has ended.
@@ -92,22 +82,6 @@ func (l *writeLog) with(use func()) {
 			use()
 		}
 	}
-}
-
-func (l *writeLog) close() {
-	l.with(func() {
-		l.fs.opts.Logger.Info("the write log is closed", "calls", l.calls.Load(), "fallbacks", l.fallbacks.Load())
-		l.end()
-	})
-}
-
-// end sends every file back to passes, for good.
-func (l *writeLog) end() {
-	l.sendAllBack()
-	log := l.log
-	l.log, l.files = nil, nil
-	l.on.Store(false)
-	go func() { _ = log.Close() }() // The kernel takes milliseconds over it, and the process's end does the same.
 }
 
 func (l *writeLog) readBurst() {
@@ -131,45 +105,49 @@ func (l *writeLog) catchUp() {
 	l.applyRun()
 }
 
-// settle fixes the instant of a pass, and returns the log's position at it.
-func (l *writeLog) settle() (position writelog.Position) {
-	if !l.on.Load() {
-		return 0
+// read gives the view all the calls that have ended. With settle it reads on until none is running on a logged file,
+// and if that comes about, the position that it returns is the instant of a pass. A call may be waiting for the mount,
+// so the wait is short.
+func (l *writeLog) read(settle bool) (position writelog.Position, settled bool) {
+	if settled = true; !l.on.Load() {
+		return 0, true
 	}
 	l.fs.gate.RLock()
 	defer l.fs.gate.RUnlock()
 	l.with(func() {
-		l.catchUp()
-		l.awaitCalls()
-		if err := l.log.Err(); err != nil {
-			l.fs.opts.Logger.Warn("the write log may lack a call, so cuts flush every file from now on", "error", err)
-			l.end()
-			return
+		if l.catchUp(); settle {
+			l.readUntil(func() bool { return l.running == 0 }, callPatience)
 		}
-		position = l.log.Position()
+		if err := l.log.Err(); err != nil && l.trusted {
+			l.distrust(err)
+		}
+		position, settled = l.log.Position(), l.running == 0
 	})
-	return position
+	return position, settled
 }
 
-// awaitCalls reads on until no call is running on a logged file. A call may be waiting for the mount, so the wait
-// is short.
-func (l *writeLog) awaitCalls() {
-	for began := time.Now(); l.running > 0; {
-		switch waited := time.Since(began); {
-		case waited > callPatience:
-			for _, f := range l.files {
-				if f.running > 0 {
-					l.sendBack(f)
-				}
-			}
+func (l *writeLog) readUntil(done func() bool, patience time.Duration) {
+	for began := time.Now(); !done() && time.Since(began) < patience; {
+		switch {
 		case l.next():
-		case waited < callSpin:
+		case time.Since(began) < callSpin:
 			runtime.Gosched()
 		default:
 			time.Sleep(callPoll)
 		}
 	}
 	l.applyRun()
+}
+
+// abandonCalls sends back the files on which a call is running even though the app should be frozen.
+func (l *writeLog) abandonCalls() {
+	l.with(func() {
+		for _, f := range l.files {
+			if f.running > 0 {
+				l.sendBack(f)
+			}
+		}
+	})
 }
 
 // next takes one event, if there is one.
@@ -185,12 +163,10 @@ func (l *writeLog) next() bool {
 	}
 	f.dispute = nil
 	switch e.Kind {
-	case writelog.BegunMapping:
-		f.mapped = true
-		l.sendBack(f)
-		l.count(f, +1)
 	case writelog.Begun:
-		f.from, f.to = e.Offset, e.Offset+e.Length
+		if f.from, f.to = e.Offset, e.Offset+e.Length; e.Length == 0 {
+			l.sendBack(f)
+		}
 		l.count(f, +1)
 	case writelog.Wrote:
 		l.count(f, -1)
@@ -198,7 +174,10 @@ func (l *writeLog) next() bool {
 			l.addToRun(e)
 		}
 	default:
-		l.count(f, -min(f.running, 1)) // An end that had no beginning also ends the log, at the next pass.
+		l.count(f, -min(f.running, 1)) // An end that had no beginning also has the next pass distrust the log.
+		if f.plain {
+			l.fs.nodes.relist() // Passes may now copy it.
+		}
 		f.plain = false
 		l.sendBack(f)
 	}
@@ -236,10 +215,10 @@ func (l *writeLog) applyRun() {
 		return
 	}
 	fs.countChange(inode)
+	f.awaitWriteback(run.Offset, len(run.Data))
 	n, err := fs.view.WriteAt(inode, run.Data, run.Offset, 0)
 	if err == nil {
-		times := volume.Update{Fields: volume.SetMtime | volume.SetCtime, Mtime: run.Mtime, Ctime: run.Ctime}
-		_, err = fs.view.SetAttr(inode, times)
+		err = fs.setTimes(inode, run.Mtime, run.Ctime)
 	}
 	if !fs.status(err).Ok() {
 		l.sendBack(f)
@@ -277,67 +256,35 @@ func (l *writeLog) leave(inode volume.Inode, isWriteback bool) {
 	})
 }
 
+// canTruncate reports whether a file may stay logged through a truncation, which follows under the same hold of the gate.
+// The kernel has the file locked until it hears the answer. So if no call is running, the log has every write that came
+// before the truncation, and none can come beside it.
+func (l *writeLog) canTruncate(inode volume.Inode) (can bool) {
+	l.with(func() {
+		if f := l.files[inode]; f != nil && f.logged {
+			l.catchUp()
+			can = f.logged && f.running == 0
+		}
+	})
+	return can
+}
+
 func (l *writeLog) isLogged(inode volume.Inode) (logged bool) {
 	l.with(func() { logged = l.files[inode] != nil && l.files[inode].logged })
 	return logged
 }
 
-// hasBytes reports whether a writeback would change nothing in a logged file. If not, the view must take it.
-func (l *writeLog) hasBytes(inode volume.Inode, data []byte, offset int64) bool {
-	return l.judge(inode, func(f *loggedFile, d *dispute) bool {
-		if f.running > 0 && f.from < offset+int64(len(data)) && offset < f.to {
-			return false // The pages would be clean, and no writeback could correct what the log is about to say.
-		}
-		l.ours = slices.Grow(l.ours[:0], len(data))[:len(data)]
-		n, err := l.fs.view.ReadAt(inode, l.ours, offset)
-		if err == nil && bytes.Equal(l.ours[:n], data) {
-			return true
-		}
-		d.noteBytes(offset, bytes.Clone(l.ours[:n]), len(data))
-		return false
-	})
-}
-
-// hasTimes reports whether the log has given a file the times of a writeback or later ones, or is about to.
-// If that is wrong, the first pass to visit the file again compares its times with the kernel's.
-func (l *writeLog) hasTimes(inode volume.Inode, update volume.Update) bool {
-	return l.judge(inode, func(f *loggedFile, _ *dispute) bool {
-		attr, err := l.fs.view.GetAttr(inode)
-		same := attr.Mtime == update.Mtime && attr.Ctime == update.Ctime
-		covered := same || update.Ctime < attr.Ctime || f.running > 0
-		return covered && err == nil
-	})
-}
-
-// judge reads the log, and then sends a file back to passes unless it has what a writeback brings.
-func (l *writeLog) judge(inode volume.Inode, has func(*loggedFile, *dispute) bool) (needless bool) {
-	if !l.on.Load() {
-		return false
-	}
-	l.fs.gate.RLock()
-	defer l.fs.gate.RUnlock()
-	l.with(func() {
-		f := l.files[inode]
-		if f == nil || !f.logged && f.dispute == nil {
-			return
-		}
-		if l.catchUp(); f.dispute != nil {
-			has(f, f.dispute)
-		} else if d := new(dispute); f.logged {
-			if needless = has(f, d); !needless {
-				attr, _ := l.fs.view.GetAttr(inode) // A file that is gone is never judged.
-				d.mtime, f.dispute = attr.Mtime, d  // The end of any call that is running drops it.
-				l.sendBack(f)
-			}
-		}
-	})
-	return needless
+// cannotLog reports whether there is a log, and it has not seen a plain write to a file since it was last mapped or
+// had an opaque call.
+func (l *writeLog) cannotLog(inode volume.Inode) (cannot bool) {
+	l.with(func() { cannot = l.files[inode] == nil || !l.files[inode].plain })
+	return cannot
 }
 
 // isAt reports whether the view still has the log as it was at a pass's instant.
 // With paused, the app must also have begun no call since. The caller holds the gate exclusively.
 func (l *writeLog) isAt(position writelog.Position, paused bool) bool {
-	at := !l.on.Load()
+	at := true
 	l.with(func() { at = l.log.Position() == position && (!paused || l.log.End() == position) })
 	return at
 }
@@ -354,8 +301,12 @@ func (l *writeLog) adopt(unflushed map[volume.Inode]bool) (err error) {
 				err = fmt.Errorf("%w in %s of %s", errLogDiffers, lost, l.fs.describe(inode))
 			}
 			f.dispute = nil
-			canLog := f.plain && !f.mapped && !l.fs.full.Load()
-			switch writable := l.fs.nodes.isWritable(inode); {
+			canLog := l.trusted && f.plain && !l.fs.full.Load()
+			writable := l.fs.nodes.isWritable(inode)
+			if flushed || !writable {
+				l.doubtUnconfirmed(inode, f)
+			}
+			switch {
 			case !writable && f.running == 0:
 				delete(l.files, inode)
 				if f.logged {

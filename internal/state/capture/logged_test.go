@@ -3,6 +3,7 @@ package capture
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/writelog"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -40,7 +42,7 @@ func withLog(t testing.TB, opts Options) Options {
 		t.Skip(err)
 	}
 	check(t, err)
-	opts.WriteLog = programs
+	opts.WriteLog, opts.AlwaysLog = programs, true
 	return opts
 }
 
@@ -121,7 +123,6 @@ func TestWhatCannotBeLoggedGoesByPassesAndComesBack(t *testing.T) {
 		"sendfile":        {{Op: "sendfile", Flags: 1, Len: 6}},
 		"copy_file_range": {{Op: "copy_file_range", Flags: 1, Len: 6}},
 		"a direct write":  {{Op: "open", Path: "f", Flags: os.O_RDWR | unix.O_DIRECT}, {Op: "write", Len: 4096}},
-		"a truncation":    {{Op: "ftruncate", Len: 2}},
 		"a hole":          {{Op: "fallocate", Mode: unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, Len: 4096}},
 		"a time":          {{Op: "mtime", Path: "f", Offset: 12345}},
 		"a link":          {{Op: "link", Path: "f", To: "g"}},
@@ -162,10 +163,114 @@ func TestALogThatOverflowsLosesNoWrite(t *testing.T) {
 	p.cacheInFull()
 	p.fs.log.mu.Lock() // as if the node had no processor
 	p.must(call{Op: "write", Text: "again and again", Repeat: 150_000})
-	p.must(call{Op: "write", Offset: 100, Text: "not in the log"})
+	p.must(call{Op: "write", Offset: 100, Text: "not in the log"}, call{Op: "mmap"})
 	p.fs.log.mu.Unlock()
-	if p.commitAndCompare(); p.fs.log.on.Load() {
+	if p.commitAndCompare(); p.isLogged("f") {
 		t.Error("a log that lacks a call is still in use")
+	}
+	p.fs.log.with(func() { p.fs.log.restsUntil = time.Time{} })
+	for _, text := range []string{"one", "two", "six"} { // The log has lost the mmap too.
+		p.must(call{Op: "write", Offset: 4, Text: text}, call{Op: "store", Text: text})
+		p.commitAndCompare()
+	}
+	p.must(call{Op: "munmap"})
+	p.becomeLogged()
+}
+
+func TestAMountHasALogOnlyWhileItIsBusy(t *testing.T) {
+	opts := withLog(t, Options{})
+	opts.AlwaysLog = false
+	p := startPrimary(t, newVolume(t, volume.Options{}), opts)
+	p.must(create(0, "f"), call{Op: "write", Text: "early"})
+	for range 2 {
+		if p.commitAndCompare(); p.fs.log.on.Load() {
+			t.Fatal("an idle mount has a log")
+		}
+		eventually(t, "the file is logged", func() bool {
+			p.must(call{Op: "write", Len: 9, Seed: p.Stats().Cuts})
+			p.commit()
+			return p.isLogged("f")
+		})
+		p.must(call{Op: "write", Text: "logged"})
+		if p.commit(); p.fs.log.closeIfAudited() {
+			t.Fatal("the log was closed before the kernel had confirmed it")
+		}
+		p.fs.log.audit(0)
+		if p.commit(); !p.fs.log.closeIfAudited() {
+			t.Fatal("an audited log was not closed")
+		}
+		p.must(call{Op: "write", Text: "after the log"})
+	}
+}
+
+// A database truncates its file at each checkpoint, just when a flush would take longest.
+func TestAFileStaysLoggedThroughTruncations(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	for i, size := range []int64{20_000, 20_000, 5000, 0, 50_000, 3} {
+		p.must(call{Op: "write", Len: 20_000, Seed: uint64(i)}, call{Op: "ftruncate", Len: size})
+		if i%2 == 0 {
+			p.must(call{Op: "write", Offset: 9000, Text: "after"})
+		}
+		p.commitAndCompare()
+	}
+	if p.Stats().Fallbacks > 0 {
+		t.Errorf("the file went back to passes: %+v", p.Stats())
+	}
+}
+
+// The log says so if another thread swaps a descriptor, and swaps it back, within a call.
+func TestAWriteThatOnlyTheLogHasIsUndoneByTheAudit(t *testing.T) {
+	for name, end := range map[string]func(*primary){
+		"in time": func(p *primary) { p.fs.log.audit(0) },
+		"at the close": func(p *primary) {
+			p.must(call{Op: "close"})
+			eventually(p.t, "the file is released", func() bool { return p.Stats().OpenFiles == 0 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+			f := testkit.Must(p.head.Lookup(volume.RootInode, "f"))
+			e := writelog.Event{Inode: uint64(f.Inode), Data: []byte("GHOST"), Size: f.Size, Mtime: f.Mtime, Ctime: f.Ctime}
+			p.fs.log.with(func() { p.fs.log.addToRun(e); p.fs.log.applyRun() })
+			p.commit()
+			end(p)
+			if p.commit(); len(p.Activity()) == 0 {
+				t.Error("no further cut is asked for")
+			}
+			p.commitAndCompare()
+		})
+	}
+}
+
+func TestAWritebackIsExcusedOnlyForBlocksThatWereJustWritten(t *testing.T) {
+	ours := testkit.Noise(2 * volume.BlockSize)
+	differingAt := func(at int) []byte { theirs := bytes.Clone(ours); theirs[at]++; return theirs }
+	f := loggedFile{unconfirmed: map[int64]unconfirmedBlock{1: {writtenAt: time.Now().Add(time.Hour)}}}
+	if f.excuse(0, differingAt(0), ours) {
+		t.Error("a block that the log has not written was excused")
+	}
+	for i := range maxExcuses + 1 {
+		if got := f.excuse(0, differingAt(volume.BlockSize), ours); got != (i < maxExcuses) || len(f.unconfirmed) != 1 {
+			t.Errorf("writeback %d: excused is %v, and leaves %v", i, got, f.unconfirmed)
+		}
+	}
+	f.unconfirmed[1] = unconfirmedBlock{writtenAt: time.Now().Add(-2 * maxWritebackAge)}
+	if f.excuse(0, differingAt(volume.BlockSize), ours) {
+		t.Error("a block that was written long ago was excused")
+	}
+}
+
+func TestASmallDisposableFileIsCopiedInOnePassAndALargeOneIsFlushed(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true, Disposable: []string{"shm"}})
+	p.must(create(1, "shm"), call{Op: "write", Slot: 1, Text: "old"}, call{Op: "mmap", Slot: 1})
+	p.commit()
+	for _, size := range []int64{100, 9000, flusher.MaxCopyBytes, flusher.MaxCopyBytes + 1, flusher.MaxCopyBytes + 2} {
+		before := p.Stats().Passes
+		p.must(call{Op: "store", Slot: 1, Text: fmt.Sprint(size % 1000)})
+		p.must(call{Op: "write", Slot: 1, Offset: size - 1, Text: "!"})
+		if p.commitAndCompare(); (p.Stats().Passes-before == 1) != (size <= flusher.MaxCopyBytes) {
+			t.Errorf("with %d bytes the cut took %d passes", size, p.Stats().Passes-before)
+		}
 	}
 }
 
@@ -198,7 +303,7 @@ func TestAWriteThatTheLogMissedIsFound(t *testing.T) {
 
 // The kernel has read the old bytes and times just before the last call, and they arrive after it.
 func TestAnOldWritebackIsNoDifference(t *testing.T) {
-	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{CompareWriteLog: true})
 	old := testkit.Must(p.head.Lookup(volume.RootInode, "f"))
 	header := fuse.InHeader{NodeId: uint64(old.Inode)}
 	times := fuse.SetAttrIn{}
@@ -254,6 +359,26 @@ func TestAPromptCutLeavesOutOnlyWhatIsDisposableNow(t *testing.T) {
 	if expect("data", "now"); p.CanCutPromptly() {
 		t.Error("prompt cuts are offered though a file with data is mapped")
 	}
+}
+
+func TestAPromptCutTakesALockForHeldUntilACutHasListedNone(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	expect := func(cut func(context.Context, Freezer, func() error) error, want bool) {
+		t.Helper()
+		check(t, cut(t.Context(), p, func() error {
+			if _, held := p.LockOwners(); held != want {
+				return fmt.Errorf("held is %v", held)
+			}
+			return nil
+		}))
+	}
+	expect(p.CutPromptly, false)
+	p.must(call{Op: "fcntl", Flags: unix.F_SETLK, Mode: unix.F_WRLCK})
+	expect(p.CutPromptly, true)
+	expect(p.CutPromptly, true)
+	p.must(call{Op: "fcntl", Flags: unix.F_SETLK, Mode: unix.F_UNLCK})
+	expect(p.Cut, false)
+	expect(p.CutPromptly, false)
 }
 
 func openAll(names ...string) (fds []int) {
@@ -362,8 +487,6 @@ func TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt(t *testing.T) {
 				eventually(t, op+" waits", func() bool { in, _ := callOf(uint32(thread)); return in == number })
 			}
 			func() {
-				p.flushMu.Lock() // or a probe would tire of the call, and send the file back for that reason
-				defer p.flushMu.Unlock()
 				defer func() { racer.must(call{Op: "wait"}) }()
 				defer p.Hold()()
 				p.must(call{Op: "write", Offset: 8192, Text: "dirty"})

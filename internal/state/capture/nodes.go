@@ -373,6 +373,13 @@ func (t *nodeTable) relist() {
 	t.changed = true
 }
 
+// hasChanged reports whether takeTracked would list the files.
+func (t *nodeTable) hasChanged() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.changed
+}
+
 // isWritable reports whether a file has a name, and is open for writing.
 func (t *nodeTable) isWritable(inode volume.Inode) bool {
 	t.mu.Lock()

@@ -2,44 +2,112 @@ package capture
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
+	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
+// On a mount with a write log, passes spare two kinds of file: those that are logged, and small disposable ones that
+// cannot be, such as a database's mapped index. To flush the latter would take a second pass, and cost the app a page
+// fault at its next store. So a usual cut copies them out of the kernel's cache, and a prompt cut leaves them out.
+
+// maxCopiedFiles bounds what a pass has to read.
+const maxCopiedFiles = 8
+
+// sparing is the files that are open for writing, and that passes do not flush. A Mount's flushMu guards it.
+type sparing struct {
+	spared map[volume.Inode]bool
+	// copied are those of them that are not logged, and copies is what the last pass read of them.
+	copied []flusher.File
+	copies []flusher.Copy
+	// uncopyable is set once the flusher has failed to copy one, until the cut is sealed.
+	uncopyable bool
+	// flushed counts the other files that are open for writing, and unlogged those among them that are not logged.
+	flushed, unlogged int
+}
+
 // CutPromptly is [Mount.Cut] for a version that no reader will be shown. It needs no pause in the app's logged
-// writes, and so promises less: a disposable file may be as an earlier cut had it, and the locks are those of a
-// moment later.
+// writes, and usually no word with the flusher. So it promises less: a disposable file may be as an earlier cut had
+// it, and so may the list of held locks.
 func (m *Mount) CutPromptly(ctx context.Context, freezer Freezer, seal func() error) error {
-	return m.cut(ctx, freezer, true, seal)
+	return m.cut(ctx, freezer, cutting{seal: seal, prompt: true})
 }
 
 // CanCutPromptly reports whether, at the last cut, some file was logged and all others that were open for writing
-// were disposable.
+// were copied.
 func (m *Mount) CanCutPromptly() bool { return m.allLogged.Load() && m.fs.log.on.Load() }
 
 // noteLogged follows a cut. The caller holds flushMu.
 func (m *Mount) noteLogged() {
-	if !m.fs.log.on.Load() {
-		return
-	}
-	some, all := false, true
-	for _, f := range m.tracked {
-		switch inode := volume.Inode(f.Node); {
-		case m.fs.log.isLogged(inode):
-			some = true
-		case m.fs.nodes.isWritable(inode) && !m.fs.mayBeStale(inode):
-			all = false
-		}
-	}
-	m.allLogged.Store(some && all)
+	logged := len(m.spared) - len(m.copied) + m.flushed - m.unlogged
+	m.allLogged.Store(logged > 0 && m.unlogged == 0)
 }
 
-// mayBeStale reports whether a file is disposable, and has not been renamed since it was found.
-func (fs *fileSystem) mayBeStale(inode volume.Inode) bool {
-	if !fs.isDisposable(inode) {
+// listFiles brings the files that a pass visits up to date, and reports whether they have changed.
+// The caller holds flushMu.
+func (m *Mount) listFiles() (changed bool) {
+	if !m.isListStale() {
+		return false
+	}
+	files, _ := m.fs.nodes.takeTracked()
+	m.tracked, m.sparing = files, sparing{spared: map[volume.Inode]bool{}, uncopyable: m.uncopyable}
+	for i, f := range files {
+		inode := volume.Inode(f.Node)
+		switch logged := m.fs.log.isLogged(inode); {
+		case !f.Writable:
+		case logged && m.fs.opts.CompareWriteLog:
+			m.flushed++
+		case logged:
+			files[i].Writable, m.spared[inode] = false, true
+		case len(m.copied) < maxCopiedFiles && m.canCopy(f):
+			files[i].Writable, m.spared[inode], m.copied = false, true, append(m.copied, f)
+		default:
+			m.flushed, m.unlogged = m.flushed+1, m.unlogged+1
+		}
+	}
+	return true
+}
+
+func (m *Mount) isListStale() bool {
+	if slices.ContainsFunc(m.copied, func(f flusher.File) bool { return !m.canCopy(f) }) {
+		m.fs.nodes.relist()
+	}
+	return m.fs.nodes.hasChanged()
+}
+
+// canCopy reports whether a file is small, disposable and not for the log,
+// and has not been renamed since it was found.
+func (m *Mount) canCopy(f flusher.File) bool {
+	fs, inode := m.fs, volume.Inode(f.Node)
+	if m.uncopyable || fs.full.Load() {
+		return false
+	}
+	if !fs.log.cannotLog(inode) || !fs.isDisposable(inode) {
 		return false
 	}
 	n, _ := fs.nodes.get(inode)
 	attr, err := fs.view.Lookup(n.dir, n.name)
-	return err == nil && attr.Inode == inode
+	return err == nil && attr.Inode == inode && attr.Size <= flusher.MaxCopyBytes
+}
+
+// storeCopies ends a pass that was empty. No writeback has come since the copies were read, so a page that has changed
+// since is still dirty. The caller holds the gate exclusively.
+func (m *Mount) storeCopies() error {
+	for _, c := range m.copies {
+		inode := volume.Inode(c.Node)
+		_, writeErr := m.fs.view.WriteAt(inode, c.Data, 0, 0)
+		if err := errors.Join(refusedLate(writeErr), m.fs.setTimes(inode, c.Mtime, c.Ctime)); err != nil {
+			m.fs.fail(fmt.Errorf("copy %s: %w", m.fs.describe(inode), err))
+		}
+	}
+	m.uncopyable = false
+	return m.fs.err()
+}
+
+func (fs *fileSystem) setTimes(inode volume.Inode, mtime, ctime int64) error {
+	_, err := fs.view.SetAttr(inode, volume.Update{Fields: volume.SetMtime | volume.SetCtime, Mtime: mtime, Ctime: ctime})
+	return err
 }

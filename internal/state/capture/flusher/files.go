@@ -16,6 +16,7 @@ type file struct {
 	fd                int
 	tracked, writable bool
 	locked            bool
+	copy              []byte // a buffer for [mount.copies]
 }
 
 func (s fileSet) get(node uint64) *file {

@@ -113,14 +113,25 @@ func attach(dir string, mode Mode, send func(dir string, link *os.File) error) (
 func (l *Link) Thread() uint32 { return l.thread }
 
 // Track replaces the set of files that the flusher keeps open, and makes a pass.
-func (l *Link) Track(files []File) ([]locks.Lock, error) {
-	return l.call(request{op: opTrack, files: files})
+func (l *Link) Track(files []File, copied ...File) ([]locks.Lock, []Copy, error) {
+	return l.pass(request{op: opTrack, files: files, copied: copied})
 }
 
 // Pass returns once the server has answered for every page and time of the
 // tracked, writable files that was dirty or being written when Pass was called.
 // It lists at least the locks that were held from then until the flush began.
-func (l *Link) Pass() ([]locks.Lock, error) { return l.call(request{op: opPass}) }
+// After the flush it copies as many of the given files as it can. The copies are valid until the next pass.
+func (l *Link) Pass(copied ...File) ([]locks.Lock, []Copy, error) {
+	return l.pass(request{op: opPass, copied: copied})
+}
+
+func (l *Link) pass(r request) ([]locks.Lock, []Copy, error) {
+	if err := l.send(r); err != nil {
+		return nil, nil, err
+	}
+	answer, err := l.conn.readReply()
+	return answer.locks, answer.copies, err
+}
 
 // BeginPass starts a pass, and lists no locks. No other call may be made until await has returned.
 func (l *Link) BeginPass() (await func() error) {

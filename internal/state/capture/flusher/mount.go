@@ -52,6 +52,7 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 		fallthrough
 	default:
 		answer.locks, err = m.pass(r.mode)
+		answer.copies = m.copies(r.copied)
 	}
 	return answer, err
 }

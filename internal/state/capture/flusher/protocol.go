@@ -42,6 +42,8 @@ type request struct {
 	files []File
 	spans []Span
 	time  int64
+	// copied are the files that a pass is to copy.
+	copied []File
 }
 
 type reply struct {
@@ -51,6 +53,7 @@ type reply struct {
 	files  []File
 	cached Cached
 	times  []Times
+	copies []Copy
 }
 
 // conn carries messages, each after its length, between two copies of one
@@ -58,13 +61,21 @@ type reply struct {
 type conn struct {
 	file *os.File
 	in   *bufio.Reader
+	// bulk is a buffer for the bytes of copies, which follow their reply.
+	bulk *[]byte
 }
 
-func newConn(file *os.File) conn { return conn{file, bufio.NewReader(file)} }
+func newConn(file *os.File) conn { return conn{file, bufio.NewReader(file), new([]byte)} }
 
-func (c conn) write(message wire.Writer) error {
+func (c conn) write(message wire.Writer, bulk ...[]byte) error {
 	var frame wire.Writer
-	frame.Bytes(message)
+	if frame.Bytes(message); len(bulk) > 0 {
+		frame = append((*c.bulk)[:0], frame...)
+		for _, data := range bulk {
+			frame.Raw(data)
+		}
+		*c.bulk = frame
+	}
 	_, err := c.file.Write(frame)
 	return err
 }
@@ -93,6 +104,7 @@ func (c conn) writeRequest(r request) error {
 	w := wire.Writer{byte(r.op), byte(r.mode)}
 	w.Int(r.time)
 	writeFiles(&w, r.files)
+	writeFiles(&w, r.copied)
 	w.Uint(uint64(len(r.spans)))
 	for _, s := range r.spans {
 		w.Uint(uint64(s.Offset))
@@ -106,7 +118,7 @@ func (c conn) readRequest() (request, error) {
 	if err != nil {
 		return request{}, err
 	}
-	r := request{op: op(in.Byte()), mode: Mode(in.Byte()), time: in.Int(), files: readFiles(in)}
+	r := request{op: op(in.Byte()), mode: Mode(in.Byte()), time: in.Int(), files: readFiles(in), copied: readFiles(in)}
 	for range in.Count() {
 		r.spans = append(r.spans, Span{int64(in.Uint()), int64(in.Uint())})
 	}
@@ -132,11 +144,16 @@ func (c conn) writeReply(r reply, failure error) error {
 	}
 	w.Uint(uint64(len(r.times)))
 	for _, t := range r.times {
-		w.Uint(t.Node)
-		w.Int(t.Mtime)
-		w.Int(t.Ctime)
+		writeTimes(&w, t)
 	}
-	return c.write(w)
+	w.Uint(uint64(len(r.copies)))
+	var bulk [][]byte
+	for _, each := range r.copies {
+		writeTimes(&w, each.Times)
+		w.Uint(uint64(len(each.Data)))
+		bulk = append(bulk, each.Data)
+	}
+	return c.write(w, bulk...)
 }
 
 func (c conn) readReply() (reply, error) {
@@ -147,15 +164,33 @@ func (c conn) readReply() (reply, error) {
 	if errno := syscall.Errno(in.Uint()); errno != 0 {
 		return reply{}, fmt.Errorf("%w: %w", ErrRefused, errno)
 	}
-	r := reply{uint32(in.Uint()), locks.ReadList(in), in.Int(), readFiles(in), Cached{Mtime: in.Int(), Ctime: in.Int()}, nil}
+	r := reply{thread: uint32(in.Uint()), locks: locks.ReadList(in), time: in.Int(), files: readFiles(in)}
+	r.cached = Cached{Mtime: in.Int(), Ctime: in.Int()}
 	for range in.Count() {
 		r.cached.Data = append(r.cached.Data, in.Bytes())
 	}
 	for range in.Count() {
-		r.times = append(r.times, Times{in.Uint(), in.Int(), in.Int()})
+		r.times = append(r.times, readTimes(in))
+	}
+	bulk := (*c.bulk)[:0]
+	for range in.Count() {
+		times, start := readTimes(in), len(bulk)
+		bulk = append(bulk, make([]byte, in.Uint())...)
+		r.copies, *c.bulk = append(r.copies, Copy{times, bulk[start:]}), bulk
+		if _, err := io.ReadFull(c.in, bulk[start:]); err != nil {
+			return reply{}, fmt.Errorf("hear from the flusher: %w", err)
+		}
 	}
 	return r, in.Finish()
 }
+
+func writeTimes(w *wire.Writer, t Times) {
+	w.Uint(t.Node)
+	w.Int(t.Mtime)
+	w.Int(t.Ctime)
+}
+
+func readTimes(in *wire.Reader) Times { return Times{in.Uint(), in.Int(), in.Int()} }
 
 func writeFiles(w *wire.Writer, files []File) {
 	w.Uint(uint64(len(files)))

@@ -49,10 +49,9 @@ const writebackCalls = `
 	close close_range dup2 dup3 fadvise64 fdatasync fsync msync munmap sync sync_file_range syncfs
 `
 
-// asynchronousCalls need a context from io_setup. That call is in no list, so the app's filter must refuse it:
-// io_submit names its files in the app's memory, which can change after a program has read it.
+// asynchronousCalls write only through io_submit, which asynchronous.go deals with.
 const asynchronousCalls = `
-	io_cancel io_destroy io_getevents io_pgetevents io_submit
+	io_cancel io_destroy io_getevents io_pgetevents io_setup io_submit
 `
 
 // unrelatedCalls change neither the bytes, the size nor the mtime of a file on the mount.

@@ -16,11 +16,9 @@ const (
 	Nothing Kind = iota
 	// Begun is the beginning of a call. Wrote or Opaque is its end.
 	Begun
-	// BegunMapping is the beginning of a call after which the app may store into the file, for as long as it is open.
-	BegunMapping
-	// Wrote is the end of a call that has written Data at Offset, and done nothing else.
+	// Wrote is the end of a call that has written Data at Offset, and done nothing else. The file is not mapped.
 	Wrote
-	// Opaque is the end of a call that may have changed the file in any way.
+	// Opaque is the end of a call that may have changed the file in any way, or have mapped it.
 	Opaque
 )
 
@@ -30,6 +28,7 @@ type Event struct {
 	Inode uint64
 
 	// Offset and Length say where a call has written, or where one that has begun will have, if it ends as [Wrote].
+	// One that begins with no Length will be [Opaque].
 	Offset, Length int64
 
 	// The rest is for [Wrote]. Size and the times, in nanoseconds since 1970, are the file's as the call ended.
@@ -78,9 +77,6 @@ func (p *pairing) begin(h *header, data []byte) Event {
 	p.running = slices.Grow(p.running, 1)[:len(p.running)+1]
 	c := &p.running[len(p.running)-1]
 	*c = runningCall{header: *h, data: append(c.data[:0], data...), overlapped: overlapped}
-	if h.call == unix.SYS_MMAP {
-		return Event{Kind: BegunMapping, Inode: h.inode}
-	}
 	return Event{Kind: Begun, Inode: h.inode, Offset: h.position, Length: int64(len(data))}
 }
 

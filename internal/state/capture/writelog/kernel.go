@@ -22,12 +22,16 @@ const (
 	licence = "Dual BSD/GPL"
 )
 
+// tracepoints are raw ones. The kernel skips the programs of the other kind while any map is being used on that
+// processor.
+var tracepoints = []string{"sys_enter", "sys_exit"}
+
 func ringSpec() *ebpf.MapSpec { return &ebpf.MapSpec{Type: ebpf.RingBuf, MaxEntries: ringBytes} }
 
 // Programs are the two programs, which serve all of a node's mounts. It is safe for concurrent use.
 type Programs struct {
-	rings    *ebpf.Map // by device
-	programs []*ebpf.Program
+	rings    *ebpf.Map       // by device
+	programs []*ebpf.Program // one for each of the tracepoints
 	// losses counts, for each device, the records that found its ring full.
 	losses []atomic.Uint64
 	owned  resources
@@ -35,9 +39,12 @@ type Programs struct {
 	mu sync.Mutex
 	// logs says whose ring each device has. A device's number can pass to a new mount before the old log is closed.
 	logs map[uint32]*Log
+	// links attach the programs, while there is any log.
+	links resources
 }
 
-// Load attaches the programs. allowedCalls are the system calls of this kernel that apps' filters let through.
+// Load loads the programs, which run only while some [Log] is open.
+// allowedCalls are the system calls of this kernel that apps' filters let through.
 func Load(allowedCalls []string) (_ *Programs, err error) {
 	if err := checkCalls(allowedCalls); err != nil {
 		return nil, err
@@ -67,28 +74,41 @@ func Load(allowedCalls []string) (_ *Programs, err error) {
 		return nil, err
 	}
 	p.losses = unsafe.Slice(counterAt(memory), maxDevices)
-	for _, tracepoint := range []string{"sys_enter", "sys_exit"} {
+	for _, tracepoint := range tracepoints {
 		a.ends = tracepoint == "sys_exit"
-		if err := p.attach(tracepoint, a.program()); err != nil {
-			return nil, fmt.Errorf("attach a program to %s: %w", tracepoint, err)
+		program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
+			Name: "writelog", Type: ebpf.RawTracepoint, Instructions: a.program(), License: licence,
+		})
+		if err != nil {
+			return nil, fmt.Errorf("load the program for %s: %w", tracepoint, err)
 		}
+		p.programs, p.owned = append(p.programs, program), append(p.owned, program)
 	}
 	return p, nil
 }
 
-// attach uses a raw tracepoint. The kernel skips the programs of the other kind while any map is being used on
-// that processor.
-func (p *Programs) attach(tracepoint string, instructions code) error {
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
-		Name: "writelog", Type: ebpf.RawTracepoint, Instructions: instructions, License: licence,
-	})
-	if err != nil {
-		return err
+// attach has the programs run, unless they do already. The caller holds mu.
+func (p *Programs) attach() (err error) {
+	if p.links != nil {
+		return nil
 	}
-	p.programs, p.owned = append(p.programs, program), append(p.owned, program)
-	attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: program})
-	if err == nil {
-		p.owned = append(p.owned, attached)
+	var links resources
+	defer links.closeIfFailed(&err)
+	for i, tracepoint := range tracepoints {
+		attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: p.programs[i]})
+		if err != nil {
+			return fmt.Errorf("attach a program to %s: %w", tracepoint, err)
+		}
+		links = append(links, attached)
+	}
+	p.links = links
+	return nil
+}
+
+// detachIfUnused spares the machine's system calls the programs. The caller holds mu.
+func (p *Programs) detachIfUnused() (err error) {
+	if len(p.logs) == 0 {
+		err, p.links = p.links.close(), nil
 	}
 	return err
 }
@@ -118,7 +138,7 @@ func (p *Programs) skips() (total uint64, err error) {
 	return total, nil
 }
 
-// Close detaches the programs. Every [Log] must have been closed.
+// Close unloads the programs. Every [Log] must have been closed.
 func (p *Programs) Close() error { return p.owned.close() }
 
 // resources are what has to be closed.

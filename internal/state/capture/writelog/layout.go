@@ -17,7 +17,7 @@ type layout struct {
 	taskFiles, filesTable, tableLength, tableFiles int32
 	fileMode, fileFlags, filePosition, fileInode   int32
 	inodeMode, inodeNumber, inodeSize, inodeSuper  int32
-	superDevice                                    int32
+	inodeMappings, superDevice                     int32
 
 	mtimeSeconds, mtimeNanos, ctimeSeconds, ctimeNanos int32
 }
@@ -45,24 +45,25 @@ func readLayout() (l layout, err error) {
 		return 0
 	}
 	l = layout{
-		callNumber:   field("pt_regs", 8, "orig_ax"),
-		taskFiles:    field("task_struct", 8, "files"),
-		filesTable:   field("files_struct", 8, "fdt"),
-		tableLength:  field("fdtable", 4, "max_fds"),
-		tableFiles:   field("fdtable", 8, "fd"),
-		fileMode:     field("file", 4, "f_mode"),
-		fileFlags:    field("file", 4, "f_flags"),
-		filePosition: field("file", 8, "f_pos"),
-		fileInode:    field("file", 8, "f_inode"),
-		inodeMode:    field("inode", 2, "i_mode"),
-		inodeNumber:  field("inode", 8, "i_ino"),
-		inodeSize:    field("inode", 8, "i_size"),
-		inodeSuper:   field("inode", 8, "i_sb"),
-		superDevice:  field("super_block", 4, "s_dev"),
-		mtimeSeconds: field("inode", 8, "i_mtime_sec", "__i_mtime.tv_sec", "i_mtime.tv_sec"),
-		mtimeNanos:   field("inode", 4, "i_mtime_nsec", "__i_mtime.tv_nsec", "i_mtime.tv_nsec"),
-		ctimeSeconds: field("inode", 8, "i_ctime_sec", "__i_ctime.tv_sec", "i_ctime.tv_sec"),
-		ctimeNanos:   field("inode", 4, "i_ctime_nsec", "__i_ctime.tv_nsec", "i_ctime.tv_nsec"),
+		callNumber:    field("pt_regs", 8, "orig_ax"),
+		taskFiles:     field("task_struct", 8, "files"),
+		filesTable:    field("files_struct", 8, "fdt"),
+		tableLength:   field("fdtable", 4, "max_fds"),
+		tableFiles:    field("fdtable", 8, "fd"),
+		fileMode:      field("file", 4, "f_mode"),
+		fileFlags:     field("file", 4, "f_flags"),
+		filePosition:  field("file", 8, "f_pos"),
+		fileInode:     field("file", 8, "f_inode"),
+		inodeMode:     field("inode", 2, "i_mode"),
+		inodeNumber:   field("inode", 8, "i_ino"),
+		inodeSize:     field("inode", 8, "i_size"),
+		inodeSuper:    field("inode", 8, "i_sb"),
+		inodeMappings: field("inode", 4, "i_data.i_mmap_writable"),
+		superDevice:   field("super_block", 4, "s_dev"),
+		mtimeSeconds:  field("inode", 8, "i_mtime_sec", "__i_mtime.tv_sec", "i_mtime.tv_sec"),
+		mtimeNanos:    field("inode", 4, "i_mtime_nsec", "__i_mtime.tv_nsec", "i_mtime.tv_nsec"),
+		ctimeSeconds:  field("inode", 8, "i_ctime_sec", "__i_ctime.tv_sec", "i_ctime.tv_sec"),
+		ctimeNanos:    field("inode", 4, "i_ctime_nsec", "__i_ctime.tv_nsec", "i_ctime.tv_nsec"),
 	}
 	for i, register := range []string{"di", "si", "dx", "r10", "r8"} {
 		l.arguments[i] = field("pt_regs", 8, register)

@@ -15,7 +15,7 @@ import (
 
 // These are the reasons why a log may lack a call.
 var (
-	ErrFull     = errors.New("the write log was full")
+	ErrLost     = errors.New("the write log was full, or a write was asynchronous")
 	ErrSkipped  = errors.New("the kernel skipped a program of the write log")
 	ErrUnpaired = errors.New("a descriptor was closed or replaced during a write")
 )
@@ -36,17 +36,16 @@ type Log struct {
 
 	lossesBefore, skipsBefore uint64
 	pairing                   pairing
+	// replaced is set once another log has been given the device.
+	replaced atomic.Bool
 }
 
-// Watch begins the log of the mount that has a device number. No file on it may be open for writing yet.
+// Watch begins the log of the mount that has a device number. Calls that are running are not in it.
 func (p *Programs) Watch(major, minor uint32) (_ *Log, err error) {
-	if major != 0 || minor >= maxDevices {
+	if major != 0 || minor == anyDevice || minor >= maxDevices {
 		return nil, fmt.Errorf("the write log cannot watch device %d:%d", major, minor)
 	}
-	l := &Log{programs: p, device: minor, lossesBefore: p.losses[minor].Load()}
-	if l.skipsBefore, err = p.skips(); err != nil {
-		return nil, err
-	}
+	l := &Log{programs: p, device: minor}
 	ring, err := ebpf.NewMap(ringSpec())
 	if err != nil {
 		return nil, fmt.Errorf("make a ring: %w", err)
@@ -58,10 +57,17 @@ func (p *Programs) Watch(major, minor uint32) (_ *Log, err error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if err := p.attach(); err != nil {
+		return nil, err
+	}
+	if earlier := p.logs[l.device]; earlier != nil {
+		earlier.replaced.Store(true)
+	}
 	if err := p.rings.Put(l.device, ring); err != nil {
-		return nil, fmt.Errorf("add a ring: %w", err)
+		return nil, errors.Join(fmt.Errorf("add a ring: %w", err), p.detachIfUnused())
 	}
 	p.logs[l.device] = l
+	l.Restart()
 	return l, nil
 }
 
@@ -113,16 +119,28 @@ func (l *Log) Next() (e Event, ok bool) {
 }
 
 // Err returns nil only if the log lacks no call that had begun by the position which has been read.
-// An error is for good. It makes two system calls.
+// An error lasts until [Log.Restart]. It makes two system calls.
 func (l *Log) Err() error {
 	skips, err := l.programs.skips()
 	switch {
-	case l.programs.losses[l.device].Load() != l.lossesBefore:
-		l.pairing.err = ErrFull
+	case l.losses() != l.lossesBefore, l.replaced.Load():
+		l.pairing.err = ErrLost
 	case err != nil || skips != l.skipsBefore:
 		l.pairing.err = cmp.Or(err, ErrSkipped)
 	}
 	return l.pairing.err
+}
+
+func (l *Log) losses() uint64 {
+	return l.programs.losses[l.device].Load() + l.programs.losses[anyDevice].Load()
+}
+
+// Restart drops all records, and forgets any error. The caller must know that no call is running on the mount.
+func (l *Log) Restart() {
+	l.lossesBefore, l.pairing = l.losses(), pairing{}
+	l.skipsBefore, l.pairing.err = l.programs.skips()
+	l.next = l.End()
+	l.consumer.Store(uint64(l.next))
 }
 
 // OnBursts calls read whenever much of the log waits to be read, and returns once the log is being closed.
@@ -138,7 +156,7 @@ func (l *Log) Close() (err error) {
 	p.mu.Lock()
 	if p.logs[l.device] == l {
 		delete(p.logs, l.device)
-		err = p.rings.Delete(l.device)
+		err = errors.Join(p.rings.Delete(l.device), p.detachIfUnused())
 	}
 	p.mu.Unlock()
 	return errors.Join(err, l.owned.close())

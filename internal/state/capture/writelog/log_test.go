@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -18,7 +19,7 @@ import (
 )
 
 func TestEveryCallThatAContainerMayMakeIsClassified(t *testing.T) {
-	allowed := testkit.Must((&container.Runtime{NoAIO: true}).AllowedCalls())
+	allowed := testkit.Must(container.AllowedCalls())
 	if !slices.Contains(allowed, "pwrite64") {
 		t.Fatalf("the allowed calls lack pwrite64: %v", allowed)
 	}
@@ -31,7 +32,6 @@ func TestEveryCallThatAContainerMayMakeIsClassified(t *testing.T) {
 
 func TestLoadRefusesCallsThatItCannotFollow(t *testing.T) {
 	for name, allowed := range map[string][]string{
-		"io_setup":       testkit.Must(new(container.Runtime).AllowedCalls()),
 		"io_uring_enter": {"read", "io_uring_enter"},
 		"a_later_call":   {"a_later_call"},
 	} {
@@ -137,11 +137,8 @@ func TestEveryOtherWatchedCallIsOpaque(t *testing.T) {
 	var st unix.Stat_t
 	testkit.Check(t, unix.Fstat(w.fd, &st))
 	for _, call := range watchedCalls {
-		begun := Begun
-		if calls[call.name](); call.name == "mmap" {
-			begun = BegunMapping
-		}
-		if e := w.expect(t, call.name, begun, Opaque)[1]; e.Inode != st.Ino {
+		calls[call.name]()
+		if e := w.expect(t, call.name, Begun, Opaque)[1]; e.Inode != st.Ino {
 			t.Errorf("%s is logged for the wrong file", call.name)
 		}
 	}
@@ -176,8 +173,8 @@ func TestARingThatFillsFirstDropsBytesAndThenFails(t *testing.T) {
 	for range ringBytes / headerBytes {
 		testkit.Must(unix.Pwrite(w.fd, page[:1], 0))
 	}
-	if w.events(); !errors.Is(w.Err(), ErrFull) {
-		t.Fatalf("got %v, want %v", w.Err(), ErrFull)
+	if w.events(); !errors.Is(w.Err(), ErrLost) {
+		t.Fatalf("got %v, want %v", w.Err(), ErrLost)
 	}
 }
 
@@ -262,5 +259,69 @@ func TestCallsThatOverlapOnAFileAreBothOpaque(t *testing.T) {
 	got := []Kind{record(1, 0, 7), record(2, 0, 7), record(3, 0, 8), record(2, 1, 7), record(3, 1, 8), record(1, 1, 7)}
 	if want := []Kind{Begun, Begun, Begun, Opaque, Wrote, Opaque}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestWritesAreOpaqueWhileTheFileIsMapped(t *testing.T) {
+	w := watch(t)
+	mapping := testkit.Must(unix.Mmap(w.fd, 0, 1, unix.PROT_READ, unix.MAP_SHARED))
+	w.Restart() // as if the mapping were older than the log
+	testkit.Must(unix.Write(w.fd, []byte("data")))
+	w.expect(t, "mapped", Begun, Opaque)
+	testkit.Check(t, unix.Munmap(mapping))
+	testkit.Must(unix.Write(w.fd, []byte("data")))
+	w.expect(t, "no longer mapped", Begun, Wrote)
+}
+
+// iocb is the kernel's request for asynchronous I/O.
+type iocb struct {
+	_       [2]uint64
+	command uint32
+	fd      uint32
+	buffer  *byte
+	bytes   uint64
+	_       [3]uint64
+}
+
+func TestAnAsynchronousWriteIsALossForItsOwnMountUntilTheLogRestarts(t *testing.T) {
+	w, other := watch(t), watch(t)
+	var context uintptr
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 512, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
+		t.Fatal(errno)
+	}
+	defer func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0) }()
+	const readCommand = 0
+	submit := func(reads int, last uint32) {
+		var all []*iocb
+		for _, command := range append(slices.Repeat([]uint32{readCommand}, reads), last) {
+			all = append(all, &iocb{command: command, fd: uint32(w.fd), buffer: new(byte), bytes: 1})
+		}
+		n, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, uintptr(len(all)), uintptr(unsafe.Pointer(&all[0])))
+		if int(n) != len(all) {
+			t.Fatalf("submitted %d: %v", n, errno)
+		}
+	}
+	if submit(3, readCommand); w.Err() != nil {
+		t.Fatalf("reads gave %v", w.Err())
+	}
+	for _, reads := range []int{0, maxSubmissions - 1, maxSubmissions} {
+		submit(reads, writeCommand)
+		if !errors.Is(w.Err(), ErrLost) || (other.Err() != nil) != (reads == maxSubmissions) {
+			t.Fatalf("a write after %d reads gave %v, and %v on another mount", reads, w.Err(), other.Err())
+		}
+		w.Restart()
+		testkit.Must(unix.Write(w.fd, []byte("data")))
+		w.expect(t, "after a restart", Begun, Wrote)
+	}
+}
+
+func TestTheProgramsRunOnlyWhileALogIsOpen(t *testing.T) {
+	t.Run("open", func(t *testing.T) {
+		if watch(t).programs.links == nil {
+			t.Error("they are not attached")
+		}
+	})
+	if programs, _ := loaded(); programs != nil && programs.links != nil {
+		t.Error("they are still attached")
 	}
 }

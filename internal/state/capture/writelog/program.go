@@ -75,9 +75,13 @@ type assembler struct {
 }
 
 func (a assembler) program() code {
+	var submissions code
+	if !a.ends {
+		submissions = a.inspectSubmissions()
+	}
 	return slices.Concat(
-		a.chooseCall(), a.findFile(), a.reserve(), a.describe(), a.copyData(), a.submit(), a.countLoss(),
-		label("end"), code{asm.Return()},
+		a.chooseCall(), a.findFile("end"), a.reserve(), a.describe(), a.copyData(), a.submit(), submissions,
+		a.countLoss(), label("end"), code{asm.Return()},
 	)
 }
 
@@ -109,11 +113,11 @@ func (a assembler) argument(i int) code {
 	return slices.Concat(code{asm.Mov.Reg(asm.R0, registersAt)}, follow(a.arguments[i], asm.DWord))
 }
 
-// lookUpDevice puts in R0 what a map has for the file's device, or ends.
-func lookUpDevice(in *ebpf.Map) code {
+// lookUpDevice puts in R0 what a map has for the file's device, or jumps.
+func lookUpDevice(in *ebpf.Map, otherwise string) code {
 	return code{
 		asm.LoadMapPtr(asm.R1, in.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, int32(deviceSlot)),
-		asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "end"),
+		asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, otherwise),
 	}
 }
 
@@ -137,6 +141,9 @@ func (a assembler) chooseCall() code {
 		}
 		cases = slices.Concat(cases, a.argument(call.fileArgument), code{asm.Ja.Label("chosen")})
 	}
+	if !a.ends {
+		jumps = append(jumps, asm.JEq.Imm(asm.R0, unix.SYS_IO_SUBMIT, "io_submit"))
+	}
 	// The kernel ignores the upper half of a call's number, and of a descriptor.
 	lowerHalf := asm.Mov.Reg32(asm.R0, asm.R0)
 	return slices.Concat(
@@ -145,22 +152,23 @@ func (a assembler) chooseCall() code {
 	)
 }
 
-// findFile ends unless the descriptor in R0 can write to a regular file on a watched mount.
-func (a assembler) findFile() code {
+// findFile jumps unless the descriptor in R0 can write to a regular file on a watched mount.
+func (a assembler) findFile(otherwise string) code {
 	const writable = 2 // FMODE_WRITE
 	return slices.Concat(
 		code{keep(descriptorSlot), asm.FnGetCurrentTask.Call()},
 		follow(a.taskFiles, asm.DWord), follow(a.filesTable, asm.DWord), code{keep(fileSlot)},
 		follow(a.tableLength, asm.Word),
-		code{recall(asm.R1, descriptorSlot), asm.JGE.Reg(asm.R1, asm.R0, "end")},
+		code{recall(asm.R1, descriptorSlot), asm.JGE.Reg(asm.R1, asm.R0, otherwise)},
 		read(fileSlot, a.tableFiles, asm.DWord),
 		code{recall(asm.R1, descriptorSlot), asm.LSh.Imm(asm.R1, 3), asm.Add.Reg(asm.R0, asm.R1)},
-		follow(0, asm.DWord), code{asm.JEq.Imm(asm.R0, 0, "end"), keep(fileSlot)},
+		follow(0, asm.DWord), code{asm.JEq.Imm(asm.R0, 0, otherwise), keep(fileSlot)},
 		follow(a.fileInode, asm.DWord), code{keep(inodeSlot)},
-		follow(a.inodeMode, asm.Half), code{asm.And.Imm(asm.R0, unix.S_IFMT), asm.JNE.Imm(asm.R0, unix.S_IFREG, "end")},
+		follow(a.inodeMode, asm.Half),
+		code{asm.And.Imm(asm.R0, unix.S_IFMT), asm.JNE.Imm(asm.R0, unix.S_IFREG, otherwise)},
 		read(inodeSlot, a.inodeSuper, asm.DWord), follow(a.superDevice, asm.Word), code{keep(deviceSlot)},
-		lookUpDevice(a.rings), code{asm.Mov.Reg(ringAt, asm.R0)},
-		read(fileSlot, a.fileMode, asm.Word), code{asm.And.Imm(asm.R0, writable), asm.JEq.Imm(asm.R0, 0, "end")},
+		lookUpDevice(a.rings, otherwise), code{asm.Mov.Reg(ringAt, asm.R0)},
+		read(fileSlot, a.fileMode, asm.Word), code{asm.And.Imm(asm.R0, writable), asm.JEq.Imm(asm.R0, 0, otherwise)},
 	)
 }
 
@@ -169,6 +177,7 @@ func waitingBytes() code {
 }
 
 // reserve takes the record's place in the log, with room for the call's bytes if they can be logged.
+// They are not while the file has a shared mapping through which the app could store.
 func (a assembler) reserve() code {
 	var count code
 	if !a.ends {
@@ -193,7 +202,8 @@ func (a assembler) reserve() code {
 		count,
 		code{recall(asm.R0, callSlot), asm.JEq.Imm(asm.R0, unix.SYS_WRITE, "plain")},
 		code{asm.JNE.Imm(asm.R0, unix.SYS_PWRITE64, "no data")},
-		label("plain"), waitingBytes(), code{asm.JGT.Imm(asm.R0, maxDataBytes, "no data")}, sized,
+		label("plain"), read(inodeSlot, a.inodeMappings, asm.Word), code{asm.JNE.Imm(asm.R0, 0, "no data")},
+		waitingBytes(), code{asm.JGT.Imm(asm.R0, maxDataBytes, "no data")}, sized,
 		label("no data"), code{keep(dataBytesSlot)}, take(0, "lost"), label("reserved"),
 	)
 }
@@ -260,6 +270,6 @@ func (a assembler) submit() code {
 }
 
 func (a assembler) countLoss() code {
-	return slices.Concat(label("lost"), lookUpDevice(a.losses),
+	return slices.Concat(label("lost"), lookUpDevice(a.losses, "end"),
 		code{asm.Mov.Imm(asm.R1, 1), asm.StoreXAdd(asm.R0, asm.R1, asm.DWord)})
 }

@@ -1,0 +1,159 @@
+package capture
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/writelog"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// A log takes 16 MiB, and while any is open every system call on the machine runs two short programs. So a mount opens
+// its log when it becomes busy, and closes it when it is idle again.
+//
+// A log that was opened beneath a running app, or that has lost a record, may lack the beginning of a call that is
+// still running. No file becomes logged until a cut has frozen the app, which shows that all such calls have ended.
+
+const (
+	// A mount is busy once it has had busyCuts in busyTime, and idle once it has had fewer in auditGap.
+	busyCuts, busyTime = 24, time.Second
+	// auditGap is longer than the kernel usually leaves a page dirty.
+	auditGap = 40 * time.Second
+	// A log that has lost a record rests before it is trusted again, for twice as long each time that it soon loses another.
+	minLogRest, maxLogRest = time.Second, 10 * time.Minute
+)
+
+// busyness counts a mount's recent cuts. A Mount's flushMu guards it.
+type busyness struct {
+	since time.Time
+	cuts  int
+}
+
+// prepareLog begins a cut. The caller holds flushMu.
+func (m *Mount) prepareLog(freezer Freezer) error {
+	l, now := &m.fs.log, time.Now()
+	if m.fs.opts.WriteLog == nil {
+		return nil
+	}
+	if m.busy.cuts++; now.Sub(m.busy.since) > busyTime {
+		m.busy = busyness{since: now}
+	}
+	if m.busy.cuts == busyCuts && l.kept.CompareAndSwap(false, true) {
+		go func() { // The kernel takes milliseconds over it.
+			if l.open(m.dir, false) {
+				m.keepLog()
+			}
+		}()
+	}
+	due := false
+	l.with(func() { due = !l.trusted && now.After(l.restsUntil) })
+	if !due {
+		return nil
+	}
+	freezeErr := freezer.Freeze()
+	l.trust(freezeErr)
+	if err := freezer.Thaw(); err != nil {
+		return fmt.Errorf("thaw the app: %w", errors.Join(err, freezeErr))
+	}
+	return nil
+}
+
+// keepLog audits an open log until the mount is idle or closed, and then closes it.
+func (m *Mount) keepLog() {
+	l, tick := &m.fs.log, time.Tick(auditGap)
+	for {
+		cuts := m.cuts.Load()
+		select {
+		case <-m.closing:
+			l.close()
+			return
+		case <-tick:
+		}
+		l.audit(auditGap)
+		if idle := m.cuts.Load()-cuts < busyCuts; idle && !m.fs.opts.AlwaysLog && l.closeIfAudited() {
+			return
+		}
+	}
+}
+
+// open begins the log, and reports whether it could. A mount that cannot have one goes by passes.
+func (l *writeLog) open(dir string, trusted bool) bool {
+	var root unix.Statx_t
+	var log *writelog.Log
+	err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &root) // asks the server nothing
+	if l.fs.err() != nil {
+		return false // The directory may be another mount's by now.
+	} else if err == nil {
+		log, err = l.fs.opts.WriteLog.Watch(root.Dev_major, root.Dev_minor)
+	}
+	if err != nil {
+		l.fs.opts.Logger.Warn("the write log cannot be opened, so cuts flush every file", "error", err)
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.log, l.files, l.trusted = log, map[volume.Inode]*loggedFile{}, trusted
+	l.on.Store(true)
+	l.fs.nodes.relist()
+	go log.OnBursts(l.readBurst)
+	return true
+}
+
+// distrust sends every file back to passes, until the log has rested.
+func (l *writeLog) distrust(why error) {
+	l.sendAllBack()
+	if l.rest = min(max(2*l.rest, minLogRest), maxLogRest); time.Since(l.restsUntil) > maxLogRest {
+		l.rest = minLogRest
+	}
+	l.trusted, l.restsUntil = false, time.Now().Add(l.rest)
+	l.fs.opts.Logger.Info("the write log may lack a call, so cuts flush every file", "for", l.rest, "error", why)
+}
+
+// trust forgets all that the log has said, while the app is frozen.
+func (l *writeLog) trust(freezeErr error) {
+	l.fs.gate.RLock()
+	defer l.fs.gate.RUnlock()
+	l.with(func() {
+		if freezeErr != nil {
+			l.distrust(freezeErr)
+			return
+		}
+		l.log.Restart()
+		for _, f := range l.files {
+			f.running, f.plain, f.dispute = 0, false, nil
+		}
+		l.trusted = true
+	})
+}
+
+// closeIfAudited closes the log unless the kernel has yet to confirm some of its writes. It can be opened again.
+func (l *writeLog) closeIfAudited() (closed bool) {
+	l.fs.gate.RLock()
+	defer l.fs.gate.RUnlock()
+	l.with(func() {
+		for _, f := range l.files {
+			if len(f.unconfirmed) > 0 {
+				return
+			}
+		}
+		l.end()
+		l.kept.Store(false)
+	})
+	return !l.on.Load()
+}
+
+func (l *writeLog) close() { l.with(l.end) }
+
+// end sends every file back to passes, and closes the log.
+func (l *writeLog) end() {
+	l.fs.opts.Logger.Info("the write log is closed", "calls", l.calls.Load(), "fallbacks", l.fallbacks.Load())
+	l.fs.changes.Add(1) // A pass that is under way has left files out.
+	l.fs.nodes.relist()
+	log := l.log
+	l.log, l.files, l.running = nil, nil, 0
+	l.on.Store(false)
+	go func() { _ = log.Close() }() // The kernel takes milliseconds over it, and the process's end does the same.
+}
