@@ -235,11 +235,15 @@ func (r *rig) ChangesSoFar() (uint64, error) {
 	return r.changes.Add(r.cachedChanges.Swap(0)), nil
 }
 
-func (r *rig) Activity() <-chan struct{}                                 { return nil }
-func (r *rig) Changes() uint64                                           { return r.changes.Load() }
-func (r *rig) LastChanged() string                                       { return "file" }
-func (r *rig) LocksDue() bool                                            { return false }
-func (r *rig) Encode(_ *volume.Cut, emit func([]byte, bool) error) error { return emit(nil, true) }
+func (r *rig) Activity() <-chan struct{} { return nil }
+func (r *rig) Changes() uint64           { return r.changes.Load() }
+func (r *rig) LastChanged() string       { return "file" }
+func (r *rig) LocksDue() bool            { return false }
+func (r *rig) Begin(cut *volume.Cut) func(emit func([]byte, bool) error) error {
+	return func(emit func([]byte, bool) error) error { return r.encode(cut, emit) }
+}
+
+func (r *rig) encode(_ *volume.Cut, emit func([]byte, bool) error) error { return emit(nil, true) }
 
 // counter is an app whose state is the number of files that its writes have made.
 // Each is a link to the key of its write.

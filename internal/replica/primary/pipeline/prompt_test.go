@@ -25,11 +25,11 @@ func TestAPromptCutListsTheRunningWritesAndAQuietOneFollows(t *testing.T) {
 		sealed     -> run d
 		commit     -> release b
 		finish c
-		finish d
-		wait 1ms   -> record c, record d, seal promptly
+		wait 1ms   -> record c, record d as running, seal promptly
 		sealed
-		wait 2ms   -> seal quietly
-		sealed empty
+		finish d
+		wait 1ms   -> record d, seal quietly
+		sealed
 		wait 1s`)
 }
 
@@ -54,4 +54,17 @@ func TestNoCutIsPromptInADrainOrOnceTheLogHasEnded(t *testing.T) {
 		finish b   -> record b
 		finish c   -> record c, seal quietly`)
 	}
+}
+
+func TestABurstIsCutOnlyWhileAWriteIsRunningOnALoggedMount(t *testing.T) {
+	play(t, afterAQuietCut+`
+		burst      -> record b as running, record c as running, seal promptly`)
+	play(t, afterAQuietCut+`
+		log off
+		burst
+		wait 1s`)
+	play(t, `
+		log on
+		burst
+		wait 1s`)
 }

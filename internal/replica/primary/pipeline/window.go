@@ -20,6 +20,9 @@ const (
 	minWindowBytes = 4 << 20
 )
 
+// Shippers is how many cuts are encoded at once, so that a small one need not wait for all of a large one's work.
+const Shippers = 3
+
 // maxProposedBytes bounds the uncommitted entries, however large one cut is.
 const maxProposedBytes = 32 << 20
 
