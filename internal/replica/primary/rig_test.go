@@ -95,6 +95,9 @@ type rig struct {
 	changes         atomic.Uint64
 	cachedChanges   atomic.Uint64 // which only a pass over the files finds
 	finishSlow      chan struct{}
+	// The encoding of the next cut waits for slowEncoding, if that is set.
+	slowEncoding atomic.Pointer[chan struct{}]
+	encoded      atomic.Int32
 	// appEnds has the app's end of each stream.
 	appEnds chan net.Conn
 
@@ -239,11 +242,15 @@ func (r *rig) Activity() <-chan struct{} { return nil }
 func (r *rig) Changes() uint64           { return r.changes.Load() }
 func (r *rig) LastChanged() string       { return "file" }
 func (r *rig) LocksDue() bool            { return false }
-func (r *rig) Begin(cut *volume.Cut) func(emit func([]byte, bool) error) error {
-	return func(emit func([]byte, bool) error) error { return r.encode(cut, emit) }
+func (r *rig) Begin(*volume.Cut) func(emit func([]byte, bool) error) error {
+	return func(emit func([]byte, bool) error) error {
+		if wait := r.slowEncoding.Swap(nil); wait != nil {
+			<-*wait
+		}
+		r.encoded.Add(1)
+		return emit(nil, true)
+	}
 }
-
-func (r *rig) encode(_ *volume.Cut, emit func([]byte, bool) error) error { return emit(nil, true) }
 
 // counter is an app whose state is the number of files that its writes have made.
 // Each is a link to the key of its write.
