@@ -256,7 +256,7 @@ func (l *writeLog) leave(inode volume.Inode, isWriteback bool) {
 	})
 }
 
-// canTruncate reports whether a file may stay logged through a truncation, which follows under the same hold of the gate.
+// canTruncate reports whether a file may stay logged through a truncation, made under the same hold of the gate.
 // The kernel has the file locked until it hears the answer. So if no call is running, the log has every write that came
 // before the truncation, and none can come beside it.
 func (l *writeLog) canTruncate(inode volume.Inode) (can bool) {

@@ -22,7 +22,7 @@ const (
 	busyCuts, busyTime = 24, time.Second
 	// auditGap is longer than the kernel usually leaves a page dirty.
 	auditGap = 40 * time.Second
-	// A log that has lost a record rests before it is trusted again, for twice as long each time that it soon loses another.
+	// A log that has lost a record rests before it is trusted again, and twice as long if it soon loses another.
 	minLogRest, maxLogRest = time.Second, 10 * time.Minute
 )
 
