@@ -183,6 +183,10 @@ With `readers: live`, a loop of open, `flock(LOCK_NB)` and close was refused 13 
 file in the background, and the mount waited only 20 ms for that. A second run showed none, so the cause is inferred.
 It waits 500 ms now. Regression test: `TestALockEndsWithCloseThoughTheReleaseIsLate`.
 
+That was still a guess. In an emulated guest on a crowded host, `TestALockIsFreeThoughItsReleaseIsQueuedBehindWriteback`
+was refused its lock, most likely because the writeback before the release outlasted the 500 ms. The grace now also lasts
+until as many requests have been answered as there can be dirty pages.
+
 ## group: a transferee that had missed its peers' return could never be handed the lead
 
 Followers hear when another member stops, but do not talk to each other, so one lost message left that mark for good. With

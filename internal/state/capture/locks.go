@@ -17,6 +17,10 @@ import (
 // grace refuses a free lock on a busy machine; too long a one only delays a refusal.
 const releaseGrace = 500 * time.Millisecond
 
+// requestsBeforeRelease is how much writeback a release can be queued behind: a request for each dirty page.
+// A slow machine takes longer than any fixed grace to answer those, so the grace also lasts that many answers.
+const requestsBeforeRelease = maxDirtyBytes / (4 << 10)
+
 // lockState is what a Mount knows of locks. Its flushMu guards it.
 type lockState struct {
 	// report is as of the last pass's start. While an empty pass starts, the app's
@@ -108,14 +112,15 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 // SetLk serves flock with LOCK_NB. The lock in the way may belong to a file that is
 // closed already, so it refuses only when no release can still be on its way.
 func (fs *fileSystem) SetLk(_ <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	return fs.tryFlock(in, fs.server.Idle)
+	return fs.tryFlock(in, fs.server.Idle, fs.server.Answered)
 }
 
-func (fs *fileSystem) tryFlock(in *fuse.LkIn, idle func() bool) fuse.Status {
+func (fs *fileSystem) tryFlock(in *fuse.LkIn, idle func() bool, answered func() int64) fuse.Status {
 	const recheck = 50 * time.Microsecond
-	giveUp := time.Now().Add(releaseGrace)
+	began, answeredBefore := time.Now(), answered()
 	for {
-		settled := idle() || time.Now().After(giveUp)
+		graceIsOver := time.Since(began) > releaseGrace && answered()-answeredBefore > requestsBeforeRelease
+		settled := idle() || graceIsOver
 		if fs.flock(in) == nil {
 			return fuse.OK
 		} else if settled {

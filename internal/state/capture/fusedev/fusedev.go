@@ -123,6 +123,9 @@ func (d *Device) Idle() bool {
 	return d.poll(unix.POLLIN, 0)&unix.POLLIN == 0 && d.begun.Load() == ended
 }
 
+// Answered counts the requests that have been answered so far, of those that [Device.Idle] waits for.
+func (d *Device) Answered() int64 { return d.ended.Load() }
+
 // poll returns those of the events that have come about, and any failure. It waits for at most so long.
 func (d *Device) poll(events int16, wait time.Duration) (happened int16) {
 	happened = unix.POLLERR
