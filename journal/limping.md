@@ -27,8 +27,8 @@ Each node judges itself, once a second, in `control/limp`. It asks its seven nea
 2. **Most peers must have under a quarter as much.** One that does not answer counts as no better.
 3. **The difference must be beyond chance.** An idle node sends 100 packets in 5 s, so at 5% loss everywhere it often loses one or none. A likelihood ratio of 20,000 is required.
 4. **One bad link blames nobody.** A node leaves out its worst site, and its peers leave out the asker's.
-5. **Trouble that follows the load moves it once.** A primary may fill its own uplink. If a node's trouble began within a minute of a peer's last limping, and that peer has recovered, the node stays for as long as that trouble lasts.
-   The price is that a second, unrelated fault within that minute is ignored too.
+5. **Trouble that follows the load moves it ever more rarely.** A primary may fill its own uplink. If a node's trouble began within a minute of a peer's last limping, and that peer has recovered, the node waits a minute.
+   The next in such a chain waits ten, and the rest an hour. At first the node waited for ever. A soak that strikes one node after another then got no verdicts: a second, unrelated fault looks just the same.
 
 The tests in `control/limp` simulate an hour each of 2, 5, 10 and 30% of both troubles everywhere, and no node limps.
 

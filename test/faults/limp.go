@@ -1,6 +1,7 @@
 package faults
 
-const signLimping = `node=NODE event=node-limping`
+// signLimping does not wait for the verdict, which is put off if another node has just limped.
+const signLimping = `msg="the node is being stalled, or is losing packets" node=NODE\b`
 
 // Faults that leave a node alive, and much worse than the others.
 var (

@@ -17,11 +17,17 @@ import (
 // RecoverAfter is how long trouble must stay away to be over.
 const RecoverAfter = time.Minute
 
+// patience is how long a node bears trouble that has already made one, two or more others limp in turn. Such trouble
+// probably follows the load, and would go on with it to any other node. But it may be a new fault.
+var patience = [...]time.Duration{0, time.Minute, 10 * time.Minute, time.Hour}
+
 // Signs is what a node tells another of its own health.
 type Signs struct {
 	Stalls, Losses Windows
 	// LimpedAgo is how long ago it was last found to limp, or nil if it never was.
 	LimpedAgo *time.Duration
+	// Hops is through how many nodes that trouble had come to it.
+	Hops int
 }
 
 // symptom is one kind of trouble.
@@ -52,6 +58,7 @@ type Judge struct {
 	// why is empty until the node is first found to limp. limpedAt is the last time that it was.
 	why      string
 	limpedAt time.Duration
+	hops     int
 }
 
 // Observe takes in a second, and reports whether the node is in trouble. If it is, ask some peers for their
@@ -88,7 +95,7 @@ func (j *Judge) own() Signs {
 func (j *Judge) Signs(now time.Duration, asker id.Site) Signs {
 	signs := Signs{Stalls: windowsOf(j.seconds, stalls), Losses: windowsOf(j.seconds, lossesExceptTo(asker))}
 	if j.why != "" {
-		signs.LimpedAgo = new(now - j.limpedAt)
+		signs.LimpedAgo, signs.Hops = new(now-j.limpedAt), j.hops
 	}
 	return signs
 }
@@ -98,28 +105,30 @@ func (j *Judge) Compare(now time.Duration, peers []Signs) {
 	own := j.own()
 	for _, s := range symptoms {
 		for window, mine := range s.of(own) {
-			better, inherited := 0, false
+			better, hops := 0, 0
 			for _, peer := range peers {
 				theirs := s.of(peer)
 				if theirs[window].clearlyBetter(mine.Count) {
 					better++
 				}
 				recovered := 2*theirs[0].BadSeconds < windowSeconds[0] || theirs[window].clearlyBetter(mine.Count)
-				inherited = inherited || recovered && j.beganAfter(now, peer)
+				if recovered && j.beganAfter(now, peer) {
+					hops = min(max(hops, peer.Hops+1), len(patience)-1)
+				}
 			}
-			if standsOut := s.shows(own, window) && 2*better > len(peers); !standsOut || inherited {
+			standsOut := s.shows(own, window) && 2*better > len(peers)
+			if !standsOut || now-j.troubledSince < patience[hops] {
 				continue
 			}
 			if j.Why(now) == "" {
-				j.why = fmt.Sprintf(s.format, 100*mine.share())
+				j.why, j.hops = fmt.Sprintf(s.format, 100*mine.share()), hops
 			}
 			j.limpedAt = now
 		}
 	}
 }
 
-// beganAfter reports whether this node's trouble began at about the time that a peer last limped. If that peer has
-// recovered, the trouble came here with its load, and would go on with it to any other node.
+// beganAfter reports whether this node's trouble began at about the time that a peer last limped.
 func (j *Judge) beganAfter(now time.Duration, peer Signs) bool {
 	return peer.LimpedAgo != nil && (now-*peer.LimpedAgo-j.troubledSince).Abs() < RecoverAfter
 }

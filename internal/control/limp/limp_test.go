@@ -146,13 +146,15 @@ func TestNobodyLimpsUnlessAMoveWouldHelp(t *testing.T) {
 	}
 }
 
-func TestTroubleThatFollowsTheLoadMovesItOnce(t *testing.T) {
+func TestTroubleThatFollowsTheLoadMovesItEverMoreRarely(t *testing.T) {
 	lossy, stalled := newFleet(t, 5), newFleet(t, 5)
 	lossy.lost = func(from, _ int) float64 { return when(from == lossy.busy, 0.1) }
 	stalled.stalled = func(node int) float64 { return when(node == stalled.busy, 0.5) }
 	for _, f := range []*fleet{lossy, stalled} {
-		if f.run(20 * time.Minute); f.moves != 1 {
-			t.Errorf("the load moved %d times", f.moves)
+		for i, until := range []time.Duration{time.Minute, 11 * time.Minute, 71 * time.Minute, 131 * time.Minute} {
+			if f.run(until - f.now); f.moves != i+1 {
+				t.Errorf("the load moved %d times in %v", f.moves, until)
+			}
 		}
 	}
 }

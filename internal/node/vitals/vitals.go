@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/id"
@@ -24,6 +26,7 @@ const (
 	method     = "node.vitals"
 	askTimeout = 1500 * time.Millisecond
 	maxAsked   = 7
+	warnEvery  = 30 * time.Second
 )
 
 // Config is what a Watch works with.
@@ -66,9 +69,11 @@ func (w *Watch) Run(ctx context.Context) {
 			w.cfg.Logger.Warn("the node cannot tell whether its host stalls it", "error", err)
 		}
 	})
+	warning := rate.Sometimes{Interval: warnEvery}
 	for told, tick := "", time.Tick(time.Second); notify.Await(ctx, tick); {
 		var peers []limp.Signs
 		if troubled := w.observe(); troubled {
+			warning.Do(func() { w.cfg.Logger.Warn("the node is being stalled, or is losing packets") })
 			peers = w.askPeers(ctx)
 		}
 		if why := w.compare(peers); why != told {
