@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	lossyRate = flag.Float64("lossy-rate", 1000, "requests a second in the benchmarks of packet loss")
+	lossyRate = flag.Float64("lossy-rate", requestsPerSecond, "requests a second in the benchmarks of packet loss")
 	lossyRTT  = flag.Duration("lossy-rtt", 80*time.Millisecond, "the round trip between sites in those benchmarks")
 )
 

@@ -43,7 +43,7 @@ and the simulation showed three handovers and three copies for nothing. Now such
 
 ## Results
 
-`make bench-loss BENCHFLAGS='-state-mib 32'`, with five sites 80 ms apart and 1,000 requests/s, on three cores of a busy machine, one run each:
+`make bench-loss BENCHFLAGS='-state-mib 32 -lossy-rate 1000'`, with five sites 80 ms apart and 1,000 requests/s, on three cores of a busy machine, one run each:
 
 | Fault at the primary | Another primary answers after | Writes' median before | From 10 s on |
 |---|---|---|---|

@@ -168,6 +168,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - A handover drops its swap of voters if, during the drain, the floor rises past what the incoming voter has acknowledged. The new primary's first commits
   then wait for distant voters. To try: hold the floor back during a move.
 - A copy that reuses a retained one's blocks must read them all for its delta index before it becomes the primary, which takes 18 s at 8 GiB. Next: index them as they are salvaged.
+- **At the peak, 1% packet loss raises a write's median by 46%,** against a target of a fifth ([the runs](packet-loss.md#congestion-control)). To try: more connections for calls, or parity.
 - **A copy across an ocean takes 1.4 to 1.5 times the link's time,** against a target of 1.3, and longer if its source is a busy primary, since it [yields to losses](repair.md#heeding-loss).
   Most of those come from its own bursts. To try: pace the sender's sockets.
 - A primary whose first stall in 10 minutes lasts over 300 to 450 ms is failed over ([the trade-off](liveness.md#suspecting-a-peer-before-it-is-down)).

@@ -16,7 +16,7 @@ That takes two system calls for each 1,500 bytes, acknowledgements included, whe
 
 Linux's BBR pauses once its least round trip is 10 s old. Switching a socket to another algorithm and back starts that clock again, and keeps the congestion window.
 
-`make bench-loss BENCHFLAGS='-state-mib 32 -length 12s'`, with five sites 80 ms apart and 1,000 requests/s, on three cores of a busy machine, one run each. Writes' p50 / p99 in ms:
+`make bench-loss BENCHFLAGS='-state-mib 32 -length 12s -lossy-rate 1000'`, with five sites 80 ms apart and 1,000 requests/s, on three cores of a busy machine, one run each. Writes' p50 / p99 in ms:
 
 | | No loss | 1% on every link |
 |---|---|---|
@@ -28,7 +28,15 @@ Linux's BBR pauses once its least round trip is 10 s old. Switching a socket to 
 We expected the restart to cure only the pause, and the median under loss to stay a sixth higher. It cured that too. The likely reason is that BBR starts with a pacing rate of nearly three windows in a round trip,
 so a burst after a loss is not held to the connection's mean rate. That was not traced.
 
-A lost packet still holds up all that follows it on its connection, for a round trip or two. That is the p99. Sending each message twice, or with parity, could cure it, and was not built.
+At the main job's peak of 6,000 requests/s, with `-state-mib 256 -length 11s`, on a quiet machine of 32 cores, three runs each in turn:
+
+| | No loss, p50 / p99 | 1% on every link |
+|---|---|---|
+| CUBIC (the commit "socket: use CUBIC between nodes, for comparison") | 173–174 / 196–198 | Most writes get no answer. |
+| **BBR, restarted every 5 s** | 172–176 / 190–218 | 253–254 / 410–426 |
+
+**So at the peak the median grows by 44 to 47%, against a target of a fifth.** That is one round trip. A lost packet holds up all that follows it on its connection until it has been sent again,
+and a connection that carries 100 packets in a round trip nearly always has such a gap. No congestion control can change that. Spreading calls over more connections, or sending parity, could. Neither was built.
 
 ## What it may cost
 
