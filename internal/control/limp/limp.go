@@ -53,6 +53,7 @@ func (s symptom) shows(own Signs, window int) bool {
 // Judge judges one node, the caller's own. The zero Judge is ready to use. It is not safe for concurrent use.
 type Judge struct {
 	seconds []Second
+	own     Signs // sums them up
 	// troubledSince is when the present spell of trouble began, and troubledUntil when it will be over.
 	troubledSince, troubledUntil time.Duration
 	// why is empty until the node is first found to limp. limpedAt is the last time that it was.
@@ -65,10 +66,10 @@ type Judge struct {
 // [Judge.Signs] and call [Judge.Compare].
 func (j *Judge) Observe(now time.Duration, second Second) (troubled bool) {
 	j.seconds = append(j.latest(windowSeconds[len(windowSeconds)-1]-1), second)
-	own := j.own()
+	j.own = j.sumUp()
 	for _, s := range symptoms {
 		for window := range windowSeconds {
-			troubled = troubled || s.shows(own, window)
+			troubled = troubled || s.shows(j.own, window)
 		}
 	}
 	if troubled {
@@ -82,11 +83,11 @@ func (j *Judge) Observe(now time.Duration, second Second) (troubled bool) {
 
 func (j *Judge) latest(n int) []Second { return j.seconds[max(0, len(j.seconds)-n):] }
 
-// own leaves out the losses to one site, which may be that site's fault, or its link's.
-func (j *Judge) own() Signs {
+// sumUp leaves out the losses to one site, which may be that site's fault, or its link's.
+func (j *Judge) sumUp() Signs {
 	own := Signs{Stalls: windowsOf(j.seconds, stalls)}
 	for i, length := range windowSeconds {
-		own.Losses[i] = windowsOf(j.latest(length), lossesExceptTo(worstSite(j.latest(length))))[i]
+		own.Losses[i] = windowOf(j.latest(length), lossesExceptTo(worstSite(j.latest(length))))
 	}
 	return own
 }
@@ -102,9 +103,8 @@ func (j *Judge) Signs(now time.Duration, asker id.Site) Signs {
 
 // Compare finds that the node limps if most of the peers do clearly better. One that did not answer has zero Signs.
 func (j *Judge) Compare(now time.Duration, peers []Signs) {
-	own := j.own()
 	for _, s := range symptoms {
-		for window, mine := range s.of(own) {
+		for window, mine := range s.of(j.own) {
 			better, hops := 0, 0
 			for _, peer := range peers {
 				theirs := s.of(peer)
@@ -116,7 +116,7 @@ func (j *Judge) Compare(now time.Duration, peers []Signs) {
 					hops = min(max(hops, peer.Hops+1), len(patience)-1)
 				}
 			}
-			standsOut := s.shows(own, window) && 2*better > len(peers)
+			standsOut := s.shows(j.own, window) && 2*better > len(peers)
 			if !standsOut || now-j.troubledSince < patience[hops] {
 				continue
 			}

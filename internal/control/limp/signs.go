@@ -39,16 +39,20 @@ type Windows [len(windowSeconds)]Window
 
 func windowsOf(latestLast []Second, count func(Second) Count) (windows Windows) {
 	for i, length := range windowSeconds {
-		w := &windows[i]
-		for _, second := range latestLast[max(0, len(latestLast)-length):] {
-			c := count(second)
-			if w.Count = w.Plus(c); c.Bad > 0 {
-				w.BadSeconds++
-			}
-		}
-		w.Bad = max(w.Bad, 0) // A packet that was counted as lost before the window may have turned up in it.
+		windows[i] = windowOf(latestLast[max(0, len(latestLast)-length):], count)
 	}
 	return windows
+}
+
+func windowOf(seconds []Second, count func(Second) Count) (w Window) {
+	for _, second := range seconds {
+		c := count(second)
+		if w.Count = w.Plus(c); c.Bad > 0 {
+			w.BadSeconds++
+		}
+	}
+	w.Bad = max(w.Bad, 0) // A packet that was counted as lost before the window may have turned up in it.
+	return w
 }
 
 func stalls(s Second) Count { return s.Stalls }
