@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -123,6 +124,12 @@ func (c *Client) pick(ctx context.Context, except []string) (string, error) {
 
 func noNodeAnswers(ctx context.Context, failure error) error {
 	return cmp.Or[error](ctx.Err(), errorf(Unavailable, "no node of the cluster answers; is it up? (%v)", failure))
+}
+
+// Arch returns the CPU for which the cluster needs images, or this machine's if the cluster does not say.
+func (c *Client) Arch(ctx context.Context) (string, error) {
+	fitness, err := ask[Fitness](ctx, c, "GET", "/v1/fitness", nil)
+	return cmp.Or(fitness.Arch, runtime.GOARCH), err
 }
 
 func (f Fitness) rank() int {

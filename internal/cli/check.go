@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -116,7 +117,7 @@ func unpackImage(ctx context.Context, file specFile, dir string) (*image.Image, 
 	if err != nil {
 		return nil, err
 	}
-	digest, packed, discard, err := file.packImage(ctx, io.Discard)
+	digest, packed, discard, err := file.packImage(ctx, runtime.GOARCH, io.Discard)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/container/image"
-	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/tarball"
@@ -40,25 +39,13 @@ func readSpec(path string) (specFile, error) {
 	return specFile{declared, path, string(text)}, err
 }
 
-// imageRef resolves a relative path against the spec's directory, and leaves a
-// registry reference as it is.
-func (f specFile) imageRef(ref string) string {
-	beside, err := filepath.Abs(filepath.Join(filepath.Dir(f.path), ref))
-	if err == nil && !filepath.IsAbs(ref) && (image.LooksLikePath(ref) || disk.Exists(beside)) {
-		return beside
-	}
-	return ref
-}
-
 // packImage packs the images of all containers into a temporary file, and also writes their bytes to meter. The file is
 // needed because the digest is known only once everything has been read, and must be sent before the images.
-func (f specFile) packImage(ctx context.Context, meter io.Writer) (digest string, packed *io.SectionReader, discard func(), err error) {
-	sidecars := map[string]string{}
-	for _, sidecar := range f.Sidecars {
-		sidecars[sidecar.Name] = f.imageRef(sidecar.Image)
-	}
+func (f specFile) packImage(
+	ctx context.Context, arch string, meter io.Writer,
+) (digest string, packed *io.SectionReader, discard func(), err error) {
 	packed, discard, err = setAside(func(w io.Writer) (err error) {
-		digest, err = image.Pack(ctx, f.imageRef(f.Image), sidecars, io.MultiWriter(w, meter))
+		digest, err = image.PackSpec(ctx, f.Spec, filepath.Dir(f.path), arch, io.MultiWriter(w, meter))
 		return err
 	})
 	return digest, packed, discard, err
@@ -66,7 +53,7 @@ func (f specFile) packImage(ctx context.Context, meter io.Writer) (digest string
 
 // unusableImage reports why the images could not be packed or unpacked.
 func (f specFile) unusableImage(err error) error {
-	if len(f.Sidecars) > 0 {
+	if len(f.Sidecars)+len(f.Files) > 0 {
 		return fmt.Errorf("the images of %s cannot be used: %w", f.path, err)
 	}
 	return fmt.Errorf("the image %s cannot be used: %w", f.Image, err)
@@ -174,7 +161,11 @@ func (f specFile) advice(deployed admin.Deployed) string {
 }
 
 func deploy(ctx context.Context, client *admin.Client, file specFile, request admin.Deployment, importDir string, progress *display) (admin.Deployed, error) {
-	digest, packed, discard, err := file.packImage(ctx, progress.meter("reading the image", 0))
+	arch, err := client.Arch(ctx)
+	if err != nil {
+		return admin.Deployed{}, err
+	}
+	digest, packed, discard, err := file.packImage(ctx, arch, progress.meter("reading the image", 0))
 	if err != nil {
 		return admin.Deployed{}, file.unusableImage(err)
 	}

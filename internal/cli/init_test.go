@@ -40,7 +40,7 @@ func TestInitWritesASpecThatFindsItsImage(t *testing.T) {
 	if file.Name != "my-shop" || file.Port != 8080 || file.State.String() != "/var/lib/shop" || file.Command != nil || file.Reads != nil {
 		t.Errorf("the spec is:\n%s", file.text)
 	}
-	if ref := file.imageRef(file.Image); ref != sh.path("My_Shop.tar") {
+	if ref := image.Resolve("specs", file.Image); ref != sh.path("My_Shop.tar") {
 		t.Errorf("the spec's image is %q, %v", ref, err)
 	}
 	sh.run("init My_Shop.tar -o specs/other.yaml", exitFailed, "exists already")

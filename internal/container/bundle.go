@@ -59,6 +59,15 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 			return err
 		}
 	}
+	if len(config.Files) > 0 {
+		const flags = unix.MOUNT_ATTR_NOSYMFOLLOW | unix.MOUNT_ATTR_RDONLY
+		if err := u.mountShifted(config.FileSource.Root, b.path("files"), flags); err != nil {
+			return err
+		}
+	}
+	if err := b.provideMtab(config, u); err != nil {
+		return err
+	}
 	if err := errors.Join(u.mountShifted(config.Image.Root, b.path("image"), 0), b.provideTmp(config, u)); err != nil {
 		return err
 	}
@@ -71,11 +80,24 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 
 // etcFiles returns the files that cover the image's own in /etc.
 func (c *Container) etcFiles() map[string]string {
-	files := map[string]string{"hosts": fmt.Sprintf("127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n127.0.0.1\t%s\n", strings.Join(c.hostnames(), " "))}
-	if c.config.Outbound {
-		files["resolv.conf"] = outbound.ResolvConf
+	const hosts = "127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n127.0.0.1\t%s\n"
+	return map[string]string{
+		"hosts":       fmt.Sprintf(hosts, strings.Join(c.hostnames(), "\n127.0.0.1\t")),
+		"hostname":    c.config.hostname() + "\n",
+		"resolv.conf": outbound.ResolvConf, // without an outbound network, each query is refused at once
 	}
-	return files
+}
+
+// provideMtab makes the link by which df and mount find what is mounted, unless the image has its own.
+func (b bundle) provideMtab(config Config, u users) error {
+	var etc unix.Stat_t
+	hasEtc := unix.Lstat(filepath.Join(config.Image.Root, "etc"), &etc) == nil && etc.Mode&unix.S_IFMT == unix.S_IFDIR
+	if !hasEtc || unix.Lstat(filepath.Join(config.Image.Root, "etc/mtab"), new(unix.Stat_t)) == nil {
+		return nil
+	}
+	dir, link := b.path("upper/etc"), b.path("upper/etc/mtab")
+	return errors.Join(makeDir(dir, fs.FileMode(etc.Mode).Perm()), u.give(dir, int(etc.Uid), int(etc.Gid)),
+		os.Symlink("/proc/mounts", link), u.give(link, 0, 0))
 }
 
 // provideTmp serves images built from scratch, and those that lost /tmp's mode.
@@ -88,7 +110,7 @@ func (b bundle) provideTmp(config Config, u users) error {
 
 // divideScratch makes the scratch directories, on the disk that has been mounted for them.
 func (b bundle) divideScratch(config Config, u users) error {
-	user := config.Image.User
+	user := config.user()
 	for i := range config.Scratch {
 		// Open to all, since an app that starts as root may become anyone.
 		if err := errors.Join(makeDir(b.scratch(i), 0o777), u.give(b.scratch(i), user.UID, user.GID)); err != nil {
@@ -125,13 +147,26 @@ func (b bundle) mounts(config Config, etcFiles map[string]string) []specs.Mount 
 	for name := range etcFiles {
 		mounts = append(mounts, bind(b.path(name), "/etc/"+name))
 	}
+	var binds []specs.Mount
+	bindFrom := func(tree string, dir Directory, readOnly bool) {
+		mount := bind(filepath.Join(b.path(tree), dir.Source), dir.Target)
+		if readOnly {
+			mount.Options = append(mount.Options, "ro")
+		}
+		binds = append(binds, mount)
+	}
 	for _, dir := range config.State {
-		mounts = append(mounts, bind(filepath.Join(b.path("state"), dir.Source), dir.Target))
+		bindFrom("state", dir, dir.ReadOnly)
 	}
-	for i, dir := range slices.Sorted(slices.Values(config.Scratch)) { // parents first
-		mounts = append(mounts, bind(b.scratch(i), dir))
+	for _, file := range config.Files {
+		bindFrom("files", file, true)
 	}
-	return mounts
+	for i, dir := range slices.Sorted(slices.Values(config.Scratch)) {
+		binds = append(binds, bind(b.scratch(i), dir))
+	}
+	parentsFirst := func(x, y specs.Mount) int { return strings.Compare(x.Destination, y.Destination) }
+	slices.SortStableFunc(binds, parentsFirst)
+	return append(mounts, binds...)
 }
 
 // remove takes the bundle, with all that is mounted in it, out of the node's

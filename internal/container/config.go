@@ -14,6 +14,7 @@ import (
 	"github.com/opencontainers/runc/libcontainer/configs"
 	"github.com/opencontainers/runc/libcontainer/specconv"
 	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/image"
 )
@@ -23,11 +24,19 @@ const (
 	maxHostnameBytes = 63
 )
 
-// capabilities are what entry points commonly need in order to hand files to an
-// account and become it.
-var capabilities = []string{
-	"CAP_CHOWN", "CAP_DAC_OVERRIDE", "CAP_FOWNER", "CAP_FSETID", "CAP_KILL",
-	"CAP_NET_BIND_SERVICE", "CAP_SETGID", "CAP_SETUID",
+// capabilities returns Docker's default ones, as far as they leave the machine and other tenants safe.
+func (c *Container) capabilities() []string {
+	granted := []string{
+		"CAP_AUDIT_WRITE", "CAP_CHOWN", "CAP_DAC_OVERRIDE", "CAP_FOWNER", "CAP_FSETID", "CAP_KILL",
+		"CAP_NET_BIND_SERVICE", "CAP_SETFCAP", "CAP_SETGID", "CAP_SETPCAP", "CAP_SETUID", "CAP_SYS_CHROOT",
+	}
+	if c.users != 0 { // In a user namespace this makes no device, but a program that asks to keep it does not fail.
+		granted = append(granted, "CAP_MKNOD")
+	}
+	if c.config.Tenant == "" { // Nothing counts what a tenant's raw sockets would hold.
+		granted = append(granted, "CAP_NET_RAW")
+	}
+	return granted
 }
 
 // Config says what to run.
@@ -43,6 +52,20 @@ type Config struct {
 	StopSignal string
 	// Env adds to the image's environment and overrides it.
 	Env map[string]string
+	// User and WorkingDir, if set, replace the image's.
+	User       *image.User
+	WorkingDir string
+	// Init runs the command as the child of a process that passes signals on to it, and waits for orphans.
+	Init bool
+	// Aliases are more names for it in /etc/hosts, its own and that of the containers in its network.
+	Aliases []string
+	// HealthCheck, if it has a command, must pass before the next container starts. CheckOutput gets what it prints
+	// when it fails.
+	HealthCheck HealthCheck
+	CheckOutput io.Writer
+	// Files are files and directories of FileSource that the container sees read-only.
+	Files      []Directory
+	FileSource *image.Image
 	// StateSource, if set, is the directory of the node that State is taken from.
 	// If it is a FUSE mount, it must allow other users and mapped IDs.
 	StateSource string
@@ -50,7 +73,7 @@ type Config struct {
 	// Scratch lists absolute paths that are covered by empty directories on a disk
 	// of their own. Missing mount points are created.
 	Scratch []string
-	// Sidecars start before the container, in this order.
+	// Sidecars start in this order.
 	Sidecars []Sidecar
 	// RetryUntilReady starts an app that has sidecars, or any sidecar but the first, again if it exits, and leaves the others running, until [Container.Ready] is called.
 	RetryUntilReady bool
@@ -76,7 +99,8 @@ type Directory struct {
 	// may be a symbolic link. With user namespaces the kernel sees to that, and otherwise only the caller.
 	Source string
 	// Target is its absolute path in the container.
-	Target string
+	Target   string
+	ReadOnly bool
 }
 
 func (c Config) check() error {
@@ -92,6 +116,11 @@ func (c Config) check() error {
 			return fmt.Errorf("the state directory %q must be an absolute path below the root, and come from inside its source", dir.Target)
 		}
 	}
+	for _, file := range c.Files {
+		if !isBelowRoot(file.Target) || c.FileSource == nil || !existsWithoutLinks(c.FileSource.Root, file.Source) {
+			return fmt.Errorf("the release was packed without the file %s; deploy it from the spec that names that", file.Target)
+		}
+	}
 	for _, dir := range c.Scratch {
 		if !isBelowRoot(dir) {
 			return fmt.Errorf("the scratch directory %q must be an absolute path below the root", dir)
@@ -104,6 +133,20 @@ func (c Config) check() error {
 	}
 	return nil
 }
+
+// existsWithoutLinks reports whether a path leads to something inside root, by way of no symbolic link.
+func existsWithoutLinks(root, name string) bool {
+	dir, err := unix.Open(root, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = unix.Close(dir) }()
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
+	file, err := unix.Openat2(dir, name, &how)
+	return err == nil && unix.Close(file) == nil
+}
+
+func (c Config) user() image.User { return *cmp.Or(c.User, &c.Image.User) }
 
 func (c Config) args() []string {
 	if len(c.Command) > 0 {
@@ -127,7 +170,7 @@ func (c Config) hostname() string {
 
 func (c Config) process() *libcontainer.Process {
 	// Where a name is repeated, libcontainer keeps the last.
-	env := []string{"PATH=" + defaultPath, "HOME=" + cmp.Or(c.Image.User.Home, "/"), "HOSTNAME=" + c.hostname()}
+	env := []string{"PATH=" + defaultPath, "HOME=" + cmp.Or(c.user().Home, "/"), "HOSTNAME=" + c.hostname()}
 	env = append(env, c.Image.Env...)
 	for _, name := range slices.Sorted(maps.Keys(c.Env)) {
 		env = append(env, name+"="+c.Env[name])
@@ -138,10 +181,10 @@ func (c Config) process() *libcontainer.Process {
 		Init:             true,
 		Args:             c.args(),
 		Env:              env,
-		Cwd:              filepath.Join("/", c.Image.WorkingDir),
-		UID:              c.Image.User.UID,
-		GID:              c.Image.User.GID,
-		AdditionalGroups: c.Image.User.Groups,
+		Cwd:              filepath.Join("/", cmp.Or(c.WorkingDir, c.Image.WorkingDir)),
+		UID:              c.user().UID,
+		GID:              c.user().GID,
+		AdditionalGroups: c.user().Groups,
 		LogLevel:         "2", // errors, which come back through Start
 	}
 }
@@ -172,8 +215,9 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		score, linux.Sysctl["net.ipv4.tcp_rmem"], linux.Sysctl["net.ipv4.tcp_wmem"] = tenantOOMScore, tenantBuffers, tenantBuffers
 	}
 	linux.Resources.Devices = []specs.LinuxDeviceCgroup{{Allow: false, Access: "rwm"}} // specconv adds null, zero and the like
+	capabilities := c.capabilities()
 	granted := &specs.LinuxCapabilities{Bounding: capabilities}
-	if config.Image.User.UID == 0 {
+	if config.user().UID == 0 {
 		granted.Effective, granted.Permitted = capabilities, capabilities
 	}
 	converted, err := specconv.CreateLibcontainerConfig(&specconv.CreateOpts{

@@ -55,13 +55,18 @@ type Container struct {
 
 	// pid is that of process, for those who may look while it is being replaced.
 	pid atomic.Int64
+	// commandPid is the same, until an init process has started the command and said so in initReport.
+	commandPid atomic.Int64
+	initReport *os.File
 	// executing is held while process is being let run or replaced, and hadItsTurn is set from the first time.
 	executing  sync.Mutex
 	hadItsTurn atomic.Bool
 
 	// Only a sidecar has these.
 	app  *Container
-	port int
+	role Role
+	// succeeded is set once a job has exited with status 0.
+	succeeded atomic.Bool
 
 	// Only an app has these.
 	sidecars   []*Container
@@ -145,7 +150,7 @@ func (c *Container) createAll() (err error) {
 	if c.network, err = os.Open(c.namespace("net")); err != nil {
 		return err
 	}
-	if err := inNetwork(c.network, routeToNode); err != nil || len(c.sidecars) == 0 {
+	if err := inNetwork(c.network, setUpNetwork); err != nil || len(c.sidecars) == 0 {
 		return err
 	}
 	if c.owner == nil {
@@ -203,7 +208,7 @@ func (c *Container) spawn() error {
 	// Setting up touches the state directory, and so can hang with it.
 	watchdog := time.AfterFunc(startTimeout, func() { _ = c.killProcesses() })
 	defer watchdog.Stop()
-	err = c.startProcess(process)
+	err = c.startFirst(process)
 	_ = input.Close()
 	if err != nil {
 		_ = output.Close()
@@ -212,6 +217,7 @@ func (c *Container) spawn() error {
 	c.process, c.output = process, output
 	pid, _ := process.Pid() // it fails only for a process that was never started
 	c.pid.Store(int64(pid))
+	c.commandPid.Store(int64(pid))
 	c.faults.follow(pid, faultPoint)
 	c.exits.follow(c.runtime.cgroup.Child(c.ownGroup))
 	// Libcontainer begins each later process in this directory of the node's, and the bundle will be gone by then.
@@ -251,10 +257,15 @@ func (c *Container) Run() error {
 			return fmt.Errorf("count its sockets: %w", err)
 		}
 	}
-	if len(c.sidecars) == 0 {
+	if !c.startsInSteps() {
 		return c.execute()
 	}
-	c.fate.await(errors.New("the sidecars are starting"))
+	c.fate.mu.Lock()
+	c.fate.retrying, c.fate.awaited = c.retries(), errors.New("the containers are starting")
+	if c.hasLaterSteps() {
+		c.fate.awaitedLater = c.fate.awaited
+	}
+	c.fate.mu.Unlock()
 	c.tidying.Go(func() {
 		if err := c.executeInOrder(); err != nil {
 			c.fate.blame(err)
@@ -269,6 +280,11 @@ func (c *Container) assemble(config Config) (err error) {
 	if c.tenant != nil {
 		if err := config.Image.Uncache(); err != nil {
 			return fmt.Errorf("drop its image from the node's cache: %w", err)
+		}
+	}
+	if c.tenant != nil && len(config.Files) > 0 {
+		if err := config.FileSource.Uncache(); err != nil {
+			return fmt.Errorf("drop its files from the node's cache: %w", err)
 		}
 	}
 	if err := c.bundle.create(config, c.etcFiles(), c.users); err != nil {
@@ -294,6 +310,11 @@ func (c *Container) execute() error {
 	if err := c.inner.Exec(); err != nil {
 		return err
 	}
+	if c.config.Init {
+		if err := c.findCommand(); err != nil {
+			return fmt.Errorf("find the command of its init process: %w", err)
+		}
+	}
 	if !c.retries() {
 		c.tidying.Go(c.removeBundle) // the app need not wait for the kernel's grace period
 	}
@@ -310,12 +331,20 @@ func (c *Container) removeBundle() {
 func (c *Container) wait() {
 	var copying sync.WaitGroup
 	var exit error
+	var finished bool
 	for pause := firstRetryPause; ; pause = min(2*pause, maxRetryPause) {
 		copying.Go(func() {
 			c.copyOutput(cmp.Or(c.config.Output, io.Discard), c.output)
 			_ = c.output.Close()
 		})
-		if exit = c.waitForExit(); !c.retries() || !c.hadItsTurn.Load() || !c.fate.beginRetry(exit) {
+		exit = c.waitForExit()
+		if end, ok := errors.AsType[*ExitError](exit); ok && c.role.Job {
+			finished = end.Code == 0 && c.hadItsTurn.Load()
+		}
+		if finished {
+			break
+		}
+		if !c.retries() || !c.hadItsTurn.Load() || !c.fate.beginRetry(exit) {
 			break
 		}
 		copying.Wait()
@@ -323,12 +352,13 @@ func (c *Container) wait() {
 			break
 		}
 	}
-	if c.app == nil || !c.fate.stopping.Load() { // a sidecar that was told to end is not the cause
+	if toldToEnd := c.app != nil && c.fate.stopping.Load(); !toldToEnd && !finished {
 		c.fate.blame(exit)
 	}
 	copying.Wait()
 	c.tellOfOverdraft()
-	if close(c.exited); c.fate.ended() {
+	c.succeeded.Store(finished)
+	if close(c.exited); c.fate.ended() && !finished {
 		_ = c.killProcesses() // Close tries again and reports
 	}
 }
@@ -416,6 +446,7 @@ func (c *Container) Close() error {
 
 func (c *Container) release() (err error) {
 	defer c.runtime.forget(c)
+	c.tidying.Wait() // The start may still be using any of the containers.
 	err = c.endCopiers()
 	for _, each := range c.all() {
 		err = errors.Join(err, each.releaseOwn())
@@ -435,6 +466,7 @@ func (c *Container) releaseOwn() error {
 	_ = c.owner.Close()
 	_ = c.abort.Close()
 	_ = c.upper.Close()
+	_ = c.initReport.Close()
 	// The kernel takes its time over these, and a successor may be waiting.
 	c.runtime.releasing.Go(func() {
 		if c.trap != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"log/slog"
@@ -117,7 +118,7 @@ func TestTheImagesSettingsApply(t *testing.T) {
 	config := probe("self", "", "env", "A", "env", "B", "write", "/tmp/a", "write", "/dev/shm/a", "write", "/dev/stdout")
 	config.Image.Env, config.Env = []string{"A=image", "B=image"}, map[string]string{"B": "spec"}
 	config.Image.User, config.Image.WorkingDir = image.User{UID: 7, GID: 8}, "/srv"
-	wantOutput(t, config, "1 7 8 /srv shop-1 1 image spec written")
+	wantOutput(t, config, "1 7 8 /srv shop-1 3 image spec written")
 
 	config.Command = []string{"/probe", "say", "replaced", "exit", "3"}
 	if got, exit := run(t, config); got != "replaced" || exit != (ExitError{Code: 3}) {
@@ -140,7 +141,16 @@ func TestOnlyStateOutlivesAContainer(t *testing.T) {
 
 func TestPrivilegesAreFew(t *testing.T) {
 	status, _ := run(t, probe("read", "/proc/self/status", "read", "/etc/hosts"))
-	for _, want := range []string{"NoNewPrivs: 1", "CapEff: 00000000000004fb", "127.0.0.1 shop-1"} {
+	const dockersDefault = 0xa80425fb
+	granted := dockersDefault
+	if !newRuntime(t, t.TempDir()).namespaced {
+		granted &^= 1 << unix.CAP_MKNOD
+	}
+	tenants, _ := run(t, of("acme", "read", "/proc/self/status"))
+	if !strings.Contains(tenants, fmt.Sprintf("CapBnd: %016x", granted&^(1<<unix.CAP_NET_RAW))) {
+		t.Errorf("a tenant has %s", tenants)
+	}
+	for _, want := range []string{"NoNewPrivs: 1", fmt.Sprintf("CapEff: %016x", granted), "127.0.0.1 shop-1"} {
 		if !strings.Contains(status, want) {
 			t.Errorf("%q is not in %s", want, status)
 		}

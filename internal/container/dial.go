@@ -11,11 +11,32 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/container/outbound"
 )
 
 // The node's connections come from these addresses, because many apps trust whoever connects from
 // their loopback. RFC 7335 keeps the first for addresses that never leave a host, and RFC 6666 the second for none at all.
 var nodeAddress4, nodeAddress6 = net.ParseIP("192.0.0.3").To4(), net.ParseIP("100::3")
+
+// setUpNetwork gives the calling thread's network an eth0 with a private address, without which some servers will
+// not start. It is one end of a pair, as Docker's is, but the other end is in the same network and leads nowhere.
+func setUpNetwork() error {
+	pair := netlink.NewVeth(netlink.LinkAttrs{Name: "eth0", NumTxQueues: 1, NumRxQueues: 1})
+	pair.PeerName = "nowhere"
+	if err := netlink.LinkAdd(pair); err != nil {
+		return fmt.Errorf("add an interface (the kernel needs veth): %w", err)
+	}
+	for _, end := range []netlink.Link{&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: pair.PeerName}}, pair} {
+		const noLinkLocalAddress = 1                               // IN6_ADDR_GEN_MODE_NONE
+		_ = netlink.LinkSetIP6AddrGenMode(end, noLinkLocalAddress) // the kernel may have no IPv6
+		if err := netlink.LinkSetUp(end); err != nil {
+			return fmt.Errorf("turn on an interface: %w", err)
+		}
+	}
+	own := &netlink.Addr{IPNet: netlink.NewIPNet(outbound.Self.AsSlice())}
+	return errors.Join(netlink.AddrAdd(pair, own), routeToNode())
+}
 
 // routeToNode lets the calling thread's network answer those addresses, without giving them to any interface.
 func routeToNode() error {
@@ -28,7 +49,7 @@ func routeToNode() error {
 	return add(nodeAddress4)
 }
 
-// Dial connects to a TCP port on the container's loopback, over IPv4 or else IPv6.
+// Dial connects to a TCP port on the container's loopback, over IPv4 or else IPv6, or else on its own address.
 // While the listener's queue is full it waits, until ctx ends.
 func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
 	if groups := c.hangUpGroups(); len(groups) > 0 {
@@ -44,6 +65,9 @@ func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
 			if failure, ok := errors.AsType[net.Error](err6); err6 == nil || ok && failure.Timeout() { // It listens there, perhaps with a full queue.
 				conn, err = six, err6
 			}
+		}
+		if errors.Is(err, unix.ECONNREFUSED) {
+			conn, err = c.handshakes.dial(ctx, from4, netip.AddrPortFrom(outbound.Self, uint16(port)))
 		}
 		return err
 	})

@@ -99,14 +99,15 @@ func (p *Process) start() (err error) {
 	if p.in.fate.ending() {
 		return errEnded
 	}
-	if p.report, err = reaper.Prepare(p.inner); err != nil {
-		return err
+	if p.in.succeeded.Load() {
+		return fmt.Errorf("%s has finished its job", p.in.title())
 	}
-	for _, theirs := range p.inner.ExtraFiles {
-		defer func() { _ = theirs.Close() }() // the reaper has its own copy
+	watchdog := time.AfterFunc(enterTimeout, p.killAll)
+	p.report, err = p.in.startUnderReaper(p.inner)
+	if fired := !watchdog.Stop(); fired && err != nil {
+		return fmt.Errorf("it did not start within %v, so the container may be short of CPU: %w", enterTimeout, err)
 	}
-	defer time.AfterFunc(enterTimeout, p.killAll).Stop()
-	return p.in.startProcess(p.inner)
+	return err
 }
 
 func (p *Process) startOnPipes(command Command, start func() error) error {

@@ -15,11 +15,16 @@ import (
 // The pause before an app is started again doubles each time. A failover waits for it.
 const firstRetryPause, maxRetryPause = 20 * time.Millisecond, time.Second
 
-// Ready ends the time in which [Config.RetryUntilReady] starts containers again. It fails, and
-// changes nothing, if [Container.Awaited] has an error.
+// Ready ends the time in which [Config.RetryUntilReady] starts containers again. Call it when the app
+// answers, until it succeeds. It fails while [Container.Awaited] has an error, and until the app's health check
+// has passed and the sidecars that follow the app are ready.
 func (c *Container) Ready() error {
+	c.fate.appAnswers.Store(true)
 	c.fate.mu.Lock()
 	defer c.fate.mu.Unlock()
+	if c.fate.awaitedLater != nil {
+		return cmp.Or(c.fate.unready(), c.fate.awaitedLater)
+	}
 	if c.fate.unready() == nil && c.fate.retrying && c.fate.cause == nil {
 		c.fate.retrying = false
 		for _, each := range c.all() {
@@ -45,10 +50,13 @@ func (c *Container) SteadyFor() time.Duration {
 	return time.Since(c.fate.lastStart)
 }
 
-// retries is for all but the first to start, which has nothing to wait for.
+// retries is for all but a sidecar that is the first to start, which has nothing to wait for.
 func (c *Container) retries() bool {
 	app := cmp.Or(c.app, c)
-	return app.config.RetryUntilReady && len(app.sidecars) > 0 && c != app.sidecars[0]
+	if !app.config.RetryUntilReady || len(app.sidecars) == 0 {
+		return false
+	}
+	return c != app.sidecars[0] || c.role.AfterApp
 }
 
 // unready returns what the containers' start is waiting for. The caller holds mu.

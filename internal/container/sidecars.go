@@ -21,15 +21,21 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 )
 
-// sidecarPoll is how often the port of a starting sidecar is tried. A failover waits for it.
-const sidecarPoll = 5 * time.Millisecond
-
-// Sidecar is a container that starts before the app's. It has the app's tenant, state source,
+// Sidecar is a container that runs beside the app's. It has the app's tenant, state source,
 // resources and networks, whatever its own Config says.
 type Sidecar struct {
 	Config
+	Role
+}
+
+// Role says when a sidecar starts, and what waits for it.
+type Role struct {
 	// Port, unless it is zero, must accept a connection before the next container starts.
 	Port int
+	// Job lets it exit with status 0 and leave the others running. With AwaitExit, the next container waits for that.
+	Job, AwaitExit bool
+	// AfterApp starts it, and those that follow it, only after the first call of [Container.Ready].
+	AfterApp bool
 }
 
 // fate is what an app's container shares with its sidecars: they end together.
@@ -39,13 +45,15 @@ type fate struct {
 	stopping atomic.Bool
 	// killed is set before the first of their processes is killed.
 	killed atomic.Bool
+	// appAnswers is set by the first call of [Container.Ready].
+	appAnswers atomic.Bool
 
 	mu      sync.Mutex
 	running int
 	// cause is why the first of them ended.
 	cause error
-	// awaited says which sidecar is not ready yet, if any.
-	awaited error
+	// awaited says which sidecar is not ready yet, if any. awaitedLater is the same for the steps after the app answers.
+	awaited, awaitedLater error
 	// retrying is set while a container that exits is started again, and retried is the last such exit.
 	retrying bool
 	retried  error
@@ -57,7 +65,7 @@ type fate struct {
 
 // all returns the app's container and its sidecars, in the order in which they are stopped.
 func (c *Container) all() []*Container {
-	all := append(slices.Clone(c.sidecars), c)
+	all := c.startOrder()
 	slices.Reverse(all)
 	return all
 }
@@ -72,7 +80,7 @@ func (c *Container) addSidecars(sidecars []Sidecar) {
 		c.sidecars = append(c.sidecars, &Container{
 			runtime: c.runtime, name: name, config: config.Config, bundle: c.runtime.bundle(name), users: c.users,
 			cgroup: c.cgroup, ownGroup: filepath.Join(whole, strconv.Itoa(i)), fate: c.fate, exited: make(chan struct{}),
-			app: c, tenant: c.tenant, port: config.Port,
+			app: c, tenant: c.tenant, role: config.Role,
 		})
 		c.ownGroup = filepath.Join(whole, "app")
 	}
@@ -98,36 +106,9 @@ func (c *Container) hostnames() (names []string) {
 		return c.app.hostnames()
 	}
 	for _, each := range c.all() {
-		names = append(names, each.config.hostname())
+		names = append(append(names, each.config.hostname()), each.config.Aliases...)
 	}
 	return names
-}
-
-// executeInOrder runs each sidecar and waits for its port, and then runs the app.
-func (c *Container) executeInOrder() error {
-	c.fate.mu.Lock()
-	c.fate.retrying = c.retries()
-	c.fate.mu.Unlock()
-	for _, sidecar := range c.sidecars {
-		c.fate.await(fmt.Errorf("the sidecar %s does not accept connections on port %d", sidecar.config.Name, sidecar.port))
-		if err := sidecar.executeFirst(); err != nil {
-			return fmt.Errorf("start the sidecar %s: %w", sidecar.config.Name, err)
-		}
-		for sidecar.port != 0 && !c.accepts(sidecar.port) {
-			if c.doneWithin(sidecarPoll) {
-				return nil
-			}
-		}
-	}
-	c.fate.await(nil)
-	return c.executeFirst()
-}
-
-func (c *Container) accepts(port int) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	conn, err := c.Dial(ctx, port)
-	return err == nil && conn.Close() == nil
 }
 
 // Awaited returns an error that names the sidecar for which the app's start is waiting, or nil.
@@ -137,9 +118,11 @@ func (c *Container) Awaited() error {
 	return c.fate.unready()
 }
 
-// LostSidecar reports whether the first process of any sidecar has begun to exit. That is
+// LostSidecar reports whether the command of any sidecar but a job has begun to exit. That is
 // so before its connections break, whereas [Container.Done] closes some time after.
-func (c *Container) LostSidecar() bool { return slices.ContainsFunc(c.sidecars, (*Container).exiting) }
+func (c *Container) LostSidecar() bool {
+	return slices.ContainsFunc(c.sidecars, func(s *Container) bool { return !s.role.Job && s.exiting() })
+}
 
 // Ending reports whether the containers are being stopped, or the first process of any has begun to exit.
 // That is so before any other process is killed, whereas a port stays open until the last that shares it is dead.
@@ -157,14 +140,14 @@ func (c *Container) Pids() ([]int, error) { return c.cgroup.Pids() }
 // so what one says from then on may be only its account of another's death.
 func (c *Container) Killed() bool { return c.fate.killed.Load() }
 
-// exiting reports whether every thread of the container's first process has begun to exit.
+// exiting reports whether every thread of the container's command has begun to exit.
 func (c *Container) exiting() bool {
 	lives := func(thread procfs.Proc) bool {
 		const exiting = 0x4 // the kernel's PF_EXITING
 		stat, err := thread.Stat()
 		return err == nil && stat.Flags&exiting == 0
 	}
-	pid := int(c.pid.Load())
+	pid := int(c.commandPid.Load())
 	process, err := procfs.NewProc(pid)
 	alive := err == nil && lives(process)
 	if !alive { // A program may end its first thread, and go on in the others.
@@ -178,6 +161,12 @@ func (f *fate) await(sidecar error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.awaited = sidecar
+}
+
+func (f *fate) awaitLater(step error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.awaitedLater = step
 }
 
 // blame records why the containers end, unless that is known already.

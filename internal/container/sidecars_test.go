@@ -17,7 +17,7 @@ import (
 func sidecar(name string, port int, args ...string) Sidecar {
 	config := probe(args...)
 	config.Name = name
-	return Sidecar{config, port}
+	return Sidecar{config, Role{Port: port}}
 }
 
 func TestSidecarsStartInOrderInTheAppsNetworkAndSeeOnlyTheirOwnState(t *testing.T) {

@@ -11,13 +11,15 @@ import (
 
 const (
 	// MaxSidecars bounds the containers that start beside one app.
-	MaxSidecars = 8
+	MaxSidecars = 14
+	// FormerMaxSidecars is the most that the previous release can read.
+	FormerMaxSidecars = 8
 	// maxDirectories is for all of a service's containers together. Each directory is a mount.
 	maxDirectories = 32
 	maxPathBytes   = 1024
 )
 
-// Sidecar is a container that starts before the app, and shares its network and its volume.
+// Sidecar is a container that runs beside the app, and shares its network and its volume.
 type Sidecar struct {
 	// Name is the host name by which the other containers reach it.
 	Name string `json:"name"`
@@ -30,6 +32,10 @@ type Sidecar struct {
 	Command []string          `json:"command,omitempty"`
 	// StopSignal is like [Spec.StopSignal].
 	StopSignal string `json:"stop_signal,omitempty"`
+	Settings
+	Run Run `json:"run,omitempty"`
+	// AfterApp starts it once the app is healthy. Such sidecars come last in a spec.
+	AfterApp bool `json:"after_app,omitempty"`
 }
 
 // Paths holds clean, absolute paths in one container, none inside another.
@@ -184,8 +190,9 @@ func checkApart(dir string, others []string) error {
 	return nil
 }
 
-// readSidecars needs the app's name and port to have been read.
+// readSidecars needs the app's name, port and state to have been read.
 func (s *Spec) readSidecars(v value, directories *int) {
+	var keys []map[string]value
 	users := map[int]string{s.Port: "the app"}
 	v.pairs(func(key, val value) {
 		sidecar := Sidecar{Name: key.node.Value}
@@ -201,20 +208,31 @@ func (s *Spec) readSidecars(v value, directories *int) {
 		if val.isNull() {
 			val.failf("%q is required", "image")
 		}
-		given := val.mapping(fields{
+		given := val.mapping(sidecar.with(fields{
 			"image":       scalar(&sidecar.Image, parseImage),
 			"state":       readPaths(&sidecar.State, directories),
 			"port":        scalar(&sidecar.Port, between(1, 65535)),
 			"env":         readEnv(&sidecar.Env),
 			"command":     list(&sidecar.Command, anyText),
 			"stop_signal": scalar(&sidecar.StopSignal, parseSignal),
-		}, "image")
+			"run":         scalar(&sidecar.Run, parseRun),
+			"after_app":   scalar(&sidecar.AfterApp, parseBool),
+		}), "image")
+		if sidecar.Run != RunAlways && sidecar.Port != 0 {
+			given["port"].failf("a sidecar that others connect to must not exit; remove `port` or `run`")
+		}
+		if n := len(s.Sidecars); n > 0 && s.Sidecars[n-1].AfterApp && !sidecar.AfterApp {
+			key.failf("sidecars start in the order written, so move %s above those that have after_app", sidecar.Name)
+		}
 		if user, taken := users[sidecar.Port]; taken && sidecar.Port != 0 {
 			given["port"].failf("%s uses port %d already, and all of a service's containers share one network", user, sidecar.Port)
 		}
 		users[sidecar.Port] = "the sidecar " + sidecar.Name
-		s.Sidecars = append(s.Sidecars, sidecar)
+		s.Sidecars, keys = append(s.Sidecars, sidecar), append(keys, given)
 	})
+	for i, given := range keys {
+		s.readShares(&s.Sidecars[i].Settings, s.Sidecars[i].State, given)
+	}
 }
 
 // readScratch needs all of the state directories to have been read.

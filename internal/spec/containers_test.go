@@ -57,6 +57,7 @@ func TestASingleDirectoryIsStoredAsAString(t *testing.T) {
 }
 
 func TestMistakesInDirectoriesAndSidecars(t *testing.T) {
+	const tooMany = "a service may have at most 14"
 	many := func(count int, format string) (text string) {
 		for i := range count {
 			text += fmt.Sprintf(format, i)
@@ -73,7 +74,7 @@ func TestMistakesInDirectoriesAndSidecars(t *testing.T) {
 		"state: /a\nsidecars:\n b: {image: a, port: 1}\n c: {image: a, port: 1}": ":7: sidecars.c.port: the sidecar b uses port 1",
 		"state: /a\nsidecars:\n db:":                                             `:6: sidecars.db: "image" is required`,
 		"state: /a\nsidecars:\n ../db: {image: a}":                               ":6: sidecars: \"../db\" is not a sidecar's name",
-		"state: /a\nsidecars:\n" + many(9, " s%d: {image: a}\n"):                 ":14: sidecars: a service may have at most 8",
+		"state: /a\nsidecars:\n" + many(15, " s%d: {image: a}\n"):                ":20: sidecars: " + tooMany,
 		"sidecars: {db: {image: a, state: /a}}\nscratch: [/a/b]":                 ":5: scratch: \"/a/b\" is not a directory inside",
 		"state: /a\nstop_grace: 2m":                                              ":5: stop_grace: it may be at most 1m",
 	} {

@@ -84,7 +84,7 @@ func parseYAML(data []byte) (*yaml.Node, Mistake) {
 
 func (s *Spec) read(root value) {
 	later, directories := func(value) {}, 0
-	given := root.mapping(fields{
+	given := root.mapping(s.with(fields{
 		"name":        scalar(&s.Name, parseName),
 		"image":       scalar(&s.Image, parseImage),
 		"port":        scalar(&s.Port, between(1, 65535)),
@@ -100,6 +100,7 @@ func (s *Spec) read(root value) {
 		"scratch":     later,
 		"command":     list(&s.Command, anyText),
 		"env":         readEnv(&s.Env),
+		"forward":     later,
 		"sidecars":    later,
 		"stop_grace":  scalar(&s.StopGrace, parseStopGrace),
 		"stop_signal": scalar(&s.StopSignal, parseSignal),
@@ -119,7 +120,7 @@ func (s *Spec) read(root value) {
 		"idempotency": s.Idempotency.read,
 
 		"require_framing": scalar(&s.RequireFraming, parseBool),
-	}, "name", "image", "port")
+	}), "name", "image", "port")
 
 	if sidecars, ok := given["sidecars"]; ok {
 		s.readSidecars(sidecars, &directories)
@@ -128,6 +129,10 @@ func (s *Spec) read(root value) {
 		root.failf(`"state" is required, unless a sidecar has it`)
 	} else if directories == 0 && given["state"].node.Kind == yaml.SequenceNode {
 		given["state"].failf("list at least one directory")
+	}
+	s.readShares(&s.Settings, s.State, given)
+	if forward, ok := given["forward"]; ok {
+		atMost(maxForwards, s.readForward)(forward)
 	}
 	if scratch, ok := given["scratch"]; ok {
 		atMost(maxScratch, s.readScratch)(scratch)

@@ -28,6 +28,10 @@ type Spec struct {
 	Port  int    `json:"port"`
 	// State is what is replicated of the app's container. It is empty only if a sidecar has some.
 	State Paths `json:"state"`
+	// Settings are those of the app's own container.
+	Settings
+	// Forward has the rules with a host first, and then those with the longer paths.
+	Forward []Forward `json:"forward,omitempty"`
 	// Sidecars are in the order in which they start.
 	Sidecars []Sidecar `json:"sidecars,omitempty"`
 	// StopGrace is as the spec gives it: zero if it gives none, and [NoStopGrace] for `0s`. See [Spec.Grace].
@@ -276,6 +280,10 @@ func (s Spec) MayUndercut(next Spec) bool {
 // Equal reports whether two specs declare the same service. Where the images
 // were read from makes no difference: compare digests for that.
 func (s Spec) Equal(other Spec) bool {
+	sharesOtherwise := func(c Sidecar) bool { return s.FirstWithImageOf(c.Name) != other.FirstWithImageOf(c.Name) }
+	if s.HasContainerSettings() && slices.ContainsFunc(s.Sidecars, sharesOtherwise) {
+		return false // The digest does not say which containers share an image.
+	}
 	s.Image, s.Sidecars = other.Image, slices.Clone(s.Sidecars)
 	for i := range min(len(s.Sidecars), len(other.Sidecars)) {
 		s.Sidecars[i].Image = other.Sidecars[i].Image

@@ -143,7 +143,8 @@ func startBare(c *rig.Cluster, declared rig.Spec) http.RoundTripper {
 	stateDir := c.T.TempDir()
 	config := bareConfig(c, stateDir, spec.Sidecar{Name: parsed.Name, Image: parsed.Image, State: parsed.State, Env: parsed.Env, Command: parsed.Command})
 	for _, sidecar := range parsed.Sidecars {
-		config.Sidecars = append(config.Sidecars, container.Sidecar{Config: bareConfig(c, stateDir, sidecar), Port: sidecar.Port})
+		role := container.Role{Port: sidecar.Port}
+		config.Sidecars = append(config.Sidecars, container.Sidecar{Config: bareConfig(c, stateDir, sidecar), Role: role})
 	}
 	runtime, err := container.NewRuntime(c.T.TempDir(), slog.New(slog.DiscardHandler))
 	c.Must(err)

@@ -77,14 +77,9 @@ func describe(root string, rawConfig []byte) (*Image, error) {
 	if err != nil {
 		return nil, invalid("configuration: %w", err)
 	}
-	account, err := user.GetExecUserPath(config.Config.User, &user.ExecUser{Home: "/"},
-		accountFile(root, "etc/passwd"), accountFile(root, "etc/group"))
+	account, err := findUser(root, config.Config.User)
 	if err != nil {
-		return nil, invalid("user %q: %w", config.Config.User, err)
-	}
-	const maxGroups = 1024 // The list stays in the node's memory.
-	if len(account.Sgids) > maxGroups {
-		return nil, invalid("user %q is in more than %d groups", config.Config.User, maxGroups)
+		return nil, invalid("%w", err)
 	}
 	return &Image{
 		Root:       root,
@@ -93,8 +88,22 @@ func describe(root string, rawConfig []byte) (*Image, error) {
 		Env:        config.Config.Env,
 		WorkingDir: config.Config.WorkingDir,
 		StopSignal: config.Config.StopSignal,
-		User:       User{UID: account.Uid, GID: account.Gid, Groups: account.Sgids, Home: account.Home},
+		User:       account,
 	}, nil
+}
+
+// findUser looks up USER or USER:GROUP among the accounts of the image at root. A number need not be listed there.
+func findUser(root, name string) (User, error) {
+	account, err := user.GetExecUserPath(name, &user.ExecUser{Home: "/"},
+		accountFile(root, "etc/passwd"), accountFile(root, "etc/group"))
+	if err != nil {
+		return User{}, fmt.Errorf("user %q: %w", name, err)
+	}
+	const maxGroups = 1024 // The list stays in the node's memory.
+	if len(account.Sgids) > maxGroups {
+		return User{}, fmt.Errorf("user %q is in more than %d groups", name, maxGroups)
+	}
+	return User{UID: account.Uid, GID: account.Gid, Groups: account.Sgids, Home: account.Home}, nil
 }
 
 // accountFile returns the path of a file in root, or that of an empty file if

@@ -146,7 +146,7 @@ func TestEverySourceGivesTheSameImage(t *testing.T) {
 
 	platforms := mutate.AppendManifests(empty.Index,
 		mutate.IndexAddendum{Add: imageOf(t, v1.Config{}), Descriptor: v1.Descriptor{Platform: &v1.Platform{OS: "unknown", Architecture: "unknown"}}},
-		mutate.IndexAddendum{Add: img, Descriptor: v1.Descriptor{Platform: &thisPlatform}})
+		mutate.IndexAddendum{Add: img, Descriptor: v1.Descriptor{Platform: &here}})
 	layoutDir := t.TempDir()
 	_, err = layout.Write(layoutDir, mutate.AppendManifests(empty.Index, mutate.IndexAddendum{Add: platforms}))
 	check(t, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,7 +28,7 @@ type Declared struct {
 // Inspect reads the configuration of an image that [Pack] could read. It fetches
 // no layers from a registry.
 func Inspect(ctx context.Context, ref string) (declared Declared, err error) {
-	err = withImage(ctx, ref, func(img v1.Image) error {
+	err = withImage(ctx, ref, runtime.GOARCH, func(img v1.Image) error {
 		file, err := img.ConfigFile()
 		if err != nil {
 			return err
@@ -46,13 +47,13 @@ func Inspect(ctx context.Context, ref string) (declared Declared, err error) {
 }
 
 // withImage lends use the image that ref names.
-func withImage(ctx context.Context, ref string, use func(v1.Image) error) (err error) {
+func withImage(ctx context.Context, ref, arch string, use func(v1.Image) error) (err error) {
 	scratch, err := os.MkdirTemp("", "driftwell-image-")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-	img, err := locate(ctx, ref, scratch)
+	img, err := locate(ctx, ref, scratch, v1.Platform{OS: "linux", Architecture: arch})
 	if err == nil {
 		err = use(img)
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
@@ -33,8 +34,14 @@ const (
 func Pack(ctx context.Context, ref string, sidecars map[string]string, w io.Writer) (digest string, err error) {
 	refs := map[string]string{appName: ref}
 	maps.Copy(refs, sidecars)
-	images := map[string]v1.Image{}
-	err = withImages(ctx, refs, images, func() (err error) {
+	return packAll(ctx, refs, runtime.GOARCH, map[string]v1.Image{}, w)
+}
+
+// packAll packs the images that refs names, with those that are open already.
+func packAll(
+	ctx context.Context, refs map[string]string, arch string, images map[string]v1.Image, w io.Writer,
+) (digest string, err error) {
+	err = withImages(ctx, refs, arch, images, func() (err error) {
 		digest, err = writePack(ctx, images, w)
 		return err
 	})

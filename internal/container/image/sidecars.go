@@ -19,7 +19,7 @@ import (
 const (
 	// appName stands for the app among the names of sidecars.
 	appName = ""
-	// maxImages is more than a spec allows.
+	// maxImages is for the app, its sidecars and their files.
 	maxImages = 16
 )
 
@@ -77,14 +77,16 @@ func parseIndex(raw []byte) (map[string]string, error) {
 }
 
 // withImages opens each of refs that is not in images yet, and calls use while all are open.
-func withImages(ctx context.Context, refs map[string]string, images map[string]v1.Image, use func() error) error {
+func withImages(
+	ctx context.Context, refs map[string]string, arch string, images map[string]v1.Image, use func() error,
+) error {
 	for name, ref := range refs {
 		if images[name] != nil {
 			continue
 		}
-		err := withImage(ctx, ref, func(img v1.Image) error {
+		err := withImage(ctx, ref, arch, func(img v1.Image) error {
 			images[name] = img
-			return withImages(ctx, refs, images, use)
+			return withImages(ctx, refs, arch, images, use)
 		})
 		if images[name] == nil {
 			return ofContainer(name, err)

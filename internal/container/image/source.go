@@ -4,13 +4,15 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
-	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/disk"
@@ -23,25 +25,24 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
-var thisPlatform = v1.Platform{OS: "linux", Architecture: runtime.GOARCH}
-
 // locate finds the image that ref names. It may keep files in the directory
 // scratch, which must outlive the result.
-func locate(ctx context.Context, ref, scratch string) (v1.Image, error) {
+func locate(ctx context.Context, ref, scratch string, platform v1.Platform) (v1.Image, error) {
 	info, err := os.Stat(ref)
 	switch {
-	case err == nil && info.IsDir():
-		return fromLayout(ref)
-	case err == nil:
-		return fromArchive(ref, scratch)
-	case LooksLikePath(ref):
+	case !LooksLikePath(ref) && !isImage(ref):
+	case err != nil:
 		return nil, err
+	case info.IsDir():
+		return fromLayout(ref, platform)
+	default:
+		return fromArchive(ref, scratch, platform)
 	}
 	parsed, err := name.ParseReference(ref)
 	if err != nil {
 		return nil, fmt.Errorf("it is neither a file nor a registry reference: %w", err)
 	}
-	return remote.Image(parsed, remote.WithContext(ctx), remote.WithPlatform(thisPlatform),
+	return remote.Image(parsed, remote.WithContext(ctx), remote.WithPlatform(platform),
 		remote.WithAuthFromKeychain(authn.DefaultKeychain))
 }
 
@@ -54,26 +55,47 @@ func LooksLikePath(ref string) bool {
 	return strings.HasPrefix(ref, ".") || filepath.IsAbs(ref)
 }
 
-func fromLayout(dir string) (v1.Image, error) {
+// isImage reports whether there is a file or an OCI layout at path. Any other directory that is named after an
+// image, such as nginx, holds that container's settings or data.
+func isImage(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && (!info.IsDir() || disk.Exists(filepath.Join(path, "oci-layout")))
+}
+
+// Resolve returns the absolute path of an image that a file in dir names, and a registry reference as it is.
+func Resolve(dir, ref string) string {
+	beside, err := filepath.Abs(filepath.Join(dir, ref))
+	if err == nil && !filepath.IsAbs(ref) && (LooksLikePath(ref) || isImage(beside)) {
+		return beside
+	}
+	return ref
+}
+
+// variants holds images by the variant of the CPU that they need, and then by their digests.
+type variants map[string]map[v1.Hash]v1.Image
+
+func fromLayout(dir string, platform v1.Platform) (v1.Image, error) {
 	index, err := layout.ImageIndexFromPath(dir)
 	if err != nil {
 		return nil, fmt.Errorf("it is not an OCI layout: %w", err)
 	}
-	found := map[v1.Hash]v1.Image{}
-	if err := collect(index, found, 0); err != nil {
+	found := variants{}
+	if err := collect(index, platform, found, 0); err != nil {
 		return nil, err
 	}
-	if len(found) > 1 {
-		return nil, fmt.Errorf("it holds %d images for %s; save just one", len(found), thisPlatform)
+	if len(found) == 0 {
+		return nil, fmt.Errorf("it holds no image for %s", platform)
 	}
-	for _, img := range found {
-		return img, nil
+	// The lowest variant runs on every node.
+	plainest := slices.Collect(maps.Values(found[slices.Min(slices.Collect(maps.Keys(found)))]))
+	if len(plainest) > 1 {
+		return nil, fmt.Errorf("it holds %d images for %s; save just one", len(plainest), platform)
 	}
-	return nil, fmt.Errorf("it holds no image for %s", thisPlatform)
+	return plainest[0], nil
 }
 
-// collect adds the images under index that this machine can run.
-func collect(index v1.ImageIndex, found map[v1.Hash]v1.Image, depth int) error {
+// collect adds the images under index that are for the platform.
+func collect(index v1.ImageIndex, platform v1.Platform, found variants, depth int) error {
 	const maxDepth = 4
 	if depth > maxDepth {
 		return errors.New("its indexes are nested too deeply")
@@ -84,17 +106,21 @@ func collect(index v1.ImageIndex, found map[v1.Hash]v1.Image, depth int) error {
 	}
 	for _, entry := range manifest.Manifests {
 		switch {
-		case entry.Platform != nil && !entry.Platform.Satisfies(thisPlatform):
+		case entry.Platform != nil && !entry.Platform.Satisfies(platform):
 		case entry.MediaType.IsIndex():
 			child, err := index.ImageIndex(entry.Digest)
 			if err != nil {
 				return err
 			}
-			if err := collect(child, found, depth+1); err != nil {
+			if err := collect(child, platform, found, depth+1); err != nil {
 				return err
 			}
 		case entry.MediaType.IsImage():
-			if found[entry.Digest], err = index.Image(entry.Digest); err != nil {
+			variant := cmp.Or(entry.Platform, &platform).Variant
+			if found[variant] == nil {
+				found[variant] = map[v1.Hash]v1.Image{}
+			}
+			if found[variant][entry.Digest], err = index.Image(entry.Digest); err != nil {
 				return err
 			}
 		}
@@ -103,20 +129,31 @@ func collect(index v1.ImageIndex, found map[v1.Hash]v1.Image, depth int) error {
 }
 
 // fromArchive reads the output of `docker save`, or a tarred OCI layout.
-func fromArchive(path, scratch string) (v1.Image, error) {
+func fromArchive(path, scratch string, platform v1.Platform) (v1.Image, error) {
 	path, err := gunzipped(path, scratch)
 	if err != nil {
 		return nil, err
 	}
 	open := func() (io.ReadCloser, error) { return os.Open(path) }
+	// Docker's own manifest names the image for the machine that saved it. A layout beside it may have others.
+	var saved v1.Image
 	if _, err := tarball.LoadManifest(open); err == nil {
-		return tarball.Image(open, nil)
+		if saved, err = tarball.Image(open, nil); err != nil {
+			return nil, err
+		}
+		if config, err := saved.ConfigFile(); err != nil || config.Architecture == platform.Architecture {
+			return saved, err
+		}
 	}
 	dir := filepath.Join(scratch, "layout")
 	if err := extractLayout(path, dir); err != nil {
 		return nil, fmt.Errorf("it is not an image archive: %w", err)
 	}
-	return fromLayout(dir)
+	img, err := fromLayout(dir, platform)
+	if err != nil && saved != nil {
+		return saved, nil // A node that cannot run it says what it was built for.
+	}
+	return img, err
 }
 
 // gunzipped returns path, or that of a plain copy if the file is compressed:

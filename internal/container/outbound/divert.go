@@ -24,10 +24,9 @@ var (
 	// relayAddress is where the relay listens, inside the container: for DNS, and for
 	// every connection that was meant for somewhere else.
 	relayAddress = netip.MustParseAddrPort("127.0.0.53:53")
-	// self is the container's address. A C library looks up no IPv4 addresses on a
-	// machine that has only 127.0.0.1. It is of the range that RFC 7335 keeps for
-	// addresses that never leave a host.
-	self = netip.MustParseAddr("192.0.0.2")
+	// Self is every container's own address, which it must have before [Open]. It is from a corner of the private
+	// ranges that networks seldom use, since a container cannot reach a machine that has the same.
+	Self = netip.MustParseAddr("172.30.255.254")
 )
 
 // divert sends all TCP that leaves the calling thread's network namespace to the
@@ -35,12 +34,9 @@ var (
 // Closing what it returns takes the kernel milliseconds, so that is left for later.
 func divert() (*nftables.Conn, error) {
 	const loopback = 1
-	device := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: loopback, Name: "lo"}}
-	if err := netlink.AddrAdd(device, &netlink.Addr{IPNet: &net.IPNet{IP: self.AsSlice(), Mask: net.CIDRMask(32, 32)}}); err != nil {
-		return nil, fmt.Errorf("add an address: %w", err)
-	}
 	everywhere := &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}
-	if err := netlink.RouteAdd(&netlink.Route{LinkIndex: loopback, Dst: everywhere, Src: self.AsSlice(), Scope: netlink.SCOPE_LINK}); err != nil {
+	route := &netlink.Route{LinkIndex: loopback, Dst: everywhere, Src: Self.AsSlice(), Scope: netlink.SCOPE_LINK}
+	if err := netlink.RouteAdd(route); err != nil {
 		return nil, fmt.Errorf("add a route: %w", err)
 	}
 	tables, err := nftables.New(nftables.AsLasting())
@@ -57,7 +53,7 @@ func divert() (*nftables.Conn, error) {
 		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_TCP}},
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: destinationOffset, Len: 4},
 		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{127}},
-		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: self.AsSlice()},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: Self.AsSlice()},
 		&expr.Immediate{Register: 1, Data: relayAddress.Addr().AsSlice()},
 		&expr.Immediate{Register: 2, Data: binary.BigEndian.AppendUint16(nil, relayAddress.Port())},
 		&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV4, RegAddrMin: 1, RegProtoMin: 2},

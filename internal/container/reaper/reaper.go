@@ -7,6 +7,8 @@
 // Libcontainer confines that copy as it would the command. Then, in place of becoming the command, the copy starts the
 // command as its child and waits for every descendant. It exits when it has none left, and kills none itself.
 //
+// A reaper can also be a container's first process, as the one of `docker run --init` is. See init.go.
+//
 // In the node, the package starts no goroutines.
 package reaper
 
@@ -20,6 +22,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime/debug"
+	"strconv"
 	"syscall"
 	"unsafe"
 
@@ -58,12 +61,12 @@ func Prepare(process *libcontainer.Process) (report *os.File, err error) {
 	if err := gob.NewEncoder(orders).Encode(order{process.Args, env, process.ConsoleSocket != nil}); err != nil {
 		return nil, errors.Join(err, orders.Close())
 	}
-	report, theirs, err := os.Pipe()
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return nil, errors.Join(err, orders.Close())
 	}
-	process.ExtraFiles = []*os.File{orders, theirs}
-	return report, nil
+	process.ExtraFiles = []*os.File{orders, os.NewFile(uintptr(sockets[1]), "report")}
+	return os.NewFile(uintptr(sockets[0]), "report"), nil
 }
 
 // ReadStatus waits for the command's own end. It fails if the reaper dies first.
@@ -73,20 +76,22 @@ func ReadStatus(report io.Reader) (status syscall.WaitStatus, err error) {
 }
 
 // Install is the other side of [Prepare], whose files begin at firstFD. It must be called just before
-// [libcontainer.Init], and does nothing in a container's first process.
+// [libcontainer.Init], and does nothing in a first process that was not prepared.
 func Install(firstFD int) error {
-	if os.Getenv("_LIBCONTAINER_INITTYPE") != "setns" {
+	if os.Getenv("_LIBCONTAINER_INITPIPE") == strconv.Itoa(firstFD) { // Libcontainer's files follow any others.
 		return nil
 	}
-	r := &reaper{report: firstFD + 1}
+	const queuedSignals = 64
+	r := &reaper{report: firstFD + 1, signals: make(chan os.Signal, queuedSignals)}
+	r.startPipe, _ = strconv.Atoi(os.Getenv("_LIBCONTAINER_FIFOFD")) // only a first process has one
 	orders := os.NewFile(uintptr(firstFD), "command")
 	_, err := orders.Seek(0, io.SeekStart)
 	if err := errors.Join(err, gob.NewDecoder(orders).Decode(&r.order), orders.Close()); err != nil {
 		return fmt.Errorf("read the command: %w", err)
 	}
-	// Signals are caught and dropped, since the command would inherit ones that are ignored. This takes a thread, so
+	// Signals are caught, since the command would inherit ones that are ignored. This takes a thread, so
 	// it is done before libcontainer reports the start.
-	signal.Notify(make(chan os.Signal, 1))
+	signal.Notify(r.signals)
 	// A collection could start threads that the container has no room for, or close a file's number a second time.
 	debug.SetGCPercent(-1)
 	logrus.AddHook(r)
@@ -97,65 +102,88 @@ func Install(firstFD int) error {
 // reaper is a hook of libcontainer's log.
 type reaper struct {
 	order
-	report int
+	report, startPipe int
+	signals           chan os.Signal
 }
 
 func (r *reaper) Levels() []logrus.Level { return []logrus.Level{logrus.DebugLevel} }
 
-// Fire does not return from confinedMessage.
-func (r *reaper) Fire(entry *logrus.Entry) error {
-	if entry.Message != confinedMessage {
+// Fire does not return from confinedMessage or waitingMessage.
+func (r *reaper) Fire(entry *logrus.Entry) (err error) {
+	switch entry.Message {
+	case confinedMessage:
+		err = r.runCommand()
+	case waitingMessage:
+		err = r.runAsInit()
+	default:
 		return nil
 	}
-	command, err := r.start()
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "exec %s: %v\n", r.Args[0], err)
 		os.Exit(failedStatus)
 	}
-	for fd := range reportFD {
-		_ = unix.Close(fd) // Those who read the command's output wait for its end.
-	}
-	reap(command)
 	os.Exit(0)
 	return nil
 }
 
-// start forks the calling thread, whose user, capabilities and filter the command inherits.
-func (r *reaper) start() (pid int, err error) {
-	name := []byte("driftwell-exec\x00") // for ps
-	_, _, _ = unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_NAME, uintptr(unsafe.Pointer(&name[0])), 0)
-	// The runtime's other threads have no filter, and may have capabilities, so the container must not reach into them.
-	err = errors.Join(
-		unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0),
-		unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0),
-		unix.Dup3(r.report, reportFD, unix.O_CLOEXEC),
-		utils.UnsafeCloseFrom(reportFD+1), // or the command's path could lead through /proc/self/fd to the node's files
-	)
+// runCommand waits for every descendant, and reports how the command ended.
+func (r *reaper) runCommand() error {
+	err := r.confine("driftwell-exec", r.report)
 	if r.Terminal { // The command takes it over, as the leader of a session of its own.
 		err = errors.Join(err, unix.IoctlSetInt(0, unix.TIOCNOTTY, 0))
 	}
 	if err != nil {
-		return 0, err
+		return err
 	}
+	command, err := r.fork(&syscall.SysProcAttr{Setsid: true, Setctty: r.Terminal})
+	if err != nil {
+		return err
+	}
+	for fd := range reportFD {
+		_ = unix.Close(fd) // Those who read the command's output wait for its end.
+	}
+	reap(command, func(status unix.WaitStatus) {
+		// If nobody is listening, the others must still be waited for.
+		_, _ = unix.Write(reportFD, binary.NativeEndian.AppendUint32(nil, uint32(status)))
+	})
+	return nil
+}
+
+// confine names the process for ps, and closes its files. Those that are kept, in rising order, are numbered from
+// reportFD.
+func (r *reaper) confine(title string, kept ...int) (err error) {
+	name := []byte(title + "\x00")
+	_, _, _ = unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_NAME, uintptr(unsafe.Pointer(&name[0])), 0)
+	for i, fd := range kept {
+		err = errors.Join(err, unix.Dup3(fd, reportFD+i, unix.O_CLOEXEC))
+	}
+	// The runtime's other threads have no filter, and may have capabilities, so the container must not reach into them.
+	return errors.Join(err,
+		unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0),
+		unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0),
+		// Or the command's path could lead through /proc/self/fd to the node's files.
+		utils.UnsafeCloseFrom(reportFD+len(kept)),
+	)
+}
+
+// fork forks the calling thread, whose user, capabilities and filter the command inherits.
+func (r *reaper) fork(attributes *syscall.SysProcAttr) (pid int, err error) {
 	path, err := exec.LookPath(r.Args[0]) // libcontainer has set PATH
 	if err != nil {
 		return 0, err
 	}
-	return syscall.ForkExec(path, r.Args, &syscall.ProcAttr{
-		Env: r.Env, Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setsid: true, Setctty: r.Terminal},
-	})
+	return syscall.ForkExec(path, r.Args, &syscall.ProcAttr{Env: r.Env, Files: []uintptr{0, 1, 2}, Sys: attributes})
 }
 
-// reap waits for every descendant, and reports how the command ended.
-func reap(command int) {
+// reap waits for every descendant, and tells onEnd how the command ended.
+func reap(command int, onEnd func(unix.WaitStatus)) {
+	var status unix.WaitStatus
 	for {
-		var status unix.WaitStatus
 		switch ended, err := unix.Wait4(-1, &status, unix.WALL, nil); {
 		case errors.Is(err, unix.ECHILD):
 			return
 		case ended == command:
-			// If nobody is listening, the others must still be waited for.
-			_, _ = unix.Write(reportFD, binary.NativeEndian.AppendUint32(nil, uint32(status)))
+			onEnd(status)
 		}
 	}
 }

@@ -67,7 +67,9 @@ type Launcher struct {
 // App is a container of a service, with its sidecars. It is safe for concurrent use.
 type App struct {
 	*container.Container
+	// client is for the app's port. clients has it too, with those for the spec's other HTTP ports.
 	client  *client
+	clients map[int]*client
 	spec    spec.Spec
 	outputs []*lineWriter
 	untried bool
@@ -92,22 +94,42 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 	if err != nil {
 		return nil, err
 	}
-	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, l.Spec.Port) }
-	parser := &parser{dial: dial, memory: l.Parsers, release: l.Release}
-	return &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits, client: &client{
+	a := &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits}
+	a.client = l.newClient(c, l.Spec.Port, l.Parsers)
+	a.clients = map[int]*client{l.Spec.Port: a.client}
+	for _, rule := range l.Spec.Forward {
+		if a.clients[rule.Port] == nil {
+			a.clients[rule.Port] = l.newClient(c, rule.Port, nil) // What is remembered is about the app's own server.
+		}
+	}
+	return a, nil
+}
+
+// clientFor returns the client of the port that serves req.
+func (a *App) clientFor(req *exchange.Request) *client {
+	if len(a.spec.Forward) == 0 {
+		return a.client
+	}
+	return a.clients[a.spec.PortFor(req.Host, req.URI)]
+}
+
+func (l Launcher) newClient(c *container.Container, port int, parsers *Parsers) *client {
+	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, port) }
+	parser := &parser{dial: dial, memory: parsers, release: l.Release}
+	return &client{
 		dial: dial, ending: c.Ending, killed: c.Killed, deaths: func() uint64 { return c.OutOfMemoryKills() + c.Crashes() },
 		watch: func(conn net.Conn, killed uint64) handlers { return c.WatchHandlers(conn, killed) }, killedWorkers: c.KilledWorkers,
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor,
 		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},
 		requireFraming: l.Spec.RequireFraming,
-	}}, nil
+	}
 }
 
 // Do sends req once and returns the app's whole answer, with only its status,
 // header and body set. Unless the error is [ErrNotSent], or for a write
 // [ErrAnswerDropped], the app may still be working on the request.
 func (a *App) Do(req *exchange.Request) (*exchange.Answer, error) {
-	return a.client.do(req, time.Now().Add(a.spec.Limits.RequestTimeout))
+	return a.clientFor(req).do(req, time.Now().Add(a.spec.Limits.RequestTimeout))
 }
 
 // DoAtCopy is Do for a reader. A long poll would wait there in vain, since no write reaches that
@@ -128,7 +150,7 @@ func (a *App) doPromptly(req *exchange.Request) (*exchange.Answer, error) {
 	if patience >= timeout || !exchange.TakesStream.In(req.Header) {
 		return a.Do(req)
 	}
-	answer, err := a.client.do(req, time.Now().Add(patience))
+	answer, err := a.clientFor(req).do(req, time.Now().Add(patience))
 	if errors.Is(err, ErrTimeout) {
 		err = fmt.Errorf("%w, and may be waiting for a write: %w", err, ErrEndless)
 	}
@@ -139,21 +161,23 @@ func (a *App) doPromptly(req *exchange.Request) (*exchange.Answer, error) {
 // once that is known. Those bytes come straight from the app, and must not leave before a cut (I2).
 // If ctx ends before Open returns, the app is hung up on.
 func (a *App) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	return a.client.open(ctx, req, time.Now().Add(a.spec.Limits.RequestTimeout), exchange.TakesStream.In(req.Header))
+	deadline := time.Now().Add(a.spec.Limits.RequestTimeout)
+	return a.clientFor(req).open(ctx, req, deadline, exchange.TakesStream.In(req.Header))
 }
 
 // OpenWrite is Open for a write. It calls connected once the app's listen queue has taken the
 // connection, and before any byte is sent. If that fails, so does OpenWrite, with [ErrNotSent].
 func (a *App) OpenWrite(req *exchange.Request, connected func() error) (*exchange.Answer, error) {
-	cn, err := a.client.connect(req, time.Now().Add(a.spec.Limits.RequestTimeout))
+	client := a.clientFor(req)
+	cn, err := client.connect(req, time.Now().Add(a.spec.Limits.RequestTimeout))
 	if err != nil {
 		return nil, err
 	}
 	if err := connected(); err != nil {
-		a.client.put(cn)
+		client.put(cn)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	return a.client.roundTrip(context.Background(), cn, req, exchange.TakesStream.In(req.Header))
+	return client.roundTrip(context.Background(), cn, req, exchange.TakesStream.In(req.Header))
 }
 
 // WaitHealthy returns nil once the app is ready for requests, and an error if it
@@ -170,6 +194,9 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 		}
 		if err == nil {
 			err = a.Ready()
+		}
+		if err == nil {
+			err = a.probeForwarded(ctx)
 		}
 		if err == nil {
 			a.beginWork()
@@ -204,13 +231,7 @@ func (a *App) probe(ctx context.Context) error {
 		return err
 	}
 	if a.spec.Health == "" {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		conn, err := a.client.dial(ctx)
-		if err != nil {
-			return fmt.Errorf("nothing accepts connections on port %d: %w", a.spec.Port, err)
-		}
-		return conn.Close()
+		return probePort(ctx, a.spec.Port, a.client)
 	}
 	status, err := a.ask(http.MethodGet, a.spec.Health, probeTimeout)
 	if err == nil && status >= http.StatusBadRequest {
@@ -220,6 +241,26 @@ func (a *App) probe(ctx context.Context) error {
 		return fmt.Errorf("GET %s on port %d: %w", a.spec.Health, a.spec.Port, err)
 	}
 	return nil
+}
+
+// probeForwarded returns an error until every port that the spec forwards to is open.
+func (a *App) probeForwarded(ctx context.Context) error {
+	for _, rule := range a.spec.Forward {
+		if err := probePort(ctx, rule.Port, a.clients[rule.Port]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func probePort(ctx context.Context, port int, c *client) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	conn, err := c.dial(ctx)
+	if err != nil {
+		return fmt.Errorf("nothing accepts connections on port %d: %w", port, err)
+	}
+	return conn.Close()
 }
 
 // Responsive reports whether the app still answers at all, with whatever status, and is not ending.
@@ -252,7 +293,9 @@ func (a *App) Close() error {
 	if a.healthy.Swap(false) && len(a.spec.Sidecars) > 0 {
 		a.exits.note(a.Err(), a.SteadyFor(), a.longestSettling())
 	}
-	defer a.client.close()
+	for _, client := range a.clients {
+		defer client.close()
+	}
 	for _, output := range a.outputs {
 		defer output.flush()
 	}

@@ -11,34 +11,25 @@ import (
 
 // containers describes the app's container and its sidecars, and returns what their output goes through.
 func (l Launcher) containers(stateDir string) (app container.Config, outputs []*lineWriter, err error) {
-	describe := func(c spec.Sidecar) (config container.Config, err error) {
-		config = container.Config{Name: c.Name, Command: c.Command, StopSignal: c.StopSignal, Env: map[string]string{}}
-		maps.Copy(config.Env, c.Env)
-		maps.Copy(config.Env, l.Secrets)
-		for _, dir := range l.Spec.Directories() {
-			if dir.Sidecar != c.Name {
-				continue
-			}
-			config.State = append(config.State, container.Directory{Source: dir.InVolume, Target: dir.Path})
-			for _, scratch := range l.Spec.ScratchIn(dir) {
-				config.Scratch = append(config.Scratch, path.Join(dir.Path, scratch))
-			}
-		}
-		outputs = append(outputs, newLineWriter(labelled(l.Output, c.Name), l.Secrets))
-		config.Output = outputs[len(outputs)-1]
-		config.Image, err = l.Image.Of(c.Name)
-		return config, err
-	}
-	app, err = describe(spec.Sidecar{Command: l.Spec.Command, Env: l.Spec.Env, StopSignal: l.Spec.StopSignal})
-	if err != nil {
-		return app, nil, err
-	}
-	for _, declared := range l.Spec.Sidecars {
-		config, err := describe(declared)
+	for _, c := range l.Spec.Containers() {
+		config, err := l.describe(c)
 		if err != nil {
 			return app, nil, err
 		}
-		app.Sidecars = append(app.Sidecars, container.Sidecar{Config: config, Port: declared.Port})
+		newOutput := func() io.Writer {
+			outputs = append(outputs, newLineWriter(labelled(l.Output, c.Name), l.Secrets))
+			return outputs[len(outputs)-1]
+		}
+		if config.Output = newOutput(); len(c.HealthCheck.Command) > 0 {
+			config.CheckOutput = newOutput()
+		}
+		if c.Name == "" {
+			app = config
+			continue
+		}
+		app.Sidecars = append(app.Sidecars, container.Sidecar{Config: config, Role: container.Role{
+			Port: c.Port, Job: c.Run != spec.RunAlways, AwaitExit: c.Run == spec.RunOnce, AfterApp: c.AfterApp,
+		}})
 	}
 	limits := l.Spec.Resources
 	app.Name, app.StateSource, app.Outbound = l.Spec.Name, stateDir, (l.Primary || l.Reader) && l.Spec.Outbound
@@ -50,6 +41,38 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 		Preferred: l.Primary, // a read can go to another copy, and a write cannot
 	}
 	return app, outputs, nil
+}
+
+// describe returns what is particular to one container.
+func (l Launcher) describe(c spec.Sidecar) (container.Config, error) {
+	img, user, err := l.Image.For(l.Spec, c.Name)
+	config := container.Config{
+		Name: c.Name, Aliases: c.Aliases, Image: img, FileSource: l.Image.Files(),
+		Command: c.Command, User: &user, WorkingDir: c.WorkingDir, Init: c.Init, Env: map[string]string{},
+		StopSignal: c.StopSignal, HealthCheck: container.HealthCheck(c.HealthCheck),
+	}
+	maps.Copy(config.Env, c.Env)
+	maps.Copy(config.Env, l.Secrets)
+	for _, file := range c.Files {
+		source := spec.NestedPath(c.Name, file.Path)
+		config.Files = append(config.Files, container.Directory{Source: source, Target: file.Path})
+	}
+	for _, dir := range l.Spec.Directories() {
+		for _, share := range c.Shares {
+			if share.Shows(dir) {
+				shown := container.Directory{Source: dir.InVolume, Target: share.Path, ReadOnly: share.ReadOnly}
+				config.State = append(config.State, shown)
+			}
+		}
+		if dir.Sidecar != c.Name {
+			continue
+		}
+		config.State = append(config.State, container.Directory{Source: dir.InVolume, Target: dir.Path})
+		for _, scratch := range l.Spec.ScratchIn(dir) {
+			config.Scratch = append(config.Scratch, path.Join(dir.Path, scratch))
+		}
+	}
+	return config, err
 }
 
 // labelled returns a writer of lines that begins each with the name of a sidecar, if there is one.

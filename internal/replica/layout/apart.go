@@ -50,7 +50,7 @@ func overlaps(s spec.Spec, img *image.Image) (found []overlap, err error) {
 			if first.Sidecar != second.Sidecar {
 				continue
 			}
-			own, err := img.Of(first.Sidecar)
+			own, _, err := img.For(s, first.Sidecar)
 			if err != nil {
 				return nil, err
 			}

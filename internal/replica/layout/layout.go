@@ -142,11 +142,11 @@ func newTree(view *volume.View, s spec.Spec, img *image.Image) tree {
 	return tree{view: view, spec: s, image: img, now: time.Now().UnixNano()}
 }
 
-// provide makes a directory from its image, if it is missing or known to be empty. It
-// gives the directory to the image's user, unless it has another owner than root. An app
+// provide makes a directory from its image, if it is missing or known to be empty. A `user` of the spec's gets a
+// new one. Otherwise it goes to the image's user, unless it has another owner than root. An app
 // that starts as root may have given it to a group, and keeps that.
 func (t tree) provide(ctx context.Context, dir spec.Directory, empty bool) error {
-	img, err := t.image.Of(dir.Sidecar)
+	img, user, err := t.image.For(t.spec, dir.Sidecar)
 	if err != nil {
 		return err
 	}
@@ -163,10 +163,15 @@ func (t tree) provide(ctx context.Context, dir spec.Directory, empty bool) error
 			return fmt.Errorf("copy the image's %s: %w", dir, err)
 		}
 	}
-	if attr, err = t.view.GetAttr(attr.Inode); err == nil && attr.UID == 0 && (img.User.UID != 0 || fresh && attr.GID == 0) {
+	if attr, err = t.view.GetAttr(attr.Inode); err != nil {
+		return err
+	}
+	unclaimed := attr.UID == 0 && (user.UID != 0 || fresh && attr.GID == 0)
+	replacesOwner := fresh && user.UID != 0 && user.UID != img.User.UID
+	if unclaimed || replacesOwner {
 		_, err = t.view.SetAttr(attr.Inode, volume.Update{
 			Fields: volume.SetUID | volume.SetGID | volume.SetMtime | volume.SetCtime,
-			UID:    uint32(img.User.UID), GID: uint32(img.User.GID), Mtime: t.now, Ctime: t.now,
+			UID:    uint32(user.UID), GID: uint32(user.GID), Mtime: t.now, Ctime: t.now,
 		})
 	}
 	return err

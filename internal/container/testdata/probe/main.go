@@ -163,6 +163,10 @@ func run(verb, arg string) {
 		time.Sleep(time.Hour)
 	case "child": // which does what one verb says, and is waited for at once
 		_ = exec.Command(os.Args[0], arg, "1").Run()
+	case "orphan": // a grandchild, which outlives its parent
+		check(exec.Command(os.Args[0], "abandon", "").Run())
+	case "abandon":
+		check(exec.Command(os.Args[0], "burn", "20").Start())
 	case "traceless": // such a child, which the kernel reaps by itself
 		signal.Ignore(syscall.SIGCHLD)
 		pid, err := syscall.ForkExec(os.Args[0], []string{os.Args[0], arg, "1"}, nil)

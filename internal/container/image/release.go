@@ -1,0 +1,64 @@
+package image
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// PackSpec is [Pack] for all the images and files of a spec that is kept in dir. Where an image is
+// offered for several CPUs, it takes the one for arch, such as arm64.
+func PackSpec(ctx context.Context, s spec.Spec, dir, arch string, w io.Writer) (digest string, err error) {
+	containers, refs, images := s.Containers(), map[string]string{}, map[string]v1.Image{}
+	for i, c := range containers {
+		// Nodes of the previous release need an image for each container, and never get a spec with settings.
+		if !s.HasContainerSettings() || s.FirstWithImageOf(c.Name) == c.Name {
+			refs[c.Name] = Resolve(dir, c.Image)
+		}
+		containers[i].Files = slices.Clone(c.Files)
+		for j, file := range c.Files {
+			if file.Source != "" && !filepath.IsAbs(file.Source) {
+				containers[i].Files[j].Source = filepath.Join(dir, file.Source)
+			}
+		}
+	}
+	if !slices.ContainsFunc(containers, func(c spec.Sidecar) bool { return len(c.Files) > 0 }) {
+		return packAll(ctx, refs, arch, images, w)
+	}
+	layerFile, err := os.CreateTemp("", "driftwell-files-")
+	if err != nil {
+		return "", err
+	}
+	defer func() { err = errors.Join(err, layerFile.Close(), os.Remove(layerFile.Name())) }()
+	if images[filesName], err = filesImage(containers, layerFile); err != nil {
+		return "", err
+	}
+	return packAll(ctx, refs, arch, images, w)
+}
+
+// For returns the image of one of a spec's containers, and the account that it runs as.
+func (i *Image) For(s spec.Spec, container string) (*Image, User, error) {
+	img, err := i.Of(container)
+	if err != nil { // A pack may hold an image once for several containers.
+		img, err = i.Of(s.FirstWithImageOf(container))
+	}
+	if err != nil {
+		return nil, User{}, err
+	}
+	name := s.Container(container).User
+	if name == "" {
+		return img, img.User, nil
+	}
+	account, err := findUser(img.Root, name)
+	if err != nil {
+		return nil, User{}, ofContainer(container, err)
+	}
+	return img, account, nil
+}
