@@ -311,7 +311,7 @@ bench-fleet-simulated: setup
 
 example-images:
 	@scripts/setup --examples
-	go run ./test/cmd/mkimage webdis dokuwiki miniflux postgres pocketbase node-red wordpress mariadb
+	go run ./test/cmd/mkimage rails webdis dokuwiki miniflux postgres pocketbase node-red wordpress mariadb
 
 setup:
 	@scripts/setup

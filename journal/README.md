@@ -80,6 +80,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Tenants](tenants.md) | What keeps one from reading, or slowing, another? |
 | [Abuse](abuse.md) | What bounds the time and memory that an input causes? |
 | [Real apps](real-apps.md) | What did other people's apps trip over? |
+| [Compose files](compose.md) | What does a spec need, for a Compose file to run as it is? |
 | [A wrong `state`](wrong-state.md) | How is a mistake in a spec noticed before it costs the data? |
 | [Trying an app](trial.md) | What can `driftwell check` find out? |
 | [The dashboard, `init` and the schema](dashboard.md) | How does a browser get in, and a fleet fit on a page? |

@@ -69,11 +69,11 @@ func newInitCommand() *cobra.Command {
 		Example: "  driftwell init ./shop.tar\n  driftwell init ./pocketbase.tar --port 8090 --state /data -- /pocketbase serve --dir /data\n" +
 			"  driftwell init --compose compose.yaml --image web=./shop.tar",
 		Args: func(cmd *cobra.Command, args []string) error {
-			if from.file != "" {
+			if len(from.files) > 0 {
 				return exactArgs()(cmd, args)
 			}
-			if from.web != "" || len(from.images) > 0 {
-				return usageError{errors.New("--web and --image go with --compose")}
+			if from.web != "" || len(from.images) > 0 || from.force {
+				return usageError{errors.New("--web, --image and --force go with --compose")}
 			}
 			if dash := cmd.ArgsLenAtDash(); dash >= 0 {
 				args = args[:dash]
@@ -86,12 +86,13 @@ func newInitCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar((*[]string)(&d.state), "state", nil,
 		"a `directory` in which the app keeps its data; may be repeated")
 	output := cmd.Flags().StringP("output", "o", "driftwell.yaml", "the `file` to create, or - for stdout")
-	cmd.Flags().StringVar(&from.file, "compose", "", "a Compose `file` to convert")
+	cmd.Flags().StringArrayVar(&from.files, "compose", nil, "a Compose `file` to convert; repeat it to merge others in")
+	cmd.Flags().BoolVar(&from.force, "force", false, "write a spec even if it lacks something that a container needs")
 	cmd.Flags().StringVar(&from.web, "web", "", "the Compose `service` that clients reach (default: the one that publishes a port)")
 	cmd.Flags().StringToStringVar(&from.images, "image", nil, "the image to use for a Compose service, as `SERVICE=IMAGE`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		var text string
-		if from.file != "" {
+		if len(from.files) > 0 {
 			text, err = from.draft(cmd, d, *output)
 		} else {
 			text, err = d.draft(cmd, args, *output)

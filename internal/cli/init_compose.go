@@ -24,20 +24,31 @@ const inspectTimeout = 15 * time.Second
 
 // composeSource is a Compose file, with the flags that apply only to one.
 type composeSource struct {
-	file, web string
-	images    map[string]string
+	// files has the file, and then any that override it.
+	files  []string
+	web    string
+	force  bool
+	images map[string]string
 }
 
 // draft returns the text of a valid spec, and tells the user what it lacks.
 func (from composeSource) draft(cmd *cobra.Command, given starter, output string) (string, error) {
-	d, err := compose.Convert(cmd.Context(), from.file, compose.Options{
+	d, err := compose.Convert(cmd.Context(), from.files[0], compose.Options{
 		Web: from.web, Port: given.port, State: given.state, Images: from.images, Environ: os.Environ(),
-		Inspect: inspectBriefly,
+		Overrides: from.files[1:], Inspect: inspectBriefly,
 	})
+	if len(d.Refusals) > 0 && !from.force {
+		note(cmd, "What a spec cannot carry over from %s:", from.files[0])
+		for _, text := range d.Refusals {
+			note(cmd, "  - %s", printable(text))
+		}
+		return "", usagef("no spec was written: change the file, or use --force for a spec that lacks these things")
+	}
 	if err != nil {
 		return "", usageError{err}
 	}
-	note(cmd, "What differs from %s:", from.file)
+	d.Notes = append(d.Refusals, d.Notes...)
+	note(cmd, "What differs from %s:", from.files[0])
 	for _, text := range d.Notes {
 		note(cmd, "  - %s", printable(text))
 	}
@@ -73,6 +84,9 @@ func composeText(d compose.Draft, name, dir string) string {
 		if c.StopSignal != "" {
 			line("%sstop_signal: %s", indent, yamlText(c.StopSignal))
 		}
+		for _, setting := range settingLines(c, dir) {
+			line("%s%s", indent, setting)
+		}
 		if len(c.Env) > 0 {
 			line("%senv:", indent)
 		}
@@ -96,6 +110,21 @@ func composeText(d compose.Draft, name, dir string) string {
 	if d.StopGrace != spec.DefaultStopGrace {
 		line("stop_grace: %v", d.StopGrace)
 	}
+	if d.StartTimeout != spec.Default().Limits.StartTimeout {
+		line("limits: {start_timeout: %v}", d.StartTimeout)
+	}
+	if d.Outbound {
+		line("outbound: true # as under Docker; remove it if no container needs the internet")
+	}
+	if d.Sleepless {
+		line("sleep: never # a sidecar has work of its own")
+	}
+	if len(d.OtherPorts) > 0 {
+		line("# forward: # a path, or a host that is also under `hosts`, for each further HTTP port")
+	}
+	for _, port := range d.OtherPorts {
+		line("#   - {path: /PATH, port: %d}", port)
+	}
 	if d.CPUs > 0 || d.MemoryBytes > 0 {
 		line("resources:")
 	}
@@ -106,13 +135,52 @@ func composeText(d compose.Draft, name, dir string) string {
 		line("  memory: %s", spec.FormatSize(d.MemoryBytes))
 	}
 	if len(d.Sidecars) > 0 {
-		line("sidecars: # they start in this order, before the app")
+		line("sidecars: # they start in this order")
 	}
 	for _, sidecar := range d.Sidecars {
 		line("  %s:", yamlText(sidecar.Name))
 		container("    ", sidecar)
 	}
 	return text.String() + readsText
+}
+
+// settingLines writes a container's settings and its role.
+func settingLines(c compose.Container, dir string) (lines []string) {
+	lineIf := func(wanted bool, format string, args ...any) {
+		if wanted {
+			lines = append(lines, fmt.Sprintf(format, args...))
+		}
+	}
+	check := c.HealthCheck
+	lineIf(c.Run != spec.RunAlways, "run: %s", c.Run)
+	lineIf(c.AfterApp, "after_app: true")
+	lineIf(c.User != "", "user: %s", yamlText(c.User))
+	lineIf(c.WorkingDir != "", "working_dir: %s", yamlText(c.WorkingDir))
+	lineIf(c.Init, "init: true")
+	lineIf(len(c.Aliases) > 0, "aliases: %s", yamlList(c.Aliases))
+	lineIf(len(check.Command) > 0, "health_check: {command: %s, timeout: %v}", yamlList(check.Command), check.Timeout)
+	lineIf(len(c.Shares) > 0, "shares:")
+	for _, share := range c.Shares {
+		plain := share.Origin() == share.Path && !share.ReadOnly
+		lineIf(plain, "  - %s", yamlText(share.Path))
+		lineIf(!plain, "  - {path: %s, from: %s, read_only: %v}",
+			yamlText(share.Path), yamlText(share.Origin()), share.ReadOnly)
+	}
+	lineIf(len(c.Files) > 0, "files:")
+	for _, file := range c.Files {
+		lineIf(file.Source != "", "  %s: %s", yamlText(file.Path), yamlText(nearbyFile(dir, file.Source)))
+		lineIf(file.Source == "", "  %s: {text: %s}", yamlText(file.Path), yamlText(file.Text))
+	}
+	return lines
+}
+
+// nearbyFile makes an absolute path relative to dir, if it is inside that.
+func nearbyFile(dir, source string) string {
+	dir, _ = filepath.Abs(dir) // Without it Rel fails, and the path stays absolute.
+	if relative, err := filepath.Rel(dir, source); err == nil && filepath.IsLocal(relative) {
+		return "./" + relative
+	}
+	return source
 }
 
 // nearbyImage is like imageFrom, and makes an absolute path relative too.

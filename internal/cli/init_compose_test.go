@@ -47,6 +47,7 @@ func TestComposeFilesBecomeSpecs(t *testing.T) {
 		}
 		d, err := compose.Convert(t.Context(), filepath.Join("testdata", "compose", test.Cmd, "compose.yaml"), options)
 		testkit.Check(t, err)
+		d.Notes = append(d.Refusals, d.Notes...)
 		text := composeText(d, nameOfImage(d.Project), ".")
 		_, err = spec.Parse(test.Cmd, []byte(text))
 		testkit.Check(t, err)
@@ -122,7 +123,9 @@ func FuzzCompose(f *testing.F) {
 	for _, text := range costlyComposeFiles() {
 		f.Add(text)
 	}
-	f.Add(`services: {app: {image: app, ports: ["80"], volumes: [/data, "./a.b:/x\noutbound: true", "./c.d:/y\u2028outbound: true"], environment: {"a\nf": "0\noutbound: true"}}}`)
+	f.Add(`services: {app: {image: app, network_mode: none, ports: ["80"],
+  volumes: [/data, "./a.b:/x\noutbound: true", "./c.d:/y\u2028outbound: true"],
+  environment: {"a\nf": "0\noutbound: true"}}}`)
 	file := filepath.Join(f.TempDir(), "compose.yaml")
 	f.Fuzz(func(t *testing.T, text string) {
 		testkit.Check(t, os.WriteFile(file, []byte(text), 0o644))
@@ -132,7 +135,8 @@ func FuzzCompose(f *testing.F) {
 				return
 			}
 			got, err := spec.Parse("", []byte(composeText(d, "app", ".")))
-			if err == nil && (got.Outbound || got.F != spec.Default().F || len(got.Env) != len(d.App.Env) || !slices.Equal(got.Command, d.App.Command)) {
+			injected := got.Outbound != d.Outbound || got.F != spec.Default().F
+			if err == nil && (injected || len(got.Env) != len(d.App.Env) || !slices.Equal(got.Command, d.App.Command)) {
 				t.Errorf("the draft %+v became %+v", d, got)
 			}
 		})
@@ -151,18 +155,57 @@ func TestInitFromComposeCarriesOverHowToStop(t *testing.T) {
 	}
 }
 
-func TestInitFromComposeRefusesASharedVolume(t *testing.T) {
-	sh := newShell(t)
-	convert := func(job string, exit int, says ...string) {
-		sh.write("compose.yaml", `services:
-  web: {build: ., ports: ['80:80'], volumes: ['files:/data', '/srv/shop:/shop', '/srv/conf:/conf:ro']}
+// besideShop writes a Compose file with a web service, and a job that has the given keys.
+func besideShop(sh shell, job string) {
+	sh.write("compose.yaml", `services:
+  web: {build: ., ports: ['80:80'], volumes: ['files:/data', '/srv/shop:/shop']}
   job: {build: ., `+job+"}")
-		sh.run("init --compose $DIR/compose.yaml --name shop -o -", exit, says...)
+}
+
+func TestInitFromComposeSharesAVolume(t *testing.T) {
+	sh := newShell(t)
+	for job, want := range map[string]string{
+		"volumes: ['files:/backup']":    "[{/backup  /data false}]",
+		"volumes: ['files:/data:ro']":   "[{/data  /data true}]",
+		"volumes: ['own:/a', 'own:/b']": "[{/b job /a false}]",
+		"volumes_from: ['web:ro']":      "[{/data  /data true} {/shop  /shop true}]",
+		"volumes: ['own:/data']":        "[]",
+	} {
+		besideShop(sh, job)
+		d := testkit.Must(compose.Convert(t.Context(), sh.path("compose.yaml"), compose.Options{}))
+		if s := testkit.Must(spec.Parse("", []byte(composeText(d, "a", ".")))); fmt.Sprint(s.Sidecars[0].Shares) != want {
+			t.Errorf("%s gave %v", job, s.Sidecars[0].Shares)
+		}
 	}
-	convert("volumes: ['files:/backup']", exitUsage, "volume files is shared by web at /data and job at /backup")
-	convert("volumes: ['files:/data:ro']", exitUsage, "volume files is shared")
-	convert("volumes: ['/srv/shop/inbox:/inbox']", exitUsage, "volume /srv/shop/inbox is shared")
-	convert("volumes: ['own:/a', 'own:/b']", exitUsage, "shared by job at /a and job at /b")
-	convert("volumes_from: [web]", exitUsage, "job takes the volumes of web")
-	convert("volumes: ['own:/data', '/srv/conf:/conf:ro']", exitOK)
+}
+
+func TestInitFromComposeRefusesByNameWhatAContainerNeeds(t *testing.T) {
+	sh := newShell(t)
+	for job, want := range map[string]string{
+		"volumes: ['/srv/shop/inbox:/inbox']":  "/inbox shows a part of what web has at /shop",
+		"volumes: ['/var/run/docker.sock:/d']": "mounts /var/run/docker.sock",
+		"volumes: ['./a.db:/a.db']":            "single file /a.db",
+		"volumes_from: ['container:x']":        "volumes_from names container:x",
+		"expose: ['80']":                       "web listens on port 80 too",
+		"cap_add: [NET_ADMIN]":                 "NET_ADMIN",
+		"privileged: true":                     "privileged",
+		"secrets: [key]":                       "content of key",
+	} {
+		besideShop(sh, job)
+		sh.run("init --compose $DIR/compose.yaml --name shop -o -", exitUsage, want, "no spec was written")
+		sh.run("init --compose $DIR/compose.yaml --name shop -o - --force", exitOK, want)
+	}
+}
+
+func TestInitFromComposeMergesOverrideFiles(t *testing.T) {
+	sh := newShell(t)
+	besideShop(sh, "user: nobody")
+	sh.write("compose.override.yml", "\uFEFFservices:\r\n  job: {user: beside}\r\n")
+	sh.write("live.yaml", "services: {job: {user: named}}")
+	for user, flags := range map[string]string{"beside": "", "named": " --compose $DIR/live.yaml"} {
+		sh.run("init --compose $DIR/compose.yaml --name shop -o $DIR/"+user+flags, exitOK, "is merged in")
+		if file := testkit.Must(readSpec(sh.path(user))); file.Sidecars[0].User != user {
+			t.Errorf("the spec is:\n%s", file.text)
+		}
+	}
 }

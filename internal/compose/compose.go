@@ -1,7 +1,7 @@
 // Package compose drafts a spec from a Compose file.
 //
 // One of the file's services becomes the app, and the others its sidecars. Whatever in the file
-// would make a difference, and has no equivalent in a spec, is named in the draft's notes.
+// would make a difference, and has no equivalent in a spec, is named in the draft's notes or its refusals.
 // The package reads the file and those that it refers to, and has no goroutines.
 package compose
 
@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,8 @@ type Options struct {
 	// Web names the service that becomes the app, and Port is where that speaks HTTP.
 	Web  string
 	Port int
+	// Overrides are more files to merge into the first. Without any, the override file beside that is, if there is one.
+	Overrides []string
 	// State holds more directories of the app's to replicate.
 	State []string
 	// Images replaces the images of some services, by their names.
@@ -39,17 +42,25 @@ type Options struct {
 // Draft holds the parts of a spec that a Compose file can give.
 type Draft struct {
 	// Project is the Compose project's name, which need not be valid as a service's.
-	Project   string
-	App       Container
-	Sidecars  []Container
-	Scratch   []string
-	Health    string
-	StopGrace time.Duration
+	Project      string
+	App          Container
+	Sidecars     []Container
+	Scratch      []string
+	Health       string
+	StopGrace    time.Duration
+	StartTimeout time.Duration
+	Outbound     bool
+	// Sleepless says that a container has work of its own, which sleep would stop.
+	Sleepless bool
+	// OtherPorts are published, and may speak HTTP. Only the tenant knows which requests should go there.
+	OtherPorts []int
 	// CPUs and MemoryBytes are zero if the file does not settle them.
 	CPUs        float64
 	MemoryBytes int64
 	// Notes are sentences on what was not carried over, and on what was chosen. They may quote any text of the file's.
 	Notes []string
+	// Refusals are like Notes, for what a container needs and the draft lacks.
+	Refusals []string
 }
 
 // Container is what became of one of the file's services. The app's has no name.
@@ -64,6 +75,9 @@ type service struct {
 	needs []*service
 	// addresses are those by which the other services refer to it.
 	addresses []address
+	// kept has its mounts that become state.
+	kept      []mount
+	converted Container
 }
 
 // conversion gathers a draft.
@@ -74,15 +88,22 @@ type conversion struct {
 	// services are in the order of their names.
 	services []*service
 	web      *service
+	// These call for a note on the whole file.
+	hasChecks, hasNetworks bool
 }
 
 func (c *conversion) notef(s *service, format string, args ...any) {
 	c.Notes = append(c.Notes, s.Name+": "+fmt.Sprintf(format, args...))
 }
 
-// Convert reads a Compose file, with the .env beside it. An image that is a file beside it is named by its absolute path.
+func (c *conversion) refusef(s *service, format string, args ...any) {
+	c.Refusals = append(c.Refusals, s.Name+": "+fmt.Sprintf(format, args...))
+}
+
+// Convert reads a Compose file, with the .env beside it. The draft names files and local images by absolute paths.
+// After an error it has only the refusals so far.
 func Convert(ctx context.Context, file string, options Options) (Draft, error) {
-	project, warnings, err := load(ctx, file, options.Environ)
+	project, warnings, err := load(ctx, withOverrides(file, options.Overrides), options.Environ)
 	if err != nil {
 		return Draft{}, err
 	}
@@ -93,56 +114,48 @@ func Convert(ctx context.Context, file string, options Options) (Draft, error) {
 	if err := c.findServices(); err != nil {
 		return Draft{}, err
 	}
+	for _, s := range c.services {
+		if err := c.inspect(ctx, s); err != nil {
+			return Draft{}, err
+		}
+	}
 	if err := c.chooseWeb(); err != nil {
 		return Draft{}, err
 	}
-	if err := c.convertServices(ctx); err != nil {
-		return Draft{}, err
-	}
-	return c.Draft, nil
+	err = c.convertServices()
+	return c.Draft, err
 }
 
-func (c *conversion) convertServices(ctx context.Context) (err error) {
-	if err := c.inspect(ctx, c.web); err != nil {
+func (c *conversion) convertServices() (err error) {
+	if c.web.converted.Port, err = c.webPort(); err != nil {
 		return err
 	}
-	port, err := c.webPort()
-	if err != nil {
-		return err
+	sidecars, listeners := c.startOrder(), map[int]*service{c.web.converted.Port: c.web}
+	if len(sidecars) > spec.MaxSidecars {
+		return fmt.Errorf("the app would have %d sidecars, and may have %d", len(sidecars), spec.MaxSidecars)
 	}
-	c.App = c.container(c.web, "", port)
-	c.Health = c.health(port)
-
-	kept, listeners := []*service{c.web}, map[int]*service{port: c.web}
-	for _, s := range c.startOrder() {
-		if c.runsOnce(s) {
-			c.notef(s, "It is left out, because it runs to its end, and a sidecar that exits restarts the whole service. Run it from the app's command, or with `driftwell exec`.")
-			continue
+	for _, s := range append([]*service{c.web}, sidecars...) {
+		if s != c.web {
+			c.assignRole(s, listeners)
 		}
-		if err := c.inspect(ctx, s); err != nil {
-			return err
-		}
-		port := sidecarPort(s)
-		if other, taken := listeners[port]; taken {
-			c.notef(s, "It is left out, because %s uses port %d too, and all the containers share one network. Give one of them another port.", other.Name, port)
-			continue
-		} else if port != 0 {
-			listeners[port] = s
-		}
-		c.Sidecars = append(c.Sidecars, c.container(s, c.sidecarName(s), c.awaitedPort(s, port)))
-		kept = append(kept, s)
+		c.convertService(s)
 	}
-	if len(c.Sidecars) > spec.MaxSidecars {
-		return fmt.Errorf("the app would have %d sidecars, and may have %d", len(c.Sidecars), spec.MaxSidecars)
+	for _, dir := range c.options.State {
+		c.web.kept = append(c.web.kept, mount{target: path.Clean(dir)})
 	}
-	if len(c.App.State) == 0 && !slices.ContainsFunc(c.Sidecars, func(s Container) bool { return len(s.State) > 0 }) {
-		return errors.New("no service has a volume, so there is nothing to replicate: say with --state which directory holds the app's data")
+	c.divideState(sidecars)
+	if !slices.ContainsFunc(c.services, func(s *service) bool { return len(s.converted.State) > 0 }) {
+		return errors.New("no service has a volume, so there is nothing to replicate: " +
+			"say with --state which directory holds the app's data")
 	}
-	if err := refuseSharedVolumes(kept); err != nil {
-		return err
+	c.App = c.web.converted
+	for _, s := range sidecars {
+		c.Sidecars = append(c.Sidecars, s.converted)
 	}
-	c.combineStopGrace(kept)
-	c.combineLimits(kept)
+	c.StartTimeout = min(c.StartTimeout+spec.Default().Limits.StartTimeout, maxStartTimeout)
+	c.Outbound = slices.ContainsFunc(c.services, c.reachesOutside)
+	c.combineStopGrace(c.services)
+	c.combineLimits(c.services)
 	c.noteCommonDifferences()
 	return nil
 }
@@ -152,13 +165,13 @@ func (c *conversion) inspect(ctx context.Context, s *service) error {
 	case ref != "":
 		s.Image = ref
 	case s.Build != nil:
-		s.Image = cmp.Or(c.localImage(s.Image), c.project.Name+"-"+s.Name)
+		s.Image = image.Resolve(c.project.WorkingDir, cmp.Or(s.Image, c.project.Name+"-"+s.Name))
 		c.notef(s, "build is not carried over. Build the image, save it with `docker save`, and give the file with --image %s=FILE. Until then, any volume that only the image declares is missing.", s.Name)
 		return nil
 	case s.Image == "":
 		return fmt.Errorf("the service %s has no image", s.Name)
 	default:
-		s.Image = c.localImage(s.Image)
+		s.Image = image.Resolve(c.project.WorkingDir, s.Image)
 	}
 	if declared, err := c.options.Inspect(ctx, s.Image); err != nil {
 		c.notef(s, "Its image could not be read, so any port, volume or entrypoint that only the image declares is missing (%v).", err)
@@ -168,20 +181,23 @@ func (c *conversion) inspect(ctx context.Context, s *service) error {
 	return nil
 }
 
-func (c *conversion) container(s *service, name string, port int) Container {
+func (c *conversion) convertService(s *service) {
 	env := map[string]string{}
 	for key, value := range s.Environment {
 		if value != nil { // Compose leaves out a variable that it was to pass on, if that is not set
 			env[key] = *value
 		}
 	}
-	converted := Container{Name: name, Image: s.Image, Port: port, Env: env, Command: c.command(s), State: c.state(s)}
-	converted.StopSignal = s.StopSignal
-	if s.Hostname != "" && s.Hostname != name {
-		c.notef(s, "Its host name is no longer %s, but its name in the spec. That matters to a store that names its files after the host.", s.Hostname)
-	}
+	converted := &s.converted
+	converted.Image, converted.Env, converted.Command, converted.StopSignal = s.Image, env, c.command(s), s.StopSignal
+	// Variables that are not set leave a user of ":", which Docker takes for none.
+	converted.User, converted.WorkingDir = strings.TrimSuffix(s.User, ":"), s.WorkingDir
+	converted.Init = s.Init != nil && *s.Init
+	c.name(s)
+	c.sortMounts(s)
+	c.convertHealthCheck(s)
+	c.noteOtherPorts(s)
 	c.noteOtherKeys(s)
-	return converted
 }
 
 // command joins the entrypoint and the command, because a spec's command replaces both.

@@ -36,26 +36,39 @@ var (
 	portRange   = regexp.MustCompile(`(\d+)-\d+`)
 )
 
+// withOverrides returns the files to merge, in order.
+func withOverrides(file string, given []string) []string {
+	for _, extension := range []string{".yml", ".yaml"} {
+		beside := strings.TrimSuffix(file, filepath.Ext(file)) + ".override" + extension
+		if len(given) == 0 && disk.Exists(beside) {
+			given = []string{beside}
+		}
+	}
+	return append([]string{file}, given...)
+}
+
 // load reads a project as Docker Compose would, and returns the library's warnings with it.
-func load(ctx context.Context, file string, environ []string) (project *types.Project, warnings []string, err error) {
-	if info, err := os.Stat(file); err != nil {
-		return nil, nil, err
-	} else if info.Size() > maxTextBytes {
-		return nil, nil, errTooLarge
+func load(ctx context.Context, files, environ []string) (project *types.Project, warnings []string, err error) {
+	for _, file := range files {
+		if info, err := os.Stat(file); err != nil {
+			return nil, nil, err
+		} else if info.Size() > maxTextBytes {
+			return nil, nil, errTooLarge
+		}
+	}
+	for _, override := range files[1:] {
+		warnings = append(warnings, filepath.Base(override)+" is merged in.")
 	}
 	defer func() {
 		if failure := recover(); failure != nil { // the library asserts the types of some values before it validates them
-			err = fmt.Errorf("%s is not a valid Compose file: %v", file, failure)
+			err = fmt.Errorf("%s is not a valid Compose file: %v", strings.Join(files, " with "), failure)
 		}
 	}()
 	defer collectWarnings(&warnings)()
-	options, err := cli.NewProjectOptions([]string{file}, cli.WithEnv(environ), cli.WithEnvFiles(), cli.WithDotEnv,
+	options, err := cli.NewProjectOptions(files, cli.WithEnv(environ), cli.WithEnvFiles(), cli.WithDotEnv,
 		cli.WithDefaultProfiles(), cli.WithLoadOptions(boundCost))
 	if err != nil {
 		return nil, nil, err
-	}
-	if override := strings.TrimSuffix(file, filepath.Ext(file)) + ".override" + filepath.Ext(file); disk.Exists(override) {
-		warnings = append(warnings, override+" is not read. To include it, convert the output of `docker compose config`.")
 	}
 	project, err = options.LoadProject(ctx)
 	return project, warnings, err
@@ -112,17 +125,4 @@ func (h warningHook) Fire(entry *logrus.Entry) error {
 		*h.into = append(*h.into, entry.Message)
 	}
 	return nil
-}
-
-// localImage returns the path of an image that is a file or an OCI layout, and any other reference as it is.
-func (c *conversion) localImage(ref string) string {
-	path := ref
-	if !filepath.IsAbs(ref) {
-		path = filepath.Join(c.project.WorkingDir, ref)
-	}
-	// A directory that is named after an image is more often that service's data.
-	if info, err := os.Stat(path); err == nil && (info.Mode().IsRegular() || disk.Exists(filepath.Join(path, "oci-layout"))) {
-		return path
-	}
-	return ref
 }

@@ -10,11 +10,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/compose-spec/compose-go/v2/types"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
-// maxServices bounds the work of relating each service to every other.
-const maxServices = 64
+// These bound the work of relating each service, and each mount, to every other. A spec can have far fewer.
+const maxServices, maxMounts = 64, 256
 
 // address is a host and perhaps a port, as found in a service's variables or command.
 type address struct {
@@ -40,14 +40,23 @@ func (c *conversion) findServices() error {
 	if n := len(c.project.Services); n == 0 || n > maxServices {
 		return fmt.Errorf("the file has %d services, and must have from 1 to %d", n, maxServices)
 	}
+	mounts := 0
 	byHost := map[string]*service{}
 	for _, name := range c.project.ServiceNames() {
 		s := &service{ServiceConfig: c.project.Services[name]}
 		s.Name = name
+		if s.GetScale() == 0 {
+			c.notef(s, "It is left out, because it is scaled to no containers.")
+			continue
+		}
 		c.services = append(c.services, s)
-		for _, alias := range s.aliases() {
+		mounts += len(s.Volumes) + len(s.VolumesFrom) + len(s.Tmpfs)
+		for _, alias := range c.aliases(s) {
 			byHost[alias] = s
 		}
+	}
+	if len(c.services) == 0 || mounts > maxMounts {
+		return fmt.Errorf("the file must run a service, and may have at most %d mounts", maxMounts)
 	}
 	for _, s := range c.services {
 		byHost[s.Name] = s
@@ -80,13 +89,21 @@ func (c *conversion) named(name string) (*service, error) {
 	return nil, fmt.Errorf("the file has no service %s, only %s", name, strings.Join(c.project.ServiceNames(), ", "))
 }
 
-func (s *service) aliases() []string {
+func (c *conversion) aliases(s *service) []string {
 	names := []string{s.ContainerName, s.Hostname}
 	for _, network := range s.Networks {
 		if network != nil {
 			names = append(names, network.Aliases...)
 		}
 	}
+	for _, other := range c.project.Services {
+		for _, link := range other.Links {
+			if linked, alias, _ := strings.Cut(link, ":"); linked == s.Name {
+				names = append(names, alias)
+			}
+		}
+	}
+	slices.Sort(names)
 	return names
 }
 
@@ -115,7 +132,13 @@ func (c *conversion) chooseWeb() (err error) {
 	}
 	c.web = best(c.services,
 		func(s *service) bool { return !c.runsOnce(s) },
+		func(s *service) bool { return slices.ContainsFunc(s.published(), mayBeHTTP) },
+		func(s *service) bool { return len(s.ports()) == 0 || slices.ContainsFunc(s.ports(), mayBeHTTP) },
 		func(s *service) bool { return len(s.published()) > 0 },
+		func(s *service) bool {
+			runsImageAsItIs := func(other *service) bool { return other.Image == s.Image && !other.replacesCommand() }
+			return len(s.published()) > 0 || !s.replacesCommand() || !c.anyOther(s, runsImageAsItIs)
+		},
 		func(s *service) bool { return !c.needed(s) },
 		func(s *service) bool { return len(s.needs) > 0 },
 		func(s *service) bool { return s.Name == c.project.Name },
@@ -138,12 +161,6 @@ func best[T any](candidates []T, preferences ...func(T) bool) T {
 func (c *conversion) needed(s *service) bool {
 	return slices.ContainsFunc(c.services, func(other *service) bool {
 		return slices.Contains(other.needs, s) && (len(other.published()) > 0 || len(s.published()) == 0)
-	})
-}
-
-func (c *conversion) runsOnce(s *service) bool {
-	return slices.ContainsFunc(c.services, func(other *service) bool {
-		return other.DependsOn[s.Name].Condition == types.ServiceConditionCompletedSuccessfully
 	})
 }
 
@@ -170,7 +187,12 @@ func (c *conversion) startOrder() (order []*service) {
 	for _, s := range c.services {
 		visit(s)
 	}
-	return order
+	followers := c.followers()
+	late, early := partition(order, func(s *service) bool { return followers[s] })
+	for _, s := range late {
+		s.converted.AfterApp = true
+	}
+	return append(early, late...)
 }
 
 // published returns the container's TCP ports that the file opens to clients.
@@ -185,14 +207,19 @@ func (s *service) published() (ports []int) {
 
 // ports returns the TCP ports that the file gives the container, or else those that its image does.
 func (s *service) ports() []int {
+	if ports := s.namedPorts(); len(ports) > 0 || s.declared == nil {
+		return ports
+	}
+	return s.declared.Ports
+}
+
+// namedPorts returns the TCP ports that the file gives the container.
+func (s *service) namedPorts() []int {
 	ports := s.published()
 	for _, text := range s.Expose {
 		if port, err := strconv.Atoi(strings.TrimSuffix(text, "/tcp")); err == nil {
 			ports = append(ports, port)
 		}
-	}
-	if len(ports) == 0 && s.declared != nil {
-		return s.declared.Ports
 	}
 	return ports
 }
@@ -207,23 +234,11 @@ func (c *conversion) webPort() (int, error) {
 	if port == 0 && len(ports) == 0 {
 		port = checked
 	} else if port == 0 {
-		const ssh, http, https = 22, 80, 443
+		const http = 80
 		port = best(ports,
 			func(p int) bool { return p == checked },
 			func(p int) bool { return p == http },
-			func(p int) bool { return p != ssh && p != https })
-	}
-	var others []string
-	for _, p := range c.web.Ports {
-		if int(p.Target) != port || p.Protocol == "udp" {
-			others = append(others, fmt.Sprintf("%d/%s", p.Target, p.Protocol))
-		}
-	}
-	if len(others) > 0 {
-		c.notef(c.web, "Clients reach only port %d, which must speak plain HTTP, and not %s. Choose another with --port.", port, strings.Join(others, ", "))
-	}
-	if len(c.web.addresses) > 0 {
-		c.notef(c.web, "Another service refers to it as %s. Change that to localhost, which is where sidecars reach the app.", c.web.addresses[0].host)
+			mayBeHTTP)
 	}
 	return port, nil
 }
@@ -246,53 +261,22 @@ func (s *service) hasHealthCheck() bool {
 	return check != nil && !check.Disable && len(check.Test) > 0 && check.Test[0] != "NONE"
 }
 
-func (c *conversion) health(port int) string {
-	checked, path := c.web.healthURL()
-	if checked == port {
-		return path
+// name gives a sidecar the name that the others use, and any container the other names that it had.
+func (c *conversion) name(s *service) {
+	if s != c.web {
+		name := s.Name
+		if len(s.addresses) > 0 {
+			name = s.addresses[0].host
+		}
+		s.converted.Name = cmp.Or(strings.Trim(notInHost.ReplaceAllString(strings.ToLower(name), "-"), "-_"), "sidecar")
 	}
-	if c.web.hasHealthCheck() {
-		c.notef(c.web, "Its health check is not carried over, because it is not an HTTP request to port %d. The app counts as ready once that port is open, unless you add a path as `health`.", port)
+	for _, alias := range append(c.aliases(s), s.Name) {
+		if spec.IsAlias(alias) && alias != s.converted.Name && !slices.Contains(s.converted.Aliases, alias) {
+			s.converted.Aliases = append(s.converted.Aliases, alias)
+		}
 	}
-	return ""
-}
-
-// sidecarPort prefers a port that another service is told to connect to.
-func sidecarPort(s *service) int {
-	var ports []int
-	for _, found := range s.addresses {
-		ports = append(ports, found.port)
+	if s.Hostname != "" && s.Hostname != s.converted.Name {
+		c.notef(s, "Its host name is no longer %s, but its name in the spec. "+
+			"That matters to a store that names its files after the host.", s.Hostname)
 	}
-	return cmp.Or(append(ports, s.ports()...)...)
-}
-
-// awaitedPort returns the port that must be open before the next container starts, or zero.
-func (c *conversion) awaitedPort(s *service, port int) int {
-	if len(s.Ports) > 0 {
-		c.notef(s, "Its ports are not published. Clients reach only one service, which is %s. Choose another with --web.", c.web.Name)
-	}
-	_, followsWeb := s.DependsOn[c.web.Name]
-	switch {
-	case followsWeb:
-		c.notef(s, "It depends on %s, but sidecars start before the app. It must wait for the app by itself, without exiting.", c.web.Name)
-		return 0
-	case port == 0 && (s.hasHealthCheck() || slices.Contains(c.web.needs, s)):
-		c.notef(s, "No port of its is known, so the next container does not wait for it. If it has one, add that as `port`.")
-	case s.hasHealthCheck():
-		c.notef(s, "Its health check is not carried over. It counts as ready once port %d is open.", port)
-	}
-	return port
-}
-
-// sidecarName prefers the name that the others use, because a sidecar has only one.
-func (c *conversion) sidecarName(s *service) string {
-	name := s.Name
-	if len(s.addresses) > 0 {
-		name = s.addresses[0].host
-	}
-	name = cmp.Or(strings.Trim(notInHost.ReplaceAllString(strings.ToLower(name), "-"), "-_"), "sidecar")
-	if i := slices.IndexFunc(s.addresses, func(a address) bool { return !strings.EqualFold(a.host, name) }); i >= 0 {
-		c.notef(s, "Another service refers to it as %s. Change that to %s, which is the sidecar's only name.", s.addresses[i].host, name)
-	}
-	return name
 }

@@ -1,50 +1,91 @@
 package compose
 
 import (
-	"fmt"
 	"os"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/compose-spec/compose-go/v2/types"
+
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
-// maxComparedMounts bounds the work of comparing each mount with the others. It is far more than a spec can have.
-const maxComparedMounts = 128
+// divideState makes each directory that Docker would have kept the state of one container, and a share of any others.
+func (c *conversion) divideState(order []*service) {
+	// A directory begins as its owner's image has it. Docker fills it from the first container that mounts it, such as
+	// a PHP server that the web server stands in front of.
+	fillsFirst := func(s *service) bool {
+		return slices.Contains(c.web.needs, s) && s.Image != c.web.Image && !c.runsOnce(s)
+	}
+	first, rest := partition(order, fillsFirst)
+	order = slices.Concat(first, []*service{c.web}, rest)
 
-// state returns the directories that Docker would have kept for the container: its volumes, those
-// that its image declares, and the host's directories to which it can write.
-func (c *conversion) state(s *service) (state []string) {
-	var dirs []string
-	mounted := s.tmpfs()
-	for _, v := range s.Volumes {
-		mounted = append(mounted, path.Clean(v.Target))
-		if c.keeps(s, v) {
-			dirs = append(dirs, path.Clean(v.Target))
+	mounts, written := map[string]int{}, map[string]bool{}
+	for _, s := range order {
+		// With a slash after each, a directory comes just before those inside it.
+		slices.SortStableFunc(s.kept, func(a, b mount) int { return strings.Compare(a.target+"/", b.target+"/") })
+		for _, m := range s.kept {
+			mounts[m.source]++
+			written[m.source] = written[m.source] || !m.readOnly
 		}
 	}
-	if s.declared != nil {
-		for _, dir := range s.declared.Volumes {
-			if !slices.Contains(mounted, path.Clean(dir)) {
-				dirs = append(dirs, path.Clean(dir))
+	owners := map[string]spec.Share{}
+	for _, s := range order {
+		for _, m := range s.kept {
+			_, owned := owners[m.source]
+			isOthers := m.source != "" && (owned || m.readOnly && written[m.source])
+			if !isOthers && !slices.ContainsFunc(s.converted.State, func(dir string) bool { return within(m.target, dir) }) {
+				s.converted.State = append(s.converted.State, m.target)
+				owners[m.source] = spec.Share{Sidecar: s.converted.Name, From: m.target}
 			}
 		}
 	}
-	if s == c.web {
-		for _, dir := range c.options.State {
-			dirs = append(dirs, path.Clean(dir))
+	for _, s := range order {
+		var targets []string
+		for _, m := range s.kept {
+			if targets = append(targets, m.target); m.source != "" && mounts[m.source] > 1 {
+				c.share(s, m, owners[m.source])
+			}
+			c.refusePartOfAnother(s, m)
+		}
+		c.keepLocal(s, targets)
+	}
+}
+
+// partition keeps the order within each part.
+func partition(all []*service, is func(*service) bool) (those, others []*service) {
+	return slices.DeleteFunc(slices.Clone(all), func(s *service) bool { return !is(s) }),
+		slices.DeleteFunc(slices.Clone(all), is)
+}
+
+func (c *conversion) share(s *service, m mount, owner spec.Share) {
+	switch {
+	case owner.From == "":
+		c.refusef(s, "The shared volume at %s lies inside another volume wherever it is written. Move it out.", m.target)
+	case owner.Sidecar != s.converted.Name || owner.From != m.target:
+		owner.Path, owner.ReadOnly = m.target, m.readOnly
+		s.converted.Shares = append(s.converted.Shares, owner)
+	}
+}
+
+// refusePartOfAnother refuses a mount that shows a part of another one, unless it is just where that has the part.
+// Each would get a directory of its own, so that a backup job, say, would find nothing to save.
+func (c *conversion) refusePartOfAnother(s *service, inner mount) {
+	leadsThere := func(outer mount) bool {
+		there := outer.target + strings.TrimPrefix(inner.source, outer.source)
+		return there == inner.target && slices.Contains(s.kept, outer)
+	}
+	for _, other := range c.services {
+		for _, outer := range other.kept {
+			isPart := outer.source != "" && outer.source != inner.source && within(inner.source, outer.source)
+			if isPart && (!leadsThere(outer) || !slices.Contains(other.kept, inner)) {
+				c.refusef(s, "%s shows a part of what %s has at %s, and only whole directories can be shared. "+
+					"Mount the same directory in both.", inner.target, other.Name, outer.target)
+				return
+			}
 		}
 	}
-	// With a slash after each, a directory comes just before those inside it.
-	slices.SortFunc(dirs, func(a, b string) int { return strings.Compare(a+"/", b+"/") })
-	for _, dir := range dirs {
-		if len(state) == 0 || !within(dir, state[len(state)-1]) {
-			state = append(state, dir)
-		}
-	}
-	c.keepLocal(s, dirs)
-	return state
 }
 
 // tmpfs returns the directories that Docker would have kept in memory, each before those inside it.
@@ -64,11 +105,11 @@ func (s *service) tmpfs() (dirs []string) {
 
 // keepLocal makes scratch of each tmpfs that lies in one of the kept directories. It may hold a pid file, beside which the app will not start.
 func (c *conversion) keepLocal(s *service, kept []string) {
-	dirs := s.tmpfs()
-	for _, dir := range dirs[:min(len(dirs), maxComparedMounts)] {
+	for _, dir := range s.tmpfs() {
+		inOwn := s == c.web && slices.ContainsFunc(s.converted.State, func(own string) bool { return within(dir, own) })
 		switch {
 		case !slices.ContainsFunc(kept, func(outer string) bool { return within(dir, outer) }):
-		case s != c.web || slices.ContainsFunc(kept, func(inner string) bool { return within(inner, dir) }):
+		case !inOwn || slices.ContainsFunc(kept, func(inner string) bool { return within(inner, dir) }):
 			c.notef(s, "The tmpfs at %s is not carried over, so its files are replicated and outlast a restart. Have the command empty it, or keep them outside `state`.", dir)
 		case !slices.ContainsFunc(c.Scratch, func(outer string) bool { return within(dir, outer) }):
 			c.Scratch = append(c.Scratch, dir)
@@ -79,32 +120,7 @@ func (c *conversion) keepLocal(s *service, kept []string) {
 
 func within(dir, outer string) bool { return strings.HasPrefix(dir+"/", outer+"/") }
 
-// keeps reports whether a mount becomes a state directory, and notes any difference that remains.
-func (c *conversion) keeps(s *service, v types.ServiceVolumeConfig) bool {
-	bound := v.Type == types.VolumeTypeBind
-	switch {
-	case v.Type == types.VolumeTypeTmpfs: // see keepLocal
-	case !bound && v.Type != types.VolumeTypeVolume:
-		c.notef(s, "The mount at %s is not carried over, because its type is %s.", v.Target, v.Type)
-	case bound && belongsToKernel(v.Source) || belongsToKernel(v.Target):
-		c.notef(s, "The mount at %s is not carried over. A container cannot reach its machine's devices, sockets or processes.", v.Target)
-	case s.mountsFile(v) && !v.ReadOnly:
-		c.notef(s, "The file mounted at %s is not carried over. If the app only reads it, put it in the image. What it writes there would be lost, so such a file must be in a `state` directory.", v.Target)
-	case s.mountsFile(v):
-		c.notef(s, "The file mounted at %s is not carried over. If the app needs it, put it in the image.", v.Target)
-	case v.ReadOnly:
-		c.notef(s, "The read-only mount at %s is not carried over. If the app needs its files, put them in the image.", v.Target)
-	case bound:
-		c.notef(s, "%s is replicated, but does not begin with the host's files. Bring data with `driftwell deploy --import`, and put code and settings in the image.", v.Target)
-		return true
-	default:
-		if volume := c.project.Volumes[v.Source]; bool(volume.External) || volume.Driver != "" && volume.Driver != "local" || len(volume.DriverOpts) > 0 {
-			c.notef(s, "%s is replicated, but is no longer the volume %s that is kept elsewhere. Bring its data with `driftwell deploy --import`.", v.Target, v.Source)
-		}
-		return true
-	}
-	return false
-}
+func overlap(a, b string) bool { return within(a, b) || within(b, a) }
 
 func belongsToKernel(name string) bool {
 	return name == "/" || path.Ext(name) == ".sock" || within(name, "/dev") || within(name, "/proc") || within(name, "/sys")
@@ -127,52 +143,4 @@ func (s *service) mountsFile(v types.ServiceVolumeConfig) bool {
 func hasExtension(name string) bool {
 	extension := path.Ext(strings.TrimPrefix(path.Base(name), "."))
 	return extension != "" && extension != ".d"
-}
-
-// refuseSharedVolumes names each mount that shows the same files as an earlier one, or some of them, if either can
-// write. A spec would give each a directory of its own, so that a backup job, say, would find nothing to save.
-func refuseSharedVolumes(kept []*service) error {
-	type mount struct {
-		user           *service
-		source, target string
-		readOnly       bool
-	}
-	var earlier []mount
-	var shared []string
-	for _, s := range kept {
-		for _, from := range s.VolumesFrom {
-			shared = append(shared, fmt.Sprintf("%s takes the volumes of %s", s.Name, from))
-		}
-		for _, v := range s.Volumes {
-			if v.Source == "" || s.mountsFile(v) || v.Type == types.VolumeTypeBind && belongsToKernel(v.Source) {
-				continue
-			}
-			m := mount{s, path.Clean(v.Source), path.Clean(v.Target), v.ReadOnly}
-			if v.Volume != nil {
-				m.source = path.Join(m.source, v.Volume.Subpath)
-			}
-			// One mount may lie inside another just where it does at the source.
-			leadsTo := func(outer, inner mount) bool {
-				return outer.user == inner.user && outer.target+strings.TrimPrefix(inner.source, outer.source) == inner.target
-			}
-			i := slices.IndexFunc(earlier, func(other mount) bool {
-				inside := within(m.source, other.source) && !leadsTo(other, m)
-				around := within(other.source, m.source) && !leadsTo(m, other)
-				written := !m.readOnly || !other.readOnly
-				return written && (inside || around)
-			})
-			if i >= 0 {
-				shared = append(shared, fmt.Sprintf("the volume %s is shared by %s at %s and %s at %s",
-					v.Source, earlier[i].user.Name, earlier[i].target, s.Name, m.target))
-			}
-			if len(earlier) < maxComparedMounts {
-				earlier = append(earlier, m)
-			}
-		}
-	}
-	if len(shared) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%s. A spec cannot share a directory, so each mount would miss the other's files. "+
-		"Mount it only once: run the programs that need it from one image", strings.Join(shared, "; "))
 }

@@ -118,10 +118,16 @@ func (c *Container) Awaited() error {
 	return c.fate.unready()
 }
 
-// LostSidecar reports whether the command of any sidecar but a job has begun to exit. That is
+// LostSidecar reports whether the command of any sidecar has begun to exit, unless it is a job that succeeds. That is
 // so before its connections break, whereas [Container.Done] closes some time after.
-func (c *Container) LostSidecar() bool {
-	return slices.ContainsFunc(c.sidecars, func(s *Container) bool { return !s.role.Job && s.exiting() })
+func (c *Container) LostSidecar() bool { return slices.ContainsFunc(c.sidecars, (*Container).lost) }
+
+// lost waits a moment for the status of a job that is exiting.
+func (c *Container) lost() bool {
+	if c.succeeded.Load() || !c.exiting() {
+		return false
+	}
+	return !c.role.Job || !c.exitsWithin(context.Background(), endNotice) || !c.succeeded.Load()
 }
 
 // Ending reports whether the containers are being stopped, or the first process of any has begun to exit.

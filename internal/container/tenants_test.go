@@ -386,7 +386,8 @@ func TestATenantHasOnlyTheSocketsThatAreCounted(t *testing.T) {
 		args, want = append(args, "socket", fmt.Sprint(each[0], each[1], each[2])), append(want, strconv.Itoa(each[3]))
 	}
 	wantOutput(t, of("mallory", args...), strings.Join(want, " "))
-	wantOutput(t, of("mallory", "call", strconv.Itoa(unix.SYS_IO_SETUP), "self", ""), fmt.Sprint(int(unix.ENOSYS), " 1 0 0 / shop-1 3"))
+	wantOutput(t, of("mallory", "call", strconv.Itoa(unix.SYS_IO_SETUP), "self", ""),
+		fmt.Sprint(int(unix.ENOSYS), " 1 0 0 / shop-1 3"))
 }
 
 // The machine has 200 MiB to spare, less what the attacker's queues can hold.

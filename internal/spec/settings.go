@@ -148,6 +148,9 @@ func (s *Settings) with(others fields) fields {
 	return others
 }
 
+// IsAlias reports whether a name may be among a container's aliases.
+func IsAlias(name string) bool { return aliasPattern.MatchString(name) }
+
 func matching(pattern *regexp.Regexp, what string) func(string) (string, error) {
 	return func(text string) (string, error) {
 		if !pattern.MatchString(text) {

@@ -23,6 +23,8 @@ type Declared struct {
 	Command []string
 	// Entrypoint is the beginning of Command.
 	Entrypoint []string
+	// HealthCheck begins with CMD, CMD-SHELL or NONE, unless it is empty.
+	HealthCheck []string
 }
 
 // Inspect reads the configuration of an image that [Pack] could read. It fetches
@@ -35,6 +37,9 @@ func Inspect(ctx context.Context, ref string) (declared Declared, err error) {
 		}
 		config := file.Config
 		declared = Declared{Volumes: slices.Sorted(maps.Keys(config.Volumes)), Command: slices.Concat(config.Entrypoint, config.Cmd), Entrypoint: config.Entrypoint}
+		if config.Healthcheck != nil {
+			declared.HealthCheck = config.Healthcheck.Test
+		}
 		for exposed := range config.ExposedPorts {
 			if port, err := strconv.Atoi(strings.TrimSuffix(exposed, "/tcp")); err == nil {
 				declared.Ports = append(declared.Ports, port)

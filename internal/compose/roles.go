@@ -1,0 +1,177 @@
+package compose
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/compose-spec/compose-go/v2/types"
+
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const (
+	// Docker's defaults for a health check.
+	checkInterval, checkRetries = 30 * time.Second, 3
+	// jobTime is allowed for each job that a start waits for, and maxStartTimeout for the whole start.
+	jobTime, maxStartTimeout = 4 * time.Minute, 10 * time.Minute
+)
+
+var (
+	// storePorts are those of databases, caches and brokers, and otherPorts those of other protocols than HTTP.
+	storePorts = []int{1433, 3306, 5432, 5672, 6379, 11211, 27017}
+	otherPorts = []int{21, 22, 25, 53, 110, 143, 443, 465, 587, 993, 995, 1883, 1935, 2222, 8443}
+
+	portFlag = regexp.MustCompile(`--port[= ](\d{1,5})\b`)
+	// plainRequest matches a health check that only makes a request, and fails at an error's status.
+	plainRequest = regexp.MustCompile(`^(curl( -[sSL]+| --silent)* (-[sSL]*f[sSL]*|--fail)( -[sSL]+| --silent)*|` +
+		`wget( -q| -nv| --quiet| --no-verbose| --spider| --tries=1| -q?O ?-)*) [^\s$'"]+( \|\| exit 1)?$`)
+)
+
+func mayBeHTTP(port int) bool {
+	return !slices.Contains(storePorts, port) && !slices.Contains(otherPorts, port)
+}
+
+func (s *service) replacesCommand() bool { return s.Command != nil || s.Entrypoint != nil }
+
+func (c *conversion) anyOther(s *service, is func(*service) bool) bool {
+	return slices.ContainsFunc(c.services, func(other *service) bool { return other != s && is(other) })
+}
+
+// used reports whether any other service depends on s or refers to it.
+func (c *conversion) used(s *service) bool {
+	return c.anyOther(s, func(other *service) bool { return slices.Contains(other.needs, s) })
+}
+
+func (c *conversion) awaited(s *service, condition string) bool {
+	return c.anyOther(s, func(other *service) bool { return other.DependsOn[s.Name].Condition == condition })
+}
+
+func (c *conversion) runsOnce(s *service) bool {
+	return c.awaited(s, types.ServiceConditionCompletedSuccessfully)
+}
+
+// listeningPort returns the port on which a sidecar serves, or zero. What its image exposes is true only of the
+// image's own command, and a worker from a web server's image listens on nothing.
+func (c *conversion) listeningPort(s *service) int {
+	var ports []int
+	if flag := portFlag.FindStringSubmatch(strings.Join(s.Command, " ")); flag != nil && len(s.addresses) > 0 {
+		port, _ := strconv.Atoi(flag[1]) // it has only digits
+		ports = append(ports, port)
+	}
+	for _, found := range s.addresses {
+		ports = append(ports, found.port)
+	}
+	if port := cmp.Or(ports...); port != 0 || len(s.ports()) == 0 {
+		return port
+	}
+	exposed := best(s.ports(), func(port int) bool { return slices.Contains(storePorts, port) }, mayBeHTTP)
+	if len(s.namedPorts()) > 0 {
+		return exposed
+	}
+	sharesImage := c.anyOther(s, func(other *service) bool { return other.Image == s.Image && !c.runsOnce(other) })
+	isStore := !s.replacesCommand() && slices.Contains(storePorts, exposed)
+	repurposed := sharesImage && !isStore || s.replacesCommand() && !c.used(s)
+	if len(s.addresses) == 0 && repurposed {
+		c.notef(s, "It is taken not to listen on its image's port %d. Only one container can have each port.", exposed)
+		return 0
+	}
+	return exposed
+}
+
+// assignRole decides when a sidecar starts, and whether it may exit. Listeners has the services by their ports.
+func (c *conversion) assignRole(s *service, listeners map[int]*service) {
+	if c.runsOnce(s) {
+		s.converted.Run = spec.RunOnce
+		c.StartTimeout += jobTime
+		c.notef(s, "It runs at every start of the service, also after a failover or sleep, so it must be safe to repeat.")
+		return
+	}
+	port := c.listeningPort(s)
+	if other, taken := listeners[port]; taken {
+		c.refusef(s, "%s listens on port %d too, and all the containers share one network. Give one of them another port.",
+			other.Name, port)
+		return
+	} else if port != 0 {
+		listeners[port] = s
+	}
+	mayServe := port != 0 || len(s.addresses) > 0 || s.declared == nil && c.used(s)
+	if restarts := s.Restart == "always" || s.Restart == "unless-stopped"; !restarts && !mayServe {
+		s.converted.Run = spec.RunUntilDone
+	}
+	if !slices.Contains(otherPorts, port) { // Those are often for a feature that is turned off.
+		s.converted.Port = port
+	}
+	c.Sleepless = c.Sleepless || !mayServe // It can only be there for work of its own.
+}
+
+// followers returns the services that depend on the web service, directly or not.
+func (c *conversion) followers() map[*service]bool {
+	found := map[*service]bool{}
+	var visit func(*service)
+	visit = func(first *service) {
+		for _, s := range c.services {
+			if _, depends := s.DependsOn[first.Name]; depends && !found[s] && s != c.web {
+				found[s] = true
+				visit(s)
+			}
+		}
+	}
+	visit(c.web)
+	return found
+}
+
+// noteOtherPorts names the published ports that clients no longer reach.
+func (c *conversion) noteOtherPorts(s *service) {
+	var closed []string
+	for _, p := range s.Ports {
+		switch port, isTCP := int(p.Target), cmp.Or(p.Protocol, "tcp") == "tcp"; {
+		case isTCP && s == c.web && port == s.converted.Port:
+		case isTCP && mayBeHTTP(port):
+			c.OtherPorts = append(c.OtherPorts, port)
+			c.notef(s, "Clients do not reach port %d. If it speaks HTTP, give it a path or a host under `forward`.", port)
+		default:
+			closed = append(closed, fmt.Sprintf("%d/%s", port, p.Protocol))
+		}
+	}
+	if len(closed) > 0 {
+		c.notef(s, "Clients do not reach %s. Gateways pass on only HTTP, and provide HTTPS themselves.",
+			strings.Join(closed, ", "))
+	}
+}
+
+// convertHealthCheck makes the start wait for a check. Compose too does nothing else with one.
+func (c *conversion) convertHealthCheck(s *service) {
+	check := *cmp.Or(s.HealthCheck, &types.HealthCheckConfig{})
+	if len(check.Test) == 0 && s.declared != nil && (s.HealthCheck != nil || c.awaited(s, types.ServiceConditionHealthy)) {
+		check.Test = s.declared.HealthCheck
+	}
+	if check.Disable || len(check.Test) < 2 {
+		return
+	}
+	if s != c.web && !c.used(s) || s.converted.Run == spec.RunOnce {
+		c.notef(s, "Its healthcheck is left out, because no container waits for it.")
+		return
+	}
+	or := func(given *types.Duration, usual time.Duration) time.Duration {
+		return min(cmp.Or(time.Duration(*cmp.Or(given, new(types.Duration))), usual), maxStartTimeout)
+	}
+	tries := time.Duration(min(*cmp.Or(check.Retries, new(uint64(checkRetries))), 1000))
+	c.StartTimeout += or(check.StartPeriod, 0) + tries*or(check.Interval, checkInterval)
+	c.hasChecks = true
+
+	command := check.Test[1:]
+	port, path := s.healthURL()
+	if s == c.web && port == s.converted.Port && plainRequest.MatchString(strings.Join(command, " ")) {
+		c.Health = path
+		return
+	}
+	if check.Test[0] == "CMD-SHELL" {
+		command = []string{"/bin/sh", "-c", command[0]}
+	}
+	s.converted.HealthCheck = spec.HealthCheck{Command: command, Timeout: or(check.Timeout, spec.DefaultCheckTimeout)}
+}

@@ -1,0 +1,35 @@
+package e2e_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/driftwell/driftwell/test/apps"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+func TestASecondPortAndASharedDirectorySurviveAPowerLossAndARestore(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(splitApp().With(recordsSidecar(rig.Spec{
+		"state": "/own", "shares": []string{"/data"}, "init": true, "working_dir": "/data",
+		"files": rig.Spec{"/etc/motto": rig.Spec{"text": "keep it"}},
+	})).With(rig.Spec{"forward": []rig.Spec{{"path": "/4096", "port": apps.RecordsPort}}}), "--primary", "london")
+	s.Expect("200", "rome-1", "PUT /4096/4", "kept")
+	c.Must(c.PowerOff(t.Context(), "london-1"))
+	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)
+	c.Must(c.Start(t.Context(), "london-1"))
+	s.AwaitRedundant()
+
+	file := filepath.Join(t.TempDir(), "split.backup")
+	c.Run("backup", s.Name, file)
+	c.Run("restore", file, "--name", "twin")
+	for _, each := range []*rig.Service{s, {Cluster: c, Name: "twin"}} {
+		if got := each.Expect("200", "paris-1", "GET /4096/4", "").Body; got != "kept" {
+			t.Errorf("the sidecar of %s has %q", each.Name, got)
+		}
+	}
+	if found, _ := filepath.Glob(filepath.Join(exported(s), "app/data/records")); len(found) == 0 {
+		t.Error("the sidecar's file is not in the app's directory")
+	}
+}
