@@ -44,6 +44,24 @@ it hears of a refusal only when every member has been tried, and keeps out nothi
 
 **Not built:** sparing the primary only when it is CPU that its writes lack. A gateway cannot tell that, so a primary whose writes wait 150 ms for the app's own lock is also spared a copy's excess.
 
+## What it gains
+
+`BenchmarkSlowCopy` with `-state-mib 32 -length 3s -slow-copy-rate 800`, old (e3939948) and new (892192dc) in turn. Four nodes and the clients had four cores of a busy machine.
+The figures are the worst growth of a site's p99 for reads, in ms, against a target of 80. No attempt was refused in any run, and in each calm phase at `session` 100.0% of reads were near.
+
+| The copy | `session`, before | After | `linearizable`, before | After |
+|---|---|---|---|---|
+| Its reader has a tenth of a core | 91, 177, 105 | 46, 51, 50 | 153 | 51 |
+| Its reader stops for 200 ms in each second | 198, 197, 196 | 49, 50, 48 | 127 | 49 |
+| Its whole node stops so | 202, 200, 190 | 45, 51, 46 | 2 | 0 |
+| Its whole node has a tenth of a core | 272, 239, 199 | 40, 50, 48 | 1 | 0 |
+
+- The last two rows have no clients at the copy's site, whose gateway stops too. So at `linearizable` no read goes to that copy, and they show nothing.
+- At 4,500 requests/s the copy's one core was overloaded even while calm, with a p99 of 177 ms at its own gateway. Those runs say nothing about growth.
+- Choosing and hedging were not measured apart. Neither the frozen primary of the table above nor [the overloads](overload.md#where-it-stands) have been run again, so only tests show that writes keep their room.
+- A read that could be hedged costs a goroutine and a timer. In one pair of runs of `BenchmarkReads` at 2,000 requests/s, the nodes took 11% more CPU and the apps 8% more, and the p99 excess was 7.0 ms against 4.0.
+  The machine's other work may explain that. Both runs had 100.00% of reads on the client's continent.
+
 ## Wrong at first
 
 - A measurement counted in full for half a second, and faded over the next. A copy at the client's site is worth only 2 ms to a linearizable read, so after each stop it lost all such reads for a second. It served 17% in the model, where it was stopped for 20% of the time.

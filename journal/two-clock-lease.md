@@ -29,6 +29,17 @@ Driftwell cannot see which guests share a host. So the operator declares that, a
 - **Gateways go on asking the voters.** That costs what it did before, and a read whose leases fail has lost nothing.
 - **A handover needs nothing new.** The old leader has no claim once it has offered its place, and the second machine never answers a read itself.
 
+## What it gains
+
+`BenchmarkReads/live-linearizable` with `-state-mib 32 -length 8s -reads-rate 300`. The whole cluster and its clients had four cores of a busy machine, and `-leases` makes that twelve nodes in place of six.
+The targets at the primary's site are 2 ms and 8 ms. **These runs miss the median, and two of three miss the p99.** It has not been measured on a quiet machine, nor has the cost to a failover.
+
+| A read's excess, ms | Median | p99 | The generator's p99 lateness |
+|---|---|---|---|
+| At the primary's site, without leases | 31.8 | 35.7 | 1.7 |
+| With leases | 2.8, 2.5, 2.4 | 9.2, 20.1, 6.1 | 2.2, 2.8, 1.6 |
+| At Amsterdam, which gains nothing: without, and with | 2.6; 3.4, 3.2, 3.1 | 7.6; 20.0, 76.7, 9.3 | the same |
+
 ## Tests
 
 `TestLeasesConfirmNoStaleRead` stops one of the two clocks again and again, among the simulation's other faults.
