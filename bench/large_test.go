@@ -43,25 +43,25 @@ func BenchmarkLarge(b *testing.B) {
 	defer CollectRarely()()
 
 	// Clients send nothing to the node that is lost.
-	change := func(name string, do func()) {
+	change := func(kind changeKind, do func()) {
 		clients := service.Load(Clients(load.Config{Rate: requestsPerSecond, Gateways: append(gatewayAt(c, nearSite), gatewayAt(c, farSite)...)}))
 		Hold(b, Length(15*time.Second))
-		around := span{from: clients.Elapsed() - time.Second}
+		around := span{from: clients.Elapsed()}
 		do()
-		Progressf("%s took %v", name, (clients.Elapsed() - around.from - time.Second).Round(100*time.Millisecond))
+		Progressf("%s took %v", kind.name, (clients.Elapsed() - around.from).Round(100*time.Millisecond))
 		Hold(b, Length(15*time.Second))
 		around.to = clients.Elapsed()
 		clients.Check(check.Options{Timeout: checkTimeout})
 		Progressf("every promise held, with %d writes and %d reads", clients.Run.Writes(), clients.Reads())
-		reportChange(table, name, around, check.Waits(clients.Record()))
+		kind.report(table, around, clients.Record())
 		table.Notef("  memory of the new primary's node", "%.0f MB", float64(c.Sample().Nodes[service.Primary()].MemoryBytes)/1e6)
 	}
-	change("failover", func() {
+	change(failoverChange, func() {
 		c.Must(c.PowerOff(b.Context(), homeNode))
 		service.Await("another primary", func(s status.Service) bool { return s.Primary.Node == nearNode })
 	})
 	c.Must(c.Wipe(b.Context(), homeNode))
-	change("move", func() {
+	change(handoverChange, func() {
 		c.Must(c.Start(b.Context(), homeNode))
 		c.Run("nodes", "--wait")
 		c.Run("move", service.Name, "--primary", homeSite)
