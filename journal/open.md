@@ -217,8 +217,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **The worst of 200 generated days at session level is 1.75 to 2.0 times the best plan with hindsight,** against a target of 1.4, and the worst of 1,600 was 3.9 times ([placement.md](placement.md#the-worst-days)).
   One day in 50 is over it, and 9 of the last 200 were. They have few writes and more busy sites than copies. About half are due to the rule for swings, which delays the correction of a wrong guess.
   Each way of relaxing that rule that helped these days also broke the limit on copies under swings more often.
-- **Demand that swings for minutes draws the primary there and back once in 150 s,** since a regret is forgotten by time alone. That broke P58 in the scenario `swing`, with 5 changes where it allows 4,
-  when a busy machine stretched its swings from 5 s to 12 s. To try: forget no regret while the centre of demand keeps shifting, and compare with `make placesim-days`.
 - **One service in 100 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
 - **A copy answers no reads until it is whole.** A new service's first 85 s are 0.9% of an overseas continent's reads on the reference day, so they set its p99 if
   a few more are slow. [A model](partial-copies.md) says that a partial copy would answer over 90% of them within 10 s. It is not built.

@@ -375,3 +375,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A revocation in a sealed catalog undid a tenant's later changes](a-revocation-under-seal-undid-later-changes.md)
 - [An original did not know what its copy had answered, and let an old disk in](an-original-did-not-know-what-its-copy-had-answered.md)
 - [Converting a Compose file dropped workers, `init` and parts of health checks](compose-dropped-workers-and-settings.md)
+- [A move left the primary without a near voter](a-move-left-the-primary-without-a-near-voter.md)
+- [The planner forgot a swing that went on](the-planner-forgot-a-swing-that-went-on.md)

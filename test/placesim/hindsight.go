@@ -34,7 +34,7 @@ func Hindsight(w days.World, s Service, length, tick time.Duration) float64 {
 				rate += requests[site] / tick.Seconds()
 			}
 			for primary := range trips {
-				trips[primary] = j.primaryWait(requests, mix, primary)
+				trips[primary] = j.primaryWait(requests, mix, primary, j.commit[primary])
 			}
 			for _, c := range choices {
 				c.advance(requests, trips, mix.CopyReads, s.moveWait(rate))

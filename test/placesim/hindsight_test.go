@@ -15,7 +15,7 @@ func TestHindsightWaitsForItsFirstCopyAndPaysForItsMoves(t *testing.T) {
 	// Half of the requests are writes, and a copy takes 15 s.
 	s := placesim.Service{StateBytes: 800e6, Linearizable: true, WriteShare: 0.5, MoveStall: time.Second, Home: tokyo}
 	s.Rate = func(site int, _ time.Duration) float64 { return map[int]float64{paris: 100}[site] }
-	const atTokyo, move, atParis = 0.225 + 0.030/2, 0.5, 0.010 / 2
+	const atTokyo, move, atParis = 0.225 + 0.030/2, 0.5, 0.010
 	for length, want := range map[time.Duration]float64{
 		16 * time.Second: 100 * 16 * atTokyo, // one second does not repay a move
 		time.Minute:      100 * (15*atTokyo + move + 45*atParis),

@@ -32,9 +32,10 @@ type service struct {
 	id     id.Service
 	random *rand.Rand
 
-	primary     int
-	ready, dead []int
-	transit     []transit
+	// voter is the site with the vote that is nearest to the primary.
+	primary, voter int
+	ready, dead    []int
+	transit        []transit
 	// queuedAt is when it last got a place in line for a permit, or zero.
 	queuedAt time.Duration
 
@@ -65,6 +66,7 @@ func newService(sim *sim, i int, declared Service) *service {
 		primary: declared.Home, ready: declared.firstCopies(sim.judge),
 		expected: make([]float64, sites), sampled: make([]float64, sites), recent: make([]float64, sites), total: make([]float64, sites),
 	}
+	s.voter = s.ready[1]
 	s.naive.copies = slices.Clone(s.ready)
 	return s
 }
@@ -103,7 +105,9 @@ func (s *service) look() {
 	for site := range sim.lostAt {
 		s.expected[site], s.sampled[site] = 0, 0
 	}
-	waits.Planner += sim.judge.wait(s.expected, s.mix(), s.primary, s.ready)
+	s.chooseVoter()
+	waits.Planner += sim.judge.primaryWait(s.expected, s.mix(), s.primary, sim.World.RTT[s.primary][s.voter]) +
+		sim.judge.copyWait(s.expected, s.mix(), s.ready)
 	s.naive.advance(sim.judge, sim.at, s.sampled, s.copyTime())
 	waits.Centroid += sim.judge.wait(s.expected, s.mix(), s.naive.copies[0], s.naive.copies)
 	if sim.at/sim.Tick%idealEvery == 0 {
@@ -115,6 +119,17 @@ func (s *service) look() {
 		clear(s.total)
 	}
 	s.outlook = s.planner.Look(s.situation())
+}
+
+// chooseVoter gives no vote to a machine whose copy is in transit, but lets it keep one.
+func (s *service) chooseVoter() {
+	sites := s.sim.judge.up
+	for _, t := range s.transit {
+		if s.sim.OneMachine && t.to != s.voter {
+			sites = slices.DeleteFunc(slices.Clone(sites), func(site int) bool { return site == t.to })
+		}
+	}
+	s.voter = s.sim.World.Nearest(s.primary, sites)
 }
 
 func (s Service) mix() placement.Demand {
@@ -151,7 +166,11 @@ func (s *service) situation() placement.Situation {
 	}
 	for _, t := range s.transit {
 		s.nodes[t.to].Holds = placement.Arriving
+		if first := s.nodes[t.to]; !sim.OneMachine {
+			s.nodes = append(s.nodes, placement.Node{Name: first.Name + "-2", Site: first.Site, Usable: first.Usable})
+		}
 	}
+	s.nodes[s.voter].Votes = true
 	for _, site := range s.dead {
 		if s.nodes[site].Holds = placement.Arriving; sim.at-sim.lostAt[site] >= placement.LostAfter(s.StateBytes) {
 			s.nodes[site].Holds = placement.Lost

@@ -48,6 +48,8 @@ type Config struct {
 	World    days.World
 	Services []Service
 	Losses   []Loss
+	// OneMachine leaves each site without a second, which could vote while a copy is on its way to the first.
+	OneMachine bool
 	// Tick is how often demand is reported and planners look.
 	Length, Tick time.Duration
 	// WarmUp is the start of the run, whose waits are left out.

@@ -116,6 +116,27 @@ func TestACrowdGetsOneMoveAsSoonAsItsCopyEnds(t *testing.T) {
 	})
 }
 
+// With one machine at each site, Europe's second cannot vote while its own copy is in transit.
+func TestThePrimaryGoesNowhereWithoutANearVoter(t *testing.T) {
+	config := placesim.Config{Length: 10 * time.Minute, Tick: time.Second, OneMachine: true}
+	config.World = days.Reference()
+	rate := crowd(func(time.Duration) int { return europe })
+	config.Services = []placesim.Service{{StateBytes: 8 << 30, Linearizable: true, Rate: rate}}
+	o, inTransit := run(t, config).Outcomes[0], 0
+	for _, step := range o.Steps {
+		if continent(step.Site) != europe {
+			continue
+		}
+		inTransit += map[placement.Kind]int{placement.AddCopy: 1, placesim.Copied: -1}[step.Kind]
+		if step.Kind == placement.Move && inTransit > 0 {
+			t.Errorf("the steps were %v", o.Steps)
+		}
+	}
+	if moves := o.Of(placement.Move); len(moves) == 0 || continent(moves[len(moves)-1].Site) != europe {
+		t.Errorf("the moves were %v", moves)
+	}
+}
+
 func TestASteadyRiseAfterASwingGetsItsCopy(t *testing.T) {
 	const rises = 6 * time.Minute
 	rate := func(site int, at time.Duration) float64 {

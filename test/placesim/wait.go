@@ -26,7 +26,11 @@ func newJudge(w days.World, up []int) *judge {
 
 // wait returns the seconds that so many requests from each site wait in all. The parts of mix add up to one.
 func (j *judge) wait(requests []float64, mix placement.Demand, primary int, copies []int) float64 {
-	total := j.primaryWait(requests, mix, primary)
+	return j.primaryWait(requests, mix, primary, j.commit[primary]) + j.copyWait(requests, mix, copies)
+}
+
+// copyWait is the part of the wait that falls on the requests that any copy may answer.
+func (j *judge) copyWait(requests []float64, mix placement.Demand, copies []int) (total float64) {
 	for site, n := range requests {
 		if n*mix.CopyReads > 0 {
 			total += n * mix.CopyReads * j.toNearest(site, copies)
@@ -36,9 +40,11 @@ func (j *judge) wait(requests []float64, mix placement.Demand, primary int, copi
 }
 
 // primaryWait is the part of the wait that falls on the requests that need the primary.
-func (j *judge) primaryWait(requests []float64, mix placement.Demand, primary int) (total float64) {
+// commit is its round trip to the nearest voter, which a write waits for afterwards, and a read meanwhile.
+func (j *judge) primaryWait(requests []float64, mix placement.Demand, primary int, commit float64) (total float64) {
 	for site, n := range requests {
-		total += n * ((mix.Writes+mix.PrimaryReads)*j.RTT[site][primary] + mix.Writes*j.commit[primary])
+		trip := j.RTT[site][primary]
+		total += n * (mix.Writes*(trip+commit) + mix.PrimaryReads*max(trip, commit))
 	}
 	return total
 }
@@ -63,7 +69,7 @@ func (j *judge) best(requests []float64, mix placement.Demand) float64 {
 		}
 		return best, total
 	}
-	primary, total := least(func(site int) float64 { return j.primaryWait(requests, mix, site) })
+	primary, total := least(func(site int) float64 { return j.primaryWait(requests, mix, site, j.commit[site]) })
 	copies := []int{primary}
 	for mix.CopyReads > 0 && len(copies) < maxCopies {
 		more := append(slices.Clone(copies), 0)

@@ -155,6 +155,7 @@ type Step struct {
 func Next(g Group) Step {
 	g.Nodes = g.nearestFirst(fromPrimary)
 	voters := g.wantedVoters()
+	g.TransfereeCold = g.TransfereeCold || g.AwaitsNearVoter()
 	for _, rule := range []func([]Node) (Step, bool){g.abandon, g.handOver, g.changeVoters, g.addCopies, g.shed, g.finish} {
 		if step, ok := rule(voters); ok && !g.failed(step.Action, step.Node) {
 			return step
@@ -308,6 +309,8 @@ func (g Group) abandon([]Node) (Step, bool) {
 			step.Reason = "the app's running writes never finished in time for a handover"
 		case g.heldOff() && name == g.Plan.Primary:
 			step.Reason = g.DataAtRisk
+		case name == g.Plan.Primary && g.missedNearVoter():
+			step.Reason = fmt.Sprintf("no voter near %s was ready within %v", name, ArrangeFor)
 		case !n.Full && !g.roomForCopy():
 			step.Reason = fmt.Sprintf("the service already has its %d full copies", g.MaxCopies)
 		case !n.Full && name != g.Plan.Add:

@@ -30,9 +30,11 @@ func (g Group) wantedVoters() []Node {
 	short := g.count(func(n Node) bool { return n.Voter && n.readyCopy() && !g.leaving(n) }) <= g.F
 	take(g.F+1, func(n Node) bool { return fit(n) && n.Full && !g.leaving(n) && (n.HasCopy || n.Voter && short) })
 	// A site whose node is to hold a copy votes through that node, when it is ready.
+	// Until then a witness beside it stands in, if the group has all its voters.
+	mayVoteNow := func(n Node) bool { return n.Voter || !n.Full || n.HasCopy || g.count(Node.isVoter) < 2*g.F+1 }
 	mayVote := func(n Node) bool {
-		return fit(n) && (n.Voter || n.Full || g.count(func(o Node) bool { return o.sharesSite(n) && o.Full && fit(o) }) == 0) &&
-			(n.Voter || !n.Full || n.HasCopy || g.count(Node.isVoter) < 2*g.F+1)
+		votesForSite := func(o Node) bool { return o.sharesSite(n) && o.Full && fit(o) && mayVoteNow(o) }
+		return fit(n) && mayVoteNow(n) && (n.Voter || n.Full || g.count(votesForSite) == 0)
 	}
 	// A repair goes on with the witness that it has begun with, even if another site now seems much nearer.
 	if !arranging && g.count(Node.liveVoter) <= 2*g.F && slices.ContainsFunc(g.Nodes, func(n Node) bool { return n.newWitness() && mayVote(n) }) {
@@ -50,7 +52,7 @@ func (g Group) wantedVoters() []Node {
 
 // patience is how long a node may be down and still be wanted as a voter.
 func (g Group) patience(n Node) time.Duration {
-	asNear := func(o Node) bool { return o.Voter && o.Down == 0 && o.RTT <= 2*n.RTT+nearRTT }
+	asNear := func(o Node) bool { return o.Voter && o.Down == 0 && !MuchFarther(o.RTT, n.RTT) }
 	spare := func(o Node) bool {
 		return o.Member && !o.Voter && o.promotable() && !o.Draining && !g.hasVoterAt(o.Site)
 	}
@@ -59,6 +61,8 @@ func (g Group) patience(n Node) time.Duration {
 		return ReplaceNearVoterAfter
 	case n.Voter:
 		return ReplaceVoterAfter
+	case n.Full && !n.Joining: // or a lost primary would get its site's place back as soon as it had lost its vote
+		return ReplaceNearVoterAfter
 	case n.Member:
 		return ReplaceLearnerAfter // it counts as down until its first answer
 	}

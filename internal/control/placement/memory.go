@@ -31,7 +31,7 @@ type Memory struct {
 	// that needed the primary. Measured is set once the last move has been counted in it.
 	MoveCost float64 `json:"move_cost,omitempty"`
 	Measured bool    `json:"measured,omitempty"`
-	// Regrets counts the moves that were soon undone, the last of them at Regretted.
+	// Regrets counts the moves that were soon undone, and Regretted is when one last was, or would have been.
 	Regrets   int       `json:"regrets,omitempty"`
 	Regretted time.Time `json:"regretted,omitzero"`
 	// MovedFrom is the site that the last move left, unless demand has swung back there.

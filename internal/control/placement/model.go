@@ -15,22 +15,42 @@ type model struct {
 	// primary is what the requests that need the primary cost, by its site.
 	primary []float64
 	// pin is the only site allowed the primary, or -1.
-	pin int
+	pin       int
+	weakReads bool
 }
 
+// newModel prices placements as they will be once the copies in transit have arrived.
 func newModel(s *survey, rates []Demand) *model {
 	m := &model{network: s.Network, rates: rates, total: sum(rates), primary: make([]float64, len(rates)), pin: s.pin}
+	m.weakReads = s.WeakReads
 	for site := range m.primary {
-		m.primary[site] = m.total.Writes * s.commit[site]
-	}
-	for client, d := range rates {
-		if trips := d.trips(); trips > 0 {
-			for site, rtt := range s.Network.rtt[client] {
-				m.primary[site] += trips * rtt
-			}
-		}
+		m.primary[site] = m.primaryAt(site, s.commit[site])
 	}
 	return m
+}
+
+// primaryAt is what the requests that need the primary cost, if it is at a site with that round trip to its quorum.
+// A write makes both trips in turn. A read's gateway asks the quorum while the read travels.
+func (m *model) primaryAt(site int, commit float64) (total float64) {
+	confirm := commit
+	if m.weakReads {
+		confirm = 0
+	}
+	for client, rtt := range m.network.rtt[site] {
+		d := &m.rates[client]
+		total += d.Writes*(rtt+commit) + d.PrimaryReads*max(rtt, confirm)
+	}
+	return total
+}
+
+// withPresentVoters returns the model for a move that is made now, which cannot count on a voter that is not ready.
+func (m *model) withPresentVoters(s *survey) *model {
+	now := *m
+	now.primary = slices.Clone(m.primary)
+	for _, site := range s.ready {
+		now.primary[site] = m.primaryAt(site, s.commitNow[site])
+	}
+	return &now
 }
 
 // reads is what the requests that any copy may answer cost.

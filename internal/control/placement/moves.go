@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -15,8 +16,6 @@ const (
 	// A move costs movePrice seconds of waiting, and [Memory.MoveCost] for each request a
 	// second that needs the primary. That is assumedMoveCost until a move has been measured.
 	movePrice, assumedMoveCost = 1.0, 0.25
-	// Each open stream adds streamPrice, which is about how long its client takes to connect again.
-	streamPrice = 1.0
 	// A fault may be measured along with a move, so a measurement is believed only within these bounds.
 	minMoveCost, maxMoveCost = 0.1, 2.0
 	// measureAfter is how long a move's stop, backlog and restarts are given to end.
@@ -58,6 +57,7 @@ func (p *Planner) awaited(s *survey, add Step) map[int]time.Duration {
 
 // movePrimary returns the best move, or the zero Step. within says which copies are awaited.
 func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]time.Duration) Step {
+	present, soon = present.withPresentVoters(s), soon.withPresentVoters(s)
 	m, candidates, awaited := &p.Memory, s.ready, slices.Sorted(maps.Keys(within))
 	if avoided, known := s.Network.index[m.Avoided]; known && avoided != s.primary && s.Now.Before(m.AvoidUntil) {
 		candidates = without(candidates, avoided)
@@ -68,6 +68,9 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 		gains[site] = present.primary[s.primary] - present.primary[site]
 	}
 	least := min(minMeanSaving*present.total.Total(), minTripSaving*present.total.trips())
+	if m.patience(s.Now) == maxRegrets { // This move is to the middle of a long swing, and no other will follow it.
+		least /= 2
+	}
 	p.moves = p.moves.renew(s, gains, max(least, movePrice/time.Hour.Seconds()))
 
 	to := present.best(candidates, -1)
@@ -82,7 +85,7 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 	}
 	m.noteSwing(s, to)
 	step.Reason = w.demand(present, to) + "; " + change(present.mean(s.primary, s.ready), present.mean(to, s.ready))
-	price := movePrice + cmp.Or(m.MoveCost, assumedMoveCost)*present.total.trips() + streamPrice*float64(s.Streams)
+	price := s.price(m.MoveCost, present.total.trips())
 	chance := significance * present.deviation(s.primary, to) * math.Sqrt(max(w.age(), minWait).Seconds())
 	step.Waiting = whyUnpaid(w.untilPaid(max(price-w.gain*shortestStay.Seconds(), chance), minWait<<m.patience(s.Now)))
 	// A move is not made if demand is already passing that site by.
@@ -94,6 +97,10 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 		(w.gain < gains[better]/2 || w.gain*within[better].Seconds() < price) {
 		step.Waiting = fmt.Sprintf("a copy is on its way to %s, which is better", s.Network.sites[better])
 	}
+	if len(awaited) > 0 && mover.MuchFarther(seconds(s.commitNow[to]), seconds(s.commit[to])) {
+		step.Waiting = fmt.Sprintf("no node near %s can vote until its copy has arrived", step.Site)
+	}
+	step.Waiting = cmp.Or(s.whyNotFor(w.gain), step.Waiting)
 	return step
 }
 
@@ -122,7 +129,15 @@ func (m *Memory) regrets(now time.Time) int {
 
 // patience is how many times a wish's least age is doubled, and the window lengthened, so that
 // swings too fast to follow are met at their average. One regret may be chance.
-func (m *Memory) patience(now time.Time) int { return max(0, m.regrets(now)-1) }
+// A swing that goes on for long gets a longer window still, or its ripple would keep ending the wish for a better site.
+func (m *Memory) patience(now time.Time) int {
+	regrets := m.regrets(now)
+	longSwing := now.Sub(m.Regretted) < fastSwing && !m.Unsettled.IsZero() && now.Sub(m.Unsettled) >= settled
+	if regrets == maxRegrets && longSwing {
+		return regrets
+	}
+	return max(0, regrets-1)
+}
 
 // noteMove sees what became of the last move: what it cost, and whether the primary is still
 // where it was sent. The app may be unable to run there, and then every try is an outage.

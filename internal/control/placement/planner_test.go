@@ -85,7 +85,8 @@ func TestReadsAtACopyMoveNoPrimary(t *testing.T) {
 
 func TestAMoveSaysWhy(t *testing.T) {
 	step := newWorld(t, "a1", "a2", "b1").expect(strongCrowd, placement.Move, "b1")
-	if want := "b1 and the sites near it have sent 100% of requests for 2s; mean wait 152 → 2 ms"; step.Reason != want || step.Plan().Reason != want {
+	want := "b1 and the sites near it have sent 100% of requests for 2s; mean wait 152 → 10 ms"
+	if step.Reason != want || step.Plan().Reason != want {
 		t.Errorf("the reason is %q", step.Reason)
 	}
 }
@@ -111,6 +112,7 @@ func TestACopyGoesOnlyWhereItFits(t *testing.T) {
 func TestAMoveDoesNotWaitForACopyInTransit(t *testing.T) {
 	w := newWorld(t, "a1", "a2", "b2")
 	w.node("b1").Holds = placement.Arriving
+	w.Nodes = append(w.Nodes, placement.Node{Name: "a witness to be", Site: "b1", Usable: true, Free: roomy})
 	w.expect(strongCrowd, placement.Move, "b2")
 }
 
@@ -206,7 +208,7 @@ func TestNoMoveIsMadeForTwoMilliseconds(t *testing.T) {
 func TestAMoveIsPricedAtWhatTheLastOneCost(t *testing.T) {
 	nextMoveAfter := func(backlog time.Duration) time.Duration {
 		w := newWorld(t, "a1", "b1", "b2")
-		w.MaxCopies, w.delay = 3, 20*time.Millisecond
+		w.MaxCopies, w.delay, w.WeakReads = 3, 20*time.Millisecond, true
 		w.planner.Took(w.Now, w.expect(strongCrowd, placement.Move, "b1"))
 		w.Primary, w.delay = "b1", w.delay+backlog
 		w.run(strongCrowd, 3*time.Second)
@@ -283,6 +285,7 @@ func TestACopyWithoutAPermitEarnsItsPriceAgain(t *testing.T) {
 
 func TestASiteThatHandsThePrimaryBackIsTriedLessAndLess(t *testing.T) {
 	w := newWorld(t, "a1", "a2", "b1")
+	w.node("b2").Votes = true
 	tries := 0
 	for end := w.Now.Add(time.Hour); w.Now.Before(end); {
 		step, _ := w.run(strongCrowd, end.Sub(w.Now))
@@ -358,7 +361,7 @@ func TestAClockThatWasAheadHoldsUpNoLaterPlanner(t *testing.T) {
 		"an avoided site":    func(m *placement.Memory, then time.Time) { m.Avoided, m.AvoidUntil = "b1", then },
 	} {
 		w := newWorld(t, "a1", "b1")
-		w.node("b2").Usable = false
+		w.node("b2").Usable, w.WeakReads = false, true
 		remember(&w.planner.Memory, w.Now.AddDate(0, 0, 200))
 		if step, outlook := w.run(strongCrowd, 2*time.Hour); step.Kind != placement.Move {
 			t.Errorf("after %s the steps are %+v", name, outlook.Steps)

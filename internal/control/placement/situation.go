@@ -38,7 +38,9 @@ type Node struct {
 	Holds Holding
 	// Usable is set if it is up, is not being drained, and has disk enough and reaches sites enough to lead.
 	Usable bool
-	Free   Resources
+	// Votes is set if it is a voter now.
+	Votes bool
+	Free  Resources
 }
 
 // Situation is all that a planner is told.
@@ -50,8 +52,9 @@ type Situation struct {
 	F, MaxCopies int
 	StateBytes   int64
 	Needs        Resources
-	// Streams counts those that are open at the primary, which a move would close.
-	Streams int
+	Restart
+	// WeakReads says that the reads which go to the primary mostly need no quorum.
+	WeakReads bool
 
 	Primary id.Node
 	Nodes   []Node
@@ -71,7 +74,8 @@ type survey struct {
 	holder, vacancy []*Node
 	lost            *Node
 	copies          int
-	commit          []float64
+	// commit is each site's round trip to its quorum once the copies in transit have arrived, and commitNow before.
+	commit, commitNow []float64
 }
 
 // newSurvey reports false if the primary's site is not in the network yet.
@@ -89,7 +93,7 @@ func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 	if s.pin, known = s.Network.index[pin]; !known {
 		s.pin = -1
 	}
-	mayVote := make([]bool, sites)
+	mayVote, mayVoteNow := make([]bool, sites), make([]bool, sites)
 	for i := range s.Nodes {
 		n := &s.Nodes[i]
 		if n.Holds >= Arriving {
@@ -109,6 +113,8 @@ func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 		}
 		if known && n.Usable {
 			mayVote[site] = true
+			// A node is given no vote while its copy is in transit.
+			mayVoteNow[site] = mayVoteNow[site] || n.Holds != Arriving || n.Votes
 		}
 	}
 	for site, n := range s.holder {
@@ -124,6 +130,9 @@ func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 		}
 	}
 	s.commit = commitTrips(s.Network, mayVote, s.F)
+	if s.commitNow = s.commit; !slices.Equal(mayVote, mayVoteNow) {
+		s.commitNow = commitTrips(s.Network, mayVoteNow, s.F)
+	}
 	return s, s.holder[s.primary] != nil
 }
 

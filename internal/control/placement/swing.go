@@ -9,6 +9,8 @@ import (
 const (
 	// Demand that stays in one place for settled is not swinging.
 	settled = 150 * time.Second
+	// No regret is forgotten while demand keeps shifting within fastSwing, since a move would only be regretted again.
+	fastSwing = shortestStay * 3 / 2
 	// calm is the time between copies while demand swings.
 	calm = 10 * time.Minute
 	// firstReports is how long it may take to hear from every gateway.
@@ -36,6 +38,9 @@ func (m *Memory) noteCentre(s *survey, present *model) {
 	}
 	if known {
 		m.Spell = (3*cmp.Or(m.Spell, calm) + s.Now.Sub(m.CentreSince)) / 4
+	}
+	if known && s.Now.Sub(m.CentreSince) < fastSwing && m.regrets(s.Now) > 0 {
+		m.Regrets, m.Regretted = m.regrets(s.Now), s.Now
 	}
 	m.Centre, m.CentreSince = s.Network.sites[centre], s.Now
 }

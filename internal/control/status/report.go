@@ -107,6 +107,14 @@ type Report struct {
 	// CopyNeedsBytes, from a full copy, is the room that another node needs for one.
 	CopyNeedsBytes int64
 	RTTs           map[id.Node]time.Duration
+	AppTimes       AppTimes `json:",omitzero"`
+}
+
+// AppTimes is how long the primary's app last took at one member.
+type AppTimes struct {
+	// Start is until it was healthy, and Stop until it had exited in order.
+	Start time.Duration `json:"start_ns,omitempty"`
+	Stop  time.Duration `json:"stop_ns,omitempty"`
 }
 
 func (r Report) knowsMoreThan(other Report) bool {

@@ -108,7 +108,9 @@ func (l *Leader) drainStreamed(ctx, patience context.Context, p *primary.Primary
 // that it returns, which also starts the app again, in place of the one from the drain.
 func (l *Leader) finish(p *primary.Primary, resume func()) (func(), error) {
 	l.finishing.Store(true)
+	began := time.Now()
 	restart, err := p.Finish()
+	l.cfg.Memory.stopTook.Store(int64(time.Since(began)))
 	l.finishedInShutdown.Store(l.cfg.Shutdown.Begun())
 	return func() {
 		l.finishing.Store(false)

@@ -88,6 +88,7 @@ func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succe
 		launcher.Untried = false
 		executed := time.Now()
 		return watcher.Watch(started, func() error {
+			l.cfg.Memory.startTook.Store(int64(time.Since(executed)))
 			l.cfg.Sandbox.Record("app-ready", fmt.Sprintf("the app was ready %d ms after its container, which took %d ms",
 				time.Since(executed).Milliseconds(), executed.Sub(began).Milliseconds()))
 			err := succession.Judge(launcher.Spec, mount.Stats())

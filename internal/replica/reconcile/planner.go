@@ -170,15 +170,26 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 		F: g.F, MaxCopies: g.MaxCopies, StateBytes: stateBytes, Primary: g.Primary, Obstacle: r.obstacle(g),
 		Needs: placement.Resources{DiskBytes: diskspace.ForCopy(stateBytes), MemoryBytes: max(declared.MemoryBytes, minMemoryBytes), CPUs: declared.CPUs},
 	}
-	if p := r.cfg.Leader.Primary(); p != nil {
-		s.Streams = p.Streams()
-	}
+	s.Restart, s.WeakReads = r.restart(), r.cfg.Spec().HasWeakReads()
 	for _, n := range g.Nodes {
 		node := forPlanner(n, topology, stateBytes)
-		node.Usable = node.Usable && !r.cutOff(g, n.Name)
+		node.Usable, node.Votes = node.Usable && !r.cutOff(g, n.Name), n.Voter
 		s.Nodes = append(s.Nodes, node)
 	}
 	return s
+}
+
+// restart asks nobody. The app last stopped where the last primary was, so all members' times count.
+func (r *Reconciler) restart() placement.Restart {
+	here := r.cfg.Leader.AppTimes()
+	restart := placement.Restart{Start: here.Start, Stop: here.Stop}
+	for _, said := range *r.outlooks.Load() {
+		restart.Stop = max(restart.Stop, said.appTimes.Stop)
+	}
+	if p := r.cfg.Leader.Primary(); p != nil {
+		restart.Streams, restart.Queued = p.Streams(), p.Stats().Queued
+	}
+	return restart
 }
 
 func forPlanner(n mover.Node, topology telemetry.Topology, stateBytes int64) placement.Node {
@@ -214,6 +225,8 @@ func (r *Reconciler) obstacle(g mover.Group) string {
 		return g.DataAtRisk
 	case doubt.Found():
 		return doubt.String()
+	case r.cfg.Leader.AwaitsFirstStart(): // which tells what a move would cost
+		return "the app is starting"
 	case !g.Redundant():
 		return "the group's repair comes first"
 	case slices.ContainsFunc(g.Nodes, func(n mover.Node) bool { return n.Member && n.Draining && n.Down == 0 }):

@@ -23,6 +23,8 @@ const (
 	reportMemory = time.Minute
 	// indexingReportTTL is shorter, because a handover may be waiting for the index.
 	indexingReportTTL = 500 * time.Millisecond
+	// nearVoterPatience bounds a handover's wait for a copy that may never arrive.
+	nearVoterPatience = 5 * time.Minute
 	// avoidFor is how long a node that is up, but declines members or whose member would not run, is passed over.
 	avoidFor = time.Minute
 	// avoidUnfitFor replaces that for one whose member was unfit, which took longer to find out.
@@ -78,6 +80,8 @@ type Surveyor struct {
 	reports         map[id.Node]datedReport
 	transferee      id.Node
 	transfereeSince time.Time
+	// nearVoterAwaited is since when [mover.Group.AwaitsNearVoter] has held, or zero.
+	nearVoterAwaited time.Time
 }
 
 // failure is a step that is passed over for a while.
@@ -200,6 +204,11 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		}
 	}
 	g.UseTightDisks()
+	if !g.AwaitsNearVoter() {
+		s.nearVoterAwaited = time.Time{}
+	} else if s.nearVoterAwaited = cmp.Or(s.nearVoterAwaited, now); now.Sub(s.nearVoterAwaited) < nearVoterPatience {
+		s.transfereeSince = now // The time for arranging the voters begins once that one can be among them.
+	}
 	return g
 }
 

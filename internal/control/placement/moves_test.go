@@ -1,0 +1,78 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Until its copy has come, b2 cannot vote, so a primary at b1 would cross the ocean for every request.
+func TestNoMoveCountsOnAVoterWhoseCopyIsInTransit(t *testing.T) {
+	w := newWorld(t, "a1", "a2", "b1")
+	w.StateBytes, w.MaxCopies = 8<<30, 4
+	w.node("b2").Holds = placement.Arriving
+	demand := map[id.Site]placement.Demand{
+		"b1": {Writes: 700, PrimaryReads: 2800}, "a1": {Writes: 400, PrimaryReads: 1600},
+	}
+	if step, _ := w.run(demand, time.Minute); step.Kind == placement.Move {
+		t.Fatal(step)
+	}
+	w.node("b2").Holds = placement.Ready
+	w.expect(demand, placement.Move, "b1")
+}
+
+func TestOneVisitorRestartsOnlyAnAppThatLosesNothingByIt(t *testing.T) {
+	for restart, moves := range map[placement.Restart]bool{
+		{Start: 50 * time.Millisecond}:                      true,
+		{Start: 30 * time.Second}:                           false,
+		{Start: 30 * time.Second, Hidden: 30 * time.Second}: false,
+		{Stop: 10 * time.Second}:                            false,
+		{Streams: 1}:                                        false,
+	} {
+		w := newWorld(t, "a1", "b1")
+		w.MaxCopies, w.Restart = 2, restart
+		step, _ := w.run(map[id.Site]placement.Demand{"b1": {Writes: 1, PrimaryReads: 4}}, time.Hour)
+		if moved := step.Kind == placement.Move; moved != moves {
+			t.Errorf("with %+v the step is %+v", restart, step)
+		}
+	}
+}
+
+func TestAPauseAndABacklogMakeAMoveDearer(t *testing.T) {
+	var last time.Duration
+	for _, restart := range []placement.Restart{
+		{Start: 3 * time.Second, Hidden: 3 * time.Second},
+		{Start: 3 * time.Second},
+		{Start: 3 * time.Second, Stop: time.Second},
+		{Start: 3 * time.Second, Stop: time.Second, Queued: 1000},
+	} {
+		w := newWorld(t, "a1", "b1")
+		w.MaxCopies, w.Restart = 2, restart
+		began := w.Now
+		w.expect(strongCrowd, placement.Move, "b1")
+		took := w.Now.Sub(began)
+		if took <= last {
+			t.Errorf("with %+v the move came after %v, and a cheaper one after %v", restart, took, last)
+		}
+		last = took
+	}
+}
+
+func TestASwingIsNotForgottenWhileItLasts(t *testing.T) {
+	for _, every := range []time.Duration{5 * time.Second, 12 * time.Second, 16 * time.Second} {
+		w, moves := newWorld(t, "a1", "b1"), 0
+		w.MaxCopies = 2
+		for at := time.Duration(0); at < 30*time.Minute; at += time.Second {
+			demand := map[id.Site]placement.Demand{[]id.Site{"b1", "a1"}[at/every%2]: {Writes: 100}}
+			if step, _ := w.run(demand, time.Second); step.Kind == placement.Move {
+				w.planner.Took(w.Now, step)
+				w.Primary, moves = step.Node, moves+1
+			}
+		}
+		if moves > 4 {
+			t.Errorf("%d moves in half an hour of swings every %v", moves, every)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package placement
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// streamPrice is about how long the client of a stream takes to connect again, in seconds.
+	streamPrice = 1.0
+	// slowRestart is the time to stop and start from which an app is not restarted for one client's sake.
+	slowRestart = 2 * time.Second
+	// oneClient is the most waiting, in seconds each second, that a move can save a client
+	// who sends one request at a time.
+	oneClient = 1.0
+)
+
+// Restart is what has been measured of the app that a move would restart.
+type Restart struct {
+	// Start and Stop are how long its last took. Hidden is how much of a start can be made beforehand.
+	Start, Stop, Hidden time.Duration
+	// Streams counts those that are open at the primary, and Queued the requests that wait there.
+	Streams, Queued int
+}
+
+// price returns the seconds of waiting that a move adds, while so many requests a second need the
+// primary. moveCost is [Memory.MoveCost]. Only a busy service's moves can be measured, and only
+// afterwards, so the app's own pause sets the least that one is taken to cost.
+func (r Restart) price(moveCost, trips float64) float64 {
+	pause := (r.Stop + max(r.Start-r.Hidden, 0)).Seconds()
+	arrivals := trips * max(cmp.Or(moveCost, assumedMoveCost), pause*pause/2)
+	return movePrice + arrivals + float64(r.Queued)*pause + float64(r.Streams)*(streamPrice+pause)
+}
+
+// whyNotFor says why the app is not restarted for a gain so small, however long that lasts. It is
+// empty if it may be. Waits do not show all that is lost with a stream, or with a slow app's memory.
+func (r Restart) whyNotFor(gain float64) string {
+	switch {
+	case gain > oneClient:
+	case r.Start+r.Stop >= slowRestart:
+		return "too few clients would gain to restart an app that is slow to start or stop"
+	case r.Streams > 0:
+		return "too few clients would gain to close the open streams"
+	}
+	return ""
+}
