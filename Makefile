@@ -200,7 +200,7 @@ placesim-days: setup
 
 ### Benchmarks, which take BENCHFLAGS
 .PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-files bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
-.PHONY: bench-against bench-large bench-failover bench-neighbour bench-examples bench-fleet bench-fleet-simulated bench-streams bench-queue
+.PHONY: bench-against bench-large bench-failover bench-slow-start bench-neighbour bench-examples bench-fleet bench-fleet-simulated bench-streams bench-queue
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
 RUNS ?= 1
@@ -273,6 +273,10 @@ bench-failover: can-run
 .PHONY: bench-loss
 bench-loss: can-run
 	$(BENCH) -timeout 1h -bench 'PacketLoss|LimpingPrimary' $(BENCHFLAGS)
+
+## bench-slow-start: a move and a failover of an app that takes 20 s to start (about 2 minutes)
+bench-slow-start: can-run
+	$(BENCH) -bench 'SlowStart$$' $(BENCHFLAGS)
 
 ## bench-crashes: how soon writes resume after crashes, and after `node vouch` for a fleet (about 5 minutes)
 bench-crashes: can-run

@@ -54,6 +54,10 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 		return declared, "", errorf(Invalid, "the previous release cannot read `stop_grace: 0s`; "+
 			"use 1ms, or deploy after `driftwell upgrade finish`")
 	}
+	if declared.NoEarlyStart && !s.Peers.Gate().Allows(version.EarlyStart) {
+		return declared, "", errorf(Conflict, "the previous release cannot read `early_start`, and starts no app early; "+
+			"deploy this spec after `driftwell upgrade finish`")
+	}
 	if declared.HasStaticReads() && !s.Peers.Gate().Allows(version.CachedResponses) {
 		return declared, "", errorf(Conflict, "the previous release cannot read `consistency: static`; "+
 			"deploy this spec after `driftwell upgrade finish`")

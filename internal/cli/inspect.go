@@ -107,6 +107,9 @@ func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Tra
 }
 
 func remark(m status.MemberStatus) string {
+	if ahead := m.AppTimes.HeadStart; ahead > 0 && m.Problem == "" {
+		return fmt.Sprintf("has made %.1f s of the app's start", ahead.Seconds())
+	}
 	return strings.TrimSpace(m.Problem + amount(m.CopiedBytes, m.TotalBytes))
 }
 

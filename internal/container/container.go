@@ -72,6 +72,7 @@ type Container struct {
 	sidecars   []*Container
 	relay      *outbound.Relay // nil without an outbound network
 	trap       *outbound.Trap  // takes its place with [Config.Trapped]
+	early      bool            // see [Container.RunEarly]
 	network    *os.File        // its namespace
 	handshakes handshakes
 	owner      *os.File // the user namespace that owns it; nil with neither sidecars nor a tenant
@@ -240,12 +241,16 @@ func (c *Container) Run() error {
 		return err
 	}
 	if c.config.Outbound {
+		open := outbound.Open
+		if c.early {
+			open = outbound.OpenHeld
+		}
 		err := inNetwork(c.network, func() (err error) {
 			if c.config.Trapped {
 				c.trap, err = outbound.OpenTrap()
 				return err
 			}
-			c.relay, err = outbound.Open(c.runtime.Outbound, c.config.Tenant, cmp.Or(c.config.Output, io.Discard))
+			c.relay, err = open(c.runtime.Outbound, c.config.Tenant, cmp.Or(c.config.Output, io.Discard))
 			return err
 		})
 		if err != nil {

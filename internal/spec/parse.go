@@ -105,6 +105,7 @@ func (s *Spec) read(root value) {
 		"stop_grace":  scalar(&s.StopGrace, parseStopGrace),
 		"stop_signal": scalar(&s.StopSignal, parseSignal),
 		"health":      scalar(&s.Health, parseHealth),
+		"early_start": scalar(&s.NoEarlyStart, parseNegated),
 		"keep_alive":  scalar(&s.KeepAlive, parseBool),
 		"outbound":    scalar(&s.Outbound, parseBool),
 		"hosts":       atMost(maxHosts, set(&s.Hosts, parseHost)),
@@ -222,6 +223,11 @@ func (i *Idempotency) read(v value) {
 func parseBool(text string) (bool, error) {
 	choice, err := oneOf(text, "a truth value", "true", "false")
 	return choice == "true", err
+}
+
+func parseNegated(text string) (bool, error) {
+	value, err := parseBool(text)
+	return !value, err
 }
 
 // CheckCaller returns an error unless a spec could have that as its idempotency.caller.

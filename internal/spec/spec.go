@@ -79,6 +79,8 @@ type Spec struct {
 	// answered 13,700 and 16,400 reads a second with it, and 9,300 without. Turn it on only for a server that reads every body, frames
 	// every answer and serves many connections at once. See journal/bugs/clients-got-each-others-answers.md.
 	KeepAlive bool `json:"keep_alive,omitempty"`
+	// NoEarlyStart keeps an app that is slow to start from being started beforehand at its likely successors.
+	NoEarlyStart bool `json:"no_early_start,omitempty"`
 	// RequireFraming refuses an answer that has neither a length nor chunks, since it looks whole even if it is not.
 	// Off by default, since CGI and other servers of HTTP/1.0 answer only so. It costs no time. Turn it on for a server
 	// that frames every answer, or can be told to. See journal/bugs/what-was-cut-short-looked-whole.md.

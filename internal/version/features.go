@@ -27,6 +27,8 @@ var (
 	// ContainerSettings is a spec's `forward`, more than eight sidecars, and the keys for containers that go with
 	// those, such as `user`, `files` and `shares`. The pack of such a spec holds its files, and each image only once.
 	ContainerSettings = Feature{since: 3}
+	// EarlyStart starts slow apps beforehand at their successors. It adds the spec's `early_start`, which turns that off.
+	EarlyStart = Feature{since: 3}
 	// GatewaysConfirm lets a gateway ask voters for their endorsements, and take a response that has only a claim.
 	GatewaysConfirm = Feature{since: 3}
 	// Leases lets a node ask voters for their promises, and a neighbour for its lease.

@@ -330,6 +330,15 @@ func (g Group) Freeze(timeout time.Duration) error {
 	}
 }
 
+// BeginFreeze is like Freeze, but does not wait for the processes to stop.
+func (g Group) BeginFreeze() error {
+	dir, v2 := g.freezer()
+	if v2 {
+		return write(dir, "cgroup.freeze", "1")
+	}
+	return write(dir, "freezer.state", "FROZEN")
+}
+
 // allFrozen asks each group, since one counts as frozen once its own processes are, whatever those beneath it do.
 // It also does once all beneath it are. So beside a child, a group's own processes may stop a moment later.
 func allFrozen(top string) (bool, error) {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/google/nftables"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/socket"
 )
 
@@ -77,6 +78,9 @@ type Relay struct {
 	ports
 
 	carriedBytes atomic.Int64
+	used         atomic.Bool
+	// Nothing leaves until released is closed.
+	released chan struct{}
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -86,8 +90,17 @@ type Relay struct {
 // Open makes a relay for the network namespace that the calling thread is in.
 // The reason for each connection that fails is written to report, as a line,
 // since the app sees only a reset. All relays of one tenant answer together for what their sockets hold.
-func Open(policy *Policy, tenant string, report io.Writer) (_ *Relay, err error) {
-	r := &Relay{policy: policy, tenant: tenant, report: report}
+func Open(policy *Policy, tenant string, report io.Writer) (*Relay, error) {
+	r, err := OpenHeld(policy, tenant, report)
+	if err == nil {
+		r.Release()
+	}
+	return r, err
+}
+
+// OpenHeld is like Open, but connections and queries wait for [Relay.Release].
+func OpenHeld(policy *Policy, tenant string, report io.Writer) (_ *Relay, err error) {
+	r := &Relay{policy: policy, tenant: tenant, report: report, released: make(chan struct{})}
 	if r.ports, err = openPorts(); err != nil {
 		return nil, err
 	}
@@ -96,6 +109,18 @@ func Open(policy *Policy, tenant string, report io.Writer) (_ *Relay, err error)
 	r.running.Go(r.acceptStreams)
 	r.running.Go(r.acceptQueries)
 	return r, nil
+}
+
+// Release lets a relay from [OpenHeld] go on. It may be called once.
+func (r *Relay) Release() { close(r.released) }
+
+// Used reports whether the app has made any connection or query.
+func (r *Relay) Used() bool { return r.used.Load() }
+
+// awaitRelease returns false if the relay is closed first.
+func (r *Relay) awaitRelease() bool {
+	r.used.Store(true)
+	return notify.Await(r.ctx, r.released)
 }
 
 // Close ends every connection.
@@ -193,6 +218,9 @@ func (r *Relay) join(app, far *socket.Conn) {
 }
 
 func (r *Relay) connect(app *net.TCPConn) (*net.TCPConn, error) {
+	if !r.awaitRelease() {
+		return nil, net.ErrClosed
+	}
 	wanted, err := destination(app)
 	if err != nil {
 		return nil, err
@@ -241,6 +269,9 @@ func (r *Relay) acceptQueries() {
 
 // ask passes bytes on without reading them.
 func (r *Relay) ask(resolver netip.AddrPort, query []byte) ([]byte, error) {
+	if !r.awaitRelease() {
+		return nil, net.ErrClosed
+	}
 	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(resolver))
 	if err != nil {
 		return nil, err

@@ -75,3 +75,28 @@ func TestATenantsRelaysAnswerTogetherForTheirUnreadBytes(t *testing.T) {
 		t.Errorf("the neighbour's log says %q", log.String())
 	}
 }
+
+func TestNothingLeavesAHeldRelay(t *testing.T) {
+	resolver := testkit.Must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer func() { _ = resolver.Close() }()
+	held := func(use func(*Relay)) *Relay {
+		r := &Relay{released: make(chan struct{})}
+		r.ctx, r.stop = context.WithCancel(t.Context())
+		r.running.Go(func() { use(r) })
+		t.Cleanup(r.running.Wait)
+		testkit.Await(t, "the relay to be used", r.Used)
+		return r
+	}
+	query := func(text string) func(*Relay) {
+		return func(r *Relay) { _, _ = r.ask(resolver.LocalAddr().(*net.UDPAddr).AddrPort(), []byte(text)) }
+	}
+	held(func(r *Relay) { _, _ = r.connect(nil) }).stop() // It would panic if it looked for the destination.
+	discarded := held(query("discarded"))
+	discarded.stop()
+	discarded.running.Wait()
+	held(query("released")).Release()
+	first := make([]byte, maxQueryBytes)
+	if got := string(first[:testkit.Must(resolver.Read(first))]); got != "released" {
+		t.Errorf("the resolver was asked %q", got)
+	}
+}

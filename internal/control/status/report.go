@@ -115,6 +115,8 @@ type AppTimes struct {
 	// Start is until it was healthy, and Stop until it had exited in order.
 	Start time.Duration `json:"start_ns,omitempty"`
 	Stop  time.Duration `json:"stop_ns,omitempty"`
+	// HeadStart is how much of its next start the app has made there already.
+	HeadStart time.Duration `json:"head_start_ns,omitempty"`
 }
 
 func (r Report) knowsMoreThan(other Report) bool {

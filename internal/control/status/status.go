@@ -110,8 +110,9 @@ type MemberStatus struct {
 	ReadsAnswered uint64            `json:"reads_answered,omitempty"`
 	ReadsRefused  map[string]uint64 `json:"reads_refused,omitempty"`
 	// ReadsAtPrimary counts those that its primary's own app has answered in that time, of which LinearizableAtPrimary were at that level.
-	ReadsAtPrimary        uint64 `json:"reads_at_primary,omitempty"`
-	LinearizableAtPrimary uint64 `json:"linearizable_at_primary,omitempty"`
+	ReadsAtPrimary        uint64   `json:"reads_at_primary,omitempty"`
+	LinearizableAtPrimary uint64   `json:"linearizable_at_primary,omitempty"`
+	AppTimes              AppTimes `json:"app_times,omitzero"`
 }
 
 // Member returns the member at a node, or the zero value.
@@ -234,7 +235,7 @@ func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberS
 		Node: m.Node, Site: cmp.Or(r.Site, m.Site), Voter: m.Voter, Version: r.Version, Up: r.Running, Lag: lag, Problem: r.Problem,
 		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Checkpointed)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
 		ReadsAnswered: r.Reader.Served, ReadsRefused: r.Reader.Refusals, Overload: r.Overload,
-		ReadsAtPrimary: r.ReadsAtPrimary, LinearizableAtPrimary: r.LinearizableAtPrimary,
+		ReadsAtPrimary: r.ReadsAtPrimary, LinearizableAtPrimary: r.LinearizableAtPrimary, AppTimes: r.AppTimes,
 	}
 	if m.Node == c.Best && r.Role == RolePrimary {
 		status.Role = RolePrimary

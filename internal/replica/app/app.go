@@ -67,6 +67,9 @@ type Launcher struct {
 // App is a container of a service, with its sidecars. It is safe for concurrent use.
 type App struct {
 	*container.Container
+	// HeadStart is for how long the app had run before it was needed, if it was started early.
+	HeadStart time.Duration
+
 	// client is for the app's port. clients has it too, with those for the spec's other HTTP ports.
 	client  *client
 	clients map[int]*client

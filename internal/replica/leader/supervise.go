@@ -86,9 +86,14 @@ func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succe
 			return nil, err
 		}
 		launcher.Untried = false
-		executed := time.Now()
+		executed, headStart := time.Now(), time.Duration(0)
+		if early, ok := started.(*app.App); ok && early.HeadStart > 0 {
+			headStart = early.HeadStart
+			l.cfg.Sandbox.Record("started-early", fmt.Sprintf("the app has made %d ms of its start beforehand",
+				headStart.Milliseconds()))
+		}
 		return watcher.Watch(started, func() error {
-			l.cfg.Memory.startTook.Store(int64(time.Since(executed)))
+			l.cfg.Memory.startTook.Store(int64(headStart + time.Since(executed)))
 			l.cfg.Sandbox.Record("app-ready", fmt.Sprintf("the app was ready %d ms after its container, which took %d ms",
 				time.Since(executed).Milliseconds(), executed.Sub(began).Milliseconds()))
 			err := succession.Judge(launcher.Spec, mount.Stats())

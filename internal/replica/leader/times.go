@@ -4,6 +4,9 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/replica/standby"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // AppTimes returns how long the app last took to start and to stop under this member's leaders.
@@ -18,4 +21,10 @@ func (l *Leader) AppTimes() status.AppTimes { return l.cfg.Memory.AppTimes() }
 func (l *Leader) AwaitsFirstStart() bool {
 	p := l.Primary()
 	return p != nil && l.AppTimes().Start == 0 && !p.Stats().Healthy && p.Stats().AppFailures == 0
+}
+
+// StartsEarly reports whether the app is so slow to start that its next run, with that spec, begins beforehand.
+func (l *Leader) StartsEarly(declared spec.Spec) bool {
+	slow := l.AppTimes().Start >= standby.SlowStart
+	return slow && standby.CanStartEarly(declared) && l.cfg.Gate.Allows(version.EarlyStart)
 }

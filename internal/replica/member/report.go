@@ -43,7 +43,7 @@ func (m *Member) Report() (r status.Report) {
 		r.Indexing, r.IndexBytes, r.IndexReady, r.DeltaFallbacks = s.Indexing(), codec.IndexBytes, codec.IndexReady, codec.Fallbacks
 		r.LinearizableAtPrimary = s.ReadsAtPrimary.Linearizable.Load()
 		r.ReadsAtPrimary = r.LinearizableAtPrimary + s.ReadsAtPrimary.Other.Load()
-		r.StandbyBytes = s.Standby.CachedBytes()
+		r.StandbyBytes, r.AppTimes.HeadStart = s.Standby.CachedBytes(), s.Standby.HeadStart()
 		r.Reader, r.Release = status.ReaderStats(s.Reader.Stats()), s.Releases().Current.Number
 		// It may still be fetching that, and must not be made the primary meanwhile.
 		r.LacksImage = r.LacksImage || !m.node.Images.TakesSpace(s.Releases().Current.ImageDigest)

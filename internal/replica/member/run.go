@@ -298,6 +298,8 @@ func (m *Member) Tick(freeBytes int64) {
 		var due bool
 		m.step(func() { due = m.life.SleepIsDue(now, sleepAfter) })
 		working = p.Working(due)
+	} else if s := before.store; s != nil && before.lead == nil {
+		working = s.Standby.HeadStart() > 0 // or each of the leader's requests would start the app afresh
 	}
 	m.step(func() {
 		m.life.SetWorking(working)
@@ -316,6 +318,7 @@ func (m *Member) Tick(freeBytes int64) {
 		m.monitorPeers(v)
 	}
 	if v.lead != nil {
+		v.lead.noteEarlyStart(v.awake)
 		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)
 	}
 	m.HeedNews() // it may have come between two runs

@@ -12,11 +12,26 @@ import (
 	"github.com/driftwell/driftwell/internal/state/blockset"
 )
 
-var errLeading = errors.New("this member is the primary already")
+var (
+	errLeading    = errors.New("this member is the primary already")
+	errOldRelease = errors.New("this copy has yet to reach the primary's release")
+)
+
+// noteEarlyStart tells the successors whether the app is to be started beforehand. That of a sleeping service is not.
+func (l *Lead) noteEarlyStart(awake bool) {
+	var early standby.EarlyStart
+	if current := l.Store.Releases().Current; awake && l.StartsEarly(current.Spec) {
+		early = standby.EarlyStart{Release: current.Number, Timeout: current.Spec.Limits.StartTimeout}
+	}
+	l.successors.StartEarly(early)
+}
 
 // askToStandBy sends another copy what the app has read here, and returns when that copy is warm.
-func (m *Member) askToStandBy(ctx context.Context, s *store.Store, node id.Node) error {
-	request := standby.Request{Service: m.ID, Reads: blockset.Encode(s.Standby.Reads.Extents())}
+func (m *Member) askToStandBy(ctx context.Context, l *Lead, node id.Node) error {
+	request := standby.Request{
+		Service: m.ID, Reads: blockset.Encode(l.Store.Standby.Reads.Extents()),
+		Need: l.successors.Need(), Release: l.Store.Releases().Current.Number,
+	}
 	_, err := peer.CallJSON[struct{}](ctx, m.node.Peers, node, standby.Method, request)
 	return err
 }
@@ -32,8 +47,11 @@ func (m *Member) StandBy(ctx context.Context, request standby.Request) error {
 	}
 	m.Use(1) // a service that is only read sends its copies nothing else to keep them awake
 	return m.WithStore(func(s *store.Store) error {
+		if s.Releases().Current.Number < request.Release {
+			return errOldRelease
+		}
 		s.Standby.Reads.Add(reads...)
-		return s.StandBy(ctx)
+		return s.StandBy(ctx, request.Need)
 	})
 }
 

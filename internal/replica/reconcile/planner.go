@@ -185,6 +185,7 @@ func (r *Reconciler) restart() placement.Restart {
 	restart := placement.Restart{Start: here.Start, Stop: here.Stop}
 	for _, said := range *r.outlooks.Load() {
 		restart.Stop = max(restart.Stop, said.appTimes.Stop)
+		restart.Hidden = max(restart.Hidden, said.appTimes.HeadStart)
 	}
 	if p := r.cfg.Leader.Primary(); p != nil {
 		restart.Streams, restart.Queued = p.Streams(), p.Stats().Queued

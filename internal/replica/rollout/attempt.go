@@ -87,9 +87,12 @@ func (r *Rollout) attempt(pending release.Release) error {
 			return err
 		}
 	}
-	r.warmUp(pending)
+	early := r.warmUp(pending)
 	r.enter("starting the new release", "release-switching", pending)
-	if err := r.switchTo(pending); err != nil {
+	if err := r.switchTo(pending); err != nil && early { // The wait may be at fault, so the next attempt has none.
+		r.cfg.Store.Standby.StandDown()
+		return errors.New("after an early start: " + err.Error())
+	} else if err != nil {
 		return err
 	}
 	r.cfg.Sandbox.Record("released", fmt.Sprintf("release %d (%s) is serving", pending.Number, pending.Reason))
@@ -189,15 +192,21 @@ func (r *Rollout) checkRoomForCut(cutBytes int64) error {
 }
 
 // warmUp prepares the mount on which a busy service's next release will start.
-func (r *Rollout) warmUp(pending release.Release) {
-	if !r.cfg.Busy() || layout.Grows(r.history().Current().Spec, pending.Spec) {
-		return
+// It reports whether it has started a slow app there.
+func (r *Rollout) warmUp(pending release.Release) (early bool) {
+	need, patience := standby.Need{Quiet: !r.cfg.Busy()}, standby.Patience
+	if need.Early = pending.Attempts == 0 && r.cfg.Leader.StartsEarly(pending.Spec); need.Early {
+		patience += pending.Spec.Limits.StartTimeout
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, standby.Patience)
+	if need.Quiet && !need.Early || layout.Grows(r.history().Current().Spec, pending.Spec) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	if err := r.cfg.Store.StandByFor(ctx, pending.Spec); err != nil {
+	if err := r.cfg.Store.StandByFor(ctx, pending, need); err != nil {
 		r.cfg.Sandbox.Logger.Info("the new release may start with a cold cache", "error", err)
 	}
+	return need.Early && r.cfg.Store.Standby.HeadStart() > 0
 }
 
 // switchTo returns nil once a release's first cut has committed.

@@ -4,11 +4,13 @@
 // several times in each write, which halves its rate just when it has a backlog to clear.
 // So the leader of a busy service asks its likely [Successors] to stand by. Each has a
 // [Keeper], which keeps a [capture.Standby] filled, and a container waiting on it, until
-// the request lapses or they are needed.
+// the request lapses or they are needed. An app that is slow to start is also run in that container,
+// at any rate of requests, until it first looks at its state (see [capture.Visit]).
 //
-// No promise rests on this package. Whatever fails here, the next primary only starts cold.
+// Whatever fails here, the next primary only starts cold.
 //
-// A Keeper has one goroutine while it has a mount, and Successors one for each request
+// A Keeper has one goroutine while it has a mount and one while an app starts early,
+// and Successors one for each request
 // that is on its way. An idle service has neither.
 package standby
 
@@ -77,6 +79,8 @@ type Keeper struct {
 	cfg         Config
 	goroutines  sync.WaitGroup
 	cachedBytes atomic.Int64
+	// early is that of the mount's container, for those who must not wait for the lock.
+	early atomic.Pointer[earlyRun]
 	// progress is broadcast when a mount has been filled, or is gone.
 	progress notify.Signal
 
@@ -95,6 +99,8 @@ type mount struct {
 	expires time.Time
 	filled  bool
 	stop    context.CancelFunc
+	// earlyExits counts the apps of one release that have exited while they waited.
+	earlyExits int
 }
 
 // suits compares the options that come from a release's spec.
@@ -105,15 +111,23 @@ func (m *mount) suits(options capture.Options) bool {
 // NewKeeper returns a Keeper that is not standing by. It must be closed before the volume is.
 func NewKeeper(cfg Config) *Keeper { return &Keeper{cfg: cfg} }
 
+// Need says what a standby is for.
+type Need struct {
+	// Quiet says that the service has too few requests to need a warm cache.
+	Quiet bool `json:",omitempty"`
+	// Early has the app started beforehand.
+	Early bool `json:",omitempty"`
+}
+
 // Prepare starts or renews standing by for a primary whose mount has the given options.
 // It returns once the mount holds what the app has lately written and read, and goes on filling
-// it if ctx ends first. With a launcher, it also creates that primary's container.
-func (k *Keeper) Prepare(ctx context.Context, options capture.Options, launcher *app.Launcher) error {
+// it if ctx ends first. With a launcher, it also creates that primary's container, and may start the app.
+func (k *Keeper) Prepare(ctx context.Context, options capture.Options, launcher *app.Launcher, need Need) error {
 	m, err := k.renew(options)
 	if err != nil {
 		return err
 	}
-	wanted, limitBytes := k.choose()
+	wanted, limitBytes := k.choose(need)
 	if err := k.use(m, func() error {
 		m.filled = false
 		return cmp.Or(m.CatchUp(), m.Want(wanted, limitBytes)) // some of the blocks may be new
@@ -121,7 +135,9 @@ func (k *Keeper) Prepare(ctx context.Context, options capture.Options, launcher 
 		return err
 	}
 	if launcher != nil {
-		k.createContainer(m, *launcher)
+		if k.createContainer(m, *launcher); need.Early && CanStartEarly(launcher.Spec) {
+			k.runEarly(ctx, m, *launcher)
+		}
 	}
 	filled := false
 	waitErr := k.progress.Until(ctx, func() bool {
@@ -157,7 +173,10 @@ func (k *Keeper) renew(options capture.Options) (*mount, error) {
 }
 
 // choose returns the blocks to cache, most important first, and how much may be cached.
-func (k *Keeper) choose() (wanted []volume.Extent, limitBytes int64) {
+func (k *Keeper) choose(need Need) (wanted []volume.Extent, limitBytes int64) {
+	if need.Quiet {
+		return nil, 0
+	}
 	v := k.cfg.Volume
 	limitBytes = k.cfg.Memory.shareBytes()
 	half := int(limitBytes / 2 / volume.BlockSize)
@@ -218,6 +237,7 @@ func (k *Keeper) detach() *mount {
 		m.stop()
 		k.cfg.Memory.users.Add(-1)
 		k.cachedBytes.Store(0)
+		k.early.Store(nil)
 		k.progress.Broadcast()
 	}
 	return m

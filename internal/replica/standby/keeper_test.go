@@ -66,7 +66,7 @@ func (c *fullCopy) write(first, count int64) {
 
 func (c *fullCopy) prepareAndExpect(blocks int64) {
 	c.t.Helper()
-	testkit.Check(c.t, c.Prepare(c.t.Context(), capture.Options{}, nil))
+	testkit.Check(c.t, c.Prepare(c.t.Context(), capture.Options{}, nil, Need{}))
 	if got := c.CachedBytes() / volume.BlockSize; got != blocks {
 		c.t.Errorf("%d blocks are cached, want %d", got, blocks)
 	}
@@ -135,9 +135,9 @@ func TestAStandbyDoesNotKeepAnEarlierReleasesDisposableFiles(t *testing.T) {
 	for _, renewed := range []bool{false, true} {
 		c := newCopy(t, memoryFor(4*fileBlocks))
 		earlier, later := capture.Options{Locks: true, Disposable: []string{"db"}}, capture.Options{Locks: true}
-		testkit.Check(t, c.Prepare(t.Context(), earlier, nil))
+		testkit.Check(t, c.Prepare(t.Context(), earlier, nil, Need{}))
 		if renewed {
-			testkit.Check(t, c.Prepare(t.Context(), later, nil))
+			testkit.Check(t, c.Prepare(t.Context(), later, nil, Need{}))
 		}
 		mount, head := c.Promote(later)
 		if mount == nil {

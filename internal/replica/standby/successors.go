@@ -20,6 +20,9 @@ type Request struct {
 	Service id.Service
 	// Reads is what the primary's app has read lately, as blockset.Encode has it.
 	Reads []byte
+	Need
+	// Release is the leader's. A copy that has yet to reach it would start the wrong app.
+	Release id.Release `json:",omitempty"`
 }
 
 const (
@@ -42,13 +45,23 @@ type Successors struct {
 
 	mu     sync.Mutex
 	busy   bool
+	early  EarlyStart
 	copies map[id.Node]*successor
+}
+
+// EarlyStart names an app that the successors are to start beforehand. The zero value names none.
+type EarlyStart struct {
+	Release id.Release
+	// Timeout is how long its start may take.
+	Timeout time.Duration
 }
 
 // successor is what has been asked of one copy.
 type successor struct {
 	asking, failed bool
 	answeredAt     time.Time
+	// early is what that answer was about.
+	early EarlyStart
 	// awaitedAt is when a handover last waited for it.
 	awaitedAt time.Time
 }
@@ -58,12 +71,27 @@ func NewSuccessors(ctx context.Context, ask func(context.Context, id.Node) error
 	return &Successors{ctx: ctx, ask: ask, logger: logger, copies: map[id.Node]*successor{}}
 }
 
+// StartEarly says which app the successors are to start beforehand from now on.
+func (s *Successors) StartEarly(early EarlyStart) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.early = early
+}
+
+// Need returns what the successors are to be asked for.
+func (s *Successors) Need() Need {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Need{Quiet: !s.busy, Early: s.early != EarlyStart{}}
+}
+
 // Tick must be called about once a second while the service is in use, with its rate of
-// requests. likely returns the copies that could be elected now. It is called only if the service is busy.
+// requests. likely returns the copies that could be elected now. It is called only if any is to stand by.
 func (s *Successors) Tick(requestsPerSecond int64, likely func() []id.Node) {
 	var nodes []id.Node
 	busy := requestsPerSecond >= busyPerSecond
-	if busy {
+	needed := busy || s.Need().Early
+	if needed {
 		nodes = likely()
 	}
 	s.mu.Lock()
@@ -71,7 +99,7 @@ func (s *Successors) Tick(requestsPerSecond int64, likely func() []id.Node) {
 	s.busy = busy
 	// A copy that has been away may have lost its standby, so it is asked as soon as it is back.
 	maps.DeleteFunc(s.copies, func(node id.Node, c *successor) bool {
-		return busy && !slices.Contains(nodes, node) && !c.asking && time.Since(c.awaitedAt) >= retry
+		return needed && !slices.Contains(nodes, node) && !c.asking && time.Since(c.awaitedAt) >= retry
 	})
 	for _, node := range nodes {
 		s.askIfDue(node, renewal)
@@ -90,12 +118,13 @@ func (s *Successors) Busy() bool {
 func (s *Successors) Ready(target id.Node) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.busy {
+	if !s.busy && s.early == (EarlyStart{}) {
 		return true
 	}
 	c := s.askIfDue(target, retry)
 	c.awaitedAt = time.Now()
-	return time.Since(c.answeredAt) < retry+Patience // so one that is ready stays so while it is asked again
+	// One that is ready stays so while it is asked again.
+	return c.early == s.early && time.Since(c.answeredAt) < retry+Patience
 }
 
 // askIfDue asks a copy unless it has answered within interval. The caller holds mu.
@@ -108,12 +137,13 @@ func (s *Successors) askIfDue(node id.Node, interval time.Duration) *successor {
 	if c.failed {
 		interval = retry
 	}
-	if c.asking || time.Since(c.answeredAt) < interval || s.ctx.Err() != nil {
+	early := s.early
+	if answered := c.early == early && time.Since(c.answeredAt) < interval; answered || c.asking || s.ctx.Err() != nil {
 		return c
 	}
 	c.asking = true
 	s.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(s.ctx, Patience)
+		ctx, cancel := context.WithTimeout(s.ctx, Patience+early.Timeout)
 		defer cancel()
 		err := s.ask(ctx, node)
 		if err != nil && s.ctx.Err() == nil {
@@ -121,7 +151,7 @@ func (s *Successors) askIfDue(node id.Node, interval time.Duration) *successor {
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		c.asking, c.failed, c.answeredAt = false, err != nil, time.Now()
+		c.asking, c.failed, c.answeredAt, c.early = false, err != nil, time.Now(), early
 	})
 	return c
 }

@@ -7,8 +7,10 @@ import (
 	"math"
 
 	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -23,17 +25,28 @@ const (
 
 // StandBy keeps a mount and a container ready for the current release's next primary, and returns
 // once they are, and a live reader has been tried. See [standby.Keeper.Prepare] and [reader.Reader.Prepare].
-func (s *Store) StandBy(ctx context.Context) error {
+func (s *Store) StandBy(ctx context.Context, need standby.Need) error {
 	launcher, err := s.cfg.Sandbox.Launcher(ctx, s.Releases().Current, sandbox.Primary)
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.Standby.Prepare(ctx, s.mountOptions(launcher.Spec), &launcher), s.Reader.Prepare(ctx))
+	launcher.Untried = false // The first deploy, if it is still under way, is about to end.
+	if err = s.Standby.Prepare(ctx, s.mountOptions(launcher.Spec), &launcher, need); need.Quiet {
+		return err
+	}
+	return errors.Join(err, s.Reader.Prepare(ctx))
 }
 
-// StandByFor is like StandBy, for the trial start of a release with the given spec. That makes its own container.
-func (s *Store) StandByFor(ctx context.Context, declared spec.Spec) error {
-	return s.Standby.Prepare(ctx, s.mountOptions(declared), nil)
+// StandByFor is like StandBy, for the trial start of a release. Unless it starts early, that makes its own container.
+func (s *Store) StandByFor(ctx context.Context, pending release.Release, need standby.Need) error {
+	if !need.Early {
+		return s.Standby.Prepare(ctx, s.mountOptions(pending.Spec), nil, need)
+	}
+	launcher, err := s.cfg.Sandbox.Launcher(ctx, pending, sandbox.Primary)
+	if err != nil {
+		return err
+	}
+	return s.Standby.Prepare(ctx, s.mountOptions(pending.Spec), &launcher, need)
 }
 
 func (s *Store) mountOptions(declared spec.Spec) capture.Options {

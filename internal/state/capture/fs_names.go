@@ -214,6 +214,9 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 		out.Fh = markerHandle
 		return fuse.OK
 	}
+	if !fs.admitsVisitor(&in.InHeader) {
+		return fuse.EACCES
+	}
 	if fs.nodes.crowded() {
 		return errTooManyOpen
 	}

@@ -375,6 +375,9 @@ func (m *Mount) releasePins(pinned []volume.Inode) {
 // refusesAccess reports whether a request must be refused because the mount is a standby.
 // The kernel remembers no such refusal.
 func (fs *fileSystem) refusesAccess(in *fuse.InHeader) bool {
+	if !fs.admitsVisitor(in) {
+		return true
+	}
 	refused := fs.standingBy.Load() && !fs.fromFlusher(in)
 	if refused {
 		fs.refusals.Add(1)

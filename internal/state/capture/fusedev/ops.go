@@ -9,8 +9,11 @@ type Op uint32
 const (
 	OpLookup      Op = 1
 	OpGetAttr     Op = 3
+	OpSetAttr     Op = 4
 	OpOpen        Op = 14
 	OpWrite       Op = 16
+	OpStatFs      Op = 17
+	OpOpenDir     Op = 27
 	OpReadDir     Op = 28
 	OpSetLk       Op = 32
 	OpSetLkw      Op = 33
