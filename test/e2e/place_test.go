@@ -36,6 +36,9 @@ type followed struct {
 	crowd   atomic.Value
 }
 
+// readsNeedNoQuorum makes reads gain by a move, even if the primary's nearest voter stays at the site that it left.
+var readsNeedNoQuorum = rig.Spec{"consistency": "session", "readers": "none"}
+
 func deployFollowed(c *rig.Cluster, changes rig.Spec, flags ...string) *followed {
 	f := &followed{Service: c.Deploy(rig.Quaystall().With(changes).With(rig.Spec{"placement": "auto"}), append(flags, "--primary", "east1")...)}
 	f.crowd.Store("east1")
@@ -132,7 +135,7 @@ func TestAnOperatorsOrdersOutrankDemandAndOutliveThePrimary(t *testing.T) {
 func TestLosingTheCatalogStopsPlannedCopiesButNotMoves(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, eastAndWest())
-	f := deployFollowed(c, nil)
+	f := deployFollowed(c, readsNeedNoQuorum)
 	c.Must(c.PowerOff(t.Context(), devcluster.Catalog))
 	f.crowd.Store("east2")
 	f.awaitPrimaryIn("east2")
@@ -155,7 +158,7 @@ func TestServicesTakeTurnsOnALink(t *testing.T) {
 	for i := range 3 {
 		// With only one site in the west, all the copies want the same link.
 		changes := rig.Spec{"name": fmt.Sprint("shop", i), "sites": []id.Site{"east1", "east2", "west1"}}
-		services = append(services, deployFollowed(c, changes, "--import", seed))
+		services = append(services, deployFollowed(c, changes.With(readsNeedNoQuorum), "--import", seed))
 	}
 	for _, f := range services {
 		f.crowd.Store("west1")
