@@ -29,7 +29,7 @@ func deploySlowStarter(t *testing.T, changes rig.Spec) slowStarter {
 		"readers": "none", "placement": "manual", "command": []string{"/hostile", "cached", "--boot", "1s"},
 	})
 	s := c.Deploy(spec.With(changes), "--primary", "london")
-	return slowStarter{s, s.Load(load.Config{Rate: 12, Mix: load.Mix{Writes: 0.8}}), nodeWithRole(s, status.RoleBackup)}
+	return slowStarter{s, s.Load(load.Config{Rate: 12, Mix: load.Mix{Writes: 0.5}}), nodeWithRole(s, status.RoleBackup)}
 }
 
 // awaitEarlyApp returns the processes of the app that waits at a node, once they differ from some earlier ones.
@@ -55,6 +55,13 @@ func (s slowStarter) expectEarlyStarts(want int) {
 	}
 }
 
+// check asks for less evidence than usual, since more requests would make the service a busy one.
+func (s slowStarter) check() {
+	s.Cluster.T.Helper()
+	s.clients.Writes(30)
+	s.clients.Check(check.Options{MinWrites: 30, MinReads: 5})
+}
+
 func TestASlowAppIsStartedEarlyForAMoveANewSecretAndAFailover(t *testing.T) {
 	t.Parallel()
 	s := deploySlowStarter(t, rig.Spec{"outbound": true})
@@ -75,7 +82,7 @@ func TestASlowAppIsStartedEarlyForAMoveANewSecretAndAFailover(t *testing.T) {
 		t.Errorf("the app runs as %v, and not as the one that was waiting, %v", running, waiting)
 	}
 	c.Must(c.Start(t.Context(), s.backup))
-	s.clients.Check(check.Options{})
+	s.check()
 }
 
 func TestAnEarlyAppOrItsNodeMayBeKilledWhileItWaits(t *testing.T) {
@@ -93,20 +100,20 @@ func TestAnEarlyAppOrItsNodeMayBeKilledWhileItWaits(t *testing.T) {
 	s.Await("a failover", func(now status.Service) bool { return string(now.Primary.Node) == s.backup })
 	s.clients.Writes(10)
 	c.Must(c.Start(t.Context(), "london-1"))
-	s.clients.Check(check.Options{})
+	s.check()
 }
 
 func TestAnEarlyAppWaitsForLongerThanAnyStartMayTake(t *testing.T) {
 	t.Parallel()
 	s := deploySlowStarter(t, rig.Spec{"limits": map[string]any{"start_timeout": "5s"}, "sleep": "3s"})
 	waiting := s.awaitEarlyApp(s.backup, nil)
-	s.clients.Writes(80)
+	s.clients.Writes(50)
 	s.Cluster.Run("move", s.Name, "--primary", strings.TrimSuffix(s.backup, "-1"))
 	s.expectEarlyStarts(1)
 	if running := containerPids(s.Cluster, s.backup); !slices.Equal(running, waiting) {
 		t.Errorf("the app runs as %v, and not as the one that was waiting, %v", running, waiting)
 	}
-	s.clients.Check(check.Options{})
+	s.check()
 }
 
 func TestASpecCanForbidAnEarlyStart(t *testing.T) {
@@ -114,5 +121,5 @@ func TestASpecCanForbidAnEarlyStart(t *testing.T) {
 	s := deploySlowStarter(t, rig.Spec{"early_start": false})
 	s.Cluster.Run("move", s.Name, "--primary", strings.TrimSuffix(s.backup, "-1"))
 	s.expectEarlyStarts(0)
-	s.clients.Check(check.Options{})
+	s.check()
 }

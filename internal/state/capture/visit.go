@@ -58,7 +58,8 @@ func (fs *fileSystem) mayHoldVisitor(op fusedev.Op) bool {
 // admitsVisitor reports whether a request may go on. One of a visiting app first waits for that to be decided.
 func (fs *fileSystem) admitsVisitor(in *fuse.InHeader) bool {
 	v := fs.visit.Load()
-	if v == nil || fs.fromFlusher(in) {
+	const outsideNamespace = 0 // the ID of a thread that this process cannot see, and so did not start
+	if v == nil || fs.fromFlusher(in) || in.Pid == outsideNamespace {
 		return true
 	}
 	if ownThread := unix.Tgkill(os.Getpid(), int(in.Pid), 0) == nil; ownThread || !v.isApp(int(in.Pid)) {
