@@ -46,6 +46,9 @@ const nearRTT = 10 * time.Millisecond
 // ArrangeFor is how long a handover waits for voters near the next primary.
 const ArrangeFor = 15 * time.Second
 
+// AwaitBusyFor is how long a handover waits for a transferee that is busy.
+const AwaitBusyFor = 30 * time.Second
+
 // Plan is a change that an operator or the planner asked for. It is kept in the
 // group's log until it is done or abandoned. The zero Plan asks for nothing.
 type Plan struct {
@@ -105,6 +108,9 @@ type Group struct {
 	// TransfereeCold says that it is still building its delta index, without which its cuts would be many times larger,
 	// or still warming its cache, or cannot run the app yet.
 	TransfereeCold bool
+	// TransfereeBusy, unless it is empty, says what would keep it from its new work, as it has for TransfereeBusyFor.
+	TransfereeBusy    string
+	TransfereeBusyFor time.Duration
 	// Undrainable says that handovers keep failing, because writes run for too long.
 	Undrainable bool
 	// DataAtRisk, unless it is empty, says why a handover would erase data that only the primary has.
@@ -155,7 +161,8 @@ type Step struct {
 func Next(g Group) Step {
 	g.Nodes = g.nearestFirst(fromPrimary)
 	voters := g.wantedVoters()
-	g.TransfereeCold = g.TransfereeCold || g.AwaitsNearVoter()
+	awaitsBusy := g.TransfereeBusy != "" && g.TransfereeBusyFor < AwaitBusyFor
+	g.TransfereeCold = g.TransfereeCold || awaitsBusy || g.AwaitsNearVoter()
 	for _, rule := range []func([]Node) (Step, bool){g.abandon, g.handOver, g.changeVoters, g.addCopies, g.shed, g.finish} {
 		if step, ok := rule(voters); ok && !g.failed(step.Action, step.Node) {
 			return step
@@ -309,6 +316,8 @@ func (g Group) abandon([]Node) (Step, bool) {
 			step.Reason = "the app's running writes never finished in time for a handover"
 		case g.heldOff() && name == g.Plan.Primary:
 			step.Reason = g.DataAtRisk
+		case name == g.Plan.Primary && g.Plan.Reason != "" && g.TransfereeBusyFor >= AwaitBusyFor:
+			step.Reason = fmt.Sprintf("%s is too busy to be the primary: %s", name, g.TransfereeBusy)
 		case name == g.Plan.Primary && g.missedNearVoter():
 			step.Reason = fmt.Sprintf("no voter near %s was ready within %v", name, ArrangeFor)
 		case !n.Full && !g.roomForCopy():

@@ -25,7 +25,7 @@ func (g Group) commitTrip(transferee Node, fits func(Node) bool) time.Duration {
 	return trips[min(g.F, len(trips))-1]
 }
 
-// wouldCommitFar reports whether the transferee's commits would go much farther with some voters than with the others too.
+// wouldCommitFar reports whether the transferee's quorum is much farther with some voters than with the others too.
 func (g Group) wouldCommitFar(voters, others func(Node) bool) bool {
 	transferee, ready := g.Transferee()
 	either := func(n Node) bool { return voters(n) || others(n) }

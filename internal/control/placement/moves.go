@@ -100,6 +100,9 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 	if len(awaited) > 0 && mover.MuchFarther(seconds(s.commitNow[to]), seconds(s.commit[to])) {
 		step.Waiting = fmt.Sprintf("no node near %s can vote until its copy has arrived", step.Site)
 	}
+	if s.wouldStarve(s.holder[to], s.holder[s.primary]) {
+		step.Waiting = fmt.Sprintf("%s has too few idle processors", step.Node)
+	}
 	step.Waiting = cmp.Or(s.whyNotFor(w.gain), step.Waiting)
 	return step
 }

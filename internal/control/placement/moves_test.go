@@ -76,3 +76,14 @@ func TestASwingIsNotForgottenWhileItLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestThePrimaryDoesNotLeaveForANodeThatIsShortOfProcessors(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	w.MaxCopies, w.CPUs = 2, 2
+	w.node("a1").Free.CPUs, w.node("b1").Free.CPUs = 3, 1
+	if step, _ := w.run(strongCrowd, time.Minute); step.Kind == placement.Move {
+		t.Fatal(step)
+	}
+	w.node("b1").Free.CPUs = 3
+	w.expect(strongCrowd, placement.Move, "b1")
+}

@@ -21,6 +21,8 @@ type Restart struct {
 	Start, Stop, Hidden time.Duration
 	// Streams counts those that are open at the primary, and Queued the requests that wait there.
 	Streams, Queued int
+	// CPUs is how many processors it has lately kept busy.
+	CPUs float64
 }
 
 // price returns the seconds of waiting that a move adds, while so many requests a second need the
@@ -43,4 +45,12 @@ func (r Restart) whyNotFor(gain float64) string {
 		return "too few clients would gain to close the open streams"
 	}
 	return ""
+}
+
+// wouldStarve reports whether a node lacks the processors for the primary,
+// and has fewer idle than the one that runs it now.
+func (r Restart) wouldStarve(to, from *Node) bool {
+	// Driftwell takes about as much again as the app. A difference within the margin is noise.
+	const withDriftwell, margin = 2, 1
+	return to.Free.CPUs+margin < min(withDriftwell*r.CPUs, from.Free.CPUs)
 }

@@ -76,6 +76,8 @@ type Report struct {
 	Warnings, UnreplicatedFiles []string
 	Serving                     bool
 	CopiedBytes, TotalBytes     int64
+	// BoundToSource names the source of a copy in transit that would not leave it if it became the primary.
+	BoundToSource id.Node `json:",omitempty"`
 	// ImageBytes is how much has come of an image that is on its way.
 	ImageBytes int64 `json:",omitempty"`
 	// AwaitsImages is set while a member that has just joined fetches the images of earlier releases.

@@ -3,7 +3,6 @@ package telemetry
 import (
 	"context"
 	"maps"
-	"runtime"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/threads"
 	"github.com/prometheus/procfs"
 )
 
@@ -56,6 +56,7 @@ type TopologyCacheConfig struct {
 // only when a planner asks it. It is safe for concurrent use.
 type TopologyCache struct {
 	config TopologyCacheConfig
+	idle   idleMeter
 
 	// turn guards the rest. It is held across calls to other nodes, so it is no mutex.
 	turn       chan struct{}
@@ -119,7 +120,7 @@ func (c *TopologyCache) vitals(context.Context, id.Node, struct{}) (vitals, erro
 	if v.LimitReached = c.config.Limits.Reached(); v.LimitReached != "" {
 		v.Free.MemoryBytes = 0 // so that no copy is planned here
 	}
-	v.Free.DiskBytes = c.config.FreeDiskBytes()
+	v.Free.DiskBytes, v.Free.CPUs = c.config.FreeDiskBytes(), c.idle.update(threads.ReadProcessors())
 	for _, n := range c.config.Nodes() {
 		if rtt := c.config.Peers.RTT(n.Name); n.Site != c.config.Site && rtt > 0 && c.config.Peers.Alive(n.Name) {
 			keepLeast(v.RTT, n.Site, rtt)
@@ -139,9 +140,6 @@ func freeOfMachine() (free placement.Resources) {
 		if own, err := cgroup.ForContainers("."); err == nil {
 			free.MemoryBytes = min(free.MemoryBytes, max(1, own.AvailableBytes()))
 		}
-	}
-	if load, err := proc.LoadAvg(); err == nil {
-		free.CPUs = max(0, float64(runtime.NumCPU())-load.Load1)
 	}
 	return free
 }

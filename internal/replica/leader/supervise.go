@@ -87,8 +87,11 @@ func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succe
 		}
 		launcher.Untried = false
 		executed, headStart := time.Now(), time.Duration(0)
-		if early, ok := started.(*app.App); ok && early.HeadStart > 0 {
-			headStart = early.HeadStart
+		if running, ok := started.(*app.App); ok {
+			headStart = running.HeadStart
+			l.cpu.Store(&cpuMeter{app: running, at: executed, used: running.Usage().CPU})
+		}
+		if headStart > 0 {
 			l.cfg.Sandbox.Record("started-early", fmt.Sprintf("the app has made %d ms of its start beforehand",
 				headStart.Milliseconds()))
 		}

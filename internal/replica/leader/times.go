@@ -1,9 +1,11 @@
 package leader
 
 import (
+	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/version"
@@ -27,4 +29,32 @@ func (l *Leader) AwaitsFirstStart() bool {
 func (l *Leader) StartsEarly(declared spec.Spec) bool {
 	slow := l.AppTimes().Start >= standby.SlowStart
 	return slow && standby.CanStartEarly(declared) && l.cfg.Gate.Allows(version.EarlyStart)
+}
+
+// cpuWindow is the least time over which an app's use of the processors is averaged.
+const cpuWindow = 5 * time.Second
+
+// cpuMeter has what an app had used when it was last looked at, and at what rate until then.
+type cpuMeter struct {
+	app *app.App
+
+	mu   sync.Mutex
+	at   time.Time
+	used time.Duration
+	rate float64
+}
+
+// AppCPUs returns how many processors the app has lately kept busy.
+func (l *Leader) AppCPUs() float64 {
+	m := l.cpu.Load()
+	if m == nil {
+		return 0
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if elapsed := time.Since(m.at); elapsed >= cpuWindow {
+		used := m.app.Usage().CPU
+		m.at, m.used, m.rate = time.Now(), used, max(used-m.used, 0).Seconds()/elapsed.Seconds()
+	}
+	return m.rate
 }

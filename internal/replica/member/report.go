@@ -49,7 +49,7 @@ func (m *Member) Report() (r status.Report) {
 		r.LacksImage = r.LacksImage || !m.node.Images.TakesSpace(s.Releases().Current.ImageDigest)
 	}
 	if p := v.run.copying.Load(); p != nil {
-		r.CopiedBytes, r.TotalBytes = p.DoneBytes, p.TotalBytes
+		r.CopiedBytes, r.TotalBytes, r.BoundToSource = p.DoneBytes, p.TotalBytes, p.boundTo
 	}
 	if v.state == lifecycle.Leading {
 		m.describeLead(v, &r)

@@ -24,7 +24,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/reader"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/store"
-	"github.com/driftwell/driftwell/internal/state/transfer"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -55,7 +54,7 @@ type run struct {
 	freshness reader.Freshness
 	// offer is the last handover that this member tried, and copying the progress of a fetch.
 	offer      atomic.Pointer[offer]
-	copying    atomic.Pointer[transfer.Progress]
+	copying    atomic.Pointer[fetchProgress]
 	keptImages keptImages
 	// diskFullAt is when the reconciler was last woken because the disk is full.
 	diskFullAt atomic.Int64

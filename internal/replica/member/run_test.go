@@ -51,7 +51,7 @@ func TestAnEntryForACopyThatWasGivenUpIsNoFailure(t *testing.T) {
 func TestGatewaysAreToldWhenACopyIsAboutToAnswer(t *testing.T) {
 	for doneBytes, want := range map[int64]exchange.Code{500: exchange.NoReader, 990: exchange.Starting} {
 		v := &view{run: &run{}}
-		v.run.copying.Store(&transfer.Progress{TotalBytes: 1000, DoneBytes: doneBytes})
+		v.run.copying.Store(&fetchProgress{Progress: transfer.Progress{TotalBytes: 1000, DoneBytes: doneBytes}})
 		_, err := v.readCopy(t.Context(), &exchange.Request{Nearby: true})
 		if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != want {
 			t.Errorf("with %d bytes of 1000, a read got %v", doneBytes, err)

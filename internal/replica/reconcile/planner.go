@@ -182,7 +182,7 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 // restart asks nobody. The app last stopped where the last primary was, so all members' times count.
 func (r *Reconciler) restart() placement.Restart {
 	here := r.cfg.Leader.AppTimes()
-	restart := placement.Restart{Start: here.Start, Stop: here.Stop}
+	restart := placement.Restart{Start: here.Start, Stop: here.Stop, CPUs: r.cfg.Leader.AppCPUs()}
 	for _, said := range *r.outlooks.Load() {
 		restart.Stop = max(restart.Stop, said.appTimes.Stop)
 		restart.Hidden = max(restart.Hidden, said.appTimes.HeadStart)

@@ -21,8 +21,8 @@ const (
 	// not, what it said is forgotten after reportMemory.
 	reportTTL    = 3 * time.Second
 	reportMemory = time.Minute
-	// indexingReportTTL is shorter, because a handover may be waiting for the index.
-	indexingReportTTL = 500 * time.Millisecond
+	// handoverReportTTL is shorter, for a transferee, and for a copy whose index a handover may be waiting for.
+	handoverReportTTL = 500 * time.Millisecond
 	// nearVoterPatience bounds a handover's wait for a copy that may never arrive.
 	nearVoterPatience = 5 * time.Minute
 	// avoidFor is how long a node that is up, but declines members or whose member would not run, is passed over.
@@ -50,7 +50,8 @@ type Facts struct {
 	// Broken has the links from members that are broken, or lately were.
 	Broken map[mover.Link]Breakage
 	// Floor is the entry up to which logs may be truncated.
-	Floor id.Index
+	Floor  id.Index
+	Commit id.Index
 	// CatalogConnected says that it is worth waiting for the catalog to record a voter.
 	CatalogConnected bool
 	// Nodes is the whole cluster.
@@ -82,6 +83,9 @@ type Surveyor struct {
 	transfereeSince time.Time
 	// nearVoterAwaited is since when [mover.Group.AwaitsNearVoter] has held, or zero.
 	nearVoterAwaited time.Time
+	// busySince is the same for [mover.Group.TransfereeBusy].
+	busySince time.Time
+	commits   recentCommits
 }
 
 // failure is a step that is passed over for a while.
@@ -168,11 +172,13 @@ type datedReport struct {
 	status.Report
 	askedAt  time.Time
 	answered bool
+	// due is [recentCommits.due] as the node was asked.
+	due id.Index
 }
 
 func (r datedReport) overdue(now time.Time) bool {
 	age := now.Sub(r.askedAt)
-	return age >= reportTTL || r.Indexing && age >= indexingReportTTL
+	return age >= reportTTL || r.Indexing && age >= handoverReportTTL
 }
 
 // Survey describes the group.
@@ -204,6 +210,8 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		}
 	}
 	g.UseTightDisks()
+	s.commits.add(now, f.Commit)
+	s.noteBusyTransferee(now, &g)
 	if !g.AwaitsNearVoter() {
 		s.nearVoterAwaited = time.Time{}
 	} else if s.nearVoterAwaited = cmp.Or(s.nearVoterAwaited, now); now.Sub(s.nearVoterAwaited) < nearVoterPatience {
@@ -344,9 +352,10 @@ func (s *Surveyor) ToAsk(now time.Time, g mover.Group, step mover.Step, alive fu
 		r := s.reports[n.Name]
 		_, avoidedBefore := s.AvoidUntil[n.Name]
 		matters := (step.Action == mover.AddCopy || step.Action == mover.AddWitness && avoidedBefore) && n.Name == step.Node.Name ||
-			step.Action == mover.Wait && n.Full && !n.HasCopy ||
+			(step.Action == mover.Wait || handingOver && g.MayStay()) && n.Full && !n.HasCopy ||
 			handingOver && n.Name == transferee.Name
-		if matters && alive(n.Name) && r.overdue(now) {
+		overdue := r.overdue(now) || handingOver && n.Name == transferee.Name && now.Sub(r.askedAt) >= handoverReportTTL
+		if matters && alive(n.Name) && overdue {
 			return n.Name, true
 		}
 	}
@@ -358,7 +367,7 @@ func (s *Surveyor) Heard(now time.Time, node id.Node, report status.Report, answ
 	if s.reports == nil {
 		s.reports = map[id.Node]datedReport{}
 	}
-	s.reports[node] = datedReport{report, now, answered}
+	s.reports[node] = datedReport{report, now, answered, s.commits.due()}
 	if report.Declines {
 		s.avoid(node, now.Add(avoidFor))
 	}

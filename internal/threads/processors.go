@@ -1,0 +1,35 @@
+package threads
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// Processors is how the processors that this process may use have spent their time, added up.
+type Processors struct {
+	// Busy includes what a host has withheld. DiskWait is the part of Idle for which a task was waiting for a disk.
+	Busy, Idle, DiskWait time.Duration
+}
+
+// ReadProcessors reads the kernel's counters. They are zero if it cannot.
+func ReadProcessors() (u Processors) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return u
+	}
+	var allowed unix.CPUSet
+	if stat, err := proc.Stat(); err == nil && unix.SchedGetaffinity(unix.Getpid(), &allowed) == nil {
+		for number, cpu := range stat.CPU {
+			if allowed.IsSet(int(number)) {
+				u.Busy += seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal)
+				u.Idle += seconds(cpu.Idle + cpu.Iowait)
+				u.DiskWait += seconds(cpu.Iowait)
+			}
+		}
+	}
+	return u
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
