@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/load"
 	"github.com/driftwell/driftwell/test/rig"
@@ -21,8 +22,7 @@ func BenchmarkSlowStart(b *testing.B) {
 	c := rig.Up(b, topology)
 	service := c.Deploy(rig.Hostile("cached").With(rig.Spec{
 		"readers": "none", "placement": "manual", "early_start": *earlyStart,
-		"command": []string{"/hostile", "cached", "--boot", boot.String()},
-	}), "--primary", homeSite)
+	}).WithEnv(apps.EnvStartTime, boot.String()), "--primary", homeSite)
 
 	stopMillis := func(change func()) float64 {
 		clients := service.Load(load.Config{Rate: 100, Mix: load.Mix{Writes: 0.8}, Gateways: gatewayAt(c, farSite)})

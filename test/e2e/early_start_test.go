@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/test/apps"
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
 	"github.com/driftwell/driftwell/test/load"
@@ -25,9 +26,7 @@ type slowStarter struct {
 func deploySlowStarter(t *testing.T, changes rig.Spec) slowStarter {
 	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
 	// This app reads its files only as it starts, so one that had seen an early state would lose writes.
-	spec := rig.Hostile("cached").With(rig.Spec{
-		"readers": "none", "placement": "manual", "command": []string{"/hostile", "cached", "--boot", "1s"},
-	})
+	spec := rig.Hostile("cached").With(rig.Spec{"readers": "none", "placement": "manual"}).WithEnv(apps.EnvStartTime, "1s")
 	s := c.Deploy(spec.With(changes), "--primary", "london")
 	return slowStarter{s, s.Load(load.Config{Rate: 12, Mix: load.Mix{Writes: 0.5}}), nodeWithRole(s, status.RoleBackup)}
 }

@@ -26,7 +26,7 @@ type datedCommit struct {
 }
 
 func (c *recentCommits) add(now time.Time, index id.Index) {
-	*c = slices.DeleteFunc(*c, func(old datedCommit) bool { return now.Sub(old.at) > maxApplyLag })
+	*c = slices.DeleteFunc(*c, func(old datedCommit) bool { return old.index == index || now.Sub(old.at) > maxApplyLag })
 	*c = append(*c, datedCommit{index, now})
 }
 

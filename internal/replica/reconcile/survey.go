@@ -173,12 +173,13 @@ type datedReport struct {
 	askedAt  time.Time
 	answered bool
 	// due is [recentCommits.due] as the node was asked.
-	due id.Index
+	due          id.Index
+	ofTransferee bool
 }
 
 func (r datedReport) overdue(now time.Time) bool {
 	age := now.Sub(r.askedAt)
-	return age >= reportTTL || r.Indexing && age >= handoverReportTTL
+	return age >= reportTTL || (r.Indexing || r.ofTransferee) && age >= handoverReportTTL
 }
 
 // Survey describes the group.
@@ -354,8 +355,7 @@ func (s *Surveyor) ToAsk(now time.Time, g mover.Group, step mover.Step, alive fu
 		matters := (step.Action == mover.AddCopy || step.Action == mover.AddWitness && avoidedBefore) && n.Name == step.Node.Name ||
 			(step.Action == mover.Wait || handingOver && g.MayStay()) && n.Full && !n.HasCopy ||
 			handingOver && n.Name == transferee.Name
-		overdue := r.overdue(now) || handingOver && n.Name == transferee.Name && now.Sub(r.askedAt) >= handoverReportTTL
-		if matters && alive(n.Name) && overdue {
+		if matters && alive(n.Name) && r.overdue(now) {
 			return n.Name, true
 		}
 	}
@@ -367,7 +367,7 @@ func (s *Surveyor) Heard(now time.Time, node id.Node, report status.Report, answ
 	if s.reports == nil {
 		s.reports = map[id.Node]datedReport{}
 	}
-	s.reports[node] = datedReport{report, now, answered, s.commits.due()}
+	s.reports[node] = datedReport{report, now, answered, s.commits.due(), node == s.transferee}
 	if report.Declines {
 		s.avoid(node, now.Add(avoidFor))
 	}

@@ -1,6 +1,6 @@
 // Hostile runs one of the apps in test/apps.
 //
-//	hostile APP [--listen :8080] [--data /data] [--boot 0s]
+//	hostile APP [--listen :8080] [--data /data]
 package main
 
 import (
@@ -8,7 +8,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/driftwell/driftwell/test/apps"
 )
@@ -34,10 +33,8 @@ func run(args []string) error {
 	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
 	listen := flags.String("listen", ":8080", "address to serve on")
 	dir := flags.String("data", "/data", "directory of the state")
-	boot := flags.Duration("boot", 0, "how long it takes to start, before it first looks at its state")
 	if err := flags.Parse(args[1:]); err != nil {
 		return err
 	}
-	time.Sleep(*boot)
 	return apps.Serve(args[0], *dir, *listen)
 }
