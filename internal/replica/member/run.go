@@ -318,8 +318,7 @@ func (m *Member) Tick(freeBytes int64) {
 	}
 	if v.lead != nil {
 		v.lead.noteEarlyStart(v.awake)
-		likely := func() []id.Node { return v.lead.likelySuccessors(r) }
-		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), likely)
+		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)
 	}
 	m.HeedNews() // it may have come between two runs
 	if r.archiver.Tick(!v.awake); freeBytes < diskspace.ImageReserveBytes {

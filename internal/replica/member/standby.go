@@ -55,14 +55,11 @@ func (m *Member) StandBy(ctx context.Context, request standby.Request) error {
 	})
 }
 
-// likelySuccessors returns the other copies that could be elected now, and notes those that have restarted.
-func (l *Lead) likelySuccessors(r *run) (nodes []id.Node) {
+// likelySuccessors returns the other copies that could be elected now.
+func (r *run) likelySuccessors() (nodes []id.Node) {
 	for _, m := range r.driver.Status().Members {
 		if m.Node != r.node.Self && m.Kind == driver.Full && m.Voter && m.Up && m.HasCopy {
-			if last, known := l.boots[m.Node]; known && last != m.Boot {
-				l.successors.Restarted(m.Node)
-			}
-			nodes, l.boots[m.Node] = append(nodes, m.Node), m.Boot
+			nodes = append(nodes, m.Node)
 		}
 	}
 	return nodes

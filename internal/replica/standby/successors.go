@@ -106,14 +106,6 @@ func (s *Successors) Tick(requestsPerSecond int64, likely func() []id.Node) {
 	}
 }
 
-// Restarted has a copy asked again at the next tick, since it has lost its standby.
-// It may have been away too briefly to be missed.
-func (s *Successors) Restarted(node id.Node) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.copies, node)
-}
-
 // Busy reports whether the service had enough requests at the last tick to be worth a standby.
 func (s *Successors) Busy() bool {
 	s.mu.Lock()
