@@ -134,7 +134,7 @@ func (s *Successors) askIfDue(node id.Node, interval time.Duration) *successor {
 		c = new(successor)
 		s.copies[node] = c
 	}
-	if c.failed {
+	if c.failed || s.early != (EarlyStart{}) { // A copy that has restarted must not be without its app for long.
 		interval = retry
 	}
 	early := s.early
