@@ -59,6 +59,8 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Placement](placement.md) | When is a move or a copy worth its price? |
 | [A member's life](lifecycle.md) | Who decides when a member joins, leads, sleeps and stops, and how is that tested? |
 | [The handover](handover.md) | How short can the pause be? |
+| [Starting slow apps early](early-start.md) | How can an app start before it has its state? |
+| [A new primary](new-primary.md) | What must a handover wait for, and what does a restart cost? |
 | [A warm standby](standby.md) | How does a new primary start with a warm cache? |
 | [Repair](repair.md) | How does a group get back to full strength? |
 
