@@ -238,7 +238,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - With sidecars, a release whose app always exits is refused only after `start_timeout`.
 - **The release that adds a second directory cannot be rolled back,** since a service cannot go back to one in place ([why](sidecars.md)).
 - Each release stores all of a service's images again. Sidecars have no `scratch`, and no secrets of their own.
-- Two containers of a service cannot listen on one port, so `init --compose` [refuses such a file](compose.md#what-is-left). A host's writable directory starts without its files. The converter was never run against a registry.
+- Two containers of a service cannot listen on one port, so `init --compose` [refuses such a file](compose.md#what-is-left). The converter was never run against a registry.
 - **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. The planner does not know of a running command, and may move the
   primary under it. It was tested only on the hybrid of cgroup v1 and v2.
 

@@ -47,7 +47,7 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	newToContainers := declared.HasContainerSettings() || len(declared.Sidecars) > spec.FormerMaxSidecars
 	if newToContainers && !s.Peers.Gate().Allows(version.ContainerSettings) {
 		return declared, "", errorf(Invalid, "the previous release knows none of user, working_dir, init, files, shares, "+
-			"aliases, health_check, run, after_app and forward, nor more than %d sidecars; "+
+			"seed, aliases, health_check, run, after_app and forward, nor more than %d sidecars; "+
 			"deploy this spec after `driftwell upgrade finish`", spec.FormerMaxSidecars)
 	}
 	if declared.StopGrace == spec.NoStopGrace && !s.Peers.Gate().Allows(version.NoStopGrace) {

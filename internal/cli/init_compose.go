@@ -166,6 +166,10 @@ func settingLines(c compose.Container, dir string) (lines []string) {
 		lineIf(!plain, "  - {path: %s, from: %s, read_only: %v}",
 			yamlText(share.Path), yamlText(share.Origin()), share.ReadOnly)
 	}
+	lineIf(len(c.Seeds) > 0, "seed:")
+	for _, seed := range c.Seeds {
+		lineIf(true, "  %s: %s", yamlText(seed.Path), yamlText(nearbyFile(dir, seed.Source)))
+	}
 	lineIf(len(c.Files) > 0, "files:")
 	for _, file := range c.Files {
 		lineIf(file.Source != "", "  %s: %s", yamlText(file.Path), yamlText(nearbyFile(dir, file.Source)))

@@ -209,3 +209,23 @@ func TestInitFromComposeMergesOverrideFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestInitFromComposeNamesAWrongEncoding(t *testing.T) {
+	sh := newShell(t)
+	besideShop(sh, "env_file: job.env")
+	for text, want := range map[string]string{"A=caf\xe9": "A is not UTF-8", "\xff\xfeA\x00=\x00": "is in UTF-16"} {
+		sh.write("job.env", text)
+		sh.run("init --compose $DIR/compose.yaml --name shop -o -", exitUsage, want)
+	}
+}
+
+func TestInitFromComposeSeedsADirectoryWithTheHostsFiles(t *testing.T) {
+	sh := newShell(t)
+	besideShop(sh, "volumes: ['./config:/config', './new:/new']")
+	sh.write("config/settings.json", "{}")
+	sh.run("init --compose $DIR/compose.yaml --name shop -o $DIR/driftwell.yaml", exitOK, "/config begins as a copy")
+	file := testkit.Must(readSpec(sh.path("driftwell.yaml")))
+	if !slices.Equal(file.Sidecars[0].Seeds, []spec.File{{Path: "/config", Source: "./config"}}) {
+		t.Errorf("the spec is:\n%s", file.text)
+	}
+}

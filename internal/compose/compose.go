@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/compose-spec/compose-go/v2/types"
 
@@ -186,6 +187,11 @@ func (c *conversion) convertService(s *service) {
 	for key, value := range s.Environment {
 		if value != nil { // Compose leaves out a variable that it was to pass on, if that is not set
 			env[key] = *value
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(env)) {
+		if !utf8.ValidString(env[key]) {
+			c.refusef(s, "The value of %s is not UTF-8 text. Save the file that sets it as UTF-8.", key)
 		}
 	}
 	converted := &s.converted

@@ -33,7 +33,9 @@ const (
 
 var (
 	errTooLarge = fmt.Errorf("with its aliases written out, a Compose file may not be larger than %s", spec.FormatSize(maxTextBytes))
-	portRange   = regexp.MustCompile(`(\d+)-\d+`)
+	// utf16Name finds a byte order mark in the name that the library quotes from a .env file.
+	utf16Name = regexp.MustCompile(`name "(\\xff\\xfe|\\xfe\\xff)`)
+	portRange = regexp.MustCompile(`(\d+)-\d+`)
 )
 
 // withOverrides returns the files to merge, in order.
@@ -62,6 +64,9 @@ func load(ctx context.Context, files, environ []string) (project *types.Project,
 	defer func() {
 		if failure := recover(); failure != nil { // the library asserts the types of some values before it validates them
 			err = fmt.Errorf("%s is not a valid Compose file: %v", strings.Join(files, " with "), failure)
+		}
+		if err != nil && utf16Name.MatchString(err.Error()) {
+			err = fmt.Errorf("%w; that file is in UTF-16, so save it as UTF-8", err)
 		}
 	}()
 	defer collectWarnings(&warnings)()

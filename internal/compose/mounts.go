@@ -140,12 +140,26 @@ func (c *conversion) mountDirectory(s *service, m mount) {
 		c.notef(s, "%s holds only settings or scripts, so it is now read-only. If the app writes there, "+
 			"move it from `files` to `state`.", m.target)
 	default:
-		c.notef(s, "%s is replicated, but does not begin with the host's files. "+
-			"Bring data with `driftwell deploy --import`, and list code and settings under `files`.", m.target)
 		s.kept = append(s.kept, m)
 		return
 	}
 	c.addFile(s, spec.File{Path: m.target, Source: m.source})
+}
+
+// seed has a state directory begin with the files that the host has for it, if those are few.
+func (c *conversion) seed(s *service, m mount) {
+	isShare := slices.ContainsFunc(s.converted.Shares, func(share spec.Share) bool { return share.Path == m.target })
+	if isVolume := !path.IsAbs(m.source); isVolume || isShare {
+		return
+	}
+	if small, _ := survey(m.source); small && slices.Contains(s.converted.State, m.target) {
+		s.converted.Seeds = append(s.converted.Seeds, spec.File{Path: m.target, Source: m.source})
+		c.notef(s, "%s begins as a copy of the host's directory, so stop whatever writes there before you deploy. "+
+			"Remove its `seed` after the first deploy.", m.target)
+		return
+	}
+	c.notef(s, "%s is replicated, but does not begin with the host's files. "+
+		"Bring data with `driftwell deploy --import`, and list code and settings under `files`.", m.target)
 }
 
 // isWritten reports whether any service can write to a directory of the host's, or to a part of it.
@@ -162,7 +176,8 @@ func survey(dir string) (small, onlySettings bool) {
 	var entries, files, settings int
 	var bytes int64
 	err := fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		if entries++; entries > maxSettingsEntries {
+		isSpecial := err == nil && entry.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0
+		if entries++; entries > maxSettingsEntries || isSpecial {
 			return errors.ErrUnsupported
 		} else if err != nil || entry.IsDir() {
 			return err

@@ -47,6 +47,7 @@ func (c *conversion) divideState(order []*service) {
 			if targets = append(targets, m.target); m.source != "" && mounts[m.source] > 1 {
 				c.share(s, m, owners[m.source])
 			}
+			c.seed(s, m)
 			c.refusePartOfAnother(s, m)
 		}
 		c.keepLocal(s, targets)

@@ -39,12 +39,14 @@ type Settings struct {
 	Init   bool    `json:"init,omitempty"`
 	Files  []File  `json:"files,omitempty"`
 	Shares []Share `json:"shares,omitempty"`
+	// Seeds are directories of the deploying machine, with which new state directories begin.
+	Seeds []File `json:"seeds,omitempty"`
 	// Aliases are more host names by which the service's containers reach this one.
 	Aliases     []string    `json:"aliases,omitempty"`
 	HealthCheck HealthCheck `json:"health_check,omitzero"`
 }
 
-// File is a file or a directory that is part of the release, and that one container sees read-only.
+// File is a file or a directory that is part of the release, with its Path in one container.
 type File struct {
 	Path string `json:"path"`
 	// Source is its path on the deploying machine. If that is empty, it is a file that holds Text.
@@ -141,6 +143,7 @@ func (s *Settings) with(others fields) fields {
 		"working_dir":  scalar(&s.WorkingDir, parseWorkingDir),
 		"init":         scalar(&s.Init, parseBool),
 		"files":        s.readFiles,
+		"seed":         s.readSeeds,
 		"shares":       func(value) {},
 		"aliases":      atMost(maxAliases, set(&s.Aliases, matching(aliasPattern, "a host name"))),
 		"health_check": s.HealthCheck.read,
@@ -199,6 +202,15 @@ func (s *Settings) readFiles(v value) {
 	slices.SortFunc(s.Files, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
 }
 
+func (s *Settings) readSeeds(v value) {
+	v.pairs(func(key, val value) {
+		var seed File
+		scalar(&seed.Path, parseState)(key)
+		scalar(&seed.Source, parseSource)(val)
+		s.Seeds = append(s.Seeds, seed)
+	})
+}
+
 func (h *HealthCheck) read(v value) {
 	h.Timeout = DefaultCheckTimeout
 	given := v.mapping(fields{"command": list(&h.Command, anyText), "timeout": duration(&h.Timeout)}, "command")
@@ -215,6 +227,11 @@ func (s *Spec) readShares(into *Settings, state Paths, given map[string]value) {
 			at.failf("the container has something else at %s already", target)
 		}
 		taken = append(taken, target)
+	}
+	for _, seed := range into.Seeds {
+		if seed.Path != "" && !slices.Contains(state, seed.Path) {
+			given["seed"].failf("%s is not in this container's `state`", seed.Path)
+		}
 	}
 	for _, file := range into.Files {
 		claim(given["files"], file.Path)

@@ -16,7 +16,7 @@ func TestEachContainerSettingIsStoredAndNeedsTheNewVersion(t *testing.T) {
 		"", "user: 1:1", "working_dir: /", "init: true", "files: {/a: b, /c: {text: ''}}", "aliases: [web]",
 		"health_check: {command: [ok]}", "forward: [{path: /a, port: 81}]", "sidecars: {a: {image: a, run: once}}",
 		"sidecars: {a: {image: a, after_app: true}}", "sidecars: {a: {image: a, shares: [/data]}}",
-		"sidecars: {a: {image: a, shares: [{path: /x, from: 'b:/y'}]}, b: {image: b, state: /y}}",
+		"sidecars: {a: {image: a, shares: [{path: /x, from: 'b:/y'}]}, b: {image: b, state: /y}}", "seed: {/data: a}",
 	} {
 		s, stored := testkit.Must(spec.Parse("", []byte(plainShop+text))), spec.Spec{}
 		testkit.Check(t, json.Unmarshal(testkit.Must(json.Marshal(s)), &stored))
@@ -31,6 +31,7 @@ func TestMistakesInContainerSettings(t *testing.T) {
 		"user: 'a:'":        "not a user",
 		"working_dir: app":  "not an absolute path",
 		"files: {/data: a}": "something else at /data",
+		"seed: {/other: a}": "not in this container's `state`",
 		"health_check:":     "give a command",
 		"sidecars: {a: {image: a, shares: [/data/part]}}":           "not a state directory",
 		"sidecars: {a: {image: a, run: once, port: 1}}":             "must not exit",

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -11,9 +12,11 @@ import (
 func TestASecondPortAndASharedDirectorySurviveAPowerLossAndARestore(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
+	seed := t.TempDir()
+	c.Must(os.WriteFile(filepath.Join(seed, "settings"), nil, 0o600))
 	s := c.Deploy(splitApp().With(recordsSidecar(rig.Spec{
 		"state": "/own", "shares": []string{"/data"}, "init": true, "working_dir": "/data",
-		"files": rig.Spec{"/etc/motto": rig.Spec{"text": "keep it"}},
+		"files": rig.Spec{"/etc/motto": rig.Spec{"text": "keep it"}}, "seed": rig.Spec{"/own": seed},
 	})).With(rig.Spec{"forward": []rig.Spec{{"path": "/4096", "port": apps.RecordsPort}}}), "--primary", "london")
 	s.Expect("200", "rome-1", "PUT /4096/4", "kept")
 	c.Must(c.PowerOff(t.Context(), "london-1"))
@@ -29,7 +32,10 @@ func TestASecondPortAndASharedDirectorySurviveAPowerLossAndARestore(t *testing.T
 			t.Errorf("the sidecar of %s has %q", each.Name, got)
 		}
 	}
-	if found, _ := filepath.Glob(filepath.Join(exported(s), "app/data/records")); len(found) == 0 {
-		t.Error("the sidecar's file is not in the app's directory")
+	state := exported(s)
+	for _, name := range []string{"app/data/records", "sidecars/records/own/settings"} {
+		if _, err := os.Stat(filepath.Join(state, name)); err != nil {
+			t.Error(err)
+		}
 	}
 }

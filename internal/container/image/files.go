@@ -27,10 +27,20 @@ const filesName = "_files"
 // Files returns the image that has each of a spec's `files` at its [spec.NestedPath], or nil.
 func (i *Image) Files() *Image { return i.Sidecars[filesName] }
 
+// SeedPath returns where [Image.Files] has the seed of a container's state directory.
+func SeedPath(container, dir string) string {
+	return filepath.Join("seeds", spec.NestedPath(container, dir))
+}
+
 // filesImage writes the layer to a file, which must outlive the result.
 func filesImage(containers []spec.Sidecar, layerFile *os.File) (v1.Image, error) {
 	archive := tar.NewWriter(layerFile)
 	for _, c := range containers {
+		for _, seed := range c.Seeds {
+			if err := addTree(archive, SeedPath(c.Name, seed.Path), seed.Source, func(*tar.Header) {}); err != nil {
+				return nil, ofContainer(c.Name, fmt.Errorf("seed: %s: %w", seed.Path, err))
+			}
+		}
 		for _, file := range c.Files {
 			if err := addFile(archive, spec.NestedPath(c.Name, file.Path), file); err != nil {
 				return nil, ofContainer(c.Name, fmt.Errorf("files: %s: %w", file.Path, err))
@@ -56,13 +66,19 @@ func filesImage(containers []spec.Sidecar, layerFile *os.File) (v1.Image, error)
 	return mutate.AppendLayers(empty.Image, layer)
 }
 
-// addFile follows a link only at the top, as a bind mount does.
 func addFile(archive *tar.Writer, name string, file spec.File) error {
 	if file.Source == "" {
 		header := &tar.Header{Name: name, Mode: publicMode(strings.HasPrefix(file.Text, "#!")), Size: int64(len(file.Text))}
 		return addContent(archive, header, strings.NewReader(file.Text))
 	}
-	top, err := filepath.EvalSymlinks(file.Source)
+	return addTree(archive, name, file.Source, func(header *tar.Header) {
+		header.Uid, header.Gid, header.Mode = 0, 0, publicMode(header.Mode&0o111 != 0)
+	})
+}
+
+// addTree follows a link only at the top, as a bind mount does.
+func addTree(archive *tar.Writer, name, from string, adjust func(*tar.Header)) error {
+	top, err := filepath.EvalSymlinks(from)
 	if err != nil {
 		return err
 	}
@@ -71,31 +87,32 @@ func addFile(archive *tar.Writer, name string, file spec.File) error {
 			return err
 		}
 		below, _ := filepath.Rel(top, source) // Walk has joined them
-		return addEntry(archive, filepath.Join(name, below), source, info)
+		return addEntry(archive, filepath.Join(name, below), source, info, adjust)
 	})
 }
 
-func addEntry(archive *tar.Writer, name, source string, info fs.FileInfo) error {
-	switch info.Mode().Type() {
-	case fs.ModeDir:
-		return archive.WriteHeader(&tar.Header{Name: name, Typeflag: tar.TypeDir, Mode: publicMode(true)})
-	case fs.ModeSymlink:
-		target, err := os.Readlink(source)
-		if err != nil {
+// addEntry leaves out what would change the digest for nothing.
+func addEntry(archive *tar.Writer, name, source string, info fs.FileInfo, adjust func(*tar.Header)) error {
+	full, err := tar.FileInfoHeader(info, "")
+	if err != nil || info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
+		return fmt.Errorf("%s is neither a file, a directory nor a link", source)
+	}
+	header := &tar.Header{Name: name, Typeflag: full.Typeflag, Mode: full.Mode, Uid: full.Uid, Gid: full.Gid}
+	switch adjust(header); header.Typeflag {
+	case tar.TypeSymlink:
+		if header.Linkname, err = os.Readlink(source); err != nil {
 			return err
 		}
-		return archive.WriteHeader(&tar.Header{Name: name, Typeflag: tar.TypeSymlink, Linkname: target})
-	case 0:
+	case tar.TypeReg:
 		content, err := os.Open(source)
 		if err != nil {
 			return err
 		}
 		// The time is kept, since web servers tell browsers by it whether a file has changed.
-		header := &tar.Header{Name: name, Mode: publicMode(info.Mode()&0o111 != 0), Size: info.Size()}
-		header.ModTime = info.ModTime()
+		header.Size, header.ModTime = info.Size(), info.ModTime()
 		return errors.Join(addContent(archive, header, content), content.Close())
 	}
-	return fmt.Errorf("%s is neither a file, a directory nor a link", source)
+	return archive.WriteHeader(header)
 }
 
 func addContent(archive *tar.Writer, header *tar.Header, content io.Reader) error {

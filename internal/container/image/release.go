@@ -22,14 +22,9 @@ func PackSpec(ctx context.Context, s spec.Spec, dir, arch string, w io.Writer) (
 		if !s.HasContainerSettings() || s.FirstWithImageOf(c.Name) == c.Name {
 			refs[c.Name] = Resolve(dir, c.Image)
 		}
-		containers[i].Files = slices.Clone(c.Files)
-		for j, file := range c.Files {
-			if file.Source != "" && !filepath.IsAbs(file.Source) {
-				containers[i].Files[j].Source = filepath.Join(dir, file.Source)
-			}
-		}
+		containers[i].Files, containers[i].Seeds = startingAt(dir, c.Files), startingAt(dir, c.Seeds)
 	}
-	if !slices.ContainsFunc(containers, func(c spec.Sidecar) bool { return len(c.Files) > 0 }) {
+	if !slices.ContainsFunc(containers, func(c spec.Sidecar) bool { return len(c.Files)+len(c.Seeds) > 0 }) {
 		return packAll(ctx, refs, arch, images, w)
 	}
 	layerFile, err := os.CreateTemp("", "driftwell-files-")
@@ -41,6 +36,17 @@ func PackSpec(ctx context.Context, s spec.Spec, dir, arch string, w io.Writer) (
 		return "", err
 	}
 	return packAll(ctx, refs, arch, images, w)
+}
+
+// startingAt returns a copy of files whose relative sources start at dir.
+func startingAt(dir string, files []spec.File) []spec.File {
+	files = slices.Clone(files)
+	for i, file := range files {
+		if file.Source != "" && !filepath.IsAbs(file.Source) {
+			files[i].Source = filepath.Join(dir, file.Source)
+		}
+	}
+	return files
 }
 
 // For returns the image of one of a spec's containers, and the account that it runs as.

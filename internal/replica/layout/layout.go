@@ -178,7 +178,13 @@ func (t tree) provide(ctx context.Context, dir spec.Directory, empty bool) error
 }
 
 func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Directory, into volume.Inode) error {
-	source, err := securejoin.SecureJoin(img.Root, dir.Path)
+	at := dir.Path
+	if slices.ContainsFunc(t.spec.Container(dir.Sidecar).Seeds, func(seed spec.File) bool { return seed.Path == at }) {
+		if img, at = t.image.Files(), image.SeedPath(dir.Sidecar, dir.Path); img == nil {
+			return errors.New("the release was packed without its seed")
+		}
+	}
+	source, err := securejoin.SecureJoin(img.Root, at)
 	if err != nil {
 		return err
 	}
