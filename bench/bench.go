@@ -46,6 +46,7 @@ var (
 	noisePercent = flag.Float64("noise-percent", 0, "withhold every node's processors for that share of the time")
 	leases       = flag.Bool("leases", false, "give each site at least two nodes, which time leases")
 
+	keepAlive = flag.Bool("keep-alive", true, "Quaystall's spec has keep_alive")
 	impatient = flag.Bool("impatient", true, "clients abandon an attempt after 0.3 to 3 s and retry, often at another site")
 	browsers  = flag.Float64("browsers", 0, "the share of clients that are browsers in all that they send and keep")
 )
@@ -133,7 +134,7 @@ func withRoom(topology devcluster.Topology, stateBytes int64) devcluster.Topolog
 
 // Quaystall is the example app as it is meant to be deployed.
 func Quaystall() rig.Spec {
-	return rig.Quaystall().With(rig.Spec{"consistency": "session", "readers": "live", "keep_alive": true})
+	return rig.Quaystall().With(rig.Spec{"consistency": "session", "readers": "live", "keep_alive": *keepAlive})
 }
 
 // Deploy deploys spec on the state in seed, with its primary at that site.

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"sync/atomic"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -52,60 +54,73 @@ func routeToNode() error {
 // Dial connects to a TCP port on the container's loopback, over IPv4 or else IPv6, or else on its own address.
 // While the listener's queue is full it waits, until ctx ends.
 func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
-	if groups := c.hangUpGroups(); len(groups) > 0 {
-		c.ownNotes.open(c.hangUps, groups) // Any answer may come without a length, even the first.
+	if !c.ownNotes.isSettled.Load() {
+		if groups := c.hangUpGroups(); len(groups) > 0 {
+			c.ownNotes.open(c.hangUps, groups) // Any answer may come without a length, even the first.
+		}
 	}
-	var conn net.Conn
-	err := inNetwork(c.network, func() (err error) {
-		from4, _ := netip.AddrFromSlice(nodeAddress4)
-		conn, err = c.handshakes.dial(ctx, from4, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)))
-		if errors.Is(err, unix.ECONNREFUSED) {
-			from6, _ := netip.AddrFromSlice(nodeAddress6)
-			six, err6 := c.handshakes.dial(ctx, from6, netip.AddrPortFrom(netip.IPv6Loopback(), uint16(port)))
-			if failure, ok := errors.AsType[net.Error](err6); err6 == nil || ok && failure.Timeout() { // It listens there, perhaps with a full queue.
-				conn, err = six, err6
-			}
+	within := func(work func() error) error { return inNetwork(c.network, work) }
+	dial := func(from net.IP, to netip.Addr) (net.Conn, error) {
+		source, _ := netip.AddrFromSlice(from)
+		return c.handshakes.dial(ctx, within, source, netip.AddrPortFrom(to, uint16(port)))
+	}
+	conn, err := dial(nodeAddress4, netip.AddrFrom4([4]byte{127, 0, 0, 1}))
+	if errors.Is(err, unix.ECONNREFUSED) {
+		six, err6 := dial(nodeAddress6, netip.IPv6Loopback())
+		failure, ok := errors.AsType[net.Error](err6)
+		if hasFullQueue := ok && failure.Timeout(); err6 == nil || hasFullQueue {
+			conn, err = six, err6
 		}
-		if errors.Is(err, unix.ECONNREFUSED) {
-			conn, err = c.handshakes.dial(ctx, from4, netip.AddrPortFrom(outbound.Self, uint16(port)))
-		}
-		return err
-	})
+	}
+	if errors.Is(err, unix.ECONNREFUSED) {
+		conn, err = dial(nodeAddress4, outbound.Self)
+	}
 	if tcp, ok := conn.(*net.TCPConn); ok && c.tenant != nil {
 		c.uncharged.addDialed(tcp)
 	}
 	return conn, err
 }
 
-// inNetwork runs work on a thread that is in the given network namespace.
+// inNetwork runs work with the caller's thread in the given network namespace. Calls must not nest.
+// Most requests come this way, and a goroutine of its own would cost each of them two wake-ups of a thread.
 func inNetwork(namespace *os.File, work func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	home, err := ownNetwork()
 	if err != nil {
 		return err
 	}
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		if err := enterNetwork(namespace); err != nil {
-			runtime.UnlockOSThread()
-			result <- fmt.Errorf("enter the container's network: %w", err)
-			return
+	if err := enterNetwork(namespace); err != nil {
+		return fmt.Errorf("enter the container's network: %w", err)
+	}
+	defer func() {
+		// Nothing else may run on this thread until it is back. Only a lack of kernel memory can delay that.
+		for enterNetwork(home) != nil {
+			time.Sleep(time.Millisecond)
 		}
-		err := work()
-		if enterNetwork(home) == nil { // otherwise the thread ends with this goroutine
-			runtime.UnlockOSThread()
-		}
-		result <- err
 	}()
-	defer func() { _ = home.Close() }()
-	return <-result
+	return work()
 }
 
-// ownNetwork does not use /proc/self, whose thread may be inside a container.
+// homeNetwork is the node's own network namespace, once it has been opened.
+var homeNetwork atomic.Pointer[os.File]
+
+// ownNetwork needs a locked thread. It does not use /proc/self, whose thread may be inside a container.
 func ownNetwork() (*os.File, error) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	return os.Open("/proc/thread-self/ns/net")
+	if homeNetwork.Load() == nil {
+		home, err := os.Open("/proc/thread-self/ns/net")
+		if err != nil {
+			return nil, err
+		}
+		// A thread that could not come back must never leave.
+		if err := enterNetwork(home); err != nil {
+			return nil, errors.Join(fmt.Errorf("enter the node's own network: %w", err), home.Close())
+		}
+		if !homeNetwork.CompareAndSwap(nil, home) {
+			_ = home.Close()
+		}
+	}
+	return homeNetwork.Load(), nil
 }
 
 // enterNetwork holds the descriptor, so that a concurrent Close cannot let its

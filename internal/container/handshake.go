@@ -27,8 +27,10 @@ type handshakes struct {
 	turn chan struct{}
 }
 
-// dial returns a connection that has a place in the listener's queue. It makes its socket on the calling thread.
-func (h *handshakes) dial(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error) {
+// dial returns a connection that has a place in the listener's queue. It makes its socket in a call of within.
+func (h *handshakes) dial(
+	ctx context.Context, within func(func() error) error, from netip.Addr, to netip.AddrPort,
+) (conn net.Conn, err error) {
 	h.once.Do(func() { h.turn = make(chan struct{}, 1) })
 	select {
 	case h.turn <- struct{}{}:
@@ -37,12 +39,16 @@ func (h *handshakes) dial(ctx context.Context, from netip.Addr, to netip.AddrPor
 		return nil, ctx.Err()
 	}
 	for wait := firstHandshakeWait; ; wait = min(2*wait, maxHandshakeWait) {
-		// The dialer's own connect then only reports how the handshake has ended.
-		dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		// The dialer's own connect then only reports how the handshake has ended. Loopback needs no keep-alive probes.
+		dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) (err error) {
 			held := raw.Control(func(fd uintptr) { err = shakeHands(int(fd), from, to, wait) })
 			return errors.Join(held, err)
 		}}
-		if conn, err := dialer.DialContext(ctx, "tcp", to.String()); !errors.Is(err, errIgnored) {
+		err = within(func() (err error) {
+			conn, err = dialer.DialContext(ctx, "tcp", to.String())
+			return err
+		})
+		if !errors.Is(err, errIgnored) {
 			return conn, err
 		}
 	}

@@ -25,6 +25,7 @@ func TestNoConnectionCountsAsMadeThatAFullListenQueueHasDropped(t *testing.T) {
 	testkit.Check(t, raw.Control(func(fd uintptr) { testkit.Check(t, syscall.Listen(int(fd), 0)) }))
 
 	var h handshakes
+	here := func(work func() error) error { return work() }
 	ctx, cancel := context.WithCancel(t.Context())
 	var dialing sync.WaitGroup
 	defer dialing.Wait()
@@ -33,7 +34,7 @@ func TestNoConnectionCountsAsMadeThatAFullListenQueueHasDropped(t *testing.T) {
 		made := make(chan net.Conn, callers)
 		for range callers {
 			dialing.Go(func() {
-				if conn, err := h.dial(ctx, to.Addr(), to); err == nil {
+				if conn, err := h.dial(ctx, here, to.Addr(), to); err == nil {
 					made <- conn
 				} else if ctx.Err() == nil {
 					t.Error(err)
@@ -58,7 +59,7 @@ func TestNoConnectionCountsAsMadeThatAFullListenQueueHasDropped(t *testing.T) {
 		}
 	}
 	testkit.Check(t, listener.Close())
-	if _, err := h.dial(ctx, to.Addr(), to); !errors.Is(err, unix.ECONNREFUSED) {
+	if _, err := h.dial(ctx, here, to.Addr(), to); !errors.Is(err, unix.ECONNREFUSED) {
 		t.Errorf("a port that nobody listens on gave %v", err)
 	}
 }

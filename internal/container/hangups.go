@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -434,8 +435,10 @@ func (c *Container) hangUpGroups() (ids []uint64) {
 
 // ownHangUps is a table that only one container's notes go to. A container gets it at its first connection.
 type ownHangUps struct {
-	made    sync.Once
-	cgroups []uint64
+	made sync.Once
+	// isSettled is set once open has nothing left to do.
+	isSettled atomic.Bool
+	cgroups   []uint64
 
 	mu    sync.Mutex
 	table *ebpf.Map
@@ -443,6 +446,7 @@ type ownHangUps struct {
 
 // open makes the table, once. If that fails, the shared one has to do.
 func (o *ownHangUps) open(h *hangUps, cgroups []uint64) {
+	defer o.isSettled.Store(true)
 	o.made.Do(func() {
 		spec := hangUpTable()
 		if processors, err := ebpf.PossibleCPU(); err == nil && h.bounded != nil {
