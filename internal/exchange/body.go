@@ -11,7 +11,8 @@ import (
 )
 
 // Body is the whole body of a request or an answer, which any number of readers
-// may read at once. A nil *Body is empty.
+// may read at once. A nil *Body is empty. A large one from another node may
+// still be arriving. Its readers then wait for the rest, and fail if that never comes.
 type Body struct {
 	content *content
 	closed  atomic.Bool
@@ -21,6 +22,7 @@ type Body struct {
 type content struct {
 	data    []byte   // if in memory
 	file    *os.File // if on disk; already unlinked
+	arrival *arrival // if the file may not be whole yet
 	size    int64
 	charged *fair.Pool // what size counts against, if anything
 	owner   fair.Holder
@@ -62,6 +64,8 @@ func (b *Body) NewReader() io.Reader {
 		return bytes.NewReader(nil)
 	case b.content.file == nil:
 		return bytes.NewReader(b.content.data)
+	case b.content.arrival != nil:
+		return &arrivingReader{content: b.content}
 	default:
 		return io.NewSectionReader(b.content.file, 0, b.content.size)
 	}
@@ -75,6 +79,11 @@ func (b *Body) Bytes() ([]byte, error) {
 	}
 	if b.content.file == nil {
 		return b.content.data, nil
+	}
+	if a := b.content.arrival; a != nil {
+		if _, err := a.await(b.content.size); err != nil {
+			return nil, err
+		}
 	}
 	data := make([]byte, b.content.size)
 	if _, err := b.content.file.ReadAt(data, 0); err != nil {
@@ -96,6 +105,9 @@ func (b *Body) Retain() *Body {
 func (b *Body) Close() {
 	if b == nil || b.closed.Swap(true) || b.content.holders.Add(-1) > 0 {
 		return
+	}
+	if b.content.arrival != nil {
+		b.content.arrival.abandon()
 	}
 	if b.content.file != nil {
 		_ = b.content.file.Close() // nobody wants its bytes any more

@@ -249,8 +249,8 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeReply(f *testing.F) {
 	var e endpoint
-	f.Add(e.reply(sampleRequest(), sampleAnswer(), nil))
-	f.Add(e.reply(sampleRequest(), nil, &Refused{Code: Behind, Members: []id.Node{"a"}}))
+	f.Add(e.reply(f.Context(), sender{}, sampleRequest(), sampleAnswer(), nil))
+	f.Add(e.reply(f.Context(), sender{}, sampleRequest(), nil, &Refused{Code: Behind, Members: []id.Node{"a"}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if answer, _, err := decodeReply(data); (answer == nil) == (err == nil) {
 			t.Errorf("got %+v and %v", answer, err)
@@ -266,7 +266,7 @@ func FuzzReadUpload(f *testing.F) {
 	f.Add(append(append([]byte(seed), head...), "body"...))
 	spool := newSpool(f, SpoolConfig{})
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		if req, err := readUpload(spool, bytes.NewReader(data)); err == nil {
+		if req, err := readUpload(spool, bytes.NewReader(data), new(sender)); err == nil {
 			req.Body.Close()
 		}
 	})

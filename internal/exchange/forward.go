@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -10,14 +9,15 @@ import (
 	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
 // A request with a small body is one call. One with a large body is a stream:
 // the lengths of its head and its body, and then both. A reply is the same either
-// way, and holds the answer's body if that is small, or else a ticket with which
-// to collect it over a stream. So bulk never delays other requests.
-// An answer that is itself a stream is reached by a ticket too.
+// way, and holds the answer's body if that is small, or else a ticket for the stream
+// that carries it. So bulk never delays other requests. The member opens that stream if it
+// can, and otherwise the gateway does. An answer that is itself a stream has a ticket too.
 const (
 	serveMethod   = "exchange.serve"
 	recallMethod  = "exchange.recall" // a method of its own, so that a node which knows no recalls cannot run one
@@ -33,7 +33,14 @@ func Forward(ctx context.Context, mesh *peer.Mesh, spool *Spool, to id.Node, req
 	if !req.Body.fitsCall() {
 		send = upload
 	}
-	reply, err := send(ctx, mesh, to, req)
+	var self sender
+	var invitation *peer.Invitation
+	if mesh.Gate().Allows(version.OfferedBodies) {
+		invitation = mesh.Invite(to)
+		defer invitation.Withdraw()
+		self.invitation = invitation.Number
+	}
+	reply, err := send(ctx, mesh, to, req, self)
 	if errors.Is(err, peer.ErrNotSent) {
 		return nil, &Refused{Code: Unreachable, Reason: err.Error()}
 	} else if err != nil {
@@ -46,18 +53,14 @@ func Forward(ctx context.Context, mesh *peer.Mesh, spool *Spool, to id.Node, req
 		return wrap(answer, claim, err)
 	}
 	// The request has run, so from here on nothing is a refusal.
-	if parked.stream {
-		answer.Stream, err = attach(ctx, mesh, to, parked)
-	} else {
-		answer.Body, err = collect(ctx, mesh, spool.For(req.Service.Name), to, parked)
-	}
-	if err != nil {
+	rest := collection{mesh: mesh, spool: spool.For(req.Service.Name), from: to, invitation: invitation}
+	if err := rest.complete(ctx, answer, parked); err != nil {
 		return nil, &Unknown{Reason: "collect the answer's body: " + err.Error()}
 	}
 	return wrap(answer, claim, nil)
 }
 
-func call(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]byte, error) {
+func call(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request, self sender) ([]byte, error) {
 	body, err := req.Body.Bytes()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", peer.ErrNotSent, err)
@@ -65,13 +68,14 @@ func call(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]byt
 	w := make(wire.Writer, 0, headRoomBytes+len(body))
 	req.code(wire.Codec{W: &w})
 	w.Bytes(body)
+	self.code(wire.Codec{W: &w})
 	if req.Recall {
 		return mesh.Call(ctx, to, recallMethod, w)
 	}
 	return mesh.Call(ctx, to, serveMethod, w)
 }
 
-func upload(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]byte, error) {
+func upload(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request, self sender) ([]byte, error) {
 	stream, err := mesh.Stream(ctx, to, serveMethod)
 	if err != nil {
 		return nil, err
@@ -80,6 +84,7 @@ func upload(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request) ([]b
 
 	var head, w wire.Writer
 	req.code(wire.Codec{W: &head})
+	self.code(wire.Codec{W: &head})
 	w.Fixed64(uint64(len(head)))
 	w.Fixed64(uint64(req.Body.Len()))
 	w.Raw(head)
@@ -115,27 +120,6 @@ func decodeReply(reply []byte) (*Answer, ticket, error) {
 	}
 	answer, err = wrap(answer, claim, err)
 	return answer, parked, err
-}
-
-func collect(ctx context.Context, mesh *peer.Mesh, spool *Spool, from id.Node, parked ticket) (*Body, error) {
-	stream, err := present(ctx, mesh, from, collectMethod, parked)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = stream.Close() }()
-	return spool.readAnswer(stream, parked.size)
-}
-
-// present opens a stream to the node that gave a ticket, and sends that.
-func present(ctx context.Context, mesh *peer.Mesh, to id.Node, method string, parked ticket) (*peer.Stream, error) {
-	stream, err := mesh.Stream(ctx, to, method)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := stream.Write(binary.LittleEndian.AppendUint64(nil, parked.number)); err != nil {
-		return nil, errors.Join(err, stream.Close())
-	}
-	return stream, nil
 }
 
 func readExactly(spool *Spool, r io.Reader, size int64) (*Body, error) {

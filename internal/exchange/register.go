@@ -21,8 +21,8 @@ const parkFor = 15 * time.Second
 func Register(mesh *peer.Mesh, spool *Spool, server Server) *Deliveries {
 	e := &endpoint{mesh: mesh, server: server, spool: spool, parked: map[uint64]parkedAnswer{}}
 	for _, method := range []string{serveMethod, recallMethod} {
-		mesh.Handle(method, func(ctx context.Context, _ id.Node, data []byte) ([]byte, error) {
-			return e.serveCall(ctx, data, method == recallMethod)
+		mesh.Handle(method, func(ctx context.Context, from id.Node, data []byte) ([]byte, error) {
+			return e.serveCall(ctx, sender{node: from}, data, method == recallMethod)
 		})
 		mesh.ShareBy(method, func(data []byte) string { return decodeRequest(wire.NewReader(data)).Service.Name })
 	}
@@ -84,10 +84,11 @@ func (e *endpoint) serve(ctx context.Context, req *Request) (*Answer, error) {
 	return Forward(ctx, e.mesh, e.spool, to, req)
 }
 
-func (e *endpoint) serveCall(ctx context.Context, data []byte, recall bool) ([]byte, error) {
+func (e *endpoint) serveCall(ctx context.Context, from sender, data []byte, recall bool) ([]byte, error) {
 	r := wire.NewReader(data)
 	req := decodeRequest(r)
 	req.Body, req.Recall = NewBody(r.Bytes()), recall
+	from.code(wire.Codec{R: r})
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
@@ -96,11 +97,12 @@ func (e *endpoint) serveCall(ctx context.Context, data []byte, recall bool) ([]b
 		// The reply may wait for a congested link, so its body keeps its room in the spool until the call ends.
 		context.AfterFunc(ctx, held.Body.Retain().Close)
 	}
-	return e.reply(req, answer, err), nil
+	return e.reply(ctx, from, req, answer, err), nil
 }
 
-func (e *endpoint) serveUpload(ctx context.Context, _ id.Node, stream io.ReadWriter) error {
-	req, err := readUpload(e.spool, stream)
+func (e *endpoint) serveUpload(ctx context.Context, node id.Node, stream io.ReadWriter) error {
+	from := sender{node: node}
+	req, err := readUpload(e.spool, stream, &from)
 	var answer *Answer
 	switch {
 	case errors.Is(err, ErrSpoolFull):
@@ -111,11 +113,11 @@ func (e *endpoint) serveUpload(ctx context.Context, _ id.Node, stream io.ReadWri
 		defer req.Body.Close()
 		answer, err = e.serve(ctx, req)
 	}
-	_, err = stream.Write(e.reply(req, answer, err))
+	_, err = stream.Write(e.reply(ctx, from, req, answer, err))
 	return err
 }
 
-func readUpload(spool *Spool, stream io.Reader) (*Request, error) {
+func readUpload(spool *Spool, stream io.Reader, from *sender) (*Request, error) {
 	var lengths struct{ Head, Body int64 }
 	if err := binary.Read(stream, binary.LittleEndian, &lengths); err != nil {
 		return nil, err
@@ -126,6 +128,7 @@ func readUpload(spool *Spool, stream io.Reader) (*Request, error) {
 	}
 	r := wire.NewReader(head)
 	req := decodeRequest(r)
+	from.code(wire.Codec{R: r})
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
@@ -134,7 +137,7 @@ func readUpload(spool *Spool, stream io.Reader) (*Request, error) {
 }
 
 // reply encodes the outcome of an attempt, and takes over the answer's body.
-func (e *endpoint) reply(req *Request, answer *Answer, err error) []byte {
+func (e *endpoint) reply(ctx context.Context, to sender, req *Request, answer *Answer, err error) []byte {
 	answer, claim, err := unwrap(answer, err)
 	var small []byte
 	if err == nil && answer.Body.fitsCall() {
@@ -157,7 +160,7 @@ func (e *endpoint) reply(req *Request, answer *Answer, err error) []byte {
 	}
 	answer.code(wire.Codec{W: &w})
 	if !answer.Body.fitsCall() || answer.Stream != nil {
-		w.Uint(e.park(req, answer))
+		w.Uint(e.sendApart(ctx, to, req, answer))
 		w.Int(answer.Body.Len())
 	} else {
 		w.Uint(0)
@@ -166,13 +169,21 @@ func (e *endpoint) reply(req *Request, answer *Answer, err error) []byte {
 	return w
 }
 
-func (e *endpoint) park(req *Request, answer *Answer) (number uint64) {
-	// Random, so that a ticket from before a restart gets nobody else's body.
-	number = rand.Uint64() | 1
+// sendApart takes over an answer's body or stream, and returns the number of its ticket.
+func (e *endpoint) sendApart(ctx context.Context, to sender, req *Request, answer *Answer) (number uint64) {
 	p := parkedAnswer{answer: &Answer{Body: answer.Body, Stream: answer.Stream}}
 	if !answer.IsSubscription(req.Method) {
 		p.delivered = e.deliveries.begin(req)
 	}
+	if e.offer(ctx, to, p) {
+		return to.invitation
+	}
+	return e.park(p)
+}
+
+func (e *endpoint) park(p parkedAnswer) (number uint64) {
+	// Random, so that a ticket from before a restart gets nobody else's body.
+	number = rand.Uint64() | 1
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	p.expiry = time.AfterFunc(parkFor, func() { e.unpark(number).close() })
@@ -194,8 +205,8 @@ func (e *endpoint) unpark(number uint64) parkedAnswer {
 
 // redeem reads a ticket's number, and returns what was parked under it.
 func (e *endpoint) redeem(stream io.Reader) (parkedAnswer, error) {
-	var number uint64
-	if err := binary.Read(stream, binary.LittleEndian, &number); err != nil {
+	number, err := peer.ReadNumber(stream)
+	if err != nil {
 		return parkedAnswer{}, err
 	}
 	if p := e.unpark(number); p.answer != nil {
@@ -210,6 +221,11 @@ func (e *endpoint) serveCollect(ctx context.Context, _ id.Node, stream io.ReadWr
 		return err
 	}
 	defer p.close()
+	return p.sendBody(ctx, stream)
+}
+
+// sendBody returns when the stream has failed, or the gateway has closed its end, whose context is ctx.
+func (p parkedAnswer) sendBody(ctx context.Context, stream io.Writer) error {
 	if _, err := io.Copy(stream, p.answer.Body.NewReader()); err != nil {
 		return err
 	}

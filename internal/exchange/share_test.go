@@ -82,7 +82,7 @@ func TestRepliesThatWaitForALinkKeepWithinTheSpoolsMemory(t *testing.T) {
 	calls, endCalls := context.WithCancel(t.Context())
 	waitingBytes := 0
 	for range 20 {
-		reply := testkit.Must(e.serveCall(calls, request, false))
+		reply := testkit.Must(e.serveCall(calls, sender{}, request, false))
 		waitingBytes += len(reply)
 		_, parked, err := decodeReply(reply)
 		testkit.Check(t, err)

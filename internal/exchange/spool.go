@@ -52,8 +52,10 @@ type Spool struct {
 	reserveBytes int64
 	memoryBytes  int64
 	memory, disk *fair.Pool
-	owner        func(service string) id.Tenant
-	service      string
+	// windows is for the streams that come from other nodes.
+	windows *fair.Pool
+	owner   func(service string) id.Tenant
+	service string
 }
 
 // SpoolStats is the room that open bodies take.
@@ -68,6 +70,7 @@ func NewSpool(cfg SpoolConfig) (*Spool, error) {
 	}
 	s := &Spool{dir: cfg.Dir, reserveBytes: cfg.ReserveBytes, memoryBytes: cmp.Or(cfg.MemoryBytes, 256<<20), owner: cfg.Owner}
 	s.memory = fair.NewPool(s.memoryBytes)
+	s.windows = fair.NewPool(2 * s.memoryBytes)
 	s.disk = fair.NewPool(cmp.Or(cfg.DiskBytes, 4<<30))
 	return s, nil
 }
@@ -142,8 +145,7 @@ func (s *Spool) readAnswer(r io.Reader, size int64) (*Body, error) {
 		return readExactly(s, r, size)
 	}
 	holder := s.Holder()
-	// The disk's room is shared too, so one body cannot have the last of it.
-	if free, _ := (disk.OS{}).Free(s.dir); free-s.reserveBytes >= 2*size || !s.memory.TakeLeaving(holder, size, s.memoryBytes/4) {
+	if s.diskHasRoomFor(size) || !s.memory.TakeLeaving(holder, size, s.memoryBytes/4) {
 		return readExactly(s, r, size)
 	}
 	data := make([]byte, size)
@@ -152,6 +154,23 @@ func (s *Spool) readAnswer(r io.Reader, size int64) (*Body, error) {
 		return nil, err
 	}
 	return s.keep(holder, data), nil
+}
+
+// diskHasRoomFor asks for twice the size. The disk's room is shared too, so one body cannot have the last of it.
+func (s *Spool) diskHasRoomFor(size int64) bool { return s.freeDiskBytes() >= 2*size }
+
+func (s *Spool) freeDiskBytes() int64 {
+	free, _ := disk.OS{}.Free(s.dir) // A disk that cannot say has none.
+	return free - s.reserveBytes
+}
+
+// growOnDisk charges for n more bytes of a body in a file, and reports whether there is room for them.
+func (s *Spool) growOnDisk(c *content, n int64) bool {
+	hasRoom := s.disk.TakeFrom(c.owner, n, s.freeDiskBytes())
+	if hasRoom {
+		c.size += n
+	}
+	return hasRoom
 }
 
 func (s *Spool) keep(holder fair.Holder, data []byte) *Body {
@@ -175,17 +194,22 @@ func (s *Spool) spillUnlessTiny(r io.Reader, limitBytes int64) (*Body, error) {
 	return s.spill(io.MultiReader(bytes.NewReader(start), r), limitBytes)
 }
 
-func (s *Spool) spill(r io.Reader, limitBytes int64) (*Body, error) {
+// newFile returns an empty body on disk.
+func (s *Spool) newFile() (*Body, error) {
 	file, err := os.CreateTemp(s.dir, "body-")
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSpoolFull, err)
 	}
-	c := &content{file: file, charged: s.disk, owner: s.Holder()}
-	body := c.hold()
 	if err = os.Remove(file.Name()); err != nil {
-		err = fmt.Errorf("%w: %w", ErrSpoolFull, err)
-	} else {
-		_, err = io.Copy(spillWriter{s, c, limitBytes}, r)
+		return nil, fmt.Errorf("%w: %w", ErrSpoolFull, errors.Join(err, file.Close()))
+	}
+	return (&content{file: file, charged: s.disk, owner: s.Holder()}).hold(), nil
+}
+
+func (s *Spool) spill(r io.Reader, limitBytes int64) (*Body, error) {
+	body, err := s.newFile()
+	if err == nil {
+		_, err = io.Copy(spillWriter{s, body.content, limitBytes}, r)
 	}
 	if err != nil {
 		body.Close()
@@ -205,10 +229,9 @@ func (w spillWriter) Write(p []byte) (int, error) {
 	if int64(len(p)) > w.limitBytes-w.content.size {
 		return 0, ErrTooLarge
 	}
-	if free, _ := (disk.OS{}).Free(w.spool.dir); !w.spool.disk.TakeFrom(w.content.owner, int64(len(p)), free-w.spool.reserveBytes) {
+	if !w.spool.growOnDisk(w.content, int64(len(p))) {
 		return 0, ErrSpoolFull
 	}
-	w.content.size += int64(len(p))
 	n, err := w.content.file.Write(p)
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrSpoolFull, err)

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
@@ -30,6 +29,8 @@ const (
 	InheritedKey Flag = "Driftwell-Inherited-Key"
 	// NoStreams says that the primary had no stream open when the request arrived.
 	NoStreams Flag = "Driftwell-No-Streams"
+	// Download is on an answer whose stream is a file or the like. It goes to one client, for which the app may wait.
+	Download Flag = "Driftwell-Download"
 	// RunsAlone is on a queued write that has been [Undone] once. No other is to run beside it, so that a second time shows whose doing that was.
 	RunsAlone Flag = "Driftwell-Runs-Alone"
 	// GivenUp is on one that has been undone twice. Unless it has run since, the ledger records it as in doubt, and the app is not given it.
@@ -76,26 +77,19 @@ func (a *Answer) Close() {
 	}
 }
 
-// attach connects to a stream that another node has parked. The stream outlasts ctx.
-func attach(ctx context.Context, mesh *peer.Mesh, from id.Node, parked ticket) (stream.Conn, error) {
-	lasting, abort := context.WithCancel(context.WithoutCancel(ctx))
-	defer context.AfterFunc(ctx, abort)()
-	transport, err := present(lasting, mesh, from, attachMethod, parked)
-	if err != nil {
-		abort()
-		return nil, err
-	}
-	return stream.NewLink(transport), nil
-}
-
 func (e *endpoint) serveAttach(ctx context.Context, _ id.Node, transport io.ReadWriter) error {
 	p, err := e.redeem(transport)
 	if err != nil {
 		return err
 	}
 	defer p.close()
+	return p.sendStream(ctx, stream.NewLink(handlerEnd{transport}))
+}
+
+// sendStream returns when the stream has failed, or the gateway has closed its end, whose context is ctx.
+func (p parkedAnswer) sendStream(ctx context.Context, link *stream.Link) error {
 	defer context.AfterFunc(ctx, p.answer.Close)() // the gateway may leave while the app is silent
-	if err := stream.Join(stream.NewLink(handlerEnd{transport}), p.answer.Stream); err != nil {
+	if err := stream.Join(link, p.answer.Stream); err != nil {
 		return err
 	}
 	p.awaitReceipt(ctx)

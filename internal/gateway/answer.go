@@ -24,9 +24,9 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 		dismiss(h, v.r, v.draining)
 	}
 	// The length in an answer to HEAD is that of a body which was not sent.
-	if a.Stream != nil {
+	if a.Stream != nil && statedLength(a) == 0 {
 		delete(h, "Content-Length")
-	} else if v.r.Method != http.MethodHead {
+	} else if a.Stream == nil && v.r.Method != http.MethodHead {
 		h.Set("Content-Length", strconv.FormatInt(a.Body.Len(), 10))
 	}
 	if (v.r.Method == http.MethodGet || v.r.Method == http.MethodHead) && mayBeCached(a.Status, h) && h.Get("Vary") != "*" {

@@ -130,7 +130,7 @@ func (r *route) ended(ctx context.Context, need consistency.Need, o outcome) {
 	switch now := r.now(); {
 	case o.err == nil:
 		ticket.Answered(now, o.answer.Timing.Queue, o.answer.Timing.App, o.answer.Timing.Commit)
-	case errors.Is(ctx.Err(), context.Canceled):
+	case ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.DeadlineExceeded):
 		ticket.Abandoned(now)
 		return
 	case exchange.IsOverloaded(o.err):

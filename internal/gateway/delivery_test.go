@@ -172,9 +172,6 @@ func TestALongPollThatIsMovedLateHasTimeToRunAgain(t *testing.T) {
 }
 
 func TestALargeBodyCrossesANarrowLinkWhileItsBytesMove(t *testing.T) {
-	if testkit.KnownBug(t, "got 504") {
-		return
-	}
 	testkit.Bubble(t, func(t *testing.T) {
 		const bytesPerSecond = 100 << 10
 		w := newWorld(t)

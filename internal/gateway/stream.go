@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -68,10 +70,37 @@ func (v *clientRequest) relayStream(a *exchange.Answer) {
 	control := http.NewResponseController(v.w)
 	client.to, client.flush, client.setDeadline = v.w, control.Flush, control.SetWriteDeadline
 	v.w.WriteHeader(a.Status)
-	if client.send(nil) != nil || stream.Copy(client, a.Stream) != nil {
+	if client.send(nil) != nil || copyBody(client, a) != nil {
 		panic(http.ErrAbortHandler) // which withholds the end of the body, so that the client can tell
 	}
 	_ = control.SetWriteDeadline(time.Now().Add(clientStallTimeout))
+}
+
+// statedLength returns the length that the app has given the body of a stream, or zero if it has given none.
+func statedLength(a *exchange.Answer) int64 {
+	length, err := strconv.ParseUint(a.Header.Get("Content-Length"), 10, 63)
+	if err != nil || !exchange.Download.In(a.Header) {
+		return 0
+	}
+	return int64(length)
+}
+
+// copyBody keeps back the last byte of a stated length until the stream has ended, since that byte tells the client
+// that all is well. The end comes only when the app is known to have survived, and a write's record has committed.
+func copyBody(client io.Writer, a *exchange.Answer) error {
+	length := statedLength(a)
+	if length == 0 {
+		return stream.Copy(client, a.Stream)
+	}
+	if err := stream.Copy(client, io.LimitReader(a.Stream, length-1)); err != nil {
+		return err
+	}
+	last, err := io.ReadAll(io.LimitReader(a.Stream, 2))
+	if err != nil || len(last) != 1 {
+		return cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	_, err = client.Write(last)
+	return err
 }
 
 func (v *clientRequest) relayWebSocket(app stream.Conn, client *streamClient) {

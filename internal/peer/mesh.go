@@ -89,6 +89,7 @@ type Mesh struct {
 	server      *server
 	gate        *version.Gate
 	rewound     func()
+	invitations invitations
 
 	started   time.Time
 	presence  atomic.Pointer[presence]
@@ -138,6 +139,8 @@ func New(cfg Config) (*Mesh, error) {
 	m.server.starting.Store(cfg.Starting)
 	m.Return()
 	m.remotes = map[id.Node]*remote{m.self: m.startSelf()}
+	m.invitations.open = map[uint64]*Invitation{}
+	m.HandleStream(offerMethod, m.invitations.receive)
 	HandleJSON(m, twinMethod, m.answerTwinQuestion)
 	context.AfterFunc(m.ctx, cfg.Credentials.OnRevoke(func(name string) {
 		m.server.inbound.closeFrom(id.Node(name))

@@ -8,10 +8,9 @@ import (
 	"io"
 	"net"
 	"sync"
-)
 
-// WindowBytes is the most that one end of a [Link] holds unread.
-const WindowBytes = 256 << 10
+	"github.com/driftwell/driftwell/internal/fair"
+)
 
 // A link sends records. Each is a kind and a count of four bytes, and only data has more.
 const (
@@ -21,6 +20,8 @@ const (
 	recordCredit
 	// recordEnd says that the sender has finished.
 	recordEnd
+	// recordBlocked says that the sender has spent all its credit.
+	recordBlocked
 
 	recordHeadBytes = 5
 	// maxDataBytes keeps a record within 32 KiB. gRPC gives a longer one a buffer of 1 MiB while it waits to be sent.
@@ -37,10 +38,13 @@ var (
 type Link struct {
 	transport io.ReadWriteCloser
 	sending   sync.Mutex
+	// mayBeWidened is set if the other end's window can grow.
+	mayBeWidened bool
 
 	mu      sync.Mutex
 	changed sync.Cond
 	unread  bytes.Buffer
+	window  window
 	// credit is what may still be sent, and owed what has been read and not yet credited.
 	credit, owed int
 	finished     bool  // the other end has
@@ -48,8 +52,21 @@ type Link struct {
 }
 
 // NewLink takes over one end of a transport. The other end must have a Link too.
-func NewLink(transport io.ReadWriteCloser) *Link {
-	l := &Link{transport: transport, credit: WindowBytes}
+func NewLink(transport io.ReadWriteCloser) *Link { return (&Link{transport: transport}).start() }
+
+// NewGrowingLink is [NewLink] for an end whose window grows to fill a long link, as far as holder can
+// have the memory. The other end must be from [NewSendingLink].
+func NewGrowingLink(transport io.ReadWriteCloser, memory *fair.Pool, holder fair.Holder) *Link {
+	return (&Link{transport: transport, window: window{memory: memory, holder: holder}}).start()
+}
+
+// NewSendingLink is [NewLink] for the other end of a [NewGrowingLink].
+func NewSendingLink(transport io.ReadWriteCloser) *Link {
+	return (&Link{transport: transport, mayBeWidened: true}).start()
+}
+
+func (l *Link) start() *Link {
+	l.credit, l.window.bytes = WindowBytes, WindowBytes
 	l.changed.L = &l.mu
 	go func() { l.fail(l.receive()) }()
 	return l
@@ -61,7 +78,7 @@ func (l *Link) receive() error {
 			return errLinkLost
 		}
 		count := int(binary.LittleEndian.Uint32(head[1:]))
-		if count > WindowBytes {
+		if count > MaxWindowBytes || head[0] == recordData && count > WindowBytes {
 			return errLinkMalformed
 		}
 		var data []byte
@@ -81,9 +98,15 @@ func (l *Link) take(kind byte, count int, data []byte) (valid bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case kind == recordData && !l.finished && l.unread.Len()+l.owed+count <= WindowBytes:
-		l.unread.Write(data)
-	case kind == recordCredit && l.credit+count <= WindowBytes:
+	case kind == recordData && !l.finished && l.unread.Len()+l.owed+count <= l.window.bytes:
+		if l.window.usedBytes += count; l.unread.Len() == 0 {
+			l.unread = *bytes.NewBuffer(data)
+		} else {
+			l.unread.Write(data)
+		}
+	case kind == recordBlocked:
+		l.window.noteBlocked()
+	case kind == recordCredit && l.credit+count <= MaxWindowBytes:
 		l.credit += count
 	case kind == recordEnd:
 		l.finished = true
@@ -112,11 +135,15 @@ func (l *Link) send(kind byte, count int, data []byte) error {
 
 // Read returns all that has arrived before it reports an interruption.
 func (l *Link) Read(p []byte) (int, error) {
-	n, credit, err := l.read(p)
-	if credit > 0 {
-		_ = l.send(recordCredit, credit, nil) // a broken transport fails a later read
+	for {
+		n, credit, err := l.read(p)
+		if credit > 0 {
+			_ = l.send(recordCredit, credit, nil) // a broken transport fails a later read
+		}
+		if hasOnlyGrown := n == 0 && credit > 0; !hasOnlyGrown {
+			return n, err
+		}
 	}
-	return n, err
 }
 
 func (l *Link) read(p []byte) (n, credit int, err error) {
@@ -127,6 +154,8 @@ func (l *Link) read(p []byte) (n, credit int, err error) {
 			return 0, 0, io.EOF
 		} else if l.err != nil {
 			return 0, 0, l.err
+		} else if credit := l.window.grow(); credit > 0 {
+			return 0, credit, nil
 		}
 		l.changed.Wait()
 	}
@@ -134,7 +163,7 @@ func (l *Link) read(p []byte) (n, credit int, err error) {
 	if l.unread.Len() == 0 && l.unread.Cap() > minBufferBytes {
 		l.unread = bytes.Buffer{}
 	}
-	if l.owed += n; l.owed >= WindowBytes/4 {
+	if l.owed += n; l.owed >= max(WindowBytes/4, l.window.bytes/64) {
 		credit, l.owed = l.owed, 0
 	}
 	return n, credit, nil
@@ -143,9 +172,12 @@ func (l *Link) read(p []byte) (n, credit int, err error) {
 // Write waits while the other end holds a whole window unread.
 func (l *Link) Write(p []byte) (written int, err error) {
 	for written < len(p) {
-		n, err := l.spend(min(len(p)-written, maxDataBytes))
+		n, isLast, err := l.spend(min(len(p)-written, maxDataBytes))
 		if err == nil {
 			err = l.send(recordData, n, p[written:written+n])
+		}
+		if err == nil && isLast && l.mayBeWidened {
+			err = l.send(recordBlocked, 0, nil)
 		}
 		if err != nil {
 			return written, err
@@ -155,16 +187,16 @@ func (l *Link) Write(p []byte) (written int, err error) {
 	return written, nil
 }
 
-// spend returns how many bytes may be sent now, which is at least one.
-func (l *Link) spend(wanted int) (int, error) {
+// spend returns how many bytes may be sent now, which is at least one, and whether that is the last of the credit.
+func (l *Link) spend(wanted int) (n int, isLast bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.credit == 0 && l.err == nil {
 		l.changed.Wait()
 	}
-	n := min(wanted, l.credit)
+	n = min(wanted, l.credit)
 	l.credit -= n
-	return n, l.err
+	return n, l.credit == 0, l.err
 }
 
 // CloseWrite makes the other end read [io.EOF] after what was written.
@@ -173,6 +205,9 @@ func (l *Link) CloseWrite() error { return l.send(recordEnd, 0, nil) }
 // Close interrupts the stream, unless it has finished.
 func (l *Link) Close() error {
 	l.fail(net.ErrClosed)
+	l.mu.Lock()
+	l.window.release()
+	l.mu.Unlock()
 	return l.transport.Close()
 }
 

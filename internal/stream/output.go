@@ -68,6 +68,8 @@ type Output struct {
 	mu        sync.Mutex
 	queue     []chunk
 	heldBytes int64
+	// passedBytes have left the queue.
+	passedBytes int64
 	// gateTime adds up Read's waits at the gate, which are not the client's doing. atGate is set during one.
 	gateTime time.Duration
 	atGate   bool
@@ -119,7 +121,12 @@ func (o *Output) push(c chunk) (heldBytes int64, full bool) {
 	c.charged = memory != nil && memory.Take(o.options.Holder, c.size())
 	o.queue, o.heldBytes = append(o.queue, c), o.heldBytes+c.size()
 	notify.Wake(o.arrived)
-	return o.heldBytes, o.heldBytes >= maxHeldBytes || memory != nil && !c.charged
+	limitBytes := int64(maxHeldBytes)
+	if o.options.Patient && o.atGate {
+		// It is the commit that holds this download back, so it may read further ahead, as far as its client has earned.
+		limitBytes = min(max(o.passedBytes, maxHeldBytes), MaxWindowBytes)
+	}
+	return o.heldBytes, o.heldBytes >= limitBytes || memory != nil && !c.charged
 }
 
 // awaitClient reports whether the queue has shrunk to goalBytes in time.
@@ -194,6 +201,7 @@ func (o *Output) pop() (c chunk, ok bool) {
 func (o *Output) shift() chunk {
 	c := o.queue[0]
 	o.queue[0], o.queue = chunk{}, o.queue[1:]
+	o.passedBytes += c.size()
 	if o.heldBytes -= c.size(); c.charged {
 		o.options.Memory.Give(o.options.Holder, c.size())
 	}

@@ -43,6 +43,9 @@ var (
 	Memos = Feature{since: 3}
 	// NoStopGrace is a spec's `stop_grace: 0s`. A release and its backups keep the spec's text.
 	NoStopGrace = Feature{since: 3}
+	// OfferedBodies lets a gateway invite a member to send a large body or a stream without being asked again.
+	// The window of such a stream can grow.
+	OfferedBodies = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 	// StopSignal is a spec's `stop_signal`.

@@ -122,7 +122,7 @@ func (l Launcher) newClient(c *container.Container, port int, parsers *Parsers) 
 	return &client{
 		dial: dial, ending: c.Ending, killed: c.Killed, deaths: func() uint64 { return c.OutOfMemoryKills() + c.Crashes() },
 		watch: func(conn net.Conn, killed uint64) handlers { return c.WatchHandlers(conn, killed) }, killedWorkers: c.KilledWorkers,
-		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: l.Spec.Limits.BodyBytes, heldFor: l.HeldFor,
+		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: min(l.Spec.Limits.BodyBytes, maxBufferedBytes), heldFor: l.HeldFor,
 		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},
 		requireFraming: l.Spec.RequireFraming,
 	}

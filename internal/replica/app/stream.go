@@ -3,6 +3,7 @@ package app
 import (
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -15,11 +16,14 @@ import (
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
-// This file decides whether an answer is a stream. One that states its length never is.
-// Any other is buffered for as long as it comes at the pace of a download, and fits.
+// This file decides whether an answer is a stream. One that ends promptly and fits is buffered, which frees the
+// app from a slow client, and lets a copy serve it. So is a short one that states its length, however slow it is.
 const (
-	// An answer becomes a stream after a period of streamAfter in which it has neither ended nor brought downloadBytes.
-	streamAfter, downloadBytes = time.Second, 1 << 20
+	// An answer becomes a stream if it has not ended after streamAfter, or has more than maxBufferedBytes.
+	streamAfter, maxBufferedBytes = time.Second, 64 << 20
+	shortBytes                    = 256 << 10
+	// A stream is an [exchange.Download] if it states its length, or brings downloadBytes before it becomes a stream.
+	downloadBytes = 1 << 20
 	// One whose type says that it is a stream gets only eventsAfter, and only if it answers a write, which can then be replayed.
 	eventsAfter = 100 * time.Millisecond
 	// A period that is seen to end later than this was the node's own pause, and does not count.
@@ -27,14 +31,18 @@ const (
 )
 
 // patience returns the period after which an answer is a stream, or false if it must be read to its end.
-func patience(req *exchange.Request, resp *http.Response) (time.Duration, bool) {
-	if resp.ContentLength >= 0 || resp.Body == http.NoBody {
+func patience(req *exchange.Request, resp *http.Response, roomBytes int64) (time.Duration, bool) {
+	if resp.Body == http.NoBody {
 		return 0, false
 	}
-	switch takes, events := exchange.TakesStream.In(req.Header), exchange.IsEvents(resp.Header); {
+	switch takes := exchange.TakesStream.In(req.Header); {
+	case resp.ContentLength > roomBytes:
+		return 0, takes
+	case resp.ContentLength >= 0:
+		return streamAfter, takes && resp.ContentLength > shortBytes
 	case !takes:
-		return streamAfter, events && !req.Write
-	case !events:
+		return streamAfter, exchange.IsEvents(resp.Header) && !req.Write
+	case !exchange.IsEvents(resp.Header):
 		return streamAfter, true
 	case req.Write:
 		return eventsAfter, true
@@ -49,8 +57,7 @@ type promptPart struct {
 	period    time.Duration
 	roomBytes int64
 
-	periodEnds  time.Time
-	periodBytes int
+	periodEnds time.Time
 	// unfinished is set if body has more to come.
 	unfinished bool
 }
@@ -59,6 +66,8 @@ func newPromptPart(cn *conn, resp *http.Response, period time.Duration, roomByte
 	p := &promptPart{cn: cn, body: cn.r, period: period, roomBytes: roomBytes, unfinished: period == 0}
 	if len(resp.TransferEncoding) > 0 {
 		p.body = &chunkedReader{r: cn.r}
+	} else if resp.ContentLength >= 0 {
+		p.body, p.roomBytes = &sizedReader{io.LimitedReader{R: cn.r, N: resp.ContentLength}}, math.MaxInt64
 	}
 	cn.limit.source = cn.socket // whose deadlines nothing puts off
 	p.beginPeriod()
@@ -66,7 +75,7 @@ func newPromptPart(cn *conn, resp *http.Response, period time.Duration, roomByte
 }
 
 func (p *promptPart) beginPeriod() {
-	if p.periodEnds, p.periodBytes = time.Now().Add(p.period), 0; p.periodEnds.After(p.cn.deadline) {
+	if p.periodEnds = time.Now().Add(p.period); p.periodEnds.After(p.cn.deadline) {
 		p.periodEnds = p.cn.deadline
 	}
 	_ = p.cn.socket.SetReadDeadline(p.periodEnds) // a broken connection fails the next read
@@ -77,12 +86,12 @@ func (p *promptPart) Read(b []byte) (int, error) {
 		return 0, io.EOF
 	}
 	n, err := p.body.Read(b[:min(int64(len(b)), p.roomBytes)])
-	p.periodBytes, p.roomBytes = p.periodBytes+n, p.roomBytes-int64(n)
+	p.roomBytes -= int64(n)
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return n, err
 	}
-	goesOn := p.periodBytes >= downloadBytes || time.Since(p.periodEnds) > pauseNotice
-	p.unfinished = !goesOn || !time.Now().Before(p.cn.deadline)
+	wasPaused := time.Since(p.periodEnds) > pauseNotice
+	p.unfinished = !wasPaused || !time.Now().Before(p.cn.deadline)
 	p.beginPeriod()
 	return n, nil
 }
@@ -94,6 +103,8 @@ type appStream struct {
 	beginning atomic.Pointer[beginning]
 	rest      io.Reader
 	closed    atomic.Bool
+	// stallTimeout, if set, is for how long the app may send nothing while it is being waited for.
+	stallTimeout time.Duration
 	// crashed, if set, tells whether the end of the connection was the app's and not the answer's.
 	crashed func() bool
 	// maySend reports whether the client may send the app so many more bytes.
@@ -155,6 +166,9 @@ func (s *appStream) Read(p []byte) (int, error) {
 	}
 	if s.closed.Load() { // What the connection has buffered must not follow a beginning that was dropped.
 		return 0, net.ErrClosed
+	}
+	if s.stallTimeout > 0 {
+		_ = s.cn.socket.SetReadDeadline(time.Now().Add(s.stallTimeout)) // a broken connection fails the read
 	}
 	n, err := s.rest.Read(p)
 	if errors.Is(err, io.EOF) && s.crashed != nil && s.crashed() {

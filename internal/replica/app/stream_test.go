@@ -25,6 +25,7 @@ func TestWhichAnswersAreStreams(t *testing.T) {
 		events  = chunked + "Content-Type: text/event-stream\r\n"
 		limit   = 16 * downloadBytes
 	)
+	sized := func(bytes int) string { return fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n", bytes) }
 	for name, c := range map[string]struct {
 		head               string
 		write              bool
@@ -37,7 +38,11 @@ func TestWhichAnswersAreStreams(t *testing.T) {
 		"a write's lasting events":  {events, true, 2, 1, streamAfter / 5, true},
 		"a prompt answer":           {chunked, false, 3, 10, streamAfter / 5, false},
 		"a trickle":                 {chunked, true, 10, 10, streamAfter / 3, true},
-		"a download":                {chunked, false, 10, downloadBytes, streamAfter / 3, false},
+		"a download":                {chunked, false, 10, downloadBytes, streamAfter / 20, false},
+		"a slow download":           {chunked, false, 10, downloadBytes, streamAfter / 3, true},
+		"a file":                    {sized(limit), false, 16, downloadBytes, 0, false},
+		"a slow file":               {sized(limit), true, 16, downloadBytes, 10 * time.Second, true},
+		"a file past the limit":     {sized(2 * limit), false, 32, downloadBytes, 0, true},
 		"a download past the limit": {chunked, false, 20, downloadBytes, 0, true},
 		"a slow one with a length":  {"HTTP/1.1 200 OK\r\nContent-Length: 30\r\n", false, 3, 10, 2 * streamAfter, false},
 	} {

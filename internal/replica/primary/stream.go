@@ -124,7 +124,7 @@ func (p *Primary) gateStream(current *run, req *exchange.Request, answer *exchan
 			current.doubts.webSocket.Store(true)
 		}
 		// A file is sent to one client, so the app keeps no other waiting for it.
-		isFile := answer.Header.Get("Content-Disposition") != ""
+		isFile := exchange.Download.In(answer.Header) || answer.Header.Get("Content-Disposition") != ""
 		answer.Stream = p.streams.Add(current.streams, answer.Stream, req.Client(), isFile)
 	}
 }
