@@ -286,6 +286,11 @@ bench-crashes: can-run
 bench-releases: can-run
 	$(BENCH) -timeout 1h -bench 'Releases$$' -state-mib 2048 $(BENCHFLAGS)
 
+## bench-bodies: the share of an ocean's link that 2 GiB gets, down and up (2 minutes, 5 GB of disk)
+.PHONY: bench-bodies
+bench-bodies: can-run
+	$(BENCH) -bench 'Bodies$$' $(BENCHFLAGS)
+
 ## bench-streams: a message's wait beyond a write's floor, with 1,000 streams open (2 minutes)
 bench-streams: can-run
 	$(BENCH) -bench 'Streams$$' $(BENCHFLAGS)

@@ -27,6 +27,8 @@ type content struct {
 	charged *fair.Pool // what size counts against, if anything
 	owner   fair.Holder
 	holders atomic.Int32
+	// ahead is set while another node holds the body for a request that has yet to be sent.
+	ahead atomic.Pointer[aheadStream]
 }
 
 // NewBody returns a Body of data, which must not change afterwards. It counts
@@ -105,6 +107,9 @@ func (b *Body) Retain() *Body {
 func (b *Body) Close() {
 	if b == nil || b.closed.Swap(true) || b.content.holders.Add(-1) > 0 {
 		return
+	}
+	if ahead := b.content.ahead.Swap(nil); ahead != nil {
+		ahead.end()
 	}
 	if b.content.arrival != nil {
 		b.content.arrival.abandon()

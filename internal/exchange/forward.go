@@ -76,24 +76,46 @@ func call(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request, self s
 }
 
 func upload(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request, self sender) ([]byte, error) {
+	head := encodeHead(req, self)
+	if ahead := req.Body.takeAhead(to); ahead != nil {
+		if reply, taken, err := ahead.finish(ctx, head); taken {
+			return reply, err
+		}
+	}
 	stream, err := mesh.Stream(ctx, to, serveMethod)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = stream.Close() }()
 
-	var head, w wire.Writer
-	req.code(wire.Codec{W: &head})
-	self.code(wire.Codec{W: &head})
+	var w wire.Writer
 	w.Fixed64(uint64(len(head)))
 	w.Fixed64(uint64(req.Body.Len()))
 	w.Raw(head)
 	if _, err = stream.Write(w); err == nil {
 		_, err = io.Copy(stream, req.Body.NewReader())
 	}
+	return readReply(stream, err)
+}
+
+// encodeHead encodes all of a request but a body that travels apart.
+func encodeHead(req *Request, self sender) (head wire.Writer) {
+	req.code(wire.Codec{W: &head})
+	self.code(wire.Codec{W: &head})
+	return head
+}
+
+func decodeHead(head []byte, from *sender) (*Request, error) {
+	r := wire.NewReader(head)
+	req := decodeRequest(r)
+	from.code(wire.Codec{R: r})
+	return req, r.Finish()
+}
+
+func readReply(stream *peer.Stream, sendErr error) ([]byte, error) {
 	// A member that refuses early closes the stream, and its reply says why.
-	if err != nil && !errors.Is(err, io.ErrClosedPipe) {
-		return nil, err
+	if sendErr != nil && !errors.Is(sendErr, io.ErrClosedPipe) {
+		return nil, sendErr
 	}
 	return io.ReadAll(io.LimitReader(stream, peer.MaxMessageBytes))
 }

@@ -27,6 +27,7 @@ func Register(mesh *peer.Mesh, spool *Spool, server Server) *Deliveries {
 		mesh.ShareBy(method, func(data []byte) string { return decodeRequest(wire.NewReader(data)).Service.Name })
 	}
 	mesh.HandleStream(serveMethod, e.serveUpload)
+	mesh.HandleStream(aheadMethod, e.serveAhead)
 	mesh.HandleStream(collectMethod, e.serveCollect)
 	mesh.HandleStream(attachMethod, e.serveAttach)
 	return &e.deliveries
@@ -126,10 +127,8 @@ func readUpload(spool *Spool, stream io.Reader, from *sender) (*Request, error) 
 	if err != nil {
 		return nil, err
 	}
-	r := wire.NewReader(head)
-	req := decodeRequest(r)
-	from.code(wire.Codec{R: r})
-	if err := r.Finish(); err != nil {
+	req, err := decodeHead(head, from)
+	if err != nil {
 		return nil, err
 	}
 	req.Body, err = readExactly(spool.For(req.Service.Name), stream, lengths.Body)

@@ -21,6 +21,9 @@ const smallBytes = 256 << 10
 // less than its request does, and those are bounded.
 const TinyBytes = 4 << 10
 
+// DefaultDiskBytes is the default of [SpoolConfig.DiskBytes].
+const DefaultDiskBytes = 4 << 30
+
 var (
 	// ErrTooLarge reports a body that is longer than the caller's limit.
 	ErrTooLarge = errors.New("body too large")
@@ -51,11 +54,14 @@ type Spool struct {
 	dir          string
 	reserveBytes int64
 	memoryBytes  int64
+	diskBytes    int64
 	memory, disk *fair.Pool
 	// windows is for the streams that come from other nodes.
 	windows *fair.Pool
 	owner   func(service string) id.Tenant
 	service string
+	// spilled is given a copy of each body that goes to disk.
+	spilled io.Writer
 }
 
 // SpoolStats is the room that open bodies take.
@@ -71,7 +77,8 @@ func NewSpool(cfg SpoolConfig) (*Spool, error) {
 	s := &Spool{dir: cfg.Dir, reserveBytes: cfg.ReserveBytes, memoryBytes: cmp.Or(cfg.MemoryBytes, 256<<20), owner: cfg.Owner}
 	s.memory = fair.NewPool(s.memoryBytes)
 	s.windows = fair.NewPool(2 * s.memoryBytes)
-	s.disk = fair.NewPool(cmp.Or(cfg.DiskBytes, 4<<30))
+	s.diskBytes, s.spilled = cmp.Or(cfg.DiskBytes, DefaultDiskBytes), io.Discard
+	s.disk = fair.NewPool(s.diskBytes)
 	return s, nil
 }
 
@@ -97,6 +104,9 @@ func (s *Spool) Stats() SpoolStats {
 
 // FreeBytes returns what is left of the budget for bodies on disk.
 func (s *Spool) FreeBytes() int64 { return s.disk.Free() }
+
+// MaxBodyBytes returns the size of the largest body to accept, which leaves its service room for others.
+func (s *Spool) MaxBodyBytes() int64 { return s.diskBytes * 5 / 8 }
 
 // Read buffers r to its end. It fails with [ErrTooLarge] past limitBytes, with
 // [ErrSpoolFull] if the budget or the disk is spent, or with r's own error.
@@ -209,7 +219,7 @@ func (s *Spool) newFile() (*Body, error) {
 func (s *Spool) spill(r io.Reader, limitBytes int64) (*Body, error) {
 	body, err := s.newFile()
 	if err == nil {
-		_, err = io.Copy(spillWriter{s, body.content, limitBytes}, r)
+		_, err = io.Copy(spillWriter{s, body.content, limitBytes}, io.TeeReader(r, s.spilled))
 	}
 	if err != nil {
 		body.Close()

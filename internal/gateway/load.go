@@ -12,6 +12,9 @@ import (
 // less than one service's share of the spool, so stalled clients cannot use up a share, however little is left.
 const waitingPerFree = 3
 
+// A body of over largeBytes is on the spool's disk.
+const largeBytes = 1 << 20
+
 // load is what one service's requests hold at this gateway while they are delivered.
 // Bounding it keeps a service that is down or flooded from taking the room of the others.
 // A request that waits for its client is no part of it, so slow clients cannot get others refused.
@@ -80,7 +83,7 @@ type admission struct {
 func (v *clientRequest) admit(req *exchange.Request) (admission, *problem) {
 	place := fair.PlaceOf(v.r.Context())
 	held := charge{fair.Holder{Tenant: string(v.svc.Tenant), Service: v.svc.ID.Name}, req.Client(), amount{1, (place.Weight() - 1) * fair.PlaceBytes, req.Body.Len()}}
-	if !v.state.load.admit(held, v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, v.svc.Spec.Limits.BodyBytes)) {
+	if !v.state.load.admit(held, v.cfg.MaxRequests, max(v.cfg.MaxBufferedBytes, v.maxBodyBytes())) {
 		return admission{}, refusal(exchange.Overloaded, "This node has too many of the service's requests in progress.")
 	}
 	place.BeginServing()
@@ -106,7 +109,9 @@ func (r room) take(c charge, spare amount) bool {
 // transfers are all services' answers and requests' bodies that wait for their clients.
 // Past maxBytes, or less if the spool is short of room, some are cut off, the stalled ones first.
 type transfers struct {
-	crowd    fair.Crowd
+	crowd fair.Crowd
+	// spooled has those of over largeBytes again, with all their bytes. crowd counts only part of a very large one.
+	spooled  fair.Crowd
 	spool    *exchange.Spool
 	maxBytes int64
 	// leastBytes is what each counts as at least. That bounds their number, since each may hold a file.
@@ -115,15 +120,17 @@ type transfers struct {
 
 func (t *transfers) shed() {
 	// Without a floor, a full disk budget would end the transfers that are in memory too.
-	t.crowd.ShedOver(min(t.maxBytes, max(waitingPerFree*t.spool.FreeBytes(), t.maxBytes/32)))
+	roomBytes := max(waitingPerFree*t.spool.FreeBytes(), t.maxBytes/32)
+	t.crowd.ShedOver(min(t.maxBytes, roomBytes))
+	t.spooled.ShedOver(roomBytes)
 }
 
 // transfer is one of them.
 type transfer struct {
-	all   *transfers
-	r     *http.Request
-	bytes int64
-	place *fair.Place
+	all            *transfers
+	r              *http.Request
+	bytes          int64
+	place, spooled *fair.Place
 }
 
 // grow counts n more bytes as buffered.
@@ -139,6 +146,13 @@ func (t *transfer) grow(n int64) {
 		t.place = t.all.crowd.JoinWithin(connection, connection.End)
 	}
 	t.place.Weigh(min(max(t.bytes, t.all.leastBytes), t.all.maxBytes/4)) // so that a few of the largest always fit
+	if t.bytes > largeBytes {
+		if t.spooled == nil {
+			connection := fair.PlaceOf(t.r.Context())
+			t.spooled = t.all.spooled.JoinWithin(connection, connection.End)
+		}
+		t.spooled.Weigh(t.bytes)
+	}
 	t.all.shed()
 }
 
@@ -146,4 +160,8 @@ func (t *transfer) finish() {
 	if t.place != nil {
 		t.place.Leave()
 	}
+	if t.spooled != nil {
+		t.spooled.Leave()
+	}
+	t.bytes, t.place, t.spooled = 0, nil, nil
 }

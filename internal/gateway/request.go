@@ -84,9 +84,13 @@ func malformed(r *http.Request) *problem {
 	return newProblem(http.StatusBadRequest, codeBadRequest, "The request's target must be a path that begins with a slash, with no fragment or space, and its method must be one word.")
 }
 
+func (v *clientRequest) maxBodyBytes() int64 {
+	return min(v.svc.Spec.Limits.BodyBytes, v.cfg.Spool.MaxBodyBytes())
+}
+
 // readBody buffers the whole body, so that a slow client never holds up the app
-// and any attempt can be made again.
-func (v *clientRequest) readBody(limitBytes int64) (*exchange.Body, *problem) {
+// and any attempt can be made again. If primary is set, a large body is sent ahead to that node.
+func (v *clientRequest) readBody(limitBytes int64, primary id.Node) (*exchange.Body, *problem) {
 	w, r := v.w, v.r
 	if r.ContentLength == 0 {
 		return nil, nil
@@ -96,7 +100,12 @@ func (v *clientRequest) readBody(limitBytes int64) (*exchange.Body, *problem) {
 	if r.ContentLength <= limitBytes {
 		source := &upload{w, transfer{all: v.transfers, r: r}}
 		defer source.finish()
-		body, err = v.cfg.Spool.For(v.svc.ID.Name).Read(source, limitBytes)
+		spool, isRemote := v.cfg.Spool.For(v.svc.ID.Name), primary != "" && primary != v.cfg.Self
+		if isRemote && v.cfg.ReadAhead != nil {
+			body, err = v.cfg.ReadAhead(spool, primary, source, limitBytes)
+		} else {
+			body, err = spool.Read(source, limitBytes)
+		}
 	}
 	switch {
 	case err == nil:
@@ -104,7 +113,7 @@ func (v *clientRequest) readBody(limitBytes int64) (*exchange.Body, *problem) {
 		return body, nil
 	case errors.Is(err, exchange.ErrTooLarge):
 		return nil, newProblem(http.StatusRequestEntityTooLarge, codeBodyTooLarge,
-			fmt.Sprintf("The service takes bodies of up to %s.", spec.FormatSize(limitBytes)))
+			fmt.Sprintf("The service takes bodies of up to %s at this node.", spec.FormatSize(limitBytes)))
 	case errors.Is(err, exchange.ErrSpoolFull):
 		return nil, refusal(exchange.Overloaded, "This node has no room for the request's body at present.")
 	default:

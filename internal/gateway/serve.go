@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -62,7 +63,11 @@ func (v *clientRequest) serve(route spec.Route) *problem {
 		return p
 	}
 
-	if req.Body, p = v.readBody(v.svc.Spec.Limits.BodyBytes); p != nil {
+	var primary id.Node
+	if req.Write {
+		primary = v.state.route.likelyPrimary(v.svc)
+	}
+	if req.Body, p = v.readBody(v.maxBodyBytes(), primary); p != nil {
 		return p
 	}
 	defer req.Body.Close()

@@ -183,7 +183,6 @@ func (c *streamClient) update(change func()) {
 	}
 	if bytes != c.kept.bytes {
 		c.kept.finish()
-		c.kept.bytes, c.kept.place = 0, nil
 		c.kept.grow(bytes)
 	}
 }

@@ -156,7 +156,7 @@ type Resources struct {
 
 // Limits bounds what Driftwell spends on the service. All are positive.
 type Limits struct {
-	// BodyBytes is the largest body of a request or an answer.
+	// BodyBytes is the largest body of a request. A larger answer is passed on as a stream.
 	BodyBytes int64 `json:"body_bytes"`
 	// RequestTimeout is the app's hard deadline for one request.
 	RequestTimeout time.Duration `json:"request_timeout_ns"`
@@ -196,7 +196,7 @@ func Default() Spec {
 		Sleep:       5 * time.Minute,
 		Staleness:   2 * time.Second,
 		Limits: Limits{
-			BodyBytes:        64 << 20,
+			BodyBytes:        1 << 40,
 			RequestTimeout:   30 * time.Second,
 			StartTimeout:     time.Minute,
 			LogBytes:         1 << 30,

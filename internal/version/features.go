@@ -17,6 +17,8 @@ var (
 	// Archives lets leaders archive their services, and a spec have `archive` and `private`. A restore from an archive
 	// leaves keys whose fate older gateways cannot name.
 	Archives = Feature{since: 3}
+	// BodiesAhead lets a gateway send a large body to the primary's node while its client is still sending it.
+	BodiesAhead = Feature{since: 3}
 	// BrowserSessions lets a browser's cookies stand for its session. Every gateway must then send browsers to the
 	// service's home. It adds the spec's `home` and `browsers`.
 	BrowserSessions = Feature{since: 3}

@@ -27,6 +27,8 @@ import (
 //	POST   /vacuum              rewrites every blob into a new file, and runs VACUUM
 //	POST   /flood?bytes=N       answers, and then writes N random bytes round and round one file
 //	GET    /flood               how many of those are still to be written
+//	GET    /noise?bytes=N       that much [Noise], with its length unless &chunked follows; POST does the same
+//	POST   /sink                saves nothing, and answers with the body's [Checksum]
 //
 // A blob's file is its content followed by its SHA-256.
 type blobStore struct {
@@ -71,6 +73,8 @@ func (s *blobStore) route(mux *http.ServeMux, m *market) {
 	mux.Handle("POST /vacuum", endpoint(func(http.ResponseWriter, *http.Request) (any, error) {
 		return "ok", errors.Join(s.rewriteBlobs(), s.vacuum(m))
 	}))
+	mux.HandleFunc("/noise", sendNoise)
+	mux.Handle("POST /sink", endpoint(swallow))
 	mux.Handle("POST /flood", endpoint(s.startFlood))
 	mux.Handle("GET /flood", endpoint(func(http.ResponseWriter, *http.Request) (any, error) { return s.floodBytes.Load(), nil }))
 }

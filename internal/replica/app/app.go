@@ -132,7 +132,11 @@ func (l Launcher) newClient(c *container.Container, port int, parsers *Parsers) 
 // header and body set. Unless the error is [ErrNotSent], or for a write
 // [ErrAnswerDropped], the app may still be working on the request.
 func (a *App) Do(req *exchange.Request) (*exchange.Answer, error) {
-	return a.clientFor(req).do(req, time.Now().Add(a.spec.Limits.RequestTimeout))
+	return a.clientFor(req).do(req, a.deadline(req))
+}
+
+func (a *App) deadline(req *exchange.Request) time.Time {
+	return time.Now().Add(req.Timeout(a.spec.Limits.RequestTimeout))
 }
 
 // DoAtCopy is Do for a reader. A long poll would wait there in vain, since no write reaches that
@@ -164,7 +168,7 @@ func (a *App) doPromptly(req *exchange.Request) (*exchange.Answer, error) {
 // once that is known. Those bytes come straight from the app, and must not leave before a cut (I2).
 // If ctx ends before Open returns, the app is hung up on.
 func (a *App) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-	deadline := time.Now().Add(a.spec.Limits.RequestTimeout)
+	deadline := a.deadline(req)
 	return a.clientFor(req).open(ctx, req, deadline, exchange.TakesStream.In(req.Header))
 }
 
@@ -172,7 +176,7 @@ func (a *App) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer
 // connection, and before any byte is sent. If that fails, so does OpenWrite, with [ErrNotSent].
 func (a *App) OpenWrite(req *exchange.Request, connected func() error) (*exchange.Answer, error) {
 	client := a.clientFor(req)
-	cn, err := client.connect(req, time.Now().Add(a.spec.Limits.RequestTimeout))
+	cn, err := client.connect(req, a.deadline(req))
 	if err != nil {
 		return nil, err
 	}

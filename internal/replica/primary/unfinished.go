@@ -37,7 +37,7 @@ func (p *Primary) releaseHead(a *attempt, current *run, req *exchange.Request, a
 	})
 	headAt, hold := p.now(), p.nextHold()
 	markRedirect(req, answer)
-	answer.Stream = p.followWrite(a, current, answer)
+	answer.Stream = p.followWrite(a, current, answer, req.Timeout(p.cfg.Spec.Limits.RequestTimeout))
 	p.gateStream(current, req, answer)
 	if err := hold.Wait(context.Background()); err != nil {
 		answer.Close()
@@ -50,7 +50,7 @@ func (p *Primary) releaseHead(a *attempt, current *run, req *exchange.Request, a
 
 // followWrite takes over an answer's stream, and returns the end for its client. It finishes the
 // attempt when the answer ends or the request's time is up, whether or not the client is still there.
-func (p *Primary) followWrite(a *attempt, current *run, answer *exchange.Answer) stream.Conn {
+func (p *Primary) followWrite(a *attempt, current *run, answer *exchange.Answer, timeout time.Duration) stream.Conn {
 	source, head := answer.Stream, exchange.Answer{Status: answer.Status, Header: answer.Header.Clone()}
 	finished, markFinished := context.WithCancel(current.streams)
 	var once sync.Once
@@ -66,7 +66,7 @@ func (p *Primary) followWrite(a *attempt, current *run, answer *exchange.Answer)
 		})
 	}
 	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
-	overdue := time.AfterFunc(a.began+p.cfg.Spec.Limits.RequestTimeout-p.now(), func() {
+	overdue := time.AfterFunc(a.began+timeout-p.now(), func() {
 		finish(ledger.Record{State: ledger.Running})
 		releaseDrain()
 	})
