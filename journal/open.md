@@ -43,7 +43,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
 - **A key does not outlast the app's 401, nor a redirect from a read route:** `TestAClientThatAnswersAChallengeMayKeepItsKey`, `TestAChainOfRedirectsKeepsItsKeyThroughARead`.
   [Both cures that were tried ran a write twice](bugs/a-challenge-used-a-key-up.md).
-- **A body whose trip between gateway and primary outlasts `limits.request_timeout` may never get through:** `TestALargeBodyCrossesANarrowLinkWhileItsBytesMove`. [To wait while its bytes move would leave a request's wait without a bound](bugs/a-live-body-never-crossed-a-narrow-link.md).
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). To try: give browsers a cookie of one name, now that [their session reads are linearizable anyway](bugs/a-browsers-cookies-passed-for-its-session.md).

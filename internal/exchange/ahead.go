@@ -1,10 +1,10 @@
 package exchange
 
 // A request exists only once its body is whole, since it must be fingerprinted and may be retried. But the body need
-// not wait to travel. A gateway sends it ahead, as it comes from the client, to the node that it takes for the primary's.
+// not wait to travel. A gateway sends it ahead, as it comes from the client, to the likely primary's node.
 //
 // The stream is a series of pieces, each after its length: the service's name, the body's pieces, an empty one, and
-// the request's head. The reply follows. Nothing can run before the head is sent, so any earlier failure costs only time.
+// the request's head. The reply follows. Nothing can run without the head, so any earlier failure costs only time.
 
 import (
 	"context"
