@@ -89,7 +89,7 @@ e2e: can-test
 	$(GO_TEST) -p 2 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/inprocess ./test/soak
 
 ### Longer trials
-.PHONY: promises test-examples upgrade moves soak soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
+.PHONY: promises test-examples upgrade moves soak soak-archive soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
 # The releases before the last, whose data must still open.
 OLDER := 5eba9b2 ee1446f
@@ -141,6 +141,11 @@ soak: can-run build
 ## soak-deploys: the same storms with deploys, good and ruinous, among them (about 5 minutes on 8 cores)
 soak-deploys: can-run
 	$(STORMS) -run TestStormsWithDeploys -rounds 16 -faults 15
+
+## soak-archive: SQLite and PostgreSQL are each restored to 200 random moments of a run with failovers, moves and deploys
+soak-archive: can-run
+	@scripts/setup --examples
+	$(STORMS) -run TestRandomMomentsAreRestored -postgres -moments 200 -faults 18
 
 ## soak-disks: storms in which disks also hang or are very slow
 soak-disks: can-run
@@ -200,7 +205,7 @@ placesim-days: setup
 
 ### Benchmarks, which take BENCHFLAGS
 .PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-files bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
-.PHONY: bench-against bench-large bench-failover bench-slow-start bench-neighbour bench-examples bench-fleet bench-fleet-simulated bench-streams bench-queue
+.PHONY: bench-archive bench-against bench-large bench-failover bench-slow-start bench-neighbour bench-examples bench-fleet bench-fleet-simulated bench-streams bench-queue
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
 RUNS ?= 1
@@ -225,6 +230,10 @@ bench-capacity: can-run
 ## bench-cost: the CPU that a read and a write take at each hop, at the main job's peak (3 minutes; DRIFTWELL_BINARY measures another build)
 bench-cost: can-run
 	$(BENCH) -timeout 1h -bench 'Cost$$' -state-mib 1024 $(BENCHFLAGS)
+
+## bench-archive: what the archive costs, loses and takes to restore, beside Litestream (30 minutes; needs weed, from SeaweedFS, and litestream)
+bench-archive: can-run
+	$(BENCH) -timeout 2h -bench 'Archive$$' $(BENCHFLAGS)
 
 ## bench-against: the same CPU and the waits, in turn with the program AGAINST, on an 8-core primary (20 minutes, 32 cores, 85 GB of disk)
 bench-against: can-run

@@ -13,7 +13,7 @@ Unless a figure is given, the options below were weighed on paper.
 | A replica that the leader names | It spares the primary's disk and link. But it needs an assignment that survives moves and repairs, f = 0 has no replica, and a replica applies a cut after its response has left. So "restore to just after my last good write" could miss that write, unless every entry carried a time. |
 | **The leader** | Chosen. Raft has already picked one. It reads its clock before it applies a cut, and so before any response leaves, and the log's format is unchanged. The price is that a base is read and sent by the primary's node. |
 
-Followers date cuts too, for the seconds that a dead leader had yet to ship. Those dates are late by the trip from the leader, and for the very last cuts by the election.
+Followers date cuts too, for the seconds that a dead leader had yet to ship. They go by when an entry arrived, since they learn that the very last ones have committed only after the election.
 
 A new leader finds the end of the archive with two listings. Segments are named so that the newest sorts first, and the name carries the
 running cost that decides on the next base. A head object would have doubled the requests, and would have needed a lock.

@@ -49,8 +49,9 @@ type Moment struct {
 	Asked time.Time `json:"asked,omitzero"`
 	// MayBeShort says that it is the archive's last cut before the service stopped or restarted.
 	MayBeShort bool `json:"may_be_short,omitempty"`
-	// Undated is [archive.Plan.Undated].
-	Undated uint64 `json:"undated,omitempty"`
+	// PassedOver and Undated are as in [archive.Plan].
+	PassedOver uint64 `json:"passed_over,omitempty"`
+	Undated    uint64 `json:"undated,omitempty"`
 	// Bytes is how much of the archive must be read.
 	Bytes       int64     `json:"bytes"`
 	Tenant      id.Tenant `json:"tenant,omitempty"`
@@ -158,7 +159,8 @@ func (a archives) describe(m *restore.Moment, asked time.Time) Moment {
 		Secrets: slices.Sorted(maps.Keys(m.Secrets())), Silent: m.Silence != nil,
 	}
 	if m.Plan != nil {
-		described.MayBeShort, described.Undated, described.Bytes = m.MayBeShort, m.Plan.Undated, m.Plan.Bytes
+		described.MayBeShort, described.Bytes = m.MayBeShort, m.Plan.Bytes
+		described.PassedOver, described.Undated = m.Plan.PassedOver, m.Plan.Undated
 	}
 	if m.Record.State != catalog.Deleted {
 		described.Existing = new(a.summarize(m.Record))

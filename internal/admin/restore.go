@@ -45,7 +45,7 @@ type Restoration struct {
 // Restored is the result of a restore or a fork.
 type Restored struct {
 	Deployed
-	From archive.Point `json:"from"`
+	From Moment `json:"from"`
 	// Warning says what Force has passed over.
 	Warning string `json:"warning,omitempty"`
 }
@@ -88,7 +88,7 @@ func (a archives) restore(r *http.Request, progress func(operator.Progress)) (Re
 		finish = x.create
 	}
 	deployed, err := finish(r.Context())
-	return Restored{deployed, x.moment.Point, x.warning}, err
+	return Restored{deployed, x.describe(x.moment, x.Moment.At), x.warning}, err
 }
 
 // check refuses all that it can before any work is done.

@@ -22,6 +22,8 @@ type Plan struct {
 	Point
 	// EndsAt is set if the timeline has no cut after the time that was asked for. It is the last entry that it has.
 	EndsAt id.Index
+	// PassedOver counts the cuts that had committed by that time too, and at which a write was running.
+	PassedOver uint64
 	// Undated counts the cuts that follow, and may have committed by that time too, since nothing says when they did.
 	Undated uint64
 	// Bytes is how much must be fetched.
@@ -117,7 +119,7 @@ func (t Timeline) plan(ctx context.Context, snapshots []Snapshot, anchor Snapsho
 	}
 	for _, earlier := range points {
 		if earlier.Quiet && last.Time.Sub(earlier.Time) <= quietReach && !at.Equal(Latest) {
-			p.Point = earlier
+			p.Point, p.PassedOver = earlier, uint64(last.Version-earlier.Version)
 		}
 	}
 	if p.Undated, err = t.undatedAfter(ctx, last, linked); err != nil {

@@ -44,6 +44,9 @@ func describeMoment(cmd *cobra.Command, name string, m admin.Moment) {
 	if m.MayBeShort {
 		note(cmd, "It is the archive's last before the service stopped. If that was a crash, a few seconds may be missing.")
 	}
+	if m.PassedOver > 0 {
+		note(cmd, "%d later versions are passed over, since a write was running at each.", m.PassedOver)
+	}
 	if m.Undated > 0 {
 		note(cmd, "The next %d versions have no time in the archive, and may be from before then too.", m.Undated)
 	}

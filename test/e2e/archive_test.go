@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -380,5 +382,37 @@ func TestATenantReachesOnlyItsOwnArchive(t *testing.T) {
 				t.Error("an app has the store's secret")
 			}
 		}
+	}
+}
+
+func TestARestoreWhoseNodeLosesPowerCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(opsSpec(nil))
+	awaitArchived(s)
+	opsNote(s, "paris-1", "kept")
+	then := thisMoment()
+	for _, phase := range []string{"reading", "stopping", "starting"} {
+		awaitArchived(s)
+		opsNote(s, "paris-1", phase)
+		node, cmd := s.Primary(), c.Command(t.Context(), "restore", s.Name, "--at", then, "--yes")
+		pid, lines := machineOf(c, node).Pid, bufio.NewScanner(testkit.Must(cmd.StderrPipe()))
+		c.Must(cmd.Start())
+		for !strings.HasPrefix(lines.Text(), phase) {
+			if !lines.Scan() {
+				t.Fatalf("the restore has no phase %s", phase)
+			}
+		}
+		c.Must(errors.Join(syscall.Kill(pid, syscall.SIGSTOP), c.PowerOff(t.Context(), node), cmd.Process.Kill()))
+		_ = cmd.Wait() // it reports the kill
+		c.Must(c.Start(t.Context(), node))
+		if _, err := c.Try("restore", s.Name, "--at", then, "--yes"); err != nil {
+			if t.Log(phase, err); !strings.Contains(err.Error(), "--force") {
+				t.FailNow()
+			}
+			c.Run("restore", s.Name, "--at", then, "--yes", "--force")
+		}
+		s.Expect("409 rolled-back", "paris-1", "POST /notes", phase, "Idempotency-Key", phase)
+		expectNotes(s, "kept")
 	}
 }

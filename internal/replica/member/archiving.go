@@ -70,7 +70,7 @@ func (m *Member) writeImage(ctx context.Context, digest string, w io.Writer) err
 // applyAndDate applies an entry, and tells the archiver. A cut is dated before any of its responses can leave, so
 // a write that was acknowledged by some time is in the state of that time.
 func (r *run) applyAndDate(s *store.Store, committed driver.Entry) (entry.Kind, error) {
-	now, point := time.Now(), archive.Point{Index: committed.Index}
+	now, point := r.arrivals.date(committed.Position(), time.Now()), archive.Point{Index: committed.Index}
 	kind, err := s.Apply(committed)
 	if err != nil {
 		return kind, err

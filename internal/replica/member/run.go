@@ -50,6 +50,7 @@ type run struct {
 	// spread is set once the group may acknowledge writes.
 	spread atomic.Bool
 
+	arrivals  arrivals
 	archiver  *archiver.Archiver
 	freshness reader.Freshness
 	// offer is the last handover that this member tried, and copying the progress of a fetch.
@@ -246,6 +247,7 @@ func (r *run) Apply(committed driver.Entry) error {
 
 // speculate is the driver's [driver.Config.Speculate]. It does not open a suspended copy.
 func (r *run) speculate(previous []byte, e driver.Entry) (bool, error) {
+	r.arrivals.note(e.Position(), time.Now())
 	var s *store.Store
 	r.step(func() {
 		if r.life.Settled() && r.next.store != nil {
