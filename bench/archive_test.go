@@ -142,7 +142,7 @@ type s3Server struct {
 	url      string
 	env      []string
 	uploaded atomic.Int64
-	// gotWholeDatabase is set by a file of Litestream's that begins at the first transaction. Those are not counted.
+	// gotWholeDatabase is set once Litestream has finished a file from the first transaction on. Those are not counted.
 	gotWholeDatabase atomic.Bool
 }
 
@@ -167,7 +167,7 @@ func startSeaweedFS(b *testing.B) *s3Server {
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host = "http", address
 			if strings.Contains(r.In.URL.Path, "/0000000000000001-") {
-				s.gotWholeDatabase.Store(true)
+				s.gotWholeDatabase.CompareAndSwap(false, r.In.Method == "POST" && r.In.URL.Query().Has("uploadId"))
 			} else if r.Out.Body != nil {
 				r.Out.Body = io.NopCloser(io.TeeReader(r.Out.Body, s))
 			}
@@ -190,10 +190,12 @@ func startSeaweedFS(b *testing.B) *s3Server {
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(storeSecret, storeSecret, "")})
 	must(b, err)
 	for deadline := time.Now().Add(rig.Patience); ; Hold(b, 100*time.Millisecond) {
-		if err := client.MakeBucket(b.Context(), archiveBucket, minio.MakeBucketOptions{}); err == nil {
+		_ = client.MakeBucket(b.Context(), archiveBucket, minio.MakeBucketOptions{}) // The upload shows if it is there.
+		_, err := client.PutObject(b.Context(), archiveBucket, "ready", strings.NewReader("y"), 1, minio.PutObjectOptions{})
+		if err == nil {
 			return s
 		} else if time.Now().After(deadline) {
-			b.Fatal("SeaweedFS never made the bucket: ", err)
+			b.Fatal("SeaweedFS never took an object: ", err)
 		}
 	}
 }
