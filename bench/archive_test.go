@@ -76,7 +76,7 @@ func runArchive(b *testing.B, on bool) (run archiveRun) {
 	c, seed := rig.UpWith(b, options), Seed(b, StateBytes())
 	s := Deploy(c, spec, seed, costSite)
 	deployed := time.Now()
-	s.Await("the first base", func(now status.Service) bool { return !on || now.Archive != nil && !now.Archive.Incomplete })
+	s.Await("a base", func(now status.Service) bool { return !on || now.Archive != nil && !now.Archive.Incomplete })
 	baseDelay, baseBytes, primary := time.Since(deployed), store.uploaded.Load(), s.Primary()
 	awaitIndex(c, primary)
 
@@ -109,7 +109,8 @@ func loseAndRestore(b *testing.B, table *Table, s *rig.Service, options devclust
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
 	clients, err := load.Start(ctx, load.Config{
-		Gateways: old.Gateways(), Host: s.Name, Path: filepath.Join(b.TempDir(), "record"), Demand: peakOfDay(), Mix: dayMix(),
+		Gateways: old.Gateways(), Host: s.Name, Path: filepath.Join(b.TempDir(), "record"),
+		Demand: peakOfDay(), Mix: dayMix(),
 	})
 	must(b, err)
 	nodes := old.Nodes()
@@ -205,7 +206,8 @@ func (s *s3Server) measure(b *testing.B, table *Table, clients *load.Run) float6
 	length, bytes, writes := Length(6*time.Minute), s.uploaded.Load(), clients.Writes()
 	Hold(b, length)
 	bytes, writes = s.uploaded.Load()-bytes, clients.Writes()-writes
-	table.Notef("conditions", "%v, %s, %.0f writes a second", length, machineConditions(), float64(writes)/length.Seconds())
+	table.Notef("conditions", "%v, %s, %.0f writes a second",
+		length, machineConditions(), float64(writes)/length.Seconds())
 	table.Notef("uploaded for each write", "%.0f bytes", float64(bytes)/float64(writes))
 	return float64(bytes) / float64(writes)
 }

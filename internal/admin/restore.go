@@ -46,6 +46,8 @@ type Restoration struct {
 type Restored struct {
 	Deployed
 	From Moment `json:"from"`
+	// StoppedAt is, for a restore in place, when the replaced service stopped. A restore to that time undoes this one.
+	StoppedAt time.Time `json:"stopped_at,omitzero"`
 	// Warning says what Force has passed over.
 	Warning string `json:"warning,omitempty"`
 }
@@ -57,13 +59,14 @@ type restoration struct {
 	r        *http.Request
 	progress func(operator.Progress)
 
-	moment   *restore.Moment
-	declared spec.Spec
-	owner    id.Tenant
-	staged   *member.Staged
-	history  release.History
-	ledger   *ledger.Ledger
-	warning  string
+	moment    *restore.Moment
+	declared  spec.Spec
+	owner     id.Tenant
+	staged    *member.Staged
+	history   release.History
+	ledger    *ledger.Ledger
+	warning   string
+	stoppedAt time.Time
 }
 
 func (a archives) restore(r *http.Request, progress func(operator.Progress)) (Restored, error) {
@@ -88,7 +91,7 @@ func (a archives) restore(r *http.Request, progress func(operator.Progress)) (Re
 		finish = x.create
 	}
 	deployed, err := finish(r.Context())
-	return Restored{deployed, x.describe(x.moment, x.Moment.At), x.warning}, err
+	return Restored{deployed, x.describe(x.moment, x.Moment.At), x.stoppedAt, x.warning}, err
 }
 
 // check refuses all that it can before any work is done.
@@ -215,6 +218,7 @@ func (x *restoration) replace(ctx context.Context) (Deployed, error) {
 	if err := x.stopOld(steady, old.ID); err != nil {
 		return Deployed{}, err
 	}
+	x.stoppedAt = time.Now()
 	if err = x.ledger.ExpireStamps(); err == nil {
 		err = x.staged.Finish(history)
 	}

@@ -95,13 +95,7 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 			return err
 		}
 	}
-	began := time.Now()
-	if err := runRestoration(cmd, client, name, chosen, request); err != nil || request.Replaces == 0 {
-		return err
-	}
-	note(cmd, "`driftwell restore %s --at %s` undoes this. The replaced copies take disk until `driftwell purge %[1]s`.",
-		name, archive.FormatTime(began))
-	return nil
+	return runRestoration(cmd, client, name, chosen, request)
 }
 
 func rehearse(cmd *cobra.Command, client *admin.Client, name string, source admin.ArchiveSource, m admin.Moment) error {
@@ -135,6 +129,10 @@ func runRestoration(cmd *cobra.Command, client *admin.Client, name string, m adm
 	}
 	if restored.Warning != "" {
 		note(cmd, "%s", printable(restored.Warning))
+	}
+	if !restored.StoppedAt.IsZero() {
+		defer note(cmd, "`driftwell restore %s --at %s` undoes this. The replaced copies take disk until "+
+			"`driftwell purge %[1]s`.", name, archive.FormatTime(restored.StoppedAt))
 	}
 	if m.Quiet && !restored.From.Quiet { // Only now is that known of the present.
 		note(cmd, unquietTime)

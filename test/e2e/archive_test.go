@@ -81,7 +81,6 @@ func TestAServiceIsRestoredInPlaceAcrossADeploy(t *testing.T) {
 	second := c.Rebuilt(first, "second").WithEnv(apps.EnvSchema, "2")
 	withStdin(c, "PASSWORD="+stem+"2", deployArgs(c, second, "--secrets", "-")...)
 	book("201", "later")
-	beforeRestore := thisMoment()
 
 	expectFailure(c, []string{"restore", s.Name, "--at", then}, "release 1", "nothing was changed", "--yes")
 	expectFailure(c, []string{"restore", s.Name, "--at", "24h", "--yes"}, "not in the archive", "begins at")
@@ -103,7 +102,7 @@ func TestAServiceIsRestoredInPlaceAcrossADeploy(t *testing.T) {
 	book("201", "meanwhile")
 	s.Await("the replaced state to be set aside", func(now status.Service) bool { return len(now.SetAsideAt) >= 2 })
 
-	c.Run("restore", s.Name, "--at", beforeRestore, "--yes")
+	c.Run("restore", s.Name, "--at", restored.StoppedAt.Format(time.RFC3339Nano), "--yes")
 	if expectSchema(s, "2"); countBookings(s, "paris-1", 1) != 3 || book("201", "late").Body != late.Body {
 		t.Error("the restore was not undone")
 	}

@@ -24,10 +24,10 @@ import (
 
 var (
 	moments      = flag.Int("moments", 4, "how many random moments of each run to restore")
-	withPostgres = flag.Bool("postgres", false, "also restore a service with PostgreSQL, whose image takes a while to build")
+	withPostgres = flag.Bool("postgres", false, "also restore a service with PostgreSQL, whose image is slow to build")
 )
 
-// handoffSlack is how late a replica may date the last cuts of a primary that has died: the time that they took to reach it.
+// handoffSlack is how late a replica may date the last cuts of a primary that has died, for their trip to it.
 const handoffSlack = 100 * time.Millisecond
 
 // Clients write through failovers, moves and deploys. Each restore must then match their record.
@@ -86,10 +86,10 @@ func restoreRandomMoments(t *testing.T, spec rig.Spec) {
 		c.Must(c.Start(t.Context(), primary))
 	}
 	for upset, release := 0, 1; upset < *perRound; upset++ {
-		switch r.awaitWrites(100 + rng.IntN(300)); {
-		case upset%3 == 0:
+		switch r.awaitWrites(100 + rng.IntN(300)); upset % 3 {
+		case 0:
 			crash([]func(context.Context, string) error{c.Kill, c.PowerOff}[rng.IntN(2)])
-		case upset%3 == 1:
+		case 1:
 			c.Run("move", r.Name, "--primary", sites[rng.IntN(len(sites))])
 		default:
 			release++
@@ -209,11 +209,14 @@ func (r *registrar) checkRestore(name string, at time.Time) admin.Moment {
 	if found != len(rows) {
 		t.Fatalf("the restore to %v has %d rows that nobody wrote", at, len(rows)-found)
 	}
-	if w := lastKept; w.key != "" && s.Expect("200", "rome-1", "POST /", w.key, "Idempotency-Key", w.key).Body != w.number {
+	retry := func(outcome, key string) string {
+		return s.Expect(outcome, "rome-1", "POST /", key, "Idempotency-Key", key).Body
+	}
+	if w := lastKept; w.key != "" && retry("200", w.key) != w.number {
 		t.Fatalf("%+v has run again", w)
 	}
 	if w := firstUndone; w.key != "" {
-		s.Expect("409 rolled-back", "rome-1", "POST /", w.key, "Idempotency-Key", w.key)
+		retry("409 rolled-back", w.key)
 	}
 	c.Run("delete", name)
 	c.Run("archive", "erase", name)
