@@ -68,7 +68,7 @@ func TestNoRepeatedFlagIsDropped(t *testing.T) {
 		}
 	}
 	for _, line := range []string{
-		"init $DIR/shop.tar --port 80 --port 81", "init --compose a.yaml --compose b.yaml",
+		"init $DIR/shop.tar --port 80 --port 81", "init --compose a.yaml --name a --name b",
 		"init --compose a.yaml --image web=a --image db=b,web=c", "deploy a.yaml --secrets a.env --secrets b.env",
 		"deploy a.yaml --import a --import b", "--config a.yaml list --config b.yaml",
 	} {
