@@ -98,7 +98,7 @@ func (k changeKind) report(table *Table, after span, record *load.Record) {
 			if at < stop.from+shown*step {
 				fmt.Printf(" %.0f/%.0f", finiteMillis(spread.P50), finiteMillis(spread.P99))
 			}
-			if spread.P99 > usual.P99+margin {
+			if spread.P99 > min(usual.P99, margin)+margin { // A span that began in an overload sets no standard.
 				normalAt = max(normalAt, at+step)
 			}
 		}

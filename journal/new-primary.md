@@ -31,6 +31,19 @@ Each rule has a test, and none has been measured under load.
 
 The planner's move is abandoned after 30 s of the first two. A node that cannot keep up as a replica would do worse as the primary.
 
+They do not delay a sound target. With `-state-mib 1024 -length 4s -move-level linearizable`, three runs of each in turn, the handover began 150 to 177 ms after the
+command both before and after. Other changes lie between the two, and the host was noisier in the runs before, so the table credits nothing.
+
+| | Before | After |
+|---|---|---|
+| Handover: writes stop, ms | 99, 156, 169 | 143, 127, 117 |
+| Waits are normal, ms after that | 151, 1,094, 331 | 107, 123, 133 |
+| Refused | 0 | 0 |
+| Failover: writes stop, ms | 659, 742, 696 | 674, 638, **731** |
+| Waits are normal, ms after that | 1,841, overloaded beforehand, 2,054 | 1,576, 1,862, 1,519 |
+
+These elections came after the whole peer timeout, probably because the nodes were too young for their links to count as steady.
+
 ## The price of a restart
 
 A move's cost was known only afterwards, only for a busy service, and was capped at 2 s for each request a second. So one visitor could restart an app that takes 30 s.

@@ -158,6 +158,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Failovers and moves
 
+- **Between sites 10 ms apart a handover stops writes for 94 to 169 ms, where the target is 70.** Most of that is the app's own stop and start ([figures](new-primary.md)). The rules for busy targets have not been measured under load, nor at 8 GiB.
+- An app with sidecars, `scratch` or several state directories is [not started early](early-start.md).
 - **A clean stop fails clients (P54) if what the app saves as it stops takes longer than they wait to reach the next primary:** `TestACleanStopFailsNoClientThoughADumpCrossesNarrowLinks`. [No primary may start without it](bugs/a-stop-sent-a-dump-many-times.md).
 - **A site that is lost just as a vote passes between two of its nodes stops the service:** `TestAGroupOutlivesASiteWithinWhichAVoteIsPassing`. [No order of single changes avoids that](bugs/two-voters-stayed-at-one-site.md). To try: joint consensus.
   The two votes can also stay until the catalog returns, if a new primary knows of too old a record to take either away, or the one that could go is a primary that cannot hand over. `status` then says that the service is not redundant.
