@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"testing"
+	"testing/iotest"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
@@ -62,6 +64,31 @@ func TestALargeAnswerTakesOneTrip(t *testing.T) {
 			answer.Close()
 			testkit.Must(Forward(t.Context(), c.Mesh("a"), near, "b", sampleRequest())).Close() // unread
 			owed.Await(t.Context(), t.Context())
+		}
+	}
+}
+
+type recordedConn struct {
+	pipeConn
+	source io.Reader
+}
+
+func (r recordedConn) Read(p []byte) (int, error) { return r.source.Read(p) }
+func (recordedConn) Close() error                 { return nil }
+
+func TestAllThatAStreamReleasedArrivesHoweverItEnds(t *testing.T) {
+	c, spool, data := peertest.New(t, "a", "b"), newSpool(t, SpoolConfig{}), noise(200<<10)
+	for _, end := range []error{io.EOF, errors.New("the primary has moved")} {
+		Register(c.Mesh("b"), spool, serverFunc(func(context.Context, *Request) (*Answer, error) {
+			source := io.MultiReader(bytes.NewReader(data), iotest.ErrReader(end))
+			return &Answer{Status: http.StatusSwitchingProtocols, Stream: recordedConn{source: source}}, nil
+		}))
+		for range 20 {
+			answer := testkit.Must(Forward(t.Context(), c.Mesh("a"), spool, "b", sampleRequest()))
+			got, err := io.ReadAll(answer.Stream)
+			if answer.Close(); !bytes.Equal(got, data) || (err == nil) != errors.Is(end, io.EOF) {
+				t.Fatalf("a stream that ended with %v gave %d bytes and %v", end, len(got), err)
+			}
 		}
 	}
 }

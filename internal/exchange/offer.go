@@ -5,6 +5,9 @@ package exchange
 import (
 	"context"
 	"io"
+	"net"
+	"sync"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -37,32 +40,56 @@ func (e *endpoint) offer(ctx context.Context, to sender, p parkedAnswer) bool {
 	if err != nil {
 		return false
 	}
+	end := &offeredEnd{Stream: transport}
+	end.gateway, end.left = context.WithCancel(context.Background())
 	go func() {
+		defer end.finish() // which is how the gateway hears of any error
 		defer p.close()
-		defer func() { _ = transport.Close() }() // which is how the gateway hears of any error
-		gateway, left := context.WithCancel(context.Background())
-		defer left()
-		watched := watchedEnd{transport, left}
 		if p.answer.Stream != nil {
-			_ = p.sendStream(gateway, stream.NewSendingLink(watched))
+			_ = p.sendStream(end.gateway, stream.NewSendingLink(end))
 			return
 		}
-		go func() { _, _ = io.Copy(io.Discard, watched) }()
-		_ = p.sendBody(gateway, watched)
+		go func() { _, _ = io.Copy(io.Discard, end) }()
+		_ = p.sendBody(end.gateway, end)
 	}()
 	return true
 }
 
-// watchedEnd calls left when a read finds that the other end has been closed.
-type watchedEnd struct {
-	io.ReadWriteCloser
-	left func()
+// offeredEnd is the member's end of a stream that it has opened.
+type offeredEnd struct {
+	*peer.Stream
+	// gateway ends when a read finds that the other end has been closed.
+	gateway context.Context
+	left    context.CancelFunc
+
+	writing  sync.Mutex
+	finished bool
 }
 
-func (w watchedEnd) Read(p []byte) (int, error) {
-	n, err := w.ReadWriteCloser.Read(p)
+func (o *offeredEnd) Read(p []byte) (int, error) {
+	n, err := o.Stream.Read(p)
 	if err != nil {
-		w.left()
+		o.left()
 	}
 	return n, err
+}
+
+func (o *offeredEnd) Write(p []byte) (int, error) {
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	if o.finished { // A write after the end would abort the stream.
+		return 0, net.ErrClosed
+	}
+	return o.Stream.Write(p)
+}
+
+// finish gives what was written time to arrive. To close the stream at once would drop that.
+func (o *offeredEnd) finish() {
+	defer time.AfterFunc(parkFor, func() { _ = o.Close(); o.left() }).Stop()
+	o.writing.Lock()
+	o.finished = true
+	_ = o.CloseWrite() // If the stream has failed, so has its read.
+	o.writing.Unlock()
+	<-o.gateway.Done()
+	_ = o.Close()
 }
