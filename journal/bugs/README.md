@@ -378,3 +378,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Converting a Compose file dropped workers, `init` and parts of health checks](compose-dropped-workers-and-settings.md)
 - [A move left the primary without a near voter](a-move-left-the-primary-without-a-near-voter.md)
 - [The planner forgot a swing that went on](the-planner-forgot-a-swing-that-went-on.md)
+- [The write log dropped a true writeback, and a cut lacked a finished write](the-write-log-dropped-a-true-writeback.md)

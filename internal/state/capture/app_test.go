@@ -243,6 +243,8 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 			_, _, err = unix.Syscall(unix.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(page))), 1)
 		}
 		return err
+	case "io_submit":
+		return submitWrite(fd, c.data())
 	case "writev":
 		_, err := unix.Writev(fd, [][]byte{c.data(), c.data()})
 		return err

@@ -51,6 +51,12 @@ func (f *loggedFile) confirm(offset int64, length int) {
 	}
 }
 
+// mayExcuse reports whether the view has every call that can have gone into a writeback of a file, so that one which
+// differs must be the older. A call that is running may end opaque, and have written anywhere.
+func (l *writeLog) mayExcuse(f *loggedFile) bool {
+	return f.logged && f.running == 0 && !l.fs.opts.CompareWriteLog && l.log.Err() == nil
+}
+
 // excuse reports whether a writeback differs only in blocks that the log has just written. Those stay unconfirmed.
 func (f *loggedFile) excuse(offset int64, theirs, ours []byte) bool {
 	if len(theirs) != len(ours) || offset%volume.BlockSize != 0 {
@@ -109,13 +115,12 @@ func (l *writeLog) raiseDoubts() {
 // hasBytes reports whether a writeback would change nothing in a logged file. If not, the view must take it.
 func (l *writeLog) hasBytes(inode volume.Inode, data []byte, offset int64) bool {
 	has := l.judge(inode, func(f *loggedFile, d *dispute) bool {
-		clearOfCalls := func() bool { return f.running == 0 || offset+int64(len(data)) <= f.from || f.to <= offset }
 		if f.logged {
-			if l.readUntil(clearOfCalls, callSpin); !f.logged {
+			if l.readUntil(func() bool { return f.running == 0 }, callSpin); !f.logged {
 				return false
 			}
 		}
-		if !clearOfCalls() {
+		if underCall := f.running > 0 && f.from < offset+int64(len(data)) && offset < f.to; underCall {
 			return false // The pages would be clean, and no writeback could correct what the log is about to say.
 		}
 		l.ours = slices.Grow(l.ours[:0], len(data))[:len(data)]
@@ -124,7 +129,7 @@ func (l *writeLog) hasBytes(inode volume.Inode, data []byte, offset int64) bool 
 			f.confirm(offset, len(data))
 			return true
 		}
-		if lenient := f.logged && !l.fs.opts.CompareWriteLog; err == nil && lenient && f.excuse(offset, data, l.ours[:n]) {
+		if err == nil && l.mayExcuse(f) && f.excuse(offset, data, l.ours[:n]) {
 			return true
 		}
 		d.noteBytes(offset, bytes.Clone(l.ours[:n]), len(data))
