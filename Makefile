@@ -205,7 +205,7 @@ placesim-days: setup
 
 ### Benchmarks, which take BENCHFLAGS
 .PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-files bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
-.PHONY: bench-archive bench-against bench-large bench-failover bench-slow-start bench-neighbour bench-examples bench-fleet bench-fleet-simulated bench-streams bench-queue
+.PHONY: bench-archive bench-against bench-large bench-failover bench-slow-start bench-neighbour bench-examples bench-pages bench-fleet bench-fleet-simulated bench-streams bench-queue
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
 RUNS ?= 1
@@ -314,7 +314,11 @@ bench-neighbour: can-run
 
 ## bench-examples: what replication costs other people's apps
 bench-examples: example-images
-	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench . -benchtime 1x
+	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench Overhead -benchtime 1x
+
+## bench-pages: whole pages of three apps in Chromium, from another continent (5 minutes)
+bench-pages: example-images
+	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench Pages -benchtime 1x
 
 ## bench-fleet: 5,000 tenants on 10 and on 70 nodes (long, and for a large machine; docs/fleet.md has smaller sizes)
 bench-fleet: can-run
@@ -329,7 +333,7 @@ bench-fleet-simulated: setup
 
 example-images:
 	@scripts/setup --examples
-	go run ./test/cmd/mkimage rails webdis dokuwiki miniflux postgres pocketbase node-red wordpress mariadb
+	go run ./test/cmd/mkimage rails webdis django dokuwiki miniflux postgres pocketbase node-red wordpress mariadb
 
 setup:
 	@scripts/setup

@@ -1,5 +1,9 @@
-# What `driftwell check` sends. Saving a page takes a token from the wiki's HTML, so the only write is a login.
+# What `driftwell check` sends. The editor's page gives the token that a save needs, and {n} is a new number each time.
 - request: POST /dokuwiki/doku.php
-  headers: {Content-Type: application/x-www-form-urlencoded}
-  body: do=login&u=admin&p=change-me-please
+  form: /dokuwiki/doku.php?do=login
+  body: u=admin&p=change-me-please
+  once: true
+- request: POST /dokuwiki/doku.php
+  form: /dokuwiki/doku.php?id=start&do=edit
+  body: wikitext=Note+{n}&summary=&do[save]=1
 - request: GET /dokuwiki/doku.php?id=start

@@ -7,3 +7,4 @@
   body: '{"email": "user-{n}@example.com", "password": "change-me-please", "passwordConfirm": "change-me-please"}'
 - request: GET /api/collections/users/records?sort=-created
   headers: {Authorization: "{token}"}
+- request: GET /_/ # the dashboard, whose files can be static

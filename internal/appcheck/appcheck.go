@@ -21,6 +21,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
@@ -85,6 +86,10 @@ type Report struct {
 	Readers spec.Readers `json:"recommended_readers"`
 	// Disposable, if set, must go into the spec with it. The findings are about the spec as it is.
 	Disposable []string `json:"recommended_disposable,omitempty"`
+	// Reads are routes that the spec could add. One without a level is to have the service's.
+	Reads []spec.Read `json:"recommended_reads,omitempty"`
+	// KeepAlive says that the app's server did all that `keep_alive: true` vouches for.
+	KeepAlive bool `json:"recommended_keep_alive"`
 	// Notes are about the samples, not the app.
 	Notes []string `json:"notes"`
 }
@@ -136,6 +141,8 @@ type trial struct {
 	first []*answer
 	// changed has what a second instance changed as it started, or in order to read.
 	changed []capture.Tampering
+	// readsChange is set if a sample read changes files each time, even one that the spec calls a write.
+	readsChange bool
 }
 
 // Run tries the app. An error means that the trial could not be held.
@@ -160,7 +167,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 		return again.Finding(q).Outcome.worseThan(t.Finding(q).Outcome)
 	})
 	if lostNothing && again.Readers != spec.ReadersNone {
-		t.Readers, t.Disposable = again.Readers, cfg.Spec.Disposable
+		t.Readers, t.Disposable, t.Reads = again.Readers, cfg.Spec.Disposable, again.Reads
 		*t.Finding(PureReads) = *again.Finding(PureReads) // No data is at stake in what reads do to those files.
 	}
 	return &t.Report, nil
@@ -172,8 +179,17 @@ func (t *trial) mayBeDisposable() (names []string) {
 	if !slices.Contains(t.shown, true) || slices.Contains(t.excused, true) || t.MayLoseData() {
 		return nil
 	}
+	mapped := slices.Clone(t.cfg.Spec.Disposable)
+	for _, change := range t.changed {
+		if change.Stored() {
+			mapped = append(mapped, path.Base(change.Path))
+		}
+	}
 	for _, change := range t.changed {
 		name := path.Base(change.Path)
+		if capture.IsCompanion(name, mapped) { // It may hold data that no sample shows, and needs no excuse while empty.
+			continue
+		}
 		if change.Named || slices.Contains(t.cfg.Spec.Disposable, name) {
 			return nil
 		}
@@ -206,7 +222,9 @@ func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
 	}
 	defer func() { err = errors.Join(err, t.close()) }()
 
-	for _, step := range []func(context.Context) error{t.tryWrites, t.tryReads, t.tryRestart, t.tryCrashes, t.concludeSnapshots, t.concludeLive} {
+	for _, step := range []func(context.Context) error{
+		t.tryWrites, t.tryReads, t.trySettings, t.tryRestart, t.tryCrashes, t.concludeSnapshots, t.concludeLive,
+	} {
 		err := step(ctx)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
@@ -220,6 +238,26 @@ func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
 	}
 	t.Readers = t.recommend()
 	return t, nil
+}
+
+// trySettings finds what else the spec could say. It asks a fresh process, since it sends more than the samples.
+func (t *trial) trySettings(ctx context.Context) error {
+	now, err := t.cut(ctx, true)
+	if err != nil {
+		return err
+	}
+	defer now.Close()
+	if len(t.cfg.Spec.Reads) == 0 && !t.readsChange && !slices.Contains(t.cfg.Spec.Writes, "GET /") {
+		t.Reads = []spec.Read{{Match: "GET /"}}
+	}
+	return t.withSuccessor(ctx, now, asReader, func(next *successor) error {
+		patterns, err := t.findStatic(next.App)
+		for _, pattern := range patterns {
+			t.Reads = append(t.Reads, spec.Read{Match: pattern, Consistency: consistency.Static})
+		}
+		t.KeepAlive = t.suitsKeepAlive(ctx, next.App)
+		return err
+	})
 }
 
 // abandon ends a trial whose app cannot be started again, as all else depends on that.

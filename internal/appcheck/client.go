@@ -12,6 +12,7 @@ import (
 	"unicode"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/replica/app"
 )
 
 const (
@@ -21,14 +22,15 @@ const (
 	plainAnswerName = "answer"
 	// forgedValue is a cookie or a token that no app has issued.
 	forgedValue = "unknown"
+	formType    = "application/x-www-form-urlencoded"
 )
 
-var placeholder = regexp.MustCompile(`\{\w+\}`)
+var placeholder = regexp.MustCompile(`\{[\w-]+\}`)
 
 // client makes requests of samples. Like a real one, it keeps what the answers to its writes give it.
 type client struct {
 	cookies map[string]string
-	// values holds the fields of JSON answers, by name.
+	// values holds the fields of JSON answers and of the pages with forms, by name.
 	values map[string]string
 	// stranger replaces whatever could be a credential: cookies, and the values in headers and queries.
 	stranger bool
@@ -49,15 +51,21 @@ func (c client) build(s Sample, n int) *exchange.Request {
 				return strconv.Itoa(n)
 			} else if value, known := c.values[name]; known {
 				return encode(value)
+			} else if value, known := c.cookies[name]; known {
+				return encode(value)
 			}
 			return match
 		})
 	}
 	method, uri, _ := strings.Cut(s.Request, " ")
 	path, query, hasQuery := strings.Cut(uri, "?")
+	encodeBody := func(value string) string { return value }
+	if s.isForm() {
+		encodeBody = url.QueryEscape
+	}
 	req := &exchange.Request{
 		Method: method, URI: fill(path, url.PathEscape), Host: "localhost", Header: http.Header{},
-		Body: exchange.NewBody([]byte(fill(s.Body, func(value string) string { return value }))),
+		Body: exchange.NewBody([]byte(fill(s.Body, encodeBody))),
 	}
 	if hasQuery {
 		req.URI += "?" + fill(query, func(value string) string { return url.QueryEscape(c.credential(value)) })
@@ -77,6 +85,61 @@ func (c client) build(s Sample, n int) *exchange.Request {
 	return req
 }
 
+// clone returns a client that another goroutine may use.
+func (c client) clone() client {
+	return client{cookies: maps.Clone(c.cookies), values: maps.Clone(c.values), stranger: c.stranger}
+}
+
+// send leaves the client as it was.
+func (c client) send(a *app.App, s Sample, n int) *answer {
+	reply, err := a.Do(c.build(s, n))
+	return newAnswer(s, reply, err)
+}
+
+// submit sends a write as a browser would, from the page with its form if it has one.
+func (c client) submit(a *app.App, s Sample, n int) *answer {
+	if s.Form != "" {
+		s = c.loadForm(a, s, n)
+	}
+	reply := c.send(a, s, n)
+	c.remember(reply)
+	return reply
+}
+
+// loadForm returns the sample with what its page adds to it.
+func (c client) loadForm(a *app.App, s Sample, n int) Sample {
+	visit := Sample{Request: "GET " + s.Form, Headers: s.Headers}
+	page := c.send(a, visit, n)
+	c.remember(page)
+	for tag, attributes := range tags(page.body) {
+		if tag == "input" || tag == "meta" {
+			c.rememberValue(attributes["name"], attributes["value"]+attributes["content"])
+		}
+	}
+	from := c.build(visit, n)
+	headers := map[string]string{"Origin": "http://" + from.Host, "Referer": "http://" + from.Host + from.URI}
+	if s.isForm() {
+		filled, _ := url.ParseQuery(s.Body) // What is malformed is for the app to judge.
+		headers["Content-Type"] = formType
+		s.Body = strings.Trim(hiddenFields(page.body, filled).Encode()+"&"+s.Body, "&")
+	}
+	for name, value := range s.Headers {
+		headers[http.CanonicalHeaderKey(name)] = value
+	}
+	s.Headers = headers
+	return s
+}
+
+// isForm reports whether a sample's body is encoded as a browser encodes a form.
+func (s Sample) isForm() bool {
+	for name, value := range s.Headers {
+		if strings.EqualFold(name, "Content-Type") {
+			return strings.HasPrefix(value, formType)
+		}
+	}
+	return s.Form != ""
+}
+
 func (c client) credential(value string) string {
 	if c.stranger {
 		return forgedValue
@@ -86,7 +149,7 @@ func (c client) credential(value string) string {
 
 // remember keeps the cookies of the answer to a write, and its values if it succeeded.
 func (c client) remember(a *answer) {
-	for _, cookie := range a.cookies {
+	for _, cookie := range (&http.Response{Header: a.header}).Cookies() {
 		if c.cookies[cookie.Name] = cookie.Value; cookie.MaxAge < 0 {
 			delete(c.cookies, cookie.Name)
 		}
@@ -94,7 +157,7 @@ func (c client) remember(a *answer) {
 	if a.status >= http.StatusBadRequest {
 		return
 	}
-	body := strings.TrimSpace(strings.Join(a.words, ""))
+	body := strings.TrimSpace(a.body)
 	decoder := json.NewDecoder(strings.NewReader(body))
 	decoder.UseNumber()
 	var parsed any

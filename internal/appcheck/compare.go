@@ -17,9 +17,10 @@ var word = regexp.MustCompile(`[^\s"',;<>{}\[\]()]+|(?s:.)`)
 
 // answer is what an app said to a sample. Its status is zero if it said nothing.
 type answer struct {
-	status  int
-	words   []string
-	cookies []*http.Cookie
+	status int
+	words  []string
+	header http.Header
+	body   string
 }
 
 func newAnswer(s Sample, a *exchange.Answer, err error) *answer {
@@ -34,7 +35,7 @@ func newAnswer(s Sample, a *exchange.Answer, err error) *answer {
 	case s.health:
 		return &answer{status: a.Status}
 	}
-	return &answer{a.Status, word.FindAllString(string(body), -1), (&http.Response{Header: a.Header}).Cookies()}
+	return &answer{status: a.Status, words: word.FindAllString(string(body), -1), header: a.Header, body: string(body)}
 }
 
 func (a *answer) broken() bool { return a.status == 0 || a.status >= 500 }

@@ -79,10 +79,11 @@ func (t *trial) interruptWrites(ctx context.Context, atEach func()) (moments []*
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer stop()
+	sender := t.client.clone()
 	writer.Go(func() {
 		for n := t.round + 1; writing.Err() == nil; n++ {
 			for _, write := range t.writes {
-				t.send(t.primary, write, n)
+				sender.submit(t.primary, write, n)
 			}
 		}
 	})

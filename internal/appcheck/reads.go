@@ -71,12 +71,13 @@ func (t *trial) tryRead(next *successor, read Sample) error {
 	var changes [2]*capture.Tampering
 	for i := range changes {
 		var err error
-		if changes[i], err = t.changeDuring(next, func() { t.send(next.App, read, 1) }); err != nil {
+		if changes[i], err = t.changeDuring(next, func() { t.client.send(next.App, read, 1) }); err != nil {
 			return err
 		}
 	}
 	switch {
 	case changes[1] != nil:
+		t.readsChange = true
 		t.find(SnapshotReaders, Failed, fmt.Sprintf("On %s a second instance %s, so a reader could not answer it.", read.Request, changes[1]))
 		if len(t.cfg.Spec.Reads) > 0 { // otherwise the spec calls it a write
 			t.find(PureReads, Failed, fmt.Sprintf("On %s the app %s, and such a change may be lost or repeated. "+

@@ -20,6 +20,10 @@ type Sample struct {
 	Request string            `yaml:"request"`
 	Headers map[string]string `yaml:"headers"`
 	Body    string            `yaml:"body"`
+	// Form is the path of a page to load before a write. The hidden fields of its form are added to the body.
+	Form string `yaml:"form"`
+	// Once marks a write, such as a login, that is sent before all the others and not again.
+	Once bool `yaml:"once"`
 
 	// health marks the spec's health path, whose body may well tell the time.
 	health bool
@@ -48,6 +52,9 @@ func ParseSamples(text []byte) (samples []Sample, err error) {
 func (s Sample) parse() (*http.Request, error) {
 	if !requestLine.MatchString(s.Request) {
 		return nil, fmt.Errorf(`%q is not a method and a path, such as "GET /notes"`, s.Request)
+	}
+	if s.Form != "" && !requestLine.MatchString("GET "+s.Form) {
+		return nil, fmt.Errorf("the form %q is not a path, such as /login", s.Form)
 	}
 	req := client{}.build(s, 0)
 	parsed, err := http.NewRequest(req.Method, "http://localhost"+req.URI, nil)
@@ -96,6 +103,9 @@ func classify(s spec.Spec, samples []Sample) (reads, writes []Sample, err error)
 		req, err := sample.parse()
 		if err != nil {
 			return nil, nil, err
+		}
+		if sample.Once {
+			continue
 		}
 		// An app whose spec has no reads is still asked to show what it has stored.
 		if !router.Route(req).Write || len(s.Reads) == 0 && req.Method == http.MethodGet {

@@ -3,6 +3,7 @@ package appcheck
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/spec"
@@ -38,8 +39,14 @@ func (t *trial) excuse(i int, write Sample, s sighting) bool {
 
 // treatedAsStranger reports whether the fresh process answered as the primary does to forged credentials.
 func (t *trial) treatedAsStranger(read Sample, s sighting) bool {
-	reply, err := t.primary.Do(t.client.asStranger().build(read, 1))
-	stranger := newAnswer(read, reply, err)
+	own, forged := t.client.build(read, 1), t.client.asStranger().build(read, 1)
+	if own.URI == forged.URI && maps.EqualFunc(own.Header, forged.Header, slices.Equal) {
+		return false // The read has no credentials.
+	}
+	stranger := t.client.asStranger().send(t.primary, read, 1)
+	if s.noise.differ(stranger, t.client.send(t.primary, read, 1)) == nil {
+		return false // The user now gets the same, as when a job has finished an index.
+	}
 	if stranger.status != s.primary.status {
 		return stranger.status == s.fresh.status
 	}

@@ -273,8 +273,3 @@ func listFiles(view *volume.View) (map[string]volume.Inode, error) {
 	}
 	return files, walk(volume.RootInode, "")
 }
-
-func (s *stage) send(a *app.App, sample Sample, n int) *answer {
-	reply, err := a.Do(s.client.build(sample, n))
-	return newAnswer(sample, reply, err)
-}

@@ -50,6 +50,9 @@ func tryWith(t *testing.T, change func(*spec.Spec), a images.App, argument, heal
 	if err := os.WriteFile(filepath.Join(root, "app"), testkit.Must(os.ReadFile(testkit.Must(build.(func() (string, error))()))), 0o755); err != nil {
 		t.Fatal(err)
 	}
+	if argument == "site" {
+		addSite(t, root)
+	}
 	s := spec.Default()
 	s.Name, s.Port, s.State, s.Health, s.Readers = "test", 8080, spec.Paths{"/data"}, health, spec.ReadersLive
 	s.Reads = []spec.Read{{Match: "GET /", Consistency: s.Consistency}}
@@ -207,6 +210,13 @@ func TestDisposableFilesAreOfferedOnlyIfTheyHoldNoData(t *testing.T) {
 	t.Run("none is declared", func(t *testing.T) {
 		report := testkit.Must(tryWith(t, declare(), images.Quaystall, "serve", "/healthz", samples))
 		if !report.Any(appcheck.Failed) || report.Readers != spec.ReadersLive || !slices.Equal(report.Disposable, []string{"quaystall.db-shm"}) {
+			t.Errorf("got %+v", report)
+		}
+	})
+	t.Run("the database is opened for each request", func(t *testing.T) {
+		env := []string{apps.EnvReopens + "=yes", apps.EnvJournalMode + "=WAL"}
+		report := testkit.Must(tryWith(t, declare(), images.Hostile, "journal", "/healthz", samples, env...))
+		if report.Readers != spec.ReadersLive || !slices.Equal(report.Disposable, []string{"market.db-shm"}) {
 			t.Errorf("got %+v", report)
 		}
 	})

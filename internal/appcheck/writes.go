@@ -32,6 +32,14 @@ func harmless(path string) bool { return statecheck.Disposable(path) || stateche
 
 // tryWrites follows each write from its answer to the files, and on to a reader.
 func (t *trial) tryWrites(ctx context.Context) error {
+	for _, sample := range t.cfg.Samples {
+		if !sample.Once {
+			continue
+		}
+		if err := t.noteReply(sample, t.client.submit(t.primary, sample, 1)); err != nil {
+			return err
+		}
+	}
 	t.readAll(t.primary) // an app may open its store only when it is first asked
 	before, err := t.cut(ctx, true)
 	if err != nil {
@@ -69,16 +77,13 @@ func (t *trial) tryWrite(ctx context.Context, w int, before *volume.View) (after
 	if suspect { // so that a job does not end at just that moment again
 		notify.Sleep(ctx, clockPatience) // the cut sees the end of ctx
 	}
-	reply := t.send(t.primary, write, t.round)
+	reply := t.client.submit(t.primary, write, t.round)
 	if after, err = t.cut(ctx, true); err != nil {
 		return nil, err
 	}
-	if reply.status == 0 {
-		return after, fmt.Errorf("the app answered %s with %s", write.Request, reply.quote(0))
-	} else if reply.status >= http.StatusBadRequest {
-		t.note(fmt.Sprintf("The app turned down the sample write %s, with status %d.", write.Request, reply.status))
+	if err := t.noteReply(write, reply); err != nil {
+		return after, err
 	}
-	t.client.remember(reply)
 	earlier := func() ([]*answer, error) { return t.readFresh(ctx, before, afterAnswer) }
 	seen, err := t.compare(ctx, after, earlier, func() ([]*answer, error) { return t.readLive(ctx) })
 	if err != nil {
@@ -109,6 +114,16 @@ func (t *trial) tryWrite(ctx context.Context, w int, before *volume.View) (after
 		t.compareLive(write, read, r.contradicts(r.others[1]))
 	}
 	return after, nil
+}
+
+// noteReply returns an error if a write got no answer.
+func (t *trial) noteReply(write Sample, reply *answer) error {
+	if reply.status == 0 {
+		return fmt.Errorf("the app answered %s with %s", write.Request, reply.quote(0))
+	} else if reply.status >= http.StatusBadRequest {
+		t.note(fmt.Sprintf("The app turned down the sample write %s, with status %d.", write.Request, reply.status))
+	}
+	return nil
 }
 
 // explainLoss tells data that reaches the files late from data that never does.
@@ -191,7 +206,7 @@ func listPaths(paths []string) string {
 // readAll sends every sample read. In a read the counter is always 1, so it asks for what the first round of writes made.
 func (t *trial) readAll(a *app.App) (answers []*answer) {
 	for _, read := range t.reads {
-		answers = append(answers, t.send(a, read, 1))
+		answers = append(answers, t.client.send(a, read, 1))
 	}
 	return answers
 }

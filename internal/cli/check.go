@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -23,8 +22,8 @@ import (
 const reportColumns = 100
 
 type checkFlags struct {
-	requests, importDir string
-	strict, asJSON      bool
+	requests, importDir   string
+	strict, write, asJSON bool
 }
 
 func newCheckCommand() *cobra.Command {
@@ -34,19 +33,22 @@ func newCheckCommand() *cobra.Command {
 		Short: "Try an image on this machine: is it safe to replicate, and for which readers?",
 		Long: "Run the app that a spec declares against sample requests, and say whether it keeps its data under `state`,\n" +
 			"writes before it answers, survives kill -9, changes files on reads, and which kind of reader it can have.\n" +
-			"It needs root, but no cluster. It exits 1 if anything that the spec relies on fails.\n\n" +
+			"It needs root, but no cluster. It exits 1 if anything that the spec relies on fails or is untested.\n" +
+			"It recommends readers, static routes and keep_alive, and --write puts those in the spec.\n\n" +
 			"The samples are a YAML list, with some writes and some reads that show them. {n} is a new number each time:\n\n" +
 			"  - {request: POST /notes, headers: {Content-Type: text/plain}, body: \"note {n}\"}\n" +
 			"  - {request: GET /notes}\n\n" +
 			"Cookies that the writes get are sent back, and {NAME} is the field NAME of an earlier write's JSON answer.\n" +
-			"So to test sessions, begin with a login.\n\n" +
+			"So to test sessions, begin with a login. `form` names the page whose hidden fields a write needs:\n\n" +
+			"  - {request: POST /login, form: /login, body: user=ada&password=secret, once: true}\n\n" +
 			"Without samples, it guesses from the spec's patterns, and most questions stay untested.",
 		Args: exactArgs("FILE"),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
 	}
 	cmd.Flags().StringVar(&f.requests, "requests", "", "the `file` of sample requests (default: NAME.requests.yaml beside NAME.yaml)")
 	cmd.Flags().StringVar(&f.importDir, "import", "", "start from a copy of the files in this `directory`")
-	cmd.Flags().BoolVar(&f.strict, "strict", false, "also fail if anything that the spec relies on is untested, or has a warning")
+	cmd.Flags().BoolVar(&f.strict, "strict", false, "also fail if anything that the spec relies on has a warning")
+	cmd.Flags().BoolVar(&f.write, "write", false, "put what is recommended into the spec's file")
 	cmd.Flags().BoolVar(&f.asJSON, "json", false, "print JSON")
 	return cmd
 }
@@ -75,7 +77,16 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	report.Notes = append(report.Notes, advice...)
-	return f.conclude(cmd, file.Name, report)
+	offered := newOffer(file, report)
+	verdict := f.conclude(cmd, file.Name, report, offered)
+	if !f.write || len(offered.Content) == 0 {
+		return verdict
+	}
+	if err := offered.writeInto(file); err != nil {
+		return err
+	}
+	note(cmd, "Wrote that into %s. Check it again to try the new spec.", file.path)
+	return verdict
 }
 
 func (f *checkFlags) samples(file specFile) (samples []appcheck.Sample, advice []string, err error) {
@@ -128,13 +139,13 @@ func unpackImage(ctx context.Context, file specFile, dir string) (*image.Image, 
 	return store.Get(digest)
 }
 
-func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *appcheck.Report) (verdict error) {
+func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *appcheck.Report, offered offer) (verdict error) {
 	summary := name + " is safe to replicate as its spec says, as far as the samples reach."
 	switch {
 	case report.Any(appcheck.Failed):
 		verdict = fmt.Errorf("%s is not safe to replicate as its spec says", name)
 	case !report.Any(appcheck.Untested) && !report.Any(appcheck.Warned):
-	case f.strict:
+	case f.strict, report.Any(appcheck.Untested):
 		verdict = fmt.Errorf("%s has not passed all that its spec relies on", name)
 	default:
 		summary = "Nothing failed, but " + name + " has not passed all that its spec relies on."
@@ -158,10 +169,16 @@ func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *appcheck.
 		text.WriteString(wrap(remark, "") + "\n")
 	}
 	fmt.Fprintf(&text, "Recommended: `readers: %s`.\n", report.Readers)
-	if len(report.Disposable) > 0 {
-		names, _ := json.Marshal(report.Disposable) // strings always can be, and JSON is YAML
-		fmt.Fprintf(&text, "That needs this line too:\n\n    disposable: %s\n\n", printable(string(names)))
-		text.WriteString(wrap("A trial in which those files were emptied lost nothing that the samples show. Add the line only if they hold no data.", ""))
+	if len(offered.Content) > 0 {
+		lines, err := yamlOf(offered.Node)
+		if err != nil {
+			return err
+		}
+		text.WriteString("With --write, these lines go into the spec:\n\n")
+		for line := range strings.Lines(lines) {
+			text.WriteString("    " + printable(strings.TrimSuffix(line, "\n")) + "\n")
+		}
+		text.WriteString("\n")
 	}
 	if verdict == nil {
 		text.WriteString(summary + "\n")

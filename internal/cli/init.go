@@ -21,7 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-// starterText leaves every request a write, which is safe whatever the app does.
+// starterText has no readers and keeps the strongest level, since nothing is known of the app.
 const starterText = `# Written by "driftwell init". "driftwell check" tries it on this machine.
 name: %s
 image: %s
@@ -30,16 +30,18 @@ state: %s # the directory that is replicated, or a list of them
 %s
 ` + readsText + `
 # health: /healthz # a path that succeeds once the app is ready
+# outbound: true # without this the app can send no mail, and call no API
+# sleep: never # for an app with timers of its own; an idle one is stopped after 5m
+# stop_grace: 10s # how long the app may take to save and exit
 `
 
+// readsText ends every spec that is drafted.
 const readsText = `
-# Whatever matches no read is a write, and goes to the primary. If no GET changes
-# anything, uncomment these lines, and copies near your users will answer them.
-# "driftwell check" says which kind of reader is right for the app.
-# consistency: session
-# readers: snapshot
-# reads:
-#   - GET /
+# All other requests are writes, whose responses are saved at several sites.
+# "driftwell check --write" adds the readers and the static routes that suit the app.
+reads:
+  - GET /
+# writes: [GET /confirm/] # any GET whose changes must be saved, and made only once
 `
 
 var (
@@ -109,7 +111,8 @@ func newInitCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
-		note(cmd, "Wrote %[1]s. Say in it which requests are reads, and then run `driftwell deploy %[1]s`.", *output)
+		note(cmd, "Wrote %[1]s, in which every GET is a read. Try it with `driftwell check --write %[1]s`, "+
+			"and then run `driftwell deploy %[1]s`.", *output)
 		return nil
 	}
 	return cmd

@@ -37,7 +37,8 @@ func TestInitWritesASpecThatFindsItsImage(t *testing.T) {
 
 	file, err := readSpec("specs/shop.yaml")
 	testkit.Check(t, err)
-	if file.Name != "my-shop" || file.Port != 8080 || file.State.String() != "/var/lib/shop" || file.Command != nil || file.Reads != nil {
+	isImages := file.Name == "my-shop" && file.Port == 8080 && file.State.String() == "/var/lib/shop"
+	if !isImages || file.Command != nil || len(file.Reads) != 1 || file.HasWeakReads() {
 		t.Errorf("the spec is:\n%s", file.text)
 	}
 	if ref := image.Resolve("specs", file.Image); ref != sh.path("My_Shop.tar") {

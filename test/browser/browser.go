@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 )
 
@@ -99,6 +102,33 @@ func (tab *Tab) Eval(expression string) string {
 
 // Visit implements [Page].
 func (tab *Tab) Visit(url string) { tab.Do(chromedp.Navigate(url)) }
+
+// Follow goes to a URL as a link on the page would, and returns once the new page has loaded.
+func (tab *Tab) Follow(url string) {
+	tab.t.Helper()
+	ctx, cancel := context.WithTimeout(tab.ctx, patience)
+	defer cancel()
+	follow := chromedp.Evaluate[string](fmt.Sprintf("location.href = %q", url))
+	anyLoad := func(page.EventLoadEventFired) bool { return true }
+	if _, err := chromedp.Run(ctx, chromedp.WaitEvent(page.LoadEventFired, anyLoad, follow)); err != nil {
+		tab.t.Fatalf("%s: %v", url, err)
+	}
+}
+
+// OnEachPage runs a script in every later page, before the page's own.
+func (tab *Tab) OnEachPage(script string) {
+	tab.Do(command(page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script}))
+}
+
+// EmptyCache leaves the cookies alone.
+func (tab *Tab) EmptyCache() { tab.Do(command(network.ClearBrowserCache, cdp.Empty{})) }
+
+func command[Params, Result any](c cdp.Command[Params, Result], params Params) chromedp.Action[chromedp.Void] {
+	return chromedp.Func(func(ctx context.Context, target *chromedp.Target) error {
+		_, err := cdp.Call(ctx, target, c, params)
+		return err
+	})
+}
 
 // Resolve implements [Page].
 func (tab *Tab) Resolve(expression string) string {

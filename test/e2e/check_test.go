@@ -32,7 +32,8 @@ func TestCheckNeedsNoClusterAndSaysItsVerdictByExitCode(t *testing.T) {
 		{"cached", "live", samples, "--json", 1, "remembers what it has read"},
 		{"cached", "none", samples, "--json", 0, `"recommended_readers": "snapshot"`},
 		{"journal", "none", samples, "--strict", 0, "Recommended: `readers: live`."},
-		{"journal", "live", "", "--json", 0, `"outcome": "untested"`},
+		{"journal", "none", "", "--write", 1, "    keep_alive: true\n"},
+		{"journal", "live", "", "--json", 1, `"outcome": "untested"`},
 		{"journal", "live", "", "--strict", 1, "guessed from the spec"},
 		{"journal", "live", "- {request: nonsense}", "--strict", 2, ""},
 	} {

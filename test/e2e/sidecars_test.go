@@ -65,7 +65,7 @@ func TestASidecarIsCoveredByRestartsLogsAndBackups(t *testing.T) {
 	expectFailure(c, deployArgs(c, splitApp().With(recordsSidecar(rig.Spec{"command": []string{"/hostile", apps.CrashesAtStart}}))),
 		"the sidecar records exited with status", "[records] ")
 	expectFailure(c, deployArgs(c, splitApp().With(rig.Spec{"port": 9999})), "speaks HTTP on port 8080")
-	c.Run("check", c.WriteSpec(splitApp()))
+	expectFailure(c, []string{"check", c.WriteSpec(splitApp())}, "has not passed all") // Nothing fails, without samples.
 	s := c.Deploy(splitApp(), "--primary", "london")
 	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking)
 

@@ -189,7 +189,11 @@ func (e example) recommendedReaders(c *rig.Cluster) string {
 	var report struct {
 		Readers string `json:"recommended_readers"`
 	}
-	c.Must(json.Unmarshal(c.Run(args...), &report))
+	out, err := c.Try(args...)
+	if err != nil && !strings.Contains(err.Error(), "has not passed all") { // as without samples
+		c.Must(err)
+	}
+	c.Must(json.Unmarshal(out, &report))
 	return report.Readers
 }
 

@@ -71,7 +71,7 @@ func main() {
 	}
 	guard := serveLogins(n.flaw)
 	http.HandleFunc("GET /notes", guard(n.list))
-	http.HandleFunc("POST /notes", guard(n.add))
+	http.HandleFunc("POST /notes", guard(serveSite(n.flaw)(n.add)))
 	log.Fatal(http.ListenAndServe(":8080", nil))
 }
 

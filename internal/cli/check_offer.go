@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"cmp"
+	"os"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+
+	"github.com/driftwell/driftwell/internal/appcheck"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// An offer is a mapping with those of a spec's keys that a trial would change.
+type offer struct{ *yaml.Node }
+
+// newOffer leaves alone a level or a `keep_alive` that the spec states, since those are the tenant's choices.
+func newOffer(file specFile, report *appcheck.Report) offer {
+	o, stated := offer{&yaml.Node{Kind: yaml.MappingNode}}, yamlNode(file.text)
+	if report.MayLoseData() {
+		return o
+	}
+	if report.Readers != spec.ReadersNone && valueOf(stated, "consistency") == nil {
+		o.add("consistency: session # each client sees its own writes at once, and those of others soon")
+	}
+	// Readers that the spec has are taken away only if they have failed, and not for want of samples.
+	if report.Readers != file.Readers && (report.Any(appcheck.Failed) || !report.Any(appcheck.Untested)) {
+		o.add("readers: " + string(report.Readers))
+	}
+	if len(report.Disposable) > 0 {
+		o.add("disposable: " + yamlList(report.Disposable) + " # only if these files hold no data")
+	}
+	if report.KeepAlive && valueOf(stated, "keep_alive") == nil {
+		o.add("keep_alive: true")
+	}
+	if len(report.Reads) > 0 {
+		setValue(o.Node, "reads", withReads(valueOf(stated, "reads"), file.Reads, report.Reads))
+	}
+	return o
+}
+
+// withReads returns the list of a spec that has the reads old, with more added or given their new level.
+func withReads(list *yaml.Node, old, more []spec.Read) *yaml.Node {
+	list = &yaml.Node{Kind: yaml.SequenceNode, Content: expandAliases(cmp.Or(list, new(yaml.Node))).Content}
+	for _, read := range more {
+		item := &yaml.Node{Kind: yaml.ScalarNode, Value: read.Match}
+		if read.Consistency != "" {
+			item = yamlNode("{match: " + read.Match + ", consistency: " + string(read.Consistency) + "}")
+		}
+		if i := slices.IndexFunc(old, func(r spec.Read) bool { return r.Match == read.Match }); i >= 0 {
+			list.Content[i] = item
+		} else {
+			list.Content = append(list.Content, item)
+		}
+	}
+	return list
+}
+
+func (o offer) add(line string) { o.Content = append(o.Content, yamlNode(line).Content...) }
+
+// writeInto replaces a spec's file with one that has the offer in it, and keeps its comments.
+func (o offer) writeInto(file specFile) error {
+	var document yaml.Node
+	if err := yaml.Unmarshal([]byte(file.text), &document); err != nil {
+		return err
+	}
+	for pair := range slices.Chunk(o.Content, 2) {
+		setValue(document.Content[0], pair[0].Value, pair[1])
+	}
+	text, err := yamlOf(&document)
+	if err != nil {
+		return err
+	}
+	if _, err := spec.Parse(file.path, []byte(text)); err != nil {
+		return err
+	}
+	return os.WriteFile(file.path, []byte(text), 0o644)
+}
+
+// yamlNode takes text that is known to be one YAML document.
+func yamlNode(text string) *yaml.Node {
+	var document yaml.Node
+	_ = yaml.Unmarshal([]byte(text), &document)
+	return document.Content[0]
+}
+
+func yamlOf(node *yaml.Node) (string, error) {
+	var text strings.Builder
+	encoder := yaml.NewEncoder(&text)
+	encoder.SetIndent(2)
+	err := cmp.Or(encoder.Encode(node), encoder.Close())
+	return text.String(), err
+}
+
+// valueOf returns nil if a mapping lacks the key.
+func valueOf(mapping *yaml.Node, key string) *yaml.Node {
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		if pair[0].Value == key {
+			return pair[1]
+		}
+	}
+	return nil
+}
+
+func setValue(mapping *yaml.Node, key string, value *yaml.Node) {
+	if old := valueOf(mapping, key); old != nil {
+		*old = *value
+	} else {
+		mapping.Content = append(mapping.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: key}, value)
+	}
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/appcheck"
+	"github.com/driftwell/driftwell/internal/consistency"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestWhatCheckWritesIntoASpec(t *testing.T) {
+	const (
+		base   = "# Ours.\nname: shop\nimage: shop.tar # built by CI\nport: 80\nstate: /data\n"
+		static = "reads:\n  - GET /\n  - {match: GET /static/, consistency: static}\n"
+		chosen = "consistency: linearizable\nkeep_alive: false\n"
+	)
+	report := func(outcome appcheck.Outcome, readers spec.Readers) *appcheck.Report {
+		return &appcheck.Report{
+			Findings: []appcheck.Finding{
+				{Question: appcheck.StateInside, Outcome: outcome, Required: true},
+				{Question: appcheck.WritesFirst}, {Question: appcheck.Recovers},
+			},
+			Readers: readers, KeepAlive: true, Reads: []spec.Read{{Match: "GET /static/", Consistency: consistency.Static}},
+		}
+	}
+	for name, c := range map[string]struct {
+		report      *appcheck.Report
+		lines, want string
+	}{
+		"all": {
+			report(appcheck.Passed, spec.ReadersLive), "reads: [GET /]\n",
+			static + "consistency: session # each client sees its own writes at once, and those of others soon\n" +
+				"readers: live\nkeep_alive: true\n",
+		},
+		"but what was chosen": {
+			report(appcheck.Passed, spec.ReadersLive), chosen + "readers: none\nreads: [GET /, GET /static/]\n",
+			chosen + "readers: live\n" + static,
+		},
+		"without samples": {
+			report(appcheck.Untested, spec.ReadersNone), "readers: live\nreads: [GET /]\n",
+			"readers: live\n" + static + "keep_alive: true\n",
+		},
+		"for an app that loses data": {report(appcheck.Failed, spec.ReadersNone), "", ""},
+	} {
+		sh := newShell(t)
+		sh.write("shop.yaml", base+c.lines)
+		file := testkit.Must(readSpec(sh.path("shop.yaml")))
+		testkit.Check(t, newOffer(file, c.report).writeInto(file))
+		if got := testkit.Must(readSpec(file.path)).text; strings.TrimPrefix(got, base) != c.want {
+			t.Errorf("%s: the spec is\n%s", name, got)
+		}
+	}
+}
