@@ -101,6 +101,7 @@ func BenchmarkPages(b *testing.B) {
 				}
 				bare, ours := slices.Sorted(slices.Values(millis[0])), slices.Sorted(slices.Values(millis[1]))
 				table.Notef(cache+" cache", "bare %s; replicated %s", describeLoads(bare), describeLoads(ours))
+				table.Notef("  requests beside the page's", "bare %s; replicated %s", sides[0].fetched(), sides[1].fetched())
 				if speedup := bare[len(bare)/2] / ours[len(ours)/2]; p.wantSpeedup > 0 {
 					table.AtLeast("  times as fast", "%.1f", speedup, p.wantSpeedup)
 				} else {
@@ -166,4 +167,9 @@ func (v *visit) load() float64 {
 	v.tab.Follow(v.path)
 	v.tab.Await("html[data-ready-at]", "")
 	return testkit.Must(strconv.ParseFloat(v.tab.Eval("document.documentElement.dataset.readyAt"), 64))
+}
+
+// fetched counts the resources of the last page that did not come from the browser's cache.
+func (v *visit) fetched() string {
+	return v.tab.Eval(`performance.getEntriesByType("resource").filter(r => r.transferSize > 0).length`)
 }
