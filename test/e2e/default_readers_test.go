@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -43,8 +42,7 @@ func TestByDefaultNoAnswerShowsAReadersOwnRecovery(t *testing.T) {
 	// A tenant who would ask for readers is told not to.
 	requests := filepath.Join(t.TempDir(), "requests.yaml")
 	c.Must(os.WriteFile(requests, []byte("[{request: 'POST /job?for=4s'}, {request: GET /job}]"), 0o600))
-	if out := string(c.Run("check", c.WriteSpec(spec), "--requests", requests)); !strings.Contains(out, "Recommended: `readers: none`") {
-		t.Errorf("check says:\n%s", out)
-	}
+	expectRefusal(c, []string{"check", c.WriteSpec(spec), "--requests", requests},
+		"Recommended: `readers: none`", "has not passed all") // Nothing fails, but these samples leave much untested.
 	expectRefusal(c, []string{"check", c.WriteSpec(spec.With(rig.Spec{"readers": "snapshot"})), "--requests", requests}, "`readers: snapshot`? NO.")
 }
