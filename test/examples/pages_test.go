@@ -153,6 +153,7 @@ type visit struct {
 func (p page) logIn(b *testing.B, url string) *visit {
 	v := &visit{page: p, origin: strings.Replace(url, "127.0.0.1", p.example+".localhost", 1)}
 	v.tab = chromium.Open(b, v.origin+p.loginPath)
+	bench.Hold(b, 2*time.Second) // to type. DokuWiki's response to a late request for its icon would undo the login.
 	v.tab.Resolve(p.login)
 	v.tab.OnEachPage(fmt.Sprintf(`addEventListener("load", function look() {
 		if (!document.querySelector(%q)) return setTimeout(look, 2)
