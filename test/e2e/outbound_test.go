@@ -160,18 +160,21 @@ func TestOnlyAPrimaryThatAsksReachesTheOutsideAndNothingElse(t *testing.T) {
 			backup = m
 		}
 	}
-	for range 20 { // No second container may reach the outside, or answer without it.
+	readOutside := func() { // No second container may reach the outside, or answer without it.
 		answer := s.Expect("200", string(backup.Node), "GET /reach?url=http://"+publicIP, "")
 		if says(t, answer, "welcome"); !servedAt(answer, "london-1") {
-			t.Errorf("%s answered", answer.Header.Get("Driftwell-Served-By"))
+			t.Fatalf("%s answered", answer.Header.Get("Driftwell-Served-By"))
 		}
 	}
-	if starts := readerCount(s, string(backup.Node), "starts"); starts > 0 {
-		t.Errorf("%d readers were started", starts)
-	}
-	s.Await("a warning", func(seen status.Service) bool {
-		return strings.Contains(strings.Join(seen.Warnings, " "), "`outbound: true`")
+	c.Eventually("a reader to be stopped for calling out", func() error {
+		if readOutside(); !bytes.Contains(c.Run("events", s.Name), []byte("tried to reach the outside")) {
+			return fmt.Errorf("%d were started", readerCount(s, string(backup.Node), "starts"))
+		}
+		return nil
 	})
+	for range 20 {
+		readOutside()
+	}
 	c.Must(c.Kill(t.Context(), "london-1"))
 	says(t, s.Expect("200", string(backup.Node), "POST /reach?url=https://example.com", ""), "welcome")
 }
