@@ -14,7 +14,8 @@ import (
 // addSite puts the files that jotter serves as "site" into its image.
 func addSite(t *testing.T, root string) {
 	files := fstest.MapFS{"static/css/a.css": {Data: []byte(`@font-face { src: url("../../fonts/a.woff") }`)}}
-	for _, name := range []string{"static/a.js", "fonts/a.woff", "mixed/a.png", "mixed/b.php", "members/a.png", "data/a.png"} {
+	others := []string{"static/a.js", "fonts/a.woff", "mixed/a.png", "mixed/b.php", "members/a.png", "data/a.png"}
+	for _, name := range others {
 		files[name] = &fstest.MapFile{Data: []byte(name)}
 	}
 	testkit.Check(t, os.CopyFS(root, files))

@@ -64,7 +64,8 @@ func (t *trial) findStatic(a *app.App) (patterns []string, err error) {
 		return nil, err
 	}
 	for _, route := range s.routes() {
-		isStatic := router.Route(&http.Request{Method: http.MethodGet, URL: &url.URL{Path: route}}).Level == consistency.Static
+		get := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: route}}
+		isStatic := router.Route(get).Level == consistency.Static
 		if !isStatic && !slices.Contains(t.cfg.Spec.Writes, "GET "+route) && len(patterns) < maxStatic {
 			patterns = append(patterns, "GET "+route)
 		}
@@ -202,7 +203,7 @@ func (s *survey) widen(asset, file string) (route string) {
 	return route
 }
 
-// widenByName is for an embedded asset. Its directory cannot be listed, so only a name that says so shows it to be static.
+// widenByName is for an embedded asset. Its directory cannot be listed, so only its name can show it to be static.
 func (s *survey) widenByName(asset string) string {
 	for _, name := range []string{"/static/", "/assets/"} {
 		if above, _, found := strings.Cut(asset, name); found && s.hasNothingDynamic(above+name) {
