@@ -39,6 +39,7 @@ func takeSignal(way string) {
 	switch way {
 	case "none", "spin":
 		swapAction(unix.SIGTERM, &sigaction{})
+		swapAction(unix.SIGURG, &sigaction{}) // Go preempts with this one, in a handler that blocks all others
 	case "ignore":
 		signal.Ignore(unix.SIGTERM)
 	case "quit":
