@@ -156,8 +156,13 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		parts.Go(func() error { f.certificates.Run(ctx); return nil })
 		parts.Go(func() error { return untilClosed(secure.ServeTLS(clients, "", "")) })
 	}
-	clients := port.ExplainRefusals(plain, port.LimitClients(plain, f.plain, f.limits), screen)
-	parts.Go(func() error { return untilClosed(plain.Serve(clients)) })
+	clients, err := f.servers.Plain(plain, port.LimitClients(plain, f.plain, f.limits), screen)
+	parts.Go(func() error {
+		if err != nil {
+			return fmt.Errorf("open the gateway: %w", err)
+		}
+		return untilClosed(plain.Serve(clients))
+	})
 	if f.dnsUDP != nil {
 		responder := geodns.New(geodns.Config{
 			Site: n.Site, Domain: n.Domain, TTL: n.DNS.TTL, Locator: n.DNS.Locator, Nodes: n.directory().gateways, Lookup: n.directory().resolve,

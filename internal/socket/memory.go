@@ -52,6 +52,9 @@ func (c *Conn) Close() error {
 	charged.Lock()
 	delete(charged.conns, c)
 	charged.Unlock()
+	if closed := c.onClose.Swap(nil); closed != nil {
+		(*closed)()
+	}
 	return c.Conn.Close()
 }
 

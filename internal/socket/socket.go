@@ -35,6 +35,7 @@ type Conn struct {
 	tcp           *net.TCPConn
 	raw           syscall.RawConn
 	reads, writes transfer
+	onClose       atomic.Pointer[func()]
 	tending       atomic.Pointer[tending]
 }
 

@@ -4,5 +4,5 @@
 // keep others out by stalling. A malformed request gets Driftwell's own error,
 // the excess of an overload is refused cheaply, and a port stays open until its last request
 // has finished. The package's only goroutines each stop one server, send one batch of refusals,
-// or wait for the handler of a stream that was reset.
+// watch a port's clients for hang-ups, or wait for the handler of a stream that was reset.
 package port

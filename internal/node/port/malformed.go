@@ -3,73 +3,17 @@ package port
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"encoding/json"
 	"io"
-	"net"
 	"net/http"
-	"sync/atomic"
-	"time"
 )
 
-// ExplainRefusals turns the plain-text errors with which net/http refuses a
-// malformed request, before any handler sees it, into Driftwell's problem JSON.
-// server must serve the listener that is returned. If screen is not nil, it may refuse well-formed requests too.
+// Write turns the plain-text errors with which net/http refuses a malformed
+// request, before any handler sees it, into Driftwell's problem JSON.
 //
 // net/http has no hook for this. Its own errors are told from an app's answers
 // by being written while no handler has the connection's current request.
-func ExplainRefusals(server *http.Server, listener net.Listener, screen Screen) net.Listener {
-	type connKey struct{}
-	handler, connContext, connState := server.Handler, server.ConnContext, server.ConnState
-	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		if connContext != nil {
-			ctx = connContext(ctx, conn)
-		}
-		return context.WithValue(ctx, connKey{}, conn)
-	}
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Context().Value(connKey{}).(*explainingConn).handled.Store(true)
-		handler.ServeHTTP(w, r)
-	})
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if connState != nil {
-			connState(conn, state)
-		}
-		if state == http.StateIdle {
-			conn.(*explainingConn).handled.Store(false)
-			conn.(*explainingConn).begun.Store(false)
-		}
-	}
-	return explainingListener{listener, screen, new(refusals), server.IdleTimeout}
-}
-
-type explainingListener struct {
-	net.Listener
-	screen      Screen
-	refusals    *refusals
-	idleTimeout time.Duration
-}
-
-func (l explainingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &explainingConn{Conn: conn, screen: l.screen, refusals: l.refusals, idleTimeout: l.idleTimeout}, nil
-}
-
-type explainingConn struct {
-	net.Conn
-	screen      Screen
-	refusals    *refusals
-	idleTimeout time.Duration
-	// begun is set once the server has read for its current request, and handled once a handler has it.
-	begun, handled atomic.Bool
-	// bufferSize is how much the server's first read asked for.
-	bufferSize int
-}
-
-func (c *explainingConn) Write(p []byte) (int, error) {
+func (c *plainConn) Write(p []byte) (int, error) {
 	if c.handled.Load() {
 		return c.Conn.Write(p)
 	}
@@ -78,18 +22,6 @@ func (c *explainingConn) Write(p []byte) (int, error) {
 		return c.Conn.Write(p)
 	}
 	return len(p), writeProblem(c.Conn, refusal)
-}
-
-// NetConn returns the connection beneath, as that of a TLS connection does.
-func (c *explainingConn) NetConn() net.Conn { return c.Conn }
-
-// CloseWrite lets net/http half-close, so that a client that is still sending
-// gets to read why it was refused.
-func (c *explainingConn) CloseWrite() error {
-	if tcp, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return tcp.CloseWrite()
-	}
-	return nil
 }
 
 func writeProblem(w io.Writer, refusal *http.Response) error {

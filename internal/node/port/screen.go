@@ -3,6 +3,7 @@ package port
 import (
 	"bufio"
 	"bytes"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -26,33 +27,17 @@ type Screen interface {
 	Refuse(text []byte, r *http.Request) []byte
 }
 
-// Read returns the next bytes that are not a request which the screen has refused.
-// To the server, a connection whose requests are all refused is idle.
-func (c *explainingConn) Read(p []byte) (int, error) {
-	if c.bufferSize == 0 {
-		c.bufferSize = len(p)
+func (p *plainPort) isRefusing() bool { return p.screen != nil && p.screen.Refusing() }
+
+// refuse returns nil unless the screen refuses r. The channel is closed once the refusal has been sent.
+func (c *plainConn) refuse(r *http.Request) (sent <-chan struct{}) {
+	if !c.port.isRefusing() {
+		return nil
 	}
-	// The server offers less than its whole buffer if it holds the start of a pipelined request.
-	betweenRequests := !c.begun.Swap(true) && !c.handled.Load() && len(p) == c.bufferSize
-	n, err := c.Conn.Read(p)
-	for text := []byte(nil); err == nil && betweenRequests && c.screen != nil && c.screen.Refusing(); {
-		r := wholeRequest(p[:n])
-		if r == nil {
-			break
-		}
-		r.RemoteAddr = c.RemoteAddr().String()
-		if text = c.screen.Refuse(text[:0], r); text == nil {
-			break
-		}
-		sent := c.refusals.add(c.Conn.(sender), text)
-		if c.idleTimeout > 0 {
-			_ = c.SetReadDeadline(time.Now().Add(c.idleTimeout)) // fails only if the next read will
-		}
-		// Reading first spares the goroutine a wake-up, since most clients send nothing until they have the refusal.
-		n, err = c.Conn.Read(p)
-		<-sent
+	if c.refusal = c.port.screen.Refuse(c.refusal[:0], r); c.refusal == nil {
+		return nil
 	}
-	return n, err
+	return c.port.refusals.add(unwrap(c), c.refusal)
 }
 
 // sender is a connection that can be written to without waiting.
@@ -100,7 +85,7 @@ func (r *refusals) send() {
 
 var requestReaders = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 
-// wholeRequest returns the head of the request in text, if text is exactly one that a [Screen] may refuse.
+// wholeRequest returns a copy of the request in text, if text is exactly one that a [Screen] may refuse.
 func wholeRequest(text []byte) *http.Request {
 	source, buffered := bytes.NewReader(text), requestReaders.Get().(*bufio.Reader)
 	defer requestReaders.Put(buffered)
@@ -116,6 +101,8 @@ func wholeRequest(text []byte) *http.Request {
 			return nil
 		}
 	}
-	r.Body = http.NoBody
+	if r.ContentLength > 0 {
+		r.Body = io.NopCloser(bytes.NewReader(bytes.Clone(text[len(text)-int(r.ContentLength):])))
+	}
 	return r
 }

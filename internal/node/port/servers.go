@@ -38,13 +38,23 @@ func (s *Servers) Add(server *http.Server) {
 // Count returns a handler whose requests are counted.
 func (s *Servers) Count(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !s.late.Load() {
-			s.running.Add(1)
-			defer s.running.Add(-1)
+		if s.begin() {
+			defer s.end()
 		}
 		next.ServeHTTP(w, r)
 	})
 }
+
+// begin counts a request until end is called, unless it reports that it is too late for that.
+func (s *Servers) begin() (counted bool) {
+	s.running.Add(1) // first, or await could pass in between
+	if counted = !s.late.Load(); !counted {
+		s.end()
+	}
+	return counted
+}
+
+func (s *Servers) end() { s.running.Add(-1) }
 
 // await returns when all that are running now have finished, or ctx ends.
 func (s *Servers) await(ctx context.Context) {
@@ -59,8 +69,17 @@ func (s *Servers) await(ctx context.Context) {
 
 // Stop lets requests finish until ctx ends, and then cancels the rest. Some clients would send a write again if it got no answer at all.
 func (s *Servers) Stop(ctx context.Context) error {
-	s.await(ctx)
 	errs := make([]error, len(s.servers))
+	if s.await(ctx); ctx.Err() != nil && s.running.Load() > 0 {
+		// A server would close the connection of a request that has skipped it, before that had its last word.
+		for _, giveUp := range s.giveUp {
+			giveUp(http.ErrServerClosed)
+		}
+		lastWord, cancel := context.WithTimeout(context.Background(), lastWordTimeout)
+		defer cancel()
+		s.await(lastWord)
+		errs = append(errs, ctx.Err())
+	}
 	var stopping sync.WaitGroup
 	for i, server := range s.servers {
 		stopping.Go(func() {

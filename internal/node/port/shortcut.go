@@ -1,0 +1,116 @@
+package port
+
+// Most requests are plain HTTP/1.1, and arrive whole in one read. Those are given to the server's handler from inside
+// that read, and net/http's server never sees them. Its parser still reads them. What is saved is the goroutine
+// with which the server watches each request's connection, five changes of deadlines, and a copy of the answer's header.
+//
+// The first request that is not plain goes to the server, and so does all that follows it on its connection. So the
+// two never have to agree on where a request ends.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net/http"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// Read returns the next bytes that are not a request which has been refused or served here.
+// To the server, a connection that has only such requests is idle.
+func (c *plainConn) Read(p []byte) (int, error) {
+	isFirst := c.bufferSize == 0
+	if isFirst {
+		c.bufferSize = len(p)
+		// A server that shuts down would wait five seconds for the first request that it is to see.
+		defer context.AfterFunc(c.port.open, c.closeIfUsed)()
+	}
+	// The server offers less than its whole buffer if it holds the start of a pipelined request.
+	betweenRequests := !c.begun.Swap(true) && !c.handled.Load() && len(p) == c.bufferSize
+	n, err := c.Conn.Read(p)
+	for err == nil && betweenRequests && (isFirst || c.port.isRefusing()) {
+		r := wholeRequest(p[:n])
+		if r == nil {
+			break
+		}
+		r.RemoteAddr = c.address
+		if sent := c.refuse(r); sent != nil {
+			// Reading first spares the goroutine a wake-up, since most clients send nothing until they have the refusal.
+			n, err = c.readAfter(r, p)
+			<-sent
+		} else if !isFirst || !c.maySkipServer(r) || !c.port.servers.begin() {
+			break
+		} else if c.serve(r) {
+			n, err = c.readAfter(r, p)
+		} else {
+			return 0, io.EOF // at which the server closes the connection
+		}
+	}
+	if c.used.Swap(false) {
+		c.setReadTimeout(c.port.server.ReadHeaderTimeout)
+	}
+	return n, err
+}
+
+func (c *plainConn) closeIfUsed() {
+	if c.used.Load() {
+		_ = c.Close()
+	}
+}
+
+// readAfter waits for what follows r. Like the server, it drops the empty lines that some clients send after a POST.
+func (c *plainConn) readAfter(r *http.Request, p []byte) (n int, err error) {
+	c.used.Store(true)
+	c.setReadTimeout(c.port.server.IdleTimeout)
+	droppable := 0
+	if r.Method == http.MethodPost {
+		droppable = len("\r\n\r\n")
+	}
+	for n == 0 && err == nil {
+		n, err = c.Conn.Read(p)
+		for ; droppable > 0 && n > 0 && strings.IndexByte("\r\n", p[0]) >= 0; droppable-- {
+			n = copy(p, p[1:n])
+		}
+	}
+	return n, err
+}
+
+func (c *plainConn) setReadTimeout(timeout time.Duration) {
+	var deadline time.Time
+	if timeout > 0 {
+		deadline = time.Now().Add(timeout)
+	}
+	_ = c.SetReadDeadline(deadline) // fails only if the next read will
+}
+
+// maySkipServer reports whether the server would do no more with a whole request than hand it to its handler.
+func (c *plainConn) maySkipServer(r *http.Request) bool {
+	isAddressed := strings.HasPrefix(r.RequestURI, "/") && r.Host != "" && httpguts.ValidHostHeader(r.Host)
+	asksForMore := r.Header["Expect"] != nil || r.Header["Upgrade"] != nil
+	return isAddressed && !asksForMore && c.open.Err() == nil
+}
+
+// serve runs the handler after [Servers.begin], and reports whether the connection may carry another request.
+func (c *plainConn) serve(r *http.Request) (reusable bool) {
+	defer c.port.servers.end()
+	defer func() { c.port.logPanic(recover()) }()
+	ctx, cancel := context.WithCancel(c.open)
+	defer cancel()
+	w := newResponse(c.Conn)
+	c.port.handler.ServeHTTP(w, r.WithContext(ctx))
+	reusable = w.finish()
+	unwrap(c).setHeadBytes(0)
+	return reusable
+}
+
+func (p *plainPort) logPanic(v any) {
+	if err, _ := v.(error); v == nil || errors.Is(err, http.ErrAbortHandler) {
+		return
+	}
+	cmp.Or(p.server.ErrorLog, log.Default()).Printf("http: panic serving a request: %v\n%s", v, debug.Stack())
+}
