@@ -2,7 +2,7 @@ package port
 
 // Most requests are plain HTTP/1.1, and arrive whole in one read. Those are given to the server's handler from inside
 // that read, and net/http's server never sees them. Its parser still reads them. What is saved is the goroutine
-// with which the server watches each request's connection, five changes of deadlines, and a copy of the answer's header.
+// with which the server watches each request's connection, five changes of deadlines, and a copy of each header.
 //
 // The first request that is not plain goes to the server, and so does all that follows it on its connection. So the
 // two never have to agree on where a request ends.
