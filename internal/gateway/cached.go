@@ -13,8 +13,12 @@ import (
 	"github.com/driftwell/driftwell/internal/version"
 )
 
-// cacheBytes bounds the memory of all services' kept responses.
-const cacheBytes = 256 << 20
+const (
+	// cacheBytes bounds the memory of all services' kept responses.
+	cacheBytes = 256 << 20
+	// A body over copiedAtOnceBytes is copied by a goroutine of its own, which ends when the body has come or failed.
+	copiedAtOnceBytes = 256 << 10
+)
 
 func (v *clientRequest) cacheKey() cache.Key {
 	return cache.Key{
@@ -82,10 +86,23 @@ func (v *clientRequest) offerToCache(req *exchange.Request, a *exchange.Answer) 
 	if !mayStayHere || !cache.IsPlainGet(v.r) || !v.cfg.Gate.Allows(version.CachedResponses) {
 		return
 	}
-	if e := cache.NewEntry(req.Header, a, v.isStatic, v.cfg.Clock()); e != nil {
-		key := v.cacheKey()
-		key.Host, key.URI = strings.Clone(key.Host), strings.Clone(key.URI) // or they might keep the whole head alive
-		v.state.cache.Put(v.svc.Tenant, key, e)
-		v.state.hasCached.Store(true)
+	key, state, tenant, static, now := v.cacheKey(), v.state, v.svc.Tenant, v.isStatic, v.cfg.Clock()
+	key.Host, key.URI = strings.Clone(key.Host), strings.Clone(key.URI) // or they might keep the whole head alive
+	keep := func(request http.Header, a *exchange.Answer) {
+		if e := cache.NewEntry(request, a, static, now); e != nil {
+			state.cache.Put(tenant, key, e)
+			state.hasCached.Store(true)
+		}
+	}
+	switch size := a.Body.Len(); {
+	case size <= copiedAtOnceBytes:
+		keep(req.Header, a)
+	case size <= cache.MaxBodyBytes: // It may still be arriving, and the client's first byte must not wait for the last.
+		request, held := req.Header.Clone(), *a
+		held.Header, held.Body = a.Header.Clone(), a.Body.Retain()
+		go func() {
+			defer held.Body.Close()
+			keep(request, &held)
+		}()
 	}
 }

@@ -9,9 +9,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/gateway/cache"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/internal/version"
@@ -155,6 +157,23 @@ func TestAKeptResponseDropsNoStreamsMarker(t *testing.T) {
 	marked := s.token(2, 5) + "," + s.token(0, 77)
 	if r := s.get("/static/a", headerSession, marked); !isHit(r) || r.Header.Get(headerSession) != marked {
 		t.Errorf("got %v", r.Header)
+	}
+}
+
+func TestALargeResponseIsKeptTooUpToTheLimit(t *testing.T) {
+	for size, kept := range map[int]bool{cache.MaxBodyBytes: true, cache.MaxBodyBytes + 1: false} {
+		testkit.Bubble(t, func(t *testing.T) {
+			s := newShelfWorld(t, "")
+			s.set("a", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+				body, err := s.spool.Read(strings.NewReader(strings.Repeat("x", size)), int64(size))
+				return &exchange.Answer{Status: http.StatusOK, Body: body, PrimaryNode: "a"}, err
+			})
+			s.get("/static/a")
+			synctest.Wait()
+			if r := s.get("/static/a"); isHit(r) != kept || len(bodyOf(r)) != size {
+				t.Errorf("a response of %d bytes came again as %v", size, r.Header)
+			}
+		})
 	}
 }
 
