@@ -46,6 +46,29 @@ func TestSessionCookiesDoNotCostABrowserTheAppsOwn(t *testing.T) {
 	}
 }
 
+// As in `make demo`, the sites are ports of one host, over plain HTTP.
+func TestChromiumTakesItsSessionToAnotherSiteAndReadsThere(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(40*time.Millisecond, "london", "newyork", "tokyo"))
+	deployEverywhere(c, rig.Quaystall().With(rig.Spec{"readers": "live", "consistency": "session"}))
+	pageAt := func(node string) string {
+		return strings.Replace(c.Gateway(node), "127.0.0.1", "quaystall.localhost", 1)
+	}
+	tab := browser.Open(t, pageAt("london-1"))
+	tab.Resolve(fmt.Sprintf(`fetch("/stalls/7/bookings", {method: "POST", body: %q})`, aBooking))
+	tab.Visit(pageAt("tokyo-1"))
+	c.Eventually("the copy to serve the browser", func() error {
+		got := tab.Resolve(`fetch("/stalls/7").then(async r =>
+			(await r.json()).bookings + " at " + r.headers.get("Driftwell-Served-By"))`)
+		if !strings.HasPrefix(got, "1 at ") {
+			t.Fatalf("the read shows %s", got)
+		} else if got != "1 at tokyo" {
+			return fmt.Errorf("the read shows %s", got)
+		}
+		return nil
+	})
+}
+
 // The clients are browsers in all that they send and keep, and change site faster than a commit travels.
 func TestBrowsersReadAtCopiesAndKeepTheirSessionsUnderFaults(t *testing.T) {
 	t.Parallel()
