@@ -16,4 +16,6 @@ The page was then clean, so the flush that followed found nothing.
 
 **Fix.** A writeback is excused only while no call is running on the file, and the log lacks none. It then must be the older.
 
+Such a writeback was also reported as a difference, which ended the log for good and blamed earlier cuts. A log that says it lacks a call now drops its disputes.
+
 **Test.** `TestTheWritebackOfACallThatTheLogLacksIsKept` and `TestAWritebackThatDiffersIsKeptWhileAnyCallIsRunning`.

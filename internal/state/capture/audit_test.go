@@ -32,7 +32,9 @@ func TestTheWritebackOfACallThatTheLogLacksIsKept(t *testing.T) {
 		p.writeJustNow(0)
 		p.must(call{Op: "io_submit", Text: "newer"}, call{Op: "writeback"})
 	}()
-	p.commitAndCompare()
+	if p.commitAndCompare(); p.Stats().LogDifferences > 0 {
+		t.Error("the log was blamed for a call that it had said it lacked")
+	}
 }
 
 // The call waits in the kernel for the file's lock, which an fsync keeps for as long as the mount is held.

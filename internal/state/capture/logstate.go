@@ -105,6 +105,9 @@ func (l *writeLog) open(dir string, trusted bool) bool {
 // distrust sends every file back to passes, until the log has rested.
 func (l *writeLog) distrust(why error) {
 	l.sendAllBack()
+	for _, f := range l.files {
+		f.dispute = nil // The missing call may be what differed.
+	}
 	if l.rest = min(max(2*l.rest, minLogRest), maxLogRest); time.Since(l.restsUntil) > maxLogRest {
 		l.rest = minLogRest
 	}
