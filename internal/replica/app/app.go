@@ -105,6 +105,9 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 			a.clients[rule.Port] = l.newClient(c, rule.Port, nil) // What is remembered is about the app's own server.
 		}
 	}
+	for _, client := range a.clients {
+		client.long.longest, client.long.responsive = longestWriteOf(l.Spec), a.Responsive
+	}
 	return a, nil
 }
 
