@@ -49,8 +49,9 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request) {
 	if sender.IsValid() {
 		h["X-Forwarded-For"] = []string{p.chain(h["X-Forwarded-For"], sender)}
 	}
+	client, _, _ := strings.Cut(h.Get("X-Forwarded-For"), ",")
+	h["X-Real-Ip"] = []string{client}
 	if trusted { // A proxy passes on such fields as it does not know.
-		client, _, _ := strings.Cut(h.Get("X-Forwarded-For"), ",")
 		for name := range h {
 			if namesClient(name) {
 				h[name] = []string{client}

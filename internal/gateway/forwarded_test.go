@@ -13,10 +13,10 @@ func TestOnlyNamedProxiesAreBelieved(t *testing.T) {
 	w := newWorld(t, func(cfg *Config) { cfg.Proxies = Proxies{netip.MustParsePrefix("10.0.0.0/8")} })
 	w.set("a", primaryAt("a", 1))
 	for sender, want := range map[string]http.Header{
-		"198.51.100.7:1": {"X-Forwarded-For": {"198.51.100.7"}, "X-Forwarded-Proto": {"http"}},
+		"198.51.100.7:1": {"X-Forwarded-For": {"198.51.100.7"}, "X-Forwarded-Proto": {"http"}, "X-Real-Ip": {"198.51.100.7"}},
 		"10.0.0.1:1": {
 			"X-Forwarded-For": {"203.0.113.9, 10.0.0.2, 10.0.0.1"}, "X-Forwarded-Proto": {"https"},
-			"Forwarded": {"for=1.1.1.1"}, "X-Forwarded-Port": {"443"}, "X-Real-Ip": {"1.1.1.1"},
+			"Forwarded": {"for=1.1.1.1"}, "X-Forwarded-Port": {"443"}, "X-Real-Ip": {"203.0.113.9"},
 		},
 	} {
 		r := request("GET", "/", "",

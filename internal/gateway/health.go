@@ -38,7 +38,9 @@ func dismiss(h http.Header, r *http.Request, draining *atomic.Bool) {
 }
 
 func isHealthCheck(r *http.Request) bool {
-	return r.URL.Path == HealthPath && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+	// HAProxy asks with OPTIONS, unless it is told otherwise.
+	onlyAsks := r.Method == http.MethodGet || r.Method == http.MethodHead || r.Method == http.MethodOptions
+	return onlyAsks && r.URL.Path == HealthPath
 }
 
 // SetDiskHung makes the health check fail, or lets it pass again.

@@ -69,6 +69,8 @@ hello
 	expect(t, resp, 200, "")
 	want := http.Header{
 		"X-Many": {"1", "2"}, "Idempotency-Key": {"order-17"}, "Cookie": {`a="1"; b=2`},
+		"X-Real-Ip": {"127.0.0.1"},
+
 		"X-Forwarded-For": {"127.0.0.1"}, "X-Forwarded-Host": {"Shop:8080"}, "X-Forwarded-Proto": {"http"},
 	}
 	exchange.TakesStream.Set(want)
@@ -119,6 +121,25 @@ func TestAnswerIsRelayedFaithfully(t *testing.T) {
 	}
 }
 
+func TestAnOfferOfAnotherProtocolNeverReachesTheApp(t *testing.T) {
+	w := newWorld(t)
+	w.set("a", primaryAt("a", 1))
+	for i, offer := range []string{"h2c", "TLS/1.2", "websocket, h2c"} {
+		expect(t, w.do(request("GET", "/", "", "Connection", "Upgrade", "Upgrade", offer)), 200, "")
+		if req := w.attempts[i].req; req.Upgrades() || req.Header["Upgrade"] != nil {
+			t.Errorf("after an offer of %s the app got %v", offer, req.Header)
+		}
+	}
+}
+
+func TestALoadBalancerMayAskForHealthWithOPTIONS(t *testing.T) {
+	w := newWorld(t)
+	got, want := w.do(request("OPTIONS", HealthPath, "")), w.do(request("GET", HealthPath, ""))
+	if got.StatusCode != want.StatusCode || w.path() != "" {
+		t.Errorf("got %s, want %s from the gateway itself", got.Status, want.Status)
+	}
+}
+
 func TestBadRequestsReachNoMemberAndKeepTheSession(t *testing.T) {
 	w := newWorld(t)
 	w.svc.Spec.Limits.BodyBytes = 4
@@ -129,8 +150,6 @@ func TestBadRequestsReachNoMemberAndKeepTheSession(t *testing.T) {
 		code       exchange.Code
 	}{
 		{"GET / HTTP/1.1\nHost: blog", "", 404, codeUnknownService},
-		{"GET / HTTP/1.1\nHost: shop\nConnection: Upgrade\nUpgrade: TLS/1.2", "", 501, codeUnsupported},
-		{"GET / HTTP/1.1\nHost: shop\nConnection: Upgrade\nUpgrade: websocket, h2c", "", 501, codeUnsupported},
 		{"GET x:http://other/bump HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
 		{"GET http:bump HTTP/1.1\nHost: shop", "", 400, codeBadRequest},
 		{"GET * HTTP/1.1\nHost: shop", "", 400, codeBadRequest},

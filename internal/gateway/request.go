@@ -24,15 +24,14 @@ const (
 	lingerTime = 500 * time.Millisecond
 )
 
-// unsupported returns a problem for a request that asks to leave HTTP for anything but a WebSocket.
+// unsupported returns a problem for a request that asks for a tunnel. An upgrade is only an offer, so
+// one to anything but a WebSocket is dropped with the other hop-by-hop fields, and the request goes on.
 func unsupported(r *http.Request) *problem {
-	// Some clients offer h2c on every request, and are content to be ignored.
-	upgrade := r.Header.Get("Upgrade")
-	if r.Method != http.MethodConnect && (upgrade == "" || upgrade == "h2c" || opensWebSocket(r)) {
+	if r.Method != http.MethodConnect {
 		return nil
 	}
 	return newProblem(http.StatusNotImplemented, codeUnsupported,
-		"Only HTTP and WebSockets can be replicated. Other upgrades and CONNECT are not supported.")
+		"Only HTTP and WebSockets can be replicated. CONNECT is not supported.")
 }
 
 // endless returns the problem for a stream that the primary could not pass on.

@@ -66,7 +66,8 @@ func TestWhatAClientIsPromised(t *testing.T) {
 		s.Expect("413 body-too-large", "rome-1", "POST /echo", strings.Repeat("x", 4<<20))
 	}
 	s.Expect("400 forged-token", "rome-1", "GET /stalls/1", "", "Driftwell-Session", "forged")
-	s.Expect("501 unsupported-protocol", "rome-1", "GET /", "", "Connection", "Upgrade", "Upgrade", "TLS/1.2")
+	s.Expect("501 unsupported-protocol", "rome-1", "CONNECT /", "")
+	s.Expect("200", "rome-1", "GET /stalls/1", "", "Connection", "Upgrade", "Upgrade", "TLS/1.2")
 	for host, outcome := range map[string]string{"journal.localhost": "200", "Book.Example:80": "200", "other": "404 unknown-service"} {
 		named := &rig.Service{Cluster: c, Name: host}
 		named.Expect(outcome, "paris-1", "GET /stalls/1", "")

@@ -3,6 +3,7 @@ package port
 import (
 	"cmp"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -142,6 +143,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		l.open.Add(1)
 		client, isProxy := l.clientAt(tcp.RemoteAddr().String())
 		conn := &countedConn{Conn: socket.New(tcp), listener: l, isProxy: isProxy}
+		if conn.origin = conn.Conn; isProxy {
+			conn.origin = &proxied{conn: conn.Conn}
+		}
 		conn.LimitUnsent(maxUnsentBytes)
 		conn.place = l.connections.Join(client, func() { _ = conn.release() })
 		conn.Charge(client, func() { _ = conn.Close() })
@@ -163,6 +167,11 @@ type countedConn struct {
 	listener *limitedListener
 	place    *fair.Place
 	isProxy  bool
+	// origin is the connection without a load balancer's header.
+	origin interface {
+		io.Reader
+		RemoteAddr() net.Addr
+	}
 	// active is set from the end of a request's head to the end of its answer.
 	active, released atomic.Bool
 	// headBytes is what has been read of the current request's head.
@@ -171,8 +180,10 @@ type countedConn struct {
 	handlers, abandoned atomic.Int32
 }
 
+func (c *countedConn) RemoteAddr() net.Addr { return c.origin.RemoteAddr() }
+
 func (c *countedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	n, err := c.origin.Read(p)
 	c.place.Moved(n)
 	if !c.active.Load() {
 		c.setHeadBytes(min(c.headBytes.Load()+int64(n), c.listener.maxHeadBytes))

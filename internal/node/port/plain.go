@@ -61,7 +61,7 @@ func (p *plainPort) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &plainConn{Conn: conn, port: p, address: conn.RemoteAddr().String()}, nil
+	return &plainConn{Conn: conn, port: p}, nil
 }
 
 func (p *plainPort) Close() error {

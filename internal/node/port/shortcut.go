@@ -26,7 +26,7 @@ import (
 func (c *plainConn) Read(p []byte) (int, error) {
 	isFirst := c.bufferSize == 0
 	if isFirst {
-		c.bufferSize = len(p)
+		c.bufferSize, c.address = len(p), c.RemoteAddr().String()
 		// A server that shuts down would wait five seconds for the first request that it is to see.
 		defer context.AfterFunc(c.port.open, c.closeIfUsed)()
 	}

@@ -181,7 +181,7 @@ func badRequests(s *Stage) {
 		check(refusesBadly, "GET", "/read/session", 404, "unknown-service", func(r *http.Request) { r.Host = "nobody" })
 		check(refusesBadly, "POST", "/write", 413, "body-too-large", nil)
 		check(refusesBadly, "POST", "/write", 400, "bad-request", header("Idempotency-Key", "one", "Idempotency-Key", "two"))
-		check(refusesBadly, "GET", "/socket", 501, "unsupported-protocol", header("Connection", "Upgrade", "Upgrade", "irc"))
+		check(refusesBadly, "CONNECT", "/socket", 501, "unsupported-protocol", nil)
 		check(cannotPose, "GET", "/pose", 503, "", nil)
 	}
 	s.Wait(3 * time.Second)
