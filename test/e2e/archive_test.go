@@ -415,3 +415,34 @@ func TestARestoreWhoseNodeLosesPowerCanBeRepeated(t *testing.T) {
 		expectNotes(s, "kept")
 	}
 }
+
+func TestARestoreLeapsOverALongLogWithAnIncrement(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(opsSpec(nil), "--primary", "london")
+	awaitArchived(s)
+	opsNote(s, "paris-1", "before")
+	c.Run("move", s.Name, "--primary", "paris")
+	for range 9 {
+		opsAwait(s, "200", "paris-1", fmt.Sprint("POST /files/random?bytes=", 32<<20), "")
+	}
+	c.Eventually("an increment", func() error {
+		if len(archived(c, "services/*/*/snapshots/*increment")) == 0 {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	opsNote(s, "paris-1", "after")
+	var forked admin.Restored
+	c.Must(c.TryJSON(&forked, "fork", s.Name, "copy", "--at", "now", "--public"))
+	expectNotes(&rig.Service{Cluster: c, Name: "copy"}, "before", "after")
+	exported := func(name string) []byte {
+		dir := filepath.Join(t.TempDir(), "state")
+		c.Run("export", name, dir)
+		return testkit.Must(os.ReadFile(filepath.Join(dir, "random")))
+	}
+	bases := archived(c, "services/*/*/snapshots/*base")
+	if !bytes.Equal(exported(s.Name), exported("copy")) || forked.From.Bytes > 128<<20 || len(bases) != 1 {
+		t.Errorf("the fork differs, or took %d bytes, or the move has cost a base: %v", forked.From.Bytes, bases)
+	}
+}
