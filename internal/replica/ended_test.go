@@ -48,7 +48,9 @@ func TestNothingElseErasesACopy(t *testing.T) {
 	allowed := map[string]int{
 		"ended.go":              2, // as fateOf says, or an operator
 		"setaside/setaside.go":  1, // for ended.go
-		"member/found.go":       2, // a first deploy that failed
+		"member/found.go":       3, // a first deploy that failed
+		"member/staged.go":      2, // the volume of a restore, which no member has adopted
+		"member/node.go":        1, // the same, after a restart
 		"member/fetch.go":       1, // a copy that was already being overwritten
 		"member/actions.go":     1, // what is left once the group has dropped the copy (I7)
 		"member/remains.go":     1, // half of a duplicate
