@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// A larger cut keeps all of the encoder's workers busy by itself. To begin it early would only take more memory.
+	maxOverlappedBytes = 4 << 20
 	// An entry waits for room in the log for up to roomPatience. After that the
 	// Primary ends, which drops all that the app has written since the last commit.
 	roomPatience = 10 * time.Second
@@ -79,6 +81,9 @@ func (p *Primary) ship(s *shipment) error {
 		return p.propose(entry.Entry{Kind: entry.Report, Moment: s.moment}, new(int64))
 	}
 	p.bytesWritten.Add(uint64(s.cut.StateLen()) * volume.BlockSize)
+	if s.cut.WrittenBytes() > maxOverlappedBytes {
+		<-s.previous
+	}
 	var cutBytes int64
 	return s.encode(func(part []byte, last bool) error {
 		s.awaitTurn()
