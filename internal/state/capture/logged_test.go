@@ -303,6 +303,7 @@ func TestAWriteThatTheLogMissedIsFound(t *testing.T) {
 		p := startLogged(t, newVolume(t, volume.Options{}), Options{})
 		miss(p)
 		p.must(call{Op: "writeback"})
+		check(t, p.fs.awaitWriteback()) // for which that call does not wait before Linux 6.16
 		if p.commitAndCompare(); p.fs.log.differences.Swap(0) != 1 || p.fs.log.on.Load() {
 			t.Error("the difference was not reported, or the log is still in use")
 		}

@@ -19,7 +19,8 @@ import (
 
 const (
 	// A mount is busy once it has had busyCuts in busyTime, and idle once it has had fewer in auditGap.
-	busyCuts, busyTime = 24, time.Second
+	// A primary that is saturated takes few cuts, and large ones.
+	busyCuts, busyTime = 24, 3 * time.Second
 	// auditGap is longer than the kernel usually leaves a page dirty.
 	auditGap = 40 * time.Second
 	// A log that has lost a record rests before it is trusted again, and twice as long if it soon loses another.

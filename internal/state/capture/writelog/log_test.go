@@ -3,6 +3,7 @@ package writelog
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -273,6 +274,8 @@ func TestWritesAreOpaqueWhileTheFileIsMapped(t *testing.T) {
 	w.expect(t, "no longer mapped", Begun, Wrote)
 }
 
+var wholeMachine = flag.Bool("whole-machine", false, "also test what disturbs every write log on the machine")
+
 // iocb is the kernel's request for asynchronous I/O.
 type iocb struct {
 	_       [2]uint64
@@ -304,7 +307,11 @@ func TestAnAsynchronousWriteIsALossForItsOwnMountUntilTheLogRestarts(t *testing.
 	if submit(3, readCommand); w.Err() != nil {
 		t.Fatalf("reads gave %v", w.Err())
 	}
-	for _, reads := range []int{0, maxSubmissions - 1, maxSubmissions} {
+	counts := []int{0, maxSubmissions - 1}
+	if *wholeMachine {
+		counts = append(counts, maxSubmissions)
+	}
+	for _, reads := range counts {
 		submit(reads, writeCommand)
 		if !errors.Is(w.Err(), ErrLost) || (other.Err() != nil) != (reads == maxSubmissions) {
 			t.Fatalf("a write after %d reads gave %v, and %v on another mount", reads, w.Err(), other.Err())
