@@ -1,8 +1,8 @@
 # The write log: cuts that do not stop the app
 
-**State: built in part, off, and not yet faster.** `DRIFTWELL_WRITE_LOG=on` or `compare` in a node's environment turns it on, as does
-the hidden flag `--write-log`. Nobody but its author has attacked it. [What is left](#what-is-left) says when it may
-become the default.
+**State: built, and off by default.** It takes a write's excess from 12 / 35 ms (p50 / p99) to about 7 / 20. That misses
+the targets of 4 and 13, reads' p99 is worse, and the node's CPU is higher. `DRIFTWELL_WRITE_LOG=on`, `always` or
+`compare` in a node's environment turns it on, as does the flag `--write-log`.
 
 **Problem.** At 6,000 requests/s a write waited 12 ms beyond the network at the median, and 31 at p99.
 [Tuning](write-path.md) had stalled, because the gate was shut for half of the time: a cut must flush every written
@@ -13,17 +13,21 @@ an eBPF ring instead, and gave 6.3 and 18 ms. But it lost any `writev`, and any 
 
 | Where | What |
 |---|---|
-| `state/capture/writelog` | Two programs on the raw tracepoints `sys_enter` and `sys_exit`, loaded once for each node, and a ring for each primary's mount. They log `write` and `pwrite64` of up to 64 KiB with their bytes, place, size and times. Of seven other calls they log only the beginning and the end. |
+| `state/capture/writelog` | Two programs on the raw tracepoints `sys_enter` and `sys_exit`, loaded once for each node, and a ring for each busy primary's mount. They log `write` and `pwrite64` of up to 64 KiB with their bytes, place, size and times. Of seven other calls they log only the beginning and the end. |
 | `writelog/calls.go` | The class of every system call. The containers' filter is a list of refusals, so `Runtime.AllowedCalls` subtracts it from the running kernel's own list. A test fails on any that is left and has no class, and a node then does not load the log. |
 | `state/capture/logged.go` | The use of the log in cuts, with its proof: the way into the log, the ways out, exact times, and the quota. |
-| `state/capture/dispute.go` | The comparison of the log with writeback. In `compare` mode every cut also flushes the logged files, and a difference fails the mount. |
-| `capture/prompt.go`, `primary/pipeline/prompt.go` | **Prompt cuts**, 1 ms apart, which list the running writes and do not wait for them. They leave out disposable files. A cut for readers is tried every 4 ms, which also bounds how often `health` is asked. |
+| `capture/logstate.go` | When a mount has a log: from its 24th cut in 3 s, until it is idle or the log is of no use. The programs are attached only while some log is open. |
+| `capture/audit.go`, `dispute.go` | The comparison of the log with writeback. In `compare` mode every cut also flushes the logged files, and a difference fails the mount. |
+| `capture/sweep.go` | Each cut starts the writeback of a few pages of a logged file. |
+| `capture/prompt.go`, `primary/pipeline/prompt.go` | **Prompt cuts**, 0.75 ms apart and during a burst, which list the running writes and do not wait for them. They leave out small disposable files, which other cuts copy by value. A cut is for readers if no write happens to be running, and after 4 ms the gate stays shut until one is. |
+| `primary/ship.go` | Up to three cuts are encoded at once, each while `health` is asked about it. This needs no log. |
 
 ## Decisions
 
 **The kernel's cache stays the truth.** The prototype dropped all writeback of a logged file, and lifted the limit on
 dirty pages. A miss was then lost for ever, and a page that was dropped during its call could be read back stale. Here
-a page is dropped only if the view already has the same bytes. Any other is stored, and sends its file back to passes.
+a page is dropped only if the view already has the same bytes. Any other is stored, and sends its file back to passes,
+unless the log has rewritten that page within 20 ms, so that the kernel must send it again.
 So the way back needs no protocol, reads need not wait for the log, and the dirty limit, `Hold` and the overdraft work
 as before. The price is that each dirty page still crosses FUSE once, in the background.
 
@@ -33,11 +37,17 @@ then a fact about the log. It costs a second copy: a write of 4 KiB to a tmpfs, 
 3.7 µs on a busy machine.
 
 **Raw tracepoints, and not one for each call.** The kernel skips the latter's programs while a map is being used on
-that processor, and allows only 64 on each. The price is two short programs in every system call of the machine, which
-has not been measured.
+that processor, and allows only 64 on each. The price is two short programs in every system call of the machine. With
+three nodes' programs attached, they took 22% of the app's samples in a profile. That is why an idle node detaches them.
 
-**Asynchronous I/O is refused.** `io_submit` names its files in the app's memory, where they can change after a
-program has looked. With the log, `io_setup` fails in every container, as it always has in a tenant's.
+**Asynchronous I/O counts as a lost record.** At first `io_setup` failed in every container, which would have broken
+programs that work without the log. Now the program reads the requests of `io_submit`, and a cached write to a watched
+file is a loss for that mount. Direct writes reach the mount as requests, and need nothing. A submission of more than 128
+requests, or one that cannot be read, is a loss for every log on the machine.
+
+**A freeze lets a log begin beneath a running app.** A new log, or one that has lost a record, may lack the beginning
+of a call that is still running. Once the app has been frozen, all such calls have ended. It may also lack an `mmap`, so
+the programs read the inode's count of shared mappings at each write, and remember none.
 
 **A wrong first rule.** Any writeback beside a running call sent the file back to passes. By reasoning, a database
 crosses the dirty limit during its checkpoint, so that would have flushed 16 MiB at the worst moment. It was narrowed,
@@ -51,30 +61,79 @@ before it was measured, to writebacks that overlap the call.
 |---|---|---|
 | A call that is not hooked | Classified, or no log | `TestEveryCallThatAContainerMayMakeIsClassified`, `TestLoadRefusesCallsThatItCannotFollow` |
 | Vectored, long, spliced, direct and failed writes; mappings | Passes, until a cut finds the last call plain and the file not mapped | `TestEveryOtherWatchedCallIsOpaque`, `TestWhatCannotBeLoggedGoesByPassesAndComesBack`, `TestAMappedFileGoesByPassesUntilItIsClosed` |
-| A full ring | From half full, calls are logged without bytes. A lost record ends the mount's log | `TestARingThatFillsFirstDropsBytesAndThenFails`, `TestALogThatOverflowsLosesNoWrite` |
-| The kernel skips a program | Its count is read in every pass, and a change ends the log | `TestNoCallIsMissedAmongThreadsThatPreemptEachOther` sees none. **No test can cause one.** |
+| A full ring | From half full, calls are logged without bytes. After a lost record the log rests, and then comes back | `TestARingThatFillsFirstDropsBytesAndThenFails`, `TestALogThatOverflowsLosesNoWrite` |
+| The kernel skips a program | Its count is read in every pass, and a change is a lost record | `TestNoCallIsMissedAmongThreadsThatPreemptEachOther` sees none. **No test can cause one.** |
 | A miss that nothing counts | Writeback mends the view and reports it | `TestAWriteThatTheLogMissedIsFound` |
 | A buffer or position that changes; calls that overlap | The two records differ, or interleave: passes | `TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt`, `TestRecordsThatDoNotAgreeAreOpaqueOrEndTheLog` |
-| Two of the prototype's runs could take no cut | A cut waits 2 ms for a call, then flushes its file and may freeze the app. The prototype's cause is still unproven | `TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates` |
+| Two of the prototype's runs could take no cut | A cut waits 12 ms for a call, and then freezes the app. The prototype's cause is still unproven | `TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates` |
 | Times, and the quota | The record has the inode's times. A full state goes by passes | `TestALoggedWriteIsCutInOnePassWithNoWriteback`, `TestLoggedWritesMeetTheQuota` |
 | Stale disposable files | Only in prompt cuts, and only under the name that the file has now. This narrows I1 | `TestAPromptCutLeavesOutOnlyWhatIsDisposableNow` |
 | Reads wait longer | **Unanswered:** they still do | The figures below |
-| A slower failover | The programs are loaded once, and a standby has its ring ready | **Not measured** |
+| A slower failover | A new primary starts without a log, and opens one in the background | `TestAMountHasALogOnlyWhileItIsBusy` |
 | The licence | The programs declare "Dual BSD/GPL", which the kernel demands | |
 
 With the wait for running calls, the comparison of buffers, the rule for overlaps or the check of the name taken out,
 the test of each failed. A first test raced two threads, and failed on a busy machine because they never met. Now the
 write waits for the file's lock while it is disturbed.
 
-**One hole is open.** The programs look before and after a call. They miss a change that another thread makes *and
-undoes* within it, and the cut then has other bytes than the app. For a buffer, the next writeback mends that. For a
-position or a descriptor the log may write to a page that the kernel never dirtied, which nothing mends or reports. A
-descriptor that is swapped twice during `mmap` hides the mapping. Such an app races with itself, and harms only its
-own state. Reading the pages from the kernel's cache, or a hook inside `write_iter`, would close the hole.
+**One hole is bounded, and not closed.** The programs look before and after a call. They miss a change that another
+thread makes *and undoes* within it, to its buffer, position or descriptor, and a request that is rewritten as
+`io_submit` begins. Cuts then have other bytes than the app. Such an app races with itself, and harms only its own state.
+A page that the kernel dirtied is mended by its writeback. A page that only the log wrote is read back from the kernel
+within 80 s (`TestAWriteThatOnlyTheLogHasIsUndoneByTheAudit`). A hook inside `write_iter` would close the hole.
 
 ## Measured
 
-**No gain in the whole product has been shown, and the targets of 4 and 13 ms are missed.** `BenchmarkPeak` ran with
+A virtual machine of 32 cores ran `BenchmarkPeak`'s load, with a temporary patch that timed stages and switched settings
+every 3 s. Each cell has three runs, in ms. Every run passed the checker and `verify`. None was at 8 GB.
+
+| 1 GiB, before the sweep | Write's excess, p50 | p99 | Read's p99 | Cuts/s | Node + flusher, µs a request | Shipped |
+|---|---|---|---|---|---|---|
+| No log | 13.9, 12.3, 12.1 | 36.5, 34.6, 35.6 | 6.5, 6.2, 6.8 | 120 | 717, 672, 671 | 1/47 |
+| **Log, cuts 1 ms apart** | **8.1, 6.8, 7.1** | **23.6, 18.8, 20.8** | 9.8, 7.5, 8.2 | 610 | 789, 740, 741 | 1/48 |
+| 0.4 ms apart | 7.2, 5.8, 6.5 | 22.9, 24.9, 20.5 | 9.3, 7.5, 8.3 | 940 | 826, 767, 813 | 1/44 |
+| and a quiet cut due after 2 ms, not 4 | 7.9, 6.5, 7.5 | 26.1, 19.9, 24.4 | 7.9, 6.5, 7.2 | 810 | 819, 761, 802 | 1/46 |
+| or after 8 ms | 6.6, 5.7, 6.6 | 18.6, 19.0, 38.0 | 8.8, 8.1, 9.4 | 970 | 825, 759, 833 | 1/44 |
+
+The product's 0.75 ms lies between two rows, and leaves a margin above 1/40. A backup's node takes 182 µs a request, against 120.
+Timer slack of 1 µs, twelve threads, and parts of 12 blocks gained nothing.
+
+**Why the first version gained nothing.** Every guess below was wrong or minor. SQLite calls `ftruncate` on its database
+at the end of each checkpoint, to the size that it has already. That sent the file back to passes, and the next cut
+flushed all of the checkpoint's pages. Counting fallbacks by their caller showed it at once: 25 in 25 checkpoints.
+
+| By itself, at 512 MiB | Without it, p50 | With it |
+|---|---|---|
+| Prompt cuts | 10.4, 9.8, 8.4; reads' p99 6.3 to 7.0 | 7.3, 6.9, 6.4; reads' p99 8.6 to 10.0 |
+| Cuts during a burst | 7.0, 7.6, 7.1; p99 54, 24, 78 | 6.8, 7.5, 7.3; p99 23, 25, 24 |
+| The log and copied disposable files: a quiet cut with `health` (1 GiB) | 3.0, 2.7, 2.6 | 1.2, 1.1, 1.1 |
+| Encoding beside `health`, with no log: from seal to proposal (1 GiB) | about 3.7, the sum of the two | 2.4, 2.3, 2.2 |
+
+Thirty seconds into each run, p99 rose to between 32 and 60 ms. That is when the kernel writes back old dirty pages, all at once.
+The sweep is meant to end that. **Its gain is not shown,** because the host was overloaded during its three runs.
+
+**Where the 7 ms go,** at the median: the client and the gateway about 1, the app 1.0, waiting for the next cut about 1, the
+cut 0.2 (1.1 if it is quiet), encoding 0.9, and the commit 1.9 beyond its round trip, of which the disk's sync is 0.7. A
+read that only passes through the node takes 1.6 ms on this machine. **The p99 is SQLite's checkpoint,** which keeps the app's
+one writer for 9.5 ms, and the backlog behind it. The sync's own p99 is 3 to 4 ms.
+
+**The highest write rate does not rise.** With 8 cores for each node, the one calm pair made 2,892 writes a second without
+the log and 2,806 with it. 16,000 requests/s was not tried.
+
+**What failed.**
+
+- The self-check reused the blocks that the search had read. It then no longer noticed a wrong source, as
+  `TestAWrongDeltaIsReplacedByPlainBytes` showed, so that was dropped.
+- Large cuts were encoded side by side too. A flood on a narrow link then took 680 MiB, against 592 without.
+- With a rollback journal, prompt cuts flushed and shipped the journal: 120 writes a second against 160, on an overloaded
+  machine. Now each prompt cut that has to flush doubles a pause in them.
+- The gate still opens only after the seal. A prompt cut keeps it shut for 0.2 ms, which leaves too little to gain.
+- A dispute took the log's mtime from the view after an old writeback had replaced it, and blamed the log
+  (`TestAnOldWritebackIsNoDifference`).
+
+### The first version
+
+`BenchmarkPeak` ran with
 `-state-mib 512 -third-copy=false -bare=false -length 12s` on a virtual machine of 32 cores, in three rounds. Its host
 was overloaded: "stolen" is how long its processors waited for the host's. So the rounds say little, and must be
 repeated. "Log only" is ebf0b48f with `CanCutPromptly` always false. Every run passed the checker and `verify`.
@@ -104,35 +163,24 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
 | Passes | 15.3 / 20.2 | 1.2 / 2.3 | |
 | Log | 0.55 / 5.9 | 1.9 / 5.0 | 1 |
 
-**Tests that passed, once each.**
+## Tests that passed, once each
 
-- All of package `capture`, with `-write-log on`, with `-write-log compare` and with neither.
-- In `compare` mode, before prompt cuts and the narrower rule for writeback: the examples Webdis, Miniflux and WordPress
-  through a power loss and a move, and live readers of PHP and of three ways to use SQLite. There was no difference.
-  The mounts that were closed in order had logged about 123,000 calls. WordPress's had logged none, so it shows
-  nothing. PostgreSQL fell back 222 times in 1,419 calls.
-- With the log on: `TestBookingsSurviveTheLossOfThePrimary`, and six seeds of `test/inprocess` with prompt cuts.
+- In `compare` mode, with no difference: two rounds of the soak; all 13 cases of the examples through a power loss and a
+  move, with Redis, SQLite, PostgreSQL and MariaDB; readers of 14 ordinary stores; and PostgreSQL at its quota.
+  PostgreSQL fell back 488 times in 2,049 calls.
+- On Debian's Linux 6.1 and 6.12, under emulation, 28 of the log's 30 tests. `TestAWriteThatTheLogMissedIsFound` failed
+  on 6.1, where it did not wait for its writeback, and has been changed. The test of an app that never pauses
+  was stopped unfinished on both, after about ten minutes.
 
 ## What is left
 
-In this order.
-
-1. **Make it gain, or drop it.** Repeat the rounds on a quiet machine, with a profile. Then add what the prototype had
-   and this lacks: encode cuts side by side, and let the self-check reuse its sources; open the gate at the cut's
-   instant, before the log is applied; cut during a burst; and copy disposable files by value in quiet cuts.
-2. **An attack by somebody else.** Begin with the hole above, `judge` and `adopt` in `logged.go`, and what live readers
-   conclude from a prompt cut's locks, which are listed a moment after its instant.
-3. **`make soak`, `make promises`, all the examples and `make stock-kernels`,** with `DRIFTWELL_WRITE_LOG=compare` and
-   then `on`. The rig fails on a difference, and prints each line about the log, since a node whose log has ended
-   passes too. Only one kernel, a 7.3, has ever loaded the programs. arm64 is refused.
-4. **Count the writes that a failover leaves in doubt.** Prompt cuts list running writes, so there will be more. Give
+1. **`make soak`, `make promises` and all of `make stock-kernels`,** with `DRIFTWELL_WRITE_LOG=compare` and then `always`.
+   The rig fails on a difference, and prints each line about the log. arm64 has no log.
+2. **Count the writes that a failover leaves in doubt.** Prompt cuts list running writes, so there will be more. Give
    `test/sim` prompt cuts too.
-5. **A way back for a log that has ended,** which now lasts until the next mount. One skipped program ends every log
-   on the node. By reading, so does a tenant's `sendfile` into a file for its own mount, since the filter hands that
-   call to a helper and it has an end with no beginning.
-6. **Memory.** Each primary and standby has 16 MiB of ring, which is charged to no tenant. Make it at the first busy
-   moment. Loading also decodes all of the kernel's BTF once.
-7. **Other stores:** time bbolt, PostgreSQL and plain files. Let calls on different ranges of a file overlap, and log
-   vectored writes. A file becomes logged only at a cut, so one that is opened for each request gains nothing.
-8. **Before it is the default:** metrics, a line in `doctor`, I1 and the pipeline in ARCHITECTURE.md, the refusal of
-   `io_setup` and the licence in the manual, and the changelog.
+3. **Reads.** One that needs a prompt cut's version waits for the next quiet cut. Linearizable reads need the latest
+   version, so they should suffer most, and have not been timed.
+4. **Other stores** have not been timed. A mapped file, or one that is opened for each request, gains nothing. Let calls
+   on different ranges of a file overlap, and log vectored writes.
+5. **CPU.** Encode by call, and name a page that an earlier call wrote. Have the programs read each kernel structure once,
+   and not field by field.

@@ -81,7 +81,7 @@
 // # Goroutines
 //
 // A Mount owns the FUSE server's goroutines, one that probes for background writes, one that
-// prefetches directories, one that reads any write log and one that lets go of kept files; Close ends them.
+// prefetches directories, two that read and audit any write log, and one that lets go of kept files; Close ends them.
 // The process that serves a mount must not make calls
 // on it (package flusher says why), nor change the app's files through the view,
 // which the kernel's caches would not show.

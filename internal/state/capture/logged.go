@@ -17,9 +17,10 @@ import (
 //
 //  1. A file becomes logged only as a cut is sealed. The pass has then shown that the view had all of the file at the
 //     instant t, and the log that no call on it was running. The view is given each later call as it ends.
-//  2. Anything else sends the file back to passes: an opaque call, a mapping, a request that changes it, a writeback
-//     that differs from the view, a full state, or a log that may lack a call. That is safe at any moment. The kernel
-//     still has as dirty each page that it has not written back, and the view takes every page that differs.
+//  2. Anything else sends the file back to passes: an opaque call, a mapping, a request that changes it (but see
+//     canTruncate), a writeback that differs from the view (but see audit.go), a full state, or a log that may lack a
+//     call. That is safe at any moment. The kernel still has as dirty each page that it has not written back, and the
+//     view then takes every page.
 //  3. A pass takes for t a moment at which the log had a position with no call running on a logged file. It gives the
 //     view the log up to there before it lists the other files, and the cut seals only if nobody has read further.
 
