@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -49,10 +50,19 @@ func BenchmarkBodies(b *testing.B) {
 	download("down, 300 KiB", "GET /noise?bytes=%d", 300<<10)
 
 	want, began := testkit.Must(apps.Checksum(apps.Noise(size))), time.Now()
-	resp := service.Open(gateway, "POST /sink", apps.Noise(size))
+	var sent lastRead
+	resp := service.Open(gateway, "POST /sink", io.MultiReader(apps.Noise(size), &sent))
 	defer resp.Body.Close()
 	if got := new(uint32); json.NewDecoder(resp.Body).Decode(got) != nil || *got != want {
 		b.Fatalf("the upload got %s, and the app other bytes", resp.Status)
 	}
-	table.Notef("up", "%s", rate(size, began))
+	table.Notef("up", "%s; last byte sent after %.2f s", rate(size, began), sent.at.Sub(began).Seconds())
+}
+
+// lastRead is an empty reader that notes when it is reached.
+type lastRead struct{ at time.Time }
+
+func (l *lastRead) Read([]byte) (int, error) {
+	l.at = time.Now()
+	return 0, io.EOF
 }
