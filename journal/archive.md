@@ -69,6 +69,16 @@ A restore takes the label nearest before the time, wherever it is. Pruning does 
 
 A fork is private and has no secrets by default, since an app without its password may let anybody in, and one with `outbound` would mail real customers.
 
+## What was measured
+
+[The benchmark's figures](../docs/archive.md#what-it-costs) are from one small run. Two guesses were wrong. A base of Quaystall was expected to compress
+to half, and does not compress at all. And replay ran at 2 MiB/s on three busy cores, where the rule for increments assumes 6. At that rate the log
+before an increment takes two minutes and not 40 s, so the worst moment of 8 GiB would miss the target of five minutes.
+
+`make soak-archive` restored SQLite and PostgreSQL to 200 random moments each, of runs with six crashes of the primary, six moves and six deploys.
+They had 7,024 and 21,374 writes. Every restore matched the clients' record, and none had to go back for a quiet cut. Those logs are too short for an
+increment, which only the unit tests and one test of a cluster reach.
+
 ## Not built
 
 Thinning old history to hourly points, which would about halve the store. Pacing a base, so that it leaves room on a narrow link.
