@@ -108,7 +108,7 @@ func TestAServiceIsRestoredInPlaceAcrossADeploy(t *testing.T) {
 	}
 	book("409 rolled-back", "meanwhile")
 	clients := s.Load(load.Config{Rate: 300, MaxInFlight: maxInFlight})
-	clients.Writes(100)
+	clients.Writes(200)
 	clients.Check(check.Options{})
 	s.Verify()
 	c.Run("archive", "check", s.Name)
