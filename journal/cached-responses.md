@@ -18,7 +18,7 @@ HTTP's own headers do little for three of the five, so the tenant's word is need
 
 ## Decisions
 
-- **A lifetime does not override a level.** An entry notes its version, and must meet the read's need as a copy would. Only `immutable` and `static` say that no write matters.
+- **A lifetime does not override a level.** An entry notes [the version that it is sure to show](bugs/a-cached-page-hid-a-write.md), and must meet the read's need as a copy would. Only `immutable` and `static` say that no write matters.
 - **Tokens name their release.** A page of release 2 must not get a script of release 1 from a gateway that missed the deploy. One way needs no new format: remember the highest version seen under each release, and forward
   any newer token. But under steady writes nearly every token from another gateway is newer, so a site that is cut off would refuse files that it has. That was reasoned, and not built.
 - **Unknown headers are credentials.** RFC 9111 knows only `Authorization`. Tenants did not ask for this cache, and an API that takes `X-Token` and says `max-age=60` must not begin to leak.

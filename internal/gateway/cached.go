@@ -54,7 +54,7 @@ func (v *clientRequest) isNewEnough(e *cache.Entry, need consistency.Need) bool 
 	if e.Timeless {
 		return v.session.token.Version <= e.Version || v.session.token.IsWithin(v.svc.Release)
 	}
-	return need.MetBy(e.Version, consistency.Unconfirmed)
+	return need.MetBy(e.MinVersion, consistency.Unconfirmed)
 }
 
 // respondFromCache counts no demand, since no copy would serve the client sooner.
@@ -88,8 +88,9 @@ func (v *clientRequest) offerToCache(req *exchange.Request, a *exchange.Answer) 
 	}
 	key, state, tenant, static, now := v.cacheKey(), v.state, v.svc.Tenant, v.isStatic, v.cfg.Clock()
 	key.Host, key.URI = strings.Clone(key.Host), strings.Clone(key.URI) // or they might keep the whole head alive
+	committed := req.Need.MinVersion
 	keep := func(request http.Header, a *exchange.Answer) {
-		if e := cache.NewEntry(request, a, static, now); e != nil {
+		if e := cache.NewEntry(request, committed, a, static, now); e != nil {
 			state.cache.Put(tenant, key, e)
 			state.hasCached.Store(true)
 		}

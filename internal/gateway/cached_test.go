@@ -131,12 +131,33 @@ func TestAKeptResponseHidesNoWriteThatTheLevelPromises(t *testing.T) {
 	}
 }
 
+// The app read its files at version 5, and the primary let the response go once version 6 had committed.
+func TestAKeptResponseHidesNoWriteThatItOverlapped(t *testing.T) {
+	s := newShelfWorld(t, "", "Cache-Control", "max-age=60")
+	app := s.members["a"]
+	overlapped := func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		answer, err := app(ctx, req)
+		s.version++
+		answer.Version = s.version
+		return answer, err
+	}
+	s.set("a", inTurn(overlapped, app))
+	s.get("/session")
+	for _, wantHit := range []bool{false, true} {
+		response := s.get("/session", headerSession, s.token(2, 6))
+		if body := bodyOf(response); body != "6" || isHit(response) != wantHit {
+			t.Errorf("the writer of version 6 was shown version %s, with %v", body, response.Header)
+		}
+	}
+}
+
 func TestAKeptResponseSetsACookieOnlyIfItShowsTheSessionSomethingNew(t *testing.T) {
 	s := newShelfWorld(t, "", "Cache-Control", "public, max-age=60")
 	token := s.get("/session").Header.Get(headerSession)
 	if r := s.get("/session"); !isHit(r) || len(r.Cookies()) != 1 || r.Cookies()[0].Value != token {
 		t.Errorf("a new client got %v", r.Header)
 	}
+	s.get("/session", headerSession, token) // Only a response to this token is sure to show its version.
 	immutable := newShelfWorld(t, "", "Cache-Control", "public, max-age=60, immutable")
 	for i, r := range []*http.Response{
 		s.get("/session", headerSession, token), s.get("/static/a"), s.get("/static/a"),

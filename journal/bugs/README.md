@@ -40,6 +40,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A key that another service passed on never ran](a-key-from-another-service-never-ran.md)
 - [A write at the primary's own gateway had no deadline](a-write-at-the-primarys-gateway-had-no-deadline.md)
 - [Reads were refused beside an idle reader](reads-were-refused-beside-an-idle-reader.md)
+- [A cached page hid a write that it had overlapped](a-cached-page-hid-a-write.md)
 - [A storm of retries never ended](a-storm-of-retries-never-ended.md)
 - [Long polls kept a gateway refusing after an overload](long-polls-kept-a-gateway-refusing.md)
 - [A reader showed its own changes](a-reader-showed-its-own-changes.md)

@@ -10,7 +10,7 @@ import (
 
 func entryOf(bodyBytes int, origin string) *Entry {
 	a := &exchange.Answer{Status: http.StatusOK, Body: exchange.NewBody(make([]byte, bodyBytes))}
-	return NewEntry(http.Header{"Origin": {origin}}, a, true, 0)
+	return NewEntry(http.Header{"Origin": {origin}}, 0, a, true, 0)
 }
 
 func TestAFloodCostsOnlyItsOwnTenantWhatThatHasNotUsed(t *testing.T) {

@@ -15,8 +15,9 @@ import (
 
 // An Entry is one kept response. It never changes. Its times are on the caller's monotonic clock.
 type Entry struct {
-	// Version covers all that the response shows.
-	Version id.Version
+	// The response shows all writes up to MinVersion, and none after Version. It may lack those between, since the
+	// primary gives a read the version of any write that it overlapped.
+	MinVersion, Version id.Version
 	// Timeless says that no write can change the response, since it is static or immutable.
 	Timeless bool
 
@@ -34,7 +35,8 @@ type Entry struct {
 }
 
 // NewEntry returns a copy of the response to a plain GET, or nil if it may not be kept. request is what the app got.
-func NewEntry(request http.Header, a *exchange.Answer, static bool, now time.Duration) *Entry {
+// committed is a version that had committed before the request was sent.
+func NewEntry(request http.Header, committed id.Version, a *exchange.Answer, static bool, now time.Duration) *Entry {
 	terms := TermsOf(a.Header)
 	// A static 304 is kept too, or browsers that have the file would each go to the app until a new one came.
 	isValidation := static && a.Status == http.StatusNotModified
@@ -67,7 +69,7 @@ func NewEntry(request http.Header, a *exchange.Answer, static bool, now time.Dur
 		selectors[http.CanonicalHeaderKey(name)] = request.Values(name)
 	}
 	return &Entry{
-		Version: a.Version, Timeless: static || terms.Immutable,
+		MinVersion: min(committed, a.Version), Version: a.Version, Timeless: static || terms.Immutable,
 		static: static, terms: terms, storedAt: now, selectors: detach(selectors),
 		status: a.Status, header: header, body: bytes.Clone(body), primary: a.Primary, primaryNode: a.PrimaryNode,
 	}
