@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,10 +14,6 @@ import (
 // maxCalls bounds the calls being handled for one connection. More are not sent.
 const maxCalls = 1 << 16
 
-// maxIdleWorkers bounds the goroutines that wait for another call on one connection, until
-// workerPatience has passed. A new one would have to grow its stack, which takes a fifth as long as a read.
-const maxIdleWorkers, workerPatience = 32, time.Second
-
 // callee is the answering end of a connection for calls. Each call has a goroutine to itself.
 type callee struct {
 	server *server
@@ -27,12 +22,6 @@ type callee struct {
 
 	mu      sync.Mutex
 	running map[uint64]context.CancelFunc
-	idle    []*worker // the most recently used last
-}
-
-// worker is a goroutine that runs one call after another.
-type worker struct {
-	next chan func() // has room for one
 }
 
 // answerCalls returns when conn fails, and then cancels the calls that are left.
@@ -76,7 +65,7 @@ func (c *callee) start(ctx context.Context, f callFrame) {
 		c.send(context.Background(), f, kindUnhandled, []byte("too many calls are in progress"))
 		return
 	}
-	c.dispatch(func() {
+	c.server.workers.Go(func() {
 		defer c.finish(f.number)
 		if reply, err := c.run(ctx, handle, f); err != nil {
 			c.send(ctx, f, kindFailed, []byte(err.Error()))
@@ -84,46 +73,6 @@ func (c *callee) start(ctx context.Context, f callFrame) {
 			c.send(ctx, f, kindReply, reply)
 		}
 	})
-}
-
-func (c *callee) dispatch(call func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if last := len(c.idle) - 1; last >= 0 {
-		c.idle[last].next <- call
-		c.idle = c.idle[:last]
-		return
-	}
-	go func() {
-		w, patience := &worker{next: make(chan func(), 1)}, time.NewTimer(workerPatience)
-		for ; call != nil; call = c.await(w, patience) {
-			call()
-		}
-	}()
-}
-
-// await returns a worker's next call, or nil if it should end.
-func (c *callee) await(w *worker, patience *time.Timer) func() {
-	c.mu.Lock()
-	if len(c.idle) == maxIdleWorkers {
-		c.mu.Unlock()
-		return nil
-	}
-	c.idle = append(c.idle, w)
-	c.mu.Unlock()
-	patience.Reset(workerPatience)
-	select {
-	case call := <-w.next:
-		return call
-	case <-patience.C:
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if i := slices.Index(c.idle, w); i >= 0 {
-		c.idle = slices.Delete(c.idle, i, i+1)
-		return nil
-	}
-	return <-w.next
 }
 
 func (c *callee) run(ctx context.Context, handle callHandler, f callFrame) (reply []byte, err error) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/version"
 )
@@ -35,6 +36,8 @@ type handler func(from id.Node, stream grpc.ServerStream) error
 
 // server is the accepting end of all connections.
 type server struct {
+	workers notify.Pool // run the calls of all connections
+
 	owners sync.Map // by method, what [Mesh.ShareBy] was given
 
 	listener  net.Listener

@@ -54,7 +54,7 @@ func TestABackloggedLinkCarriesNoRepliesToCancelledCalls(t *testing.T) {
 		link, conn := net.Pipe()
 		defer func() {
 			testkit.Check(t, link.Close())
-			<-time.After(2 * workerPatience)
+			<-time.After(2 * time.Second) // for the idle workers to end
 		}()
 		go s.answerCalls("a", conn)
 		send := func(kind callKind, number uint64) {

@@ -1,0 +1,30 @@
+package notify
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// The bubble fails if a goroutine is left in it.
+func TestPoolRunsAllAtOnceKeepsAFewAndThenNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p Pool
+		for range 2 {
+			var begun atomic.Int64
+			finish := make(chan struct{})
+			for range 2 * maxIdle {
+				p.Go(func() { begun.Add(1); <-finish })
+			}
+			if synctest.Wait(); begun.Load() != 2*maxIdle || len(p.idle) != 0 {
+				t.Fatalf("%d have begun, and %d goroutines are idle", begun.Load(), len(p.idle))
+			}
+			close(finish)
+			if synctest.Wait(); len(p.idle) != maxIdle {
+				t.Fatalf("%d goroutines were kept", len(p.idle))
+			}
+		}
+		<-time.After(3 * idlePatience)
+	})
+}
