@@ -43,7 +43,13 @@ func (t Token) IsWithin(release id.Release) bool {
 // key must stay the same across a name's incarnations. That lets a node verify
 // a token of an incarnation that has ended, or that it has not yet heard of.
 func (t Token) Sign(key []byte) string {
-	w := make(wire.Writer, 0, maxTokenChars)
+	return string(t.appendSigned(make([]byte, 0, maxTokenChars), key))
+}
+
+func (t Token) appendSigned(text, key []byte) []byte {
+	mac := signerFor(key)
+	defer signers.Put(mac)
+	w := wire.Writer(mac.scratch[:0])
 	w.Byte(plainFormat)
 	w.Uint(uint64(t.Service.Incarnation))
 	w.Uint(uint64(t.Version))
@@ -51,18 +57,16 @@ func (t Token) Sign(key []byte) string {
 		w[0] = releaseFormat
 		w.Uint(uint64(t.Release))
 	}
-
-	mac := signerFor(key)
-	defer signers.Put(mac)
-	mac.Write(w)
-	mac.Write([]byte(t.Service.Name))
-	return base64.RawURLEncoding.EncodeToString(mac.Sum(w)[:len(w)+macBytes])
+	mac.Write(append(w, t.Service.Name...))
+	return base64.RawURLEncoding.AppendEncode(text, mac.Sum(w)[:len(w)+macBytes])
 }
 
 // signer is an HMAC and its key. Making one takes longer than signing does, and each request needs two.
 type signer struct {
 	hash.Hash
 	key []byte
+	// scratch holds a token's fields, with its service's name and then its signature after them.
+	scratch [96]byte
 }
 
 var signers sync.Pool
@@ -72,7 +76,7 @@ func signerFor(key []byte) *signer {
 		s.Reset()
 		return s
 	}
-	return &signer{hmac.New(sha256.New, key), bytes.Clone(key)}
+	return &signer{Hash: hmac.New(sha256.New, key), key: bytes.Clone(key)}
 }
 
 // Verify reverses [Token.Sign] for any incarnation of the named service. Its
@@ -82,7 +86,7 @@ func Verify(key []byte, service, text string) (Token, error) {
 	t.Service.Name = service
 	// Comparing the whole text covers the format byte and the length, and
 	// leaves each token exactly one spelling.
-	if !wellFormed || !hmac.Equal([]byte(t.Sign(key)), []byte(text)) {
+	if !wellFormed || !hmac.Equal(t.appendSigned(make([]byte, 0, maxTokenChars), key), []byte(text)) {
 		return Token{}, ErrForged
 	}
 	return t, nil
@@ -99,7 +103,7 @@ func decode(text string) (t Token, wellFormed bool) {
 	if len(text) > maxTokenChars {
 		return t, false
 	}
-	raw, err := base64.RawURLEncoding.DecodeString(text)
+	raw, err := base64.RawURLEncoding.AppendDecode(make([]byte, 0, maxTokenChars), []byte(text))
 	r := wire.NewReader(raw)
 	format := r.Byte()
 	t.Service.Incarnation, t.Version = id.Incarnation(r.Uint()), id.Version(r.Uint())

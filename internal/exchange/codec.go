@@ -3,6 +3,7 @@ package exchange
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -164,9 +165,16 @@ func CodeHeader(c wire.Codec, header *http.Header) {
 		return
 	}
 	fields := c.R.Count()
-	for *header = make(http.Header, min(fields, 64)); fields > 0 && c.R.Err() == nil; fields-- {
+	all := make([]string, 0, min(fields, 64)) // one allocation for most headers
+	for *header = make(http.Header, cap(all)); fields > 0 && c.R.Err() == nil; fields-- {
 		name, values := c.R.Text(), []string(nil)
-		wire.List(c, &values, text)
+		if count := c.R.Count(); count > 0 {
+			all = slices.Grow(all[len(all):], count)[:count]
+			values = slices.Clip(all)
+		}
+		for i := range values {
+			text(&values[i])
+		}
 		(*header)[name] = values
 	}
 }

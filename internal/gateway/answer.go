@@ -18,7 +18,8 @@ const downloadChunkBytes = 32 << 10
 // setHead prepares the head of the app's answer, with Driftwell's fields added.
 func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 	h := v.w.Header()
-	h[headerTiming] = []string{formatTiming(a.Timing, took)}
+	set := fieldSetter(h, 5)
+	set(headerTiming, formatTiming(a.Timing, took))
 	copyAppHeader(h, a.Header)
 	if a.Status != http.StatusSwitchingProtocols {
 		dismiss(h, v.r, v.draining)
@@ -27,18 +28,18 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 	if a.Stream != nil && statedLength(a) == 0 {
 		delete(h, "Content-Length")
 	} else if a.Stream == nil && v.r.Method != http.MethodHead {
-		h.Set("Content-Length", strconv.FormatInt(a.Body.Len(), 10))
+		set("Content-Length", strconv.FormatInt(a.Body.Len(), 10))
 	}
 	if (v.r.Method == http.MethodGet || v.r.Method == http.MethodHead) && mayBeCached(a.Status, h) && h.Get("Vary") != "*" {
 		// Or a cache would hand a client an earlier token than it sent. Some caches heed only one line.
-		h.Set("Vary", strings.Join(append(h["Vary"], headerSession), ", "))
+		set("Vary", strings.Join(append(h["Vary"], headerSession), ", "))
 	}
-	h.Set(headerServedBy, string(a.ServedBy))
+	set(headerServedBy, string(a.ServedBy))
 	if a.Primary != "" {
-		h.Set(headerPrimary, string(a.Primary))
+		set(headerPrimary, string(a.Primary))
 	}
 	if a.Replayed {
-		h.Set(headerReplayed, "true")
+		set(headerReplayed, "true")
 	}
 	if a.Stream != nil {
 		v.session.markStream()
@@ -82,9 +83,12 @@ func (v *clientRequest) relay(a *exchange.Answer) {
 }
 
 func copyAppHeader(to, app http.Header) {
+	all := make([]string, 0, len(app)) // one allocation for most headers
 	for name, values := range app {
 		if name = http.CanonicalHeaderKey(name); !isReserved(name) {
-			to[name] = append(to[name], values...)
+			start := len(all)
+			all = append(append(all, to[name]...), values...)
+			to[name] = slices.Clip(all[start:])
 		}
 	}
 	removeHopByHop(to)
@@ -104,13 +108,25 @@ func copyAppHeader(to, app http.Header) {
 func formatTiming(t exchange.Timing, took time.Duration) string {
 	text := make([]byte, 0, 96)
 	add := func(prefix string, d time.Duration) {
-		text = strconv.AppendFloat(append(text, prefix...), float64(d.Microseconds())/1000, 'f', -1, 64)
+		text = appendMillis(append(text, prefix...), d)
 	}
-	add("forwarding;dur=", max(0, took-t.Queue-t.App-t.Commit))
+	add("forwarding;dur=", took-t.Queue-t.App-t.Commit)
 	add(", queue;dur=", t.Queue)
 	add(", app;dur=", t.App)
 	add(", commit;dur=", t.Commit)
 	return string(text)
+}
+
+// appendMillis writes up to three decimals, and nothing below zero.
+func appendMillis(text []byte, d time.Duration) []byte {
+	micros := max(0, d.Microseconds())
+	if text = strconv.AppendInt(text, micros/1000, 10); micros%1000 != 0 {
+		text = append(text, '.')
+	}
+	for rest := micros % 1000; rest != 0; rest = rest % 100 * 10 {
+		text = append(text, '0'+byte(rest/100))
+	}
+	return text
 }
 
 // download writes to a client for as long as it makes progress.

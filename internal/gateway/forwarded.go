@@ -46,8 +46,9 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request) {
 			delete(h, name)
 		}
 	}
+	set := fieldSetter(h, 3)
 	if sender.IsValid() {
-		h["X-Forwarded-For"] = []string{p.chain(h["X-Forwarded-For"], sender)}
+		set("X-Forwarded-For", p.chain(h["X-Forwarded-For"], sender))
 	}
 	client, _, _ := strings.Cut(h.Get("X-Forwarded-For"), ",")
 	h["X-Real-Ip"] = []string{client}
@@ -58,11 +59,11 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request) {
 			}
 		}
 	}
-	h["X-Forwarded-Host"] = []string{r.Host}
+	set("X-Forwarded-Host", r.Host)
 	if p.isSecure(r) {
-		h["X-Forwarded-Proto"] = []string{"https"}
+		set("X-Forwarded-Proto", "https")
 	} else {
-		h["X-Forwarded-Proto"] = []string{"http"}
+		set("X-Forwarded-Proto", "http")
 	}
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 )
 
@@ -15,6 +16,15 @@ const (
 	headerError    = "Driftwell-Error"
 	headerTiming   = "Server-Timing"
 )
+
+// fieldSetter returns [http.Header.Set] for names that are canonical already. So many fields share one allocation.
+func fieldSetter(h http.Header, fields int) func(name, value string) {
+	values := make([]string, 0, fields)
+	return func(name, value string) {
+		values = append(values, value)
+		h[name] = slices.Clip(values[len(values)-1:])
+	}
+}
 
 // removeHopByHop deletes the fields that describe one connection and not the
 // message (RFC 9110, section 7.6.1).

@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/net/http/httpguts"
+
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/version"
@@ -68,7 +70,7 @@ func (v *clientRequest) readJar() *problem {
 	}
 	j.counts, j.fromHome = true, v.r.Header.Get("Sec-Fetch-Site") == "same-origin"
 	for name, value := range cookiesOf(v.r) {
-		if name, isOurs := strings.CutPrefix(name, j.prefix); isOurs && name == nameCookie {
+		if name, isOurs := strings.CutPrefix(name, j.prefix); isOurs && name == nameCookie && isJarName(value) {
 			j.name = value
 		} else if isOurs && name == proofCookie {
 			j.proof = value
@@ -77,6 +79,9 @@ func (v *clientRequest) readJar() *problem {
 	j.isProven = j.name != "" && j.proof == v.proof()
 	return nil
 }
+
+// isJarName reports whether a client's text is safe to repeat in a cookie, as all that [rand.Text] returns is.
+func isJarName(text string) bool { return httpguts.ValidHeaderFieldName(text) }
 
 // proof names the release too, since an earlier one may have served the browser at other hosts.
 func (v *clientRequest) proof() string {
