@@ -202,3 +202,13 @@ func TestAnAppCannotSetAProof(t *testing.T) {
 		t.Errorf("the client got %s", set)
 	}
 }
+
+func TestANameThatWouldNeedQuotingIsNeverRepeatedInAProof(t *testing.T) {
+	b := newVisitor(newWorld(t, withDomain))
+	b.set("a", primaryAt("a", 5))
+	response := b.start(http.MethodGet, home+"/session", "Cookie", hostPrefix+nameCookie+`=a", b=c`)()
+	set := strings.Join(response.Header["Set-Cookie"], "\n")
+	if strings.Contains(set, proofCookie) || !strings.Contains(set, nameCookie) {
+		t.Errorf("the response set %s", set)
+	}
+}

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // The bubble fails if a goroutine is left in it.
 func TestPoolRunsAllAtOnceKeepsAFewAndThenNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var p Pool
 		for range 2 {
 			var begun atomic.Int64
