@@ -59,5 +59,6 @@ func (cfg *Config) newRoute(service id.Service) (r *route) {
 		}
 		return cfg.ReadIndex(ctx, primary, service)
 	})
+	index.Workers = cfg.Workers
 	return newRoute(cfg.Peers, index, cfg.Confirmer.VotersOf(service))
 }

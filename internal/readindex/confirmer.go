@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
@@ -31,6 +32,8 @@ type Confirmer struct {
 	local   Members
 	// Confirmed and Rejected count the claims that the voters have confirmed, and those that they have not.
 	Confirmed, Rejected atomic.Uint64
+	// Workers, if set before the first read, send the questions.
+	Workers *notify.Pool
 
 	mu    sync.Mutex
 	lines map[id.Node]*line
@@ -49,7 +52,7 @@ type line struct {
 
 type voterQuestion struct {
 	due     time.Time
-	timer   *time.Timer
+	timer   *time.Timer // nil if it was due at once, so that no read can make it due sooner
 	sent    bool
 	waiting map[id.Service][]chan<- endorse.Endorsement
 }
@@ -65,11 +68,16 @@ func (c *Confirmer) ask(node id.Node, service id.Service, delay time.Duration, r
 		c.lines[node] = l
 	}
 	now := time.Now()
-	delay = max(delay, l.lastSent.Add(minVoterGap).Sub(now))
+	delay = max(0, delay, l.lastSent.Add(minVoterGap).Sub(now))
 	q, due := l.unsent, now.Add(delay)
 	if q == nil {
 		q = &voterQuestion{due: due, waiting: map[id.Service][]chan<- endorse.Endorsement{}}
-		q.timer, l.unsent = time.AfterFunc(delay, func() { c.send(node, l, q) }), q
+		send := func() { c.Workers.Go(func() { c.send(node, l, q) }) }
+		if l.unsent = q; delay > 0 {
+			q.timer = time.AfterFunc(delay, send)
+		} else {
+			send()
+		}
 	} else if due.Before(q.due) {
 		q.due = due
 		q.timer.Reset(delay)
