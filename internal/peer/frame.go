@@ -20,6 +20,8 @@ import (
 const (
 	// frameBufferBytes is what one read of a connection takes in.
 	frameBufferBytes = 16 << 10
+	// packetOverheadBytes is about what the kernel charges a socket for a packet, beside its bytes.
+	packetOverheadBytes = 1 << 10
 	// maxPendingBytes is the backlog at which a frameWriter makes its callers wait.
 	maxPendingBytes = 64 << 10
 	// progressPoll is how often the sender of a large frame is told that the connection moves.
@@ -51,6 +53,8 @@ type frameWriter struct {
 	conn io.Writer
 	// hasRoom reports whether a small write would return at once.
 	hasRoom func() bool
+	// roomBytes is what is left of the room that hasRoom last found. It belongs to whoever has set writing.
+	roomBytes int
 	// fail ends the connection, which is how senders hear of an error.
 	fail func()
 	// queuedBytes counts all that has got into pending, and writtenBytes all that has left.
@@ -87,10 +91,11 @@ func (w *frameWriter) send(ctx context.Context, head, body []byte, flow func() s
 	w.writing = true
 	batch := w.take()
 	w.mu.Unlock()
-	if len(batch) <= frameBufferBytes && w.hasRoom() {
+	if w.takeRoom(len(batch)) {
 		batch = w.write(batch)
 	}
 	if batch != nil {
+		w.roomBytes = 0
 		go func() {
 			for batch != nil {
 				batch = w.write(batch)
@@ -98,6 +103,20 @@ func (w *frameWriter) send(ctx context.Context, head, body []byte, flow func() s
 		}()
 	}
 	return nil
+}
+
+// takeRoom reports whether a write of that size would return at once. Asking costs a system call, so
+// several small writes share the room that one of frameBufferBytes could have had.
+func (w *frameWriter) takeRoom(bytes int) bool {
+	cost := bytes + packetOverheadBytes
+	if cost > w.roomBytes {
+		if bytes > frameBufferBytes || !w.hasRoom() {
+			return false
+		}
+		w.roomBytes = frameBufferBytes + packetOverheadBytes
+	}
+	w.roomBytes -= cost
+	return true
 }
 
 // queue needs mu.
