@@ -27,9 +27,9 @@ func (n *node) directory() directory {
 }
 
 func (d directory) Lookup(host string) (gateway.Service, error) {
-	record, err := d.mirror.Lookup(host)
+	record, err := d.mirror.LookupShared(host)
 	if record.Spec.Private {
-		record, err = catalog.Service{}, catalog.ErrUnknownService
+		record, err = &catalog.Service{}, catalog.ErrUnknownService
 	}
 	if errors.Is(err, catalog.ErrUnknownService) {
 		err = gateway.ErrUnknownService
