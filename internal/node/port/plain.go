@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/socket"
 )
@@ -38,6 +39,7 @@ func (s *Servers) Plain(server *http.Server, listener net.Listener, screen Scree
 		if connState(conn, state); state == http.StateIdle {
 			conn.(*plainConn).handled.Store(false)
 			conn.(*plainConn).begun.Store(false)
+			conn.(*plainConn).deadlines.Store(0)
 		}
 	}
 	return port, nil
@@ -79,10 +81,20 @@ type plainConn struct {
 	begun, handled atomic.Bool
 	// used is set once the present read has refused or served a request.
 	used atomic.Bool
+	// deadlines counts those that the server has set for reading since its last request. The first is for
+	// its wait for the next request, and the second for the rest of a head of which it has the start.
+	deadlines atomic.Int32
+	// idleSince is when the present read last moved its deadline.
+	idleSince time.Time
 	// bufferSize is how much the server's first read asked for.
 	bufferSize int
 	// refusal is the text of the screen's latest, which is kept for its room.
 	refusal []byte
+}
+
+func (c *plainConn) SetReadDeadline(deadline time.Time) error {
+	c.deadlines.Add(1)
+	return c.Conn.SetReadDeadline(deadline)
 }
 
 // NetConn returns the connection beneath, as that of a TLS connection does.

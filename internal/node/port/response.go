@@ -20,7 +20,7 @@ var responseWriters = sync.Pool{New: func() any { return bufio.NewWriter(nil) }}
 // response is the [http.ResponseWriter] of an HTTP/1.1 request that has skipped the server, and is not HEAD.
 // It frames the body itself, and has no trailers or informational answers.
 type response struct {
-	conn   net.Conn
+	conn   hastyWriter
 	header http.Header
 
 	// out is nil until the status is known, so a request that waits holds no buffer. It keeps its first error.
@@ -35,15 +35,17 @@ type response struct {
 }
 
 func newResponse(conn net.Conn) *response {
-	return &response{conn: conn, header: make(http.Header, 14)}
+	return &response{conn: hastyWriter{conn: unwrap(conn)}, header: make(http.Header, 14)}
 }
 
 func (w *response) Header() http.Header { return w.header }
 
 func (w *response) SetReadDeadline(time.Time) error { return nil } // The request is in memory.
 
+// SetWriteDeadline holds for later writes. It cannot interrupt one.
 func (w *response) SetWriteDeadline(deadline time.Time) error {
-	return w.conn.SetWriteDeadline(deadline)
+	w.conn.deadline = deadline
+	return nil
 }
 
 func (w *response) WriteHeader(status int) {
@@ -69,7 +71,7 @@ func (w *response) WriteHeader(status int) {
 	w.needsType, w.closes = !hasType && h.Get("Content-Encoding") == "", h.Get("Connection") == "close"
 
 	w.out = responseWriters.Get().(*bufio.Writer)
-	w.out.Reset(w.conn)
+	w.out.Reset(&w.conn)
 	line := strconv.AppendInt(append(w.out.AvailableBuffer(), "HTTP/1.1 "...), int64(status), 10)
 	line = append(append(line, ' '), cmp.Or(http.StatusText(status), "Status")...)
 	_, _ = w.out.Write(append(line, "\r\n"...))
@@ -147,8 +149,24 @@ func (w *response) finish() (reusable bool) {
 	isWhole := w.out.Flush() == nil && w.leftBytes <= 0
 	w.out.Reset(nil)
 	responseWriters.Put(w.out)
-	_ = w.conn.SetWriteDeadline(time.Time{}) // fails only if the next write will
 	// A handler that writes after it has returned must not reach another client's buffer, or a later answer.
-	w.out, w.conn = nil, nil
+	w.out, w.conn = nil, hastyWriter{}
 	return isWhole && !w.closes
+}
+
+// hastyWriter sets its deadline only while a write waits, since setting one may wake a thread.
+type hastyWriter struct {
+	conn     *countedConn
+	deadline time.Time
+}
+
+func (w *hastyWriter) Write(p []byte) (int, error) {
+	sent := w.conn.TryWrite(p)
+	if w.conn.place.Moved(sent); sent == len(p) {
+		return sent, nil
+	}
+	_ = w.conn.SetWriteDeadline(w.deadline) // These fail only if the write does.
+	defer func() { _ = w.conn.SetWriteDeadline(time.Time{}) }()
+	n, err := w.conn.Write(p[sent:])
+	return sent + n, err
 }

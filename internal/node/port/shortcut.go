@@ -4,8 +4,8 @@ package port
 // that read, and net/http's server never sees them. Its parser still reads them. What is saved is the goroutine
 // with which the server watches each request's connection, five changes of deadlines, and a copy of each header.
 //
-// The first request that is not plain goes to the server, and so does all that follows it on its connection. So the
-// two never have to agree on where a request ends.
+// A request that is not plain goes to the server. The next may skip it again, but only if the server is waiting for a
+// request and holds no byte of one. So the two never have to agree on where a request ends.
 
 import (
 	"cmp"
@@ -24,16 +24,16 @@ import (
 // Read returns the next bytes that are not a request which has been refused or served here.
 // To the server, a connection that has only such requests is idle.
 func (c *plainConn) Read(p []byte) (int, error) {
-	isFirst := c.bufferSize == 0
-	if isFirst {
+	if c.bufferSize == 0 {
 		c.bufferSize, c.address = len(p), c.RemoteAddr().String()
 		// A server that shuts down would wait five seconds for the first request that it is to see.
 		defer context.AfterFunc(c.port.open, c.closeIfUsed)()
 	}
-	// The server offers less than its whole buffer if it holds the start of a pipelined request.
-	betweenRequests := !c.begun.Swap(true) && !c.handled.Load() && len(p) == c.bufferSize
+	// The server may hold the start of a pipelined request in its buffer, or have parsed that start already.
+	holdsNothing := len(p) == c.bufferSize && c.deadlines.Load() <= 1
+	betweenRequests := !c.begun.Swap(true) && !c.handled.Load() && holdsNothing
 	n, err := c.Conn.Read(p)
-	for err == nil && betweenRequests && (isFirst || c.port.isRefusing()) {
+	for err == nil && betweenRequests {
 		r := wholeRequest(p[:n])
 		if r == nil {
 			break
@@ -43,7 +43,7 @@ func (c *plainConn) Read(p []byte) (int, error) {
 			// Reading first spares the goroutine a wake-up, since most clients send nothing until they have the refusal.
 			n, err = c.readAfter(r, p)
 			<-sent
-		} else if !isFirst || !c.maySkipServer(r) || !c.port.servers.begin() {
+		} else if !c.maySkipServer(r) || !c.port.servers.begin() {
 			break
 		} else if c.serve(r) {
 			n, err = c.readAfter(r, p)
@@ -52,6 +52,7 @@ func (c *plainConn) Read(p []byte) (int, error) {
 		}
 	}
 	if c.used.Swap(false) {
+		c.idleSince = time.Time{}
 		c.setReadTimeout(c.port.server.ReadHeaderTimeout)
 	}
 	return n, err
@@ -66,7 +67,11 @@ func (c *plainConn) closeIfUsed() {
 // readAfter waits for what follows r. Like the server, it drops the empty lines that some clients send after a POST.
 func (c *plainConn) readAfter(r *http.Request, p []byte) (n int, err error) {
 	c.used.Store(true)
-	c.setReadTimeout(c.port.server.IdleTimeout)
+	// A connection may stay a little longer than the timeout, so that few requests need to move the deadline.
+	if timeout := c.port.server.IdleTimeout; time.Since(c.idleSince) > timeout/16 {
+		c.idleSince = time.Now()
+		c.setReadTimeout(timeout + timeout/16)
+	}
 	droppable := 0
 	if r.Method == http.MethodPost {
 		droppable = len("\r\n\r\n")
@@ -85,14 +90,16 @@ func (c *plainConn) setReadTimeout(timeout time.Duration) {
 	if timeout > 0 {
 		deadline = time.Now().Add(timeout)
 	}
-	_ = c.SetReadDeadline(deadline) // fails only if the next read will
+	_ = c.Conn.SetReadDeadline(deadline) // fails only if the next read will
 }
 
 // maySkipServer reports whether the server would do no more with a whole request than hand it to its handler.
 func (c *plainConn) maySkipServer(r *http.Request) bool {
 	isAddressed := strings.HasPrefix(r.RequestURI, "/") && r.Host != "" && httpguts.ValidHostHeader(r.Host)
 	asksForMore := r.Header["Expect"] != nil || r.Header["Upgrade"] != nil
-	return isAddressed && !asksForMore && c.open.Err() == nil
+	connection := r.Header["Connection"] // The server finds "close" in more spellings than the parser does.
+	keepsAlive := connection == nil || len(connection) == 1 && strings.EqualFold(connection[0], "keep-alive")
+	return isAddressed && keepsAlive && !asksForMore && c.open.Err() == nil
 }
 
 // serve runs the handler after [Servers.begin], and reports whether the connection may carry another request.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -138,7 +139,7 @@ func FuzzAPlainPortFramesAnswersAsTheServerDoes(f *testing.F) {
 
 const plainGet = "GET / HTTP/1.1\r\nHost: a\r\n\r\n"
 
-func TestRequestsSkipTheServerUntilOneIsNotPlain(t *testing.T) {
+func TestOnlyPlainRequestsSkipTheServer(t *testing.T) {
 	server := startServer(t, new(Servers), func(w http.ResponseWriter, _ *http.Request) {
 		_, skipped := w.(*response)
 		_, _ = fmt.Fprint(w, skipped)
@@ -149,12 +150,15 @@ func TestRequestsSkipTheServerUntilOneIsNotPlain(t *testing.T) {
 		{"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nhi", "true"},
 		{"\r\n" + plainGet, "true"},
 		{"POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", "false"},
-		{plainGet, "false"},
 	} {
 		testkit.Must(io.WriteString(conn, step[0]))
 		if _, skipped := read(t, answers); skipped != step[1] {
 			t.Errorf("%q got %q", step[0], skipped)
 		}
+	}
+	// The server keeps a request whose first byte comes while it still watches the connection for the last.
+	for skipped := ""; skipped != "true"; _, skipped = read(t, answers) {
+		testkit.Must(io.WriteString(conn, plainGet))
 	}
 }
 
@@ -194,5 +198,30 @@ func TestAnAnswerThatItsHandlerAbandonsDoesNotLookWhole(t *testing.T) {
 	})
 	if got := transcript(t, server, plainGet); !strings.HasSuffix(got, io.ErrUnexpectedEOF.Error()+"\n") {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestAnAnswerThatSkipsTheServerKeepsItsDeadline(t *testing.T) {
+	failed := make(chan error)
+	dialAndSend(t, startServer(t, new(Servers), func(w http.ResponseWriter, _ *http.Request) {
+		err := w.(*response).SetWriteDeadline(time.Now())
+		for err == nil {
+			_, err = w.Write(make([]byte, 1<<16))
+		}
+		failed <- err
+	}), plainGet)
+	if err := <-failed; !os.IsTimeout(err) {
+		t.Errorf("a write to a client that takes nothing ended with %v", err)
+	}
+}
+
+func TestAConnectionThatIsIdleAfterSkippingTheServerIsClosed(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.Config.IdleTimeout = 50 * time.Millisecond
+	usePlain(new(Servers), server, nil)
+	server.Start()
+	defer server.Close()
+	if all, err := io.ReadAll(dialAndSend(t, server, plainGet)); err != nil || len(all) == 0 {
+		t.Errorf("got %q, and then %v", all, err)
 	}
 }
