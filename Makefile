@@ -204,7 +204,7 @@ placesim-days: setup
 	go run ./test/cmd/placesim -days 200 -seed 10001 $(SIMFLAGS)
 
 ### Benchmarks, which take BENCHFLAGS
-.PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-files bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
+.PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-hop bench-files bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
 .PHONY: bench-archive bench-against bench-large bench-failover bench-slow-start bench-neighbour bench-examples bench-pages bench-fleet bench-fleet-simulated bench-streams bench-queue
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
@@ -234,6 +234,10 @@ bench-cost: can-run
 ## bench-archive: what the archive costs, loses and takes to restore, beside Litestream (30 minutes; needs weed, from SeaweedFS, and litestream)
 bench-archive: can-run
 	$(BENCH) -timeout 2h -bench 'Archive$$' $(BENCHFLAGS)
+
+## bench-hop: the CPU of one small read at each node, for the programs in BUILDS side by side (1 minute; absolute paths, with commas)
+bench-hop: can-run
+	$(BENCH) -bench 'Hop$$' -builds '$(BUILDS)' $(BENCHFLAGS)
 
 ## bench-against: the same CPU and the waits, in turn with the program AGAINST, on an 8-core primary (20 minutes, 32 cores, 85 GB of disk)
 bench-against: can-run
