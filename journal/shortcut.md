@@ -21,7 +21,7 @@ These are from one profile of `make bench-cost` at a fifth of the peak, on five 
 
 - **A request that is plain HTTP/1.1 and arrives in one read is served inside that read.** net/http's parser reads it, and the one handler answers it, so no rule is written twice.
   One epoll for each port notices clients that leave, in place of a goroutine for each request. Two fuzz tests compare the port with net/http's server.
-  The first request that is not plain gives its connection to the server for good. To take it back would need to know that the server's buffer is empty, which it does not say.
+  The first request that is not plain at first gave its connection to the server for good, since the server does not say whether it holds a part of the next. Its deadlines turned out to show that.
 - **A connection to the app is made on the caller's thread.** Each had started a goroutine, opened the node's namespace and looked up control groups. What is left is mostly the kernel's connect and close.
 - **A hedged attempt at the gateway's own node** has one goroutine, where it had two.
 
@@ -32,5 +32,5 @@ Without `keep_alive`, the second change took the primary's node from 0.87 to 0.8
 | | |
 |---|---|
 | fasthttp | [Measured earlier](cost.md#what-was-tried). It would be a second parser beside net/http's, which would still serve TLS. |
-| Goroutines that are kept for later attempts | Growing stacks is 1.5 to 2% of a node, which bounds the gain. The gateway would need a way to end them. |
+| Goroutines that are kept for later attempts | Growing stacks is 1.5 to 2% of a node, which bounds the gain. The gateway would need a way to end them. They were built afterwards, as `notify.Pool`. |
 | The shortcut under TLS | Not built. It sits beneath the server, where the bytes are still encrypted. |

@@ -145,6 +145,7 @@ func FuzzAPlainPortTakesTurnsWithTheServer(f *testing.F) {
 	} {
 		f.Add(head + "\r\n\r\n|" + plainGet)
 	}
+	f.Add("0")
 	withShortcut, without := newPlayer(f, true), newPlayer(f, false)
 	f.Fuzz(func(t *testing.T, script string) {
 		if strings.Contains(strings.ReplaceAll(script, "|", ""), "HEAD") || len(script) > 4000 {
@@ -156,6 +157,10 @@ func FuzzAPlainPortTakesTurnsWithTheServer(f *testing.F) {
 		startsBlank := func(piece string) bool { return strings.IndexAny(piece, "\r\n") == 0 }
 		if last := len(want) - 1; want[last] == "refused" && slices.ContainsFunc(pieces, startsBlank) {
 			got, want = got[:min(last, len(got))], want[:last]
+		}
+		// The server itself refuses a scrap that ends a connection only if it has seen no request there.
+		if slices.Equal(got, append(want, "refused")) {
+			return
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("with the shortcut:\n%s\nwithout:\n%s", strings.Join(got, "\n"), strings.Join(want, "\n"))
