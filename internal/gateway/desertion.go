@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 const (
 	// desertedSeconds is longer than a failover's backlog lasts.
@@ -11,6 +14,8 @@ const (
 	longestImpatience = 10 * time.Second
 	// waryFor is how long after the last deserter a late answer still counts as a sign of overload.
 	waryFor = 15 * time.Second
+	// crowdOfDeserters is how many different clients must have left within waryFor before others are refused too.
+	crowdOfDeserters = 64
 )
 
 // desertion notices an overload that only its clients' retries keep going.
@@ -26,6 +31,33 @@ type desertion struct {
 	// noticedAt is when a client last left because of the overload.
 	noticedAt     time.Time
 	lastWasPrompt bool
+}
+
+// deserters has the time at which each client last left, for up to a crowd of them.
+//
+// A few clients that leave say nothing of the service, since they may be polling. And if it is their retries that
+// overload it, then it is enough to refuse those.
+type deserters struct {
+	leftAt map[string]time.Time
+	// crowdedAt is when one more left beside a crowd.
+	crowdedAt time.Time
+}
+
+func (d *deserters) add(now time.Time, client string) {
+	if d.leftAt == nil {
+		d.leftAt = map[string]time.Time{}
+	}
+	maps.DeleteFunc(d.leftAt, func(other string, at time.Time) bool { return other == client || now.Sub(at) >= waryFor })
+	if len(d.leftAt) < crowdOfDeserters {
+		d.leftAt[client] = now
+	} else {
+		d.crowdedAt = now
+	}
+}
+
+// implicate reports whether a client may be refused because of those that have left.
+func (d *deserters) implicate(now time.Time, client string) bool {
+	return now.Sub(d.leftAt[client]) < waryFor || now.Sub(d.crowdedAt) < waryFor
 }
 
 // fate is what became of a request, as its client saw it.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -88,4 +89,43 @@ func TestLongPollsThatTheirClientsLeaveAreNoOverload(t *testing.T) {
 			t.Errorf("%d polls were refused", refusals)
 		}
 	})
+}
+
+// Polls are left at 50 a second, at a service that is otherwise idle. Then a visitor asks for 20 files at once.
+func TestOnlyACrowdThatKeepsLeavingGetsOthersRefused(t *testing.T) {
+	for deserters, wantRefusals := range map[int]bool{1: false, 5: false, 200: true} {
+		testkit.Bubble(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				if req.URI == "/poll" {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				notify.Sleep(ctx, 20*ms)
+				return primaryAt("a", 1)(ctx, req)
+			})
+			var clients sync.WaitGroup
+			for i := range 500 {
+				clients.Go(func() {
+					client, leave := context.WithTimeout(context.Background(), 200*ms)
+					defer leave()
+					poll := request(http.MethodGet, "/poll", "").WithContext(client)
+					poll.RemoteAddr = fmt.Sprintf("198.51.100.%d:1", i%deserters)
+					w.do(poll)
+				})
+				<-time.After(20 * ms)
+			}
+			var refusals atomic.Int64
+			for range 20 {
+				clients.Go(func() {
+					if w.do(request(http.MethodGet, "/", "")).StatusCode != http.StatusOK {
+						refusals.Add(1)
+					}
+				})
+			}
+			if clients.Wait(); refusals.Load() > 0 != wantRefusals {
+				t.Errorf("beside %d clients that leave, %d files were refused", deserters, refusals.Load())
+			}
+		})
+	}
 }

@@ -10,4 +10,7 @@ Their clients leave and retry, and the work for those who have left keeps the re
 **Fix.** The gateway counts the clients that leave (`gateway/desertion.go`), and starts a window after four seconds in which a third have, unless most answers were prompt. That exception spares long polls.
 For 15 s after the last such client, late answers shrink the window too. In a trial without that, the window opened as soon as the queue had drained, and the waiting retries brought the storm back within two seconds.
 
-**Tests.** `TestAStormOfRetriesEndsThoughNoMemberRefusesAnything`, `TestLongPollsThatTheirClientsLeaveAreNoOverload`.
+At first that window held for everybody. So one client that left 50 polls a second at an idle service got most of another's page refused, with no overload at all.
+It now holds only for the clients that have left, until they are a crowd or a member refuses something.
+
+**Tests.** `TestOnlyACrowdThatKeepsLeavingGetsOthersRefused`, `TestAStormOfRetriesEndsThoughNoMemberRefusesAnything`, `TestLongPollsThatTheirClientsLeaveAreNoOverload`.
