@@ -170,6 +170,29 @@ func TestAKeptResponseSetsACookieOnlyIfItShowsTheSessionSomethingNew(t *testing.
 	}
 }
 
+// Rack answers such a field with an empty 200, for a proxy to fill.
+func TestOneClientsFieldsCannotChangeAStaticFileForAll(t *testing.T) {
+	s := newShelfWorld(t, "")
+	app := s.members["a"]
+	s.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		answer, err := app(ctx, req)
+		if req.Header["X-Sendfile-Type"] != nil {
+			answer.Body = nil
+		}
+		return answer, err
+	})
+	s.get("/static/a", "X-Sendfile-Type", "X-Sendfile", "Cookie", "u=ada", "Accept-Encoding", "br")
+	if response := s.get("/static/a"); !isHit(response) || bodyOf(response) != "5" {
+		t.Errorf("the next client got %v", response.Header)
+	}
+	if sent := s.attempts[0].req.Header; sent["Cookie"] == nil || sent["Accept-Encoding"] == nil {
+		t.Errorf("the app got only %v", sent)
+	}
+	if bodyOf(s.get("/eventual", "X-Sendfile-Type", "X-Sendfile")) != "" {
+		t.Error("the field was dropped on another route")
+	}
+}
+
 func TestAKeptResponseDropsNoStreamsMarker(t *testing.T) {
 	flagged := http.Header{}
 	exchange.NoStreams.Set(flagged)

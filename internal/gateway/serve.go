@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/gateway/cache"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -122,6 +123,9 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 	req.Need.Linearizable = req.Need.Linearizable || v.session.mayHaveSeenMore(route.Level, len(v.svc.Spec.Hosts) > 0)
 	if v.isStatic = route.Level == consistency.Static; v.isStatic && !v.session.token.IsWithin(v.svc.Release) {
 		req.Need.MinVersion = v.session.token.Version // A member that has it will name any later release.
+	}
+	if v.isStatic && cache.IsPlainGet(v.r) {
+		cache.TrimStatic(req.Header)
 	}
 	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
 		// No token tells what the client's streams have shown it, but all of that is committed.

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"iter"
+	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -94,21 +95,34 @@ func items(lines []string) iter.Seq[string] {
 	}
 }
 
+// isOrdinary reports whether browsers or gateways add a field to any request by themselves.
+func isOrdinary(name string) bool {
+	switch name {
+	case "Accept", "Accept-Charset", "Accept-Encoding", "Accept-Language", "Cache-Control", "Content-Length", "Dnt",
+		"If-Modified-Since", "If-None-Match", "Origin", "Pragma", "Priority", "Referer", "Save-Data",
+		"Upgrade-Insecure-Requests", "User-Agent", "Via",
+		"X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Port", "X-Forwarded-Proto", "X-Real-Ip":
+		return true
+	}
+	return strings.HasPrefix(name, "Sec-") || strings.HasPrefix(name, "Driftwell-")
+}
+
 // mayHaveCredentials errs towards yes, since an app may take a key from a header of any name.
 func mayHaveCredentials(request http.Header) bool {
 	for name := range request {
-		switch name {
-		case "Accept", "Accept-Charset", "Accept-Encoding", "Accept-Language", "Cache-Control", "Content-Length", "Dnt",
-			"If-Modified-Since", "If-None-Match", "Origin", "Pragma", "Priority", "Referer", "Save-Data",
-			"Upgrade-Insecure-Requests", "User-Agent", "Via",
-			"X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Port", "X-Forwarded-Proto", "X-Real-Ip":
-		default:
-			if !strings.HasPrefix(name, "Sec-") && !strings.HasPrefix(name, "Driftwell-") {
-				return true
-			}
+		if !isOrdinary(name) {
+			return true
 		}
 	}
 	return false
+}
+
+// TrimStatic removes the unusual fields of a request whose response all clients will get. Some frameworks take
+// orders from such fields, so one client could have an empty file kept for everybody.
+func TrimStatic(request http.Header) {
+	maps.DeleteFunc(request, func(name string, _ []string) bool {
+		return !isOrdinary(name) && name != "Cookie" && name != "Authorization"
+	})
 }
 
 // asksAfresh reports whether a request limits the age of its response, as a reload does.
