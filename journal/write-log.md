@@ -79,6 +79,7 @@ write waits for the file's lock while it is disturbed.
 **One hole is bounded, and not closed.** The programs look before and after a call. They miss a change that another
 thread makes *and undoes* within it, to its buffer, position or descriptor, and a request that is rewritten as
 `io_submit` begins. Cuts then have other bytes than the app. Such an app races with itself, and harms only its own state.
+But [it has lost an acknowledged byte](open.md) in 3 of 20 failovers, and **that is why the log is off.**
 A page that the kernel dirtied is mended by its writeback. A page that only the log wrote is read back from the kernel
 within 80 s (`TestAWriteThatOnlyTheLogHasIsUndoneByTheAudit`). A hook inside `write_iter` would close the hole.
 
@@ -174,7 +175,9 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
 
 ## What is left
 
-1. **`make soak`, `make promises` and all of `make stock-kernels`,** with `DRIFTWELL_WRITE_LOG=compare` and then `always`.
+1. **Close the hole.** A cut could have the flusher read back the ranges that the log has written, and compare them before
+   it seals. That would cost a round trip of about 0.25 ms, and another pass when a range has been rewritten meanwhile.
+   Then run **`make soak`, `make promises` and all of `make stock-kernels`,** with `DRIFTWELL_WRITE_LOG=compare` and then `always`.
    The rig fails on a difference, and prints each line about the log. arm64 has no log.
 2. **Count the writes that a failover leaves in doubt.** Prompt cuts list running writes, so there will be more. Give
    `test/sim` prompt cuts too.
