@@ -395,7 +395,11 @@ func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
 		b, _ := readFile(p.head, name)
 		return binary.NativeEndian.Uint64(append(b, make([]byte, 8)...))
 	}
-	for fresh, last := 0, uint64(0); fresh < 400; {
+	cuts := 400
+	if testing.Short() { // Under emulation the app fills the ring before each cut.
+		cuts = 10
+	}
+	for fresh, last := 0, uint64(0); fresh < cuts || p.Stats().LoggedCalls == 0 && fresh < 400; {
 		check(t, p.CutPromptly(t.Context(), echo, func() error {
 			first, second, echoed := lap("first"), lap("second"), lap("echo")
 			if first-second > 1 || echoed > first {
