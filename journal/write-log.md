@@ -170,8 +170,8 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
   move, with Redis, SQLite, PostgreSQL and MariaDB; readers of 14 ordinary stores; and PostgreSQL at its quota.
   PostgreSQL fell back 488 times in 2,049 calls.
 - On Debian's Linux 6.1 and 6.12, under emulation, 28 of the log's 30 tests. `TestAWriteThatTheLogMissedIsFound` failed
-  on 6.1, where it did not wait for its writeback, and has been changed. The test of an app that never pauses
-  was stopped unfinished on both, after about ten minutes.
+  on 6.1, where it did not wait for its writeback. The test of an app that never pauses was stopped unfinished on both,
+  after some minutes, and now takes 10 cuts there and not 400. Both then passed on 6.1.
 
 ## What is left
 
@@ -183,7 +183,9 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
    `test/sim` prompt cuts too.
 3. **Reads.** One that needs a prompt cut's version waits for the next quiet cut. Linearizable reads need the latest
    version, so they should suffer most, and have not been timed.
-4. **Other stores** have not been timed. A mapped file, or one that is opened for each request, gains nothing. Let calls
+4. **Other stores.** In one pair of runs on six crowded cores, bbolt made 1,139 bookings a second without the log and 1,201
+   with it, and a rollback journal 430 and 450. PostgreSQL and plain files have not been timed.
+   A mapped file, or one that is opened for each request, gains nothing. Let calls
    on different ranges of a file overlap, and log vectored writes.
 5. **CPU.** Encode by call, and name a page that an earlier call wrote. Have the programs read each kernel structure once,
    and not field by field.
