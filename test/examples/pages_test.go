@@ -101,7 +101,7 @@ func BenchmarkPages(b *testing.B) {
 				}
 				bare, ours := slices.Sorted(slices.Values(millis[0])), slices.Sorted(slices.Values(millis[1]))
 				table.Notef(cache+" cache", "bare %s; replicated %s", describeLoads(bare), describeLoads(ours))
-				table.Notef("  requests beside the page's", "bare %s; replicated %s", sides[0].fetched(), sides[1].fetched())
+				table.Notef("  requests", "%s, of which %s went to London", sides[1].fetched(0), sides[1].fetched(tokyoToLondon))
 				if speedup := bare[len(bare)/2] / ours[len(ours)/2]; p.wantSpeedup > 0 {
 					table.AtLeast("  times as fast", "%.1f", speedup, p.wantSpeedup)
 				} else {
@@ -170,7 +170,8 @@ func (v *visit) load() float64 {
 	return testkit.Must(strconv.ParseFloat(v.tab.Eval("document.documentElement.dataset.readyAt"), 64))
 }
 
-// fetched counts the resources of the last page that did not come from the browser's cache.
-func (v *visit) fetched() string {
-	return v.tab.Eval(`performance.getEntriesByType("resource").filter(r => r.transferSize > 0).length`)
+// fetched counts the last page's requests whose forwarding took at least so long. The browser's cache answers others.
+func (v *visit) fetched(forwarding time.Duration) string {
+	return v.tab.Eval(fmt.Sprintf(`performance.getEntries().filter(r => r.transferSize > 0 &&
+		r.serverTiming.some(t => t.name == "forwarding" && t.duration >= %d)).length`, forwarding.Milliseconds()))
 }
