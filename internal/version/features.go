@@ -48,6 +48,8 @@ var (
 	// OfferedBodies lets a gateway invite a member to send a large body or a stream without being asked again.
 	// The window of such a stream can grow.
 	OfferedBodies = Feature{since: 3}
+	// PartialCopies lets a member that is fetching a copy ask its source for a feed, and so answer reads meanwhile.
+	PartialCopies = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 	// StopSignal is a spec's `stop_signal`.

@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/partial"
 	"github.com/driftwell/driftwell/internal/replica/reader"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/store"
@@ -57,6 +58,9 @@ type run struct {
 	offer      atomic.Pointer[offer]
 	copying    atomic.Pointer[fetchProgress]
 	keptImages keptImages
+	// partial is the last fetch's partial copy, if it had one. refusedRead is set when a fetch has cost a read its answer.
+	partial     atomic.Pointer[partial.Copy]
+	refusedRead atomic.Bool
 	// diskFullAt is when the reconciler was last woken because the disk is full.
 	diskFullAt atomic.Int64
 
@@ -125,6 +129,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 
 func (r *run) leave(clean bool) {
 	r.driver.Stop(clean)
+	r.dropPartialCopy()
 	r.archiver.Stop()
 	r.observer.Stop()
 	r.keptImages.stop()
@@ -281,6 +286,9 @@ func (r *run) Fetch(ctx context.Context, from []id.Node) (mark []byte, err error
 	s, err := r.fetch(ctx, from)
 	if err == nil {
 		mark = s.Mark()
+		r.replacePartialCopy(s)
+	} else {
+		r.dropPartialCopy()
 	}
 	r.step(func() { r.next.store = s; r.life.Fetched(s != nil) })
 	return mark, err

@@ -28,10 +28,11 @@ const (
 )
 
 func (s *Store) maintain(prepared id.Release) {
-	for _, work := range []func() error{
-		s.keepCheckpointing, s.keepScrubbing, s.buildIndex, s.watchVolume,
-		func() error { return s.keepReaderPrepared(prepared) },
-	} {
+	works := []func() error{s.watchVolume, func() error { return s.keepReaderPrepared(prepared) }}
+	if !s.Volume.IsPartial() {
+		works = append(works, s.keepCheckpointing, s.keepScrubbing, s.buildIndex)
+	}
+	for _, work := range works {
 		s.goroutines.Go(func() {
 			if err := work(); err != nil && s.ctx.Err() == nil {
 				s.cfg.Fail(err)

@@ -9,6 +9,9 @@
 //     the version names (I12).
 //   - Whatever makes the volume unusable is reported to [Config.Fail] (I5).
 //
+// The Store of a [volume.Partial] only follows and answers reads. Of its Config it
+// uses Sandbox, OnReleases, OnPrepared and Fail.
+//
 // A Store owns the goroutines that take checkpoints, scrub the volume, build the
 // encoder's index and fetch the reader's image. They have ended when Close returns.
 package store
@@ -26,6 +29,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/entry"
@@ -88,6 +92,7 @@ type Store struct {
 	applied  id.Index
 	primary  *primary.Primary
 	pins     map[string]*volume.View
+	taps     []*Tap
 	// unanswered is the committed version's mark of a write that got no whole answer, and unansweredAt when it came.
 	unanswered   uint64
 	unansweredAt time.Time
@@ -112,15 +117,23 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 		return nil, errors.Join(err, v.Close())
 	}
 	box := cfg.Sandbox
+	readersDir := filepath.Join(box.Dir, "readers")
+	if v.IsPartial() { // Its readers run beside the full copy's until those take over.
+		readersDir += "-partial"
+	}
 	keeper := standby.NewKeeper(standby.Config{Volume: v, Dir: box.Dir, Memory: cfg.StandbyMemory, Mount: box.Platform.Standby, Logger: box.Logger})
 	s := &Store{
 		cfg: cfg, Standby: keeper, Volume: v, follower: follower, pins: map[string]*volume.View{},
 		Encoder: patch.NewEncoder(v, patch.Options{Index: cfg.Index, Logger: box.Logger}),
-		Reader:  reader.New(reader.Config{Volume: v, Dir: filepath.Join(box.Dir, "readers"), Reads: &keeper.Reads, Logger: box.Logger, OnEvent: box.Record}),
+		Reader: reader.New(reader.Config{
+			Volume: v, Dir: readersDir, Reads: &keeper.Reads, Logger: box.Logger, OnEvent: box.Record,
+		}),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	// Any full copy may be the next primary, which must not start with a cold index.
-	follower.Warm(s.Encoder)
+	if !v.IsPartial() {
+		follower.Warm(s.Encoder)
+	}
 	if err := s.publish(); err != nil {
 		return nil, errors.Join(err, s.Close(false))
 	}
@@ -165,6 +178,9 @@ func (s *Store) Apply(committed driver.Entry) (entry.Kind, error) {
 		return 0, err
 	}
 	s.applied = committed.Index
+	for _, tap := range s.taps {
+		tap.Entries.Put(committed, len(committed.Data)+len(committed.Mark))
+	}
 	switch e.Kind {
 	case entry.Part, entry.Report:
 		if !s.follower.MidCut() {
@@ -216,6 +232,11 @@ func (s *Store) RollBack() {
 
 // Version returns the committed version. No answer shows a later one.
 func (s *Store) Version() id.Version { return id.Version(s.version.Load()) }
+
+// Serve is [reader.Reader.Serve].
+func (s *Store) Serve(ctx context.Context, req *exchange.Request, atLeast id.Version) (*exchange.Answer, error) {
+	return s.Reader.Serve(ctx, req, atLeast)
+}
 
 // Retired reports whether the service's tombstone has been applied.
 func (s *Store) Retired() bool { return s.retired.Load() }

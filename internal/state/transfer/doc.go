@@ -19,6 +19,13 @@
 // [Receive] again: every block that arrived is kept, as is every good block of an
 // old or damaged volume.
 //
+// # Partial copies
+//
+// Beside that, a [Feed] can give the receiver a [Partial], from which it answers reads
+// meanwhile. That is never kept, and none of the promises above rests on it.
+//
+// # Concurrency
+//
 // [Send] works on the caller's goroutine. Those that [Receive] starts have ended
 // when it returns. Neither keeps time, so a stream that stalls is the caller's to
 // end, through the context.

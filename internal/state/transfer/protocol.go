@@ -32,6 +32,8 @@ const (
 
 	// askDigests carries a request, and is answered by the SHA-256 of each of its extents.
 	askDigests
+	// tellHintsFetched says, on a feed, that all the hinted blocks have arrived. It has no answer.
+	tellHintsFetched
 )
 
 const (
@@ -85,6 +87,20 @@ func (q request) bytes() (n int) {
 		n += int(e.Count) * volume.BlockSize
 	}
 	return n
+}
+
+// each calls visit with each extent and its part of data, which has room for all the request's blocks.
+func (q request) each(data []byte, visit func(volume.Extent, []byte) error) error {
+	if len(data) != q.bytes() {
+		return fmt.Errorf("%d bytes in answer to a request for %d: %w", len(data), q.bytes(), wire.ErrMalformed)
+	}
+	for _, e := range q.extents {
+		if err := visit(e, data[:e.Count*volume.BlockSize]); err != nil {
+			return err
+		}
+		data = data[e.Count*volume.BlockSize:]
+	}
+	return nil
 }
 
 func (q request) encode() []byte {

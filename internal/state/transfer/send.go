@@ -114,14 +114,7 @@ func (s *sender) readBlocks(q request) (err error) {
 	}
 	defer view.Close()
 	s.blocks = slices.Grow(s.blocks[:0], q.bytes())[:q.bytes()]
-	rest := s.blocks
-	for _, e := range q.extents {
-		if err := view.ReadExtent(e, rest); err != nil {
-			return err
-		}
-		rest = rest[e.Count*volume.BlockSize:]
-	}
-	return nil
+	return q.each(s.blocks, view.ReadExtent)
 }
 
 // answer sends a body, compressed if that saves a thirty-second part or more.

@@ -27,6 +27,9 @@ func (v *Volume) Checkpointed() (id.Version, []byte) {
 // If a write fails, as on a full disk, the last checkpoint stands and a later
 // call may succeed. If a sync fails, the volume fails.
 func (v *Volume) Checkpoint() (mark []byte, err error) {
+	if v.IsPartial() {
+		return nil, ErrPartial
+	}
 	v.checkpointing.Lock()
 	defer v.checkpointing.Unlock()
 

@@ -106,6 +106,9 @@ func (in *decoder) blocks() {
 		if in.detail == withSlots {
 			r.slot += slot(in.Int())
 		}
+		if in.detail == withNewSlots {
+			r.slot = slot(in.draft.totalBlocks() + 1)
+		}
 		if in.Err() != nil || r.isHole() {
 			in.Fail()
 			return

@@ -27,6 +27,8 @@ const (
 	holesOnly     detail = iota // a cut's blocks travel apart from its metadata
 	withChecksums               // a copy chooses slots of its own
 	withSlots
+	// withNewSlots only decodes. It reads what withChecksums wrote, and numbers the blocks as they come.
+	withNewSlots
 )
 
 const (

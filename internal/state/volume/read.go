@@ -107,7 +107,7 @@ func (w *View) readBatch(ino Inode, first int64, p []byte) error {
 	if err != nil {
 		return err
 	}
-	sound := w.volume.store.read(refs, p) == nil
+	sound := w.volume.read(ino, first, refs, p) == nil
 
 	w.mu.RLock()
 	defer w.mu.RUnlock()
@@ -118,7 +118,7 @@ func (w *View) readBatch(ino Inode, first int64, p []byte) error {
 	if w.draft.locate(ino, first, refs); sound && space == before {
 		return nil
 	}
-	if err := w.volume.store.read(refs, p); err != nil {
+	if err := w.volume.read(ino, first, refs, p); err != nil {
 		return w.volume.failRead(ino, first, err)
 	}
 	return nil
@@ -163,4 +163,19 @@ func (w *View) NextData(ino Inode, offset int64) (start, end int64, err error) {
 		next++
 	}
 	return max(offset, int64(first)*BlockSize), min(f.size, int64(next)*BlockSize), nil
+}
+
+// Extents returns the stored blocks of the version under the private layer, in order, in runs of at most
+// MaxExtentBlocks.
+func (w *View) Extents() []Extent {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return slices.Collect(w.base.extents(0, 0))
+}
+
+// Stores reports whether a block is stored. Any other reads as zeros.
+func (w *View) Stores(ino Inode, n int64) bool {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return !w.draft.block(ino, n).isHole()
 }

@@ -20,6 +20,9 @@ type Outline struct{ state *state }
 // layer differs from an outline, with the checksums of its blocks and not their
 // bytes. A frame is valid only during the call to emit.
 func (w *View) Describe(since Outline, emit func(frame []byte) error) (Outline, error) {
+	if w.IsPartial() {
+		return since, ErrPartial
+	}
 	base, err := w.pinBase()
 	if err != nil {
 		return since, err

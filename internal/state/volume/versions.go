@@ -167,6 +167,9 @@ func (v *Volume) ViewAt(version id.Version) (*View, error) {
 // Head returns the one view that can be sealed, on the newest version. It starts
 // by dropping the files that an earlier head left unlinked but open.
 func (v *Volume) Head() (*View, error) {
+	if v.IsPartial() {
+		return nil, ErrPartial
+	}
 	head, err := v.newWriter()
 	if err == nil {
 		err = head.dropOrphans()
@@ -190,6 +193,9 @@ func (v *Volume) newWriter() (*View, error) {
 
 // claimWriter makes w the volume's writer, and returns the newest version with a pin for it.
 func (v *Volume) claimWriter(w *View) (*snapshot, error) {
+	if v.IsPartial() {
+		return nil, ErrPartial
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if err := v.acceptsWriter(); err != nil {
@@ -236,7 +242,7 @@ func (f frozen) read(ino Inode, first int64, p []byte) error {
 	var space [batchBlocks]ref
 	refs := space[:len(p)/BlockSize]
 	f.snapshot.locate(ino, first, refs)
-	return f.judge(ino, first, f.volume.store.read(refs, p))
+	return f.judge(ino, first, f.volume.read(ino, first, refs, p))
 }
 
 // judge turns the outcome of a read into its caller's.

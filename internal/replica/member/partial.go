@@ -1,0 +1,109 @@
+package member
+
+// This decides when a member has a partial copy. Package partial says what that is.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/partial"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/transfer"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+const (
+	// If less than minPartialBytes is missing, the full copy is ready about as soon as a partial one would be.
+	minPartialBytes = 256 << 20
+	// takeOverTimeout is how long a partial copy may stand in for a full one that has arrived and is catching up.
+	takeOverTimeout = 30 * time.Second
+)
+
+var errMayNotAnswer = errors.New("this member may not answer reads itself")
+
+// FeedPartialCopy serves [partial.Method]. The partial copy shows only what this member could show.
+func (m *Member) FeedPartialCopy(ctx context.Context, stream io.ReadWriteCloser) error {
+	freeBytes := diskspace.Sampled(m.FreeBytes)
+	fit := func() error {
+		switch {
+		case !m.view.Load().standing.mayAnswer:
+			return errMayNotAnswer
+		case freeBytes() < diskspace.ImageReserveBytes:
+			return diskspace.ErrDiskFull
+		}
+		return nil
+	}
+	return m.WithStore(func(s *store.Store) error { return partial.Send(ctx, s, fit, stream) })
+}
+
+// wantsPartialCopy reports whether one is worth starting at that point of a transfer.
+func (r *run) wantsPartialCopy(p transfer.Progress) bool {
+	missingBytes := p.TotalBytes - p.DoneBytes
+	if r.partial.Load() != nil || missingBytes < minPartialBytes || !r.refusedRead.Swap(false) {
+		return false
+	}
+	hasRoom := r.FreeBytes() >= missingBytes+p.TotalBytes/2+diskspace.ImageReserveBytes
+	return hasRoom && r.Spec().ReaderKind() != spec.ReadersNone && r.node.Peers.Gate().Allows(version.PartialCopies)
+}
+
+func (r *run) startPartialCopy(source id.Node, pace transfer.Pace) {
+	dial := func(method string) transfer.Dial {
+		return func(ctx context.Context) (io.ReadWriteCloser, error) {
+			return r.node.Peers.StreamAbout(ctx, source, method, r.ID.String())
+		}
+	}
+	// It fails before it takes the disk that the full copy needs.
+	options, freeBytes := r.volumeOptions(), diskspace.Sampled(r.FreeBytes)
+	options.MaySpill = func() bool {
+		neededBytes := int64(diskspace.ImageReserveBytes)
+		if p := r.copying.Load(); p != nil {
+			neededBytes += p.TotalBytes - p.DoneBytes
+		}
+		return freeBytes() >= neededBytes
+	}
+	r.partial.Store(partial.Start(partial.Config{
+		Sandbox: r.Sandbox, Disk: r.node.Disk, Path: filepath.Join(r.files.Dir, "partial"), Volume: options,
+		Feed: dial(partial.Method), Blocks: dial(MethodCopy), Pace: pace, AskCommitted: r.askLeaderForVersion,
+	}))
+}
+
+func (r *run) partialVolume() *volume.Partial {
+	if c := r.partial.Load(); c != nil {
+		return c.Volume()
+	}
+	return nil
+}
+
+func (r *run) dropPartialCopy() {
+	if c := r.partial.Swap(nil); c != nil {
+		c.Close()
+	}
+}
+
+// replacePartialCopy closes any partial copy once the reader of s can take its reads.
+func (r *run) replacePartialCopy(s *store.Store) {
+	c := r.partial.Load()
+	if c == nil {
+		return
+	}
+	c.CloseAfter(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, takeOverTimeout)
+		defer cancel()
+		settled := func() bool {
+			standing := r.view.Load().standing
+			return standing.mayAnswer || standing.witness
+		}
+		// Whatever fails here, the partial copy has had its time.
+		goal := c.Version()
+		if r.changed.Until(ctx, settled) == nil && s.Await(ctx, func() bool { return s.Version() >= goal }) == nil {
+			_ = s.Reader.Prepare(ctx)
+		}
+	})
+}

@@ -1,0 +1,240 @@
+// Package partial lets a member answer reads while its full copy is still on the way.
+//
+// The source pins one version, sends its tree, and then passes on each entry that it applies, with the blocks that
+// decoding it needs. The member runs an ordinary store and reader on that volume, and fetches the blocks that reads
+// are likely to need. It throws all of this away when the full copy takes over.
+//
+// It keeps these invariants:
+//
+//   - A block comes from the pinned version itself, or is decoded from an entry. No checksum decides which it is (I5).
+//   - The group knows nothing of a partial copy. It takes no checkpoint, is never a source, cannot lead,
+//     and does not survive a crash (I4, I7).
+//   - It answers only once it has caught up with the leader (I8, I10).
+//   - No client waits for a block. While the app waits for one, every read is refused, and so goes elsewhere.
+//
+// A Copy owns its goroutines. Its containers, streams and file are gone when Close returns.
+package partial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/transfer"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	// A copy has caught up if it reaches the leader's version within maxLag of being told it.
+	maxLag = time.Second
+	// askAgainAfter is the pause after the leader has not named its version.
+	askAgainAfter = 250 * time.Millisecond
+)
+
+// ErrNotReady makes gateways try again soon.
+var ErrNotReady = &exchange.Refused{
+	Code: exchange.Starting, Reason: "this member's copy is still arriving, and lacks what reads need",
+}
+
+// Config is what a Copy works with.
+type Config struct {
+	Sandbox *sandbox.Sandbox
+	// Disk gets a file at Path, whose name is removed at once.
+	Disk   disk.FS
+	Path   string
+	Volume volume.Options
+	// Feed leads to the source's [Send], and Blocks to its [transfer.Send]. Pace is that of the full copy.
+	Feed, Blocks transfer.Dial
+	Pace         transfer.Pace
+	// AskCommitted asks the leader for its committed version.
+	AskCommitted func(context.Context) (id.Version, error)
+}
+
+// Copy is one partial copy, from one source. It is safe for concurrent use.
+type Copy struct {
+	cfg    Config
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	done   chan struct{}
+
+	volume atomic.Pointer[volume.Partial]
+	// store is set once the copy may answer.
+	store atomic.Pointer[store.Store]
+}
+
+// Start begins a partial copy, which lasts until it fails or is closed.
+func Start(cfg Config) *Copy {
+	c := &Copy{cfg: cfg, done: make(chan struct{})}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	go func() {
+		defer close(c.done)
+		c.cancel(c.run())
+		c.store.Store(nil)
+		c.volume.Store(nil)
+		if err := context.Cause(c.ctx); !errors.Is(err, store.ErrClosed) {
+			cfg.Sandbox.Logger.Warn("reads go elsewhere until the full copy has arrived", "error", err)
+		}
+	}()
+	return c
+}
+
+// Close stops the reader, and gives back the disk and the memory.
+func (c *Copy) Close() {
+	c.cancel(store.ErrClosed)
+	<-c.done
+}
+
+// CloseAfter ends the copy when wait returns. wait runs in the background, and must return when its context ends.
+func (c *Copy) CloseAfter(wait func(context.Context)) {
+	go func() {
+		wait(c.ctx)
+		c.cancel(store.ErrClosed)
+	}()
+}
+
+// Ended reports whether the copy has failed or been closed.
+func (c *Copy) Ended() bool { return c.ctx.Err() != nil }
+
+// Volume returns the blocks, for the full copy to reuse, or nil if there are none.
+func (c *Copy) Volume() *volume.Partial { return c.volume.Load() }
+
+func (c *Copy) run() (err error) {
+	began := time.Now()
+	feed, err := transfer.OpenPartial(c.ctx, c.cfg.Disk, c.cfg.Path, c.cfg.Volume, c.cfg.Feed)
+	if err != nil {
+		return err
+	}
+	c.volume.Store(feed.Volume)
+	var receiving sync.WaitGroup
+	receiving.Go(func() { c.cancel(feed.Run(c.ctx, c.cfg.Blocks, c.cfg.Pace)) })
+	defer receiving.Wait()
+
+	s, err := store.New(c.ctx, store.Config{
+		Sandbox: c.cfg.Sandbox, Fail: c.cancel, OnReleases: func(*store.Releases) {}, OnPrepared: func(error) {},
+	}, feed.Volume.Volume)
+	if err != nil {
+		c.cancel(err)
+		return err
+	}
+	group, ctx := errgroup.WithContext(c.ctx)
+	group.Go(func() error { return follow(ctx, feed, s) })
+	group.Go(func() error { return c.open(ctx, feed, s, began) })
+	c.cancel(group.Wait())
+	return s.Close(false)
+}
+
+func follow(ctx context.Context, feed *transfer.Partial, s *store.Store) error {
+	for !s.Retired() {
+		data, err := feed.Next(ctx)
+		if err != nil {
+			return err
+		}
+		e, err := decodeEntry(data)
+		if err != nil {
+			return err
+		}
+		if _, err := s.Apply(e); err != nil {
+			return fmt.Errorf("apply entry %d: %w", e.Index, err)
+		}
+	}
+	return store.ErrClosed
+}
+
+// open lets reads in, once the likely blocks have arrived and the copy has caught up.
+func (c *Copy) open(ctx context.Context, feed *transfer.Partial, s *store.Store, began time.Time) error {
+	for notify.Await(ctx, feed.Warm()); ctx.Err() == nil && !c.catchesUp(ctx, s); {
+		notify.Sleep(ctx, askAgainAfter)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	c.store.Store(s)
+	c.cfg.Sandbox.Record("partial-copy", fmt.Sprintf("answers reads until its full copy arrives: %d bytes received in %v",
+		feed.WireBytes(), time.Since(began).Round(time.Millisecond)))
+	return s.Reader.Prepare(ctx)
+}
+
+func (c *Copy) catchesUp(ctx context.Context, s *store.Store) bool {
+	goal, err := c.cfg.AskCommitted(ctx)
+	ctx, cancel := context.WithTimeout(ctx, maxLag)
+	defer cancel()
+	return err == nil && s.Await(ctx, func() bool { return s.Version() >= goal }) == nil
+}
+
+// Ready reports whether a read has a chance just now.
+func (c *Copy) Ready() bool {
+	v := c.volume.Load()
+	return v != nil && c.store.Load() != nil && !c.Ended() && !isClosed(v.Stalled())
+}
+
+// Version returns the committed version, or zero if the copy may not answer.
+func (c *Copy) Version() id.Version {
+	if s := c.store.Load(); s != nil {
+		return s.Version()
+	}
+	return 0
+}
+
+// Serve is like [reader.Reader.Serve], but refuses as soon as the app has to wait for a block.
+func (c *Copy) Serve(ctx context.Context, req *exchange.Request, atLeast id.Version) (*exchange.Answer, error) {
+	s, v := c.store.Load(), c.volume.Load()
+	// A read goes on in the app after it has been refused here, and by then its caller has closed any body.
+	if s == nil || v == nil || req.Body.Len() > 0 {
+		return nil, ErrNotReady
+	}
+	own := *req
+	own.Header, own.Body = req.Header.Clone(), nil
+	return unlessStalled(v.Stalled(), func() (*exchange.Answer, error) { return s.Reader.Serve(ctx, &own, atLeast) })
+}
+
+// unlessStalled returns the outcome of read only if that came before any stall. A later one may have been
+// caused by a block that never arrived, or by a timeout inside the app.
+func unlessStalled(stalled <-chan struct{}, read func() (*exchange.Answer, error)) (*exchange.Answer, error) {
+	if isClosed(stalled) {
+		return nil, ErrNotReady
+	}
+	type outcome struct {
+		answer *exchange.Answer
+		err    error
+	}
+	done := make(chan outcome)
+	go func() {
+		answer, err := read()
+		if !isClosed(stalled) {
+			select {
+			case done <- outcome{answer, err}:
+				return
+			case <-stalled:
+			}
+		}
+		if err == nil {
+			answer.Close()
+		}
+	}()
+	select {
+	case o := <-done:
+		return o.answer, o.err
+	case <-stalled:
+		return nil, ErrNotReady
+	}
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
