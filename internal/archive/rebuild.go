@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -42,22 +44,29 @@ func (t Timeline) blame(name string, err error) error {
 	return err
 }
 
-func (t Timeline) replay(ctx context.Context, v *volume.Volume, s step, fetched func(bytes int)) error {
+func (t Timeline) replay(ctx context.Context, v *volume.Volume, s step, fetched func(bytes int)) (err error) {
 	follower, err := follow.New(v)
 	if err != nil {
 		return err
 	}
 	defer follower.Reset()
+	// Without checkpoints, blocks that are about to be replaced would go to the disk. They
+	// run in the background, because their syncs take longer than the decoding does.
+	var checkpoints errgroup.Group
+	checkpoints.SetLimit(1)
+	defer func() { err = errors.Join(err, checkpoints.Wait()) }()
+	checkpoint := func() error {
+		_, err := v.Checkpoint()
+		return err
+	}
 	at := s.snapshot.Index
 	return t.eachSegment(ctx, s.segments, func(segment Segment, c content) error {
 		for _, e := range c.entries {
 			if e.Index <= at || e.Index > s.through {
 				continue
 			}
-			if v.Stats().CheckpointDue { // Otherwise blocks that are about to be replaced would go to the disk.
-				if _, err := v.Checkpoint(); err != nil {
-					return err
-				}
+			if v.Stats().CheckpointDue {
+				checkpoints.TryGo(checkpoint)
 			}
 			if _, err := follower.Apply(e.Term, e.Data, e.Mark); err != nil {
 				return t.blame(t.object("segments", segment.name()), err)
