@@ -39,13 +39,6 @@ func execute(data []byte, at int, in instruction, source *Source) bool {
 	if in.step.stride == 0 {
 		return fill(data, at, in.from, source)
 	}
-	if in.from.file != output { // No step changes what is copied later, so all can be copied first.
-		filled := fill(data, at, in.from, source)
-		for ; at+2 <= len(data); at += in.step.stride {
-			in.step.apply(data[at:])
-		}
-		return filled && at >= len(data)
-	}
 	for ; at+2 <= len(data); at += in.step.stride {
 		if !fill(data[:at+2], at, in.from, source) {
 			return false
