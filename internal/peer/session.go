@@ -23,6 +23,7 @@ type session struct {
 	mu                sync.Mutex
 	calls, largeCalls lane
 	bulk              [bulkLanes]lane
+	prompt            [1]lane
 }
 
 // lane is a connection that is dialled when needed. Its session's mu guards it.
@@ -100,15 +101,18 @@ func (s *session) callLane(requestBytes int) *dialing {
 	return s.connect(&s.calls, s.openCaller)
 }
 
-// bulkLane returns the lane with the fewest users, and counts one more until
+func (s *session) bulkLane() (d *dialing, release func())   { return s.useLane(s.bulk[:]) }
+func (s *session) promptLane() (d *dialing, release func()) { return s.useLane(s.prompt[:]) }
+
+// useLane returns the lane with the fewest users, and counts one more until
 // release is called.
-func (s *session) bulkLane() (d *dialing, release func()) {
+func (s *session) useLane(lanes []lane) (d *dialing, release func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	best := &s.bulk[0]
-	for i := range s.bulk {
-		if s.bulk[i].users < best.users {
-			best = &s.bulk[i]
+	best := &lanes[0]
+	for i := range lanes {
+		if lanes[i].users < best.users {
+			best = &lanes[i]
 		}
 	}
 	best.users++

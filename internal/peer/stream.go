@@ -55,12 +55,19 @@ type Stream struct {
 // or the node going down. Streams that are open at once use different TCP
 // connections, as far as there are any. Writing counts as [notify.Progress].
 func (m *Mesh) Stream(ctx context.Context, to id.Node, method string) (*Stream, error) {
+	return m.stream(ctx, to, method, (*session).bulkLane)
+}
+
+// laneChoice is one of a session's ways to choose a stream's connection.
+type laneChoice func(*session) (d *dialing, release func())
+
+func (m *Mesh) stream(ctx context.Context, to id.Node, method string, choose laneChoice) (*Stream, error) {
 	s, err := m.sessionWith(to)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	lane, release := s.bulkLane()
+	lane, release := choose(s)
 	release = sync.OnceFunc(release)
 	context.AfterFunc(ctx, release)
 	var client grpc.ClientStream

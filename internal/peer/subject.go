@@ -14,7 +14,18 @@ import (
 // StreamAbout is [Mesh.Stream] for a method that was set with [Mesh.HandleStreamAbout].
 // The stream begins with its subject, which must be one short line.
 func (m *Mesh) StreamAbout(ctx context.Context, to id.Node, method, subject string) (io.ReadWriteCloser, error) {
-	stream, err := m.Stream(ctx, to, method)
+	return m.streamAbout(ctx, to, method, subject, (*session).bulkLane)
+}
+
+// PromptStreamAbout is [Mesh.StreamAbout] on a connection that only such streams use, so that it waits behind no bulk.
+func (m *Mesh) PromptStreamAbout(ctx context.Context, to id.Node, method, subject string) (io.ReadWriteCloser, error) {
+	return m.streamAbout(ctx, to, method, subject, (*session).promptLane)
+}
+
+func (m *Mesh) streamAbout(
+	ctx context.Context, to id.Node, method, subject string, choose laneChoice,
+) (io.ReadWriteCloser, error) {
+	stream, err := m.stream(ctx, to, method, choose)
 	if err != nil {
 		return nil, err
 	}

@@ -54,10 +54,11 @@ func (r *run) wantsPartialCopy(p transfer.Progress) bool {
 }
 
 func (r *run) startPartialCopy(source id.Node, pace transfer.Pace) {
-	dial := func(method string) transfer.Dial {
-		return func(ctx context.Context) (io.ReadWriteCloser, error) {
-			return r.node.Peers.StreamAbout(ctx, source, method, r.ID.String())
-		}
+	feed := func(ctx context.Context) (io.ReadWriteCloser, error) {
+		return r.node.Peers.PromptStreamAbout(ctx, source, partial.Method, r.ID.String())
+	}
+	blocks := func(ctx context.Context) (io.ReadWriteCloser, error) {
+		return r.node.Peers.StreamAbout(ctx, source, MethodCopy, r.ID.String())
 	}
 	// It fails before it takes the disk that the full copy needs.
 	options, freeBytes := r.volumeOptions(), diskspace.Sampled(r.FreeBytes)
@@ -70,7 +71,7 @@ func (r *run) startPartialCopy(source id.Node, pace transfer.Pace) {
 	}
 	r.partial.Store(partial.Start(partial.Config{
 		Sandbox: r.Sandbox, Disk: r.node.Disk, Path: filepath.Join(r.files.Dir, "partial"), Volume: options,
-		Feed: dial(partial.Method), Blocks: dial(MethodCopy), Pace: pace, AskCommitted: r.askLeaderForVersion,
+		Feed: feed, Blocks: blocks, Pace: pace, AskCommitted: r.askLeaderForVersion,
 	}))
 }
 

@@ -58,7 +58,7 @@ type run struct {
 	offer      atomic.Pointer[offer]
 	copying    atomic.Pointer[fetchProgress]
 	keptImages keptImages
-	// partial is the last fetch's partial copy, if it had one. refusedRead is set when a fetch has cost a read its answer.
+	// partial is the last fetch's partial copy, if any. refusedRead is set when a read is refused during a fetch.
 	partial     atomic.Pointer[partial.Copy]
 	refusedRead atomic.Bool
 	// diskFullAt is when the reconciler was last woken because the disk is full.

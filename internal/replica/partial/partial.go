@@ -175,7 +175,7 @@ func (c *Copy) catchesUp(ctx context.Context, s *store.Store) bool {
 // Ready reports whether a read has a chance just now.
 func (c *Copy) Ready() bool {
 	v := c.volume.Load()
-	return v != nil && c.store.Load() != nil && !c.Ended() && !isClosed(v.Stalled())
+	return v != nil && c.store.Load() != nil && !c.Ended() && !notify.Closed(v.Stalled())
 }
 
 // Version returns the committed version, or zero if the copy may not answer.
@@ -201,7 +201,7 @@ func (c *Copy) Serve(ctx context.Context, req *exchange.Request, atLeast id.Vers
 // unlessStalled returns the outcome of read only if that came before any stall. A later one may have been
 // caused by a block that never arrived, or by a timeout inside the app.
 func unlessStalled(stalled <-chan struct{}, read func() (*exchange.Answer, error)) (*exchange.Answer, error) {
-	if isClosed(stalled) {
+	if notify.Closed(stalled) {
 		return nil, ErrNotReady
 	}
 	type outcome struct {
@@ -211,7 +211,7 @@ func unlessStalled(stalled <-chan struct{}, read func() (*exchange.Answer, error
 	done := make(chan outcome)
 	go func() {
 		answer, err := read()
-		if !isClosed(stalled) {
+		if !notify.Closed(stalled) {
 			select {
 			case done <- outcome{answer, err}:
 				return
@@ -227,14 +227,5 @@ func unlessStalled(stalled <-chan struct{}, read func() (*exchange.Answer, error
 		return o.answer, o.err
 	case <-stalled:
 		return nil, ErrNotReady
-	}
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
 	}
 }

@@ -107,15 +107,6 @@ func (s *source) edit(random *rand.Rand) {
 	}
 }
 
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
-
 func TestAPartialCopyShowsExactlyEachVersion(t *testing.T) {
 	for _, sendsAhead := range []bool{true, false} {
 		s := newSource(t, crashdisk.New(1), 8*mib)
@@ -126,7 +117,7 @@ func TestAPartialCopyShowsExactlyEachVersion(t *testing.T) {
 		for range 40 {
 			s.edit(random)
 			stalled := f.Volume.Stalled()
-			if f.follow(sendsAhead); sendsAhead && isClosed(stalled) {
+			if f.follow(sendsAhead); sendsAhead && notify.Closed(stalled) {
 				t.Fatal("decoding had to wait for a block")
 			}
 			views = append(views, [2]*volume.View{s.View(), f.Volume.View()})
@@ -179,8 +170,8 @@ func TestAReadOfAnAbsentBlockFailsWhenTheSourceIsLost(t *testing.T) {
 	f := newFed(t, s)
 	f.killSource()
 	_, err := f.Volume.View().Digest(t.Context())
-	if !errors.Is(err, volume.ErrClosed) || !isClosed(f.Volume.Stalled()) {
-		t.Errorf("the error is %v, and stalled is %v", err, isClosed(f.Volume.Stalled()))
+	if !errors.Is(err, volume.ErrClosed) || !notify.Closed(f.Volume.Stalled()) {
+		t.Errorf("the error is %v, and stalled is %v", err, notify.Closed(f.Volume.Stalled()))
 	}
 }
 
@@ -280,7 +271,7 @@ func FuzzPartial(f *testing.F) {
 			return script{bytes.NewReader(input), io.Discard}, nil
 		}
 		p, err := OpenPartial(t.Context(), crashdisk.New(1), "partial", volume.Options{}, dial)
-		if err == nil && (p.Run(t.Context(), dial, nil) == nil || !isClosed(p.Volume.Stalled())) {
+		if err == nil && (p.Run(t.Context(), dial, nil) == nil || !notify.Closed(p.Volume.Stalled())) {
 			t.Fatal("it has outlived its feed")
 		}
 	})
