@@ -18,6 +18,8 @@ import (
 const (
 	// Hints cover about one part in hintedShare of the state at most, because the receiver stores those twice.
 	hintedShare = 4
+	// Recent blocks take one part in recentShare at most. Most of those that count as read were only read ahead.
+	recentShare = 64
 	// scanExtents is how many extents are searched for one list of hints.
 	scanExtents = 256
 	// scanners bounds the cores that the search takes at a source.
@@ -26,9 +28,9 @@ const (
 
 func (f *feeder) sendHints(ctx context.Context) error {
 	all := slices.DeleteFunc(f.Base.Extents(), func(e volume.Extent) bool { return !e.Inode.UnderRoot() })
-	maxBlocks := request{extents: all}.bytes() / volume.BlockSize / hintedShare
+	blocks := request{extents: all}.bytes() / volume.BlockSize
 	var recent blockset.Set
-	recent.AddUpTo(min(maxBlocks/2, blockset.MaxRecentBlocks), f.Recent...)
+	recent.AddUpTo(min(blocks/recentShare, blockset.MaxRecentBlocks), f.Recent...)
 
 	// The search goes on while the manifest is still being sent, so found has room for every list.
 	found := make(chan []volume.Extent, len(all)/scanExtents+2)
@@ -36,7 +38,7 @@ func (f *feeder) sendHints(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(found)
-		return f.search(ctx, all, &recent, maxBlocks-recent.Len(), found)
+		return f.search(ctx, all, &recent, blocks/hintedShare-recent.Len(), found)
 	})
 	group.Go(func() error {
 		for hints := range found {
