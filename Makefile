@@ -205,7 +205,7 @@ placesim-days: setup
 
 ### Benchmarks, which take BENCHFLAGS
 .PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-hop bench-files bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
-.PHONY: bench-archive bench-against bench-large bench-failover bench-slow-start bench-neighbour bench-examples bench-pages bench-fleet bench-fleet-simulated bench-streams bench-queue
+.PHONY: bench-archive bench-against bench-large bench-failover bench-slow-start bench-near-reads bench-neighbour bench-examples bench-pages bench-fleet bench-fleet-simulated bench-streams bench-queue
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
 RUNS ?= 1
@@ -290,6 +290,10 @@ bench-loss: can-run
 ## bench-slow-start: a move and a failover of an app that takes 20 s to start (about 2 minutes)
 bench-slow-start: can-run
 	$(BENCH) -bench 'SlowStart$$' $(BENCHFLAGS)
+
+## bench-near-reads: how soon a crowd far from every copy has its reads answered nearby (5 minutes, 45 GB of disk)
+bench-near-reads: can-run
+	$(BENCH) -bench 'NearReads$$' $(BENCHFLAGS)
 
 ## bench-crashes: how soon writes resume after crashes, and after `node vouch` for a fleet (about 5 minutes)
 bench-crashes: can-run

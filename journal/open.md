@@ -224,8 +224,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   One day in 50 is over it, and 9 of the last 200 were. They have few writes and more busy sites than copies. About half are due to the rule for swings, which delays the correction of a wrong guess.
   Each way of relaxing that rule that helped these days also broke the limit on copies under swings more often.
 - **One service in 100 begins more than one copy in 10 minutes under 2-minute swings** on 70 simulated sites. Its swing is seen late, or stays within a continent.
-- **A copy answers no reads until it is whole.** A new service's first 85 s are 0.9% of an overseas continent's reads on the reference day, so they set its p99 if
-  a few more are slow. [A model](partial-copies.md) says that a partial copy would answer over 90% of them within 10 s. It is not built.
+- **A [partial copy](partial-copies.md) helps only if the data that reads need compresses, and is at most a quarter of the state.** It cannot lead,
+  so writes stay far until the copy is whole.
 - A crowd from a region that was silent waits for a whole copy.
 
 ## Streams
