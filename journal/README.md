@@ -18,6 +18,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The tail of writes](tail.md) | Why does a write wait 30 to 50 ms at p99, and what shortens that? |
 | [A large state](large.md) | What do a failover and a move cost at 64 GB? |
 | [Full copies](copies.md) | How do gigabytes cross an ocean while they change? |
+| [The cost of following](cost-of-following.md) | Where does a replica's processor time go, and why is replay no faster? |
 | [Partial copies](partial-copies.md) | Should a copy answer reads before it is whole? |
 | [Bounds](bounds.md) | What happens when an app writes faster than a link or a disk can take? |
 | [Floods at the quota](quota-floods.md) | How does a write that cannot be refused in time spare the writes beside it? |

@@ -18,7 +18,7 @@ import (
 const (
 	// Hints cover about one part in hintedShare of the state at most, because the receiver stores those twice.
 	hintedShare = 4
-	// Recent blocks take one part in recentShare at most. Most of those that count as read were only read ahead.
+	// Recent blocks take one part in recentShare at most. They include those that the kernel has only read ahead.
 	recentShare = 64
 	// scanExtents is how many extents are searched for one list of hints.
 	scanExtents = 256
