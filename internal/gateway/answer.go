@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -77,9 +78,17 @@ func (v *clientRequest) relay(a *exchange.Answer) {
 			_ = control.Flush() // the copy below fails too
 		}
 	}
-	// On any error the body falls short of its length, so the server closes the
-	// connection and the client can tell.
-	_, _ = io.Copy(download{v.w}, a.Body.NewReader())
+	_, err := io.Copy(download{v.w}, a.Body.NewReader())
+	v.isCutShort = err != nil && !errors.Is(err, http.ErrBodyNotAllowed)
+}
+
+// breakOff ends an answer so that its client can tell that some is missing. Over HTTP/2 a short body is not enough,
+// since browsers ignore its stated length. The head goes first, or some clients would send a write again.
+func breakOff(w http.ResponseWriter) {
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(clientStallTimeout)) // These fail only if the client has gone.
+	_ = control.Flush()
+	panic(http.ErrAbortHandler)
 }
 
 func copyAppHeader(to, app http.Header) {

@@ -30,6 +30,8 @@ type clientRequest struct {
 	isStatic bool
 	// stream is an answer that is one. It is relayed once the request has been counted.
 	stream *exchange.Answer
+	// isCutShort is set if only part of a buffered body has been relayed.
+	isCutShort bool
 }
 
 // serve relays the app's answer, or returns the problem to give instead.

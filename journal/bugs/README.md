@@ -12,6 +12,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A retry of a write that had run was told to use a new key](a-retry-was-told-to-use-a-new-key.md)
 - [In mid-upgrade, an old node misread what a new one had written](an-old-node-could-not-read-what-a-new-one-wrote.md)
 - [What was cut short looked whole](what-was-cut-short-looked-whole.md)
+- [Over HTTP/2, a browser took part of a response for all of it](half-a-response-looked-whole-over-http2.md)
 - [A write took effect after `in-doubt`](a-write-took-effect-after-in-doubt.md)
 - [Every stranger reached the app as 127.0.0.1](strangers-reached-the-app-as-localhost.md)
 - [One system call by an app wedged its node](one-system-call-wedged-a-node.md)
