@@ -155,7 +155,7 @@ func (a archives) present(r *http.Request) (*restore.Moment, error) {
 
 func (a archives) describe(m *restore.Moment, asked time.Time) Moment {
 	described := Moment{
-		Point: m.Point, Asked: asked, Tenant: m.Code.Tenant, Spec: m.Code.Spec, ImageDigest: m.Code.ImageDigest,
+		Point: m.Point, Asked: asked, Tenant: m.Code.Tenant, Spec: m.Spec, ImageDigest: m.Code.ImageDigest,
 		Secrets: slices.Sorted(maps.Keys(m.Secrets())), Silent: m.Silence != nil,
 	}
 	if m.Plan != nil {
@@ -173,8 +173,7 @@ func (a archives) describe(m *restore.Moment, asked time.Time) Moment {
 
 // mayRehearse returns the live nodes at which a moment's data may be. The service's primary comes last.
 func (a archives) mayRehearse(m *restore.Moment) []catalog.Node {
-	then, _ := spec.Parse("", []byte(m.Code.Spec))
-	nodes := a.alive(usable(then, usable(m.Record.Spec, a.Catalog.Nodes())))
+	nodes := a.alive(usable(spec.Spec{Sites: m.Sites}, usable(m.Record.Spec, a.Catalog.Nodes())))
 	if i := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == m.Record.Primary }); i >= 0 {
 		nodes = slices.Concat(nodes[i+1:], nodes[:i+1])
 	}

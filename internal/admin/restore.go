@@ -12,6 +12,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
@@ -48,7 +49,9 @@ type Restored struct {
 	From Moment `json:"from"`
 	// StoppedAt is, for a restore in place, when the replaced service stopped. A restore to that time undoes this one.
 	StoppedAt time.Time `json:"stopped_at,omitzero"`
-	// Warning says what Force has passed over.
+	// Unarchived is set if the archive may not reach that time, so that it cannot undo this.
+	Unarchived bool `json:"unarchived,omitempty"`
+	// Warning says which keys or hosts the service lacks.
 	Warning string `json:"warning,omitempty"`
 }
 
@@ -59,14 +62,19 @@ type restoration struct {
 	r        *http.Request
 	progress func(operator.Progress)
 
-	moment    *restore.Moment
-	declared  spec.Spec
-	owner     id.Tenant
-	staged    *member.Staged
-	history   release.History
-	ledger    *ledger.Ledger
-	warning   string
-	stoppedAt time.Time
+	moment     *restore.Moment
+	declared   spec.Spec
+	owner      id.Tenant
+	staged     *member.Staged
+	history    release.History
+	ledger     *ledger.Ledger
+	warnings   []string
+	stoppedAt  time.Time
+	unarchived bool
+}
+
+func (x *restoration) warn(format string, args ...any) {
+	x.warnings = append(x.warnings, fmt.Sprintf(format, args...))
 }
 
 func (a archives) restore(r *http.Request, progress func(operator.Progress)) (Restored, error) {
@@ -91,7 +99,8 @@ func (a archives) restore(r *http.Request, progress func(operator.Progress)) (Re
 		finish = x.create
 	}
 	deployed, err := finish(r.Context())
-	return Restored{deployed, x.describe(x.moment, x.Moment.At), x.stoppedAt, x.warning}, err
+	warning := strings.Join(x.warnings, " ")
+	return Restored{deployed, x.describe(x.moment, x.Moment.At), x.stoppedAt, x.unarchived, warning}, err
 }
 
 // check refuses all that it can before any work is done.
@@ -155,17 +164,15 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 	if x.ledger, err = x.Restorer.OpenLedger(x.staged, x.declared); err != nil {
 		return err
 	}
-	err = ledger.ErrUnrelated
-	if x.moment.Answers() {
-		err = x.moment.CarryLiveKeys(ctx, x.ledger)
-	}
-	if errors.Is(err, ledger.ErrUnrelated) {
-		err = x.moment.CarryArchivedKeys(ctx, x.ledger, x.progress)
+	unrelated, err := x.moment.CarryKeys(ctx, x.ledger, x.progress)
+	if unrelated {
+		x.warn("%s was deleted and deployed anew after that time. A retry of a write that the new service took "+
+			"may run again.", x.moment.Name)
 	}
 	if err != nil && (!x.Force || ctx.Err() != nil) {
 		return fmt.Errorf("the keys that ran after that time cannot be read, and --force goes on without them: %w", err)
 	} else if err != nil {
-		x.warning = fmt.Sprintf("A retry of a later write may run again, since the later keys could not be read: %v.", err)
+		x.warn("A retry of a later write may run again, since the later keys could not be read: %v.", err)
 	}
 	_, err = x.staged.Volume.Checkpoint() // now, and not while the service is stopped
 	return err
@@ -241,11 +248,19 @@ func (x *restoration) replace(ctx context.Context) (Deployed, error) {
 		if record = published; len(x.nodesOtherThan(x.announce(steady, record))) == 0 {
 			x.settleHosts(steady, record)
 		}
+		for _, host := range x.declared.Hosts {
+			if record.Release != 0 && !slices.Contains(record.Spec.Hosts, host) {
+				x.warn("It is not served at %s, which has passed to another service.", host)
+			}
+		}
 	}
 	return Deployed{Summary: x.summarize(record)}, nil
 }
 
 func errStopped(name string, why error) error {
+	if errors.Is(why, catalog.ErrConflict) { // Another command has overtaken this one.
+		return errReplaced(name)
+	}
 	return fmt.Errorf("%s has stopped, and has lost nothing, but is not restored yet, so restore it again: %w", name, why)
 }
 
@@ -274,7 +289,8 @@ func (x *restoration) stopOld(ctx context.Context, old id.Service) error {
 	if _, err := x.Host.Retire(retiring, old); err != nil && !x.Force {
 		return errNotStopped(old.Name, err)
 	} else if err != nil {
-		x.warning = cmp.Or(x.warning, "The old members did not confirm that they have stopped. "+
+		x.unarchived = true
+		x.warn("The old members did not confirm that they have stopped. " +
 			"A retry of a write that they took, and that never reached the archive, may run again.")
 		return nil
 	}
@@ -284,7 +300,8 @@ func (x *restoration) stopOld(ctx context.Context, old id.Service) error {
 	// With its last cuts in the archive, the restore itself can be undone. The copies have them in any case.
 	flushing, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	x.moment.Flush(flushing)
+	flushed := x.moment.Flush(flushing)
+	x.unarchived = flushed.Timeline == "" || flushed.Problem != ""
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type Plan struct {
 	Point
 	// EndsAt is set if the timeline has no cut after the time that was asked for. It is the last entry that it has.
 	EndsAt id.Index
+	// IsNewest is set if the archive has no later timeline of the name.
+	IsNewest bool
 	// PassedOver counts the cuts that had committed by that time too, and at which a write was running.
 	PassedOver uint64
 	// Undated counts the cuts that follow, and may have committed by that time too, since nothing says when they did.
@@ -46,16 +49,23 @@ func (a Archive) Plan(ctx context.Context, name string, at time.Time) (Plan, err
 		return Plan{}, err
 	}
 	why := fmt.Errorf("%w: %s has nothing of %s under the key %s", ErrNotArchived, a.Store, name, a.Key.ID())
+	isNewest := true
 	for _, t := range timelines {
 		snapshots, err := t.snapshots(ctx)
 		if err != nil {
 			return Plan{}, err
 		} else if len(snapshots) == 0 {
-			return Plan{}, t.damaged(t.object("snapshots"), errNoBase)
+			if numbers, err := t.releases(ctx); err != nil || len(numbers) > 0 {
+				return Plan{}, cmp.Or(err, t.damaged(t.object("snapshots"), errNoBase))
+			}
+			continue // A first deploy that fails leaves an empty directory.
 		}
 		if anchor := lastBefore(snapshots, at, func(s Snapshot) int64 { return s.Time.UnixNano() }); anchor >= 0 {
-			return t.plan(ctx, snapshots, snapshots[anchor], at)
+			p, err := t.plan(ctx, snapshots, snapshots[anchor], at)
+			p.IsNewest = isNewest
+			return p, err
 		}
+		isNewest = false
 		why = fmt.Errorf("%w, which begins at %s", ErrNotArchived, FormatTime(snapshots[0].Time))
 	}
 	return Plan{}, why

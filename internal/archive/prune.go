@@ -176,10 +176,7 @@ func (a Archive) Expire(ctx context.Context, last id.Service, release id.Release
 
 func lastKeep(ctx context.Context, newestFirst []Timeline) (time.Duration, error) {
 	for _, t := range newestFirst {
-		if numbers, err := t.releases(ctx); err != nil {
-			return 0, err
-		} else if len(numbers) > 0 {
-			r, err := t.Release(ctx, numbers[len(numbers)-1])
+		if r, err := t.LastRelease(ctx); err != nil || r.Number != 0 {
 			return r.Keep, err
 		}
 	}

@@ -63,6 +63,15 @@ func (t Timeline) Release(ctx context.Context, number id.Release) (r Release, _ 
 	return r, err
 }
 
+// LastRelease returns the zero Release if the timeline has none.
+func (t Timeline) LastRelease(ctx context.Context) (Release, error) {
+	numbers, err := t.releases(ctx)
+	if err != nil || len(numbers) == 0 {
+		return Release{}, err
+	}
+	return t.Release(ctx, numbers[len(numbers)-1])
+}
+
 // releases returns their numbers, in order.
 func (t Timeline) releases(ctx context.Context) ([]id.Release, error) {
 	numbers, err := list(ctx, t.Archive, t.object("releases"), func(l backup.Listed) (id.Release, bool) {

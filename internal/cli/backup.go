@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -273,29 +272,16 @@ func (f *specFile) rename(name string) (err error) {
 // renameSpec gives a valid spec another name, and drops its hosts and its home. It keeps the order of all else,
 // since that of sidecars matters.
 func renameSpec(text, name string) (string, error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal([]byte(text), &document); err != nil {
+	renamed, err := spec.Mapping(text)
+	if err != nil {
 		return "", err
 	}
-	renamed := &yaml.Node{Kind: yaml.MappingNode}
-	for pair := range slices.Chunk(expandAliases(document.Content[0]).Content, 2) {
+	spec.DropKeys(renamed, "hosts", "home")
+	for pair := range slices.Chunk(renamed.Content, 2) {
 		if pair[0].Value == "name" {
 			pair[1].SetString(name)
-		}
-		if pair[0].Value != "hosts" && pair[0].Value != "home" {
-			renamed.Content = append(renamed.Content, pair...)
 		}
 	}
 	out, err := yaml.Marshal(renamed)
 	return string(out), err
-}
-
-// expandAliases returns a node of a valid spec with no aliases in it, since their anchors may be dropped.
-func expandAliases(node *yaml.Node) *yaml.Node {
-	plain := *cmp.Or(node.Alias, node)
-	plain.Anchor, plain.Content = "", slices.Clone(plain.Content)
-	for i, child := range plain.Content {
-		plain.Content[i] = expandAliases(child)
-	}
-	return &plain
 }

@@ -42,7 +42,7 @@ func newOffer(file specFile, report *appcheck.Report) offer {
 
 // withReads returns the list of a spec that has the reads old, with more added or given their new level.
 func withReads(list *yaml.Node, old, more []spec.Read) *yaml.Node {
-	list = &yaml.Node{Kind: yaml.SequenceNode, Content: expandAliases(cmp.Or(list, new(yaml.Node))).Content}
+	list = &yaml.Node{Kind: yaml.SequenceNode, Content: spec.ExpandAliases(cmp.Or(list, new(yaml.Node))).Content}
 	for _, read := range more {
 		item := &yaml.Node{Kind: yaml.ScalarNode, Value: read.Match}
 		if read.Consistency != "" {

@@ -3,7 +3,6 @@ package cli
 // `restore --at` and `fork`, which begin a service at a moment of a history.
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -130,7 +129,10 @@ func runRestoration(cmd *cobra.Command, client *admin.Client, name string, m adm
 	if restored.Warning != "" {
 		note(cmd, "%s", printable(restored.Warning))
 	}
-	if !restored.StoppedAt.IsZero() {
+	if restored.Unarchived {
+		defer note(cmd, "The archive lacks the end of the replaced state, so only its quarantined copies have that. "+
+			"`driftwell purge %s` erases them.", name)
+	} else if !restored.StoppedAt.IsZero() {
 		defer note(cmd, "`driftwell restore %s --at %s` undoes this. The replaced copies take disk until "+
 			"`driftwell purge %[1]s`.", name, archive.FormatTime(restored.StoppedAt))
 	}
@@ -210,32 +212,21 @@ func (o forkOptions) fork(cmd *cobra.Command, client *admin.Client, name, newNam
 
 // cutTies turns a valid spec into that of a fork, but for its name and hosts.
 func (o forkOptions) cutTies(text string) (string, error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal([]byte(text), &document); err != nil || len(document.Content) == 0 {
-		return "", cmp.Or(err, errors.New("the spec is empty"))
+	root, err := spec.Mapping(text)
+	if err != nil {
+		return "", err
 	}
-	root := expandAliases(document.Content[0])
 	root.Style = 0 // Keys are added below, as lines.
-	if dropKeys(root, "archive", "private"); !o.outbound {
-		dropKeys(root, "outbound")
+	if spec.DropKeys(root, "archive", "private"); !o.outbound {
+		spec.DropKeys(root, "outbound")
 	}
 	for pair := range slices.Chunk(root.Content, 2) {
 		for _, write := range pair[1].Content {
 			if pair[0].Value == "writes" {
-				dropKeys(write, "queue")
+				spec.DropKeys(write, "queue")
 			}
 		}
 	}
 	out, err := yaml.Marshal(root)
 	return fmt.Sprintf("%sarchive: none\nprivate: %t\n", out, !o.public), err
-}
-
-func dropKeys(mapping *yaml.Node, keys ...string) {
-	var kept []*yaml.Node
-	for pair := range slices.Chunk(mapping.Content, 2) {
-		if !slices.Contains(keys, pair[0].Value) {
-			kept = append(kept, pair...)
-		}
-	}
-	mapping.Content = kept
 }

@@ -3,14 +3,18 @@ package restore
 // The keys that ran after a moment are carried into the restored ledger, so that none of them runs again.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -31,24 +35,81 @@ func (m *Moment) CarryLiveKeys(ctx context.Context, into *ledger.Ledger) error {
 	})
 }
 
-// CarryArchivedKeys takes them from the last cut that the archive has of the moment's service.
-func (m *Moment) CarryArchivedKeys(ctx context.Context, into *ledger.Ledger, progress func(operator.Progress)) error {
-	timelines, err := m.Archive.Timelines(ctx, m.Name)
-	if err != nil {
-		return err
+// CarryKeys takes them from every service that has had the name since the moment: from the primary of one that answers,
+// and otherwise from the archive. It takes all that it can, even if it fails. It reports whether one of those services
+// hashed its keys differently, as one does that was deployed anew, so that they could not be taken.
+func (m *Moment) CarryKeys(
+	ctx context.Context, into *ledger.Ledger, progress func(operator.Progress),
+) (unrelated bool, failures error) {
+	note := func(err error) {
+		if errors.Is(err, ledger.ErrUnrelated) {
+			unrelated = true
+		} else {
+			failures = errors.Join(failures, err)
+		}
 	}
-	for _, t := range timelines {
+	// The moment's own service goes first, since an empty ledger takes on the first way of hashing that it meets.
+	if !m.isServing(m.Plan.Timeline.Service) {
+		lives, err := m.endedLives(ctx)
+		note(err)
+		for _, life := range lives {
+			note(m.carryKeysOf(ctx, life, into, progress))
+		}
+	}
+	if m.Answers() {
+		note(m.CarryLiveKeys(ctx, into))
+	}
+	return unrelated, failures
+}
+
+// continues reports whether an incarnation is known to have the keys of an earlier one. Across a deletion nothing
+// ensures that, even if both ledgers have one origin.
+func (m *Moment) continues(later, earlier id.Service) bool {
+	isBreak := func(e catalog.Ending) bool {
+		return e.Incarnation > earlier.Incarnation && e.Incarnation < later.Incarnation && !e.HandedOn
+	}
+	return later == earlier || m.Record.EndingOf(earlier).HandedOn && !slices.ContainsFunc(m.Record.Endings, isBreak)
+}
+
+func (m *Moment) isServing(earlier id.Service) bool {
+	return m.Answers() && m.continues(m.Record.ID, earlier)
+}
+
+// endedLives returns the timelines from the moment's on that no primary speaks for, oldest first. Those that continue
+// each other make one life.
+func (m *Moment) endedLives(ctx context.Context) (lives [][]archive.Timeline, _ error) {
+	timelines, failures := m.timelinesSince(ctx)
+	var previous id.Service
+	for _, t := range slices.Backward(timelines) {
+		if m.isServing(t.Service) {
+			break
+		}
+		r, err := t.LastRelease(ctx)
+		if failures = errors.Join(failures, err); err != nil || !m.sharesTenant(r) {
+			continue
+		}
+		if len(lives) == 0 || !m.continues(t.Service, previous) {
+			lives = append(lives, nil)
+		}
+		lives[len(lives)-1], previous = append(lives[len(lives)-1], t), t.Service
+	}
+	return lives, failures
+}
+
+// carryKeysOf takes them from the last cut of a life. Failing that, it takes what an earlier timeline has.
+func (m *Moment) carryKeysOf(
+	ctx context.Context, life []archive.Timeline, into *ledger.Ledger, progress func(operator.Progress),
+) (failure error) {
+	for _, t := range slices.Backward(life) {
 		end, err := t.PlanEnd(ctx)
-		if err != nil {
-			return err
-		} else if t.Name == m.Plan.Timeline.Name && end.Version == m.Version {
-			return nil
+		if isMoment := t.Name == m.Plan.Timeline.Name && end.Version == m.Version; err == nil && !isMoment {
+			err = m.carryKeysAt(ctx, end, into, progress)
 		}
-		if err := m.carryKeysAt(ctx, end, into, progress); !errors.Is(err, ledger.ErrUnrelated) {
-			return err
+		if failure = cmp.Or(failure, err); err == nil || errors.Is(err, ledger.ErrUnrelated) {
+			break
 		}
 	}
-	return nil
+	return failure
 }
 
 func (m *Moment) carryKeysAt(

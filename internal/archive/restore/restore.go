@@ -6,6 +6,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,6 +99,12 @@ type Moment struct {
 	Plan *archive.Plan
 	// MayBeShort is set for the last cut of a history that no primary has shown to be whole.
 	MayBeShort bool
+	// Spec is that of Code, but for the service's present safeguards. Sites are those that it allows, if it lists any.
+	Spec  string
+	Sites []id.Site
+
+	// latest is the last release that the name's service is known to have run.
+	latest archive.Release
 }
 
 // Present is the moment at which [Moment.Fill] is called. Until then its point has only a release.
@@ -105,10 +112,16 @@ func (o *Origin) Present() (*Moment, error) {
 	if o.Silence != nil {
 		return nil, o.Silence
 	}
-	code := archive.Release{
+	code := o.serving()
+	point := archive.Point{Release: code.Number, Quiet: true}
+	return &Moment{Origin: o, Point: point, Code: code, Spec: code.Spec, Sites: o.Serving.Spec.Sites, latest: code}, nil
+}
+
+func (o *Origin) serving() archive.Release {
+	return archive.Release{
 		Number: o.Serving.Number, Tenant: o.Record.Tenant, Spec: o.Serving.Source, ImageDigest: o.Serving.ImageDigest,
+		Secrets: o.secrets,
 	}
-	return &Moment{Origin: o, Point: archive.Point{Release: code.Number, Quiet: true}, Code: code}, nil
 }
 
 // Flush has the service's primary, if it has one, bring the archive up to date.
@@ -137,14 +150,27 @@ func (o *Origin) At(ctx context.Context, at time.Time) (*Moment, error) {
 	} else if atEnd && plan.Timeline.Name == flushed.Timeline && plan.EndsAt < flushed.Through {
 		return nil, fmt.Errorf("%w: the segments after %s are missing", archive.ErrDamaged, archive.FormatTime(plan.Time))
 	}
+	hasRestarted := flushed.Timeline != "" && flushed.Timeline != plan.Timeline.Name
+	hasMovedOn := o.Record.State == catalog.Ready && (plan.Timeline.Service != o.Record.ID || hasRestarted)
+	if plan.EndsAt != 0 && plan.IsNewest && hasMovedOn {
+		return nil, fmt.Errorf("%w, whose last is %s: %s", archive.ErrNotArchived, archive.FormatTime(plan.Time),
+			cmp.Or(flushed.Problem, "all that the service has stored since is missing"))
+	}
 	code, err := plan.Timeline.Release(ctx, plan.Release)
+	if err != nil {
+		return nil, err
+	}
 	mayBeShort := plan.EndsAt != 0 && plan.Timeline.Name != flushed.Timeline
-	return &Moment{Origin: o, Point: plan.Point, Code: code, Plan: &plan, MayBeShort: mayBeShort}, err
+	m := &Moment{Origin: o, Point: plan.Point, Code: code, Plan: &plan, MayBeShort: mayBeShort}
+	if m.latest, err = m.findLatest(ctx); err != nil {
+		return nil, err
+	}
+	return m, m.keepSafeguards()
 }
 
-// Secrets returns those that the service has now, so that a restore brings back no value which has been replaced.
+// Secrets returns those that the service had last, so that a restore brings back no value which has been replaced.
 // It adds those that the moment's release had and the service has dropped, since that release may need them.
-func (m *Moment) Secrets() map[string]string { return Overlay(m.Code.Secrets, m.secrets) }
+func (m *Moment) Secrets() map[string]string { return Overlay(m.Code.Secrets, m.latest.Secrets) }
 
 // ReadImage gives the packed image of the moment's release to use.
 func (m *Moment) ReadImage(ctx context.Context, use func(io.Reader) error) error {

@@ -1,0 +1,81 @@
+package restore
+
+// What a restore does not take back: the secrets, and what the spec says of where the data may go.
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"go.yaml.in/yaml/v4"
+
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// timelinesSince returns the moment's timeline and all later ones, newest first.
+func (m *Moment) timelinesSince(ctx context.Context) ([]archive.Timeline, error) {
+	timelines, err := m.Archive.Timelines(ctx, m.Name)
+	return slices.DeleteFunc(timelines, func(t archive.Timeline) bool { return t.Name < m.Plan.Timeline.Name }), err
+}
+
+// sharesTenant reports whether there is such a release, and it is of the moment's tenant.
+func (m *Moment) sharesTenant(r archive.Release) bool {
+	return r.Number != 0 && r.Tenant == m.Code.Tenant
+}
+
+// findLatest asks the archive if the service is deleted, down, or another cluster's.
+func (m *Moment) findLatest(ctx context.Context) (archive.Release, error) {
+	if serving := m.serving(); m.sharesTenant(serving) {
+		return serving, nil
+	}
+	timelines, err := m.timelinesSince(ctx)
+	if err != nil {
+		return archive.Release{}, err
+	}
+	for _, t := range timelines {
+		if r, err := t.LastRelease(ctx); err != nil || m.sharesTenant(r) {
+			return r, err
+		}
+	}
+	return m.Code, nil
+}
+
+// keepSafeguards gives the moment's spec the latest one's `archive`, and its `sites` and `private` if those are set.
+// Otherwise going back would send data where it may no longer be, or prune the archive by a shorter `keep`.
+func (m *Moment) keepSafeguards() error {
+	earlier, latest := m.Code.Spec, m.latest.Spec
+	then, thenErr := spec.Parse("the spec of that time", []byte(earlier))
+	now, nowErr := spec.Parse("the latest spec", []byte(latest))
+	if err := errors.Join(thenErr, nowErr); err != nil {
+		return err
+	}
+	m.Spec, m.Sites = earlier, then.Sites
+	var kept []string
+	if len(now.Sites) > 0 && !slices.Equal(now.Sites, then.Sites) {
+		kept, m.Sites = append(kept, "sites"), now.Sites
+	}
+	if now.Private && !then.Private {
+		kept = append(kept, "private")
+	}
+	if now.Archive != then.Archive {
+		kept = append(kept, "archive")
+	}
+	if len(kept) == 0 {
+		return nil
+	}
+	into, intoErr := spec.Mapping(earlier)
+	from, fromErr := spec.Mapping(latest)
+	if err := errors.Join(intoErr, fromErr); err != nil {
+		return err
+	}
+	spec.DropKeys(into, kept...)
+	for pair := range slices.Chunk(from.Content, 2) {
+		if slices.Contains(kept, pair[0].Value) {
+			into.Content = append(into.Content, pair...)
+		}
+	}
+	text, err := yaml.Marshal(into)
+	m.Spec = string(text)
+	return err
+}

@@ -1,0 +1,101 @@
+package e2e_test
+
+// Restores across deletions, and across changes of what protects a service.
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+func TestARestoreAcrossADeletionRunsNoUndoneWriteAgain(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(opsSpec(nil))
+	awaitArchived(s)
+	opsNote(s, "paris-1", "kept")
+	then := thisMoment()
+	opsNote(s, "paris-1", "undone")
+	c.Run("delete", s.Name)
+	c.Deploy(opsSpec(nil))
+	c.Run("restore", s.Name, "--at", then, "--yes")
+	s.Expect("409 rolled-back", "paris-1", "POST /notes", "undone", "Idempotency-Key", "undone")
+
+	awaitArchived(s)
+	c.Run("delete", s.Name)
+	opsNote(c.Deploy(opsSpec(nil)), "paris-1", "unrelated")
+	var restored admin.Restored
+	c.Must(c.TryJSON(&restored, "restore", s.Name, "--at", then, "--yes"))
+	s.Expect("409 rolled-back", "paris-1", "POST /notes", "undone", "Idempotency-Key", "undone")
+	if expectNotes(s, "kept"); !strings.Contains(restored.Warning, "deployed anew") || restored.Unarchived {
+		t.Errorf("the restore has given %+v", restored)
+	}
+}
+
+func TestAFailedDeployHidesNoArchiveOfItsName(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(opsSpec(nil))
+	awaitArchived(s)
+	opsNote(s, "paris-1", "kept")
+	c.Run("delete", s.Name)
+	expectFailure(c, deployArgs(c, opsSpec(rig.Spec{"command": []string{"/nothing"}})), "/nothing")
+	c.Run("restore", s.Name, "--at", "now")
+	expectNotes(s, "kept")
+}
+
+func TestAnEarlierIncarnationDoesNotPassForThePresent(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(opsSpec(nil))
+	awaitArchived(s)
+	then := thisMoment()
+	opsNote(s, "paris-1", "old")
+	c.Run("restore", s.Name, "--at", then, "--yes")
+	opsNote(s, "paris-1", "new")
+	awaitArchived(s)
+	c.Must(os.RemoveAll(archived(c, "services/*/*")[1]))
+	expectFailure(c, []string{"archive", "check", s.Name}, "missing")
+
+	c.Run("delete", s.Name)
+	c.Run("archive", "erase", s.Name)
+	awaitArchived(c.Deploy(opsSpec(nil)))
+	then = thisMoment()
+	opsNote(s, "paris-1", "old")
+	c.Run("delete", s.Name)
+	c.Deploy(opsSpec(rig.Spec{"archive": "none"}))
+	expectFailure(c, []string{"restore", s.Name, "--at", "now", "--yes"}, "not being archived")
+	var restored admin.Restored
+	if c.Must(c.TryJSON(&restored, "restore", s.Name, "--at", then, "--yes")); !restored.Unarchived {
+		t.Error("the restore claims that the archive can undo it")
+	}
+}
+
+func TestGoingBackKeepsTheLatestSecretsSitesAndPrivacy(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	open := rig.Hostile("journal").With(rig.Spec{"f": 0, "archive": rig.Spec{"keep": "1h"}})
+	s := &rig.Service{Cluster: c, Name: "journal", Spec: open}
+	withStdin(c, "PASSWORD=stolen", deployArgs(c, open, "--secrets", "-", "--primary", "paris")...)
+	awaitArchived(s)
+	then := thisMoment()
+	guarded := open.With(rig.Spec{"sites": []string{"paris"}, "private": true, "archive": rig.Spec{"keep": "9h"}})
+	withStdin(c, "PASSWORD=fresh", deployArgs(c, guarded, "--secrets", "-")...)
+
+	expectFailure(c, []string{"fork", s.Name, "past", "--at", then, "--primary", "london"}, "paris")
+	c.Run("restore", s.Name, "--at", then, "--yes")
+	s.Expect("404 unknown-service", "paris-1", "GET /release", "")
+	if awaitArchived(s); s.AwaitRedundant().Archive.Keep.Hours() != 9 {
+		t.Error("the shorter keep has come back")
+	}
+
+	c.Run("delete", s.Name)
+	expectFailure(c, []string{"restore", s.Name, "--at", then, "--primary", "london"}, "paris")
+	c.Run("restore", s.Name, "--at", then, "--spec", c.WriteSpec(open))
+	if password := runningRelease(s, "paris-1").Password; password != "fresh" {
+		t.Errorf("the password is %q", password)
+	}
+}
