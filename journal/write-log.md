@@ -177,6 +177,7 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
 
 1. **Close the hole.** A cut could have the flusher read back the ranges that the log has written, and compare them before
    it seals. That would cost a round trip of about 0.25 ms, and another pass when a range has been rewritten meanwhile.
+   Or the exit program could copy from the page cache, and not from the app's buffer.
    Then run **`make soak`, `make promises` and all of `make stock-kernels`,** with `DRIFTWELL_WRITE_LOG=compare` and then `always`.
    The rig fails on a difference, and prints each line about the log. arm64 has no log.
 2. **Count the writes that a failover leaves in doubt.** Prompt cuts list running writes, so there will be more. Give

@@ -210,3 +210,22 @@ The index knows nothing just after it has been rewritten, and is not asked if it
 - A higher `GOGC` seemed to help, but switching back to the usual value starts a collection, so that comparison was worthless. Collections do matter:
   at 8,000 requests a second there is one every 2.6 s, and most coincide with a burst of slow writes. No source has a tenth of the allocations,
   and a larger heap would break the [bounds on memory](bounds.md).
+
+## A primary that is starved of CPU
+
+**Open.** When its host withheld 20 to 45% of the time, a primary fell to 12 cuts a second and refused most writes, while its
+reader went on serving. A dev cluster does the same with two cores for each node, `noise_percent: 30`, and 600 writes and 2,400 reads
+a second: 5 cuts a second. In one such run the medians were 83 ms with the gate open, 33 waiting for running writes, 36 for the cut
+with `health`, **268 for encoding** and 65 for the commit. Those 1,070 blocks need some 40 ms of CPU, so the guess is that the
+encoder's workers queue behind the requests' goroutines.
+
+Settings took turns within each of two runs. The machine was itself overloaded, and none stands out from the noise, so none was kept.
+
+| Writes a second | First run | Second |
+|---|---|---|
+| As it is | 226 | 339 |
+| The gate open for at least 60 ms | 282 | |
+| No `health` | 280 | |
+| Under a backlog, a quiet cut only every 100 ms | 320 | 348 |
+| Eight times the primary's CPU weight | 323 | 230 |
+| Refusing reads while writes queue, with all clients at the primary's gateway | | 265 |
