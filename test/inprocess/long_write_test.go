@@ -49,8 +49,11 @@ func (c *polled) findRoles() {
 }
 
 // poll returns once the primary has taken it for a long write.
-func (c *polled) poll(length time.Duration) {
-	request := testkit.Must(http.NewRequestWithContext(c.t.Context(), http.MethodGet, fmt.Sprintf("http://%s%s?%v", c.backup.Gateway, pollPath, length), nil))
+func (c *polled) poll(length time.Duration) { c.beginWrite(http.MethodGet, length) }
+
+func (c *polled) beginWrite(method string, length time.Duration) {
+	url := fmt.Sprintf("http://%s%s?%v", c.backup.Gateway, pollPath, length)
+	request := testkit.Must(http.NewRequestWithContext(c.t.Context(), method, url, nil))
 	request.Host = serviceName
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
 		return port{c.net, "", c.t.Context()}.Dial(ctx, addr)
@@ -112,6 +115,25 @@ func TestAMoveThatALongWriteDelaysCanBeCalledOff(t *testing.T) {
 		if c.awaitRedundant() != c.primary {
 			t.Error("the primary has moved all the same")
 		}
+	})
+}
+
+func TestADeployThatWaitsForASlowWriteRefusesNoOther(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, "")
+		c.beginWrite(http.MethodPost, time.Minute)
+		c.spec.Env = map[string]string{"NUMBER": "2"}
+		deployed := make(chan struct{})
+		c.processes.Go(func() { c.deploy("second"); close(deployed) })
+		for began := time.Now(); time.Since(began) < 40*time.Second; time.Sleep(time.Second) {
+			if !c.tryToBook(c.backup, time.Since(began).String()) {
+				t.Errorf("a write failed %v into the deploy", time.Since(began))
+			}
+		}
+		if c.count("released") > 0 {
+			t.Error("the deploy has not waited for the slow write")
+		}
+		<-deployed
 	})
 }
 

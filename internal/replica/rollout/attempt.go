@@ -217,10 +217,13 @@ func (r *Rollout) switchTo(pending release.Release) (err error) {
 	trial := &leader.Trial{Release: pending, Succession: r.cfg.Leader.Succession(pending), Output: output.From(sandbox.Primary), Ended: ended}
 	// What the kernel still has in its cache is within the disks' reserves.
 	trial.Check = func(head *volume.View, mount capture.Stats) error { return r.checkRoom(pending, head, mount) }
-	// The last attempt to drain waits for as long as a write may take.
+	// The last attempt to drain waits for as long as an ordinary write may take.
 	for _, timeout := range append(leader.DrainTimeouts[:], r.history().Current().Spec.Limits.RequestTimeout+commitTimeout) {
 		if err = r.cfg.Leader.Replace(r.ctx, trial, timeout); !errors.Is(err, leader.ErrUndrained) {
 			break
+		}
+		if p := r.cfg.Leader.Primary(); p != nil {
+			p.AwaitRunningWrites(r.ctx) // One of them may take minutes, so new ones are not held meanwhile.
 		}
 	}
 	if err == nil {
