@@ -31,6 +31,7 @@ var (
 	firstSeed  = flag.Uint64("seed", 0, "the first round's seed; 0 picks one at random")
 	rounds     = flag.Int("rounds", 1, "how many rounds to run, as many at once as -parallel says")
 	perRound   = flag.Int("faults", 3, "the least number of faults in each round")
+	withLeases = flag.Bool("leases", false, "turn leases on, with two nodes at each site")
 	raceBinary = flag.String("race-binary", "", "a driftwell built with -race, for every fifth seed")
 )
 
@@ -155,6 +156,9 @@ func drawTopology(random *rand.Rand, f int) devcluster.Topology {
 		}
 	}
 	topology.Sites[0].Nodes = draw(random, 1, 1, 1, 2)
+	if *withLeases {
+		return topology.WithLeases()
+	}
 	return topology
 }
 
