@@ -83,6 +83,7 @@ func TestWhichResponsesAreServedAgain(t *testing.T) {
 		"a stranger's to a login": {response: fresh, second: "Authorization|ada"},
 		"public to two logins":    {response: public, first: "Cookie|u=ada", second: "Cookie|u=bob", hit: true},
 		"public, by login":        {response: public + "Vary|cookie", first: "Cookie|u=ada", second: "Cookie|u=bob"},
+		"public, to an odd field": {response: public, first: "X-Sendfile-Type|X-Sendfile"},
 		"by anything":             {response: public + "Vary|*"},
 		"by origin, unsaid":       {response: public, first: "Origin|http://a", second: "Origin|http://b"},
 		"compressed, unsaid":      {response: public + "Content-Encoding|br", first: "Accept-Encoding|br"},

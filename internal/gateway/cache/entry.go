@@ -43,6 +43,8 @@ func NewEntry(request http.Header, committed id.Version, a *exchange.Answer, sta
 	switch {
 	case a.Stream != nil, a.Body.Len() > MaxBodyBytes, a.Status != http.StatusOK && !isValidation, terms.Private:
 		return nil
+	case slices.ContainsFunc(slices.Collect(maps.Keys(request)), maySteer):
+		return nil
 	case static:
 	case !terms.IsFresh(), !terms.Public && mayHaveCredentials(request):
 		return nil

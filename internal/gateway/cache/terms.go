@@ -117,12 +117,15 @@ func mayHaveCredentials(request http.Header) bool {
 	return false
 }
 
-// TrimStatic removes the unusual fields of a request whose response all clients will get. Some frameworks take
-// orders from such fields, so one client could have an empty file kept for everybody.
+// maySteer reports whether a framework may take orders from a field, and not name it in Vary.
+// With such a field one client could have an empty file kept for everybody.
+func maySteer(name string) bool {
+	return !isOrdinary(name) && name != "Cookie" && name != "Authorization"
+}
+
+// TrimStatic removes such fields from a request on a static route, so that its response can be kept.
 func TrimStatic(request http.Header) {
-	maps.DeleteFunc(request, func(name string, _ []string) bool {
-		return !isOrdinary(name) && name != "Cookie" && name != "Authorization"
-	})
+	maps.DeleteFunc(request, func(name string, _ []string) bool { return maySteer(name) })
 }
 
 // asksAfresh reports whether a request limits the age of its response, as a reload does.
