@@ -171,6 +171,16 @@ func (p *Place) Weigh(weight int64) {
 	}
 }
 
+// Reassign gives a place to another client. No place may have joined within it yet.
+func (p *Place) Reassign(client string) {
+	p.crowd.mu.Lock()
+	defer p.crowd.mu.Unlock()
+	p.crowd.remove(p)
+	if p.client = client; p.serving == 0 && !p.left {
+		p.crowd.add(p)
+	}
+}
+
 // Weight returns what the place weighs, or 1 for a nil place.
 func (p *Place) Weight() int64 {
 	if p == nil {

@@ -34,7 +34,8 @@ type Limits struct {
 	Connections int
 	// MemoryBytes is for the connections that wait for their clients, with the heads of their requests.
 	MemoryBytes int64
-	// Proxies are the networks of load balancers. Each of their connections counts as a client of its own.
+	// Proxies are the networks of load balancers. Each of their connections counts as a client of its own,
+	// unless it names its client by the PROXY protocol.
 	Proxies []netip.Prefix
 }
 
@@ -142,9 +143,10 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		l.connections.ShedOver(l.limits.MemoryBytes/fair.PlaceBytes - 1)
 		l.open.Add(1)
 		client, isProxy := l.clientAt(tcp.RemoteAddr().String())
-		conn := &countedConn{Conn: socket.New(tcp), listener: l, isProxy: isProxy}
+		conn := &countedConn{Conn: socket.New(tcp), listener: l}
 		if conn.origin = conn.Conn; isProxy {
-			conn.origin = &proxied{conn: conn.Conn}
+			conn.isShared.Store(true)
+			conn.origin = &proxied{conn: conn.Conn, named: conn.belongTo}
 		}
 		conn.LimitUnsent(maxUnsentBytes)
 		conn.place = l.connections.Join(client, func() { _ = conn.release() })
@@ -166,7 +168,8 @@ type countedConn struct {
 	*socket.Conn
 	listener *limitedListener
 	place    *fair.Place
-	isProxy  bool
+	// isShared is set if a load balancer may send it the requests of many clients.
+	isShared atomic.Bool
 	// origin is the connection without a load balancer's header.
 	origin interface {
 		io.Reader
@@ -178,6 +181,16 @@ type countedConn struct {
 	headBytes atomic.Int64
 	// handlers counts those of its HTTP/2 streams, and abandoned those that have outlasted their stream.
 	handlers, abandoned atomic.Int32
+}
+
+// belongTo makes a load balancer's connection count against the client that it has named.
+func (c *countedConn) belongTo(address net.Addr) {
+	client, isProxy := c.listener.clientAt(address.String())
+	c.isShared.Store(isProxy)
+	c.place.Reassign(client)
+	if c.Charge(client, func() { _ = c.Close() }); c.released.Load() {
+		_ = c.Conn.Close() // It was shed meanwhile, and the new charge must end too.
+	}
 }
 
 func (c *countedConn) RemoteAddr() net.Addr { return c.origin.RemoteAddr() }
@@ -214,7 +227,7 @@ func (c *countedConn) setHeadBytes(bytes int64) {
 
 // expel closes a connection because of one of its requests, unless it is a load balancer's and so carries others' too.
 func (c *countedConn) expel() {
-	if !c.isProxy {
+	if !c.isShared.Load() {
 		_ = c.Close()
 	}
 }

@@ -16,6 +16,8 @@ const preambleTimeout = 30 * time.Second
 // proxied is a load balancer's connection, which may begin with the PROXY protocol's header, of version 1 or 2.
 type proxied struct {
 	conn net.Conn
+	// named is told the client's address, if there is a header that has one.
+	named func(client net.Addr)
 
 	begun sync.Once
 	// rest has what follows the header, and client is the address that the header names, or else the load balancer's.
@@ -36,6 +38,7 @@ func (p *proxied) begin() {
 	case header.Command.IsProxy(): // The other command is for the load balancer's own health checks.
 		if source, _, isTCP := header.TCPAddrs(); isTCP {
 			p.client = source
+			p.named(source)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package port
 import (
 	"bufio"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -59,4 +60,22 @@ func TestOnlyALoadBalancerMayNameItsClientByThePROXYProtocol(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestACrowdFromOneAddressBehindALoadBalancerShedsOnlyItself(t *testing.T) {
+	proxies := []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
+	c := newLimited(t, false, Limits{Connections: slots, MemoryBytes: 1 << 30, Proxies: proxies})
+	// Each KiB excuses a pause of a second.
+	upload := func(client string, kib int) net.Conn {
+		const text = "PROXY TCP4 %s 10.0.0.1 1 2\r\nPOST /upload HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s"
+		conn := c.send(1, false, fmt.Sprintf(text, client, kib<<10, make([]byte, kib<<10)))
+		c.expectAnswer(client, conn)
+		return conn
+	}
+	modest := upload("203.0.113.1", 9)
+	for range 3 * slots {
+		upload("203.0.113.2", 16)
+	}
+	_, _ = io.WriteString(modest, plainGet)
+	c.expectAnswer("a client with one connection", modest)
 }
