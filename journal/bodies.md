@@ -22,7 +22,20 @@ The options in the last column were rejected by reasoning, and were not built.
 
 ## Results
 
-`make bench-bodies` sends bodies over a link of 1 Gbit/s with a round trip of 150 ms. On five busy cores, 1 GiB got 76 to 79% of the link downwards and 61% upwards (one run).
+`make bench-bodies` uses a link of 1 Gbit/s with a round trip of 150 ms. These are three runs, with all nodes on five cores of a crowded machine. The upload's app saves nothing.
+
+| | Share of the link, % | First byte, ms |
+|---|---|---|
+| 2 GiB down, on a connection that must first be dialled | 90, 83, 93 | 620, 627, 624 |
+| 2 GiB down in chunks, to a write | 83, 71, 94 | 309, 360, 321 |
+| 60 MiB down | 67, 66, 64 | 252, 261, 287 |
+| 300 KiB down | | 168, 164, 164 |
+| 2 GiB up | 80, 80, 80 | |
+
+An earlier run gave 77% for the first row. The first byte misses its one round trip in two cases: the first bulk between two nodes costs three more to connect, and a response that may fit is buffered first.
+
+**Wrong guess: that the link was all of an upload's time.** Uploads first got 60%, though their bytes crossed at 94%. The node then gave the body to the app 4 KiB at a time. Pieces of 128 KiB
+took 1 GiB from 14.3 s to 10.8. The fingerprint and the app's reading still follow the last byte.
 
 ## What is left
 

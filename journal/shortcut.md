@@ -25,6 +25,14 @@ These are from one profile of `make bench-cost` at a fifth of the peak, on five 
 - **A connection to the app is made on the caller's thread.** Each had started a goroutine, opened the node's namespace and looked up control groups. What is left is mostly the kernel's connect and close.
 - **A hedged attempt at the gateway's own node** has one goroutine, where it had two.
 
+`make bench-hop` compared the program before and after the first and third changes, side by side on five cores of a crowded machine, at 1,000 reads a second:
+
+| µs a read | Before | After |
+|---|---|---|
+| A forwarding gateway | 300, 287, 300 | 289, 257, 279 |
+| The primary behind it | 220, 222, 253 | 234, 217, 239 |
+| The primary, through its own gateway | 447, 433, 422 | 412, 395, 388 |
+
 Without `keep_alive`, the second change took the primary's node from 0.87 to 0.82 cores (one run each, `-keep-alive=false`, at a fifth of the peak).
 
 ## What was not kept
