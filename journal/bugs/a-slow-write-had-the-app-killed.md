@@ -11,7 +11,8 @@ It gives up only if other requests suffer too, or after five minutes. That is th
 
 - To hang up and let the app go on was rejected. Many servers cancel the handler, and a cut could count as quiet with half of the write in it.
 - To require a reply to a probe was rejected for a single write, since it may occupy the app's only worker.
+- The first fix spared only a write whose body had all been sent. A review found that an import which reads its upload as it works was still killed. The send now has no deadline of its own.
 
 **What is left.** A single write that hangs now keeps copies at an old version for five minutes, and not for 30 s. A write that has begun to stream its response gets no more time than before.
 
-**Test.** `TestALongWriteIsWaitedForUnlessTheAppSeemsToHang`.
+**Test.** `TestALongWriteIsWaitedForUnlessTheAppSeemsToHang`, `TestAnImportThatReadsItsBodyAsItWorksIsWaitedFor`.

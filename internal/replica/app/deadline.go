@@ -20,14 +20,22 @@ type patientConn struct {
 }
 
 func (c *patientConn) SetDeadline(deadline time.Time) error {
+	return c.set(deadline, c.Conn.SetDeadline)
+}
+
+func (c *patientConn) SetReadDeadline(deadline time.Time) error {
+	return c.set(deadline, c.Conn.SetReadDeadline)
+}
+
+func (c *patientConn) set(deadline time.Time, apply func(time.Time) error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.deadline, c.excused = deadline, c.heldFor()
-	return c.Conn.SetDeadline(deadline)
+	return apply(deadline)
 }
 
 // extended reports whether err was a timeout that has now been put off.
-func (c *patientConn) extended(err error) bool {
+func (c *patientConn) extended(err error, apply func(time.Time) error) bool {
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return false
 	}
@@ -35,12 +43,12 @@ func (c *patientConn) extended(err error) bool {
 	defer c.mu.Unlock()
 	held := c.heldFor()
 	c.deadline, c.excused = c.deadline.Add(held-c.excused), held
-	return time.Now().Before(c.deadline) && c.Conn.SetDeadline(c.deadline) == nil
+	return time.Now().Before(c.deadline) && apply(c.deadline) == nil
 }
 
 func (c *patientConn) Read(p []byte) (int, error) {
 	for {
-		if n, err := c.Conn.Read(p); !c.extended(err) {
+		if n, err := c.Conn.Read(p); !c.extended(err, c.Conn.SetReadDeadline) {
 			return n, err
 		}
 	}
@@ -49,7 +57,7 @@ func (c *patientConn) Read(p []byte) (int, error) {
 func (c *patientConn) Write(p []byte) (written int, err error) {
 	for {
 		n, err := c.Conn.Write(p[written:])
-		if written += n; !c.extended(err) {
+		if written += n; !c.extended(err, c.SetWriteDeadline) {
 			return written, err
 		}
 	}

@@ -50,12 +50,12 @@ func (l *longWrites) awaitAnswer(cn *conn, req *exchange.Request) error {
 		l.overdue.Add(1)
 		defer l.overdue.Add(-1)
 	}
-	for errors.Is(err, os.ErrDeadlineExceeded) && cn.sentWhole.Load() && time.Now().Before(giveUpAt) {
+	for errors.Is(err, os.ErrDeadlineExceeded) && time.Now().Before(giveUpAt) {
 		if !l.looksAlive(answered) {
 			break
 		}
 		answered, cn.deadline = l.answered.Load(), time.Now().Add(min(cn.timeout, time.Until(giveUpAt)))
-		if err = cn.SetDeadline(cn.deadline); err == nil {
+		if err = cn.SetReadDeadline(cn.deadline); err == nil {
 			_, err = cn.r.Peek(1)
 		}
 	}

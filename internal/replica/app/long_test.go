@@ -64,3 +64,27 @@ func TestALongWriteIsWaitedForUnlessTheAppSeemsToHang(t *testing.T) {
 		})
 	}
 }
+
+func TestAnImportThatReadsItsBodyAsItWorksIsWaitedFor(t *testing.T) {
+	const timeout, rowBytes = 30 * time.Second, 4 << 10
+	spool := testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir()}))
+	for rows, want := range map[int]error{100: nil, 400: ErrTimeout} {
+		testkit.Bubble(t, func(t *testing.T) {
+			near, far := net.Pipe()
+			go func() {
+				body := testkit.Must(http.ReadRequest(bufio.NewReader(far))).Body
+				for err := error(nil); err == nil && notify.Sleep(t.Context(), time.Second); {
+					_, err = io.CopyN(io.Discard, body, rowBytes)
+				}
+				_, _ = io.WriteString(far, ok) // The client may have given up.
+			}()
+			app := &client{spool: spool, maxBodyBytes: testBodyLimit, heldFor: func() time.Duration { return 0 }}
+			app.dial, app.long.longest = func(context.Context) (net.Conn, error) { return near, nil }, longestWrite
+			req := &exchange.Request{Method: "POST", URI: "/", Write: true, Body: exchange.NewBody(make([]byte, rows*rowBytes))}
+			answer, err := app.do(req, time.Now().Add(timeout))
+			if answer.Close(); !errors.Is(err, want) {
+				t.Errorf("an import of %d s ended with %v", rows, err)
+			}
+		})
+	}
+}
