@@ -28,6 +28,14 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
 - By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
 
+### The archive
+
+- A ledger stores only salted hashes, so a restore cannot take the keys of a service that was deployed anew under the name. To try: derive the salt from the name's token key.
+- Nothing lists the timelines that a name should have, so the loss of a whole earlier one is not seen.
+- After all members restart, the seconds that the old timeline had yet to ship are never archived, though the log has them. Their keys are still carried over.
+- `delete` only warns if the archive lags, and a later restore then speaks of a few seconds, however long the lag was.
+- By reading: pruning can remove an image just as another service finds it stored. That service's next base stores it again.
+
 ### Queued writes
 
 - Sites that all restart while they are cut off from the primary take no queued writes until they reach it, since [none knows its stamp's age](stamps.md).

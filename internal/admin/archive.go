@@ -72,6 +72,8 @@ type ArchiveFate struct {
 	Store string        `json:"store,omitempty"`
 	Own   bool          `json:"own,omitempty"`
 	Keep  time.Duration `json:"keep_ns,omitempty"`
+	// Problem says why the archive may lack the service's last writes, if it may.
+	Problem string `json:"problem,omitempty"`
 }
 
 // archives answers for the archives of all services.
@@ -271,14 +273,21 @@ func (a archives) fate(r *http.Request) (ArchiveFate, error) {
 	if err != nil || a.Restorer == nil || !a.Peers.Gate().Allows(version.Archives) {
 		return ArchiveFate{}, err
 	}
-	switch stores, declared := a.Restorer.Stores, service.Spec.Archive; {
-	case !stores.Archives(declared):
+	stores, declared := a.Restorer.Stores, service.Spec.Archive
+	if !stores.Archives(declared) || service.State != catalog.Ready {
 		return ArchiveFate{}, nil
-	case declared.To != "":
-		return ArchiveFate{Store: declared.To, Own: true}, nil
-	default:
-		return ArchiveFate{Store: stores.Cluster.String(), Keep: stores.KeepOf(service.Tenant, declared)}, nil
 	}
+	ctx, cancel := context.WithTimeout(r.Context(), peerTimeout)
+	defer cancel()
+	flushed, err := a.Restorer.Operator.FlushArchive(ctx, service.ID, false)
+	if err != nil {
+		flushed.Problem = err.Error()
+	}
+	if declared.To != "" {
+		return ArchiveFate{Store: declared.To, Own: true, Problem: flushed.Problem}, nil
+	}
+	keep := stores.KeepOf(service.Tenant, declared)
+	return ArchiveFate{Store: stores.Cluster.String(), Keep: keep, Problem: flushed.Problem}, nil
 }
 
 func (a archives) key(*http.Request) (string, error) {

@@ -62,7 +62,7 @@ func (s *Server) deployFirst(
 		return Deployed{}, err
 	}
 	self, _ := s.Catalog.Node(s.self)
-	if _, err := s.awaitFounder(r.Context(), declared, owner, self.Site, false); err != nil {
+	if _, err := s.awaitFounder(r.Context(), declared, owner, self.Site, declared.Voters()); err != nil {
 		return Deployed{}, err
 	}
 	if _, running := s.deploying.LoadOrStore(declared.Name, true); running {

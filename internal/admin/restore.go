@@ -164,7 +164,7 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 	if x.ledger, err = x.Restorer.OpenLedger(x.staged, x.declared); err != nil {
 		return err
 	}
-	unrelated, err := x.moment.CarryKeys(ctx, x.ledger, x.progress)
+	unrelated, err := x.carryKeys(ctx)
 	if unrelated {
 		x.warn("%s was deleted and deployed anew after that time. A retry of a write that the new service took "+
 			"may run again.", x.moment.Name)
@@ -176,6 +176,22 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 	}
 	_, err = x.staged.Volume.Checkpoint() // now, and not while the service is stopped
 	return err
+}
+
+// carryKeys also looks in this cluster's archive, if the moment is from another's and the name has been used here.
+func (x *restoration) carryKeys(ctx context.Context) (unrelated bool, err error) {
+	unrelated, err = x.moment.CarryKeys(ctx, x.ledger, x.progress)
+	former, _ := x.Catalog.Service(x.declared.Name)
+	wasHere := former.ID.Incarnation != 0 && former.ID.Name == x.moment.Name
+	if !wasHere || x.moment.Archive.Key == x.Restorer.Stores.Key {
+		return unrelated, err
+	}
+	here, openErr := x.moment.ContinuedBy(former, x.declared.Archive, x.Deployment.Secrets)
+	if openErr != nil {
+		return true, err
+	}
+	unrelatedHere, errHere := here.CarryKeys(ctx, x.ledger, x.progress)
+	return unrelated || unrelatedHere, errors.Join(err, errHere)
 }
 
 func (x *restoration) reason() string {
@@ -348,7 +364,11 @@ func (a archives) planRestoration(r *http.Request, request Restoration) (plan, e
 			site = cmp.Or(site, node.Site)
 		}
 	}
-	founder, err := a.awaitFounder(r.Context(), declared, owner, site, true)
+	sitesUp := declared.Voters()
+	if request.Replaces != 0 { // Otherwise the loss of one site could leave half a restore stopped.
+		sitesUp = max(1, 2*declared.F) // A new group takes writes once it has voters at that many.
+	}
+	founder, err := a.awaitFounder(r.Context(), declared, owner, site, sitesUp)
 	founder = catalog.Node{Name: founder.Name, Site: founder.Site, Admin: founder.Admin}
 	return plan{Founder: founder, Follows: &existing.ID.Incarnation}, err
 }

@@ -156,6 +156,9 @@ func newDeleteCommand() *cobra.Command {
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name := args[0]
 		fate, _ := client.ArchiveFate(cmd.Context(), name) // If that cannot be asked, the deletion says why.
+		if fate.Problem != "" {
+			note(cmd, "Warning: the archive of %s may lack its last writes: %s.", name, printable(fate.Problem))
+		}
 		if err := client.DeleteIf(cmd.Context(), name, *force, func() error { return confirmed(name) }); err != nil {
 			return err
 		}

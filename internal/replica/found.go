@@ -35,7 +35,7 @@ func (h *Host) Create(ctx context.Context, record catalog.Service, founding memb
 	if err := m.AwaitHealthy(ctx); err != nil {
 		return err
 	}
-	if err := h.awaitRedundant(ctx, m, progress); err != nil {
+	if err := h.awaitRedundant(ctx, m, false, progress); err != nil {
 		return err
 	}
 	return h.Files(record.ID).MayServe()
@@ -77,7 +77,10 @@ func (h *Host) reserve(name string) (release func(), err error) {
 	}, nil
 }
 
-func (h *Host) awaitRedundant(ctx context.Context, m *member.Member, progress func(operator.Progress)) error {
+// awaitRedundant with orSitesDown is content with a service that serves, while too few sites are up for more.
+func (h *Host) awaitRedundant(
+	ctx context.Context, m *member.Member, orSitesDown bool, progress func(operator.Progress),
+) error {
 	for stall := operator.NewStall(stallTimeout); ; {
 		reports, err := status.Collect(ctx, h.Peers, h.Catalog, h.Self, m.ID.Name)
 		if err != nil {
@@ -85,6 +88,10 @@ func (h *Host) awaitRedundant(ctx context.Context, m *member.Member, progress fu
 		}
 		service, serving := reports.Status(), reports.Reports[reports.Best].Serving
 		if service.Redundant && serving && len(reports.Record.Members) >= m.Spec().Voters() {
+			return nil
+		}
+		takesWrites := serving && reports.Reports[reports.Best].Problem == ""
+		if orSitesDown && takesWrites && h.sitesUp(m) < m.Spec().Voters() {
 			return nil
 		}
 		for _, other := range service.Members {

@@ -75,7 +75,7 @@ func sendKeys(_ context.Context, l *member.Lead, w io.Writer) error {
 
 // Replace has a service go on from a finished volume, as a new incarnation that this node founds. The old one's copies
 // stay where they are until the new one has all its voters, and are then set aside. It calls replaced with the new
-// record, and returns when the app is healthy and the group has full redundancy.
+// record, and returns when the app is healthy and the group has full redundancy, or serves with sites down.
 func (h *Host) Replace(
 	ctx context.Context, old id.Service, with *member.Staged,
 	replaced func(catalog.Service), progress func(operator.Progress),
@@ -98,5 +98,16 @@ func (h *Host) Replace(
 	if err := m.AwaitHealthy(ctx); err != nil {
 		return err
 	}
-	return h.awaitRedundant(ctx, m, progress)
+	return h.awaitRedundant(ctx, m, true, progress)
+}
+
+// sitesUp counts those at which a member's service may be, and a node answers.
+func (h *Host) sitesUp(m *member.Member) int {
+	up := map[id.Site]bool{}
+	for _, n := range h.Catalog.Nodes() {
+		if answers := n.Name == h.Self || h.Peers.Alive(n.Name); answers && !n.Draining && m.Spec().AllowsSite(n.Site) {
+			up[n.Site] = true
+		}
+	}
+	return len(up)
 }

@@ -386,3 +386,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The write log dropped a true writeback, and a cut lacked a finished write](the-write-log-dropped-a-true-writeback.md)
 - [A restore across a deletion ran undone writes again](a-restore-across-a-deletion-forgot-keys.md)
 - [Going back undid a service's safeguards](going-back-undid-safeguards.md)
+- [Half a restore waited for a lost site](half-a-restore-waited-for-a-lost-site.md)

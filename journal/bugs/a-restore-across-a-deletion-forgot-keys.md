@@ -11,6 +11,7 @@ The checks that the archive reaches the chosen time applied only to the present 
 
 **Fix.** The catalog marks an incarnation that handed its keys on. Wherever that mark is missing, the keys are read from that incarnation's end in the archive.
 A time past the end of the newest timeline is refused if the service has moved on from it. A timeline with no snapshot and no release is skipped.
+A second restore from another cluster's archive also reads this cluster's, and `delete` warns if it cannot bring the archive up to date.
 The first attempt told lives apart by the token key, which outlasts a deletion too.
 
 **Test.** `TestARestoreAcrossADeletionRunsNoUndoneWriteAgain`, `TestAnEarlierIncarnationDoesNotPassForThePresent`, `TestAFailedDeployHidesNoArchiveOfItsName`.

@@ -3,6 +3,7 @@ package e2e_test
 // Restores across deletions, and across changes of what protects a service.
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -98,4 +99,37 @@ func TestGoingBackKeepsTheLatestSecretsSitesAndPrivacy(t *testing.T) {
 	if password := runningRelease(s, "paris-1").Password; password != "fresh" {
 		t.Errorf("the password is %q", password)
 	}
+}
+
+func TestADeletionSaysThatTheArchiveLacksWrites(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(opsSpec(nil))
+	awaitArchived(s)
+	dir := archiveDir(c)
+	c.Must(errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600)))
+	opsNote(s, "paris-1", "lost")
+	if said := string(withStdin(c, "", "delete", s.Name)); !strings.Contains(said, "may lack its last writes") {
+		t.Errorf("the deletion says: %s", said)
+	}
+}
+
+func TestAServiceIsRestoredInPlaceWithASiteDown(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(opsSpec(nil), "--primary", "london")
+	awaitArchived(s)
+	opsNote(s, "paris-1", "kept")
+	then := thisMoment()
+	opsNote(s, "paris-1", "undone")
+	c.Must(c.Kill(t.Context(), "london-1"))
+	opsNote(s, "paris-1", "later")
+	c.Run("restore", s.Name, "--at", then, "--yes", "--primary", "rome")
+	s.Expect("409 rolled-back", "paris-1", "POST /notes", "undone", "Idempotency-Key", "undone")
+	s.Expect("200", "paris-1", "POST /notes", "new", "Idempotency-Key", "new")
+	c.Must(c.Start(t.Context(), "london-1"))
+	opsAwait(s, "409 rolled-back", "london-1", "POST /notes", "later", "Idempotency-Key", "later")
+	s.AwaitRedundant()
+	c.Must(c.Wipe(t.Context(), "rome-1"))
+	expectNotes(s, "kept", "new")
 }

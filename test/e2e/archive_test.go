@@ -201,6 +201,10 @@ func TestANewClusterRestoresFromTheArchiveAndItsKey(t *testing.T) {
 	if again.Body != early.Body || countBookings(s, "paris-1", 1) != 1 || runningRelease(s, "paris-1").Password != "kept" {
 		t.Error("the service is not as it was")
 	}
+	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking, "Idempotency-Key", "here")
+	c.Run("delete", s.Name)
+	c.Run("restore", s.Name, "--at", "now", "--key", key)
+	s.Expect("409 rolled-back", "rome-1", "POST /stalls/1/bookings", aBooking, "Idempotency-Key", "here")
 }
 
 func TestAForkIsPrivateAndApart(t *testing.T) {

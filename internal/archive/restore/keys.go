@@ -62,6 +62,16 @@ func (m *Moment) CarryKeys(
 	return unrelated, failures
 }
 
+// ContinuedBy returns another cluster's moment as the past of a service that this cluster has deleted. The result
+// serves only for [Moment.CarryKeys].
+func (m *Moment) ContinuedBy(deleted catalog.Service, in spec.Archive, secrets map[string]string) (*Moment, error) {
+	here := *m
+	own, err := m.Stores.Open(deleted.Tenant, in, secrets)
+	here.Origin = &Origin{Restorer: m.Restorer, Name: m.Name, Record: deleted, Archive: own}
+	here.Code.Tenant = deleted.Tenant
+	return &here, err
+}
+
 // continues reports whether an incarnation is known to have the keys of an earlier one. Across a deletion nothing
 // ensures that, even if both ledgers have one origin.
 func (m *Moment) continues(later, earlier id.Service) bool {
