@@ -257,7 +257,7 @@ func (a archives) erase(r *http.Request, source ArchiveSource) (struct{}, error)
 	if origin.Archive.Key != a.Restorer.Stores.Key || record.ID.Incarnation == 0 {
 		return struct{}{}, errorf(NotFound, "this cluster has never had a service named %q with that archive", origin.Name)
 	}
-	if record.State != catalog.Deleted && !record.Spec.Archive.None {
+	if record.State != catalog.Deleted && a.Restorer.Stores.Archives(record.Spec) {
 		return struct{}{}, errorf(Conflict, "%s is still archived; delete it first, or deploy it with `archive: none`",
 			origin.Name)
 	}
@@ -274,7 +274,7 @@ func (a archives) fate(r *http.Request) (ArchiveFate, error) {
 		return ArchiveFate{}, err
 	}
 	stores, declared := a.Restorer.Stores, service.Spec.Archive
-	if !stores.Archives(declared) || service.State != catalog.Ready {
+	if !stores.Archives(service.Spec) || service.State != catalog.Ready {
 		return ArchiveFate{}, nil
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), peerTimeout)

@@ -29,6 +29,8 @@ type Stores struct {
 	// Cluster is the operator's store, or nil, and Keep its default.
 	Cluster backup.Store
 	Keep    time.Duration
+	// AtEverySite says that Cluster is on the one machine that has all sites, as in a development cluster.
+	AtEverySite bool
 	// Confined is the way to the stores that tenants name. See [Confine].
 	Confined http.RoundTripper
 }
@@ -93,6 +95,12 @@ func (s *Stores) KeepOf(owner id.Tenant, declared spec.Archive) time.Duration {
 }
 
 // Archives reports whether a service with that spec is archived.
-func (s *Stores) Archives(declared spec.Archive) bool {
-	return s != nil && !declared.None && (declared.To != "" || s.Cluster != nil)
+func (s *Stores) Archives(declared spec.Spec) bool {
+	return s != nil && !declared.Archive.None && (declared.Archive.To != "" || s.Cluster != nil) && !s.Withholds(declared)
+}
+
+// Withholds reports whether only its `sites` keep a service out of the cluster's store, which may be anywhere.
+func (s *Stores) Withholds(declared spec.Spec) bool {
+	isElsewhere := s != nil && s.Cluster != nil && !s.AtEverySite
+	return isElsewhere && len(declared.Sites) > 0 && declared.Archive == spec.Archive{}
 }

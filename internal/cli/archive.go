@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/backup"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/node"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -35,6 +36,7 @@ func (f *archiveFlags) complete(config *node.Config) (err error) {
 	if f.location == "" {
 		return nil
 	}
+	config.ArchiveAtEverySite = f.location == os.Getenv(devcluster.EnvArchive)
 	if config.Archive, err = archive.Locate(f.location, backup.Server{}); err != nil {
 		return usagef("--archive: %v", err)
 	}

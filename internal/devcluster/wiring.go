@@ -165,7 +165,8 @@ func (s *supervisor) wireNodes(catalog string) error {
 		}
 		m.listen, m.admin, m.extra = gateway, admin, s.plan.Extra
 		// This is no flag, since a node may be given an earlier release's program.
-		m.extra.Env = append([]string{"DRIFTWELL_ARCHIVE=" + s.dir.archive()}, m.extra.Env...)
+		store := []string{"DRIFTWELL_ARCHIVE=" + s.dir.archive(), EnvArchive + "=" + s.dir.archive()}
+		m.extra.Env = append(store, m.extra.Env...)
 		site := s.plan.Topology.site(m.site)
 		// Nodes take their cores in turn, and share some only if there are too few.
 		own := min(site.Cores, len(cpus))
@@ -262,3 +263,6 @@ func (s *supervisor) issueCredentials() error {
 	}
 	return authority.ClientConfig(endpoints).Save(s.dir.config())
 }
+
+// EnvArchive tells a node which store is the development cluster's own, and so on the machine that has every site.
+const EnvArchive = "DRIFTWELL_DEV_ARCHIVE"

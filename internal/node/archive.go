@@ -16,7 +16,7 @@ import (
 
 func (n *node) archiveStores(policy *outbound.Policy) *archive.Stores {
 	return &archive.Stores{
-		Key: archive.DeriveKey(n.Credentials.SecretsKey), Cluster: n.Archive,
+		Key: archive.DeriveKey(n.Credentials.SecretsKey), Cluster: n.Archive, AtEverySite: n.ArchiveAtEverySite,
 		Keep: cmp.Or(n.ArchiveKeep, archive.DefaultKeep), Confined: archive.Confine(policy.Check),
 	}
 }
@@ -29,7 +29,7 @@ func (n *node) sweepArchives(ctx context.Context) {
 		if slices.ContainsFunc(n.catalog.Nodes(), comesFirst) {
 			continue
 		}
-		erased, err := archiver.Sweep(ctx, archive.Archive{Store: stores.Cluster, Key: stores.Key}, n.catalog, time.Now())
+		erased, err := archiver.Sweep(ctx, stores, n.catalog, time.Now())
 		if err != nil && ctx.Err() == nil {
 			n.Logger.Warn("looking for archives that have expired", "error", err)
 		}

@@ -20,6 +20,8 @@ const (
 // Archive says where a service's history is kept, and for how long. The zero value leaves both to the cluster.
 type Archive struct {
 	None bool `json:"none,omitempty"`
+	// Wanted says that the spec asks for an archive, which may then lie outside its sites.
+	Wanted bool `json:"wanted,omitempty"`
 	// To is s3://BUCKET, with any path. Endpoint and Region go with it.
 	To       string        `json:"to,omitempty"`
 	Endpoint string        `json:"endpoint,omitempty"`
@@ -37,6 +39,7 @@ func (a *Archive) read(v value) {
 		})(v)
 		return
 	}
+	a.Wanted = true
 	given := v.mapping(fields{
 		"to": scalar(&a.To, ParseBucket), "endpoint": scalar(&a.Endpoint, ParseEndpoint),
 		"region": scalar(&a.Region, parseName), "keep": duration(&a.Keep),

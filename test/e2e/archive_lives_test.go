@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -104,7 +105,7 @@ func TestGoingBackKeepsTheLatestSecretsSitesAndPrivacy(t *testing.T) {
 func TestADeletionSaysThatTheArchiveLacksWrites(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
-	s := c.Deploy(opsSpec(nil))
+	s := c.Deploy(opsSpec(rig.Spec{"sites": opsEurope})) // A development cluster's own store is at all of them.
 	awaitArchived(s)
 	dir := archiveDir(c)
 	c.Must(errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600)))
@@ -132,4 +133,22 @@ func TestAServiceIsRestoredInPlaceWithASiteDown(t *testing.T) {
 	s.AwaitRedundant()
 	c.Must(c.Wipe(t.Context(), "rome-1"))
 	expectNotes(s, "kept", "new")
+}
+
+func TestAServiceWithSitesIsArchivedElsewhereOnlyIfItAsks(t *testing.T) {
+	t.Parallel()
+	store := t.TempDir()
+	options := devcluster.Options{Topology: threeSites(), Extra: devcluster.Extra{Flags: []string{"--archive", store}}}
+	c := rig.UpWith(t, options)
+	s := c.Deploy(opsSpec(rig.Spec{"sites": opsEurope}))
+	opsNote(s, "paris-1", "confined")
+	expectFailure(c, []string{"archive", "check", s.Name}, "has nothing")
+	now := s.AwaitRedundant()
+	if stored, _ := os.ReadDir(store); len(stored) > 0 || !strings.Contains(strings.Join(now.Warnings, ""), "no archive") {
+		t.Errorf("the store has %v, and the status is %+v", stored, now)
+	}
+	awaitArchived(c.Deploy(opsSpec(rig.Spec{"sites": opsEurope, "archive": rig.Spec{}})))
+	c.Run("archive", "check", s.Name)
+	c.Deploy(opsSpec(rig.Spec{"sites": opsEurope}))
+	c.Run("archive", "erase", s.Name)
 }

@@ -131,7 +131,7 @@ func New(cfg Config) *Archiver {
 
 // enabled needs mu.
 func (a *Archiver) enabled() bool {
-	return a.current.Number != 0 && a.cfg.Stores.Archives(a.current.Spec.Archive) && a.cfg.Allowed()
+	return a.current.Number != 0 && a.cfg.Stores.Archives(a.current.Spec) && a.cfg.Allowed()
 }
 
 // owes needs mu.

@@ -19,11 +19,12 @@ type Catalog interface {
 // Sweep lets the archives expire that no leader looks after: those of services that were deleted, or whose spec
 // no longer uses the cluster's store. It returns the names whose archives it has erased. Only an open catalog's own
 // record counts, and a name that it does not know is left alone.
-func Sweep(ctx context.Context, in archive.Archive, records Catalog, now time.Time) (erased []string, _ error) {
+func Sweep(ctx context.Context, stores *archive.Stores, records Catalog, now time.Time) (erased []string, _ error) {
+	in := archive.Archive{Store: stores.Cluster, Key: stores.Key}
 	hasLeft := func(record catalog.Service) bool {
-		declared := record.Spec.Archive
+		to := record.Spec.Archive.To
 		return record.ID.Incarnation != 0 && !record.Contested() &&
-			(record.State == catalog.Deleted || declared.None || declared.To != "" && declared.To != in.Store.String())
+			(record.State == catalog.Deleted || !stores.Archives(record.Spec) || to != "" && to != in.Store.String())
 	}
 	names, failures := in.Services(ctx)
 	for _, name := range names {

@@ -61,6 +61,10 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	r.Role, r.Lag, r.Warnings = status.RolePrimary, map[id.Node]uint64{}, m.Gateways.Warnings()
 	r.Archive = v.run.archiver.Status()
 	r.Warnings = append(r.Warnings, r.Archive.Warnings()...)
+	if m.node.Archives.Withholds(*m.Spec()) {
+		r.Warnings = append(r.Warnings, "The service has no archive, since the cluster's store may lie outside its `sites`. "+
+			"Deploy it with `archive: {}` to allow that store, with one of its own, or with `archive: none`.")
+	}
 	voters, copies, f := map[id.Site]int{}, map[id.Site]bool{}, m.Spec().F
 	nodes := m.node.Catalog.Nodes()
 	for _, other := range r.Group.Members {
