@@ -311,6 +311,9 @@ func (x *restoration) stopOld(ctx context.Context, old id.Service) error {
 		return nil
 	}
 	if err := x.moment.CarryLiveKeys(ctx, x.ledger); err != nil && !errors.Is(err, ledger.ErrUnrelated) {
+		if now, _ := x.Catalog.Service(old.Name); !now.Runs(old) {
+			return errReplaced(old.Name)
+		}
 		return errStopped(old.Name, err)
 	}
 	// With its last cuts in the archive, the restore itself can be undone. The copies have them in any case.
