@@ -115,6 +115,21 @@ func TestWhatAReaderMayDoToADisposableFile(t *testing.T) {
 					t.Errorf("the app's changes are %s", changes)
 				}
 			})
+			t.Run(fmt.Sprint(name, " after start-up, live ", live), func(t *testing.T) {
+				p, f := startWithDisposable(t, live)
+				f.settle()
+				f.must(append([]call{create(0, "d/f")}, test.calls...)...)
+				// Within one version a live reader may do what a snapshot reader may.
+				if changes := f.tamperings(); test.snapshot != (len(changes) == 0) {
+					t.Errorf("the app's changes are %s", changes)
+				}
+				if mustStay := test.snapshot && !allowed; mustStay {
+					p.must(call{Op: "put", Path: "g", Text: "later"})
+					if err := f.advance(); !errors.Is(err, ErrFileReplaced) {
+						t.Errorf("the reader moved on with its change: %v", err)
+					}
+				}
+			})
 		}
 	}
 }
