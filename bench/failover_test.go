@@ -73,7 +73,7 @@ type changeKind struct {
 	name string
 	// Writes may stop for stop, and waits must be normal within settling after that.
 	stop, settling time.Duration
-	// lostSite's clients are left out, since they wait at a frozen gateway for as long as they choose to.
+	// lostSite's clients are reported apart, since they wait at a frozen gateway for as long as they choose to.
 	lostSite string
 }
 
@@ -88,7 +88,8 @@ func (k changeKind) report(table *Table, after span, record *load.Record) {
 	const step, shown, margin = 250 * time.Millisecond, 10, 100 * time.Millisecond
 	waits := slices.DeleteFunc(check.Waits(record), func(w check.Wait) bool { return w.Site == k.lostSite })
 	before := span{after.from - 3*time.Second, after.from - time.Second}
-	stop := span{before.to, after.to}.longestStop(waits)
+	around := span{before.to, after.to} // with the requests that were in flight at the change
+	stop := around.longestStop(waits)
 	normalAt, unanswered, refused := stop.to, 0, 0
 	for _, kind := range []load.Kind{load.Write, load.Read} {
 		usual := before.spread(waits, kind)
@@ -103,10 +104,10 @@ func (k changeKind) report(table *Table, after span, record *load.Record) {
 			}
 		}
 		fmt.Println()
-		unanswered += after.spread(waits, kind).Unanswered
+		unanswered += around.spread(waits, kind).Unanswered
 	}
 	for _, a := range record.Attempts {
-		if after.holds(a.Sent) && a.Traits.Has(load.Timed) && a.Code != "" {
+		if around.holds(a.Sent) && a.Done >= after.from && a.Traits.Has(load.Timed) && a.Code != "" {
 			refused++
 		}
 	}
@@ -116,5 +117,18 @@ func (k changeKind) report(table *Table, after span, record *load.Record) {
 		table.AtMost(k.name+": refused or unanswered", "%.0f", float64(refused+unanswered), 0)
 	} else {
 		table.Notef(k.name+": refused, unanswered", "%d, %d", refused, unanswered)
+		k.reportLostSite(table, around, record)
+	}
+}
+
+func (k changeKind) reportLostSite(table *Table, around span, record *load.Record) {
+	waits := slices.DeleteFunc(check.Waits(record), func(w check.Wait) bool { return w.Site != k.lostSite })
+	if len(waits) == 0 {
+		return
+	}
+	for _, kind := range []load.Kind{load.Write, load.Read} {
+		spread := around.spread(waits, kind)
+		table.Notef(fmt.Sprintf("%s: %vs from the lost site", k.name, kind), "median %.0f ms, p99 %.0f ms; %d get no answer",
+			finiteMillis(spread.P50), finiteMillis(spread.P99), spread.Unanswered)
 	}
 }
