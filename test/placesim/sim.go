@@ -5,8 +5,8 @@
 // Only network time is simulated. Each site has one node with ample room, and
 // every service has f: 1 and five copies at most. The planner sees random samples
 // of demand, while waits are worked out from its true rate. In place of the mover,
-// the nearest site always votes, a move stalls for a fixed time, a copy arrives at
-// a fixed speed, and a lost copy is made again nearby.
+// the nearest site votes (but see [Config.OneMachine]), a move stalls for a fixed time,
+// a copy arrives at a fixed speed, and a lost copy is made again nearby.
 //
 // A run depends only on its Config. Its goroutines have ended when [Run] returns.
 package placesim

@@ -58,7 +58,7 @@ func (d *demand) add(version id.Version) {
 // longer at a live reader, and not at all if it expects that to be too little. Its error is
 // always an [*exchange.Refused], and a copy elsewhere may do better. But if there are more reads
 // than the container can answer, they queue as at a primary, and the excess is refused as
-// [exchange.Overloaded]. Those must not go elsewhere, or the overload would spread.
+// [exchange.Overloaded]. A gateway then tries the other copies, and the primary if its writes have room.
 func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Version) (*exchange.Answer, error) {
 	arrived, client := time.Now(), req.Client()
 	// A read that was to skip readers comes here only for want of a primary.
