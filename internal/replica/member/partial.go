@@ -3,6 +3,7 @@ package member
 // This decides when a member has a partial copy. Package partial says what that is.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -49,8 +50,22 @@ func (r *run) wantsPartialCopy(p transfer.Progress) bool {
 	if r.partial.Load() != nil || missingBytes < minPartialBytes || !r.refusedRead.Swap(false) {
 		return false
 	}
-	hasRoom := r.FreeBytes() >= missingBytes+p.TotalBytes/2+diskspace.ImageReserveBytes
+	hasRoom := r.FreeBytes() >= roomToFinish(p)+p.TotalBytes/2
 	return hasRoom && r.Spec().ReaderKind() != spec.ReadersNone && r.node.Peers.Gate().Allows(version.PartialCopies)
+}
+
+// yieldDiskToFullCopy ends a partial copy once the rest of the full one would not fit beside it. Neither the blocks
+// of its feed nor those that the full copy takes from it pass the pace, which is what keeps the disk's reserve.
+func (r *run) yieldDiskToFullCopy(p transfer.Progress) {
+	c := r.partial.Load()
+	if c != nil && !c.Ended() && r.FreeBytes() < roomToFinish(p) {
+		c.Fail(diskspace.ErrDiskFull)
+	}
+}
+
+// roomToFinish returns the free disk that a partial copy must leave for a transfer.
+func roomToFinish(p transfer.Progress) (bytes int64) {
+	return p.TotalBytes - p.DoneBytes + diskspace.ImageReserveBytes
 }
 
 func (r *run) startPartialCopy(source id.Node, pace transfer.Pace) {
@@ -63,11 +78,7 @@ func (r *run) startPartialCopy(source id.Node, pace transfer.Pace) {
 	// It fails before it takes the disk that the full copy needs.
 	options, freeBytes := r.volumeOptions(), diskspace.Sampled(r.FreeBytes)
 	options.MaySpill = func() bool {
-		neededBytes := int64(diskspace.ImageReserveBytes)
-		if p := r.copying.Load(); p != nil {
-			neededBytes += p.TotalBytes - p.DoneBytes
-		}
-		return freeBytes() >= neededBytes
+		return freeBytes() >= roomToFinish(cmp.Or(r.copying.Load(), &fetchProgress{}).Progress)
 	}
 	r.partial.Store(partial.Start(partial.Config{
 		Sandbox: r.Sandbox, Disk: r.node.Disk, Path: filepath.Join(r.files.Dir, "partial"), Volume: options,

@@ -103,11 +103,19 @@ func (c *Copy) CloseAfter(wait func(context.Context)) {
 	}()
 }
 
+// Fail ends the copy, and does not wait for that.
+func (c *Copy) Fail(cause error) { c.cancel(cause) }
+
 // Ended reports whether the copy has failed or been closed.
 func (c *Copy) Ended() bool { return c.ctx.Err() != nil }
 
-// Volume returns the blocks, for the full copy to reuse, or nil if there are none.
-func (c *Copy) Volume() *volume.Partial { return c.volume.Load() }
+// Volume returns the blocks, for the full copy to reuse, or nil if there are none or the copy has ended.
+func (c *Copy) Volume() *volume.Partial {
+	if c.Ended() {
+		return nil
+	}
+	return c.volume.Load()
+}
 
 func (c *Copy) run() (err error) {
 	began := time.Now()
@@ -174,8 +182,8 @@ func (c *Copy) catchesUp(ctx context.Context, s *store.Store) bool {
 
 // Ready reports whether a read has a chance just now.
 func (c *Copy) Ready() bool {
-	v := c.volume.Load()
-	return v != nil && c.store.Load() != nil && !c.Ended() && !notify.Closed(v.Stalled())
+	v := c.Volume()
+	return v != nil && c.store.Load() != nil && !notify.Closed(v.Stalled())
 }
 
 // Version returns the committed version, or zero if the copy may not answer.

@@ -1,0 +1,62 @@
+package member
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/partial"
+	"github.com/driftwell/driftwell/internal/state/transfer"
+)
+
+type diskWithRoom struct {
+	disk.FS
+	freeBytes int64
+}
+
+func (d diskWithRoom) Free(string) (int64, error) { return d.freeBytes, nil }
+
+// fetching returns a run whose partial copy lasts until something ends it.
+func fetching(t *testing.T, freeBytes int64) (*run, fetchAttempt) {
+	config := Config{Logger: slog.Default(), Clock: func() time.Duration { return 0 }}
+	config.Disk = diskWithRoom{freeBytes: freeBytes}
+	r := &run{Member: New(&Node{Config: config}, catalog.Service{})}
+	silent := func(ctx context.Context) (io.ReadWriteCloser, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	r.partial.Store(partial.Start(partial.Config{Sandbox: r.Sandbox, Feed: silent}))
+	t.Cleanup(r.dropPartialCopy)
+	return r, fetchAttempt{stalled: time.NewTimer(copyStallTimeout)}
+}
+
+func TestAPartialCopyGivesUpTheDiskThatTheFullOneNeeds(t *testing.T) {
+	const missingBytes = 1 << 30
+	for spareBytes, ends := range map[int64]bool{diskspace.ImageReserveBytes: false, diskspace.CopyReserveBytes: true} {
+		r, attempt := fetching(t, missingBytes+spareBytes)
+		r.noteProgress(attempt, transfer.Progress{TotalBytes: 2 * missingBytes, DoneBytes: missingBytes})
+		if ended := r.partial.Load().Ended(); ended != ends {
+			t.Errorf("with %d bytes to spare, ended is %t", spareBytes, ended)
+		}
+	}
+}
+
+func TestACopyIsNotStalledWhileItTakesBlocksFromThePartialOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, attempt := fetching(t, 1<<40)
+		for doneBytes := range int64(4) {
+			select {
+			case <-attempt.stalled.C:
+				t.Fatal("it has given up on its source")
+			case <-time.After(copyStallTimeout * 2 / 3):
+				r.noteProgress(attempt, transfer.Progress{TotalBytes: 4, DoneBytes: doneBytes})
+			}
+		}
+	})
+}
