@@ -387,3 +387,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A restore across a deletion ran undone writes again](a-restore-across-a-deletion-forgot-keys.md)
 - [Going back undid a service's safeguards](going-back-undid-safeguards.md)
 - [Half a restore waited for a lost site](half-a-restore-waited-for-a-lost-site.md)
+- [A partial copy froze with its source](a-partial-copy-froze-with-its-source.md)

@@ -50,7 +50,7 @@ func (r *run) wantsPartialCopy(p transfer.Progress) bool {
 	if r.partial.Load() != nil || missingBytes < minPartialBytes || !r.refusedRead.Swap(false) {
 		return false
 	}
-	hasRoom := r.FreeBytes() >= roomToFinish(p)+p.TotalBytes/2
+	hasRoom := r.FreeBytes() >= roomToFinish(p)+p.TotalBytes/4
 	return hasRoom && r.Spec().ReaderKind() != spec.ReadersNone && r.node.Peers.Gate().Allows(version.PartialCopies)
 }
 
@@ -63,9 +63,11 @@ func (r *run) yieldDiskToFullCopy(p transfer.Progress) {
 	}
 }
 
-// roomToFinish returns the free disk that a partial copy must leave for a transfer.
+// roomToFinish returns the free disk that a partial copy must leave for a transfer. That is a little more than the
+// leader wants to see, since it gives up on a copy that has no room, and does not count the partial one's as room.
 func roomToFinish(p transfer.Progress) (bytes int64) {
-	return p.TotalBytes - p.DoneBytes + diskspace.ImageReserveBytes
+	const marginBytes = 64 << 20
+	return diskspace.ForCopy(p.TotalBytes) - p.DoneBytes + marginBytes
 }
 
 func (r *run) startPartialCopy(source id.Node, pace transfer.Pace) {

@@ -38,8 +38,8 @@ func fetching(t *testing.T, freeBytes int64) (*run, fetchAttempt) {
 
 func TestAPartialCopyGivesUpTheDiskThatTheFullOneNeeds(t *testing.T) {
 	const missingBytes = 1 << 30
-	for spareBytes, ends := range map[int64]bool{diskspace.ImageReserveBytes: false, diskspace.CopyReserveBytes: true} {
-		r, attempt := fetching(t, missingBytes+spareBytes)
+	for spareBytes, ends := range map[int64]bool{100 << 20: false, 1 << 20: true} {
+		r, attempt := fetching(t, diskspace.ForCopy(2*missingBytes)-missingBytes+spareBytes)
 		r.noteProgress(attempt, transfer.Progress{TotalBytes: 2 * missingBytes, DoneBytes: missingBytes})
 		if ended := r.partial.Load().Ended(); ended != ends {
 			t.Errorf("with %d bytes to spare, ended is %t", spareBytes, ended)

@@ -9,7 +9,7 @@
 //   - A block comes from the pinned version itself, or is decoded from an entry. No checksum decides which it is (I5).
 //   - The group knows nothing of a partial copy. It takes no checkpoint, is never a source, cannot lead,
 //     and does not survive a crash (I4, I7).
-//   - It answers only once it has caught up with the leader (I8, I10).
+//   - It answers only once it has caught up with the leader (I8, I10), and stops while it knows that it is behind.
 //   - No client waits for a block. While the app waits for one, every read is refused, and so goes elsewhere.
 //
 // A Copy owns its goroutines. Its containers, streams and file are gone when Close returns.
@@ -40,6 +40,8 @@ const (
 	maxLag = time.Second
 	// askAgainAfter is the pause after the leader has not named its version.
 	askAgainAfter = 250 * time.Millisecond
+	// checkEvery is how often a copy that is being read compares itself with the leader.
+	checkEvery = time.Second
 )
 
 // ErrNotReady makes gateways try again soon.
@@ -71,11 +73,14 @@ type Copy struct {
 	volume atomic.Pointer[volume.Partial]
 	// store is set once the copy may answer.
 	store atomic.Pointer[store.Store]
+	// behind is set from when the copy fails to reach the leader's version until it does. Each read wakes wasRead.
+	behind  atomic.Bool
+	wasRead chan struct{}
 }
 
 // Start begins a partial copy, which lasts until it fails or is closed.
 func Start(cfg Config) *Copy {
-	c := &Copy{cfg: cfg, done: make(chan struct{})}
+	c := &Copy{cfg: cfg, done: make(chan struct{}), wasRead: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	go func() {
 		defer close(c.done)
@@ -138,6 +143,7 @@ func (c *Copy) run() (err error) {
 	group, ctx := errgroup.WithContext(c.ctx)
 	group.Go(func() error { return follow(ctx, feed, s) })
 	group.Go(func() error { return c.open(ctx, feed, s, began) })
+	group.Go(func() error { c.keepUp(ctx, s); return nil })
 	c.cancel(group.Wait())
 	return s.Close(false)
 }
@@ -161,10 +167,8 @@ func follow(ctx context.Context, feed *transfer.Partial, s *store.Store) error {
 
 // open lets reads in, once the likely blocks have arrived and the copy has caught up.
 func (c *Copy) open(ctx context.Context, feed *transfer.Partial, s *store.Store, began time.Time) error {
-	for notify.Await(ctx, feed.Warm()); ctx.Err() == nil && !c.catchesUp(ctx, s); {
-		notify.Sleep(ctx, askAgainAfter)
-	}
-	if ctx.Err() != nil {
+	notify.Await(ctx, feed.Warm())
+	if c.catchUp(ctx, s); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	c.store.Store(s)
@@ -173,17 +177,40 @@ func (c *Copy) open(ctx context.Context, feed *transfer.Partial, s *store.Store,
 	return s.Reader.Prepare(ctx)
 }
 
-func (c *Copy) catchesUp(ctx context.Context, s *store.Store) bool {
-	goal, err := c.cfg.AskCommitted(ctx)
-	ctx, cancel := context.WithTimeout(ctx, maxLag)
-	defer cancel()
-	return err == nil && s.Await(ctx, func() bool { return s.Version() >= goal }) == nil
+// follower is what a Copy needs of its store to tell whether it keeps up.
+type follower interface {
+	Version() id.Version
+	Await(ctx context.Context, reached func() bool) error
+}
+
+// catchUp returns once s has reached a version of the leader's in time, or ctx has ended.
+// A leader that does not answer changes nothing, since a site that is cut off goes on serving reads.
+func (c *Copy) catchUp(ctx context.Context, s follower) {
+	for ; ctx.Err() == nil; notify.Sleep(ctx, askAgainAfter) {
+		goal, err := c.cfg.AskCommitted(ctx)
+		if err != nil {
+			continue
+		}
+		inTime, cancel := context.WithTimeout(ctx, maxLag)
+		err = s.Await(inTime, func() bool { return s.Version() >= goal })
+		cancel()
+		if c.behind.Store(err != nil); err == nil {
+			return
+		}
+	}
+}
+
+// keepUp notices a source that has lost touch with the leader, whose feed looks like that of an idle service.
+func (c *Copy) keepUp(ctx context.Context, s follower) {
+	for notify.Sleep(ctx, checkEvery) && notify.Await(ctx, c.wasRead) {
+		c.catchUp(ctx, s)
+	}
 }
 
 // Ready reports whether a read has a chance just now.
 func (c *Copy) Ready() bool {
 	v := c.Volume()
-	return v != nil && c.store.Load() != nil && !notify.Closed(v.Stalled())
+	return v != nil && c.store.Load() != nil && !c.behind.Load() && !notify.Closed(v.Stalled())
 }
 
 // Version returns the committed version, or zero if the copy may not answer.
@@ -201,6 +228,7 @@ func (c *Copy) Serve(ctx context.Context, req *exchange.Request, atLeast id.Vers
 	if s == nil || v == nil || req.Body.Len() > 0 {
 		return nil, ErrNotReady
 	}
+	notify.Wake(c.wasRead)
 	own := *req
 	own.Header, own.Body = req.Header.Clone(), nil
 	return unlessStalled(v.Stalled(), func() (*exchange.Answer, error) { return s.Reader.Serve(ctx, &own, atLeast) })

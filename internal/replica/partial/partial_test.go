@@ -1,13 +1,19 @@
 package partial
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"reflect"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 func TestNoClientWaitsForABlock(t *testing.T) {
@@ -43,4 +49,40 @@ func TestAnEntryArrivesAsItWasApplied(t *testing.T) {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)
 		}
 	}
+}
+
+type fedStore struct{ version atomic.Uint64 }
+
+func (s *fedStore) Version() id.Version { return id.Version(s.version.Load()) }
+
+func (s *fedStore) Await(ctx context.Context, reached func() bool) error {
+	return new(notify.Signal).Until(ctx, reached)
+}
+
+func TestACopyWhoseFeedFallsBehindTheLeaderStopsAnswering(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var committed, asks atomic.Uint64 // While committed is zero, the leader cannot be reached.
+		c, s := &Copy{wasRead: make(chan struct{}, 1)}, new(fedStore)
+		c.cfg.AskCommitted = func(context.Context) (id.Version, error) {
+			if asks.Add(1); committed.Load() == 0 {
+				return 0, context.DeadlineExceeded
+			}
+			return id.Version(committed.Load()), nil
+		}
+		go c.keepUp(t.Context(), s)
+		if time.Sleep(time.Minute); asks.Load() > 0 {
+			t.Error("it would keep an idle service awake")
+		}
+		for _, step := range []struct {
+			committed, fed uint64
+			behind         bool
+		}{{5, 5, false}, {0, 5, false}, {9, 5, true}, {9, 9, false}} {
+			s.version.Store(step.fed)
+			committed.Store(step.committed)
+			notify.Wake(c.wasRead)
+			if time.Sleep(time.Minute); c.behind.Load() != step.behind {
+				t.Errorf("at %+v, behind is %t", step, !step.behind)
+			}
+		}
+	})
 }
