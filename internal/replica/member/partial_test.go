@@ -5,7 +5,6 @@ import (
 	"io"
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -13,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/partial"
 	"github.com/driftwell/driftwell/internal/state/transfer"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type diskWithRoom struct {
@@ -48,7 +48,7 @@ func TestAPartialCopyGivesUpTheDiskThatTheFullOneNeeds(t *testing.T) {
 }
 
 func TestACopyIsNotStalledWhileItTakesBlocksFromThePartialOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		r, attempt := fetching(t, 1<<40)
 		for doneBytes := range int64(4) {
 			select {

@@ -7,13 +7,13 @@ import (
 	"reflect"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestNoClientWaitsForABlock(t *testing.T) {
@@ -60,7 +60,7 @@ func (s *fedStore) Await(ctx context.Context, reached func() bool) error {
 }
 
 func TestACopyWhoseFeedFallsBehindTheLeaderStopsAnswering(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var committed, asks atomic.Uint64 // While committed is zero, the leader cannot be reached.
 		c, s := &Copy{wasRead: make(chan struct{}, 1)}, new(fedStore)
 		c.cfg.AskCommitted = func(context.Context) (id.Version, error) {
