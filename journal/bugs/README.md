@@ -388,3 +388,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Going back undid a service's safeguards](going-back-undid-safeguards.md)
 - [Half a restore waited for a lost site](half-a-restore-waited-for-a-lost-site.md)
 - [A partial copy froze with its source](a-partial-copy-froze-with-its-source.md)
+- [A waiting app got a serving one killed](a-waiting-app-got-a-serving-one-killed.md)

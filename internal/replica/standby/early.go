@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,12 +43,19 @@ func startEarly(s *capture.Standby, created *app.App, declared spec.Spec) *early
 		app: created, visit: s.Expect(created.MayOwnThread), stop: stop,
 		settled: make(chan struct{}), unwatched: make(chan struct{}),
 	}
+	still := make(chan struct{})
 	go func() {
-		defer close(e.unwatched)
+		defer close(still)
 		e.err = e.run(ctx, declared)
 		if close(e.settled); e.err == nil {
 			e.err = e.keepStill(ctx)
 		}
+	}()
+	go func() {
+		defer close(e.unwatched)
+		err := created.YieldMemory(ctx, func() { stop(); e.visit.Refuse(); <-still })
+		<-still
+		e.err = errors.Join(err, e.err)
 	}()
 	return e
 }

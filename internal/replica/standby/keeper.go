@@ -9,9 +9,8 @@
 //
 // Whatever fails here, the next primary only starts cold.
 //
-// A Keeper has one goroutine while it has a mount and one while an app starts early,
-// and Successors one for each request
-// that is on its way. An idle service has neither.
+// A Keeper has one goroutine while it has a mount and up to two for an app that is started early,
+// and Successors one for each request that is on its way. An idle service has neither.
 package standby
 
 import (

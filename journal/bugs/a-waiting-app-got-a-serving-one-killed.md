@@ -1,0 +1,13 @@
+# A waiting app got a serving one killed
+
+**How it showed.** A tenant had 200 MiB at a node, and two containers that held 95 and 65. With a frozen app of 65 MiB beside them, the kernel killed the
+largest, which was serving, in three runs of three. An early start puts such an app at every voting replica by default, so a tenant whose services had fitted could lose a primary.
+
+**Found by.** A review of the early start, and then real containers.
+
+**Cause.** The waiting app counted like any other, and both the kernel and the runtime stop the largest. Tenants' apps already have the highest `oom_score_adj`, so it cannot be given a higher one.
+
+**Fix.** A waiting app is stopped when its tenant, or all tenants, pass three quarters of their share, or when the machine is down to an eighth of its memory.
+The node looks four times a second, so an app that takes the last quarter sooner than that can still be the one to die.
+
+**Tests.** `internal/container/early_test.go`.
