@@ -3,6 +3,16 @@ package faults
 // signLimping does not wait for the verdict, which is put off if another node has just limped.
 const signLimping = `msg="the node is being stalled, or is losing packets" node=NODE\b`
 
+const signFoundToLimp = `node=NODE event=node-limping`
+
+// InAFreshCluster returns f for a cluster in which no node has limped, where a limp has bitten only with the verdict.
+func (f Fault) InAFreshCluster() Fault {
+	if f.sign == signLimping {
+		f.sign = signFoundToLimp
+	}
+	return f
+}
+
 // Faults that leave a node alive, and much worse than the others.
 var (
 	// LossyLinks drops packets to and from a node. The topology must have loss_percent.

@@ -36,7 +36,11 @@ func roundWithSlowFaults(
 	nemesis := faults.New(service, clients, seed)
 	for struck := 0; struck < *perRound; {
 		// A storm is often over before such a fault has bitten, so each begins with one that has.
-		struck += nemesis.StormAfter(draw(random, slow...), slices.Concat(faults.All, slices.Repeat(slow, 4)))
+		first := draw(random, slow...)
+		if struck == 0 {
+			first = first.InAFreshCluster()
+		}
+		struck += nemesis.StormAfter(first, slices.Concat(faults.All, slices.Repeat(slow, 4)))
 	}
 	clients.Writes(100)
 	return nemesis.Tallies(), clients.Check(check.Options{})
