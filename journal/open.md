@@ -173,6 +173,9 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 ## Failovers and moves
 
 - **Between sites 10 ms apart a handover stops writes for 94 to 169 ms, where the target is 70.** Most of that is the app's own stop and start ([figures](new-primary.md)). The rules for busy targets have not been measured under load, nor at 8 GiB.
+- **Two lossy sites of five get no [verdict](limping.md).** With 15% loss at the primary and its backup, nothing moved in 100 s. Each peer leaves out the asker's site, but not the other bad one.
+  If peers left that out too, a healthy node that sends mostly to those two sites would be blamed. By reasoning, loss only on the way to a node gets no verdict either, since each sender sees one bad link. `dev lose` cannot make such loss.
+- An app that was started early keeps its memory after its service has gone to sleep, until the standby's lease of 150 s ends.
 - An app with sidecars, `scratch` or several state directories is [not started early](early-start.md).
 - **A clean stop fails clients (P54) if what the app saves as it stops takes longer than they wait to reach the next primary:** `TestACleanStopFailsNoClientThoughADumpCrossesNarrowLinks`. [No primary may start without it](bugs/a-stop-sent-a-dump-many-times.md).
 - **A site that is lost just as a vote passes between two of its nodes stops the service:** `TestAGroupOutlivesASiteWithinWhichAVoteIsPassing`. [No order of single changes avoids that](bugs/two-voters-stayed-at-one-site.md). To try: joint consensus.
