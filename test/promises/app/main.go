@@ -17,6 +17,7 @@
 // from memory, PIDFILE=1 needs a write to start, FAREWELL=1 makes one at SIGTERM, and SECRET is printed.
 // SPLIT=1 keeps the log in a second directory, and DAWDLE=1 rests in the middle of each write on a WebSocket.
 // MEANS=1 adds to the log by each of [means] in turn, and POSE=1 tries to pass every answer off as Driftwell's.
+// SLOW_START=1 rests for a second before the first look at the state.
 package main
 
 import (
@@ -81,6 +82,9 @@ func serve(port string) error {
 	s := &store{dir: "/data", release: release, locks: os.Getenv("LOCKS") != "", split: os.Getenv("SPLIT") != "", means: means[:1]}
 	if os.Getenv("MEANS") != "" {
 		s.means = means
+	}
+	if os.Getenv("SLOW_START") != "" {
+		time.Sleep(time.Second)
 	}
 	if err := s.recover(); err != nil {
 		return err

@@ -28,6 +28,10 @@ func routes(s *store) http.Handler {
 	mux.HandleFunc("POST /queue/{when}", s.serveWrite)
 	mux.HandleFunc("GET /order", s.serveWrite)
 	mux.HandleFunc("POST /headers", func(w http.ResponseWriter, r *http.Request) { _ = r.Header.Write(w) })
+	mux.HandleFunc("GET /cacheable", s.serveCacheable)
+	mux.HandleFunc("GET /release", s.serveRelease)
+	mux.HandleFunc("GET /download", serveDownload)
+	mux.HandleFunc("POST /upload", s.serveUpload)
 	mux.HandleFunc("GET /flood", serveFlood)
 	mux.HandleFunc("POST /fill", s.serveFill)
 	mux.HandleFunc("DELETE /fill", s.serveEmpty)
@@ -113,6 +117,7 @@ func (s *store) serveWrite(w http.ResponseWriter, r *http.Request) {
 	attempt := r.Header.Get(chain.HeaderAttempt)
 	pause := func() { time.Sleep(time.Duration(order.PauseMillis) * time.Millisecond) }
 	w.Header().Set(chain.HeaderRanAs, attempt)
+	w.Header().Set(chain.HeaderRelease, strconv.Itoa(s.release))
 	if order.Padding != "" { // in one of a few files, which only `verify` compares
 		check(os.WriteFile(s.path("padding-"+order.Padding[:1]), []byte(order.Padding), 0o644))
 	}

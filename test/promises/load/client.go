@@ -12,6 +12,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/http/cookiejar"
 	"net/url"
 	"strings"
 	"time"
@@ -44,6 +45,7 @@ type Client struct {
 	Heard func(*record.Attempt, http.Header)
 
 	http     http.Client
+	home     string // of a browser
 	token    string
 	attempts int
 }
@@ -56,11 +58,24 @@ type Request struct {
 	// Key is sent in place of the write's name, if a gateway has made one for it.
 	Key string
 
+	host   string
 	caller string
 	made   time.Duration
 }
 
 func (c *Client) node() string { return c.Nodes[rand.N(len(c.Nodes))] }
+
+func (c *Client) host() string { return cmp.Or(c.home, c.crowd.host) }
+
+// Browse makes the client a script on a page of the host, whose session is in its cookies alone.
+func (c *Client) Browse(host string) {
+	if c.home == host {
+		return
+	}
+	c.home = host
+	c.http.Jar, _ = cookiejar.New(nil)
+	c.Header = http.Header{"Sec-Fetch-Site": {"same-origin"}, "Sec-Fetch-Mode": {"cors"}, "Sec-Fetch-Dest": {"empty"}}
+}
 
 // Begin starts an attempt at one of the client's gateways.
 func (c *Client) Begin(kind record.Kind) *record.Attempt {
@@ -71,7 +86,8 @@ func (c *Client) Begin(kind record.Kind) *record.Attempt {
 // NewRequest makes up a write that has not been sent.
 func (c *Client) NewRequest(order chain.Order) *Request {
 	order.Write = c.crowd.newName("w")
-	return &Request{Order: order, Method: "POST", Path: ordinaryPath, caller: c.name, made: c.crowd.recorder.Now()}
+	return &Request{Order: order, Method: "POST", Path: ordinaryPath,
+		host: c.host(), caller: c.name, made: c.crowd.recorder.Now()}
 }
 
 // Send makes one attempt at a write.
@@ -98,6 +114,7 @@ func (c *Client) prepare(kind record.Kind, r *Request, caller string) (*record.A
 	a.Write, a.Shape = r.Write, r.Shape
 	body, _ := json.Marshal(r.Order)
 	req := c.Request(a, r.Method, r.Path, body)
+	req.Host = r.host
 	req.Header.Set("Authorization", "Bearer "+caller)
 	if !r.Keyless {
 		req.Header.Set("Idempotency-Key", cmp.Or(r.Key, r.Write))
@@ -163,7 +180,7 @@ func (c *Client) Request(a *record.Attempt, method, path string, body []byte) *h
 	if err != nil {
 		panic(err)
 	}
-	req.Host = c.crowd.host
+	req.Host = c.host()
 	req.GetBody = nil // or net/http would send a keyed request again by itself
 	maps.Copy(req.Header, c.Header)
 	req.Header.Set(chain.HeaderAttempt, a.ID)

@@ -22,6 +22,8 @@ type Scenario struct {
 	Service     Service
 	// NodesAtSite is one by default.
 	NodesAtSite int
+	// Leases turns them on, for sites with two nodes.
+	Leases bool
 	// Play starts the clients and strikes the faults. The service has been deployed, with its
 	// primary at a. Afterwards every fault is healed, and the service must recover.
 	Play func(*Stage)
@@ -37,7 +39,7 @@ func All() []Scenario {
 		answerScenarios(), lastingScenarios(), loadScenarios(), commandScenarios(), securityScenarios(), otherScenarios(),
 		upgradeScenarios(), mixedScenarios(), edgeScenarios(), appScenarios(), intruderScenarios(), operatorScenarios(),
 		fleetScenarios(), adviceScenarios(), unqueuedScenarios(), crashScenarios(), catalogScenarios(), purgeScenarios(),
-		stopScenarios())
+		stopScenarios(), gatewayScenarios(), undoScenarios(), successorScenarios())
 }
 
 // Setting is what a run needs.
@@ -106,16 +108,12 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 			return result, err
 		}
 	}
-	s.Cluster, err = cluster.Up(program, setting.Dir, scenario.Nodes, max(1, scenario.NodesAtSite))
+	s.Cluster, err = cluster.Up(program, setting.Dir, scenario.Nodes, max(1, scenario.NodesAtSite), scenario.Leases)
 	defer func() { err = errors.Join(err, s.Down()) }()
 	if err != nil {
 		return result, err
 	}
-	gateways := map[string]string{}
-	for _, node := range s.Nodes {
-		gateways[node.Name] = node.Gateway
-	}
-	s.Crowd = load.NewCrowd(serviceName, gateways, s.recorder)
+	s.Crowd = load.NewCrowd(serviceName, s.gateways(), s.recorder)
 	err = try(func() {
 		s.Must(cluster.WriteImage(s.path(imageFile), setting.App))
 		s.deployFirst()
@@ -124,6 +122,14 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 	})
 	s.Stop()
 	return result, errors.Join(err, try(s.checkNodes), try(s.checkLogs))
+}
+
+func (s *Stage) gateways() map[string]string {
+	gateways := map[string]string{}
+	for _, node := range s.Nodes {
+		gateways[node.Name] = node.Gateway
+	}
+	return gateways
 }
 
 func (s *Stage) path(name string) string { return filepath.Join(s.setting.Dir, name) }

@@ -32,6 +32,8 @@ type Service struct {
 	Readers string
 	// Levels get a route each, as the four of the record do.
 	Levels []string
+	// Routes gives the levels of further reads.
+	Routes map[string]string
 	// Locks makes the app guard its files with flock, as a store that processes share would.
 	// Without, it has only a mutex.
 	Locks bool
@@ -69,6 +71,9 @@ func (s Service) spec(release int, bad bool) map[string]any {
 	reads := []any{"GET /", map[string]string{"match": "GET /log", "consistency": record.Linearizable}}
 	for _, level := range append([]string{record.Linearizable, record.Session, record.Bounded, record.Eventual}, s.Levels...) {
 		reads = append(reads, map[string]string{"match": "GET /read/" + level, "consistency": level})
+	}
+	for match, level := range s.Routes {
+		reads = append(reads, map[string]string{"match": match, "consistency": level})
 	}
 	writes := []any{"GET /socket", "GET /order"}
 	for _, when := range []string{"always", "fallback"} {

@@ -104,6 +104,14 @@ func everywhere(verb, thenVerb string) func(*Stage, []string) {
 	}
 }
 
+// wakeAlone pauses the victims. When they wake, nobody tells them what has happened.
+func wakeAlone(s *Stage, victims []string) {
+	s.Strike("pause", victims...)
+	s.Isolate(victims)
+	s.Wait(s.Between(1500*ms, 3000*ms))
+	s.Do("resume", victims...)
+}
+
 var blows = []blow{
 	{strike: plainly("kill")},
 	{strike: plainly("power-off")},
@@ -116,12 +124,7 @@ var blows = []blow{
 	{strike: func(s *Stage, victims []string) { // only some of their links
 		s.Cut(victims, s.Shuffled(s.Others(victims...))[:1+s.Rand.IntN(len(s.Nodes)-len(victims)-1)], []string{"--one-way"}[:s.Rand.IntN(2)]...)
 	}},
-	{strike: func(s *Stage, victims []string) { // they wake, and nobody tells them what has happened
-		s.Strike("pause", victims...)
-		s.Isolate(victims)
-		s.Wait(s.Between(1500*ms, 3000*ms))
-		s.Do("resume", victims...)
-	}},
+	{strike: wakeAlone},
 	{strike: func(s *Stage, victims []string) {
 		s.Strike("kill", cluster.Catalog)
 		s.Strike("power-off", victims...)

@@ -1,0 +1,150 @@
+package scenario
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/load"
+	"github.com/driftwell/driftwell/test/promises/record"
+)
+
+const home = "chain.localhost"
+
+var (
+	cacheIsUsed      = Promise{"gateways serve static and session reads from their caches", 120}
+	noEarlierRelease = Promise{"a static file is never of an earlier release than the client's last write", 120}
+	browsersAreNear  = Promise{"copies serve some of the browsers' session reads", 17}
+	downloadIsWhole  = Promise{"a large response is whole, or a true beginning that visibly breaks off", 125}
+	uploadIsWhole    = Promise{"the app gets a large request whole or not at all", 125}
+	largeBodiesPass  = Promise{"some large bodies pass in each direction", 125}
+)
+
+func gatewayScenarios() []Scenario {
+	live := Service{F: 1, Level: record.Session, Readers: "live", Locks: true, KeepAlive: true}
+	cached, hosted := live, live
+	cached.Routes = map[string]string{"GET /cacheable": record.Session, "GET /release": "static"}
+	hosted.More = map[string]any{"hosts": []string{home}}
+	return []Scenario{
+		{Name: "cached", About: "cached pages and static files, through failovers and deploys",
+			Nodes: 4, Service: cached, Play: cachedResponses},
+		{Name: "browser-sessions", About: "browsers that have only cookies change site, through failovers and deploys",
+			Nodes: 4, Service: hosted, Play: browserSessions},
+		{Name: "large-bodies", About: "uploads and downloads of megabytes, through failovers and deploys",
+			Nodes: 4, Service: live, Play: largeBodies},
+	}
+}
+
+// failovers takes the primary's site away in several ways, and each time deploys before it returns.
+func (s *Stage) failovers() {
+	isolate := func(s *Stage, victims []string) { s.Isolate(victims) }
+	for _, strike := range []func(*Stage, []string){plainly("power-off"), isolate, wakeAlone, plainly("kill")} {
+		s.Wait(s.Between(2*time.Second, 3*time.Second))
+		victims := s.atSitesOf(s.Primary())
+		strike(s, victims)
+		s.GoesOn(victims...)
+		_ = s.Deploy() // It may fail. The rules judge what it says.
+		s.Recover()
+	}
+}
+
+func cachedResponses(s *Stage) {
+	var staticHits, sessionHits atomic.Int64
+	s.Murmur()
+	s.Play(12, 40*ms, func(_ context.Context, c *load.Client) {
+		var head http.Header
+		c.Heard = func(_ *record.Attempt, h http.Header) { head = h }
+		count := func(a *record.Attempt, hits *atomic.Int64) {
+			if a.FromApp() && strings.Contains(head.Get("Cache-Status"), "hit") {
+				hits.Add(1)
+			}
+		}
+		var wroteAt int
+		if c.Write(c.NewRequest(chain.Order{})).Saved() {
+			wroteAt, _ = strconv.Atoi(head.Get(chain.HeaderRelease))
+		}
+		for range 4 {
+			page := c.Begin(record.Read)
+			page.Level = record.Session
+			req := c.Request(page, "GET", "/cacheable", nil)
+			req.Header.Del(chain.HeaderAttempt) // The response to an unknown header is never kept.
+			count(c.Do(page, req), &sessionHits)
+			if a := c.Ask("GET", "/release", nil); a.FromApp() && wroteAt > 0 {
+				count(a, &staticHits)
+				release, _ := strconv.Atoi(a.Body)
+				s.Claim(noEarlierRelease, release >= wroteAt, "(%v) has %q after a write at %d", a, a.Body, wroteAt)
+			}
+		}
+	})
+	s.failovers()
+	hits := fmt.Sprintf("%d static and %d session reads were hits", staticHits.Load(), sessionHits.Load())
+	s.Logf("%s", hits)
+	s.Claim(cacheIsUsed, staticHits.Load() > 0 && sessionHits.Load() > 0, "%s", hits)
+}
+
+func browserSessions(s *Stage) {
+	var near atomic.Int64
+	s.Murmur()
+	s.Play(12, 40*ms, func(_ context.Context, c *load.Client) {
+		c.Browse(home)
+		if rand.N(3) == 0 {
+			c.Write(c.NewRequest(chain.Order{}))
+		}
+		if a := c.Read(record.Session); a.View != nil && a.ServedBy != a.Primary {
+			near.Add(1)
+		}
+	})
+	s.failovers()
+	s.Logf("copies served %d of the browsers' reads", near.Load())
+	s.Claim(browsersAreNear, near.Load() > 0, "the primary served all")
+}
+
+func noiseOf(name string, size int) []byte {
+	noise := make([]byte, size)
+	_, _ = io.ReadFull(chain.Noise(name), noise)
+	return noise
+}
+
+func largeBodies(s *Stage) {
+	var downloads, broken, uploads atomic.Int64
+	s.Murmur()
+	s.Play(3, 50*ms, load.Patiently(func(_ context.Context, c *load.Client) {
+		size := []int{2 << 20, 12 << 20, 12 << 20, 70 << 20}[rand.N(4)] // The last is too large to be buffered.
+		a := c.Begin(record.Other)
+		body := c.Fetch(a, c.Request(a, "GET", fmt.Sprintf("/download?bytes=%d&sized=%t", size, rand.N(2) == 0), nil))
+		if s.recorder.Add(a); a.Status != http.StatusOK {
+			return
+		}
+		isTrue := bytes.Equal(body, noiseOf(a.ID, len(body)))
+		isWhole := len(body) == size
+		s.Claim(downloadIsWhole, isTrue && (isWhole || a.Failure != ""), "(%v) has %d of %d bytes", a, len(body), size)
+		if isWhole {
+			downloads.Add(1)
+		} else {
+			broken.Add(1)
+		}
+	}))
+	s.Play(2, 200*ms, load.Patiently(func(_ context.Context, c *load.Client) {
+		var sum string
+		c.Heard = func(_ *record.Attempt, h http.Header) { sum = h.Get(chain.HeaderSum) }
+		r := c.NewRequest(chain.Order{})
+		r.Path, r.Padding = "/upload", hex.EncodeToString(noiseOf(r.Write, 3<<20))
+		if a := c.Write(r); a.FromApp() {
+			uploads.Add(1)
+			s.Claim(uploadIsWhole, sum == chain.Sum(r.Padding), "(%v) has the sum %q", a, sum)
+		}
+	}))
+	s.failovers()
+	passed := fmt.Sprintf("%d uploads, %d whole downloads, %d broken off", uploads.Load(), downloads.Load(), broken.Load())
+	s.Logf("%s", passed)
+	s.Claim(largeBodiesPass, uploads.Load() > 0 && downloads.Load() > 0, "%s", passed)
+}

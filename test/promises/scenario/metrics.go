@@ -1,0 +1,37 @@
+package scenario
+
+import (
+	"bufio"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+var indent = regexp.MustCompile(`(?m)^ +`)
+
+// metric adds up a node's series of that name.
+func (s *Stage) metric(node, name string) (sum float64) {
+	config, err := os.ReadFile(s.Config())
+	s.Must(err)
+	trust := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "driftwell.internal"}
+	trust.RootCAs.AppendCertsFromPEM(indent.ReplaceAll(config, nil))
+	client := http.Client{Timeout: failoverBound, Transport: &http.Transport{TLSClientConfig: trust}}
+	defer client.CloseIdleConnections()
+	req, err := http.NewRequest("GET", "https://"+s.Node(node).Admin+"/metrics", nil)
+	s.Must(err)
+	req.Header.Set("Authorization", "Bearer "+string(tokenInConfig.FindSubmatch(config)[1]))
+	resp, err := client.Do(req)
+	s.Must(err)
+	defer resp.Body.Close()
+	for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
+		if line := lines.Text(); strings.HasPrefix(line, name) {
+			value, _ := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
+			sum += value
+		}
+	}
+	return sum
+}

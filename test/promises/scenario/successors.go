@@ -1,0 +1,100 @@
+package scenario
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/load"
+	"github.com/driftwell/driftwell/test/promises/record"
+)
+
+var (
+	leasesAreUsed   = Promise{"a primary with a second node at its site serves reads on leases", 126}
+	startsEarly     = Promise{"a slow app is started early at some successor", 124}
+	limperGivesWay  = Promise{"a primary that loses packets gives way", 52}
+	slowWriteGoesOn = Promise{"a write that outlasts request_timeout ends, and its retry gets the response", 127}
+)
+
+func successorScenarios() []Scenario {
+	plain := Service{F: 1, Level: record.Linearizable}
+	live := Service{F: 1, Level: record.Session, Readers: "live", Locks: true}
+	slowStart, patient := live, plain
+	slowStart.Env = map[string]string{"SLOW_START": "1"}
+	patient.More = map[string]any{"limits": nil}
+	return []Scenario{
+		{Name: "leases", About: "a site whose primary holds leases is cut off or paused, under linearizable reads",
+			Nodes: 6, NodesAtSite: 2, Leases: true, Service: plain, Play: leases},
+		{Name: "early-start", About: "an app that was started beforehand takes over, at failovers and deploys",
+			Nodes: 4, Service: slowStart, Play: earlyStart},
+		{Name: "limping", About: "the primary's node loses a tenth of its packets",
+			Nodes: 5, Service: live, Play: limping},
+		{Name: "slow-write", About: "a write takes 40 s, and is retried everywhere while a backup loses power",
+			Nodes: 3, Service: patient, Play: slowWrite},
+	}
+}
+
+// leases leaves the link within the site whole, so that only the clocks can end the leases.
+func leases(s *Stage) {
+	s.Murmur()
+	for round := range 4 {
+		primary := s.Primary()
+		leased := func() float64 { return s.metric(primary, "driftwell_lease_reads_total") }
+		before := leased()
+		s.Await(leasesAreUsed, recoveryBound, func() error {
+			if reads := leased() - before; reads < 20 {
+				return fmt.Errorf("%s has served %v reads on leases", primary, reads)
+			}
+			return nil
+		})
+		site, pauses := s.atSitesOf(primary), round%2 == 1
+		if pauses {
+			s.Strike("pause", site...)
+		}
+		s.Cut(site, s.Others(site...))
+		s.GoesOn(site...)
+		if pauses {
+			s.Do("resume", site...)
+		}
+		s.Wait(time.Second)
+		s.Recover()
+	}
+}
+
+func earlyStart(s *Stage) {
+	s.Murmur()
+	s.failovers()
+	events := s.Run("events", serviceName).Stdout
+	s.Claim(startsEarly, strings.Contains(events, "started-early"), "the events are %s", events)
+}
+
+func limping(s *Stage) {
+	s.Murmur()
+	s.Wait(3 * time.Second)
+	limper := s.Primary()
+	s.begin("lose", []string{limper}, func() { s.Must(s.Dev("lose", "0", "--at", limper)) })
+	s.Must(s.Dev("lose", "10", "--at", limper))
+	s.Await(limperGivesWay, recoveryBound, func() error {
+		if s.Primary() == limper {
+			return fmt.Errorf("%s is still the primary", limper)
+		}
+		return nil
+	})
+	s.GoesOn(limper)
+}
+
+func slowWrite(s *Stage) {
+	c := s.NewClient("a-1")
+	r := c.NewRequest(chain.Order{PauseMillis: 40_000})
+	c.Send(r)
+	s.Play(3, 500*ms, load.Reader(record.Linearizable))
+	s.Bounce("power-off", s.Members().Voters("backup")...)
+	c.Nodes = s.Names()
+	s.Await(slowWriteGoesOn, 40*time.Second+failoverBound, func() error {
+		if a := c.Send(r); !a.Saved() {
+			return fmt.Errorf("(%v)", a)
+		}
+		return nil
+	})
+}

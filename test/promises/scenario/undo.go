@@ -1,0 +1,198 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/load"
+	"github.com/driftwell/driftwell/test/promises/record"
+)
+
+var (
+	restoreSucceeds = Promise{"a restore or a fork succeeds once no fault is on", 121}
+	earlierStay     = Promise{"a write from before the chosen time, or after the restore, stays and is replayed", 121}
+	laterAreUndone  = Promise{"a write that was saved after the chosen time is undone, and its retry is told so", 122}
+	undoneIsTrue    = Promise{"a write that is told rolled-back is not in the log", 122}
+	undoneRunsOnce  = Promise{"no write runs twice across a restore, or vanishes without rolled-back", 122}
+	forkIsPrivate   = Promise{"no gateway serves a fork", 123}
+)
+
+func undoScenarios() []Scenario {
+	service := Service{F: 1, Level: record.Linearizable}
+	return []Scenario{
+		{Name: "undo", About: "a restore amid writes, between two failovers", Nodes: 3, Service: service,
+			Play: func(s *Stage) { undo(s, false) }},
+		{Name: "undo-interrupted", About: "the primary also loses power during the restore", Nodes: 3, Service: service,
+			Play: func(s *Stage) { undo(s, true) }},
+		{Name: "private-fork", About: "a fork under load, and restarts", Nodes: 3, Service: service, Play: privateFork},
+	}
+}
+
+// undoneService is restored. The rules allow no saved write to be undone, so it has a record of its own.
+const undoneService = "undone"
+
+// undoing is that service's clients, and all that they have sent.
+type undoing struct {
+	*load.Crowd
+	stage    *Stage
+	recorder *record.Recorder
+	// The time to which it is restored, and when the restore began and ended.
+	chosen, began, ended time.Duration
+
+	mu       sync.Mutex
+	requests []*load.Request
+}
+
+func (u *undoing) write(_ context.Context, c *load.Client) {
+	r := c.NewRequest(chain.Order{})
+	u.mu.Lock()
+	u.requests = append(u.requests, r)
+	u.mu.Unlock()
+	c.Write(r)
+}
+
+// primary waits until the service is redundant.
+func (u *undoing) primary() (node string) {
+	if !u.stage.Await(isRedundant, redundancyBound, func() error {
+		status, err := u.stage.Status(undoneService)
+		if node = status.Primary.Node; err == nil && (!status.Redundant || node == "") {
+			err = fmt.Errorf("status: %+v", status)
+		}
+		return err
+	}) {
+		panic(ended{})
+	}
+	return node
+}
+
+func (u *undoing) failOver() {
+	u.stage.Wait(2 * time.Second)
+	u.stage.Strike("power-off", u.primary())
+	u.stage.Wait(3 * time.Second)
+	u.stage.Recover()
+}
+
+func undo(s *Stage, interrupt bool) {
+	s.Must(s.Run("deploy", s.specFile(map[string]any{"name": undoneService}), "--primary", "a").Err())
+	u := &undoing{stage: s, recorder: record.NewRecorder()}
+	u.Crowd = load.NewCrowd(undoneService, s.gateways(), u.recorder)
+	defer u.Stop()
+	s.Murmur()
+	stop := u.Play(6, 100*ms, load.Patiently(u.write))
+	s.Wait(6 * time.Second)
+	stop() // With no write running, the time names exactly one state.
+	s.Wait(time.Second)
+	restore := []string{"restore", undoneService, "--yes", "--at", time.Now().UTC().Format(time.RFC3339Nano)}
+	u.chosen = u.recorder.Now()
+	s.Wait(time.Second)
+
+	u.Play(6, 100*ms, u.write)
+	u.failOver()
+	primary, done := u.primary(), make(chan error, 1)
+	u.began = u.recorder.Now()
+	go func() { done <- s.Operate(restore...) }()
+	if interrupt {
+		s.Wait(s.Between(100*ms, 1500*ms))
+		s.Bounce("power-off", primary)
+	}
+	err := <-done
+	if err != nil && interrupt {
+		err = s.Poll(recoveryBound, func() error { return s.Operate(restore...) })
+	}
+	if s.Claim(restoreSucceeds, err == nil, "%v", err); err != nil {
+		return
+	}
+	u.ended = u.recorder.Now()
+	u.failOver()
+	u.Stop()
+	u.judge(u.retryAll(), u.readLog())
+}
+
+// retryAll sends every write again until it has a final response, and returns those by write.
+func (u *undoing) retryAll() map[string]*record.Attempt {
+	retries, c := map[string]*record.Attempt{}, u.NewClient()
+	u.stage.Await(everythingEnds, recoveryBound, func() error {
+		for _, r := range u.requests[len(retries):] {
+			a := c.Send(r)
+			if a.Failure != "" || a.Status >= 500 {
+				return fmt.Errorf("(%v)", a)
+			}
+			retries[r.Write] = a
+		}
+		return nil
+	})
+	return retries
+}
+
+func (u *undoing) readLog() (log []chain.Entry) {
+	u.stage.Must(u.stage.Poll(recoveryBound, func() (err error) {
+		a := u.stage.askOf(undoneService, "GET", "/log", "")
+		if !a.FromApp() {
+			return fmt.Errorf("reading the log: %v", a)
+		}
+		log, err = chain.Decode([]byte(a.Body))
+		return err
+	}))
+	return log
+}
+
+func (u *undoing) judge(retries map[string]*record.Attempt, log []chain.Entry) {
+	s, ranAs, attempts := u.stage, map[string]string{}, map[string][]*record.Attempt{}
+	for _, e := range log {
+		s.Claim(undoneRunsOnce, ranAs[e.Write] == "", "%s is in the log twice", e.Write)
+		ranAs[e.Write] = e.Attempt
+	}
+	u.recorder.With(func(r *record.Record) {
+		for _, a := range r.Attempts {
+			attempts[a.Write] = append(attempts[a.Write], a)
+		}
+	})
+	for write, retry := range retries {
+		for _, a := range attempts[write] {
+			if a.Code == "rolled-back" {
+				s.Claim(undoneIsTrue, ranAs[write] == "", "(%v) ran as %s", a, ranAs[write])
+			}
+		}
+		i := slices.IndexFunc(attempts[write], (*record.Attempt).Saved)
+		if i < 0 {
+			continue
+		}
+		saved := attempts[write][i]
+		stays := ranAs[write] == saved.RanAs && (retry.Replayed || retry == saved) && retry.Body == saved.Body
+		isUndone := ranAs[write] == "" && retry.Code == "rolled-back"
+		promise, held := undoneRunsOnce, stays || isUndone
+		switch {
+		case saved.End < u.chosen, attempts[write][0].Start > u.ended:
+			promise, held = earlierStay, stays
+		case saved.End < u.began:
+			promise, held = laterAreUndone, isUndone
+		}
+		s.Claim(promise, held, "(%v), then (%v), and the log has %q", saved, retry, ranAs[write])
+	}
+}
+
+func privateFork(s *Stage) {
+	const fork = "forked"
+	s.Murmur()
+	s.Wait(3 * time.Second)
+	copied := s.NewClient().Begin(record.Backup)
+	err := s.Operate("fork", serviceName, fork)
+	if s.Claim(restoreSucceeds, err == nil, "%v", err); err != nil {
+		return
+	}
+	s.Play(2, 100*ms, func(context.Context, *load.Client) {
+		for method, path := range map[string]string{"GET": "/read/eventual", "POST": "/write"} {
+			a := s.askOf(fork, method, path, `{"Write":"intruder"}`)
+			s.Claim(forkIsPrivate, a.Status == 0 || a.Code != "", "(%v)", a)
+		}
+	})
+	for _, node := range s.Names() {
+		s.Bounce("power-off", node)
+		s.Recover()
+	}
+	s.Await(stateCanBeTaken, recoveryBound, func() error { return s.export(fork, copied) })
+}
