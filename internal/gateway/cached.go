@@ -3,6 +3,7 @@ package gateway
 // Package cache says which responses HTTP lets the gateway keep. This file adds what a read's level demands.
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 
@@ -60,7 +61,7 @@ func (v *clientRequest) isNewEnough(e *cache.Entry, need consistency.Need) bool 
 // respondFromCache counts no demand, since no copy would serve the client sooner.
 func (v *clientRequest) respondFromCache(a *exchange.Answer, timeless bool) {
 	if a.ServedBy = v.cfg.Site; a.PrimaryNode != v.svc.Primary {
-		a.Primary = v.cfg.Directory.Sites()[v.svc.Primary]
+		a.Primary = cmp.Or(v.cfg.Directory.Sites()[v.svc.Primary], a.Primary)
 	}
 	if v.session.setsNoCookie = timeless || a.Version <= v.session.token.Version; !v.session.setsNoCookie {
 		v.cover(a.Version, v.svc.Release)

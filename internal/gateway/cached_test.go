@@ -279,3 +279,16 @@ func TestDuringAnUpgradeNothingIsKeptAndTokensNameNoRelease(t *testing.T) {
 		t.Errorf("got %v", r.Header)
 	}
 }
+
+// A node that has just restarted may have an old record of the service, and no list of the nodes.
+func TestAHitNamesThePrimarysSiteWithoutTheCatalog(t *testing.T) {
+	s := newShelfWorld(t, "")
+	s.set("a", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+		return &exchange.Answer{Status: http.StatusOK, Body: exchange.NewBody(nil), Primary: "oslo", PrimaryNode: "a"}, nil
+	})
+	s.get("/static/a")
+	s.svc.Primary = "unlisted"
+	if r := s.get("/static/a"); !isHit(r) || r.Header.Get(headerPrimary) != "oslo" {
+		t.Errorf("got %v", r.Header)
+	}
+}

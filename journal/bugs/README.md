@@ -185,6 +185,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A lock that died with a child passed for one that was released](a-lock-that-died-with-a-child-passed-for-released.md)
 - [A method override passed by the routes](a-method-override-passed-by-the-routes.md)
 - [A cache set a session back](a-cache-set-a-session-back.md)
+- [A cached response named no primary](a-cached-response-named-no-primary.md)
 - [A cluster ended with its authority's certificate](a-cluster-ended-with-its-authority.md)
 - [A machine that returned just in time expired](a-machine-that-returned-just-in-time-expired.md)
 - [A voter forgot that the other had left](a-voter-forgot-that-the-other-had-left.md)
