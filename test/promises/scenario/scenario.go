@@ -22,8 +22,8 @@ type Scenario struct {
 	Service     Service
 	// NodesAtSite is one by default.
 	NodesAtSite int
-	// Leases turns them on, for sites with two nodes.
-	Leases bool
+	// Topology is added to that of the cluster.
+	Topology map[string]any
 	// Play starts the clients and strikes the faults. The service has been deployed, with its
 	// primary at a. Afterwards every fault is healed, and the service must recover.
 	Play func(*Stage)
@@ -108,7 +108,7 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 			return result, err
 		}
 	}
-	s.Cluster, err = cluster.Up(program, setting.Dir, scenario.Nodes, max(1, scenario.NodesAtSite), scenario.Leases)
+	s.Cluster, err = cluster.Up(program, setting.Dir, scenario.Nodes, max(1, scenario.NodesAtSite), scenario.Topology)
 	defer func() { err = errors.Join(err, s.Down()) }()
 	if err != nil {
 		return result, err

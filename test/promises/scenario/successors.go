@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,23 +16,27 @@ var (
 	startsEarly     = Promise{"a slow app is started early at some successor", 124}
 	limperGivesWay  = Promise{"a primary that loses packets gives way", 52}
 	slowWriteGoesOn = Promise{"a write that outlasts request_timeout ends, and its retry gets the response", 127}
+	partServes      = Promise{"a large copy serves reads before it is whole", 128}
 )
 
 func successorScenarios() []Scenario {
 	plain := Service{F: 1, Level: record.Linearizable}
 	live := Service{F: 1, Level: record.Session, Readers: "live", Locks: true}
-	slowStart, patient := live, plain
+	slowStart, large, patient := live, live, plain
+	large.BallastMiB, large.More = 320, map[string]any{"copies": 3}
 	slowStart.Env = map[string]string{"SLOW_START": "1"}
 	patient.More = map[string]any{"limits": nil}
 	return []Scenario{
 		{Name: "leases", About: "a site whose primary holds leases is cut off or paused, under linearizable reads",
-			Nodes: 6, NodesAtSite: 2, Leases: true, Service: plain, Play: leases},
+			Nodes: 6, NodesAtSite: 2, Topology: map[string]any{"leases": true}, Service: plain, Play: leases},
 		{Name: "early-start", About: "an app that was started beforehand takes over, at failovers and deploys",
 			Nodes: 4, Service: slowStart, Play: earlyStart},
 		{Name: "limping", About: "the primary's node loses a tenth of its packets",
-			Nodes: 5, Service: live, Play: limping},
+			Nodes: 5, Topology: map[string]any{"loss_percent": 0}, Service: live, Play: limping},
 		{Name: "slow-write", About: "a write takes 40 s, and is retried everywhere while a backup loses power",
 			Nodes: 3, Service: patient, Play: slowWrite},
+		{Name: "partial-copy", About: "a copy serves reads before it is whole, and the primary then loses power",
+			Nodes: 4, Topology: map[string]any{"link_mbit": 150}, Service: large, Play: partialCopy},
 	}
 }
 
@@ -97,4 +102,27 @@ func slowWrite(s *Stage) {
 		}
 		return nil
 	})
+	s.Murmur()
+	s.Wait(5 * time.Second)
+}
+
+func partialCopy(s *Stage) {
+	s.Murmur()
+	done := make(chan struct{})
+	go func() { defer close(done); _ = s.Operate("copy", "add", serviceName, "--site", "d") }()
+	defer func() { <-done }()
+	s.Await(partServes, recoveryBound, func() error {
+		a := s.NewClient("d-1").Read(record.Session)
+		if a.ServedBy != "d" {
+			return fmt.Errorf("(%v)", a)
+		}
+		return nil
+	})
+	events := s.Run("events", serviceName).Stdout
+	s.Claim(partServes, slices.Contains(strings.Fields(events), "partial-copy"), "the events are %s", events)
+	s.Wait(3 * time.Second)
+	primary := s.Primary()
+	s.Strike("power-off", primary)
+	s.GoesOn(primary)
+	s.Heal()
 }
