@@ -146,3 +146,6 @@ No run broke a promise. The network's own share of the mean was 56 or 57 in each
 clients, and has too little disk for five copies of 8 GiB beside other work. So it cannot show whether a primary with
 eight cores of its own, and a cold cache, serves the peak straight after a move or a failover. That set the last score.
 Does it still, and if not, what does? The main job needs twelve machines, and one for its clients.
+
+**A second question, for the same machines.** In that day reads and writes alike had a p99 of 60 to 80 ms, even while
+hosts withheld nothing. One machine, at 1 GiB, shows 7 and 35. What stalls them?
