@@ -149,3 +149,6 @@ Does it still, and if not, what does? The main job needs twelve machines, and on
 
 **A second question, for the same machines.** In that day reads and writes alike had a p99 of 60 to 80 ms, even while
 hosts withheld nothing. One machine, at 1 GiB, shows 7 and 35. What stalls them?
+
+**And a third.** That day had the write log on, which has since stayed off by default. What does a day give with the
+defaults, at `session`, now that a copy answers reads before it is whole?
