@@ -1,6 +1,6 @@
 # The main job at full size
 
-The figures are in [docs/performance.md](../docs/performance.md). [The latest days](#with-a-warm-standby-and-admission-control) are at the end. This is how the day went at first, each time that it was played at 8 GiB and the
+The figures are in [docs/performance.md](../docs/performance.md). [The latest days](#after-the-work-on-reads-writes-and-moves) are at the end. This is how the day went at first, each time that it was played at 8 GiB and the
 full load, all at `session`, and what holds it back. No promise was broken in any.
 
 | Commit | Where | Score | Mean | What dominated |
@@ -147,8 +147,59 @@ clients, and has too little disk for five copies of 8 GiB beside other work. So 
 eight cores of its own, and a cold cache, serves the peak straight after a move or a failover. That set the last score.
 Does it still, and if not, what does? The main job needs twelve machines, and one for its clients.
 
+### The reference day at `linearizable`, with the write log on
+
+One run at fa54ac0b: 8 GiB, 30 minutes, both faults, impatient clients, no leases and no archive. The twelve machines had
+8 cores each, and their least round trip was 2 to 4 ms. The power loss was a cut from all others, followed by SIGKILL.
+The nodes were profiled twice, for 8 s at most. The bare container was not run.
+
+**No promise was broken, but 72,914 requests got no answer, so the score is infinite.** The mean was 461 ms, of which 39
+were network time. The best single site has 88 ms of network time.
+
+| From | Primary | Its host withheld, by the minute | Mean wait, ms | Mean excess |
+|---|---|---|---|---|
+| The start | tokyo-1 | 2 to 16% | 106 | 50 |
+| 309 s, a move | paris-1 | about 10 to 25% | 88 | 52 |
+| 599 s, the power loss | amsterdam-1 | 19 to 30%, then 5 to 9% | **2,325** | 747 |
+| 910 s, a move | newyork-1 | 4 to 9% | 50 | 22 |
+| 1,200 s, the cut-off | toronto-2 | 11 to 24% | 86 | 43 |
+| 1,530 s, a move | tokyo-1 | 1 to 5% | 70 | 22 |
+
+1. **Moves no longer matter.** The three add 0.26 ms to the mean. Each had its near voter beforehand, and none was followed
+   by a refusal in its first minute. So the guess that a new primary is overloaded *because it is new* was wrong, but for
+   the first 20 s after the deploy.
+2. **The primary has too little room for a noisy host.** At the peak its machine is 60 to 65% busy: the node takes 3
+   cores, the app and its reader 1.3, and the virtual network about 1. Overloads came when about 20% more was withheld.
+3. **After the power loss, writes were refused for 150 s.** That is just how long Europe had one copy: 63 s before the
+   dead one was given up, and 85 s to make another. The host calmed down at about the same time, so the two causes cannot
+   be told apart. Over 6 s of that spell the primary took [12 cuts a second](write-path.md#a-primary-that-is-starved-of-cpu)
+   and its gateway refused four writes in five, while the reader beside it answered 3,100 reads a second. The balancer did not
+   send those to New York. The other machine at the site had no copy, Asia kept two nearly idle ones, and the primary was not
+   judged to limp.
+4. **A day that begins at its peak is overloaded for 20 s,** on a mount that is cold after the import. Two copies from one
+   source then took 123 and 134 s, against 85 for one. As the first ended, the source spent 1.3 cores on digests.
+
 **A second question, for the same machines.** In that day reads and writes alike had a p99 of 60 to 80 ms, even while
 hosts withheld nothing. One machine, at 1 GiB, shows 7 and 35. What stalls them?
+
+The same service took 4,500 requests/s from Asia, once with the log and once, at 037c3256, without. The builds differ in
+more than the log, and the hosts withheld up to 8%. These are the waits at the primary's own gateway, where the
+nearest voter is 30 ms away.
+
+| p50 / p99, ms | Log on | Log off |
+|---|---|---|
+| A read waits for its version | 2.2 / **46** | 0.0 / 4.8 |
+| A read in all | 31 / 62 | 31 / 45 |
+| A write at the gate | 0.4 / 31 | 0.3 / 18 |
+| in the app | 1.3 / 28 | 0.9 / 13 |
+| from there to its commit | 32 / 57 | 35 / 61 |
+| A write in all | 38 / 88 | 41 / 75 |
+
+**So at 8 GiB the log gains 3 ms at the median, and loses at p99.** The stalls come once or twice a second, and begin
+with a write that spends 20 to 35 ms in the app, which is presumably SQLite's checkpoint. Prompt cuts go on raising the
+version through the backlog, and a linearizable read must wait for a quiet cut that has it. Without the log, encoding
+is the largest part of the node's CPU: 29% of 2.2 cores at 5,400 requests/s, against 15% for serving requests, 8% for
+FUSE, 6% for the volume's checkpoints and 6% for the gateway.
 
 **And a third.** That day had the write log on, which has since stayed off by default. What does a day give with the
 defaults, at `session`, now that a copy answers reads before it is whole?
