@@ -10,18 +10,23 @@ import (
 
 // Without that, the tenant's next container would have the kernel kill the largest, which is the one that serves.
 func TestAWaitingAppGivesUpItsMemoryBeforeOneThatServesMust(t *testing.T) {
-	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 200 * mib, All: 1024 * mib} })
-	waiting := s.settle(holder("alice", 65))
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 400 * mib, All: 2048 * mib} })
+	hold := func(mebibytes int) *Container { // far more than the runtime's own processes take under the race detector
+		config := holder("alice", mebibytes)
+		config.Resources.MemoryBytes = 256 * mib
+		return s.settle(config)
+	}
+	waiting := hold(130)
 	check(t, waiting.Park())
 	needed, cancel := context.WithCancel(t.Context())
 	cancel()
 	check(t, waiting.YieldMemory(needed, func() {})) // There is room so far.
 
-	serving := s.settle(holder("alice", 95))
+	serving := hold(190)
 	if err := waiting.YieldMemory(needed, func() {}); !errors.Is(err, errYielded) {
 		t.Errorf("the waiting app kept its memory: %v", err)
 	}
-	s.wentOn(s.settle(holder("alice", 65)), serving)
+	s.wentOn(hold(130), serving)
 }
 
 func TestAWaitingAppGivesUpItsMemoryToOtherOwners(t *testing.T) {

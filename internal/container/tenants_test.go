@@ -86,12 +86,14 @@ func (s street) oneEnds(words string, containers ...*Container) (ended *Containe
 	return ended
 }
 
+// Under the race detector, the runtime's own processes add some 25 MiB to each container. With or without that,
+// two containers leave room to set up a third, whose app then passes the share.
 func TestATenantWhoseContainersTogetherTakeTooMuchMemoryLosesOneOfItsOwn(t *testing.T) {
-	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 128 * mib, All: 512 * mib} })
-	neighbour := s.settle(holder("alice", 80)) // the largest process
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 310 * mib, All: 1240 * mib} })
+	neighbour := s.settle(holder("alice", 112)) // the largest process
 	var greedy []*Container
 	for i := range 5 {
-		config := holder("tasks", 30) // also the name of a control file
+		config := holder("tasks", 102) // also the name of a control file
 		if i%2 == 0 {
 			config.Sidecars = []Sidecar{sidecar("idle", 0, "wait", "")}
 		}
@@ -100,7 +102,7 @@ func TestATenantWhoseContainersTogetherTakeTooMuchMemoryLosesOneOfItsOwn(t *test
 			greedy = append(greedy, c)
 		}
 	}
-	s.oneEnds("out of memory (its own, or the 128 MiB that its tenant's containers share", greedy...)
+	s.oneEnds("out of memory (its own, or the 310 MiB that its tenant's containers share", greedy...)
 	s.wentOn(neighbour)
 }
 
