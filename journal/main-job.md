@@ -140,6 +140,26 @@ No run broke a promise. The network's own share of the mean was 56 or 57 in each
 - **In the last run 19,970 requests got no answer in 30 s.** The host withheld 923 CPU seconds, beside 2,968 that it
   gave. That is twice what eb61d048 met, so these runs cannot say whether it would have collapsed too. Its record was not
   kept. The next step is to starve both commits alike, on purpose.
+## An unseen day at 0.2.0
+
+One run at commit eb61d048, at `linearizable` with live readers and `keep_alive: true`. The day and the SQLite app were
+ones that Driftwell had not been tuned to.
+
+| | Measured | Target |
+|---|---|---|
+| Wrong or missing responses, in 8.86 million requests | 0 | 0 |
+| Writes resume after a fault, by continent | 0.8 to 2.5 s | 2 s |
+| Mean wait, against the network time of one container at the best site | 1.34× | 0.80× |
+| Score | 1,317 ms | about 16 ms |
+
+The nodes were twelve 8-core virtual machines, and the clients had one more. Their hosts withheld up to 23% of a
+primary's processors over a minute. The load generator ran 2.7 ms late, and the benchmark's own rule voids waits above 2 ms,
+though that explains little of them. Most of the waiting had three causes:
+
+- Every linearizable read waited for the primary to hear from a quorum.
+- One move left the primary without a nearby voter for a minute.
+- Two of four moves overloaded the new primary for 20 to 35 s.
+
 ## After the work on reads, writes and moves
 
 **The question for separate machines.** One machine shares its page cache, disk and processors among twelve nodes and the
@@ -203,3 +223,31 @@ FUSE, 6% for the volume's checkpoints and 6% for the gateway.
 
 **And a third.** That day had the write log on, which has since stayed off by default. What does a day give with the
 defaults, at `session`, now that a copy answers reads before it is whole?
+
+### The reference day at `session`, with the defaults
+
+One run of 82e19929's code, under the same conditions. **No promise was broken. The mean was 33.2 ms, or 0.38 of the best
+site's network time, and the score 322 ms.** Of 8.24 million requests, two writes with no key lost their answers in a fault.
+The clients' own host withheld up to 42%, and they sent 4.1 ms late at p99, which by the job's rule voids the waits.
+
+| Excess, p50 / p99, ms | Asia | Europe | America |
+|---|---|---|---|
+| Reads | 6.1 / 77 | 5.2 / 92 | 5.8 / 67 |
+| Writes | 22.5 / 301 | 18.6 / 322 | 23.6 / 242 |
+
+1. **Placement is no longer what misses the mean.** Network time was 15.3 ms, or 0.17 of the best site's. The excess away from faults
+   and moves adds 16.5 ms, faults 0.9 and moves 0.5. The trip from a client to its own gateway, of 2 ms or more, counts as excess here.
+2. **Partial copies work at full size.** Both far continents had one after 16 s, and their full copies after 100 and 123 s.
+3. **The worst spell followed a move onto a machine that was already starved.** Its host had been withholding 30 to 55%
+   for a minute. Only 21 s after the move was it found to limp, by a probe that said 11%. The primary then crossed an ocean,
+   and Europe's only whole copy was removed. Those 21 s add 3.8 ms to the mean. The kernel's own count of stolen time would have told sooner.
+   Over all six moves 59 attempts failed, and the longest stop was 466 ms.
+4. **At Asia's peak the primary went from Tokyo to Toronto, for 6% of the requests,** and stayed 89 s. Just after the day it went
+   there again, 17 s after its return. Seoul's copy was on a host that withheld 42%, and its replacement had not arrived. The planner
+   rated the same move at 49 → 44 ms one way and 43 → 23 the other. That has not been traced.
+5. **Writes' p99 was 27 ms at best,** and 100 to 240 for four minutes after the cut-off, while the primary's host withheld
+   6 to 17% and its near voter's up to 55%. Writes resumed 1.2 and 1.1 s after the faults.
+
+**What to try next,** in this order: cheaper encoding, which is the largest cost and the longest stage under starvation; sending
+reads far away before any write is refused; stolen time as a sign for the limp rule and for a move's target; a second near voter, so
+that one slow host does not delay every commit; and giving up a dead copy sooner when its continent is busy.

@@ -222,6 +222,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Placement and the main job
 
+- **Two whole days on noisy hosts** showed a starved primary, a move onto a starved machine, and a move away from the demand. [Their record](main-job.md#after-the-work-on-reads-writes-and-moves) says what to try.
 - **The main job scores 122 ms at `linearizable` and 218 at `session`, against 15, with means of 0.62× and 0.26×, against 0.55× and 0.18×** ([why](main-job.md#with-a-warm-standby-and-admission-control)).
   One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
 - **Those figures are from 323e01e, and no later reference day has a score.** Two were played at `linearizable`, and [both records were lost](main-job.md#two-days-whose-records-were-lost) before they were checked.
@@ -275,6 +276,11 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Code and tests
 
+- **Some scenarios of `make promises` can pass without meeting their mechanism,** by reading. `undo-interrupted` does not check that its fault
+  came during the restore, nor `partial-copy` that the copy was still partial. `large-bodies` passes with no broken download. It, `cached`,
+  `early-start` and `browser-sessions` pass if every deploy fails.
+- **Three tests of package `admin` have failed at a load average of 150 to 300,** untraced: `TestASealedCatalogSaysWhomItWaitsFor`,
+  `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty` and `TestANodeAsksItsPeersBeforeItBelievesARestoredCatalog`.
 - **`TestSoak` fails at seed 1740256700 on a busy machine,** where nodes with the race detector are too slow to be called redundant. [The cause is likely, and not proved](soak.md#the-runs-at-df8a52f8).
 - **The seeds in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs,** since [reads send other messages now](bugs/a-lease-outlasted-a-stopped-clock.md). Scripted tests cover each of those fixes.
 - No test shows that a leader has a quorum confirm [a `move` that has nothing to do](bugs/a-move-succeeded-with-the-primary-elsewhere.md).

@@ -69,3 +69,18 @@ It is still not the default, for [the earlier reasons](cost.md#what-was-tried): 
 
 So the next step is a change of design, which was not built: one event loop that carries a plain request from the client's socket to the peer's or the app's, and back, and makes no goroutine ready.
 Routing, retries and the reader's gate would have to become state machines for it.
+
+## Against 0.2.0
+
+`BenchmarkPeak` with `-bare=false -length 15s -state-mib 256`, in turn on a quiet machine of 32 cores. The newer cluster also
+archives. In two runs of each, the generator was 2.3 to 3.4 ms late. **Only the primary's CPU has moved, by 6%.**
+
+| | eb61d048 | c62939ec |
+|---|---|---|
+| A write's excess, p50, ms | 13.1, 11.8, 12.1 | 11.4, 12.7, 11.3 |
+| its p99 | 32.0, 28.6, 29.3 | 30.3, 33.0, 29.5 |
+| A read's p99 | 6.0, 5.3, 5.2 | 5.7, 6.0, 5.4 |
+| The primary's node, µs a request | 624, 604, 599 | 566, 585, 564 |
+| A backup's | 117, 113, 113 | 112, 114, 111 |
+
+The separate prototype of the shortcut is kept in the history, at 8099518b.

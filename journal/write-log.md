@@ -190,3 +190,6 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
    on different ranges of a file overlap, and log vectored writes.
 5. **CPU.** Encode by call, and name a page that an earlier call wrote. Have the programs read each kernel structure once,
    and not field by field.
+
+At 8 GiB on separate machines, the log [made the p99 of reads and writes worse](main-job.md#the-reference-day-at-linearizable-with-the-write-log-on).
+The history keeps the change that would make it the default, at 49f3a6f6, and the timers of stages, at 3b3762de.
