@@ -13,6 +13,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The write log](write-log.md) | Can a cut take the bytes of write calls from the kernel, and not stop the app? |
 | [Streams](streams.md) | How does a WebSocket keep the promises, and what tells a long poll from an overload? |
 | [The cost of a request](cost.md) | Where does the CPU of the primary's machine go, and what saves any? |
+| [The CPU of a small request](request-path.md) | What does HTTP cost a node, and which shortcuts pay? |
 | [The tail of writes](tail.md) | Why does a write wait 30 to 50 ms at p99, and what shortens that? |
 | [A large state](large.md) | What do a failover and a move cost at 64 GB? |
 | [Full copies](copies.md) | How do gigabytes cross an ocean while they change? |

@@ -156,7 +156,7 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		parts.Go(func() error { f.certificates.Run(ctx); return nil })
 		parts.Go(func() error { return untilClosed(secure.ServeTLS(clients, "", "")) })
 	}
-	clients := port.ExplainRefusals(plain, port.LimitClients(plain, f.plain, f.limits), screen)
+	clients := f.servers.Plain(plain, port.LimitClients(plain, f.plain, f.limits), screen)
 	parts.Go(func() error { return untilClosed(plain.Serve(clients)) })
 	if f.dnsUDP != nil {
 		responder := geodns.New(geodns.Config{

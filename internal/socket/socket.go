@@ -10,7 +10,7 @@
 // whether packets are being lost, and can ask for another congestion control or a shorter queue.
 // [KeepWithinPool] bounds the kernel's memory for the connections that strangers and tenants can fill.
 //
-// The package starts no goroutines.
+// Only [HangUps] starts a goroutine.
 package socket
 
 import (
@@ -153,14 +153,16 @@ func (c *Conn) HasRoom() bool {
 	return err == nil && events != 0
 }
 
-// WriteNow writes text without waiting, and reports whether there was room for all of it.
-func (c *Conn) WriteNow(text []byte) (whole bool) {
-	_ = c.raw.Control(func(fd uintptr) { // fails only if the connection is closed
-		n, _ := unix.SendmsgN(int(fd), text, nil, nil, unix.MSG_NOSIGNAL)
-		whole = n == len(text)
-	})
-	return whole
+// TryWrite writes as much of text as it can without waiting. A failure is left for [Conn.Write] to report.
+func (c *Conn) TryWrite(text []byte) (written int) {
+	if len(text) > 0 {
+		_ = c.raw.Control(func(fd uintptr) { written, _ = write(fd, text[:min(len(text), maxCallBytes)]) })
+	}
+	return written
 }
+
+// WriteNow writes text without waiting, and reports whether there was room for all of it.
+func (c *Conn) WriteNow(text []byte) (whole bool) { return c.TryWrite(text) == len(text) }
 
 // poll returns which of the wanted events, and of the failures, the connection has now.
 func (c *Conn) poll(wanted int16) (events int16, err error) {

@@ -169,6 +169,8 @@ type countedConn struct {
 	headBytes atomic.Int64
 	// handlers counts those of its HTTP/2 streams, and abandoned those that have outlasted their stream.
 	handlers, abandoned atomic.Int32
+	// onRelease, if set, ends the context of its [shortcut], which has no read under way that could fail.
+	onRelease atomic.Pointer[context.CancelFunc]
 }
 
 func (c *countedConn) Read(p []byte) (int, error) {
@@ -218,5 +220,8 @@ func (c *countedConn) release() error {
 		return nil
 	}
 	c.listener.open.Add(-1)
+	if cancel := c.onRelease.Load(); cancel != nil {
+		(*cancel)()
+	}
 	return c.Conn.Close()
 }

@@ -69,7 +69,7 @@ func newLimited(t *testing.T, secure bool, limits Limits) *crowded {
 		c.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
 		c.StartTLS()
 	} else {
-		c.Listener = ExplainRefusals(c.Config, c.Listener, nil)
+		c.Listener = new(Servers).Plain(c.Config, c.Listener, nil)
 		c.Start()
 	}
 	return c

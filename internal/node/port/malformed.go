@@ -12,19 +12,25 @@ import (
 	"time"
 )
 
-// ExplainRefusals turns the plain-text errors with which net/http refuses a
+// Plain prepares a server that has no TLS, and whose listener is from [LimitClients].
+//
+// It turns the plain-text errors with which net/http refuses a
 // malformed request, before any handler sees it, into Driftwell's problem JSON.
 // server must serve the listener that is returned. If screen is not nil, it may refuse well-formed requests too.
 //
 // net/http has no hook for this. Its own errors are told from an app's answers
 // by being written while no handler has the connection's current request.
-func ExplainRefusals(server *http.Server, listener net.Listener, screen Screen) net.Listener {
+//
+// Plain requests reach server's handler by a [shortcut]. The context of such a request lasts as long as its connection,
+// and its response cannot be hijacked, be informational, have trailers or choose its own Transfer-Encoding.
+func (s *Servers) Plain(server *http.Server, listener net.Listener, screen Screen) net.Listener {
 	type connKey struct{}
 	handler, connContext, connState := server.Handler, server.ConnContext, server.ConnState
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if connContext != nil {
 			ctx = connContext(ctx, conn)
 		}
+		conn.(*explainingConn).shortcut = &shortcut{all: &s.shortcuts, conn: unwrap(conn), handler: handler, ctx: ctx}
 		return context.WithValue(ctx, connKey{}, conn)
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -36,8 +42,7 @@ func ExplainRefusals(server *http.Server, listener net.Listener, screen Screen) 
 			connState(conn, state)
 		}
 		if state == http.StateIdle {
-			conn.(*explainingConn).handled.Store(false)
-			conn.(*explainingConn).begun.Store(false)
+			conn.(*explainingConn).becomeIdle()
 		}
 	}
 	return explainingListener{listener, screen, new(refusals), server.IdleTimeout}
@@ -67,7 +72,29 @@ type explainingConn struct {
 	begun, handled atomic.Bool
 	// bufferSize is how much the server's first read asked for.
 	bufferSize int
+	// deadlines counts those that the server has set for reading since its last request. The first is for
+	// its wait for the next request, and the second for the rest of a head of which it has the start.
+	deadlines atomic.Int32
+	// idleSince is when the wait for a request was last begun anew, unless the server did that.
+	idleSince time.Time
+	// shortcut is used only once wasIdle is set, since a server that stops waits for a first request.
+	shortcut *shortcut
+	wasIdle  bool
 }
+
+func (c *explainingConn) becomeIdle() {
+	c.handled.Store(false)
+	c.begun.Store(false)
+	c.deadlines.Store(0)
+	c.wasIdle, c.idleSince = true, time.Time{}
+}
+
+func (c *explainingConn) SetReadDeadline(deadline time.Time) error {
+	c.deadlines.Add(1)
+	return c.Conn.SetReadDeadline(deadline)
+}
+
+func (c *explainingConn) Close() error { return c.shortcut.closeWhenIdle() }
 
 func (c *explainingConn) Write(p []byte) (int, error) {
 	if c.handled.Load() {

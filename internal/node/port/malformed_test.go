@@ -25,7 +25,7 @@ func TestMalformedRequestsGetProblems(t *testing.T) {
 		_, _ = io.WriteString(w, lookalike)
 	}))
 	server.Config.MaxHeaderBytes = 1 << 10
-	server.Listener = ExplainRefusals(server.Config, server.Listener, nil)
+	server.Listener = new(Servers).Plain(server.Config, LimitClients(server.Config, server.Listener, roomy), nil)
 	server.Start()
 	defer server.Close()
 

@@ -4,14 +4,18 @@ import (
 	"bufio"
 	"bytes"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // batchInterval is how often a screen's refusals are sent. Sending them together is cheaper, and slows
 // a client that retries at once. It must be well below any client's patience.
 const batchInterval = 100 * time.Millisecond
+
+// refusalBytes is enough for most refusals.
+const refusalBytes = 640
 
 // A Screen refuses the excess of an overload before net/http's server has seen it.
 // That saves most of the cost of a refusal, which on a small node decides how much CPU is left for the rest.
@@ -26,33 +30,65 @@ type Screen interface {
 	Refuse(text []byte, r *http.Request) []byte
 }
 
-// Read returns the next bytes that are not a request which the screen has refused.
-// To the server, a connection whose requests are all refused is idle.
+// Read returns the next bytes that are not a request which the screen has refused or the shortcut has served.
+// To the server, a connection that has only such requests is idle.
 func (c *explainingConn) Read(p []byte) (int, error) {
 	if c.bufferSize == 0 {
 		c.bufferSize = len(p)
 	}
-	// The server offers less than its whole buffer if it holds the start of a pipelined request.
-	betweenRequests := !c.begun.Swap(true) && !c.handled.Load() && len(p) == c.bufferSize
+	// The server may hold the start of a pipelined request in its buffer, or have parsed it already.
+	holdsNothing := len(p) == c.bufferSize && c.deadlines.Load() <= 1
+	betweenRequests := !c.begun.Swap(true) && !c.handled.Load() && holdsNothing
 	n, err := c.Conn.Read(p)
-	for text := []byte(nil); err == nil && betweenRequests && c.screen != nil && c.screen.Refusing(); {
-		r := wholeRequest(p[:n])
-		if r == nil {
-			break
-		}
-		r.RemoteAddr = c.RemoteAddr().String()
-		if text = c.screen.Refuse(text[:0], r); text == nil {
-			break
-		}
-		sent := c.refusals.add(c.Conn.(sender), text)
-		if c.idleTimeout > 0 {
-			_ = c.SetReadDeadline(time.Now().Add(c.idleTimeout)) // fails only if the next read will
-		}
-		// Reading first spares the goroutine a wake-up, since most clients send nothing until they have the refusal.
-		n, err = c.Conn.Read(p)
-		<-sent
+	for taken := betweenRequests; taken && err == nil; {
+		n, taken, err = c.takeRequest(p, n)
 	}
 	return n, err
+}
+
+// takeRequest deals with the n bytes in p and reads the next, or else leaves them. It returns how many p then has.
+func (c *explainingConn) takeRequest(p []byte, n int) (_ int, taken bool, err error) {
+	mayServe, mayRefuse := c.wasIdle, c.screen != nil && c.screen.Refusing()
+	if !mayServe && !mayRefuse {
+		return n, false, nil
+	}
+	if mayServe {
+		if n = c.shortcut.dropStrayBytes(p[:n]); n == 0 {
+			return c.readNext(p)
+		}
+	}
+	r := wholeRequest(p[:n])
+	if r == nil {
+		return n, false, nil
+	}
+	if mayRefuse {
+		r.RemoteAddr = c.RemoteAddr().String()
+		if text := c.screen.Refuse(make([]byte, 0, refusalBytes), r); text != nil {
+			sent := c.refusals.add(c.Conn.(sender), text)
+			// Reading first spares the goroutine a wake-up, since most clients send nothing until they have the refusal.
+			defer func() { <-sent }()
+			return c.readNext(p)
+		}
+	}
+	if mayServe {
+		if taken, err = c.shortcut.serve(r, p[:n]); err != nil {
+			return 0, true, err
+		} else if taken {
+			return c.readNext(p)
+		}
+	}
+	return n, false, nil
+}
+
+// readNext ends takeRequest for a request that the server has not seen.
+func (c *explainingConn) readNext(p []byte) (n int, taken bool, err error) {
+	// A connection may stay a little longer than the timeout, so that few requests need to move the deadline.
+	if slack := c.idleTimeout / 16; slack > 0 && time.Since(c.idleSince) > slack {
+		c.idleSince = time.Now()
+		_ = c.Conn.SetReadDeadline(c.idleSince.Add(c.idleTimeout + slack)) // fails only if the read will
+	}
+	n, err = c.Conn.Read(p)
+	return n, true, err
 }
 
 // sender is a connection that can be written to without waiting.
@@ -100,7 +136,7 @@ func (r *refusals) send() {
 
 var requestReaders = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 
-// wholeRequest returns the head of the request in text, if text is exactly one that a [Screen] may refuse.
+// wholeRequest returns the head of the request in text, if text is exactly one that the server need not see.
 func wholeRequest(text []byte) *http.Request {
 	source, buffered := bytes.NewReader(text), requestReaders.Get().(*bufio.Reader)
 	defer requestReaders.Put(buffered)
@@ -112,7 +148,7 @@ func wholeRequest(text []byte) *http.Request {
 	}
 	for name := range r.Header {
 		// The server rejects these, since a proxy may have taken "Content-Length : 5" to announce a body.
-		if strings.Contains(name, " ") {
+		if !httpguts.ValidHeaderFieldName(name) {
 			return nil
 		}
 	}

@@ -40,7 +40,7 @@ func dialScreened(t *testing.T, screen Screen) *screenedClient {
 		body, _ := io.ReadAll(r.Body)
 		_, _ = fmt.Fprintf(w, "%s %s", r.URL.Path, body)
 	}))
-	server.Listener = ExplainRefusals(server.Config, LimitClients(server.Config, server.Listener, Limits{Connections: 10, MemoryBytes: 1 << 30}), screen)
+	server.Listener = new(Servers).Plain(server.Config, LimitClients(server.Config, server.Listener, roomy), screen)
 	server.Start()
 	t.Cleanup(server.Close)
 	conn, err := net.Dial("tcp", server.Listener.Addr().String())

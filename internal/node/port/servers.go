@@ -1,6 +1,7 @@
 package port
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -25,7 +26,8 @@ type Servers struct {
 	running atomic.Int64
 	// late is set once new requests no longer count, or a client that ignores the
 	// health check could keep the node waiting.
-	late atomic.Bool
+	late      atomic.Bool
+	shortcuts shortcuts
 }
 
 // Add gives it a server to stop.
@@ -64,14 +66,15 @@ func (s *Servers) Stop(ctx context.Context) error {
 	var stopping sync.WaitGroup
 	for i, server := range s.servers {
 		stopping.Go(func() {
-			err := server.Shutdown(ctx)
+			err := cmp.Or(server.Shutdown(ctx), s.shortcuts.await(ctx))
 			s.giveUp[i](http.ErrServerClosed)
 			lastWord, cancel := context.WithTimeout(context.Background(), lastWordTimeout)
 			defer cancel()
-			_ = server.Shutdown(lastWord) // Close ends what is left.
+			_, _ = server.Shutdown(lastWord), s.shortcuts.await(lastWord) // Close ends what is left.
 			errs[i] = errors.Join(err, server.Close())
 		})
 	}
 	stopping.Wait()
+	s.shortcuts.close()
 	return errors.Join(errs...)
 }
