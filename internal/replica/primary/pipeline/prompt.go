@@ -7,12 +7,11 @@ import "time"
 // usual kind. The price is that a failover leaves more writes in doubt. See journal/write-log.md.
 const (
 	// These take the places of cutInterval and busyInterval.
-	promptInterval, busyPromptInterval = time.Millisecond, 4 * time.Millisecond
+	promptInterval, busyPromptInterval = 750 * time.Microsecond, 4 * time.Millisecond
 	// After a usual cut, the next may come after easyInterval if no write happens to be running. That also bounds how
-	// often `health` is asked. After quietInterval, cuts try to be usual ones by waiting for the running writes.
+	// often `health` is asked. After quietInterval, the gate stays shut until there has been one. Prompt cuts go on
+	// meanwhile, so that the writes which finish first need not wait for the last.
 	easyInterval, quietInterval = time.Millisecond, 4 * time.Millisecond
-	// A try waits for quietPatience. Once tries have failed for quietDelay, one waits as long as ever.
-	quietPatience, quietDelay = time.Millisecond, 2 * quietInterval
 )
 
 // prompter is the part of a [Pipeline] that decides which cuts are prompt.
@@ -20,6 +19,8 @@ type prompter struct {
 	allowsPrompt bool
 	// usualAt is when the last usual cut began.
 	usualAt time.Duration
+	// owesUsual says that there has been a prompt cut since, and staysShut that the gate does until the next usual one.
+	owesUsual, staysShut bool
 }
 
 // AllowPromptCuts says whether the mount can take them for now.
@@ -33,7 +34,15 @@ func (p *Pipeline) NoteBurst(now time.Duration) {
 	}
 }
 
-// promptAt returns when the cut that is settling goes ahead as a prompt one.
+// usualDueAt returns when readers are owed a usual cut, even if nothing else waits for one.
+func (p *prompter) usualDueAt() time.Duration {
+	if !p.owesUsual {
+		return Never
+	}
+	return p.usualAt + quietInterval
+}
+
+// promptAt returns when a prompt cut goes ahead of the usual one that is settling.
 func (p *Pipeline) promptAt() time.Duration {
 	switch since, running := p.shutAt-p.usualAt, len(p.writing) > 0; {
 	case !p.allowsPrompt, p.drains > 0, p.listsFrom > p.shutAt, p.pausedUntil > p.shutAt:
@@ -42,8 +51,16 @@ func (p *Pipeline) promptAt() time.Duration {
 		return Never
 	case since < quietInterval:
 		return 0
-	case since < quietInterval+quietDelay:
-		return p.shutAt + quietPatience
+	}
+	if at := max(p.dueAt, max(p.shutAt, p.sealAt)+p.promptGap()); at < p.settledAt() {
+		return at
 	}
 	return Never
+}
+
+func (p *Pipeline) promptGap() time.Duration {
+	if p.unshipped > Shippers {
+		return busyPromptInterval
+	}
+	return promptInterval
 }

@@ -33,17 +33,22 @@ func TestAPromptCutListsTheRunningWritesAndAQuietOneFollows(t *testing.T) {
 		wait 1s`)
 }
 
-func TestAQuietCutWaitsLongerOnceItIsOverdue(t *testing.T) {
+func TestPromptCutsGoOnWhileTheGateIsShutForAQuietOne(t *testing.T) {
 	play(t, afterAQuietCut+`
-		finish b   -> record b, record c as running, seal promptly
+		write d    -> look up d
+		absent d   -> run d
+		finish b   -> record b, record c as running, record d as running, seal promptly
 		sealed
 		wait 3ms
-		wait 1ms   -> seal promptly
-		sealed empty
-		wait 7ms   -> seal promptly
-		sealed empty
+		write e    -> look up e
+		absent e
 		wait 5ms
-		finish c   -> record c, seal quietly`)
+		finish c   -> record c, seal promptly
+		sealed
+		commit     -> release b, release c
+		wait 5ms
+		finish d   -> record d, seal quietly
+		sealed     -> run e`)
 }
 
 func TestNoCutIsPromptInADrainOrOnceTheLogHasEnded(t *testing.T) {

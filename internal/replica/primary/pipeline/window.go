@@ -77,6 +77,9 @@ func (p *Pipeline) progress(now time.Duration) {
 	}
 	if p.phase == stalled && p.withinBounds(now) {
 		p.phase, p.openedAt, p.stalledFor = open, now, p.stalledFor+now-p.stalledAt
+		if p.staysShut {
+			p.phase = settling
+		}
 		p.Tick(now)
 	} else if p.writesAlone.Waiting() > 0 || p.alone != nil {
 		p.Tick(now)
