@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/procstat"
 )
 
 // Sidecar is a container that runs beside the app's. It has the app's tenant, state source,
@@ -148,17 +149,11 @@ func (c *Container) Killed() bool { return c.fate.killed.Load() }
 
 // exiting reports whether every thread of the container's command has begun to exit.
 func (c *Container) exiting() bool {
-	lives := func(thread procfs.Proc) bool {
-		const exiting = 0x4 // the kernel's PF_EXITING
-		stat, err := thread.Stat()
-		return err == nil && stat.Flags&exiting == 0
-	}
 	pid := int(c.commandPid.Load())
-	process, err := procfs.NewProc(pid)
-	alive := err == nil && lives(process)
+	alive := !procstat.Exiting(pid)
 	if !alive { // A program may end its first thread, and go on in the others.
 		threads, _ := procfs.AllThreads(pid) // there are none if it is gone
-		alive = slices.ContainsFunc(threads, lives)
+		alive = slices.ContainsFunc(threads, func(thread procfs.Proc) bool { return !procstat.Exiting(thread.PID) })
 	}
 	return !alive || notify.Closed(c.exited) // Its ID may be another's by now.
 }

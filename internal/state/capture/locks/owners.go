@@ -3,7 +3,7 @@ package locks
 import (
 	"slices"
 
-	"github.com/prometheus/procfs"
+	"github.com/driftwell/driftwell/internal/procstat"
 )
 
 // maxOwners bounds an Owners, and so the time that [Owners.Prune] takes.
@@ -51,18 +51,8 @@ func (o Owners) Empty() bool { return !o.unknown && len(o.pids) == 0 }
 // Prune keeps those that are known to live, and reports whether there were others. A process
 // is seen to exit before it loses its locks. Asking can wait for the mount, so never do it inside a cut.
 func (o *Owners) Prune() (lostAny bool) {
-	living := slices.DeleteFunc(o.pids, exiting)
+	living := slices.DeleteFunc(o.pids, procstat.Exiting)
 	lostAny = o.unknown || len(living) < len(o.pids)
 	o.pids, o.unknown = living, false
 	return lostAny
-}
-
-func exiting(pid int) bool {
-	const flagExiting = 0x4 // the kernel's PF_EXITING
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return true
-	}
-	stat, err := process.Stat()
-	return err != nil || stat.Flags&flagExiting != 0
 }
