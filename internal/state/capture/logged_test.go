@@ -203,6 +203,32 @@ func TestAMountHasALogOnlyWhileItIsBusy(t *testing.T) {
 	}
 }
 
+func TestCutsWriteBackALoggedFileALittleAtATime(t *testing.T) {
+	const blocks = 3 * minSweptBlocks
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	p.cacheInFull()
+	for n := range int64(blocks) {
+		p.must(call{Op: "write", Offset: 2 * n * volume.BlockSize, Text: "dirty"})
+	}
+	p.commit()
+	inode := testkit.Must(p.head.Lookup(volume.RootInode, "f")).Inode
+	dirty := func() (n int) {
+		p.fs.log.with(func() { n = len(p.fs.log.files[inode].unconfirmed) })
+		return n
+	}
+	eventually(t, "a sweep has begun", func() bool { p.commit(); return p.sweep.inode == inode || dirty() < blocks })
+	for left := blocks - minSweptBlocks; left >= 0; left -= minSweptBlocks {
+		eventually(t, fmt.Sprint(left, " blocks are dirty"), func() bool { return dirty() <= left })
+		if len(p.sweep.blocks) > left {
+			t.Fatalf("the sweep has %d blocks left, want %d", len(p.sweep.blocks), left)
+		}
+		p.commit()
+	}
+	if p.commitAndCompare(); p.Stats().Fallbacks > 0 {
+		t.Errorf("the file went back to passes: %+v", p.Stats())
+	}
+}
+
 // A database truncates its file at each checkpoint, just when a flush would take longest.
 func TestAFileStaysLoggedThroughTruncations(t *testing.T) {
 	p := startLogged(t, newVolume(t, volume.Options{}), Options{})

@@ -17,6 +17,21 @@ const (
 	minEarlyBytes = 1 << 20
 )
 
+// doUnanswered carries out a request that gets no reply, and reports whether it is one.
+func (m *mount) doUnanswered(c conn, r request) bool {
+	switch r.op {
+	case opWriteBackEarly:
+		m.writeBackEarly(c)
+	case opWriteBack:
+		if f, part := m.files[r.files[0].Node], r.spans[0]; f != nil && f.fd != notOpen {
+			_ = unix.SyncFileRange(f.fd, part.Offset, part.Length, unix.SYNC_FILE_RANGE_WRITE) // The pages stay dirty.
+		}
+	default:
+		return false
+	}
+	return true
+}
+
 // writeBackEarly starts the writeback of large files again and again, until c has a request.
 func (m *mount) writeBackEarly(c conn) {
 	if c.readable(earlyGap) {

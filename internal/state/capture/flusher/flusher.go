@@ -173,6 +173,11 @@ func (l *Link) Prefetch(f File, spans []Span) error {
 // then, until the next call or for a short while. It does not wait.
 func (l *Link) WriteBackEarly() error { return l.conn.writeRequest(request{op: opWriteBackEarly}) }
 
+// WriteBack has the flusher start the writeback of a part of a tracked file. It does not wait.
+func (l *Link) WriteBack(node uint64, part Span) error {
+	return l.conn.writeRequest(request{op: opWriteBack, files: []File{{Node: node}}, spans: []Span{part}})
+}
+
 // Close makes the flusher abort the mount, if it still exists, and let go of it.
 func (l *Link) Close() error {
 	if l.control != nil {

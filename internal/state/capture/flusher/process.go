@@ -77,8 +77,8 @@ func serve(link *os.File, dir string, mounts *sync.Map) {
 	defer m.close()
 	for answer := (reply{thread: uint32(unix.Gettid())}); conn.writeReply(answer, err) == nil; {
 		r, readErr := conn.readRequest()
-		for ; readErr == nil && r.op == opWriteBackEarly; r, readErr = conn.readRequest() {
-			m.writeBackEarly(conn)
+		for readErr == nil && m.doUnanswered(conn, r) {
+			r, readErr = conn.readRequest()
 		}
 		if readErr != nil {
 			return

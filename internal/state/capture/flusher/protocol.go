@@ -34,6 +34,7 @@ const (
 	opCachedAfterLease
 	opTimes
 	opReopenRoot
+	opWriteBack
 )
 
 type request struct {
