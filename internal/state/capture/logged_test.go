@@ -3,7 +3,6 @@ package capture
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -24,7 +23,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/capture/writelog"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -182,7 +180,7 @@ func TestAMountHasALogOnlyWhileItIsBusy(t *testing.T) {
 	opts.AlwaysLog = false
 	p := startPrimary(t, newVolume(t, volume.Options{}), opts)
 	p.must(create(0, "f"), call{Op: "write", Text: "early"})
-	for range 2 {
+	for _, lastCuts := range []uint64{0, busyCuts} {
 		if p.commitAndCompare(); p.fs.log.on.Load() {
 			t.Fatal("an idle mount has a log")
 		}
@@ -192,14 +190,19 @@ func TestAMountHasALogOnlyWhileItIsBusy(t *testing.T) {
 			return p.isLogged("f")
 		})
 		p.must(call{Op: "write", Text: "logged"})
-		if p.commit(); p.fs.log.closeIfAudited() {
+		if p.commit(); p.closeUnusedLog(0, 0) {
 			t.Fatal("the log was closed before the kernel had confirmed it")
 		}
 		p.fs.log.audit(0)
-		if p.commit(); !p.fs.log.closeIfAudited() {
-			t.Fatal("an audited log was not closed")
+		if p.commit(); p.closeUnusedLog(busyCuts, busyCuts) || !p.closeUnusedLog(lastCuts, 0) {
+			t.Fatal("a log was closed while in use, or kept while unused")
 		}
 		p.must(call{Op: "write", Text: "after the log"})
+	}
+	for range 10 * busyCuts {
+		if p.commit(); p.fs.log.kept.Load() {
+			t.Fatal("a log that was of no use was opened again at once")
+		}
 	}
 }
 
@@ -286,20 +289,6 @@ func TestAWritebackIsExcusedOnlyForBlocksThatWereJustWritten(t *testing.T) {
 	}
 }
 
-func TestASmallDisposableFileIsCopiedInOnePassAndALargeOneIsFlushed(t *testing.T) {
-	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true, Disposable: []string{"shm"}})
-	p.must(create(1, "shm"), call{Op: "write", Slot: 1, Text: "old"}, call{Op: "mmap", Slot: 1})
-	p.commit()
-	for _, size := range []int64{100, 9000, flusher.MaxCopyBytes, flusher.MaxCopyBytes + 1, flusher.MaxCopyBytes + 2} {
-		before := p.Stats().Passes
-		p.must(call{Op: "store", Slot: 1, Text: fmt.Sprint(size % 1000)})
-		p.must(call{Op: "write", Slot: 1, Offset: size - 1, Text: "!"})
-		if p.commitAndCompare(); (p.Stats().Passes-before == 1) != (size <= flusher.MaxCopyBytes) {
-			t.Errorf("with %d bytes the cut took %d passes", size, p.Stats().Passes-before)
-		}
-	}
-}
-
 // A missed call is made by taking its records out of the log.
 func TestAWriteThatTheLogMissedIsFound(t *testing.T) {
 	miss := func(p *primary) {
@@ -359,52 +348,6 @@ func TestLoggedWritesMeetTheQuota(t *testing.T) {
 	p.must(call{Op: "ftruncate", Len: 10})
 	p.commitAndCompare()
 	p.becomeLogged()
-}
-
-func TestAPromptCutLeavesOutOnlyWhatIsDisposableNow(t *testing.T) {
-	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true, Disposable: []string{"shm"}})
-	p.must(create(1, "shm"), call{Op: "write", Slot: 1, Text: "old"}, call{Op: "mmap", Slot: 1})
-	if p.commit(); !p.CanCutPromptly() {
-		t.Fatal("a disposable file stands in the way of prompt cuts")
-	}
-	expect := func(name, want string) {
-		t.Helper()
-		check(t, p.CutPromptly(t.Context(), p, func() error { return sealAndCommit(p.volume, p.head) }))
-		if got, err := readFile(p.head, name); string(got) != want {
-			t.Fatalf("%s has %q, %v, want %q", name, got, err, want)
-		}
-	}
-	p.must(call{Op: "write", Text: "PLAIN"}, call{Op: "store", Slot: 1, Text: "new"})
-	expect("f", "PLAIN")
-	p.commitAndCompare()
-	p.must(call{Op: "writev", Text: "vec"})
-	expect("f", "vecvec")
-	p.must(call{Op: "rename", Path: "shm", To: "data"})
-	expect("data", "new")
-	p.must(call{Op: "store", Slot: 1, Text: "now"})
-	if expect("data", "now"); p.CanCutPromptly() {
-		t.Error("prompt cuts are offered though a file with data is mapped")
-	}
-}
-
-func TestAPromptCutTakesALockForHeldUntilACutHasListedNone(t *testing.T) {
-	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true})
-	expect := func(cut func(context.Context, Freezer, func() error) error, want bool) {
-		t.Helper()
-		check(t, cut(t.Context(), p, func() error {
-			if _, held := p.LockOwners(); held != want {
-				return fmt.Errorf("held is %v", held)
-			}
-			return nil
-		}))
-	}
-	expect(p.CutPromptly, false)
-	p.must(call{Op: "fcntl", Flags: unix.F_SETLK, Mode: unix.F_WRLCK})
-	expect(p.CutPromptly, true)
-	expect(p.CutPromptly, true)
-	p.must(call{Op: "fcntl", Flags: unix.F_SETLK, Mode: unix.F_UNLCK})
-	expect(p.Cut, false)
-	expect(p.CutPromptly, false)
 }
 
 func openAll(names ...string) (fds []int) {

@@ -12,7 +12,7 @@ import (
 )
 
 // A log takes 16 MiB, and while any is open every system call on the machine runs two short programs. So a mount opens
-// its log when it becomes busy, and closes it when it is idle again.
+// its log when it becomes busy, and closes it when it is idle again, or for a while if it is of no use.
 //
 // A log that was opened beneath a running app, or that has lost a record, may lack the beginning of a call that is
 // still running. No file becomes logged until a cut has frozen the app, which shows that all such calls have ended.
@@ -28,6 +28,7 @@ const (
 
 // busyness counts a mount's recent cuts. A Mount's flushMu guards it.
 type busyness struct {
+	// since is in the future while the mount is not to open a log.
 	since time.Time
 	cuts  int
 }
@@ -65,7 +66,7 @@ func (m *Mount) prepareLog(freezer Freezer) error {
 func (m *Mount) keepLog() {
 	l, tick := &m.fs.log, time.Tick(auditGap)
 	for {
-		cuts := m.cuts.Load()
+		cuts, calls := m.cuts.Load(), l.calls.Load()
 		select {
 		case <-m.closing:
 			l.close()
@@ -73,10 +74,23 @@ func (m *Mount) keepLog() {
 		case <-tick:
 		}
 		l.audit(auditGap)
-		if idle := m.cuts.Load()-cuts < busyCuts; idle && !m.fs.opts.AlwaysLog && l.closeIfAudited() {
+		if m.closeUnusedLog(m.cuts.Load()-cuts, l.calls.Load()-calls) {
 			return
 		}
 	}
+}
+
+// closeUnusedLog takes the cuts and the logged calls of the last auditGap, and reports whether the log is closed.
+func (m *Mount) closeUnusedLog(cuts, calls uint64) bool {
+	if m.fs.opts.AlwaysLog || min(cuts, calls) >= busyCuts {
+		return !m.fs.log.on.Load()
+	}
+	if cuts >= busyCuts { // The app maps its files, or opens them anew for each write.
+		m.flushMu.Lock()
+		m.busy = busyness{since: time.Now().Add(maxLogRest), cuts: busyCuts}
+		m.flushMu.Unlock()
+	}
+	return m.fs.log.closeIfAudited()
 }
 
 // open begins the log, and reports whether it could. A mount that cannot have one goes by passes.

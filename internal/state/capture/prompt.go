@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -25,8 +26,9 @@ type sparing struct {
 	copies []flusher.Copy
 	// uncopyable is set once the flusher has failed to copy one, until the cut is sealed.
 	uncopyable bool
-	// flushed counts the other files that are open for writing, and unlogged those among them that are not logged.
-	flushed, unlogged int
+	// Of the files that are open for writing, these count those that passes flush, those that are logged, and those
+	// that are neither logged nor copied.
+	flushed, logged, unlogged int
 }
 
 // CutPromptly is [Mount.Cut] for a version that no reader will be shown. It needs no pause in the app's logged
@@ -36,14 +38,32 @@ func (m *Mount) CutPromptly(ctx context.Context, freezer Freezer, seal func() er
 	return m.cut(ctx, freezer, cutting{seal: seal, prompt: true})
 }
 
-// CanCutPromptly reports whether, at the last cut, some file was logged and all others that were open for writing
-// were copied.
-func (m *Mount) CanCutPromptly() bool { return m.allLogged.Load() && m.fs.log.on.Load() }
+// CanCutPromptly reports whether a prompt cut is likely to need no flush.
+func (m *Mount) CanCutPromptly() bool { return m.prompting.offered.Load() && m.fs.log.on.Load() }
 
-// noteLogged follows a cut. The caller holds flushMu.
-func (m *Mount) noteLogged() {
-	logged := len(m.spared) - len(m.copied) + m.flushed - m.unlogged
-	m.allLogged.Store(logged > 0 && m.unlogged == 0)
+// These are in cuts.
+const minPromptPause, maxPromptPause = 4, 512
+
+// prompting decides whether prompt cuts are offered. Some apps keep only logged files open between two writes, but make
+// a journal during each. A cut in mid-write must flush and ship that, so each one that does doubles a pause.
+type prompting struct {
+	offered atomic.Bool
+	// A Mount's flushMu guards these.
+	pause, pauseLeft int
+}
+
+// noteCut takes the files of a cut that is being sealed.
+func (p *prompting) noteCut(files *sparing, prompt bool) {
+	switch {
+	case prompt && files.unlogged > 0:
+		p.pause = min(max(2*p.pause, minPromptPause), maxPromptPause)
+		p.pauseLeft = p.pause
+	case prompt:
+		p.pause = max(p.pause-1, 0)
+	default:
+		p.pauseLeft = max(p.pauseLeft-1, 0)
+	}
+	p.offered.Store(files.logged > 0 && files.unlogged == 0 && p.pauseLeft == 0)
 }
 
 // listFiles brings the files that a pass visits up to date, and reports whether they have changed.
@@ -59,9 +79,9 @@ func (m *Mount) listFiles() (changed bool) {
 		switch logged := m.fs.log.isLogged(inode); {
 		case !f.Writable:
 		case logged && m.fs.opts.CompareWriteLog:
-			m.flushed++
+			m.flushed, m.logged = m.flushed+1, m.logged+1
 		case logged:
-			files[i].Writable, m.spared[inode] = false, true
+			files[i].Writable, m.spared[inode], m.logged = false, true, m.logged+1
 		case len(m.copied) < maxCopiedFiles && m.canCopy(f):
 			files[i].Writable, m.spared[inode], m.copied = false, true, append(m.copied, f)
 		default:

@@ -21,6 +21,8 @@ type prompter struct {
 	usualAt time.Duration
 	// owesUsual says that there has been a prompt cut since, and staysShut that the gate does until the next usual one.
 	owesUsual, staysShut bool
+	// shutOnBacklog says that writes were queueing for the app when the gate last shut.
+	shutOnBacklog bool
 }
 
 // AllowPromptCuts says whether the mount can take them for now.
@@ -49,7 +51,7 @@ func (p *Pipeline) promptAt() time.Duration {
 		return Never
 	case !running && since >= easyInterval:
 		return Never
-	case since < quietInterval:
+	case !p.isUsualOverdue():
 		return 0
 	}
 	if at := max(p.dueAt, max(p.shutAt, p.sealAt)+p.promptGap()); at < p.settledAt() {
@@ -58,8 +60,16 @@ func (p *Pipeline) promptAt() time.Duration {
 	return Never
 }
 
+// isUsualOverdue allows more time under a backlog, since the app has nothing to do during a usual cut.
+func (p *Pipeline) isUsualOverdue() bool {
+	if p.shutOnBacklog {
+		return p.shutAt-p.usualAt >= busyInterval
+	}
+	return p.shutAt-p.usualAt >= quietInterval
+}
+
 func (p *Pipeline) promptGap() time.Duration {
-	if p.unshipped > Shippers {
+	if p.unshipped > Shippers || p.shutOnBacklog && p.phase == settling {
 		return busyPromptInterval
 	}
 	return promptInterval

@@ -1,0 +1,92 @@
+package capture
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/state/capture/flusher"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+func TestAPromptCutLeavesOutOnlyWhatIsDisposableNow(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true, Disposable: []string{"shm"}})
+	p.must(create(1, "shm"), call{Op: "write", Slot: 1, Text: "old"}, call{Op: "mmap", Slot: 1})
+	if p.commit(); !p.CanCutPromptly() {
+		t.Fatal("a disposable file stands in the way of prompt cuts")
+	}
+	expect := func(name, want string) {
+		t.Helper()
+		check(t, p.CutPromptly(t.Context(), p, func() error { return sealAndCommit(p.volume, p.head) }))
+		if got, err := readFile(p.head, name); string(got) != want {
+			t.Fatalf("%s has %q, %v, want %q", name, got, err, want)
+		}
+	}
+	p.must(call{Op: "write", Text: "PLAIN"}, call{Op: "store", Slot: 1, Text: "new"})
+	expect("f", "PLAIN")
+	p.commitAndCompare()
+	p.must(call{Op: "writev", Text: "vec"})
+	expect("f", "vecvec")
+	p.must(call{Op: "rename", Path: "shm", To: "data"})
+	expect("data", "new")
+	p.must(call{Op: "store", Slot: 1, Text: "now"})
+	if expect("data", "now"); p.CanCutPromptly() {
+		t.Error("prompt cuts are offered though a file with data is mapped")
+	}
+}
+
+func TestAPromptCutTakesALockForHeldUntilACutHasListedNone(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true})
+	expect := func(cut func(context.Context, Freezer, func() error) error, want bool) {
+		t.Helper()
+		check(t, cut(t.Context(), p, func() error {
+			if _, held := p.LockOwners(); held != want {
+				return fmt.Errorf("held is %v", held)
+			}
+			return nil
+		}))
+	}
+	expect(p.CutPromptly, false)
+	p.must(call{Op: "fcntl", Flags: unix.F_SETLK, Mode: unix.F_WRLCK})
+	expect(p.CutPromptly, true)
+	expect(p.CutPromptly, true)
+	p.must(call{Op: "fcntl", Flags: unix.F_SETLK, Mode: unix.F_UNLCK})
+	expect(p.Cut, false)
+	expect(p.CutPromptly, false)
+}
+
+func TestASmallDisposableFileIsCopiedInOnePassAndALargeOneIsFlushed(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{Locks: true, Disposable: []string{"shm"}})
+	p.must(create(1, "shm"), call{Op: "write", Slot: 1, Text: "old"}, call{Op: "mmap", Slot: 1})
+	p.commit()
+	for _, size := range []int64{100, 9000, flusher.MaxCopyBytes, flusher.MaxCopyBytes + 1, flusher.MaxCopyBytes + 2} {
+		before := p.Stats().Passes
+		p.must(call{Op: "store", Slot: 1, Text: fmt.Sprint(size % 1000)})
+		p.must(call{Op: "write", Slot: 1, Offset: size - 1, Text: "!"})
+		if p.commitAndCompare(); (p.Stats().Passes-before == 1) != (size <= flusher.MaxCopyBytes) {
+			t.Errorf("with %d bytes the cut took %d passes", size, p.Stats().Passes-before)
+		}
+	}
+}
+
+func TestPromptCutsBecomeRareOnlyIfMostOfThemHaveToFlush(t *testing.T) {
+	const cuts = 10_000
+	promptCuts := func(flushesOneIn int) (n int) {
+		var p prompting
+		for range cuts {
+			files, prompt := sparing{logged: 1}, p.offered.Load()
+			if prompt {
+				if n++; n%flushesOneIn == 0 {
+					files.unlogged = 1
+				}
+			}
+			p.noteCut(&files, prompt)
+		}
+		return n
+	}
+	if often, seldom := promptCuts(2), promptCuts(100); often > cuts/50 || seldom < cuts*95/100 {
+		t.Errorf("of %d cuts, %d were prompt if half of those flush, and %d if few do", cuts, often, seldom)
+	}
+}
