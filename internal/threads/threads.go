@@ -11,6 +11,7 @@
 //
 // [Fit] starts the only goroutine.
 package threads
+import "github.com/driftwell/driftwell/internal/lab"
 
 import (
 	"math"
@@ -78,7 +79,7 @@ func Fit(least int) (stop func()) {
 			}
 			now, total := time.Now(), cpuTime()
 			took := now.Sub(at)
-			g.least = max(least, int(burst.Load()/burstPerThread))
+			g.least = max(least, int(lab.K("least",0)), int(burst.Load()/burstPerThread))
 			if was := g.threads; g.observe((total-used).Seconds()/took.Seconds(), took-interval) != was {
 				runtime.GOMAXPROCS(g.threads)
 			}

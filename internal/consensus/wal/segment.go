@@ -1,4 +1,5 @@
 package wal
+import "github.com/driftwell/driftwell/internal/lab"
 
 import (
 	"errors"
@@ -59,6 +60,7 @@ func (w *WAL) account(at position, bytes int64) {
 
 // writeFrame makes a frame durable. It runs without the lock, one call at a time.
 func (w *WAL) writeFrame(s *segment, frame []byte, at position) error {
+defer lab.Since("fsync", lab.Now())
 	if s.file == nil {
 		if err := w.createFile(s); err != nil {
 			return err

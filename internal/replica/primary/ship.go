@@ -1,4 +1,5 @@
 package primary
+import "github.com/driftwell/driftwell/internal/lab"
 
 import (
 	"context"
@@ -23,6 +24,7 @@ type shipment struct {
 	cut    *volume.Cut
 	encode func(emit func(part []byte, last bool) error) error
 	moment entry.Moment
+at time.Time
 	// Encoding begins at the seal. Proposing waits until the moment is final, which concluded signals, and until the
 	// previous shipment is done.
 	concluded, previous, done chan struct{}
@@ -48,6 +50,7 @@ func (p *Primary) beginShipment(s *shipment) {
 	}
 	s.concluded, s.previous, s.done = make(chan struct{}), p.shipping.last, make(chan struct{})
 	p.shipping.last = s.done
+s.at=time.Now()
 	p.shipping.queue <- s
 }
 
@@ -81,7 +84,9 @@ func (p *Primary) ship(s *shipment) error {
 	p.bytesWritten.Add(uint64(s.cut.StateLen()) * volume.BlockSize)
 	var cutBytes int64
 	return s.encode(func(part []byte, last bool) error {
+if last {lab.Since(lab.If(s.cut.Len()>64,"encL","enc"),s.at); lab.Observe("blk",float64(s.cut.Len()))}
 		s.awaitTurn()
+if last {lab.At.Store(s.cut.Version(),lab.Since("seal2prop",s.at)); lab.Observe("procs",lab.Procs())}
 		e := entry.Entry{Kind: entry.Part, Payload: part}
 		if last {
 			e.Moment = s.moment

@@ -1,4 +1,5 @@
 package capture
+import "github.com/driftwell/driftwell/internal/lab"
 
 import (
 	"bytes"
@@ -108,6 +109,7 @@ func (l *writeLog) raiseDoubts() {
 
 // hasBytes reports whether a writeback would change nothing in a logged file. If not, the view must take it.
 func (l *writeLog) hasBytes(inode volume.Inode, data []byte, offset int64) bool {
+defer lab.Since("wb", lab.Now())
 	has := l.judge(inode, func(f *loggedFile, d *dispute) bool {
 		clearOfCalls := func() bool { return f.running == 0 || offset+int64(len(data)) <= f.from || f.to <= offset }
 		if f.logged {

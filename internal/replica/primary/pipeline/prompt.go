@@ -1,4 +1,5 @@
 package pipeline
+import "github.com/driftwell/driftwell/internal/lab"
 
 import "time"
 
@@ -41,7 +42,7 @@ func (p *prompter) usualDueAt() time.Duration {
 	if !p.owesUsual {
 		return Never
 	}
-	return p.usualAt + quietInterval
+	return p.usualAt + lab.D("qi",quietInterval)
 }
 
 // promptAt returns when a prompt cut goes ahead of the usual one that is settling.
@@ -49,7 +50,7 @@ func (p *Pipeline) promptAt() time.Duration {
 	switch since, running := p.shutAt-p.usualAt, len(p.writing) > 0; {
 	case !p.allowsPrompt, p.drains > 0, p.listsFrom > p.shutAt, p.pausedUntil > p.shutAt:
 		return Never
-	case !running && since >= easyInterval:
+	case !running && since >= lab.D("ei",easyInterval):
 		return Never
 	case !p.isUsualOverdue():
 		return 0
@@ -63,14 +64,14 @@ func (p *Pipeline) promptAt() time.Duration {
 // isUsualOverdue allows more time under a backlog, since the app has nothing to do during a usual cut.
 func (p *Pipeline) isUsualOverdue() bool {
 	if p.shutOnBacklog {
-		return p.shutAt-p.usualAt >= busyInterval
+		return p.shutAt-p.usualAt >= lab.D("bq",busyInterval)
 	}
-	return p.shutAt-p.usualAt >= quietInterval
+	return p.shutAt-p.usualAt >= lab.D("qi",quietInterval)
 }
 
 func (p *Pipeline) promptGap() time.Duration {
 	if p.unshipped > Shippers || p.shutOnBacklog && p.phase == settling {
-		return busyPromptInterval
+		return lab.D("bi",busyPromptInterval)
 	}
-	return promptInterval
+	return lab.D("pi",promptInterval)
 }
