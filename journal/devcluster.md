@@ -74,3 +74,9 @@ report the disk's errors to a peer or a client, which a machine without power ca
 The default six sites are ready in about 1.5 s. The catalog's links have no delay until then, because founding it
 and joining it take many round trips. Links between nodes have theirs from the start, so that the first deploy
 sees true distances.
+
+## A lossy cluster broke the machine's browsers
+
+A test in Chromium failed with `ERR_NETWORK_CHANGED` while other tests ran clusters that lose packets. The kernel gave each
+of their TUN devices an IPv6 address, and Chromium aborts its requests at any change of addresses. The devices now have none
+(`TestATunnelGivesTheMachineNoNewAddress`).

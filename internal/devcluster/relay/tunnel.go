@@ -41,6 +41,7 @@ func openTunnel() (*tunnel, error) {
 		netlink.LinkSetMTU(device, packetBytes),
 		netlink.LinkSetTxQLen(device, tunnelQueue),
 		os.WriteFile("/proc/sys/net/ipv4/conf/"+device.Name+"/route_localnet", []byte("1"), 0),
+		keepUnaddressed(device),
 		netlink.LinkSetUp(device))
 	if err == nil {
 		t.block, err = routeFreeBlock(device.Index)
@@ -49,6 +50,16 @@ func openTunnel() (*tunnel, error) {
 		return nil, fmt.Errorf("set up %s: %w", device.Name, errors.Join(err, t.Close()))
 	}
 	return t, nil
+}
+
+// keepUnaddressed stops the kernel from giving a device an IPv6 address of its own.
+// Chromium aborts all its requests whenever the machine gains or loses an address.
+func keepUnaddressed(device netlink.Link) error {
+	const generateNone = 1 // IN6_ADDR_GEN_MODE_NONE
+	if err := netlink.LinkSetIP6AddrGenMode(device, generateNone); !errors.Is(err, unix.EAFNOSUPPORT) {
+		return err
+	}
+	return nil // This kernel has no IPv6.
 }
 
 // routeFreeBlock routes the first block that no other tunnel has to a device.
