@@ -12,7 +12,7 @@ const (
 	leastDeserters = 16
 	// A client that has waited for longer than longestImpatience was not impatient, and is likely to have been polling.
 	longestImpatience = 10 * time.Second
-	// waryFor is how long after the last deserter a late answer still counts as a sign of overload.
+	// waryFor is how long after clients have been leaving a late answer still counts as a sign of overload.
 	waryFor = 15 * time.Second
 	// crowdOfDeserters is how many different clients must have left within waryFor before others are refused too.
 	crowdOfDeserters = 64
@@ -28,7 +28,7 @@ type desertion struct {
 	left, late, prompt int
 	// seconds counts those in a row in which clients left, and most of the answers that there were came late.
 	seconds int
-	// noticedAt is when a client last left because of the overload.
+	// noticedAt is when clients were last leaving in numbers.
 	noticedAt     time.Time
 	lastWasPrompt bool
 }
@@ -84,8 +84,12 @@ func (d *desertion) note(now time.Time, f fate) bool {
 	isWary := now.Sub(d.noticedAt) < waryFor
 	switch f {
 	case clientLeft:
-		if d.left++; d.seconds >= desertedSeconds || isWary && !d.lastWasPrompt {
-			d.noticedAt, d.lastWasPrompt = now, false
+		// Some clients leave any service, so a few must not prolong the wariness that makes signs of them.
+		if d.left++; d.seconds >= desertedSeconds || isWary && d.seconds > 0 {
+			d.noticedAt = now
+		}
+		if d.seconds >= desertedSeconds || isWary && !d.lastWasPrompt {
+			d.lastWasPrompt = false
 			return true
 		}
 	case answeredLate:

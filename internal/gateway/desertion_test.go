@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -128,4 +129,45 @@ func TestOnlyACrowdThatKeepsLeavingGetsOthersRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A service whose answers are always a little late has a storm of retries. After it, one client in twenty leaves.
+func TestAFewClientsThatLeaveDoNotKeepAnOverloadGoing(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		var reports, refusals atomic.Int64
+		w := newWorld(t, func(cfg *Config) { cfg.Deserted = func(id.Service, id.Node) { reports.Add(1) } })
+		answerAfter := func(wait time.Duration) {
+			w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				if !notify.Sleep(ctx, wait) {
+					return nil, ctx.Err()
+				}
+				return primaryAt("a", 1)(ctx, req)
+			})
+		}
+		answerAfter(time.Second)
+		if _, refused := w.impatiently(http.MethodGet, "/", 20*time.Second); refused == 0 || reports.Load() == 0 {
+			t.Errorf("in the storm %d were refused, and the primary was told %d times", refused, reports.Load())
+		}
+
+		answerAfter(400 * ms)
+		var clients sync.WaitGroup
+		for i := range 4000 {
+			clients.Go(func() {
+				patience := time.Minute
+				if i%100 < 5 {
+					patience = 300 * ms
+				}
+				client, leave := context.WithTimeout(context.Background(), patience)
+				defer leave()
+				resp := w.do(request(http.MethodGet, "/", "").WithContext(client))
+				if i >= 3000 && resp.Header.Get(headerError) == string(exchange.Overloaded) {
+					refusals.Add(1)
+				}
+			})
+			<-time.After(10 * ms)
+		}
+		if clients.Wait(); refusals.Load() > 0 {
+			t.Errorf("30 s after the storm, %d of 1000 requests were refused", refusals.Load())
+		}
+	})
 }

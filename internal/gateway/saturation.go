@@ -46,12 +46,12 @@ func (s *saturation) saturated() bool {
 	return s.longFor == saturatedAfter
 }
 
-// saturationTeller returns a function that calls [Config.Saturated] for a service, once a second at most.
-func (cfg *Config) saturationTeller(service id.Service, r *route) func() {
+// teller returns a function that calls tell for a service and its primary, once a second at most.
+func teller(tell func(id.Service, id.Node), service id.Service, r *route) func() {
 	sometimes := &rate.Sometimes{Interval: time.Second}
 	return func() {
-		if cfg.Saturated != nil {
-			sometimes.Do(func() { cfg.Saturated(service, r.primaryNode()) })
+		if tell != nil {
+			sometimes.Do(func() { tell(service, r.primaryNode()) })
 		}
 	}
 }

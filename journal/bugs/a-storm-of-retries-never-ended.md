@@ -13,4 +13,8 @@ For 15 s after the last such client, late answers shrink the window too. In a tr
 At first that window held for everybody. So one client that left 50 polls a second at an idle service got most of another's page refused, with no overload at all.
 It now holds only for the clients that have left, until they are a crowd or a member refuses something.
 
-**Tests.** `TestOnlyACrowdThatKeepsLeavingGetsOthersRefused`, `TestAStormOfRetriesEndsThoughNoMemberRefusesAnything`, `TestLongPollsThatTheirClientsLeaveAreNoOverload`.
+Then the cure became a storm of its own. Any one client that left renewed those 15 s, and a service whose answers are always a little late kept the window at its least.
+An end-to-end test met that once: for two minutes the app did half of what it could, and since no member refused anything, no event or warning said so. In a model, 878 requests
+in 1,000 were still refused 30 s after the storm. Now only clients that leave in numbers renew the 15 s, and the gateway tells the primary that it is refusing.
+
+**Tests.** `TestAFewClientsThatLeaveDoNotKeepAnOverloadGoing`, `TestOnlyACrowdThatKeepsLeavingGetsOthersRefused`, `TestAStormOfRetriesEndsThoughNoMemberRefusesAnything`, `TestLongPollsThatTheirClientsLeaveAreNoOverload`.

@@ -16,11 +16,19 @@ import (
 // Method tells a service's primary that the caller's gateway is refusing its requests for want of CPU.
 const Method = "replica.gateway-overloaded"
 
-// TellPrimary calls [Method]. A gateway does so every second for as long as it refuses, so a failure is ignored.
-func TellPrimary(peers *peer.Mesh, primary id.Node, service id.Service) {
-	ctx, cancel := context.WithTimeout(context.Background(), status.Timeout)
-	defer cancel()
-	_, _ = peer.CallJSON[struct{}](ctx, peers, primary, Method, service)
+// DesertedMethod tells it that the gateway is refusing them because clients leave before they are answered.
+const DesertedMethod = "replica.gateway-deserted"
+
+// Teller returns a function that calls one of those methods, without waiting. A gateway does so every second
+// for as long as it refuses, so a failure is ignored.
+func Teller(peers *peer.Mesh, method string) func(service id.Service, primary id.Node) {
+	return func(service id.Service, primary id.Node) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), status.Timeout)
+			defer cancel()
+			_, _ = peer.CallJSON[struct{}](ctx, peers, primary, method, service)
+		}()
+	}
 }
 
 // Gateways is what a primary has been told by [Method]. It reports for them, because a gateway's node
