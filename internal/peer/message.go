@@ -77,12 +77,17 @@ func (s *session) sendMessages() error {
 		if _, err := h.conn.Write(framed); err != nil {
 			broken(err)
 		}
-		if len(framed) > frameBufferBytes { // an idle connection keeps only small buffers
-			frame, framed = nil, nil
-		}
-		batch := s.remote.outbox.next(ctx)
-		if batch == nil {
+		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		batch := s.remote.outbox.take()
+		if batch == nil {
+			if max(cap(frame), cap(framed)) > frameBufferBytes { // an idle connection keeps only small buffers
+				frame, framed = nil, nil
+			}
+			if batch = s.remote.outbox.next(ctx); batch == nil {
+				return context.Cause(ctx)
+			}
 		}
 		frame = topics.encode(frame[:0], batch)
 	}

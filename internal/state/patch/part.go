@@ -74,12 +74,19 @@ func split(part []byte) (h Header, body []byte, compressed bool, err error) {
 // zstdMagic begins every zstd frame, so parts leave it out.
 const zstdMagic = "\x28\xb5\x2f\xfd"
 
+// compressor keeps the buffer for its output, which would otherwise grow in many steps for each part.
+type compressor struct {
+	*zstd.Encoder
+	frame []byte
+}
+
 // The options are constant and valid, so neither constructor can fail.
 var (
-	compressors = reuse.Stack[*zstd.Encoder]{Max: maxIdleWorkspaces, New: func() *zstd.Encoder {
-		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20),
-			zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1))
-		return compressor
+	compressors = reuse.Stack[*compressor]{Max: maxIdleWorkspaces, New: func() *compressor {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(zstd.SpeedFastest),
+			zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1))
+		return &compressor{Encoder: encoder}
 	}}
 	decompressors = reuse.Stack[*zstd.Decoder]{Max: maxIdleWorkspaces, New: func() *zstd.Decoder {
 		decompressor, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBodyBytes), zstd.WithDecoderConcurrency(1))
@@ -91,9 +98,10 @@ var (
 func pack(h Header, body []byte, blockBytes int) []byte {
 	// What is left after a good delta is short, and nearly random.
 	if len(body) > min(blockBytes/32, volume.BlockSize) {
-		compressor := compressors.Take()
-		defer compressors.Put(compressor)
-		if frame := compressor.EncodeAll(body, nil)[len(zstdMagic):]; len(frame) < len(body) {
+		c := compressors.Take()
+		defer compressors.Put(c)
+		c.frame = c.EncodeAll(body, slices.Grow(c.frame[:0], c.MaxEncodedSize(len(body))))
+		if frame := c.frame[len(zstdMagic):]; len(frame) < len(body) {
 			return join(h, frame, true)
 		}
 	}
