@@ -87,6 +87,9 @@ func (v *clientRequest) offerToCache(req *exchange.Request, a *exchange.Answer) 
 	if !mayStayHere || !cache.IsPlainGet(v.r) || !v.cfg.Gate.Allows(version.CachedResponses) {
 		return
 	}
+	if v.svc.isLearned { // Until the catalog has a release, a group that is restored can use its number again.
+		return
+	}
 	key, state, tenant, static, now := v.cacheKey(), v.state, v.svc.Tenant, v.isStatic, v.cfg.Clock()
 	key.Host, key.URI = strings.Clone(key.Host), strings.Clone(key.URI) // or they might keep the whole head alive
 	committed := req.Need.MinVersion

@@ -292,3 +292,19 @@ func TestAHitNamesThePrimarysSiteWithoutTheCatalog(t *testing.T) {
 		t.Errorf("got %v", r.Header)
 	}
 }
+
+func TestNothingIsKeptOfAReleaseThatTheCatalogLacks(t *testing.T) {
+	s := newShelfWorld(t, "")
+	app, next := s.members["a"], s.svc.Release+1
+	told := string(testkit.Must(json.Marshal(s.svc.Spec)))
+	s.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		if req.Release < next {
+			return nil, &exchange.Refused{Code: exchange.Outdated, Release: next, Spec: told}
+		}
+		return app(ctx, req)
+	})
+	s.get("/static/a")
+	if response := s.get("/static/a"); isHit(response) || response.StatusCode != http.StatusOK {
+		t.Errorf("got %s, with %v", response.Status, response.Header)
+	}
+}

@@ -26,7 +26,7 @@ type newestRules struct{ latest atomic.Pointer[rules] }
 // update returns svc with the later of its own spec and the one that was learned.
 func (l *newestRules) update(svc Service) Service {
 	if r := l.latest.Load(); r != nil && (r.release > svc.Release || r.release == svc.Release && r.corrects == svc.Router.Digest()) {
-		svc.Release, svc.Spec, svc.Router = r.release, r.spec, r.router
+		svc.Release, svc.Spec, svc.Router, svc.isLearned = r.release, r.spec, r.router, true
 	}
 	return svc
 }

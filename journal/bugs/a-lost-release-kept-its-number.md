@@ -31,5 +31,7 @@ A write carries none, since it is safe as a write under any spec. Hosts are left
 That costs each read 38 bytes between nodes, an allocation and a look through its header's names, which has not been timed. The digest travels as a field without a value, which 5eba9b2 ignores and never sends. So the gateway and the member must both be upgraded.
 Until one of its reads has reached the leader, such a gateway queues writes by the lost spec, as one that has missed any deploy does by the old one.
 
-**Tests.** `TestAGroupThatHasGoneBackToBeforeADeployWaitsForRecovery`, `TestARecordOfALostReleaseGivesWayToTheNextOfItsNumber`, `TestAGatewayForgetsAReleaseThatTheGroupHasLost`,
+A gateway would also have kept the lost release's static files. So it keeps no response of a release that its record lacks.
+
+**Tests.** `TestNothingIsKeptOfAReleaseThatTheCatalogLacks`, `TestAGroupThatHasGoneBackToBeforeADeployWaitsForRecovery`, `TestARecordOfALostReleaseGivesWayToTheNextOfItsNumber`, `TestAGatewayForgetsAReleaseThatTheGroupHasLost`,
 `TestAGatewayDoesNotRouteByALostReleaseWhoseNumberWasUsedAgain`, `TestAGatewayLearnsTheReleaseThatHasItsRecordsNumber` and `TestAReaderDeclinesAReadThatALostReleaseRouted`.
