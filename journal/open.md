@@ -30,7 +30,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### The archive
 
-- A ledger stores only salted hashes, so a restore cannot take the keys of a service that was deployed anew under the name. To try: derive the salt from the name's token key.
 - Nothing lists the timelines that a name should have, so the loss of a whole earlier one is not seen.
 - After all members restart, the seconds that the old timeline had yet to ship are never archived, though the log has them. Their keys are still carried over.
 - `delete` only warns if the archive lags, and a later restore then speaks of a few seconds, however long the lag was.
@@ -99,7 +98,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 - **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. Each address takes four fifths of what is left, so eight of them, one after
   another, leave 3 KiB of a holder's 1 GiB. Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
-- By reading, a gateway keeps a lost release's static files if [its number is used again](bugs/a-lost-release-kept-its-number.md) with the same routes. That takes all members going back to before a deploy that the catalog lacks too, while the gateway runs on. Another deploy mends it. To try: put the image's digest in the key.
 - **With readers, long polls at ever new paths can still fill a reader and restart it,** once in five minutes from each public address and without limit from a private one ([more](bugs/one-clients-long-polls-kept-a-reader-restarting.md)). Other reads there then wait for about a second and go to the primary, or are refused: `TestABurstOfLongPollsLeavesAReaderRoomForOthers`.
 - Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Their overload is refused as `full`, which no gateway throttles, and that includes all reads from an unnamed load balancer.
   Streams that are opened by `POST` after long polls can still use up the app's descriptors, if they come from a private address, or from another than the polls.

@@ -164,11 +164,7 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 	if x.ledger, err = x.Restorer.OpenLedger(x.staged, x.declared); err != nil {
 		return err
 	}
-	unrelated, err := x.carryKeys(ctx)
-	if unrelated {
-		x.warn("%s was deleted and deployed anew after that time. A retry of a write that the new service took "+
-			"may run again.", x.moment.Name)
-	}
+	err = x.carryKeys(ctx)
 	if err != nil && (!x.Force || ctx.Err() != nil) {
 		return fmt.Errorf("the keys that ran after that time cannot be read, and --force goes on without them: %w", err)
 	} else if err != nil {
@@ -179,19 +175,18 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 }
 
 // carryKeys also looks in this cluster's archive, if the moment is from another's and the name has been used here.
-func (x *restoration) carryKeys(ctx context.Context) (unrelated bool, err error) {
-	unrelated, err = x.moment.CarryKeys(ctx, x.ledger, x.progress)
+func (x *restoration) carryKeys(ctx context.Context) error {
+	err := x.moment.CarryKeys(ctx, x.ledger, x.progress)
 	former, _ := x.Catalog.Service(x.declared.Name)
 	wasHere := former.ID.Incarnation != 0 && former.ID.Name == x.moment.Name
 	if !wasHere || x.moment.Archive.Key == x.Restorer.Stores.Key {
-		return unrelated, err
+		return err
 	}
 	here, openErr := x.moment.ContinuedBy(former, x.declared.Archive, x.Deployment.Secrets)
 	if openErr != nil {
-		return true, err
+		return errors.Join(err, openErr)
 	}
-	unrelatedHere, errHere := here.CarryKeys(ctx, x.ledger, x.progress)
-	return unrelated || unrelatedHere, errors.Join(err, errHere)
+	return errors.Join(err, here.CarryKeys(ctx, x.ledger, x.progress))
 }
 
 func (x *restoration) reason() string {
@@ -310,7 +305,7 @@ func (x *restoration) stopOld(ctx context.Context, old id.Service) error {
 			"A retry of a write that they took, and that never reached the archive, may run again.")
 		return nil
 	}
-	if err := x.moment.CarryLiveKeys(ctx, x.ledger); err != nil && !errors.Is(err, ledger.ErrUnrelated) {
+	if err := x.moment.CarryLiveKeys(ctx, x.ledger); err != nil {
 		if now, _ := x.Catalog.Service(old.Name); !now.Runs(old) {
 			return errReplaced(old.Name)
 		}

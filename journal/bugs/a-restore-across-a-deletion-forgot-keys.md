@@ -14,4 +14,7 @@ A time past the end of the newest timeline is refused if the service has moved o
 A second restore from another cluster's archive also reads this cluster's, and `delete` warns if it cannot bring the archive up to date.
 The first attempt told lives apart by the token key, which outlasts a deletion too.
 
+The keys of the service that was deployed anew have another salt, and at first were dropped with a warning. The restored ledger now keeps that salt beside its own, and looks a key up under each.
+Deriving salts from the token key would not have helped ledgers that exist already.
+
 **Test.** `TestARestoreAcrossADeletionRunsNoUndoneWriteAgain`, `TestAnEarlierIncarnationDoesNotPassForThePresent`, `TestAFailedDeployHidesNoArchiveOfItsName`.

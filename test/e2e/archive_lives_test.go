@@ -32,7 +32,8 @@ func TestARestoreAcrossADeletionRunsNoUndoneWriteAgain(t *testing.T) {
 	var restored admin.Restored
 	c.Must(c.TryJSON(&restored, "restore", s.Name, "--at", then, "--yes"))
 	s.Expect("409 rolled-back", "paris-1", "POST /notes", "undone", "Idempotency-Key", "undone")
-	if expectNotes(s, "kept"); !strings.Contains(restored.Warning, "deployed anew") || restored.Unarchived {
+	s.Expect("409 rolled-back", "paris-1", "POST /notes", "unrelated", "Idempotency-Key", "unrelated")
+	if expectNotes(s, "kept"); restored.Warning != "" || restored.Unarchived {
 		t.Errorf("the restore has given %+v", restored)
 	}
 }

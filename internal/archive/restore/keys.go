@@ -27,8 +27,7 @@ func (r *Restorer) OpenLedger(s *member.Staged, declared spec.Spec) (*ledger.Led
 	})
 }
 
-// CarryLiveKeys takes them from the service's primary. It fails with [ledger.ErrUnrelated] if the moment is of
-// an earlier service of that name.
+// CarryLiveKeys takes them from the service's primary.
 func (m *Moment) CarryLiveKeys(ctx context.Context, into *ledger.Ledger) error {
 	return m.Operator.ReadFromPrimary(ctx, m.Name, operator.MethodKeys, m.Record.ID.String(), func(r io.Reader) error {
 		return archive.Decompress(r, into.RollBack)
@@ -36,18 +35,11 @@ func (m *Moment) CarryLiveKeys(ctx context.Context, into *ledger.Ledger) error {
 }
 
 // CarryKeys takes them from every service that has had the name since the moment: from the primary of one that answers,
-// and otherwise from the archive. It takes all that it can, even if it fails. It reports whether one of those services
-// hashed its keys differently, as one does that was deployed anew, so that they could not be taken.
+// and otherwise from the archive. It takes all that it can, even if it fails.
 func (m *Moment) CarryKeys(
 	ctx context.Context, into *ledger.Ledger, progress func(operator.Progress),
-) (unrelated bool, failures error) {
-	note := func(err error) {
-		if errors.Is(err, ledger.ErrUnrelated) {
-			unrelated = true
-		} else {
-			failures = errors.Join(failures, err)
-		}
-	}
+) (failures error) {
+	note := func(err error) { failures = errors.Join(failures, err) }
 	// The moment's own service goes first, since an empty ledger takes on the first way of hashing that it meets.
 	if !m.isServing(m.Plan.Timeline.Service) {
 		lives, err := m.endedLives(ctx)
@@ -59,7 +51,7 @@ func (m *Moment) CarryKeys(
 	if m.Answers() {
 		note(m.CarryLiveKeys(ctx, into))
 	}
-	return unrelated, failures
+	return failures
 }
 
 // ContinuedBy returns another cluster's moment as the past of a service that this cluster has deleted. The result
@@ -115,7 +107,7 @@ func (m *Moment) carryKeysOf(
 		if isMoment := t.Name == m.Plan.Timeline.Name && end.Version == m.Version; err == nil && !isMoment {
 			err = m.carryKeysAt(ctx, end, into, progress)
 		}
-		if failure = cmp.Or(failure, err); err == nil || errors.Is(err, ledger.ErrUnrelated) {
+		if failure = cmp.Or(failure, err); err == nil {
 			break
 		}
 	}

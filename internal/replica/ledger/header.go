@@ -34,9 +34,13 @@ type header struct {
 	answersEnd int64
 	// overflowEnd is the same for the overflow series, or zero if that was never used.
 	overflowEnd int64
+	// foreignSalts are those of other ledgers, whose keys a restore has carried into this one.
+	foreignSalts []salt
 
 	keys, ownKeys, answers, overflow series
 }
+
+func (h *header) salts() []salt { return append([]salt{h.salt}, h.foreignSalts...) }
 
 // series is a list of files, oldest first. Only the last can be open.
 type series []*file
@@ -159,7 +163,7 @@ func (h *header) encode() []byte {
 	w.Uint(uint64(h.ownHorizon))
 	for _, files := range h.series() {
 		if files == &h.overflow {
-			if h.overflowEnd == 0 {
+			if h.overflowEnd == 0 && len(h.foreignSalts) == 0 {
 				break // the header may end here
 			}
 			w.Fixed64(uint64(h.overflowEnd))
@@ -180,6 +184,9 @@ func (h *header) encode() []byte {
 			w.Int(start)
 			w.Fixed64(uint64(f.records))
 		}
+	}
+	for _, s := range h.foreignSalts {
+		w.Raw(s[:])
 	}
 	return w
 }
@@ -206,6 +213,9 @@ func (h *header) decode(data []byte) error {
 				start: r.Int(), records: int64(r.Fixed64()),
 			})
 		}
+	}
+	for r.Err() == nil && r.Len() >= len(h.salt) {
+		h.foreignSalts = append(h.foreignSalts, salt(r.Raw(len(h.salt))))
 	}
 	for i, f := range h.keys {
 		if i == 0 {

@@ -6,7 +6,6 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -14,9 +13,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
-
-// ErrUnrelated reports two ledgers that hash keys differently, as those of two services of one name do.
-var ErrUnrelated = errors.New("the ledgers are of different services")
 
 // WriteKeys writes the ledger in a view for [Ledger.RollBack]: its header, and then each table. Each has its length
 // before it. A view without a ledger has a header of no bytes.
@@ -50,7 +46,7 @@ func WriteKeys(view *volume.View, w io.Writer) error {
 }
 
 // RollBack records as [RolledBack] each key that a later ledger has and this one lacks. The later one is read as
-// [WriteKeys] wrote it. If it fails with [ErrUnrelated], it has changed nothing.
+// [WriteKeys] wrote it. It may be that of another service, which has had the same name.
 func (l *Ledger) RollBack(r io.Reader) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -60,8 +56,11 @@ func (l *Ledger) RollBack(r io.Reader) error {
 	}
 	if l.header.lastNumber == 0 { // It has no key yet, so any salt will do.
 		l.header.salt = later.salt
-	} else if l.header.salt != later.salt {
-		return ErrUnrelated
+	}
+	for _, s := range later.salts() {
+		if !slices.Contains(l.header.salts(), s) {
+			l.header.foreignSalts = append(l.header.foreignSalts, s)
+		}
 	}
 	for _, table := range slices.Concat(later.keys, later.ownKeys) {
 		if err := l.rollBackTable(table, r); err != nil {

@@ -45,13 +45,22 @@ func TestKeysThatRanAfterARestoredMomentAreRolledBack(t *testing.T) {
 	}
 }
 
-func TestAnotherServicesKeysAreNotCarriedOver(t *testing.T) {
+func TestAnotherServicesKeysAreCarriedOverAndHandedOn(t *testing.T) {
 	r, other := newRig(t, 1<<30), newRig(t, 1<<30)
 	other.options.Random = rand.NewChaCha8([32]byte{1})
 	other.failOver()
 	r.must(errors.Join(r.Put(Key{Text: "a"}, answered("")), other.Put(Key{Text: "b"}, answered(""))))
-	if err := r.RollBack(other.keys()); !errors.Is(err, ErrUnrelated) {
-		t.Errorf("got %v", err)
+	r.commit()
+	restore, later := r.snapshot(), other.keys()
+	for range 2 {
+		restore()
+		r.must(r.RollBack(later))
+		r.commit()
+		r.failOver()
+		r.expect(Key{Text: "a"}, Answered)
+		r.expect(Key{Text: "b"}, RolledBack)
+		r.expect(Key{Text: "c"}, Absent)
+		later = r.keys()
 	}
 }
 
