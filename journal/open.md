@@ -68,11 +68,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Nodes and apps
 
-- **With the [write log](write-log.md) on, a failover can change acknowledged bytes** if another thread changes a buffer and changes it back
-  during one `write`. The log then has the value from before and after the call, and the app's file has the one between, until the page is written back.
-  An app saved a table of 4 KiB while a thread moved one gauge in it between 0 and 1, read the file back, and responded with its checksum.
-  The primary lost power after a response that showed 1. The next primary had 0 in 3 of 20 tries, and in none of 20 without the log.
-  That breaks P6 and P7, so the log must not be the default. Next: take the bytes from the kernel's pages, and not from the app's buffer.
 - **While f sites are down, a crash amid a change of voters needs an operator's word:** `TestACrashAmidAChangeOfVotersNeedsNoOperator`. [Why](crashes.md#what-still-needs-an-operator).
 - **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`,
   `TestACleanStopOutlivesAPendingChangeOfVoters`.

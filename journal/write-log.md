@@ -13,14 +13,43 @@ an eBPF ring instead, and gave 6.3 and 18 ms. But it lost any `writev`, and any 
 
 | Where | What |
 |---|---|
-| `state/capture/writelog` | Two programs on the raw tracepoints `sys_enter` and `sys_exit`, loaded once for each node, and a ring for each busy primary's mount. They log `write` and `pwrite64` of up to 64 KiB with their bytes, place, size and times. Of seven other calls they log only the beginning and the end. |
-| `writelog/calls.go` | The class of every system call. The containers' filter is a list of refusals, so `Runtime.AllowedCalls` subtracts it from the running kernel's own list. A test fails on any that is left and has no class, and a node then does not load the log. |
+| `state/capture/writelog` | Programs that are loaded once for each node, and a ring for each busy primary's mount. One runs on the raw tracepoint `iomap_iter`, and logs each cached write of up to 64 KiB with its place, size and times, and with its bytes from the file's own pages. Another counts faults on shared mappings. |
 | `state/capture/logged.go` | The use of the log in cuts, with its proof: the way into the log, the ways out, exact times, and the quota. |
 | `capture/logstate.go` | When a mount has a log: from its 24th cut in 3 s, until it is idle or the log is of no use. The programs are attached only while some log is open. |
 | `capture/audit.go`, `dispute.go` | The comparison of the log with writeback. In `compare` mode every cut also flushes the logged files, and a difference fails the mount. |
 | `capture/sweep.go` | Each cut starts the writeback of a few pages of a logged file. |
 | `capture/prompt.go`, `primary/pipeline/prompt.go` | **Prompt cuts**, 0.75 ms apart and during a burst, which list the running writes and do not wait for them. They leave out small disposable files, which other cuts copy by value. A cut is for readers if no write happens to be running, and after 4 ms the gate stays shut until one is. |
 | `primary/ship.go` | Up to three cuts are encoded at once, each while `health` is asked about it. This needs no log. |
+
+## Where the bytes come from
+
+**The first design watched system calls, and could not be made sound.** Programs on `sys_enter` and `sys_exit` copied
+the app's buffer before and after each call, and trusted it if the copies agreed. They missed a change that another
+thread made *and undid* within the call. An app saved a table of 4 KiB while a thread moved one gauge in it between 0
+and 1, read the file back, and responded with its checksum. After a power loss the next primary had another byte in 3
+of 20 tries. The descriptor and the file position had the same hole.
+
+| Option | Verdict |
+|---|---|
+| The flusher reads back what the log has written, at each cut | Not built. It costs a round trip, and cannot find a write that went to another file or place. |
+| `sys_exit` copies from the file's pages | Not built. It mends the buffer, but still takes the file and the place from what the app can change. |
+| `fexit` on FUSE's write | Not tried: the test machine had refused such programs before. |
+| **The tracepoint `iomap_iter`, and the file's pages** | Built. The kernel passes it at both ends of every cached write, with the file locked, and names the inode and the range itself. |
+
+`TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt` races a write in five ways. In three runs of the first design,
+the buffer failed it three times, the position three times and the descriptor twice. The new design passes.
+
+It also deleted the list of all system calls with their classes, the inspection of `io_submit`, and the rule for calls
+that overlap. `writev`, `splice`, `O_DSYNC` and asynchronous writes are now logged like any other. No program runs in
+other system calls, where three nodes' programs had taken 22% of the app's samples in a profile.
+
+**The price is Linux 6.17,** in which FUSE began to write through iomap. Older kernels go by passes. A file is logged only
+after the log has shown a whole write to it, so a kernel that writes in some other way loses speed and nothing else.
+
+- **A page's address** is its `struct page`, scaled, plus a constant that changes at each boot. The test machine's kernel was
+  built with no symbols for data and no `/proc/kcore`. So `locatePages` works it out from the node's own top page table.
+- **Mappings** are no longer seen as they are made. Each pass reads the inode's count of shared mappings, and a count of
+  faults catches one that has come and gone. Faults alone would not do, since `mm_filemap_map_pages` fires after the page is mapped.
 
 ## Decisions
 
@@ -32,22 +61,13 @@ So the way back needs no protocol, reads need not wait for the log, and the dirt
 as before. The price is that each dirty page still crosses FUSE once, in the background.
 
 **The programs keep no state.** The prototype counted running calls in shared memory, and its counters raced. Here a
-call has two records, each with a copy of the buffer, and the reader pairs them. A position with no running call is
-then a fact about the log. It costs a second copy: a write of 4 KiB to a tmpfs, with the reading of its records, took
-3.7 µs on a busy machine.
+call has two records, and the reader pairs them. A position with no running call is then a fact about the log.
+A write of 4 KiB to a FUSE mount, with the reading of its records, took 3.3 to 3.7 µs on a busy machine.
 
-**Raw tracepoints, and not one for each call.** The kernel skips the latter's programs while a map is being used on
-that processor, and allows only 64 on each. The price is two short programs in every system call of the machine. With
-three nodes' programs attached, they took 22% of the app's samples in a profile. That is why an idle node detaches them.
-
-**Asynchronous I/O counts as a lost record.** At first `io_setup` failed in every container, which would have broken
-programs that work without the log. Now the program reads the requests of `io_submit`, and a cached write to a watched
-file is a loss for that mount. Direct writes reach the mount as requests, and need nothing. A submission of more than 128
-requests, or one that cannot be read, is a loss for every log on the machine.
+**Raw tracepoints.** The kernel skips the programs of the other kind while a map is being used on that processor.
 
 **A freeze lets a log begin beneath a running app.** A new log, or one that has lost a record, may lack the beginning
-of a call that is still running. Once the app has been frozen, all such calls have ended. It may also lack an `mmap`, so
-the programs read the inode's count of shared mappings at each write, and remember none.
+of a call that is still running. Once the app has been frozen, all such calls have ended.
 
 **A wrong first rule.** Any writeback beside a running call sent the file back to passes. By reasoning, a database
 crosses the dirty limit during its checkpoint, so that would have flushed 16 MiB at the worst moment. It was narrowed,
@@ -59,12 +79,12 @@ before it was measured, to writebacks that overlap the call.
 
 | Risk | Answer | Test |
 |---|---|---|
-| A call that is not hooked | Classified, or no log | `TestEveryCallThatAContainerMayMakeIsClassified`, `TestLoadRefusesCallsThatItCannotFollow` |
-| Vectored, long, spliced, direct and failed writes; mappings | Passes, until a cut finds the last call plain and the file not mapped | `TestEveryOtherWatchedCallIsOpaque`, `TestWhatCannotBeLoggedGoesByPassesAndComesBack`, `TestAMappedFileGoesByPassesUntilItIsClosed` |
+| A call that is not hooked | The hook is beneath all calls | `TestAWriteIsLoggedWhicheverCallMakesIt`, `TestAFileStaysLoggedWhicheverCallWritesToIt` |
+| Long, direct and failed writes; mappings | Passes, until a cut finds the last call plain and the file not mapped | `TestAMappingIsNoticedEvenAfterItHasGone`, `TestWhatCannotBeLoggedGoesByPassesAndComesBack`, `TestAMappedFileGoesByPassesUntilItIsClosed` |
 | A full ring | From half full, calls are logged without bytes. After a lost record the log rests, and then comes back | `TestARingThatFillsFirstDropsBytesAndThenFails`, `TestALogThatOverflowsLosesNoWrite` |
 | The kernel skips a program | Its count is read in every pass, and a change is a lost record | `TestNoCallIsMissedAmongThreadsThatPreemptEachOther` sees none. **No test can cause one.** |
 | A miss that nothing counts | Writeback mends the view and reports it | `TestAWriteThatTheLogMissedIsFound` |
-| A buffer or position that changes; calls that overlap | The two records differ, or interleave: passes | `TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt`, `TestRecordsThatDoNotAgreeAreOpaqueOrEndTheLog` |
+| A buffer or position that changes; calls that overlap | The log reads neither, and the kernel has the file locked | `TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt`, `TestRecordsThatDoNotAgreeAreOpaqueOrEndTheLog` |
 | Two of the prototype's runs could take no cut | A cut waits 12 ms for a call, and then freezes the app. The prototype's cause is still unproven | `TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates` |
 | Times, and the quota | The record has the inode's times. A full state goes by passes | `TestALoggedWriteIsCutInOnePassWithNoWriteback`, `TestLoggedWritesMeetTheQuota` |
 | Stale disposable files | Only in prompt cuts, and only under the name that the file has now. This narrows I1 | `TestAPromptCutLeavesOutOnlyWhatIsDisposableNow` |
@@ -76,14 +96,10 @@ With the wait for running calls, the comparison of buffers, the rule for overlap
 the test of each failed. A first test raced two threads, and failed on a busy machine because they never met. Now the
 write waits for the file's lock while it is disturbed.
 
-**One hole is bounded, and not closed.** The programs look before and after a call. They miss a change that another
-thread makes *and undoes* within it, to its buffer, position or descriptor, and a request that is rewritten as
-`io_submit` begins. Cuts then have other bytes than the app. Such an app races with itself, and harms only its own state.
-But [it has lost an acknowledged byte](open.md) in 3 of 20 failovers, and **that is why the log is off.**
-A page that the kernel dirtied is mended by its writeback. A page that only the log wrote is read back from the kernel
-within 80 s (`TestAWriteThatOnlyTheLogHasIsUndoneByTheAudit`). A hook inside `write_iter` would close the hole.
+**One gap is known.** A direct write that fails before it has sent a byte moves the file's mtime, and cuts lack that
+until the kernel writes the times back.
 
-## Measured
+## Measured with the first design
 
 A virtual machine of 32 cores ran `BenchmarkPeak`'s load, with a temporary patch that timed stages and switched settings
 every 3 s. Each cell has three runs, in ms. Every run passed the checker and `verify`. None was at 8 GB.
@@ -164,7 +180,7 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
 | Passes | 15.3 / 20.2 | 1.2 / 2.3 | |
 | Log | 0.55 / 5.9 | 1.9 / 5.0 | 1 |
 
-## Tests that passed, once each
+## Tests that the first design passed, once each
 
 - In `compare` mode, with no difference: two rounds of the soak; all 13 cases of the examples through a power loss and a
   move, with Redis, SQLite, PostgreSQL and MariaDB; readers of 14 ordinary stores; and PostgreSQL at its quota.
@@ -175,10 +191,7 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
 
 ## What is left
 
-1. **Close the hole.** A cut could have the flusher read back the ranges that the log has written, and compare them before
-   it seals. That would cost a round trip of about 0.25 ms, and another pass when a range has been rewritten meanwhile.
-   Or the exit program could copy from the page cache, and not from the app's buffer.
-   Then run **`make soak`, `make promises` and all of `make stock-kernels`,** with `DRIFTWELL_WRITE_LOG=compare` and then `always`.
+1. Run **`make soak` and `make promises`** with `DRIFTWELL_WRITE_LOG=compare` and then `always`.
    The rig fails on a difference, and prints each line about the log. arm64 has no log.
 2. **Count the writes that a failover leaves in doubt.** Prompt cuts list running writes, so there will be more. Give
    `test/sim` prompt cuts too.
@@ -186,8 +199,7 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
    version, so they should suffer most, and have not been timed.
 4. **Other stores.** In one pair of runs on six crowded cores, bbolt made 1,139 bookings a second without the log and 1,201
    with it, and a rollback journal 430 and 450. PostgreSQL and plain files have not been timed.
-   A mapped file, or one that is opened for each request, gains nothing. Let calls
-   on different ranges of a file overlap, and log vectored writes.
+   A mapped file, or one that is opened for each request, gains nothing.
 5. **CPU.** Encode by call, and name a page that an earlier call wrote. Have the programs read each kernel structure once,
    and not field by field.
 

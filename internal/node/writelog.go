@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/state/capture/writelog"
 )
@@ -21,11 +20,8 @@ func (n *node) platform() (platform sandbox.Linux) {
 	if n.WriteLog == WriteLogOff || n.WriteLog == "" {
 		return platform
 	}
-	allowed, err := container.AllowedCalls()
-	if err == nil {
-		platform.WriteLog, err = writelog.Load(allowed)
-	}
-	if err != nil {
+	var err error
+	if platform.WriteLog, err = writelog.Load(); err != nil {
 		n.Logger.Warn("this machine cannot have a write log, so cuts flush every file", "error", err)
 		return platform
 	}

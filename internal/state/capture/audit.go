@@ -166,7 +166,8 @@ func (l *writeLog) judge(inode volume.Inode, has func(*loggedFile, *dispute) boo
 		if f == nil || !f.logged && f.dispute == nil {
 			return
 		}
-		if l.catchUp(); f.dispute != nil {
+		l.catchUp()
+		if l.leaveIfMapped(f); f.dispute != nil {
 			has(f, f.dispute)
 		} else if d := new(dispute); f.logged {
 			if needless = has(f, d); !needless && f.logged {

@@ -2,7 +2,6 @@ package capture
 
 import (
 	"fmt"
-	"strconv"
 	"testing"
 	"time"
 	"unsafe"
@@ -26,30 +25,26 @@ func (p *primary) writeJustNow(block int64) volume.Inode {
 
 func TestTheWritebackOfACallThatTheLogLacksIsKept(t *testing.T) {
 	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	p.cacheInFull()
+	p.must(create(1, "flood"))
 	func() {
 		p.flushMu.Lock() // A probe would notice the loss first.
 		defer p.flushMu.Unlock()
 		p.writeJustNow(0)
-		p.must(call{Op: "io_submit", Text: "newer"}, call{Op: "writeback"})
+		p.fs.log.with(func() { // as if the node had no processor
+			p.must(call{Op: "write", Slot: 1, Text: "flood", Repeat: 150_000}, call{Op: "write", Text: "newer"})
+		})
+		p.must(call{Op: "writeback"})
 	}()
 	if p.commitAndCompare(); p.Stats().LogDifferences > 0 {
 		t.Error("the log was blamed for a call that it had said it lacked")
 	}
 }
 
-// The call waits in the kernel for the file's lock, which an fsync keeps for as long as the mount is held.
 func TestAWritebackThatDiffersIsKeptWhileAnyCallIsRunning(t *testing.T) {
 	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
-	p.cacheInFull()
-	racer := startApp(t, "racer", p.Dir())
-	defer racer.must(call{Op: "wait"})
-	defer p.Hold()()
 	inode := p.writeJustNow(2)
-	for i, op := range []string{"fsync", "write"} {
-		thread := testkit.Must(strconv.Atoi(racer.must(call{Op: op}).Text))
-		number := []int{unix.SYS_FSYNC, unix.SYS_PWRITE64}[i]
-		eventually(t, op+" waits", func() bool { in, _ := callOf(uint32(thread)); return in == number })
-	}
+	p.fs.log.with(func() { p.fs.log.count(p.fs.log.files[inode], +1) })
 	if p.fs.log.hasBytes(inode, []byte("newer"), 2*volume.BlockSize) {
 		t.Error("it was dropped, though it may be the only news of the call")
 	}

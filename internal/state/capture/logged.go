@@ -68,8 +68,9 @@ type loggedFile struct {
 	// from and to bound what its last call writes.
 	from, to int64
 	// plain says that its last call could be logged, and so that it was not mapped.
-	plain   bool
-	dispute *dispute
+	plain    bool
+	unmapped writelog.Unmapped
+	dispute  *dispute
 	// unconfirmed has the blocks that the log has written, until the kernel writes back the same.
 	unconfirmed map[int64]unconfirmedBlock
 }
@@ -119,6 +120,9 @@ func (l *writeLog) read(settle bool) (position writelog.Position, settled bool) 
 		if l.catchUp(); settle {
 			l.readUntil(func() bool { return l.running == 0 }, callPatience)
 		}
+		for _, f := range l.files {
+			l.leaveIfMapped(f)
+		}
 		if err := l.log.Err(); err != nil && l.trusted {
 			l.distrust(err)
 		}
@@ -154,8 +158,8 @@ func (l *writeLog) abandonCalls() {
 // next takes one event, if there is one.
 func (l *writeLog) next() bool {
 	e, ok := l.log.Next()
-	if e.Kind == writelog.Nothing {
-		return ok
+	if !ok {
+		return false
 	}
 	f := l.files[volume.Inode(e.Inode)]
 	if f == nil {
@@ -165,24 +169,39 @@ func (l *writeLog) next() bool {
 	f.dispute = nil
 	switch e.Kind {
 	case writelog.Begun:
-		if f.from, f.to = e.Offset, e.Offset+e.Length; e.Length == 0 {
+		if f.from, f.to = e.Offset, e.Offset+e.Length; e.Length > writelog.MaxCallBytes {
 			l.sendBack(f)
 		}
 		l.count(f, +1)
 	case writelog.Wrote:
 		l.count(f, -1)
-		if f.plain = true; f.logged {
+		if e.Unmapped != f.unmapped { // A mapping has come and gone since the last call.
+			l.sendBack(f)
+		}
+		if f.plain, f.unmapped = true, e.Unmapped; f.logged {
 			l.addToRun(e)
 		}
 	default:
-		l.count(f, -min(f.running, 1)) // An end that had no beginning also has the next pass distrust the log.
-		if f.plain {
-			l.fs.nodes.relist() // Passes may now copy it.
-		}
-		f.plain = false
-		l.sendBack(f)
+		l.count(f, -min(f.running, 1)) // A call that was cut short can end twice.
+		l.markOpaque(f)
 	}
 	return true
+}
+
+// markOpaque keeps a file out of the log until its next plain call.
+func (l *writeLog) markOpaque(f *loggedFile) {
+	if f.plain {
+		l.fs.nodes.relist() // Passes may now copy it.
+	}
+	f.plain, f.dispute = false, nil
+	l.sendBack(f)
+}
+
+// leaveIfMapped must follow any moment of which the log is to have all of a file's changes.
+func (l *writeLog) leaveIfMapped(f *loggedFile) {
+	if f.plain && l.log.WasMapped(f.unmapped) {
+		l.markOpaque(f)
+	}
 }
 
 func (l *writeLog) count(f *loggedFile, calls int) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -12,9 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -30,8 +27,7 @@ import (
 
 var writeLogFlag = flag.String("write-log", "", "`on` or `compare` gives every test's mounts a write log")
 
-// The tests' apps have no filter, and make no call that the log does not know.
-var loadPrograms = sync.OnceValues(func() (*writelog.Programs, error) { return writelog.Load(nil) })
+var loadPrograms = sync.OnceValues(writelog.Load)
 
 func withLog(t testing.TB, opts Options) Options {
 	t.Helper()
@@ -117,17 +113,15 @@ func TestWhatCannotBeLoggedGoesByPassesAndComesBack(t *testing.T) {
 	for name, calls := range map[string][]call{
 		"a long write":    {{Op: "write", Len: writelog.MaxCallBytes + 1}},
 		"a failed write":  {{Op: "writeUnreadable"}},
-		"writev":          {{Op: "writev", Text: "vector"}},
-		"sendfile":        {{Op: "sendfile", Flags: 1, Len: 6}},
-		"copy_file_range": {{Op: "copy_file_range", Flags: 1, Len: 6}},
 		"a direct write":  {{Op: "open", Path: "f", Flags: os.O_RDWR | unix.O_DIRECT}, {Op: "write", Len: 4096}},
 		"a hole":          {{Op: "fallocate", Mode: unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, Len: 4096}},
 		"a time":          {{Op: "mtime", Path: "f", Offset: 12345}},
+		"a brief mapping": {{Op: "mmap"}, {Op: "store", Text: "stored"}, {Op: "munmap"}},
 		"a link":          {{Op: "link", Path: "f", To: "g"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := startLogged(t, newVolume(t, volume.Options{}), Options{})
-			p.must(create(1, "source"), call{Op: "write", Slot: 1, Text: "source"}, call{Op: "write", Offset: 3, Len: 5000})
+			p.must(call{Op: "write", Offset: 3, Len: 5000})
 			for _, c := range calls {
 				p.try(c)
 			}
@@ -139,6 +133,21 @@ func TestWhatCannotBeLoggedGoesByPassesAndComesBack(t *testing.T) {
 			p.must(call{Op: "write", Offset: 1, Text: "logged again"})
 			p.commitAndCompare()
 		})
+	}
+}
+
+func TestAFileStaysLoggedWhicheverCallWritesToIt(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	p.must(create(1, "source"), call{Op: "write", Slot: 1, Text: "source, source"})
+	for _, c := range []call{
+		{Op: "writev", Text: "vector"}, {Op: "io_submit", Text: "submitted"},
+		{Op: "sendfile", Flags: 1, Len: 6}, {Op: "copy_file_range", Flags: 1, Len: 6},
+	} {
+		before := p.Stats().LoggedCalls
+		p.must(c)
+		if p.commitAndCompare(); p.Stats().Fallbacks > 0 || p.Stats().LoggedCalls == before {
+			t.Fatalf("%s was not logged: %+v", c.Op, p.Stats())
+		}
 	}
 }
 
@@ -167,7 +176,7 @@ func TestALogThatOverflowsLosesNoWrite(t *testing.T) {
 		t.Error("a log that lacks a call is still in use")
 	}
 	p.fs.log.with(func() { p.fs.log.restsUntil = time.Time{} })
-	for _, text := range []string{"one", "two", "six"} { // The log has lost the mmap too.
+	for _, text := range []string{"one", "two", "six"} {
 		p.must(call{Op: "write", Offset: 4, Text: text}, call{Op: "store", Text: text})
 		p.commitAndCompare()
 	}
@@ -247,7 +256,6 @@ func TestAFileStaysLoggedThroughTruncations(t *testing.T) {
 	}
 }
 
-// The log says so if another thread swaps a descriptor, and swaps it back, within a call.
 func TestAWriteThatOnlyTheLogHasIsUndoneByTheAudit(t *testing.T) {
 	for name, end := range map[string]func(*primary){
 		"in time": func(p *primary) { p.fs.log.audit(0) },
@@ -395,11 +403,7 @@ func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
 		b, _ := readFile(p.head, name)
 		return binary.NativeEndian.Uint64(append(b, make([]byte, 8)...))
 	}
-	cuts := 400
-	if testing.Short() { // Under emulation the app fills the ring before each cut.
-		cuts = 10
-	}
-	for fresh, last := 0, uint64(0); fresh < cuts || p.Stats().LoggedCalls == 0 && fresh < 400; {
+	for fresh, last := 0, uint64(0); fresh < 400; {
 		check(t, p.CutPromptly(t.Context(), echo, func() error {
 			first, second, echoed := lap("first"), lap("second"), lap("echo")
 			if first-second > 1 || echoed > first {
@@ -413,69 +417,6 @@ func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
 	}
 	if t.Logf("%+v", p.Stats()); p.Stats().LoggedCalls == 0 {
 		t.Error("no call was logged")
-	}
-}
-
-// runRacer makes calls on "f" in threads of their own, and answers with the thread before the call has ended.
-func runRacer() error {
-	fd, other := openAll("f")[0], bytes.Repeat([]byte{2}, 4096)
-	page := testkit.Must(unix.Mmap(-1, 0, 4096, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON))
-	copy(page, "as it was")
-	calls := map[string]func(){
-		"fsync":  func() { _ = unix.Fsync(fd) },
-		"write":  func() { testkit.Must(unix.Pwrite(fd, page, 0)) },
-		"other":  func() { testkit.Must(unix.Pwrite(fd, other, 0)) },
-		"buffer": func() { copy(page, "changed") },
-	}
-	var running sync.WaitGroup
-	for in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout); ; {
-		var c call
-		if err := in.Decode(&c); err != nil {
-			return err
-		}
-		thread := make(chan int, 1)
-		switch c.Op {
-		case "wait":
-			running.Wait()
-			thread <- 0
-		case "buffer":
-			calls[c.Op]()
-			thread <- 0
-		default:
-			running.Go(func() { runtime.LockOSThread(); thread <- unix.Gettid(); calls[c.Op]() })
-		}
-		if err := out.Encode(outcome{Text: fmt.Sprint(<-thread)}); err != nil {
-			return err
-		}
-	}
-}
-
-// The write waits in the kernel for the file's lock, which an fsync keeps for as long as the mount is held.
-func TestAWriteThatAnotherThreadDisturbsIsCutAsTheKernelHasIt(t *testing.T) {
-	for disturbance, fallbacks := range map[string]uint64{"": 0, "buffer": 1, "other": 1} {
-		t.Run(disturbance, func(t *testing.T) {
-			p := startLogged(t, newVolume(t, volume.Options{}), Options{})
-			racer := startApp(t, "racer", p.Dir())
-			begin := func(op string, number int) {
-				thread := testkit.Must(strconv.Atoi(racer.must(call{Op: op}).Text))
-				eventually(t, op+" waits", func() bool { in, _ := callOf(uint32(thread)); return in == number })
-			}
-			func() {
-				defer func() { racer.must(call{Op: "wait"}) }()
-				defer p.Hold()()
-				p.must(call{Op: "write", Offset: 8192, Text: "dirty"})
-				begin("fsync", unix.SYS_FSYNC)
-				switch begin("write", unix.SYS_PWRITE64); disturbance {
-				case "buffer":
-					racer.must(call{Op: "buffer"})
-				case "other":
-					begin("other", unix.SYS_PWRITE64)
-				}
-			}()
-			if p.commitAndCompare(); p.Stats().Fallbacks != fallbacks {
-				t.Errorf("want %d fallbacks: %+v", fallbacks, p.Stats())
-			}
-		})
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// A log takes 16 MiB, and while any is open every system call on the machine runs two short programs. So a mount opens
+// A log takes 16 MiB, and while any is open every page fault on a file runs a short program. So a mount opens
 // its log when it becomes busy, and closes it when it is idle again, or for a while if it is of no use.
 //
 // A log that was opened beneath a running app, or that has lost a record, may lack the beginning of a call that is

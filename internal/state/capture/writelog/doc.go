@@ -1,22 +1,23 @@
-// Package writelog reads an ordered log, made in the kernel, of the calls that write to the files of a mount.
+// Package writelog reads an ordered log, made in the kernel, of the writes to the cached pages of a FUSE mount.
 //
 // # The promise
 //
-// Two eBPF programs run at the entry to and the exit from every system call. If the call can change the cached pages
-// of a regular file on a watched mount, the first logs its beginning before the kernel acts, and the second its end
-// before the app goes on. So when the log had a position at which every call that had begun had ended, none was
-// running.
+// Since Linux 6.17, every write into those pages is one run of the kernel's iomap loop, whichever system call asked for
+// it. The kernel has the file locked for the whole run, and passes a tracepoint as it begins and as it ends. An eBPF
+// program there logs both, and at the end copies the written bytes out of the file's own pages. It reads nothing that
+// the app can change: no buffer, descriptor or file position. So when the log had a position at which every write that
+// had begun had ended, none was running, and the log has the bytes that the kernel has.
 //
-// A call ends with its bytes only if the two records agree on them and on where they went. Every other call is
-// [Opaque]: the reader learns that the file has changed, and must ask the kernel how. If a record may be missing,
-// [Log.Err] says so until [Log.Restart]. [Load] refuses a kernel that lets the app make a call which calls.go does not
-// classify.
+// A write whose bytes cannot be copied is [Opaque]: the reader learns that the file has changed, and must ask the
+// kernel how. If a record may be missing, [Log.Err] says so until [Log.Restart].
+//
+// A file's bytes change in only two other ways. One is a request, which the mount answers before the call returns.
+// The other is a store through a shared mapping, which [Log.WasMapped] rules out.
 //
 // # What it cannot see
 //
-// The programs look before and after a call, and not during it. So they miss a change that another thread makes and
-// undoes within the call, to its buffer, its descriptor or its file position. The reader must therefore never
-// prefer the log to the kernel's pages for long. They also miss a request that is rewritten just as io_submit begins.
+// A direct write that fails before it has sent a byte still moves the file's times. The mount hears of that only when
+// the kernel writes them back.
 //
 // # Goroutines
 //

@@ -22,19 +22,17 @@ const (
 	licence = "Dual BSD/GPL"
 )
 
-// tracepoints are raw ones. The kernel skips the programs of the other kind while any map is being used on that
-// processor.
-var tracepoints = []string{"sys_enter", "sys_exit"}
-
 func ringSpec() *ebpf.MapSpec { return &ebpf.MapSpec{Type: ebpf.RingBuf, MaxEntries: ringBytes} }
 
-// Programs are the two programs, which serve all of a node's mounts. It is safe for concurrent use.
+// Programs are the programs, which serve all of a node's mounts. It is safe for concurrent use.
 type Programs struct {
-	rings    *ebpf.Map       // by device
-	programs []*ebpf.Program // one for each of the tracepoints
-	// losses counts, for each device, the records that found its ring full.
-	losses []atomic.Uint64
-	owned  resources
+	layout layout
+	rings  *ebpf.Map // by device
+
+	onWrite, onFault, peeker *ebpf.Program
+	// counters has, for each device, the records that found its ring full. The counts of faults follow those.
+	counters []atomic.Uint64
+	owned    resources
 
 	mu sync.Mutex
 	// logs says whose ring each device has. A device's number can pass to a new mount before the old log is closed.
@@ -44,16 +42,13 @@ type Programs struct {
 }
 
 // Load loads the programs, which run only while some [Log] is open.
-// allowedCalls are the system calls of this kernel that apps' filters let through.
-func Load(allowedCalls []string) (_ *Programs, err error) {
-	if err := checkCalls(allowedCalls); err != nil {
-		return nil, err
-	}
+// The error is [errors.ErrUnsupported] on a kernel that is too old.
+func Load() (_ *Programs, err error) {
 	var a assembler
 	if a.layout, err = readLayout(); err != nil {
 		return nil, err
 	}
-	p := &Programs{logs: map[uint32]*Log{}}
+	p := &Programs{layout: a.layout, logs: map[uint32]*Log{}}
 	defer p.owned.closeIfFailed(&err)
 	a.rings, err = ebpf.NewMap(&ebpf.MapSpec{
 		Type: ebpf.HashOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxLogs, InnerMap: ringSpec(),
@@ -62,29 +57,45 @@ func Load(allowedCalls []string) (_ *Programs, err error) {
 		return nil, fmt.Errorf("make the table of rings: %w", err)
 	}
 	p.rings, p.owned = a.rings, append(p.owned, a.rings)
-	a.losses, err = ebpf.NewMap(&ebpf.MapSpec{
-		Type: ebpf.Array, Flags: unix.BPF_F_MMAPABLE, KeySize: 4, ValueSize: 8, MaxEntries: maxDevices,
+	const counters = maxDevices + faultCounters
+	a.counters, err = ebpf.NewMap(&ebpf.MapSpec{
+		Type: ebpf.Array, Flags: unix.BPF_F_MMAPABLE, KeySize: 4, ValueSize: 8, MaxEntries: counters,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("make the table of losses: %w", err)
+		return nil, fmt.Errorf("make the table of counters: %w", err)
 	}
-	p.owned = append(p.owned, a.losses)
-	memory, err := p.owned.mmap(a.losses, 0, 8*maxDevices, unix.PROT_READ)
+	p.owned = append(p.owned, a.counters)
+	memory, err := p.owned.mmap(a.counters, 0, 8*counters, unix.PROT_READ)
 	if err != nil {
 		return nil, err
 	}
-	p.losses = unsafe.Slice(counterAt(memory), maxDevices)
-	for _, tracepoint := range tracepoints {
-		a.ends = tracepoint == "sys_exit"
-		program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
-			Name: "writelog", Type: ebpf.RawTracepoint, Instructions: a.program(), License: licence,
-		})
-		if err != nil {
-			return nil, fmt.Errorf("load the program for %s: %w", tracepoint, err)
-		}
-		p.programs, p.owned = append(p.programs, program), append(p.owned, program)
+	p.counters = unsafe.Slice(counterAt(memory), counters)
+	if p.peeker, err = p.load("writelog_peek", peekProgram()); err != nil {
+		return nil, err
+	}
+	if a.pagesAt, err = p.locatePages(); err != nil {
+		return nil, err
+	}
+	if p.onWrite, err = p.load("writelog_write", a.writeProgram()); err != nil {
+		return nil, err
+	}
+	if p.onFault, err = p.load("writelog_fault", a.faultProgram()); err != nil {
+		return nil, err
 	}
 	return p, nil
+}
+
+// load makes a program for raw tracepoints. The kernel skips those of the other kind while any map is being used on
+// that processor.
+func (p *Programs) load(name string, instructions code) (*ebpf.Program, error) {
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
+		Name: name, Type: ebpf.RawTracepoint, Instructions: instructions, License: licence,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load the program %s: %w", name, err)
+	}
+	p.owned = append(p.owned, program)
+	return program, nil
 }
 
 // attach has the programs run, unless they do already. The caller holds mu.
@@ -94,8 +105,10 @@ func (p *Programs) attach() (err error) {
 	}
 	var links resources
 	defer links.closeIfFailed(&err)
-	for i, tracepoint := range tracepoints {
-		attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: p.programs[i]})
+	for tracepoint, program := range map[string]*ebpf.Program{
+		"iomap_iter": p.onWrite, "mm_filemap_fault": p.onFault, "mm_filemap_map_pages": p.onFault,
+	} {
+		attached, err := link.AttachRawTracepoint(link.RawTracepointOptions{Name: tracepoint, Program: program})
 		if err != nil {
 			return fmt.Errorf("attach a program to %s: %w", tracepoint, err)
 		}
@@ -105,7 +118,7 @@ func (p *Programs) attach() (err error) {
 	return nil
 }
 
-// detachIfUnused spares the machine's system calls the programs. The caller holds mu.
+// detachIfUnused spares the machine the programs. The caller holds mu.
 func (p *Programs) detachIfUnused() (err error) {
 	if len(p.logs) == 0 {
 		err, p.links = p.links.close(), nil
@@ -115,7 +128,7 @@ func (p *Programs) detachIfUnused() (err error) {
 
 // skips counts the times that the kernel has not run a program, because it was already running on that processor.
 func (p *Programs) skips() (total uint64, err error) {
-	for _, program := range p.programs {
+	for _, program := range [...]*ebpf.Program{p.onWrite, p.onFault} {
 		// The library's Info would also copy the program's instructions out of the kernel, at every cut.
 		var info struct { // the start of bpf_prog_info
 			_               [208]byte

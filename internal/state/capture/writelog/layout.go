@@ -11,13 +11,14 @@ import (
 
 // layout has the offsets in this kernel's structures that the programs read at.
 type layout struct {
-	callNumber int32
-	arguments  [5]int32
+	loopInode, loopFlags, loopStart, loopPosition, loopLeft, loopMapped int32
 
-	taskFiles, filesTable, tableLength, tableFiles int32
-	fileMode, fileFlags, filePosition, fileInode   int32
-	inodeMode, inodeNumber, inodeSize, inodeSuper  int32
-	inodeMappings, superDevice                     int32
+	inodeNumber, inodeSize, inodeSuper, superDevice int32
+	inodeCache, cacheRoot, cacheMappings            int32
+	branchShift, branchSlots                        int32
+	pageFlags, pageCache, pageIndex                 int32
+
+	taskMemory, memoryTable, tableOwner, taskStack, stackPages int32
 
 	mtimeSeconds, mtimeNanos, ctimeSeconds, ctimeNanos int32
 }
@@ -25,48 +26,59 @@ type layout struct {
 // readLayout decodes all of the kernel's BTF, and keeps none of it.
 func readLayout() (l layout, err error) {
 	if runtime.GOARCH != "amd64" {
-		return l, fmt.Errorf("the write log knows the registers of amd64 only: %w", errors.ErrUnsupported)
+		return l, fmt.Errorf("the write log knows the memory of amd64 only: %w", errors.ErrUnsupported)
 	}
 	types, err := btf.LoadSpec("/sys/kernel/btf/vmlinux")
 	if err != nil {
 		return l, fmt.Errorf("read the kernel's BTF: %w", err)
 	}
-	// field takes the paths that a field has had in different kernels. It must have at least as many bytes as are read.
-	field := func(structure string, bytes int, paths ...string) int32 {
+	// That type came with FUSE's use of iomap. FUSE's own types may be in a module.
+	if _, err := types.AnyTypesByName("iomap_write_ops"); err != nil {
+		return l, fmt.Errorf("the write log needs Linux 6.17 or later: %w", errors.ErrUnsupported)
+	}
+	var page *btf.Struct
+	if types.TypeByName("page", &page) != nil || page.Size != pageStructBytes {
+		return l, fmt.Errorf("the kernel's struct page has an unusual size: %w", errors.ErrUnsupported)
+	}
+	// A field must have at least as many bytes as are read.
+	field := func(structure string, bytes int, path string) int32 {
 		var outer *btf.Struct
 		if types.TypeByName(structure, &outer) == nil {
-			for _, path := range paths {
-				if offset, size := find(outer, strings.Split(path, ".")); size >= bytes {
-					return offset
-				}
+			if offset, size := find(outer, strings.Split(path, ".")); size >= bytes {
+				return offset
 			}
 		}
-		err = errors.Join(err, fmt.Errorf("the kernel's struct %s has no %s of %d bytes", structure, paths[0], bytes))
+		err = errors.Join(err, fmt.Errorf("the kernel's struct %s has no %s of %d bytes", structure, path, bytes))
 		return 0
 	}
 	l = layout{
-		callNumber:    field("pt_regs", 8, "orig_ax"),
-		taskFiles:     field("task_struct", 8, "files"),
-		filesTable:    field("files_struct", 8, "fdt"),
-		tableLength:   field("fdtable", 4, "max_fds"),
-		tableFiles:    field("fdtable", 8, "fd"),
-		fileMode:      field("file", 4, "f_mode"),
-		fileFlags:     field("file", 4, "f_flags"),
-		filePosition:  field("file", 8, "f_pos"),
-		fileInode:     field("file", 8, "f_inode"),
-		inodeMode:     field("inode", 2, "i_mode"),
+		loopInode:     field("iomap_iter", 8, "inode"),
+		loopFlags:     field("iomap_iter", 4, "flags"),
+		loopStart:     field("iomap_iter", 8, "iter_start_pos"),
+		loopPosition:  field("iomap_iter", 8, "pos"),
+		loopLeft:      field("iomap_iter", 8, "len"),
+		loopMapped:    field("iomap_iter", 8, "iomap.length"),
 		inodeNumber:   field("inode", 8, "i_ino"),
 		inodeSize:     field("inode", 8, "i_size"),
 		inodeSuper:    field("inode", 8, "i_sb"),
-		inodeMappings: field("inode", 4, "i_data.i_mmap_writable"),
 		superDevice:   field("super_block", 4, "s_dev"),
-		mtimeSeconds:  field("inode", 8, "i_mtime_sec", "__i_mtime.tv_sec", "i_mtime.tv_sec"),
-		mtimeNanos:    field("inode", 4, "i_mtime_nsec", "__i_mtime.tv_nsec", "i_mtime.tv_nsec"),
-		ctimeSeconds:  field("inode", 8, "i_ctime_sec", "__i_ctime.tv_sec", "i_ctime.tv_sec"),
-		ctimeNanos:    field("inode", 4, "i_ctime_nsec", "__i_ctime.tv_nsec", "i_ctime.tv_nsec"),
-	}
-	for i, register := range []string{"di", "si", "dx", "r10", "r8"} {
-		l.arguments[i] = field("pt_regs", 8, register)
+		inodeCache:    field("inode", 8, "i_data"),
+		cacheRoot:     field("address_space", 8, "i_pages.xa_head"),
+		cacheMappings: field("address_space", 4, "i_mmap_writable"),
+		branchShift:   field("xa_node", 1, "shift"),
+		branchSlots:   field("xa_node", 8*slotsInBranch, "slots"),
+		pageFlags:     field("folio", 8, "flags"),
+		pageCache:     field("folio", 8, "mapping"),
+		pageIndex:     field("folio", 8, "index"),
+		taskMemory:    field("task_struct", 8, "mm"),
+		memoryTable:   field("mm_struct", 8, "pgd"),
+		tableOwner:    field("ptdesc", 8, "pt_mm"),
+		taskStack:     field("task_struct", 8, "stack_vm_area"),
+		stackPages:    field("vm_struct", 8, "pages"),
+		mtimeSeconds:  field("inode", 8, "i_mtime_sec"),
+		mtimeNanos:    field("inode", 4, "i_mtime_nsec"),
+		ctimeSeconds:  field("inode", 8, "i_ctime_sec"),
+		ctimeNanos:    field("inode", 4, "i_ctime_nsec"),
 	}
 	return l, err
 }

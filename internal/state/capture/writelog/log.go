@@ -15,9 +15,9 @@ import (
 
 // These are the reasons why a log may lack a call.
 var (
-	ErrLost     = errors.New("the write log was full, or a write was asynchronous")
+	ErrLost     = errors.New("the write log was full")
 	ErrSkipped  = errors.New("the kernel skipped a program of the write log")
-	ErrUnpaired = errors.New("a descriptor was closed or replaced during a write")
+	ErrUnpaired = errors.New("too many writes ran at once, or two on one file")
 )
 
 // A Position is a place in a log. Later places are higher.
@@ -42,7 +42,7 @@ type Log struct {
 
 // Watch begins the log of the mount that has a device number. Calls that are running are not in it.
 func (p *Programs) Watch(major, minor uint32) (_ *Log, err error) {
-	if major != 0 || minor == anyDevice || minor >= maxDevices {
+	if major != 0 || minor >= maxDevices {
 		return nil, fmt.Errorf("the write log cannot watch device %d:%d", major, minor)
 	}
 	l := &Log{programs: p, device: minor}
@@ -131,9 +131,7 @@ func (l *Log) Err() error {
 	return l.pairing.err
 }
 
-func (l *Log) losses() uint64 {
-	return l.programs.losses[l.device].Load() + l.programs.losses[anyDevice].Load()
-}
+func (l *Log) losses() uint64 { return l.programs.counters[l.device].Load() }
 
 // Restart drops all records, and forgets any error. The caller must know that no call is running on the mount.
 func (l *Log) Restart() {

@@ -3,48 +3,44 @@ package writelog
 import (
 	"bytes"
 	"errors"
-	"flag"
+	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
+	"time"
 	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-func TestEveryCallThatAContainerMayMakeIsClassified(t *testing.T) {
-	allowed := testkit.Must(container.AllowedCalls())
-	if !slices.Contains(allowed, "pwrite64") {
-		t.Fatalf("the allowed calls lack pwrite64: %v", allowed)
+// TestMain also serves the tests' mounts, as `server dir backing`, until its input ends.
+func TestMain(m *testing.M) {
+	if os.Args[0] != "server" {
+		os.Exit(m.Run())
 	}
-	testkit.Check(t, checkCalls(allowed))
-	names := slices.Sorted(slices.Values(classified()))
-	if len(slices.Compact(slices.Clone(names))) != len(names) {
-		t.Error("a call is in two classes")
-	}
+	testkit.Must(fs.Mount(os.Args[1], testkit.Must(fs.NewLoopbackRoot(os.Args[2])), &fs.Options{
+		MountOptions: fuse.MountOptions{
+			DirectMountStrict: true, DisableXAttrs: true, ExplicitDataCacheControl: true,
+			ExtraCapabilities: fuse.CAP_WRITEBACK_CACHE, DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		},
+		AttrTimeout: new(time.Hour),
+	}))
+	fmt.Println()
+	_, _ = io.Copy(io.Discard, os.Stdin)
 }
 
-func TestLoadRefusesCallsThatItCannotFollow(t *testing.T) {
-	for name, allowed := range map[string][]string{
-		"io_uring_enter": {"read", "io_uring_enter"},
-		"a_later_call":   {"a_later_call"},
-	} {
-		if _, err := Load(allowed); err == nil || !strings.Contains(err.Error(), name) {
-			t.Errorf("got %v, want a refusal of %s", err, name)
-		}
-	}
-}
+var loaded = sync.OnceValues(Load)
 
-var loaded = sync.OnceValues(func() (*Programs, error) { return Load(nil) })
-
-// watched is a tmpfs with its log, and a file on it.
+// watched is a FUSE mount with its log, and a file on it.
 type watched struct {
 	*Log
 	dir string
@@ -58,8 +54,12 @@ func watch(t testing.TB) watched {
 		t.Skip(err)
 	}
 	w := watched{dir: t.TempDir()}
-	testkit.Check(t, err, unix.Mount("tmpfs", w.dir, "tmpfs", 0, "size=16m"))
-	t.Cleanup(func() { testkit.Check(t, unix.Unmount(w.dir, unix.MNT_DETACH)) })
+	testkit.Check(t, err)
+	server := &exec.Cmd{Path: "/proc/self/exe", Args: []string{"server", w.dir, t.TempDir()}, Stderr: os.Stderr}
+	in, out := testkit.Must(server.StdinPipe()), testkit.Must(server.StdoutPipe())
+	testkit.Check(t, server.Start())
+	t.Cleanup(func() { testkit.Check(t, unix.Unmount(w.dir, unix.MNT_DETACH), in.Close(), server.Wait()) })
+	testkit.Must(out.Read(make([]byte, 1)))
 	var root unix.Stat_t
 	testkit.Check(t, unix.Stat(w.dir, &root))
 	w.Log = testkit.Must(programs.Watch(unix.Major(root.Dev), unix.Minor(root.Dev)))
@@ -93,7 +93,7 @@ func (w watched) expect(t *testing.T, what string, want ...Kind) []Event {
 
 func TestPlainWritesAreLoggedWithTheirBytesPlaceAndTimes(t *testing.T) {
 	w := watch(t)
-	appending, size := w.open(t, "file", unix.O_WRONLY|unix.O_APPEND), int64(0)
+	appending, size := w.open(t, "file", unix.O_RDWR|unix.O_APPEND), int64(0)
 	for _, length := range []int{1, 128, 129, 4096, 4097, MaxCallBytes} {
 		data := testkit.Noise(length)
 		logs := func(what string, offset int64, _ int) {
@@ -106,42 +106,75 @@ func TestPlainWritesAreLoggedWithTheirBytesPlaceAndTimes(t *testing.T) {
 				t.Fatalf("%s of %d bytes: got %v, want %v, or the bytes differ", what, length, got, want)
 			}
 		}
-		logs("pwrite", 7, testkit.Must(unix.Pwrite(w.fd, data, 7)))
+		for _, offset := range []int64{0, 7, pageBytes - 1, slotsInBranch*pageBytes - 1, 1 << 36} {
+			logs("pwrite", offset, testkit.Must(unix.Pwrite(w.fd, data, offset)))
+		}
 		logs("write", testkit.Must(unix.Seek(w.fd, 11, 0)), testkit.Must(unix.Write(w.fd, data)))
 		logs("an append", size, testkit.Must(unix.Write(appending, data)))
 		logs("a pwrite that appends", size, testkit.Must(unix.Pwrite(appending, data, 0)))
 	}
 }
 
-func TestEveryOtherWatchedCallIsOpaque(t *testing.T) {
-	w, data := watch(t), [][]byte{[]byte("data")}
-	source := w.open(t, "source", unix.O_RDWR)
-	testkit.Must(unix.Write(source, data[0]))
+// iocb is the kernel's request for asynchronous I/O.
+type iocb struct {
+	_           [2]uint64
+	command, fd uint32
+	buffer      *byte
+	bytes       uint64
+	_           [3]uint64
+}
+
+func submitWrite(t *testing.T, fd int, data []byte) {
+	var context uintptr
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
+		t.Fatal(errno)
+	}
+	defer func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0) }()
+	request := &iocb{command: 1, fd: uint32(fd), buffer: &data[0], bytes: uint64(len(data))}
+	if n, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&request))); n != 1 {
+		t.Fatal(errno)
+	}
+}
+
+func TestAWriteIsLoggedWhicheverCallMakesIt(t *testing.T) {
+	w, data := watch(t), []byte("data")
+	source, halves := w.open(t, "source", unix.O_RDWR), [][]byte{data[:2], data[2:]}
+	testkit.Must(unix.Write(source, data))
 	w.events()
 	from, into, err := os.Pipe()
 	testkit.Check(t, err)
 	defer func() { testkit.Check(t, from.Close(), into.Close()) }()
-	testkit.Must(into.Write(data[0]))
-	calls := map[string]func(){
-		"write":           func() { testkit.Must(unix.Write(w.fd, testkit.Noise(MaxCallBytes+1))) },
-		"pwrite64":        func() { _, _ = unix.Pwrite(w.fd, data[0], -1) },
-		"writev":          func() { testkit.Must(unix.Writev(w.fd, data)) },
-		"pwritev":         func() { testkit.Must(unix.Pwritev(w.fd, data, 1)) },
-		"pwritev2":        func() { testkit.Must(unix.Pwritev2(w.fd, data, 1, unix.RWF_APPEND)) },
-		"sendfile64":      func() { testkit.Must(unix.Sendfile(w.fd, source, new(int64), 4)) },
-		"splice":          func() { testkit.Must(unix.Splice(int(from.Fd()), nil, w.fd, nil, 4, 0)) },
-		"copy_file_range": func() { testkit.Must(unix.CopyFileRange(source, new(int64), w.fd, nil, 4, 0)) },
-		"mmap": func() {
-			testkit.Check(t, unix.Munmap(testkit.Must(unix.Mmap(w.fd, 0, 1, unix.PROT_READ, unix.MAP_SHARED_VALIDATE))))
-		},
-	}
+	testkit.Must(into.Write(data))
 	var st unix.Stat_t
 	testkit.Check(t, unix.Fstat(w.fd, &st))
-	for _, call := range watchedCalls {
-		calls[call.name]()
-		if e := w.expect(t, call.name, Begun, Opaque)[1]; e.Inode != st.Ino {
-			t.Errorf("%s is logged for the wrong file", call.name)
+	for name, call := range map[string]func(){
+		"writev":    func() { testkit.Must(unix.Writev(w.fd, halves)) },
+		"pwritev":   func() { testkit.Must(unix.Pwritev(w.fd, halves, 1)) },
+		"pwritev2":  func() { testkit.Must(unix.Pwritev2(w.fd, halves, 1, unix.RWF_APPEND|unix.RWF_DSYNC)) },
+		"sendfile":  func() { testkit.Must(unix.Sendfile(w.fd, source, new(int64), 4)) },
+		"splice":    func() { testkit.Must(unix.Splice(int(from.Fd()), nil, w.fd, nil, 4, 0)) },
+		"io_submit": func() { submitWrite(t, w.fd, data) },
+	} {
+		call()
+		if e := w.expect(t, name, Begun, Wrote)[1]; e.Inode != st.Ino || !bytes.Equal(e.Data, data) {
+			t.Errorf("%s is logged as %+v", name, e)
 		}
+	}
+}
+
+func TestAWriteThatIsLongOrCutShortIsOpaque(t *testing.T) {
+	w := watch(t)
+	testkit.Must(unix.Write(w.fd, testkit.Noise(MaxCallBytes+1)))
+	w.expect(t, "a long write", Begun, Opaque)
+	buffer := testkit.Must(unix.Mmap(-1, 0, 2*pageBytes, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANON))
+	defer func() { testkit.Check(t, unix.Munmap(buffer)) }()
+	testkit.Check(t, unix.Mprotect(buffer[pageBytes:], unix.PROT_NONE))
+	_, _ = unix.Pwrite(w.fd, buffer[pageBytes:], 0)
+	w.expect(t, "a write that fails", Begun, Opaque)
+	testkit.Must(unix.Pwrite(w.fd, buffer, 0))
+	ends := w.events()[1:]
+	if len(ends) == 0 || slices.ContainsFunc(ends, func(e Event) bool { return e.Kind != Opaque }) {
+		t.Errorf("half of a write ends with %+v", ends)
 	}
 }
 
@@ -154,12 +187,6 @@ func TestWhatCannotChangeAWatchedFileIsNotLogged(t *testing.T) {
 	}
 	w.expect(t, "this mount")
 	other.expect(t, "the other", Begun, Wrote)
-}
-
-func TestTheKernelIgnoresTheUpperHalfOfADescriptorAndSoDoesTheLog(t *testing.T) {
-	w := watch(t)
-	testkit.Must(unix.Write(w.fd|1<<40, []byte("data")))
-	w.expect(t, "a write", Begun, Wrote)
 }
 
 func TestARingThatFillsFirstDropsBytesAndThenFails(t *testing.T) {
@@ -214,27 +241,24 @@ func TestABurstWakesTheReader(t *testing.T) {
 }
 
 func TestRecordsThatDoNotAgreeAreOpaqueOrEndTheLog(t *testing.T) {
-	begin := header{inode: 1, thread: 1, call: unix.SYS_WRITE, count: 1, position: 5}
-	end := begin
-	end.ends, end.position = 1, 6
+	begin := header{inode: 1, thread: 1, offset: 5, length: 1}
 	for name, c := range map[string]struct {
-		change func(*header, []byte)
+		change func(*header)
 		kind   Kind
 		err    error
 	}{
-		"nothing":        {func(*header, []byte) {}, Wrote, nil},
-		"the buffer":     {func(_ *header, data []byte) { data[0]++ }, Opaque, nil},
-		"the position":   {func(h *header, _ []byte) { h.position++ }, Opaque, nil},
-		"the flags":      {func(h *header, _ []byte) { h.openFlags = unix.O_APPEND }, Opaque, nil},
-		"the descriptor": {func(h *header, _ []byte) { h.inode++ }, Opaque, ErrUnpaired},
-		"no beginning":   {func(h *header, _ []byte) { h.thread++ }, Opaque, ErrUnpaired},
-		"no end":         {func(h *header, _ []byte) { h.ends = 0 }, Opaque, ErrUnpaired},
-		"a refused call": {func(h *header, _ []byte) { h.thread, h.count = 2, -int64(unix.EINVAL) }, Nothing, nil},
+		"nothing":         {func(*header) {}, Wrote, nil},
+		"the place":       {func(h *header) { h.offset++ }, Opaque, nil},
+		"no beginning":    {func(h *header) { h.inode++ }, Opaque, nil},
+		"another's end":   {func(h *header) { h.thread++ }, Opaque, ErrUnpaired},
+		"no end":          {func(h *header) { h.ends = 0 }, Opaque, ErrUnpaired},
+		"two on one file": {func(h *header) { h.thread, h.ends = 2, 0 }, Opaque, ErrUnpaired},
 	} {
 		var p pairing
-		h, data := end, []byte{1}
-		p.take(&begin, data)
-		c.change(&h, data)
+		h, data := begin, []byte{1}
+		h.ends = 1
+		p.take(&begin, nil)
+		c.change(&h)
 		if e := p.take(&h, data); e.Kind != c.kind || !errors.Is(p.err, c.err) {
 			t.Errorf("%s: got %v and %v, want %v and %v", name, e.Kind, p.err, c.kind, c.err)
 		}
@@ -252,17 +276,6 @@ func BenchmarkWriteOfAPage(b *testing.B) {
 	testkit.Check(b, w.Err())
 }
 
-func TestCallsThatOverlapOnAFileAreBothOpaque(t *testing.T) {
-	var p pairing
-	record := func(thread, ends uint32, inode uint64) Kind {
-		return p.take(&header{inode: inode, thread: thread, ends: ends, call: unix.SYS_PWRITE64, count: 1}, []byte{1}).Kind
-	}
-	got := []Kind{record(1, 0, 7), record(2, 0, 7), record(3, 0, 8), record(2, 1, 7), record(3, 1, 8), record(1, 1, 7)}
-	if want := []Kind{Begun, Begun, Begun, Opaque, Wrote, Opaque}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-}
-
 func TestWritesAreOpaqueWhileTheFileIsMapped(t *testing.T) {
 	w := watch(t)
 	mapping := testkit.Must(unix.Mmap(w.fd, 0, 1, unix.PROT_READ, unix.MAP_SHARED))
@@ -274,51 +287,28 @@ func TestWritesAreOpaqueWhileTheFileIsMapped(t *testing.T) {
 	w.expect(t, "no longer mapped", Begun, Wrote)
 }
 
-var wholeMachine = flag.Bool("whole-machine", false, "also test what disturbs every write log on the machine")
-
-// iocb is the kernel's request for asynchronous I/O.
-type iocb struct {
-	_       [2]uint64
-	command uint32
-	fd      uint32
-	buffer  *byte
-	bytes   uint64
-	_       [3]uint64
-}
-
-func TestAnAsynchronousWriteIsALossForItsOwnMountUntilTheLogRestarts(t *testing.T) {
-	w, other := watch(t), watch(t)
-	var context uintptr
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 512, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
-		t.Fatal(errno)
+func TestAMappingIsNoticedEvenAfterItHasGone(t *testing.T) {
+	w := watch(t)
+	write := func() Unmapped {
+		testkit.Must(unix.Pwrite(w.fd, make([]byte, 2*pageBytes), 0))
+		return w.expect(t, "a write", Begun, Wrote)[1].Unmapped
 	}
-	defer func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0) }()
-	const readCommand = 0
-	submit := func(reads int, last uint32) {
-		var all []*iocb
-		for _, command := range append(slices.Repeat([]uint32{readCommand}, reads), last) {
-			all = append(all, &iocb{command: command, fd: uint32(w.fd), buffer: new(byte), bytes: 1})
+	for name, use := range map[string]func([]byte){
+		"a store":            func(m []byte) { m[0] = 1 },
+		"a load and a store": func(m []byte) { m[0] = m[1] + 1 },
+	} {
+		before := write()
+		if write() != before || w.WasMapped(before) {
+			t.Fatal("a file with no mapping seems to have had one")
 		}
-		n, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, uintptr(len(all)), uintptr(unsafe.Pointer(&all[0])))
-		if int(n) != len(all) {
-			t.Fatalf("submitted %d: %v", n, errno)
+		mapping := testkit.Must(unix.Mmap(w.fd, 0, 2*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
+		if !w.WasMapped(before) {
+			t.Error("a mapping that has not been used was missed")
 		}
-	}
-	if submit(3, readCommand); w.Err() != nil {
-		t.Fatalf("reads gave %v", w.Err())
-	}
-	counts := []int{0, maxSubmissions - 1}
-	if *wholeMachine {
-		counts = append(counts, maxSubmissions)
-	}
-	for _, reads := range counts {
-		submit(reads, writeCommand)
-		if !errors.Is(w.Err(), ErrLost) || (other.Err() != nil) != (reads == maxSubmissions) {
-			t.Fatalf("a write after %d reads gave %v, and %v on another mount", reads, w.Err(), other.Err())
+		use(mapping)
+		if testkit.Check(t, unix.Munmap(mapping)); !w.WasMapped(before) || write() == before {
+			t.Errorf("%s was missed", name)
 		}
-		w.Restart()
-		testkit.Must(unix.Write(w.fd, []byte("data")))
-		w.expect(t, "after a restart", Begun, Wrote)
 	}
 }
 

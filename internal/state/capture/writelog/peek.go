@@ -1,0 +1,54 @@
+package writelog
+
+import (
+	"math"
+	"unsafe"
+
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// thisTask stands for the address of the calling thread's task_struct.
+	thisTask = 1
+	// unreadable is what a peek gives if it fails.
+	unreadable = math.MaxUint32
+)
+
+// peekProgram is attached to nothing. It is run with the address of a structure and an offset.
+func peekProgram() code {
+	return code{
+		asm.LoadMem(asm.R0, asm.R1, 0, asm.DWord), asm.LoadMem(asm.R6, asm.R1, 8, asm.DWord),
+		asm.JNE.Imm(asm.R0, thisTask, "read"), asm.FnGetCurrentTask.Call(),
+		asm.Mov.Reg(asm.R3, asm.R0).WithSymbol("read"), asm.Add.Reg(asm.R3, asm.R6),
+		asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, int32(scratchSlot)),
+		asm.Mov.Imm(asm.R2, 4), asm.FnProbeReadKernel.Call(), asm.JNE.Imm(asm.R0, 0, "failed"),
+		asm.LoadMem(asm.R0, asm.RFP, scratchSlot, asm.Word), asm.Return(),
+		asm.Mov.Imm(asm.R0, -1).WithSymbol("failed"), asm.Return(),
+	}
+}
+
+// peek returns four bytes of one of the kernel's structures. The library's Run would allocate, at every cut.
+func (p *Programs) peek(structure uint64, offset int32) uint32 {
+	arguments := [...]uint64{structure, uint64(offset)}
+	attr := struct { // the start of bpf_attr's test
+		program, result uint32
+		_               [32]byte
+		argumentBytes   uint64
+		arguments       unsafe.Pointer
+	}{
+		program: uint32(p.peeker.FD()), argumentBytes: uint64(unsafe.Sizeof(arguments)),
+		arguments: unsafe.Pointer(&arguments),
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_BPF, unix.BPF_PROG_TEST_RUN,
+		uintptr(unsafe.Pointer(&attr)), unsafe.Sizeof(attr))
+	if errno != 0 {
+		return unreadable
+	}
+	return attr.result
+}
+
+// peekAddress returns a pointer that does not change.
+func (p *Programs) peekAddress(structure uint64, offset int32) uint64 {
+	return uint64(p.peek(structure, offset)) | uint64(p.peek(structure, offset+4))<<32
+}
