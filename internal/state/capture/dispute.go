@@ -50,7 +50,8 @@ func (d *dispute) lost(view *volume.View, inode volume.Inode) (where string) {
 			return fmt.Sprintf("the %d bytes from %d", p.length, p.offset)
 		}
 	}
-	if attr, err := view.GetAttr(inode); err == nil && attr.Mtime != d.mtime {
+	// A later time can be that of a call which has yet to write, or has failed to.
+	if attr, err := view.GetAttr(inode); err == nil && attr.Mtime < d.mtime {
 		return "the mtime"
 	}
 	return ""

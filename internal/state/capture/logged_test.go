@@ -138,14 +138,16 @@ func TestWhatCannotBeLoggedGoesByPassesAndComesBack(t *testing.T) {
 
 func TestAFileStaysLoggedWhicheverCallWritesToIt(t *testing.T) {
 	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
-	p.must(create(1, "source"), call{Op: "write", Slot: 1, Text: "source, source"})
+	p.must(create(1, "source"), call{Op: "write", Slot: 1, Text: "source, source, source"})
+	p.must(call{Op: "copy_file_range", Flags: 1, Len: 6}) // The first is offered to the mount, and sends its times.
+	p.becomeLogged()
 	for _, c := range []call{
 		{Op: "writev", Text: "vector"}, {Op: "io_submit", Text: "submitted"},
 		{Op: "sendfile", Flags: 1, Len: 6}, {Op: "copy_file_range", Flags: 1, Len: 6},
 	} {
-		before := p.Stats().LoggedCalls
+		before := p.Stats()
 		p.must(c)
-		if p.commitAndCompare(); p.Stats().Fallbacks > 0 || p.Stats().LoggedCalls == before {
+		if p.commitAndCompare(); p.Stats().Fallbacks > before.Fallbacks || p.Stats().LoggedCalls == before.LoggedCalls {
 			t.Fatalf("%s was not logged: %+v", c.Op, p.Stats())
 		}
 	}
@@ -340,6 +342,17 @@ func TestAnOldWritebackIsNoDifference(t *testing.T) {
 	p.flushMu.Unlock()
 	if p.commitAndCompare(); p.Stats().LogDifferences > 0 {
 		t.Error("the log was blamed")
+	}
+}
+
+// A call can move a file's times and have them written back, and only later write to it, if at all.
+func TestTimesThatMoveWithNoWriteAreNoDifference(t *testing.T) {
+	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
+	f := testkit.Must(p.head.Lookup(volume.RootInode, "f"))
+	for logged, want := range map[int64]string{f.Mtime - 1: "", f.Mtime: "", f.Mtime + 1: "the mtime"} {
+		if got := (&dispute{mtime: logged}).lost(p.head, f.Inode); got != want {
+			t.Errorf("a time %d ns from the log's: got %q, want %q", f.Mtime-logged, got, want)
+		}
 	}
 }
 
