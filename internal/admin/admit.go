@@ -62,7 +62,7 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 		return declared, "", errorf(Conflict, "the previous release cannot read `consistency: static`; "+
 			"deploy this spec after `driftwell upgrade finish`")
 	}
-	if err := s.checkHome(declared); err != nil {
+	if err := cmp.Or(s.checkHome(declared), checkPorts(s.Peers.Gate(), declared)); err != nil {
 		return declared, "", err
 	}
 	if (declared.Private || declared.Archive != spec.Archive{}) && !s.Peers.Gate().Allows(version.Archives) {

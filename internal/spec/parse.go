@@ -88,6 +88,8 @@ func (s *Spec) read(root value) {
 		"name":        scalar(&s.Name, parseName),
 		"image":       scalar(&s.Image, parseImage),
 		"port":        scalar(&s.Port, between(1, 65535)),
+		"ports":       later,
+		"uses":        later,
 		"state":       readPaths(&s.State, &directories),
 		"consistency": scalar(&s.Consistency, parseLevel),
 		"reads":       later,
@@ -121,7 +123,7 @@ func (s *Spec) read(root value) {
 		"idempotency": s.Idempotency.read,
 
 		"require_framing": scalar(&s.RequireFraming, parseBool),
-	}), "name", "image", "port")
+	}), "name", "image")
 
 	if sidecars, ok := given["sidecars"]; ok {
 		s.readSidecars(sidecars, &directories)
@@ -134,6 +136,12 @@ func (s *Spec) read(root value) {
 	s.readShares(&s.Settings, s.State, given)
 	if forward, ok := given["forward"]; ok {
 		atMost(maxForwards, s.readForward)(forward)
+	}
+	if ports, ok := given["ports"]; ok {
+		atMost(maxPorts, s.readPorts)(ports)
+	}
+	if uses, ok := given["uses"]; ok {
+		atMost(maxUses, set(&s.Uses, s.parseUse))(uses)
 	}
 	if scratch, ok := given["scratch"]; ok {
 		atMost(maxScratch, s.readScratch)(scratch)
@@ -149,6 +157,9 @@ func (s *Spec) read(root value) {
 		writes.items(func(item value) { s.readWrite(item, parsePattern) })
 	}
 
+	if _, ok := given["port"]; !ok {
+		s.checkWithoutHTTP(root, given)
+	}
 	s.checkHome(given["home"])
 	if s.Private && len(s.Queues) > 0 {
 		given["private"].failf("no gateway takes a private service's writes, so none can be queued")

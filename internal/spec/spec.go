@@ -25,7 +25,11 @@ type Spec struct {
 	// Image is a path to an archive or layout, or a registry reference. Only the
 	// deploying machine reads it; the cluster knows the image by its digest.
 	Image string `json:"image"`
-	Port  int    `json:"port"`
+	// Port is where the app serves HTTP. It is zero only if there are Ports.
+	Port int `json:"port"`
+	// Ports are for any other protocol. Uses are the ports of other services to which this one may connect.
+	Ports []Port `json:"ports,omitempty"`
+	Uses  []Use  `json:"uses,omitempty"`
 	// State is what is replicated of the app's container. It is empty only if a sidecar has some.
 	State Paths `json:"state"`
 	// Settings are those of the app's own container.
@@ -97,7 +101,7 @@ type Spec struct {
 	// Off by default, since each of their session reads then waits for the primary. Turn it on for an app whose pages
 	// call it at a second host. See journal/browser-sessions.md.
 	LinearizableBrowsers bool `json:"linearizable_browsers,omitempty"`
-	// Private keeps every gateway from serving the service.
+	// Private keeps every gateway from serving the service, or any of its ports, to the public.
 	Private bool    `json:"private,omitempty"`
 	Archive Archive `json:"archive,omitzero"`
 	// Sites confines data and log. If it is empty, any site will do.

@@ -50,6 +50,8 @@ var (
 	OfferedBodies = Feature{since: 3}
 	// PartialCopies lets a member that is fetching a copy ask its source for a feed, and so answer reads meanwhile.
 	PartialCopies = Feature{since: 3}
+	// Ports is a spec's `ports` and `uses`, a spec without `port`, and the tunnels that carry such connections.
+	Ports = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 	// StopSignal is a spec's `stop_signal`.

@@ -1,0 +1,18 @@
+package admin
+
+import (
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+// checkPorts returns an error unless this cluster can do what a spec says of `ports` and `uses`.
+func checkPorts(gate *version.Gate, declared spec.Spec) error {
+	if len(declared.Ports)+len(declared.Uses) > 0 && !gate.Allows(version.Ports) {
+		return errorf(Conflict, "the previous release cannot read `ports` or `uses`; "+
+			"deploy this spec after `driftwell upgrade finish`")
+	}
+	if declared.HoldsSyncs() {
+		return errorf(Invalid, "this release cannot hold syncs; use `hold: output`")
+	}
+	return nil
+}
