@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/version"
 )
@@ -13,6 +15,10 @@ func checkPorts(gate *version.Gate, declared spec.Spec) error {
 	}
 	if declared.HoldsSyncs() {
 		return errorf(Invalid, "this release cannot hold syncs; use `hold: output`")
+	}
+	isPublic := func(port spec.Port) bool { return port.Expose != spec.ExposePrivate }
+	if len(declared.Uses) > 0 || slices.ContainsFunc(declared.Ports, isPublic) {
+		return errorf(Invalid, "this release reaches a port only through `driftwell proxy`; leave out `expose` and `uses`")
 	}
 	return nil
 }

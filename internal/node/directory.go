@@ -28,7 +28,7 @@ func (n *node) directory() directory {
 
 func (d directory) Lookup(host string) (gateway.Service, error) {
 	record, err := d.mirror.LookupShared(host)
-	if record.Spec.Private {
+	if record.Spec.Private || err == nil && !record.Spec.ServesHTTP() {
 		record, err = &catalog.Service{}, catalog.ErrUnknownService
 	}
 	if errors.Is(err, catalog.ErrUnknownService) {

@@ -3,6 +3,7 @@ package peer
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"runtime/debug"
@@ -46,6 +47,7 @@ type server struct {
 	log       *slog.Logger
 	starting  atomic.Bool
 	onMessage atomic.Pointer[func(from id.Node, topic string, msg []byte)]
+	onTrunk   atomic.Pointer[func(io.ReadWriteCloser)]
 
 	mu           sync.RWMutex
 	handlers     map[string]handler     // by gRPC path
@@ -59,7 +61,7 @@ func newServer(
 ) *server {
 	s := &server{listener: listener, log: log, callHandlers: map[string]callHandler{}, senders: map[id.Node]*sender{}}
 	secure := creds.ServerTLS(pki.Node)
-	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol, callsProtocol, messagesProtocol}
+	secure.NextProtos = []string{grpcProtocol, heartbeatProtocol, callsProtocol, messagesProtocol, trunkProtocol}
 	s.inbound = &inbound{
 		sender:               s.sender,
 		TransportCredentials: credentials.NewTLS(secure),
@@ -67,6 +69,7 @@ func newServer(
 			heartbeatProtocol: heartbeats,
 			callsProtocol:     s.answerCalls,
 			messagesProtocol:  s.answerMessages,
+			trunkProtocol:     s.answerTrunk,
 		},
 		conns:   map[net.Conn]id.Node{},
 		refuses: creds.Refuses,

@@ -180,9 +180,14 @@ func (h *Host) keepTendingUnread(ctx context.Context) {
 func (h *Host) Serve(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	m := h.member(req.Service)
 	if m == nil {
-		return nil, &exchange.Refused{Code: exchange.NotMember, Reason: errNotMember.Error(), Members: h.Inquiries.LastVoters(req.Service)}
+		return nil, h.notMemberOf(req.Service)
 	}
 	return m.Serve(ctx, req)
+}
+
+func (h *Host) notMemberOf(service id.Service) error {
+	voters := h.Inquiries.LastVoters(service)
+	return &exchange.Refused{Code: exchange.NotMember, Reason: errNotMember.Error(), Members: voters}
 }
 
 // VotersOfBusyLeaders has an entry for each service that is led here, and has a request in progress.

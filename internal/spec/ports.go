@@ -62,8 +62,24 @@ type Use struct {
 
 func (u Use) String() string { return u.Service + "." + u.Port }
 
-// ServesHTTP reports whether the spec has a `port`.
-func (s *Spec) ServesHTTP() bool { return s.Port != 0 }
+// ServesHTTP reports whether the service takes HTTP requests. Only one with `ports` in place of `port` does not.
+func (s *Spec) ServesHTTP() bool { return s.Port != 0 || len(s.Ports) == 0 }
+
+// AllPorts returns Ports, after the HTTP port if there is one.
+func (s *Spec) AllPorts() []Port {
+	if !s.ServesHTTP() {
+		return s.Ports
+	}
+	return append([]Port{{Name: HTTPPortName, Port: s.Port}}, s.Ports...)
+}
+
+// AppPort returns the port whose opening shows that the app's own container has started, or zero if it has none.
+func (s *Spec) AppPort() int {
+	own, _ := s.findPort(func(p Port) bool {
+		return !slices.ContainsFunc(s.Sidecars, func(c Sidecar) bool { return c.Port == p.Port })
+	})
+	return cmp.Or(s.Port, own.Port)
+}
 
 // PortNamed returns one of Ports.
 func (s *Spec) PortNamed(name string) (Port, bool) {

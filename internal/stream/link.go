@@ -36,7 +36,7 @@ var (
 // Link is a [Conn] over a transport between two nodes. It adds flow control, since the
 // transport's own is made for bulk and would hold many megabytes for a client that has stalled.
 type Link struct {
-	transport io.ReadWriteCloser
+	transport io.WriteCloser
 	sending   sync.Mutex
 	// mayBeWidened is set if the other end's window can grow.
 	mayBeWidened bool
@@ -48,50 +48,71 @@ type Link struct {
 	// credit is what may still be sent, and owed what has been read and not yet credited.
 	credit, owed int
 	finished     bool  // the other end has
+	hasFinished  bool  // this end has
 	err          error // of the transport
 }
 
 // NewLink takes over one end of a transport. The other end must have a Link too.
-func NewLink(transport io.ReadWriteCloser) *Link { return (&Link{transport: transport}).start() }
+func NewLink(transport io.ReadWriteCloser) *Link { return new(Link).start(transport) }
 
 // NewGrowingLink is [NewLink] for an end whose window grows to fill a long link, as far as holder can
 // have the memory. The other end must be from [NewSendingLink].
 func NewGrowingLink(transport io.ReadWriteCloser, memory *fair.Pool, holder fair.Holder) *Link {
-	return (&Link{transport: transport, window: window{memory: memory, holder: holder}}).start()
+	return (&Link{window: window{memory: memory, holder: holder}}).start(transport)
 }
 
 // NewSendingLink is [NewLink] for the other end of a [NewGrowingLink].
 func NewSendingLink(transport io.ReadWriteCloser) *Link {
-	return (&Link{transport: transport, mayBeWidened: true}).start()
+	return (&Link{mayBeWidened: true}).start(transport)
 }
 
-func (l *Link) start() *Link {
+// LetGrow lets the window of a [Trunk]'s link grow as a [NewGrowingLink]'s does. It must come before Close.
+func (l *Link) LetGrow(memory *fair.Pool, holder fair.Holder) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.window.memory, l.window.holder = memory, holder
+}
+
+func (l *Link) init() *Link {
 	l.credit, l.window.bytes = WindowBytes, WindowBytes
 	l.changed.L = &l.mu
-	go func() { l.fail(l.receive()) }()
 	return l
 }
 
-func (l *Link) receive() error {
+func (l *Link) start(transport io.ReadWriteCloser) *Link {
+	l.init().transport = transport
+	go func() { l.fail(l.receive(transport)) }()
+	return l
+}
+
+func (l *Link) receive(transport io.Reader) error {
 	for head := make([]byte, recordHeadBytes); ; {
-		if _, err := io.ReadFull(l.transport, head); err != nil {
-			return errLinkLost
+		kind, count, data, err := readRecord(transport, head)
+		if err != nil {
+			return err
 		}
-		count := int(binary.LittleEndian.Uint32(head[1:]))
-		if count > MaxWindowBytes || head[0] == recordData && count > WindowBytes {
-			return errLinkMalformed
-		}
-		var data []byte
-		if head[0] == recordData {
-			data = make([]byte, count)
-			if _, err := io.ReadFull(l.transport, data); err != nil {
-				return errLinkLost
-			}
-		}
-		if !l.take(head[0], count, data) {
+		if !l.take(kind, count, data) {
 			return errLinkMalformed
 		}
 	}
+}
+
+// readRecord uses head as its buffer.
+func readRecord(from io.Reader, head []byte) (kind byte, count int, data []byte, err error) {
+	if _, err := io.ReadFull(from, head); err != nil {
+		return 0, 0, nil, errLinkLost
+	}
+	kind, count = head[0], int(binary.LittleEndian.Uint32(head[1:]))
+	if count > MaxWindowBytes || kind == recordData && count > WindowBytes {
+		return 0, 0, nil, errLinkMalformed
+	}
+	if kind == recordData {
+		data = make([]byte, count)
+		if _, err := io.ReadFull(from, data); err != nil {
+			return 0, 0, nil, errLinkLost
+		}
+	}
+	return kind, count, data, nil
 }
 
 func (l *Link) take(kind byte, count int, data []byte) (valid bool) {
@@ -200,7 +221,19 @@ func (l *Link) spend(wanted int) (n int, isLast bool, err error) {
 }
 
 // CloseWrite makes the other end read [io.EOF] after what was written.
-func (l *Link) CloseWrite() error { return l.send(recordEnd, 0, nil) }
+func (l *Link) CloseWrite() error {
+	l.mu.Lock()
+	l.hasFinished = true
+	l.mu.Unlock()
+	return l.send(recordEnd, 0, nil)
+}
+
+// isComplete reports whether both ends have finished.
+func (l *Link) isComplete() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.finished && l.hasFinished
+}
 
 // Close interrupts the stream, unless it has finished.
 func (l *Link) Close() error {

@@ -37,12 +37,15 @@ type Set struct {
 	// Limit is the most that may be open.
 	Limit int64
 
-	clients fair.Crowd
-	open    atomic.Int64
+	clients              fair.Crowd
+	streams, connections atomic.Int64
 }
 
-// Len returns the number of open streams.
-func (s *Set) Len() int { return int(s.open.Load()) }
+// Len returns the number of open streams, without the connections.
+func (s *Set) Len() int { return int(s.streams.Load()) }
+
+// Connections returns the number of open connections to ports.
+func (s *Set) Connections() int { return int(s.connections.Load()) }
 
 // Hold returns a patient [Output] that is charged to the Set's share of memory, and is not one of its streams.
 func (s *Set) Hold(source io.ReadCloser) *Output {
@@ -52,8 +55,41 @@ func (s *Set) Hold(source io.ReadCloser) *Output {
 // Add takes over the app's end of a stream, and returns the end for its client. When ctx ends the app is
 // hung up on, and the client is still given all that has passed the gate. patient is as in [Options].
 func (s *Set) Add(ctx context.Context, app Conn, client string, patient bool) Conn {
+	output := NewOutput(s.Gate, app, Options{Patient: patient, Memory: s.Room.memory, Holder: s.Holder()})
+	return s.add(ctx, output.ctx, app, output, client, &s.streams)
+}
+
+// AddConnection is [Set.Add] for a connection to a port, whose app may wait for a slow client as it would anywhere.
+// Unless it is held, the app's bytes pass no gate.
+func (s *Set) AddConnection(ctx context.Context, app Conn, client string, held bool) Conn {
+	var output io.ReadCloser
+	var open context.Context
+	if held {
+		gated := s.Hold(app)
+		output, open = gated, gated.ctx
+	} else {
+		direct := &directOutput{ReadCloser: app}
+		open, direct.closed = context.WithCancel(context.Background())
+		output = direct
+	}
+	return s.add(ctx, open, app, output, client, &s.connections)
+}
+
+// directOutput stands in for an [Output] where nothing is held.
+type directOutput struct {
+	io.ReadCloser
+	closed context.CancelFunc
+}
+
+func (o *directOutput) Close() error {
+	o.closed()
+	return o.ReadCloser.Close()
+}
+
+// add gives a stream its place. open ends when output is closed.
+func (s *Set) add(ctx, open context.Context, app Conn, output io.ReadCloser, client string, count *atomic.Int64) Conn {
 	holder := s.Holder()
-	c := &gatedConn{Conn: app, output: NewOutput(s.Gate, app, Options{Patient: patient, Memory: s.Room.memory, Holder: holder}), leave: func() {}}
+	c := &gatedConn{Conn: app, output: output, memory: s.Room.memory, holder: holder, leave: func() {}}
 	s.clients.ShedOver(s.Limit - 1)
 	for !s.Room.streams.Take(holder, 1) {
 		if !s.clients.Shed() {
@@ -61,24 +97,26 @@ func (s *Set) Add(ctx context.Context, app Conn, client string, patient bool) Co
 			return c
 		}
 	}
-	s.open.Add(1)
+	count.Add(1)
 	unwatch := context.AfterFunc(ctx, func() { _ = app.Close() })
 	giveBack := sync.OnceFunc(func() {
 		unwatch()
-		s.open.Add(-1)
+		count.Add(-1)
 		s.Room.streams.Give(holder, 1)
 	})
 	place := s.clients.Join(client, func() { _ = c.output.Close(); giveBack() })
 	place.BeginStreaming()
 	c.leave = func() { place.Leave(); giveBack() }
-	context.AfterFunc(c.output.ctx, c.leave) // A client that is too slow may not close its end for long.
+	context.AfterFunc(open, c.leave) // A client that is too slow may not close its end for long.
 	return c
 }
 
 // gatedConn writes straight to the app, and reads from it through the gate.
 type gatedConn struct {
 	Conn
-	output *Output
+	output io.ReadCloser
+	memory *fair.Pool
+	holder fair.Holder
 	leave  func()
 }
 
@@ -86,8 +124,8 @@ func (c *gatedConn) Read(p []byte) (int, error) { return c.output.Read(p) }
 
 // Write closes the stream if the app does not take p, and the service has no memory left for what waits behind it.
 func (c *gatedConn) Write(p []byte) (int, error) {
-	if o := c.output.options; o.Memory.Take(o.Holder, backlogBytes) {
-		defer o.Memory.Give(o.Holder, backlogBytes)
+	if c.memory.Take(c.holder, backlogBytes) {
+		defer c.memory.Give(c.holder, backlogBytes)
 	} else {
 		defer time.AfterFunc(unchargedWriteTime, func() { _ = c.output.Close() }).Stop()
 	}

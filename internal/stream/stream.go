@@ -3,11 +3,11 @@
 //
 //   - An [Output] holds the app's bytes until a [Gate] lets them leave (I2).
 //   - A [Set] bounds one service's streams, within the [Room] of its node.
-//   - A [Link] takes a stream from one node to another.
+//   - A [Link] takes a stream from one node to another, and a [Trunk] carries many links on one connection.
 //   - [Frames] finds the places at which a WebSocket can be closed.
 //
-// Bytes keep their order, and nothing is ever sent twice or reconnected. An Output and
-// a Link each own one goroutine, which reads their source and ends when they are closed.
+// Bytes keep their order, and nothing is ever sent twice or reconnected. An Output, a Trunk and a Link outside
+// one each own one goroutine, which reads their source and ends when they are closed.
 package stream
 
 import (

@@ -25,6 +25,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/test/apps"
 )
 
@@ -298,6 +299,10 @@ func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answ
 		return nil, errKilled
 	}
 	return &exchange.Answer{Status: w.Code, Header: w.Header(), Body: exchange.NewBody(w.Body.Bytes())}, nil
+}
+
+func (p *process) Connect(context.Context, int, string) (stream.Conn, error) {
+	return nil, errors.ErrUnsupported
 }
 
 func (p *process) OpenWrite(req *exchange.Request, connected func() error) (*exchange.Answer, error) {

@@ -52,6 +52,7 @@ type MemberStats struct {
 	BytesShipped uint64             `json:"bytes_shipped"`
 	Cuts         uint64             `json:"cuts"`
 	Streams      int                `json:"streams,omitempty"`
+	Connections  int                `json:"connections,omitempty"`
 	UnquietCuts  uint64             `json:"unquiet_cuts"`
 	Queued       int                `json:"queued_requests"`
 	LedgerBytes  int64              `json:"ledger_bytes"`

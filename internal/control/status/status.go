@@ -57,6 +57,8 @@ type Service struct {
 	Members []MemberStatus `json:"members"`
 	// Sidecars names the containers that run beside the app. Problem says so if one of them has failed.
 	Sidecars []string `json:"sidecars,omitempty"`
+	// Connections counts those that are open to the spec's `ports`.
+	Connections int `json:"connections,omitempty"`
 	// Readers is the kind that the spec asks for.
 	Readers spec.Readers `json:"readers,omitempty"`
 	// SetAsideAt lists the nodes that keep a copy or a log with writes that the service may lack. Warnings has the details.
@@ -144,7 +146,8 @@ func (c *Reports) Status() Service {
 	status := Service{
 		Name: c.Record.ID.Name, Incarnation: c.Record.ID.Incarnation, Members: []MemberStatus{}, Plan: best.Plan, Release: c.Record.Release,
 		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
-		Warnings: best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles, Readers: c.Record.Spec.ReaderKind(),
+		Connections: best.Connections,
+		Warnings:    best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles, Readers: c.Record.Spec.ReaderKind(),
 		Archive: best.Archive,
 	}
 	for _, sidecar := range c.Record.Spec.Sidecars {

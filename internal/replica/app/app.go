@@ -14,6 +14,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -80,6 +81,8 @@ type App struct {
 	// healthy is set from the end of WaitHealthy until Close.
 	healthy atomic.Bool
 	work    work
+	// opened has those of the spec's `ports` that have accepted a probe.
+	opened sync.Map
 }
 
 // Start runs the app with stateDir as its state. The caller must close it.
@@ -209,6 +212,9 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 			err = a.probeForwarded(ctx)
 		}
 		if err == nil {
+			err = a.probePorts(ctx)
+		}
+		if err == nil {
 			a.beginWork()
 			a.healthy.Store(true)
 			return nil
@@ -239,6 +245,9 @@ func (a *App) longestSettling() time.Duration { return a.spec.Limits.StartTimeou
 func (a *App) probe(ctx context.Context) error {
 	if err := a.Awaited(); err != nil {
 		return err
+	}
+	if !a.spec.ServesHTTP() {
+		return a.probeOnce(ctx, a.spec.AppPort())
 	}
 	if a.spec.Health == "" {
 		return probePort(ctx, a.spec.Port, a.client)

@@ -34,6 +34,9 @@ type portSearch struct {
 // never served, and only if its spec does not say how long a start takes.
 func (s *portSearch) mistake() error {
 	a := s.app
+	if !a.spec.ServesHTTP() {
+		return nil
+	}
 	if !a.untried || a.spec.Limits.StartTimeout != spec.Default().Limits.StartTimeout || time.Since(s.lookedAt) < portPoll {
 		return nil
 	}
@@ -55,7 +58,7 @@ func (s *portSearch) mistake() error {
 // otherPorts returns some ports on which the app listens, unless the spec's is among them.
 func (a *App) otherPorts() []int {
 	ports, err := a.ListeningPorts()
-	if err != nil || slices.Contains(ports, a.spec.Port) {
+	if err != nil || slices.Contains(ports, a.spec.AppPort()) {
 		return nil
 	}
 	return ports[:min(len(ports), maxOtherPorts)]

@@ -82,6 +82,8 @@ type Member struct {
 	busyness atomic.Int64
 	// serving counts the requests in progress that came while the member led.
 	serving atomic.Int64
+	// hadTraffic is set if a connection to a port has carried bytes since the last tick.
+	hadTraffic atomic.Bool
 	// changed is broadcast when the view, the primary, the plan, the spec or a member's liveness may have changed.
 	changed notify.Signal
 

@@ -108,7 +108,7 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	if stats.NoLiveReaders != nil {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("Snapshot readers stand in for the live ones, because %v.", stats.NoLiveReaders))
 	}
-	if r.Streams = p.Streams(); !stats.Healthy {
+	if r.Streams, r.Connections = p.Streams(), p.Connections(); !stats.Healthy {
 		r.FailedStarts = stats.AppFailures
 	}
 	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes

@@ -298,7 +298,7 @@ func (r *run) Fetch(ctx context.Context, from []id.Node) (mark []byte, err error
 func (m *Member) Tick(freeBytes int64) {
 	m.noteFreeDisk(freeBytes)
 	before, sleepAfter := m.view.Load(), m.Spec().Sleep
-	if p := before.primary(); p != nil && p.Streams() > 0 {
+	if p := before.primary(); m.hadTraffic.Swap(false) || p != nil && p.Streams() > 0 {
 		m.Use(1)
 	}
 	unavailable := before.awake && before.run != nil && before.unavailable()

@@ -137,7 +137,7 @@ func (r *rig) failOver() {
 	s.Health, s.Sidecars = r.health, make([]spec.Sidecar, r.sidecars)
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
 	s.Limits.SavedAnswerBytes, s.Resources.Files = largeAnswerBytes-1, r.files
-	s.Resources.DiskBytes = r.diskBytes
+	s.Resources.DiskBytes, s.Ports = r.diskBytes, []spec.Port{rigPort}
 	if r.limits != nil {
 		r.limits(&s.Limits)
 	}

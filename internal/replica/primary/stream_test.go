@@ -31,11 +31,15 @@ type subscriber struct {
 func (r *rig) subscribe(c *call) *subscriber {
 	r.t.Helper()
 	r.expect(c, "")
-	s := &subscriber{r: r, app: <-r.appEnds, messages: make(chan string, 16)}
+	return r.listenTo(c.answer.Stream, <-r.appEnds, c.answer.Close)
+}
+
+func (r *rig) listenTo(from io.Reader, app net.Conn, done func()) *subscriber {
+	s := &subscriber{r: r, app: app, messages: make(chan string, 16)}
 	go func() {
-		defer c.answer.Close()
+		defer done()
 		for text := make([]byte, 64); ; {
-			n, err := c.answer.Stream.Read(text)
+			n, err := from.Read(text)
 			if errors.Is(err, io.EOF) {
 				s.messages <- "end"
 			} else if err != nil {

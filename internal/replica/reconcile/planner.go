@@ -188,7 +188,7 @@ func (r *Reconciler) restart() placement.Restart {
 		restart.Hidden = max(restart.Hidden, said.appTimes.HeadStart)
 	}
 	if p := r.cfg.Leader.Primary(); p != nil {
-		restart.Streams, restart.Queued = p.Streams(), p.Stats().Queued
+		restart.Streams, restart.Queued = p.Streams()+p.Connections(), p.Stats().Queued
 	}
 	return restart
 }

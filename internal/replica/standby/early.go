@@ -68,7 +68,8 @@ func (e *earlyRun) run(ctx context.Context, declared spec.Spec) error {
 	for waiting := false; !waiting && notify.Sleep(ctx, earlyPoll) && e.app.Err() == nil; {
 		ports, _ := e.app.ListeningPorts() // without them it waits for the timeout
 		held := e.visit.Reached() || e.app.AwaitsOutbound()
-		waiting = held || slices.Contains(ports, declared.Port) || time.Since(began) >= declared.Limits.StartTimeout
+		listens := slices.Contains(ports, declared.AppPort())
+		waiting = held || listens || time.Since(began) >= declared.Limits.StartTimeout
 		e.headStart.Store(int64(time.Since(began)))
 	}
 	return e.app.Err()

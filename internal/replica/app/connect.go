@@ -1,0 +1,62 @@
+package app
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/stream"
+	"github.com/driftwell/driftwell/internal/tunnel"
+)
+
+// Connect opens a client's connection to a port in any of the containers.
+// Its bytes come straight from the app, and are the caller's to hold (I2).
+func (a *App) Connect(ctx context.Context, port int, client string) (stream.Conn, error) {
+	dialled, err := a.Dial(ctx, port)
+	if err != nil {
+		return nil, err
+	}
+	tcp := socket.New(dialled.(*net.TCPConn))
+	socket.LimitBuffers(tcp, stream.SocketBytes)
+	tcp.Charge(client, tcp.Reset)
+	return &portConn{Conn: tunnel.Socket(tcp), unread: &a.client.unread, client: client}, nil
+}
+
+// portConn keeps one client from filling the sockets that its app's tenant may have.
+type portConn struct {
+	stream.Conn
+	unread *unread
+	client string
+	sent   deposit
+}
+
+func (c *portConn) Write(p []byte) (int, error) {
+	if !c.unread.add(c.client, &c.sent, int64(len(p))) {
+		return 0, errors.Join(ErrUnread, c.Close())
+	}
+	return c.Conn.Write(p)
+}
+
+// probePorts returns an error until all of the spec's `ports` are open.
+func (a *App) probePorts(ctx context.Context) error {
+	for _, port := range a.spec.Ports {
+		if err := a.probeOnce(ctx, port.Port); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// probeOnce leaves a port alone once it has been open. Some servers bar an address that keeps hanging up on them.
+func (a *App) probeOnce(ctx context.Context, port int) error {
+	if _, wasOpen := a.opened.Load(port); wasOpen || port == 0 {
+		return nil
+	}
+	dial := func(ctx context.Context) (net.Conn, error) { return a.Dial(ctx, port) }
+	err := probePort(ctx, port, &client{dial: dial})
+	if err == nil {
+		a.opened.Store(port, true)
+	}
+	return err
+}

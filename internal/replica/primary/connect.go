@@ -1,0 +1,63 @@
+package primary
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/stream"
+	"github.com/driftwell/driftwell/internal/tunnel"
+)
+
+// Connect opens a connection to one of the spec's ports. Its error is a refusal, and the app has then seen no byte.
+func (p *Primary) Connect(ctx context.Context, request tunnel.Request) (stream.Conn, error) {
+	port, err := request.PortIn(&p.cfg.Spec)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.waitForApp(ctx, request.MaxWait); err != nil {
+		return nil, err
+	}
+	current := p.app.current()
+	if current == nil || p.await(ctx, p.proven.Load) != nil || p.isDrained() { // No reply could leave.
+		return nil, p.refuse(exchange.Starting, errStarting)
+	}
+	app, err := current.Connect(ctx, port.Port, request.Client)
+	if err != nil {
+		return nil, p.readFailed(current, fmt.Errorf("nothing accepts connections on port %d: %w", port.Port, err))
+	}
+	p.sockets.Add(1)
+	current.doubts.webSocket.Store(true)
+	isHeld := port.Hold == spec.HoldOutput
+	return &drainedConn{p.streams.AddConnection(current.streams, app, request.Client, isHeld), p}, nil
+}
+
+// Connections returns how many are open to the spec's ports.
+func (p *Primary) Connections() int { return p.streams.Connections() }
+
+// isDrained reports whether a drain has taken its last cut.
+func (p *Primary) isDrained() bool {
+	if p.work.drains.Load() == 0 {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pipeline.Drained()
+}
+
+// drainedConn gives the app nothing after the last cut of a drain, since its reply could no longer leave.
+// To stop any sooner could keep a lock held that a running write is waiting for.
+type drainedConn struct {
+	stream.Conn
+	p *Primary
+}
+
+func (c *drainedConn) Write(data []byte) (int, error) {
+	if p := c.p; p.isDrained() {
+		if err := p.await(context.Background(), func() bool { return !p.pipeline.Drained() }); err != nil {
+			return 0, err
+		}
+	}
+	return c.Conn.Write(data)
+}
