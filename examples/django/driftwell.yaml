@@ -10,3 +10,11 @@ readers: live
 reads:
   - GET /
   - {match: GET /static/, consistency: static}
+sidecars:
+  worker:
+    image: ../../build/django.tar
+    command: [python3, /app/manage.py, work]
+    shares: [/data]
+    after_app: true # which has made the tables by then
+schedule:
+  - {name: clear-sessions, cron: "0 3 * * *", command: [python3, /app/manage.py, clearsessions]}

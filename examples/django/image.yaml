@@ -12,6 +12,7 @@ run: |
   WHITENOISE_MAX_AGE = 31536000
   END
   python3 manage.py collectstatic --noinput >/dev/null
+  echo "INSTALLED_APPS.append('chores')" >> shop/settings.py # from rootfs/, which is added last
   python3 -m compileall -q /app
 command: [/start]
 ports: [8000/tcp]

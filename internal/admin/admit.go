@@ -62,6 +62,10 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 		return declared, "", errorf(Conflict, "the previous release cannot read `consistency: static`; "+
 			"deploy this spec after `driftwell upgrade finish`")
 	}
+	if len(declared.Schedule) > 0 && !s.Peers.Gate().Allows(version.Schedules) {
+		return declared, "", errorf(Conflict, "nodes of the previous release would ignore `schedule`; "+
+			"deploy this spec after `driftwell upgrade finish`")
+	}
 	if err := cmp.Or(s.checkHome(declared), checkPorts(s.Peers.Gate(), declared)); err != nil {
 		return declared, "", err
 	}

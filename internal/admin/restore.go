@@ -305,7 +305,11 @@ func (x *restoration) stopOld(ctx context.Context, old id.Service) error {
 			"A retry of a write that they took, and that never reached the archive, may run again.")
 		return nil
 	}
-	if err := x.moment.CarryLiveKeys(ctx, x.ledger); err != nil {
+	err := x.moment.CarryLiveKeys(ctx, x.ledger)
+	if err == nil {
+		err = x.carryJobs(ctx, old)
+	}
+	if err != nil {
 		if now, _ := x.Catalog.Service(old.Name); !now.Runs(old) {
 			return errReplaced(old.Name)
 		}

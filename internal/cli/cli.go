@@ -162,7 +162,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Services:",
 		newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newReleasesCommand(), newRollbackCommand(), newSecretsCommand(),
 		newListCommand(), newStatusCommand(), newLogsCommand(), newExecCommand(), newEventsCommand(), newQueueCommand(),
-		newProxyCommand(),
+		newProxyCommand(), newJobsCommand(),
 		newBackupCommand(), newRestoreCommand(), newForkCommand(), newArchiveCommand(),
 		newExportCommand(), newSalvageCommand(), newVerifyCommand(),
 		newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(), newRecoverCommand(), newDeleteCommand(),

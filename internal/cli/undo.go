@@ -147,7 +147,7 @@ func runRestoration(cmd *cobra.Command, client *admin.Client, name string, m adm
 // forkOptions say which of a service's ties to the world its fork keeps.
 // All are off by default, since a fork holds real data, and must neither show it nor act on it unasked. Turn them on
 // for a staging service that is meant to be used. They cost nothing. See journal/archive.md.
-type forkOptions struct{ public, outbound, secrets bool }
+type forkOptions struct{ public, outbound, secrets, schedule bool }
 
 func newForkCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -155,7 +155,7 @@ func newForkCommand() *cobra.Command {
 		Short: "Make a private copy of a service, as it is or as it was",
 		Long: "Deploy a copy of a service's image, spec and state under a new name, while it goes on serving.\n" +
 			"The copy is private, so only `exec` and `export` reach it. It has no hosts, secrets, outbound\n" +
-			"connections, queued writes or archive. A deploy gives it any of those.",
+			"connections, queued writes, schedule or archive. A deploy gives it any of those.",
 		Example: "  driftwell fork shop shop-before --at 2h\n  driftwell fork shop staging --public --secrets staging.env",
 		Args:    exactArgs("NAME", "NEW"),
 	}
@@ -165,6 +165,7 @@ func newForkCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&keeps.public, "public", false, "let the gateways serve the copy, at NEW.domain")
 	cmd.Flags().BoolVar(&keeps.outbound, "with-outbound", false, "keep the spec's outbound connections")
 	cmd.Flags().BoolVar(&keeps.secrets, "with-secrets", false, "give the copy the service's secrets")
+	cmd.Flags().BoolVar(&keeps.schedule, "with-schedule", false, "keep the spec's scheduled jobs")
 	secrets := addSecretsFlag(cmd)
 	addJSONFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) (err error) {
@@ -219,6 +220,9 @@ func (o forkOptions) cutTies(text string) (string, error) {
 	root.Style = 0 // Keys are added below, as lines.
 	if spec.DropKeys(root, "archive", "private"); !o.outbound {
 		spec.DropKeys(root, "outbound")
+	}
+	if !o.schedule {
+		spec.DropKeys(root, "schedule")
 	}
 	for pair := range slices.Chunk(root.Content, 2) {
 		for _, write := range pair[1].Content {

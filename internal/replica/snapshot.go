@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
@@ -69,7 +70,7 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadW
 			return err
 		}
 		// The view's layer is private, so this hides the release history and its secrets from the snapshot alone.
-		if err := errors.Join(release.Remove(view), ledger.RemoveMilestones(view)); err != nil {
+		if err := errors.Join(release.Remove(view), jobs.Remove(view), ledger.RemoveMilestones(view)); err != nil {
 			return err
 		}
 		if err := tarball.Export(ctx, view, volume.RootInode, w); err != nil {

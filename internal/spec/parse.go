@@ -103,6 +103,7 @@ func (s *Spec) read(root value) {
 		"command":     list(&s.Command, anyText),
 		"env":         readEnv(&s.Env),
 		"forward":     later,
+		"schedule":    later,
 		"sidecars":    later,
 		"stop_grace":  scalar(&s.StopGrace, parseStopGrace),
 		"stop_signal": scalar(&s.StopSignal, parseSignal),
@@ -142,6 +143,9 @@ func (s *Spec) read(root value) {
 	}
 	if uses, ok := given["uses"]; ok {
 		atMost(maxUses, set(&s.Uses, s.parseUse))(uses)
+	}
+	if schedule, ok := given["schedule"]; ok {
+		atMost(MaxJobs, s.readSchedule)(schedule)
 	}
 	if scratch, ok := given["scratch"]; ok {
 		atMost(maxScratch, s.readScratch)(scratch)

@@ -38,6 +38,8 @@ type Spec struct {
 	Forward []Forward `json:"forward,omitempty"`
 	// Sidecars are in the order in which they start.
 	Sidecars []Sidecar `json:"sidecars,omitempty"`
+	// Schedule has the jobs that run at set times.
+	Schedule []Job `json:"schedule,omitempty"`
 	// StopGrace is as the spec gives it: zero if it gives none, and [NoStopGrace] for `0s`. See [Spec.Grace].
 	StopGrace time.Duration `json:"stop_grace_ns,omitempty"`
 	// StopSignal, if set, names the signal that asks the app to exit, in place of its image's.

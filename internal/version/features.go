@@ -54,6 +54,8 @@ var (
 	Ports = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
+	// Schedules is a spec's `schedule`, and the record of its jobs in the volume.
+	Schedules = Feature{since: 3}
 	// StopSignal is a spec's `stop_signal`.
 	StopSignal = Feature{since: 3}
 	// WeakReadsWithoutQuorum lets the primary's container serve session and eventual reads unconfirmed. Every gateway

@@ -2,7 +2,9 @@ package apps
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/term"
 )
@@ -18,8 +21,11 @@ import (
 const Shell = "shell"
 
 // RunShell answers each line of stdin with one of its own, and returns an exit status.
+// A script, in which variables are expanded, takes the place of stdin.
 //
 //	write PATH TEXT   writes a file, with no sync
+//	append PATH TEXT  adds a line to a file
+//	linger            waits to be killed
 //	read PATH         prints a file
 //	env NAME          prints a variable
 //	warn TEXT         prints to stderr
@@ -28,8 +34,12 @@ const Shell = "shell"
 //	processes         prints how many the container has
 //	exit STATUS
 //	exit-after-writing PATH TEXT
-func RunShell() int {
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+func RunShell(script []string) int {
+	input := io.Reader(os.Stdin)
+	if len(script) > 0 {
+		input = strings.NewReader(os.ExpandEnv(strings.Join(script, "\n")))
+	}
+	for lines := bufio.NewScanner(input); lines.Scan(); {
 		verb, rest, _ := strings.Cut(lines.Text(), " ")
 		switch verb {
 		case "exit":
@@ -58,6 +68,17 @@ func obey(verb, rest string) (string, error) {
 	case "write":
 		path, text, _ := strings.Cut(rest, " ")
 		return "written", os.WriteFile(path, []byte(text), 0o644)
+	case "append":
+		path, text, _ := strings.Cut(rest, " ")
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		if err != nil {
+			return "", err
+		}
+		_, err = file.WriteString(text + "\n")
+		return "appended", errors.Join(err, file.Close())
+	case "linger":
+		time.Sleep(time.Hour)
+		return "lingered", nil
 	case "read":
 		text, err := os.ReadFile(rest)
 		return string(text), err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/placement"
@@ -235,3 +236,6 @@ func (h *Host) Recover(context.Context, string, operator.Recovery) error {
 
 // Unerased returns nothing.
 func (h *Host) Unerased() ([]id.Service, error) { return nil, nil }
+
+// Jobs implements [admin.Host].
+func (*Host) Jobs(context.Context, id.Service) (jobs.Report, error) { return jobs.Report{}, nil }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
@@ -204,7 +205,7 @@ func (m *Moment) Fill(
 	if current := history.Current(); current.Number != m.Code.Number || current.ImageDigest != m.Code.ImageDigest {
 		return nil, errors.New("another release was deployed meanwhile; give the command again") // I12
 	}
-	if err := release.Remove(s.Head); err != nil {
+	if err := errors.Join(release.Remove(s.Head), jobs.Remove(s.Head)); err != nil {
 		return nil, err
 	}
 	return history, ledger.Rebase(s.Head)

@@ -109,6 +109,13 @@ type lineWriter struct {
 	lines   int       // in that second
 }
 
+// MaskedLines returns a writer that passes a command's output on as a container's is: in lines, with secrets masked.
+// flush passes on a last line that has no end.
+func MaskedLines(to io.Writer, secrets map[string]string) (_ io.Writer, flush func()) {
+	w := newLineWriter(to, secrets)
+	return w, w.flush
+}
+
 func newLineWriter(to io.Writer, secrets map[string]string) *lineWriter {
 	w := &lineWriter{to: cmp.Or(to, io.Discard), keepBytes: maxLineBytes}
 	for _, value := range secrets {

@@ -14,6 +14,8 @@ const (
 	suspendAfterTicks = 4
 	// busynessMemoryTicks is roughly how long a use counts towards [Member.Busyness].
 	busynessMemoryTicks = 8
+	// briefSleepAfter takes the place of a longer `sleep` for a member that only a scheduled job has woken.
+	briefSleepAfter = 10 * time.Second
 )
 
 // Need says why a copy is held open.
@@ -35,6 +37,8 @@ const (
 type activity struct {
 	awake   bool
 	engaged int
+	// brief is set while only [Member.EngageBriefly] has engaged the member since it woke.
+	brief bool
 	// working is set while the member's app is in the middle of a job.
 	working bool
 	// uses counts since the last tick, and earlierUses before it, fading.
@@ -52,7 +56,15 @@ func (m *Member) Awake() bool { return m.awake }
 func (m *Member) Use(count int64) { m.awake, m.uses, m.idleTicks = true, m.uses+count, 0 }
 
 // Engage wakes the member, and keeps it awake until Disengage is called.
-func (m *Member) Engage() { m.engaged++; m.Use(1) }
+func (m *Member) Engage() { m.engaged++; m.brief = false; m.Use(1) }
+
+// EngageBriefly is Engage, but a member that it wakes goes back to sleep soon, unless something else engages it.
+// Otherwise all the services whose jobs name one minute would be awake together.
+func (m *Member) EngageBriefly() {
+	brief := m.brief || !m.awake
+	m.Engage()
+	m.brief = brief
+}
 
 // Disengage undoes one Engage.
 func (m *Member) Disengage() { m.engaged-- }
@@ -76,7 +88,12 @@ func (m *Member) Alert() {
 }
 
 // SleepIsDue reports whether the service has gone unused for sleepAfter, as far as the last Tick knew.
-func (m *Member) SleepIsDue(now, sleepAfter time.Duration) bool { return now-m.usedAt >= sleepAfter }
+func (m *Member) SleepIsDue(now, sleepAfter time.Duration) bool {
+	if m.brief {
+		sleepAfter = min(sleepAfter, briefSleepAfter)
+	}
+	return now-m.usedAt >= sleepAfter
+}
 
 // SetWorking says whether the member's app is in the middle of a job. That puts off sleep, but wakes nobody.
 func (m *Member) SetWorking(working bool) { m.working = working }
@@ -94,6 +111,7 @@ func (m *Member) Tick(now, sleepAfter time.Duration, unavailable bool) {
 		}
 		m.earlierUses, m.uses = m.earlierUses*(busynessMemoryTicks-1)/busynessMemoryTicks+m.uses, 0
 		m.awake = sleepAfter == 0 || m.working || !m.SleepIsDue(now, sleepAfter)
+		m.brief = m.brief && m.awake
 	}
 	if !m.awake && m.copy == open {
 		m.idleTicks++

@@ -13,7 +13,15 @@ import (
 func (m *Member) Exec(ctx context.Context, caller string, transport io.ReadWriteCloser) error {
 	m.Use(1)
 	defer m.Engage()()
-	var p *primary.Primary
+	p, err := m.awaitPrimary(ctx)
+	if err != nil {
+		return err
+	}
+	return p.Exec(ctx, caller, transport, func() error { return operator.AcceptExec(transport) })
+}
+
+// awaitPrimary returns one in which a command may run. The caller must keep the member awake.
+func (m *Member) awaitPrimary(ctx context.Context) (p *primary.Primary, _ error) {
 	if err := m.WithLead(func(l *Lead) (err error) {
 		waiting, cancel := context.WithTimeout(ctx, primary.CommandWait)
 		defer cancel()
@@ -22,12 +30,10 @@ func (m *Member) Exec(ctx context.Context, caller string, transport io.ReadWrite
 		}
 		return nil
 	}); err != nil {
-		return err
+		return nil, err
 	}
 	if r := m.view.Load().run; r != nil {
-		if err := r.checkSpread(); err != nil {
-			return err
-		}
+		return p, r.checkSpread()
 	}
-	return p.Exec(ctx, caller, transport, func() error { return operator.AcceptExec(transport) })
+	return p, nil
 }

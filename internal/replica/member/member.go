@@ -38,6 +38,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/overload"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/schedule"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -56,6 +57,7 @@ type Member struct {
 	flood    fair.FloodLimit
 	demand   reconcile.Demand
 	overload overload.Watch
+	jobs     *schedule.Runner
 	// Gateways hears of those that refuse the service's requests for want of their own CPU.
 	Gateways overload.Gateways
 	// outputSeries tells this member's output from that of an earlier one on the node.
@@ -149,6 +151,7 @@ func New(node *Node, record catalog.Service) *Member {
 		Creating:      func() bool { record, _ := node.Catalog.Service(m.ID.Name); return record.State == catalog.Creating },
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.jobs = m.newJobRunner()
 	m.stepped.L = &m.mu
 	m.view.Store(new(m.next))
 	m.publishedSpec.Store(new(record.Spec))

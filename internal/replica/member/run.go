@@ -330,6 +330,7 @@ func (m *Member) Tick(freeBytes int64) {
 		v.lead.noteEarlyStart(v.awake)
 		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)
 	}
+	m.tickJobs(v)
 	m.HeedNews() // it may have come between two runs
 	if r.archiver.Tick(!v.awake); freeBytes < diskspace.ImageReserveBytes {
 		r.archiver.Relieve()

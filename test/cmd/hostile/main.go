@@ -15,8 +15,8 @@ import (
 const exitTorn = 70
 
 func main() {
-	if len(os.Args) == 2 && os.Args[1] == apps.Shell {
-		os.Exit(apps.RunShell())
+	if len(os.Args) >= 2 && os.Args[1] == apps.Shell {
+		os.Exit(apps.RunShell(os.Args[2:]))
 	}
 	err := run(os.Args[1:])
 	fmt.Fprintln(os.Stderr, "hostile:", err)

@@ -1,0 +1,45 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+)
+
+// ErrNotStarted is wrapped by the failure of a job whose app keeps failing, or whose command cannot be executed.
+var ErrNotStarted = errors.New("the command was not started")
+
+// Release returns the one that the Primary runs.
+func (p *Primary) Release() id.Release { return p.cfg.Release }
+
+// RunJob runs a command as [Primary.Exec] does, with no input. It calls claim once the app is healthy and the primary
+// confirmed, and starts the command that claim returns. The outcome does not wait for a commit.
+func (p *Primary) RunJob(ctx context.Context, claim func() (container.Command, error)) (status int, _ error) {
+	ctx, stop := notify.Either(ctx, p.ctx)
+	defer stop()
+	if _, err := p.app.waitFirstRun(ctx); err != nil { // A start may take longer than CommandWait.
+		return 0, err
+	}
+	current, err := p.confirmedApp(ctx)
+	if _, _, failure := p.app.health(); current == nil && failure != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNotStarted, failure)
+	} else if err != nil {
+		return 0, err
+	}
+	command, err := claim()
+	if err != nil {
+		return 0, err
+	}
+	p.beginWork(1)
+	defer p.endCommand()
+	process, err := current.Exec(command)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNotStarted, err)
+	}
+	process.CloseInput()
+	return watchedCommand{process, current}.Wait(ctx)
+}
