@@ -29,6 +29,27 @@ var numberPattern = regexp.MustCompile(`\.([0-9]+|0x[0-9a-f]*)$`)
 // tenant's terms confine it, and that tenant, which is empty for the operator's
 // own service. Every spec that reaches the catalog must have come through here.
 func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.Tenant, error) {
+	return s.admitGiven(ctx, request, s.Catalog.FetchOnceOpen)
+}
+
+// lookUp returns the record under a name, as [catalog.Catalog.Fetch] does.
+type lookUp func(ctx context.Context, name string) (catalog.Service, error)
+
+// presumeUnused is a [lookUp] that takes the mirror's word that a name has never been used.
+// It is for a caller that has the catalog confirm that before anything rests on it.
+func (s *Server) presumeUnused(ctx context.Context, name string) (catalog.Service, error) {
+	if s.seemsUnused(name) {
+		return catalog.Service{ID: id.Service{Name: name}, State: catalog.Deleted}, nil
+	}
+	return s.Catalog.FetchOnceOpen(ctx, name)
+}
+
+func (s *Server) seemsUnused(name string) bool {
+	_, known := s.Catalog.Service(name)
+	return !known && s.Catalog.Current()
+}
+
+func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp lookUp) (spec.Spec, id.Tenant, error) {
 	declared, err := request.parseSpec()
 	if err != nil {
 		return declared, "", err
@@ -81,7 +102,7 @@ func (s *Server) admit(ctx context.Context, request Deployment) (spec.Spec, id.T
 	if !caller.is(owner) {
 		return declared, "", errorf(Forbidden, "this token speaks only for %s", caller)
 	}
-	existing, err := s.Catalog.FetchOnceOpen(ctx, declared.Name)
+	existing, err := lookUp(ctx, declared.Name)
 	if err != nil {
 		return declared, "", err
 	}

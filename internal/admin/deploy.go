@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
@@ -20,13 +22,13 @@ import (
 var errDeploying = errorf(Conflict, "a deploy of that name is already running; wait for it, or end it with `driftwell delete`")
 
 // deploy carries out a service's first deploy, which founds it on this node. The body is a [Deployment],
-// and straight after it the packed image and then any tar to import.
+// and straight after it any packed image and then any tar to import.
 func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
 	request, payload, err := readJSON[Deployment](r)
 	if err != nil {
 		return Deployed{}, err
 	}
-	declared, owner, err := s.admit(r.Context(), request)
+	declared, owner, err := s.admitGiven(r.Context(), request, s.presumeUnused) // Creating its record confirms that.
 	if err != nil {
 		return Deployed{}, err
 	}
@@ -39,8 +41,23 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 			}
 		}
 	}
+	defer s.holdImage(request.ImageDigest)()
+	obtainImage := func(ctx context.Context, service catalog.Service) error {
+		return s.receiveImage(ctx, service, request, payload)
+	}
+	if request.ImageBytes == 0 {
+		if err := s.checkReuse(r.Context(), request.ImageDigest); err != nil {
+			return Deployed{}, err
+		}
+		var charging errgroup.Group // while the service is being recorded
+		charging.Go(func() error { return s.reuseImage(r.Context(), owner, request.ImageDigest) })
+		obtainImage = func(context.Context, catalog.Service) error { return charging.Wait() }
+	}
 	return s.deployFirst(r, request, owner, first, progress,
 		func(ctx context.Context, service catalog.Service) (member.Founding, error) {
+			if err := obtainImage(ctx, service); err != nil {
+				return member.Founding{}, err
+			}
 			return s.receive(ctx, service, request, payload)
 		})
 }
@@ -70,20 +87,25 @@ func (s *Server) deployFirst(
 	}
 	defer s.deploying.Delete(declared.Name)
 
+	former, _ := s.Catalog.Service(declared.Name)
+	if err := s.reserveDisk(r.Context(), owner, reservedAs(declared.Name, former), declared); err != nil {
+		return Deployed{}, err
+	}
 	// If a change to the catalog were cut short, its outcome would be unknown.
 	steady := context.WithoutCancel(r.Context())
 	service, err := s.Catalog.CreateAfter(steady, owner, declared, request.ImageDigest, s.self, request.Follows)
 	if err != nil {
 		return Deployed{}, err
 	}
-	s.announce(steady, service)
-	if err := s.found(r, service, first, progress, supply); err != nil {
+	s.Catalog.Flush()
+	founded, err := s.found(r, service, first, progress, supply)
+	if err != nil {
 		if failure := s.abandon(steady, s.Catalog.Withdraw, service, err.Error()); failure != nil {
 			s.Logger.Warn("a failed deploy will be cleared up later", "service", service.ID, "error", failure)
 		}
 		return Deployed{}, err
 	}
-	if service, err = s.Catalog.Activate(steady, service.ID); err != nil {
+	if service, err = s.Catalog.ActivateWith(steady, service.ID, founded); err != nil {
 		return Deployed{}, fmt.Errorf("the deploy could not be confirmed, and is undone unless `driftwell list` shows it as ready: %w", err)
 	}
 	unaware := s.nodesOtherThan(s.announce(steady, service))
@@ -94,11 +116,11 @@ func (s *Server) deployFirst(
 	return Deployed{Summary: s.summarize(service)}, nil
 }
 
-// found starts the service. It gives up if the client goes
-// or another node abandons the deploy.
+// found starts the service while its record is being announced, and returns when both are done.
+// It gives up if the client goes or another node abandons the deploy.
 func (s *Server) found(
 	r *http.Request, service catalog.Service, first release.Request, progress func(operator.Progress), supply supply,
-) error {
+) (founded catalog.Group, err error) {
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
 	go func() {
@@ -109,28 +131,30 @@ func (s *Server) found(
 		cancel(errorf(Conflict, "the deploy was ended from elsewhere; `driftwell events %s` says why", service.ID.Name))
 	}()
 
-	if err := s.checkCount(service.Tenant, service.ID.Name); err != nil {
-		return err
-	}
-	if err := s.reserveDisk(ctx, service.Tenant, service.ID, service.Spec); err != nil {
-		return err
-	}
+	var announcing errgroup.Group
+	announcing.Go(func() error {
+		s.announce(ctx, service)
+		refusal := s.checkCount(service.Tenant, service.ID.Name)
+		if refusal != nil {
+			cancel(refusal)
+		}
+		return refusal
+	})
+	defer func() { err = cmp.Or(announcing.Wait(), err) }()
+
 	founding, err := supply(ctx, service)
 	if err != nil {
-		return err
+		return founded, err
 	}
 	founding.First = first
-	err = s.Host.Create(ctx, service, founding, progress)
-	return cmp.Or(context.Cause(ctx), err)
+	founded, err = s.Host.Create(ctx, service, founding, progress)
+	return founded, cmp.Or(context.Cause(ctx), err)
 }
 
-// receive stores the image that a deploy's payload begins with. The rest of it is the state.
+// receive takes what follows the image in a deploy's payload, which is the state.
 func (s *Server) receive(
 	ctx context.Context, service catalog.Service, request Deployment, payload io.Reader,
 ) (founding member.Founding, _ error) {
-	if err := s.receiveImage(ctx, service, request, payload); err != nil {
-		return founding, err
-	}
 	if request.Restore {
 		if err := s.Catalog.RecordSources(ctx, service.ID, request.Sources); err != nil {
 			return founding, err

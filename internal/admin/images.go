@@ -13,6 +13,39 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
+var errNeedsImage = errorf(NeedsImage, "the deploy must come with its image; deploy again")
+
+// mayReuse reports whether the caller may run an image without sending it. Knowing its digest is not
+// enough, since it may be another tenant's. A tenant's record counts an image only once it has been sent whole.
+func (s *Server) mayReuse(ctx context.Context, digest string) bool {
+	caller := callerOf(ctx)
+	record, _ := s.Catalog.Tenant(caller.Tenant)
+	return caller.Operator || record.HasImage(digest)
+}
+
+// checkReuse gives the same error for an image that the node lacks as for another tenant's.
+// The caller must hold the image.
+func (s *Server) checkReuse(ctx context.Context, digest string) error {
+	if !s.mayReuse(ctx, digest) || !s.Images.Has(digest) {
+		return errNeedsImage
+	}
+	return nil
+}
+
+// reuseImage is [Server.receiveImage] for an image that has passed [Server.checkReuse].
+func (s *Server) reuseImage(ctx context.Context, name id.Tenant, digest string) error {
+	if name == "" {
+		return nil
+	}
+	owner, ok := s.Catalog.Tenant(name)
+	if !ok {
+		return unknownTenant(name)
+	}
+	return s.Images.Reuse(digest, &image.Terms{MaxBytes: owner.ImageBytes, Charge: func(diskBytes int64) error {
+		return s.chargeImage(ctx, name, tenant.Image{Digest: digest, Bytes: diskBytes, Sent: time.Now()})
+	}})
+}
+
 // receiveImage stores the image that payload begins with, within its tenant's terms.
 func (s *Server) receiveImage(ctx context.Context, service catalog.Service, request Deployment, payload io.Reader) error {
 	var terms *image.Terms // an operator has no limit but the store's
@@ -54,19 +87,18 @@ func (s *Server) receiveImage(ctx context.Context, service catalog.Service, requ
 func (s *Server) chargeImage(ctx context.Context, owner id.Tenant, sent tenant.Image) error {
 	named := s.namedImages(owner)
 	record, _ := s.Catalog.Tenant(owner)
-	if named[sent.Digest] && slices.ContainsFunc(record.Images, func(old tenant.Image) bool { return old.Digest == sent.Digest }) {
+	if named[sent.Digest] && record.HasImage(sent.Digest) {
 		return nil
 	}
 	if err := s.chargeCatalog(ctx, record); err != nil {
 		return err
 	}
-	_, err := s.Catalog.EditTenant(context.WithoutCancel(ctx), owner, func(t *tenant.Tenant) error {
+	return s.Catalog.ChargeTenant(context.WithoutCancel(ctx), owner, func(t *tenant.Tenant) error {
 		if err := t.AddImage(sent, named); err != nil {
 			return errorf(Forbidden, "%v", err)
 		}
 		return nil
 	})
-	return err
 }
 
 // namedImages returns the digests that a tenant's services keep.

@@ -17,16 +17,21 @@ func (s *Server) confine(ctx context.Context, owner tenant.Tenant, existing cata
 	if err != nil {
 		return declared, errorf(Forbidden, "%v", err)
 	}
-	service := id.Service{Name: declared.Name, Incarnation: existing.ID.Incarnation}
-	if existing.State == catalog.Deleted {
-		service.Incarnation++
-	}
-	err = s.reserveDisk(ctx, owner.Name, service, confined)
+	err = s.reserveDisk(ctx, owner.Name, reservedAs(declared.Name, existing), confined)
 	if isCode(err, Forbidden) && declared.Resources.DiskBytes == 0 {
 		declared.Resources.DiskBytes = tenant.SmallDiskBytes
 		return s.confine(ctx, owner, existing, declared)
 	}
 	return confined, err
+}
+
+// reservedAs returns the ID under which a deploy reserves its disk. A new service has no incarnation yet.
+func reservedAs(name string, existing catalog.Service) id.Service {
+	service := id.Service{Name: name, Incarnation: existing.ID.Incarnation}
+	if existing.State == catalog.Deleted || service.Incarnation == 0 {
+		service.Incarnation++
+	}
+	return service
 }
 
 // reserveDisk counts a large service in its tenant's record, so that deploys at different nodes cannot take the same room.
@@ -43,11 +48,10 @@ func (s *Server) reserveDisk(ctx context.Context, owner id.Tenant, service id.Se
 			}
 		}
 	}
-	_, err := s.Catalog.EditTenant(context.WithoutCancel(ctx), owner, func(t *tenant.Tenant) error {
+	return s.Catalog.ChargeTenant(context.WithoutCancel(ctx), owner, func(t *tenant.Tenant) error {
 		if err := t.ReserveLarge(service, holdings, time.Now()); err != nil {
 			return errorf(Forbidden, "%v", err)
 		}
 		return nil
 	})
-	return err
 }

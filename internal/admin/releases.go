@@ -73,7 +73,7 @@ func (s *Server) releases(ctx context.Context, name string) ([]Release, error) {
 }
 
 // redeploy gives a ready service a new image or spec. The body is a [Deployment],
-// and straight after it the packed image, unless the service runs that already.
+// and straight after it the packed image, unless that is left out.
 func (s *Server) redeploy(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
 	service, err := s.ready(r)
 	if err != nil {
@@ -91,7 +91,9 @@ func (s *Server) redeploy(r *http.Request, progress func(operator.Progress)) (De
 	if request.ImageBytes > 0 {
 		err = s.receiveImage(r.Context(), service, request, payload)
 	} else if !slices.Contains(service.Brief().Images, request.ImageDigest) {
-		err = errorf(Conflict, "%s has changed meanwhile; deploy again", service.ID.Name)
+		if err = s.checkReuse(r.Context(), request.ImageDigest); err == nil {
+			err = s.reuseImage(r.Context(), service.Tenant, request.ImageDigest)
+		}
 	}
 	if err != nil {
 		return Deployed{}, err

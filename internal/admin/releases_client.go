@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"io"
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -29,7 +28,7 @@ func (c *Client) RollBack(ctx context.Context, name string, request Rollback, pr
 			}
 		}
 	}
-	deployed, err := c.roll(ctx, name, "/rollbacks", request, noImage, progress)
+	deployed, err := c.roll(ctx, name, "/rollbacks", request, progress)
 	if request.To == 0 && isCode(err, Unavailable) && !strings.Contains(err.Error(), "--to") { // The last node did not get as far as the target.
 		err = fmt.Errorf("%w. The rollback from release %d may have been recorded, so see `driftwell releases %s` before you repeat it, "+
 			"since without --to it could undo itself", err, request.From, name)
@@ -45,16 +44,25 @@ func (c *Client) ChangeSecrets(ctx context.Context, name string, request Secrets
 		}
 	}
 	request.ID = rand.Text()
-	return c.roll(ctx, name, "/secrets", request, noImage, progress)
+	return c.roll(ctx, name, "/secrets", request, progress)
 }
 
-func noImage() io.Reader { return strings.NewReader("") }
+// roll asks for a release that needs no image.
+func (c *Client) roll(
+	ctx context.Context, name, route string, request any, progress func(operator.Progress),
+) (Deployed, error) {
+	return c.rollWith(ctx, name, route, func(address, path string) (Deployed, error) {
+		return follow[Deployed](ctx, c, address, path, request, progress)
+	})
+}
 
-// roll asks for a release. The request has an ID, so it goes on at another node
+// rollWith has send ask for a release. The request has an ID, so it goes on at another node
 // if one is lost, or is cut off from the primary.
-func (c *Client) roll(ctx context.Context, name, route string, request any, image func() io.Reader, progress func(operator.Progress)) (Deployed, error) {
+func (c *Client) rollWith(
+	ctx context.Context, name, route string, send func(address, path string) (Deployed, error),
+) (Deployed, error) {
 	give := ticketed(ctx, c, servicePath(name), func(address string, ticket *operator.Ticket) (Deployed, error) {
-		return follow[Deployed](ctx, c, address, showing(servicePath(name)+route, ticket), request, progress, image())
+		return send(address, showing(servicePath(name)+route, ticket))
 	})
 	return atEachNode(ctx, c, func(err error) bool { return isCode(err, Unavailable) }, give)
 }

@@ -42,6 +42,9 @@ func (s *Server) Run(ctx context.Context) {
 			continue
 		}
 		changed, swept = s.Catalog.Changed(), time.Now()
+		if len(s.imagesHeld()) > 0 { // The end of a hold changes nothing in the catalog.
+			swept = time.Time{}
+		}
 		heard = s.sweepDeploys(ctx, heard)
 		if err := s.pruneImages(); err != nil {
 			s.Logger.Warn("unused images cannot be removed", "error", err)
@@ -81,11 +84,14 @@ func (s *Server) pruneImages() error {
 	return s.Images.Prune(func(digest string) bool { return used[digest] || s.usedImages()[digest] })
 }
 
-func (s *Server) usedImages() map[string]bool {
+func (s *Server) imagesHeld() []string {
 	s.mu.Lock()
-	digests := slices.Clone(s.heldImages)
-	s.mu.Unlock()
-	digests = append(digests, s.Host.ImagesInUse()...)
+	defer s.mu.Unlock()
+	return slices.Clone(s.heldImages)
+}
+
+func (s *Server) usedImages() map[string]bool {
+	digests := append(s.imagesHeld(), s.Host.ImagesInUse()...)
 	for service := range s.Catalog.All() {
 		digests = append(digests, service.Images...)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/reconcile"
 )
 
 // stallTimeout is how long a first deploy goes on without any progress towards full redundancy. Unless it is a copy that has
@@ -21,24 +22,30 @@ import (
 const stallTimeout, stallGrace = time.Minute, 30 * time.Second
 
 // Create founds a service's group on this node. It returns when the app is healthy and the group has full
-// redundancy. After an error the caller deletes the record, which erases the rest.
-func (h *Host) Create(ctx context.Context, record catalog.Service, founding member.Founding, progress func(operator.Progress)) error {
+// redundancy, and the caller then records that group. After an error the caller deletes the record, which erases the rest.
+func (h *Host) Create(
+	ctx context.Context, record catalog.Service, founding member.Founding, progress func(operator.Progress),
+) (founded catalog.Group, _ error) {
 	m, err := h.found(record.ID.Name, func() (*member.Member, error) {
 		m := member.New(h.Node, record)
 		return m, m.CreateVolume(ctx, founding)
 	})
 	if err != nil {
-		return err
+		return founded, err
 	}
 	defer m.Engage()()
 	progress(operator.Progress{Phase: "starting the app", Node: h.Self})
 	if err := m.AwaitHealthy(ctx); err != nil {
-		return err
+		return founded, err
 	}
 	if err := h.awaitRedundant(ctx, m, false, progress); err != nil {
-		return err
+		return founded, err
 	}
-	return h.Files(record.ID).MayServe()
+	if report := m.Report(); report.Role == status.RolePrimary {
+		founded.Primary = h.Self
+		founded.Members, founded.Voting = reconcile.Hints(report.Group)
+	}
+	return founded, h.Files(record.ID).MayServe()
 }
 
 // found starts a new group on the volume that prepare leaves on disk.
@@ -81,13 +88,17 @@ func (h *Host) reserve(name string) (release func(), err error) {
 func (h *Host) awaitRedundant(
 	ctx context.Context, m *member.Member, orSitesDown bool, progress func(operator.Progress),
 ) error {
+	var pause notify.Backoff
 	for stall := operator.NewStall(stallTimeout); ; {
+		m.AwaitVoters(ctx, operator.ProgressPoll)
 		reports, err := status.Collect(ctx, h.Peers, h.Catalog, h.Self, m.ID.Name)
 		if err != nil {
 			return err
 		}
 		service, serving := reports.Status(), reports.Reports[reports.Best].Serving
-		if service.Redundant && serving && len(reports.Record.Members) >= m.Spec().Voters() {
+		deployRecordsIt := reports.Record.State == catalog.Creating && reports.Best == h.Self
+		recorded := deployRecordsIt || len(reports.Record.Members) >= m.Spec().Voters()
+		if service.Redundant && serving && recorded {
 			return nil
 		}
 		takesWrites := serving && reports.Reports[reports.Best].Problem == ""
@@ -108,7 +119,7 @@ func (h *Host) awaitRedundant(
 			}
 			return fmt.Errorf("the service did not reach full redundancy (are %d sites up, with disk to spare?): %s", m.Spec().Voters(), service.Problem)
 		}
-		if !notify.Sleep(ctx, operator.ProgressPoll) {
+		if !notify.Sleep(ctx, pause.Next(operator.ProgressPoll/20, operator.ProgressPoll)) {
 			return context.Cause(ctx)
 		}
 	}

@@ -48,6 +48,8 @@ var (
 	// OfferedBodies lets a gateway invite a member to send a large body or a stream without being asked again.
 	// The window of such a stream can grow.
 	OfferedBodies = Feature{since: 3}
+	// OmittedImages lets a client leave out an image that the node may have, and send it only if it is asked to.
+	OmittedImages = Feature{since: 3}
 	// PartialCopies lets a member that is fetching a copy ask its source for a feed, and so answer reads meanwhile.
 	PartialCopies = Feature{since: 3}
 	// Ports is a spec's `ports` and `uses`, a spec without `port`, and the tunnels that carry such connections.

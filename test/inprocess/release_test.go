@@ -55,8 +55,8 @@ func TestADeployDoesNotSucceedByTheHistoryOfAnotherIncarnation(t *testing.T) {
 						return true
 					})
 					record, _ := c.registry.Service(serviceName)
-					testkit.Check(t, founder.host.Create(t.Context(), record, member.Founding{First: first}, quiet))
-					c.registry.update(func(s *catalog.Service) bool { s.State = catalog.Ready; return true })
+					founded := testkit.Must(founder.host.Create(t.Context(), record, member.Founding{First: first}, quiet))
+					c.registry.update(func(s *catalog.Service) bool { s.Activate(founded); return true })
 					if numberTaken {
 						testkit.Must(founder.operator.Deploy(t.Context(), serviceName, requestFor("other", declared, "NAME"), quiet))
 					}

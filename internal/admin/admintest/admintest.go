@@ -151,6 +151,9 @@ func (i *Images) PutWithin(digest string, packed io.Reader, terms *image.Terms) 
 	return err
 }
 
+// Reuse charges as PutWithin does.
+func (i *Images) Reuse(_ string, terms *image.Terms) error { return terms.Charge(1 << 30) }
+
 // TakesSpace reports whether an image has been put, and not pruned.
 func (i *Images) TakesSpace(digest string) bool {
 	_, has := i.digests.Load(digest)

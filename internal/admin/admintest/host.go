@@ -69,20 +69,22 @@ func (h *Host) State() (state State) {
 }
 
 // Create keeps the tar.
-func (h *Host) Create(ctx context.Context, service catalog.Service, founding member.Founding, progress func(operator.Progress)) (err error) {
+func (h *Host) Create(
+	ctx context.Context, service catalog.Service, founding member.Founding, progress func(operator.Progress),
+) (founded catalog.Group, err error) {
 	var tar []byte
 	if founding.State != nil {
 		if tar, err = io.ReadAll(founding.State); err != nil {
-			return err
+			return founded, err
 		}
 	}
 	h.Edit(func(s *State) { s.Tar, s.Primary, s.Members = tar, service.Founder, service.Members })
 	h.Edit(func(s *State) { s.History = release.Found(founding.First, time.Now()) })
 	progress(operator.Progress{Phase: "starting the app", Node: service.Founder})
 	if creating := h.State().Creating; creating != nil {
-		return creating(ctx)
+		return founded, creating(ctx)
 	}
-	return nil
+	return founded, nil
 }
 
 // Deploy makes each release current at once, and publishes none.

@@ -129,6 +129,23 @@ func (s *Store) PutWithin(digest string, r io.Reader, terms *Terms) error {
 	return s.put(digest, r, limits, terms)
 }
 
+// Reuse is [Store.PutWithin] for a caller who has the right to run an image without sending it.
+// It returns [ErrNotFound] unless the store has it whole.
+func (s *Store) Reuse(digest string, terms *Terms) error {
+	img, err := s.Get(digest)
+	if err != nil || terms == nil {
+		return err
+	}
+	dir := filepath.Dir(img.Root)
+	pack, err := os.Stat(filepath.Join(dir, packName))
+	if err != nil {
+		return err
+	} else if pack.Size() > terms.MaxBytes {
+		return invalid("the image takes %d bytes, and its tenant's terms allow %d", pack.Size(), terms.MaxBytes)
+	}
+	return terms.charge(dir)
+}
+
 func (s *Store) put(digest string, r io.Reader, limits Limits, terms *Terms) error {
 	slot, err := s.slot(digest)
 	if err != nil {

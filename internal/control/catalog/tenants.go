@@ -115,3 +115,24 @@ func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*ten
 	}
 	return record, c.LearnTenant(record)
 }
+
+// ChargeTenant is [Catalog.EditTenant] for an edit that counts what a deploy uses. It takes one round trip if the mirror
+// is up to date, because it writes without reading. A failed call may therefore still take effect later.
+func (c *Catalog) ChargeTenant(ctx context.Context, name id.Tenant, edit func(*tenant.Tenant) error) error {
+	known, s := c.tenantRecord(name), c.session.Load()
+	if record := known; s != nil && known.Exists && edit(&record) == nil {
+		record = record.Succeeding(known)
+		presumed, _ := json.Marshal(known) // plain data
+		value, _ := json.Marshal(record)
+		key := recordsPrefix + tenantKind + string(name)
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		put := clientv3.OpPut(key, string(value))
+		reply, err := s.client.Txn(attempt).If(isOpen(), holds(key, presumed)).Then(put).Commit()
+		if err == nil && reply.Succeeded {
+			return c.LearnTenant(record)
+		}
+	}
+	_, err := c.EditTenant(ctx, name, edit) // To count the same thing twice does no harm.
+	return err
+}

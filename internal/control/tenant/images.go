@@ -30,6 +30,11 @@ type Image struct {
 // ImageRoom returns the most that all of the tenant's images may take on a node's disk.
 func (t Terms) ImageRoom() int64 { return cmp.Or(t.AllImagesBytes, imagesPerTerm*t.ImageBytes) }
 
+// HasImage reports whether the record lists an image, which the tenant or an operator on its behalf has deployed.
+func (t Tenant) HasImage(digest string) bool {
+	return slices.ContainsFunc(t.Images, func(image Image) bool { return image.Digest == digest })
+}
+
 // countedImages returns the images that still count, and their size. named has the digests that the tenant's services keep.
 func (t Tenant) countedImages(named map[string]bool, now time.Time) (images []Image, bytes int64) {
 	for _, image := range t.Images {

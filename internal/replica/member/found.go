@@ -156,6 +156,16 @@ func (m *Member) AwaitHealthy(ctx context.Context) error {
 	return m.AppError(errors.New("the app could not be started"))
 }
 
+// AwaitVoters returns once this member knows its group to have all its voters, or after a timeout.
+func (m *Member) AwaitVoters(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_ = m.changed.Until(ctx, func() bool { // the caller looks either way
+		r := m.view.Load().run
+		return r != nil && r.driver.Status().Voters() >= m.Spec().Voters()
+	})
+}
+
 func (m *Member) servesElsewhere(ctx context.Context) bool {
 	n := m.node
 	if leader := m.Report().Group.Leader; leader == "" || leader == n.Self {
