@@ -103,6 +103,8 @@ func (c *Client) pick(ctx context.Context, except []string) (string, error) {
 			// By this node's clock alone, the token may have expired.
 			defer time.AfterFunc(raceGrace, cancel).Stop()
 			refusal = e.err
+		case isBusy(e.err):
+			refusal = cmp.Or(refusal, e.err)
 		case e.err != nil:
 			failure = cmp.Or(failure, e.err)
 		case e.fitness.InTouch && e.fitness.Catalog:

@@ -28,6 +28,11 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	if err != nil {
 		return Deployed{}, err
 	}
+	end, err := s.intake.deploys.Await(r.Context(), string(callerOf(r.Context()).Tenant), sayWaiting(progress))
+	if err != nil {
+		return Deployed{}, err
+	}
+	defer end()
 	declared, owner, err := s.admitGiven(r.Context(), request, s.presumeUnused) // Creating its record confirms that.
 	if err != nil {
 		return Deployed{}, err
@@ -147,6 +152,11 @@ func (s *Server) found(
 		return founded, err
 	}
 	founding.First = first
+	end, err := s.intake.foundings.Await(ctx, string(callerOf(ctx).Tenant), sayWaiting(progress))
+	if err != nil {
+		return founded, err
+	}
+	defer end()
 	founded, err = s.Host.Create(ctx, service, founding, progress)
 	return founded, cmp.Or(context.Cause(ctx), err)
 }

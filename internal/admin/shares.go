@@ -59,8 +59,10 @@ func (s *Server) serveTenant(w http.ResponseWriter, r *http.Request, handler htt
 		call.bodies = 1
 	}
 	if !s.shares.begin(token, call) {
-		s.serveStranger(w, r, refuse(errorf(Unavailable,
-			"this token has too many calls running at this node; it may have %d, of which %d may change something", maxTokenCalls, maxTokenBodies)))
+		refusal := errorf(Unavailable, "this token has too many calls running at this node; "+
+			"it may have %d, of which %d may change something", maxTokenCalls, maxTokenBodies)
+		refusal.Busy = true
+		s.serveStranger(w, r, refuse(refusal))
 		return
 	}
 	defer s.shares.end(token, call)

@@ -32,4 +32,24 @@ func ReadProcessors() (u Processors) {
 	return u
 }
 
+// SpareMeter measures how many processors are idle. It is not safe for concurrent use.
+type SpareMeter struct {
+	read  time.Time
+	idle  time.Duration
+	spare int
+}
+
+// Processors returns how many were idle since an earlier call. With no recent call it cannot tell, and returns zero.
+func (m *SpareMeter) Processors() int {
+	const shortest, longest = 100 * time.Millisecond, time.Second // The kernel counts in hundredths of a second.
+	if passed := time.Since(m.read); passed >= shortest {
+		idle := ReadProcessors().Idle
+		if m.spare = max(0, int((idle-m.idle)/passed)); passed > longest {
+			m.spare = 0
+		}
+		m.read, m.idle = time.Now(), idle
+	}
+	return m.spare
+}
+
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
