@@ -51,8 +51,15 @@ func start(t *testing.T) fixture {
 	return newFixture(t)
 }
 
-func newFixture(t *testing.T) fixture {
-	cluster := admintest.New(t, "a", "b", "c", "d")
+// startSteady is for a test that needs every node which it has not killed to be heard.
+func startSteady(t *testing.T) fixture {
+	t.Parallel()
+	return fixtureOf(t, admintest.NewSteady(t, "a", "b", "c", "d"))
+}
+
+func newFixture(t *testing.T) fixture { return fixtureOf(t, admintest.New(t, "a", "b", "c", "d")) }
+
+func fixtureOf(t *testing.T, cluster *admintest.Cluster) fixture {
 	client := admin.NewClient(cluster.Config)
 	t.Cleanup(client.Close)
 	return fixture{cluster, t, client}

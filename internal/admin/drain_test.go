@@ -42,7 +42,7 @@ func TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty(t *testing.T) {
 		"control, the group has dropped it":    {has: "first"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := start(t)
+			f := startSteady(t)
 			f.mustDeploy("b")
 			record, stranger := testkit.Must(f.Nodes["b"].Catalog.Fetch(t.Context(), "shop")), []id.Service{{Name: "stranger", Incarnation: 1}}
 			f.Host.Edit(func(s *admintest.State) {

@@ -78,7 +78,7 @@ func TestANodeSaysThatItCannotReachTheCatalog(t *testing.T) {
 }
 
 func TestASealedCatalogSaysWhomItWaitsFor(t *testing.T) {
-	f, ctx := start(t), t.Context()
+	f, ctx := startSteady(t), t.Context()
 	f.mustDeploy("b")
 	testkit.Must(f.client.CreateTenant(ctx, "acme", tenant.DefaultTerms()))
 	token, _, err := f.client.CreateToken(ctx, "acme", admin.TokenRequest{})

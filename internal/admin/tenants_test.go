@@ -167,15 +167,26 @@ func (f fixture) revokeAt(node id.Node) {
 	check(f.t, f.Nodes[node].Catalog.LearnTenant(after.Succeeding(before)))
 }
 
+// listOnceOpen returns the status of a token's call at b. A node that learns of a revocation which
+// the catalog lacks seals that for a moment, and meanwhile refuses the token without calling it unknown.
+func (f fixture) listOnceOpen(token string) (status int) {
+	await(f.t, "the catalog is open", func() bool {
+		var body string
+		status, body = f.call(1, token, "GET /v1/services")
+		return status != http.StatusServiceUnavailable || !strings.Contains(body, "is sealed")
+	})
+	return status
+}
+
 func TestANodeAsksItsPeersBeforeItBelievesARestoredCatalog(t *testing.T) {
-	f := start(t)
-	if got, _ := f.call(1, f.revokeBehindTheCatalog(), "GET /v1/services"); got != http.StatusUnauthorized {
+	f := startSteady(t)
+	if got := f.listOnceOpen(f.revokeBehindTheCatalog()); got != http.StatusUnauthorized {
 		t.Errorf("a revoked token got %d", got)
 	}
 }
 
 func TestANodeAsksItsPeersAgainOnceItHasBeenWithoutTheCatalog(t *testing.T) {
-	f := start(t)
+	f := startSteady(t)
 	_, token := f.asTenant("alice", tenant.DefaultTerms())
 	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusOK {
 		t.Fatalf("a valid token got %d", got)
@@ -186,7 +197,7 @@ func TestANodeAsksItsPeersAgainOnceItHasBeenWithoutTheCatalog(t *testing.T) {
 	f.revokeAt("a")
 	f.Etcd.Start(0)
 	testkit.Await(t, "the catalog is back", asked.Connected)
-	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusUnauthorized {
+	if got := f.listOnceOpen(token.Secret); got != http.StatusUnauthorized {
 		t.Errorf("a revoked token got %d", got)
 	}
 }

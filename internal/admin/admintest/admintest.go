@@ -45,6 +45,8 @@ type Cluster struct {
 	Metrics *prometheus.Registry
 	Nodes   map[id.Node]*Node
 	Config  credentials.ClientConfig
+
+	silence func(id.Node)
 }
 
 // Node is one admin server and its parts.
@@ -63,8 +65,19 @@ type Node struct {
 
 // New returns once every node knows the others.
 func New(t testing.TB, names ...id.Node) *Cluster {
+	network := peertest.New(t, names...)
+	return newOn(t, network, network.Isolate, names)
+}
+
+// NewSteady is [New] on the network of [peertest.NewSteady]. A node that is killed closes its connections.
+func NewSteady(t testing.TB, names ...id.Node) *Cluster {
+	network := peertest.NewSteady(t, names...)
+	return newOn(t, network, func(name id.Node) { testkit.Check(t, network.Mesh(name).Close()) }, names)
+}
+
+func newOn(t testing.TB, network *peertest.Cluster, silence func(id.Node), names []id.Node) *Cluster {
 	c := &Cluster{
-		Etcd: controltest.NewCluster(t, 1), Network: peertest.New(t, names...),
+		Etcd: controltest.NewCluster(t, 1), Network: network, silence: silence,
 		Host: &Host{tickets: operator.NewTickets(id.Service{})}, Metrics: prometheus.NewRegistry(), Nodes: make(map[id.Node]*Node),
 	}
 	c.Config = c.Etcd.Authority.ClientConfig(nil)
@@ -122,7 +135,7 @@ func (c *Cluster) start(t testing.TB, name id.Node) {
 	})
 	node.Kill = func() {
 		node.LoseCatalog()
-		c.Network.Isolate(name)
+		c.silence(name)
 		stopSweeping()
 		stopServing()
 	}

@@ -23,7 +23,7 @@ type Cluster struct {
 	Authority *pki.Authority
 
 	t       testing.TB
-	version version.Cluster
+	config  peer.Config
 	meshes  map[id.Node]*peer.Mesh
 	paths   map[pair]*path
 	relays  map[pair]*relay
@@ -40,12 +40,24 @@ func New(t testing.TB, nodes ...id.Node) *Cluster {
 // NewAt is [New] for a cluster at a given version. A test raises it by each mesh's [peer.Mesh.Gate].
 func NewAt(t testing.TB, v version.Cluster, nodes ...id.Node) *Cluster {
 	t.Helper()
+	return newWith(t, peer.Config{Version: v}, nodes)
+}
+
+// NewSteady is [New] for nodes that do not take each other for down because their machine is starved.
+// They notice a mesh that is closed, but no cut.
+func NewSteady(t testing.TB, nodes ...id.Node) *Cluster {
+	t.Helper()
+	return newWith(t, peer.Config{Version: version.Newest, DownAfter: 2 * patience}, nodes)
+}
+
+func newWith(t testing.TB, config peer.Config, nodes []id.Node) *Cluster {
+	t.Helper()
 	authority, err := pki.NewAuthority()
 	if err != nil {
 		t.Fatal(err)
 	}
 	c := &Cluster{
-		Authority: authority, t: t, version: v,
+		Authority: authority, t: t, config: config,
 		meshes: map[id.Node]*peer.Mesh{}, paths: map[pair]*path{}, relays: map[pair]*relay{},
 	}
 	for _, from := range nodes {
@@ -70,11 +82,11 @@ func NewAt(t testing.TB, v version.Cluster, nodes ...id.Node) *Cluster {
 // Start gives node a new mesh, without handlers, as a restart would.
 func (c *Cluster) Start(node id.Node) *peer.Mesh {
 	c.t.Helper()
-	v := c.version
+	config := c.config
 	if former := c.meshes[node]; former != nil {
-		v = former.Gate().Version()
+		config.Version = former.Gate().Version()
 	}
-	mesh := listenAt(c.t, v, c.Authority, node)
+	mesh := listenWith(c.t, config, c.Authority, node)
 	c.meshes[node] = mesh
 	addrs := map[id.Node]string{}
 	for p, r := range c.relays {
@@ -91,16 +103,17 @@ func (c *Cluster) Start(node id.Node) *peer.Mesh {
 // Listen returns a mesh that has no peers yet.
 func Listen(t testing.TB, authority *pki.Authority, node id.Node) *peer.Mesh {
 	t.Helper()
-	return listenAt(t, version.Newest, authority, node)
+	return listenWith(t, peer.Config{Version: version.Newest}, authority, node)
 }
 
-func listenAt(t testing.TB, v version.Cluster, authority *pki.Authority, node id.Node) *peer.Mesh {
+func listenWith(t testing.TB, config peer.Config, authority *pki.Authority, node id.Node) *peer.Mesh {
 	t.Helper()
 	credentials, err := authority.Issue(pki.Node, string(node))
 	if err != nil {
 		t.Fatal(err)
 	}
-	mesh, err := peer.New(peer.Config{Credentials: credentials, Listen: "127.0.0.1:0", Version: v})
+	config.Credentials, config.Listen = credentials, "127.0.0.1:0"
+	mesh, err := peer.New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
