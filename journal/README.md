@@ -76,6 +76,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Joining, renewing and revoking](enrolment.md) | Who may say that a machine belongs? |
 | [HTTPS and DNS](https-and-dns.md) | How does every site get a certificate, and every client a site? |
 | [Following the guide](operating.md) | What happened on four machines with systemd? |
+| [Quick deploys, and bursts of them](quick-deploys.md) | Which of a first deploy's round trips does it need, and what keeps a thousand from starving the nodes? |
 | [A fleet](fleet.md) | What must an idle service, and an idle peer, stop doing? |
 | [Containers and images](containers.md) | How does an image become a process? |
 | [Stock kernels](stock-kernels.md) | What differs on the kernels that users have, and how does a node find out? |

@@ -272,8 +272,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **Some scenarios of `make promises` can pass without meeting their mechanism,** by reading. `undo-interrupted` does not check that its fault
   came during the restore, nor `partial-copy` that the copy was still partial. `large-bodies` passes with no broken download. It, `cached`,
   `early-start` and `browser-sessions` pass if every deploy fails.
-- **Three tests of package `admin` have failed at a load average of 150 to 300,** untraced: `TestASealedCatalogSaysWhomItWaitsFor`,
-  `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty` and `TestANodeAsksItsPeersBeforeItBelievesARestoredCatalog`.
+- **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
+  `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause.
 - **`TestSoak` fails at seed 1740256700 on a busy machine,** where nodes with the race detector are too slow to be called redundant. [The cause is likely, and not proved](soak.md#the-runs-at-df8a52f8).
 - **The seeds in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs,** since [reads send other messages now](bugs/a-lease-outlasted-a-stopped-clock.md). Scripted tests cover each of those fixes.
 - No test shows that a leader has a quorum confirm [a `move` that has nothing to do](bugs/a-move-succeeded-with-the-primary-elsewhere.md).
