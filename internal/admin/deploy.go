@@ -50,7 +50,7 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	obtainImage := func(ctx context.Context, service catalog.Service) error {
 		return s.receiveImage(ctx, service, request, payload)
 	}
-	if request.ImageBytes == 0 {
+	if request.ReuseImage {
 		if err := s.checkReuse(r.Context(), request.ImageDigest); err != nil {
 			return Deployed{}, err
 		}

@@ -82,7 +82,8 @@ func TestKnowingADigestGivesNoTenantAnothersImage(t *testing.T) {
 	check(t, err)
 	for path, text := range map[string]string{"/v1/deploys": unused.Spec, "/v1/services/shop1/releases": first.Spec} {
 		try := func(digest string) string {
-			return f.postRaw(token.Secret, path, fmt.Sprintf(`{"id": "x", "spec": %q, "image_digest": %q}`, text, digest))
+			body := fmt.Sprintf(`{"id": "x", "spec": %q, "image_digest": %q, "reuse_image": true}`, text, digest)
+			return f.postRaw(token.Secret, path, body)
 		}
 		// Nor may the reply show that the node has the image.
 		if got, absent := try(digest), try(unused.ImageDigest); !strings.Contains(got, "needs-image") || got != absent {
