@@ -8,10 +8,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestTurnsRotateAmongTenants(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		turns := Turns{Places: func() int { return 1 }, Lapse: time.Hour}
 		end, _ := turns.Await(t.Context(), "a", func() { t.Error("the first has to wait") })
 		var order []string
@@ -37,7 +39,7 @@ func TestTurnsRotateAmongTenants(t *testing.T) {
 }
 
 func TestATurnComesWhenPlacesGrowOrAnotherLapses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var places, begun atomic.Int64
 		turns := Turns{Places: func() int { return int(places.Load()) }, Lapse: time.Minute}
 		for range 3 {

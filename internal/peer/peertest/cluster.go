@@ -22,11 +22,11 @@ const patience = 30 * time.Second
 type Cluster struct {
 	Authority *pki.Authority
 
-	t       testing.TB
-	config  peer.Config
-	meshes  map[id.Node]*peer.Mesh
-	paths   map[pair]*path
-	relays  map[pair]*relay
+	t      testing.TB
+	config peer.Config
+	meshes map[id.Node]*peer.Mesh
+	paths  map[pair]*path
+	relays map[pair]*relay
 }
 
 type pair struct{ from, to id.Node }
