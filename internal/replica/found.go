@@ -22,7 +22,8 @@ import (
 const stallTimeout, stallGrace = time.Minute, 30 * time.Second
 
 // Create founds a service's group on this node. It returns when the app is healthy and the group has full
-// redundancy, and the caller then records that group. After an error the caller deletes the record, which erases the rest.
+// redundancy, and the caller then records that group. After an error the caller deletes the record,
+// which erases the rest.
 func (h *Host) Create(
 	ctx context.Context, record catalog.Service, founding member.Founding, progress func(operator.Progress),
 ) (founded catalog.Group, _ error) {

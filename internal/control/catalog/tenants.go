@@ -116,8 +116,8 @@ func (c *Catalog) EditTenant(ctx context.Context, name id.Tenant, edit func(*ten
 	return record, c.LearnTenant(record)
 }
 
-// ChargeTenant is [Catalog.EditTenant] for an edit that counts what a deploy uses. It takes one round trip if the mirror
-// is up to date, because it writes without reading. A failed call may therefore still take effect later.
+// ChargeTenant is [Catalog.EditTenant] for an edit that counts what a deploy uses. It takes one round trip if
+// the mirror is up to date, because it writes without reading. So a failed call may still take effect later.
 func (c *Catalog) ChargeTenant(ctx context.Context, name id.Tenant, edit func(*tenant.Tenant) error) error {
 	known, s := c.tenantRecord(name), c.session.Load()
 	if record := known; s != nil && known.Exists && edit(&record) == nil {
