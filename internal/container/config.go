@@ -12,6 +12,7 @@ import (
 
 	"github.com/opencontainers/runc/libcontainer"
 	"github.com/opencontainers/runc/libcontainer/configs"
+	"github.com/opencontainers/runc/libcontainer/seccomp"
 	"github.com/opencontainers/runc/libcontainer/specconv"
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
@@ -91,6 +92,8 @@ type Config struct {
 	// directory, as the comparison with a bare app does. No gain was measured. journal/containers.md, "System calls", mentions the
 	// no-op, and no entry covers this switch.
 	RealSync bool
+	// HoldSyncs makes fsync and its kin wait for the holder that [Container.HoldSyncs] names.
+	HoldSyncs bool
 }
 
 // Directory is a part of [Config.StateSource] that a container sees.
@@ -107,6 +110,8 @@ func (c Config) check() error {
 	switch {
 	case c.Image == nil:
 		return errors.New("no image was given")
+	case c.HoldSyncs && !seccomp.Enabled:
+		return errors.New("this build has no filter for system calls, and so cannot hold syncs")
 	case len(c.args()) == 0:
 		return errors.New("the image has no entry point or command, and none was given")
 	}

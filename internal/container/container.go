@@ -77,6 +77,7 @@ type Container struct {
 	handshakes handshakes
 	owner      *os.File // the user namespace that owns it; nil with neither sidecars nor a tenant
 	copiers    *copiers // nil if its sendfile is the kernel's
+	syncs      syncs
 	freezer    freezer
 	uncharged  uncharged
 	crashes    crashes
@@ -139,6 +140,7 @@ func (c *Container) createAll() (err error) {
 			go each.wait()
 		}
 	}()
+	c.syncs.hasHolder = make(chan struct{})
 	if c.distrusted() { // Libcontainer's would be the host's root's, and share its limits with all others.
 		if c.owner, err = c.users.namespace(c.users.onHost(0)); err != nil {
 			return err

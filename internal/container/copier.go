@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strconv"
@@ -21,6 +22,8 @@ import (
 
 const (
 	copierEnv = "_DRIFTWELL_COPIER"
+	// relayedCalls is its value for a copier that gets its calls from the node, in the file after the listener.
+	relayedCalls = "relayed"
 	// firstExtraFile is where a copier finds its listener, and where a process that is entering a container may find a socket to the node.
 	firstExtraFile = 3
 	// leastCopierBytes leaves room for this program, however little the app may take.
@@ -54,45 +57,66 @@ func (cs *copiers) heldBytes() int64 {
 }
 
 // answerSendfile takes the listener. If its copier fails the containers end, since calls would go unanswered.
-func (c *Container) answerSendfile(listener *os.File, limits cgroups.Resources) {
+// If the node reads the listener itself, it passes the calls on through relayed, which this takes too.
+func (c *Container) answerSendfile(listener, relayed *os.File, limits cgroups.Resources) {
 	cs := c.copiers
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if cs.ctx.Err() != nil {
-		_ = listener.Close() // its process has been killed
+		_ = errors.Join(listener.Close(), relayed.Close()) // its process has been killed
 		return
 	}
 	cs.running.Go(func() {
 		// While it is open, the container cannot make a listener of its own, which could let the real call go ahead.
-		defer func() { _ = listener.Close() }()
-		if !awaitCall(cs.ctx, listener) {
+		defer func() { _ = errors.Join(listener.Close(), relayed.Close()) }()
+		if relayed == nil && !awaitFirstCall(cs.ctx, listener) {
 			return
 		}
-		if err := c.runCopier(listener, limits); err != nil && cs.ctx.Err() == nil {
+		if err := c.runCopier(listener, relayed, limits); err != nil && cs.ctx.Err() == nil {
 			c.fate.blame(fmt.Errorf("the app was stopped, because the process that answers its sendfile failed, perhaps for want of memory or processes: %w", err))
 			_ = c.killProcesses() // Close tries again and reports
 		}
 	})
 }
 
-// awaitCall returns false if none will come. It takes no thread meanwhile.
-func awaitCall(ctx context.Context, listener *os.File) bool {
+// awaitFirstCall returns false if none will come. After any other error a copier is started, which does no harm.
+func awaitFirstCall(ctx context.Context, listener *os.File) bool {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	state := []unix.PollFd{{Events: unix.POLLIN}}
-	if raw, err := listener.SyscallConn(); err == nil {
-		_ = raw.Read(func(fd uintptr) bool { // After an error a copier is started, which does no harm.
-			state[0].Fd = int32(fd)
-			ready, err := unix.Poll(state, 0)
-			return ready > 0 || err != nil
-		})
+	return !errors.Is(awaitCall(listener), io.EOF) && ctx.Err() == nil
+}
+
+// awaitCall returns [io.EOF] once no process is left that could call. It takes no thread meanwhile.
+func awaitCall(listener *os.File) error {
+	raw, err := listener.SyscallConn()
+	if err != nil {
+		return err
 	}
-	return ctx.Err() == nil && state[0].Revents&unix.POLLHUP == 0
+	state := []unix.PollFd{{Events: unix.POLLIN}}
+	readErr := raw.Read(func(fd uintptr) bool {
+		state[0].Fd = int32(fd)
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			_, err = unix.Poll(state, 0)
+		}
+		return state[0].Revents != 0 || err != nil
+	})
+	switch events := state[0].Revents; {
+	case readErr != nil || err != nil:
+		return errors.Join(readErr, err)
+	case events&unix.POLLHUP != 0:
+		return io.EOF
+	case events&unix.POLLIN == 0:
+		return unix.ENOENT // A signal kept the kernel from looking.
+	}
+	return nil
 }
 
 // runCopier returns nil once no process is left that could call.
-func (c *Container) runCopier(listener *os.File, limits cgroups.Resources) error {
+func (c *Container) runCopier(listener, relayed *os.File, limits cgroups.Resources) error {
 	copier := exec.CommandContext(c.copiers.ctx, "/proc/self/exe")
 	copier.Args, copier.Env, copier.ExtraFiles = []string{"driftwell-sendfile"}, []string{copierEnv + "=1", "GOMAXPROCS=2"}, []*os.File{listener}
+	if relayed != nil {
+		copier.Env[0], copier.ExtraFiles = copierEnv+"="+relayedCalls, append(copier.ExtraFiles, relayed)
+	}
 	if err := copier.Start(); err != nil {
 		return err
 	}

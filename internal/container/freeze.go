@@ -31,7 +31,7 @@ func (c *Container) Freeze() error {
 	if c.freezer.watchdog != nil {
 		return errors.New("freeze container: it is frozen already")
 	}
-	if err := c.cgroup.Freeze(freezeTimeout); err != nil {
+	if err := c.cgroup.FreezeUntil(freezeTimeout, c.onlySyncsRun); err != nil {
 		return fmt.Errorf("freeze container: %w", errors.Join(err, c.cgroup.Thaw()))
 	}
 	var watchdog *time.Timer

@@ -57,6 +57,9 @@ func Init() {
 	case startedAsContainer():
 		exitIf(enter())
 		libcontainer.Init()
+	case os.Getenv(copierEnv) == relayedCalls:
+		exitIf(sendfile.ServeRelayed(firstExtraFile, os.NewFile(firstExtraFile+1, "calls")))
+		os.Exit(0)
 	case os.Getenv(copierEnv) != "":
 		exitIf(sendfile.Serve(firstExtraFile))
 		os.Exit(0)

@@ -29,7 +29,7 @@ var deniedCalls = []string{
 var absentCalls = []string{"clone3", "io_uring_setup", "io_uring_enter", "io_uring_register"}
 
 // syncCalls succeed without doing anything. What the app has handed to the
-// kernel is in the next cut whether it syncs or not (I1).
+// kernel is in the next cut whether it syncs or not (I1). But see [Config.HoldSyncs].
 var syncCalls = []string{"fsync", "fdatasync", "sync", "syncfs", "sync_file_range", "sync_file_range2"}
 
 var socketCalls = []string{"socket", "socketpair"}
@@ -99,7 +99,9 @@ func syscallFilter(config Config) *specs.LinuxSeccomp {
 	if config.Tenant != "" {
 		rules = append(rules, tenantRules()...)
 	}
-	if !config.RealSync {
+	if config.HoldSyncs {
+		rules = append(rules, syncHoldingRules()...)
+	} else if !config.RealSync {
 		rules = append(rules, returning(0, syncCalls),
 			returning(0, []string{"msync"}, argumentIs(2, unix.MS_SYNC, unix.MS_SYNC)))
 	}

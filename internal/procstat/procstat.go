@@ -16,18 +16,45 @@ func Exiting(thread int) bool {
 		flagsField  = 6   // counted from the one after the thread's name
 		flagExiting = 0x4 // the kernel's PF_EXITING
 	)
-	fd, err := unix.Open(fmt.Sprintf("/proc/%d/task/%[1]d/stat", thread), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return true
-	}
-	defer func() { _ = unix.Close(fd) }()
-	var buffer [512]byte
-	n, _ := unix.Read(fd, buffer[:]) // After a failure there are no fields.
-	line := buffer[:max(n, 0)]
-	fields := bytes.Fields(line[bytes.LastIndexByte(line, ')')+1:]) // The name may have spaces and brackets.
+	fields := statFields(thread)
 	if len(fields) <= flagsField {
 		return true
 	}
 	flags, err := strconv.ParseUint(string(fields[flagsField]), 10, 64)
 	return err != nil || flags&flagExiting != 0
+}
+
+// Frozen reports whether a thread that a freezer has told to stop has done so, or is gone.
+func Frozen(thread int) bool {
+	// The freezer's signal lets a thread begin no interruptible sleep but the freezer's own.
+	if fields := statFields(thread); len(fields) == 0 || bytes.ContainsAny(fields[0], "STtZX") {
+		return true
+	}
+	// The first is where the freezer of cgroup v1 keeps it. In the others it waits for the child of a vfork.
+	place := string(read(thread, "wchan", make([]byte, 64)))
+	return place == "__refrigerator" || place == "kernel_clone" || place == "wait_for_vfork_done"
+}
+
+// BlockedIn returns the number of the system call in which a thread is waiting, if it is.
+func BlockedIn(thread int) (number uint32, blocked bool) {
+	first, _, _ := bytes.Cut(read(thread, "syscall", make([]byte, 16)), []byte(" "))
+	n, err := strconv.ParseUint(string(first), 10, 32)
+	return uint32(n), err == nil
+}
+
+// statFields returns those that follow the thread's name, which may have spaces and brackets.
+func statFields(thread int) [][]byte {
+	line := read(thread, "stat", make([]byte, 512))
+	return bytes.Fields(line[bytes.LastIndexByte(line, ')')+1:])
+}
+
+// read returns the beginning of one of a thread's files, or nothing after a failure.
+func read(thread int, file string, buffer []byte) []byte {
+	fd, err := unix.Open(fmt.Sprintf("/proc/%d/task/%[1]d/%s", thread, file), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = unix.Close(fd) }()
+	n, _ := unix.Read(fd, buffer)
+	return buffer[:max(n, 0)]
 }

@@ -302,23 +302,59 @@ func (g Group) Pids() ([]int, error) {
 	return slices.DeleteFunc(all, func(pid int) bool { return pid <= 0 }), nil
 }
 
+// Threads lists the threads in g and beneath it.
+func (g Group) Threads() (all []int, err error) {
+	top, v2 := g.freezer()
+	dirs, err := tree(top)
+	if err != nil {
+		return nil, err
+	}
+	file := "tasks"
+	if v2 {
+		file = "cgroup.threads"
+	}
+	for _, dir := range dirs {
+		list, err := os.ReadFile(filepath.Join(dir, file))
+		if err != nil && !gone(err) {
+			return nil, err
+		}
+		for field := range strings.FieldsSeq(string(list)) {
+			thread, err := strconv.Atoi(field)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, thread)
+		}
+	}
+	return all, nil
+}
+
 // Freeze stops every process. One that is waiting for a disk or a FUSE server
 // stops only when that wait is over; after timeout, Freeze returns
 // [ErrNotSettled] and leaves the request in force.
 func (g Group) Freeze(timeout time.Duration) error {
+	return g.FreezeUntil(timeout, func() bool { return false })
+}
+
+// FreezeUntil is like Freeze, but also succeeds once the caller finds the processes still enough.
+func (g Group) FreezeUntil(timeout time.Duration, stillEnough func() bool) error {
 	dir, v2 := g.freezer()
 	if v2 {
 		if err := write(dir, "cgroup.freeze", "1"); err != nil {
 			return err
 		}
-		return poll(timeout, func() (bool, error) { return allFrozen(dir) })
+		return poll(timeout, func() (bool, error) {
+			frozen, err := allFrozen(dir)
+			return frozen || stillEnough(), err
+		})
 	}
 	// On v1, a thread in exec waits for the others to die, which they cannot while
 	// frozen. Only a thaw ends that.
 	deadline := time.Now().Add(timeout)
 	for patience := firstFreezePatience; ; patience *= 2 {
 		err := poll(min(patience, time.Until(deadline)), func() (bool, error) {
-			return request(dir, "freezer.state", "FROZEN", "freezer.state", "FROZEN")
+			frozen, err := request(dir, "freezer.state", "FROZEN", "freezer.state", "FROZEN")
+			return frozen || stillEnough(), err
 		})
 		if !errors.Is(err, ErrNotSettled) || time.Now().After(deadline) {
 			return err

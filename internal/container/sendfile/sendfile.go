@@ -22,9 +22,10 @@ import (
 	"os"
 	"slices"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/container/intercept"
 )
 
 const (
@@ -41,88 +42,56 @@ const (
 	anyThread = unix.O_EXCL
 )
 
-// notice, reply and offer are the kernel's seccomp_notif, seccomp_notif_resp and seccomp_notif_addfd.
-type (
-	notice struct {
-		id     uint64
-		thread uint32
-		_      [20]byte // flags, and the call's number, architecture and address
-		args   [6]uint64
-	}
-	reply struct {
-		id    uint64
-		value int64
-		errno int32
-		_     uint32 // flags
-	}
-	offer struct {
-		id            uint64
-		flags         uint32
-		ours, callers uint32 // descriptors
-		_             uint32 // the new one's flags
-	}
-)
+// Rule makes a process wait in sendfile for [Serve].
+var Rule = intercept.Rule{Number: unix.SYS_SENDFILE}
 
-// Intercept makes the calling thread, and all that it becomes or starts, wait in sendfile for
-// whoever passes the returned descriptor to [Serve]. Another filter must deny foreign architectures.
-func Intercept() (listener int, err error) {
-	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_SENDFILE, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
-	}
-	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	// Without the second flag, a signal would make a caller repeat a call whose bytes have been sent. Libseccomp has it only from 2.6.
-	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
-	fd, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
-	if errno != 0 {
-		return -1, os.NewSyscallError("seccomp", errno)
-	}
-	return int(fd), nil
+// Serve answers the calls at a listener that has no other rule, until no process is left that could make one.
+func Serve(listener intercept.Listener) error {
+	return serve(listener, func() (intercept.Call, error) { return awaitCall(listener) })
 }
 
-// Serve answers calls until no process is left that could make one.
-func Serve(listener int) error {
+// ServeRelayed is [Serve] for a listener that another process reads. That one writes each call of sendfile to calls.
+func ServeRelayed(listener intercept.Listener, calls io.Reader) error {
+	return serve(listener, func() (next intercept.Call, err error) {
+		err = binary.Read(calls, binary.NativeEndian, &next)
+		return next, err
+	})
+}
+
+func serve(listener intercept.Listener, next func() (intercept.Call, error)) error {
 	free := make(chan []byte, buffers)
 	for range buffers {
 		free <- make([]byte, bufferBytes)
 	}
 	for {
-		state := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
-		if _, err := unix.Poll(state, -1); err != nil && !errors.Is(err, unix.EINTR) {
-			return os.NewSyscallError("poll", err)
-		} else if state[0].Revents&unix.POLLHUP != 0 {
-			return nil
-		} else if state[0].Revents&unix.POLLIN == 0 {
-			continue
-		}
-		c := &call{listener: listener, free: free}
-		switch err := ioctl(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &c.notice); {
+		switch received, err := next(); {
 		case err == nil:
-			go c.answer()
+			go (&call{Call: received, listener: listener, free: free}).answer()
+		case errors.Is(err, io.EOF):
+			return nil
 		case !errors.Is(err, unix.ENOENT): // which means that a signal has withdrawn the call
 			return fmt.Errorf("receive a call: %w", err)
 		}
 	}
 }
 
-func ioctl[T any](fd int, request uintptr, arg *T) error {
+func awaitCall(listener intercept.Listener) (intercept.Call, error) {
 	for {
-		switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(unsafe.Pointer(arg))); errno {
-		case 0:
-			return nil
-		case unix.EINTR:
-		default:
-			return errno
+		state := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
+		if _, err := unix.Poll(state, -1); err != nil && !errors.Is(err, unix.EINTR) {
+			return intercept.Call{}, os.NewSyscallError("poll", err)
+		} else if state[0].Revents&unix.POLLHUP != 0 {
+			return intercept.Call{}, io.EOF
+		} else if state[0].Revents&unix.POLLIN != 0 {
+			return listener.Receive()
 		}
 	}
 }
 
 // call is one thread's wait in sendfile.
 type call struct {
-	notice
-	listener int
+	intercept.Call
+	listener intercept.Listener
 	free     chan []byte
 
 	socket, file int // copies of the caller's descriptors
@@ -130,23 +99,22 @@ type call struct {
 
 func (c *call) answer() {
 	sent, err := c.perform()
-	answer := reply{id: c.id, value: sent}
+	var errno unix.Errno
 	if sent == 0 && err != nil {
-		errno := unix.EIO
+		errno = unix.EIO
 		errors.As(err, &errno)
-		answer.errno = -int32(errno)
 	}
-	_ = ioctl(c.listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &answer) // the caller may have been killed
+	c.listener.Answer(c.Call, sent, errno)
 }
 
 // perform has closed its descriptors when it returns, so that the caller's own close is the last.
 func (c *call) perform() (sent int64, err error) {
-	thread, err := unix.PidfdOpen(int(c.thread), anyThread)
+	thread, err := unix.PidfdOpen(int(c.Thread), anyThread)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = unix.Close(thread) }()
-	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", c.thread), os.O_RDWR, 0)
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", c.Thread), os.O_RDWR, 0)
 	if err != nil {
 		return 0, err
 	}
@@ -154,15 +122,15 @@ func (c *call) perform() (sent int64, err error) {
 	if !c.waits() { // so the thread's ID may have been another's
 		return 0, unix.ESRCH
 	}
-	if c.socket, err = unix.PidfdGetfd(thread, int(int32(c.args[0])), 0); err != nil {
+	if c.socket, err = unix.PidfdGetfd(thread, int(int32(c.Args[0])), 0); err != nil {
 		return 0, err
 	}
 	defer func() { _ = unix.Close(c.socket) }()
-	if c.file, err = unix.PidfdGetfd(thread, int(int32(c.args[1])), 0); err != nil {
+	if c.file, err = unix.PidfdGetfd(thread, int(int32(c.Args[1])), 0); err != nil {
 		return 0, err
 	}
 	defer func() { _ = unix.Close(c.file) }()
-	count := int64(c.args[3])
+	count := int64(c.Args[3])
 	if count < 0 || !isStream(c.socket) || !isOrdinary(c.file) {
 		return 0, unix.EINVAL
 	}
@@ -173,7 +141,7 @@ func (c *call) perform() (sent int64, err error) {
 		}
 	}()
 
-	address := int64(c.args[2])
+	address := int64(c.Args[2])
 	if address == 0 {
 		offset, err := unix.Seek(c.file, 0, io.SeekCurrent)
 		if err != nil {
@@ -267,21 +235,18 @@ func (c *call) awaitRoom() error {
 
 // hold returns once no signal can make the caller miss its answer. A caller begins in a wait that a signal ends, and moves to
 // one that only death ends when it is next woken. In older kernels, if the answer comes between the signal and that move,
-// the call is made again. So this wakes it, with the offer of a descriptor under a number that no process can have.
+// the call is made again. So this wakes it.
 func (c *call) hold() {
 	buffer := <-c.free // for the thread that this takes
 	defer func() { c.free <- buffer }()
-	refused := offer{id: c.id, flags: unix.SECCOMP_ADDFD_FLAG_SETFD, ours: uint32(c.socket), callers: math.MaxInt32}
-	_ = ioctl(c.listener, unix.SECCOMP_IOCTL_NOTIF_ADDFD, &refused) // the caller has refused it, or is dead
+	c.listener.Wake(c.Call, c.socket)
 }
 
-func (c *call) waits() bool {
-	return ioctl(c.listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &c.id) == nil
-}
+func (c *call) waits() bool { return c.listener.Waits(c.Call) }
 
 // interrupted reports whether the caller is dead, or is wanted by a signal or a freeze. Those wake it, and it goes on waiting in the state D.
 func (c *call) interrupted() bool {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", c.thread)) // it is empty if the caller is dead
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", c.Thread)) // it is empty if the caller is dead
 	afterName := stat[bytes.LastIndexByte(stat, ')')+1:]
 	return bytes.HasPrefix(afterName, []byte(" D")) || !c.waits()
 }

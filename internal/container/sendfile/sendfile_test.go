@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/container/intercept"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -21,7 +22,7 @@ func receive(t *testing.T, socket, file int) *call {
 		t.Skip("this needs Linux 6.9, and no node intercepts sendfile before 6.12")
 	}
 	testkit.Check(t, errors.Join(err, unix.Close(self)))
-	listeners, ended := make(chan int), make(chan struct{})
+	listeners, ended := make(chan intercept.Listener), make(chan struct{})
 	go func() {
 		defer close(ended)
 		runtime.LockOSThread() // for good, so that the filter ends with it
@@ -32,13 +33,13 @@ func receive(t *testing.T, socket, file int) *call {
 		if err := errors.Join(unix.PthreadSigmask(unix.SIG_SETMASK, &all, nil), unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)); err != nil {
 			panic(err)
 		}
-		listeners <- testkit.Must(Intercept())
+		listeners <- testkit.Must(intercept.Install([]intercept.Rule{Rule}))
 		_, _ = unix.Sendfile(socket, file, nil, 100)
 	}()
 	c := &call{listener: <-listeners, free: make(chan []byte, 1)}
 	c.free <- make([]byte, bufferBytes)
-	t.Cleanup(func() { testkit.Check(t, unix.Close(c.listener)); <-ended })
-	testkit.Check(t, ioctl(c.listener, unix.SECCOMP_IOCTL_NOTIF_RECV, &c.notice))
+	t.Cleanup(func() { testkit.Check(t, unix.Close(int(c.listener))); <-ended })
+	c.Call = testkit.Must(c.listener.Receive())
 	return c
 }
 

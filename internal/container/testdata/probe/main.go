@@ -101,6 +101,8 @@ func run(verb, arg string) {
 		host, _ := os.Hostname()
 		devices, _ := net.Interfaces()
 		fmt.Println(os.Getpid(), os.Getuid(), os.Getgid(), dir, host, len(devices))
+	case "sync-by":
+		syncBy(arg)
 	case "take-signal":
 		takeSignal(arg)
 	case "parent": // is sent some signals, and those of its entries in /proc that open are listed
