@@ -367,3 +367,8 @@ func (*process) Written(func(string) bool) (map[string]container.Stamp, error) {
 func (*process) Exec(container.Command) (*container.Process, error) {
 	return nil, errors.ErrUnsupported
 }
+
+// The fake apps never sync.
+func (*mount) OnSyncedWrite(func())             {}
+func (*mount) ExpectSyncedWrite(uint64)         {}
+func (*process) HoldSyncs(container.SyncHolder) {}

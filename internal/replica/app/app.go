@@ -52,6 +52,8 @@ type Launcher struct {
 	Output io.Writer
 	// Primary gives the app the outbound network, if its spec asks for that.
 	Primary bool
+	// HoldSyncs makes its syncs wait for the holder that [container.Container.HoldSyncs] names.
+	HoldSyncs bool
 	// Reader gives it a network that looks like the primary's, and leads nowhere.
 	Reader bool
 	// Untried says that the release has never served, so that its `port` may be wrong.

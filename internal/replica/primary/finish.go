@@ -81,6 +81,7 @@ func (s *supervisor) stop(ctx context.Context, grace time.Duration) (restart fun
 	s.healthy, s.starting, s.restarted = nil, nil, restarted
 	s.mu.Unlock()
 	if current != nil {
+		current.syncs.endHolding()
 		current.endStreams()         // or the app might wait for them to end
 		_ = current.Stop(ctx, grace) // cleanUp tries again and reports
 	}

@@ -46,6 +46,9 @@ const (
 // the encoder itself, and each of its entries is one whole cut.
 type rig struct {
 	sidecars int
+	ports    []spec.Port
+	// syncedWrite tells the primary of a write with O_DSYNC.
+	syncedWrite func()
 	// prompt makes the mount like one that has a write log.
 	prompt atomic.Bool
 
@@ -137,7 +140,7 @@ func (r *rig) failOver() {
 	s.Health, s.Sidecars = r.health, make([]spec.Sidecar, r.sidecars)
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
 	s.Limits.SavedAnswerBytes, s.Resources.Files = largeAnswerBytes-1, r.files
-	s.Resources.DiskBytes, s.Ports = r.diskBytes, []spec.Port{rigPort}
+	s.Resources.DiskBytes, s.Ports = r.diskBytes, append([]spec.Port{rigPort}, r.ports...)
 	if r.limits != nil {
 		r.limits(&s.Limits)
 	}
@@ -169,6 +172,9 @@ func (r *rig) MakeRoom()               {}
 func (r *rig) Starting() (done func()) { r.loans.Add(1); return func() { r.loans.Add(-1) } }
 func (r *rig) WriteBackEarly()         {}
 func (r *rig) Hold() (release func())  { r.holds.Add(1); return func() { r.holds.Add(-1) } }
+
+func (r *rig) OnSyncedWrite(report func()) { r.syncedWrite = report }
+func (r *rig) ExpectSyncedWrite(uint64)    {}
 
 func (r *rig) holdCommits() {
 	r.mu.Lock()
@@ -256,6 +262,7 @@ func (r *rig) Begin(*volume.Cut) func(emit func([]byte, bool) error) error {
 // Each is a link to the key of its write.
 type counter struct {
 	sidecars int
+	syncs    atomic.Pointer[syncGate]
 
 	healthLocks     atomic.Bool
 	lockedForHealth *atomic.Bool

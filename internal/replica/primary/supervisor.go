@@ -39,6 +39,7 @@ type run struct {
 	// streams ends when the app is to be hung up on by them all.
 	streams    context.Context
 	endStreams context.CancelFunc
+	syncs      *syncGate
 	// restarted is set, under the supervisor's lock, if the run is stopped in order. See [supervisor.stop].
 	restarted chan struct{}
 	// writing counts the writes that may still get an answer, and wrote is broadcast when it falls to zero.
@@ -105,6 +106,7 @@ type supervisor struct {
 	// As each run becomes healthy, endStart is called before any cut can know that, and started after.
 	endStart func(*run)
 	started  func()
+	syncs    *syncAccount
 
 	// launching is held while a container comes or goes and during a cut, so
 	// that a cut never has to freeze a container that it does not know.
@@ -174,6 +176,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	current := &run{App: started, restart: make(chan error, 1), dead: make(chan struct{})}
 	current.streams, current.endStreams = context.WithCancel(ctx)
 	defer current.endStreams()
+	current.syncs = s.syncs.watch(started)
 	defer func() {
 		s.cleanUp(current)
 		err = withEnd(err, started.Err())
@@ -196,6 +199,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	s.endStart(current)
 	s.recovered.Store(current)
 	s.started()
+	current.syncs.beginHolding()
 	s.setHealthy(current)
 	select {
 	case <-ctx.Done():

@@ -157,6 +157,7 @@ func (s *Sandbox) BareLauncher(r release.Release, kind string) app.Launcher {
 	return app.Launcher{
 		Runtime: s.Runtime, Release: r.Number, Spec: r.Spec, Tenant: s.Tenant, Spool: s.Spool,
 		Output: s.Output.From(kind), Primary: kind == Primary, Parsers: &s.parsers,
+		HoldSyncs: kind == Primary && r.Spec.HoldsSyncs(),
 	}
 }
 

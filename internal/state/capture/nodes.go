@@ -32,6 +32,8 @@ type node struct {
 	orphan  bool
 	scan    scan
 
+	syncsWrites bool // see [fileSystem.expectSyncedWrites]
+
 	dir       volume.Inode // in which it was last found,
 	name      string       // and under which name
 	displaced bool         // an advance has taken a name from it since
@@ -272,6 +274,7 @@ func (t *nodeTable) update(inode volume.Inode, change func(*node)) {
 	change(n)
 	wasWritable, was := t.tracked[inode]
 	writable := n.writers > 0
+	n.syncsWrites = n.syncsWrites && writable
 	switch is := n.isFile && !n.orphan && (writable || t.trackAll && n.handles > 0); {
 	case is && (!was || writable != wasWritable):
 		t.tracked[inode], t.changed = writable, true

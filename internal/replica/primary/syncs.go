@@ -1,0 +1,134 @@
+package primary
+
+// With `hold: sync` the tenant vouches that the app syncs whatever it shows, so a port's bytes need not wait for a cut.
+// The rule is that no byte passes while a sync has returned and what it covered has not committed (I2).
+//
+// Most syncs keep the rule by waiting for the commit. The others return early and leave a debt, which is a commit for
+// which all bytes wait. They are the syncs of an app that is starting or stopping, when no cut may come, and the
+// writes that sync by themselves, which hold a lock that a cut needs. See journal/hold-sync.md.
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
+	"github.com/driftwell/driftwell/internal/stream"
+)
+
+// commitWait is the one wait of all the syncs that were made between the beginnings of two cuts. If its cut is empty,
+// all that the app has written is saved already, so unlike a [sharedHold] it does not have the primary confirmed.
+type commitWait struct {
+	pipeline.Attempt
+	p         *Primary
+	committed chan struct{}
+}
+
+// Wait implements [stream.Hold].
+func (w *commitWait) Wait(ctx context.Context) error {
+	if notify.Closed(w.committed) {
+		return nil
+	}
+	select {
+	case <-w.committed:
+		return nil
+	case <-w.p.ctx.Done():
+		return w.p.Err()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// syncAccount is what the runs of one Primary have synced.
+type syncAccount struct {
+	p *Primary
+	// latest is guarded by the Primary's mu.
+	latest *commitWait
+	// debt covers every sync that has returned early. It is stored only under that lock, so it never goes back.
+	debt atomic.Pointer[commitWait]
+}
+
+// newSyncAccount returns nil unless the spec holds syncs.
+func newSyncAccount(p *Primary) *syncAccount {
+	if !p.cfg.Spec.HoldsSyncs() {
+		return nil
+	}
+	a := &syncAccount{p: p}
+	p.cfg.Mount.OnSyncedWrite(a.owe)
+	return a
+}
+
+// nextCommit returns the wait for a cut that has not begun. The caller is within [Primary.update].
+func (a *syncAccount) nextCommit() *commitWait {
+	if a.latest == nil || !a.p.pipeline.AwaitsNextCut(&a.latest.Attempt) {
+		w := &commitWait{p: a.p, committed: make(chan struct{})}
+		w.Tell = func(pipeline.Step) { close(w.committed) }
+		a.latest = w
+		a.p.pipeline.HoldSync(&w.Attempt)
+	}
+	return a.latest
+}
+
+// owe makes later bytes wait until all that has been written by now has committed.
+func (a *syncAccount) owe() { a.p.update(func(time.Duration) { a.debt.Store(a.nextCommit()) }) }
+
+// syncGate holds one run's syncs, and is the [stream.Gate] of its ports with `hold: sync`. It is nil without those.
+type syncGate struct {
+	*syncAccount
+	// started is set once the run is healthy, and running ends as it is asked to stop. Syncs wait only in between.
+	started atomic.Bool
+	running context.Context
+	end     context.CancelFunc
+}
+
+// watch takes charge of the syncs of a run that has just been launched.
+func (a *syncAccount) watch(launched App) *syncGate {
+	if a == nil {
+		return nil
+	}
+	g := &syncGate{syncAccount: a}
+	g.running, g.end = context.WithCancel(context.Background())
+	launched.HoldSyncs(g)
+	return g
+}
+
+// beginHolding pays with one commit for all the syncs of the start, and for what an earlier run wrote and never synced.
+func (g *syncGate) beginHolding() {
+	if g != nil {
+		g.p.update(func(time.Duration) { // No cut begins between the two.
+			g.debt.Store(g.nextCommit())
+			g.started.Store(true)
+		})
+	}
+}
+
+// endHolding lets the syncs of a run that is to stop return, since the next cut comes only after its exit.
+func (g *syncGate) endHolding() {
+	if g != nil {
+		g.end()
+	}
+}
+
+func (g *syncGate) isHolding() bool { return g.started.Load() && g.running.Err() == nil }
+
+// AwaitSync implements [container.SyncHolder].
+func (g *syncGate) AwaitSync() error {
+	if g.isHolding() {
+		var w *commitWait
+		g.p.update(func(time.Duration) { w = g.nextCommit() })
+		_ = w.Wait(g.running) // It fails only if the run is stopping, or the Primary has ended.
+	}
+	return g.p.Err()
+}
+
+// ExpectSyncedWrite implements [container.SyncHolder].
+func (g *syncGate) ExpectSyncedWrite(inode uint64) { g.p.cfg.Mount.ExpectSyncedWrite(inode) }
+
+// Hold implements [stream.Gate].
+func (g *syncGate) Hold() stream.Hold {
+	if !g.isHolding() {
+		return g.p.Hold()
+	}
+	return g.debt.Load()
+}
