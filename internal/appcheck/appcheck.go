@@ -50,6 +50,8 @@ const (
 	PureReads       Question = "reads-change-nothing"
 	SnapshotReaders Question = "snapshot-readers"
 	LiveReaders     Question = "live-readers"
+	// SyncsFirst is asked only of a spec with `hold: sync`.
+	SyncsFirst Question = "syncs-before-showing"
 )
 
 // Outcome is the answer to a question. Its value is stable.
@@ -128,6 +130,10 @@ type trial struct {
 	*stage
 	Report
 	reads, writes []Sample
+	// needSamples tells how to have a question tested.
+	needSamples string
+	// syncs is nil unless they are to be tried.
+	syncs *syncTrap
 	// round numbers the times that the writes are sent, up to lastRound.
 	round, lastRound int
 	// suspect is set for each write that has once seemed to be late.
@@ -145,11 +151,11 @@ type trial struct {
 	readsChange bool
 }
 
-// Run tries the app. An error means that the trial could not be held.
+// tryRequests tries the app with HTTP requests.
 //
 // If only some undeclared files stand between the app and a reader, it is tried again with those
 // called disposable, and so emptied before each fresh start. They are recommended if that loses nothing.
-func Run(ctx context.Context, cfg Config) (*Report, error) {
+func tryRequests(ctx context.Context, cfg Config) (*Report, error) {
 	t, err := hold(ctx, cfg)
 	if err != nil {
 		return nil, err
@@ -202,42 +208,55 @@ func (t *trial) mayBeDisposable() (names []string) {
 	return names
 }
 
-// hold holds one trial.
-func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
-	t := &trial{Report: Report{Notes: []string{}, Findings: []Finding{
+func newReport(declared spec.Spec) Report {
+	snapshots, live := declared.Readers != spec.ReadersNone, declared.Readers == spec.ReadersLive
+	return Report{Notes: []string{}, Findings: []Finding{
 		{Question: StateInside, Title: "Does it keep its data under `state`?", Required: true},
 		{Question: WritesFirst, Title: "Does it write before it answers?", Required: true},
 		{Question: Recovers, Title: "Does it survive kill -9?", Required: true},
 		{Question: PureReads, Title: "Do its reads leave its files alone?", Required: true},
-		{Question: SnapshotReaders, Title: "Is it fit for `readers: snapshot`?", Required: cfg.Spec.Readers != spec.ReadersNone},
-		{Question: LiveReaders, Title: "Is it fit for `readers: live`?", Required: cfg.Spec.Readers == spec.ReadersLive},
-	}}}
+		{Question: SnapshotReaders, Title: "Is it fit for `readers: snapshot`?", Required: snapshots},
+		{Question: LiveReaders, Title: "Is it fit for `readers: live`?", Required: live},
+	}}
+}
+
+// hold holds one trial with HTTP requests.
+func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
+	t := &trial{Report: newReport(cfg.Spec), needSamples: needSamples}
 	if t.reads, t.writes, err = classify(cfg.Spec, cfg.Samples); err != nil {
 		return nil, err
 	}
+	if err := t.hold(ctx, cfg, []func(context.Context) error{
+		t.tryWrites, t.tryReads, t.trySettings, t.tryRestart, t.tryCrashes, t.concludeSnapshots, t.concludeLive,
+	}); err != nil {
+		return nil, err
+	}
+	t.Readers = t.recommend()
+	return t, nil
+}
+
+// hold starts the app, and takes the steps.
+func (t *trial) hold(ctx context.Context, cfg Config, steps []func(context.Context) error) (err error) {
 	t.shown, t.excused = make([]bool, len(t.reads)), make([]bool, len(t.reads))
 	t.suspect, t.lastRound = make([]bool, len(t.writes)), rounds
-	if t.stage, err = newStage(ctx, cfg); err != nil {
-		return nil, err
+	if t.stage, err = newStage(ctx, cfg, t.syncs); err != nil {
+		return err
 	}
 	defer func() { err = errors.Join(err, t.close()) }()
 
-	for _, step := range []func(context.Context) error{
-		t.tryWrites, t.tryReads, t.trySettings, t.tryRestart, t.tryCrashes, t.concludeSnapshots, t.concludeLive,
-	} {
+	for _, step := range steps {
 		err := step(ctx)
 		if ctx.Err() != nil {
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 		if crash, ok := errors.AsType[*recoveryError](err); ok {
 			t.abandon(crash)
 			break
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	t.Readers = t.recommend()
-	return t, nil
+	return nil
 }
 
 // trySettings finds what else the spec could say. It asks a fresh process, since it sends more than the samples.

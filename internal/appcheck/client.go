@@ -92,6 +92,10 @@ func (c client) clone() client {
 
 // send leaves the client as it was.
 func (c client) send(a *app.App, s Sample, n int) *answer {
+	if s.isCommand() {
+		printed, err := s.run(a, n)
+		return newAnswer(s, printed, err)
+	}
 	reply, err := a.Do(c.build(s, n))
 	return newAnswer(s, reply, err)
 }

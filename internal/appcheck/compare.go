@@ -21,6 +21,8 @@ type answer struct {
 	words  []string
 	header http.Header
 	body   string
+	// ofCommand says that the status only stands for a command's success or failure.
+	ofCommand bool
 }
 
 func newAnswer(s Sample, a *exchange.Answer, err error) *answer {
@@ -35,7 +37,8 @@ func newAnswer(s Sample, a *exchange.Answer, err error) *answer {
 	case s.health:
 		return &answer{status: a.Status}
 	}
-	return &answer{status: a.Status, words: word.FindAllString(string(body), -1), header: a.Header, body: string(body)}
+	words := word.FindAllString(string(body), -1)
+	return &answer{status: a.Status, words: words, header: a.Header, body: string(body), ofCommand: s.isCommand()}
 }
 
 func (a *answer) broken() bool { return a.status == 0 || a.status >= 500 }
@@ -47,7 +50,12 @@ func (a *answer) quote(around int) string {
 	to := min(around+excerptWords, len(a.words))
 	from := min(max(around-excerptWords, 0), to)
 	text := strings.Join(strings.Fields(strings.Join(a.words[from:to], "")), " ")
-	if text == "" {
+	switch {
+	case a.ofCommand && a.broken():
+		return fmt.Sprintf("the failure `%.120s`", strings.Join(strings.Fields(a.body), " "))
+	case a.ofCommand:
+		return fmt.Sprintf("`%.120s`", text)
+	case text == "":
 		return fmt.Sprint(a.status)
 	}
 	return fmt.Sprintf("%d `%.120s`", a.status, text)

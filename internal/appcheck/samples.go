@@ -22,6 +22,10 @@ type Sample struct {
 	Body    string            `yaml:"body"`
 	// Form is the path of a page to load before a write. The hidden fields of its form are added to the body.
 	Form string `yaml:"form"`
+	// Write or Read, in place of all those, is a command that runs a client in the app's container, or in Sidecar.
+	Write   []string `yaml:"write"`
+	Read    []string `yaml:"read"`
+	Sidecar string   `yaml:"sidecar"`
 	// Once marks a write, such as a login, that is sent before all the others and not again.
 	Once bool `yaml:"once"`
 
@@ -42,7 +46,12 @@ func ParseSamples(text []byte) (samples []Sample, err error) {
 		return nil, errors.New("it lists no requests")
 	}
 	for i, s := range samples {
-		if _, err := s.parse(); err != nil {
+		if s.isCommand() {
+			err = s.checkCommand()
+		} else {
+			_, err = s.parse()
+		}
+		if err != nil {
 			return nil, fmt.Errorf("request %d: %w", i+1, err)
 		}
 	}

@@ -49,9 +49,10 @@ type stage struct {
 
 type liveEvent struct{ kind, message string }
 
-func newStage(ctx context.Context, cfg Config) (*stage, error) {
+func newStage(ctx context.Context, cfg Config, syncs *syncTrap) (*stage, error) {
 	s := &stage{cfg: cfg, client: newClient(), liveEvents: make(chan liveEvent, 8)}
-	for _, step := range []func(context.Context) error{s.openRuntime, s.openVolume, s.startPrimary} {
+	startPrimary := func(ctx context.Context) error { return s.startPrimary(ctx, syncs) }
+	for _, step := range []func(context.Context) error{s.openRuntime, s.openVolume, startPrimary} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, s.close())
 		}
@@ -92,13 +93,13 @@ func (s *stage) openVolume(ctx context.Context) (err error) {
 	return layout.Populate(ctx, s.head, contents)
 }
 
-func (s *stage) startPrimary(ctx context.Context) (err error) {
+func (s *stage) startPrimary(ctx context.Context, syncs *syncTrap) (err error) {
 	if s.mount, err = capture.New(filepath.Join(s.cfg.Dir, "primary"), s.head, capture.Options{Locks: true}); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.mount.Close)
 	s.launcher.Untried = true
-	if s.primary, err = s.start(ctx, s.mount); err != nil {
+	if s.primary, err = s.start(ctx, s.mount, syncs); err != nil {
 		return err
 	}
 	s.launcher.Untried = false
@@ -130,12 +131,17 @@ func (s *stage) close() (err error) {
 // unhealthyError is an app that was started and never became ready.
 type unhealthyError struct{ error }
 
-func (s *stage) start(ctx context.Context, mount *capture.Mount) (*app.App, error) {
+func (s *stage) start(ctx context.Context, mount *capture.Mount, syncs *syncTrap) (*app.App, error) {
 	launcher, output := s.launcher, &app.Output{}
-	launcher.Output = output.From("app")
+	launcher.Output, launcher.HoldSyncs = output.From("app"), syncs != nil
 	started, err := launcher.Start(mount.Dir())
 	if err != nil {
 		return nil, fmt.Errorf("the app could not be started: %w", err)
+	}
+	if syncs != nil {
+		syncs.Mount = mount
+		mount.OnSyncedWrite(func() { syncs.syncedWrite.Store(true) })
+		started.HoldSyncs(syncs)
 	}
 	if err = started.WaitHealthy(ctx); err == nil {
 		return started, nil
@@ -225,7 +231,7 @@ func (s *stage) restart(ctx context.Context, next *successor, when string) (err 
 	if err := next.stop(); err != nil {
 		return err
 	}
-	if next.App, err = s.start(ctx, next.mount); errors.As(err, &unhealthyError{}) {
+	if next.App, err = s.start(ctx, next.mount, nil); errors.As(err, &unhealthyError{}) {
 		return &recoveryError{when, err}
 	}
 	return err

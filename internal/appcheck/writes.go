@@ -120,6 +120,8 @@ func (t *trial) tryWrite(ctx context.Context, w int, before *volume.View) (after
 func (t *trial) noteReply(write Sample, reply *answer) error {
 	if reply.status == 0 {
 		return fmt.Errorf("the app answered %s with %s", write.Request, reply.quote(0))
+	} else if write.isCommand() && reply.broken() {
+		t.note(fmt.Sprintf("The sample write %s ended with %s.", write.Request, reply.quote(0)))
 	} else if reply.status >= http.StatusBadRequest {
 		t.note(fmt.Sprintf("The app turned down the sample write %s, with status %d.", write.Request, reply.status))
 	}
@@ -186,8 +188,8 @@ func (t *trial) concludeWrites(state *volume.View, outsideAtStart map[string]con
 		t.find(StateInside, Warned, fmt.Sprintf("At start-up the app wrote %s, which every new container must make again.", listPaths(all)))
 	}
 	if !slices.Contains(t.shown, true) && !t.failed(WritesFirst) {
-		t.find(StateInside, Untested, needSamples)
-		t.find(WritesFirst, Untested, needSamples)
+		t.find(StateInside, Untested, t.needSamples)
+		t.find(WritesFirst, Untested, t.needSamples)
 	}
 	t.find(StateInside, Passed, "A fresh process on its files answered as the app did.")
 	t.find(WritesFirst, Passed, fmt.Sprintf("The files held each of %d writes at the moment of its answer.", t.round*len(t.writes)))

@@ -41,6 +41,10 @@ func newCheckCommand() *cobra.Command {
 			"Cookies that the writes get are sent back, and {NAME} is the field NAME of an earlier write's JSON answer.\n" +
 			"So to test sessions, begin with a login. `form` names the page whose hidden fields a write needs:\n\n" +
 			"  - {request: POST /login, form: /login, body: user=ada&password=secret, once: true}\n\n" +
+			"For `ports`, a sample is a command that runs the app's own client in its container, or in a `sidecar`.\n" +
+			"With `hold: sync`, these also test that the app syncs a change before it shows it:\n\n" +
+			"  - write: [redis-cli, RPUSH, notes, \"note {n}\"]\n" +
+			"  - read: [redis-cli, LLEN, notes]\n\n" +
 			"Without samples, it guesses from the spec's patterns, and most questions stay untested.",
 		Args: exactArgs("FILE"),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },

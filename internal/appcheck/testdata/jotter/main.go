@@ -25,6 +25,11 @@ type notes struct {
 func main() {
 	n := &notes{flaw: os.Args[1], path: "/data/notes", started: time.Now()}
 	switch n.flaw {
+	case "ask":
+		ask(os.Args[2])
+		return
+	case "lines":
+		serveLines(os.Getenv("FLAW"))
 	case "outside":
 		n.path = "/notes"
 	case "wrong-directory":
