@@ -13,9 +13,6 @@ func checkPorts(gate *version.Gate, declared spec.Spec) error {
 		return errorf(Conflict, "the previous release cannot read `ports` or `uses`; "+
 			"deploy this spec after `driftwell upgrade finish`")
 	}
-	if declared.HoldsSyncs() {
-		return errorf(Invalid, "this release cannot hold syncs; use `hold: output`")
-	}
 	isPublic := func(port spec.Port) bool { return port.Expose != spec.ExposePrivate }
 	if len(declared.Uses) > 0 || slices.ContainsFunc(declared.Ports, isPublic) {
 		return errorf(Invalid, "this release reaches a port only through `driftwell proxy`; leave out `expose` and `uses`")

@@ -13,7 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-// allowedCalls lists the system calls of this kernel that a container whose syncs are held may make, with some arguments.
+// allowedCalls lists the system calls that a container whose syncs are held may make, with some arguments.
 // The names are those of the kernel's tracepoints.
 func allowedCalls() (allowed []string, err error) {
 	filter := syscallFilter(Config{HoldSyncs: true})

@@ -99,6 +99,11 @@ func lookupProblem(host string, err error) *problem {
 
 func (p *problem) write(w http.ResponseWriter, r *http.Request) {
 	h := w.Header()
+	if isGRPC(r) {
+		h.Set("Content-Type", grpcType)
+		p.setCallStatus(h)
+		return
+	}
 	h.Set(headerError, string(p.Code))
 	h.Set("Cache-Control", "no-store")
 	if p.Status == http.StatusServiceUnavailable {

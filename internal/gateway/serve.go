@@ -34,16 +34,21 @@ type clientRequest struct {
 	isCutShort bool
 }
 
-// serve relays the app's answer, or returns the problem to give instead.
-func (v *clientRequest) serve(route spec.Route) *problem {
-	v.seen = observe(v.svc, route, v.r)
+// begin reads the request's session, and returns a problem if the request cannot be served under it, or at all.
+func (v *clientRequest) begin() *problem {
 	undone := &v.state.undone
 	v.session = readSession(v.svc, v.r, undone.list()...)
 	if sent := v.session.token.Service; sent != v.svc.ID && undone.learn(v.r.Context(), v.cfg, v.svc.ID, sent.Incarnation) {
 		v.session = readSession(v.svc, v.r, undone.list()...)
 	}
 	v.session.secure = v.cfg.Proxies.isSecure(v.r)
-	if p := cmp.Or(v.session.problem(), unsupported(v.r)); p != nil {
+	return cmp.Or(v.session.problem(), unsupported(v.r))
+}
+
+// serve relays the app's answer, or returns the problem to give instead.
+func (v *clientRequest) serve(route spec.Route) *problem {
+	v.seen = observe(v.svc, route, v.r)
+	if p := v.begin(); p != nil {
 		return p
 	}
 	if p := v.readJar(); p != nil {

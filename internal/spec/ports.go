@@ -81,6 +81,12 @@ func (s *Spec) AppPort() int {
 	return cmp.Or(s.Port, own.Port)
 }
 
+// IsHTTPPort reports whether a number is that of the spec's `port`, or of one that it forwards to.
+func (s *Spec) IsHTTPPort(number int) bool {
+	isForwarded := slices.ContainsFunc(s.Forward, func(rule Forward) bool { return rule.Port == number })
+	return s.ServesHTTP() && (number == s.Port || isForwarded)
+}
+
 // PortNamed returns one of Ports.
 func (s *Spec) PortNamed(name string) (Port, bool) {
 	return s.findPort(func(p Port) bool { return p.Name == name })
@@ -135,8 +141,7 @@ func (s *Spec) checkNewPort(port Port) error {
 	if port.Name == "" || port.Port == 0 {
 		return nil // That mistake has been noted.
 	}
-	isForwarded := slices.ContainsFunc(s.Forward, func(rule Forward) bool { return rule.Port == port.Port })
-	if port.Port == s.Port || isForwarded {
+	if s.IsHTTPPort(port.Port) {
 		return fmt.Errorf("%d is an HTTP port of the service, and raw connections to it would pass request IDs by; "+
 			"if it does not speak HTTP, name it only here", port.Port)
 	}

@@ -56,38 +56,18 @@ func (s *Set) Hold(source io.ReadCloser) *Output {
 // hung up on, and the client is still given all that has passed the gate. patient is as in [Options].
 func (s *Set) Add(ctx context.Context, app Conn, client string, patient bool) Conn {
 	output := NewOutput(s.Gate, app, Options{Patient: patient, Memory: s.Room.memory, Holder: s.Holder()})
-	return s.add(ctx, output.ctx, app, output, client, &s.streams)
+	return s.add(ctx, app, output, client, &s.streams)
 }
 
 // AddConnection is [Set.Add] for a connection to a port, whose app may wait for a slow client as it would anywhere.
-// Unless it is held, the app's bytes pass no gate.
-func (s *Set) AddConnection(ctx context.Context, app Conn, client string, held bool) Conn {
-	var output io.ReadCloser
-	var open context.Context
-	if held {
-		gated := s.Hold(app)
-		output, open = gated, gated.ctx
-	} else {
-		direct := &directOutput{ReadCloser: app}
-		open, direct.closed = context.WithCancel(context.Background())
-		output = direct
-	}
-	return s.add(ctx, open, app, output, client, &s.connections)
+// It has a gate of its own.
+func (s *Set) AddConnection(ctx context.Context, app Conn, client string, gate Gate) Conn {
+	output := NewOutput(gate, app, Options{Patient: true, Memory: s.Room.memory, Holder: s.Holder()})
+	return s.add(ctx, app, output, client, &s.connections)
 }
 
-// directOutput stands in for an [Output] where nothing is held.
-type directOutput struct {
-	io.ReadCloser
-	closed context.CancelFunc
-}
-
-func (o *directOutput) Close() error {
-	o.closed()
-	return o.ReadCloser.Close()
-}
-
-// add gives a stream its place. open ends when output is closed.
-func (s *Set) add(ctx, open context.Context, app Conn, output io.ReadCloser, client string, count *atomic.Int64) Conn {
+// add gives a stream its place.
+func (s *Set) add(ctx context.Context, app Conn, output *Output, client string, count *atomic.Int64) Conn {
 	holder := s.Holder()
 	c := &gatedConn{Conn: app, output: output, memory: s.Room.memory, holder: holder, leave: func() {}}
 	s.clients.ShedOver(s.Limit - 1)
@@ -107,7 +87,7 @@ func (s *Set) add(ctx, open context.Context, app Conn, output io.ReadCloser, cli
 	place := s.clients.Join(client, func() { _ = c.output.Close(); giveBack() })
 	place.BeginStreaming()
 	c.leave = func() { place.Leave(); giveBack() }
-	context.AfterFunc(open, c.leave) // A client that is too slow may not close its end for long.
+	context.AfterFunc(output.ctx, c.leave) // A client that is too slow may not close its end for long.
 	return c
 }
 

@@ -23,6 +23,9 @@ import (
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
+// CallsPort is the name under which a gateway asks for one of a spec's HTTP ports, for gRPC. No spec can use it.
+const CallsPort = "for gRPC"
+
 // Request asks for one connection.
 type Request struct {
 	Service id.Service
@@ -50,6 +53,9 @@ func (r Request) PortIn(current *spec.Spec) (spec.Port, error) {
 	port, found := current.PortNamed(r.Port.Name)
 	exposedAlike := port.Expose == r.Port.Expose && port.Public == r.Port.Public && port.Host == r.Port.Host
 	isOpen := exposedAlike && port.Expose != spec.ExposePrivate && !current.Private
+	if r.Port.Name == CallsPort {
+		port, found, isOpen = r.Port, current.IsHTTPPort(r.Port.Port), !current.Private
+	}
 	if !found || r.Public && !isOpen {
 		reason := fmt.Sprintf("the current release of %s does not offer the port %s", r.Service.Name, r.Port.Name)
 		return spec.Port{}, &exchange.Refused{Code: exchange.Outdated, Reason: reason}

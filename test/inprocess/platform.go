@@ -372,3 +372,5 @@ func (*process) Exec(container.Command) (*container.Process, error) {
 func (*mount) OnSyncedWrite(func())             {}
 func (*mount) ExpectSyncedWrite(uint64)         {}
 func (*process) HoldSyncs(container.SyncHolder) {}
+
+func (*process) CheckHTTP2(context.Context, int) error { return app.ErrNoHTTP2 }

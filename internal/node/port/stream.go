@@ -34,7 +34,10 @@ func (l *limitedListener) serveStream(w http.ResponseWriter, r *http.Request, ha
 	place.Weigh(weight)
 	handler.ServeHTTP(w, r.WithContext(fair.WithPlace(r.Context(), place)))
 	_ = r.Body.Close() // or it would be buffered meanwhile
-	_ = control.Flush()
+	// A gRPC call that ends with its head must say so in the same frame.
+	if w.Header()["Grpc-Status"] == nil {
+		_ = control.Flush()
+	}
 }
 
 func streamMemoryBytes(r *http.Request) int64 {

@@ -85,6 +85,8 @@ type App struct {
 	work    work
 	// opened has those of the spec's `ports` that have accepted a probe.
 	opened sync.Map
+	// http2Ports has those that have passed [App.CheckHTTP2].
+	http2Ports sync.Map
 }
 
 // Start runs the app with stateDir as its state. The caller must close it.

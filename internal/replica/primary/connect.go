@@ -23,14 +23,26 @@ func (p *Primary) Connect(ctx context.Context, request tunnel.Request) (stream.C
 	if current == nil || p.await(ctx, p.proven.Load) != nil || p.isDrained() { // No reply could leave.
 		return nil, p.refuse(exchange.Starting, errStarting)
 	}
+	isForCalls := port.Name == tunnel.CallsPort
+	if isForCalls {
+		if err := current.CheckHTTP2(ctx, port.Port); err != nil {
+			return nil, p.readFailed(current, err)
+		}
+	}
 	app, err := current.Connect(ctx, port.Port, request.Client)
 	if err != nil {
 		return nil, p.readFailed(current, fmt.Errorf("nothing accepts connections on port %d: %w", port.Port, err))
 	}
 	p.sockets.Add(1)
 	current.doubts.webSocket.Store(true)
-	isHeld := port.Hold == spec.HoldOutput
-	return &drainedConn{p.streams.AddConnection(current.streams, app, request.Client, isHeld), p}, nil
+	if isForCalls { // Like a WebSocket, it keeps the service awake, and its session's reads at the primary.
+		return &drainedConn{p.streams.Add(current.streams, app, request.Client, true), p}, nil
+	}
+	gate := stream.Gate(p)
+	if port.Hold == spec.HoldSync {
+		gate = current.syncs
+	}
+	return &drainedConn{p.streams.AddConnection(current.streams, app, request.Client, gate), p}, nil
 }
 
 // Connections returns how many are open to the spec's ports.

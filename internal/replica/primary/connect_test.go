@@ -73,3 +73,5 @@ func TestADrainedPrimaryGivesItsAppNoMoreBytesOrConnections(t *testing.T) {
 		}
 	})
 }
+
+func (*counter) CheckHTTP2(context.Context, int) error { return nil }

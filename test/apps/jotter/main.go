@@ -1,4 +1,4 @@
-// Command jotter keeps notes, and speaks a protocol of lines on port 7000 as well as HTTP on port 8080. It never syncs.
+// Command jotter keeps notes, and speaks a protocol of lines on port 7000 as well as HTTP on port 8080.
 //
 //	add              adds a note, and replies with how many there are
 //	count            replies with how many there are
@@ -8,6 +8,7 @@
 //	post URL KEY     makes that request, and replies with its status and body
 //
 // AT_START and AT_STOP in its environment are lines that must succeed before it listens and before it exits.
+// SYNC is how it syncs each note, if at all: fsync, o-dsync or rwf-dsync.
 package main
 
 import (
@@ -25,6 +26,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 type jotter struct {
@@ -33,7 +36,11 @@ type jotter struct {
 }
 
 func main() {
-	notes, err := os.OpenFile("/data/notes", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	flags := os.O_CREATE | os.O_WRONLY | os.O_APPEND
+	if os.Getenv("SYNC") == "o-dsync" {
+		flags |= syscall.O_DSYNC
+	}
+	notes, err := os.OpenFile("/data/notes", flags, 0o644)
 	must(err)
 	j, stopping := &jotter{notes: notes}, make(chan os.Signal, 1)
 	signal.Notify(stopping, syscall.SIGTERM)
@@ -124,11 +131,21 @@ func (j *jotter) do(line string) (reply string, err error) {
 func (j *jotter) add(note string) (string, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if _, err := j.notes.WriteString(note); err != nil {
+	if err := j.write([]byte(note)); err != nil {
 		return "", err
 	}
 	size, err := j.notes.Seek(0, io.SeekEnd)
 	return strconv.FormatInt(size, 10), err
+}
+
+func (j *jotter) write(note []byte) (err error) {
+	way := os.Getenv("SYNC")
+	if way == "rwf-dsync" {
+		_, err = unix.Pwritev2(int(j.notes.Fd()), [][]byte{note}, -1, unix.RWF_DSYNC)
+	} else if _, err = j.notes.Write(note); err == nil && way == "fsync" {
+		err = j.notes.Sync()
+	}
+	return err
 }
 
 func call(address, line string) (string, error) {
