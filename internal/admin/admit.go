@@ -112,8 +112,8 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 	if err := existing.CheckOwner(owner); err != nil {
 		return declared, "", err
 	}
-	if owner == "" {
-		return declared, "", nil
+	if err := (exposure{&s.Config}).check(owner, declared); err != nil || owner == "" {
+		return declared, "", err
 	}
 	record, ok := s.Catalog.Tenant(owner)
 	if !ok {
@@ -143,8 +143,8 @@ func (s *Server) checkHome(declared spec.Spec) error {
 
 // checkVacancies bounds what a tenant's record keeps of the hosts that it has lost. They go with its next change, once all nodes have heard.
 func (s *Server) checkVacancies(ctx context.Context, existing catalog.Service, declared spec.Spec) error {
-	isNew := func(host string) bool { return !slices.Contains(existing.Spec.Hosts, host) }
-	if len(existing.Vacancies) <= maxVacancies || !slices.ContainsFunc(declared.Hosts, isNew) {
+	isNew := func(host string) bool { return !slices.Contains(existing.Spec.Claims(), host) }
+	if len(existing.Vacancies) <= maxVacancies || !slices.ContainsFunc(declared.Claims(), isNew) {
 		return nil
 	}
 	if unaware := s.nodesOtherThan(s.announce(ctx, existing)); len(unaware) > 0 {

@@ -115,10 +115,10 @@ func (s *Server) deployFirst(
 	}
 	unaware := s.nodesOtherThan(s.announce(steady, service))
 	s.Events.Record(declared.Name, "deployed", fmt.Sprintf("incarnation %d runs the image %s", service.ID.Incarnation, service.ImageDigest))
-	if err := s.confirmHosts(steady, service, declared.Hosts, unaware); err != nil {
+	if err := s.confirmHosts(steady, service, declared.Claims(), unaware); err != nil {
 		return Deployed{}, err
 	}
-	return Deployed{Summary: s.summarize(service)}, nil
+	return Deployed{Summary: s.summarize(service), Warnings: exposure{&s.Config}.warnings(steady, &service)}, nil
 }
 
 // found starts the service while its record is being announced, and returns when both are done.

@@ -216,8 +216,8 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	}
 	service, unaware := s.spread(ctx, service, outcome.Number)
 	now, _ := outcome.History.Find(outcome.Number)
-	for _, host := range now.Spec.Hosts {
-		switch lacks := request.Code != nil && !slices.Contains(service.Spec.Hosts, host); {
+	for _, host := range now.Spec.Claims() {
+		switch lacks := request.Code != nil && !slices.Contains(service.Spec.Claims(), host); {
 		case lacks && service.Release < now.Number: // The host is only reserved, and so leads nowhere.
 			return Deployed{}, errorf(Unavailable, "release %d is serving, but not at %s until the catalog has recorded it. Deploy again to see whether it has", now.Number, host)
 		case lacks && service.Release == now.Number:
@@ -231,7 +231,7 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	}
 	// A change of secrets takes no host, and needs no catalog.
 	if request.Code != nil || len(unaware) == 0 {
-		if err := s.confirmHosts(ctx, service, now.Spec.Hosts, unaware); err != nil {
+		if err := s.confirmHosts(ctx, service, now.Spec.Claims(), unaware); err != nil {
 			return Deployed{}, err
 		}
 	}
@@ -241,6 +241,7 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 		}
 	}
 	deployed := Deployed{Summary: s.summarize(service), Unchanged: outcome.Unchanged}
+	deployed.Warnings = exposure{&s.Config}.warnings(ctx, &service)
 	deployed.Release, deployed.Image = now.Number, now.ImageDigest
 	return deployed, nil
 }

@@ -259,8 +259,8 @@ func (x *restoration) replace(ctx context.Context) (Deployed, error) {
 		if record = published; len(x.nodesOtherThan(x.announce(steady, record))) == 0 {
 			x.settleHosts(steady, record)
 		}
-		for _, host := range x.declared.Hosts {
-			if record.Release != 0 && !slices.Contains(record.Spec.Hosts, host) {
+		for _, host := range x.declared.Claims() {
+			if record.Release != 0 && !slices.Contains(record.Spec.Claims(), host) {
 				x.warn("It is not served at %s, which has passed to another service.", host)
 			}
 		}

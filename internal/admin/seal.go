@@ -44,6 +44,10 @@ func (s *Server) unseal(r *http.Request) (Seal, error) {
 // statusOf returns how a service stands, with a warning if the catalog is sealed.
 func (s *Server) statusOf(ctx context.Context, name string) (status.Service, error) {
 	reported, err := s.Host.Status(ctx, name)
+	if record, _ := s.Catalog.Service(name); err == nil {
+		reported.Ports = exposure{&s.Config}.describe(&record)
+		reported.Warnings = append(reported.Warnings, exposure{&s.Config}.warnings(ctx, &record)...)
+	}
 	if seal, sealed := s.Catalog.Seal(); sealed {
 		reported.Warnings = append(reported.Warnings, "No deploy, deletion or recovery is possible: "+seal.Error()+".")
 	}

@@ -98,11 +98,11 @@ func (s *stage) startPrimary(ctx context.Context, syncs *syncTrap) (err error) {
 		return err
 	}
 	s.closers = append(s.closers, s.mount.Close)
-	s.launcher.Untried = true
+	s.launcher.Untried, s.launcher.ChecksProtocol = true, true
 	if s.primary, err = s.start(ctx, s.mount, syncs); err != nil {
 		return err
 	}
-	s.launcher.Untried = false
+	s.launcher.Untried, s.launcher.ChecksProtocol = false, false
 	var unfit context.CancelFunc
 	s.liveFit, unfit = context.WithCancel(ctx)
 	s.live = reader.New(reader.Config{

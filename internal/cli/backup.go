@@ -269,14 +269,14 @@ func (f *specFile) rename(name string) (err error) {
 	return err
 }
 
-// renameSpec gives a valid spec another name, and drops its hosts and its home. It keeps the order of all else,
-// since that of sidecars matters.
+// renameSpec gives a valid spec another name, and drops its hosts, its home and its public port numbers.
+// It keeps the order of all else, since that of sidecars matters.
 func renameSpec(text, name string) (string, error) {
 	renamed, err := spec.Mapping(text)
 	if err != nil {
 		return "", err
 	}
-	spec.DropKeys(renamed, "hosts", "home")
+	spec.DropClaims(renamed)
 	for pair := range slices.Chunk(renamed.Content, 2) {
 		if pair[0].Value == "name" {
 			pair[1].SetString(name)

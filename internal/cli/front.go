@@ -9,9 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/gateway/certs"
 	"github.com/driftwell/driftwell/internal/gateway/geodns"
 	"github.com/driftwell/driftwell/internal/node"
+	"github.com/driftwell/driftwell/internal/tunnel/exposed"
 )
 
 // frontFlags are those for HTTPS and DNS that are not simply a node's configuration.
@@ -38,6 +40,8 @@ func (f *frontFlags) register(cmd *cobra.Command, config *node.Config) {
 	flags.StringVar(&f.acme.Email, "acme-email", "", "the `address` to which the ACME authority may write")
 	flags.StringVar(&f.acme.Directory, "acme-directory", certs.LetsEncrypt, "the ACME authority's `URL`")
 	flags.StringVar(&f.acmeRoots, "acme-roots", "", "for a private ACME authority, a PEM `file` that verifies its server")
+	flags.TextVar(&config.TenantsPorts, "tenant-ports", exposed.DefaultForTenants,
+		"the `range` of public port numbers that tenants' services may claim")
 	// None by default, since whoever is named can choose a client's address. Name your load balancers, or all their clients count as
 	// one, and share its limits. That gain was not measured. See journal/bugs/a-client-could-choose-its-address.md.
 	flags.Func("trusted-proxies", "the `networks` of your load balancers, such as 10.0.0.0/24, whose X-Forwarded-* headers are believed",
@@ -55,6 +59,7 @@ func (f *frontFlags) register(cmd *cobra.Command, config *node.Config) {
 }
 
 func (f *frontFlags) complete(config *node.Config) (err error) {
+	config.PortsIP, _ = netip.ParseAddr(os.Getenv(devcluster.EnvPortsIP)) // Only a development cluster sets it.
 	https := &config.HTTPS
 	switch hasSource := https.CertificatesDir != "" || f.useACME; {
 	case https.Listen == "" && (hasSource || https.Only):

@@ -25,17 +25,14 @@ import (
 const starterText = `# Written by "driftwell init". "driftwell check" tries it on this machine.
 name: %s
 image: %s
-port: %d
-state: %s # the directory that is replicated, or a list of them
+%sstate: %s # the directory that is replicated, or a list of them
 %s
-` + readsText + `
-# health: /healthz # a path that succeeds once the app is ready
-# outbound: true # without this the app can send no mail, and call no API
+%s# outbound: true # without this the app can send no mail, and call no API
 # sleep: never # for an app with timers of its own; an idle one is stopped after 5m
 # stop_grace: 10s # how long the app may take to save and exit
 `
 
-// readsText ends every spec that is drafted.
+// readsText is in every draft that has a port for HTTP.
 const readsText = `
 # All other requests are writes, whose responses are saved at several sites.
 # "driftwell check --write" adds the readers and the static routes that suit the app.
@@ -55,7 +52,9 @@ type starter struct {
 	name, image string
 	state       spec.Paths
 	port        int
-	command     []string
+	// rawPorts are for other protocols than HTTP, and sparePorts may be.
+	rawPorts, sparePorts []int
+	command              []string
 }
 
 func newInitCommand() *cobra.Command {
@@ -85,6 +84,7 @@ func newInitCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&d.name, "name", "", "the service's `name` (default: the image's, or the Compose project's)")
 	cmd.Flags().IntVar(&d.port, "port", 0, "the `port` on which the app speaks HTTP")
+	cmd.Flags().IntSliceVar(&d.rawPorts, "tcp-port", nil, "a `port` on which it speaks another protocol; may be repeated")
 	cmd.Flags().StringArrayVar((*[]string)(&d.state), "state", nil,
 		"a `directory` in which the app keeps its data; may be repeated")
 	output := cmd.Flags().StringP("output", "o", "driftwell.yaml", "the `file` to create, or - for stdout")
@@ -110,6 +110,10 @@ func newInitCommand() *cobra.Command {
 			return fmt.Errorf("%s exists already: remove it, or name another file with --output", *output)
 		} else if err != nil {
 			return err
+		}
+		if !strings.Contains(text, readsText) {
+			note(cmd, "Wrote %[1]s. Run `driftwell deploy %[1]s`, and then `driftwell proxy` to connect.", *output)
+			return nil
 		}
 		note(cmd, "Wrote %[1]s, in which every GET is a read. Try it with `driftwell check --write %[1]s`, "+
 			"and then run `driftwell deploy %[1]s`.", *output)
@@ -153,9 +157,7 @@ func (d *starter) complete(declared image.Declared) error {
 	if len(d.command)+len(declared.Command) == 0 {
 		noCommand = errors.New("the image has no command: give one after --")
 	}
-	return errors.Join(
-		theOnly(&d.port, declared.Ports, "TCP port", "say with --port where the app speaks HTTP"),
-		noState, noCommand)
+	return errors.Join(d.choosePorts(declared.Ports), noState, noCommand)
 }
 
 func theOnly[T comparable](into *T, declared []T, what, advice string) error {
@@ -177,7 +179,12 @@ func (d starter) text(declared image.Declared) string {
 	if len(d.command) > 0 {
 		command = "command: " + yamlList(d.command)
 	}
-	return fmt.Sprintf(starterText, yamlText(d.name), yamlText(d.image), d.port, yamlPaths(d.state), command)
+	ports, requests := portsText(d.rawPorts, d.sparePorts), "\n"
+	if d.port != 0 {
+		ports = fmt.Sprintf("port: %d\n%s", d.port, ports)
+		requests = readsText + "\n# health: /healthz # a path that succeeds once the app is ready\n"
+	}
+	return fmt.Sprintf(starterText, yamlText(d.name), yamlText(d.image), ports, yamlPaths(d.state), command, requests)
 }
 
 // yamlText writes any text on one line, and quotes it only if need be.

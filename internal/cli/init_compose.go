@@ -35,7 +35,7 @@ type composeSource struct {
 func (from composeSource) draft(cmd *cobra.Command, given starter, output string) (string, error) {
 	d, err := compose.Convert(cmd.Context(), from.files[0], compose.Options{
 		Web: from.web, Port: given.port, State: given.state, Images: from.images, Environ: os.Environ(),
-		Overrides: from.files[1:], Inspect: inspectBriefly,
+		Overrides: from.files[1:], RawPorts: given.rawPorts, Inspect: inspectBriefly,
 	})
 	if len(d.Refusals) > 0 && !from.force {
 		note(cmd, "What a spec cannot carry over from %s:", from.files[0])
@@ -101,6 +101,7 @@ func composeText(d compose.Draft, name, dir string) string {
 	}
 	line("name: %s", yamlText(name))
 	container("", d.App)
+	text.WriteString(portsText(d.RawPorts, d.SparePorts))
 	if len(d.Scratch) > 0 {
 		line("scratch: %s", yamlList(d.Scratch))
 	}
@@ -141,7 +142,10 @@ func composeText(d compose.Draft, name, dir string) string {
 		line("  %s:", yamlText(sidecar.Name))
 		container("    ", sidecar)
 	}
-	return text.String() + readsText
+	if d.App.Port != 0 {
+		text.WriteString(readsText)
+	}
+	return text.String()
 }
 
 // settingLines writes a container's settings and its role.

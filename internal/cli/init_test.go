@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/go-containerregistry/pkg/name"
@@ -97,4 +99,27 @@ func FuzzDraft(f *testing.F) {
 			t.Errorf("an image whose command is %q gives %+v, %v", text, got, err)
 		}
 	})
+}
+
+func TestInitWritesPortsForWhatDoesNotSpeakHTTP(t *testing.T) {
+	sh := newShell(t)
+	sh.writeImage("db.tar", []string{"/db"}, []string{"3306/tcp", "33060/tcp"}, []string{"/data"})
+	sh.writeImage("forge.tar", []string{"/forge"}, []string{"22/tcp", "3000/tcp"}, []string{"/data"})
+	sh.write("db.yaml", "services: {db: {image: ./db.tar}}")
+	sh.write("both.yaml", "services: {web: {build: ., ports: ['80:80']}, db: {image: ./db.tar, ports: ['3306:3306']}}")
+	for args, want := range map[string]string{
+		"$DIR/db.tar": "mysql 3306", "$DIR/db.tar --tcp-port 7000": "tcp-7000 7000", "$DIR/forge.tar": "http 3000",
+		"$DIR/forge.tar --port 3000 --tcp-port 22": "http 3000 ssh 22",
+		"--compose $DIR/db.yaml --name a":          "mysql 3306",
+		"--compose $DIR/both.yaml --name a":        "http 80 mysql 3306",
+	} {
+		text := sh.run("init -o - "+args, exitOK)
+		var got []string
+		for _, port := range new(testkit.Must(spec.Parse("", []byte(text)))).AllPorts() {
+			got = append(got, fmt.Sprint(port.Name, " ", port.Port))
+		}
+		if strings.Join(got, " ") != want {
+			t.Errorf("init %s wrote:\n%s", args, text)
+		}
+	}
 }

@@ -80,6 +80,12 @@ func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Tra
 	if len(status.Sidecars) > 0 {
 		summary = append(summary, []string{"Sidecars:", strings.Join(status.Sidecars, ", ")})
 	}
+	for _, port := range status.Ports {
+		summary = append(summary, []string{"Port:", describePort(status.Name, port)})
+	}
+	if len(status.Ports) > 0 {
+		summary = append(summary, []string{"Connections:", fmt.Sprint(status.Connections)})
+	}
 	if nearness := describeNearness(latest); nearness != "" {
 		summary = append(summary, []string{"Near:", nearness})
 	}

@@ -2,13 +2,16 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/tunnel"
 )
 
@@ -18,10 +21,10 @@ func newProxyCommand() *cobra.Command {
 		Short: "Give one of a service's ports an address on this machine",
 		Long: `Listen on this machine, print the address, and lead each connection to a port of the service's primary.
 
-PORT is the name of one of the spec's ports. The service may be private.
+PORT is the name of one of the spec's ports, or "http" for its HTTP port. The service may be private.
 The command runs until it is stopped. If a node is lost, the connections through it are reset, and new ones
 go through another. Whoever can connect to the address reaches the port with no token of their own.`,
-		Example: "  driftwell proxy billing db --listen 127.0.0.1:5432",
+		Example: "  driftwell proxy billing db --listen 127.0.0.1:5432\n  driftwell proxy staging http",
 		Args:    exactArgs("NAME", "PORT"),
 	}
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "the `address` to listen on; port 0 means any that is free")
@@ -86,4 +89,16 @@ func serveProxy(
 			}
 		})
 	}
+}
+
+// describePort says how to connect to one of a service's ports.
+func describePort(service string, port status.Port) string {
+	switch {
+	case len(port.Addresses) == 0:
+		return fmt.Sprintf("%s is reached by `driftwell proxy %s %[1]s`, or at %[2]s%s:%d",
+			port.Name, service, spec.InternalSuffix, port.Port)
+	case port.Expose == spec.ExposeTLS:
+		return fmt.Sprintf("%s is public at %s, with TLS", port.Name, port.Addresses[0])
+	}
+	return fmt.Sprintf("%s is public at %s", port.Name, port.Addresses[0])
 }

@@ -56,6 +56,9 @@ func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
 func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
 	if deployed.Unchanged {
 		note(cmd, "%s is already deployed just so, as release %d, with its primary at %s.", deployed.Name, deployed.Release, deployed.Primary.Site)
+	} else if len(deployed.Hosts) == 0 && len(deployed.Ports) > 0 {
+		note(cmd, "%s is ready as release %d, with its primary at %s.",
+			deployed.Name, deployed.Release, deployed.Primary.Site)
 	} else if len(deployed.Hosts) == 0 {
 		note(cmd, "%s is ready as release %d, with its primary at %s. It is private, so no gateway serves it.",
 			deployed.Name, deployed.Release, deployed.Primary.Site)
@@ -65,6 +68,12 @@ func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
 	}
 	if deployed.URL != "" {
 		note(cmd, "Try it at %s", deployed.URL)
+	}
+	for _, port := range deployed.Ports {
+		note(cmd, "Its port %s.", describePort(deployed.Name, port))
+	}
+	for _, warning := range deployed.Warnings {
+		note(cmd, "Warning: %s", printable(warning))
 	}
 	return nil
 }

@@ -218,7 +218,7 @@ func (o forkOptions) cutTies(text string) (string, error) {
 		return "", err
 	}
 	root.Style = 0 // Keys are added below, as lines.
-	if spec.DropKeys(root, "archive", "private"); !o.outbound {
+	if spec.DropKeys(root, "archive", "private", "uses"); !o.outbound {
 		spec.DropKeys(root, "outbound")
 	}
 	if !o.schedule {

@@ -25,6 +25,8 @@ import (
 
 // Options overrule what the file says, or settle what it does not. Only Inspect is required.
 type Options struct {
+	// RawPorts speak other protocols than HTTP.
+	RawPorts []int
 	// Web names the service that becomes the app, and Port is where that speaks HTTP.
 	Web  string
 	Port int
@@ -55,6 +57,8 @@ type Draft struct {
 	Sleepless bool
 	// OtherPorts are published, and may speak HTTP. Only the tenant knows which requests should go there.
 	OtherPorts []int
+	// RawPorts speak other protocols. SparePorts would too, but may be for a feature that is turned off.
+	RawPorts, SparePorts []int
 	// CPUs and MemoryBytes are zero if the file does not settle them.
 	CPUs        float64
 	MemoryBytes int64
@@ -127,11 +131,11 @@ func Convert(ctx context.Context, file string, options Options) (Draft, error) {
 	return c.Draft, err
 }
 
-func (c *conversion) convertServices() (err error) {
-	if c.web.converted.Port, err = c.webPort(); err != nil {
+func (c *conversion) convertServices() error {
+	if err := c.chooseWebPorts(); err != nil {
 		return err
 	}
-	sidecars, listeners := c.startOrder(), map[int]*service{c.web.converted.Port: c.web}
+	sidecars, listeners := c.startOrder(), map[int]*service{cmp.Or(c.web.converted.Port, cmp.Or(c.RawPorts...)): c.web}
 	if len(sidecars) > spec.MaxSidecars {
 		return fmt.Errorf("the app would have %d sidecars, and may have %d", len(sidecars), spec.MaxSidecars)
 	}

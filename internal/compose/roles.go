@@ -33,7 +33,7 @@ var (
 )
 
 func mayBeHTTP(port int) bool {
-	return !slices.Contains(storePorts, port) && !slices.Contains(otherPorts, port)
+	return !spec.IsUsuallyRaw(port) && !slices.Contains(otherPorts, port)
 }
 
 func (s *service) replacesCommand() bool { return s.Command != nil || s.Entrypoint != nil }
@@ -131,6 +131,13 @@ func (c *conversion) noteOtherPorts(s *service) {
 	for _, p := range s.Ports {
 		switch port, isTCP := int(p.Target), cmp.Or(p.Protocol, "tcp") == "tcp"; {
 		case isTCP && s == c.web && port == s.converted.Port:
+		case isTCP && slices.Contains(slices.Concat(c.RawPorts, c.SparePorts), port):
+		case isTCP && spec.IsUsuallyRaw(port) && port == s.converted.Port:
+			c.RawPorts = append(c.RawPorts, port)
+			c.notef(s, "Port %d is private. Reach it with `driftwell proxy`, or give it `expose: tcp`.", port)
+		case isTCP && spec.IsUsuallyRaw(port):
+			c.SparePorts = append(c.SparePorts, port)
+			c.notef(s, "Clients do not reach port %d. If the container opens it, list it under `ports`.", port)
 		case isTCP && mayBeHTTP(port):
 			c.OtherPorts = append(c.OtherPorts, port)
 			c.notef(s, "Clients do not reach port %d. If it speaks HTTP, give it a path or a host under `forward`.", port)
@@ -139,7 +146,7 @@ func (c *conversion) noteOtherPorts(s *service) {
 		}
 	}
 	if len(closed) > 0 {
-		c.notef(s, "Clients do not reach %s. Gateways pass on only HTTP, and provide HTTPS themselves.",
+		c.notef(s, "Clients do not reach %s. Gateways pass on only TCP, and provide HTTPS themselves.",
 			strings.Join(closed, ", "))
 	}
 }

@@ -224,6 +224,20 @@ func (s *service) namedPorts() []int {
 	return ports
 }
 
+// chooseWebPorts gives the web service its port for HTTP, unless all that it has are for other protocols.
+func (c *conversion) chooseWebPorts() (err error) {
+	c.RawPorts = slices.Clone(c.options.RawPorts)
+	checked, _ := c.web.healthURL()
+	ports := slices.Concat(c.RawPorts, c.web.ports())
+	isUnknown := func(port int) bool { return !spec.IsUsuallyRaw(port) && !slices.Contains(c.RawPorts, port) }
+	if len(ports) == 0 || cmp.Or(c.options.Port, checked) != 0 || slices.ContainsFunc(ports, isUnknown) {
+		c.web.converted.Port, err = c.webPort()
+	} else if len(c.RawPorts) == 0 {
+		c.RawPorts = []int{ports[0]}
+	}
+	return err
+}
+
 func (c *conversion) webPort() (int, error) {
 	checked, _ := c.web.healthURL()
 	ports := c.web.ports()

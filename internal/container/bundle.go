@@ -82,7 +82,7 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 func (c *Container) etcFiles() map[string]string {
 	const hosts = "127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n127.0.0.1\t%s\n"
 	return map[string]string{
-		"hosts":       fmt.Sprintf(hosts, strings.Join(c.hostnames(), "\n127.0.0.1\t")),
+		"hosts":       fmt.Sprintf(hosts, strings.Join(c.hostnames(), "\n127.0.0.1\t")) + c.config.Internal.HostsFile(),
 		"hostname":    c.config.hostname() + "\n",
 		"resolv.conf": outbound.ResolvConf, // without an outbound network, each query is refused at once
 	}

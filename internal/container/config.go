@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/container/outbound"
 )
 
 const (
@@ -82,7 +83,9 @@ type Config struct {
 	Resources Resources
 	// Outbound lets the app reach what the runtime's policy allows.
 	Outbound bool
-	// Trapped makes that network lead nowhere. See [outbound.Trap].
+	// Internal lets it reach other services, with or without Outbound.
+	Internal outbound.Internal
+	// Trapped makes both of those lead nowhere. See [outbound.Trap].
 	Trapped bool
 	// Output gets stdout and stderr, from one goroutine, and with Outbound the
 	// reasons for failed connections, from others. While it blocks, so may the app.

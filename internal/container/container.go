@@ -242,8 +242,11 @@ func (c *Container) Run() error {
 	if err := c.Err(); err != nil {
 		return err
 	}
-	if c.config.Outbound {
-		open := outbound.Open
+	if c.config.Outbound || c.config.Internal.Carry != nil {
+		open, policy := outbound.Open, c.runtime.Outbound
+		if !c.config.Outbound {
+			policy = nil
+		}
 		if c.early {
 			open = outbound.OpenHeld
 		}
@@ -252,7 +255,7 @@ func (c *Container) Run() error {
 				c.trap, err = outbound.OpenTrap()
 				return err
 			}
-			c.relay, err = open(c.runtime.Outbound, c.config.Tenant, cmp.Or(c.config.Output, io.Discard))
+			c.relay, err = open(policy, c.config.Internal, c.config.Tenant, cmp.Or(c.config.Output, io.Discard))
 			return err
 		})
 		if err != nil {

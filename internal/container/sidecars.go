@@ -78,7 +78,7 @@ func (c *Container) addSidecars(sidecars []Sidecar) {
 		name := c.name + "-" + strconv.Itoa(i)
 		config.StateSource, config.Resources = c.config.StateSource, c.config.Resources
 		config.Tenant, config.Outbound, config.RealSync = c.config.Tenant, c.config.Outbound, c.config.RealSync
-		config.HoldSyncs = c.config.HoldSyncs
+		config.HoldSyncs, config.Internal = c.config.HoldSyncs, c.config.Internal
 		c.sidecars = append(c.sidecars, &Container{
 			runtime: c.runtime, name: name, config: config.Config, bundle: c.runtime.bundle(name), users: c.users,
 			cgroup: c.cgroup, ownGroup: filepath.Join(whole, strconv.Itoa(i)), fate: c.fate, exited: make(chan struct{}),

@@ -166,7 +166,7 @@ func (s *supervisor) wireNodes(catalog string) error {
 		m.listen, m.admin, m.extra = gateway, admin, s.plan.Extra
 		// This is no flag, since a node may be given an earlier release's program.
 		store := []string{"DRIFTWELL_ARCHIVE=" + s.dir.archive(), EnvArchive + "=" + s.dir.archive()}
-		m.extra.Env = append(store, m.extra.Env...)
+		m.extra.Env = slices.Concat(store, []string{EnvPortsIP + "=" + portsIP(gateway).String()}, m.extra.Env)
 		site := s.plan.Topology.site(m.site)
 		// Nodes take their cores in turn, and share some only if there are too few.
 		own := min(site.Cores, len(cpus))
@@ -266,3 +266,12 @@ func (s *supervisor) issueCredentials() error {
 
 // EnvArchive tells a node which store is the development cluster's own, and so on the machine that has every site.
 const EnvArchive = "DRIFTWELL_DEV_ARCHIVE"
+
+// EnvPortsIP gives a node a loopback address of its own for services' public ports, since all open the same numbers.
+const EnvPortsIP = "DRIFTWELL_DEV_PORTS_IP"
+
+// portsIP makes an address from a gateway's port, which no other node on the machine has, in any cluster.
+func portsIP(gateway string) netip.Addr {
+	port := netip.MustParseAddrPort(gateway).Port()
+	return netip.AddrFrom4([4]byte{127, 2, byte(port >> 8), byte(port)})
+}

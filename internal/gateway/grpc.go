@@ -119,10 +119,10 @@ func (v *clientRequest) newCall() (*exchange.Request, *problem) {
 }
 
 func (v *clientRequest) opener(req *exchange.Request) opener {
-	cfg, host, uri, client := v.cfg, req.Host, req.URI, req.Client()
+	cfg, find, host, uri, client := v.cfg, v.svc.findAgain, req.Host, req.URI, req.Client()
 	return func(ctx context.Context) (stream.Conn, error) {
 		return cfg.Dial(ctx, client, func() (tunnel.Target, error) {
-			svc, err := cfg.Directory.Lookup(host)
+			svc, err := cfg.lookUp(host, find)
 			if err != nil {
 				return tunnel.Target{}, err
 			} else if svc.ID != req.Service {

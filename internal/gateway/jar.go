@@ -56,7 +56,7 @@ func (v *clientRequest) readJar() *problem {
 		return nil
 	}
 	home := v.svc.Spec.HomeIn(v.cfg.Domain)
-	if home == "" {
+	if home == "" || v.svc.findAgain != nil { // A tenant's own way in is not the public's.
 		return nil
 	}
 	// Cookies ignore the port. A final dot makes another host.

@@ -37,6 +37,10 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 			err = errCutOff
 		}
 	}
+	return d.describe(record), err
+}
+
+func (d directory) describe(record *catalog.Service) gateway.Service {
 	svc := gateway.Service{
 		ID: record.ID, Tenant: record.Tenant, Release: record.Release, Spec: &record.Spec, Router: record.Router, TokenKey: record.TokenKey,
 		SourceKeys: record.RestoredFrom.TokenKeys, KeylessSources: record.RestoredFrom.Keyless(), Predecessors: record.Predecessors(),
@@ -45,7 +49,7 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 	if before := record.RestoredFrom.UnlistedBefore; before != 0 { // A service that runs here may pass its keys on, and those must run.
 		svc.MayPrecede = func(incarnation id.Incarnation) bool { return incarnation < before && !d.mirror.InUse(incarnation) }
 	}
-	return svc, err
+	return svc
 }
 
 // lookUpAfresh is for a host that [directory.Lookup] does not know. The mirror may have only just been cut off.
@@ -84,10 +88,12 @@ func (d directory) Draining() bool {
 // or resolvers would deny it for a while after the deploy returned.
 func (d directory) resolve(host string) error {
 	_, err := d.Lookup(host)
-	if errors.Is(err, gateway.ErrUnknownService) {
+	if errors.Is(err, gateway.ErrUnknownService) && !d.hasPublicPort(host) {
 		_, err = d.lookUpAfresh(context.Background(), host)
 	}
 	switch {
+	case d.hasPublicPort(host):
+		return nil
 	case errors.Is(err, gateway.ErrUnknownService):
 		return geodns.ErrUnknownService
 	case errors.Is(err, catalog.ErrCreating), errors.Is(err, catalog.ErrContested):

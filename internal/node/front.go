@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/netip"
 	"time"
 
@@ -47,6 +48,9 @@ type front struct {
 
 	certificates *certs.Source
 	servers      port.Servers
+	// inner takes the HTTP connections that come through tunnels.
+	inner       port.Inner
+	innerServer *http.Server
 }
 
 // maxRequests leaves a quarter of a port's connections to those that can be shed for a newcomer.
@@ -123,16 +127,29 @@ func (n *node) openCertificates() (err error) {
 	}
 	if acme := n.HTTPS.ACME; acme != nil {
 		acme.Store, acme.HTTP, acme.HTTPS = n.catalog, n.front.plain.Addr().(*net.TCPAddr), n.front.secure.Addr().(*net.TCPAddr)
-		acme.Owner = func(host string) (id.Tenant, error) {
-			service, err := n.catalog.Lookup(host)
-			return service.Tenant, err
-		}
+		acme.Owner = n.ownerOfHost
 	}
 	n.front.certificates, err = certs.Open(certs.Config{
 		Dir: n.HTTPS.CertificatesDir, ACME: n.HTTPS.ACME, Logger: n.Logger,
-		Hosts: func(host string) error { _, err := n.catalog.Lookup(host); return err },
+		Hosts: func(host string) error { _, err := n.ownerOfHost(host); return err },
 	})
 	return err
+}
+
+func (n *node) ownerOfHost(host string) (id.Tenant, error) {
+	if target, err := n.directory().tlsPortAt(host)(); err == nil {
+		return target.Tenant, nil
+	}
+	service, err := n.catalog.Lookup(host)
+	return service.Tenant, err
+}
+
+// httpsPort is zero if there is none.
+func (f *front) httpsPort() int {
+	if f.secure == nil {
+		return 0
+	}
+	return f.secure.Addr().(*net.TCPAddr).Port
 }
 
 // serveFront runs the servers until [port.Servers.Stop], and the rest until ctx ends.
@@ -151,12 +168,15 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		secure.Handler, secure.TLSConfig = f.servers.Count(secure.Handler), f.certificates.TLS()
 		// Scanners fail handshakes all day.
 		secure.ErrorLog = slog.NewLogLogger(n.Logger.Handler(), slog.LevelDebug)
-		clients := port.LimitClients(secure, f.secure, f.limits)
+		clients := n.divertTLS(ctx, secure, port.LimitClients(secure, f.secure, f.limits))
 		f.servers.Add(secure)
 		parts.Go(func() error { f.certificates.Run(ctx); return nil })
-		parts.Go(func() error { return untilClosed(secure.ServeTLS(clients, "", "")) })
+		parts.Go(func() error { return untilClosed(secure.Serve(clients)) })
 	}
-	clients, err := f.servers.Plain(plain, port.LimitClients(plain, f.plain, f.limits), screen)
+	limited := port.LimitClients(plain, f.plain, f.limits)
+	parts.Go(func() error { n.servePublicPorts(ctx, limited); return nil })
+	parts.Go(func() error { return untilClosed(f.innerServer.Serve(f.inner)) })
+	clients, err := f.servers.Plain(plain, limited, screen)
 	parts.Go(func() error {
 		if err != nil {
 			return fmt.Errorf("open the gateway: %w", err)

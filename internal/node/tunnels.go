@@ -2,12 +2,22 @@ package node
 
 import (
 	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/driftwell/driftwell/internal/control/telemetry"
 	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/node/port"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/tunnel"
+	"github.com/driftwell/driftwell/internal/tunnel/exposed"
+	"github.com/driftwell/driftwell/internal/tunnel/targets"
 )
 
 func (n *node) newDialer() *tunnel.Dialer {
@@ -22,6 +32,7 @@ func (n *node) newDialer() *tunnel.Dialer {
 	received := counter("received_bytes_total", "Bytes that those connections have received from the app.")
 	return tunnel.NewDialer(tunnel.Config{
 		Peers: n.peers, Local: n.host.Connect, Deadline: cmp.Or(n.RequestDeadline, gateway.DefaultDeadline),
+		Gateway: n.connectToGateway,
 		Meter: func(target tunnel.Target) tunnel.Meter {
 			name := target.Service.Name
 			opened.WithLabelValues(name).Inc()
@@ -42,4 +53,69 @@ func (m *portMeter) Received(bytes int) { m.received.Add(float64(bytes)) }
 // Turn counts as a write, since only the primary can serve it, and it may wait for a quorum.
 func (m *portMeter) Turn() {
 	m.demand.Count(telemetry.Attempt{Service: m.service, Write: true, Answered: true})
+}
+
+// connectToGateway returns a connection whose HTTP requests all go to the target, whatever their host.
+func (n *node) connectToGateway(target tunnel.Target) stream.Conn {
+	find := func() (gateway.Service, error) {
+		record, err := targets.Owned(n.catalog, target.Tenant, target.Service.Name)
+		if err == nil && !record.Spec.ServesHTTP() {
+			err = gateway.ErrUnknownService
+		}
+		return n.directory().describe(&record), err
+	}
+	return n.front.inner.Connect(n.front.servers.Count(n.gateway.ForTenant(find)))
+}
+
+// openInner returns the server for the HTTP requests that come through tunnels.
+func (n *node) openInner() *http.Server {
+	server := n.gateway.Server()
+	n.front.inner = port.NewInner(server)
+	n.front.servers.Add(server)
+	return server
+}
+
+// servePublicPorts shares the bounds of the gateway's plain port, whose listener is limited.
+func (n *node) servePublicPorts(ctx context.Context, limited net.Listener) {
+	ports := exposed.New(exposed.Config{
+		Mirror: n.catalog, ForTenants: n.TenantsPorts, Record: n.events.Record,
+		IP:    cmp.Or(n.PortsIP, limited.Addr().(*net.TCPAddr).AddrPort().Addr()),
+		Limit: func(listener *net.TCPListener) net.Listener { return port.Beside(limited, listener) },
+		Serve: func(ctx context.Context, conn net.Conn, number int) {
+			n.servePublic(ctx, conn, targets.AtNumber(n.catalog, number))
+		},
+	})
+	peer.HandleJSON(n.peers, exposed.Method, func(_ context.Context, _ id.Node, service string) ([]string, error) {
+		return ports.Problems(service), nil
+	})
+	ports.Run(ctx)
+}
+
+// divertTLS takes the connections for `expose: tls` from those of a server for HTTPS.
+func (n *node) divertTLS(ctx context.Context, server *http.Server, limited net.Listener) net.Listener {
+	return port.Divert(limited, server.TLSConfig.Clone(), port.Diversion{
+		HandshakeTimeout: server.ReadHeaderTimeout, Wants: n.directory().hasTLSPort,
+		Serve: func(conn *tls.Conn, host string) { n.servePublic(ctx, conn, n.directory().tlsPortAt(host)) },
+	})
+}
+
+func (n *node) servePublic(ctx context.Context, conn net.Conn, find tunnel.Finder) {
+	if err := n.tunnels.Serve(ctx, tunnel.Socket(conn), port.BeginRaw(conn), find); err != nil {
+		n.Logger.Debug("a connection was reset", "address", conn.LocalAddr(), "error", err)
+	}
+}
+
+func (d directory) tlsPortAt(host string) tunnel.Finder {
+	return targets.AtHost(d.mirror, host)
+}
+
+func (d directory) hasTLSPort(host string) bool {
+	_, err := d.tlsPortAt(host)()
+	return err == nil
+}
+
+// hasPublicPort reports whether clients would look a host up in order to connect to a port.
+func (d directory) hasPublicPort(host string) bool {
+	record, _ := d.mirror.LookupShared(host)
+	return len(record.Spec.PublicNumbers()) > 0 || d.hasTLSPort(host)
 }

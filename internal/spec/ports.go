@@ -92,6 +92,15 @@ func (s *Spec) PortNamed(name string) (Port, bool) {
 	return s.findPort(func(p Port) bool { return p.Name == name })
 }
 
+// InternalHosts returns the names at which the app reaches the services that it uses.
+func (s *Spec) InternalHosts() (hosts []string) {
+	for _, use := range s.Uses {
+		hosts = append(hosts, use.Service+InternalSuffix)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
 // HoldsSyncs reports whether any port has `hold: sync`.
 func (s *Spec) HoldsSyncs() bool {
 	_, found := s.findPort(func(p Port) bool { return p.Hold == HoldSync })

@@ -48,8 +48,11 @@ func (s *Set) Len() int { return int(s.streams.Load()) }
 func (s *Set) Connections() int { return int(s.connections.Load()) }
 
 // Hold returns a patient [Output] that is charged to the Set's share of memory, and is not one of its streams.
-func (s *Set) Hold(source io.ReadCloser) *Output {
-	return NewOutput(s.Gate, source, Options{Patient: true, Memory: s.Room.memory, Holder: s.Holder()})
+func (s *Set) Hold(source io.ReadCloser) *Output { return s.HoldAt(s.Gate, source) }
+
+// HoldAt is [Set.Hold] with another gate.
+func (s *Set) HoldAt(gate Gate, source io.ReadCloser) *Output {
+	return NewOutput(gate, source, Options{Patient: true, Memory: s.Room.memory, Holder: s.Holder()})
 }
 
 // Add takes over the app's end of a stream, and returns the end for its client. When ctx ends the app is

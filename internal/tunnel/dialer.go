@@ -34,6 +34,8 @@ type Target struct {
 	Port    spec.Port
 	// Public is as in a [Request].
 	Public bool
+	// ThroughGateway is set for the HTTP port, whose requests must pass the ledger as any others do.
+	ThroughGateway bool
 	// Members and Primary are hints.
 	Members []id.Node
 	Primary id.Node
@@ -47,6 +49,8 @@ type Config struct {
 	Peers *peer.Mesh
 	// Local opens a connection through this node's own member.
 	Local Opener
+	// Gateway opens a connection to this node's gateway, for a target that has ThroughGateway.
+	Gateway func(Target) stream.Conn
 	// Deadline is for how long a primary is looked for.
 	Deadline time.Duration
 	// Meter, if set, returns what is told of a new connection's traffic.
@@ -91,6 +95,8 @@ func (d *Dialer) Dial(ctx context.Context, client string, find Finder) (stream.C
 		target, err := find()
 		if err != nil {
 			return nil, err
+		} else if target.ThroughGateway {
+			return d.cfg.Gateway(target), nil
 		}
 		conn, err := d.attempt(ctx, &s, target, client)
 		switch {

@@ -47,3 +47,25 @@ func (j jotterClient) say(line string) (string, error) {
 	reply, err := j.replies.ReadString('\n')
 	return strings.TrimSpace(reply), err
 }
+
+// jot sends one line on a connection of its own.
+func jot(c *rig.Cluster, address, line string) (string, error) {
+	conn, err := net.Dial("tcp", address)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = conn.Close() }()
+	return newJotterClient(c, conn).say(line)
+}
+
+// awaitJot repeats a line that changes nothing until its reply begins as wanted.
+func awaitJot(c *rig.Cluster, address, line, want string) {
+	c.T.Helper()
+	c.Eventually(fmt.Sprintf("%q in reply to %q", want, line), func() error {
+		reply, err := jot(c, address, line)
+		if err == nil && reply != want && !strings.HasPrefix(reply, want+" ") {
+			err = fmt.Errorf("the reply is %q", reply)
+		}
+		return err
+	})
+}

@@ -3,9 +3,13 @@ package e2e_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -114,4 +118,125 @@ func TestAProxiedPortShowsNothingThatIsLaterLost(t *testing.T) {
 	c.Must(c.PowerOff(t.Context(), c.Nodes()[0].Name)) // which the proxy prefers
 	clients.awaitMore()
 	service.Await("open connections", func(s status.Service) bool { return s.Connections > 0 })
+}
+
+func TestPublicPortsAreClaimedServedAndShut(t *testing.T) {
+	t.Parallel()
+	const host = "secure.notes.localhost"
+	c := rig.Up(t, rig.Sites(2*time.Millisecond, "london", "paris", "tokyo"))
+	https, rootsFile := c.ServeHTTPS("paris-1", host)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(testkit.Must(os.ReadFile(rootsFile)))
+	owner, rival := c.Tenant("owner"), c.Tenant("rival")
+	exposing := func(name string, number int) rig.Spec {
+		return jotterSpec(name).With(rig.Spec{
+			"port": 8080,
+			"ports": []rig.Spec{
+				{"name": "lines", "port": 7000, "expose": "tcp", "public": number},
+				{"name": "secure", "port": 7001, "expose": "tls"},
+			},
+			"sidecars": map[string]rig.Spec{"other": {
+				"image": jotterImage, "port": 7001, "state": "/data", "env": rig.Spec{"LINES_PORT": 7001, "HTTP_PORT": 8081},
+			}},
+		})
+	}
+	expectFailure(owner, deployArgs(c, exposing("notes", 7000)), "which tenants may have")
+	service := owner.Deploy(exposing("notes", 27000), "--primary", "london")
+	expectFailure(rival, deployArgs(c, exposing("rival", 27000)), "port 27000 belongs to another tenant")
+
+	ports := service.AwaitRedundant().Ports
+	addresses := ports[0].Addresses
+	if _, number, _ := net.SplitHostPort(https); len(addresses) != 3 || ports[1].Addresses[0] != host+":"+number {
+		t.Fatalf("the ports are %+v", ports)
+	}
+	for _, address := range addresses {
+		awaitJot(c, address, "count", "0")
+	}
+	count := addNote(c, addresses[1], "add")
+	overTLS := func() error {
+		conn, err := tls.Dial("tcp", https, &tls.Config{RootCAs: roots, ServerName: host, NextProtos: []string{"lines"}})
+		if err != nil {
+			return err
+		}
+		if reply, err := newJotterClient(c, conn).say("count"); reply != "0" { // The sidecar has no notes.
+			return fmt.Errorf("the reply is %q: %w", reply, err)
+		}
+		return nil
+	}
+	c.Eventually("a reply over TLS", overTLS)
+
+	owner.Run("fork", "notes", "staging", "--public")
+	awaitJot(c, owner.Proxy("staging", "lines"), "count", count)
+
+	owner.Deploy(exposing("notes", 27000).With(rig.Spec{"private": true, "sleep": "1s"}))
+	for _, address := range addresses {
+		if reply, err := jot(c, address, "count"); err == nil {
+			t.Errorf("a private service replied %q at %s", reply, address)
+		}
+	}
+	if overTLS() == nil {
+		t.Error("a private service replied over TLS")
+	}
+	c.Eventually("the port to pass on", func() error {
+		_, err := rival.Try("deploy", c.WriteSpec(exposing("rival", 27000)))
+		return err
+	})
+	awaitJot(c, addresses[2], "count", "0")
+
+	proxy := owner.Proxy("notes", "lines")
+	_, _ = io.ReadAll(dialJotter(c, proxy)) // A silent connection ends when the service falls asleep.
+	service.Await("sleep", func(s status.Service) bool { return s.Asleep })
+	awaitJot(c, proxy, "count", count)
+}
+
+// addNote sends a line until its reply is a number, and returns that.
+func addNote(c *rig.Cluster, address, line string) (count string) {
+	c.T.Helper()
+	c.Eventually("a number in reply to "+line, func() (err error) {
+		if count, err = jot(c, address, line); err == nil {
+			_, err = strconv.Atoi(count)
+		}
+		return err
+	})
+	return count
+}
+
+func TestATenantsServicesCallEachOtherInPrivate(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(2*time.Millisecond, "london", "paris", "tokyo"))
+	owner, stranger := c.Tenant("owner"), c.Tenant("stranger")
+	const call = "call billing.internal:7000 "
+	billingSpec := jotterSpec("billing").With(rig.Spec{"port": 8080, "private": true, "uses": []string{"shop.lines"}})
+	shopSpec := jotterSpec("shop").With(rig.Spec{"uses": []string{"billing.lines", "billing"}, "stop_grace": "1m"})
+	owner.Deploy(billingSpec, "--primary", "london").Expect("404 unknown-service", "london-1", "GET /", "")
+	owner.Deploy(shopSpec.WithEnv("AT_STOP", call+"count; add"), "--primary", "tokyo")
+	stranger.Deploy(shopSpec.With(rig.Spec{"name": "spy"}))
+	shop, web := owner.Proxy("shop", "lines"), owner.Proxy("billing", "http")
+
+	awaitJot(c, shop, call+"count", "0")
+	awaitJot(c, stranger.Proxy("spy", "lines"), call+"count", "error:")
+	awaitJot(c, shop, call+"call shop.internal:7000 count", "0")
+
+	// The ledger runs a key once, whichever way it comes.
+	awaitJot(c, shop, "post http://billing.internal/ first", "200 1")
+	awaitJot(c, shop, "post http://billing.internal:8080/ first", "200 1")
+	asGRPCDoes := &http.Transport{Protocols: new(http.Protocols)}
+	asGRPCDoes.Protocols.SetUnencryptedHTTP2(true)
+	c.Eventually("a private service's page through a proxy", func() error {
+		response, err := (&http.Client{Transport: asGRPCDoes}).Get("http://" + web)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if page, _ := io.ReadAll(response.Body); string(page) != "1" {
+			return fmt.Errorf("the page is %q", page)
+		}
+		return nil
+	})
+
+	// The old release needs a reply before it saves its note and exits, and the new one before it listens.
+	owner.Deploy(shopSpec.WithEnv("AT_START", call+"count"))
+	if count := addNote(c, shop, "count"); count == "0" {
+		t.Error("an app that was stopping got no reply from another service")
+	}
 }

@@ -53,28 +53,37 @@ type ports struct {
 }
 
 // openPorts opens them in the calling thread's network namespace.
-func openPorts() (p ports, err error) {
+// Without DNS, queries are refused at once.
+func openPorts(withDNS bool) (p ports, err error) {
 	if p.streams, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(relayAddress)); err != nil {
 		return p, err
 	}
-	if p.queries, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(relayAddress)); err != nil {
+	if p.tables, err = divert(); err != nil {
 		return p, errors.Join(err, p.streams.Close())
 	}
-	if p.tables, err = divert(); err != nil {
-		return p, errors.Join(err, p.streams.Close(), p.queries.Close())
+	if !withDNS {
+		return p, nil
+	}
+	if p.queries, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(relayAddress)); err != nil {
+		return p, errors.Join(err, p.close())
 	}
 	return p, nil
 }
 
-func (p ports) close() error {
-	return errors.Join(p.streams.Close(), p.queries.Close(), p.tables.CloseLasting())
+func (p ports) close() (err error) {
+	if p.queries != nil {
+		err = p.queries.Close()
+	}
+	return errors.Join(err, p.streams.Close(), p.tables.CloseLasting())
 }
 
 // Relay is one container's way out.
 type Relay struct {
-	policy *Policy
-	tenant string
-	report io.Writer
+	// policy is nil if only the internal hosts may be reached.
+	policy   *Policy
+	internal Internal
+	tenant   string
+	report   io.Writer
 	ports
 
 	carriedBytes atomic.Int64
@@ -90,8 +99,9 @@ type Relay struct {
 // Open makes a relay for the network namespace that the calling thread is in.
 // The reason for each connection that fails is written to report, as a line,
 // since the app sees only a reset. All relays of one tenant answer together for what their sockets hold.
-func Open(policy *Policy, tenant string, report io.Writer) (*Relay, error) {
-	r, err := OpenHeld(policy, tenant, report)
+// With a nil policy, nothing outside can be reached.
+func Open(policy *Policy, internal Internal, tenant string, report io.Writer) (*Relay, error) {
+	r, err := OpenHeld(policy, internal, tenant, report)
 	if err == nil {
 		r.Release()
 	}
@@ -99,15 +109,17 @@ func Open(policy *Policy, tenant string, report io.Writer) (*Relay, error) {
 }
 
 // OpenHeld is like Open, but connections and queries wait for [Relay.Release].
-func OpenHeld(policy *Policy, tenant string, report io.Writer) (_ *Relay, err error) {
-	r := &Relay{policy: policy, tenant: tenant, report: report, released: make(chan struct{})}
-	if r.ports, err = openPorts(); err != nil {
+func OpenHeld(policy *Policy, internal Internal, tenant string, report io.Writer) (_ *Relay, err error) {
+	r := &Relay{policy: policy, internal: internal, tenant: tenant, report: report, released: make(chan struct{})}
+	if r.ports, err = openPorts(policy != nil); err != nil {
 		return nil, err
 	}
 	// New goroutines run on other threads, which are in the node's network.
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(r.acceptStreams)
-	r.running.Go(r.acceptQueries)
+	if policy != nil {
+		r.running.Go(r.acceptQueries)
+	}
 	return r, nil
 }
 
@@ -167,7 +179,16 @@ func (r *Relay) refuse(app *socket.Conn, why error) {
 
 func (r *Relay) carry(accepted *net.TCPConn) {
 	app := socket.New(accepted)
-	dialed, err := r.connect(accepted)
+	wanted, err := r.awaitDestination(accepted)
+	if err != nil {
+		r.refuse(app, err)
+		return
+	}
+	if host, isInternal := r.internal.hostAt(wanted.Addr()); isInternal {
+		r.carryInternal(app, host, int(wanted.Port()))
+		return
+	}
+	dialed, err := r.connect(wanted)
 	if err != nil {
 		r.refuse(app, err)
 		return
@@ -193,13 +214,9 @@ func (r *Relay) join(app, far *socket.Conn) {
 	abort := func() { app.Reset(); far.Reset() }
 	defer context.AfterFunc(r.ctx, abort)()
 	var shed atomic.Bool
-	var holder any = r
-	if r.tenant != "" {
-		holder = tenantName(r.tenant)
-	}
 	for _, conn := range []*socket.Conn{app, far} {
 		conn.LimitUnsent(maxUnsentBytes)
-		conn.Charge(holder, func() { shed.Store(true); abort() })
+		conn.Charge(r.holder(), func() { shed.Store(true); abort() })
 	}
 	pass := func(to, from *socket.Conn) {
 		// These types keep the copy from splice, which takes two more descriptors each way.
@@ -217,13 +234,25 @@ func (r *Relay) join(app, far *socket.Conn) {
 	_, _ = app.Close(), far.Close()
 }
 
-func (r *Relay) connect(app *net.TCPConn) (*net.TCPConn, error) {
+// awaitDestination returns where a connection was meant to go, once it may.
+func (r *Relay) awaitDestination(app *net.TCPConn) (netip.AddrPort, error) {
 	if !r.awaitRelease() {
-		return nil, net.ErrClosed
+		return netip.AddrPort{}, net.ErrClosed
 	}
-	wanted, err := destination(app)
-	if err != nil {
-		return nil, err
+	return destination(app)
+}
+
+// holder is who answers for the relay's sockets in [socket.Conn.Charge].
+func (r *Relay) holder() any {
+	if r.tenant != "" {
+		return tenantName(r.tenant)
+	}
+	return r
+}
+
+func (r *Relay) connect(wanted netip.AddrPort) (*net.TCPConn, error) {
+	if r.policy == nil {
+		return nil, fmt.Errorf("%s is forbidden: the spec does not have `outbound: true`", wanted)
 	}
 	targets := []netip.AddrPort{wanted}
 	if wanted == relayAddress {
@@ -231,7 +260,7 @@ func (r *Relay) connect(app *net.TCPConn) (*net.TCPConn, error) {
 	} else if err := r.policy.Check(wanted.Addr()); err != nil {
 		return nil, fmt.Errorf("%s is forbidden: %w", wanted, err)
 	}
-	err = errors.New("the node has no resolver")
+	err := errors.New("the node has no resolver")
 	for _, target := range targets {
 		var far *net.TCPConn
 		if far, err = (&net.Dialer{Timeout: dialTimeout}).DialTCP(r.ctx, "tcp", netip.AddrPort{}, target); err == nil {

@@ -90,7 +90,7 @@ func TestNothingLeavesAHeldRelay(t *testing.T) {
 	query := func(text string) func(*Relay) {
 		return func(r *Relay) { _, _ = r.ask(resolver.LocalAddr().(*net.UDPAddr).AddrPort(), []byte(text)) }
 	}
-	held(func(r *Relay) { _, _ = r.connect(nil) }).stop() // It would panic if it looked for the destination.
+	held(func(r *Relay) { _, _ = r.awaitDestination(nil) }).stop() // It would panic if it looked for that.
 	discarded := held(query("discarded"))
 	discarded.stop()
 	discarded.running.Wait()

@@ -57,6 +57,7 @@ type Service struct {
 	Members []MemberStatus `json:"members"`
 	// Sidecars names the containers that run beside the app. Problem says so if one of them has failed.
 	Sidecars []string `json:"sidecars,omitempty"`
+	Ports    []Port   `json:"ports,omitempty"`
 	// Connections counts those that are open to the spec's `ports`.
 	Connections int `json:"connections,omitempty"`
 	// Readers is the kind that the spec asks for.

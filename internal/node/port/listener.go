@@ -130,9 +130,11 @@ type limitedListener struct {
 	connections, streams fair.Crowd
 }
 
-func (l *limitedListener) Accept() (net.Conn, error) {
+func (l *limitedListener) Accept() (net.Conn, error) { return l.acceptFrom(l.TCPListener, false) }
+
+func (l *limitedListener) acceptFrom(listener *net.TCPListener, isRaw bool) (net.Conn, error) {
 	for {
-		tcp, err := l.AcceptTCP()
+		tcp, err := listener.AcceptTCP()
 		if err != nil {
 			return nil, err
 		}
@@ -146,7 +148,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		conn := &countedConn{Conn: socket.New(tcp), listener: l}
 		if conn.origin = conn.Conn; isProxy {
 			conn.isShared.Store(true)
-			conn.origin = &proxied{conn: conn.Conn, named: conn.belongTo}
+			conn.origin = &proxied{conn: conn.Conn, named: conn.belongTo, isRaw: isRaw}
 		}
 		conn.LimitUnsent(maxUnsentBytes)
 		conn.place = l.connections.Join(client, func() { _ = conn.release() })

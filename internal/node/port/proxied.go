@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ type proxied struct {
 	conn net.Conn
 	// named is told the client's address, if there is a header that has one.
 	named func(client net.Addr)
+	// isRaw is set if the client may be waiting for the server to speak first.
+	isRaw bool
 
 	begun sync.Once
 	// rest has what follows the header, and client is the address that the header names, or else the load balancer's.
@@ -28,11 +31,15 @@ type proxied struct {
 
 // begin reads the header, if there is one. The server asks for the address before it sets any deadline of its own.
 func (p *proxied) begin() {
-	_ = p.conn.SetReadDeadline(time.Now().Add(preambleTimeout)) // fails only if the read will
+	wait := preambleTimeout
+	if p.isRaw {
+		wait = rawPreambleWait
+	}
+	_ = p.conn.SetReadDeadline(time.Now().Add(wait)) // fails only if the read will
 	defer func() { _ = p.conn.SetReadDeadline(time.Time{}) }()
 	p.rest, p.client = bufio.NewReader(p.conn), p.conn.RemoteAddr()
 	switch header, err := proxyproto.Read(p.rest); {
-	case errors.Is(err, proxyproto.ErrNoProxyProtocol):
+	case errors.Is(err, proxyproto.ErrNoProxyProtocol), p.isRaw && errors.Is(err, os.ErrDeadlineExceeded):
 	case err != nil:
 		p.err = &net.OpError{Op: "read", Net: "tcp", Addr: p.client, Err: err}
 	case header.Command.IsProxy(): // The other command is for the load balancer's own health checks.

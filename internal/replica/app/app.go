@@ -20,6 +20,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/container/outbound"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -56,8 +57,12 @@ type Launcher struct {
 	HoldSyncs bool
 	// Reader gives it a network that looks like the primary's, and leads nowhere.
 	Reader bool
+	// Carry, if set, serves the primary's connections to the services that its spec uses.
+	Carry outbound.Carrier
 	// Untried says that the release has never served, so that its `port` may be wrong.
 	Untried bool
+	// ChecksProtocol has a start fail if `port` does not speak HTTP. It slows the start, so no client should be waiting.
+	ChecksProtocol bool
 	// HeldFor, if set, returns how long the app's writes have been held back in all.
 	// A request's deadline does not count that time.
 	HeldFor func() time.Duration
@@ -74,12 +79,13 @@ type App struct {
 	HeadStart time.Duration
 
 	// client is for the app's port. clients has it too, with those for the spec's other HTTP ports.
-	client  *client
-	clients map[int]*client
-	spec    spec.Spec
-	outputs []*lineWriter
-	untried bool
-	exits   *EarlyExits
+	client   *client
+	clients  map[int]*client
+	spec     spec.Spec
+	outputs  []*lineWriter
+	untried  bool
+	protocol protocolCheck
+	exits    *EarlyExits
 	// healthy is set from the end of WaitHealthy until Close.
 	healthy atomic.Bool
 	work    work
@@ -106,6 +112,9 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 	}
 	a := &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits}
 	a.client = l.newClient(c, l.Spec.Port, l.Parsers)
+	isShownByHealth := l.Spec.Health != ""
+	a.protocol.parser.dial, a.protocol.spec = a.client.dial, &a.spec
+	a.protocol.passed = !l.ChecksProtocol || !l.Spec.ServesHTTP() || isShownByHealth
 	a.clients = map[int]*client{l.Spec.Port: a.client}
 	for _, rule := range l.Spec.Forward {
 		if a.clients[rule.Port] == nil {
@@ -223,6 +232,9 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 			a.healthy.Store(true)
 			return nil
 		}
+		if a.protocol.isFinal(err) {
+			return err
+		}
 		if err := search.mistake(); err != nil {
 			return err
 		}
@@ -254,7 +266,10 @@ func (a *App) probe(ctx context.Context) error {
 		return a.probeOnce(ctx, a.spec.AppPort())
 	}
 	if a.spec.Health == "" {
-		return probePort(ctx, a.spec.Port, a.client)
+		if err := probePort(ctx, a.spec.Port, a.client); err != nil {
+			return err
+		}
+		return a.protocol.probe()
 	}
 	status, err := a.ask(http.MethodGet, a.spec.Health, probeTimeout)
 	if err == nil && status >= http.StatusBadRequest {

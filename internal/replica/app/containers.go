@@ -34,6 +34,9 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 	limits := l.Spec.Resources
 	app.Name, app.StateSource, app.Outbound = l.Spec.Name, stateDir, (l.Primary || l.Reader) && l.Spec.Outbound
 	app.Trapped, app.HoldSyncs = l.Reader, l.HoldSyncs
+	if app.Internal.Hosts = l.Spec.InternalHosts(); l.Primary || l.Reader {
+		app.Internal.Carry = l.Carry
+	}
 	app.Tenant, app.RetryUntilReady = string(l.Tenant), true
 	app.Resources = container.Resources{
 		CPUs: limits.CPUs, MemoryBytes: limits.MemoryBytes, ScratchBytes: limits.DiskBytes,

@@ -147,6 +147,7 @@ func New(node *Node, record catalog.Service) *Member {
 		OnMount: func(err error) { m.noteLack(&m.noMount, err) },
 		Service: m.ID, Tenant: record.Tenant, Dir: node.MountsDir(m.ID), Platform: node.Platform, Runtime: node.Runtime, Images: node.Images, Spool: node.Spool,
 		Vault: node.Vault, Peers: node.Peers, ImageSources: m.imageSources, Record: m.Record, Logger: m.logger,
+		Carrier:       m.carrier,
 		ImageHeadroom: func() int64 { return node.FileHeadroomOf(record.Tenant) },
 		Creating:      func() bool { record, _ := node.Catalog.Service(m.ID.Name); return record.State == catalog.Creating },
 	}

@@ -75,3 +75,24 @@ func TestADrainedPrimaryGivesItsAppNoMoreBytesOrConnections(t *testing.T) {
 }
 
 func (*counter) CheckHTTP2(context.Context, int) error { return nil }
+
+func TestACallToAnotherServiceWaitsForItsRequestsIDToCommit(t *testing.T) {
+	withRig(t, func(r *rig) {
+		ours, apps := net.Pipe()
+		conn := r.primary.HoldCall(appStream{ours})
+		callee := r.listenTo(conn, apps, func() { _ = conn.Close() })
+		r.holdCommits()
+		r.expect(r.post("a", "/slow"), "held")
+		callee.say("charge")
+		callee.expect("held")
+		r.releaseCommits()
+		callee.expect("charge")
+
+		r.holdCommits()
+		r.expect(r.post("b", "/"), "held")
+		callee.say("undone")
+		r.failOver()
+		callee.expect("interrupted")
+		r.expect(r.post("a", "/slow"), "in-doubt")
+	})
+}

@@ -140,7 +140,7 @@ func (r *rig) failOver() {
 	s.Health, s.Sidecars = r.health, make([]spec.Sidecar, r.sidecars)
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
 	s.Limits.SavedAnswerBytes, s.Resources.Files = largeAnswerBytes-1, r.files
-	s.Resources.DiskBytes, s.Ports = r.diskBytes, append([]spec.Port{rigPort}, r.ports...)
+	s.Resources.DiskBytes, s.Port, s.Ports = r.diskBytes, 80, append([]spec.Port{rigPort}, r.ports...)
 	if r.limits != nil {
 		r.limits(&s.Limits)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -131,6 +132,7 @@ func (r *Rollout) rehearse(pending release.Release) (err error) {
 		return err
 	}
 	var output app.Output
+	launcher.Reader = len(pending.Spec.Uses) > 0
 	launcher.Output = io.MultiWriter(launcher.Output, output.From(sandbox.Rehearsal))
 	view := v.View()
 	defer view.Close()
@@ -147,7 +149,10 @@ func (r *Rollout) rehearse(pending release.Release) (err error) {
 	defer mount.Starting()()
 	started, unhealthy := box.Platform.Start(launcher, mount)
 	if unhealthy == nil {
-		if unhealthy = started.WaitHealthy(r.ctx); unhealthy == nil {
+		if unhealthy = awaitRehearsal(r.ctx, started); errors.Is(unhealthy, errCalledOut) {
+			box.Record("rehearsal-skipped", fmt.Sprintf("release %d: %v", pending.Number, errCalledOut))
+			return started.Close()
+		} else if unhealthy == nil {
 			unhealthy = r.cfg.Leader.Succession(pending).Judge(pending.Spec, mount.Stats())
 		}
 		if unhealthy == nil {
@@ -163,6 +168,24 @@ func (r *Rollout) rehearse(pending release.Release) (err error) {
 		return &operator.AppError{Err: fmt.Errorf("in its rehearsal, %w", unhealthy), Output: output.Tail(sandbox.ErrorLines)}
 	}
 	return err
+}
+
+var errCalledOut = errors.New("the app calls another service as it starts, which only a primary may")
+
+// awaitRehearsal is WaitHealthy, but gives up on an app that has called out, since it gets no reply.
+func awaitRehearsal(ctx context.Context, started statecheck.App) error {
+	var calledOut <-chan struct{}
+	if running, ok := started.(*app.App); ok {
+		calledOut = running.Trap().Sprung()
+	}
+	healthy := make(chan error, 1)
+	go func() { healthy <- started.WaitHealthy(ctx) }()
+	select {
+	case err := <-healthy:
+		return err
+	case <-calledOut:
+		return errCalledOut
+	}
 }
 
 // checkRoom returns an error if what a release has made of the state, by the time that it is healthy, may not commit.

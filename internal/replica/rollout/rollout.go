@@ -187,7 +187,7 @@ func (r *Rollout) Publish(ctx context.Context) error {
 	published := Serving(history)
 	// A change of secrets claims nothing, not even a host that has passed to another service.
 	if pending, _ := history.Pending(); !pending.Equal(history.Current().Code) {
-		published.ReservedHosts = pending.Spec.Hosts
+		published.ReservedHosts = pending.Spec.Claims()
 	}
 	if record, _ := r.cfg.Catalog.Service(service.Name); record.Shows(published) {
 		return nil
@@ -218,7 +218,8 @@ func Serving(history release.History) catalog.Publication {
 			continue
 		}
 		if last.Number != 0 && !r.Equal(last.Code) {
-			p.Deploys = append(p.Deploys, catalog.Deploy{Release: r.Number, Hosts: r.Spec.Hosts, AnswersAlone: r.Spec.AnswersAlone()})
+			deploy := catalog.Deploy{Release: r.Number, Hosts: r.Spec.Claims(), AnswersAlone: r.Spec.AnswersAlone()}
+			p.Deploys = append(p.Deploys, deploy)
 		}
 		last = r
 	}

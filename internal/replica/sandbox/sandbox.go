@@ -20,6 +20,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/container/outbound"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
@@ -123,6 +124,8 @@ type Sandbox struct {
 	ImageSources func() []id.Node
 	// ImageHeadroom returns how much more of the disk than the store's reserve a fetched image must leave.
 	ImageHeadroom func() int64
+	// Carrier returns what serves the connections of an app with those `uses`.
+	Carrier func([]spec.Use) outbound.Carrier
 	// Creating reports whether the service's first deploy is under way.
 	Creating func() bool
 	// OnMount, if set, is told the outcome of each try at a mount, other than a rehearsal's.
@@ -154,16 +157,21 @@ func (s *Sandbox) Mount(kind string, view *volume.View, options capture.Options)
 
 // BareLauncher returns a launcher that still lacks the release's image and secrets.
 func (s *Sandbox) BareLauncher(r release.Release, kind string) app.Launcher {
-	return app.Launcher{
+	l := app.Launcher{
 		Runtime: s.Runtime, Release: r.Number, Spec: r.Spec, Tenant: s.Tenant, Spool: s.Spool,
 		Output: s.Output.From(kind), Primary: kind == Primary, Parsers: &s.parsers,
 		HoldSyncs: kind == Primary && r.Spec.HoldsSyncs(),
 	}
+	if len(r.Spec.Uses) > 0 {
+		l.Carry = s.Carrier(r.Spec.Uses)
+	}
+	return l
 }
 
 // Launcher returns the means to start a release, and fetches its image if need be.
 func (s *Sandbox) Launcher(ctx context.Context, r release.Release, kind string) (l app.Launcher, err error) {
 	l = s.BareLauncher(r, kind)
+	l.ChecksProtocol = kind == Rehearsal || kind == Primary && s.Creating()
 	l.Untried = kind != Reader && (r.State == release.Pending || s.Creating())
 	if l.Secrets, err = s.Vault.Open(s.Service.Name, r.Secrets); err == nil {
 		delete(l.Secrets, spec.ArchiveKeyIDSecret)

@@ -30,7 +30,8 @@ func (s *Store) StandBy(ctx context.Context, need standby.Need) error {
 	if err != nil {
 		return err
 	}
-	launcher.Untried = false // The first deploy, if it is still under way, is about to end.
+	// The first deploy, if it is still under way, is about to end.
+	launcher.Untried, launcher.ChecksProtocol = false, false
 	if err = s.Standby.Prepare(ctx, s.mountOptions(launcher.Spec), &launcher, need); need.Quiet {
 		return err
 	}

@@ -3,7 +3,9 @@
 package targets
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -12,20 +14,28 @@ import (
 	"github.com/driftwell/driftwell/internal/tunnel"
 )
 
-// Mirror is a node's copy of the catalog. Its methods never block.
-type Mirror interface {
+var errNoPublicPort = errors.New("no port is exposed there")
+
+// Records is a node's copy of the catalog. Its methods never block.
+type Records interface {
 	Service(name string) (catalog.Service, bool)
 }
 
+// Claims finds the ready service that has a host or a [spec.PortClaim].
+type Claims interface {
+	LookupShared(claim string) (*catalog.Service, error)
+	Domain() string
+}
+
 // Named finds a port of one of a tenant's services, for that tenant.
-func Named(mirror Mirror, tenant id.Tenant, service, port string) tunnel.Finder {
+func Named(records Records, tenant id.Tenant, service, port string) tunnel.Finder {
 	return func() (tunnel.Target, error) {
-		record, err := owned(mirror, tenant, service)
+		record, err := Owned(records, tenant, service)
 		if err != nil {
 			return tunnel.Target{}, err
 		}
 		var names []string
-		for _, offered := range record.Spec.Ports {
+		for _, offered := range record.Spec.AllPorts() {
 			if names = append(names, offered.Name); offered.Name == port {
 				return targetOf(&record, offered), nil
 			}
@@ -34,9 +44,67 @@ func Named(mirror Mirror, tenant id.Tenant, service, port string) tunnel.Finder 
 	}
 }
 
-// owned says of another tenant's service what it says of none.
-func owned(mirror Mirror, tenant id.Tenant, name string) (catalog.Service, error) {
-	record, known := mirror.Service(name)
+// Used finds the port that an app has connected to at NAME.internal, if its spec's uses allow that.
+func Used(records Records, tenant id.Tenant, uses []spec.Use, service string, number int) tunnel.Finder {
+	const usualHTTPPort = 80
+	return func() (tunnel.Target, error) {
+		record, err := Owned(records, tenant, service)
+		if err != nil {
+			return tunnel.Target{}, err
+		}
+		ports := record.Spec.AllPorts()
+		i := slices.IndexFunc(ports, func(p spec.Port) bool { return p.Port == number })
+		if i < 0 && number == usualHTTPPort && record.Spec.ServesHTTP() {
+			i = 0
+		}
+		if i < 0 {
+			return tunnel.Target{}, fmt.Errorf("the spec of %s has no port %d", service, number)
+		}
+		if use := (spec.Use{Service: service, Port: ports[i].Name}); !slices.Contains(uses, use) {
+			return tunnel.Target{}, fmt.Errorf("add %s to `uses`", use)
+		}
+		return targetOf(&record, ports[i]), nil
+	}
+}
+
+// AtNumber finds the port that has `expose: tcp` with that public number.
+func AtNumber(claims Claims, number int) tunnel.Finder {
+	return func() (tunnel.Target, error) {
+		record, err := claims.LookupShared(spec.PortClaim(number))
+		if err != nil {
+			return tunnel.Target{}, err
+		}
+		i := slices.IndexFunc(record.Spec.Ports, func(p spec.Port) bool { return p.Public == number })
+		if i < 0 {
+			return tunnel.Target{}, errNoPublicPort
+		}
+		return publicTargetOf(record, record.Spec.Ports[i]), nil
+	}
+}
+
+// AtHost finds the port that has `expose: tls` under the name that a client has asked for.
+func AtHost(claims Claims, host string) tunnel.Finder {
+	host = spec.CanonicalHost(host)
+	return func() (tunnel.Target, error) {
+		record, err := claims.LookupShared(host)
+		if _, parent, _ := strings.Cut(host, "."); errors.Is(err, catalog.ErrUnknownService) {
+			record, err = claims.LookupShared(parent)
+		}
+		if err != nil {
+			return tunnel.Target{}, err
+		}
+		port, found := record.Spec.PortAt(host, claims.Domain())
+		if !found {
+			return tunnel.Target{}, errNoPublicPort
+		}
+		return publicTargetOf(record, port), nil
+	}
+}
+
+// Owned returns a tenant's ready service. It says of another tenant's what it says of none.
+// A name never passes to another tenant, so a stale record cannot mislead it.
+func Owned(records Records, tenant id.Tenant, name string) (catalog.Service, error) {
+	record, known := records.Service(name)
 	if !known || record.Tenant != tenant || record.State == catalog.Deleted {
 		return catalog.Service{}, fmt.Errorf("the tenant has no service named %s", name)
 	}
@@ -49,5 +117,12 @@ func owned(mirror Mirror, tenant id.Tenant, name string) (catalog.Service, error
 func targetOf(record *catalog.Service, port spec.Port) tunnel.Target {
 	return tunnel.Target{
 		Service: record.ID, Tenant: record.Tenant, Port: port, Members: record.Members, Primary: record.Primary,
+		ThroughGateway: port.Name == spec.HTTPPortName,
 	}
+}
+
+func publicTargetOf(record *catalog.Service, port spec.Port) tunnel.Target {
+	target := targetOf(record, port)
+	target.Public = true
+	return target
 }

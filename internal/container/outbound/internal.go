@@ -1,0 +1,70 @@
+package outbound
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/socket"
+)
+
+// internalNetwork has an address for each of a container's [Internal] hosts. No [Policy] lets any of them out.
+var internalNetwork = netip.MustParsePrefix("192.0.0.64/26")
+
+// Internal leads a container's connections for some hosts to the node itself, and never to a network.
+type Internal struct {
+	// Hosts has at most 64 names.
+	Hosts []string
+	// Carry is nil if the hosts lead nowhere.
+	Carry Carrier
+}
+
+// Carrier serves a connection, which embeds a [socket.Conn], until that or ctx ends. If it fails, the app is told why.
+type Carrier func(ctx context.Context, app net.Conn, host string, port int) error
+
+func internalAddress(i int) netip.Addr {
+	address := internalNetwork.Addr().As4()
+	address[3] += byte(i)
+	return netip.AddrFrom4(address)
+}
+
+// HostsFile returns the lines of /etc/hosts by which an app finds the hosts.
+func (in Internal) HostsFile() string {
+	var lines []byte
+	for i, host := range in.Hosts {
+		lines = fmt.Appendf(lines, "%s\t%s\n", internalAddress(i), host)
+	}
+	return string(lines)
+}
+
+func (in Internal) hostAt(address netip.Addr) (host string, found bool) {
+	for i, host := range in.Hosts {
+		if internalAddress(i) == address {
+			return host, in.Carry != nil
+		}
+	}
+	return "", false
+}
+
+func (r *Relay) carryInternal(app *socket.Conn, host string, port int) {
+	app.LimitUnsent(maxUnsentBytes)
+	app.Charge(r.holder(), app.Reset)
+	if err := r.internal.Carry(r.ctx, countedConn{app, &r.carriedBytes}, host, port); err != nil {
+		r.refuse(app, fmt.Errorf("%s:%d: %w", host, port, err))
+	}
+}
+
+type countedConn struct {
+	*socket.Conn
+	total *atomic.Int64
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.total.Add(int64(n))
+	return n, err
+}
+
+func (c countedConn) Write(p []byte) (int, error) { return countingWriter{c.Conn, c.total}.Write(p) }

@@ -1,0 +1,104 @@
+package port
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/stream"
+)
+
+// innerAddress is where an [Inner]'s requests seem to come from. RFC 7335 keeps it for what never leaves a host.
+var innerAddress = &net.TCPAddr{IP: net.IPv4(192, 0, 0, 3)}
+
+// Inner is a listener with no socket, for connections that have reached the node in some other way.
+// Each has a handler of its own.
+type Inner struct{ *queue }
+
+// NewInner takes over a server's handler. The server must then serve the listener.
+func NewInner(server *http.Server) Inner {
+	type connKey struct{}
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true) // for gRPC
+	connContext := server.ConnContext
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if connContext != nil {
+			ctx = connContext(ctx, conn)
+		}
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn := r.Context().Value(connKey{}).(*innerEnd)
+		conn.unfinished.Store(r.ProtoMajor == 1) // It stays so if the handler gives up, which it does by a panic.
+		conn.handler.ServeHTTP(w, r)
+		conn.unfinished.Store(false)
+	})
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateHijacked { // Its protocol says how it ends.
+			conn.(*innerEnd).unfinished.Store(false)
+		}
+	}
+	return Inner{newQueue()}
+}
+
+// Connect returns the client's end of a new connection.
+func (l Inner) Connect(handler http.Handler) stream.Conn {
+	shared := &innerConn{handler: handler}
+	client, server := &innerEnd{innerConn: shared}, &innerEnd{innerConn: shared}
+	client.out, server.in = net.Pipe()
+	server.out, client.in = net.Pipe()
+	l.offer(server, nil)
+	return innerClient{client}
+}
+
+// Accept implements [net.Listener].
+func (l Inner) Accept() (net.Conn, error) { return l.take() }
+
+// Addr implements [net.Listener].
+func (Inner) Addr() net.Addr { return innerAddress }
+
+// Close implements [net.Listener].
+func (l Inner) Close() error {
+	l.end()
+	return nil
+}
+
+type innerConn struct {
+	handler http.Handler
+	// unfinished is set while the end of the connection would cut a response short.
+	unfinished atomic.Bool
+}
+
+// innerEnd has a pipe for each direction, so that one can end before the other.
+type innerEnd struct {
+	*innerConn
+	in, out net.Conn
+}
+
+func (e *innerEnd) Read(p []byte) (int, error)         { return e.in.Read(p) }
+func (e *innerEnd) Write(p []byte) (int, error)        { return e.out.Write(p) }
+func (e *innerEnd) CloseWrite() error                  { return e.out.Close() }
+func (e *innerEnd) Close() error                       { return errors.Join(e.in.Close(), e.out.Close()) }
+func (e *innerEnd) LocalAddr() net.Addr                { return innerAddress }
+func (e *innerEnd) RemoteAddr() net.Addr               { return innerAddress }
+func (e *innerEnd) SetReadDeadline(t time.Time) error  { return e.in.SetReadDeadline(t) }
+func (e *innerEnd) SetWriteDeadline(t time.Time) error { return e.out.SetWriteDeadline(t) }
+
+func (e *innerEnd) SetDeadline(t time.Time) error {
+	return errors.Join(e.SetReadDeadline(t), e.SetWriteDeadline(t))
+}
+
+type innerClient struct{ *innerEnd }
+
+func (c innerClient) Read(p []byte) (int, error) {
+	n, err := c.innerEnd.Read(p)
+	if errors.Is(err, io.EOF) && c.unfinished.Load() {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}

@@ -1,0 +1,58 @@
+package port
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestOnlyALoadBalancerMayNameTheClientOfARawPort(t *testing.T) {
+	const header = "PROXY TCP4 203.0.113.9 10.0.0.1 4711 80\r\n"
+	for _, c := range []struct{ trusted, first, client, bytes string }{
+		{"127.0.0.0/8", header + "PING", "203.0.113.9", "PING later"},
+		{"127.0.0.0/8", "", "127.0.0.1", " later"}, // The client waits for the server to speak.
+		{"127.0.0.0/8", "PING", "127.0.0.1", "PING later"},
+		{"10.0.0.0/8", header, "127.0.0.1", header + " later"},
+	} {
+		tcp := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+		limits := ample
+		limits.Proxies = []netip.Prefix{netip.MustParsePrefix(c.trusted)}
+		listener := Beside(LimitClients(new(http.Server), tcp, limits), tcp)
+		near := testkit.Must(net.Dial("tcp", tcp.Addr().String()))
+		testkit.Must(io.WriteString(near, c.first))
+		far := testkit.Must(listener.Accept())
+		client := BeginRaw(far)
+		testkit.Must(io.WriteString(near, " later"))
+		testkit.Check(t, near.Close())
+		if got, err := io.ReadAll(far); client != c.client || string(got) != c.bytes {
+			t.Errorf("after %q, the client is %s and has sent %q, %v", c.first, client, got, err)
+		}
+		testkit.Check(t, far.Close(), listener.Close())
+	}
+}
+
+func TestAnInnerResponseThatIsCutShortDoesNotLookWhole(t *testing.T) {
+	server := new(http.Server)
+	inner := NewInner(server)
+	go func() { _ = server.Serve(inner) }()
+	defer func() { _ = server.Close() }()
+	for _, whole := range []bool{true, false} {
+		conn := inner.Connect(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(w, "begun")
+			if _ = http.NewResponseController(w).Flush(); !whole {
+				panic(http.ErrAbortHandler)
+			}
+		}))
+		testkit.Must(io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n"))
+		response := testkit.Must(http.ReadResponse(bufio.NewReader(conn), nil))
+		if got, err := io.ReadAll(response.Body); string(got) != "begun" || (err == nil) != whole {
+			t.Errorf("whole: %v; the client read %q and %v", whole, got, err)
+		}
+		_, _ = response.Body.Close(), conn.Close()
+	}
+}
