@@ -38,6 +38,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Erasing](erasing.md) | What may a node erase when it learns of a deletion late? |
 | [Liveness](liveness.md) | How do nodes connect, and notice a death? |
 | [Packet loss](packet-loss.md) | Which congestion control is right both with loss and without? |
+| [Noisy hosts](noisy-hosts.md) | What should leave a starved machine, and when: its vote, its primary or its copy? |
 | [Nodes that limp](limping.md) | When should a primary leave a machine that is alive, but stalled or lossy? |
 | [Disks that hang](hung-disks.md) | How is a node found out that answers heartbeats, and can do nothing else? |
 

@@ -34,6 +34,8 @@ The tests in `control/limp` simulate an hour each of 2, 5, 10 and 30% of both tr
 
 ## The remedy
 
+This was the first remedy. It did harm on real hosts, and [was replaced](noisy-hosts.md). Stolen time is now counted too.
+
 Every member of a limping node is unfit, so the mover replaces it as it does for a slow disk. That alone is too slow for a primary: members are polled every 5 s, and a handover waits for voters and a warm cache.
 So the primary steps down at once to the nearest fit replica. If its site has another fit node, it first commits a plan to move there, which the next primary carries out. That costs a second pause,
 but 8 GB cannot be copied within 10 s, and the site was chosen for a reason.

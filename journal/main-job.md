@@ -244,7 +244,7 @@ The clients' own host withheld up to 42%, and they sent 4.1 ms late at p99, whic
    Over all six moves 59 attempts failed, and the longest stop was 466 ms.
 4. **At Asia's peak the primary went from Tokyo to Toronto, for 6% of the requests,** and stayed 89 s. Just after the day it went
    there again, 17 s after its return. Seoul's copy had been removed for limping, and its replacement was still partial. The planner
-   rated the same move at 49 → 44 ms one way and 43 → 23 the other. That has not been traced.
+   rated the same move at 49 → 44 ms one way and 43 → 23 the other. [The cause](bugs/two-primaries-disagreed-about-a-voter.md) was found later.
 5. **Writes' p99 was 27 ms at best,** and 100 to 240 for four minutes after the cut-off, while the primary's host withheld
    6 to 17% and its near voter's up to 55%. Writes resumed 1.2 and 1.1 s after the faults.
 

@@ -215,7 +215,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Placement and the main job
 
-- **Two whole days on noisy hosts** showed a starved primary, a move onto a starved machine, and a move away from the demand. [Their record](main-job.md#after-the-work-on-reads-writes-and-moves) says what to try.
+- **Two whole days on noisy hosts** showed a starved primary. [The remedies in placement](noisy-hosts.md) have been tried only in simulation and on one machine. [Their record](main-job.md#after-the-work-on-reads-writes-and-moves) says what to try.
 - **The main job scores 122 ms at `linearizable` and 218 at `session`, against 15, with means of 0.62× and 0.26×, against 0.55× and 0.18×** ([why](main-job.md#with-a-warm-standby-and-admission-control)).
   One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
 - **Those figures are from 323e01e, and no later reference day has a score.** Two were played at `linearizable`, and [both records were lost](main-job.md#two-days-whose-records-were-lost) before they were checked.

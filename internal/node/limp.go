@@ -3,18 +3,25 @@ package node
 import (
 	"context"
 
+	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/node/vitals"
 )
 
-// watchVitals has the node's members replaced for as long as it limps.
+// watchVitals lets all primaries know how the node is doing.
 func (n *node) watchVitals(ctx context.Context) {
-	heed := func(why string) {
-		if n.host.Limp.Set(why); why != "" {
-			n.events.Record("", "node-limping", "the node's members are replaced where that is possible, because "+why)
-		} else {
+	limped := false
+	heed := func(health limp.Health) {
+		n.host.Health.Set(health)
+		switch {
+		case health.Limps() && !limped:
+			n.events.Record("", "node-limping", "the node's work goes to others where they would do better, because "+health.Why)
+		case !health.Limps() && limped:
 			n.events.Record("", "node-recovered", "the node no longer does worse than the others")
 		}
+		limped = health.Limps()
 	}
-	cfg := vitals.Config{Site: n.Site, Peers: n.peers, Nodes: n.catalog.Nodes, OnChange: heed, Logger: n.Logger}
+	cfg := vitals.Config{
+		Site: n.Site, Peers: n.peers, Nodes: n.catalog.Nodes, Report: heed, Fled: &n.host.Health.Fled, Logger: n.Logger,
+	}
 	vitals.New(cfg).Run(ctx)
 }

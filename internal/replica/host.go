@@ -95,6 +95,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 func (h *Host) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	background.Go(func() { h.keepTime(ctx) })
+	background.Go(func() { h.Health.Run(ctx) })
 	background.Go(func() { h.keepScrubbing(ctx) })
 	background.Go(func() { h.keepTendingUnread(ctx) })
 	background.Go(func() { h.followNodes(ctx) })

@@ -11,6 +11,17 @@ import (
 type Processors struct {
 	// Busy includes what a host has withheld. DiskWait is the part of Idle for which a task was waiting for a disk.
 	Busy, Idle, DiskWait time.Duration
+	// Stolen is the part of Busy that a host has withheld.
+	Stolen time.Duration
+}
+
+// StolenSince returns the share of the time since an earlier reading that a host has withheld.
+func (u Processors) StolenSince(before Processors) float64 {
+	all := u.Busy + u.Idle - before.Busy - before.Idle
+	if all <= 0 {
+		return 0
+	}
+	return min(float64(u.Stolen-before.Stolen)/float64(all), 1)
 }
 
 // ReadProcessors reads the kernel's counters. They are zero if it cannot.
@@ -25,6 +36,7 @@ func ReadProcessors() (u Processors) {
 			if allowed.IsSet(int(number)) {
 				u.Busy += seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal)
 				u.Idle += seconds(cpu.Idle + cpu.Iowait)
+				u.Stolen += seconds(cpu.Steal)
 				u.DiskWait += seconds(cpu.Iowait)
 			}
 		}

@@ -390,3 +390,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Half a restore waited for a lost site](half-a-restore-waited-for-a-lost-site.md)
 - [A partial copy froze with its source](a-partial-copy-froze-with-its-source.md)
 - [A waiting app got a serving one killed](a-waiting-app-got-a-serving-one-killed.md)
+- [Two primaries disagreed about a voter](two-primaries-disagreed-about-a-voter.md)

@@ -23,6 +23,7 @@ const (
 	shapeStream
 	crowdStream
 	audienceStream
+	firstHostStream
 )
 
 // Day is one service, and the demand that it meets.
@@ -221,3 +222,9 @@ func (s source) shares(sites []int, ratio float64) map[int]float64 {
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// WithRate returns the day with a demand of the caller's own.
+func (d Day) WithRate(rate func(site int, at time.Duration) float64) Day {
+	d.Peak, d.relative = 1, func(site int, at float64) float64 { return rate(site, seconds(at)) }
+	return d
+}

@@ -1,14 +1,18 @@
 package inprocess
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/limp"
+	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/status"
 )
 
-const limping = "its links lose 15% of its packets"
+var limping = limp.Health{Strain: 1, Peak: 1, Why: "its links lose 15% of its packets"}
 
 // The clock is the simulation's, so the time that is allowed does not depend on the machine.
 func TestALimpingPrimaryHandsOverAtOnceAndIsThenReplaced(t *testing.T) {
@@ -17,7 +21,7 @@ func TestALimpingPrimaryHandsOverAtOnceAndIsThenReplaced(t *testing.T) {
 		c.create(awakeSpec(""))
 		old := c.awaitRedundant()
 		saved := c.bookMany(old, "saved", 5)
-		old.host.Limp.Set(limping)
+		old.host.Health.Set(limping)
 		began := time.Now()
 		c.await("another primary", func(s status.Service) bool { return s.Primary.Node != "" && s.Primary.Node != old.Name })
 		if took := time.Since(began); took > time.Second {
@@ -42,9 +46,9 @@ func TestALimpingPrimaryGoesToItsNeighbourIfThatIsSound(t *testing.T) {
 				c.create(awakeSpec(""))
 				c.awaitRedundant()
 				if !sound {
-					neighbour.host.Limp.Set(limping)
+					neighbour.host.Health.Set(limping)
 				}
-				old.host.Limp.Set(limping)
+				old.host.Health.Set(limping)
 				time.Sleep(time.Minute)
 				if now := c.awaitRedundant(); now == old || (now == neighbour) != sound {
 					t.Errorf("the primary has gone from %s to %s", old.Name, now.Name)
@@ -63,10 +67,65 @@ func TestAPrimaryStaysWhileEveryNodeLimps(t *testing.T) {
 		changes := func() int { return c.count("handover-started") + c.count("copy-started") }
 		before := changes()
 		for _, m := range c.machines {
-			m.host.Limp.Set(limping)
+			m.host.Health.Set(limping)
 		}
 		if time.Sleep(5 * time.Minute); changes() != before {
 			t.Errorf("there were %d handovers and copies", changes()-before)
+		}
+	})
+}
+
+func TestAStrainedCopyLendsItsVoteToItsNeighbour(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 5, func(from, to byte) time.Duration {
+			if strings.ContainsAny(string([]byte{from, to}), "cd") {
+				return 40 * time.Millisecond
+			}
+			return 5 * time.Millisecond
+		})
+		primary, near, far, neighbour := c.machines[0], c.machines[1], c.machines[2], c.machines[4]
+		c.relocate(neighbour, near.Site)
+		c.create(awakeSpec(""))
+		c.awaitRedundant()
+		c.change(primary, mover.AddCopyAt, far.Site)
+		votes := func(s status.Service, at *machine) bool {
+			return slices.ContainsFunc(s.Members, func(m status.MemberStatus) bool { return m.Node == at.Name && m.Voter })
+		}
+		if votes(c.awaitRedundantAt(primary), neighbour) {
+			near, neighbour = neighbour, near
+		}
+		copies := c.count("copy-started")
+		var saved []string
+		awaitVote := func(to, from *machine) {
+			c.await("a vote at "+string(to.Name), func(s status.Service) bool {
+				saved = append(saved, c.bookMany(primary, fmt.Sprint(len(saved), "-"), 50)...)
+				return s.Redundant && votes(s, to) && !votes(s, from)
+			})
+		}
+		near.host.Health.Set(limp.Health{Strain: 0.1, Peak: 0.4})
+		awaitVote(neighbour, near)
+		near.host.Health.Set(limp.Health{})
+		awaitVote(near, neighbour)
+		near.host.Health.Set(limp.Health{Strain: 0.1, Peak: 0.4})
+		awaitVote(neighbour, near)
+		if c.count("copy-started") != copies {
+			t.Error("a copy was made")
+		}
+		c.powerOff(primary)
+		if lost := c.missing(near, saved); len(lost) > 0 {
+			t.Errorf("%q are lost", lost)
+		}
+	})
+}
+
+func TestAPrimaryThatLimpsMildlyCrossesNoOcean(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 4, func(byte, byte) time.Duration { return 40 * time.Millisecond })
+		c.create(awakeSpec(""))
+		primary := c.awaitRedundant()
+		primary.host.Health.Set(limp.Health{Strain: 0.11, Peak: 0.11, Why: "its host stalls it 11% of the time"})
+		if time.Sleep(time.Minute); c.awaitRedundant() != primary {
+			t.Error("the primary has moved")
 		}
 	})
 }

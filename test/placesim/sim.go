@@ -2,7 +2,8 @@
 // fleet of simulated services, and compares their waits with other policies'. [Play] does so
 // for one service on a generated day, against the best plan with [Hindsight].
 //
-// Only network time is simulated. Each site has one node with ample room, and
+// [HostedDay] adds machines, their hosts and the real mover. Otherwise
+// only network time is simulated. Each site has one node with ample room, and
 // every service has f: 1 and five copies at most. The planner sees random samples
 // of demand, while waits are worked out from its true rate. In place of the mover,
 // the nearest site votes (but see [Config.OneMachine]), a move stalls for a fixed time,
@@ -153,18 +154,22 @@ func Run(config Config) (Result, error) {
 
 func newSim(config Config) *sim {
 	s := &sim{Config: config, lostAt: map[int]time.Duration{}}
-	var names []id.Site
-	for _, site := range s.World.Sites {
-		names = append(names, site.Name)
-	}
-	s.network = placement.NewNetwork(names, func(a, b id.Site) time.Duration {
-		return time.Duration(s.World.RTT[slices.Index(names, a)][slices.Index(names, b)] * float64(time.Second))
-	})
+	s.network = networkOf(s.World)
 	s.judge = newJudge(s.World, allSites(s.World))
 	for i, declared := range s.Services {
 		s.services = append(s.services, newService(s, i, declared))
 	}
 	return s
+}
+
+func networkOf(w days.World) *placement.Network {
+	var names []id.Site
+	for _, site := range w.Sites {
+		names = append(names, site.Name)
+	}
+	return placement.NewNetwork(names, func(a, b id.Site) time.Duration {
+		return time.Duration(w.RTT[slices.Index(names, a)][slices.Index(names, b)] * float64(time.Second))
+	})
 }
 
 func allSites(w days.World) (all []int) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	records "github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
@@ -18,6 +19,7 @@ type reconciler struct {
 	w         *world
 	maxCopies int
 	draining  *node
+	health    map[id.Node]limp.Health
 
 	// The rest starts anew in each term.
 	term     id.Term
@@ -34,8 +36,10 @@ func (s *reconciler) step(leader *node) {
 	g := s.survey(leader)
 	switch {
 	case !w.storm:
-		s.draining = nil
+		s.draining, s.health = nil, nil
 		clear(s.surveyor.AvoidUntil) // a node would otherwise be avoided for longer than the run lasts
+	case w.Strains && w.oneIn(15):
+		s.drawHealth()
 	case w.oneIn(60):
 		s.draining = pick(w, nil, w.anyNode())
 	case w.oneIn(20):
@@ -103,12 +107,23 @@ func (s *reconciler) survey(leader *node) mover.Group {
 	facts := reconcile.Facts{
 		Self: leader.name, Spec: &spec.Spec{F: s.w.f, Copies: s.maxCopies}, Members: leader.group.Status().Members,
 		Revoked: func(id.Node) bool { return false }, Peers: leader,
+		Health: func(node id.Node) limp.Health { return s.health[node] },
 	}
 	_ = json.Unmarshal(leader.member.plan, &facts.Plan) // there may be none
 	for _, n := range s.w.nodes {
 		facts.Nodes = append(facts.Nodes, records.Node{Name: n.name, Site: n.site, Draining: n == s.draining})
 	}
-	return s.surveyor.Survey(leader.wallClock(), facts)
+	g := s.surveyor.Survey(leader.wallClock(), facts)
+	g.Busy = true
+	return g
+}
+
+func (s *reconciler) drawHealth() {
+	calm, strained, limping := limp.Health{}, limp.Health{Peak: 0.4}, limp.Health{Strain: 0.6, Peak: 0.6, Why: "it limps"}
+	s.health = map[id.Node]limp.Health{}
+	for _, n := range s.w.nodes {
+		s.health[n.name] = pick(s.w, calm, calm, strained, limping)
+	}
 }
 
 // report is what a node would say of itself.

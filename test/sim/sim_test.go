@@ -118,6 +118,11 @@ func TestServiceKeepsItsPromisesWhileBackupsDecodeAhead(t *testing.T) {
 	explore(t, Config{Speculates: true}, "decoded ahead", "cut of many parts", "unfinished cut", "primary failed", "copied", "handover")
 }
 
+func TestServiceKeepsItsPromisesWhileVotesFleeFromStrain(t *testing.T) {
+	t.Parallel()
+	explore(t, Config{Strains: true}, "write answered", "copied", "handover", "removed")
+}
+
 func TestFormerMembersNeverReviveTheGroup(t *testing.T) {
 	t.Parallel()
 	explore(t, Config{GroupOnly: true, Migrates: true}, "former group", "former quorum", "inquiry", "no catalog", "recovered", "resumed", "removed")

@@ -24,7 +24,7 @@ var patience = [...]time.Duration{0, time.Minute, 10 * time.Minute, time.Hour}
 // Signs is what a node tells another of its own health.
 type Signs struct {
 	Stalls, Losses Windows
-	// LimpedAgo is how long ago it was last found to limp, or nil if it never was.
+	// LimpedAgo is how long ago it was last found to limp, or nil unless a primary then left it.
 	LimpedAgo *time.Duration
 	// Hops is through how many nodes that trouble had come to it.
 	Hops int
@@ -54,12 +54,15 @@ func (s symptom) shows(own Signs, window int) bool {
 type Judge struct {
 	seconds []Second
 	own     Signs // sums them up
+	peak    float64
 	// troubledSince is when the present spell of trouble began, and troubledUntil when it will be over.
 	troubledSince, troubledUntil time.Duration
 	// why is empty until the node is first found to limp. limpedAt is the last time that it was.
 	why      string
 	limpedAt time.Duration
 	hops     int
+	// fled says that a primary has left since that verdict. Otherwise no trouble can have followed one.
+	fled bool
 }
 
 // Observe takes in a second, and reports whether the node is in trouble. If it is, ask some peers for their
@@ -67,6 +70,7 @@ type Judge struct {
 func (j *Judge) Observe(now time.Duration, second Second) (troubled bool) {
 	j.seconds = append(j.latest(windowSeconds[len(windowSeconds)-1]-1), second)
 	j.own = j.sumUp()
+	j.notePeak()
 	for _, s := range symptoms {
 		for window := range windowSeconds {
 			troubled = troubled || s.shows(j.own, window)
@@ -95,7 +99,7 @@ func (j *Judge) sumUp() Signs {
 // Signs describes this node to one at some site. The losses to that site are left out, being no fault of this node's.
 func (j *Judge) Signs(now time.Duration, asker id.Site) Signs {
 	signs := Signs{Stalls: windowsOf(j.seconds, stalls), Losses: windowsOf(j.seconds, lossesExceptTo(asker))}
-	if j.why != "" {
+	if j.fled {
 		signs.LimpedAgo, signs.Hops = new(now-j.limpedAt), j.hops
 	}
 	return signs
@@ -121,12 +125,15 @@ func (j *Judge) Compare(now time.Duration, peers []Signs) {
 				continue
 			}
 			if j.Why(now) == "" {
-				j.why, j.hops = fmt.Sprintf(s.format, 100*mine.share()), hops
+				j.why, j.hops, j.fled = fmt.Sprintf(s.format, 100*mine.share()), hops, false
 			}
 			j.limpedAt = now
 		}
 	}
 }
+
+// NoteFlight is told that a primary is leaving because the node limps.
+func (j *Judge) NoteFlight() { j.fled = true }
 
 // beganAfter reports whether this node's trouble began at about the time that a peer last limped.
 func (j *Judge) beganAfter(now time.Duration, peer Signs) bool {

@@ -72,6 +72,7 @@ func (f *fleet) run(length time.Duration) {
 			}
 		}
 		if f.judges[f.busy].Why(f.now) != "" {
+			f.judges[f.busy].NoteFlight()
 			f.busy, f.moves = (f.busy+1)%len(f.judges), f.moves+1
 		}
 	}

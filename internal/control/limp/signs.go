@@ -14,6 +14,11 @@ type Count struct{ Bad, All int64 }
 // Plus returns the sum of two counts.
 func (c Count) Plus(other Count) Count { return Count{c.Bad + other.Bad, c.All + other.All} }
 
+// AtLeast returns c with at least a share of its trials counted as bad.
+func (c Count) AtLeast(share float64) Count {
+	return Count{max(c.Bad, int64(math.Round(share*float64(c.All)))), c.All}
+}
+
 func (c Count) share() float64 { return float64(c.Bad) / float64(max(c.All, 1)) }
 
 // Second is what a node has measured of itself in one second.

@@ -22,9 +22,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -81,6 +83,7 @@ type Node struct {
 	BarelyFits bool
 	// RefusesWrites marks a node whose disk is so full that a primary there would take none.
 	RefusesWrites bool
+	Health        limp.Health
 
 	// The rest is its part in the group. Full marks a member that is meant to hold
 	// a copy, HasCopy one that does, and CaughtUp one that keeps up with the log.
@@ -119,6 +122,8 @@ type Group struct {
 	LogFilling bool
 	// RefusesWrites is [Node.RefusesWrites] for the primary.
 	RefusesWrites bool
+	// Busy says that it commits often enough for a slow voter to be worth replacing at once.
+	Busy bool
 	// CatalogDown says that it is no use waiting for the catalog to record a voter.
 	CatalogDown bool
 	// Broken lists the links that are not to be counted on. A new copy or a witness is put where it needs none of them, if that can be.
@@ -199,6 +204,21 @@ func CanRest(g Group) bool {
 	return action == Rest || action == Wait && g.Plan == Plan{} && len(g.Failed) == 0 && g.Redundant() && g.count(awaited) == 0
 }
 
+// Obstacle says why the group's shape allows no new plan. A planned copy that has
+// begun needs its plan no longer, so cheap steps never wait for one (I11).
+func (g Group) Obstacle() string {
+	added, _ := g.node(g.Plan.Add)
+	switch {
+	case !g.Redundant():
+		return "the group's repair comes first"
+	case slices.ContainsFunc(g.Nodes, func(n Node) bool { return n.Member && n.Draining && n.Down == 0 }):
+		return "a member is being drained"
+	case g.Plan != Plan{} && (g.Plan.Reason == "" || !added.Full):
+		return "another change is under way"
+	}
+	return ""
+}
+
 // Redundant reports whether the group could lose f sites now. A witness
 // that is being given a copy still keeps the log, and still counts as a voter.
 func (g Group) Redundant() bool {
@@ -253,21 +273,31 @@ func fromTransferee(n Node) time.Duration { return n.TransfereeRTT }
 func (g Group) nearestFirst(rtt func(Node) time.Duration) []Node {
 	distance := func(n Node) time.Duration {
 		if n.Voter || n.newWitness() {
-			return rtt(n)*4/5 - 2*time.Millisecond
+			return (rtt(n)+n.Health.Drag())*4/5 - 2*time.Millisecond
 		}
-		return rtt(n)
+		return rtt(n) + n.Health.Drag()
 	}
 	return slices.SortedFunc(slices.Values(g.Nodes), func(a, b Node) int {
-		return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(a.choice(), b.choice()), cmp.Compare(a.Name, b.Name))
+		if order := cmp.Compare(distance(a), distance(b)); order != 0 {
+			return order
+		}
+		return cmp.Or(g.choose(a, b), cmp.Compare(a.Name, b.Name))
 	})
 }
 
-// choice keeps to a member, rather than begin again on its neighbour.
-func (n Node) choice() float64 {
-	if n.Member {
-		return -1
+// choose orders nodes that are equally near. It keeps to a member, rather than begin again on its neighbour.
+// Of the others, one that has a calmer neighbour comes last.
+func (g Group) choose(a, b Node) int {
+	rank := func(n Node) float64 {
+		switch {
+		case n.Member:
+			return -1
+		case g.outdone(n):
+			return math.Inf(1)
+		}
+		return n.Rank
 	}
-	return n.Rank
+	return cmp.Compare(rank(a), rank(b))
 }
 
 func (n Node) isVoter() bool    { return n.Voter }

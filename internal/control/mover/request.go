@@ -1,7 +1,6 @@
 package mover
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -79,7 +78,7 @@ func (g Group) placeCopy(site id.Site) (Node, error) {
 	case !g.roomForCopy():
 		return Node{}, fmt.Errorf("the service has all the full copies that its spec allows (copies: %d); remove one first", g.MaxCopies)
 	}
-	return slices.MinFunc(slices.DeleteFunc(slices.Clone(g.Nodes), not(fits)), func(a, b Node) int { return cmp.Compare(a.choice(), b.choice()) }), nil
+	return slices.MinFunc(slices.DeleteFunc(slices.Clone(g.Nodes), not(fits)), g.choose), nil
 }
 
 func (g Group) resolveDrop(site id.Site) (Plan, error) {

@@ -12,8 +12,10 @@ import (
 // wantedVoters returns who should vote: 2f+1 nodes, if there are sites enough.
 func (g Group) wantedVoters() []Node {
 	transferee, arranging := g.arranging()
+	leader, _ := g.node(g.Primary)
+	rtt := fromPrimary
 	if arranging {
-		g.Nodes = g.nearestFirst(fromTransferee)
+		leader, rtt, g.Nodes = transferee, fromTransferee, g.nearestFirst(fromTransferee)
 	}
 	var wanted []Node
 	take := func(limit int, fits func(Node) bool) {
@@ -23,7 +25,9 @@ func (g Group) wantedVoters() []Node {
 			}
 		}
 	}
-	fit := func(n Node) bool { return !n.Draining && (n.Down == 0 || n.Down < g.patience(n)) }
+	fit := func(n Node) bool {
+		return !n.Draining && (n.Down == 0 || n.Down < g.patience(n)) && !g.yieldsVote(n, leader, rtt)
+	}
 	take(1, func(n Node) bool { return n.Name == g.Primary })
 	take(2, func(n Node) bool { return arranging && n.Name == transferee.Name })
 	// A voter that still lacks its copy takes no vote from one that has it.
@@ -202,6 +206,8 @@ func (g Group) whyVoter(wanted []Node) string {
 		return old.unfitness()
 	case old.Draining:
 		return fmt.Sprintf("%s is being drained", old.Name)
+	case old.Health.Limps() || g.outdone(old):
+		return fmt.Sprintf("%s is slowed by its host or its links", old.Name)
 	}
 	if i := slices.IndexFunc(wanted, func(n Node) bool { return g.apart(n, old) }); i >= 0 {
 		return fmt.Sprintf("the link between %s and %s is broken", wanted[i].Name, old.Name)

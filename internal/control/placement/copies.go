@@ -46,18 +46,25 @@ func (p *Planner) addCopy(s *survey, future *prospects) Step {
 	}
 	to := p.wishForCopies(s, future)
 	if len(p.copies) == 0 {
-		p.refusal = refusal{}
+		if len(p.replacements) == 0 {
+			p.refusal = refusal{}
+		}
 		return Step{}
 	}
 	if s.copies < s.MaxCopies {
 		to = p.regionsFirst(s, future, to)
 	}
 	w := p.copies[s.Network.sites[to]]
-	left := w.untilPaid(deposit*s.copyPrice(), minWait<<p.Memory.patience(s.Now))
-	if p.refusal.verdict == Refused {
-		left = max(left, seconds(s.copyPrice()/w.gain)-s.Now.Sub(p.refusal.at))
-	}
+	left := max(w.untilPaid(deposit*s.copyPrice(), minWait<<p.Memory.patience(s.Now)), p.untilAskingAgain(s, w))
 	return p.copyTo(s, future, to, w.gain, Step{Reason: whyCopy(s, future, w, to), Waiting: cmp.Or(p.whyTooSoon(s, to), whyUnpaid(left))})
+}
+
+// untilAskingAgain is what is left of the wait that follows [Planner.Denied].
+func (p *Planner) untilAskingAgain(s *survey, w wish) time.Duration {
+	if p.refusal.verdict != Refused {
+		return 0
+	}
+	return seconds(s.copyPrice()/w.gain) - s.Now.Sub(p.refusal.at)
 }
 
 // wishForCopies renews the wishes for copies, and returns the site that gains most.
@@ -143,7 +150,7 @@ func (p *Planner) leastMissed(s *survey, future *prospects, added int) (spare in
 	copies := slices.Concat(s.ready, s.arriving, []int{added})
 	with, now, inTransit := future.cost(copies), future.cost(s.ready), s.copyTime().Seconds()/exchangeLasts.Seconds()
 	for _, site := range s.ready {
-		if !p.mayDrop(s, site) {
+		if site == added || !p.mayDrop(s, site) {
 			continue
 		}
 		if lost := future.cost(without(copies, site)) - with + inTransit*(future.cost(without(s.ready, site))-now); lost < loss {

@@ -3,6 +3,8 @@ package placement
 import (
 	"math"
 	"slices"
+
+	"github.com/driftwell/driftwell/internal/control/limp"
 )
 
 // model prices placements under one demand. Its unit is seconds of waiting a
@@ -43,12 +45,19 @@ func (m *model) primaryAt(site int, commit float64) (total float64) {
 	return total
 }
 
-// withPresentVoters returns the model for a move that is made now, which cannot count on a voter that is not ready.
-func (m *model) withPresentVoters(s *survey) *model {
+// forMove returns the model for a move that is made now. That cannot count on a voter that is not ready,
+// and suffers the strain of its target. The primary's own strain only offsets that: it comes and goes too
+// fast to be worth a move, until the node limps.
+func (m *model) forMove(s *survey) *model {
+	delay := func(site int) float64 { return limp.PrimaryDelay(s.holder[site].Health.Peak).Seconds() }
 	now := *m
 	now.primary = slices.Clone(m.primary)
 	for _, site := range s.ready {
-		now.primary[site] = m.primaryAt(site, s.commitNow[site])
+		added := max(0, delay(site)-delay(s.primary))
+		if site != s.primary && s.holder[site].Health.Ails() { // or the primary would go there only to flee
+			added = delay(site)
+		}
+		now.primary[site] = m.primaryAt(site, s.commitNow[site]) + m.total.trips()*added
 	}
 	return &now
 }
@@ -120,14 +129,20 @@ func (m *model) mean(primary int, copies []int) float64 {
 	return (m.primary[primary] + m.reads(copies)) / m.total.Total()
 }
 
-// commitTrips returns each site's round trip to the f-th nearest other that may vote.
-func commitTrips(network *Network, mayVote []bool, f int) []float64 {
-	trips := make([]float64, len(mayVote))
+// noVoter is the drag of a site where no node may vote.
+const noVoter = math.MaxFloat64
+
+// commitTrips returns each site's round trip to the f-th nearest other that may vote, with that one's drag.
+func commitTrips(network *Network, drag []float64, f int) []float64 {
+	trips := make([]float64, len(drag))
 	nearest := make([]float64, 0, f+1)
 	for site := range trips {
 		nearest = nearest[:0]
 		for other, rtt := range network.rtt[site] {
-			if other != site && mayVote[other] && f > 0 && (len(nearest) < f || rtt < nearest[f-1]) {
+			if other == site || drag[other] == noVoter || f == 0 {
+				continue
+			}
+			if rtt += drag[other]; len(nearest) < f || rtt < nearest[f-1] {
 				at, _ := slices.BinarySearch(nearest, rtt)
 				nearest = slices.Insert(nearest, at, rtt)[:min(f, len(nearest)+1)]
 			}

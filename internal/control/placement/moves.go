@@ -57,11 +57,15 @@ func (p *Planner) awaited(s *survey, add Step) map[int]time.Duration {
 
 // movePrimary returns the best move, or the zero Step. within says which copies are awaited.
 func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]time.Duration) Step {
-	present, soon = present.withPresentVoters(s), soon.withPresentVoters(s)
+	present, soon = present.forMove(s), soon.forMove(s)
 	m, candidates, awaited := &p.Memory, s.ready, slices.Sorted(maps.Keys(within))
 	if avoided, known := s.Network.index[m.Avoided]; known && avoided != s.primary && s.Now.Before(m.AvoidUntil) {
 		candidates = without(candidates, avoided)
 	}
+	// The primary would only flee again, if a pin took it back to an ailing node.
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(site int) bool {
+		return site != s.primary && site == s.pin && s.holder[site].Health.Ails()
+	})
 	// A site earns its move while its copy is on the way.
 	gains := make([]float64, len(s.holder))
 	for _, site := range slices.Concat(candidates, awaited) {

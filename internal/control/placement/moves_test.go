@@ -87,3 +87,14 @@ func TestThePrimaryDoesNotLeaveForANodeThatIsShortOfProcessors(t *testing.T) {
 	w.node("b1").Free.CPUs = 3
 	w.expect(strongCrowd, placement.Move, "b1")
 }
+
+func TestAMoveAndACopyGoToTheCalmerMachine(t *testing.T) {
+	w := newWorld(t, "a1", "b1", "b2")
+	w.MaxCopies, w.node("b1").Health.Peak = 3, 0.4
+	w.expect(strongCrowd, placement.Move, "b2")
+
+	w = newWorld(t, "a1", "a2")
+	w.node("b1").Holds, w.node("b1").Health.Peak = placement.Log, 0.4
+	w.Nodes = append(w.Nodes, placement.Node{Name: "calm", Site: "b1", Usable: true, Free: roomy})
+	w.expect(strongCrowd, placement.AddCopy, "calm")
+}

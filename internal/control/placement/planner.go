@@ -90,9 +90,9 @@ func (o Outlook) Due() (Step, bool) {
 
 // Planner plans for one service. The zero Planner has learned nothing.
 type Planner struct {
-	Memory        Memory
-	moves, copies wishes
-	refusal       refusal
+	Memory                      Memory
+	moves, copies, replacements wishes
+	refusal                     refusal
 	// began is when each copy in transit is thought to have begun.
 	began map[id.Site]time.Time
 }
@@ -135,7 +135,8 @@ func (p *Planner) Look(situation Situation) Outlook {
 		}
 	}
 	add := p.addCopy(s, future)
-	for _, step := range []Step{p.movePrimary(s, present, soon, p.awaited(s, add)), add, p.giveBack(s)} {
+	move := p.movePrimary(s, present, soon, p.awaited(s, add))
+	for _, step := range []Step{move, dropSecond(s), p.replaceCopy(s, future), add, p.giveBack(s)} {
 		if step.Kind != "" {
 			step.Waiting = cmp.Or(p.obstacle(s), step.Waiting)
 			outlook.Steps = append(outlook.Steps, step)

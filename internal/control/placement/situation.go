@@ -2,9 +2,11 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -40,7 +42,10 @@ type Node struct {
 	Usable bool
 	// Votes is set if it is a voter now.
 	Votes bool
-	Free  Resources
+	// Away is set if it is a member that cannot be reached.
+	Away   bool
+	Free   Resources
+	Health limp.Health
 }
 
 // Situation is all that a planner is told.
@@ -70,10 +75,10 @@ type survey struct {
 	// ready sites have a copy that answers, arriving ones a copy on its way to a node that
 	// is up, and expected ones any copy that is not lost.
 	ready, arriving, expected []int
-	// holder is the node with a site's copy, and vacancy its best for a new one.
-	holder, vacancy []*Node
-	lost            *Node
-	copies          int
+	// holder is the node with a site's copy, second one with a further copy, and vacancy its best for a new one.
+	holder, second, vacancy []*Node
+	lost                    *Node
+	copies                  int
 	// commit is each site's round trip to its quorum once the copies in transit have arrived, and commitNow before.
 	commit, commitNow []float64
 }
@@ -82,6 +87,7 @@ type survey struct {
 func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 	sites := len(situation.Network.sites)
 	s := &survey{Situation: situation, holder: make([]*Node, sites), vacancy: make([]*Node, sites)}
+	s.second = make([]*Node, sites)
 	self := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Name == s.Primary })
 	if self < 0 {
 		return nil, false
@@ -93,7 +99,8 @@ func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 	if s.pin, known = s.Network.index[pin]; !known {
 		s.pin = -1
 	}
-	mayVote, mayVoteNow := make([]bool, sites), make([]bool, sites)
+	// These have the least drag of a node that may vote, by site.
+	drag, dragNow := slices.Repeat([]float64{noVoter}, sites), slices.Repeat([]float64{noVoter}, sites)
 	for i := range s.Nodes {
 		n := &s.Nodes[i]
 		if n.Holds >= Arriving {
@@ -105,16 +112,18 @@ func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 			s.lost = n
 		case !known:
 		case n.Holds >= Arriving:
-			if other := s.holder[site]; other == nil || other.Holds < n.Holds || i == self {
-				s.holder[site] = n
+			if s.second[site] = n; s.holder[site] == nil || s.standing(n) > s.standing(s.holder[site]) {
+				s.holder[site], s.second[site] = n, s.holder[site]
 			}
 		case n.Usable && s.hasRoom(n, s.Nodes[self]) && (s.vacancy[site] == nil || roomier(n, s.vacancy[site])):
 			s.vacancy[site] = n
 		}
 		if known && n.Usable {
-			mayVote[site] = true
+			drag[site] = min(drag[site], n.Health.Drag().Seconds())
 			// A node is given no vote while its copy is in transit.
-			mayVoteNow[site] = mayVoteNow[site] || n.Holds != Arriving || n.Votes
+			if n.Holds != Arriving || n.Votes {
+				dragNow[site] = min(dragNow[site], n.Health.Drag().Seconds())
+			}
 		}
 	}
 	for site, n := range s.holder {
@@ -129,11 +138,21 @@ func newSurvey(situation Situation, pin id.Site) (*survey, bool) {
 			s.arriving = append(s.arriving, site)
 		}
 	}
-	s.commit = commitTrips(s.Network, mayVote, s.F)
-	if s.commitNow = s.commit; !slices.Equal(mayVote, mayVoteNow) {
-		s.commitNow = commitTrips(s.Network, mayVoteNow, s.F)
+	s.commit = commitTrips(s.Network, drag, s.F)
+	if s.commitNow = s.commit; !slices.Equal(drag, dragNow) {
+		s.commitNow = commitTrips(s.Network, dragNow, s.F)
 	}
 	return s, s.holder[s.primary] != nil
+}
+
+// standing orders the copies at one site. The site is served by the highest.
+func (s *survey) standing(n *Node) (rank int) {
+	for _, merit := range []bool{n.Name == s.Primary, n.Holds == Ready, !n.Away, !n.Health.Limps(), n.Votes} {
+		if rank *= 2; merit {
+			rank++
+		}
+	}
+	return rank
 }
 
 // hasRoom lets a busy node do if it is no busier than the primary's.
@@ -142,20 +161,27 @@ func (s *survey) hasRoom(n *Node, primary Node) bool {
 		n.Free.CPUs >= min(s.Needs.CPUs, primary.Free.CPUs)
 }
 
-// roomier prefers a witness, which has the log already, and then whole idle CPUs.
+// roomier prefers a node that is clearly calmer, then a witness, which has the log already, and then whole idle CPUs.
 func roomier(a, b *Node) bool {
+	const clearly = 0.1
+	if calmerBy := b.Health.Peak - a.Health.Peak; math.Abs(calmerBy) >= clearly {
+		return calmerBy > 0
+	}
 	return cmp.Or(cmp.Compare(a.Holds, b.Holds), cmp.Compare(int(a.Free.CPUs), int(b.Free.CPUs)), cmp.Compare(a.Free.DiskBytes, b.Free.DiskBytes)) > 0
 }
 
-// copyTime is an estimate, of how long a copy takes.
-func (s *survey) copyTime() time.Duration { return copyTime(s.StateBytes) }
+func (s *survey) copyTime() time.Duration { return CopyTime(s.StateBytes) }
 
-func copyTime(stateBytes int64) time.Duration {
+// CopyTime estimates how long a copy takes.
+func CopyTime(stateBytes int64) time.Duration {
 	const setUp, bytesPerSecond = 10 * time.Second, 64 << 20
 	return setUp + seconds(float64(stateBytes)/bytesPerSecond)
 }
 
+// CopiesQuickly reports whether most of a copy's time would go on setting it up.
+func CopiesQuickly(stateBytes int64) bool { return CopyTime(stateBytes) < 2*CopyTime(0) }
+
 // LostAfter is for how long a copy whose node is down is waited for, before it is [Lost]. It is no longer than a new one takes.
 func LostAfter(stateBytes int64) time.Duration {
-	return min(copyTime(stateBytes), mover.ReplaceCopyAfter)
+	return min(CopyTime(stateBytes), mover.ReplaceCopyAfter)
 }

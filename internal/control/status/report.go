@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -103,6 +104,7 @@ type Report struct {
 	// Unfit says why the member should be replaced though it may be up, and LacksImage that its copy could not run the app, for want of that or of a mount.
 	Unfit      string
 	LacksImage bool
+	Health     limp.Health `json:",omitzero"`
 	// MissesImage is set if the node has no whole image of the current release, and no other has sent it one.
 	MissesImage bool `json:",omitempty"`
 	// Declines is set if the node is at its limit of open files or memory, or has a slow disk, and so takes no new members.

@@ -179,6 +179,10 @@ func (c *Reports) Status() Service {
 		if why := c.Reports[m.Node].Unfit; why != "" {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("Unfit: %s is replaced if another node can take its place, because %s.", m.Node, why))
 		}
+		if why := c.Reports[m.Node].Health.Why; why != "" {
+			warning := fmt.Sprintf("Limping: %s gives up its work where another node would do better, because %s.", m.Node, why)
+			status.Warnings = append(status.Warnings, warning)
+		}
 		if member.Role == RolePrimary {
 			status.Primary = Place{m.Node, member.Site}
 		}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,6 +20,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/threads"
 )
 
 const (
@@ -34,15 +36,19 @@ type Config struct {
 	Site  id.Site
 	Peers *peer.Mesh
 	Nodes func() []catalog.Node
-	// OnChange is told why the node has begun to limp, or nothing once it has recovered.
-	OnChange func(why string)
-	Logger   *slog.Logger
+	// Report is told the node's health every second.
+	Report func(limp.Health)
+	// Fled is set when a primary leaves because the node limps.
+	Fled   *atomic.Bool
+	Logger *slog.Logger
 }
 
 // Watch watches one node.
 type Watch struct {
 	cfg   Config
 	began time.Time
+	// processors is the kernel's count at the last look.
+	processors threads.Processors
 
 	mu     sync.Mutex
 	judge  limp.Judge
@@ -51,7 +57,7 @@ type Watch struct {
 
 // New returns a Watch that answers other nodes at once. It must then be run.
 func New(cfg Config) *Watch {
-	w := &Watch{cfg: cfg, began: time.Now()}
+	w := &Watch{cfg: cfg, began: time.Now(), processors: threads.ReadProcessors()}
 	peer.HandleJSON(cfg.Peers, method, func(_ context.Context, _ id.Node, asker id.Site) (limp.Signs, error) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -70,16 +76,13 @@ func (w *Watch) Run(ctx context.Context) {
 		}
 	})
 	warning := rate.Sometimes{Interval: warnEvery}
-	for told, tick := "", time.Tick(time.Second); notify.Await(ctx, tick); {
+	for tick := time.Tick(time.Second); notify.Await(ctx, tick); {
 		var peers []limp.Signs
 		if troubled := w.observe(); troubled {
 			warning.Do(func() { w.cfg.Logger.Warn("the node is being stalled, or is losing packets") })
 			peers = w.askPeers(ctx)
 		}
-		if why := w.compare(peers); why != told {
-			told = why
-			w.cfg.OnChange(why)
-		}
+		w.cfg.Report(w.compare(peers))
 	}
 }
 
@@ -98,9 +101,13 @@ func (w *Watch) observe() (troubled bool) {
 			second.Losses[n.Site] = second.Losses[n.Site].Plus(limp.Count{Bad: lost, All: sent})
 		}
 	}
+	// A host may wake a sleeping thread promptly and starve a busy one, which only the kernel's count shows.
+	// Only the probe shows a host that keeps no such count, or a frozen control group.
+	before := w.processors
+	w.processors = threads.ReadProcessors()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	second.Stalls, w.stalls = w.stalls, limp.Count{}
+	second.Stalls, w.stalls = w.stalls.AtLeast(w.processors.StolenSince(before)), limp.Count{}
 	return w.judge.Observe(time.Since(w.began), second)
 }
 
@@ -122,12 +129,15 @@ func (w *Watch) askPeers(ctx context.Context) (signs []limp.Signs) {
 	return signs
 }
 
-func (w *Watch) compare(peers []limp.Signs) (why string) {
+func (w *Watch) compare(peers []limp.Signs) limp.Health {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Since(w.began)
+	if w.cfg.Fled.Swap(false) {
+		w.judge.NoteFlight()
+	}
 	if len(peers) > 0 {
 		w.judge.Compare(now, peers)
 	}
-	return w.judge.Why(now)
+	return w.judge.Health(now)
 }

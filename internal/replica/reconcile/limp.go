@@ -1,40 +1,22 @@
 package reconcile
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 )
 
-// Limp holds why this node limps, if it does (see package limp). The zero Limp says that it does not.
-// It is safe for concurrent use.
-type Limp struct {
-	why     atomic.Pointer[string]
-	changed notify.Signal
-}
-
-// Set takes the reason, or none once the node has recovered.
-func (l *Limp) Set(why string) {
-	l.why.Store(&why)
-	l.changed.Broadcast()
-}
-
-// Why is empty unless the node limps.
-func (l *Limp) Why() string { return *cmp.Or(l.why.Load(), new(string)) }
-
-// keepWatchingLimp hands over as soon as the node limps. The mover replaces every member of such a node,
-// as unfit. But it would first arrange voters and warm a cache, and clients suffer meanwhile.
+// keepWatchingLimp hands over as soon as the node ails, if another copy is near enough to do better.
+// The mover would first arrange voters and warm a cache, and clients suffer meanwhile.
 func (r *Reconciler) keepWatchingLimp() {
-	limps := func() bool { return r.cfg.Limp.Why() != "" }
-	for r.cfg.Limp.changed.Until(r.ctx, limps) == nil {
+	ails := func() bool { return r.cfg.Health.Of(r.cfg.Self).Ails() }
+	for r.cfg.Health.OwnChanged.Until(r.ctx, ails) == nil {
 		began := time.Now()
 		if err := r.betweenSteps(r.ctx, r.leaveLimpingNode); err != nil {
 			r.cfg.Logger.Debug("the primary cannot leave its limping node yet", "error", err)
@@ -46,23 +28,24 @@ func (r *Reconciler) keepWatchingLimp() {
 }
 
 func (r *Reconciler) leaveLimpingNode(ctx context.Context) error {
-	g, why := r.survey(), r.cfg.Limp.Why()
-	if mayLeave := g.DataAtRisk == "" && !g.Undrainable; !mayLeave || why == "" || !r.cfg.Awake() {
+	g := r.survey()
+	if mayLeave := g.DataAtRisk == "" && !g.Undrainable; !mayLeave || !r.cfg.Awake() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	reason := fmt.Errorf("%s is unfit, because %s", g.Primary, why)
+	reason := errors.New(g.WhyFlee())
 	// The site was right for the primary, so it goes to a neighbour. Another copy leads while that one gets the state.
 	if plan, found := r.planForNeighbour(ctx, g, reason.Error()); found {
+		r.cfg.Health.Fled.Store(true)
 		if err := r.commitPlan(ctx, plan); err != nil || plan.Add == "" {
 			return err
 		}
 	}
 	fit := map[id.Node]bool{}
 	for _, n := range g.Nodes {
-		isBackup := n.Name != g.Primary && n.Voter && n.HasCopy
-		if stays := n.Down == 0 && !n.Draining && n.Name != g.Plan.Drop; isBackup && stays {
+		if n.Voter && n.HasCopy && r.isRefuge(ctx, g, n) {
+			r.cfg.Health.Fled.Store(true)
 			fit[n.Name] = canTakeOver(r.ask(ctx, n.Name)) && !r.cutOff(g, n.Name)
 		}
 	}
@@ -75,13 +58,20 @@ func (r *Reconciler) leaveLimpingNode(ctx context.Context) error {
 	return err
 }
 
+// isRefuge asks the node itself too, since its trouble may have begun together with this one's.
+func (r *Reconciler) isRefuge(ctx context.Context, g mover.Group, n mover.Node) bool {
+	return g.IsRefuge(n) && !r.ask(ctx, n.Name).Health.Ails()
+}
+
 // planForNeighbour returns a move to another node at the primary's site, if one is fit and there is no plan yet.
 func (r *Reconciler) planForNeighbour(ctx context.Context, g mover.Group, reason string) (plan mover.Plan, found bool) {
 	if g.Plan != plan {
 		return plan, false
 	}
+	// The planner makes a large copy only if the trouble lasts, and brings the primary back in either case.
+	leftToPlanner := r.automatic() && !placement.CopiesQuickly(r.stateBytes())
 	for _, n := range g.Nodes {
-		if n.Site != r.cfg.Site || n.Name == g.Primary || n.Down > 0 {
+		if n.Site != r.cfg.Site || !n.Full && leftToPlanner || !r.isRefuge(ctx, g, n) {
 			continue
 		}
 		if g.Plan = (mover.Plan{Primary: n.Name, Reason: reason}); !n.Full {

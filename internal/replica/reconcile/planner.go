@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -172,8 +171,12 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 	}
 	s.Restart, s.WeakReads = r.restart(), r.cfg.Spec().HasWeakReads()
 	for _, n := range g.Nodes {
-		node := forPlanner(n, topology, stateBytes)
-		node.Usable, node.Votes = node.Usable && !r.cutOff(g, n.Name), n.Voter
+		node := ForPlanner(n, topology, stateBytes)
+		node.Usable = node.Usable && !r.cutOff(g, n.Name)
+		// Only this primary avoids such a node. If it moved away for want of that voter, the next would move back.
+		if avoided := !n.Member && n.Down > 0 && r.cfg.Peers.Alive(n.Name); avoided && !n.Draining {
+			node.Usable, node.Free = true, placement.Resources{}
+		}
 		s.Nodes = append(s.Nodes, node)
 	}
 	return s
@@ -193,13 +196,17 @@ func (r *Reconciler) restart() placement.Restart {
 	return restart
 }
 
-func forPlanner(n mover.Node, topology telemetry.Topology, stateBytes int64) placement.Node {
+// ForPlanner turns what the mover knows of a node into what the planner needs to.
+func ForPlanner(n mover.Node, topology telemetry.Topology, stateBytes int64) placement.Node {
 	free, known := topology.Free[n.Name]
 	full := known && free.DiskBytes < 2*diskspace.WriteReserveBytes
 	if n.NoRoom { // The node has said so of this service, whose tenant may not have all that is free.
 		free.DiskBytes = 0
 	}
-	return placement.Node{Name: n.Name, Site: n.Site, Holds: holding(n, stateBytes), Usable: n.Down == 0 && !n.Draining && !full, Free: free}
+	return placement.Node{
+		Name: n.Name, Site: n.Site, Holds: holding(n, stateBytes), Usable: n.Down == 0 && !n.Draining && !full,
+		Votes: n.Voter, Away: n.Member && n.Down > 0 && !n.Joining, Free: free, Health: n.Health,
+	}
 }
 
 func holding(n mover.Node, stateBytes int64) placement.Holding {
@@ -216,11 +223,9 @@ func holding(n mover.Node, stateBytes int64) placement.Holding {
 	return placement.Arriving
 }
 
-// obstacle says why the group can take no new plan. A planned copy that has
-// begun needs its plan no longer, so cheap steps never wait for one (I11).
+// obstacle says why the group can take no new plan.
 func (r *Reconciler) obstacle(g mover.Group) string {
 	doubt := r.cfg.Leader.Doubt(leader.DoubtAge)
-	begun := slices.ContainsFunc(g.Nodes, func(n mover.Node) bool { return n.Name == g.Plan.Add && n.Full })
 	switch {
 	case g.DataAtRisk != "":
 		return g.DataAtRisk
@@ -228,14 +233,8 @@ func (r *Reconciler) obstacle(g mover.Group) string {
 		return doubt.String()
 	case r.cfg.Leader.AwaitsFirstStart(): // which tells what a move would cost
 		return "the app is starting"
-	case !g.Redundant():
-		return "the group's repair comes first"
-	case slices.ContainsFunc(g.Nodes, func(n mover.Node) bool { return n.Member && n.Draining && n.Down == 0 }):
-		return "a member is being drained"
-	case g.Plan != mover.Plan{} && (g.Plan.Reason == "" || !begun):
-		return "another change is under way"
 	}
-	return ""
+	return g.Obstacle()
 }
 
 // adopt commits the plan for one of the planner's steps, unless the group or its orders have changed meanwhile.

@@ -14,7 +14,7 @@ import (
 func TestThePlannerHearsThatANodeHasNoRoomForItsService(t *testing.T) {
 	topology := telemetry.Topology{Free: map[id.Node]placement.Resources{"a": {DiskBytes: 1 << 30}}}
 	for _, noRoom := range []bool{false, true} {
-		n := forPlanner(mover.Node{Name: "a", NoRoom: noRoom}, topology, 0)
+		n := ForPlanner(mover.Node{Name: "a", NoRoom: noRoom}, topology, 0)
 		if fits := n.Free.DiskBytes >= diskspace.ForCopy(0); fits == noRoom || !n.Usable {
 			t.Errorf("with NoRoom = %t, it is told %+v", noRoom, n)
 		}

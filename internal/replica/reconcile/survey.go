@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
@@ -57,6 +58,8 @@ type Facts struct {
 	// Nodes is the whole cluster.
 	Nodes   []catalog.Node
 	Revoked func(id.Node) bool
+	// Health may be nil, if all nodes are calm.
+	Health func(id.Node) limp.Health
 	// Warm, if set, is asked about a transferee, and reports whether its cache is ready. Asking makes it so.
 	Warm  func(id.Node) bool
 	Peers interface {
@@ -84,8 +87,11 @@ type Surveyor struct {
 	// nearVoterAwaited is since when [mover.Group.AwaitsNearVoter] has held, or zero.
 	nearVoterAwaited time.Time
 	// busySince is the same for [mover.Group.TransfereeBusy].
-	busySince time.Time
-	commits   recentCommits
+	busySince  time.Time
+	commits    recentCommits
+	pace       pace
+	ailments   map[id.Node]ailment
+	relievedAt time.Time
 }
 
 // failure is a step that is passed over for a while.
@@ -189,6 +195,9 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		n := &g.Nodes[i]
 		recorded := slices.ContainsFunc(f.Members, func(m driver.MemberStatus) bool { return m.Node == n.Name && m.Recorded })
 		n.RTT, n.Unrecorded = f.Peers.RTT(n.Name), !recorded
+		if f.Health != nil {
+			n.Health = f.Health(n.Name)
+		}
 		if r := s.reports[n.Name]; r.answered && now.Sub(r.askedAt) < reportMemory {
 			n.NoRoom = !r.Group.HasCopy && r.RoomBytes < diskspace.ForCopy(f.StateBytes)
 			n.RefusesWrites = r.Running && r.FreeBytes < diskspace.WriteReserveBytes
@@ -203,6 +212,8 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 	s.markUnfit(now, f, g.Nodes)
 	markStranded(f, g)
 	s.passOverUnfit(now, g)
+	s.markLimping(now, f, g)
+	g.Busy = s.pace.isBusy(now, f.Commit)
 	s.describeTransferee(now, &g, f.Warm)
 	g.LevelSites()
 	for i := range g.Nodes {
@@ -375,7 +386,7 @@ func (s *Surveyor) Heard(now time.Time, node id.Node, report status.Report, answ
 
 // Removing keeps a node that is alive, but whose member would not run, from being chosen again at once.
 func (s *Surveyor) Removing(now time.Time, n mover.Node, alive bool) {
-	if n.Unfit != "" {
+	if n.Unfit != "" && n.Unfit != n.Health.Why { // A node that limps says by itself when it has recovered.
 		s.avoid(n.Name, now.Add(avoidUnfitFor))
 	} else if alive && n.Down >= mover.ReplaceLearnerAfter {
 		s.avoid(n.Name, now.Add(avoidFor))

@@ -57,6 +57,10 @@ func main() {
 			log.Fatal(err)
 		}
 	}
+	if *dayCount > 0 && *noisy {
+		playNoisyDays(world)
+		return
+	}
 	if *dayCount > 0 {
 		playDays(world)
 		return

@@ -1,0 +1,75 @@
+package limp
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// strainSeconds is the span over which [Health.Strain] is averaged.
+	strainSeconds = 10
+	// peakHalfLife is in seconds. It sets how long a node must be calm before it is trusted again.
+	peakHalfLife = 15
+	// A strain under leastStrain is not worth telling, and one from mostStrain up is as bad as any.
+	leastStrain, mostStrain = 0.05, 0.9
+	// ailingStrain is the mildest trouble for which a node can be found to limp.
+	ailingStrain = 0.1
+	// strainPerLoss makes lost packets comparable with stalls, as the symptoms' limits do.
+	strainPerLoss = 7.5
+)
+
+// Health is how a node is doing. The zero Health is a calm node's.
+type Health struct {
+	// Strain is the share of the last seconds for which its host stalled it. Lost packets count too, if it limps.
+	Strain float64 `json:",omitempty"`
+	// Peak is at least that. It rises within two seconds, and falls slowly.
+	Peak float64 `json:",omitempty"`
+	// Why is [Judge.Why].
+	Why string `json:",omitempty"`
+}
+
+// Limps reports whether the node has done much worse than its peers within [RecoverAfter].
+func (h Health) Limps() bool { return h.Why != "" }
+
+// Ails reports whether the node limps, and its trouble is still there.
+func (h Health) Ails() bool { return h.Limps() && h.Strain >= ailingStrain }
+
+// Drag is what to add to the round trip to the node, when it is compared with nodes at other sites.
+func (h Health) Drag() time.Duration {
+	if !h.Limps() {
+		return 0
+	}
+	return Delay(h.Peak)
+}
+
+// Delay estimates how much longer a node under a strain takes to answer a message. See journal/noisy-hosts.md.
+func Delay(strain float64) time.Duration {
+	const atHalf = 40 * time.Millisecond
+	strain = min(strain, mostStrain)
+	return time.Duration(float64(atHalf) * strain / (1 - strain))
+}
+
+// PrimaryDelay is the same for a request to a primary, which several threads handle in turn.
+func PrimaryDelay(strain float64) time.Duration { return 4 * Delay(strain) }
+
+// notePeak needs two bad seconds in a row, so that a single pause moves nothing.
+func (j *Judge) notePeak() {
+	j.peak *= math.Exp2(-1.0 / peakHalfLife)
+	if last := j.latest(2); len(last) == 2 {
+		j.peak = max(j.peak, min(last[0].Stalls.share(), last[1].Stalls.share()))
+	}
+}
+
+// Health describes this node to those that place members.
+func (j *Judge) Health(now time.Duration) Health {
+	latest := j.latest(strainSeconds)
+	h := Health{Strain: windowOf(latest, stalls).share(), Why: j.Why(now)}
+	if h.Limps() {
+		lost := windowOf(latest, lossesExceptTo(worstSite(latest))).share()
+		h.Strain = min(max(h.Strain, strainPerLoss*lost), 1)
+	}
+	if h.Peak = max(h.Strain, j.peak); h.Peak < leastStrain && !h.Limps() {
+		return Health{}
+	}
+	return h
+}

@@ -1,0 +1,32 @@
+package mover
+
+import "testing"
+
+func TestNewMembersGoToTheCalmerNodeOfTheirSite(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "b2", "c1", "c2")
+	w.at("b1").Health.Peak, w.at("c1").Health.Peak = 0.2, 0.2
+	w.expect("a1:P b2:V c2:W")
+}
+
+func TestAStrainedCopyLendsItsVoteOnlyIfAnotherCopyCanVote(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "b2", "x1", "y1")
+	w.settle()
+	w.Busy, w.at("b1").Health.Peak = true, 0.4
+	w.expect("a1:P b1:V x1:W")
+	w.Busy = false
+	w.ask(AddCopyAt, "y")
+	w.expect("a1:P b1:V x1:W y1:C")
+	w.Busy = true
+	for range 10 {
+		if w.step(); w.count(func(n Node) bool { return n.Voter && n.HasCopy }) <= w.F {
+			t.Fatalf("the group is %q", w.shape())
+		}
+		w.catchUp()
+	}
+	w.at("b1").Health.Peak = 0.1
+	w.expect("a1:P b1:C b2:W y1:V")
+	w.at("b1").Health.Peak = 0
+	w.expect("a1:P b1:V y1:V")
+	w.at("b1").Health.Peak = 0.1
+	w.expect("a1:P b1:V y1:V")
+}

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/test/days"
+	"github.com/driftwell/driftwell/test/placesim"
+)
+
+var noisy = flag.Bool("noisy", false, "with -days, play on two machines at each site, whose hosts withhold processors")
+
+// playNoisyDays compares nodes that measure their hosts with nodes that do not.
+func playNoisyDays(world days.World) {
+	const row = "%-13v %-6v %8.4v %16.3v %14.3v %6v %7v %6v\n"
+	fmt.Printf("Simulated: %d days from seed %d, on noisy hosts.\n", *dayCount, *seed)
+	fmt.Println("level         blind   mean ms  starved primary% starved voter%  moves  copies  votes")
+	for _, level := range []string{"linearizable", "session"} {
+		for _, blind := range []bool{true, false} {
+			var sum placesim.HostedOutcome
+			for i := range uint64(*dayCount) {
+				day := placesim.Noisy(generate(world, *seed+i))
+				day.Linearizable, day.Blind = level == "linearizable", blind
+				o, err := day.Play()
+				if err != nil {
+					log.Fatalf("%v: %v", day.Day, err)
+				}
+				if *story && !blind {
+					tellSteps(day.World, o.Steps)
+				}
+				sum.Waits, sum.Steps, sum.Votes = sum.Plus(o.Waits), append(sum.Steps, o.Steps...), sum.Votes+o.Votes
+				sum.Writes += o.Writes
+				sum.StarvedPrimary += o.StarvedPrimary
+				sum.StarvedVoter += o.StarvedVoter
+			}
+			fmt.Printf(row, level, blind, 1000*sum.Planner/sum.Requests, 100*sum.StarvedPrimary/sum.Writes,
+				100*sum.StarvedVoter/sum.Writes, len(sum.Of(placement.Move)), len(sum.Of(placement.AddCopy)), sum.Votes)
+		}
+	}
+}

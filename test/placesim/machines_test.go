@@ -1,0 +1,125 @@
+package placesim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/test/days"
+	"github.com/driftwell/driftwell/test/placesim"
+)
+
+// trouble is when the faults begin. By then the primary is in Tokyo, and all five copies are whole.
+const trouble = 15 * time.Minute
+
+// asianPeak begins in Europe, which so keeps a second copy that is nearly idle.
+func asianPeak(starved func(machine int) bool, lasts time.Duration) placesim.HostedDay {
+	rate := func(site int, at time.Duration) float64 {
+		if at < 5*time.Minute {
+			return crowd(func(time.Duration) int { return europe })(site, at)
+		}
+		return map[string]float64{"tokyo": 3500, "seoul": 1500}[sites[site]] + 150
+	}
+	day := days.Day{
+		World: days.Reference(), Seed: seed, Length: trouble + 8*time.Minute,
+		Home: slices.Index(sites, "paris"), StateBytes: 8 << 30,
+	}
+	return placesim.HostedDay{Day: day.WithRate(rate), Withholds: func(machine int, at time.Duration) float64 {
+		if at >= trouble && at < trouble+lasts && starved(machine) {
+			return 0.45
+		}
+		return 0
+	}}
+}
+
+// playTrouble leaves out the steps from before it.
+func playTrouble(t *testing.T, day placesim.HostedDay) placesim.HostedOutcome {
+	t.Helper()
+	o, err := day.Play()
+	for _, step := range o.Steps {
+		t.Logf("%8v %-9s %s", step.At, step.Kind, step.Reason)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	o.Steps = slices.DeleteFunc(o.Steps, func(s placesim.Step) bool { return s.At < trouble })
+	return o
+}
+
+func TestThePrimaryStaysThoughAllOfItsNearSiteLimps(t *testing.T) {
+	o := playTrouble(t, asianPeak(func(m int) bool { return sites[m/2] == "seoul" }, 5*time.Minute))
+	if len(o.Steps) > 0 {
+		t.Errorf("the steps were %v", o.Steps)
+	}
+}
+
+func TestASpellAtTheNearCopyMovesOnlyItsVote(t *testing.T) {
+	o := playTrouble(t, asianPeak(func(m int) bool { return m == 2*slices.Index(sites, "seoul") }, 2*time.Minute))
+	const writesPerSecond = 1180
+	if len(o.Steps) > 0 || o.StarvedVoter == 0 || o.StarvedVoter > 3*writesPerSecond {
+		t.Errorf("%.0f writes waited for a starved voter, and the steps were %v", o.StarvedVoter, o.Steps)
+	}
+}
+
+func TestACopyThatLimpsForLongGoesOnceItsReplacementIsWhole(t *testing.T) {
+	seoul := slices.Index(sites, "seoul")
+	o := playTrouble(t, asianPeak(func(m int) bool { return m == 2*seoul }, time.Hour))
+	added, dropped := o.Of(placement.AddCopy), o.Of(placement.DropCopy)
+	if len(added) != 1 || len(dropped) != 2 || len(o.Steps) != 3 {
+		t.Fatalf("the steps were %v", o.Steps)
+	}
+	if continent(dropped[0].Site) != europe || added[0].Site != seoul || dropped[1].At-added[0].At < 100*time.Second {
+		t.Errorf("the steps were %v", o.Steps)
+	}
+}
+
+func TestABusyRegionsLostCopyIsReplacedWithinSeconds(t *testing.T) {
+	for name, away := range map[string]time.Duration{"for good": time.Hour, "for a while": 40 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			day := asianPeak(nil, 0)
+			day.Outages = []placesim.Outage{{At: trouble, For: away}}
+			o := playTrouble(t, day)
+			added, dropped := o.Of(placement.AddCopy), o.Of(placement.DropCopy)
+			if len(added) != 1 || continent(added[0].Site) != asia || added[0].At > trouble+10*time.Second {
+				t.Fatalf("the copies were %v", added)
+			}
+			// The copy that returns is kept, and its replacement is called off.
+			if returned := away < time.Hour; continent(dropped[0].Site) != europe || returned != (len(dropped) == 2) {
+				t.Errorf("it dropped %v", dropped)
+			}
+		})
+	}
+}
+
+func TestMeasuringNoisyHostsShortensWaitsWithoutThrash(t *testing.T) {
+	var waits, starved, copies [2]float64
+	for seed := range uint64(4) {
+		day := placesim.Noisy(days.Generate(days.Reference(), seed, 30*time.Minute))
+		day.Peak, day.WriteShare, day.StateBytes, day.Linearizable = 6000, 0.2, 8<<30, seed%2 == 0
+		for i, blind := range []bool{true, false} {
+			day.Blind = blind
+			o, err := day.Play()
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			waits[i] += o.Planner
+			starved[i] += o.StarvedPrimary + o.StarvedVoter
+			copies[i] += float64(len(o.Of(placement.AddCopy)))
+		}
+	}
+	if waits[1] > waits[0] || starved[1] > starved[0]/2 || copies[1] > 1.25*copies[0] {
+		t.Errorf("blind and not, waits were %.0f s, starved writes %.0f, and copies %v", waits, starved, copies)
+	}
+}
+
+func TestSwingsOnNoisyHostsBeginOneCopyInTenMinutes(t *testing.T) {
+	const every = 2 * time.Minute
+	for seed := range uint64(3) {
+		day := days.Day{World: days.Reference(), Seed: seed, Length: 30 * time.Minute, StateBytes: 8 << 30 >> (3 * seed)}
+		o, err := placesim.Noisy(day.WithRate(crowd(func(at time.Duration) int { return int(at/every) % 2 }))).Play()
+		if most := o.MostCopies(every, 10*time.Minute); err != nil || most > 1 {
+			t.Errorf("seed %d: the copies were %v (%v)", seed, o.Of(placement.AddCopy), err)
+		}
+	}
+}
