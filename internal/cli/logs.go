@@ -3,70 +3,118 @@ package cli
 import (
 	"encoding/json"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/admin"
-	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/applog"
 	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const followInterval = 500 * time.Millisecond
 
+// logReader reads one service's log, each line once.
+type logReader struct {
+	cmd    *cobra.Command
+	client *admin.Client
+	name   string
+	asJSON bool
+	seen   applog.Seen
+}
+
 func newLogsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "logs NAME", Short: "Show what a service's containers printed lately, at all its copies", Args: exactArgs("NAME")}
-	follow := cmd.Flags().BoolP("follow", "f", false, "keep printing, across moves and failovers; with --json, one object to a line")
+	cmd := &cobra.Command{
+		Use: "logs NAME", Short: "Show what a service's containers and jobs have printed", Args: exactArgs("NAME"),
+	}
+	follow := cmd.Flags().BoolP("follow", "f", false,
+		"keep printing, across moves and failovers; with --json, one object to a line")
+	since := cmd.Flags().String("since", "", "begin at this `time`: RFC 3339, or a duration ago, such as 10m")
+	tail := cmd.Flags().UintP("tail", "n", 0, "begin this many `lines` before the end (default: all that is kept)")
 	asJSON := addJSONFlag(cmd)
-	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		seen := operator.LogCursor{}
-		lines, err := client.Logs(cmd.Context(), args[0], seen)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) (err error) {
+		var from admin.MomentRequest
+		if cmd.Flags().Changed("since") {
+			if from, err = parseTimeFlag("since", *since); err != nil {
+				return err
+			} else if from.Ago != nil {
+				from.At = time.Now().Add(-*from.Ago)
+			}
+		}
+		if !cmd.Flags().Changed("tail") {
+			*tail = math.MaxUint
+		}
+		r := logReader{cmd, client, args[0], *asJSON, applog.Seen{}}
+		lines, err := r.next(from.At, *tail)
 		if err != nil {
 			return err
 		}
 		if *asJSON && !*follow {
 			return printJSON(cmd, lines)
 		}
-		if err := printLogs(cmd, lines, seen, *asJSON); err != nil || !*follow {
+		if err := r.print(lines); err != nil || !*follow {
 			return err
 		}
-		return followLogs(cmd, client, args[0], seen, *asJSON)
+		return r.follow()
 	})
 	return cmd
 }
 
-// followLogs outlasts an outage of the cluster, but not the service or the token.
-func followLogs(cmd *cobra.Command, client *admin.Client, name string, seen operator.LogCursor, asJSON bool) error {
-	for reachable := true; notify.Sleep(cmd.Context(), followInterval); {
-		lines, err := client.Logs(cmd.Context(), name, seen)
+// newLine is one that has not been shown before.
+type newLine struct {
+	applog.Line
+	// missedBefore counts the lines that no node has sent, just before this one.
+	missedBefore uint64
+}
+
+// next returns the last tail of the new lines that are not older than since. The others count as seen too.
+func (r logReader) next(since time.Time, tail uint) ([]newLine, error) {
+	lines, err := r.client.Logs(r.cmd.Context(), r.name, r.seen)
+	fresh := []newLine{}
+	for _, line := range lines {
+		if alone := (applog.Range{First: line.Number, Last: line.Number}); !r.seen.Has(line.Series, alone) {
+			if missed := r.seen.Add(line.Series, alone); !line.Time.Before(since) {
+				fresh = append(fresh, newLine{line, missed})
+			}
+		}
+	}
+	count := uint(len(fresh))
+	return fresh[count-min(count, tail):], err
+}
+
+// follow outlasts an outage of the cluster, but not the service or the token.
+func (r logReader) follow() error {
+	for reachable := true; notify.Sleep(r.cmd.Context(), followInterval); {
+		lines, err := r.next(time.Time{}, math.MaxUint)
 		switch failure, _ := errors.AsType[*admin.Error](err); {
-		case cmd.Context().Err() != nil:
+		case r.cmd.Context().Err() != nil:
 			return nil
 		case failure != nil && failure.Code == admin.Unavailable:
 			if reachable {
-				note(cmd, "Waiting for the cluster: %v", err)
+				note(r.cmd, "Waiting for the cluster: %v", err)
 			}
 		case err != nil:
 			return err
 		}
 		reachable = err == nil
-		if err := printLogs(cmd, lines, seen, asJSON); err != nil {
+		if err := r.print(lines); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// printLogs also advances seen past the lines.
-func printLogs(cmd *cobra.Command, lines []operator.LogLine, seen operator.LogCursor, asJSON bool) (err error) {
+func (r logReader) print(lines []newLine) (err error) {
 	for _, line := range lines {
-		if missed := seen.Advance(line); missed > 0 {
-			note(cmd, "%d lines of %s were missed, because it keeps only its latest.", missed, line.Node)
+		if line.missedBefore > 0 {
+			note(r.cmd, "%d lines of %s were not kept.", line.missedBefore, line.Node)
 		}
-		if asJSON {
-			err = json.NewEncoder(cmd.OutOrStdout()).Encode(line)
+		if r.asJSON {
+			err = json.NewEncoder(r.cmd.OutOrStdout()).Encode(line)
 		} else {
-			err = printLine(cmd, "%s %s %-9s | %s", line.Time.Local().Format(timeLayout), line.Node, line.Source, printable(line.Text))
+			err = printLine(r.cmd, "%s %s %-9s | %s",
+				line.Time.Local().Format(timeLayout), line.Node, line.Source, printable(line.Text))
 		}
 		if err != nil {
 			return err

@@ -24,14 +24,16 @@ const (
 )
 
 // parseMoment reads the value of --at.
-func parseMoment(text string) (request admin.MomentRequest, err error) {
+func parseMoment(text string) (admin.MomentRequest, error) { return parseTimeFlag("at", text) }
+
+func parseTimeFlag(flag, text string) (request admin.MomentRequest, err error) {
 	if ago, err := time.ParseDuration(text); text == "now" || err == nil && ago == 0 {
 		request.Ago = new(time.Duration)
 	} else if ago, err := spec.ParseDuration(text); err == nil {
 		request.Ago = &ago
 	} else if request.At, err = time.Parse(time.RFC3339, text); err != nil || request.At.Unix() <= 0 {
-		return request, usagef("--at: %q is neither a time with its zone, such as 2027-01-08T14:30:00Z, "+
-			"nor a duration ago, such as 10m", text)
+		return request, usagef("--%s: %q is neither a time with its zone, such as 2027-01-08T14:30:00Z, "+
+			"nor a duration ago, such as 10m", flag, text)
 	}
 	return request, nil
 }

@@ -10,8 +10,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
-	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/applog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -45,7 +46,7 @@ func TestBoundsHoldThroughALargeBodyEachWay(t *testing.T) {
 // follower is `logs --follow`, and what it has printed.
 type follower struct {
 	mu    sync.Mutex
-	lines []operator.LogLine
+	lines []applog.Line
 }
 
 func follow(s *rig.Service) *follower {
@@ -55,7 +56,7 @@ func follow(s *rig.Service) *follower {
 	s.Cluster.Must(cmd.Start())
 	go func() {
 		for lines := bufio.NewScanner(out); lines.Scan(); {
-			var line operator.LogLine
+			var line applog.Line
 			if json.Unmarshal(lines.Bytes(), &line) == nil {
 				f.mu.Lock()
 				f.lines = append(f.lines, line)
@@ -124,5 +125,19 @@ func TestLogsAreFollowedAtEveryCopyAndAcrossFailovers(t *testing.T) {
 		if got := f.sources(text); len(got) != 1 || got[0] != source {
 			t.Errorf("%s came from %q, and not once from %s", text, got, source)
 		}
+	}
+
+	// A line is still there when every node has restarted.
+	primary, since := s.Primary(), time.Now().Format(time.RFC3339Nano)
+	s.Expect("200", primary, "POST /echo?log=last-words", "")
+	await("last-words", primary+" primary")
+	for _, node := range c.Nodes() {
+		c.Must(c.Stop(t.Context(), node.Name))
+		c.Must(c.Start(t.Context(), node.Name))
+		s.AwaitRedundant()
+	}
+	logs := string(c.Run("logs", s.Name, "--since", since))
+	if strings.Count(logs, "last-words") != 1 || strings.Contains(logs, "round-2") {
+		t.Errorf("since %s, the log has:\n%s", since, logs)
 	}
 }

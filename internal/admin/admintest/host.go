@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/applog"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/jobs"
@@ -178,8 +179,8 @@ func (h *Host) Exec(context.Context, string, string) (io.ReadWriteCloser, error)
 }
 
 // Logs returns a line that would clear a terminal.
-func (h *Host) Logs(context.Context, string, operator.LogCursor) ([]operator.LogLine, error) {
-	return []operator.LogLine{{Node: h.State().Primary, Time: time.Now(), Text: "hello\x1b[2J"}}, nil
+func (h *Host) Logs(context.Context, string, operator.LogCursor) ([]applog.Line, error) {
+	return []applog.Line{{Node: h.State().Primary, Time: time.Now(), Text: "hello\x1b[2J"}}, nil
 }
 
 // Change takes every request for a move.
@@ -241,3 +242,9 @@ func (h *Host) Unerased() ([]id.Service, error) { return nil, nil }
 
 // Jobs implements [admin.Host].
 func (*Host) Jobs(context.Context, id.Service) (jobs.Report, error) { return jobs.Report{}, nil }
+
+// Output is [Host.Logs] in a batch.
+func (h *Host) Output(ctx context.Context, name string, _ applog.Seen) ([]applog.Batch, error) {
+	lines, err := h.Logs(ctx, name, nil)
+	return []applog.Batch{applog.Pack(lines)}, err
+}

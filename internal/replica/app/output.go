@@ -35,6 +35,9 @@ type Line struct {
 // Output keeps the last lines that a service's containers printed, in bounded
 // memory. It is safe for concurrent use, and the zero value is empty.
 type Output struct {
+	// OnLine, if set before the first line, is given each in order. It must not wait.
+	OnLine func(Line)
+
 	mu    sync.Mutex
 	lines []Line
 	count uint64
@@ -55,6 +58,9 @@ func (w sourceWriter) Write(line []byte) (int, error) {
 	defer o.mu.Unlock()
 	o.count++
 	o.lines = append(o.lines[max(0, len(o.lines)+1-maxLines):], Line{o.count, time.Now(), w.source, string(bytes.TrimSuffix(line, []byte("\n")))})
+	if o.OnLine != nil {
+		o.OnLine(o.lines[len(o.lines)-1])
+	}
 	return len(line), nil
 }
 

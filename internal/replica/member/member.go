@@ -18,7 +18,6 @@ package member
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -50,6 +49,7 @@ var ErrStopping = errors.New("the node is stopping")
 type Member struct {
 	ID      id.Service
 	Sandbox *sandbox.Sandbox
+	Output  *Output
 
 	node     *Node
 	files    *store.Files
@@ -60,8 +60,6 @@ type Member struct {
 	jobs     *schedule.Runner
 	// Gateways hears of those that refuse the service's requests for want of their own CPU.
 	Gateways overload.Gateways
-	// outputSeries tells this member's output from that of an earlier one on the node.
-	outputSeries string
 	// ctx ends when the member is told to stop, and done is closed once it has let go of everything.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -139,7 +137,7 @@ type standing struct {
 func New(node *Node, record catalog.Service) *Member {
 	m := &Member{
 		ID: record.ID, node: node, files: node.Files(record.ID), logger: node.Logger.With("service", record.ID.String()),
-		flood: fair.FloodLimit{Node: &node.activity}, outputSeries: rand.Text(), done: make(chan struct{}),
+		flood: fair.FloodLimit{Node: &node.activity}, done: make(chan struct{}),
 		next: view{state: lifecycle.Stopped, standing: &standing{}}, timerAt: lifecycle.Never,
 	}
 	m.overload.Usage, m.overload.Report, m.Gateways.Report = m.usage, m.Record, m.Record
@@ -152,7 +150,7 @@ func New(node *Node, record catalog.Service) *Member {
 		Creating:      func() bool { record, _ := node.Catalog.Service(m.ID.Name); return record.State == catalog.Creating },
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.jobs = m.newJobRunner()
+	m.Output, m.jobs = m.newOutput(), m.newJobRunner()
 	m.stepped.L = &m.mu
 	m.view.Store(new(m.next))
 	m.publishedSpec.Store(new(record.Spec))

@@ -2,11 +2,9 @@ package member
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/mover"
-	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
@@ -122,20 +120,4 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	} else if stats.Healthy {
 		r.Problem = ""
 	}
-}
-
-// OutputAfter returns what the service's containers have printed on this node since a position.
-func (m *Member) OutputAfter(last operator.LogPosition) (lines []operator.LogLine) {
-	if last.Series != m.outputSeries {
-		last.Number = 0
-	}
-	var latest time.Time
-	for _, line := range m.Sandbox.Output.After(last.Number) {
-		// A clock that was set back must not reorder them. Round drops the monotonic reading.
-		if line.Time.Round(0).After(latest) {
-			latest = line.Time.Round(0)
-		}
-		lines = append(lines, operator.LogLine{Node: m.node.Self, Series: m.outputSeries, Number: line.Number, Time: latest, Source: line.Source, Text: line.Text})
-	}
-	return lines
 }

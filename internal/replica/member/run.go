@@ -331,6 +331,7 @@ func (m *Member) Tick(freeBytes int64) {
 		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)
 	}
 	m.tickJobs(v)
+	m.Output.tick(v)
 	m.HeedNews() // it may have come between two runs
 	if r.archiver.Tick(!v.awake); freeBytes < diskspace.ImageReserveBytes {
 		r.archiver.Relieve()

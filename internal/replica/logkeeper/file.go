@@ -1,0 +1,128 @@
+package logkeeper
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/applog"
+	"github.com/driftwell/driftwell/internal/disk"
+)
+
+const (
+	// A file that has passed maxWeight is cut down to its newest keptWeight. See [weigh].
+	maxWeight, keptWeight = 4 << 20, 2 << 20
+	// maxRatio bounds what a log unpacks to, as a multiple of its weight.
+	maxRatio = 16
+)
+
+// file holds batches, one to a line, as a checksum and JSON. It is never synced, and damage costs only the lines
+// that it touches. It is open only during a call, so that a node's many members hold no descriptors.
+type file struct {
+	disk disk.FS
+	path string
+	// weight is that of all its batches, if weighed.
+	weight  int
+	weighed bool
+}
+
+// weigh returns about how many bytes some batches take in the file, or more for those that compress very well.
+func weigh(batches ...applog.Batch) (weight int) {
+	const headerBytes = 192
+	for _, b := range batches {
+		weight += headerBytes + max(len(b.Packed)*4/3, b.UnpackedBytes/maxRatio)
+	}
+	return weight
+}
+
+func checksum(data []byte) []byte { return fmt.Appendf(nil, "%08x", crc32.ChecksumIEEE(data)) }
+
+func (f *file) exists() bool {
+	opened, err := f.disk.Open(f.path)
+	return err == nil && opened.Close() == nil
+}
+
+func (f *file) read() (batches []applog.Batch, _ error) {
+	opened, err := f.disk.Open(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	size, err := opened.Size()
+	data := make([]byte, min(size, 2*maxWeight))
+	if err == nil && size > 0 {
+		_, err = opened.ReadAt(data, 0)
+	}
+	for line := range bytes.SplitSeq(data, []byte("\n")) {
+		var b applog.Batch
+		sum, record, _ := bytes.Cut(line, []byte(" "))
+		if bytes.Equal(sum, checksum(record)) && json.Unmarshal(record, &b) == nil {
+			batches = append(batches, b)
+		}
+	}
+	return batches, errors.Join(err, opened.Close())
+}
+
+// add appends batches, and drops the oldest if they are then too many. What cannot be read is dropped too.
+func (f *file) add(batches []applog.Batch) error {
+	added := weigh(batches...)
+	if !f.weighed || f.weight+added > maxWeight {
+		kept, err := f.read()
+		if f.weight, f.weighed = weigh(kept...), true; err != nil || f.weight+added > maxWeight {
+			return f.replace(newest(append(kept, batches...)))
+		}
+	}
+	f.weight += added
+	return f.append(f.path, batches)
+}
+
+func (f *file) replace(batches []applog.Batch) error {
+	draft := f.path + ".draft"
+	f.weighed = false
+	if err := f.disk.RemoveAll(draft); err != nil {
+		return err
+	}
+	if err := f.append(draft, batches); err != nil {
+		return err
+	}
+	return f.disk.Rename(draft, f.path)
+}
+
+// append begins each line with a line break, so that one which a crash has torn does not spoil the next.
+func (f *file) append(path string, batches []applog.Batch) error {
+	var data []byte
+	for _, b := range batches {
+		record, err := json.Marshal(b)
+		if err != nil {
+			return err
+		}
+		data = fmt.Appendf(data, "\n%s %s", checksum(record), record)
+	}
+	opened, err := f.disk.Create(path)
+	if err != nil {
+		return err
+	}
+	size, err := opened.Size()
+	if err == nil {
+		_, err = opened.WriteAt(data, size)
+	}
+	return errors.Join(err, opened.Close())
+}
+
+// newest returns those batches that are worth keeping. Any from the far future, by a wrong clock, go first.
+func newest(batches []applog.Batch) []applog.Batch {
+	now := time.Now()
+	distance := func(b applog.Batch) time.Duration { return now.Sub(b.End).Abs() }
+	slices.SortStableFunc(batches, func(a, b applog.Batch) int { return int(distance(b) - distance(a)) })
+	first := len(batches)
+	for weight := 0; first > 0 && weight < keptWeight; first-- {
+		weight += weigh(batches[first-1])
+	}
+	return batches[first:]
+}

@@ -1,0 +1,133 @@
+package logkeeper_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/applog"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/logkeeper"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+type member struct {
+	*logkeeper.Keeper
+	output    app.Output
+	other     *member
+	full      bool
+	sentBytes int
+}
+
+func newMember(dir string, other *member) *member {
+	m := &member{other: other}
+	m.Keeper = logkeeper.New(logkeeper.Config{
+		Disk: disk.OS{}, Dir: dir, Logger: slog.New(slog.DiscardHandler),
+		HasRoom: func() bool { return !m.full }, Allowed: func() bool { return true },
+		Send: func(_ context.Context, b applog.Batch) {
+			if m.sentBytes += len(b.Packed); m.other != nil {
+				m.other.Store(b)
+			}
+		},
+		Fetch: func(_ context.Context, seen applog.Seen, since time.Time) []applog.Batch {
+			return m.other.Unseen(seen, since, nil)
+		},
+	})
+	m.output.OnLine = m.Hear
+	return m
+}
+
+// print lets a second of the fake clock pass afterwards.
+func (m *member) print(lines ...string) {
+	for _, line := range lines {
+		_, _ = fmt.Fprintln(m.output.From("primary"), line)
+	}
+	time.Sleep(time.Second)
+	synctest.Wait()
+}
+
+func (m *member) texts(seen applog.Seen) (texts []string) {
+	var lines []applog.Line
+	for _, b := range m.Unseen(seen, time.Time{}, m.output.Lines()) {
+		lines = append(lines, testkit.Must(b.Unpack())...)
+	}
+	applog.Sort(lines)
+	for _, line := range lines {
+		texts = append(texts, line.Text)
+	}
+	return texts
+}
+
+func (m *member) expect(t *testing.T, seen applog.Seen, want ...string) {
+	t.Helper()
+	if got := m.texts(seen); !slices.Equal(got, want) {
+		t.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func TestLinesOutliveTheMemberThatHeardThem(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		voter := newMember(t.TempDir(), nil)
+		newMember(t.TempDir(), voter).print("one", "two")
+		newcomer := newMember(t.TempDir(), voter)
+		newcomer.print("three")
+		newcomer.CatchUp(t.Context())
+		seen := applog.Seen{}
+		newcomer.expect(t, seen, "one", "two", "three")
+		newcomer.print("four")
+		voter.expect(t, seen, "four")
+	})
+}
+
+func TestATornFileAndAFullDiskCostOnlyTheirOwnLines(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		dir := t.TempDir()
+		m, path := newMember(dir, nil), filepath.Join(dir, "output")
+		m.print("kept")
+		m.print("torn")
+		testkit.Must(0, os.Truncate(path, testkit.Must(os.Stat(path)).Size()-9))
+		m = newMember(dir, nil)
+		m.print("after the crash")
+		m.full = true
+		m.print("only in memory")
+		m.expect(t, applog.Seen{}, "kept", "after the crash", "only in memory")
+		newMember(dir, nil).expect(t, applog.Seen{}, "kept", "after the crash")
+	})
+}
+
+func TestAFloodIsBoundedOnTheDiskAndOnTheWireAndItsEndIsKept(t *testing.T) {
+	for name, line := range map[string]func() string{
+		"random":     func() string { return rand.Text() + rand.Text() + rand.Text() + rand.Text() },
+		"repetitive": func() string { return strings.Repeat("a", 2000) },
+	} {
+		testkit.Bubble(t, func(t *testing.T) {
+			const seconds = 80
+			dir, lines := t.TempDir(), make([]string, 1000)
+			for i := range lines {
+				lines[i] = line()
+			}
+			m := newMember(dir, nil)
+			m.print("the beginning")
+			for range seconds {
+				m.print(lines...)
+			}
+			m.print("the end")
+			texts := newMember(dir, nil).texts(applog.Seen{})
+			if texts[0] == "the beginning" || texts[len(texts)-1] != "the end" || len(texts) < 10_000 {
+				t.Errorf("%s: %d lines are kept, from %.20q to %.20q", name, len(texts), texts[0], texts[len(texts)-1])
+			}
+			if used := disk.UsedBytes(dir); used > 4<<20 || m.sentBytes > (seconds*16+256)<<10 {
+				t.Errorf("%s: %d bytes are kept, and %d were sent", name, used, m.sentBytes)
+			}
+		})
+	}
+}
