@@ -20,6 +20,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/credentials"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/execution"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -163,6 +164,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newReleasesCommand(), newRollbackCommand(), newSecretsCommand(),
 		newListCommand(), newStatusCommand(), newLogsCommand(), newExecCommand(), newEventsCommand(), newQueueCommand(),
 		newProxyCommand(), newJobsCommand(),
+		newPowerCommand(release.Restart), newPowerCommand(release.Stop), newPowerCommand(release.Start),
 		newBackupCommand(), newRestoreCommand(), newForkCommand(), newArchiveCommand(),
 		newExportCommand(), newSalvageCommand(), newVerifyCommand(),
 		newMoveCommand(), newCopyCommand(), newPlanCommand(), newPlacementCommand(), newRecoverCommand(), newDeleteCommand(),

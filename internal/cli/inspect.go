@@ -33,6 +33,9 @@ func place(p status.Place) string {
 func newListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List the services", Args: exactArgs()}
 	table := tableOf([]string{"NAME", "STATE", "PRIMARY", "IMAGE", "HOSTS"}, func(s admin.Summary) []string {
+		if s.Stopped {
+			s.State = "stopped"
+		}
 		return []string{s.Name, string(s.State), place(s.Primary), fmt.Sprintf("%.19s", s.Image), strings.Join(s.Hosts, ", ")}
 	})
 	return withResult(cmd, table, func(ctx context.Context, client *admin.Client, _ []string) ([]admin.Summary, error) {
@@ -93,7 +96,9 @@ func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Tra
 	for _, line := range describeReads(status) {
 		summary, label = append(summary, []string{label, line}), ""
 	}
-	if status.Asleep {
+	if status.Stopped {
+		summary = append(summary, []string{"App:", "stopped until `driftwell start " + status.Name + "`"})
+	} else if status.Asleep {
 		summary = append(summary, []string{"App:", "asleep until the next request"})
 	}
 	if status.Problem != "" {

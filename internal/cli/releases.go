@@ -54,6 +54,10 @@ func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
 }
 
 func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
+	if deployed.Stopped {
+		note(cmd, "%s is stopped, and keeps its data. `driftwell start %[1]s` starts it.", deployed.Name)
+		return nil
+	}
 	if deployed.Unchanged {
 		note(cmd, "%s is already deployed just so, as release %d, with its primary at %s.", deployed.Name, deployed.Release, deployed.Primary.Site)
 	} else if len(deployed.Hosts) == 0 && len(deployed.Ports) > 0 {

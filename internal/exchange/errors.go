@@ -80,6 +80,8 @@ const (
 	Undone Code = "undone"
 	// Deleted means that the service's tombstone is committed.
 	Deleted Code = "deleted"
+	// Stopped means that `driftwell stop` has stopped the service.
+	Stopped Code = "stopped"
 )
 
 // The codes of a [Final].

@@ -103,6 +103,8 @@ type Spec struct {
 	// Off by default, since each of their session reads then waits for the primary. Turn it on for an app whose pages
 	// call it at a second host. See journal/browser-sessions.md.
 	LinearizableBrowsers bool `json:"linearizable_browsers,omitempty"`
+	// Stopped keeps every container from running. No spec's text has it: `driftwell stop` makes a release that does.
+	Stopped bool `json:"stopped,omitempty"`
 	// Private keeps every gateway from serving the service, or any of its ports, to the public.
 	Private bool    `json:"private,omitempty"`
 	Archive Archive `json:"archive,omitzero"`
@@ -245,6 +247,9 @@ func (s Spec) CheckSuccessor(next Spec, forced bool) error {
 
 // ReaderKind returns the kind of reader that is run, which may be less than the spec asks for.
 func (s Spec) ReaderKind() Readers {
+	if s.Stopped {
+		return ReadersNone
+	}
 	if s.Readers == ReadersLive && len(s.Scratch) > 0 {
 		return ReadersSnapshot // What a live reader kept there would be a cache that no write reaches.
 	}
@@ -253,7 +258,7 @@ func (s Spec) ReaderKind() Readers {
 
 // ReadersNotice says why ReaderKind is not what the spec asks for, or is empty.
 func (s Spec) ReadersNotice() string {
-	if s.ReaderKind() == s.Readers {
+	if s.ReaderKind() == s.Readers || s.Stopped {
 		return ""
 	}
 	return "With `scratch`, snapshot readers stand in for live ones, which would keep a stale cache there. Set `readers: snapshot`."

@@ -159,7 +159,7 @@ func (d *Dialer) openHere(ctx context.Context, request Request) (stream.Conn, er
 // isFinal reports whether err is the primary's own refusal, which no other member or later attempt would change.
 func isFinal(err error) bool {
 	refused, isRefusal := errors.AsType[*exchange.Refused](err)
-	final := []exchange.Code{exchange.Deleted, exchange.AppFailed, exchange.Full}
+	final := []exchange.Code{exchange.Deleted, exchange.Stopped, exchange.AppFailed, exchange.Full}
 	return isRefusal && slices.Contains(final, refused.Code)
 }
 

@@ -62,6 +62,8 @@ var (
 	Schedules = Feature{since: 3}
 	// StopSignal is a spec's `stop_signal`.
 	StopSignal = Feature{since: 3}
+	// StoppedServices lets a release stop, start or restart the app.
+	StoppedServices = Feature{since: 3}
 	// WeakReadsWithoutQuorum lets the primary's container serve session and eventual reads unconfirmed. Every gateway
 	// must then mark the sessions that have opened a stream, also for a service without readers.
 	WeakReadsWithoutQuorum = Feature{since: 3}

@@ -69,6 +69,13 @@ func TestAScheduledJobRunsAtMostOnceForEachTime(t *testing.T) {
 	c.Must(c.Start(t.Context(), "london-1"))
 	s.AwaitRedundant()
 
+	c.Run("stop", s.Name)
+	s.Expect("503 stopped", "london-1", "POST /echo", "")
+	expectFailure(c, []string{"exec", s.Name, "--", "/hostile"}, "driftwell start")
+	c.Run("start", s.Name)
+	c.Run("restart", s.Name)
+	runsOnAndNeverTwice()
+
 	c.Run("fork", s.Name, "copy")
 	var inFork []jobs.Status
 	if c.Must(c.TryJSON(&inFork, "jobs", "copy")); len(inFork) > 0 {

@@ -175,7 +175,7 @@ func Schedule(history release.History) (schedule []Job, _ error) {
 			if r.State != release.Superseded {
 				continue
 			}
-			if !slices.ContainsFunc(r.Spec.Schedule, same) {
+			if r.Spec.Stopped || !slices.ContainsFunc(r.Spec.Schedule, same) {
 				break
 			}
 			if r.Time.Before(job.Since) {

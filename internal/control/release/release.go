@@ -56,8 +56,10 @@ type Code struct {
 	ImageDigest string    `json:"image_digest"`
 }
 
-// Equal reports whether two releases run the same thing, however their specs are spelled.
+// Equal reports whether two releases run the same thing, however their specs are spelled, and whether or not
+// either is stopped.
 func (c Code) Equal(other Code) bool {
+	c.Spec.Stopped = other.Spec.Stopped
 	return c.ImageDigest == other.ImageDigest && c.Spec.Equal(other.Spec)
 }
 
@@ -104,6 +106,8 @@ type Request struct {
 	Reason string
 	// Code is nil to keep the current release's.
 	Code *Code
+	// Power is empty to leave that as it is. A release with Code runs.
+	Power Power `json:",omitempty"`
 	// Set holds sealed values.
 	Set   map[string][]byte
 	Unset []string
@@ -117,6 +121,16 @@ type Request struct {
 	EarlierCallers [][]string `json:",omitempty"`
 	FormerHosts    []string   `json:",omitempty"`
 }
+
+// Power is a change to whether the app runs.
+type Power string
+
+// Restart makes a release even if the app is running.
+const (
+	Stop    Power = "stop"
+	Start   Power = "start"
+	Restart Power = "restart"
+)
 
 // Refusal is why a request cannot be granted as things stand.
 type Refusal string
@@ -282,6 +296,7 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 	case busy:
 		return b, next, Refusef("release %d (%s) is still being deployed; try again when `driftwell releases %s` shows that it has ended",
 			pending.Number, pending.Reason, current.Spec.Name)
+	case request.Power == Restart:
 	case current.runsAs(next) && !current.ReadersWithdrawn: // a deploy ends the notice, even if it asks for no readers
 		return b, current, nil
 	}
@@ -296,7 +311,8 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 }
 
 func (r Release) runsAs(other Release) bool {
-	return r.Equal(other.Code) && maps.EqualFunc(r.Secrets, other.Secrets, bytes.Equal)
+	return r.Equal(other.Code) && r.Spec.Stopped == other.Spec.Stopped &&
+		maps.EqualFunc(r.Secrets, other.Secrets, bytes.Equal)
 }
 
 // after returns what the request makes of the current release.
@@ -305,6 +321,10 @@ func (r Request) after(current Release) (Release, error) {
 		Request: r.ID, State: Pending, Reason: r.Reason, Code: *cmp.Or(r.Code, &current.Code),
 		Secrets: map[string][]byte{}, Unrehearsed: r.Unrehearsed, Forced: r.Forced,
 	}
+	if r.Power != "" {
+		next.Spec.Stopped = r.Power == Stop
+	}
+	next.Unrehearsed = next.Unrehearsed || next.Spec.Stopped
 	maps.Copy(next.Secrets, current.Secrets)
 	maps.Copy(next.Secrets, r.Set)
 	for _, name := range r.Unset {
@@ -353,14 +373,15 @@ func (b History) changePending(number id.Release, change func(changed History, r
 }
 
 // forgetOld counts each state by itself, so that no run of failures pushes out
-// the release to roll back to. It changes b.
+// the release to roll back to. Nor do restarts or changes of secrets. It changes b.
 func (b History) forgetOld(state State) History {
 	kept, next := 0, 0
+	target, _ := b.RollbackTarget(0)
 	for i := len(b) - 1; i >= 0; i-- {
 		if b[i].State != state {
 			continue
 		}
-		if kept++; kept <= keepEach {
+		if kept++; kept <= keepEach || b[i].Number == target.Number {
 			next = i
 			continue
 		}

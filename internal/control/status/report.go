@@ -77,7 +77,9 @@ type Report struct {
 	Problem                     string
 	Warnings, UnreplicatedFiles []string
 	Serving                     bool
-	CopiedBytes, TotalBytes     int64
+	// Stopped is set if the member's current release is stopped.
+	Stopped                 bool `json:",omitempty"`
+	CopiedBytes, TotalBytes int64
 	// BoundToSource names the source of a copy in transit that would not leave it if it became the primary.
 	BoundToSource id.Node `json:",omitempty"`
 	// ImageBytes is how much has come of an image that is on its way.

@@ -77,6 +77,8 @@ type Service struct {
 	ImageDamaged bool `json:"image_damaged,omitempty"`
 	// Asleep is set while the service is idle, and its app is stopped until the next request.
 	Asleep bool `json:"asleep"`
+	// Stopped is set from `driftwell stop` until the service is started again.
+	Stopped bool `json:"stopped,omitempty"`
 	// Archive is nil unless the service has one, and a primary.
 	Archive *Archive `json:"archive,omitempty"`
 	// Plan is the change that an operator or the planner asked for, until it is done.
@@ -149,7 +151,7 @@ func (c *Reports) Status() Service {
 		Problem: best.Problem, Asleep: best.Asleep && best.Role == RolePrimary, BytesWritten: best.BytesWritten, BytesShipped: best.BytesShipped,
 		Connections: best.Connections,
 		Warnings:    best.Warnings, UnreplicatedFiles: best.UnreplicatedFiles, Readers: c.Record.Spec.ReaderKind(),
-		Archive: best.Archive,
+		Archive: best.Archive, Stopped: best.Stopped,
 	}
 	for _, sidecar := range c.Record.Spec.Sidecars {
 		status.Sidecars = append(status.Sidecars, sidecar.Name)

@@ -36,7 +36,7 @@ func (m *Member) epoch() (_ string, known bool) {
 
 func (m *Member) tickJobs(v *view) {
 	releases := m.releases.Load()
-	if releases == nil || len(releases.Current.Spec.Schedule) == 0 {
+	if releases == nil || len(releases.Current.Spec.Schedule) == 0 || releases.Current.Spec.Stopped {
 		return
 	}
 	if epoch, known := m.epoch(); known {

@@ -17,7 +17,7 @@ import (
 func (m *Member) Report() (r status.Report) {
 	r.Service, r.Overload = m.ID, m.overload.Bottleneck()
 	r.Unfit, r.LacksImage = m.whyUnfit(), m.noImage.Load() != nil || m.noMount.Load() != nil
-	r.AppTimes = m.leaderMemory.AppTimes()
+	r.AppTimes, r.Stopped = m.leaderMemory.AppTimes(), m.Spec().Stopped
 	v := m.view.Load()
 	if v.run == nil {
 		if failure := m.failure.Load(); failure != nil {

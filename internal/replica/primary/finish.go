@@ -13,7 +13,7 @@ import (
 const lastCommitTimeout = 10 * time.Second
 
 // HasStopGrace reports whether a planned stop must go through [Primary.Finish].
-func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.Grace() > 0 }
+func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.Grace() > 0 && !p.cfg.Spec.Stopped }
 
 // Working is [App.Working] for the run that is healthy, if there is one.
 func (p *Primary) Working(due bool) bool {

@@ -18,12 +18,14 @@ func (p *Primary) awaitTrial() error {
 	if p.cfg.Proven == nil {
 		return nil
 	}
-	failure, err := p.app.waitFirstRun(p.ctx)
-	if err != nil {
-		return err
-	}
-	if failure != nil {
-		return &UnprovenError{failure}
+	if !p.cfg.Spec.Stopped {
+		failure, err := p.app.waitFirstRun(p.ctx)
+		if err != nil {
+			return err
+		}
+		if failure != nil {
+			return &UnprovenError{failure}
+		}
 	}
 	defer p.wantCut(0)
 	return p.cfg.Proven()

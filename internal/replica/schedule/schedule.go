@@ -178,7 +178,11 @@ func (r *Runner) Report(epoch string, history release.History) (jobs.Report, err
 				last.State, last.Reason = jobs.Interrupted, "the primary changed or stopped"
 			}
 		}
-		statuses = append(statuses, jobs.Status{Job: job.Job, Next: book.Next(job, now), Last: last})
+		status := jobs.Status{Job: job.Job, Last: last}
+		if !history.Current().Spec.Stopped {
+			status.Next = book.Next(job, now)
+		}
+		statuses = append(statuses, status)
 	}
 	return jobs.Report{Jobs: statuses, Book: book}, nil
 }

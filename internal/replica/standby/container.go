@@ -50,7 +50,8 @@ func canWait(declared spec.Spec) bool {
 
 // CanStartEarly reports whether a spec lets its app be started before it is needed.
 func CanStartEarly(declared spec.Spec) bool {
-	return !declared.NoEarlyStart && canWait(declared) && len(declared.Sidecars) == 0
+	wanted := !declared.NoEarlyStart && !declared.Stopped
+	return wanted && canWait(declared) && len(declared.Sidecars) == 0
 }
 
 // createContainer gives m a container that suits launcher, if it can. It does not hold the

@@ -13,7 +13,7 @@ export function drawHeading({ service, overview, status, statusTrouble, trouble 
   const facts = overview && [overview.services[0].consistency, status && bytes(status.state_bytes), status && `release ${status.release}`, status && `version ${status.version}`];
   render(byID("heading"),
     html("a", { href: "#/" }, "All services"), muted("/"), html("h1", {}, service),
-    !trouble && (problem ? pill(status?.primary.node ? "warn" : "bad", problem) : status && pill("good", `${status.asleep ? "Asleep" : "Serving"}, fully redundant`)),
+    !trouble && (problem ? pill(status?.primary.node ? "warn" : "bad", problem) : status && pill("good", `${status.stopped ? "Stopped" : status.asleep ? "Asleep" : "Serving"}, fully redundant`)),
     facts && muted(facts.filter(Boolean).join(" · ")),
     (status?.warnings ?? []).map((text) => html("p", { class: "warning", role: "alert" }, text)));
 }

@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+// powerChange asks for a release that only stops, starts or restarts the app.
+type powerChange struct {
+	// ID makes the request safe to repeat.
+	ID    string        `json:"id"`
+	Power release.Power `json:"power"`
+}
+
+func changePower(s *Server) func(*http.Request, func(operator.Progress)) (Deployed, error) {
+	return func(r *http.Request, progress func(operator.Progress)) (Deployed, error) {
+		service, change, err := readyWithBody[powerChange](s, r)
+		switch {
+		case err != nil:
+			return Deployed{}, err
+		case !slices.Contains([]release.Power{release.Stop, release.Start, release.Restart}, change.Power):
+			return Deployed{}, errorf(Invalid, "power must be stop, start or restart")
+		case !s.Peers.Gate().Allows(version.StoppedServices):
+			return Deployed{}, errorf(Conflict, "nodes of the previous release cannot %s a service; "+
+				"try again after `driftwell upgrade finish`", change.Power)
+		}
+		// The code is what last served, so there is nothing to rehearse, and no new `state` to doubt.
+		rollout := Rollout{ID: change.ID, Unrehearsed: true, Force: true}
+		request := release.Request{Reason: string(change.Power), Power: change.Power}
+		return s.roll(r.Context(), service, rollout, request, progress)
+	}
+}
+
+// ChangePower returns once the service's app has stopped, or is healthy again.
+func (c *Client) ChangePower(
+	ctx context.Context, name string, power release.Power, progress func(operator.Progress),
+) (Deployed, error) {
+	return c.roll(ctx, name, "/power", powerChange{rand.Text(), power}, progress)
+}

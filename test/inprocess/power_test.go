@@ -1,0 +1,69 @@
+package inprocess
+
+import (
+	"crypto/rand"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func (c *cluster) changePower(power release.Power) operator.Deployed {
+	request := release.Request{ID: rand.Text(), Power: power, Unrehearsed: true}
+	return testkit.Must(c.machines[0].operator.Deploy(c.t.Context(), serviceName, request, func(operator.Progress) {}))
+}
+
+func TestAStoppedServiceStaysStoppedAndRedundantUntilItIsStarted(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 4)
+		c.create(specWith("1m", "schedule: [{cron: '* * * * *', command: [tidy]}]\n"))
+		first := c.awaitRedundant()
+		c.book(first, "ann")
+		if c.changePower(release.Stop).Unchanged || !c.changePower(release.Stop).Unchanged {
+			t.Error("only the first stop should change anything")
+		}
+		starts := c.count("app-ready")
+		expectStopped := func(at *machine) {
+			t.Helper()
+			if s := c.awaitRedundantAt(at); !s.Stopped || s.Problem != "" {
+				t.Fatalf("the status is %+v", s)
+			}
+			for _, method := range []string{"GET", "POST"} {
+				code, header, body := c.sendWith(at, http.Header{}, method, "/stalls/1/bookings", "")
+				if code != http.StatusServiceUnavailable || header.Get("Driftwell-Error") != "stopped" {
+					t.Fatalf("a %s got %d: %s", method, code, body)
+				}
+			}
+		}
+		expectStopped(first)
+
+		other := c.machines[(slices.Index(c.machines, first)+1)%len(c.machines)]
+		c.powerOff(first)
+		time.Sleep(3 * time.Minute)
+		expectStopped(other) // The spare site has taken its place.
+		for _, m := range c.machines {
+			if m != first {
+				c.killProcess(m)
+			}
+			c.boot(m)
+			c.awaitRedundant()
+		}
+		c.change(other, mover.MovePrimary, first.Site)
+		if expectStopped(other); c.count("app-ready") != starts {
+			t.Error("the app has run meanwhile")
+		}
+
+		for _, power := range []release.Power{release.Start, release.Restart} {
+			starts++
+			c.changePower(power)
+			if got := c.customers(other); !slices.Equal(got, []string{"ann"}) || c.count("app-ready") != starts {
+				t.Errorf("after the %s, the app has started %d times of %d, and has %v", power, c.count("app-ready"), starts, got)
+			}
+		}
+	})
+}
