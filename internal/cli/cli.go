@@ -172,7 +172,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Clusters:",
 		newDevCommand(), newDoctorCommand(), newFilesCommand(), newCredentialsCommand(), newJoinCommand(),
 		newCatalogCommand(), newNodeCommand(), newNodesCommand(), newUpgradeCommand(), newDashboardCommand())
-	addGroup(root, "Tenants:", newTenantCommand(), newTokenCommand())
+	addGroup(root, "Tenants:", newTenantCommand(), newTokenCommand(), newUsageCommand())
 	root.AddCommand(newSchemaCommand(), newVersionCommand())
 	return root
 }

@@ -77,6 +77,9 @@ func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Tra
 		{"Written:", spec.FormatSize(int64(status.BytesWritten))},
 		{"Shipped:", spec.FormatSize(int64(status.BytesShipped))},
 	}
+	if use := describeUse(status); use != "" {
+		summary = append(summary, []string{"Using:", use})
+	}
 	if status.Archive != nil {
 		summary = append(summary, []string{"Archive:", describeArchive(*status.Archive)})
 	}
@@ -115,6 +118,17 @@ func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Tra
 		rows = append(rows, []string{string(m.Node), string(m.Site), string(m.Role), yesOrNo(m.Voter), yesOrNo(m.Up), fmt.Sprint(m.Version), fmt.Sprint(m.Lag), remark(m)})
 	}
 	return printTable(cmd, []string{"NODE", "SITE", "ROLE", "VOTER", "UP", "VERSION", "LAG", ""}, rows)
+}
+
+// describeUse says what the service's containers use at each node that runs any.
+func describeUse(service status.Service) string {
+	var parts []string
+	for _, m := range service.Members {
+		if app := m.App; app.MemoryBytes > 0 {
+			parts = append(parts, fmt.Sprintf("%.2f CPUs and %s at %s", app.CPUs, spec.FormatSize(app.MemoryBytes), m.Node))
+		}
+	}
+	return strings.Join(parts, "; ")
 }
 
 func remark(m status.MemberStatus) string {

@@ -89,6 +89,7 @@ type Container struct {
 	commands   atomic.Uint64 // how many have been started by Exec
 	closeOnce  sync.Once
 	closeErr   error
+	sampledCPU time.Duration // see [meter], whose lock guards it
 }
 
 // ExitError says how a container's first process ended.
@@ -461,6 +462,7 @@ func (c *Container) release() (err error) {
 	for _, each := range c.all() {
 		err = errors.Join(err, each.releaseOwn())
 	}
+	c.runtime.meter.closing(c)
 	return errors.Join(err, c.cgroup.Destroy(abortAfter))
 }
 

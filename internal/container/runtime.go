@@ -65,6 +65,7 @@ type Runtime struct {
 
 	logger     *slog.Logger
 	tenants    *tenants
+	meter      meter
 	dir        string // for libcontainer's records and the scratch disks
 	scratch    scratchDisks
 	namespaced bool   // whether containers can have user namespaces

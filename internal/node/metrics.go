@@ -136,6 +136,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			"Reads and read indexes that this node's primaries tried to confirm by leases. A missed one waits for a voter.")
 	}
 	m.collectQueue(node)
+	m.collectApps(node)
 	spool := m.node.spool.Stats()
 	for medium, bytes := range map[string]int64{"memory": spool.MemoryBytes, "disk": spool.DiskBytes} {
 		node.with("medium", medium).report("spool_bytes", float64(bytes), "Buffered bodies of requests and answers.")

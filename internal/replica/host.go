@@ -23,6 +23,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/control/telemetry"
+	"github.com/driftwell/driftwell/internal/control/usage"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
@@ -228,6 +229,14 @@ func (h *Host) Stats() (all []status.MemberStats) {
 		}
 	}
 	return all
+}
+
+// SampleDisk returns how much of the disk each member takes.
+func (h *Host) SampleDisk() (samples []usage.Sample) {
+	for _, m := range h.allMembers() {
+		samples = append(samples, usage.Sample{Service: m.ID.Name, Tenant: m.Sandbox.Tenant, DiskBytes: m.DiskBytes()})
+	}
+	return samples
 }
 
 // ImagesInUse returns the digests of the images that this node's members need,

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/usage"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -114,7 +115,8 @@ type Report struct {
 	// CopyNeedsBytes, from a full copy, is the room that another node needs for one.
 	CopyNeedsBytes int64
 	RTTs           map[id.Node]time.Duration
-	AppTimes       AppTimes `json:",omitzero"`
+	AppTimes       AppTimes  `json:",omitzero"`
+	App            usage.App `json:",omitzero"`
 }
 
 // AppTimes is how long the primary's app last took at one member.

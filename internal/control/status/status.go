@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/usage"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -118,6 +119,8 @@ type MemberStatus struct {
 	ReadsAtPrimary        uint64   `json:"reads_at_primary,omitempty"`
 	LinearizableAtPrimary uint64   `json:"linearizable_at_primary,omitempty"`
 	AppTimes              AppTimes `json:"app_times,omitzero"`
+	// App is what the service's containers use at its node.
+	App usage.App `json:"app,omitzero"`
 }
 
 // Member returns the member at a node, or the zero value.
@@ -246,6 +249,7 @@ func (c *Reports) memberStatus(m driver.MemberStatus, newest id.Version) MemberS
 		Role: RoleOf(m.Kind, r.Group.HasCopy || !r.Running && (m.HasCopy || m.Voter || m.Checkpointed)), CopiedBytes: r.CopiedBytes, TotalBytes: r.TotalBytes,
 		ReadsAnswered: r.Reader.Served, ReadsRefused: r.Reader.Refusals, Overload: r.Overload,
 		ReadsAtPrimary: r.ReadsAtPrimary, LinearizableAtPrimary: r.LinearizableAtPrimary, AppTimes: r.AppTimes,
+		App: r.App,
 	}
 	if m.Node == c.Best && r.Role == RolePrimary {
 		status.Role = RolePrimary

@@ -137,6 +137,20 @@ func (m *Member) measureDisk() int64 {
 	return m.volumeBytes + v.run.space.LogBytes()
 }
 
+// DiskBytes returns what the member's copy and log take.
+func (m *Member) DiskBytes() (bytes int64) {
+	v := m.view.Load()
+	if v.store != nil {
+		bytes = v.store.Stats().DiskBytes
+	} else if v.suspended != nil {
+		bytes = v.suspended.stats.DiskBytes
+	}
+	if v.run != nil {
+		bytes += v.run.space.LogBytes()
+	}
+	return bytes
+}
+
 // FreeBytes returns how much of the node's disk is free for this member.
 func (m *Member) FreeBytes() int64 {
 	freeBytes := m.node.FreeBytes()

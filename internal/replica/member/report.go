@@ -18,6 +18,7 @@ func (m *Member) Report() (r status.Report) {
 	r.Service, r.Overload = m.ID, m.overload.Bottleneck()
 	r.Unfit, r.LacksImage = m.whyUnfit(), m.noImage.Load() != nil || m.noMount.Load() != nil
 	r.AppTimes, r.Stopped = m.leaderMemory.AppTimes(), m.Spec().Stopped
+	r.App = m.node.Usage.Apps()[m.ID.Name]
 	v := m.view.Load()
 	if v.run == nil {
 		if failure := m.failure.Load(); failure != nil {
