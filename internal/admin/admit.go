@@ -75,6 +75,10 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 		return declared, "", errorf(Invalid, "the previous release cannot read `stop_grace: 0s`; "+
 			"use 1ms, or deploy after `driftwell upgrade finish`")
 	}
+	if declared.HasInstances() && !s.Peers.Gate().Allows(version.Instances) {
+		return declared, "", errorf(Conflict, "the previous release cannot run `instances`; "+
+			"deploy this spec after `driftwell upgrade finish`")
+	}
 	if declared.NoEarlyStart && !s.Peers.Gate().Allows(version.EarlyStart) {
 		return declared, "", errorf(Conflict, "the previous release cannot read `early_start`, and starts no app early; "+
 			"deploy this spec after `driftwell upgrade finish`")

@@ -118,7 +118,7 @@ func (a Archive) Timelines(ctx context.Context, name string) ([]Timeline, error)
 }
 
 func (t Timeline) object(names ...string) string {
-	return path.Join("services", t.Service.Name, t.Name, path.Join(names...))
+	return path.Join("services", id.FileName(t.Service.Name), t.Name, path.Join(names...))
 }
 
 // Point is a committed version that can be restored.

@@ -44,7 +44,7 @@ func imageObject(digest string) string {
 func usesDir(digest string) string { return path.Join("uses", strings.TrimPrefix(digest, "sha256:")) }
 
 func (t Timeline) useObject(r Release) string {
-	return path.Join(usesDir(r.ImageDigest), fmt.Sprintf("%s_%s_%d", t.Service.Name, t.Name, r.Number))
+	return path.Join(usesDir(r.ImageDigest), fmt.Sprintf("%s_%s_%d", id.FileName(t.Service.Name), t.Name, r.Number))
 }
 
 // PutRelease stores a release, and keeps its image from being pruned. The caller then calls [Archive.SaveImage].

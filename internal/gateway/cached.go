@@ -78,7 +78,8 @@ func (v *clientRequest) offerToCache(req *exchange.Request, a *exchange.Answer) 
 		return
 	}
 	terms := cache.TermsOf(a.Header)
-	if a.Stream != nil || !v.isStatic && !terms.IsFresh() {
+	// No gateway is told when an instance takes another release.
+	if a.Stream != nil || v.svc.Spec.HasInstances() || !v.isStatic && !terms.IsFresh() {
 		return
 	}
 	// Most caches keep no response that sets a cookie.

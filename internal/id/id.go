@@ -29,7 +29,28 @@ type Service struct {
 }
 
 // String returns a form that is safe as a file name, such as "quaystall@3".
-func (s Service) String() string { return fmt.Sprintf("%s@%d", s.Name, s.Incarnation) }
+func (s Service) String() string { return fmt.Sprintf("%s@%d", FileName(s.Name), s.Incarnation) }
+
+// FileName returns a service's name in a form that is safe as a file's. That of the instance "shop/ada" is "shop+ada".
+func FileName(name string) string { return strings.Replace(name, "/", "+", 1) }
+
+// InstanceOf returns the name of a service's instance for a key.
+func InstanceOf(service, key string) string { return service + "/" + key }
+
+// IsInstance reports whether a name is an instance's.
+func IsInstance(name string) bool { return strings.Contains(name, "/") }
+
+// ParentOf returns the name of an instance's service. Any other name it returns as it is.
+func ParentOf(name string) string {
+	parent, _, _ := strings.Cut(name, "/")
+	return parent
+}
+
+// KeyOf returns an instance's key, or nothing for a service.
+func KeyOf(name string) string {
+	_, key, _ := strings.Cut(name, "/")
+	return key
+}
 
 // ParseService reverses [Service.String].
 func ParseService(text string) (Service, error) {
@@ -38,7 +59,7 @@ func ParseService(text string) (Service, error) {
 	if err != nil || name == "" || incarnation == 0 {
 		return Service{}, fmt.Errorf("%q is not of the form name@incarnation", text)
 	}
-	return Service{Name: name, Incarnation: Incarnation(incarnation)}, nil
+	return Service{Name: strings.Replace(name, "+", "/", 1), Incarnation: Incarnation(incarnation)}, nil
 }
 
 // Version counts the cuts of a service's state. A committed version names the

@@ -65,7 +65,7 @@ func (h *Host) sweepEnded() (again bool, _ error) {
 func (h *Host) stopEnded(ctx context.Context, name string) (err error) {
 	var ended []*member.Member
 	for _, m := range h.allMembers() {
-		if name != "" && name != m.ID.Name {
+		if name != "" && name != m.ID.Name && name != id.ParentOf(m.ID.Name) {
 			continue
 		}
 		if record, ok := h.Catalog.Service(m.ID.Name); ok && !record.Runs(m.ID) {
@@ -135,7 +135,7 @@ func (h *Host) settleDeleted(service id.Service, record catalog.Service) (waits 
 func (h *Host) Leftovers(ctx context.Context, name string) ([]purge.Item, error) {
 	var items []purge.Item
 	for _, service := range h.onDisk() {
-		if name != "" && name != service.Name {
+		if name != "" && name != service.Name && name != id.ParentOf(service.Name) {
 			continue
 		}
 		record, _ := h.Catalog.Service(service.Name)

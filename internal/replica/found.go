@@ -57,6 +57,9 @@ func (h *Host) found(name string, prepare func() (*member.Member, error)) (*memb
 	}
 	defer release()
 	m, err := prepare()
+	if record, _ := h.Catalog.Service(name); err == nil && record.ID == m.ID {
+		err = h.saveRecord(record)
+	}
 
 	h.mu.Lock()
 	defer h.mu.Unlock()

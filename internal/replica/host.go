@@ -11,6 +11,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -48,6 +49,10 @@ type Host struct {
 	// awaitsCommand says since when a deleted incarnation has waited for [commandPatience].
 	awaitsCommand map[id.Service]time.Time
 
+	// askingFor has the instances whose record is being asked for, and saving keeps two saves of one apart.
+	askingFor sync.Map
+	saving    [64]sync.Mutex
+
 	mu      sync.RWMutex
 	members map[id.Service]*member.Member
 	// held has the incarnation of each name that the node has had files of, or zero if there were several.
@@ -70,6 +75,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 	h := &Host{declined: rate.Sometimes{Interval: time.Minute}, Node: node, members: map[id.Service]*member.Member{}, founding: map[string]bool{}, held: map[string]id.Incarnation{}}
 	h.erasing, h.awaitsCommand = make(chan struct{}, 1), map[id.Service]time.Time{}
 	h.Leases = h.newLeaseKeeper()
+	h.loadRecords()
 	h.Peers.OnMessage(h.receive)
 	h.Peers.OnChange(func(node id.Node) {
 		h.Inquiries.PeerChanged(node)
@@ -89,6 +95,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 		}
 	})
 	h.handlePeers()
+	h.handleInstances()
 	return h, nil
 }
 
@@ -253,12 +260,20 @@ func (h *Host) receive(from id.Node, topic string, msg []byte) {
 	if err != nil {
 		return
 	}
+	if id.IsInstance(service.Name) && h.member(service) == nil && group.Opens(msg) {
+		h.receiveOnceKnown(from, service, msg)
+	} else {
+		h.deliver(from, service, msg)
+	}
+}
+
+func (h *Host) deliver(from id.Node, service id.Service, msg []byte) {
 	m := h.member(service)
 	if m == nil && group.Opens(msg) && !h.drainedOf(service) {
 		m = h.join(service)
 	}
 	if (m == nil || !m.Receive(from, msg)) && group.Opens(msg) {
-		h.Peers.Send(from, topic, group.Absence())
+		h.Peers.Send(from, service.String(), group.Absence())
 	}
 }
 
@@ -279,6 +294,12 @@ func (h *Host) join(service id.Service) *member.Member {
 	// The deploy of such a copy has its own member, or has ended. If it is ready all the same, the disk is an old one.
 	if files := h.Files(service); record.Runs(service) && files.NeverServed() && (record.State != catalog.Ready || files.MayServe() != nil) {
 		return h.member(service)
+	}
+	if id.IsInstance(service.Name) && record.Runs(service) {
+		if err := errors.Join(h.Files(service).Make(), h.saveRecord(record)); err != nil {
+			h.Logger.Warn("saving an instance's record", "service", service, "error", err)
+			return nil
+		}
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -12,7 +12,7 @@ import (
 // cookies.
 func (s *Spec) HomeIn(domain string) string {
 	switch {
-	case s.LinearizableBrowsers || !s.HasSessionReads():
+	case s.LinearizableBrowsers || s.HasInstances() || !s.HasSessionReads():
 		return ""
 	case s.Home != "" && s.AnswersTo(s.Home, domain):
 		return s.Home

@@ -90,6 +90,7 @@ func (s *Spec) read(root value) {
 		"port":        scalar(&s.Port, between(1, 65535)),
 		"ports":       later,
 		"uses":        later,
+		"instances":   later,
 		"state":       readPaths(&s.State, &directories),
 		"consistency": scalar(&s.Consistency, parseLevel),
 		"reads":       later,
@@ -163,6 +164,9 @@ func (s *Spec) read(root value) {
 
 	if _, ok := given["port"]; !ok {
 		s.checkWithoutHTTP(root, given)
+	}
+	if instances, ok := given["instances"]; ok {
+		s.readInstances(instances, given)
 	}
 	s.checkHome(given["home"])
 	if s.Private && len(s.Queues) > 0 {

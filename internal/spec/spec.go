@@ -105,6 +105,8 @@ type Spec struct {
 	LinearizableBrowsers bool `json:"linearizable_browsers,omitempty"`
 	// Stopped keeps every container from running. No spec's text has it: `driftwell stop` makes a release that does.
 	Stopped bool `json:"stopped,omitempty"`
+	// Instances, if set, gives each key a group of its own.
+	Instances Instances `json:"instances,omitzero"`
 	// Private keeps every gateway from serving the service, or any of its ports, to the public.
 	Private bool    `json:"private,omitempty"`
 	Archive Archive `json:"archive,omitzero"`
@@ -242,6 +244,9 @@ func (s Spec) CheckSuccessor(next Spec, forced bool) error {
 	if next.F != s.F {
 		return fmt.Errorf("%s runs with another spec, whose `f: %d` cannot be changed in place; back it up, delete it, and restore it with --spec", s.Name, s.F)
 	}
+	if s.HasInstances() != next.HasInstances() {
+		return fmt.Errorf("%s cannot gain or lose `instances` in place; deploy this spec under another name", s.Name)
+	}
 	return s.checkDirectoriesOf(next, forced)
 }
 
@@ -275,8 +280,8 @@ func (s Spec) HasStaticReads() bool {
 }
 
 // AnswersAlone reports whether a member that is cut off may go on answering some reads. Without readers, that is a
-// primary which has yet to find out that it has been replaced.
-func (s Spec) AnswersAlone() bool { return s.HasWeakReads() }
+// primary which has yet to find out that it has been replaced. An instance may answer anything without its service.
+func (s Spec) AnswersAlone() bool { return s.HasWeakReads() || s.HasInstances() }
 
 // MayUndercut reports whether a site that still goes by s could answer, without
 // the primary, a request that next treats differently, or could serve a host that next gives up.

@@ -33,6 +33,8 @@ var (
 	EarlyStart = Feature{since: 3}
 	// GatewaysConfirm lets a gateway ask voters for their endorsements, and take a response that has only a claim.
 	GatewaysConfirm = Feature{since: 3}
+	// Instances lets a spec have `instances`.
+	Instances = Feature{since: 3}
 	// KeptOutput lets members keep what the app prints on their disks, and send it to each other.
 	KeptOutput = Feature{since: 3}
 	// Leases lets a node ask voters for their promises, and a neighbour for its lease.

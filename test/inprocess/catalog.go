@@ -92,6 +92,9 @@ func (m mirror) write(change func(*catalog.Service) bool) error {
 	return nil
 }
 
+// Learn is only for instances, of which the registry has none.
+func (mirror) Learn(catalog.Service) error { return catalog.ErrUnknownService }
+
 func (m mirror) FetchStored(_ context.Context, name string) (catalog.Service, error) {
 	if !m.connected() {
 		return catalog.Service{}, catalog.ErrUnavailable

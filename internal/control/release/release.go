@@ -117,6 +117,9 @@ type Request struct {
 	Forced bool
 	// DropOldImages has the releases that are superseded already give up their images.
 	DropOldImages bool
+	// Inherited is the number that the release has in the service, if the request is for one of its instances.
+	// Set then has all of its secrets.
+	Inherited id.Release `json:",omitempty"`
 	// EarlierCallers and FormerHosts come with a restored ledger.
 	EarlierCallers [][]string `json:",omitempty"`
 	FormerHosts    []string   `json:",omitempty"`
@@ -131,6 +134,14 @@ const (
 	Start   Power = "start"
 	Restart Power = "restart"
 )
+
+// Inherit returns the request by which an instance takes on a release of its service. That has had its rehearsal.
+func Inherit(r Release) Request {
+	return Request{
+		ID: r.Request, Reason: r.Reason, Code: &r.Code, Set: r.Secrets, Unrehearsed: true, Forced: r.Forced,
+		Inherited: r.Number,
+	}
+}
 
 // Refusal is why a request cannot be granted as things stand.
 type Refusal string
@@ -147,7 +158,8 @@ type History []Release
 func Found(first Request, now time.Time) History {
 	former := slices.DeleteFunc(first.Code.Spec.Lacks(first.FormerHosts), func(host string) bool { return len(host) > maxHostBytes })
 	return History{{
-		Number: 1, Request: first.ID, State: Current, Time: now, Reason: first.Reason, Code: *first.Code, Secrets: first.Set,
+		Number: max(1, first.Inherited), Request: first.ID, State: Current, Time: now, Reason: first.Reason,
+		Code: *first.Code, Secrets: first.Set,
 		EarlierCallers: CallersBeside(first.Code.Spec.Idempotency.Caller, first.EarlierCallers), FormerHosts: former[:min(len(former), maxFormerHosts)],
 	}}
 }
@@ -281,7 +293,10 @@ func (b History) Callers() (callers [][]string) {
 // grants it. That is an earlier one if the request is a repeat, and the current
 // one if it changes nothing. Its only error is a [Refusal].
 func (b History) Begin(request Request, now time.Time) (History, Release, error) {
-	if r, repeated := b.last(func(r Release) bool { return r.Request == request.ID }); repeated {
+	isInherited := request.Inherited != 0
+	r, repeated := b.last(func(r Release) bool { return r.Request == request.ID })
+	// A service that has been restored takes its instances back to its own release.
+	if goesBack := isInherited && r.State == Superseded; repeated && !goesBack {
 		return b, r, nil
 	}
 	current := b.Current()
@@ -291,6 +306,9 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 	}
 	pending, busy := b.Pending()
 	switch {
+	case isInherited && busy:
+		return b, pending, nil // The next pass of the sweep brings this one.
+	case isInherited: // Even the same code gets a release, so that the record names its origin.
 	case busy && pending.runsAs(next):
 		return b, pending, nil
 	case busy:
@@ -300,7 +318,7 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 	case current.runsAs(next) && !current.ReadersWithdrawn: // a deploy ends the notice, even if it asks for no readers
 		return b, current, nil
 	}
-	next.Number, next.Time = b[len(b)-1].Number+1, now
+	next.Number, next.Time = max(b[len(b)-1].Number+1, request.Inherited), now
 	b = append(slices.Clone(b), next)
 	for i := range b {
 		if request.DropOldImages && b[i].State == Superseded {
@@ -325,7 +343,9 @@ func (r Request) after(current Release) (Release, error) {
 		next.Spec.Stopped = r.Power == Stop
 	}
 	next.Unrehearsed = next.Unrehearsed || next.Spec.Stopped
-	maps.Copy(next.Secrets, current.Secrets)
+	if r.Inherited == 0 {
+		maps.Copy(next.Secrets, current.Secrets)
+	}
 	maps.Copy(next.Secrets, r.Set)
 	for _, name := range r.Unset {
 		if _, ok := current.Secrets[name]; !ok {

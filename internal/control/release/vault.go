@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // The bounds keep a container's environment within what the kernel accepts.
@@ -66,7 +68,8 @@ func NewVault(clusterKey []byte) (*Vault, error) {
 	return &Vault{aead: aead, nonceKey: keys[keyBytes:]}, err
 }
 
-func label(service, name string) []byte { return []byte(service + "\x00" + name + "\x00") }
+// label is the same for a service and its instances.
+func label(service, name string) []byte { return []byte(id.ParentOf(service) + "\x00" + name + "\x00") }
 
 // Seal checks and encrypts a service's secrets.
 func (v *Vault) Seal(service string, secrets map[string]string) (map[string][]byte, error) {

@@ -79,7 +79,7 @@ func (m *Member) CreateVolume(ctx context.Context, founding Founding) error {
 }
 
 func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding, othersBytes int64) error {
-	img, err := m.node.Images.Get(founding.First.Code.ImageDigest)
+	img, err := m.Sandbox.Image(ctx, founding.First.Code.ImageDigest)
 	if err != nil {
 		return err
 	}

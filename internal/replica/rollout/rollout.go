@@ -212,6 +212,9 @@ func Serving(history release.History) catalog.Publication {
 		Release: current.Number, Spec: current.Spec, ImageDigest: current.ImageDigest,
 		KeptImages: slices.DeleteFunc(history.Images(), func(digest string) bool { return digest == current.ImageDigest }),
 	}
+	if current.Spec.HasInstances() {
+		p.Origin = current.Request
+	}
 	var last release.Release
 	for _, r := range history {
 		if r.State != release.Current && r.State != release.Superseded {

@@ -6,6 +6,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,6 +177,9 @@ func (s *Sandbox) Launcher(ctx context.Context, r release.Release, kind string) 
 	if l.Secrets, err = s.Vault.Open(s.Service.Name, r.Secrets); err == nil {
 		delete(l.Secrets, spec.ArchiveKeyIDSecret)
 		delete(l.Secrets, spec.ArchiveKeySecret)
+		if r.Spec.HasInstances() {
+			l.Secrets[spec.InstanceVariable] = cmp.Or(id.KeyOf(s.Service.Name), spec.TrialKey)
+		}
 		l.Image, err = s.Image(ctx, r.ImageDigest)
 	}
 	return l, err

@@ -1,0 +1,58 @@
+package gateway
+
+// A service with instances takes no request itself. Each goes to the instance of its key, as to any other service.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const codeUnknownInstance exchange.Code = "unknown-instance"
+
+var (
+	// ErrUnknownInstance means that a key has no instance, and that the request makes none.
+	ErrUnknownInstance = errors.New("no such instance")
+	// ErrTooManyKeys refuses a key that may be new.
+	ErrTooManyKeys = errors.New("too many new keys")
+)
+
+// Instances finds instances by their names.
+type Instances interface {
+	// Find may wait, and with mayCreate makes the instance if there is none.
+	Find(ctx context.Context, name, client string, mayCreate bool) (Service, error)
+	// Again never waits. It is for a request that the instance's hints have not led to an answer.
+	Again(name string) (Service, error)
+}
+
+// instanceFor returns the instance of a request's key.
+func (g *Gateway) instanceFor(parent Service, r *http.Request) (Service, *problem) {
+	declared := parent.Spec
+	key, err := declared.Instances.KeyOf(r, !declared.AnswersTo(spec.CanonicalHost(r.Host), g.cfg.Domain))
+	if err != nil {
+		detail := fmt.Sprintf("The service has an instance for each key, and %v.", err)
+		return parent, newProblem(http.StatusBadRequest, codeBadRequest, detail)
+	}
+	if p := unsupported(r); p != nil {
+		return parent, p
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Deadline)
+	defer cancel()
+	name, mayCreate := id.InstanceOf(parent.ID.Name, key), declared.Instances.AreMadeBy(parent.Router.Route(r))
+	switch instance, err := g.cfg.Instances.Find(ctx, name, g.cfg.Proxies.clientOf(r), mayCreate); {
+	case err == nil:
+		instance.findAgain = func() (Service, error) { return g.cfg.Instances.Again(name) }
+		return instance, nil
+	case errors.Is(err, ErrUnknownInstance):
+		return parent, newProblem(http.StatusNotFound, codeUnknownInstance, fmt.Sprintf("The key %q has no instance.", key))
+	case errors.Is(err, ErrTooManyKeys):
+		return parent, refusal(exchange.Overloaded, "Too many new keys are being tried.")
+	default:
+		return parent, refusal(codeUnavailable, fmt.Sprintf("The key's instance cannot take requests yet: %v.", err))
+	}
+}

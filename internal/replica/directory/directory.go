@@ -1,0 +1,250 @@
+// Package directory keeps the records of a service's instances, on the leader of the service's own group.
+//
+// A record changes only by a compare-and-swap that commits in that group's log. An instance takes requests only once
+// its record is ready, and of the gateways that race for a key only one makes it so. Hence one history answers (I14).
+//
+// A group that has restarted, or has been recovered or restored, may have lost records. Its directory is then sealed:
+// it makes no instance and denies none, until a census has found those that the nodes hold.
+package directory
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/leader"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+var (
+	errRetired = errors.New("the service has been stopped by a delete or a restore")
+	errForeign = errors.New("the instance is of another service")
+)
+
+// Catalog is the node's mirror of the catalog.
+type Catalog interface {
+	Service(name string) (catalog.Service, bool)
+	Nodes() []catalog.Node
+	ListsNodesFor(id.Service) bool
+}
+
+// Config is what a Directory works with.
+type Config struct {
+	leader.Parts
+	Leader  *leader.Leader
+	Catalog Catalog
+	// Use wakes the member as a request would, and Engage keeps it awake until done is called.
+	Use    func()
+	Engage func() (done func())
+	// CheckSpread returns why one lost disk could undo a commit, as after a recovery, or nil.
+	CheckSpread func() error
+	Deploy      Deploy
+}
+
+// Directory lasts as long as one leader. It is safe for concurrent use.
+type Directory struct {
+	cfg Config
+	ctx context.Context
+	// parent is the service's record, of which only what never changes is used.
+	parent catalog.Service
+
+	// mu makes edits of the head one at a time, and guards the rest.
+	mu sync.Mutex
+	// live counts the rows that are not tombstones, in the head of counted.
+	live    int
+	counted *primary.Primary
+	// stragglers counts the times that a record has been stored with another release than the last sweep's.
+	stragglers uint64
+}
+
+// New returns a Directory that lasts until ctx ends.
+func New(ctx context.Context, cfg Config) *Directory {
+	parent, _ := cfg.Catalog.Service(cfg.Sandbox.Service.Name)
+	return &Directory{cfg: cfg, ctx: ctx, parent: parent}
+}
+
+// Run takes any census that is due, and brings each release to the instances, until its context ends.
+func (d *Directory) Run() {
+	var parts sync.WaitGroup
+	parts.Go(d.open)
+	parts.Go(d.keepSweeping)
+	parts.Wait()
+}
+
+func (d *Directory) current() release.Release { return d.cfg.Store.Releases().Current }
+
+func (d *Directory) check() error {
+	if d.cfg.Store.Retired() || !d.parent.Runs(d.cfg.Sandbox.Service) {
+		return errRetired
+	}
+	return d.cfg.CheckSpread()
+}
+
+// peek shows the last version that this member knows to be committed.
+func (d *Directory) peek(look func(table) error) error {
+	view := d.cfg.Store.Volume.View()
+	defer view.Close()
+	return look(table{view, d.parent})
+}
+
+// read shows all that had committed when it was called (I9).
+func (d *Directory) read(ctx context.Context, look func(table) error) error {
+	if err := d.cfg.Leader.Confirm(ctx); err != nil {
+		return err
+	}
+	if err := d.check(); err != nil {
+		return err
+	}
+	return d.peek(look)
+}
+
+// amend returns nil once all that edit has seen and done is committed. edit holds d.mu.
+func (d *Directory) amend(ctx context.Context, edit func(table) error) error {
+	if err := d.check(); err != nil {
+		return err
+	}
+	defer d.cfg.Engage()()
+	d.cfg.Use()
+	p, err := d.cfg.Leader.AwaitPrimary(ctx)
+	if err != nil {
+		return err
+	}
+	return p.Amend(ctx, func(head *volume.View) error {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		t := table{head, d.parent}
+		if d.counted != p { // The last primary's edits may have been dropped.
+			d.live, d.counted = 0, nil
+			if err := t.scan(func(r row) error { d.live += weight(r.state); return nil }); err != nil {
+				return err
+			}
+			d.counted = p
+		}
+		return edit(t)
+	})
+}
+
+// weight is what a record counts towards the spec's limit.
+func weight(state catalog.State) int {
+	if state == catalog.Deleted {
+		return 0
+	}
+	return 1
+}
+
+// Settle answers a proposal. One that changes nothing needs no running app.
+func (d *Directory) Settle(ctx context.Context, p catalog.Proposal) (outcome catalog.Outcome, err error) {
+	if !d.owns(p.Known) || p.Next != nil && (!d.owns(*p.Next) || p.Next.ID.Name != p.Known.ID.Name) {
+		return outcome, errForeign
+	}
+	if p.Next == nil {
+		err = d.read(ctx, func(t table) (err error) {
+			_, outcome, err = d.consider(t, p, false)
+			return err
+		})
+		if err != nil || !outcome.Lacked {
+			return outcome, err
+		}
+	}
+	err = d.amend(ctx, func(t table) (err error) {
+		outcome, err = d.settle(t, p)
+		return err
+	})
+	return outcome, err
+}
+
+func (d *Directory) owns(s catalog.Service) bool {
+	return s.Parent == d.parent.DeployedAs && id.IsInstance(s.ID.Name) && id.ParentOf(s.ID.Name) == d.parent.ID.Name
+}
+
+func (d *Directory) consider(t table, p catalog.Proposal, full bool) (catalog.Service, catalog.Outcome, error) {
+	h, headerErr := t.header()
+	stored, err := t.get(p.Known.ID.Name)
+	return stored, p.Settle(stored, d.isSealed(h), full), errors.Join(headerErr, err)
+}
+
+// settle changes the head. The caller holds d.mu.
+func (d *Directory) settle(t table, p catalog.Proposal) (catalog.Outcome, error) {
+	stored, outcome, err := d.consider(t, p, d.live >= d.current().Spec.Instances.Max)
+	if err != nil || !outcome.Swapped && !outcome.Lacked {
+		return outcome, err
+	}
+	if err := d.noteRelease(t, outcome.Record); err != nil {
+		return outcome, err
+	}
+	if err := t.put(outcome.Record); err != nil {
+		return outcome, err
+	}
+	d.live += weight(outcome.Record.State) - weight(stored.State)
+	return outcome, nil
+}
+
+// Release returns the one with which a new instance begins, with its sealed secrets.
+func (d *Directory) Release(ctx context.Context) (release.Release, error) {
+	err := d.read(ctx, func(table) error { return nil })
+	return d.current(), err
+}
+
+// Page is a part of the list of instances.
+type Page struct {
+	Records []catalog.Service
+	// Next is where the following page begins, or [Buckets] after the last.
+	Next int
+}
+
+// pageRecords keeps a page well within a message between nodes.
+const pageRecords = 256
+
+// List returns some of the instances that are not deleted, without their specs, in no useful order.
+// The first page is from zero.
+func (d *Directory) List(ctx context.Context, from int) (page Page, err error) {
+	err = d.read(ctx, func(t table) error {
+		for page.Next = max(from, 0); page.Next < Buckets && len(page.Records) < pageRecords; page.Next++ {
+			rows, err := t.rows(page.Next)
+			for _, r := range rows {
+				if r.state != catalog.Deleted && err == nil {
+					var record catalog.Service
+					record, err = t.decode(r)
+					record.Publication = catalog.Publication{Release: record.Release, Origin: record.Origin}
+					page.Records = append(page.Records, record)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return page, err
+}
+
+// Belief is what a node's mirror says of an instance, as far as that decides whether its members run, and by what spec.
+type Belief struct {
+	ID      id.Service
+	State   catalog.State
+	Release id.Release
+}
+
+// BeliefOf returns that part of a record.
+func BeliefOf(s catalog.Service) Belief { return Belief{s.ID, s.State, s.Release} }
+
+// Doubt returns the names of the instances of which the directory says otherwise.
+func (d *Directory) Doubt(ctx context.Context, beliefs []Belief) (names []string, err error) {
+	err = d.read(ctx, func(t table) error {
+		for _, belief := range beliefs {
+			stored, err := t.get(belief.ID.Name)
+			if err != nil {
+				return err
+			}
+			if BeliefOf(stored) != belief || stored.Contested() || stored.Voting.Forked {
+				names = append(names, belief.ID.Name)
+			}
+		}
+		return nil
+	})
+	return names, err
+}

@@ -1,0 +1,143 @@
+package replica
+
+// No node follows a directory as it does the catalog. So a member of an instance gets its record from the node that
+// asks it to join, and keeps that beside its files.
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/directory"
+	"github.com/driftwell/driftwell/internal/replica/leader"
+	"github.com/driftwell/driftwell/internal/replica/member"
+)
+
+const (
+	// methodRecord gives a node an instance's name, and returns its mirror's record.
+	methodRecord = "instances.record"
+	recordFile   = "record.json"
+	// heldPerPage keeps a page well within a message between nodes.
+	heldPerPage = 128
+)
+
+func (h *Host) handleInstances() {
+	handle(h, methodRecord, func(_ context.Context, name string) (catalog.Service, error) {
+		record, _ := h.Catalog.Service(name)
+		return record, nil
+	})
+	handle(h, directory.MethodHeld, h.listHeld)
+}
+
+// WithDirectory calls f, if this node leads the service.
+func (h *Host) WithDirectory(service id.Service, f func(*directory.Directory) error) error {
+	_, err := asLeader(h, service, func(l *member.Lead) (nothing, error) {
+		if l.Directory == nil {
+			return nothing{}, leader.ErrNotPrimary
+		}
+		return nothing{}, f(l.Directory)
+	})
+	return err
+}
+
+func (h *Host) recordPath(instance id.Service) string {
+	return filepath.Join(h.Files(instance).Dir, recordFile)
+}
+
+// saveRecord keeps an instance's record beside its files. That must come before its member acknowledges anything,
+// so that a directory which has lost the record can find it (I14).
+func (h *Host) saveRecord(record catalog.Service) error {
+	if !id.IsInstance(record.ID.Name) {
+		return nil
+	}
+	saving := &h.saving[int(record.ID.Incarnation)%len(h.saving)]
+	saving.Lock()
+	defer saving.Unlock()
+	if saved, err := h.loadRecord(record.ID); err == nil && directory.BeliefOf(saved) == directory.BeliefOf(record) {
+		return nil
+	}
+	data, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return disk.WriteWhole(h.Disk, h.recordPath(record.ID), data)
+}
+
+func (h *Host) loadRecord(instance id.Service) (record catalog.Service, _ error) {
+	data, err := disk.ReadWhole(h.Disk, h.recordPath(instance))
+	if err != nil {
+		return record, err
+	}
+	return record, json.Unmarshal(data, &record)
+}
+
+// HeldInstances returns those of which the node has files or a log, by name.
+func (h *Host) HeldInstances() []id.Service {
+	held := slices.DeleteFunc(h.onDisk(), func(s id.Service) bool { return !id.IsInstance(s.Name) })
+	slices.SortStableFunc(held, func(a, b id.Service) int { return strings.Compare(a.Name, b.Name) })
+	return held
+}
+
+// loadRecords gives the mirror the records that were saved. Any other must come from its directory.
+func (h *Host) loadRecords() {
+	inPlace, _, _ := h.Kept() // A disk that cannot be listed fails a census too.
+	for _, instance := range slices.DeleteFunc(inPlace, func(s id.Service) bool { return !id.IsInstance(s.Name) }) {
+		record, err := h.loadRecord(instance)
+		if err == nil {
+			err = h.Catalog.Learn(record)
+		}
+		if err != nil {
+			h.Logger.Warn("an instance waits for its record", "service", instance, "error", err)
+		}
+	}
+}
+
+// listHeld fails if the node has files that it cannot place, so that it counts as silent and not as holding nothing.
+func (h *Host) listHeld(_ context.Context, r directory.HeldRequest) (held directory.Held, _ error) {
+	inPlace, _, err := h.Kept()
+	inPlace = slices.DeleteFunc(inPlace, func(s id.Service) bool {
+		return s.Name <= r.After || !id.IsInstance(s.Name) || id.ParentOf(s.Name) != r.Parent.Name
+	})
+	slices.SortFunc(inPlace, func(a, b id.Service) int { return strings.Compare(a.Name, b.Name) })
+	for _, instance := range slices.CompactFunc(inPlace, func(a, b id.Service) bool { return a.Name == b.Name }) {
+		record, known := h.Catalog.Service(instance.Name)
+		if !known && len(h.Inquiries.LastVoters(instance)) > 0 {
+			return nil, fmt.Errorf("%s has lost its record of %s", h.Self, instance)
+		}
+		if known && record.Parent == r.Parent.Incarnation && len(held) < heldPerPage {
+			files := h.Files(record.ID)
+			mayHaveServed := disk.HasDir(h.Disk, files.Dir) && !files.NeverServed()
+			held = append(held, directory.Holding{Record: record, MayHaveServed: mayHaveServed})
+		}
+	}
+	return held, err
+}
+
+// receiveOnceKnown takes a message that opens a member of an instance, once its sender has given the record.
+func (h *Host) receiveOnceKnown(from id.Node, instance id.Service, msg []byte) {
+	if _, asking := h.askingFor.LoadOrStore(instance, true); asking {
+		return // The leader sends it again.
+	}
+	msg = slices.Clone(msg)
+	go func() {
+		defer h.askingFor.Delete(instance)
+		ctx, cancel := context.WithTimeout(context.Background(), status.Timeout)
+		defer cancel()
+		record, err := peer.CallJSON[catalog.Service](ctx, h.Peers, from, methodRecord, instance.Name)
+		if err == nil {
+			err = h.Catalog.Learn(record)
+		}
+		if err != nil {
+			h.Logger.Debug("asking for an instance's record", "service", instance, "error", err)
+		}
+		h.deliver(from, instance, msg)
+	}()
+}
