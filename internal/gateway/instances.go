@@ -49,7 +49,8 @@ func (g *Gateway) instanceFor(parent Service, r *http.Request) (Service, *proble
 		instance.findAgain = func() (Service, error) { return g.cfg.Instances.Again(name) }
 		return instance, nil
 	case errors.Is(err, ErrUnknownInstance):
-		return parent, newProblem(http.StatusNotFound, codeUnknownInstance, fmt.Sprintf("The key %q has no instance.", key))
+		detail := fmt.Sprintf("The key %q has no instance.", key)
+		return parent, newProblem(http.StatusNotFound, codeUnknownInstance, detail)
 	case errors.Is(err, ErrTooManyKeys):
 		return parent, refusal(exchange.Overloaded, "Too many new keys are being tried.")
 	default:

@@ -7,7 +7,6 @@ package instances
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -153,7 +152,7 @@ func (u unreachable) Error() string {
 	return fmt.Sprintf("the directory of %s's instances does not answer: %v", u.parent, u.why)
 }
 
-func (unreachable) Is(target error) bool { return errors.Is(catalog.ErrUnavailable, target) }
+func (unreachable) Unwrap() error { return catalog.ErrUnavailable }
 
 // Settle is the catalog's way to a directory.
 func (s *Service) Settle(ctx context.Context, parent catalog.Service, p catalog.Proposal) (catalog.Outcome, error) {

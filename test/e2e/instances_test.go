@@ -48,7 +48,8 @@ func TestEachKeyHasOneInstanceHoweverManyGatewaysRace(t *testing.T) {
 	slices.Sort(nodes)
 	for key := range keys {
 		for _, node := range nodes {
-			if got := slices.Sorted(slices.Values(opsNotes(atKey(s, fmt.Sprint("k", key)), node))); !slices.Equal(got, nodes) {
+			got := slices.Sorted(slices.Values(opsNotes(atKey(s, fmt.Sprint("k", key)), node)))
+			if !slices.Equal(got, nodes) {
 				t.Errorf("at %s, key %d has the notes %v", node, key, got)
 			}
 		}

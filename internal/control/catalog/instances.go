@@ -120,7 +120,9 @@ var (
 
 // CreateInstance is [Catalog.Create] for an instance that this node is to found. With [ErrTaken] it returns the
 // record that the key has.
-func (c *Catalog) CreateInstance(ctx context.Context, name string, owner id.Tenant, first Publication) (Service, error) {
+func (c *Catalog) CreateInstance(
+	ctx context.Context, name string, owner id.Tenant, first Publication,
+) (Service, error) {
 	var tried []id.Service
 	return c.apply(ctx, change{name: name, needsOpen: true, edit: func(s *Service) error {
 		if s.State == Creating && slices.Contains(tried, s.ID) { // Only the directory's reply was lost.

@@ -26,7 +26,8 @@ const (
 	maxSweepPause = 30 * time.Second
 )
 
-// Deploy takes an instance to a release. Its error is an [*operator.AppError] or a [release.Refusal] if that has failed.
+// Deploy takes an instance to a release. Its error is an [*operator.AppError] or a [release.Refusal] if that has
+// failed.
 type Deploy func(ctx context.Context, instance catalog.Service, request release.Request) error
 
 // sweep is what is stored of the latest one.
@@ -157,12 +158,14 @@ func (d *Directory) keepSweeping() {
 // pass tries each instance that is behind, once. It finds the sweep done only if none was, nor has been stored since
 // there were that many stragglers.
 func (d *Directory) pass(wanted release.Release, stragglers uint64) (ended sweep, _ error) {
-	p := &pass{Directory: d, wanted: wanted, turns: make(chan struct{}, max(1, sweepPerNode*len(d.cfg.Catalog.Nodes())))}
+	atOnce := max(1, sweepPerNode*len(d.cfg.Catalog.Nodes()))
+	p := &pass{Directory: d, wanted: wanted, turns: make(chan struct{}, atOnce)}
 	var behind []string
 	if err := d.amend(d.ctx, func(table) error { return nil }); err != nil { // Those stragglers are then committed.
 		return sweep{}, err
 	}
-	if err := d.peek(func(t table) (err error) { p.standing, behind, err = d.survey(t, wanted); return err }); err != nil {
+	err := d.peek(func(t table) (err error) { p.standing, behind, err = d.survey(t, wanted); return err })
+	if err != nil {
 		return sweep{}, err
 	}
 	var deploying sync.WaitGroup
@@ -174,7 +177,7 @@ func (d *Directory) pass(wanted release.Release, stragglers uint64) (ended sweep
 		deploying.Go(func() { p.deploy(key) })
 	}
 	deploying.Wait()
-	err := d.amend(d.ctx, func(t table) error {
+	err = d.amend(d.ctx, func(t table) error {
 		return t.editHeader(func(h *header) {
 			h.Sweep = sweep{Origin: wanted.Request, Failed: map[string]bool{}, Halted: p.isHalted()}
 			h.Sweep.Done = len(behind) == 0 && d.stragglers == stragglers
