@@ -20,6 +20,12 @@ BENCH := $(GO_TEST) ./bench -run '^$$' -benchtime 1x
 build: setup
 	go build $(TAGS) -o bin/driftwell ./cmd/driftwell
 
+## macos: bin/driftwell-darwin-ARCH, which has the commands that are only clients
+macos: setup
+	for arch in arm64 amd64; do \
+		CGO_ENABLED=0 GOOS=darwin GOARCH=$$arch go build -trimpath -o bin/driftwell-darwin-$$arch ./cmd/driftwell || exit; \
+	done
+
 ## release: the binary and a Debian package of the version in packaging/VERSION, with their checksums, in build/release
 release: export VERSION := $(file < packaging/VERSION)
 release: export ARCH = $(shell dpkg --print-architecture)
@@ -74,6 +80,8 @@ test: can-test $(LINT)
 lint: setup $(LINT)
 	$(LINT) run --allow-parallel-runners
 	$(LINT) run --allow-parallel-runners --enable-only lll --new-from-rev $(RELEASED)
+	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 $(SHELL) -c '$(LINT) run --allow-parallel-runners --tests=false --enable-only govet \
+		$$(go list -deps -f "{{if and .Module .Module.Main}}{{.Dir}}{{end}}" ./cmd/driftwell)'
 
 ## unit: every package but the cluster tests, under the race detector
 # The slowest packages go first. Three tests take minutes each under that detector, and are left to e2e, which runs

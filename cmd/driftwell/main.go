@@ -1,3 +1,5 @@
+//go:build linux
+
 // Driftwell replicates an unmodified stateful container across edge sites. This
 // one binary is the node, the catalog and the command line.
 package main

@@ -15,7 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -59,16 +59,16 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 		obtainImage = func(context.Context, catalog.Service) error { return charging.Wait() }
 	}
 	return s.deployFirst(r, request, owner, first, progress,
-		func(ctx context.Context, service catalog.Service) (member.Founding, error) {
+		func(ctx context.Context, service catalog.Service) (founding.Material, error) {
 			if err := obtainImage(ctx, service); err != nil {
-				return member.Founding{}, err
+				return founding.Material{}, err
 			}
 			return s.receive(ctx, service, request, payload)
 		})
 }
 
 // supply gets all that a new service begins with, but for its release.
-type supply func(context.Context, catalog.Service) (member.Founding, error)
+type supply func(context.Context, catalog.Service) (founding.Material, error)
 
 // deployFirst records a service that has been admitted, and founds it on this node.
 func (s *Server) deployFirst(
@@ -147,37 +147,37 @@ func (s *Server) found(
 	})
 	defer func() { err = cmp.Or(announcing.Wait(), err) }()
 
-	founding, err := supply(ctx, service)
+	material, err := supply(ctx, service)
 	if err != nil {
 		return founded, err
 	}
-	founding.First = first
+	material.First = first
 	end, err := s.intake.foundings.Await(ctx, string(callerOf(ctx).Tenant), sayWaiting(progress))
 	if err != nil {
 		return founded, err
 	}
 	defer end()
-	founded, err = s.Host.Create(ctx, service, founding, progress)
+	founded, err = s.Host.Create(ctx, service, material, progress)
 	return founded, cmp.Or(context.Cause(ctx), err)
 }
 
 // receive takes what follows the image in a deploy's payload, which is the state.
 func (s *Server) receive(
 	ctx context.Context, service catalog.Service, request Deployment, payload io.Reader,
-) (founding member.Founding, _ error) {
+) (material founding.Material, _ error) {
 	if request.Restore {
 		if err := s.Catalog.RecordSources(ctx, service.ID, request.Sources); err != nil {
-			return founding, err
+			return material, err
 		}
 	}
 	if request.Import {
-		founding.State, founding.Restored = payload, request.Restore
+		material.State, material.Restored = payload, request.Restore
 	}
 	if service.Tenant != "" {
 		owner, _ := s.Catalog.Tenant(service.Tenant)
-		founding.LedgerBytes = max(owner.Resources.DiskBytes, service.Spec.Limits.LedgerBytes)
+		material.LedgerBytes = max(owner.Resources.DiskBytes, service.Spec.Limits.LedgerBytes)
 	}
-	return founding, nil
+	return material, nil
 }
 
 // abandon undoes a deploy: the tombstone that end leaves makes every node give up what it has.

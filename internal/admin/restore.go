@@ -21,8 +21,8 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
-	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -65,7 +65,7 @@ type restoration struct {
 	moment     *restore.Moment
 	declared   spec.Spec
 	owner      id.Tenant
-	staged     *member.Staged
+	staged     *founding.Staged
 	history    release.History
 	ledger     *ledger.Ledger
 	warnings   []string
@@ -205,11 +205,11 @@ func (x *restoration) create(context.Context) (Deployed, error) {
 		FormerHosts: slices.Concat([]string{former.Spec.Name}, former.Spec.Hosts, former.FormerHosts),
 	}
 	return x.deployFirst(x.r, x.Deployment, x.owner, first, x.progress,
-		func(ctx context.Context, service catalog.Service) (member.Founding, error) {
+		func(ctx context.Context, service catalog.Service) (founding.Material, error) {
 			if x.Fork {
-				return member.Founding{Staged: x.staged}, nil
+				return founding.Material{Staged: x.staged}, nil
 			}
-			return member.Founding{Staged: x.staged}, x.Catalog.RecordSources(ctx, service.ID, x.moment.Code.Sources)
+			return founding.Material{Staged: x.staged}, x.Catalog.RecordSources(ctx, service.ID, x.moment.Code.Sources)
 		})
 }
 

@@ -8,17 +8,15 @@ import (
 	"math/rand/v2"
 	"os"
 	"time"
-	"unsafe"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/portable"
 )
 
 // Now returns the time since boot.
 func Now() time.Duration {
-	var now unix.Timespec
-	// unix.ClockGettime would wake the runtime's monitor thread, as if the call could block.
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0) // fails only on kernels too old for Go
+	now := portable.BootTime()
 	return time.Duration(now.Nano())
 }
 

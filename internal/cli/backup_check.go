@@ -10,8 +10,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/layout"
-	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -35,7 +35,7 @@ func (r *restoration) check(ctx context.Context) error {
 	}
 	// The ledger is read back, so it needs a real disk.
 	if err := withTemporaryVolume(disk.OS{}, volume.Options{}, func(head *volume.View) error {
-		return member.RestoreLedger(ctx, head, r.rest, math.MaxInt64)
+		return founding.RestoreLedger(ctx, head, r.rest, math.MaxInt64)
 	}); err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ func withPort(addr, port string) string {
 	return net.JoinHostPort(strings.Trim(addr, "[]"), port)
 }
 
+const defaultCredentialsDir = "/etc/driftwell"
+
 func newCredentialsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "credentials --dir DIR NODE=HOST[:PORT]...",

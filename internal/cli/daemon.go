@@ -1,3 +1,5 @@
+//go:build linux
+
 package cli
 
 import (
@@ -33,9 +35,8 @@ import (
 )
 
 const (
-	defaultNodeDir        = "/var/lib/driftwell/node"
-	defaultCredentialsDir = "/etc/driftwell"
-	credentialsUsage      = "this machine's `directory` from \"driftwell join\" or \"driftwell credentials\""
+	defaultNodeDir   = "/var/lib/driftwell/node"
+	credentialsUsage = "this machine's `directory` from \"driftwell join\" or \"driftwell credentials\""
 )
 
 // leastThreads lets requests go on while one goroutine computes, or waits for the disk.
@@ -149,7 +150,7 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&f.CertificateLifetime, "certificate-lifetime", enrol.DefaultLifetime, "at a signer, how long the certificates that it gives to nodes last")
 	f.front.register(cmd, &f.Config)
 	f.log.register(cmd)
-	cmd.AddCommand(newInviteCommand(), newDrainCommand(), newRemoveCommand(), newRevokeCommand(), newVouchCommand())
+	cmd.AddCommand(newNodeSubcommands()...)
 	return cmd
 }
 

@@ -27,6 +27,12 @@ const (
 	lagPatience = 5 * time.Second
 )
 
+func newNodeSubcommands() []*cobra.Command {
+	return []*cobra.Command{
+		newInviteCommand(), newDrainCommand(), newRemoveCommand(), newRevokeCommand(), newVouchCommand(),
+	}
+}
+
 func newNodesCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "nodes", Short: "List the nodes, and whether they answer", Args: exactArgs()}
 	wait := cmd.Flags().Bool("wait", false, "first wait until all nodes are up and all services fully redundant, so that one node can be restarted")

@@ -11,11 +11,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/portable"
 	"github.com/driftwell/driftwell/internal/state/tarball"
 )
 
@@ -42,7 +43,7 @@ func unpackState(cmd *cobra.Command, source, dir string, export func(unpack func
 	})
 	progress.close()
 	if err == nil {
-		if err = unix.Rename(partial, target); err != nil { // os.Rename would refuse to replace an empty directory
+		if err = syscall.Rename(partial, target); err != nil { // os.Rename would refuse to replace an empty directory
 			err = fmt.Errorf("move the export to %s, which another command may have filled: %w", dir, err)
 		}
 	}
@@ -68,16 +69,13 @@ func exportTarget(dir string) (string, error) {
 	if entries, err := os.ReadDir(dir); err != nil || len(entries) > 0 {
 		return "", usagef("%s must be a new or empty directory", dir)
 	}
-	var found, here unix.Statx_t
-	err := errors.Join(
-		unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO, &found),
-		unix.Statx(unix.AT_FDCWD, "", unix.AT_EMPTY_PATH, unix.STATX_INO, &here))
-	if err != nil {
+	found, errFound := os.Stat(dir)
+	isMountPoint, err := portable.IsMountPoint(dir)
+	if err = errors.Join(err, errFound); err != nil {
 		return "", err
 	}
-	isMountPoint := found.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
-	isCurrent := found.Ino == here.Ino && found.Dev_major == here.Dev_major && found.Dev_minor == here.Dev_minor
-	if isMountPoint || isCurrent {
+	here, _ := os.Stat(".") // If that cannot be read, it is not dir.
+	if isMountPoint || os.SameFile(found, here) {
 		return "", usagef("an export takes the place of its directory, which therefore cannot be a mount point or the "+
 			"current directory; name a new one inside it, such as %s", filepath.Join(dir, "state"))
 	}
@@ -99,7 +97,7 @@ func unpackDurably(ctx context.Context, tar io.Reader, dir string) error {
 		return err
 	}
 	if err = tarball.UnpackDir(ctx, tar, dir); err == nil {
-		err = os.NewSyscallError("syncfs", unix.Syncfs(int(root.Fd())))
+		err = os.NewSyscallError("syncfs", portable.SyncFilesystem(int(root.Fd())))
 	}
 	return errors.Join(err, root.Close())
 }

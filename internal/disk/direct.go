@@ -5,6 +5,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/portable"
 )
 
 // windowBytes is a multiple of any disk's block. Go gives so large an allocation pages of its own, and so aligns it.
@@ -22,7 +24,7 @@ type DirectReader struct {
 
 // Of returns a reader of file, which serves until the next call.
 func (d *DirectReader) Of(file *os.File) io.ReaderAt {
-	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) // a filesystem that cannot do it is read as usual
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, portable.OpenDirect) // if that fails, it is read as usual
 	if d.window == nil {
 		d.window = make([]byte, windowBytes)
 	}

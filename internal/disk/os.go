@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/portable"
 )
 
 // OS is the machine's own filesystem. What it creates only its owner can read.
@@ -58,7 +60,7 @@ func (OS) Free(dir string) (int64, error) {
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return 0, &os.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	return int64(stat.Bavail) * stat.Bsize, nil
+	return int64(stat.Bavail * uint64(stat.Bsize)), nil
 }
 
 type osFile struct{ *os.File }
@@ -82,7 +84,7 @@ func (f osFile) Size() (int64, error) {
 // ReadOnceAt is plain ReadAt before Linux 6.14, on some filesystems, and to report a failure.
 func (f osFile) ReadOnceAt(p []byte, offset int64) (n int, err error) {
 	err = f.control("preadv2", func(fd int) (err error) {
-		n, err = unix.Preadv2(fd, [][]byte{p}, offset, unix.RWF_DONTCACHE)
+		n, err = portable.ReadUncached(fd, p, offset)
 		return err
 	})
 	if err != nil || n < len(p) {
@@ -101,7 +103,7 @@ func (f osFile) ReadDiskAt(p []byte, offset int64) (n int, err error) {
 		aligned = make([]byte, max(len(p), windowBytes))[:len(p)]
 	}
 	err = f.control("read directly", func(fd int) error {
-		direct, err := unix.Open("/proc/self/fd/"+strconv.Itoa(fd), unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+		direct, err := unix.Open("/proc/self/fd/"+strconv.Itoa(fd), unix.O_RDONLY|portable.OpenDirect|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return err
 		}
@@ -118,15 +120,15 @@ func (f osFile) ReadDiskAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (f osFile) Uncache(offset, length int64) {
-	_ = f.control("fadvise", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) }) // only advice
+	_ = f.control("fadvise", func(fd int) error { return portable.Uncache(fd, offset, length) }) // only advice
 }
 
 // Sync leaves out the file's times, which would cost a journal commit.
-func (f osFile) Sync() error { return f.control("fdatasync", unix.Fdatasync) }
+func (f osFile) Sync() error { return f.control("fdatasync", portable.SyncData) }
 
 // Allocate only extends the file on a filesystem that cannot reserve space.
 func (f osFile) Allocate(offset, length int64) error {
-	err := f.fallocate(0, offset, length)
+	err := f.fallocate(portable.Allocate, offset, length)
 	if !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
@@ -139,7 +141,7 @@ func (f osFile) Allocate(offset, length int64) error {
 
 // Punch writes zeros on a filesystem that has no holes.
 func (f osFile) Punch(offset, length int64) error {
-	err := f.fallocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	err := f.fallocate(portable.Punch, offset, length)
 	if !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
@@ -151,11 +153,11 @@ func (f osFile) Punch(offset, length int64) error {
 	return err
 }
 
-func (f osFile) fallocate(mode uint32, offset, length int64) error {
+func (f osFile) fallocate(call func(fd int, offset, length int64) error, offset, length int64) error {
 	if length == 0 {
 		return nil
 	}
-	return f.control("fallocate", func(fd int) error { return unix.Fallocate(fd, mode, offset, length) })
+	return f.control("fallocate", func(fd int) error { return call(fd, offset, length) })
 }
 
 // control makes a system call on the descriptor, safely against a concurrent Close.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/portable"
 	"github.com/driftwell/driftwell/internal/socket"
 )
 
@@ -65,10 +66,10 @@ func (l listener) Accept() (net.Conn, error) {
 func tuneSocket(_, _ string, conn syscall.RawConn) error {
 	return conn.Control(func(fd uintptr) {
 		set := func(level, option, value int) { _ = unix.SetsockoptInt(int(fd), level, option, value) }
-		set(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, windowBytes)
-		set(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, windowBytes)
+		set(unix.SOL_SOCKET, portable.ForceSendBuffer, windowBytes)
+		set(unix.SOL_SOCKET, portable.ForceReceiveBuffer, windowBytes)
 		set(unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-		set(unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stalledAfter.Milliseconds()))
+		set(unix.IPPROTO_TCP, portable.UserTimeout, int(stalledAfter.Milliseconds()))
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 )
@@ -25,11 +26,11 @@ const stallTimeout, stallGrace = time.Minute, 30 * time.Second
 // redundancy, and the caller then records that group. After an error the caller deletes the record,
 // which erases the rest.
 func (h *Host) Create(
-	ctx context.Context, record catalog.Service, founding member.Founding, progress func(operator.Progress),
+	ctx context.Context, record catalog.Service, material founding.Material, progress func(operator.Progress),
 ) (founded catalog.Group, _ error) {
 	m, err := h.found(record.ID.Name, func() (*member.Member, error) {
 		m := member.New(h.Node, record)
-		return m, m.CreateVolume(ctx, founding)
+		return m, m.CreateVolume(ctx, material)
 	})
 	if err != nil {
 		return founded, err

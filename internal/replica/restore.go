@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/member"
@@ -77,7 +78,7 @@ func sendKeys(_ context.Context, l *member.Lead, w io.Writer) error {
 // stay where they are until the new one has all its voters, and are then set aside. It calls replaced with the new
 // record, and returns when the app is healthy and the group has full redundancy, or serves with sites down.
 func (h *Host) Replace(
-	ctx context.Context, old id.Service, with *member.Staged,
+	ctx context.Context, old id.Service, with *founding.Staged,
 	replaced func(catalog.Service), progress func(operator.Progress),
 ) error {
 	var record catalog.Service

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package socket reads and writes TCP connections without involving Go's scheduler.
 //
 // The net package treats every read and write as a call that may block. In a process that

@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/portable"
 )
 
 // Processors is how the processors that this process may use have spent their time, added up.
@@ -30,10 +31,10 @@ func ReadProcessors() (u Processors) {
 	if err != nil {
 		return u
 	}
-	var allowed unix.CPUSet
-	if stat, err := proc.Stat(); err == nil && unix.SchedGetaffinity(unix.Getpid(), &allowed) == nil {
+	mayUse, unknown := portable.Affinity()
+	if stat, err := proc.Stat(); err == nil && unknown == nil {
 		for number, cpu := range stat.CPU {
-			if allowed.IsSet(int(number)) {
+			if mayUse(int(number)) {
 				u.Busy += seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal)
 				u.Idle += seconds(cpu.Idle + cpu.Iowait)
 				u.Stolen += seconds(cpu.Steal)

@@ -16,7 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -55,7 +55,7 @@ func TestADeployDoesNotSucceedByTheHistoryOfAnotherIncarnation(t *testing.T) {
 						return true
 					})
 					record, _ := c.registry.Service(serviceName)
-					founded := testkit.Must(founder.host.Create(t.Context(), record, member.Founding{First: first}, quiet))
+					founded := testkit.Must(founder.host.Create(t.Context(), record, founding.Material{First: first}, quiet))
 					c.registry.update(func(s *catalog.Service) bool { s.Activate(founded); return true })
 					if numberTaken {
 						testkit.Must(founder.operator.Deploy(t.Context(), serviceName, requestFor("other", declared, "NAME"), quiet))

@@ -21,7 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 )
 
 // Host is an admin.Host for one service, whose state is the tar that it was given.
@@ -71,16 +71,16 @@ func (h *Host) State() (state State) {
 
 // Create keeps the tar.
 func (h *Host) Create(
-	ctx context.Context, service catalog.Service, founding member.Founding, progress func(operator.Progress),
+	ctx context.Context, service catalog.Service, material founding.Material, progress func(operator.Progress),
 ) (founded catalog.Group, err error) {
 	var tar []byte
-	if founding.State != nil {
-		if tar, err = io.ReadAll(founding.State); err != nil {
+	if material.State != nil {
+		if tar, err = io.ReadAll(material.State); err != nil {
 			return founded, err
 		}
 	}
 	h.Edit(func(s *State) { s.Tar, s.Primary, s.Members = tar, service.Founder, service.Members })
-	h.Edit(func(s *State) { s.History = release.Found(founding.First, time.Now()) })
+	h.Edit(func(s *State) { s.History = release.Found(material.First, time.Now()) })
 	progress(operator.Progress{Phase: "starting the app", Node: service.Founder})
 	if creating := h.State().Creating; creating != nil {
 		return founded, creating(ctx)

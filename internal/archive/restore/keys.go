@@ -15,13 +15,13 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
-	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // OpenLedger opens the ledger of a volume that has been filled.
-func (r *Restorer) OpenLedger(s *member.Staged, declared spec.Spec) (*ledger.Ledger, error) {
+func (r *Restorer) OpenLedger(s *founding.Staged, declared spec.Spec) (*ledger.Ledger, error) {
 	return ledger.Open(s.Head, ledger.Options{
 		BudgetBytes: declared.Limits.LedgerBytes, Random: rand.Reader, Gate: r.Operator.Peers.Gate(),
 	})

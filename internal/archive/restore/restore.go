@@ -15,15 +15,15 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
-	"github.com/driftwell/driftwell/internal/replica/member"
-	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -32,9 +32,9 @@ type Restorer struct {
 	Stores   *archive.Stores
 	Operator *operator.Client
 	Vault    *release.Vault
-	Stage    func(id.Tenant) (*member.Staged, error)
+	Stage    func(id.Tenant) (*founding.Staged, error)
 	// Replace has a service go on from a finished volume, and calls replaced once the catalog says so.
-	Replace func(ctx context.Context, old id.Service, with *member.Staged,
+	Replace func(ctx context.Context, old id.Service, with *founding.Staged,
 		replaced func(catalog.Service), progress func(operator.Progress)) error
 }
 
@@ -176,7 +176,7 @@ func (m *Moment) Secrets() map[string]string { return Overlay(m.Code.Secrets, m.
 // ReadImage gives the packed image of the moment's release to use.
 func (m *Moment) ReadImage(ctx context.Context, use func(io.Reader) error) error {
 	if m.Plan == nil {
-		return m.Operator.ReadFromPrimary(ctx, m.Name, sandbox.MethodImage, m.Code.ImageDigest, use)
+		return m.Operator.ReadFromPrimary(ctx, m.Name, image.Method, m.Code.ImageDigest, use)
 	}
 	return m.Archive.ReadImage(ctx, m.Code.ImageDigest, use)
 }
@@ -184,7 +184,7 @@ func (m *Moment) ReadImage(ctx context.Context, use func(io.Reader) error) error
 // Fill takes an empty volume to the moment, and opens its head. It fits the ledger there to a new incarnation,
 // and takes out the release history, which it returns.
 func (m *Moment) Fill(
-	ctx context.Context, s *member.Staged, progress func(operator.Progress),
+	ctx context.Context, s *founding.Staged, progress func(operator.Progress),
 ) (release.History, error) {
 	var err error
 	if m.Plan != nil {
@@ -224,7 +224,7 @@ func Meter(phase string, total int64, report func(operator.Progress)) func(bytes
 	}
 }
 
-func (m *Moment) copyPresent(ctx context.Context, s *member.Staged, progress func(operator.Progress)) error {
+func (m *Moment) copyPresent(ctx context.Context, s *founding.Staged, progress func(operator.Progress)) error {
 	meter := &operator.Meter{Progress: operator.Progress{Phase: "copying the state"}, Report: progress}
 	m.Time = time.Now()
 	apply := func(r io.Reader) error {

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
+	"github.com/driftwell/driftwell/internal/portable"
 )
 
 // cacheState records whether an image has been left to its containers to cache.
@@ -39,7 +39,7 @@ func (img *Image) Uncache() error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)), file.Close())
+		return errors.Join(os.NewSyscallError("fadvise", portable.Uncache(int(file.Fd()), 0, 0)), file.Close())
 	})
 	img.cache.dropped.Store(err == nil)
 	return err

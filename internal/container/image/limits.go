@@ -78,7 +78,8 @@ const (
 // checkRoom returns an error if the disk that holds dir is down to its reserve.
 func (l Limits) checkRoom(dir string) error {
 	var stat unix.Statfs_t
-	if l.ReserveBytes > 0 && unix.Statfs(dir, &stat) == nil && (int64(stat.Bavail)*stat.Bsize < l.ReserveBytes || stat.Ffree < stat.Files/20) {
+	known := l.ReserveBytes > 0 && unix.Statfs(dir, &stat) == nil
+	if known && (int64(stat.Bavail*uint64(stat.Bsize)) < l.ReserveBytes || stat.Ffree < stat.Files/20) {
 		return errors.New("the node's disk has no room for the image")
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/disk/watchdog"
+	"github.com/driftwell/driftwell/internal/portable"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -32,6 +33,9 @@ const (
 
 	stagingName = "staging" // beside the images: those being made or removed
 )
+
+// Method opens a stream from another node. Its subject is a digest, and its content that image's pack.
+const Method = "replica.image"
 
 // Store holds a node's images. It is safe for concurrent use, and work on one
 // image never waits for another.
@@ -324,13 +328,13 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 		return err
 	}
 	// One flush of the filesystem, where an fsync of each file would be thousands.
-	return os.NewSyscallError("syncfs", unix.Syncfs(int(pack.Fd())))
+	return os.NewSyscallError("syncfs", portable.SyncFilesystem(int(pack.Fd())))
 }
 
 func (s *Store) install(slot *slot, staged string) error {
 	// What is there may have the only pack, so it stays until the new one has its place.
 	slot.verified, slot.packless = nil, nil
-	err := unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, slot.dir, unix.RENAME_EXCHANGE)
+	err := portable.Exchange(staged, slot.dir)
 	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINVAL) { // Nothing is, or the filesystem cannot exchange.
 		if err = s.discard(slot); err == nil {
 			err = os.Rename(staged, slot.dir)

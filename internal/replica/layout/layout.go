@@ -26,7 +26,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -89,7 +88,7 @@ func Check(ctx context.Context, head *volume.View, s spec.Spec, stream io.Reader
 
 // restoring lets a view take any state that a primary could have committed.
 func restoring(head *volume.View) (done func()) {
-	head.AllowOverdraft(capture.UsualOverdraftBytes)
+	head.AllowOverdraft(volume.UsualOverdraftBytes)
 	return head.Restoring()
 }
 

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"time"
 
@@ -18,10 +17,9 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/layout"
-	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
-	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -31,33 +29,18 @@ const startSlack = time.Minute
 // smallFoundingBytes is the state with which a tenant's service may begin though the disk has no room for imports.
 const smallFoundingBytes = 1 << 20
 
-// Founding is what a new service begins with.
-type Founding struct {
-	// First asks for its first release.
-	First release.Request
-	// Staged, if set, is its volume, which lacks only the release.
-	Staged *Staged
-	// State, if set, is a tar archive of its files.
-	State io.Reader
-	// Restored says that State goes on with the ledger of a snapshot.
-	Restored bool
-	// LedgerBytes, if set, is the most that the service's limits.ledger can have been. Its present
-	// one is no bound, since IDs are kept when that is lowered.
-	LedgerBytes int64
-}
-
 // CreateVolume prepares the volume of a new service. After an error it leaves no files.
-func (m *Member) CreateVolume(ctx context.Context, founding Founding) error {
+func (m *Member) CreateVolume(ctx context.Context, with founding.Material) error {
 	if err := m.files.Make(); err != nil {
 		return err
 	}
 	if err := m.files.MarkNeverServed(); err != nil {
 		return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
 	}
-	if founding.Staged != nil {
-		err := founding.Staged.Finish(release.Found(founding.First, time.Now()))
+	if with.Staged != nil {
+		err := with.Staged.Finish(release.Found(with.First, time.Now()))
 		if err == nil {
-			err = m.Adopt(founding.Staged)
+			err = m.Adopt(with.Staged)
 		}
 		if err != nil {
 			return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
@@ -70,7 +53,7 @@ func (m *Member) CreateVolume(ctx context.Context, founding Founding) error {
 	options.MaySpill = func() bool { return m.hasRoomForFiles(othersBytes) }
 	v, err := volume.Create(m.node.Disk, m.files.VolumeDir(), options)
 	if err == nil {
-		err = errors.Join(m.fill(ctx, v, founding, othersBytes), v.Close())
+		err = errors.Join(m.fill(ctx, v, with, othersBytes), v.Close())
 	}
 	if err != nil {
 		return errors.Join(err, m.node.Disk.RemoveAll(m.files.Dir))
@@ -78,8 +61,8 @@ func (m *Member) CreateVolume(ctx context.Context, founding Founding) error {
 	return nil
 }
 
-func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding, othersBytes int64) error {
-	img, err := m.node.Images.Get(founding.First.Code.ImageDigest)
+func (m *Member) fill(ctx context.Context, v *volume.Volume, with founding.Material, othersBytes int64) error {
+	img, err := m.node.Images.Get(with.First.Code.ImageDigest)
 	if err != nil {
 		return err
 	}
@@ -87,15 +70,16 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding, 
 	if err != nil {
 		return err
 	}
-	if err := layout.Populate(ctx, head, layout.Contents{Spec: *m.Spec(), Image: img, Stream: founding.State, Restored: founding.Restored}); err != nil {
+	contents := layout.Contents{Spec: *m.Spec(), Image: img, Stream: with.State, Restored: with.Restored}
+	if err := layout.Populate(ctx, head, contents); err != nil {
 		return fmt.Errorf("prepare the state directory: %w", err)
 	}
-	if founding.Restored {
-		if err := RestoreLedger(ctx, head, founding.State, cmp.Or(founding.LedgerBytes, math.MaxInt64)); err != nil {
+	if with.Restored {
+		if err := founding.RestoreLedger(ctx, head, with.State, cmp.Or(with.LedgerBytes, math.MaxInt64)); err != nil {
 			return err
 		}
 	}
-	if err := release.Found(founding.First, time.Now()).Store(head); err != nil {
+	if err := release.Found(with.First, time.Now()).Store(head); err != nil {
 		return err
 	}
 	cut, err := head.Seal()
@@ -116,20 +100,6 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, founding Founding, 
 		}
 	}
 	return follow.Found(v, driver.FoundingMark())
-}
-
-// RestoreLedger gives a new incarnation the request IDs of the snapshot that it
-// begins from, so that a retry of a write in that snapshot does not run again.
-func RestoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budgetBytes int64) error {
-	const slackBytes = 256 << 10 // a ledger is a little over its budget when it is full
-	err := tarball.ImportSystem(ctx, head, tar, 2*min(budgetBytes, math.MaxInt64/4)+slackBytes)
-	if err == nil {
-		err = ledger.Rebase(head)
-	}
-	if err != nil {
-		return fmt.Errorf("restore the request IDs, which must fit the disk, and any tenant's terms: %w", err)
-	}
-	return nil
 }
 
 // AwaitHealthy gives the app of a member that has just founded its group one chance to start. If the member hands over

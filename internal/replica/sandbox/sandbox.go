@@ -35,9 +35,6 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// MethodImage opens a stream whose subject is a digest, and whose content is that image.
-const MethodImage = "replica.image"
-
 // The kinds of container, as a service's log names them.
 const (
 	Primary   = "primary"
@@ -214,7 +211,7 @@ func (s *Sandbox) Misses(digest string) bool {
 }
 
 func (s *Sandbox) fetchImage(ctx context.Context, source id.Node, digest string) error {
-	stream, err := s.Peers.StreamAbout(ctx, source, MethodImage, digest)
+	stream, err := s.Peers.StreamAbout(ctx, source, image.Method, digest)
 	if err != nil {
 		return err
 	}

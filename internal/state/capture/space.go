@@ -33,7 +33,7 @@ import (
 // each write is then counted before it is let into the cache.
 const (
 	// UsualOverdraftBytes covers all that the kernel may have cached.
-	UsualOverdraftBytes = 2 * maxDirtyBytes
+	UsualOverdraftBytes = volume.UsualOverdraftBytes
 	// roomCheckBytes is how much is written between two looks at the room that is left.
 	roomCheckBytes = 256 << 10
 	// spareBytes is what [Mount.MakeRoom] gives, for a pid file or a journal. It comes out of the overdraft.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/portable"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -19,7 +20,7 @@ type cursor struct {
 	dir *directory
 }
 
-const directoryFlags = unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC
+const directoryFlags = portable.OpenPath | unix.O_DIRECTORY | unix.O_CLOEXEC
 
 func newCursor(root string) (*cursor, error) {
 	c := &cursor{}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/portable"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -110,9 +111,13 @@ func (c *cursor) describe(at place) (e entry, err error) {
 	if err := c.at(at, func(dir int) error { return unix.Fstatat(dir, at.name, &stat, unix.AT_SYMLINK_NOFOLLOW) }); err != nil {
 		return e, err
 	}
-	e = entry{place: at, mode: stat.Mode, uid: stat.Uid, gid: stat.Gid, mtime: unixNanos(time.Unix(stat.Mtim.Unix())), size: stat.Size, storedBytes: stat.Blocks * 512}
+	mode, device := portable.ModeAndDevice(&stat)
+	e = entry{
+		place: at, mode: mode, uid: stat.Uid, gid: stat.Gid, mtime: unixNanos(time.Unix(stat.Mtim.Unix())),
+		size: stat.Size, storedBytes: stat.Blocks * 512,
+	}
 	if stat.Nlink > 1 && !e.is(syscall.S_IFDIR) {
-		e.identity = [2]uint64{stat.Dev, stat.Ino}
+		e.identity = [2]uint64{device, stat.Ino}
 	}
 	if e.is(syscall.S_IFLNK) {
 		err = c.at(at, func(dir int) error {
@@ -210,7 +215,7 @@ func (t *diskTree) create(e entry) (err error) {
 	case e.is(syscall.S_IFLNK):
 		return t.at(e.place, func(dir int) error { return unix.Symlinkat(e.target, dir, e.name) })
 	case e.is(syscall.S_IFIFO):
-		return t.at(e.place, func(dir int) error { return unix.Mkfifoat(dir, e.name, 0o600) })
+		return t.at(e.place, func(dir int) error { return portable.MakePipe(dir, e.name, 0o600) })
 	}
 	if t.current, err = t.open(e.place, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL); err != nil {
 		return err

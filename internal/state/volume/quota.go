@@ -48,6 +48,9 @@ func (w *View) Fits(quotaBytes int64) bool {
 	return quotaBytes == 0 || w.draft.usedBytes(RootInode) <= quotaBytes && w.draft.metaBytes[RootInode.tree()] <= w.metaLimit(quotaBytes)
 }
 
+// UsualOverdraftBytes is what an app's mount is allowed: twice the dirty pages that the kernel may hold for it.
+const UsualOverdraftBytes = 64 << 20
+
 // AllowOverdraft lets [View.WriteAt] pass the quota by so much, for writes that
 // have been accepted already.
 func (w *View) AllowOverdraft(bytes int64) { w.room.overdraftBytes.Store(bytes) }

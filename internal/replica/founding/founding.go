@@ -1,0 +1,75 @@
+// Package founding has what a deploy or a restore prepares for the first member of a new group.
+// It starts no goroutines.
+package founding
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/driftwell/driftwell/internal/consensus/driver"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/state/tarball"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+// Material is what a new service begins with.
+type Material struct {
+	// First asks for its first release.
+	First release.Request
+	// Staged, if set, is its volume, which lacks only the release.
+	Staged *Staged
+	// State, if set, is a tar archive of its files.
+	State io.Reader
+	// Restored says that State goes on with the ledger of a snapshot.
+	Restored bool
+	// LedgerBytes, if set, is the most that the service's limits.ledger can have been. Its present
+	// one is no bound, since IDs are kept when that is lowered.
+	LedgerBytes int64
+}
+
+// Staged is a volume that a restore or a fork fills before any group has it. All that it holds can be had again,
+// so a node that restarts erases it.
+type Staged struct {
+	Volume *volume.Volume
+	// Head is for whoever fills the volume to open, once it is at the version that it should have.
+	Head *volume.View
+	// Discard must be called in the end. It erases the volume, unless a member has adopted it.
+	Discard func()
+
+	// Dir holds the volume's files.
+	Dir string
+}
+
+// Finish gives the volume its release history, and makes it the start of a new log, durably.
+func (s *Staged) Finish(history release.History) error {
+	if err := history.Store(s.Head); err != nil {
+		return err
+	}
+	cut, err := s.Head.Seal()
+	if err != nil {
+		return err
+	}
+	cut.Release()
+	if err := follow.Found(s.Volume, driver.FoundingMark()); err != nil {
+		return err
+	}
+	return s.Volume.Close()
+}
+
+// RestoreLedger gives a new incarnation the request IDs of the snapshot that it
+// begins from, so that a retry of a write in that snapshot does not run again.
+func RestoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budgetBytes int64) error {
+	const slackBytes = 256 << 10 // a ledger is a little over its budget when it is full
+	err := tarball.ImportSystem(ctx, head, tar, 2*min(budgetBytes, math.MaxInt64/4)+slackBytes)
+	if err == nil {
+		err = ledger.Rebase(head)
+	}
+	if err != nil {
+		return fmt.Errorf("restore the request IDs, which must fit the disk, and any tenant's terms: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+package socket
+
+// The command on macOS uses a Conn only for `proxy`, and needs none of a node's tuning.
+
+import (
+	"net"
+	"sync/atomic"
+)
+
+// Conn is a TCP connection.
+type Conn struct{ *net.TCPConn }
+
+// New takes over tcp.
+func New(tcp *net.TCPConn) *Conn { return &Conn{tcp} }
+
+// ResetAtClose says whether closing the connection resets it.
+func (c *Conn) ResetAtClose(reset bool) {
+	seconds := -1
+	if reset {
+		seconds = 0
+	}
+	_ = c.SetLinger(seconds) // It fails only for a connection that has ended.
+}
+
+// Packets stays at zero.
+type Packets struct{ Sent, Lost atomic.Int64 }
+
+func (*Conn) PreferThroughput()          {}
+func (*Conn) PreferSteadyDelay(*Packets) {}
+func (*Conn) HasRoom() bool              { return false }
+func (*Conn) OutOfOrder() uint64         { return 0 }
