@@ -52,6 +52,8 @@ What each choice gains by itself, at `linearizable`, from seed 1:
 The last row was the surprise. With seven noisy peers, one has often just limped, so unrelated spells passed for a chain, and verdicts were put off for up to an hour.
 Now a peer counts only if a primary fled from it. Replacements that began after a minute were often called off, having cost another region its second copy.
 
+A last change, which those figures lack: a node is compared with its peers by the odds s/(1−s), as its delay is. Otherwise 20% stolen everywhere would hide a node that is stalled for 70%.
+
 ## Either machine of the near site
 
 | Option | Verdict |

@@ -167,3 +167,11 @@ func TestASecondNodeCanLimpBesideTheFirst(t *testing.T) {
 		t.Errorf("the load is at node %d", f.busy)
 	}
 }
+
+func TestANodeThatIsMostlyStalledLimpsAmongNoisyPeers(t *testing.T) {
+	f := newFleet(t, 5)
+	f.stalled = func(node int) float64 { return 0.25 + when(node == 0, 0.45) }
+	if f.run(20 * time.Second); !f.limped[0] || len(f.limped) != 1 {
+		t.Errorf("%v limped", f.limped)
+	}
+}

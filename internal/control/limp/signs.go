@@ -105,5 +105,6 @@ func (c Count) clearlyBetter(worse Count) bool {
 			evidence += float64(side.Bad) * math.Log(side.share()/common)
 		}
 	}
-	return c.share()*betterBy <= worse.share() && evidence >= leastEvidence
+	// Delays grow with the odds of a bad trial, and not with its chance.
+	return betterBy*c.share()*(1-worse.share()) <= worse.share()*(1-c.share()) && evidence >= leastEvidence
 }
