@@ -62,6 +62,8 @@ A last change, which those figures lack: a node is compared with its peers by th
 | **The vote is lent while the copy is strained** | Chosen. It uses the changes of voters that a drain does. A failover meanwhile goes to a far copy, and the planner must bring it back. On the first day, a failover to a starved copy refused writes for 150 s. |
 | Five voters: two at the primary's site, two at the near site, and one far | Not built, and probably the best. Any three span two sites, any site's loss leaves three, and no commit waits for one slow voter. Nothing has to be noticed. But memos, proofs, recoveries and the catalog's record all assume 2f+1 voters at different sites. |
 
+In a development cluster at 300 requests/s, with `dev noise 45` at the near copy, its vote was gone after 4.0 and 2.6 s. It returned 50 and 45 s after the noise ended.
+
 As in a drain, both machines vote for a round trip or two, and the loss of their whole site just then stops the service. Passing the vote by way of a third site would close that gap,
 but would send every commit across an ocean for several round trips each time.
 
@@ -71,3 +73,7 @@ but would send every commit across an ocean for several round trips each time.
 
 Dropping it after a few seconds would turn a cut-off of 20 s into 100 s without a copy. So it keeps its place, an idle copy makes room, and the replacement is called off if the node returns.
 That begins once doing without has cost a copy's whole price, which at the simulated peak takes under 10 s. The price of a false alarm is the idle copy, whose blocks stay on its disk for a day.
+On the reference day the cut-off of 20 s is such an alarm.
+
+At `session` the first version still waited 62 s. Europe's sites are 10 ms apart and Asia's 30, so in network time Asia's second copy was worth more. But a second copy also takes
+half of the reads off the primary's machine. That is now priced at 10 ms for each read, which is a guess.

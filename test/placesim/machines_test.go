@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/bench"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/test/days"
 	"github.com/driftwell/driftwell/test/placesim"
@@ -120,6 +121,23 @@ func TestSwingsOnNoisyHostsBeginOneCopyInTenMinutes(t *testing.T) {
 		o, err := placesim.Noisy(day.WithRate(crowd(func(at time.Duration) int { return int(at/every) % 2 }))).Play()
 		if most := o.MostCopies(every, 10*time.Minute); err != nil || most > 1 {
 			t.Errorf("seed %d: the copies were %v (%v)", seed, o.Of(placement.AddCopy), err)
+		}
+	}
+}
+
+// Europe's sites are so close that, in network time, its second copy is worth less than Asia's.
+func TestABusyPrimaryIsNotLeftAloneWithItsRegionsReads(t *testing.T) {
+	const length, peak = 30 * time.Minute, 10 * time.Minute
+	curve := bench.ReferenceDay(length)
+	day := days.Day{World: days.Reference(), Seed: seed, Length: peak + 10*time.Second, StateBytes: 8 << 30}
+	for _, linearizable := range []bool{true, false} {
+		o, err := placesim.HostedDay{
+			Day:          day.WithRate(func(site int, at time.Duration) float64 { return curve(sites[site], at) }),
+			Linearizable: linearizable, Outages: []placesim.Outage{{At: peak, For: length}},
+			Withholds: func(int, time.Duration) float64 { return 0 },
+		}.Play()
+		if err != nil || o.MostCopies(peak, length) != 1 {
+			t.Errorf("with linearizable = %t, the steps were %v (%v)", linearizable, o.Steps, err)
 		}
 	}
 }

@@ -33,6 +33,22 @@ func (s *survey) mostImpaired(future *prospects) int {
 	return worst
 }
 
+// crowding is the waiting, beyond network time, of doing without a site's copy. If that leaves the
+// primary alone in its region, all of the region's reads compete with the writes for one machine.
+func (s *survey) crowding(present *model, impaired int) (total float64) {
+	const secondsPerRead = 0.01
+	rtt, others := s.Network.rtt[s.primary], without(without(s.expected, impaired), s.primary)
+	if rtt[impaired] > regionRTT || s.Network.toNearest(s.primary, others) <= regionRTT {
+		return 0
+	}
+	for site, d := range present.rates {
+		if rtt[site] <= regionRTT {
+			total += secondsPerRead * (d.PrimaryReads + d.CopyReads)
+		}
+	}
+	return total
+}
+
 // replaceCopy returns the next step towards a copy that does the work of an impaired one, or the zero Step.
 func (p *Planner) replaceCopy(s *survey, future *prospects) Step {
 	impaired := s.mostImpaired(future)
@@ -41,7 +57,7 @@ func (p *Planner) replaceCopy(s *survey, future *prospects) Step {
 		return Step{}
 	}
 	old, rest := s.holder[impaired], without(s.expected, impaired)
-	before, gains := future.cost(rest), make([]float64, len(s.holder))
+	before, gains := future.cost(rest)+s.crowding(future.present, impaired), make([]float64, len(s.holder))
 	for site, vacancy := range s.vacancy {
 		near := s.holder[site] == nil && s.Network.rtt[impaired][site] <= regionRTT
 		if vacancy == nil || site != impaired && !near || 2*vacancy.Health.Peak > old.impairment() {
