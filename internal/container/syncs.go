@@ -84,11 +84,9 @@ func (c *Container) dispatchCalls(listener *os.File, limits cgroups.Resources) e
 		switch call.Number {
 		case unix.SYS_SENDFILE:
 			if toCopier == nil {
-				var relayed *os.File
-				if relayed, toCopier, err = os.Pipe(); err != nil {
+				if toCopier, err = c.startRelayedCopier(listener, limits); err != nil {
 					return err
 				}
-				c.answerSendfile(listener, relayed, limits)
 			}
 			if err := binary.Write(toCopier, binary.NativeEndian, call); err != nil {
 				return err
@@ -99,6 +97,21 @@ func (c *Container) dispatchCalls(listener *os.File, limits cgroups.Resources) e
 			go c.holdSync(listener, call)
 		}
 	}
+}
+
+// startRelayedCopier gives the copier a descriptor of its own, since either may be the first to close the listener.
+func (c *Container) startRelayedCopier(listener *os.File, limits cgroups.Resources) (toCopier *os.File, err error) {
+	fd, err := unix.FcntlInt(listener.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	own := os.NewFile(uintptr(fd), listener.Name())
+	relayed, toCopier, err := os.Pipe()
+	if err != nil {
+		return nil, errors.Join(err, own.Close())
+	}
+	c.answerSendfile(own, relayed, limits)
+	return toCopier, nil
 }
 
 // nextCall takes no thread while it waits.
