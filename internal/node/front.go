@@ -18,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/node/port"
 	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // HTTPS configures the gateway's second port.
@@ -127,6 +128,7 @@ func (n *node) openCertificates() (err error) {
 	}
 	if acme := n.HTTPS.ACME; acme != nil {
 		acme.Store, acme.HTTP, acme.HTTPS = n.catalog, n.front.plain.Addr().(*net.TCPAddr), n.front.secure.Addr().(*net.TCPAddr)
+		acme.Domain, acme.IsNameServer = spec.CanonicalHost(n.Domain), n.DNS.Listen != ""
 		acme.Owner = n.ownerOfHost
 	}
 	n.front.certificates, err = certs.Open(certs.Config{
@@ -184,9 +186,13 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		return untilClosed(plain.Serve(clients))
 	})
 	if f.dnsUDP != nil {
+		var challenge func() string
+		if n.HTTPS.ACME != nil {
+			challenge = f.certificates.DNSChallenge
+		}
 		responder := geodns.New(geodns.Config{
 			Site: n.Site, Domain: n.Domain, TTL: n.DNS.TTL, Locator: n.DNS.Locator, Nodes: n.directory().gateways, Lookup: n.directory().resolve,
-			RTT: n.peers.RTT, Observe: n.metrics.observeDNS, Logger: n.Logger,
+			RTT: n.peers.RTT, Observe: n.metrics.observeDNS, Challenge: challenge, Logger: n.Logger,
 		})
 		parts.Go(func() error { return responder.Serve(ctx, f.dnsUDP, f.dnsTCP) })
 	}

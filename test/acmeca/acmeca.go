@@ -4,6 +4,7 @@ package acmeca
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
@@ -34,6 +35,8 @@ type Config struct {
 	// Hosts gives the IPv4 address of each host.
 	Hosts               map[string]netip.Addr
 	HTTPPort, HTTPSPort uint16
+	// NameServer, if set, is the address of one that is asked in place of Hosts.
+	NameServer string
 	// Lifetime is that of its certificates.
 	Lifetime time.Duration
 	// OrdersPerAccount is its rate limit. Zero is none.
@@ -70,7 +73,8 @@ func Start(t testing.TB, config Config) *Authority {
 
 	quiet, store := log.New(io.Discard, "", 0), db.NewMemoryStore()
 	issuer := ca.New(quiet, store, "", "ecdsa", 0, 1, map[string]ca.Profile{"default": {ValidityPeriod: uint64(config.Lifetime.Seconds())}})
-	validator := va.New(quiet, int(config.HTTPPort), int(config.HTTPSPort), false, listener.Addr().String(), store)
+	nameServer := cmp.Or(config.NameServer, listener.Addr().String())
+	validator := va.New(quiet, int(config.HTTPPort), int(config.HTTPSPort), false, nameServer, store)
 	front := wfe.New(quiet, store, validator, issuer, []string{"acme.test"}, false, false, 0, 0)
 	a, handler := &Authority{ServerRoots: x509.NewCertPool(), Roots: x509.NewCertPool()}, front.Handler()
 	var orders sync.Map

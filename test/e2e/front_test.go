@@ -113,6 +113,43 @@ func TestCertificatesAreOrderedOnceAndServedEverywhere(t *testing.T) {
 	c.Must(errors.Join(book("paris-1", byHTTP), book("paris-1", byTLS), book("tokyo-1", byHTTP)))
 }
 
+func TestANameServerGetsAWildcardThatEveryNodeShows(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "paris"))
+	nameServer, paris := controltest.FreeAddr(t), controltest.FreeAddr(t)
+	// No challenge on a port can succeed, so no host gets a certificate of its own.
+	authority := acmeca.Start(t, acmeca.Config{NameServer: nameServer, Lifetime: 90 * 24 * time.Hour})
+	with := func(flags ...string) []string {
+		return append(flags, "--domain", "apps.example",
+			"--acme", "--acme-directory", authority.Directory, "--acme-roots", authority.ServerRootsPath)
+	}
+	restartWith(c, map[string][]string{
+		"london-1": with("--https", controltest.FreeAddr(t), "--dns", nameServer), "paris-1": with("--https", paris),
+	})
+	c.Eventually("the wildcard", func() error {
+		log, err := os.ReadFile(machineOf(c, "london-1").Log)
+		if err == nil && !strings.Contains(string(log), "certificate obtained successfully") {
+			return errors.New("it has not been obtained")
+		}
+		return err
+	})
+	for _, name := range []string{"shop", "blog"} {
+		c.Deploy(rig.Hostile("cached").With(rig.Spec{"name": name, "f": 0}), "--primary", "paris")
+		c.Eventually(name+" to be served", func() error {
+			// A handshake that comes before Paris has heard of the wildcard waits for an order of its own.
+			secure := &tls.Config{RootCAs: authority.Roots, ServerName: name + ".apps.example"}
+			conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", paris, secure)
+			if err != nil {
+				return err
+			}
+			return conn.Close()
+		})
+	}
+	if issued := authority.Issued.Load(); issued != 1 {
+		t.Errorf("%d certificates were issued", issued)
+	}
+}
+
 // resolveFor asks as a public resolver does, on behalf of a client's network.
 func resolveFor(server, host, network string) (string, error) {
 	subnet, query := netip.MustParsePrefix(network), new(dns.Msg).SetQuestion(host+".", dns.TypeA)

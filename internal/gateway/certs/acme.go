@@ -24,6 +24,9 @@ type ACME struct {
 	Store Store
 	// Owner says whose a host is. If it is nil, all are the operator's.
 	Owner func(host string) (id.Tenant, error)
+	// Domain is the cluster's. A node that IsNameServer for it orders its wildcard.
+	Domain       string
+	IsNameServer bool
 	// HTTP and HTTPS are where this node's gateway listens.
 	HTTP, HTTPS *net.TCPAddr
 }

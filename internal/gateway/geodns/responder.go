@@ -6,7 +6,7 @@
 //   - it gives out only gateways that passed their last health check. If it knows
 //     of none it fails the query, so that the resolver asks another name server;
 //   - it denies a name only when it is sure, since resolvers remember denials;
-//   - no query waits for the network, and none outside the domain is answered.
+//   - no query but ACME's waits for the network, and none outside the domain is answered.
 //
 // All goroutines belong to [Responder.Serve].
 package geodns
@@ -56,7 +56,7 @@ type Node struct {
 	NameServer bool
 }
 
-// Config joins a responder to its node. Its functions never block.
+// Config joins a responder to its node. Its functions never block, except Challenge.
 type Config struct {
 	Site   id.Site
 	Domain string
@@ -68,6 +68,8 @@ type Config struct {
 	// Lookup returns nil for a service's host, and an error other than
 	// [ErrUnknownService] if it cannot tell.
 	Lookup func(host string) error
+	// Challenge, if set, returns the text of ACME's record, if there is one. It may wait briefly.
+	Challenge func() string
 	// Observe is told of each answer: its code, and the site if it names one.
 	Observe func(code string, site id.Site)
 	Logger  *slog.Logger
@@ -172,6 +174,8 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 			reply.Answer = append(reply.Answer, &dns.NS{Hdr: header(question.Name, dns.TypeNS, serversTTL), Ns: host})
 			reply.Extra = slices.Concat(addresses(host, dns.TypeA, serversTTL, node.IPs), addresses(host, dns.TypeAAAA, serversTTL, node.IPs), reply.Extra)
 		}
+	case label == "_acme-challenge" && r.config.Challenge != nil: // It always exists, since resolvers remember denials.
+		reply.Answer = r.challenge(question)
 	case isServer:
 		var node Node
 		if node, err = r.server(view, id.Node(server), name); err == nil {
@@ -202,6 +206,15 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 		reply.Ns = []dns.RR{r.soa(view)}
 	}
 	return site
+}
+
+func (r *Responder) challenge(question dns.Question) []dns.RR {
+	if question.Qtype == dns.TypeTXT {
+		if text := r.config.Challenge(); text != "" {
+			return []dns.RR{&dns.TXT{Hdr: header(question.Name, dns.TypeTXT, 0), Txt: []string{text}}}
+		}
+	}
+	return nil
 }
 
 // server denies a name only once the mirror has caught up, as looking up an unknown host makes it do.

@@ -1,0 +1,39 @@
+package certs_test
+
+import (
+	"crypto/rand"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/gateway/certs"
+	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/test/acmeca"
+)
+
+func TestTheWildcardIsRenewedWithoutAHandshake(t *testing.T) {
+	t.Parallel()
+	store := catalog.Open(controltest.NewCluster(t, 1).Config(catalog.Node{Name: "a", Site: "a"}))
+	testkit.Run(t, store.Run)
+	nameServer, unused := listen(t), listen(t).Addr().(*net.TCPAddr)
+	authority := acmeca.Start(t, acmeca.Config{NameServer: nameServer.Addr().String(), Lifetime: 3 * time.Second})
+	source := testkit.Must(certs.Open(certs.Config{Logger: quiet, ACME: &certs.ACME{
+		Directory: authority.Directory, Roots: authority.ServerRoots, Store: store, HTTP: unused, HTTPS: unused,
+		Domain: strings.ToLower(rand.Text()) + ".example", IsNameServer: true,
+	}}))
+	answer := func(w dns.ResponseWriter, query *dns.Msg) {
+		reply, question := new(dns.Msg).SetReply(query), query.Question[0]
+		if question.Qtype == dns.TypeTXT {
+			reply.Answer = []dns.RR{testkit.Must(dns.NewRR(question.Name + ` TXT "` + source.DNSChallenge() + `"`))}
+		}
+		_ = w.WriteMsg(reply)
+	}
+	go func() { _ = dns.ActivateAndServe(nameServer, nil, dns.HandlerFunc(answer)) }()
+	testkit.Run(t, source.Run)
+	await(t, "it is issued and renewed", func() bool { return authority.Issued.Load() >= 2 })
+}
