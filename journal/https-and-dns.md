@@ -36,3 +36,15 @@ nearness that costs nothing. A GeoIP database cannot be shipped, for its licence
 in the table lies inside it.
 
 The GeoIP test reads a database of one record, built by hand. No vendor's file has been tried.
+
+## A wildcard
+
+The guide advised a wildcard for many services, but none could be had: an authority wants a TXT record at `_acme-challenge`, and the nodes, to which the domain is delegated, denied that name.
+A flag for static records would have let an operator point a CNAME at another DNS service, but left them to renew the files and copy them to every node.
+The nodes already have the account, the lock and the name server, so they order it themselves. The record goes through the catalog, and a name server reads it afresh for each such query, eight at a time at most.
+
+## The address that apps see
+
+Requests came from 192.0.0.3, which no app takes for a trusted one. But images such as Nextcloud's believe `X-Forwarded-For` only from private addresses, so all their clients shared one limit on failed logins.
+The default is now a private address, as behind nginx in Docker. It brings that setup's risk too: an app that trusts its LAN and ignores the header trusts everybody.
+So a running service keeps the old address until it is deployed again, and `proxy_address: reserved` keeps it for good.

@@ -87,6 +87,8 @@ type Config struct {
 	Internal outbound.Internal
 	// Trapped makes both of those lead nowhere. See [outbound.Trap].
 	Trapped bool
+	// PrivateProxy has the node's connections come from a private address, as those of a proxy in Docker do.
+	PrivateProxy bool
 	// Output gets stdout and stderr, from one goroutine, and with Outbound the
 	// reasons for failed connections, from others. While it blocks, so may the app.
 	Output io.Writer

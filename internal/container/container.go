@@ -154,7 +154,7 @@ func (c *Container) createAll() (err error) {
 	if c.network, err = os.Open(c.namespace("net")); err != nil {
 		return err
 	}
-	if err := inNetwork(c.network, setUpNetwork); err != nil || len(c.sidecars) == 0 {
+	if err := inNetwork(c.network, c.setUpNetwork); err != nil || len(c.sidecars) == 0 {
 		return err
 	}
 	if c.owner == nil {

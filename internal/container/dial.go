@@ -17,13 +17,24 @@ import (
 	"github.com/driftwell/driftwell/internal/container/outbound"
 )
 
-// The node's connections come from these addresses, because many apps trust whoever connects from
-// their loopback. RFC 7335 keeps the first for addresses that never leave a host, and RFC 6666 the second for none at all.
-var nodeAddress4, nodeAddress6 = net.ParseIP("192.0.0.3").To4(), net.ParseIP("100::3")
+// nodeAddresses returns those from which the node's connections come.
+// They are not the loopback's, which many apps trust.
+func (c *Container) nodeAddresses() (v4, v6 net.IP) {
+	if c.config.PrivateProxy {
+		return privateNode4, privateNode6
+	}
+	return reservedNode4, reservedNode6
+}
+
+var (
+	privateNode4, privateNode6 = net.ParseIP("172.30.255.253").To4(), net.ParseIP("fd64:7277:656c::3")
+	// RFC 7335 keeps the first for addresses that never leave a host, and RFC 6666 the second for none at all.
+	reservedNode4, reservedNode6 = net.ParseIP("192.0.0.3").To4(), net.ParseIP("100::3")
+)
 
 // setUpNetwork gives the calling thread's network an eth0 with a private address, without which some servers will
 // not start. It is one end of a pair, as Docker's is, but the other end is in the same network and leads nowhere.
-func setUpNetwork() error {
+func (c *Container) setUpNetwork() error {
 	pair := netlink.NewVeth(netlink.LinkAttrs{Name: "eth0", NumTxQueues: 1, NumRxQueues: 1})
 	pair.PeerName = "nowhere"
 	if err := netlink.LinkAdd(pair); err != nil {
@@ -37,11 +48,11 @@ func setUpNetwork() error {
 		}
 	}
 	own := &netlink.Addr{IPNet: netlink.NewIPNet(outbound.Self.AsSlice())}
-	return errors.Join(netlink.AddrAdd(pair, own), routeToNode())
+	return errors.Join(netlink.AddrAdd(pair, own), routeToNode(c.nodeAddresses()))
 }
 
 // routeToNode lets the calling thread's network answer those addresses, without giving them to any interface.
-func routeToNode() error {
+func routeToNode(nodeAddress4, nodeAddress6 net.IP) error {
 	add := func(ip net.IP) error {
 		const loopback = 1
 		to := &net.IPNet{IP: ip, Mask: net.CIDRMask(8*len(ip), 8*len(ip))}
@@ -64,6 +75,7 @@ func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
 		source, _ := netip.AddrFromSlice(from)
 		return c.handshakes.dial(ctx, within, source, netip.AddrPortFrom(to, uint16(port)))
 	}
+	nodeAddress4, nodeAddress6 := c.nodeAddresses()
 	conn, err := dial(nodeAddress4, netip.AddrFrom4([4]byte{127, 0, 0, 1}))
 	if errors.Is(err, unix.ECONNREFUSED) {
 		six, err6 := dial(nodeAddress6, netip.IPv6Loopback())

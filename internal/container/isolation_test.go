@@ -205,6 +205,18 @@ func TestATenantsProcessesHaveTheirLimitsAndNothingOfTheNodes(t *testing.T) {
 	}
 }
 
+func TestAPrivateProxyComesFromAPrivateAddressThatIsNotTheApps(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:80", "[::1]:80", "172.30.255.254:80"} {
+		config := of("alice", "echo", address)
+		config.Outbound, config.PrivateProxy = true, true
+		conn := testkit.Must(newStreet(t, func(*Runtime) {}).settle(config).Dial(t.Context(), 80))
+		if from := conn.LocalAddr().(*net.TCPAddr).IP; !from.IsPrivate() || from.String() == "172.30.255.254" {
+			t.Errorf("%s is reached from %s", address, from)
+		}
+		check(t, conn.Close())
+	}
+}
+
 func TestConnectionsComeFromTheNodesAddressWithAnOutboundNetwork(t *testing.T) {
 	for _, address := range []string{"127.0.0.1:80", "[::1]:80", ":80"} {
 		config := of("alice", "echo", address)

@@ -124,6 +124,7 @@ func (s *Spec) read(root value) {
 		"idempotency": s.Idempotency.read,
 
 		"require_framing": scalar(&s.RequireFraming, parseBool),
+		"proxy_address":   scalar(&s.ProxyAddress, parseProxyAddress),
 	}), "name", "image")
 
 	if sidecars, ok := given["sidecars"]; ok {

@@ -40,6 +40,7 @@ sites: [london, frankfurt, paris]
 resources: {cpus: 0.5, memory: 1.5GiB, disk: 20 GB, processes: 100, files: 200}
 limits: {body: 1MiB, request_timeout: 5s, start_timeout: 2m, log: 2GiB, ledger: 1GiB, saved_answer: 4KiB}
 idempotency: {keys: 7d, answers: 1h, caller: [X-User, "cookie:sid"]}
+proxy_address: reserved
 `
 
 func parse(t *testing.T, text string) spec.Spec {
@@ -71,7 +72,11 @@ func TestEveryField(t *testing.T) {
 		Name: "shop", Image: "./shop.tar", Port: 8080, State: spec.Paths{"/data"}, Consistency: session,
 		Reads:  []spec.Read{{Match: "GET /", Consistency: session}, {Match: "GET /search", Consistency: eventual}},
 		Writes: []string{"GET /oauth/callback"},
-		F:      1, Copies: 4, Readers: spec.ReadersLive, Placement: spec.PlacementManual, Sleep: 90 * time.Second, Staleness: 500 * time.Millisecond,
+
+		ProxyAddress: spec.ProxyReserved,
+
+		F: 1, Copies: 4, Readers: spec.ReadersLive, Placement: spec.PlacementManual,
+		Sleep: 90 * time.Second, Staleness: 500 * time.Millisecond,
 		Scratch:   []string{"logs", "cache"},
 		Command:   []string{"/shop", "serve", "1"},
 		Env:       map[string]string{"TZ": "UTC", "WORKERS": "4", "EMPTY": ""},

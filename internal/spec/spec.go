@@ -95,6 +95,8 @@ type Spec struct {
 	// Off by default, so as to open no network that nobody asked for (journal/real-apps.md).
 	// Turn it on for an app that calls other services. No gain was measured.
 	Outbound bool `json:"outbound,omitempty"`
+	// ProxyAddress is where the app sees requests come from.
+	ProxyAddress ProxyAddress `json:"proxy_address,omitempty"`
 	// Hosts holds lower-case host names without ports.
 	Hosts []string `json:"hosts,omitempty"`
 	// Home is as the spec gives it, and may be empty. See [Spec.HomeIn].
@@ -196,13 +198,14 @@ const CookiePrefix = "cookie:"
 // Default returns a spec with every optional field at its default.
 func Default() Spec {
 	return Spec{
-		Consistency: consistency.Linearizable,
-		F:           1,
-		Copies:      5,
-		Readers:     ReadersNone,
-		Placement:   PlacementAuto,
-		Sleep:       5 * time.Minute,
-		Staleness:   2 * time.Second,
+		Consistency:  consistency.Linearizable,
+		F:            1,
+		Copies:       5,
+		ProxyAddress: ProxyByDefault,
+		Readers:      ReadersNone,
+		Placement:    PlacementAuto,
+		Sleep:        5 * time.Minute,
+		Staleness:    2 * time.Second,
 		Limits: Limits{
 			BodyBytes:        1 << 40,
 			RequestTimeout:   30 * time.Second,

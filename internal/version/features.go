@@ -56,6 +56,8 @@ var (
 	PartialCopies = Feature{since: 3}
 	// Ports is a spec's `ports` and `uses`, a spec without `port`, and the tunnels that carry such connections.
 	Ports = Feature{since: 3}
+	// ProxyAddress is the spec's `proxy_address`, and its default.
+	ProxyAddress = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 	// Schedules is a spec's `schedule`, and the record of its jobs in the volume.

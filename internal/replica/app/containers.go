@@ -37,6 +37,7 @@ func (l Launcher) containers(stateDir string) (app container.Config, outputs []*
 	if app.Internal.Hosts = l.Spec.InternalHosts(); l.Primary || l.Reader {
 		app.Internal.Carry = l.Carry
 	}
+	app.PrivateProxy = l.Spec.ProxyAddress.IsPrivate()
 	app.Tenant, app.RetryUntilReady = string(l.Tenant), true
 	app.Resources = container.Resources{
 		CPUs: limits.CPUs, MemoryBytes: limits.MemoryBytes, ScratchBytes: limits.DiskBytes,
