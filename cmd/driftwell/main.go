@@ -14,11 +14,8 @@ import (
 )
 
 func main() {
-	// A node starts this binary again for its containers and its flusher, and in
-	// those processes the calls of Init do not return.
-	container.Init()
 	nameProcess()
-	capture.Init()
+	capture.Init() // A node starts this binary again as its flusher, and there this does not return.
 	container.Exit(cli.Main())
 }
 

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/appcheck"
-	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
@@ -20,7 +19,6 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	container.Init()
 	capture.Init()
 	os.Exit(m.Run())
 }

@@ -31,7 +31,6 @@ import (
 const rootEnv = "PROBE_ROOT"
 
 func TestMain(m *testing.M) {
-	Init()
 	if len(os.Args) > 1 && roles[os.Args[1]] != nil {
 		log.Fatal(roles[os.Args[1]]())
 	}

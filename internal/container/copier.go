@@ -18,17 +18,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
+	"github.com/driftwell/driftwell/internal/container/entrance"
 )
 
-const (
-	copierEnv = "_DRIFTWELL_COPIER"
-	// relayedCalls is its value for a copier that gets its calls from the node, in the file after the listener.
-	relayedCalls = "relayed"
-	// firstExtraFile is where a copier finds its listener, and where a process that is entering a container may find a socket to the node.
-	firstExtraFile = 3
-	// leastCopierBytes leaves room for this program, however little the app may take.
-	leastCopierBytes = 128 << 20
-)
+// leastCopierBytes leaves room for this program, however little the app may take.
+const leastCopierBytes = 128 << 20
 
 // copiers are those of an app, its sidecars and their commands.
 type copiers struct {
@@ -113,9 +107,10 @@ func awaitCall(listener *os.File) error {
 // runCopier returns nil once no process is left that could call.
 func (c *Container) runCopier(listener, relayed *os.File, limits cgroups.Resources) error {
 	copier := exec.CommandContext(c.copiers.ctx, "/proc/self/exe")
-	copier.Args, copier.Env, copier.ExtraFiles = []string{"driftwell-sendfile"}, []string{copierEnv + "=1", "GOMAXPROCS=2"}, []*os.File{listener}
+	copier.Args, copier.ExtraFiles = []string{"driftwell-sendfile"}, []*os.File{listener}
+	copier.Env = []string{entrance.CopierEnv + "=1", "GOMAXPROCS=2"}
 	if relayed != nil {
-		copier.Env[0], copier.ExtraFiles = copierEnv+"="+relayedCalls, append(copier.ExtraFiles, relayed)
+		copier.Env[0], copier.ExtraFiles = entrance.CopierEnv+"="+entrance.RelayedCalls, append(copier.ExtraFiles, relayed)
 	}
 	if err := copier.Start(); err != nil {
 		return err

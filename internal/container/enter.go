@@ -11,28 +11,19 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"syscall"
 
 	"github.com/opencontainers/runc/libcontainer"
-	"github.com/opencontainers/runc/libcontainer/configs"
 	"github.com/opencontainers/runc/libcontainer/seccomp"
 	"golang.org/x/sys/unix"
 
-	"github.com/driftwell/driftwell/internal/container/intercept"
-	"github.com/driftwell/driftwell/internal/container/reaper"
+	"github.com/driftwell/driftwell/internal/container/entrance"
 	"github.com/driftwell/driftwell/internal/container/sendfile"
 )
 
 // distrusted reports whether c is a tenant's, on a machine that is fit for tenants.
 func (c *Container) distrusted() bool { return c.tenant != nil && c.users != 0 && seccomp.Enabled }
 
-// entry is what a process is to do to itself.
-type entry struct {
-	Limits      []configs.Rlimit
-	Intercepted []intercept.Rule
-}
-
-func (c *Container) entry() (e entry, err error) {
+func (c *Container) entry() (e entrance.Steps, err error) {
 	if c.config.HoldSyncs {
 		e.Intercepted = append(slices.Clone(heldSyncs), syncedWrite)
 	}
@@ -77,37 +68,4 @@ func (c *Container) startProcess(process *libcontainer.Process) error {
 		app.answerSendfile(listener, nil, limits)
 	}
 	return nil
-}
-
-// enter prepares this process for libcontainer's steps. None of libcontainer's own sockets is for datagrams.
-func enter() error {
-	if kind, _ := unix.GetsockoptInt(firstExtraFile, unix.SOL_SOCKET, unix.SO_TYPE); kind != unix.SOCK_DGRAM {
-		return reaper.Install(firstExtraFile)
-	}
-	return errors.Join(reaper.Install(firstExtraFile+1), confineSelf())
-}
-
-// confineSelf is the other side of [Container.startProcess].
-func confineSelf() error {
-	unix.CloseOnExec(firstExtraFile)
-	text := make([]byte, 4096)
-	n, _, err := unix.Recvfrom(firstExtraFile, text, unix.MSG_DONTWAIT)
-	if err != nil {
-		return os.NewSyscallError("recvfrom", err)
-	}
-	var steps entry
-	if err := json.Unmarshal(text[:n], &steps); err != nil {
-		return err
-	}
-	listener, err := intercept.Install(steps.Intercepted)
-	if err != nil {
-		return err
-	}
-	// This comes first, because the kernel compares the limit on files with all that this user has on the way.
-	err = unix.Sendmsg(firstExtraFile, []byte{0}, unix.UnixRights(int(listener)), nil, 0)
-	err = errors.Join(err, unix.Close(int(listener)))
-	for _, limit := range steps.Limits {
-		err = errors.Join(err, syscall.Setrlimit(limit.Type, &syscall.Rlimit{Cur: limit.Soft, Max: limit.Hard}))
-	}
-	return err
 }

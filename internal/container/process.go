@@ -9,12 +9,9 @@ import (
 	"runtime"
 	"syscall"
 
-	"github.com/opencontainers/runc/libcontainer"
-	_ "github.com/opencontainers/runc/libcontainer/nsenter" // enters the namespaces before Go starts its threads
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
-	"github.com/driftwell/driftwell/internal/container/sendfile"
 )
 
 // isolatedEnv marks the child of Isolate, which has yet to set up its mounts.
@@ -34,36 +31,6 @@ func Exit(status int) {
 		status = intendedStatus
 	}
 	os.Exit(status)
-}
-
-func startedAsContainer() bool { return os.Getenv("_LIBCONTAINER_INITPIPE") != "" }
-
-// Only now can main be kept on the first thread. A container's start needs it there.
-// And in a node, libcontainer sends a thread into each container's mounts and leaves
-// it to die, which the first thread cannot: it would hold those mounts for good.
-func init() { runtime.LockOSThread() }
-
-// Init must be the first call in main, and in TestMain where containers run. A
-// container begins as a copy of this program, and so does the process that answers
-// its sendfile. In those copies, Init never returns.
-func Init() {
-	exitIf := func(err error) {
-		if err != nil {
-			fmt.Fprintln(os.Stderr, "driftwell:", err)
-			os.Exit(1)
-		}
-	}
-	switch {
-	case startedAsContainer():
-		exitIf(enter())
-		libcontainer.Init()
-	case os.Getenv(copierEnv) == relayedCalls:
-		exitIf(sendfile.ServeRelayed(firstExtraFile, os.NewFile(firstExtraFile+1, "calls")))
-		os.Exit(0)
-	case os.Getenv(copierEnv) != "":
-		exitIf(sendfile.Serve(firstExtraFile))
-		os.Exit(0)
-	}
 }
 
 // Isolate makes sure that no container or mount outlives this program, however

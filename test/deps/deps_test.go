@@ -35,6 +35,9 @@ var rules = []struct {
 	{"internal/replica/primary/", "the pipeline and admission are pure, so that they can be simulated", []string{"internal/replica/primary ", "internal/replica/app", "internal/state/capture", "internal/container"}},
 	{"internal/replica/reader", "a reader is only shown committed versions", []string{"internal/consensus", "internal/control"}},
 	{"internal/container", "a container knows nothing of what replicates it", []string{"internal/state", "internal/consensus", "internal/replica", "internal/control"}},
+	{"internal/container/entrance", "each start of a container initializes all that it imports", []string{
+		"internal/spec", "internal/container ", "internal/container/image", "github.com/prometheus/",
+	}},
 	{"internal/peer", "liveness is between nodes, and needs no catalog", []string{"internal/consensus", "internal/replica", "internal/control"}},
 	{"internal/spec", "a spec is only a declaration", []string{"internal/state", "internal/consensus", "internal/replica", "internal/control", "internal/peer"}},
 	{"internal/queue", "a holder is no member, and delivers as any client would", []string{"internal/gateway", "internal/control", "internal/replica", "internal/state"}},

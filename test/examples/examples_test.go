@@ -20,7 +20,6 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/reader"
@@ -32,7 +31,6 @@ import (
 var asTenant = flag.Bool("tenant", false, "run the examples as a tenant's, whose containers may do less than the operator's")
 
 func TestMain(m *testing.M) {
-	container.Init()
 	rig.Main(m)
 }
 

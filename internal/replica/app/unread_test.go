@@ -19,11 +19,6 @@ import (
 	"github.com/driftwell/driftwell/test/images"
 )
 
-func TestMain(m *testing.M) {
-	container.Init()
-	os.Exit(m.Run())
-}
-
 // startDeaf runs a tenant's app that leaves nearly everything unread.
 func startDeaf(t *testing.T, shareBytes int64) *App {
 	root := t.TempDir()

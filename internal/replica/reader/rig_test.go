@@ -34,7 +34,6 @@ var sqlApp = images.App{Name: "sqlapp", Package: "./internal/replica/reader/test
 var lmdbApp = images.App{Name: "lmdbapp", Package: "./internal/replica/reader/testdata/lmdbapp"}
 
 func TestMain(m *testing.M) {
-	container.Init()
 	capture.Init()
 	os.Exit(m.Run())
 }
