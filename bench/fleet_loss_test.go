@@ -176,7 +176,7 @@ func (f *fleet) loseSite(name string, victim admin.NodeStatus) {
 	writing.Wait()
 	striking.Wait()
 	f.table.Notef(name, "%d members, %d of them primaries, whose median is %.0f ms", len(tenants), primaries, finiteMillis(check.NewSpread(resumed[:primaries]).P50))
-	f.table.AtMost(name+": all its services take writes", "%.0f ms", finiteMillis(slices.Max(resumed)), 10_000)
+	f.table.AtMost(name+": all its services take writes", "%.0f ms", finiteMillis(slices.Max(resumed)), 5000)
 
 	Hold(f.b, lossWindow)
 	f.noteCrowd(name+": the tenants meanwhile", stopCrowd())

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.yaml.in/yaml/v4"
@@ -91,9 +92,6 @@ func (f *fleet) deployer(app images.App) func(spec rig.Spec, home admin.NodeStat
 	return func(spec rig.Spec, home admin.NodeStatus) (fleetTenant, error) {
 		name := spec["name"].(string)
 		text, err := yaml.Marshal(map[string]any(spec.With(rig.Spec{"image": archive, "sleep": tenantSleep.String()})))
-		if err == nil {
-			_, err = f.client.CreateTenant(ctx, id.Tenant(name), tenant.DefaultTerms())
-		}
 		if err != nil {
 			return fleetTenant{}, err
 		}
@@ -110,28 +108,66 @@ func (f *fleet) node(name id.Node) admin.NodeStatus {
 	return f.nodes[slices.IndexFunc(f.nodes, func(n admin.NodeStatus) bool { return n.Name == name })]
 }
 
+func (f *fleet) createTenant(name string) error {
+	_, err := f.client.CreateTenant(f.b.Context(), id.Tenant(name), tenant.DefaultTerms())
+	return err
+}
+
 // deployUpTo gives each new tenant Quaystall as its spec comes, at a site drawn at random, and one booking.
+// All are deployed in one burst, but for the last few, which are timed one by one.
 func (f *fleet) deployUpTo(services int) {
-	deploy, first, began := f.deployer(images.Quaystall), len(f.tenants), time.Now()
+	const timed, atOnce = 9, 64
+	deployer, first := f.deployer(images.Quaystall), len(f.tenants)
 	random := mathrand.New(mathrand.NewPCG(1, uint64(first)))
-	f.tenants = append(f.tenants, make([]fleetTenant, services-first)...)
-	deploys, ctx := errgroup.WithContext(f.b.Context())
-	deploys.SetLimit(2 * len(f.nodes))
-	for i := first; i < services && ctx.Err() == nil; i++ {
-		spec, home := rig.Quaystall().With(rig.Spec{"name": fmt.Sprint("tenant-", i), "placement": "auto"}), f.nodes[random.IntN(len(f.nodes))]
-		deploys.Go(func() (err error) {
-			if f.tenants[i], err = deploy(spec, home); err == nil && f.tenants[i].ask(ctx, home, true) == check.Forever {
-				err = fmt.Errorf("%s takes no write", f.tenants[i].name)
+	for i := first; i < services; i++ {
+		f.tenants = append(f.tenants, fleetTenant{fmt.Sprint("tenant-", i), f.nodes[random.IntN(len(f.nodes))]})
+	}
+	added := f.tenants[first:]
+	f.forEach(added, atOnce, "creating tenants", func(t *fleetTenant) error { return f.createTenant(t.name) })
+	deploy := func(t *fleetTenant) (err error) {
+		if *t, err = deployer(rig.Quaystall().With(rig.Spec{"name": t.name, "placement": "auto"}), t.home); err != nil {
+			return err
+		} else if t.ask(f.b.Context(), t.home, true) == check.Forever {
+			return fmt.Errorf("%s takes no write", t.name)
+		}
+		return nil
+	}
+
+	burst, before := added[:max(1, len(added)-timed)], f.scrape()
+	name := fmt.Sprintf("%d deploys at once", len(burst))
+	took, after := f.forEach(burst, len(burst), "deploying", deploy).Max, f.scrape()
+	rise := func(metric string) float64 { return total(after, metric) - total(before, metric) }
+	f.table.AtLeast(name, "%.1f a second", float64(len(burst))/took.Seconds(), 50)
+	f.table.AtMost(name+": nodes taken for down", "%.0f", rise("driftwell_peer_downs_total"), 0)
+	f.table.Notef(name+": all nodes' CPU", "%.0f ms each", 1e3*rise("process_cpu_seconds_total")/float64(len(burst)))
+	if rest := added[len(burst):]; len(rest) > 0 {
+		spread := f.forEach(rest, 1, "deploying one by one", deploy)
+		f.table.AtMost("one deploy and its first write: median", "%.0f ms", finiteMillis(spread.P50), 2000)
+	}
+}
+
+// forEach returns how long work took for each tenant.
+func (f *fleet) forEach(tenants []fleetTenant, atOnce int, what string, work func(*fleetTenant) error) check.Spread {
+	var (
+		running errgroup.Group
+		done    atomic.Int64
+	)
+	running.SetLimit(atOnce)
+	took := make([]time.Duration, len(tenants))
+	for i := range tenants {
+		running.Go(func() error {
+			began := time.Now()
+			err := work(&tenants[i])
+			if took[i] = time.Since(began); err != nil {
+				Progressf("%s: %v", what, err)
+			} else if n := done.Add(1); n%500 == 0 {
+				Progressf("%s: %d of %d", what, n, len(tenants))
 			}
 			return err
 		})
-		if (i+1)%500 == 0 {
-			Progressf("deploying service %d", i+1)
-		}
 	}
-	must(f.b, deploys.Wait())
-	took := time.Since(began)
-	f.table.Notef(fmt.Sprintf("deploying services %d to %d", first+1, services), "%v, %.1f a second", took.Round(time.Second), float64(services-first)/took.Seconds())
+	must(f.b, running.Wait())
+	return check.NewSpread(took)
 }
 
 // crowd sends the tenants' requests, open loop, to the nodes that there are now. stop returns their waits.
@@ -179,7 +215,9 @@ func (f *fleet) noteCrowd(name string, waits []time.Duration) {
 func (f *fleet) harass() (stop func()) {
 	const floodClients, uploadClients = 32, 2
 	home := f.nodes[slices.IndexFunc(f.nodes, func(n admin.NodeStatus) bool { return string(n.Site) == Continents[0][0] })]
-	hostile, err := f.deployer(images.Hostile)(rig.Hostile(apps.Neighbour).With(rig.Spec{"resources": rig.Spec{"disk": "512MiB"}}), home)
+	spec := rig.Hostile(apps.Neighbour).With(rig.Spec{"resources": rig.Spec{"disk": "512MiB"}})
+	must(f.b, f.createTenant(spec["name"].(string)))
+	hostile, err := f.deployer(images.Hostile)(spec, home)
 	must(f.b, err)
 	for _, mischief := range []string{"cpu", "log", "state", "tmp"} {
 		if !hostile.send(f.b.Context(), hostile.home, "POST /mischief/"+mischief, mischief, nil) {

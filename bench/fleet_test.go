@@ -24,7 +24,7 @@ var (
 	fleetNodes    = flag.String("fleet-nodes", "10,70", "the sizes of cluster to run the fleet on, unless there is a -cluster")
 	fleetServices = flag.String("fleet-services", "500,5000", "the numbers of services at which to measure the idle fleet")
 	fleetRate     = flag.Float64("fleet-rate", 1000, "the tenants' requests a second, all together")
-	fleetPhases   = flag.String("fleet-phases", "wake,day,loss,restart", "what to measure besides the idle fleet")
+	fleetPhases   = flag.String("fleet-phases", "wake,day,hostile,loss,restart", "what to measure besides the idle fleet")
 )
 
 const (
@@ -100,6 +100,7 @@ func fleetTopology(nodes int) devcluster.Topology {
 func runFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) {
 	f := &fleet{Cluster: c, b: b, table: NewTable(b), client: admin.NewClient(c.ClientConfig()), faults: faults}
 	defer f.client.Close()
+	f.table.AsTheyCome = true
 	var err error
 	f.nodes, err = f.client.Nodes(b.Context())
 	must(b, err)
@@ -125,7 +126,12 @@ func runFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) {
 		f.measureWakes()
 	}
 	if phase("day") {
-		f.compareDay(alone)
+		f.compareDay("beside the tenants", alone)
+		if phase("hostile") {
+			stop := f.harass()
+			f.compareDay("beside a hostile tenant too", alone)
+			stop()
+		}
 		f.measureIdle("after the load", empty)
 	}
 	if phase("restart") {
@@ -247,14 +253,13 @@ func (f *fleet) playDay(name string) map[string]float64 {
 	return figures
 }
 
-func (f *fleet) compareDay(alone map[string]float64) {
-	stopCrowd, stopHostile := f.crowd(), f.harass()
-	beside := f.playDay("beside the tenants")
-	stopHostile()
+func (f *fleet) compareDay(name string, alone map[string]float64) {
+	stopCrowd := f.crowd()
+	beside := f.playDay(name)
 	f.noteCrowd("the tenants meanwhile", stopCrowd())
 	for _, level := range levels {
 		for _, figure := range []string{level + " mean wait", level + " p99 excess"} {
-			f.table.AtMost("beside the tenants against alone: "+figure, "%.2f×", beside[figure]/alone[figure], 1.1)
+			f.table.AtMost(name+", against alone: "+figure, "%.2f×", beside[figure]/alone[figure], 1.1)
 		}
 	}
 }

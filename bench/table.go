@@ -10,6 +10,9 @@ import (
 // Table collects a benchmark's figures. It is printed when the benchmark ends,
 // however it ends, and fails it if a target was missed.
 type Table struct {
+	// AsTheyCome also prints each figure at once, for a long benchmark.
+	AsTheyCome bool
+
 	rows   [][4]string
 	missed int
 }
@@ -33,7 +36,7 @@ func NewTable(b testing.TB) *Table {
 
 // Notef adds a figure that has no target.
 func (t *Table) Notef(name, format string, args ...any) {
-	t.rows = append(t.rows, [4]string{name, fmt.Sprintf(format, args...)})
+	t.add([4]string{name, fmt.Sprintf(format, args...)})
 }
 
 // AtMost adds a figure that must not pass limit. format shows one number with its unit.
@@ -53,5 +56,11 @@ func (t *Table) Target(name, got, want string, met bool) {
 		verdict = "MISSED"
 		t.missed++
 	}
-	t.rows = append(t.rows, [4]string{name, got, want, verdict})
+	t.add([4]string{name, got, want, verdict})
+}
+
+func (t *Table) add(row [4]string) {
+	if t.rows = append(t.rows, row); t.AsTheyCome {
+		Progressf("%s: %s", row[0], row[1])
+	}
 }
