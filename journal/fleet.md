@@ -92,3 +92,8 @@ same process, no service runs, and there is no network.
 
 What still grows with the fleet: every node connects to every other, and mirrors every record. At this size that is a few
 hundred MB on each node. Ten times larger would need connections made on demand, and a partial mirror.
+
+## The whole fleet again, with quick deploys
+
+**The question for separate machines.** Do 70 nodes take 5,000 deploys in one burst, at 50 a second, with no node taken for down? Is the main job at most 10% worse beside
+those services? Do all of a lost site's services take writes within 5 s? The nodes and the main job together do not fit 32 cores.

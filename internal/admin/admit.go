@@ -162,7 +162,13 @@ func (s *Server) checkVacancies(ctx context.Context, existing catalog.Service, d
 
 // checkHosts returns an error if a spec claims a host that is not its tenant's to claim.
 func (s *Server) checkHosts(owner tenant.Tenant, declared spec.Spec) error {
-	domain, nodes, tenants := spec.CanonicalHost(s.Domain), s.Catalog.Nodes(), s.Catalog.Tenants()
+	domain, nodes := spec.CanonicalHost(s.Domain), s.Catalog.Nodes()
+	var tenants []tenant.Tenant // only those that have reserved something
+	for t := range s.Catalog.AllTenants() {
+		if len(t.Domains) > 0 {
+			tenants = append(tenants, t)
+		}
+	}
 	// A name that is the tenant's already stays so.
 	if own := declared.Name + "." + domain; s.Catalog.Owner(declared.Name) != owner.Name &&
 		slices.ContainsFunc(tenants, func(t tenant.Tenant) bool { return t.Name != owner.Name && slices.Contains(t.Domains, own) }) {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -22,6 +23,9 @@ const (
 	lastOfferRetry  = 10 * time.Second
 	// offerPage keeps a call short on a narrow link.
 	offerPage = 500
+	// Every member of a new name offers it to every node, though its deploy has just told them all. So such
+	// news waits this long for each node, and shares its calls with whatever follows.
+	newNameDelayPerNode = 100 * time.Millisecond
 )
 
 // ending outlines a record that may stop an incarnation which a peer takes to be running.
@@ -41,10 +45,12 @@ type endings struct {
 	mu     sync.Mutex
 	byName map[string]ending
 	serial uint64
+	// delayed is set while a broadcast is yet to come.
+	delayed atomic.Bool
 }
 
 // note counts a service of which this node is a member too, since its name may have been deployed twice.
-func (e *endings) note(record catalog.Service, self id.Node) {
+func (e *endings) note(record catalog.Service, self id.Node, newNameDelay time.Duration) {
 	next := ending{ID: record.ID, Stopped: !record.Runs(record.ID), ready: record.State == catalog.Ready}
 	// The oldest records list no ancestors, but count from 1.
 	follows := len(record.Ancestors) > 0 || record.Ends(id.Service{Name: record.ID.Name, Incarnation: 1})
@@ -57,7 +63,14 @@ func (e *endings) note(record catalog.Service, self id.Node) {
 		e.serial++
 		next.serial = e.serial
 		e.byName[record.ID.Name] = next
-		e.changed.Broadcast()
+		if next.Stopped || follows {
+			e.changed.Broadcast()
+		} else if !e.delayed.Swap(true) {
+			time.AfterFunc(newNameDelay, func() {
+				e.delayed.Store(false)
+				e.changed.Broadcast()
+			})
+		}
 	}
 }
 
@@ -98,15 +111,17 @@ func (s *Server) spreadEndings(ctx context.Context) {
 	for _, p := range s.Peers.Stats() {
 		beginAgain(p.Node)
 	}
+	var newNameDelay time.Duration // What the mirror had at the start is offered at once.
 	for seen := uint64(0); ctx.Err() == nil; {
 		changed := s.Catalog.Changed()
 		var names []string
 		names, seen = s.Catalog.ChangedSince(seen)
 		for _, name := range names {
 			if record, ok := s.Catalog.Service(name); ok {
-				known.note(record, s.self)
+				known.note(record, s.self, newNameDelay)
 			}
 		}
+		newNameDelay = time.Duration(len(s.Catalog.Nodes())) * newNameDelayPerNode
 		notify.Await(ctx, changed)
 	}
 	mu.Lock() // no goroutine is started after this

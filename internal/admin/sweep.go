@@ -68,7 +68,9 @@ func (s *Server) sweepDeploys(ctx context.Context, before map[id.Service]time.Ti
 			last = time.Now()
 		}
 		heard[service.ID] = last
-		if s.Catalog.Connected() && (service.Founder == s.self || time.Since(last) > founderPatience) {
+		_, runsHere := s.deploying.Load(service.ID.Name)
+		leftHere := service.Founder == s.self && !runsHere
+		if s.Catalog.Connected() && (leftHere || time.Since(last) > founderPatience) {
 			if _, err := s.clearStale(ctx, service.ID.Name); err != nil && !errors.Is(err, errDeploying) {
 				s.Logger.Warn("a stale deploy cannot be cleared up yet", "service", service.ID, "error", err)
 			}

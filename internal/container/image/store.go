@@ -257,6 +257,18 @@ func (s *Store) TakesSpace(digest string) bool {
 	return err == nil && disk.Exists(filepath.Join(s.dir, hash.Hex))
 }
 
+// Digests returns all for which [Store.TakesSpace] holds.
+func (s *Store) Digests() map[string]bool {
+	digests := map[string]bool{}
+	entries, _ := os.ReadDir(s.dir) // What cannot be listed cannot be counted.
+	for _, entry := range entries {
+		if entry.Name() != stagingName {
+			digests["sha256:"+entry.Name()] = true
+		}
+	}
+	return digests
+}
+
 // Open returns the image's pack, for another store's [Store.Put].
 func (s *Store) Open(digest string) (*os.File, error) {
 	img, err := s.Get(digest)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 
@@ -33,6 +34,20 @@ func (m *Mirror) Tenants() []tenant.Tenant {
 	return slices.DeleteFunc(all, func(t tenant.Tenant) bool { return !t.Exists })
 }
 
+// AllTenants is [Mirror.Tenants] without the copying and the order. The loop's body must be quick,
+// and must not use the Mirror.
+func (m *Mirror) AllTenants() iter.Seq[tenant.Tenant] {
+	return func(yield func(tenant.Tenant) bool) {
+		m.mu.RLock()
+		defer m.mu.RUnlock()
+		for _, t := range m.tenants {
+			if t.Exists && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
 // tenantRecord may return a tombstone, which keeps the order of revisions.
 func (m *Mirror) tenantRecord(name id.Tenant) tenant.Tenant {
 	m.mu.RLock()
@@ -52,7 +67,7 @@ func (m *Mirror) putTenant(t tenant.Tenant) (bool, error) {
 		return false, nil
 	}
 	m.tenants[t.Name] = t
-	m.notify()
+	m.changed.Broadcast()
 	return true, nil
 }
 
