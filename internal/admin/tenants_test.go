@@ -167,22 +167,20 @@ func (f fixture) revokeAt(node id.Node) {
 	check(f.t, f.Nodes[node].Catalog.LearnTenant(after.Succeeding(before)))
 }
 
-// listOnceOpen returns the status of a token's call at b. A node that learns of a revocation which
-// the catalog lacks seals that for a moment, and meanwhile refuses the token without calling it unknown.
-func (f fixture) listOnceOpen(token string) (status int) {
-	await(f.t, "the catalog is open", func() bool {
-		var body string
-		status, body = f.call(1, token, "GET /v1/services")
-		return status != http.StatusServiceUnavailable || !strings.Contains(body, "is sealed")
-	})
-	return status
+// wantUnknownAtB checks that b does not know a token. A node that learns of a revocation which the catalog lacks
+// seals that. If it has done so already, it gives the bare [catalog.ErrSealed], as it does only to unknown tokens.
+func (f fixture) wantUnknownAtB(token string) {
+	f.t.Helper()
+	status, body := f.call(1, token, "GET /v1/services")
+	isSealed := status == http.StatusServiceUnavailable && strings.Contains(body, catalog.ErrSealed.Error())
+	if status != http.StatusUnauthorized && !isSealed {
+		f.t.Errorf("a revoked token got %d %s", status, body)
+	}
 }
 
 func TestANodeAsksItsPeersBeforeItBelievesARestoredCatalog(t *testing.T) {
 	f := startSteady(t)
-	if got := f.listOnceOpen(f.revokeBehindTheCatalog()); got != http.StatusUnauthorized {
-		t.Errorf("a revoked token got %d", got)
-	}
+	f.wantUnknownAtB(f.revokeBehindTheCatalog())
 }
 
 func TestANodeAsksItsPeersAgainOnceItHasBeenWithoutTheCatalog(t *testing.T) {
@@ -197,9 +195,7 @@ func TestANodeAsksItsPeersAgainOnceItHasBeenWithoutTheCatalog(t *testing.T) {
 	f.revokeAt("a")
 	f.Etcd.Start(0)
 	testkit.Await(t, "the catalog is back", asked.Connected)
-	if got := f.listOnceOpen(token.Secret); got != http.StatusUnauthorized {
-		t.Errorf("a revoked token got %d", got)
-	}
+	f.wantUnknownAtB(token.Secret)
 }
 
 // A revocation succeeds once most nodes have it. Here those are all down, and the catalog has gone back.
