@@ -242,10 +242,10 @@ func QuorumSurvives(f, voters int, working map[id.Site]int) bool {
 
 // Transferee returns the member that is to become the primary, once it is ready to.
 func (g Group) Transferee() (Node, bool) {
-	g.Nodes = g.nearestFirst(fromPrimary)
 	self, _ := g.node(g.Primary)
 	transferee, _ := g.node(g.Plan.Primary)
 	if (g.Plan.Primary == "" || g.Plan.Primary == g.Primary) && (self.Draining || self.Name == g.Plan.Drop) {
+		g.Nodes = g.nearestFirst(fromPrimary)
 		// A copy that would refuse writes is chosen only if this one is no better, and the group needs no further copy, which might be.
 		var found bool
 		if transferee, found = g.first(func(n Node) bool { return g.reliable(n) && !n.RefusesWrites }); !found && g.noBetter(self) && g.sparable(self, g.reliable) {
@@ -277,12 +277,14 @@ func (g Group) nearestFirst(rtt func(Node) time.Duration) []Node {
 		}
 		return rtt(n) + n.Health.Drag()
 	}
-	return slices.SortedFunc(slices.Values(g.Nodes), func(a, b Node) int {
+	nodes := slices.Clone(g.Nodes)
+	slices.SortFunc(nodes, func(a, b Node) int {
 		if order := cmp.Compare(distance(a), distance(b)); order != 0 {
 			return order
 		}
 		return cmp.Or(g.choose(a, b), cmp.Compare(a.Name, b.Name))
 	})
+	return nodes
 }
 
 // choose orders nodes that are equally near. It keeps to a member, rather than begin again on its neighbour.

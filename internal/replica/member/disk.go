@@ -36,7 +36,7 @@ func (n *Node) ShareDisk(members []*Member) {
 			held[tenant] += m.measureDisk()
 		}
 	}
-	next := &headrooms{byTenant: map[id.Tenant]int64{}}
+	next := &headrooms{byTenant: make(map[id.Tenant]int64, len(held))}
 	for tenant, bytes := range held {
 		next.byTenant[tenant] = diskspace.TenantHeadroomBytes(bytes)
 		next.largest = max(next.largest, next.byTenant[tenant])

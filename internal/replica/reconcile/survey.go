@@ -233,7 +233,8 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 }
 
 // nodes lists the members, and the nodes that could become one.
-func (s *Surveyor) nodes(now time.Time, f Facts) (nodes []mover.Node) {
+func (s *Surveyor) nodes(now time.Time, f Facts) []mover.Node {
+	nodes := make([]mover.Node, 0, len(f.Nodes))
 	for _, m := range f.Members {
 		nodes = append(nodes, mover.Node{
 			Name: m.Node, Site: m.Site, Down: s.downFor(now, m.Node, m.Up), Member: true, Voter: m.Voter || m.Returning,
