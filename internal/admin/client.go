@@ -41,6 +41,8 @@ type Client struct {
 	config credentials.ClientConfig
 	trust  atomic.Pointer[trust]
 
+	burst burst
+
 	surveying sync.Mutex
 	surveyed  time.Time
 	// heard are the nodes that answered the last survey.

@@ -76,6 +76,30 @@ func sayWaiting(progress func(operator.Progress)) func() {
 	return func() { progress(operator.Progress{Phase: "waiting for other deploys"}) }
 }
 
+// burst keeps the rest of a client's deploys waiting at the client. A node takes a connection
+// with over 200 calls for an attack as soon as one is cancelled, and would end all that are on it.
+type burst struct {
+	// places has a channel for each address.
+	places sync.Map
+}
+
+// forPlans stands for the address of whichever node makes a client's plans.
+const forPlans = ""
+
+// inTurn calls work once few enough of the client's other deploys are at an address.
+func inTurn[T any](ctx context.Context, b *burst, address string, work func() (T, error)) (result T, _ error) {
+	const atOnce = 96 // A node may have as many plans besides.
+	stored, _ := b.places.LoadOrStore(address, make(chan struct{}, atOnce))
+	places := stored.(chan struct{})
+	select {
+	case places <- struct{}{}:
+		defer func() { <-places }()
+		return work()
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
+
 // whileBusy calls try again for as long as a node refuses it because the token has too many calls running.
 func whileBusy[T any](ctx context.Context, progress func(operator.Progress), try func() (T, error)) (T, error) {
 	const leastPause, mostPause = 100 * time.Millisecond, 4 * time.Second
