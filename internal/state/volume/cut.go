@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"fmt"
+	"sort"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -70,10 +71,33 @@ func (c *Cut) Meta() []byte {
 // every other copy, and the index of this one, would refuse. It reads no block.
 func (c *Cut) Check() error {
 	d := newDraft(c.parent.snapshot.state, nil)
-	for _, p := range c.positions() {
-		d.setBlock(p.ino, p.n, c.own.snapshot.block(p.ino, p.n))
+	for rest := c.positions(); len(rest) > 0; {
+		inFile := sort.Search(len(rest), func(i int) bool { return rest[i].ino != rest[0].ino })
+		d.takeBlocks(c.own.snapshot.file(rest[0].ino), rest[:inFile])
+		rest = rest[inFile:]
 	}
 	return d.finish(c.Meta(), c.Sum())
+}
+
+// takeBlocks gives a draft, which is only for checking, all the blocks that are new in a later version of a file.
+// If that version has lost none, the draft shares its trie, and so makes no garbage.
+func (d *draft) takeBlocks(later *file, written []position) {
+	ino := written[0].ino
+	blocks, count, terms := d.file(ino).blocks, d.file(ino).blockCount, d.terms
+	for _, p := range written {
+		old := blocks.get(uint64(p.n))
+		if terms += blockTerm(ino, p.n, later.blocks.get(uint64(p.n))) - blockTerm(ino, p.n, old); old.isHole() {
+			count++
+		}
+	}
+	if count == later.blockCount {
+		f := d.edit(ino)
+		f.blocks, f.blockCount, d.terms = later.blocks, count, terms
+		return
+	}
+	for _, p := range written {
+		d.setBlock(ino, p.n, later.blocks.get(uint64(p.n)))
+	}
 }
 
 // finish applies a cut's metadata to a draft that has its blocks.
@@ -131,6 +155,15 @@ func (c *Cut) Block(i int, p []byte) error {
 // ReadBase reads a block of the parent version.
 func (c *Cut) ReadBase(ino Inode, n int64, p []byte) error {
 	return c.parent.read(ino, n, p[:BlockSize])
+}
+
+// ConfirmBase is ReadBase, but reads nothing if p has the block's checksum already. Checksums can be steered,
+// so this finds only accidents: p must hold what the caller believes to be that very block.
+func (c *Cut) ConfirmBase(ino Inode, n int64, p []byte) error {
+	if checksumOf(p[:BlockSize]) == c.parent.snapshot.block(ino, n).checksum {
+		return nil
+	}
+	return c.ReadBase(ino, n, p)
 }
 
 // ReadBlock reads any block of the cut's own version.

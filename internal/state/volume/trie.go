@@ -122,17 +122,73 @@ func (n *trieNode[V]) with(o owner, height int, key uint64, value V) *trieNode[V
 	if n == nil {
 		n = &trieNode[V]{owner: o}
 	} else if n.owner != o {
-		n = &trieNode[V]{owner: o, kids: slices.Clone(n.kids), values: slices.Clone(n.values)}
+		n = n.clone(o)
 	}
+	wasFull := n.len() == trieWidth
 	if i := digit(key, height); height == 0 {
 		n.values = put(n.values, i, value)
 	} else {
 		n.kids = put(n.kids, i, at(n.kids, i).with(o, height-1, key, value))
 	}
-	if len(n.kids)+len(n.values) == 0 {
+	switch {
+	case n.len() == 0:
 		return nil
+	case n.len() == trieWidth && !wasFull:
+		return n.clone(o)
 	}
 	return n
+}
+
+func (n *trieNode[V]) len() int { return len(n.kids) + len(n.values) }
+
+// clone puts a full node in one piece with its slice. Nearly every step through a large trie waits for memory,
+// and each piece is a step.
+func (n *trieNode[V]) clone(o owner) *trieNode[V] {
+	switch trieWidth {
+	case len(n.kids):
+		node, kids := adjoin[trieNode[V]](n.kids)
+		node.owner, node.kids = o, kids
+		return node
+	case len(n.values):
+		node, values := adjoin[trieNode[V]](n.values)
+		node.owner, node.values = o, values
+		return node
+	}
+	return &trieNode[V]{owner: o, kids: slices.Clone(n.kids), values: slices.Clone(n.values)}
+}
+
+// adjoin allocates a node together with a copy of a full slice.
+func adjoin[Node, T any](full []T) (*Node, []T) {
+	both := &struct {
+		node  Node
+		space [trieWidth]T
+	}{}
+	copy(both.space[:], full)
+	return &both.node, both.space[:]
+}
+
+// A descent is a lookup that goes down one level at a time.
+type descent[V comparable] struct {
+	trie[V]
+	key   uint64
+	value V
+}
+
+// descend makes many lookups side by side. The processor then waits for the memory of all at once.
+func descend[V comparable](descents []descent[V]) {
+	for unfinished := true; unfinished; {
+		unfinished = false
+		for i := range descents {
+			if d := &descents[i]; d.root != nil && d.height > 0 {
+				d.root, d.height, unfinished = at(d.root.kids, digit(d.key, d.height)), d.height-1, true
+			}
+		}
+	}
+	for i := range descents {
+		if d := &descents[i]; d.root != nil {
+			d.value = at(d.root.values, digit(d.key, 0))
+		}
+	}
 }
 
 // from yields the keys that are at least first, in order. The trie must not

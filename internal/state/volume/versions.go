@@ -91,6 +91,14 @@ func (v *Volume) Committed() (id.Version, Sum, []byte) {
 	return v.committed.version, v.committed.sum(), v.mark
 }
 
+// FileBlocks returns the length of a file in the committed version, in blocks. It is zero if there is no such file.
+func (v *Volume) FileBlocks(ino Inode) int64 {
+	v.mu.Lock()
+	committed := v.committed.state
+	v.mu.Unlock()
+	return blocksFor(committed.file(ino).size)
+}
+
 // Commit commits every tentative version up to the given one, and records the
 // mark to be kept with it. For the committed version it only replaces the mark.
 // Nothing is durable before the next checkpoint.
