@@ -58,6 +58,8 @@ var (
 	Ports = Feature{since: 3}
 	// ProxyAddress is the spec's `proxy_address`, and its default.
 	ProxyAddress = Feature{since: 3}
+	// PrefixCodedDeltas lets a primary write its cuts with fixed prefix codes, in place of the slower arithmetic code.
+	PrefixCodedDeltas = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 	// Schedules is a spec's `schedule`, and the record of its jobs in the volume.

@@ -40,6 +40,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // ErrClosed reports the use of a Store that has been closed.
@@ -61,6 +62,8 @@ type Config struct {
 	OnReleases func(*Releases)
 	// Crowded is [capture.Options.Crowded] for a primary.
 	Crowded func(stateBytes int64) bool
+	// Gate is the cluster's version.
+	Gate *version.Gate
 	// Index is set for a volume that has just been copied.
 	Index *patch.CopyIndex
 	// StandbyMemory is the node's.
@@ -124,7 +127,7 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 	keeper := standby.NewKeeper(standby.Config{Volume: v, Dir: box.Dir, Memory: cfg.StandbyMemory, Mount: box.Platform.Standby, Logger: box.Logger})
 	s := &Store{
 		cfg: cfg, Standby: keeper, Volume: v, follower: follower, pins: map[string]*volume.View{},
-		Encoder: patch.NewEncoder(v, patch.Options{Index: cfg.Index, Logger: box.Logger}),
+		Encoder: patch.NewEncoder(v, patch.Options{Index: cfg.Index, Gate: cfg.Gate, Logger: box.Logger}),
 		Reader: reader.New(reader.Config{
 			Volume: v, Dir: readersDir, Reads: &keeper.Reads, Logger: box.Logger, OnEvent: box.Record,
 		}),

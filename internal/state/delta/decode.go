@@ -11,8 +11,12 @@ import (
 // error, so callers need a checksum of their own.
 func Decode(w *Window, delta []byte, source *Source) error {
 	r := wire.NewReader(delta)
-	var s syntax
-	s.start(newReader(r.Bytes()), w)
+	var s parser
+	if coded := r.Bytes(); len(coded) > 0 {
+		s = newArithmeticSyntax(newReader(coded), w)
+	} else {
+		s = &syntax{bitCoder: bitCoder{reading: true, bytes: r.Bytes()}, window: w, recent: initialRecent()}
+	}
 	if r.Err() != nil || !s.blockNames() {
 		return ErrMalformed
 	}
@@ -21,12 +25,25 @@ func Decode(w *Window, delta []byte, source *Source) error {
 
 	source.window = w
 	for at := 0; at < size && source.err == nil; {
-		in, valid := s.instruction(instruction{}, at)
-		at += copy(w.Data[at:], r.Raw(in.literals))
-		if !valid || r.Err() != nil || !in.series && !execute(w.Data[:at+in.length], at, in, source) {
-			return ErrMalformed
+		// The copies wait, so that the base can find many of their sources at once.
+		copies := source.waiting[:0]
+		for at < size && len(copies) < cap(copies) {
+			c := &source.waiting[len(copies)]
+			valid := s.next(&c.instruction, at)
+			if c.at = at + copy(w.Data[at:], r.Raw(c.literals)); !valid || r.Err() != nil {
+				return ErrMalformed
+			}
+			if at = c.end(); c.length > 0 && !c.series {
+				copies = copies[:len(copies)+1]
+				source.expect(Block{c.from.file, (c.from.shift + int64(c.at)) / BlockSize})
+			}
 		}
-		at += in.length
+		source.announce()
+		for i := range copies {
+			if c := &copies[i]; !execute(w.Data[:c.end()], c.at, &c.instruction, source) {
+				return ErrMalformed
+			}
+		}
 	}
 	if source.err == nil && r.Finish() != nil {
 		return ErrMalformed
@@ -34,10 +51,25 @@ func Decode(w *Window, delta []byte, source *Source) error {
 	return source.err
 }
 
+// A parser reads the coded part of a delta in one of the formats.
+type parser interface {
+	blockNames() bool
+	next(in *instruction, at int) (valid bool)
+}
+
 // execute fills data from a position to its end, by an instruction's copy.
-func execute(data []byte, at int, in instruction, source *Source) bool {
+func execute(data []byte, at int, in *instruction, source *Source) bool {
 	if in.step.stride == 0 {
 		return fill(data, at, in.from, source)
+	}
+	if in.from.file != output { // no element is then made from an earlier one
+		if !fill(data, at, in.from, source) {
+			return false
+		}
+		for ; at+2 <= len(data); at += in.step.stride {
+			in.step.apply(data[at:])
+		}
+		return at >= len(data)
 	}
 	for ; at+2 <= len(data); at += in.step.stride {
 		if !fill(data[:at+2], at, in.from, source) {

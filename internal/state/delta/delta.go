@@ -13,8 +13,8 @@
 // nothing else. [Decode] needs the same Base and no other state, and is safe on
 // hostile input. Literal bytes are left for a general compressor.
 //
-// The format is in syntax.go, and all else that Decode needs in coder.go and
-// series.go. The search (leads, parse, fragments, arrays, contents) can change freely.
+// Logs and archives keep deltas, so syntax.go, prefix.go, the two arithmetic files and
+// the type line must go on reading what they read now. The search can change freely.
 //
 // The package starts no goroutines and does no I/O but through a Base.
 package delta
@@ -29,6 +29,17 @@ const (
 	BlockSize = 4096
 	// MaxBlocks is the most that a Window may hold.
 	MaxBlocks = 256
+)
+
+// Format is how a delta's instructions are coded. [Decode] reads both.
+type Format int
+
+const (
+	// Prefix has fixed prefix codes.
+	Prefix Format = iota
+	// Arithmetic has an adaptive arithmetic code, which is about as short and several times as slow.
+	// It is the only one that nodes of cluster version 2 read.
+	Arithmetic
 )
 
 // ErrMalformed reports a delta that no encoder wrote.
@@ -47,9 +58,8 @@ func (b Block) hash() uint64 { return (b.File<<32 + uint64(b.Number)) * goldenRa
 // maxBlockNumber is the last block that a 64-bit offset reaches.
 const maxBlockNumber = math.MaxInt64 / BlockSize
 
-// A Base returns a block of the older state, or zeros if there is none. It may read
-// it into p, or return memory of its own that stays as it is while the Base is in use.
-type Base func(b Block, p []byte) ([]byte, error)
+// A Base fills p with a block of the older state, or with zeros if there is none.
+type Base func(b Block, p []byte) error
 
 // Window is the new blocks that one delta describes.
 type Window struct {

@@ -17,12 +17,15 @@ import (
 
 const blockSize = delta.BlockSize
 
+var formats = []delta.Format{delta.Prefix, delta.Arithmetic}
+
 // state is some files in memory, and their index.
 type state struct {
 	files  map[uint64][]byte
 	origin int64 // the number of each file's first block
 	index  *delta.Index
 	source delta.Source
+	format delta.Format
 }
 
 func newState() *state {
@@ -31,12 +34,12 @@ func newState() *state {
 	return s
 }
 
-func (s *state) read(b delta.Block, p []byte) ([]byte, error) {
+func (s *state) read(b delta.Block, p []byte) error {
 	clear(p)
 	if file, n := s.files[b.File], b.Number-s.origin; n >= 0 && n < int64(len(file)/blockSize) {
 		copy(p, file[n*blockSize:])
 	}
-	return p, nil
+	return nil
 }
 
 // edit is some bytes to be written, at any alignment.
@@ -56,7 +59,7 @@ func (s *state) window(edits ...edit) *delta.Window {
 			b := delta.Block{File: e.file, Number: s.origin + int64(at/blockSize)}
 			if blocks[b] == nil {
 				blocks[b], w.Blocks = make([]byte, blockSize), append(w.Blocks, b)
-				_, _ = s.read(b, blocks[b]) // never fails
+				_ = s.read(b, blocks[b]) // never fails
 			}
 			done += copy(blocks[b][at%blockSize:], e.data[done:])
 		}
@@ -73,7 +76,7 @@ func (s *state) write(t testkit.T, edits ...edit) []byte {
 	t.Helper()
 	w := s.window(edits...)
 	s.source.Reset(s.read)
-	encoded, changes, err := delta.Encode(nil, w, &s.source, s.index)
+	encoded, changes, err := delta.Encode(nil, w, &s.source, s.index, s.format)
 	var got delta.Window
 	s.source.Reset(s.read)
 	if err = errors.Join(err, delta.Decode(&got, encoded, &s.source)); err != nil ||
@@ -143,6 +146,7 @@ func TestRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random, s := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)), newState()
 		s.origin = rapid.SampledFrom([]int64{0, 16 << 20, 1<<51 - 64}).Draw(t, "origin")
+		s.format = rapid.SampledFrom(formats).Draw(t, "format")
 		for range 8 {
 			edits := make([]edit, random.IntN(5))
 			for i := range edits {
@@ -249,14 +253,14 @@ func TestARecycledLogIsForgottenWithoutBeingRead(t *testing.T) {
 		t.Errorf("the index grew from %d bytes to %d", before, after)
 	}
 
-	s.source.Reset(func(b delta.Block, p []byte) ([]byte, error) {
+	s.source.Reset(func(b delta.Block, p []byte) error {
 		if b.File == 2 {
 			t.Errorf("block %d of the log was read", b.Number)
 		}
 		return s.read(b, p)
 	})
 	frames := edit{2, 0, s.files[1][24:][:logBlocks*blockSize]}
-	if _, _, err := delta.Encode(nil, s.window(frames), &s.source, s.index); err != nil {
+	if _, _, err := delta.Encode(nil, s.window(frames), &s.source, s.index, s.format); err != nil {
 		t.Fatal(err)
 	}
 	s.write(t, frames)
@@ -281,22 +285,23 @@ func TestErrors(t *testing.T) {
 	s, broken := newState(), errors.New("broken disk")
 	encoded := s.write(t, edit{1, 10, []byte("x")})
 	w := s.window(edit{1, 10, []byte("y")}, edit{2, 0, []byte("z")})
-	s.source.Reset(func(delta.Block, []byte) ([]byte, error) { return nil, broken })
-	if _, _, err := delta.Encode(nil, w, &s.source, nil); !errors.Is(err, broken) {
+	s.source.Reset(func(delta.Block, []byte) error { return broken })
+	if _, _, err := delta.Encode(nil, w, &s.source, nil, s.format); !errors.Is(err, broken) {
 		t.Errorf("encoding against a broken base: %v", err)
 	}
 	if err := delta.Decode(new(delta.Window), encoded, &s.source); !errors.Is(err, broken) {
 		t.Errorf("decoding against a broken base: %v", err)
 	}
 	slices.Reverse(w.Blocks)
-	if _, err := delta.Literal(nil, w); err == nil {
+	if _, err := delta.Literal(nil, w, s.format); err == nil {
 		t.Error("blocks out of order were accepted")
 	}
 }
 
 func FuzzDecode(f *testing.F) {
 	random, s := rand.New(rand.NewPCG(1, 1)), newState()
-	for range 30 {
+	for i := range 60 {
+		s.format = formats[i%len(formats)]
 		f.Add(s.write(f, edit{1 + random.Uint64N(3), random.IntN(9000), append(s.piece(random), s.piece(random)...)}))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -322,6 +327,23 @@ func FuzzEncode(f *testing.F) {
 	})
 }
 
+// FuzzEdits makes the round trip of TestRoundTrip, with edits that the fuzzer steers.
+func FuzzEdits(f *testing.F) {
+	f.Add(uint64(1), []byte("each pair of these bytes places one edit"))
+	f.Fuzz(func(t *testing.T, seed uint64, places []byte) {
+		s := newState()
+		for some := range slices.Chunk(places[:min(len(places), 64)&^1], 6) {
+			var edits []edit
+			for place := range slices.Chunk(some, 2) {
+				x := uint64(binary.LittleEndian.Uint16(place))
+				random := rand.New(rand.NewPCG(seed, x))
+				edits = append(edits, edit{1 + x%3, int(x / 3), slices.Concat(s.piece(random), s.piece(random))})
+			}
+			s.write(t, edits...)
+		}
+	})
+}
+
 // BenchmarkEncode encodes the two kinds of data for which there is no source to find.
 func BenchmarkEncode(b *testing.B) {
 	for name, generate := range map[string]func(*rand.Rand, int) []byte{"random": noise, "text": text} {
@@ -333,7 +355,7 @@ func BenchmarkEncode(b *testing.B) {
 			var encoded []byte
 			for b.Loop() {
 				s.source.Reset(s.read)
-				encoded, _, _ = delta.Encode(encoded[:0], w, &s.source, s.index) // cannot fail
+				encoded, _, _ = delta.Encode(encoded[:0], w, &s.source, s.index, s.format) // cannot fail
 			}
 			b.ReportMetric(float64(len(encoded))/float64(len(w.Data)), "out/in")
 		})

@@ -1,7 +1,6 @@
 package delta
 
 import (
-	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -19,6 +18,7 @@ const (
 	numberBits = 26
 
 	prefetchedChanges = 32
+	overflowSlots     = 1
 )
 
 // Index remembers, for each anchor in a state, the last few places where it was
@@ -36,7 +36,11 @@ type Index struct {
 
 // NewIndex returns an empty index. Nobody has to tell it of files that shrink or
 // go: before it grows, it asks fileBlocks how long they are now.
-func NewIndex(fileBlocks func(file uint64) int64) *Index { return &Index{fileBlocks: fileBlocks} }
+func NewIndex(fileBlocks func(file uint64) int64) *Index {
+	x := &Index{fileBlocks: fileBlocks}
+	x.contents.sweep(fileBlocks)
+	return x
+}
 
 // Bytes returns the memory that the index takes.
 func (x *Index) Bytes() int64 {
@@ -67,13 +71,20 @@ func (x *Index) Apply(changes []Change) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for some := range slices.Chunk(changes, prefetchedChanges) {
+		var blocks [prefetchedChanges]Block
+		for i := range some {
+			blocks[i] = some[i].Block
+		}
+		x.contents.prefetch(blocks[:len(some)])
 		var old [prefetchedChanges]indexed
 		for i, c := range some {
-			record := x.contents.edit(c.Block, x.fileBlocks)
+			record, kept := x.contents.edit(c.Block, x.fileBlocks), c.anchors.keys()
 			for j, key := range record {
-				old[i][j].key = key
+				if !slices.Contains(kept[:], key) {
+					old[i][j].key = key
+				}
 			}
-			*record = c.anchors.keys()
+			*record = kept
 		}
 		for i := range some {
 			x.prefetch(old[i][:])
@@ -115,12 +126,13 @@ func (x *Index) edit(b Block, a anchor, change func(*shard, entry)) {
 		return
 	}
 	s := x.shardOf(a)
-	if slots := len(s.entries); 5*(s.count+1) > 4*slots {
+	slots := len(s.entries)
+	if 5*(s.count+1) > 4*s.homes {
 		s.resize(x.fileBlocks, roomPercent(a))
-		x.slots += len(s.entries) - slots
 	}
 	place := b.File<<numberBits | uint64(b.Number)
 	change(s, entry{a.key<<offsetBits | uint32(a.offset), uint32(place >> 32), uint32(place)})
+	x.slots += len(s.entries) - slots
 }
 
 // prefetch touches the slots of some anchors. Nearly every one is a cache miss,
@@ -129,19 +141,22 @@ func (x *Index) prefetch(anchors []anchor) {
 	var sum uint32
 	for _, a := range anchors {
 		if s := x.shardOf(a); len(s.entries) > 0 {
-			sum += s.entries[s.home(a.key%(1<<tagBits))].placeLow
+			const lineEntries = 5 // a search or an insertion often goes on into the next line
+			home := s.home(a.key % (1 << tagBits))
+			sum += s.entries[home].placeLow + s.entries[min(home+lineEntries, len(s.entries)-1)].placeLow
 		}
 	}
 	runtime.KeepAlive(sum)
 }
 
-// find appends the places where an anchor is, newest first.
-func (x *Index) find(places []entry, a anchor) []entry {
+// find returns the places where an anchor is, newest first. They are valid while the caller holds the lock.
+func (x *Index) find(a anchor) []entry {
 	s := x.shardOf(a)
-	for i := range s.slotsOf(a.key % (1 << tagBits)) {
-		places = append(places, s.entries[i])
+	if s.count == 0 {
+		return nil
 	}
-	return places
+	start, end := s.slotsOf(a.key % (1 << tagBits))
+	return s.entries[start:end]
 }
 
 // entry is in three words so that it takes 12 bytes and not 16.
@@ -157,30 +172,26 @@ func (e entry) block() Block {
 	return Block{place >> numberBits, int64(place % (1 << numberBits))}
 }
 
-// shard is a hash table with linear probing, never more than four fifths full.
+// shard is a hash table with linear probing, never more than four fifths full. Its entries are in the order of
+// their tags, so a search ends after a few, whether or not it finds one.
 type shard struct {
-	entries []entry
-	count   int
+	entries []entry // those past homes take what overflows, and the last is always empty
+	homes   int32
+	count   int32
 }
 
-func (s *shard) home(tag uint32) int { return int(tag) * len(s.entries) >> tagBits }
+func (s *shard) home(tag uint32) int { return int(uint64(tag) * uint64(s.homes) >> tagBits) }
 
-func (s *shard) next(i int) int {
-	if i++; i == len(s.entries) {
-		return 0
+// slotsOf returns the slots that hold a tag, or the empty range at which it belongs.
+func (s *shard) slotsOf(tag uint32) (start, end int) {
+	start = s.home(tag)
+	for !s.entries[start].empty() && s.entries[start].tag() < tag {
+		start++
 	}
-	return i
-}
-
-// slotsOf yields the slots that hold a tag, in order.
-func (s *shard) slotsOf(tag uint32) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for i := s.home(tag); s.count > 0 && !s.entries[i].empty(); i = s.next(i) {
-			if s.entries[i].tag() == tag && !yield(i) {
-				return
-			}
-		}
+	for end = start; !s.entries[end].empty() && s.entries[end].tag() == tag; {
+		end++
 	}
+	return start, end
 }
 
 // The same bytes are often in several places, such as a table, its index and its
@@ -190,65 +201,62 @@ const (
 	maxPlacesInAFile = 2
 )
 
-// addNewest puts an entry in front of the others with its tag.
+// addNewest puts an entry in front of the others with its tag, in place of any for the same block.
 func (s *shard) addNewest(e entry) {
-	file := e.block().File
-	var places, inFile int
-	for i := range s.slotsOf(e.tag()) {
+	block, inFile := e.block(), 0
+	start, end := s.slotsOf(e.tag())
+	for i := start; i < end; i++ {
 		e, s.entries[i] = s.entries[i], e
-		if places++; e.block().File == file {
+		if e.block().File == block.File {
 			inFile++
 		}
-		if places == maxPlaces || inFile == maxPlacesInAFile {
+		if e.block() == block || inFile == maxPlacesInAFile {
 			return
 		}
 	}
-	s.put(e)
+	if end-start < maxPlaces {
+		s.insert(end, e)
+	}
 }
 
 // addOldest puts an entry behind the others with its tag, if there is room.
 func (s *shard) addOldest(e entry) {
-	var places, inFile int
-	for i := range s.slotsOf(e.tag()) {
-		other := s.entries[i].block()
-		if places++; other.File == e.block().File {
+	block, inFile := e.block(), 0
+	start, end := s.slotsOf(e.tag())
+	for _, other := range s.entries[start:end] {
+		if other.block().File == block.File {
 			inFile++
 		}
-		if other == e.block() || places == maxPlaces || inFile == maxPlacesInAFile {
+		if other.block() == block || inFile == maxPlacesInAFile {
 			return
 		}
 	}
-	s.put(e)
+	if end-start < maxPlaces {
+		s.insert(end, e)
+	}
 }
 
-func (s *shard) put(e entry) {
-	i := s.home(e.tag())
-	for !s.entries[i].empty() {
-		i = s.next(i)
+func (s *shard) insert(i int, e entry) {
+	for ; !e.empty(); i++ {
+		e, s.entries[i] = s.entries[i], e
 	}
-	s.entries[i] = e
-	s.count++
+	if s.count++; i == len(s.entries) {
+		s.entries = slices.Concat(s.entries, make([]entry, overflowSlots))
+	}
 }
 
 func (s *shard) remove(e entry) {
-	for i := range s.slotsOf(e.tag()) {
-		if s.entries[i].block() == e.block() {
-			s.vacate(i)
-			return
+	for i, end := s.slotsOf(e.tag()); i < end; i++ {
+		if s.entries[i].block() != e.block() {
+			continue
 		}
-	}
-}
-
-func (s *shard) vacate(hole int) {
-	size := len(s.entries)
-	for i := s.next(hole); !s.entries[i].empty(); i = s.next(i) {
-		// An entry moves back into the hole unless its home lies between the two.
-		if (i-s.home(s.entries[i].tag())+size)%size >= (i-hole+size)%size {
-			s.entries[hole], hole = s.entries[i], i
+		for ; !s.entries[i+1].empty() && s.home(s.entries[i+1].tag()) <= i; i++ {
+			s.entries[i] = s.entries[i+1]
 		}
+		s.entries[i] = entry{}
+		s.count--
+		return
 	}
-	s.entries[hole] = entry{}
-	s.count--
 }
 
 // roomPercent returns how many slots an anchor's shard gets for 100 entries when it
@@ -260,8 +268,11 @@ func roomPercent(a anchor) int { return 142 + int(a.key>>tagBits%32) }
 func (s *shard) resize(fileBlocks func(file uint64) int64, roomPercent int) {
 	gone := goneBlocks(fileBlocks)
 	live := slices.DeleteFunc(s.entries, func(e entry) bool { return e.empty() || gone(e.block()) })
-	s.entries, s.count = make([]entry, len(live)*roomPercent/100+3), 0
+	s.homes, s.count = int32(len(live)*roomPercent/100+2), 0
+	s.entries = make([]entry, s.homes+overflowSlots)
+	i := -1
 	for _, e := range live {
-		s.put(e)
+		i = max(i+1, s.home(e.tag()))
+		s.insert(i, e)
 	}
 }

@@ -2,6 +2,7 @@ package delta
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 )
 
@@ -15,8 +16,11 @@ type lead struct {
 // source returns the block in which the lead's anchor was found.
 func (l lead) source() Block { return Block{l.file, (l.shift + int64(l.at)) / BlockSize} }
 
-// near reports whether a position faces that same block.
-func (l lead) near(at int) bool { return (l.shift+int64(at))/BlockSize == l.source().Number }
+// near reports whether some of the glance from a position faces that same block.
+func (l lead) near(at int) bool {
+	past := l.shift + int64(at) - l.source().Number*BlockSize
+	return past > -glanceStride && past < BlockSize
+}
 
 // newestVotes is the weight of the newest place of an anchor. Others have one.
 const newestVotes = 4
@@ -33,43 +37,61 @@ func (e *encoder) findLeads(index *Index) {
 	for i := range blocks {
 		e.sketches[i] = sketchOf(e.window.block(i))
 	}
-	var places [maxPlaces]entry
-	clear(e.seen[:])
+	seenMask := uint32(1)<<bits.Len(uint(blocks*len(e.seen)/MaxBlocks/2)) - 1
+	clear(e.seen[:seenMask+1])
+	e.allLeads = e.allLeads[:0]
 	index.mu.RLock()
 	defer index.mu.RUnlock()
+	index.contents.prefetch(e.window.Blocks)
 	for i := range blocks {
 		index.prefetch(e.sketches[i][:])
+	}
+	for i := range blocks {
 		e.unrelated[i] = index.contents.of(e.window.Blocks[i]).unrelated(&e.sketches[i])
 	}
 	for i := range blocks {
+		start := len(e.allLeads)
 		for _, a := range e.sketches[i] {
 			if a.key == 0 {
 				break
 			}
 			at := i*BlockSize + int(a.offset)
 			votes := newestVotes
-			seen := &e.seen[a.key%uint32(len(e.seen))]
+			seen := &e.seen[a.key&seenMask]
 			if seen.key == a.key {
-				e.vote(at, diagonal{output, int64(seen.at) - int64(at)}, votes)
+				e.vote(start, at, diagonal{output, int64(seen.at) - int64(at)}, votes)
 				votes = 1
 			}
-			for _, p := range index.find(places[:0], a) {
-				e.vote(at, diagonal{p.block().File, p.offset() - int64(at)}, votes)
+			for _, p := range index.find(a) {
+				e.vote(start, at, diagonal{p.block().File, p.offset() - int64(at)}, votes)
 				votes = 1
 			}
 			seen.key, seen.at = a.key, int32(at)
 		}
+		e.leads[i] = e.allLeads[start:]
 		slices.SortStableFunc(e.leads[i], func(a, b lead) int { return cmp.Compare(b.votes, a.votes) })
 	}
 }
 
-func (e *encoder) vote(at int, d diagonal, votes int) {
-	leads := &e.leads[at/BlockSize]
-	if i := slices.IndexFunc(*leads, func(l lead) bool { return l.diagonal == d }); i >= 0 {
-		(*leads)[i].votes += votes
-	} else {
-		*leads = append(*leads, lead{d, at, votes})
+// expectSources tells the base of the blocks that the search is likely to read.
+func (e *encoder) expectSources() {
+	for _, leads := range e.leads[:len(e.window.Blocks)] {
+		for _, l := range first(leads, leadsTried) {
+			e.source.expect(l.source())
+		}
 	}
+	e.source.announce()
+}
+
+// vote counts for a diagonal among the leads from start on, which are those of one block.
+func (e *encoder) vote(start, at int, d diagonal, votes int) {
+	for i := start; i < len(e.allLeads); i++ {
+		if l := &e.allLeads[i]; l.diagonal == d {
+			l.votes += votes
+			return
+		}
+	}
+	e.allLeads = append(e.allLeads, lead{d, at, votes})
 }
 
 // chooseLeads lists the diagonals to try in block i, the likeliest first.

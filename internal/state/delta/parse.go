@@ -2,19 +2,20 @@ package delta
 
 import "math/bits"
 
-// These were tuned on traces of SQLite and bbolt; see journal/deltas.md.
+// These were chosen on recordings of several stores; see journal/cheaper-deltas.md.
 const (
 	longMatch = 32 // bytes of match that end the search for a better one
 	copyBytes = 3  // what a typical copy costs
-	copyBits  = 14 // what a copy costs besides its length and its diagonal
+	copyBits  = 24 // what a copy costs besides its length and its diagonal, with something for its time
 
 	leadsTried     = 2 // of the block's own
 	nextLeadsTried = 3 // of the following block's
-	neighbours     = 4 // blocks on each side whose sources a costly block searches
+	neighbours     = 2 // blocks on each side whose sources a costly block searches
 
-	maxEditBytes  = 16 // the longest edit in place that findResume looks past
 	tinyEditBytes = 4  // an edit so short that no copy could pay for it
-	stuckBytes    = 96 // literals in a row after which any source may be read
+	stuckBytes    = 56 // literals in a row after which any source may be read
+
+	recordBytes = 48 // a shorter copy in a costly block is taken for part of a record, and no array is looked for
 
 	// As a block's delta grows past these, more sources are searched for fragments.
 	ownFragmentsBytes   = 64
@@ -29,6 +30,13 @@ const (
 	skimStride      = 128
 )
 
+// A glance compares the next few bytes with a diagonal all at once, and so finds where a copy could begin among them
+// with no branch for each byte. Glances overlap, so that each run of four bytes lies within one.
+const (
+	glanceBytes  = 32
+	glanceStride = glanceBytes - 4
+)
+
 // search is the state of the greedy parse within one block.
 type search struct {
 	block      int
@@ -38,39 +46,43 @@ type search struct {
 	spent      int    // bytes of delta that the block has cost so far, roughly
 	patience   int    // how much may be spent on a poor return before skimming
 	reach      int    // how many times the table of fragments has been widened
-	resume     span   // where the last copy's diagonal next agrees, if that is soon
-	best       match
+
+	at    int               // where the glance begins
+	ours  [glanceBytes]byte // the window from there on
+	inRun uint32            // a bit for each of those that lies before the end
+	best  match
 }
 
-type span struct{ start, end int }
-
-// A match is a copy that could be emitted, and the bits that it would save.
+// A match is a copy that could be emitted, and the bits that it would save. The zero value is none.
 type match struct {
 	instruction
+	name name
 	at   int
 	gain int
 }
+
+func (m *match) end() int { return m.at + m.length }
 
 // parseBlock emits copies from a position until it has left block i, and returns where it stopped.
 func (e *encoder) parseBlock(i, at int) int {
 	s, blockEnd := &e.search, (i+1)*BlockSize
 	if !e.window.follows(i) {
-		s.start, s.end, s.resume = i*BlockSize, e.window.runEnd(i*BlockSize), span{}
+		s.start, s.end = i*BlockSize, e.window.runEnd(i*BlockSize)
 	}
 	if at >= blockEnd {
 		return at
 	}
-	e.beginBlock(i)
+	s.block, s.spent, s.reach = i, 0, 0
+	s.region = e.fragments.addRegion(Block{output, int64(i)})
+	e.chooseLeads(i)
 	for at < blockEnd {
 		if s.spent > s.patience && at-i*BlockSize < worthwhileRatio*s.spent {
 			at = e.skim(at, blockEnd)
 		} else if e.findMatch(at); s.best.gain > 0 {
-			at, s.spent = e.take(), s.spent+copyBytes
+			s.spent += s.best.at - at + copyBytes
+			at = e.take()
 		} else {
-			if at+8 <= s.end {
-				e.fragments.add(e.window.Data[at:], s.region, at%BlockSize)
-			}
-			at, s.spent = at+1, s.spent+1
+			at, s.spent = min(at+glanceStride, blockEnd), s.spent+glanceStride
 		}
 	}
 	return at
@@ -81,8 +93,7 @@ func (e *encoder) take() int {
 	if e.search.best.length > skimStride {
 		e.search.patience = fullPatience
 	}
-	e.emit(e.search.best.at, e.search.best.instruction)
-	e.findResume(e.done)
+	e.emit(&e.search.best)
 	return e.done
 }
 
@@ -91,10 +102,9 @@ func (e *encoder) take() int {
 func (e *encoder) skim(at, end int) int {
 	s := &e.search
 	for s.patience = shortPatience; at < end; at += skimStride {
-		s.best = match{}
-		e.tryCached(e.syntax.recent[0], at, false)
+		e.beginGlance(at)
 		for _, l := range s.leads {
-			e.tryCached(l.diagonal, at, l.near(at))
+			e.glanceAlongLead(l, false)
 		}
 		if s.best.length > skimStride {
 			s.spent = 0
@@ -104,99 +114,145 @@ func (e *encoder) skim(at, end int) int {
 	return end
 }
 
-func (e *encoder) beginBlock(i int) {
+// beginGlance forgets the best match, and tries the last copy's diagonal.
+func (e *encoder) beginGlance(at int) {
 	s := &e.search
-	s.block, s.spent, s.reach = i, 0, 0
-	s.region, _ = e.fragments.region(Block{output, int64(i)})
-	e.chooseLeads(i)
+	s.at, s.best = at, match{}
+	s.inRun = uint32(uint64(1)<<copy(s.ours[:], e.window.Data[at:s.end]) - 1)
+	e.glanceAlong(e.syntax.recent[0])
 }
 
-// findResume looks for the end of an edit in place, after a copy that ended at a position.
-func (e *encoder) findResume(at int) {
-	s, d := &e.search, e.syntax.recent[0]
-	s.resume = span{}
-	if !e.source.has(d, at) {
+// settled reports whether the best match is long, and so close that nothing could come before it.
+func (s *search) settled() bool { return s.best.length >= longMatch && s.best.at-s.at <= tinyEditBytes }
+
+// findMatch leaves in e.search.best the copy to make next, if one begins within a glance of a position.
+// It goes from the cheapest guesses to the dearest, and reading a block costs more than all else.
+func (e *encoder) findMatch(at int) {
+	s, stuck := &e.search, at-e.done >= stuckBytes
+	if stuck {
+		e.source.facing(e.syntax.recent[0], at)
+	}
+	// Where a block begins, the last diagonal may agree only by chance.
+	if e.beginGlance(at); s.settled() && at != s.start {
 		return
 	}
-	facing, data := e.source.facing(d, at), e.window.Data[at:s.end]
-	for gap := 0; gap <= maxEditBytes && gap+8 <= min(len(facing), len(data)); gap++ {
-		if load(facing[gap:]) == load(data[gap:]) {
-			s.resume = span{at + gap, at + gap + e.source.match(d, at+gap, s.end)}
+	for i, l := range s.leads {
+		likeliest := i <= 1 && at%BlockSize == 0
+		if e.glanceAlongLead(l, stuck || likeliest); s.settled() {
 			return
 		}
 	}
-}
-
-// findMatch leaves in e.search.best the most gainful copy that covers a position.
-func (e *encoder) findMatch(at int) {
-	s, literals := &e.search, at-e.done
-	if gap := s.resume.start - at; gap >= 0 && gap <= tinyEditBytes && s.resume.end-at > 2*longMatch {
-		s.best = match{instruction{from: e.syntax.recent[0], length: s.resume.end - s.resume.start}, s.resume.start, 1}
-		return
-	}
-	s.best = match{}
-	e.tryDiagonals(at, literals)
-	if s.best.length >= longMatch || at+8 > s.end {
-		return
-	}
-	e.widen()
-	if d, found := e.fragments.find(e.window.Data[at:], at); found {
-		e.try(d, at)
-	}
-	if literals <= 2 && s.best.length < elementMatch { // just past at most one new field
+	e.glanceAlong(e.syntax.recent[1])
+	amongNewRecords := e.syntax.lastLength < recordBytes && s.spent >= ownFragmentsBytes
+	if at == e.done && s.best.length < longMatch && !amongNewRecords {
 		e.tryArrays(at)
 	}
-	if literals%64 == 15 && s.best.length < longMatch {
-		e.trySeries(at - 6) // at both alignments, clear of what began the literals
-		e.trySeries(at - 7)
-	}
-}
-
-// tryDiagonals tries the recent diagonals and the leads. Reading a block costs more
-// than all else here, so guesses wait until the search is stuck, and end at a long match.
-func (e *encoder) tryDiagonals(at, literals int) {
-	stuck := literals >= stuckBytes
-	e.tryCached(e.syntax.recent[0], at, stuck)
-	if e.search.best.length >= longMatch || literals > 2 && literals%8 != 0 { // a match that is found late is extended backwards
+	if s.settled() {
 		return
 	}
-	for _, d := range e.syntax.recent[1:4] {
-		e.tryCached(d, at, false)
-	}
-	for i, l := range e.search.leads {
-		likeliest := i <= 1 && at%BlockSize == 0
-		e.tryCached(l.diagonal, at, e.search.best.length < longMatch && (stuck || likeliest || l.near(at)))
+	e.tryFragments()
+	if middle := at + glanceBytes/4; s.best.gain == 0 || s.best.at > middle+glanceBytes/4 {
+		e.trySeries(middle)
 	}
 }
 
-// tryCached is try, unless that takes a read which is not allowed.
-func (e *encoder) tryCached(d diagonal, at int, mayRead bool) {
-	if mayRead || e.source.has(d, at) {
-		e.try(d, at)
+// glanceAlongLead is glanceAlong, but may read the lead's own block, or with anywhere set, any that it passes.
+func (e *encoder) glanceAlongLead(l lead, anywhere bool) {
+	s := &e.search
+	read := len(e.source.cached)
+	switch {
+	case s.best.length >= longMatch && s.at != s.start:
+	case anywhere:
+		e.source.facing(l.diagonal, s.at)
+	case l.file != output && l.near(s.at):
+		e.source.block(l.source())
+	}
+	if l.diagonal != e.syntax.recent[0] || len(e.source.cached) != read {
+		e.glanceAlong(l.diagonal)
 	}
 }
 
-// try considers the longest copy on a diagonal that covers a position.
-func (e *encoder) try(d diagonal, at int) {
-	if b := e.source.facing(d, at); len(b) == 0 || b[0] != e.window.Data[at] {
-		return
+// glanceAlong considers the first worthwhile copy on a diagonal that begins within the glance.
+// It reads no block to find one.
+func (e *encoder) glanceAlong(d diagonal) {
+	s := &e.search
+	var same uint32
+	if theirs := e.source.atHand(d, s.at); len(theirs) >= glanceBytes {
+		same = agreement(&s.ours, (*[glanceBytes]byte)(theirs))
+	} else if n := BlockSize - int((d.shift+int64(s.at))&(BlockSize-1)); n < glanceBytes || len(theirs) > 0 {
+		same = e.agreementAcross(d, theirs, min(n, glanceBytes))
 	}
-	back := e.source.matchBack(d, max(e.done, e.search.start), at)
-	e.consider(at-back, instruction{from: d, length: back + e.source.match(d, at, e.search.end)}, 0)
+	same &= s.inRun
+	runs := same & (same >> 1) & (same >> 2)
+	if d != e.syntax.recent[0] {
+		runs &= same >> 3
+	}
+	for runs != 0 {
+		start := bits.TrailingZeros32(runs)
+		end := start + bits.TrailingZeros32(^(same >> start))
+		if e.try(d, s.at+start, end-start, start == 0, end == glanceBytes) {
+			return
+		}
+		runs = runs >> end << end
+	}
 }
 
-// consider keeps a copy if it is the best so far.
-func (e *encoder) consider(at int, in instruction, extraBits int) {
-	s, saved := &e.search, in.length
-	if at < s.resume.start && at+in.length < s.resume.end {
-		saved = min(saved, s.resume.start-at) // the rest would come for nothing
+// agreementAcross is agreement for a glance of which the first n bytes face one block, and the rest the next.
+func (e *encoder) agreementAcross(d diagonal, first []byte, n int) uint32 {
+	var theirs [glanceBytes]byte
+	known := uint64(1)<<copy(theirs[:], first) - 1
+	if at := e.search.at + n; at < e.search.end {
+		known |= (1<<copy(theirs[n:], e.source.atHand(d, at)) - 1) << n
 	}
-	gain := 8*saved - copyBits - bits.Len(uint(in.length)) - extraBits
-	if gain <= s.best.gain {
-		return
+	return agreement(&e.search.ours, &theirs) & uint32(known)
+}
+
+// try considers a copy of some bytes that agree, and of any more that do before or after them.
+// It reports whether that copy would save anything.
+func (e *encoder) try(d diagonal, at, length int, before, after bool) bool {
+	s := &e.search
+	if d == s.best.from && at >= s.best.at && at < s.best.end() {
+		return true
 	}
-	_, _, nameBits := e.syntax.name(in.from, at)
-	if gain -= nameBits; gain > s.best.gain {
-		s.best = match{in, at, gain}
+	atSourceEdge := (d.shift+int64(at+length))%BlockSize == 0
+	if (after || atSourceEdge) && at+length < s.end && e.source.worthReading(d, at+length) {
+		length += e.source.match(d, at+length, s.end)
+	}
+	if start := max(e.done, s.start); at > start && length > 0 && (before || (d.shift+int64(at))%BlockSize == 0) {
+		back := e.source.matchBack(d, start, at)
+		at, length = at-back, length+back
+	}
+	return e.consider(&match{instruction: instruction{from: d, length: length}, at: at})
+}
+
+// consider works out a copy's name and gain, and reports whether it would save anything.
+func (e *encoder) consider(m *match) bool {
+	var nameBits int
+	m.name, nameBits = e.syntax.name(m.from, m.at, m.at-e.done)
+	m.gain = 8*m.length - copyBits - bits.Len(uint(m.length)) - nameBits
+	if m.step.stride != 0 {
+		m.gain -= stepBits
+	}
+	if m.gain > 0 {
+		e.keepBetter(m)
+	}
+	return m.gain > 0
+}
+
+// keepBetter keeps the earlier of two matches if it pays for itself before the later one begins, since that can then
+// follow it. Otherwise it keeps the one that saves more.
+func (e *encoder) keepBetter(m *match) {
+	best := &e.search.best
+	earlier, later := best, m
+	if m.at < best.at {
+		earlier, later = m, best
+	}
+	switch overlapBits := 8 * max(0, earlier.end()-later.at); {
+	case best.gain == 0:
+		*best = *m
+	case earlier.gain > overlapBits:
+		*best = *earlier
+	case m.gain > best.gain:
+		*best = *m
 	}
 }

@@ -1,5 +1,7 @@
 package delta
 
+import "math/bits"
+
 // A page that has been rebuilt has a new table of offsets, which nothing older
 // resembles. But each offset is close to the one before, so it is coded as a series.
 
@@ -27,53 +29,46 @@ func (l *line) add(x int16) {
 	l.stray = x
 }
 
-// series codes a series, and when reading puts it into the window at once. Each
-// field is compared with the last that was in line, so a stray one costs only itself.
-func (s *syntax) series(in instruction, at int) (_ instruction, valid bool) {
-	order := step{bigEndian: s.bigEndian.code(&s.coder, in.step.bigEndian)}
-	fields := s.fields.code(&s.coder, uint64(in.length/2))
-	if fields == 0 || fields > uint64(len(s.window.Data)-at)/2 {
-		return in, false
+// trySeries looks for 16-bit fields that mostly rise, or mostly fall, in small steps, and that cover a position.
+func (e *encoder) trySeries(at int) {
+	const probeBytes = 10
+	if at+probeBytes > e.search.end {
+		return
 	}
-	in.length = 2 * int(fields)
-	var line line
-	for data := s.window.Data[at : at+in.length]; len(data) > 0; data = data[2:] {
-		x := order.field(data)
-		if s.inLine.code(&s.coder, line.holds(x)) {
-			x = line.last + int16(s.difference.signed(&s.coder, int64(x-line.last)))
-		} else {
-			x = int16(s.wild.code(&s.coder, uint64(uint16(x))))
-		}
-		if line.add(x); s.reading {
-			order.setField(data, x)
+	// Of five such fields, nearly all have the same high byte as the one before.
+	same := sameBytes(load(e.window.Data[at:]), load(e.window.Data[at+2:]))
+	for parity := range 2 {
+		if bits.OnesCount32(same>>parity&0b01010101) >= 3 && same != 0xff {
+			e.trySeriesIn(step{bigEndian: true}, at+parity)
+			e.trySeriesIn(step{}, at+1-parity)
 		}
 	}
-	return in, true
 }
 
-// trySeries looks for 16-bit fields that mostly rise, or mostly fall, in small steps.
-func (e *encoder) trySeries(at int) {
-	data := e.window.Data[at:min(e.search.end, at+BlockSize)]
-	for _, order := range [...]step{{}, {bigEndian: true}} {
-		var l line
-		var gain, best, length int
-		var slope int16
-		for i := 0; i+2 <= len(data) && gain > best-4*strayBits; i += 2 {
-			x := order.field(data[i:])
-			if difference := x - l.last; l.holds(x) && int(difference)*int(slope) > 0 {
-				gain += inLineBits
-			} else {
-				gain -= strayBits
-			}
-			if l.holds(x) {
-				slope = x - l.last
-			}
-			if l.add(x); gain > best {
-				best, length = gain, i+2
-			}
+func (e *encoder) trySeriesIn(order step, at int) {
+	data := e.window.Data[:min(e.search.end, at+BlockSize)]
+	for at-2 >= max(e.done, e.search.start) && near(order.field(data[at-2:]), order.field(data[at:])) {
+		at -= 2
+	}
+	var l line
+	var gain, best, end int
+	var slope int16
+	for i := at; i+2 <= len(data) && gain > best-4*strayBits; i += 2 {
+		x := order.field(data[i:])
+		if difference := x - l.last; l.holds(x) && int(difference)*int(slope) > 0 {
+			gain += inLineBits
+		} else {
+			gain -= strayBits
 		}
-		if best -= seriesBits; best > e.search.best.gain {
-			e.search.best = match{instruction{length: length, step: order, series: true}, at, best}
+		if l.holds(x) {
+			slope = x - l.last
 		}
+		if l.add(x); gain > best {
+			best, end = gain, i+2
+		}
+	}
+	if best > seriesBits {
+		in := instruction{length: end - at, step: order, series: true}
+		e.keepBetter(&match{instruction: in, at: at, gain: best - seriesBits})
 	}
 }

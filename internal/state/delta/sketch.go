@@ -1,12 +1,15 @@
 package delta
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"math/bits"
 )
 
 const (
 	anchorBytes    = 16 // short enough to fit inside a small record
+	minAnchorGap   = 8  // bounds the work on a block that is all marks
 	sketchAnchors  = 6  // looked up for each new block
 	indexedAnchors = 4  // remembered for each block of the state
 
@@ -28,15 +31,30 @@ type sketch [sketchAnchors]anchor
 
 func load(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }
 
-func sketchOf(block []byte) (s sketch) {
-	var offsets [maxCandidates]uint16
-	var best [sketchAnchors]uint64 // hashes, with their offsets in the low bits
-	for _, offset := range candidates(&offsets, (*[BlockSize]byte)(block)) {
-		b := block[offset:][:anchorBytes]
-		high, low := bits.Mul64(load(b)^goldenRatio, load(b[8:])^(goldenRatio>>1))
-		hash := (high^low)<<16 | uint64(offset)
-		if hash > best[sketchAnchors-1] {
-			keep(&best, hash)
+// marks are the values of a mix at which an anchor may begin. Each picks about one offset in 256, and none among
+// zeros. Those after the usual ones are for blocks in which those pick too few.
+var marks = [...]byte{0x9d, 0xb2, 0x4b, 0x08}
+
+const usualMarks = 3
+
+func sketchOf(data []byte) (s sketch) {
+	block := (*[BlockSize]byte)(data)
+	var space [BlockSize]byte
+	mixed := mix(&space, block)
+	var best [sketchAnchors]uint64 // from the top: whether the mark is a usual one, a hash, and 16 bits of offset
+	for i := 0; i < len(marks) && (i < usualMarks || best[sketchAnchors-1] == 0); i++ {
+		rank := one(i < usualMarks) << 62
+		for offset := 0; ; offset += minAnchorGap {
+			gap := bytes.IndexByte(mixed[min(offset, len(mixed)):], marks[i])
+			if gap < 0 {
+				break
+			}
+			offset += gap
+			b := block[offset:][:anchorBytes]
+			high, low := bits.Mul64(load(b)^goldenRatio, load(b[8:])^(goldenRatio>>1))
+			if hash := rank | (high^low)<<18>>2 | uint64(offset); hash > best[sketchAnchors-1] {
+				keep(&best, hash)
+			}
 		}
 	}
 	for i, hash := range best {
@@ -59,29 +77,21 @@ func keep(best *[sketchAnchors]uint64, hash uint64) {
 	}
 }
 
-const maxCandidates = BlockSize / 8
-
-// candidates picks about one offset in 64, by a test on a few of the bytes that
-// follow it. Testing eight offsets at once, with no branch, is several times as
-// fast as a rolling hash. Zeros never pass.
-func candidates(offsets *[maxCandidates]uint16, block *[BlockSize]byte) []uint16 {
-	n := 0
-	for group := 0; group < BlockSize-64; group += 64 {
-		b := (*[80]byte)(block[group:])
-		hits := passes(b[0:]) | passes(b[8:])<<1 | passes(b[16:])<<2 | passes(b[24:])<<3 |
-			passes(b[32:])<<4 | passes(b[40:])<<5 | passes(b[48:])<<6 | passes(b[56:])<<7
-		for ; hits != 0 && n < maxCandidates; hits &= hits - 1 {
-			bit := bits.TrailingZeros64(hits)
-			offsets[n] = uint16(group + bit%8*8 + bit/8)
-			n++
-		}
+// mix returns a byte for each offset at which an anchor fits, made from three of the bytes there. It is varied even
+// for text, so one value of it marks all kinds of data about as often. The standard library then does most of the
+// work, with vectors, which is several times as fast as any test that Go code could make of each offset.
+func mix(space, block *[BlockSize]byte) []byte {
+	// A word that is shifted by a few bits has seven good bytes, and the next overwrites the eighth.
+	const shift, good = 5, 7
+	for i := 0; i+5*good < BlockSize; i += 5 * good {
+		from, to := (*[5*good + 1]byte)(block[i:]), (*[5*good + 1]byte)(space[i:])
+		binary.LittleEndian.PutUint64(to[:], load(from[:])>>shift)
+		binary.LittleEndian.PutUint64(to[good:], load(from[good:])>>shift)
+		binary.LittleEndian.PutUint64(to[2*good:], load(from[2*good:])>>shift)
+		binary.LittleEndian.PutUint64(to[3*good:], load(from[3*good:])>>shift)
+		binary.LittleEndian.PutUint64(to[4*good:], load(from[4*good:])>>shift)
 	}
-	return offsets[:n]
-}
-
-// passes sets the low bit of its i-th byte if offset i of b is a candidate: if six
-// bits mixed from four of the bytes there have one particular value.
-func passes(b []byte) uint64 {
-	mix := load(b) ^ load(b[3:]) ^ load(b[5:])>>2 ^ load(b[6:])<<2&(0x3c*everyByte)
-	return (0x40*everyByte - (mix^0x2b*everyByte)&(0x3f*everyByte)) >> 6 & everyByte
+	mixed := space[:BlockSize-anchorBytes]
+	subtle.XORBytes(mixed, mixed, block[3:])
+	return mixed
 }

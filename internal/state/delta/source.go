@@ -13,34 +13,61 @@ const (
 // Source reads a base for one goroutine, and keeps up to 2 MiB of it. It can be
 // used again after Reset, which saves most of its cost.
 type Source struct {
+	// Expect, if set, is told of blocks that the base is about to be asked for. Reset clears it.
+	Expect   func([]Block)
+	expected []Block
+	waiting  [128]match // Decode's
+
 	window *Window
 	base   Base
 	err    error  // the base's first; a block that it fails to read is junk
 	paged  uint64 // the last file in which a match ended just where a block did
 
-	// The search asks for a block for nearly every byte, and a map is too slow.
-	table  [1 << cacheBits]uint16 // one more than an index in cached
-	cached []cachedBlock
-	// The base has filled the first few buffers. The others cost no cache misses until it needs them.
-	buffers []*[BlockSize]byte
-	filled  int
+	// The search asks for a block many times for each copy, and a map is too slow.
+	table   [1 << cacheBits]uint16 // one more than an index in cached
+	cached  []cachedBlock
+	buffers []*[BlockSize]byte // of those, and spare ones
 }
 
 type cachedBlock struct {
-	name Block
-	data []byte
+	name    Block
+	data    *[BlockSize]byte
+	doubted bool // until the base has filled it
 }
 
 // Reset makes the source read from a base, and forgets what it has read.
 func (s *Source) Reset(base Base) {
 	s.window, s.base, s.err, s.paged = nil, base, nil, 0
+	s.Expect, s.expected = nil, s.expected[:0]
 	s.forget()
+}
+
+// Doubt is Reset, except that the base is handed each block as it was read before. A base that can tell that
+// those bytes are right need not read them again.
+func (s *Source) Doubt(base Base) {
+	s.window, s.base, s.err, s.paged = nil, base, nil, 0
+	s.Expect = nil
+	for i := range s.cached {
+		s.cached[i].doubted = true
+	}
 }
 
 func (s *Source) forget() {
 	clear(s.table[:])
-	clear(s.cached)
-	s.cached, s.filled = s.cached[:0], 0
+	s.cached = s.cached[:0]
+}
+
+func (s *Source) expect(b Block) {
+	if n := len(s.expected); b.File != output && (n == 0 || s.expected[n-1] != b) {
+		s.expected = append(s.expected, b)
+	}
+}
+
+func (s *Source) announce() {
+	if s.Expect != nil {
+		s.Expect(s.expected)
+	}
+	s.expected = s.expected[:0]
 }
 
 // slot returns where a block is in the table, or else where it belongs.
@@ -53,35 +80,24 @@ func (s *Source) slot(b Block) *uint16 {
 }
 
 // block returns a block of the base. It is valid until the next call.
-func (s *Source) block(b Block) []byte {
-	if slot := s.slot(b); *slot != 0 {
-		return s.cached[*slot-1].data
+func (s *Source) block(b Block) *[BlockSize]byte {
+	slot := s.slot(b)
+	if *slot == 0 {
+		if len(s.cached) == cachedBlocks {
+			s.forget()
+			slot = s.slot(b)
+		}
+		if len(s.cached) == len(s.buffers) {
+			s.buffers = append(s.buffers, new([BlockSize]byte))
+		}
+		s.cached = append(s.cached, cachedBlock{name: b, data: s.buffers[len(s.cached)], doubted: true})
+		*slot = uint16(len(s.cached))
 	}
-	if len(s.cached) == cachedBlocks {
-		s.forget()
+	cached := &s.cached[*slot-1]
+	if cached.doubted && s.err == nil {
+		cached.doubted, s.err = false, s.base(b, cached.data[:])
 	}
-	data := s.read(b)
-	s.cached = append(s.cached, cachedBlock{b, data})
-	*s.slot(b) = uint16(len(s.cached))
-	return data
-}
-
-func (s *Source) read(b Block) []byte {
-	if s.filled == len(s.buffers) {
-		s.buffers = append(s.buffers, new([BlockSize]byte))
-	}
-	buffer := s.buffers[s.filled][:]
-	if s.err != nil {
-		return buffer
-	}
-	var data []byte
-	if data, s.err = s.base(b, buffer); s.err != nil {
-		return buffer
-	}
-	if &data[0] == &buffer[0] {
-		s.filled++
-	}
-	return data
+	return cached.data
 }
 
 // facing returns some of the bytes from the one that faces a position, or none
@@ -98,25 +114,26 @@ func (s *Source) facing(d diagonal, at int) []byte {
 	return nil
 }
 
-// has reports whether facing would need no reading.
-func (s *Source) has(d diagonal, at int) bool {
-	return d.file == output || *s.slot(Block{d.file, (d.shift + int64(at)) / BlockSize}) != 0
-}
-
-// peek copies those of the bytes facing a position that need no reading.
-func (s *Source) peek(p []byte, d diagonal, at int) {
-	for done := 0; done < len(p); {
-		n := BlockSize - int((d.shift+int64(at+done))&(BlockSize-1))
-		if s.has(d, at+done) {
-			n = max(1, copy(p[done:], s.facing(d, at+done)))
+// atHand is facing, but returns nothing if that would need reading.
+func (s *Source) atHand(d diagonal, at int) []byte {
+	offset := uint64(d.shift + int64(at))
+	if d.file == output {
+		if d.shift >= 0 || offset >= uint64(len(s.window.Data)) {
+			return nil
 		}
-		done += n
+		return s.window.Data[offset:]
 	}
+	if slot := *s.slot(Block{d.file, int64(offset / BlockSize)}); slot != 0 {
+		return s.cached[slot-1].data[offset%BlockSize:]
+	}
+	return nil
 }
 
 // worthReading reports whether a match should be followed to a position. In a file
 // of pages, the block after or before is unrelated, and reading it is a waste.
-func (s *Source) worthReading(d diagonal, at int) bool { return d.file != s.paged || s.has(d, at) }
+func (s *Source) worthReading(d diagonal, at int) bool {
+	return d.file != s.paged || s.atHand(d, at) != nil
+}
 
 // match counts the window's bytes in [at, end) that agree with a diagonal, up to
 // the first that does not.
@@ -135,28 +152,49 @@ func (s *Source) match(d diagonal, at, end int) (length int) {
 
 // matchBack counts the bytes in [start, at) that agree, going backwards.
 func (s *Source) matchBack(d diagonal, start, at int) (length int) {
-	for ; at > start && s.worthReading(d, at-1); at-- {
-		if b := s.facing(d, at-1); len(b) == 0 || b[0] != s.window.Data[at-1] {
+	for at > start && s.worthReading(d, at-1) {
+		n := min(at-start, int((d.shift+int64(at-1))&(BlockSize-1))+1)
+		ours, theirs := s.window.Data[at-n:at], s.facing(d, at-n)
+		for ; n > 0 && len(theirs) > 0 && ours[n-1] == theirs[n-1]; n-- {
+			at, length = at-1, length+1
+		}
+		if n > 0 {
 			break
 		}
-		length++
 	}
 	return length
 }
 
 func commonPrefix(a, b []byte) (n int) {
-	const leap = 256 // long matches are the rule, and bytes.Equal uses vectors
+	const stride, leap = 32, 512 // long matches are the rule, and bytes.Equal uses vectors
 	limit := min(len(a), len(b))
-	for ; n+8 <= limit; n += 8 {
-		if diff := load(a[n:]) ^ load(b[n:]); diff != 0 {
-			return n + bits.TrailingZeros64(diff)/8
+	for ; n+stride <= limit; n += stride {
+		x, y := (*[stride]byte)(a[n:]), (*[stride]byte)(b[n:])
+		if (load(x[:])^load(y[:]))|(load(x[8:])^load(y[8:]))|(load(x[16:])^load(y[16:]))|(load(x[24:])^load(y[24:])) != 0 {
+			return n + bits.TrailingZeros32(^agreement(x, y))
 		}
-		for n%leap == 32 && n+8+leap <= limit && bytes.Equal(a[n:n+leap+8], b[n:n+leap+8]) {
+		for n%leap == 2*stride && n+stride+leap <= limit && bytes.Equal(a[n+stride:][:leap], b[n+stride:][:leap]) {
 			n += leap
 		}
+	}
+	for n+8 <= limit && load(a[n:]) == load(b[n:]) {
+		n += 8
 	}
 	for n < limit && a[n] == b[n] {
 		n++
 	}
 	return n
+}
+
+// agreement sets bit i if a and b have the same byte i.
+func agreement(a, b *[glanceBytes]byte) uint32 {
+	return sameBytes(load(a[:]), load(b[:])) | sameBytes(load(a[8:]), load(b[8:]))<<8 |
+		sameBytes(load(a[16:]), load(b[16:]))<<16 | sameBytes(load(a[24:]), load(b[24:]))<<24
+}
+
+// sameBytes sets bit i if x and y have the same byte i.
+func sameBytes(x, y uint64) uint32 {
+	const lowBits, gather = 0x7f * everyByte, 0x0002040810204081
+	x ^= y
+	return uint32(^(x&lowBits + lowBits | x | lowBits) * gather >> 56)
 }

@@ -103,6 +103,7 @@ func (u *unfinished) add(part []byte) error {
 	ws := workspaces.Take()
 	defer workspaces.Put(ws)
 	ws.source.Reset(baseOf(u.builder.ReadBase))
+	ws.source.Expect = func(blocks []delta.Block) { u.builder.Expect(places(blocks)) }
 	defer ws.source.Reset(nil)
 	w := &ws.decoded
 	meta, err := unpack(w, part, &ws.source)
@@ -112,6 +113,7 @@ func (u *unfinished) add(part []byte) error {
 	if u.meta = append(u.meta, meta...); len(u.meta) > maxMetaBytes {
 		return fmt.Errorf("%w: too much metadata", ErrMalformed)
 	}
+	u.builder.Expect(places(w.Blocks))
 	for i, b := range w.Blocks {
 		if err := u.builder.PutBlock(volume.Inode(b.File), b.Number, w.Data[i*volume.BlockSize:][:volume.BlockSize]); err != nil {
 			return err

@@ -8,7 +8,7 @@
 // encoder decodes each part before it lets it go, and sends plain bytes instead
 // of one that comes back wrong.
 //
-// [Encoder.Encode] starts goroutines for a large cut, and ends them before it
+// [Encoder.Encode] starts goroutines for a large cut, whose work is over when it
 // returns. Nothing else does: the owner runs [Encoder.BuildIndex].
 package patch
 
@@ -94,10 +94,12 @@ var (
 	}}
 )
 
-// pack returns the part with a header and a body that stands for so many bytes.
-func pack(h Header, body []byte, blockBytes int) []byte {
-	// What is left after a good delta is short, and nearly random.
-	if len(body) > min(blockBytes/32, volume.BlockSize) {
+// minCompressedBytes is the shortest body in which compression can save more than its own tables take.
+const minCompressedBytes = 128
+
+// pack returns the part with a header and a body.
+func pack(h Header, body []byte) []byte {
+	if len(body) >= minCompressedBytes {
 		c := compressors.Take()
 		defer compressors.Put(c)
 		c.frame = c.EncodeAll(body, slices.Grow(c.frame[:0], c.MaxEncodedSize(len(body))))
@@ -147,5 +149,11 @@ func unpack(w *delta.Window, part []byte, source *delta.Source) (meta []byte, er
 }
 
 func baseOf(read func(volume.Inode, int64, []byte) error) delta.Base {
-	return func(b delta.Block, p []byte) ([]byte, error) { return p, read(volume.Inode(b.File), b.Number, p) }
+	return func(b delta.Block, p []byte) error { return read(volume.Inode(b.File), b.Number, p) }
 }
+
+// places presents a delta's blocks to a volume.
+type places []delta.Block
+
+func (p places) Len() int                       { return len(p) }
+func (p places) At(i int) (volume.Inode, int64) { return volume.Inode(p[i].File), p[i].Number }

@@ -16,6 +16,8 @@ import (
 	"github.com/driftwell/driftwell/internal/state/delta"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
+	"github.com/driftwell/driftwell/internal/wire"
 )
 
 var check = testkit.Check
@@ -268,15 +270,15 @@ func TestAWrongDeltaIsReplacedByPlainBytes(t *testing.T) {
 		"panic":        func([]byte) { panic("out of range") },
 	} {
 		reads := 0
-		base := func(_ delta.Block, p []byte) ([]byte, error) {
+		base := func(_ delta.Block, p []byte) error {
 			clear(p)
 			if reads++; reads == 1 {
 				firstRead(p)
 			}
-			return p, nil
+			return nil
 		}
 		e, ws := NewEncoder(nil, Options{}), &workspace{window: delta.Window{Blocks: []delta.Block{{File: 3}}, Data: data}}
-		result, err := e.encodeWindow(ws, job{}, base, nil)
+		result, err := e.encodeWindow(ws, job{}, parent{read: base, confirm: base}, nil)
 		check(t, err)
 		var got delta.Window
 		ws.source.Reset(base)
@@ -284,6 +286,44 @@ func TestAWrongDeltaIsReplacedByPlainBytes(t *testing.T) {
 			t.Errorf("%s: %d fallbacks, and decoding gave %v", name, e.Stats().Fallbacks, err)
 		}
 	}
+}
+
+// A node of version 2 takes the first byte of a delta for the length of an arithmetic code, which is never zero.
+func TestTheNewerFormatWaitsForTheUpgrade(t *testing.T) {
+	gate := version.NewGate(version.Oldest)
+	primary, backup := newMember(t, Options{Gate: gate}), newMember(t, Options{})
+	for i, wantNewer := range []bool{false, true} {
+		primary.write("a", int64(i), []byte("x"))
+		parts := primary.cut()
+		_, body, compressed, err := split(parts[0])
+		r := wire.NewReader(body)
+		if r.Bytes(); err != nil || compressed || (r.Byte() == 0) != wantNewer {
+			t.Errorf("at version %d the part is %x", gate.Version(), parts[0])
+		}
+		backup.apply(parts)
+		gate.Raise(version.Newest)
+	}
+}
+
+// The check does not read a source again, so it must notice by itself that the search was given wrong bytes.
+func TestTheCheckConfirmsEachSourceWithTheVolume(t *testing.T) {
+	primary, backup := newMember(t, Options{}), newMember(t, Options{})
+	primary.write("a", 0, noise(1, volume.BlockSize))
+	backup.apply(primary.cut())
+	data := noise(2, volume.BlockSize)
+	primary.write("a", 0, data)
+	cut := testkit.Must(primary.head.Seal())
+	wrong := func(_ delta.Block, p []byte) error {
+		copy(p, data)
+		return nil
+	}
+	ws, j := new(workspace), plan(cut, 1)[0]
+	check(t, ws.load(cut, j))
+	result, err := primary.encoder.encodeWindow(ws, j, parent{read: wrong, confirm: baseOf(cut.ConfirmBase)}, nil)
+	if check(t, err); primary.encoder.Stats().Fallbacks != 1 {
+		t.Error("the wrong source went unnoticed")
+	}
+	backup.apply([][]byte{result.part})
 }
 
 func FuzzApply(f *testing.F) {

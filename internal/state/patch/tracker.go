@@ -79,13 +79,7 @@ func (t *tracker) fileBlocks(file uint64) int64 {
 	t.mu.Lock()
 	tentative := t.tentative[file].blocks
 	t.mu.Unlock()
-	view := t.volume.View()
-	defer view.Close()
-	attr, err := view.GetAttr(volume.Inode(file))
-	if err != nil {
-		return tentative
-	}
-	return max(tentative, (attr.Size+volume.BlockSize-1)/volume.BlockSize)
+	return max(tentative, t.volume.FileBlocks(volume.Inode(file)))
 }
 
 func (t *tracker) build(ctx context.Context) error {

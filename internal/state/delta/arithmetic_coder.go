@@ -2,12 +2,7 @@ package delta
 
 import "math/bits"
 
-// coder is a binary arithmetic coder. A delta is too short for a general
-// compressor to learn anything, and its fields are mostly a few bits wide.
-//
-// Each method both writes and reads: it takes the value to write, which it
-// ignores when reading, and returns the value coded. So the syntax is stated
-// once, and the two directions cannot drift apart.
+// coder is a binary arithmetic coder. Like a [bitCoder]'s, its methods both write and read.
 type coder struct {
 	reading   bool
 	low, high uint32
@@ -65,13 +60,6 @@ func (c *coder) plain(x uint64, width int) (coded uint64) {
 		coded = coded<<n | uint64(digit)
 	}
 	return coded
-}
-
-func one(bit bool) uint64 {
-	if bit {
-		return 1
-	}
-	return 0
 }
 
 // flag learns the odds of one decision. The zero value gives even odds.
@@ -135,7 +123,4 @@ func (n *number) code(c *coder, x uint64) uint64 {
 	return 1<<(width-1) | c.plain(x, width-1)
 }
 
-func (n *number) signed(c *coder, x int64) int64 {
-	zigzag := n.code(c, uint64(x<<1^x>>63))
-	return int64(zigzag>>1) ^ -int64(zigzag&1)
-}
+func (n *number) signed(c *coder, x int64) int64 { return unzigzag(n.code(c, zigzag(x))) }
