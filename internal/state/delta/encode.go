@@ -54,8 +54,8 @@ type encoder struct {
 	syntax syntax
 	// arithmetic is nil unless that format is wanted. The search goes by the syntax above in any case.
 	arithmetic *arithmeticSyntax
-	literals   []byte
-	done       int // the window before this position has been written out
+	literals   []span // of the window
+	done       int    // the window before this position has been written out
 
 	sketches  [MaxBlocks]sketch
 	leads     [MaxBlocks][]lead // parts of allLeads
@@ -65,6 +65,8 @@ type encoder struct {
 	fragments fragments
 	search    search
 }
+
+type span struct{ start, end int32 }
 
 const maxIdleEncoders = 16
 
@@ -98,7 +100,9 @@ func (e *encoder) emit(m *match) {
 	if e.arithmetic != nil {
 		e.arithmetic.instruction(m.instruction, e.done)
 	}
-	e.literals = append(e.literals, e.window.Data[e.done:m.at]...)
+	if m.literals > 0 {
+		e.literals = append(e.literals, span{int32(e.done), int32(m.at)})
+	}
 	e.done = m.end()
 }
 
@@ -113,6 +117,8 @@ func (e *encoder) finish(dst []byte) []byte {
 		w.Bytes(nil)
 		w.Bytes(e.syntax.finish())
 	}
-	w.Raw(e.literals)
+	for _, l := range e.literals {
+		w.Raw(e.window.Data[l.start:l.end])
+	}
 	return w
 }
