@@ -31,6 +31,8 @@ var (
 	ContainerSettings = Feature{since: 3}
 	// EarlyStart starts slow apps beforehand at their successors. It adds the spec's `early_start`, which turns that off.
 	EarlyStart = Feature{since: 3}
+	// ExactManifests lets a member that fetches a copy rely on its source to list every block that has been written.
+	ExactManifests = Feature{since: 3}
 	// GatewaysConfirm lets a gateway ask voters for their endorsements, and take a response that has only a claim.
 	GatewaysConfirm = Feature{since: 3}
 	// KeptOutput lets members keep what the app prints on their disks, and send it to each other.

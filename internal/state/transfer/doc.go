@@ -13,8 +13,9 @@
 // # Promises
 //
 // A copy is verified: every block against the manifest, and the manifest against
-// the source's Sum. Those checksums can be steered, so every block that did not come
-// from the pinned version is also compared with it by SHA-256. Until it is whole and durable, the directory does not open as
+// the source's Sum. Those checksums can be steered. So a block is also compared with
+// the pinned version by SHA-256, unless this source has sent it and no later manifest
+// lists it as written. Until it is whole and durable, the directory does not open as
 // a volume. A copy that fails can be resumed, from any source, by calling
 // [Receive] again: every block that arrived is kept, as is every good block of an
 // old or damaged volume.

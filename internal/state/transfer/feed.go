@@ -97,7 +97,7 @@ func (f *feeder) say(ctx context.Context, tag byte, body []byte) error {
 
 func (f *feeder) sendSteps(ctx context.Context) error {
 	s := &sender{stream: f.stream}
-	if _, err := f.Base.Describe(volume.Outline{}, s.answer); err != nil {
+	if err := f.Base.Describe(s.answer); err != nil {
 		return err
 	}
 	for f.writer <- s; ; {

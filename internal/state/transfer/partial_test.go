@@ -181,7 +181,7 @@ func TestAPartialCopyIsNoCopy(t *testing.T) {
 	_, checkpointErr := f.Volume.Checkpoint()
 	_, headErr := f.Volume.Head()
 	_, promotionErr := f.Volume.View().BecomeHead()
-	_, manifestErr := f.Volume.View().Describe(volume.Outline{}, nil)
+	manifestErr := f.Volume.View().Describe(nil)
 	for i, err := range []error{checkpointErr, headErr, promotionErr, manifestErr} {
 		if !errors.Is(err, volume.ErrPartial) {
 			t.Errorf("error %d is %v", i, err)

@@ -18,7 +18,8 @@ const plainAnswers = 7
 // context ends. It closes the stream. One copy opens several.
 func Send(ctx context.Context, v *volume.Volume, stream io.ReadWriteCloser) error {
 	defer closeWith(ctx, stream)()
-	s := sender{volume: v, stream: stream}
+	s := sender{volume: v, stream: stream, describer: v.NewDescriber()}
+	defer s.describer.Close()
 	err := s.serve()
 	s.unpin()
 	if err == nil {
@@ -36,7 +37,7 @@ type sender struct {
 	volume    *volume.Volume
 	stream    io.ReadWriter
 	pin       *volume.View
-	described volume.Outline
+	describer *volume.Describer
 
 	plainLeft                   int
 	in, out, blocks, compressed []byte
@@ -53,8 +54,7 @@ func (s *sender) serve() error {
 			err = s.volume.Err()
 		case kind == askManifest:
 			s.unpin()
-			s.pin = s.volume.View()
-			s.described, err = s.pin.Describe(s.described, s.answer)
+			s.pin, err = s.describer.Next(s.answer)
 		case kind == askUnpin:
 			s.unpin()
 		case kind == askBlocks:

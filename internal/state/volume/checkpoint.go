@@ -54,8 +54,13 @@ func (v *Volume) Checkpoint() (mark []byte, err error) {
 		return nil, err
 	}
 
-	if v.track != nil {
-		v.track.note(from.state, to.state)
+	v.mu.Lock()
+	tracks := append([]*track{v.track}, v.described...) // Any that begins later, begins at to or after it.
+	v.mu.Unlock()
+	for _, t := range tracks {
+		if t != nil {
+			t.note(from.state, to.state)
+		}
 	}
 	v.mu.Lock()
 	v.durable, v.indexBytes = to, v.index.size

@@ -113,7 +113,9 @@ func (in *decoder) blocks() {
 			in.Fail()
 			return
 		}
-		in.draft.setBlock(in.ino, span.First+i, r)
+		if in.draft.setBlock(in.ino, span.First+i, r); in.draft.listed != nil {
+			in.draft.listed(in.ino, span.First+i)
+		}
 	}
 }
 

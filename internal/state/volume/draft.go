@@ -12,6 +12,8 @@ type draft struct {
 	// are the draft's own, and go back to store as soon as they are replaced.
 	base  *state
 	store *store // nil if the slots are not the draft's to free
+	// listed, if set, is told of each block that a frame gives, whether or not that changes it.
+	listed func(ino Inode, n int64)
 }
 
 func newDraft(base *state, store *store) draft {

@@ -52,7 +52,7 @@ func FuzzMeta(f *testing.F) {
 
 func FuzzManifest(f *testing.F) {
 	d, source, _ := sampleVolume(f)
-	must(source.View().Describe(Outline{}, func(frame []byte) error { f.Add(append([]byte{}, frame...)); return nil }))
+	check(source.View().Describe(func(frame []byte) error { f.Add(append([]byte{}, frame...)); return nil }))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		r := must(NewRestorer(t.Context(), d.Clone(), testDir, Options{}))
 		_, _ = r.Apply(frame)

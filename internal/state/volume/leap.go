@@ -2,6 +2,7 @@ package volume
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/wire"
@@ -35,10 +36,13 @@ type track struct {
 	// rewritten has the blocks that were replaced, and have the checksum and the slot of that version again.
 	// Both can be steered, so those say nothing of the bytes (I5).
 	rewritten map[position]bool
+	mu        sync.Mutex // guards rewritten while checkpoints add to it
 }
 
 // note compares two states that are both pinned. Only then does an equal slot mean the same bytes.
 func (t *track) note(from, to *state) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	diffBlocks(from, to, func(ino Inode, n int64, _, now ref) {
 		var then [1]ref
 		if t.state.locate(ino, n, then[:]); now == then[0] && !now.isHole() {
@@ -47,9 +51,9 @@ func (t *track) note(from, to *state) {
 	})
 }
 
-// trackCommitted needs both of the volume's locks.
-func (v *Volume) trackCommitted() {
-	v.track = &track{v.committed.state, v.committed.version, v.mark, map[position]bool{}}
+// newTrack returns a track of the committed version. The caller holds mu.
+func (v *Volume) newTrack() *track {
+	return &track{state: v.committed.state, version: v.committed.version, mark: v.mark, rewritten: map[position]bool{}}
 }
 
 // Track has the next [Volume.Leap] begin at the committed version, unless the volume is tracked already.
@@ -60,7 +64,7 @@ func (v *Volume) Track() (begun bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if begun = v.track == nil; begun {
-		v.trackCommitted()
+		v.track = v.newTrack()
 	}
 	return begun
 }
@@ -84,7 +88,7 @@ func (v *Volume) Leap(whole bool) (*Leap, error) {
 	}
 	from, durable, to := v.track, v.durable, checkpoint{v.committed, v.mark}
 	to.pins++
-	v.trackCommitted()
+	v.track = v.newTrack()
 	v.mu.Unlock()
 
 	leap := v.wholeLeap(to)

@@ -31,9 +31,7 @@ func changedBlocks(then, now *state, maxBlocks int) (recent []Extent) {
 		if maxBlocks == 0 || ino.tree() != RootInode.tree() || after.isHole() || before.checksum == after.checksum {
 			return
 		}
-		if maxBlocks--; len(recent) == 0 || !recent[len(recent)-1].extend(ino, n) {
-			recent = append(recent, Extent{ino, Range{n, 1}})
-		}
+		recent, maxBlocks = appendBlock(recent, ino, n), maxBlocks-1
 	})
 	return recent
 }

@@ -5,40 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// Outline remembers which state a manifest described. It pins no blocks. The zero
-// value is the state with nothing in it.
-type Outline struct{ state *state }
-
-// Describe emits a manifest for a [Restorer]: how the version under the private
-// layer differs from an outline, with the checksums of its blocks and not their
-// bytes. A frame is valid only during the call to emit.
-func (w *View) Describe(since Outline, emit func(frame []byte) error) (Outline, error) {
-	if w.IsPartial() {
-		return since, ErrPartial
-	}
-	base, err := w.pinBase()
-	if err != nil {
-		return since, err
-	}
-	w.volume.unpin(base.snapshot)
-	from := cmp.Or(since.state, &state{})
-	return Outline{base.state}, encodeState(from, base.state, base.version, base.mark, withChecksums, emit)
-}
-
 // Restorer turns a directory into a copy of another volume. It works in rounds:
 // Apply a manifest, Plan, and Put the blocks that the plan lacks. Those may come
 // from any version, for only their checksums decide whether they are kept. Once a
 // plan lacks nothing, Finish makes the volume.
 //
-// Checksums can be steered, so a block that was not put from the last manifest's own version
-// may be the wrong one. The caller must compare all that is [Restorer.Held] with that version.
+// Checksums can be steered, so a block with the right one may still be the wrong block.
+// The caller must compare all that is [Restorer.Unsure] with the last manifest's version.
 //
 // The directory may hold an old volume, a damaged one or half a copy. Its blocks
 // are matched by checksum, so nothing else in it has to be trusted and no progress
@@ -55,6 +34,7 @@ type Restorer struct {
 	stamp   *stamp   // nil while a manifest is incomplete
 	first   *state   // the first manifest
 	have    draft    // blocks alone
+	sure    slotSet  // of the blocks that were put fresh, and that no manifest has listed since
 	err     error    // ends the restorer
 }
 
@@ -83,6 +63,7 @@ func (r *Restorer) Apply(frame []byte) (last bool, err error) {
 	if r.err != nil {
 		return false, r.err
 	}
+	r.want.listed = func(ino Inode, n int64) { r.sure.set(r.have.block(ino, n).slot, false) }
 	if r.stamp, err = r.want.apply(frame, withChecksums); err != nil {
 		r.err = fmt.Errorf("manifest: %w", err)
 	}
@@ -132,9 +113,7 @@ func (r *Restorer) plan() (Plan, error) {
 			return
 		}
 		p.MissingBytes += BlockSize
-		if len(p.Missing) == 0 || !p.Missing[len(p.Missing)-1].extend(ino, n) {
-			p.Missing = append(p.Missing, Extent{ino, Range{n, 1}})
-		}
+		p.Missing = appendBlock(p.Missing, ino, n)
 	})
 	for _, block := range stale {
 		r.have.setBlock(block.ino, block.n, ref{})
@@ -179,14 +158,22 @@ func (r *Restorer) start() error {
 	return nil
 }
 
-// Held returns the blocks at hand, in order, in extents of at most MaxExtentBlocks.
-func (r *Restorer) Held() []Extent {
+// Unsure returns the blocks at hand for which only their checksums speak, in order, in extents of at most
+// MaxExtentBlocks.
+func (r *Restorer) Unsure() (unsure []Extent) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Collect(r.have.extents(0, 0))
+	for ino, f := range r.have.files.from(0) {
+		for n, held := range f.blocks.from(0) {
+			if !r.sure.has(held.slot) {
+				unsure = appendBlock(unsure, Inode(ino), int64(n))
+			}
+		}
+	}
+	return unsure
 }
 
-// Read fills p with an extent from Held. Calls may run in parallel, but not with a Put of the same blocks.
+// Read fills p with an extent from Unsure. Calls may run in parallel, but not with a Put of the same blocks.
 func (r *Restorer) Read(e Extent, p []byte) error {
 	var refs [batchBlocks]ref
 	r.mu.Lock()
@@ -197,7 +184,13 @@ func (r *Restorer) Read(e Extent, p []byte) error {
 }
 
 // Put stores the bytes of an extent from a plan. Calls may run in parallel.
-func (r *Restorer) Put(e Extent, data []byte) error {
+func (r *Restorer) Put(e Extent, data []byte) error { return r.put(e, data, false) }
+
+// PutFresh is Put for bytes of the last manifest's version, or of one that its volume has committed since.
+// The manifests must be those of one [Describer].
+func (r *Restorer) PutFresh(e Extent, data []byte) error { return r.put(e, data, true) }
+
+func (r *Restorer) put(e Extent, data []byte, fresh bool) error {
 	if e.Count > MaxExtentBlocks || int64(len(data)) != e.Count*BlockSize {
 		return fmt.Errorf("put %d bytes as %d blocks: out of range", len(data), e.Count)
 	}
@@ -219,6 +212,7 @@ func (r *Restorer) Put(e Extent, data []byte) error {
 	defer r.mu.Unlock()
 	for i, stored := range refs {
 		r.have.setBlock(e.Inode, e.First+int64(i), stored)
+		r.sure.set(stored.slot, fresh)
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ func planRestore(view *View, fsys disk.FS, o Options) (*Restorer, Plan, error) {
 	if err != nil {
 		return nil, Plan{}, err
 	}
-	must(view.Describe(Outline{}, func(frame []byte) error { _, err := r.Apply(frame); return err }))
+	check(view.Describe(func(frame []byte) error { _, err := r.Apply(frame); return err }))
 	plan, err := r.Plan()
 	return r, plan, err
 }

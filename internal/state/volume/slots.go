@@ -31,6 +31,14 @@ func (s *slotSet) remove(x slot) {
 	s.count--
 }
 
+func (s *slotSet) set(x slot, member bool) {
+	if member && !s.has(x) {
+		s.add(x)
+	} else if !member && s.has(x) {
+		s.remove(x)
+	}
+}
+
 // take removes a slot from a set that is not empty. Successive calls sweep
 // upward and wrap around, so blocks written together tend to lie together.
 func (s *slotSet) take() slot {

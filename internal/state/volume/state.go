@@ -188,6 +188,14 @@ func (e *Extent) extend(ino Inode, n int64) bool {
 	return true
 }
 
+// appendBlock adds a block to the last extent, or else begins another.
+func appendBlock(extents []Extent, ino Inode, n int64) []Extent {
+	if len(extents) > 0 && extents[len(extents)-1].extend(ino, n) {
+		return extents
+	}
+	return append(extents, Extent{ino, Range{n, 1}})
+}
+
 // diffFiles calls visit for each inode that may differ, in order.
 func diffFiles(a, b *state, visit func(ino Inode, before, after *file)) {
 	diffTries(a.files, b.files, func(key uint64, before, after *file) {

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/disk"
@@ -52,5 +53,39 @@ func TestAReadDoesNotShowATwinThatTookItsSlot(t *testing.T) {
 	}}
 	if got := must(readFile(head, ino)); !bytes.Equal(got, plain) && !bytes.Equal(got, filled('n', 1)) {
 		t.Errorf("the file begins %.8q, which it never held", got)
+	}
+}
+
+func TestAManifestListsATwinThatTookItsBlocksSlot(t *testing.T) {
+	for _, checkpointed := range []bool{false, true} {
+		plain, steered := testkit.TwinBlocks()
+		v, head := newHead(t, crashdisk.New(1), Options{})
+		ino := writeFile(head, RootInode, "file", slices.Concat(plain, filled('u', 1)))
+		commit := func(block []byte, checkpoint bool) ref {
+			must(head.WriteAt(ino, block, 0, 1))
+			cut := must(head.Seal())
+			check(v.Commit(cut.Version(), nil))
+			if cut.Release(); checkpoint {
+				must(v.Checkpoint())
+			}
+			return v.committed.block(ino, 0)
+		}
+		describer, r := v.NewDescriber(), must(NewRestorer(t.Context(), crashdisk.New(2), testDir, Options{}))
+		describe := func() {
+			must(describer.Next(func(frame []byte) error { _, err := r.Apply(frame); return err })).Close()
+			must(r.Plan())
+		}
+		before := commit(plain, true)
+		describe()
+		check(r.PutFresh(Extent{ino, Range{0, 2}}, must(readFile(head, ino))))
+		if commit(filled('n', 1), true); commit(steered, checkpointed) != before {
+			t.Fatal("the twin has another slot")
+		}
+		if describe(); !slices.Equal(r.Unsure(), []Extent{{ino, Range{0, 1}}}) {
+			t.Errorf("the restorer is unsure of %v", r.Unsure())
+		}
+		if describer.Close(); len(v.described) > 0 {
+			t.Error("the volume still tracks a manifest")
+		}
 	}
 }
