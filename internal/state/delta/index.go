@@ -127,7 +127,7 @@ func (x *Index) edit(b Block, a anchor, change func(*shard, entry)) {
 	}
 	s := x.shardOf(a)
 	slots := len(s.entries)
-	if 5*(s.count+1) > 4*s.homes {
+	if 5*int(s.count+1) > 4*slots {
 		s.resize(x.fileBlocks, roomPercent(a))
 	}
 	place := b.File<<numberBits | uint64(b.Number)
@@ -268,7 +268,7 @@ func roomPercent(a anchor) int { return 142 + int(a.key>>tagBits%32) }
 func (s *shard) resize(fileBlocks func(file uint64) int64, roomPercent int) {
 	gone := goneBlocks(fileBlocks)
 	live := slices.DeleteFunc(s.entries, func(e entry) bool { return e.empty() || gone(e.block()) })
-	s.homes, s.count = int32(len(live)*roomPercent/100+2), 0
+	s.homes, s.count = int32(len(live)*roomPercent/100+1), 0
 	s.entries = make([]entry, s.homes+overflowSlots)
 	i := -1
 	for _, e := range live {
