@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// checkpointInterval bounds the log that a restarted member must replay.
+	// These two bound the log that a restarted member must replay, and that the group must therefore keep.
+	checkpointLogBytes = 8 << 20
 	checkpointInterval = 5 * time.Second
-	checkpointPoll     = 100 * time.Millisecond
+
+	checkpointPoll = 100 * time.Millisecond
 	// The volume remembers which blocks have changed in the last one or two recentPeriods, to warm a new primary's cache.
 	recentPeriod = 2 * time.Minute
 
@@ -59,10 +61,15 @@ func (s *Store) buildIndex() error {
 
 // Checkpoint makes the committed version durable, tells the group, and returns the log's mark for it.
 func (s *Store) Checkpoint() (mark []byte, err error) {
+	s.unsavedLogBytes.Store(0)
 	if mark, err = s.follower.Checkpoint(); err == nil {
 		s.cfg.Checkpointed(mark)
 	}
 	return mark, err
+}
+
+func (s *Store) checkpointDue() bool {
+	return s.Stats().CheckpointDue || s.unsavedLogBytes.Load() >= checkpointLogBytes
 }
 
 // keepCheckpointing has no timer while nothing is committed.
@@ -78,7 +85,7 @@ func (s *Store) keepCheckpointing() error {
 		case <-s.ctx.Done():
 			return nil
 		}
-		for due := time.Now().Add(checkpointInterval); time.Now().Before(due) && !s.Stats().CheckpointDue; {
+		for due := time.Now().Add(checkpointInterval); time.Now().Before(due) && !s.checkpointDue(); {
 			if !notify.Sleep(s.ctx, checkpointPoll) {
 				return nil
 			}

@@ -106,6 +106,8 @@ type Store struct {
 	version           atomic.Uint64
 	releases          atomic.Pointer[Releases]
 	retired, indexing atomic.Bool
+	// unsavedLogBytes counts the entries that have been applied since the last checkpoint began.
+	unsavedLogBytes atomic.Int64
 	// diskScrubbedAt is when the last scrub that went past the cache ended.
 	diskScrubbedAt atomic.Pointer[time.Time]
 	// committed is broadcast after each entry, and released when releases changes.
@@ -181,6 +183,7 @@ func (s *Store) Apply(committed driver.Entry) (entry.Kind, error) {
 		return 0, err
 	}
 	s.applied = committed.Index
+	s.unsavedLogBytes.Add(int64(len(committed.Data)))
 	for _, tap := range s.taps {
 		tap.Entries.Put(committed, len(committed.Data)+len(committed.Mark))
 	}

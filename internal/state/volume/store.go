@@ -22,7 +22,7 @@ const (
 	// A checkpoint syncs in short bursts, because the log's syncs, for which clients
 	// wait, queue behind each. It makes few enough for a disk whose syncs are slow.
 	minBurstSlots = 128
-	maxBursts     = 40
+	maxBursts     = 64
 )
 
 var (

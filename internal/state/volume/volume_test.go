@@ -276,3 +276,20 @@ func TestHugeCutStaysInBoundedMemoryAndItsSpaceComesBack(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointIsDueForNewBlocksAndNotForRewrittenOnes(t *testing.T) {
+	const memoryBlocks = 64
+	v, head := newHead(t, crashdisk.New(1), Options{MemoryBytes: memoryBlocks * BlockSize})
+	ino := writeFile(head, RootInode, "file", nil)
+	for stride, wantDue := range []bool{false, true} {
+		for i := range 2 * memoryBlocks {
+			must(head.WriteAt(ino, filled(byte(1+i), 1), int64(stride*i*BlockSize), 1))
+			cut := must(head.Seal())
+			check(v.Commit(cut.Version(), nil))
+			cut.Release()
+		}
+		if s := v.Stats(); s.CheckpointDue != wantDue {
+			t.Errorf("after writes that were %d blocks apart: %+v", stride, s)
+		}
+	}
+}
