@@ -22,8 +22,9 @@ func (x *indexed) keys() (k keys) {
 
 // unrelated reports whether a block that had these anchors is not worth reading as
 // a source for one with that sketch. With few anchors there is no telling.
-func (k keys) unrelated(s *sketch) bool {
-	return k[indexedAnchors-1] != 0 && !slices.ContainsFunc(s[:], func(a anchor) bool { return slices.Contains(k[:], a.key) })
+func (k keys) unrelated(s []anchor) bool {
+	shared := func(a anchor) bool { return slices.Contains(k[:], a.key) }
+	return k[indexedAnchors-1] != 0 && !slices.ContainsFunc(s, shared)
 }
 
 // contents is the index turned round: what it was last told of each block. Without

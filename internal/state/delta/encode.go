@@ -27,7 +27,7 @@ func Encode(dst []byte, w *Window, source *Source, index *Index, format Format) 
 	for i, at := 0, 0; i < len(w.Blocks) && e.source.err == nil; i++ {
 		at = e.parseBlock(i, at)
 		if index != nil {
-			changes = append(changes, Change{w.Blocks[i], indexed(e.sketches[i][:])})
+			changes = append(changes, Change{Block: w.Blocks[i], anchors: indexed(e.sketches[i][:])})
 		}
 	}
 	if e.source.err != nil {

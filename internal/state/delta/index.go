@@ -31,6 +31,7 @@ type Index struct {
 	mu       sync.RWMutex
 	slots    int
 	contents contents
+	putOff   []Block
 	shards   [1 << shardBits]shard
 }
 
@@ -51,16 +52,21 @@ func (x *Index) Bytes() int64 {
 
 // A Change is what the index has to learn when a block is overwritten.
 type Change struct {
-	Block   Block
-	anchors indexed
+	Block       Block
+	anchors     indexed
+	mayBePutOff bool
+}
+
+func (w *Window) change(i int) Change {
+	s := sketchOf(w.block(i))
+	return Change{Block: w.Blocks[i], anchors: indexed(s[:])}
 }
 
 // Changes returns what [Encode] would, for a window that was encoded elsewhere.
 func Changes(w *Window) []Change {
 	changes := make([]Change, len(w.Blocks))
-	for i, b := range w.Blocks {
-		s := sketchOf(w.block(i))
-		changes[i] = Change{b, indexed(s[:])}
+	for i := range changes {
+		changes[i] = w.change(i)
 	}
 	return changes
 }
@@ -76,29 +82,40 @@ func (x *Index) Apply(changes []Change) {
 			blocks[i] = some[i].Block
 		}
 		x.contents.prefetch(blocks[:len(some)])
-		var old [prefetchedChanges]indexed
-		for i, c := range some {
-			record, kept := x.contents.edit(c.Block, x.fileBlocks), c.anchors.keys()
-			for j, key := range record {
-				if !slices.Contains(kept[:], key) {
-					old[i][j].key = key
-				}
-			}
-			*record = kept
+		var removed, added [prefetchedChanges]indexed
+		for i := range some {
+			removed[i], added[i] = x.record(&some[i])
 		}
 		for i := range some {
-			x.prefetch(old[i][:])
-			x.prefetch(some[i].anchors[:])
+			x.prefetch(removed[i][:])
+			x.prefetch(added[i][:])
 		}
 		for i, c := range some {
-			for _, a := range old[i] {
+			for _, a := range removed[i] {
 				x.edit(c.Block, a, (*shard).remove)
 			}
-			for _, a := range c.anchors {
+			for _, a := range added[i] {
 				x.edit(c.Block, a, (*shard).addNewest)
 			}
 		}
 	}
+}
+
+// record notes a change in the contents, and returns what the shards must then lose and gain.
+func (x *Index) record(c *Change) (removed, added indexed) {
+	record := x.contents.edit(c.Block, x.fileBlocks)
+	before := *record
+	if c.mayBePutOff && len(x.putOff) < maxPutOff && before.unrelated(c.anchors[:]) {
+		*record, x.putOff = putOff, append(x.putOff, c.Block)
+	} else {
+		*record, added = c.anchors.keys(), c.anchors
+	}
+	for i, key := range before {
+		if !slices.Contains(record[:], key) {
+			removed[i].key = key
+		}
+	}
+	return removed, added
 }
 
 // Add indexes a block that was there before the index. It gives way to whatever

@@ -47,7 +47,7 @@ func (e *encoder) findLeads(index *Index) {
 		index.prefetch(e.sketches[i][:])
 	}
 	for i := range blocks {
-		e.unrelated[i] = index.contents.of(e.window.Blocks[i]).unrelated(&e.sketches[i])
+		e.unrelated[i] = index.contents.of(e.window.Blocks[i]).unrelated(e.sketches[i][:])
 	}
 	for i := range blocks {
 		start := len(e.allLeads)

@@ -30,6 +30,10 @@ type unfinished struct {
 	changes [][]delta.Change
 }
 
+// Blocks that the index has put off are taken back slowly, so that those which are no longer written
+// make room for others.
+const cutsPerPutOffBlock = 4
+
 // NewApplier returns an applier for v.
 func NewApplier(v *volume.Volume) *Applier { return &Applier{volume: v} }
 
@@ -76,6 +80,11 @@ func (a *Applier) apply(header Header, part []byte) error {
 	if err := cut.add(part); err != nil || !header.Last {
 		return err
 	}
+	if cut.index != nil && cut.parent%cutsPerPutOffBlock == 0 {
+		if err := catchUp(cut.index, 1, baseOf(cut.builder.ReadBlock)); err != nil {
+			return err
+		}
+	}
 	if err := cut.builder.Finish(cut.meta, header.Sum); err != nil {
 		return err
 	}
@@ -120,7 +129,7 @@ func (u *unfinished) add(part []byte) error {
 		}
 	}
 	if u.index != nil {
-		u.changes = append(u.changes, delta.Changes(w))
+		u.changes = append(u.changes, u.index.Followed(w))
 	}
 	return nil
 }

@@ -171,6 +171,25 @@ func TestANewPrimaryFindsOldSources(t *testing.T) {
 	}
 }
 
+// A backup puts off the indexing of such blocks, of which there are more here than it may put off.
+func TestANewPrimaryFindsSourcesInALogThatWentRound(t *testing.T) {
+	const logBytes, rounds = 10 << 20, 3
+	old, next := newMember(t, Options{}), newMember(t, Options{})
+	next.applier.Warm(next.encoder)
+	for round := range uint64(rounds) {
+		old.write("log", 0, noise(round, logBytes))
+		next.apply(old.cut())
+	}
+	old.volume.Rollback()
+	log := noise(rounds-1, logBytes)
+	for _, offset := range []int{0, logBytes - volume.BlockSize} {
+		next.write("db", 0, log[offset:][:volume.BlockSize])
+		if size := old.apply(next.cut()); size > 100 {
+			t.Errorf("the page at %d of the log took %d bytes", offset, size)
+		}
+	}
+}
+
 func TestEncodingGoesOnWhileTheIndexIsBuiltAndWatched(t *testing.T) {
 	primary, backup := newMember(t, Options{}), newMember(t, Options{})
 	data := noise(1, 8<<20)

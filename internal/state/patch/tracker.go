@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -69,6 +70,19 @@ func (t *tracker) learn(index *delta.Index, version id.Version, changes [][]delt
 	for _, part := range changes {
 		index.Apply(part)
 	}
+}
+
+// catchUp indexes up to so many of the blocks that the index has put off.
+func catchUp(index *delta.Index, most int, read delta.Base) error {
+	var w delta.Window
+	for b := range slices.Chunk(index.TakePutOff(most), 1) {
+		w.Blocks, w.Data = b, slices.Grow(w.Data[:0], delta.BlockSize)[:delta.BlockSize]
+		if err := read(b[0], w.Data); err != nil {
+			return err
+		}
+		index.Apply(delta.Changes(&w))
+	}
+	return nil
 }
 
 // fileBlocks returns how long a file is, counting cuts that are not yet committed.
