@@ -9,6 +9,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Round trips to the mount](round-trips.md) | Why are apps that open many files slow, and where should the server wait for them? |
 | [The volume](volume.md) | How are versions kept, so that sealing one copies nothing? |
 | [Deltas](deltas.md) | How does 50 KB of changed pages become 1 KB, knowing no file format? |
+| [Cheaper deltas](cheaper-deltas.md) | Why do encoding, following and checkpoints cost what they do? |
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
 | [The write log](write-log.md) | Can a cut take the bytes of write calls from the kernel, and not stop the app? |
 | [Streams](streams.md) | How does a WebSocket keep the promises, and what tells a long poll from an overload? |

@@ -47,3 +47,16 @@ trusted, and all others are written back as they are read. With no index, the 1.
 Go's tar writer cannot write sparse files, and its reader takes a stream that stops between two entries for a whole one.
 So a file with large holes travels as one entry for each run of data, and a missing end marker is an error: a broken
 upload must not deploy part of a directory.
+
+## Hashing only what was written
+
+Checksums [can be steered](bugs/an-upload-turned-to-zeros-or-replaced-another-file.md), so the last round compared by SHA-256 every block from an earlier one, which is nearly all of them. On separate
+machines that took 1.3 of the source's cores for as long as it lasted. A third of it was reading the state again, so a faster hash would have left much.
+
+The source knows more than checksums. A rewritten block has another slot, so the next manifest lists it. The exception is a block that comes back to
+its old slot with its old checksum, and the archive already finds those, by comparing one checkpoint with the next. Manifests now list them too. So a
+block that this source has sent, and has not listed since, is right, and needs no hash. What is left to compare comes from an old volume or a
+partial copy, or was written just before or during the round that sent it. In `TestOnlyWhatWasWrittenDuringACopyIsHashed` that is one block of 4,096.
+
+No message changed, but the receiver relies on this only at cluster version 3. The receiver no longer reads its blocks back, so it is the scrub
+that finds a bad write. A copy of 8 GiB has not been timed again.

@@ -29,4 +29,4 @@ The input was a replica's real log: 1,458 entries and 4.4 MB, which write 195 Mi
 ## What is left
 
 Each cut needs the last one's blocks, so only the arithmetic decoding and the index can run on other cores. That would at most double a catch-up's speed, and save no
-processor time. Indexing blocks once for each checkpoint, and not for each cut, would save part of that 26%. Neither was tried.
+processor time. Indexing blocks once for each checkpoint, and not for each cut, would save part of that 26%. [Cheaper deltas](cheaper-deltas.md#following) went on from here.

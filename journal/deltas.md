@@ -3,6 +3,8 @@
 **Problem.** Quaystall writes about 50 KB for a booking of 200 bytes, and at most 1/40 of that may cross a link, with
 all overheads. The encoder may know no file format, and has 10 ms of CPU for each MB written and 25 MB of index for each GB.
 
+The search and the coding of instructions have since been [replaced](cheaper-deltas.md).
+
 ## On the running system
 
 `make bench-bytes`: three sites 10–14 ms apart, 1,200 bookings/s, every answer checked. Unless it says otherwise, each
