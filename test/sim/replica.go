@@ -213,7 +213,7 @@ func digestOf(v *volume.Volume, f *follow.Follower) uint64 {
 type copying struct {
 	source    *volume.Volume
 	restorer  *volume.Restorer
-	described volume.Outline
+	describer *volume.Describer
 	missing   []volume.Extent
 }
 
@@ -235,17 +235,18 @@ func (r *replica) copyFrom(source machine) (mark []byte, err error) {
 		if err != nil {
 			return nil, err
 		}
-		r.copying = &copying{source: from, restorer: restorer}
+		r.copying = &copying{source: from, restorer: restorer, describer: from.NewDescriber()}
 	}
 	c, view := r.copying, from.View()
 	defer view.Close()
 	// What the last round lacked comes from a version that has moved on since.
-	if err := errors.Join(c.fill(view), c.plan(view)); err != nil || r.rng.IntN(2) == 0 {
+	if err := errors.Join(c.fill(view), c.plan()); err != nil || r.rng.IntN(2) == 0 {
 		return nil, err
 	}
 	if err := c.fill(view); err != nil {
 		return nil, err
 	}
+	c.describer.Close()
 	v, err := c.restorer.Finish()
 	if err != nil {
 		return nil, err
@@ -258,14 +259,15 @@ func (r *replica) copyFrom(source machine) (mark []byte, err error) {
 	return r.follower.Mark(), nil
 }
 
-func (c *copying) plan(view *volume.View) (err error) {
-	c.described, err = view.Describe(c.described, func(frame []byte) error {
+func (c *copying) plan() error {
+	view, err := c.describer.Next(func(frame []byte) error {
 		_, err := c.restorer.Apply(frame)
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	view.Close()
 	plan, err := c.restorer.Plan()
 	c.missing = plan.Missing
 	return err
