@@ -91,6 +91,7 @@ func (r *replica) close() (err error) {
 		err = r.volume.Close()
 	}
 	if r.copying != nil {
+		r.copying.describer.Close()
 		err = errors.Join(err, r.copying.restorer.Close())
 	}
 	r.volume, r.follower, r.encoder, r.copying = nil, nil, nil, nil
