@@ -120,8 +120,12 @@ func buildImage(c *rig.Cluster, ref any) string {
 	return archive
 }
 
-func threeSites(t *testing.T) *rig.Cluster {
-	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+const usualRTT = 20 * time.Millisecond
+
+func threeSites(t *testing.T) *rig.Cluster { return sitesApart(t, usualRTT) }
+
+func sitesApart(t *testing.T, rtt time.Duration) *rig.Cluster {
+	c := rig.Up(t, rig.Sites(rtt, "london", "newyork", "tokyo"))
 	if *asTenant {
 		return c.Tenant("acme")
 	}

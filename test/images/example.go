@@ -68,6 +68,16 @@ func Servers(ctx context.Context) (string, error) {
 	return Example("servers").archive(ctx, "test/apps")
 }
 
+// Daemons returns the path of an image with Debian's servers for MQTT, SSH and gRPC, made from test/apps/daemons.
+func Daemons(ctx context.Context) (string, error) {
+	return Example("daemons").archive(ctx, "test/apps")
+}
+
+// Regress returns the path of an image with PostgreSQL and its own regression tests, made from test/apps/regress.
+func Regress(ctx context.Context) (string, error) {
+	return Example("regress").archive(ctx, "test/apps")
+}
+
 func (e Example) archive(ctx context.Context, parent string) (string, error) {
 	if dir := os.Getenv(prebuiltVariable); dir != "" {
 		return filepath.Abs(filepath.Join(dir, string(e)+".tar"))

@@ -1,0 +1,3 @@
+- {write: [psql, -U, postgres, -c, "create table notes (n int)"], once: true}
+- write: [psql, -U, postgres, -c, "insert into notes values ({n})"]
+- read: [psql, -U, postgres, -c, "select count(*) from notes"]

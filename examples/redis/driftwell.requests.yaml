@@ -1,0 +1,2 @@
+- write: [redis-cli, RPUSH, notes, "note {n}"]
+- read: [redis-cli, LLEN, notes]
