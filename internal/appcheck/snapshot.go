@@ -13,7 +13,7 @@ import (
 // readers, and need not rule out replication. That read can then show nothing more.
 func (t *trial) excuse(i int, write Sample, s sighting) bool {
 	d := s.noise.differ(s.primary, s.fresh)
-	if d == nil {
+	if d == nil || write.isCommand() { // A database recovers at every start, which must not excuse a lost row.
 		return false
 	}
 	read := t.reads[i]

@@ -112,7 +112,7 @@ func (t *trial) trySync(ctx context.Context, write Sample) (changed bool, err er
 			fail("%s ended before any sync had returned. ", write.Request)
 		} else if held.meanwhile[i] != nil && ticking.differ(held.meanwhile[i], seen[i].primary) == nil {
 			fail("%s showed the effect of %s before any sync had returned. ", read.Request, write.Request)
-		} else if d := seen[i].lost(); d != nil && !t.excused[i] {
+		} else if d := seen[i].lost(); d != nil {
 			fail("After %s, %s. ", write.Request, d.describe(read, "the app", "a fresh process on what it had synced"))
 		}
 	}
