@@ -5,6 +5,7 @@ package procstat
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -24,15 +25,17 @@ func Exiting(thread int) bool {
 	return err != nil || flags&flagExiting != 0
 }
 
+// restingPlaces matches the kernel's functions in which a frozen thread looks like one that waits for a disk.
+// The freezer of cgroup v1 keeps threads in the first, and leaves those in the others where they are.
+var restingPlaces = regexp.MustCompile(`refrigerator|vfork|kernel_clone|futex|nanosleep|sigtimedwait|unix_stream`)
+
 // Frozen reports whether a thread that a freezer has told to stop has done so, or is gone.
 func Frozen(thread int) bool {
 	// The freezer's signal lets a thread begin no interruptible sleep but the freezer's own.
 	if fields := statFields(thread); len(fields) == 0 || bytes.ContainsAny(fields[0], "STtZX") {
 		return true
 	}
-	// The first is where the freezer of cgroup v1 keeps it. In the others it waits for the child of a vfork.
-	place := string(read(thread, "wchan", make([]byte, 64)))
-	return place == "__refrigerator" || place == "kernel_clone" || place == "wait_for_vfork_done"
+	return restingPlaces.Match(read(thread, "wchan", make([]byte, 64)))
 }
 
 // BlockedIn returns the number of the system call in which a thread is waiting, if it is.
