@@ -73,7 +73,9 @@ func database(c *rig.Cluster, name string, port rig.Spec) rig.Spec {
 }
 
 // publicPort exposes a port at every gateway.
-func publicPort(hold string) rig.Spec { return rig.Spec{"hold": hold, "expose": "tcp", "public": 27000} }
+func publicPort(hold string) rig.Spec {
+	return rig.Spec{"hold": hold, "expose": "tcp", "public": 27000}
+}
 
 // gateways returns the public addresses of a service's port, in the order of the nodes' names.
 func gateways(service *rig.Service) []string { return service.AwaitRedundant().Ports[0].Addresses }
@@ -183,6 +185,8 @@ func daemon(c *rig.Cluster, port int, command ...string) rig.Spec {
 }
 
 // Mosquitto saves its messages only as it stops, so they outlast a move, and would not outlast a power loss.
+//
+//nolint:misspell // it is the name of the broker
 func TestMQTTClientsAtTwoGatewaysHearEachOther(t *testing.T) {
 	t.Parallel()
 	c := threeSites(t)
@@ -219,7 +223,7 @@ func TestAPushOverSSHSurvivesAPowerLossAndAMove(t *testing.T) {
 
 func TestPythonsGRPCClientCallsItsServer(t *testing.T) {
 	t.Parallel()
-	c := threeSites(t)
+	c := rig.Up(t, rig.Sites(usualRTT, "london", "newyork", "tokyo"))
 	address, roots := c.ServeHTTPS("tokyo-1", "daemon")
 	spec := daemon(c, 0, "/grpc-server").With(rig.Spec{"port": 50051})
 	delete(spec, "ports")
