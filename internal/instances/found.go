@@ -16,7 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/threads"
 )
 
@@ -181,7 +181,7 @@ func (s *Service) foundHere(name string) (founded, error) {
 		return founded{}, err
 	}
 	// If the record is left unfinished, whoever next meets it finds its founder stopped, and abandons it.
-	group, err := s.Host.Create(ctx, record, member.Founding{First: release.Inherit(first)}, func(operator.Progress) {})
+	group, err := s.Host.Create(ctx, record, founding.Material{First: release.Inherit(first)}, func(operator.Progress) {})
 	if err != nil { // What the app has printed is for its tenant, and not for a client.
 		s.Host.Events.Record(name, "deploy-abandoned", err.Error())
 		_, err = s.Catalog.Withdraw(s.ctx, record.ID)

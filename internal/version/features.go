@@ -31,6 +31,8 @@ var (
 	ContainerSettings = Feature{since: 3}
 	// EarlyStart starts slow apps beforehand at their successors. It adds the spec's `early_start`, which turns that off.
 	EarlyStart = Feature{since: 3}
+	// ExactManifests lets a member that fetches a copy rely on its source to list every block that has been written.
+	ExactManifests = Feature{since: 3}
 	// GatewaysConfirm lets a gateway ask voters for their endorsements, and take a response that has only a claim.
 	GatewaysConfirm = Feature{since: 3}
 	// Instances lets a spec have `instances`.
@@ -58,6 +60,10 @@ var (
 	PartialCopies = Feature{since: 3}
 	// Ports is a spec's `ports` and `uses`, a spec without `port`, and the tunnels that carry such connections.
 	Ports = Feature{since: 3}
+	// ProxyAddress is the spec's `proxy_address`, and its default.
+	ProxyAddress = Feature{since: 3}
+	// PrefixCodedDeltas lets a primary write its cuts with fixed prefix codes, in place of the slower arithmetic code.
+	PrefixCodedDeltas = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 	// Schedules is a spec's `schedule`, and the record of its jobs in the volume.

@@ -20,7 +20,6 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
-	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/reader"
@@ -32,7 +31,6 @@ import (
 var asTenant = flag.Bool("tenant", false, "run the examples as a tenant's, whose containers may do less than the operator's")
 
 func TestMain(m *testing.M) {
-	container.Init()
 	rig.Main(m)
 }
 
@@ -122,8 +120,12 @@ func buildImage(c *rig.Cluster, ref any) string {
 	return archive
 }
 
-func threeSites(t *testing.T) *rig.Cluster {
-	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+const usualRTT = 20 * time.Millisecond
+
+func threeSites(t *testing.T) *rig.Cluster { return sitesApart(t, usualRTT) }
+
+func sitesApart(t *testing.T, rtt time.Duration) *rig.Cluster {
+	c := rig.Up(t, rig.Sites(rtt, "london", "newyork", "tokyo"))
 	if *asTenant {
 		return c.Tenant("acme")
 	}

@@ -40,6 +40,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // ErrClosed reports the use of a Store that has been closed.
@@ -61,6 +62,8 @@ type Config struct {
 	OnReleases func(*Releases)
 	// Crowded is [capture.Options.Crowded] for a primary.
 	Crowded func(stateBytes int64) bool
+	// Gate is the cluster's version.
+	Gate *version.Gate
 	// Index is set for a volume that has just been copied.
 	Index *patch.CopyIndex
 	// StandbyMemory is the node's.
@@ -103,6 +106,8 @@ type Store struct {
 	version           atomic.Uint64
 	releases          atomic.Pointer[Releases]
 	retired, indexing atomic.Bool
+	// unsavedLogBytes counts the entries that have been applied since the last checkpoint began.
+	unsavedLogBytes atomic.Int64
 	// diskScrubbedAt is when the last scrub that went past the cache ended.
 	diskScrubbedAt atomic.Pointer[time.Time]
 	// committed is broadcast after each entry, and released when releases changes.
@@ -124,7 +129,7 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 	keeper := standby.NewKeeper(standby.Config{Volume: v, Dir: box.Dir, Memory: cfg.StandbyMemory, Mount: box.Platform.Standby, Logger: box.Logger})
 	s := &Store{
 		cfg: cfg, Standby: keeper, Volume: v, follower: follower, pins: map[string]*volume.View{},
-		Encoder: patch.NewEncoder(v, patch.Options{Index: cfg.Index, Logger: box.Logger}),
+		Encoder: patch.NewEncoder(v, patch.Options{Index: cfg.Index, Gate: cfg.Gate, Logger: box.Logger}),
 		Reader: reader.New(reader.Config{
 			Volume: v, Dir: readersDir, Reads: &keeper.Reads, Logger: box.Logger, OnEvent: box.Record,
 		}),
@@ -178,6 +183,7 @@ func (s *Store) Apply(committed driver.Entry) (entry.Kind, error) {
 		return 0, err
 	}
 	s.applied = committed.Index
+	s.unsavedLogBytes.Add(int64(len(committed.Data)))
 	for _, tap := range s.taps {
 		tap.Entries.Put(committed, len(committed.Data)+len(committed.Mark))
 	}

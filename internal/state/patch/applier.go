@@ -30,6 +30,10 @@ type unfinished struct {
 	changes [][]delta.Change
 }
 
+// Blocks that the index has put off are taken back slowly, so that those which are no longer written
+// make room for others.
+const cutsPerPutOffBlock = 4
+
 // NewApplier returns an applier for v.
 func NewApplier(v *volume.Volume) *Applier { return &Applier{volume: v} }
 
@@ -76,6 +80,11 @@ func (a *Applier) apply(header Header, part []byte) error {
 	if err := cut.add(part); err != nil || !header.Last {
 		return err
 	}
+	if cut.index != nil && cut.parent%cutsPerPutOffBlock == 0 {
+		if err := catchUp(cut.index, 1, baseOf(cut.builder.ReadBlock)); err != nil {
+			return err
+		}
+	}
 	if err := cut.builder.Finish(cut.meta, header.Sum); err != nil {
 		return err
 	}
@@ -103,6 +112,7 @@ func (u *unfinished) add(part []byte) error {
 	ws := workspaces.Take()
 	defer workspaces.Put(ws)
 	ws.source.Reset(baseOf(u.builder.ReadBase))
+	ws.source.Expect = func(blocks []delta.Block) { u.builder.Expect(places(blocks)) }
 	defer ws.source.Reset(nil)
 	w := &ws.decoded
 	meta, err := unpack(w, part, &ws.source)
@@ -112,13 +122,14 @@ func (u *unfinished) add(part []byte) error {
 	if u.meta = append(u.meta, meta...); len(u.meta) > maxMetaBytes {
 		return fmt.Errorf("%w: too much metadata", ErrMalformed)
 	}
+	u.builder.Expect(places(w.Blocks))
 	for i, b := range w.Blocks {
 		if err := u.builder.PutBlock(volume.Inode(b.File), b.Number, w.Data[i*volume.BlockSize:][:volume.BlockSize]); err != nil {
 			return err
 		}
 	}
 	if u.index != nil {
-		u.changes = append(u.changes, delta.Changes(w))
+		u.changes = append(u.changes, u.index.Followed(w))
 	}
 	return nil
 }

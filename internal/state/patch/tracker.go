@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -71,6 +72,19 @@ func (t *tracker) learn(index *delta.Index, version id.Version, changes [][]delt
 	}
 }
 
+// catchUp indexes up to so many of the blocks that the index has put off.
+func catchUp(index *delta.Index, most int, read delta.Base) error {
+	var w delta.Window
+	for b := range slices.Chunk(index.TakePutOff(most), 1) {
+		w.Blocks, w.Data = b, slices.Grow(w.Data[:0], delta.BlockSize)[:delta.BlockSize]
+		if err := read(b[0], w.Data); err != nil {
+			return err
+		}
+		index.Apply(delta.Changes(&w))
+	}
+	return nil
+}
+
 // fileBlocks returns how long a file is, counting cuts that are not yet committed.
 func (t *tracker) fileBlocks(file uint64) int64 {
 	if t.volume == nil {
@@ -79,13 +93,7 @@ func (t *tracker) fileBlocks(file uint64) int64 {
 	t.mu.Lock()
 	tentative := t.tentative[file].blocks
 	t.mu.Unlock()
-	view := t.volume.View()
-	defer view.Close()
-	attr, err := view.GetAttr(volume.Inode(file))
-	if err != nil {
-		return tentative
-	}
-	return max(tentative, (attr.Size+volume.BlockSize-1)/volume.BlockSize)
+	return max(tentative, t.volume.FileBlocks(volume.Inode(file)))
 }
 
 func (t *tracker) build(ctx context.Context) error {
