@@ -129,9 +129,12 @@ func (s *Server) guard(to route) http.Handler {
 		}
 		if err != nil {
 			writeError(w, err)
-		} else {
-			to.handler.ServeHTTP(w, r)
+			return
 		}
+		if service, _ := s.Catalog.Service(r.PathValue("name")); to.audience == owners && hasInstances(service) {
+			w.Header().Set(headerInstances, service.ID.Name)
+		}
+		to.handler.ServeHTTP(w, r)
 	})
 }
 

@@ -59,6 +59,8 @@ type Moment struct {
 	ImageDigest string    `json:"image_digest"`
 	// Secrets are only named.
 	Secrets []string `json:"secrets,omitempty"`
+	// Keys, in the result of a rehearsal, are those that had an instance.
+	Keys []string `json:"keys,omitempty"`
 	// Node is one at which the moment's spec allows its data, for a rehearsal.
 	Node catalog.Node `json:"node,omitzero"`
 	// Existing is the service that has the name now, if any. Silent is set if it has no primary that answers.
@@ -82,13 +84,13 @@ type archives struct{ *Server }
 // origin finds the history of the name in a request's path.
 func (a archives) origin(r *http.Request, source ArchiveSource) (*restore.Origin, error) {
 	name := r.PathValue("name")
-	if err := spec.CheckName(name); err != nil {
+	if err := spec.CheckTarget(name); err != nil {
 		return nil, errorf(Invalid, "%v", err)
 	}
 	if a.Restorer == nil || !a.Peers.Gate().Allows(version.Archives) {
 		return nil, errorf(Conflict, "archives and forks can be used only after `driftwell upgrade finish`")
 	}
-	record, err := a.Catalog.FetchOnceOpen(r.Context(), name)
+	record, err := a.Catalog.FetchOnceOpen(r.Context(), id.ParentOf(name))
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +103,25 @@ func (a archives) origin(r *http.Request, source ArchiveSource) (*restore.Origin
 	if key, err := archive.ParseKey(source.Key); err == nil && key != a.Restorer.Stores.Key {
 		record = catalog.Service{ID: id.Service{Name: name}, State: catalog.Deleted} // This cluster's is another service.
 	}
+	if id.IsInstance(name) {
+		return a.originUnder(r.Context(), record, name)
+	}
 	return a.Restorer.Find(r.Context(), record)
+}
+
+// originUnder finds the history of an instance, whose service may be gone.
+func (a archives) originUnder(ctx context.Context, parent catalog.Service, name string) (o *restore.Origin, err error) {
+	record := catalog.NoInstance(name, parent)
+	if hasInstances(parent) {
+		if record, err = a.Catalog.FetchOnceOpen(ctx, name); err != nil {
+			return nil, err
+		}
+	}
+	record.Tenant = parent.Tenant
+	if o, err = a.Restorer.Find(ctx, record); err == nil && hasInstances(parent) {
+		o.Parent, err = a.Restorer.Find(ctx, parent)
+	}
+	return o, err
 }
 
 // archived is [archives.origin] with the archive open.
@@ -212,8 +232,10 @@ func (a archives) rehearse(r *http.Request, progress func(operator.Progress)) (M
 	if _, err := m.Fill(r.Context(), staged, progress); err != nil {
 		return Moment{}, err
 	}
+	rebuilt := a.describe(m, asked)
+	rebuilt.Keys = m.Directory.Keys
 	err = m.ReadImage(r.Context(), func(pack io.Reader) error { return image.CheckPack(pack, m.Code.ImageDigest) })
-	return a.describe(m, asked), err
+	return rebuilt, err
 }
 
 func (a archives) survey(r *http.Request, source ArchiveSource) (archive.Survey, error) {
@@ -261,7 +283,20 @@ func (a archives) erase(r *http.Request, source ArchiveSource) (struct{}, error)
 		return struct{}{}, errorf(Conflict, "%s is still archived; delete it first, or deploy it with `archive: none`",
 			origin.Name)
 	}
-	if err := origin.Archive.Erase(r.Context(), record.ID); err != nil {
+	stillUnused := func(ctx context.Context) error {
+		now, err := a.Catalog.FetchStored(ctx, origin.Name)
+		if err == nil && (now.ID != record.ID || now.Release != record.Release) {
+			return errReplaced(origin.Name)
+		}
+		return err
+	}
+	if !id.IsInstance(origin.Name) {
+		err = origin.Archive.EraseInstances(r.Context(), origin.Name, stillUnused)
+	}
+	if err == nil {
+		err = origin.Archive.Erase(r.Context(), record.ID)
+	}
+	if err != nil {
 		return struct{}{}, fmt.Errorf("a part of the archive may be left, so erase it again: %w", err)
 	}
 	a.Events.Record(origin.Name, "archive-erased", callerOf(r.Context()).String()+" erased the archive")
@@ -341,14 +376,13 @@ func (c *Client) VerifyArchive(
 // Rehearse has a moment that was chosen rebuilt and thrown away, at a site that its spec allows.
 func (c *Client) Rehearse(
 	ctx context.Context, name string, source ArchiveSource, chosen Moment, progress func(operator.Progress),
-) error {
+) (Moment, error) {
 	if chosen.Node.Name == "" {
-		return errorf(Unavailable, "no node is up at a site where the data of %s may be", name)
+		return Moment{}, errorf(Unavailable, "no node is up at a site where the data of %s may be", name)
 	}
 	request := MomentRequest{ArchiveSource: source, At: chosen.Asked}
 	path := servicePath(name) + "/archive/rehearsals"
-	_, err := follow[Moment](ctx, c, c.addressOf(chosen.Node), path, request, progress)
-	return err
+	return follow[Moment](ctx, c, c.addressOf(chosen.Node), path, request, progress)
 }
 
 // RenewArchive returns once a service's archive has a new base.

@@ -37,6 +37,8 @@ type Client struct {
 	// OnRevoked, if set before the first call, is told of nodes that the configuration
 	// does not list as revoked, and should.
 	OnRevoked func([]id.Node)
+	// OnInstances, if set before the first call, is told of each call about a service that has instances.
+	OnInstances func(service string)
 
 	config credentials.ClientConfig
 	trust  atomic.Pointer[trust]
@@ -256,6 +258,9 @@ func (c *Client) send(ctx context.Context, address, method, path string, value a
 	response, err := c.trust.Load().http.Do(withToken(request, c.config.Token))
 	if err != nil {
 		return nil, lost(ctx, address, err)
+	}
+	if service := response.Header.Get(headerInstances); service != "" && c.OnInstances != nil {
+		c.OnInstances(service)
 	}
 	if response.StatusCode == http.StatusOK {
 		return response, nil

@@ -37,6 +37,9 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	if err != nil {
 		return Deployed{}, err
 	}
+	if request.Key != "" && !request.Restore {
+		return Deployed{}, errWholeService(request.target(declared))
+	}
 	first := release.Request{Reason: "deploy", Code: request.code(declared)}
 	if request.Restore {
 		first.Reason, first.EarlierCallers, first.FormerHosts = "restore", request.Callers, request.Hosts
@@ -80,11 +83,14 @@ func (s *Server) deployFirst(
 	if err != nil {
 		return Deployed{}, err
 	}
-	if err := s.chargeCatalog(r.Context(), declared); err != nil {
-		return Deployed{}, err
-	}
 	self, _ := s.Catalog.Node(s.self)
 	if _, err := s.awaitFounder(r.Context(), declared, owner, self.Site, declared.Voters()); err != nil {
+		return Deployed{}, err
+	}
+	if request.Key != "" {
+		return instancesAPI{s}.found(r, request.target(declared), first, progress, supply)
+	}
+	if err := s.chargeCatalog(r.Context(), declared); err != nil {
 		return Deployed{}, err
 	}
 	if _, running := s.deploying.LoadOrStore(declared.Name, true); running {
@@ -139,7 +145,8 @@ func (s *Server) found(
 	var announcing errgroup.Group
 	announcing.Go(func() error {
 		s.announce(ctx, service)
-		refusal := s.checkCount(service.Tenant, service.ID.Name)
+		owner := service.Tenant
+		refusal := cmp.Or(s.checkCount(owner, service.ID.Name), instancesAPI{s}.checkRoom(owner, service.Spec))
 		if refusal != nil {
 			cancel(refusal)
 		}

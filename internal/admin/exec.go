@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -29,7 +30,7 @@ func (s *Server) exec(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) reachPrimary(r *http.Request) (io.ReadWriteCloser, error) {
 	service, err := s.ready(r)
-	if err != nil {
+	if err = cmp.Or(err, checkHasData(service)); err != nil {
 		return nil, err
 	}
 	if service.Spec.Stopped {

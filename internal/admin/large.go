@@ -37,6 +37,9 @@ func reservedAs(name string, existing catalog.Service) id.Service {
 // reserveDisk counts a large service in its tenant's record, so that deploys at different nodes cannot take the same room.
 // A deploy asks again just before its spec takes effect, since a slow sender could outlast the first reservation.
 func (s *Server) reserveDisk(ctx context.Context, owner id.Tenant, service id.Service, declared spec.Spec) error {
+	if id.IsInstance(service.Name) { // Its service has been counted.
+		return nil
+	}
 	record, _ := s.Catalog.Tenant(owner)
 	if owner == "" || declared.Resources.DiskBytes <= tenant.SmallDiskBytes || record.HasReserved(service, time.Now()) {
 		return nil

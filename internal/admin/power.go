@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -26,13 +27,15 @@ func changePower(s *Server) func(*http.Request, func(operator.Progress)) (Deploy
 			return Deployed{}, err
 		case !slices.Contains([]release.Power{release.Stop, release.Start, release.Restart}, change.Power):
 			return Deployed{}, errorf(Invalid, "power must be stop, start or restart")
+		case id.IsInstance(service.ID.Name) && change.Power != release.Restart:
+			return Deployed{}, errWholeService(service.ID.Name)
 		case !s.Peers.Gate().Allows(version.StoppedServices):
 			return Deployed{}, errorf(Conflict, "nodes of the previous release cannot %s a service; "+
 				"try again after `driftwell upgrade finish`", change.Power)
 		}
 		// The code is what last served, so there is nothing to rehearse, and no new `state` to doubt.
 		rollout := Rollout{ID: change.ID, Unrehearsed: true, Force: true}
-		request := release.Request{Reason: string(change.Power), Power: change.Power}
+		request := release.Request{Reason: string(change.Power), Power: change.Power, Alone: id.IsInstance(service.ID.Name)}
 		return s.roll(r.Context(), service, rollout, request, progress)
 	}
 }

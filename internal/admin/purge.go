@@ -66,12 +66,29 @@ func (p purges) checkNoOldNodeIsAway(service catalog.Service) error {
 		"and delete again", away, service.ID.Name)
 }
 
+// checkNoQuorumAmong returns an error if some nodes could go on running an instance of a service by themselves.
+// Instances commit no tombstone for their service. They stop as their nodes hear of its deletion.
+func (p purges) checkNoQuorumAmong(unaware []id.Node, service catalog.Service) error {
+	nodes := slices.DeleteFunc(p.Catalog.Nodes(), func(n catalog.Node) bool {
+		return !slices.Contains(unaware, n.Name) || !service.Spec.AllowsSite(n.Site)
+	})
+	if !hasInstances(service) || len(sitesOf(nodes)) <= service.Spec.F {
+		return nil
+	}
+	return errorf(Unavailable, "%v cannot be reached, and may go on running instances of %s until they can",
+		catalog.Names(nodes), service.ID.Name)
+}
+
 // finishDeletion has the nodes that know of a service's deletion erase all that they have of it.
 func (p purges) finishDeletion(ctx context.Context, deleted catalog.Service, aware []id.Node) {
-	listing, cancel := context.WithTimeout(ctx, peerTimeout)
+	patience := peerTimeout
+	if hasInstances(deleted) { // A node may have thousands to stop.
+		patience = purgeTimeout
+	}
+	listing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	items := p.nodes.List(listing, aware, deleted.ID.Name).OfDeleted(deleted.DeployedAs, deleted.ID)
-	erasing, cancel := context.WithTimeout(ctx, peerTimeout)
+	erasing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	p.nodes.Erase(erasing, items) // Whatever is left, `driftwell purge` finds.
 }

@@ -149,8 +149,8 @@ func (s *Server) admitSuccessor(ctx context.Context, service catalog.Service, re
 	if err != nil {
 		return nil, err
 	}
-	if declared.Name != service.ID.Name {
-		return nil, errorf(Invalid, "the spec is of %s, and not of %s", declared.Name, service.ID.Name)
+	if name := request.target(declared); name != service.ID.Name {
+		return nil, errorf(Invalid, "the spec is of %s, and not of %s", name, service.ID.Name)
 	}
 	return request.code(declared), s.checkSuccessor(service, request, declared)
 }
@@ -214,6 +214,10 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	if err != nil {
 		return Deployed{}, err
 	}
+	if id.IsInstance(name) { // It was only restarted, which no other node needs to know.
+		service.Release = outcome.Number
+		return Deployed{Summary: s.summarize(service)}, nil
+	}
 	service, unaware := s.spread(ctx, service, outcome.Number)
 	now, _ := outcome.History.Find(outcome.Number)
 	for _, host := range now.Spec.Claims() {
@@ -238,6 +242,11 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	if matters {
 		if err := s.Host.MarkHeard(ctx, name, now.Number); err != nil {
 			s.Logger.Info("the next deploy will wait for all nodes too", "service", service.ID, "error", err)
+		}
+	}
+	if hasInstances(service) {
+		if err := (instancesAPI{s}).awaitSweep(ctx, name, now, progress); err != nil {
+			return Deployed{}, err
 		}
 	}
 	deployed := Deployed{Summary: s.summarize(service), Unchanged: outcome.Unchanged}

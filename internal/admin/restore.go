@@ -126,11 +126,18 @@ func (x *restoration) check(ctx context.Context) (err error) {
 	if !x.Fork || x.WithSecrets {
 		request.Secrets = restore.Overlay(m.Secrets(), request.Secrets)
 	}
-	replaced := id.Service{Name: x.declared.Name, Incarnation: x.Replaces}
+	replaced := id.Service{Name: request.target(x.declared), Incarnation: x.Replaces}
+	then, _ := spec.Parse("", []byte(m.Spec)) // It has been deployed.
+	fromDirectory := then.OnlyListsInstances(m.Name)
+	toDirectory := x.declared.HasInstances() && request.Key == ""
 	switch {
+	case fromDirectory && (!toDirectory || x.Fork || replaced.Name != m.Name):
+		return errDataInInstances(m.Name)
+	case toDirectory && !fromDirectory:
+		return errDataInInstances(replaced.Name)
 	case x.Replaces == 0:
-		if existing, _ := x.Catalog.Service(x.declared.Name); existing.Runs(existing.ID) && existing.ID.Incarnation != 0 {
-			return errorf(Conflict, "a service named %q already exists", x.declared.Name)
+		if existing, _ := x.Catalog.Service(replaced.Name); existing.Runs(existing.ID) && existing.ID.Incarnation != 0 {
+			return errorf(Conflict, "a service named %q already exists", replaced.Name)
 		}
 	case m.Record.Contested():
 		return errorf(Conflict, "%v", catalog.ErrContested)
@@ -177,7 +184,7 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 // carryKeys also looks in this cluster's archive, if the moment is from another's and the name has been used here.
 func (x *restoration) carryKeys(ctx context.Context) error {
 	err := x.moment.CarryKeys(ctx, x.ledger, x.progress)
-	former, _ := x.Catalog.Service(x.declared.Name)
+	former, _ := x.Catalog.Service(x.Deployment.target(x.declared))
 	wasHere := former.ID.Incarnation != 0 && former.ID.Name == x.moment.Name
 	if !wasHere || x.moment.Archive.Key == x.Restorer.Stores.Key {
 		return err
@@ -204,6 +211,8 @@ func (x *restoration) create(context.Context) (Deployed, error) {
 		Reason: x.reason(), Code: x.Deployment.code(x.declared), EarlierCallers: x.history.Callers(),
 		FormerHosts: slices.Concat([]string{former.Spec.Name}, former.Spec.Hosts, former.FormerHosts),
 	}
+	// No request may make an empty instance for a key before its own has been restored.
+	first.Code.Spec.Stopped = x.declared.HasInstances()
 	return x.deployFirst(x.r, x.Deployment, x.owner, first, x.progress,
 		func(ctx context.Context, service catalog.Service) (founding.Material, error) {
 			if x.Fork {
@@ -355,7 +364,7 @@ func (a archives) planRestoration(r *http.Request, request Restoration) (plan, e
 	}
 	var existing catalog.Service
 	if err := settle(r.Context(), errDeploying, func() (err error) {
-		existing, err = a.clearStale(r.Context(), declared.Name)
+		existing, err = a.clearStale(r.Context(), request.Deployment.target(declared))
 		return err
 	}); err != nil {
 		return plan{}, err

@@ -47,6 +47,9 @@ func (s *Server) statusOf(ctx context.Context, name string) (status.Service, err
 	if record, _ := s.Catalog.Service(name); err == nil {
 		reported.Ports = exposure{&s.Config}.describe(&record)
 		reported.Warnings = append(reported.Warnings, exposure{&s.Config}.warnings(ctx, &record)...)
+		if hasInstances(record) {
+			instancesAPI{s}.addStatus(ctx, record, &reported)
+		}
 	}
 	if seal, sealed := s.Catalog.Seal(); sealed {
 		reported.Warnings = append(reported.Warnings, "No deploy, deletion or recovery is possible: "+seal.Error()+".")

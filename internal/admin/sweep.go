@@ -97,6 +97,9 @@ func (s *Server) usedImages() map[string]bool {
 	for service := range s.Catalog.All() {
 		digests = append(digests, service.Images...)
 	}
+	for _, instance := range s.Catalog.Instances() { // One may have kept a release that its service has forgotten.
+		digests = append(digests, instance.Images...)
+	}
 	used := make(map[string]bool)
 	for _, digest := range digests {
 		used[digest] = true

@@ -72,6 +72,9 @@ func (s *stage) openRuntime(context.Context) error {
 	s.closers = append(s.closers, runtime.Close)
 	s.launcher = app.Launcher{Runtime: runtime, Image: s.cfg.Image, Spec: s.cfg.Spec, Spool: spool}
 	s.launcher.Spec.Readers = spec.ReadersLive
+	if s.cfg.Spec.HasInstances() {
+		s.launcher.Secrets = map[string]string{spec.InstanceVariable: spec.TrialKey}
+	}
 	return nil
 }
 

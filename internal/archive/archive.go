@@ -11,6 +11,7 @@
 //	KEY/images/DIGEST                         once, for all services
 //	KEY/uses/DIGEST/...                       one for each release that needs the image
 //
+// The NAME of the instance shop/ada is shop+ada.
 // KEY is a hash of the cluster's [Key], so clusters that share a store never touch each other's objects.
 //
 // It keeps these invariants:
@@ -86,9 +87,23 @@ func (a Archive) remove(ctx context.Context, name string) error {
 	return a.Store.Remove(ctx, a.path(name))
 }
 
-// Services returns the names that have an archive.
+func dirOf(name string) string { return path.Join("services", id.FileName(name)) }
+
+// Services returns the names that have an archive, those of instances among them.
 func (a Archive) Services(ctx context.Context) ([]string, error) {
-	return list(ctx, a, "services", func(l backup.Listed) (string, bool) { return l.Name, l.IsDir })
+	return list(ctx, a, "services", func(l backup.Listed) (string, bool) { return id.NameOfFile(l.Name), l.IsDir })
+}
+
+// Instances returns the names of those that have an archive, by service.
+func (a Archive) Instances(ctx context.Context) (map[string][]string, error) {
+	names, err := a.Services(ctx)
+	byService := map[string][]string{}
+	for _, name := range names {
+		if service := id.ParentOf(name); id.IsInstance(name) {
+			byService[service] = append(byService[service], name)
+		}
+	}
+	return byService, err
 }
 
 // Timeline is the archive of one history of one incarnation. A group that restarts from its disks may have gone back
@@ -108,7 +123,7 @@ func (a Archive) Timeline(service id.Service, restarts lineage.Restarts) Timelin
 
 // Timelines returns those of a name, newest first.
 func (a Archive) Timelines(ctx context.Context, name string) ([]Timeline, error) {
-	timelines, err := list(ctx, a, path.Join("services", name), func(l backup.Listed) (Timeline, bool) {
+	timelines, err := list(ctx, a, dirOf(name), func(l backup.Listed) (Timeline, bool) {
 		t := Timeline{a, id.Service{Name: name}, l.Name}
 		_, err := fmt.Sscanf(l.Name, "%16x-", &t.Service.Incarnation)
 		return t, l.IsDir && err == nil
@@ -118,7 +133,7 @@ func (a Archive) Timelines(ctx context.Context, name string) ([]Timeline, error)
 }
 
 func (t Timeline) object(names ...string) string {
-	return path.Join("services", id.FileName(t.Service.Name), t.Name, path.Join(names...))
+	return path.Join(dirOf(t.Service.Name), t.Name, path.Join(names...))
 }
 
 // Point is a committed version that can be restored.

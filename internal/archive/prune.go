@@ -123,13 +123,31 @@ func (a Archive) Erase(ctx context.Context, last id.Service) error {
 	return a.erase(ctx, last.Name, slices.DeleteFunc(timelines, isLater))
 }
 
+// EraseInstances removes the archives of all of a service's instances. It calls check after it has listed the
+// timelines of each, and before it removes them.
+func (a Archive) EraseInstances(ctx context.Context, service string, check func(context.Context) error) error {
+	byService, err := a.Instances(ctx)
+	erasing, ctx := errgroup.WithContext(ctx)
+	erasing.SetLimit(4 * parallelRemovals)
+	for _, name := range byService[service] {
+		erasing.Go(func() error {
+			timelines, err := a.Timelines(ctx, name)
+			if err = errors.Join(err, check(ctx)); err != nil {
+				return err
+			}
+			return a.erase(ctx, name, timelines)
+		})
+	}
+	return errors.Join(err, erasing.Wait())
+}
+
 func (a Archive) erase(ctx context.Context, name string, timelines []Timeline) error {
 	if err := removeAll(ctx, timelines); err != nil {
 		return err
 	}
 	notes, err := a.notes(ctx, name)
 	for note := range notes {
-		err = errors.Join(err, a.remove(ctx, path.Join("services", name, note)))
+		err = errors.Join(err, a.remove(ctx, path.Join(dirOf(name), note)))
 	}
 	return err
 }
@@ -137,7 +155,7 @@ func (a Archive) erase(ctx context.Context, name string, timelines []Timeline) e
 // notes returns the empty objects that lie beside a name's timelines, with their times by the store's clock.
 func (a Archive) notes(ctx context.Context, name string) (map[string]time.Time, error) {
 	notes := map[string]time.Time{}
-	return notes, a.visit(ctx, path.Join("services", name), "", func(l backup.Listed) bool {
+	return notes, a.visit(ctx, dirOf(name), "", func(l backup.Listed) bool {
 		if !l.IsDir {
 			notes[l.Name] = l.Modified
 		}
@@ -149,7 +167,7 @@ func (a Archive) notes(ctx context.Context, name string) (map[string]time.Time, 
 // the time. A call that comes after the archive's [Release.Keep] has passed erases it, and reports that.
 func (a Archive) Expire(ctx context.Context, last id.Service, release id.Release, now time.Time) (bool, error) {
 	const clock = "clock"
-	dir, ended := path.Join("services", last.Name), fmt.Sprintf("ended-%d-%d", last.Incarnation, release)
+	dir, ended := dirOf(last.Name), fmt.Sprintf("ended-%d-%d", last.Incarnation, release)
 	timelines, err := a.Timelines(ctx, last.Name)
 	if err != nil || len(timelines) == 0 || timelines[0].Service.Incarnation > last.Incarnation {
 		return false, err // The name may be in use again.

@@ -153,7 +153,7 @@ func checkArchive(cmd *cobra.Command, client *admin.Client, name string, source 
 	if len(survey.Damage) > 0 {
 		err = fmt.Errorf("some moments cannot be restored; `driftwell archive renew %s` protects those to come", name)
 	} else if err == nil {
-		err = client.Rehearse(cmd.Context(), name, source, last, progress.show)
+		_, err = client.Rehearse(cmd.Context(), name, source, last, progress.show)
 	}
 	progress.close()
 	if err = errors.Join(printResult(cmd, survey, printSurvey), err); err == nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -73,7 +74,7 @@ func newBackupCommand() *cobra.Command {
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name, summary := args[0], backupSummary{Location: args[1]}
 		if strings.HasSuffix(summary.Location, "/") {
-			summary.Location += name + time.Now().UTC().Format("-20060102T150405Z.backup")
+			summary.Location += id.FileName(name) + time.Now().UTC().Format("-20060102T150405Z.backup")
 		}
 		place, err := backup.Locate(summary.Location)
 		if err != nil {
@@ -121,6 +122,7 @@ type restoration struct {
 	at         string
 	source     sourceOf
 	yes, force bool
+	missing    bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -145,6 +147,7 @@ func newRestoreCommand() *cobra.Command {
 	// Off by default, since members that are only cut off go on taking writes, whose retries could then run again. Use it
 	// for a service whose members are gone for good. See journal/archive.md.
 	cmd.Flags().BoolVar(&r.force, "force", false, "go on without the service's members, or without its later request IDs")
+	cmd.Flags().BoolVar(&r.missing, "missing", false, "restore only the instances that the service had then, and lacks")
 	r.source = addSourceFlags(cmd)
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -201,11 +204,12 @@ func (r *restoration) open(ctx context.Context, location string, progress *displ
 }
 
 func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed admin.Deployed, err error) {
-	file, err := r.chooseSpec()
+	file, target, err := r.chooseTarget(r.Service.Name)
 	if err != nil {
 		return deployed, err
 	}
 	request := admin.Deployment{Spec: file.text, ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true, Sources: r.RestoredFrom()}
+	request.Key = id.KeyOf(target)
 	if original, err := spec.Parse("", []byte(r.Spec)); err == nil {
 		request.Callers = append([][]string{original.Idempotency.Caller}, r.Callers...)
 		request.Hosts = slices.Concat([]string{original.Name}, original.Hosts, r.FormerHosts)
@@ -226,18 +230,31 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 		return deployed, err
 	}
 	defer discard()
-	return client.Deploy(cmd.Context(), file.Name, request, image, r.rest, progress.show)
+	return client.Deploy(cmd.Context(), target, request, image, r.rest, progress.show)
+}
+
+// chooseTarget returns the spec and the name of what is to be made from the data of source.
+func (r *restoration) chooseTarget(source string) (file specFile, target string, err error) {
+	if err := spec.CheckTarget(r.name); err != nil && id.IsInstance(r.name) {
+		return file, "", usagef("--name: %v", err)
+	}
+	file, err = r.chooseSpec()
+	if key := id.KeyOf(cmp.Or(r.name, source)); key != "" && (file.HasInstances() || r.name != "") {
+		return file, id.InstanceOf(file.Name, key), err
+	}
+	return file, file.Name, err
 }
 
 func (r *restoration) chooseSpec() (file specFile, err error) {
+	name := id.ParentOf(r.name)
 	file = specFile{path: "the backup's spec", text: r.Spec}
 	if r.specPath != "" {
 		if file, err = readSpec(r.specPath); err != nil {
 			return file, err
 		}
 	}
-	if file.Spec, err = spec.Parse(file.path, []byte(file.text)); err == nil && r.name != "" && r.name != file.Name {
-		err = file.rename(r.name)
+	if file.Spec, err = spec.Parse(file.path, []byte(file.text)); err == nil && name != "" && name != file.Name {
+		err = file.rename(name)
 	}
 	if err != nil {
 		return file, err
@@ -277,6 +294,7 @@ func renameSpec(text, name string) (string, error) {
 		return "", err
 	}
 	spec.DropClaims(renamed)
+	spec.DropKeys(renamed, "instances") // The copy of an instance is an ordinary service.
 	for pair := range slices.Chunk(renamed.Content, 2) {
 		if pair[0].Value == "name" {
 			pair[1].SetString(name)

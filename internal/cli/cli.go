@@ -163,7 +163,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Services:",
 		newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newReleasesCommand(), newRollbackCommand(), newSecretsCommand(),
 		newListCommand(), newStatusCommand(), newLogsCommand(), newExecCommand(), newEventsCommand(), newQueueCommand(),
-		newProxyCommand(), newJobsCommand(),
+		newProxyCommand(), newJobsCommand(), newInstancesCommand(), newCreateCommand(),
 		newPowerCommand(release.Restart), newPowerCommand(release.Stop), newPowerCommand(release.Start),
 		newBackupCommand(), newRestoreCommand(), newForkCommand(), newArchiveCommand(),
 		newExportCommand(), newSalvageCommand(), newVerifyCommand(),
@@ -248,6 +248,7 @@ func connect(cmd *cobra.Command) (*admin.Client, error) {
 		return nil, usagef("--trust needs the name of a node")
 	}
 	client := admin.NewClient(config)
+	client.OnInstances = noteScope(cmd)
 	client.OnRevoked = func(nodes []id.Node) {
 		if err := credentials.RecordRevoked(path, nodes); err != nil {
 			note(cmd, "The operator has revoked %v. List them under `revoked` in %s, which could not be changed: %v", nodes, path, err)

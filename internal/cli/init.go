@@ -50,6 +50,7 @@ var (
 // starter is the little that a spec must say. What is left zero is taken from the image.
 type starter struct {
 	name, image string
+	key         string
 	state       spec.Paths
 	port        int
 	// rawPorts are for other protocols than HTTP, and sparePorts may be.
@@ -87,6 +88,8 @@ func newInitCommand() *cobra.Command {
 	cmd.Flags().IntSliceVar(&d.rawPorts, "tcp-port", nil, "a `port` on which it speaks another protocol; may be repeated")
 	cmd.Flags().StringArrayVar((*[]string)(&d.state), "state", nil,
 		"a `directory` in which the app keeps its data; may be repeated")
+	cmd.Flags().StringVar(&d.key, "instances", "",
+		"give each key an instance; `where` it is: host, \"header NAME\" or \"path /PREFIX/{key}/\"")
 	output := cmd.Flags().StringP("output", "o", "driftwell.yaml", "the `file` to create, or - for stdout")
 	cmd.Flags().StringArrayVar(&from.files, "compose", nil, "a Compose `file` to convert; repeat it to merge others in")
 	cmd.Flags().BoolVar(&from.force, "force", false, "write a spec even if it lacks something that a container needs")
@@ -98,6 +101,10 @@ func newInitCommand() *cobra.Command {
 			text, err = from.draft(cmd, d, *output)
 		} else {
 			text, err = d.draft(cmd, args, *output)
+		}
+		if err == nil && d.key != "" {
+			text += "instances: {key: " + yamlText(d.key) + "}\n"
+			_, err = spec.Parse(*output, []byte(text))
 		}
 		if err != nil {
 			return err

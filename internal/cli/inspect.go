@@ -101,11 +101,14 @@ func printStatusWith(cmd *cobra.Command, status status.Service, latest admin.Tra
 	}
 	if status.Stopped {
 		summary = append(summary, []string{"App:", "stopped until `driftwell start " + status.Name + "`"})
-	} else if status.Asleep {
+	} else if status.Asleep && status.Instances == nil {
 		summary = append(summary, []string{"App:", "asleep until the next request"})
 	}
 	if status.Problem != "" {
 		summary = append(summary, []string{"Problem:", status.Problem})
+	}
+	if status.Instances != nil {
+		summary = append(summary, describeInstances(*status.Instances)...)
 	}
 	for _, warning := range status.Warnings {
 		summary = append(summary, []string{"Warning:", warning})

@@ -152,5 +152,8 @@ func checkRedundant(ctx context.Context, client *admin.Client, name string, star
 	if !service.Redundant || service.Primary == (status.Place{}) || starts.awaits(service) {
 		return fmt.Errorf("the service %s: %s", name, service.Problem)
 	}
+	if service.Instances != nil && service.Instances.Problem != "" {
+		return fmt.Errorf("the service %s: %s", name, service.Instances.Problem)
+	}
 	return nil
 }

@@ -97,6 +97,9 @@ func (d *display) show(p operator.Progress) {
 		d.phases[title] = state
 	}
 	detail := state.speed.describe(reading{time.Now(), p.Done}, p.Total)
+	if p.Items {
+		detail = fmt.Sprintf(" %d of %d", p.Done, p.Total)
+	}
 	if d.bars == nil {
 		if time.Since(state.mentioned) >= plainInterval {
 			if !state.mentioned.IsZero() {

@@ -30,7 +30,7 @@ func newPurgeCommand() *cobra.Command {
 	confirmed := addFinalityFlag(cmd, "This erases what is set aside of %s. It may have the only copy of some writes.")
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name := strings.Join(args, "")
-		if err := spec.CheckName(name); err != nil && len(args) > 0 {
+		if err := spec.CheckTarget(name); err != nil && len(args) > 0 {
 			return usageError{err}
 		}
 		found, err := findLeftovers(cmd, client, name, id.Node(*node))

@@ -54,13 +54,16 @@ func rolling(cmd *cobra.Command, roll roller) *cobra.Command {
 }
 
 func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
-	if deployed.Stopped {
+	if deployed.Stopped && id.IsInstance(deployed.Name) {
+		note(cmd, "%s has its data, and is stopped until `driftwell start %s`.", deployed.Name, id.ParentOf(deployed.Name))
+		return nil
+	} else if deployed.Stopped {
 		note(cmd, "%s is stopped, and keeps its data. `driftwell start %[1]s` starts it.", deployed.Name)
 		return nil
 	}
 	if deployed.Unchanged {
 		note(cmd, "%s is already deployed just so, as release %d, with its primary at %s.", deployed.Name, deployed.Release, deployed.Primary.Site)
-	} else if len(deployed.Hosts) == 0 && len(deployed.Ports) > 0 {
+	} else if len(deployed.Hosts) == 0 && len(deployed.Ports) > 0 || id.IsInstance(deployed.Name) {
 		note(cmd, "%s is ready as release %d, with its primary at %s.",
 			deployed.Name, deployed.Release, deployed.Primary.Site)
 	} else if len(deployed.Hosts) == 0 {
@@ -69,6 +72,9 @@ func printDeployed(cmd *cobra.Command, deployed admin.Deployed) error {
 	} else {
 		note(cmd, "%s is ready as release %d, with its primary at %s. Every gateway serves it as %s.",
 			deployed.Name, deployed.Release, deployed.Primary.Site, strings.Join(deployed.Hosts, " and "))
+	}
+	if deployed.Instances && !id.IsInstance(deployed.Name) {
+		note(cmd, "Each request must name a key. `driftwell instances %s` lists those in use.", deployed.Name)
 	}
 	if deployed.URL != "" {
 		note(cmd, "Try it at %s", deployed.URL)

@@ -80,6 +80,9 @@ func addTermsFlags(cmd *cobra.Command) func(tenant.Terms) tenant.Terms {
 	}
 	flags.IntVar(&given.Services, "services", given.Services, "the most services at once")
 	flags.IntVar(&given.LargeServices, "large-services", given.LargeRoom(), "the most services with a disk of over "+spec.FormatSize(tenant.SmallDiskBytes))
+	flags.IntVar(&given.Instances, "instances", given.InstanceRoom(), "the most instances, in all its services together")
+	given.InstanceDiskBytes = given.InstanceDisk()
+	size(&given.InstanceDiskBytes, "instance-disk", "the largest `size` of an instance's state")
 	flags.IntVar(&given.Copies, "copies", given.Copies, "the most full copies of a service")
 	flags.Float64Var(&given.Resources.CPUs, "cpus", given.Resources.CPUs, "the most CPUs for a container")
 	size(&given.Resources.MemoryBytes, "memory", "the largest `size` of a container's memory")
@@ -97,6 +100,8 @@ func addTermsFlags(cmd *cobra.Command) func(tenant.Terms) tenant.Terms {
 		for name, apply := range map[string]func(){
 			"services":        func() { t.Services = given.Services },
 			"large-services":  func() { t.LargeServices = given.LargeServices },
+			"instances":       func() { t.Instances = cmp.Or(given.Instances, -1) }, // Zero would mean the default.
+			"instance-disk":   func() { t.InstanceDiskBytes = given.InstanceDiskBytes },
 			"copies":          func() { t.Copies = given.Copies },
 			"cpus":            func() { t.Resources.CPUs = given.Resources.CPUs },
 			"memory":          func() { t.Resources.MemoryBytes = given.Resources.MemoryBytes },
@@ -124,13 +129,17 @@ func newTenantListCommand() *cobra.Command {
 }
 
 var printTenants = tableOf(
-	[]string{"TENANT", "SERVICES", "LARGE", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "ALL IMAGES", "PROCESSES", "FILES", "TIMEOUT", "DOMAINS"},
+	[]string{
+		"TENANT", "SERVICES", "LARGE", "COPIES", "CPUS", "MEMORY", "DISK", "IMAGE", "ALL IMAGES", "PROCESSES", "FILES",
+		"TIMEOUT", "INSTANCES", "DOMAINS",
+	},
 	func(t tenant.Tenant) []string {
 		r := t.Resources
 		return []string{
 			string(t.Name), fmt.Sprint(t.Services), fmt.Sprint(t.LargeRoom()), fmt.Sprint(t.Copies), fmt.Sprint(r.CPUs), spec.FormatSize(r.MemoryBytes),
 			spec.FormatSize(r.DiskBytes), spec.FormatSize(t.ImageBytes), spec.FormatSize(t.ImageRoom()),
-			fmt.Sprint(r.Processes), fmt.Sprint(r.Files), t.LongestRequest().String(), strings.Join(t.Domains, ", "),
+			fmt.Sprint(r.Processes), fmt.Sprint(r.Files), t.LongestRequest().String(),
+			fmt.Sprintf("%d of %s", t.InstanceRoom(), spec.FormatSize(t.InstanceDisk())), strings.Join(t.Domains, ", "),
 		}
 	})
 

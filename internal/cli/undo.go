@@ -61,7 +61,7 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 	name := args[0]
 	request := admin.Restoration{Force: r.force}
 	request.Deployment = admin.Deployment{Primary: id.Site(r.primary), Tenant: *r.tenant}
-	if err := spec.CheckName(name); err != nil {
+	if err := spec.CheckTarget(name); err != nil {
 		return usagef("with --at, give the name of a service, and not a backup: %v", err)
 	}
 	if request.Moment, err = parseMoment(r.at); err != nil {
@@ -82,11 +82,23 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 		return rehearse(cmd, client, name, request.Moment.ArchiveSource, chosen)
 	}
 	r.Spec = chosen.Spec
-	file, err := r.chooseSpec()
+	file, target, err := r.chooseTarget(name)
 	if err != nil {
 		return err
 	}
-	if request.Deployment.Spec = file.text; file.Name == name && chosen.Existing != nil {
+	request.Deployment.Spec, request.Deployment.Key = file.text, id.KeyOf(target)
+	switch isWhole := file.HasInstances() && target == name && !id.IsInstance(name); {
+	case isWhole && (chosen.Existing == nil || r.missing):
+		return r.withInstances(cmd, client, name, chosen, request)
+	case r.missing:
+		return usagef("--missing is for a service that has instances, under its own name")
+	case isWhole && !r.force:
+		return usagef("%s keeps its data in its instances. Restore one as %[1]s/KEY, or all that have been deleted "+
+			"since with --missing. --force restores only the list of them and the release, and none of their data", name)
+	case isWhole:
+		note(cmd, "The instances of %s keep their data. Only their list and their release go back.", name)
+	}
+	if target == name && chosen.Existing != nil {
 		request.Replaces = chosen.Existing.Incarnation
 		if chosen.Silent && !r.force {
 			return &admin.Error{Code: admin.Unavailable, Message: "nothing was changed: " + name + " has no primary that " +
@@ -101,12 +113,15 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 
 func rehearse(cmd *cobra.Command, client *admin.Client, name string, source admin.ArchiveSource, m admin.Moment) error {
 	progress := newDisplay(cmd)
-	err := client.Rehearse(cmd.Context(), name, source, m, progress.show)
+	rebuilt, err := client.Rehearse(cmd.Context(), name, source, m, progress.show)
 	if progress.close(); err != nil {
 		return err
 	}
 	return printResult(cmd, m, func(cmd *cobra.Command, _ admin.Moment) error {
 		note(cmd, "It was rebuilt, and can be restored. Nothing was changed.")
+		if len(rebuilt.Keys) > 0 {
+			note(cmd, "The data of its %d instances was not read. Check one as %s/KEY.", len(rebuilt.Keys), name)
+		}
 		return nil
 	})
 }
@@ -122,10 +137,17 @@ func (r *restoration) confirmReplacing(cmd *cobra.Command, name string) error {
 	return usageError{errors.New("nothing was changed: there is no terminal to ask on, so pass --yes to go on")}
 }
 
-func runRestoration(cmd *cobra.Command, client *admin.Client, name string, m admin.Moment, r admin.Restoration) error {
+func restoreShown(
+	cmd *cobra.Command, client *admin.Client, name string, m admin.Moment, r admin.Restoration,
+) (admin.Restored, error) {
 	progress := newDisplay(cmd)
-	restored, err := client.Restore(cmd.Context(), name, m, r, progress.show)
-	if progress.close(); err != nil {
+	defer progress.close()
+	return client.Restore(cmd.Context(), name, m, r, progress.show)
+}
+
+func runRestoration(cmd *cobra.Command, client *admin.Client, name string, m admin.Moment, r admin.Restoration) error {
+	restored, err := restoreShown(cmd, client, name, m, r)
+	if err != nil {
 		return err
 	}
 	if restored.Warning != "" {
@@ -141,10 +163,10 @@ func runRestoration(cmd *cobra.Command, client *admin.Client, name string, m adm
 	if m.Quiet && !restored.From.Quiet { // Only now is that known of the present.
 		note(cmd, unquietTime)
 	}
-	return printResult(cmd, restored, func(cmd *cobra.Command, r admin.Restored) error {
-		return printDeployed(cmd, r.Deployed)
-	})
+	return printResult(cmd, restored, printRestored)
 }
+
+func printRestored(cmd *cobra.Command, r admin.Restored) error { return printDeployed(cmd, r.Deployed) }
 
 // forkOptions say which of a service's ties to the world its fork keeps.
 // All are off by default, since a fork holds real data, and must neither show it nor act on it unasked. Turn them on

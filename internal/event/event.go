@@ -54,6 +54,14 @@ type entry struct {
 	Tenant id.Tenant `json:"tenant,omitempty"`
 }
 
+// holder is whose room an event takes. Instances are apart, so that theirs do not push out those of services and nodes.
+type holder struct {
+	tenant    id.Tenant
+	instances bool
+}
+
+func (e entry) holder() holder { return holder{e.Tenant, id.IsInstance(e.Service)} }
+
 // Log is one node's events. It is safe for concurrent use.
 type Log struct {
 	path   string
@@ -67,14 +75,15 @@ type Log struct {
 
 	mu      sync.Mutex
 	events  []entry // oldest first
-	counts  map[id.Tenant]int
+	counts  map[holder]int
 	unsaved int // how many of the newest are not in the file
 }
 
 // Open returns the log that is kept in dir, which must exist. Each event is
 // also told to logger.
 func Open(dir string, node id.Node, logger *slog.Logger) *Log {
-	l := &Log{path: filepath.Join(dir, "events.jsonl"), node: node, logger: logger, appended: maxEvents, counts: map[id.Tenant]int{}}
+	l := &Log{path: filepath.Join(dir, "events.jsonl"), node: node, logger: logger, appended: maxEvents}
+	l.counts = map[holder]int{}
 	l.saver = notify.NewWorker(l.flush)
 	data, err := os.ReadFile(l.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -112,14 +121,14 @@ func (l *Log) Record(service, kind, message string) {
 // add makes room by forgetting the oldest event of whoever has the most.
 func (l *Log) add(e entry) {
 	l.events = append(l.events, e)
-	l.counts[e.Tenant]++
+	l.counts[e.holder()]++
 	if l.unsaved++; len(l.events) <= maxEvents {
 		return
 	}
 	most := slices.Max(slices.Collect(maps.Values(l.counts)))
-	i := slices.IndexFunc(l.events, func(e entry) bool { return l.counts[e.Tenant] == most })
-	if l.counts[l.events[i].Tenant]--; most == 1 {
-		delete(l.counts, l.events[i].Tenant)
+	i := slices.IndexFunc(l.events, func(e entry) bool { return l.counts[e.holder()] == most })
+	if l.counts[l.events[i].holder()]--; most == 1 {
+		delete(l.counts, l.events[i].holder())
 	}
 	if i >= len(l.events)-l.unsaved {
 		l.unsaved--
@@ -128,14 +137,14 @@ func (l *Log) add(e entry) {
 	l.events = l.events[1:]
 }
 
-// Recent returns the latest events about a service, at most limit of them and
+// Recent returns the latest events about a service and its instances, at most limit of them and
 // oldest first. An empty name selects all events.
 func (l *Log) Recent(service string, limit int) []Event {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var found []Event
 	for _, e := range l.events {
-		if service == "" || e.Service == service {
+		if service == "" || e.Service == service || id.ParentOf(e.Service) == service {
 			found = append(found, e.Event)
 		}
 	}

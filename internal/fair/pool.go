@@ -4,7 +4,11 @@
 // nothing, so idle ones are free. A [Crowd] shares between clients in the same spirit. The package starts no goroutines.
 package fair
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
 
 // shareFactor is how many times what is still free one holder may have. So one takes at
 // most 4/5 of a pool, and n that all want more leave 1/(4n+1) of it to newcomers.
@@ -22,6 +26,7 @@ func Spare(held int64) int64 { return (held + shareFactor - 1) / shareFactor }
 const poolFactor = 2 * shareFactor
 
 // Holder is who takes from a [Pool]. The operator's own services count as one tenant with no name.
+// A service and all its instances count as one.
 type Holder struct{ Tenant, Service string }
 
 // Pool counts what each holder has of something bounded. However many services a tenant has, it leaves
@@ -55,6 +60,7 @@ func (p *Pool) TakeLeaving(holder Holder, n, spare int64) bool {
 }
 
 func (p *Pool) take(holder Holder, n, available, spare int64) bool {
+	holder.Service = id.ParentOf(holder.Service)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	free, tenant, service := min(p.limit-p.used, available)-n-spare, p.tenants[holder.Tenant]+n+spare, p.services[holder]+n+spare
@@ -67,6 +73,7 @@ func (p *Pool) take(holder Holder, n, available, spare int64) bool {
 
 // Give returns what was taken.
 func (p *Pool) Give(holder Holder, n int64) {
+	holder.Service = id.ParentOf(holder.Service)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.used -= n

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
@@ -33,7 +34,7 @@ type Instances interface {
 // instanceFor returns the instance of a request's key.
 func (g *Gateway) instanceFor(parent Service, r *http.Request) (Service, *problem) {
 	declared := parent.Spec
-	key, err := declared.Instances.KeyOf(r, !declared.AnswersTo(spec.CanonicalHost(r.Host), g.cfg.Domain))
+	key, err := declared.Instances.KeyOf(r, declared.IsAbove(spec.CanonicalHost(r.Host), g.cfg.Domain))
 	if err != nil {
 		detail := fmt.Sprintf("The service has an instance for each key, and %v.", err)
 		return parent, newProblem(http.StatusBadRequest, codeBadRequest, detail)
@@ -44,10 +45,12 @@ func (g *Gateway) instanceFor(parent Service, r *http.Request) (Service, *proble
 	ctx, cancel := context.WithTimeout(r.Context(), g.cfg.Deadline)
 	defer cancel()
 	name, mayCreate := id.InstanceOf(parent.ID.Name, key), declared.Instances.AreMadeBy(parent.Router.Route(r))
-	switch instance, err := g.cfg.Instances.Find(ctx, name, g.cfg.Proxies.clientOf(r), mayCreate); {
+	switch instance, err := g.cfg.Instances.Find(ctx, name, g.cfg.Proxies.clientOf(r), mayCreate && !declared.Stopped); {
 	case err == nil:
 		instance.findAgain = func() (Service, error) { return g.cfg.Instances.Again(name) }
 		return instance, nil
+	case declared.Stopped: // The key's instance may be waiting to be restored.
+		return parent, refusal(exchange.Stopped, "The service's owner has stopped it.")
 	case errors.Is(err, ErrUnknownInstance):
 		detail := fmt.Sprintf("The key %q has no instance.", key)
 		return parent, newProblem(http.StatusNotFound, codeUnknownInstance, detail)
@@ -55,5 +58,15 @@ func (g *Gateway) instanceFor(parent Service, r *http.Request) (Service, *proble
 		return parent, refusal(exchange.Overloaded, "Too many new keys are being tried.")
 	default:
 		return parent, refusal(codeUnavailable, fmt.Sprintf("The key's instance cannot take requests yet: %v.", err))
+	}
+}
+
+// observeUnrouted counts a request that has reached no instance as its service's.
+func (g *Gateway) observeUnrouted(parent Service, r *http.Request, p *problem, start time.Time) {
+	if g.cfg.Observe != nil {
+		g.cfg.Observe(Observation{
+			Service: parent.ID.Name, Write: parent.Router.Route(r).Write,
+			Status: p.Status, Code: p.Code, Duration: time.Since(start),
+		})
 	}
 }

@@ -34,6 +34,9 @@ func (s Service) String() string { return fmt.Sprintf("%s@%d", FileName(s.Name),
 // FileName returns a service's name in a form that is safe as a file's. That of the instance "shop/ada" is "shop+ada".
 func FileName(name string) string { return strings.Replace(name, "/", "+", 1) }
 
+// NameOfFile reverses [FileName].
+func NameOfFile(file string) string { return strings.Replace(file, "+", "/", 1) }
+
 // InstanceOf returns the name of a service's instance for a key.
 func InstanceOf(service, key string) string { return service + "/" + key }
 
@@ -59,7 +62,7 @@ func ParseService(text string) (Service, error) {
 	if err != nil || name == "" || incarnation == 0 {
 		return Service{}, fmt.Errorf("%q is not of the form name@incarnation", text)
 	}
-	return Service{Name: strings.Replace(name, "+", "/", 1), Incarnation: Incarnation(incarnation)}, nil
+	return Service{Name: NameOfFile(name), Incarnation: Incarnation(incarnation)}, nil
 }
 
 // Version counts the cuts of a service's state. A committed version names the

@@ -171,6 +171,8 @@ func (s *Service) foundHere(name string) (founded, error) {
 	first, err := s.releaseOf(ctx, parent)
 	if err != nil {
 		return founded{}, err
+	} else if first.Spec.Stopped {
+		return founded{}, fmt.Errorf("%s is stopped, and makes no instance until `driftwell start %[1]s`", parent.ID.Name)
 	}
 	record, err := s.Catalog.CreateInstance(ctx, name, parent.Tenant, catalog.Publication{
 		Release: first.Number, Origin: first.Request, Spec: first.Spec, ImageDigest: first.ImageDigest,

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -30,7 +31,8 @@ func (n *node) sweepArchives(ctx context.Context) {
 			continue
 		}
 		erased, err := archiver.Sweep(ctx, stores, n.catalog, time.Now())
-		if err != nil && ctx.Err() == nil {
+		instances, failure := archiver.SweepInstances(ctx, stores, n.catalog, n.instances.Names, time.Now())
+		if erased, err = append(erased, instances...), errors.Join(err, failure); err != nil && ctx.Err() == nil {
 			n.Logger.Warn("looking for archives that have expired", "error", err)
 		}
 		for _, name := range erased {

@@ -132,7 +132,7 @@ func (n *node) openCertificates() (err error) {
 		acme.Owner = n.ownerOfHost
 	}
 	n.front.certificates, err = certs.Open(certs.Config{
-		Dir: n.HTTPS.CertificatesDir, ACME: n.HTTPS.ACME, Logger: n.Logger,
+		Dir: n.HTTPS.CertificatesDir, ACME: n.HTTPS.ACME, Logger: n.Logger, MayOrderFirst: n.mayOrderFirst,
 		Hosts: func(host string) error { _, err := n.ownerOfHost(host); return err },
 	})
 	return err

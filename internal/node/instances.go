@@ -3,10 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/gateway"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/instances"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // instanceFinder is the node's instances as [gateway.Instances].
@@ -19,7 +24,7 @@ func (f instanceFinder) Find(ctx context.Context, name, client string, mayCreate
 	case errors.Is(err, instances.ErrBusy):
 		return gateway.Service{}, gateway.ErrTooManyKeys
 	default:
-		return directory{mirror: f.Catalog}.describe(&record), err
+		return f.describe(&record), err
 	}
 }
 
@@ -29,5 +34,28 @@ func (f instanceFinder) Again(name string) (gateway.Service, error) {
 	if !ready {
 		return gateway.Service{}, gateway.ErrUnknownInstance
 	}
-	return directory{mirror: f.Catalog}.describe(&record), nil
+	return f.describe(&record), nil
+}
+
+func (f instanceFinder) describe(record *catalog.Service) gateway.Service {
+	svc := directory{mirror: f.Catalog}.describe(record)
+	parent, _ := f.Catalog.Service(id.ParentOf(record.ID.Name))
+	svc.Outdated = record.Origin != parent.Origin && record.Spec.MayUndercut(parent.Spec)
+	return svc
+}
+
+// mayOrderFirst returns an error for the host of a key that a stranger may have chosen. An authority gives a whole
+// domain only a few certificates a week.
+func (n *node) mayOrderFirst(host string) error {
+	host = spec.CanonicalHost(host)
+	parent, _ := n.catalog.LookupShared(host)
+	if !parent.Spec.Instances.ByHost() || !parent.Spec.IsAbove(host, n.catalog.Domain()) {
+		return nil
+	}
+	key, above, _ := strings.Cut(host, ".")
+	if parent.Spec.Instances.Create != spec.CreateExplicit {
+		return fmt.Errorf("any client can make an instance under %s, so that needs a wildcard certificate", above)
+	}
+	_, err := n.instances.Find(context.Background(), id.InstanceOf(parent.ID.Name, key), "certificates", false)
+	return err
 }

@@ -69,7 +69,12 @@ func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	node := scope{out: out}
 
-	for _, member := range m.node.host.Stats() {
+	members := m.node.host.Stats()
+	collectInstances(node, members)
+	for _, member := range members {
+		if id.IsInstance(member.Service.Name) {
+			continue
+		}
 		service := node.with("service", member.Service.Name)
 		service.with("role", cmp.Or(string(member.Role), "none")).report("member_role", 1, "1 for the role of this node's member.")
 		service.report("member_asleep", oneIf(member.Asleep), "1 while this node's member sleeps.")

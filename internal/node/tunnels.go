@@ -34,9 +34,9 @@ func (n *node) newDialer() *tunnel.Dialer {
 		Peers: n.peers, Local: n.host.Connect, Deadline: cmp.Or(n.RequestDeadline, gateway.DefaultDeadline),
 		Gateway: n.connectToGateway,
 		Meter: func(target tunnel.Target) tunnel.Meter {
-			name := target.Service.Name
+			name := id.ParentOf(target.Service.Name)
 			opened.WithLabelValues(name).Inc()
-			return &portMeter{name, n.demand, sent.WithLabelValues(name), received.WithLabelValues(name)}
+			return &portMeter{target.Service.Name, n.demand, sent.WithLabelValues(name), received.WithLabelValues(name)}
 		},
 	})
 }

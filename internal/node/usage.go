@@ -63,6 +63,9 @@ func (n *node) reportUsage(_ context.Context, _ id.Node, period usage.Period) (u
 
 func (m *metrics) collectApps(node scope) {
 	for name, app := range m.node.usage.Apps() {
+		if id.IsInstance(name) {
+			continue
+		}
 		service := node.with("service", name)
 		service.report("app_cpu_seconds_total", app.CPUSeconds, "CPU time of the service's containers at this node.")
 		service.report("app_memory_bytes", float64(app.MemoryBytes), "Their memory, without cached files.")

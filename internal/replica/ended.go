@@ -148,7 +148,7 @@ func (h *Host) Leftovers(ctx context.Context, name string) ([]purge.Item, error)
 		}
 		for _, dir := range dirs {
 			items = append(items, purge.Item{
-				Name: service.Name, Incarnation: service.Incarnation, Deleted: deleted,
+				Name: service.Name, Incarnation: service.Incarnation, Parent: record.Parent, Deleted: deleted,
 				Kind: purge.Files, Path: dir, Bytes: disk.UsedBytes(dir),
 			})
 		}

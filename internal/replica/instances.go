@@ -21,6 +21,9 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/member"
 )
 
+// MethodTally gives a node a service's name, and returns the [status.Tally] of the instances that it leads.
+const MethodTally = "instances.tally"
+
 const (
 	// methodRecord gives a node an instance's name, and returns its mirror's record.
 	methodRecord = "instances.record"
@@ -35,6 +38,19 @@ func (h *Host) handleInstances() {
 		return record, nil
 	})
 	handle(h, directory.MethodHeld, h.listHeld)
+	handle(h, MethodTally, h.tally)
+}
+
+func (h *Host) tally(_ context.Context, service string) (led status.Tally, _ error) {
+	for _, m := range h.allMembers() {
+		if !id.IsInstance(m.ID.Name) || id.ParentOf(m.ID.Name) != service {
+			continue
+		}
+		if r := m.Report(); r.Role == status.RolePrimary {
+			led.Note(r.MemberStats)
+		}
+	}
+	return led, nil
 }
 
 // WithDirectory calls f, if this node leads the service.

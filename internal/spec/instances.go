@@ -53,6 +53,11 @@ func (i Instances) AreMadeBy(route Route) bool {
 	return i.Create == CreateAlways || i.Create == CreateOnWrite && route.Write
 }
 
+// findsAs reports whether gateways would find and make the same instances by both.
+func (i Instances) findsAs(other Instances) bool {
+	return i.Header == other.Header && i.PathPrefix == other.PathPrefix && i.Create == other.Create
+}
+
 // KeyOf returns a request's key. underService says that its host is one label below a host of the service.
 func (i Instances) KeyOf(r *http.Request, underService bool) (key string, err error) {
 	switch {
@@ -151,3 +156,21 @@ func (s *Spec) readInstances(v value, given map[string]value) {
 		v.failf("a connection to one of `ports` names no key, so instances cannot have those")
 	}
 }
+
+// CheckTarget returns an error unless a text is the name of a service, or NAME/KEY.
+func CheckTarget(name string) error {
+	if service, key, isInstance := strings.Cut(name, "/"); isInstance {
+		return cmp.Or(CheckName(service), CheckKey(key))
+	}
+	return CheckName(name)
+}
+
+// IsAbove reports whether a canonical host is one label below a host of the service, and is not one itself.
+func (s *Spec) IsAbove(host, domain string) bool {
+	_, above, _ := strings.Cut(host, ".")
+	isOwn := above == s.Name+InternalSuffix || above != s.Name && s.AnswersTo(above, domain)
+	return isOwn && !s.AnswersTo(host, domain)
+}
+
+// OnlyListsInstances reports whether the group of that name is the service's own, which takes no requests.
+func (s *Spec) OnlyListsInstances(name string) bool { return s.HasInstances() && name == s.Name }

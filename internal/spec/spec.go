@@ -295,7 +295,8 @@ func (s Spec) MayUndercut(next Spec) bool {
 	losesSite := len(next.Sites) > 0 && (len(s.Sites) == 0 || slices.ContainsFunc(s.Sites, func(site id.Site) bool { return !next.AllowsSite(site) }))
 	queuesAlike := alike && !losesSite && maps.Equal(s.Queues, next.Queues) && slices.Equal(s.Idempotency.Caller, next.Idempotency.Caller)
 	readsDiffer := !alike || s.movesHome(&next)
-	return losesHost || s.AnswersAlone() && readsDiffer || len(s.Queues) > 0 && !queuesAlike
+	return losesHost || !s.Instances.findsAs(next.Instances) || s.AnswersAlone() && readsDiffer ||
+		len(s.Queues) > 0 && !queuesAlike
 }
 
 // Equal reports whether two specs declare the same service. Where the images

@@ -20,7 +20,7 @@ func instancesSpec(settings rig.Spec) rig.Spec {
 
 // atKey is a service as the clients of one key see it.
 func atKey(s *rig.Service, key string) *rig.Service {
-	return &rig.Service{Cluster: s.Cluster, Name: key + "." + s.Name}
+	return &rig.Service{Cluster: s.Cluster, Name: key + "." + s.Name + ".localhost"}
 }
 
 // instance is one as commands name it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // Catalog is the node's mirror of the catalog.
@@ -21,20 +22,15 @@ type Catalog interface {
 // record counts, and a name that it does not know is left alone.
 func Sweep(ctx context.Context, stores *archive.Stores, records Catalog, now time.Time) (erased []string, _ error) {
 	in := archive.Archive{Store: stores.Cluster, Key: stores.Key}
-	hasLeft := func(record catalog.Service) bool {
-		to := record.Spec.Archive.To
-		return record.ID.Incarnation != 0 && !record.Contested() &&
-			(record.State == catalog.Deleted || !stores.Archives(record.Spec) || to != "" && to != in.Store.String())
-	}
 	names, failures := in.Services(ctx)
 	for _, name := range names {
-		if mirrored, _ := records.Service(name); !hasLeft(mirrored) {
+		if mirrored, _ := records.Service(name); id.IsInstance(name) || !hasLeft(stores, mirrored) {
 			continue
 		}
 		record, err := records.FetchStored(ctx, name)
 		if err != nil {
 			return erased, err
-		} else if !hasLeft(record) {
+		} else if !hasLeft(stores, record) {
 			continue
 		}
 		if expired, err := in.Expire(ctx, record.ID, record.Release, now); err != nil {
@@ -44,4 +40,11 @@ func Sweep(ctx context.Context, stores *archive.Stores, records Catalog, now tim
 		}
 	}
 	return erased, failures
+}
+
+// hasLeft reports whether a record's service is no longer archived in the cluster's store.
+func hasLeft(stores *archive.Stores, record catalog.Service) bool {
+	to := record.Spec.Archive.To
+	return record.ID.Incarnation != 0 && !record.Contested() &&
+		(record.State == catalog.Deleted || !stores.Archives(record.Spec) || to != "" && to != stores.Cluster.String())
 }

@@ -3,6 +3,7 @@ package restore
 // What a restore does not take back: the secrets, and what the spec says of where the data may go.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,7 +27,7 @@ func (m *Moment) sharesTenant(r archive.Release) bool {
 
 // findLatest asks the archive if the service is deleted, down, or another cluster's.
 func (m *Moment) findLatest(ctx context.Context) (archive.Release, error) {
-	if serving := m.serving(); m.sharesTenant(serving) {
+	if serving := cmp.Or(m.Parent, m.Origin).serving(); m.sharesTenant(serving) {
 		return serving, nil
 	}
 	timelines, err := m.timelinesSince(ctx)

@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/directory"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
@@ -48,6 +49,8 @@ type Origin struct {
 	// there should be one.
 	Serving release.Release
 	Silence error
+	// Parent is the service of an instance. Its spec and secrets are the latest, and outlast the instance.
+	Parent *Origin
 	// Archive is set by [Origin.OpenArchive].
 	Archive archive.Archive
 
@@ -77,7 +80,11 @@ func (o *Origin) OpenArchive(asker id.Tenant, named spec.Archive, given map[stri
 	if named.To != "" {
 		o.Archive, err = o.Stores.Open(asker, named, given)
 	} else {
-		o.Archive, err = o.Stores.Open(o.Record.Tenant, o.Record.Spec.Archive, Overlay(o.secrets, given))
+		of := o
+		if o.Parent != nil && !o.Answers() {
+			of = o.Parent
+		}
+		o.Archive, err = o.Stores.Open(of.Record.Tenant, of.Record.Spec.Archive, Overlay(of.secrets, given))
 	}
 	return err
 }
@@ -103,6 +110,8 @@ type Moment struct {
 	// Spec is that of Code, but for the service's present safeguards. Sites are those that it allows, if it lists any.
 	Spec  string
 	Sites []id.Site
+	// Directory is set by [Moment.Fill].
+	Directory directory.Restored
 
 	// latest is the last release that the name's service is known to have run.
 	latest archive.Release
@@ -208,7 +217,10 @@ func (m *Moment) Fill(
 	if err := errors.Join(release.Remove(s.Head), jobs.Remove(s.Head)); err != nil {
 		return nil, err
 	}
-	return history, ledger.Rebase(s.Head)
+	if m.Directory, err = directory.Restore(s.Head, m.Record); err != nil {
+		return nil, err
+	}
+	return history, ledger.Rebase(s.Head, m.Directory.Files...)
 }
 
 // Meter returns a function that counts bytes as the progress of a phase.

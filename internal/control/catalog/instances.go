@@ -186,7 +186,7 @@ func (m *Mirror) underParent(s Service) Service {
 // holderAbove returns the service that has an instance for each label before its hosts, if a host is one of those.
 func (m *Mirror) holderAbove(host string) (*Service, bool) {
 	key, above, _ := strings.Cut(host, ".")
-	if spec.CheckKey(key) != nil {
+	if spec.CheckKey(key) != nil || !strings.Contains(above, ".") { // or a service named "com" would have example.com
 		return nil, false
 	}
 	record, err := m.lookUpExactly(above)

@@ -45,6 +45,8 @@ type Progress struct {
 	// Done and Total count bytes, and Total is zero where it is not known.
 	Done  int64 `json:"done,omitempty"`
 	Total int64 `json:"total,omitempty"`
+	// Items says that they count instances instead.
+	Items bool `json:"items,omitempty"`
 }
 
 // AppError reports an app that did not become healthy.

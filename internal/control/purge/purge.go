@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
@@ -38,6 +39,8 @@ type Item struct {
 	Node        id.Node        `json:"node"`
 	Name        string         `json:"name"`
 	Incarnation id.Incarnation `json:"incarnation"`
+	// Parent, for an instance, is the first incarnation of its service.
+	Parent id.Incarnation `json:"parent,omitempty"`
 	// Deleted is false for what a recovery, or a choice between two histories, has left behind.
 	Deleted bool `json:"deleted"`
 	Kind    Kind `json:"kind"`
@@ -104,7 +107,7 @@ func (p *Purger) listOwn(ctx context.Context, _ id.Node, name string) (own listi
 	return own, nil
 }
 
-// eraseOwn is sent the items of all nodes.
+// eraseOwn passes over the items of other nodes.
 func (p *Purger) eraseOwn(_ context.Context, _ id.Node, items []Item) (_ struct{}, err error) {
 	for _, item := range items {
 		if item.Node != p.peers.Self() {
@@ -142,19 +145,24 @@ func (p *Purger) List(ctx context.Context, nodes []id.Node, name string) Report 
 
 // Erase has items that [Purger.List] has returned erased, and reports those that are gone. It is safe to repeat.
 func (p *Purger) Erase(ctx context.Context, items []Item) Report {
-	var nodes []id.Node
+	byNode := map[id.Node][]Item{}
 	for _, item := range items {
-		if !slices.Contains(nodes, item.Node) {
-			nodes = append(nodes, item.Node)
-		}
+		byNode[item.Node] = append(byNode[item.Node], item)
 	}
 	report := Report{Items: append([]Item{}, items...), Failures: []Failure{}}
-	for _, r := range peer.CallAll[struct{}](ctx, p.peers, nodes, methodErase, items) {
-		if r.Err != nil {
-			report.fail(r.Node, r.Err)
-			report.Items = slices.DeleteFunc(report.Items, func(item Item) bool { return item.Node == r.Node })
-		}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for node, own := range byNode {
+		calls.Go(func() {
+			if _, err := peer.CallJSON[struct{}](ctx, p.peers, node, methodErase, own); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				report.fail(node, err)
+				report.Items = slices.DeleteFunc(report.Items, func(item Item) bool { return item.Node == node })
+			}
+		})
 	}
+	calls.Wait()
 	return report
 }
 
@@ -169,6 +177,9 @@ func (r *Report) fail(node id.Node, err error) {
 // the queued writes of earlier ones that it has shown as orphaned.
 func (r Report) OfDeleted(first id.Incarnation, last id.Service) []Item {
 	return slices.DeleteFunc(slices.Clone(r.Items), func(item Item) bool {
+		if id.IsInstance(item.Name) && id.ParentOf(item.Name) == last.Name {
+			return item.Parent != first || !item.Deleted
+		}
 		orphaned := item.Kind == QueuedWrites && item.Waiting == 0
 		ofService := (first <= item.Incarnation || orphaned) && item.Incarnation <= last.Incarnation
 		return item.Name != last.Name || !ofService || !item.Deleted

@@ -76,6 +76,8 @@ type Release struct {
 	Secrets     map[string][]byte `json:"secrets,omitempty"`
 	Unrehearsed bool              `json:"unrehearsed,omitempty"`
 	Forced      bool              `json:"forced,omitempty"`
+	// Repeats, after the restart of one instance, is the [Release.Origin] of what was restarted.
+	Repeats string `json:"repeats,omitempty"`
 	// ReadersWithdrawn marks a release that had readers only by an earlier default, and has lost them.
 	ReadersWithdrawn bool `json:"readers_withdrawn,omitempty"`
 	// EarlierCallers, in the current release, are the other values of idempotency.caller by which
@@ -120,6 +122,8 @@ type Request struct {
 	// Inherited is the number that the release has in the service, if the request is for one of its instances.
 	// Set then has all of its secrets.
 	Inherited id.Release `json:",omitempty"`
+	// Alone marks the restart of one instance, which stays on the release that it has of its service.
+	Alone bool `json:",omitempty"`
 	// EarlierCallers and FormerHosts come with a restored ledger.
 	EarlierCallers [][]string `json:",omitempty"`
 	FormerHosts    []string   `json:",omitempty"`
@@ -134,6 +138,9 @@ const (
 	Start   Power = "start"
 	Restart Power = "restart"
 )
+
+// Origin names a release alike in a service and in its instances.
+func (r Release) Origin() string { return cmp.Or(r.Repeats, r.Request) }
 
 // Inherit returns the request by which an instance takes on a release of its service. That has had its rehearsal.
 func Inherit(r Release) Request {
@@ -338,6 +345,11 @@ func (r Request) after(current Release) (Release, error) {
 	next := Release{
 		Request: r.ID, State: Pending, Reason: r.Reason, Code: *cmp.Or(r.Code, &current.Code),
 		Secrets: map[string][]byte{}, Unrehearsed: r.Unrehearsed, Forced: r.Forced,
+	}
+	if r.Alone && current.Spec.Stopped {
+		return next, Refusef("%s is stopped; `driftwell start %[1]s` starts all its instances", current.Spec.Name)
+	} else if r.Alone {
+		next.Repeats = current.Origin()
 	}
 	if r.Power != "" {
 		next.Spec.Stopped = r.Power == Stop

@@ -82,6 +82,8 @@ type Service struct {
 	Stopped bool `json:"stopped,omitempty"`
 	// Archive is nil unless the service has one, and a primary.
 	Archive *Archive `json:"archive,omitempty"`
+	// Instances is nil unless the service has any. All else then concerns only its own group.
+	Instances *Instances `json:"instances,omitempty"`
 	// Plan is the change that an operator or the planner asked for, until it is done.
 	Plan mover.Plan `json:"plan,omitzero"`
 

@@ -24,6 +24,13 @@ const maxSavedAnswerBytes = 16 << 20
 // maxStoredSpecBytes keeps the 10,000 revisions that the catalog retains well within its 2 GiB.
 const maxStoredSpecBytes = 64 << 10
 
+// By default a tenant's instances may hold about as much as its services may.
+const defaultInstances, defaultInstanceDiskBytes = 10_000, 64 << 20
+
+// A spec's instances.rate may be up to leastRateLimit, or higher if one client would then still need fillSeconds to
+// use up the tenant's instances.
+const leastRateLimit, fillSeconds = 10, 100
+
 // DefaultRequestTimeout is the default of [Terms.RequestTimeout].
 const DefaultRequestTimeout = 5 * time.Minute
 
@@ -51,6 +58,10 @@ type Terms struct {
 	Services int `json:"services"`
 	// LargeServices is how many of them may have over [SmallDiskBytes], unless it is zero. See [Terms.LargeRoom].
 	LargeServices int `json:"large_services,omitempty"`
+	// Instances bounds the sum of its services' instances.max, unless it is zero. See [Terms.InstanceRoom].
+	Instances int `json:"instances,omitempty"`
+	// InstanceDiskBytes bounds the state of each, unless it is zero. See [Terms.InstanceDisk].
+	InstanceDiskBytes int64 `json:"instance_disk_bytes,omitempty"`
 	// Resources is the most that one service may ask for, and what a silent spec gets.
 	Resources spec.Resources `json:"resources"`
 	// Copies is the most full copies that one service may ask for.
@@ -76,6 +87,7 @@ func DefaultTerms() Terms {
 // Check returns an error unless the terms bound all that they should.
 func (t Terms) Check() error {
 	if r := t.Resources; t.Services < 0 || t.LargeServices < 0 || t.Copies < 1 || t.ImageBytes <= 0 || t.AllImagesBytes < 0 || t.RequestTimeout < 0 ||
+		t.Instances < 0 || t.InstanceDiskBytes < 0 ||
 		r.CPUs <= 0 || r.MemoryBytes <= 0 || r.DiskBytes <= 0 || r.Processes <= 0 || r.Files <= 0 {
 		return errors.New("a tenant's limits must be positive")
 	}
@@ -89,6 +101,14 @@ func (t Terms) Check() error {
 
 // LongestRequest returns the most that a spec may give as limits.request_timeout.
 func (t Terms) LongestRequest() time.Duration { return cmp.Or(t.RequestTimeout, DefaultRequestTimeout) }
+
+// InstanceRoom returns how many instances all of the tenant's services may have together.
+func (t Terms) InstanceRoom() int { return cmp.Or(t.Instances, defaultInstances) }
+
+// InstanceDisk returns the most that a spec with instances may give as resources.disk.
+func (t Terms) InstanceDisk() int64 {
+	return min(cmp.Or(t.InstanceDiskBytes, defaultInstanceDiskBytes), t.Resources.DiskBytes)
+}
 
 // Reserves reports whether a canonical host lies in one of the tenant's domains.
 func (t Terms) Reserves(host string) bool {
@@ -108,6 +128,10 @@ func (t Terms) Confine(s spec.Spec) (spec.Spec, error) {
 		if *asked = cmp.Or(*asked, most); *asked > most {
 			excess = append(excess, fmt.Sprintf("%s is at most %d", field, most))
 		}
+	}
+	if s.HasInstances() {
+		t.Resources.DiskBytes = t.InstanceDisk() // That bounds the ledger of each too, below.
+		count("instances.rate", &s.Instances.Rate, max(leastRateLimit, t.InstanceRoom()/fillSeconds))
 	}
 	if s.Resources.CPUs = cmp.Or(s.Resources.CPUs, t.Resources.CPUs); s.Resources.CPUs > t.Resources.CPUs {
 		excess = append(excess, fmt.Sprintf("resources.cpus is at most %g", t.Resources.CPUs))

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,6 +119,7 @@ type Meter struct {
 }
 
 // Apps returns the latest figures, by service. They must not be modified. It never waits.
+// A service's include its instances', and an instance has its own only while it runs.
 func (m *Meter) Apps() map[string]App {
 	if apps := m.apps.Load(); apps != nil {
 		return *apps
@@ -135,7 +137,7 @@ func (m *Meter) Add(now time.Time, span time.Duration, samples []Sample) {
 	}
 	apps, today := map[string]App{}, now.UTC().Format(time.DateOnly)
 	for name, app := range m.Apps() {
-		if app.absentFor < forgetAppAfter {
+		if app.absentFor < forgetAppAfter && !id.IsInstance(name) {
 			apps[name] = App{CPUSeconds: app.CPUSeconds, absentFor: app.absentFor + span}
 		}
 	}
@@ -143,8 +145,12 @@ func (m *Meter) Add(now time.Time, span time.Duration, samples []Sample) {
 		cpu, seconds := s.CPU.Seconds(), span.Seconds()
 		totals := Totals{cpu, float64(s.MemoryBytes) * seconds, float64(s.DiskBytes) * seconds, s.Requests}
 		m.unsaved.of(today).Add(s.Tenant, totals)
-		if app := apps[s.Service]; s.CPU > 0 || s.MemoryBytes > 0 {
-			apps[s.Service] = App{app.CPUs + cpu/seconds, app.MemoryBytes + s.MemoryBytes, app.CPUSeconds + cpu, 0}
+		if s.CPU == 0 && s.MemoryBytes == 0 {
+			continue
+		}
+		for _, name := range slices.Compact([]string{s.Service, id.ParentOf(s.Service)}) {
+			app := apps[name]
+			apps[name] = App{app.CPUs + cpu/seconds, app.MemoryBytes + s.MemoryBytes, app.CPUSeconds + cpu, 0}
 		}
 	}
 	m.apps.Store(&apps)

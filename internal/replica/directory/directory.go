@@ -197,9 +197,9 @@ type Page struct {
 }
 
 // pageRecords keeps a page well within a message between nodes.
-const pageRecords = 256
+const pageRecords = 4096
 
-// List returns some of the instances that are not deleted, without their specs, in no useful order.
+// List returns some of the instances that are not deleted, with only their hints and releases, in no useful order.
 // The first page is from zero.
 func (d *Directory) List(ctx context.Context, from int) (page Page, err error) {
 	err = d.read(ctx, func(t table) error {
@@ -209,8 +209,10 @@ func (d *Directory) List(ctx context.Context, from int) (page Page, err error) {
 				if r.state != catalog.Deleted && err == nil {
 					var record catalog.Service
 					record, err = t.decode(r)
-					record.Publication = catalog.Publication{Release: record.Release, Origin: record.Origin}
-					page.Records = append(page.Records, record)
+					page.Records = append(page.Records, catalog.Service{
+						ID: record.ID, State: record.State, Primary: record.Primary, Members: record.Members,
+						Publication: catalog.Publication{Release: record.Release, Origin: record.Origin},
+					})
 				}
 			}
 			if err != nil {

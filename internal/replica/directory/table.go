@@ -21,9 +21,10 @@ import (
 
 const (
 	// Buckets is the number of files over which the rows are spread. It is part of the disk's format.
-	Buckets    = 4096
-	headerName = "header"
-	draftName  = "draft"
+	Buckets      = 4096
+	folderPrefix = "instances-"
+	headerName   = "header"
+	draftName    = "draft"
 )
 
 // header is all that a directory stores besides its records.
@@ -49,7 +50,7 @@ type table struct {
 }
 
 // folder has the service's first incarnation in its name. So a copy of the volume under another name has no instances.
-func (t table) folder() string { return fmt.Sprint("instances-", t.parent.DeployedAs) }
+func (t table) folder() string { return fmt.Sprint(folderPrefix, t.parent.DeployedAs) }
 
 // read returns no bytes for a file that does not exist.
 func (t table) read(name string) ([]byte, error) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -79,7 +80,8 @@ func (h *header) series() [4]*series { return [4]*series{&h.keys, &h.ownKeys, &h
 
 // Rebase fits a restored ledger to an incarnation whose versions begin again. The
 // system root must hold nothing else, since no budget would count it.
-func Rebase(view *volume.View) error {
+// Only the files named in others may lie beside the ledger's.
+func Rebase(view *volume.View, others ...string) error {
 	var h header
 	dir := directory{view}
 	found, err := h.load(dir)
@@ -89,7 +91,7 @@ func Rebase(view *volume.View) error {
 	if err != nil {
 		return err
 	}
-	if err := h.checkNoOtherFiles(dir); err != nil || !found {
+	if err := h.checkNoOtherFiles(dir, others); err != nil || !found {
 		return err
 	}
 	// An inherited key is looked up as made at version 0. The new incarnation's own are made at 1 or later.
@@ -100,7 +102,7 @@ func Rebase(view *volume.View) error {
 	return h.store(dir)
 }
 
-func (h *header) checkNoOtherFiles(dir directory) error {
+func (h *header) checkNoOtherFiles(dir directory, others []string) error {
 	listed := map[string]bool{headerName: true}
 	for _, files := range h.series() {
 		for _, f := range *files {
@@ -112,7 +114,7 @@ func (h *header) checkNoOtherFiles(dir directory) error {
 	}
 	entries, err := dir.view.ReadDir(volume.SystemInode, "", 0)
 	for _, entry := range entries {
-		if !listed[entry.Name] {
+		if !listed[entry.Name] && !slices.Contains(others, entry.Name) {
 			return fmt.Errorf("%w: %q is not one of its files", ErrCorrupt, entry.Name)
 		}
 	}

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// A file that has passed maxWeight is cut down to its newest keptWeight. See [weigh].
-	maxWeight, keptWeight = 4 << 20, 2 << 20
+	// A file that has passed its limit is cut down to the newest half. See [weigh].
+	// A node may have thousands of instances of one service.
+	maxWeight, maxInstanceWeight = 4 << 20, 64 << 10
 	// maxRatio bounds what a log unpacks to, as a multiple of its weight.
 	maxRatio = 16
 )
@@ -24,8 +25,9 @@ const (
 // file holds batches, one to a line, as a checksum and JSON. It is never synced, and damage costs only the lines
 // that it touches. It is open only during a call, so that a node's many members hold no descriptors.
 type file struct {
-	disk disk.FS
-	path string
+	disk  disk.FS
+	path  string
+	limit int
 	// weight is that of all its batches, if weighed.
 	weight  int
 	weighed bool
@@ -72,10 +74,10 @@ func (f *file) read() (batches []applog.Batch, _ error) {
 // add appends batches, and drops the oldest if they are then too many. What cannot be read is dropped too.
 func (f *file) add(batches []applog.Batch) error {
 	added := weigh(batches...)
-	if !f.weighed || f.weight+added > maxWeight {
+	if !f.weighed || f.weight+added > f.limit {
 		kept, err := f.read()
-		if f.weight, f.weighed = weigh(kept...), true; err != nil || f.weight+added > maxWeight {
-			return f.replace(newest(append(kept, batches...)))
+		if f.weight, f.weighed = weigh(kept...), true; err != nil || f.weight+added > f.limit {
+			return f.replace(newest(append(kept, batches...), f.limit/2))
 		}
 	}
 	f.weight += added
@@ -116,7 +118,7 @@ func (f *file) append(path string, batches []applog.Batch) error {
 }
 
 // newest returns those batches that are worth keeping. Any from the far future, by a wrong clock, go first.
-func newest(batches []applog.Batch) []applog.Batch {
+func newest(batches []applog.Batch, keptWeight int) []applog.Batch {
 	now := time.Now()
 	distance := func(b applog.Batch) time.Duration { return now.Sub(b.End).Abs() }
 	slices.SortStableFunc(batches, func(a, b applog.Batch) int { return int(distance(b) - distance(a)) })

@@ -42,6 +42,8 @@ type Config struct {
 	// Dir is the member's. The Keeper never makes it.
 	Dir     string
 	HasRoom func() bool
+	// OfInstance keeps less.
+	OfInstance bool
 	// Allowed reports whether the cluster's version lets logs be stored and sent.
 	Allowed func() bool
 	// Send gives a batch to the other voters, as far as it can.
@@ -49,6 +51,13 @@ type Config struct {
 	// Fetch asks the other members for the batches that have unseen lines, and do not end before since.
 	Fetch  func(ctx context.Context, seen applog.Seen, since time.Time) []applog.Batch
 	Logger *slog.Logger
+}
+
+func (c Config) limit() int {
+	if c.OfInstance {
+		return maxInstanceWeight
+	}
+	return maxWeight
 }
 
 // Keeper keeps one member's copy of its service's log. It is safe for concurrent use.
@@ -72,7 +81,7 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	k := &Keeper{Series: rand.Text(), cfg: cfg, file: make(chan *file, 1)}
 	k.sending = rate.NewLimiter(sentBytesPerSecond, sentBurstBytes)
-	k.file <- &file{disk: cfg.Disk, path: filepath.Join(cfg.Dir, "output")}
+	k.file <- &file{disk: cfg.Disk, path: filepath.Join(cfg.Dir, "output"), limit: cfg.limit()}
 	return k
 }
 
@@ -169,10 +178,10 @@ func (k *Keeper) IsNew() (isNew bool) {
 
 // CatchUp stores what the other members have and this one lacks.
 func (k *Keeper) CatchUp(ctx context.Context) {
-	stored, seen := k.stored(), applog.Seen{}
+	stored, seen, keptWeight := k.stored(), applog.Seen{}, k.cfg.limit()/2
 	var since time.Time
 	if seen.AddNew(stored); weigh(stored...) >= keptWeight { // Older lines would only be dropped again.
-		since = newest(stored)[0].End
+		since = newest(stored, keptWeight)[0].End
 	}
 	k.Store(k.cfg.Fetch(ctx, seen, since)...)
 }

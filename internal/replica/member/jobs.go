@@ -39,7 +39,7 @@ func (m *Member) tickJobs(v *view) {
 	if releases == nil || len(releases.Current.Spec.Schedule) == 0 || releases.Current.Spec.Stopped {
 		return
 	}
-	if epoch, known := m.epoch(); known {
+	if epoch, known := m.epoch(); known && !releases.Current.Spec.OnlyListsInstances(m.ID.Name) {
 		leads := v.state == lifecycle.Leading && m.wentBack(v) == "" && !m.node.Shutdown.Begun()
 		m.jobs.Tick(m.ctx, epoch, releases.History, leads)
 	}

@@ -20,7 +20,7 @@ var (
 // noteEarlyStart tells the successors whether the app is to be started beforehand. That of a sleeping service is not.
 func (l *Lead) noteEarlyStart(awake bool) {
 	var early standby.EarlyStart
-	if current := l.Store.Releases().Current; awake && l.StartsEarly(current.Spec) {
+	if current := l.Store.Releases().Current; awake && l.Directory == nil && l.StartsEarly(current.Spec) {
 		early = standby.EarlyStart{Release: current.Number, Timeout: current.Spec.Limits.StartTimeout}
 	}
 	l.successors.StartEarly(early)

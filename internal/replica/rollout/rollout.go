@@ -213,7 +213,7 @@ func Serving(history release.History) catalog.Publication {
 		KeptImages: slices.DeleteFunc(history.Images(), func(digest string) bool { return digest == current.ImageDigest }),
 	}
 	if current.Spec.HasInstances() {
-		p.Origin = current.Request
+		p.Origin = current.Origin()
 	}
 	var last release.Release
 	for _, r := range history {

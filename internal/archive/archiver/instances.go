@@ -1,0 +1,67 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// SweepInstances is [Sweep] for the archives of instances. list returns the names of those that a service has, so
+// that its directory is asked only about the rest.
+func SweepInstances(
+	ctx context.Context, stores *archive.Stores, records Catalog,
+	list func(ctx context.Context, service string) (map[string]bool, error), now time.Time,
+) (erased []string, _ error) {
+	in := archive.Archive{Store: stores.Cluster, Key: stores.Key}
+	byService, failures := in.Instances(ctx)
+	for service, names := range byService {
+		parent, err := records.FetchStored(ctx, service)
+		var live map[string]bool
+		if err == nil && parent.Spec.HasInstances() && !hasLeft(stores, parent) {
+			live, err = list(ctx, service)
+		}
+		isKnown := parent.ID.Incarnation != 0 && !parent.Contested()
+		for i := 0; err == nil && isKnown && i < len(names); i++ {
+			expired := false
+			if !live[names[i]] {
+				expired, err = expireInstance(ctx, stores, records, names[i], now)
+			}
+			if expired && err == nil {
+				erased = append(erased, names[i])
+			}
+		}
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("the archives of the instances of %s: %w", service, err))
+		}
+	}
+	return erased, failures
+}
+
+// expireInstance reads the archive before the records, so that it leaves alone an instance which is made meanwhile.
+func expireInstance(
+	ctx context.Context, stores *archive.Stores, records Catalog, name string, now time.Time,
+) (bool, error) {
+	in := archive.Archive{Store: stores.Cluster, Key: stores.Key}
+	timelines, err := in.Timelines(ctx, name)
+	if err != nil || len(timelines) == 0 {
+		return false, err
+	}
+	last := timelines[0].Service
+	parent, err := records.FetchStored(ctx, id.ParentOf(name))
+	var own catalog.Service
+	if err == nil && parent.Spec.HasInstances() {
+		own, err = records.FetchStored(ctx, name)
+	}
+	// A key that has no record may be of an earlier service, but only a deletion on record shows that it was given up.
+	followsDeletion := len(parent.Ancestors) > 0 && parent.Ancestors[0] < parent.DeployedAs
+	wentWithService := own.ID.Incarnation == 0 && (parent.State == catalog.Deleted && !parent.Abandoned || followsDeletion)
+	if err != nil || !wentWithService && !hasLeft(stores, own) {
+		return false, err
+	}
+	return in.Expire(ctx, last, own.Release, now)
+}

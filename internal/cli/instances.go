@@ -1,0 +1,178 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// instancesAtOnce is within what a node lets one token change at a time.
+const instancesAtOnce = 12
+
+// withoutInstances are the commands that, given a service, leave its instances out.
+var withoutInstances = []string{
+	"logs", "jobs", "verify", "move", "copy add", "copy remove", "plan", "placement", "recover",
+	"archive list", "archive check", "archive renew",
+}
+
+// noteScope returns an [admin.Client.OnInstances].
+func noteScope(cmd *cobra.Command) func(service string) {
+	var once sync.Once
+	_, command, _ := strings.Cut(cmd.CommandPath(), " ")
+	return func(service string) {
+		if slices.Contains(withoutInstances, command) {
+			once.Do(func() {
+				note(cmd, "This leaves out the instances of %s. It concerns only the group that lists them "+
+					"and tries each release. Name an instance as %[1]s/KEY.", printable(service))
+			})
+		}
+	}
+}
+
+func newInstancesCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "instances NAME", Short: "List a service's instances", Args: exactArgs("NAME")}
+	table := tableOf([]string{"KEY", "STATE", "CURRENT", "PRIMARY", ""}, func(i admin.Instance) []string {
+		var down string
+		if len(i.Down) > 0 {
+			down = fmt.Sprintf("members down: %v", i.Down)
+		}
+		return []string{i.Key, string(i.State), yesOrNo(i.Current), place(i.Primary), down}
+	})
+	list := func(ctx context.Context, client *admin.Client, args []string) ([]admin.Instance, error) {
+		return client.Instances(ctx, args[0])
+	}
+	return withResult(cmd, table, list)
+}
+
+func newCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "create NAME/KEY", Short: "Make the instance of a key, unless it has one", Args: exactArgs("NAME/KEY"),
+	}
+	show := func(cmd *cobra.Command, made admin.Made) error {
+		state := "is ready"
+		if made.Existed {
+			state = "exists already"
+		}
+		note(cmd, "The instance of %s %s, with its primary at %s.", made.Key, state, made.Primary.Site)
+		return nil
+	}
+	return withResult(cmd, show, func(ctx context.Context, client *admin.Client, args []string) (admin.Made, error) {
+		if err := spec.CheckKey(id.KeyOf(args[0])); err != nil {
+			return admin.Made{}, usagef("name an instance as NAME/KEY, or make a service with `driftwell deploy`: %v", err)
+		}
+		return client.CreateInstance(ctx, args[0])
+	})
+}
+
+// describeInstances returns lines of `status`.
+func describeInstances(all status.Instances) [][]string {
+	lines := [][]string{{"Instances:", fmt.Sprintf(
+		"%d of at most %d; %d on this release, %d redundant, %d awake; %s of state",
+		all.Count, all.Max, all.Current, all.Redundant, all.Awake, spec.FormatSize(all.StateBytes))}}
+	if all.Problem != "" {
+		lines = append(lines, []string{"Problem:", all.Problem})
+	}
+	return lines
+}
+
+// withInstances is `restore NAME --at TIME` for a service that had instances then. One that was gone comes back
+// stopped, so that no request can make an empty instance for a key before its own is back.
+func (r *restoration) withInstances(
+	cmd *cobra.Command, client *admin.Client, name string, chosen admin.Moment, request admin.Restoration,
+) error {
+	if chosen.Existing == nil {
+		if _, err := restoreShown(cmd, client, name, chosen, request); err != nil {
+			return err
+		}
+	}
+	if r.specPath == "" { // Each has the spec that it had then.
+		request.Deployment.Spec = ""
+	}
+	progress := newDisplay(cmd)
+	defer progress.close()
+	count, err := restoreMissing(cmd.Context(), client, name, chosen, request, progress.show)
+	if err != nil {
+		return fmt.Errorf("%w\nNot every instance is back. Run `driftwell restore %s --at %s --missing`, "+
+			"and then `driftwell start %[2]s` if it is stopped", err, name, chosen.Asked.UTC().Format(time.RFC3339Nano))
+	}
+	var deployed admin.Deployed
+	if chosen.Existing != nil {
+		deployed.Summary = *chosen.Existing
+	} else if deployed, err = client.ChangePower(cmd.Context(), name, release.Start, progress.show); err != nil {
+		return fmt.Errorf("%s and its instances are restored, but not all have started: %w", name, err)
+	}
+	progress.close()
+	note(cmd, "Restored %d instances.", count)
+	return printResult(cmd, admin.Restored{Deployed: deployed, From: chosen}, printRestored)
+}
+
+// restoreMissing restores each key that had an instance at a moment, and has none now. It goes on after a failure.
+func restoreMissing(
+	ctx context.Context, client *admin.Client, name string, then admin.Moment, request admin.Restoration,
+	progress func(operator.Progress),
+) (count int, _ error) {
+	const mostShown = 10
+	rebuilt, err := client.Rehearse(ctx, name, request.Moment.ArchiveSource, then, progress)
+	if err != nil {
+		return 0, err
+	}
+	present, err := client.Instances(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	exists := map[string]bool{}
+	for _, instance := range present {
+		exists[instance.Key] = instance.State == catalog.Ready
+	}
+	keys := slices.DeleteFunc(rebuilt.Keys, func(key string) bool { return exists[key] })
+	request.Moment.At, request.Moment.Ago = then.Asked, nil
+
+	var restoring errgroup.Group
+	var mu sync.Mutex
+	var failures []error
+	tried := operator.Progress{Phase: "restoring the instances", Total: int64(len(keys)), Items: true}
+	restoring.SetLimit(instancesAtOnce)
+	for _, key := range keys {
+		restoring.Go(func() error {
+			err := restoreInstance(ctx, client, id.InstanceOf(name, key), request)
+			mu.Lock()
+			defer mu.Unlock()
+			if tried.Done++; err != nil {
+				failures = append(failures, fmt.Errorf("%s: %w", id.InstanceOf(name, key), err))
+			}
+			progress(tried)
+			return ctx.Err()
+		})
+	}
+	if err := restoring.Wait(); err != nil || len(failures) == 0 {
+		return len(keys), err
+	}
+	shown := errors.Join(failures[:min(len(failures), mostShown)]...)
+	return 0, fmt.Errorf("%d of %d instances could not be restored, among them:\n%w", len(failures), len(keys), shown)
+}
+
+func restoreInstance(ctx context.Context, client *admin.Client, name string, request admin.Restoration) error {
+	chosen, err := client.ChooseMoment(ctx, name, request.Moment)
+	if err == nil {
+		request.Deployment.Key, request.Deployment.Primary = id.KeyOf(name), ""
+		request.Deployment.Spec = cmp.Or(request.Deployment.Spec, chosen.Spec)
+		_, err = client.Restore(ctx, name, chosen, request, func(operator.Progress) {})
+	}
+	return err
+}

@@ -1,0 +1,49 @@
+package status
+
+import "github.com/driftwell/driftwell/internal/id"
+
+// maxExamples bounds the keys that a [Tally] names.
+const maxExamples = 10
+
+// Instances says how the instances of a service stand.
+type Instances struct {
+	Count int `json:"count"`
+	Max   int `json:"max"`
+	// Current counts those that run the service's release, and Failed has the keys of those that could not.
+	Current int      `json:"current"`
+	Failed  []string `json:"failed,omitempty"`
+	// Halted says that no more will be given that release.
+	Halted bool `json:"halted,omitempty"`
+	// Sealed says that none can be made, and that some may be left out here, until more nodes have listed theirs.
+	Sealed bool `json:"sealed,omitempty"`
+	Tally
+	// Problem says why not all of them are known to be redundant.
+	Problem string `json:"problem,omitempty"`
+}
+
+// Tally adds up what the primaries of some instances report.
+type Tally struct {
+	Awake      int   `json:"awake"`
+	Redundant  int   `json:"redundant"`
+	StateBytes int64 `json:"state_bytes"`
+	// Troubled has the keys of some that are not redundant.
+	Troubled []string `json:"troubled,omitempty"`
+}
+
+// Note counts one primary.
+func (t *Tally) Note(primary MemberStats) {
+	one := Tally{Redundant: 1, StateBytes: primary.StateBytes}
+	if !primary.Asleep {
+		one.Awake = 1
+	}
+	if !primary.Redundant {
+		one.Redundant, one.Troubled = 0, []string{id.KeyOf(primary.Service.Name)}
+	}
+	t.Add(one)
+}
+
+// Add counts another node's.
+func (t *Tally) Add(more Tally) {
+	t.Awake, t.Redundant, t.StateBytes = t.Awake+more.Awake, t.Redundant+more.Redundant, t.StateBytes+more.StateBytes
+	t.Troubled = append(t.Troubled, more.Troubled[:min(len(more.Troubled), maxExamples-len(t.Troubled))]...)
+}

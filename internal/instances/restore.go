@@ -1,0 +1,46 @@
+package instances
+
+import (
+	"context"
+	"errors"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/founding"
+)
+
+// FoundFrom makes an instance on this node, with a release and a state of its own. It fails with [catalog.ErrTaken]
+// if the key has one.
+func (s *Service) FoundFrom(
+	ctx context.Context, name string, first release.Request,
+	supply func(context.Context, catalog.Service) (founding.Material, error), progress func(operator.Progress),
+) (catalog.Service, error) {
+	end, _ := s.foundings.begin(name)
+	for ; end == nil; end, _ = s.foundings.begin(name) {
+		if !notify.Sleep(ctx, retryPause) {
+			return catalog.Service{}, context.Cause(ctx)
+		}
+	}
+	defer end()
+	record, err := s.Catalog.CreateInstance(s.ctx, name, s.Catalog.Owner(name), catalog.Publication{
+		Release: 1, Origin: first.ID, Spec: first.Code.Spec, ImageDigest: first.Code.ImageDigest,
+	})
+	if err != nil {
+		return record, err
+	}
+	var group catalog.Group
+	material, err := supply(ctx, record)
+	if material.First = first; err == nil {
+		group, err = s.Host.Create(ctx, record, material, progress)
+	}
+	if err != nil {
+		_, failure := s.Catalog.Withdraw(s.ctx, record.ID)
+		return record, errors.Join(err, failure)
+	}
+	if record, err = s.Catalog.ActivateWith(s.ctx, record.ID, group); err == nil {
+		s.tell(record.Members, record)
+	}
+	return record, err
+}

@@ -1,0 +1,61 @@
+package instances
+
+// What commands are told of all of a service's instances.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica"
+	"github.com/driftwell/driftwell/internal/replica/directory"
+)
+
+// Status asks the directory once and each node once, however many instances there are. It wakes none.
+func (s *Service) Status(ctx context.Context, parent catalog.Service) status.Instances {
+	standing, err := s.Standing(ctx, parent.ID.Name)
+	all := status.Instances{
+		Count: standing.Instances, Max: parent.Spec.Instances.Max, Current: standing.Current,
+		Failed: slices.Sorted(slices.Values(standing.Failed)), Halted: standing.Halted, Sealed: standing.Sealed,
+	}
+	ctx, cancel := context.WithTimeout(ctx, status.Timeout)
+	defer cancel()
+	nodes := catalog.Names(s.Catalog.Nodes())
+	for _, reply := range peer.CallAll[status.Tally](ctx, s.Peers, nodes, replica.MethodTally, parent.ID.Name) {
+		all.Add(reply.Value)
+	}
+	switch lacking := max(all.Count-all.Redundant, len(all.Troubled)); {
+	case err != nil:
+		all.Problem = err.Error()
+	case all.Sealed:
+		all.Problem = "the directory of instances waits for the nodes to list theirs, and makes no new one; " +
+			"start the nodes that are down, or run `driftwell node revoke NODE` for any that is gone for good"
+	case len(all.Troubled) > 0:
+		all.Problem = fmt.Sprintf("%d of the instances are not redundant; see `driftwell status %s`",
+			lacking, id.InstanceOf(parent.ID.Name, all.Troubled[0]))
+	case lacking > 0:
+		all.Problem = fmt.Sprintf("%d of the instances have no primary; "+
+			"`driftwell instances %s` shows which have members that are down", lacking, parent.ID.Name)
+	}
+	return all
+}
+
+// Names returns those of a service's instances that are not deleted.
+func (s *Service) Names(ctx context.Context, parent string) (map[string]bool, error) {
+	names := map[string]bool{}
+	for from := 0; from < directory.Buckets; {
+		page, err := s.List(ctx, parent, from)
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range page.Records {
+			names[record.ID.Name] = true
+		}
+		from = page.Next
+	}
+	return names, nil
+}
