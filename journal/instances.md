@@ -47,3 +47,32 @@ decide how many meet a bad release.
 - **Session tokens.** A client may use many keys at one host, and one token names one history. Their session reads are linearizable. The primary moves to its users anyway.
 - **The gateway's cache,** since no gateway is told when an instance takes another release.
 - **Queued writes and `ports`.** A spec with both is refused.
+
+## Commands
+
+A command that is given the service could cover its instances, leave them out, or refuse. Those that save data refuse, since a backup of the trial state would look like a backup.
+Those that only inspect or move the service's own group run, and say what they leave out. A header on the admin API's response tells them, so it costs no further call.
+
+`status` asks the directory for the count, and each node once for a tally of the instances that it leads. The difference is those without a primary. A drain goes by the node's own disk, because no mirror has every record.
+
+## Restoring a whole service
+
+Between the service's return and a key's, a write would make an empty instance, and the key's data could then not go back.
+
+| Option | Why not |
+|---|---|
+| Keep the old directory's rows, and restore each in place | Every row would name members that are gone, and each restore would first wait for them to time out. |
+| Come back with `create: explicit` | A key that is not back yet would get 404, which is a wrong answer. |
+
+So the service comes back stopped, and so do its instances, which also spares each a start until the last sweep. The keys come from the directory as it was at the chosen time.
+The archive's own list of names would also bring back instances that had been deleted on purpose.
+
+## Gateways that go by an older spec
+
+A deploy promises that no gateway answers by a laxer spec afterwards. It tells every node of the service's record, but telling them of each instance's would be 7 million messages for 100,000 on 70 nodes.
+Instead a gateway compares the two records that it has. While the instance's is of another release, and could undercut the service's, its reads are linearizable.
+
+## A key in a path
+
+The first rule cleaned each reading of the decoded path, and compared the keys. `/rooms/ada/x%2Fy/../../bob` passed it, though a server that leaves `%2F` alone reads that as `/rooms/bob`.
+Now any `..` segment is refused.

@@ -91,3 +91,15 @@ func FuzzDamagedFileTakesNewEvents(f *testing.F) {
 		}
 	})
 }
+
+func TestTheEventsOfInstancesPushOutNoOthers(t *testing.T) {
+	log := Open(t.TempDir(), "a", quiet)
+	defer log.Close()
+	log.Record("shop", "deployed", "")
+	for i := range 2 * maxEvents {
+		log.Record("shop/"+strconv.Itoa(i), "asleep", "")
+	}
+	if all := log.Recent("shop", 2*maxEvents); len(all) != maxEvents || all[0].Kind != "deployed" {
+		t.Errorf("the service has %d events, of which the first is %+v", len(all), all[0])
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -107,7 +108,8 @@ func (i Instances) keyInPath(r *http.Request) (string, error) {
 		return "", fmt.Errorf("the path must begin with %s and a key", i.PathPrefix)
 	}
 	for reading := range otherReadings(r.URL.Path) {
-		if keyIn(cleanPath(reading)) != key {
+		// Servers differ in which escapes part segments, and so in how far ".." climbs.
+		if keyIn(reading) != key || slices.Contains(strings.Split(reading, "/"), "..") {
 			return "", errors.New("the path can be read as naming another key")
 		}
 	}

@@ -73,7 +73,11 @@ func TestCertificatesAreOrderedOnceAndServedEverywhere(t *testing.T) {
 	const byHTTP, byTLS = "plain.quaystall.example", "alpn.quaystall.example"
 	plain, secure := netip.MustParseAddrPort(strings.TrimPrefix(c.Gateway("paris-1"), "http://")), netip.MustParseAddrPort(https["paris-1"])
 	authority := acmeca.Start(t, acmeca.Config{
-		Hosts: map[string]netip.Addr{byHTTP: plain.Addr(), byTLS: secure.Addr()}, HTTPPort: plain.Port(), HTTPSPort: secure.Port(), Lifetime: 90 * 24 * time.Hour,
+		Hosts: map[string]netip.Addr{
+			byHTTP: plain.Addr(), byTLS: secure.Addr(),
+			"ada.rooms.example": plain.Addr(), "bob.rooms.example": plain.Addr(), "nobody.rooms.example": plain.Addr(),
+		},
+		HTTPPort: plain.Port(), HTTPSPort: secure.Port(), Lifetime: 90 * 24 * time.Hour,
 	})
 	flags := map[string][]string{}
 	for node, address := range https {
@@ -105,6 +109,22 @@ func TestCertificatesAreOrderedOnceAndServedEverywhere(t *testing.T) {
 	}
 	if cookie := service.Expect("200", "tokyo-1", "GET /stalls/1", "", "X-Forwarded-Proto", "https").Header.Get("Set-Cookie"); !strings.Contains(cookie, "; Secure") {
 		t.Errorf("behind a load balancer that ends TLS, the cookie is %s", cookie)
+	}
+
+	// Only the host of a key that its owner has created gets one.
+	rooms := instancesSpec(rig.Spec{"create": "explicit"}).With(rig.Spec{"hosts": []string{"rooms.example"}})
+	c.Deploy(rooms)
+	c.Run("create", "notes/ada")
+	c.Run("create", "notes/bob")
+	enter := func(key string) error {
+		_, _, err := overHTTPS(https["london-1"], authority.Roots, "GET https://"+key+".rooms.example/notes", "")
+		return err
+	}
+	c.Eventually("a certificate for an instance", func() error { return enter("ada") })
+	unknown := enter("nobody")
+	c.Run("deploy", c.WriteSpec(rooms.With(rig.Spec{"instances": rig.Spec{"key": "host"}})))
+	if anybodys := enter("bob"); unknown == nil || anybodys == nil || authority.Issued.Load() != 3 {
+		t.Errorf("%d certificates were issued, and strangers got %v and %v", authority.Issued.Load(), unknown, anybodys)
 	}
 
 	c.Eventually("Paris to have the certificates", func() error { return book("paris-1", byTLS) })

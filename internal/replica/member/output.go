@@ -34,8 +34,9 @@ type Output struct {
 func (m *Member) newOutput() *Output {
 	n, o := m.node, &Output{m: m}
 	o.Keeper = logkeeper.New(logkeeper.Config{
-		Node: n.Self, Disk: n.Disk, Dir: m.files.Dir, Logger: m.logger, Allowed: o.allowed, OfInstance: id.IsInstance(m.ID.Name),
-		HasRoom: func() bool { return m.hasRoomForFiles(0) },
+		Node: n.Self, Disk: n.Disk, Dir: m.files.Dir, Logger: m.logger, Allowed: o.allowed,
+		OfInstance: id.IsInstance(m.ID.Name),
+		HasRoom:    func() bool { return m.hasRoomForFiles(0) },
 		Send: func(ctx context.Context, batch applog.Batch) {
 			voters := o.others(m.view.Load().standing.voters.All)
 			peer.CallAll[struct{}](ctx, n.Peers, voters, MethodPrinted, Printed{m.ID, batch})
