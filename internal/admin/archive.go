@@ -233,7 +233,7 @@ func (a archives) rehearse(r *http.Request, progress func(operator.Progress)) (M
 		return Moment{}, err
 	}
 	rebuilt := a.describe(m, asked)
-	rebuilt.Keys = m.Directory.Keys
+	rebuilt.Keys = m.Keys
 	err = m.ReadImage(r.Context(), func(pack io.Reader) error { return image.CheckPack(pack, m.Code.ImageDigest) })
 	return rebuilt, err
 }

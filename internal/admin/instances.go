@@ -18,14 +18,25 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/instances"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/directory"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // headerInstances marks a response about a service that has instances, and names that service.
 const headerInstances = "Driftwell-Instances-Of"
+
+// Instances is a node's way to the instances of services. Package instances describes its methods.
+type Instances interface {
+	Page(ctx context.Context, service string, from int) (records []catalog.Service, next int, _ error)
+	Standing(ctx context.Context, service string) (status.Standing, error)
+	Status(context.Context, catalog.Service) status.Instances
+	CreateInTurn(ctx context.Context, name string) (_ catalog.Service, made bool, _ error)
+	FoundFrom(
+		ctx context.Context, name string, first release.Request,
+		supply func(context.Context, catalog.Service) (founding.Material, error), progress func(operator.Progress),
+	) (catalog.Service, error)
+}
 
 // Instance is one key of a service, as its directory has it.
 type Instance struct {
@@ -110,18 +121,17 @@ func (a instancesAPI) list(r *http.Request) (instancePage, error) {
 		return instancePage{}, err
 	}
 	from, err := strconv.Atoi("0" + r.FormValue("from"))
-	if err != nil || from >= directory.Buckets {
+	if err != nil {
 		return instancePage{}, errorf(Invalid, "from must be the next of an earlier page")
 	}
-	stored, err := a.Instances.List(r.Context(), parent.ID.Name, from)
-	page := instancePage{Instances: []Instance{}, Next: stored.Next % directory.Buckets}
-	for _, record := range stored.Records {
+	records, next, err := a.Instances.Page(r.Context(), parent.ID.Name, from)
+	page := instancePage{Instances: []Instance{}, Next: next}
+	for _, record := range records {
 		page.Instances = append(page.Instances, a.describe(parent, record))
 	}
 	return page, err
 }
 
-// create waits for its turn, where a client's request would be refused.
 func (a instancesAPI) create(r *http.Request) (Made, error) {
 	parent, err := a.parent(r)
 	if err != nil {
@@ -130,12 +140,8 @@ func (a instancesAPI) create(r *http.Request) (Made, error) {
 	if err := spec.CheckKey(r.PathValue("key")); err != nil {
 		return Made{}, errorf(Invalid, "%v", err)
 	}
-	for {
-		record, made, err := a.Instances.Create(r.Context(), id.InstanceOf(parent.ID.Name, r.PathValue("key")))
-		if !errors.Is(err, instances.ErrBusy) || !notify.Sleep(r.Context(), settlePoll) {
-			return Made{a.describe(parent, record), !made}, err
-		}
-	}
+	record, made, err := a.Instances.CreateInTurn(r.Context(), id.InstanceOf(parent.ID.Name, r.PathValue("key")))
+	return Made{a.describe(parent, record), !made}, err
 }
 
 // addStatus says how a service's instances stand.
@@ -148,13 +154,13 @@ func (a instancesAPI) addStatus(ctx context.Context, parent catalog.Service, to 
 	}
 	all := a.Instances.Status(ctx, parent)
 	if to.Instances = &all; len(all.Failed) > 0 {
-		to.Warnings = append(to.Warnings, describeFailures(parent.ID.Name, directory.Standing{
+		to.Warnings = append(to.Warnings, describeFailures(parent.ID.Name, status.Standing{
 			Release: to.Release, Instances: all.Count, Current: all.Current, Failed: all.Failed, Halted: all.Halted,
 		}))
 	}
 }
 
-func describeFailures(name string, s directory.Standing) string {
+func describeFailures(name string, s status.Standing) string {
 	const mostKeys = 10
 	keys, outcome := slices.Sorted(slices.Values(s.Failed)), "failed"
 	if len(keys) > mostKeys {

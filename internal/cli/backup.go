@@ -156,7 +156,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		_, missing := os.Lstat(args[0])
 		isName := missing != nil && spec.CheckName(args[0]) == nil
-		if isName || slices.ContainsFunc([]string{"force", "from", "endpoint", "key"}, cmd.Flags().Changed) {
+		if isName || slices.ContainsFunc([]string{"force", "missing", "from", "endpoint", "key"}, cmd.Flags().Changed) {
 			return usagef("give a backup that exists, or a service's name with --at, such as --at 10m or --at now")
 		}
 		progress := newDisplay(cmd)

@@ -96,7 +96,7 @@ func describeInstances(all status.Instances) [][]string {
 func (r *restoration) withInstances(
 	cmd *cobra.Command, client *admin.Client, name string, chosen admin.Moment, request admin.Restoration,
 ) error {
-	if chosen.Existing == nil {
+	if !r.missing {
 		if _, err := restoreShown(cmd, client, name, chosen, request); err != nil {
 			return err
 		}
@@ -111,10 +111,15 @@ func (r *restoration) withInstances(
 		return fmt.Errorf("%w\nNot every instance is back. Run `driftwell restore %s --at %s --missing`, "+
 			"and then `driftwell start %[2]s` if it is stopped", err, name, chosen.Asked.UTC().Format(time.RFC3339Nano))
 	}
-	var deployed admin.Deployed
-	if chosen.Existing != nil {
-		deployed.Summary = *chosen.Existing
-	} else if deployed, err = client.ChangePower(cmd.Context(), name, release.Start, progress.show); err != nil {
+	if r.missing {
+		progress.close()
+		return printResult(cmd, map[string]int{"restored": count}, func(cmd *cobra.Command, _ map[string]int) error {
+			note(cmd, "Restored %d instances. If the service is stopped, `driftwell start %s` starts it.", count, name)
+			return nil
+		})
+	}
+	deployed, err := client.ChangePower(cmd.Context(), name, release.Start, progress.show)
+	if err != nil {
 		return fmt.Errorf("%s and its instances are restored, but not all have started: %w", name, err)
 	}
 	progress.close()

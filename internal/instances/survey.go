@@ -1,15 +1,17 @@
 package instances
 
-// What commands are told of all of a service's instances.
+// What commands ask of a service's instances.
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica"
 	"github.com/driftwell/driftwell/internal/replica/directory"
@@ -58,4 +60,19 @@ func (s *Service) Names(ctx context.Context, parent string) (map[string]bool, er
 		from = page.Next
 	}
 	return names, nil
+}
+
+// Page is [Service.List], but the last page has no next.
+func (s *Service) Page(ctx context.Context, parent string, from int) (records []catalog.Service, next int, _ error) {
+	page, err := s.List(ctx, parent, min(from, directory.Buckets))
+	return page.Records, page.Next % directory.Buckets, err
+}
+
+// CreateInTurn is [Service.Create], but waits where that would fail with [ErrBusy].
+func (s *Service) CreateInTurn(ctx context.Context, name string) (_ catalog.Service, made bool, _ error) {
+	for {
+		if record, made, err := s.Create(ctx, name); !errors.Is(err, ErrBusy) || !notify.Sleep(ctx, retryPause) {
+			return record, made, err
+		}
+	}
 }

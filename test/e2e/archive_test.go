@@ -179,6 +179,10 @@ func TestANewClusterRestoresFromTheArchiveAndItsKey(t *testing.T) {
 	early := s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking, "Idempotency-Key", "early")
 	then := thisMoment()
 	late := s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking, "Idempotency-Key", "late")
+	rooms := withInstances(old, nil)
+	opsNote(atKey(rooms, "ada"), "rome-1", "kept")
+	awaitArchived(rooms)
+	awaitArchived(instance(rooms, "ada"))
 	key := filepath.Join(t.TempDir(), "key")
 	old.Must(os.WriteFile(key, old.Run("archive", "key"), 0o600))
 	awaitArchived(s)
@@ -189,6 +193,10 @@ func TestANewClusterRestoresFromTheArchiveAndItsKey(t *testing.T) {
 	c := rig.UpWith(t, options)
 	s.Cluster = c
 	expectFailure(c, []string{"restore", s.Name, "--at", "now"}, "has nothing of journal")
+	rooms.Cluster = c
+	c.Run("restore", rooms.Name, "--at", "now", "--key", key)
+	c.Run("restore", rooms.Name, "--at", "now", "--key", key, "--missing")
+	expectNotes(atKey(rooms, "ada"), "kept")
 	c.Run("archive", "check", s.Name, "--key", key)
 	c.Run("restore", s.Name, "--at", "now", "--key", key, "--name", "latest")
 	if n := countBookings(&rig.Service{Cluster: c, Name: "latest"}, "paris-1", 1); n != 2 {

@@ -94,7 +94,10 @@ func TestCommandsReachInstances(t *testing.T) {
 	}
 
 	c.Run("backup", "notes/ada", dir+"/ada")
-	then := time.Now().Format(time.RFC3339Nano)
+	awaitArchived(s)
+	awaitArchived(instance(s, "ada"))
+	awaitArchived(instance(s, "cy"))
+	then := thisMoment()
 	opsNote(ada, "paris-1", "a2")
 	c.Run("restore", "notes/ada", "--at", then, "--yes")
 	expectNotes(ada, "a1")
@@ -106,6 +109,8 @@ func TestCommandsReachInstances(t *testing.T) {
 	c.Run("restore", dir+"/ada", "--name", "notes/twin")
 	c.Run("fork", "notes/bob", "plain", "--public")
 	expectNotes(&rig.Service{Cluster: c, Name: "plain"}, "b1")
+	c.Run("restore", "notes", "--at", then, "--force", "--yes") // The directory then knows nothing of twin.
+	awaitInstances(s, 4)
 	c.Run("delete", "notes/cy")
 	awaitInstances(s, 3)
 

@@ -21,11 +21,11 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/directory"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 // Restorer is one node's. It is safe for concurrent use.
@@ -34,6 +34,8 @@ type Restorer struct {
 	Operator *operator.Client
 	Vault    *release.Vault
 	Stage    func(id.Tenant) (*founding.Staged, error)
+	// Directory sees to the list of instances in a rebuilt volume. It is Restore of package directory.
+	Directory func(head *volume.View, present catalog.Service) (keys, files []string, _ error)
 	// Replace has a service go on from a finished volume, and calls replaced once the catalog says so.
 	Replace func(ctx context.Context, old id.Service, with *founding.Staged,
 		replaced func(catalog.Service), progress func(operator.Progress)) error
@@ -110,8 +112,8 @@ type Moment struct {
 	// Spec is that of Code, but for the service's present safeguards. Sites are those that it allows, if it lists any.
 	Spec  string
 	Sites []id.Site
-	// Directory is set by [Moment.Fill].
-	Directory directory.Restored
+	// Keys are those that had an instance. [Moment.Fill] sets them.
+	Keys []string
 
 	// latest is the last release that the name's service is known to have run.
 	latest archive.Release
@@ -217,10 +219,11 @@ func (m *Moment) Fill(
 	if err := errors.Join(release.Remove(s.Head), jobs.Remove(s.Head)); err != nil {
 		return nil, err
 	}
-	if m.Directory, err = directory.Restore(s.Head, m.Record); err != nil {
+	var others []string
+	if m.Keys, others, err = m.Directory(s.Head, m.Record); err != nil {
 		return nil, err
 	}
-	return history, ledger.Rebase(s.Head, m.Directory.Files...)
+	return history, ledger.Rebase(s.Head, others...)
 }
 
 // Meter returns a function that counts bytes as the progress of a phase.

@@ -47,3 +47,18 @@ func (t *Tally) Add(more Tally) {
 	t.Awake, t.Redundant, t.StateBytes = t.Awake+more.Awake, t.Redundant+more.Redundant, t.StateBytes+more.StateBytes
 	t.Troubled = append(t.Troubled, more.Troubled[:min(len(more.Troubled), maxExamples-len(t.Troubled))]...)
 }
+
+// Standing says how far a service's current release has come among its instances.
+type Standing struct {
+	Release id.Release `json:"release"`
+	// Instances counts all that are ready, and Current those that run the release.
+	Instances int `json:"instances"`
+	Current   int `json:"current"`
+	// Failed has the keys of those that could not.
+	Failed []string `json:"failed,omitempty"`
+	// Halted says that no more will be tried, and Done that all have been.
+	Halted bool `json:"halted,omitempty"`
+	Done   bool `json:"done,omitempty"`
+	// Sealed says that no instance can be made until more nodes have listed theirs.
+	Sealed bool `json:"sealed,omitempty"`
+}

@@ -7,17 +7,10 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// Restored is the directory in a volume that has been rebuilt.
-type Restored struct {
-	// Keys are those that had a ready instance.
-	Keys []string
-	// Files has the names under which it stays in the volume's hidden root.
-	Files []string
-}
-
-// Restore reads the directory in a rebuilt volume, if that has one. It then removes it, unless it is that of the
-// present service of the name: one that is deployed anew has none of those instances.
-func Restore(head *volume.View, present catalog.Service) (r Restored, _ error) {
+// Restore returns the keys that have a ready instance in a rebuilt volume's directory. It then removes the directory,
+// unless it is that of the name's present service: one that is deployed anew has none of those instances.
+// files names what it leaves in the volume's hidden root.
+func Restore(head *volume.View, present catalog.Service) (keys, files []string, _ error) {
 	entries, err := head.ReadDir(volume.SystemInode, "", 0)
 	for _, entry := range entries {
 		t := table{view: head}
@@ -26,17 +19,17 @@ func Restore(head *volume.View, present catalog.Service) (r Restored, _ error) {
 		}
 		err = t.scan(func(found row) error {
 			if found.state == catalog.Ready {
-				r.Keys = append(r.Keys, found.key)
+				keys = append(keys, found.key)
 			}
 			return nil
 		})
 		if t.parent.DeployedAs == present.DeployedAs {
-			r.Files = append(r.Files, entry.Name)
+			files = append(files, entry.Name)
 		} else if err == nil {
 			err = removeFolder(head, entry)
 		}
 	}
-	return r, err
+	return keys, files, err
 }
 
 func removeFolder(head *volume.View, folder volume.Entry) error {

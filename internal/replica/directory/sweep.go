@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
@@ -50,19 +51,7 @@ func (s sweep) of(r release.Release) sweep {
 }
 
 // Standing says how far the service's current release has come.
-type Standing struct {
-	Release id.Release `json:"release"`
-	// Instances counts all that are ready, and Current those that run the release.
-	Instances int `json:"instances"`
-	Current   int `json:"current"`
-	// Failed has the keys of those that could not.
-	Failed []string `json:"failed,omitempty"`
-	// Halted says that no more will be tried, and Done that all have been.
-	Halted bool `json:"halted,omitempty"`
-	Done   bool `json:"done,omitempty"`
-	// Sealed says that no instance can be made until more nodes have listed theirs.
-	Sealed bool `json:"sealed,omitempty"`
-}
+type Standing = status.Standing
 
 // Standing looks at every row.
 func (d *Directory) Standing(ctx context.Context) (s Standing, err error) {
