@@ -277,6 +277,10 @@ bench-reads: can-run
 bench-slow-copy: can-run
 	$(BENCH) -timeout 1h -bench 'SlowCopy$$' -state-mib 256 $(BENCHFLAGS)
 
+## bench-starved: a primary whose machine cannot serve its continent, with a copy across an ocean (2 minutes, 16 cores)
+bench-starved: can-run
+	$(BENCH) -bench 'Starved$$' -state-mib 256 -cores 2 -noise-percent 30 $(BENCHFLAGS)
+
 ## bench-bytes: bytes, CPU, memory and disk for four kinds of store, then the bounds at full size (70 minutes, 55 GB of disk)
 bench-bytes: can-run
 	$(BENCH) -timeout 3h -bench 'Bytes(Quaystall|Rollback|Bolt|Random)' $(BENCHFLAGS) || failed=1; \

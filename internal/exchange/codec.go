@@ -99,6 +99,12 @@ func (a *Answer) code(c wire.Codec) {
 	wire.Signed(c, &a.Timing.Commit)
 }
 
+// codeTagged covers the fields that end a reply.
+func (a *Answer) codeTagged(c wire.Codec) {
+	wire.TaggedNumber(c, 1, &a.Pressure)
+	c.EndTagged()
+}
+
 func (e *Refused) code(c wire.Codec) {
 	wire.Text(c, &e.Code)
 	wire.Text(c, &e.Reason)

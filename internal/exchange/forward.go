@@ -136,6 +136,7 @@ func decodeReply(reply []byte) (*Answer, ticket, error) {
 		} else {
 			parked.size = r.Int()
 		}
+		answer.codeTagged(wire.Codec{R: r})
 	}
 	if r.Finish() != nil {
 		return nil, ticket{}, &Unknown{Reason: "the member's reply is malformed"}

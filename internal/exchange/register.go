@@ -11,6 +11,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -164,6 +165,9 @@ func (e *endpoint) reply(ctx context.Context, to sender, req *Request, answer *A
 	} else {
 		w.Uint(0)
 		w.Bytes(small)
+	}
+	if answer.Pressure > 0 && e.mesh.Gate().Allows(version.PressureReports) {
+		answer.codeTagged(wire.Codec{W: &w})
 	}
 	return w
 }

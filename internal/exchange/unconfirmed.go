@@ -50,3 +50,10 @@ func wrap(answer *Answer, claim *endorse.Claim, err error) (*Answer, error) {
 	}
 	return answer, err
 }
+
+// SetPressure sets the [Answer.Pressure] of an outcome that has an answer, confirmed or not.
+func SetPressure(answer *Answer, err error, pressure Pressure) {
+	if answer, _, err := unwrap(answer, err); err == nil {
+		answer.Pressure = pressure
+	}
+}

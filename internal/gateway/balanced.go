@@ -41,7 +41,7 @@ type selection struct {
 
 // choose asks the balancer. The caller holds r.mu.
 func (r *route) choose(c choice, primaryWorks bool) (s selection, ok bool) {
-	read := balance.Read{Need: c.need, NoPrimary: !primaryWorks, Excess: c.excess, Hedge: c.hedge}
+	read := balance.Read{Need: c.need, NoPrimary: !primaryWorks, Excess: c.excess, Hedge: c.hedge, Yield: c.yield}
 	nodes, candidates := make([]id.Node, 0, usualMembers), make([]balance.Candidate, 0, usualMembers)
 	for node, m := range r.members {
 		s.usual = m.reads.UsualAppTime(s.usual)
@@ -160,9 +160,12 @@ func (r *route) noteStanding(need consistency.Need, o outcome) {
 }
 
 // noteAnswer takes in the answer that a client gets.
-func (r *route) noteAnswer(write bool, answer *exchange.Answer, hedgedInVain bool) {
+func (r *route) noteAnswer(from id.Node, write bool, answer *exchange.Answer, hedgedInVain bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if m := r.members[from]; m != nil {
+		m.reads.NotePressure(r.now(), float64(answer.Pressure)/100)
+	}
 	if write {
 		r.balancer.WriteAnswered(r.now(), answer.Timing.Queue)
 	} else {

@@ -25,6 +25,8 @@ type modelReader struct {
 	takes   func() time.Duration
 	stopped time.Duration
 	ran     atomic.Int64
+	// pressure is an [exchange.Pressure].
+	pressure atomic.Uint32
 }
 
 func taking(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
@@ -43,7 +45,10 @@ func (m *modelReader) serve(ctx context.Context, _ *exchange.Request) (*exchange
 	m.ran.Add(1)
 	notify.Sleep(context.Background(), max(time.Until(began.Truncate(time.Second).Add(m.stopped)), 0)+m.takes())
 	timing := exchange.Timing{Queue: began.Sub(arrived), App: time.Since(began)}
-	return &exchange.Answer{Status: 200, Version: 7, ServedBy: id.Site(m.node), PrimaryNode: "a", Timing: timing}, nil
+	return &exchange.Answer{
+		Status: 200, Version: 7, ServedBy: id.Site(m.node), PrimaryNode: "a", Timing: timing,
+		Pressure: exchange.Pressure(m.pressure.Load()),
+	}, nil
 }
 
 // readings is what became of some reads.
@@ -147,6 +152,21 @@ func TestASlowReaderKeepsOnlyTheShareThatItCanServe(t *testing.T) {
 		isUnderused := least < toNext && r.share(near) < 0.15 // Otherwise the other is as near, and quicker.
 		if r.servedBy[""] > 0 || r.p99() > least+toNext+50*ms || isUnderused {
 			t.Fail()
+		}
+	})
+}
+
+func TestReadsLeaveAStarvedMachineThoughItAnswersThemPromptly(t *testing.T) {
+	testBalance(t, func(t *testing.T, near, _ *modelReader, _ time.Duration, offer offerer) {
+		near.pressure.Store(1000)
+		offer(200, time.Second)
+		if r := offer(500, time.Second); r.servedBy[""] > 0 || r.share(near) > 0.1 {
+			t.Errorf("while it was starved, reads were served by %v", r.servedBy)
+		}
+		near.pressure.Store(0)
+		offer(200, 2*time.Second)
+		if r := offer(200, time.Second); r.share(near) < 1 {
+			t.Errorf("afterwards, reads were served by %v", r.servedBy)
 		}
 	})
 }

@@ -68,6 +68,8 @@ func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	node := scope{out: out}
+	node.report("cpu_pressure", float64(m.node.members.Pressure())/100,
+		"Goroutines that wait to run, for each processor. Above 1, reads begin to go to other copies.")
 
 	for _, member := range m.node.host.Stats() {
 		service := node.with("service", member.Service.Name)

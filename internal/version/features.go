@@ -62,6 +62,8 @@ var (
 	ProxyAddress = Feature{since: 3}
 	// PrefixCodedDeltas lets a primary write its cuts with fixed prefix codes, in place of the slower arithmetic code.
 	PrefixCodedDeltas = Feature{since: 3}
+	// PressureReports lets a member's response say how short of CPU its node is.
+	PressureReports = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 	// Schedules is a spec's `schedule`, and the record of its jobs in the volume.

@@ -2,9 +2,10 @@
 //
 // A read goes where its answer is expected soonest: the round trip, plus the wait that the member's measured capacity
 // gives for the reads that it has now (capacity.go). Each read that is sent raises that wait, so a busy member loses
-// only the share that it cannot serve in time. Three rules stand beside that one.
+// only the share that it cannot serve in time. Four rules stand beside that one.
 //
 //   - A member that could not answer a read is left alone for a while, and then tried with one (standing.go).
+//   - A member whose machine is short of CPU counts as further away (toll.go).
 //   - While writes queue at the primary, it counts as further away (writes.go).
 //   - A read that waits at a member which has slowed down is also sent to one that has room (hedge.go).
 //
@@ -33,6 +34,7 @@ type Balancer struct {
 type Target struct {
 	capacity
 	standing
+	toll
 }
 
 // Candidate is a member that could be sent a read.
@@ -55,6 +57,9 @@ type Read struct {
 	Excess bool
 	// Hedge marks a read that still waits at another member.
 	Hedge bool
+	// Yield is the part of each member's toll that this read pays. Draw it evenly from between zero and one, once for
+	// each read, so that a rising toll sends a growing share of the reads away.
+	Yield float64
 }
 
 // Choice is where a read should go.
@@ -77,14 +82,15 @@ func (b *Balancer) Choose(now, usual time.Duration, read Read, candidates []Cand
 	primary, viaPrimary := 0, never
 	best, viaBest, waitAtBest := 0, never, time.Duration(0)
 	for i, c := range candidates {
-		wait := c.wait(now, c.Trip, usual)
-		if !c.mayTake(now, read, wait, writes) {
+		wait, toll := c.wait(now, c.Trip, usual), c.tollFor(now, read)
+		if !c.mayTake(now, read, wait, toll, writes) {
 			continue
 		}
+		cost := c.Trip + wait + toll
 		if eligible++; c.Primary {
-			primary, viaPrimary = i, c.Trip+wait+min(writes, MaxCourtesy)
-		} else if c.Trip+wait < viaBest {
-			best, viaBest, waitAtBest = i, c.Trip+wait, wait
+			primary, viaPrimary = i, cost+min(writes, MaxCourtesy)
+		} else if cost < viaBest {
+			best, viaBest, waitAtBest = i, cost, wait
 		}
 	}
 	if eligible == 0 {
@@ -96,16 +102,16 @@ func (b *Balancer) Choose(now, usual time.Duration, read Read, candidates []Cand
 	return Choice{Index: best, Saving: viaPrimary - candidates[best].Trip, HasRival: eligible > 1}, true
 }
 
-// mayTake is given the waits of the candidate's reads and of the primary's writes.
-func (c Candidate) mayTake(now time.Duration, read Read, wait, writes time.Duration) bool {
+// mayTake is given the wait and the toll of the candidate's reads, and the wait of the primary's writes.
+func (c Candidate) mayTake(now time.Duration, read Read, wait, toll, writes time.Duration) bool {
 	switch {
-	case read.Hedge && wait >= slowWait:
+	case read.Hedge && wait+toll >= slowWait:
 		return false // A duplicate would only add to its queue.
 	case !c.Primary:
 		return !c.rests(now, read)
 	case read.Hedge:
 		return writes < MaxCourtesy
 	default:
-		return !read.Excess || writes < farBehind
+		return !read.Excess || writes < farBehind && toll < refusalToll
 	}
 }

@@ -92,3 +92,41 @@ func TestAPrimaryWhoseWritesQueueIsSentNoHedge(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// sharesUnder returns the percentage of reads that a primary at the gateway, a near copy and a far one each get.
+func sharesUnder(read Read, runQueues ...float64) (shares [3]int) {
+	c := []Candidate{{Primary: true}, {Trip: 10 * ms}, {Trip: 80 * ms}}[:len(runQueues)]
+	for i, runQueue := range runQueues {
+		c[i].Target = new(Target)
+		c[i].NotePressure(0, runQueue)
+	}
+	for i := range 100 {
+		read.Yield = (float64(i) + 0.5) / 100
+		if choice, ok := new(Balancer).Choose(0, ms, read, c); ok {
+			shares[choice.Index]++
+		}
+	}
+	return shares
+}
+
+func TestReadsLeaveAMachineByDegreesAndForTheNearestWithRoom(t *testing.T) {
+	if got := sharesUnder(Read{}, easyQueue, 0, 0); got[0] != 100 {
+		t.Errorf("with a primary that has room: %v", got)
+	}
+	if got := sharesUnder(Read{}, 2, 0, 0); got[0] < 10 || got[1] < 50 || got[2] > 0 {
+		t.Errorf("with a busy primary: %v", got)
+	}
+	if got := sharesUnder(Read{}, 2, 2, 0); got[1] < 40 || got[2] > 0 {
+		t.Errorf("with a busy copy too: %v", got)
+	}
+	if got := sharesUnder(Read{}, 8, 8, 0); got[0]+got[1] == 0 || got[2] < 90 {
+		t.Errorf("with both starved: %v", got)
+	}
+}
+
+func TestAStarvedPrimaryTakesNoHedgeAndLittleExcess(t *testing.T) {
+	if hedges, excess := sharesUnder(Read{Hedge: true}, 20), sharesUnder(Read{Excess: true}, 20); hedges[0] > 0 ||
+		excess[0] > 10 {
+		t.Errorf("it takes %d%% of the hedges, and %d%% of the excess", hedges[0], excess[0])
+	}
+}

@@ -1,5 +1,5 @@
 // Package overload tells a tenant that a member or a gateway is refusing requests for want of capacity,
-// and what it has run out of. It decides nothing.
+// and what it has run out of. It also tells gateways how short of CPU a node is. It decides nothing.
 //
 // A [Watch] has a goroutine only from a refusal until refusals have ceased.
 package overload
