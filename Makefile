@@ -278,6 +278,7 @@ bench-slow-copy: can-run
 	$(BENCH) -timeout 1h -bench 'SlowCopy$$' -state-mib 256 $(BENCHFLAGS)
 
 ## bench-starved: a primary whose machine cannot serve its continent, with a copy across an ocean (2 minutes, 16 cores)
+.PHONY: bench-starved
 bench-starved: can-run
 	$(BENCH) -bench 'Starved$$' -state-mib 256 -cores 2 -noise-percent 30 $(BENCHFLAGS)
 
