@@ -51,6 +51,15 @@ func BenchmarkPacketLoss(b *testing.B) {
 		medians = append(medians, finiteMillis(writes.P50))
 		table.Notef(fmt.Sprintf("writes at %g%% loss", percents[i]), "p50 %.0f ms, p99 %.0f ms",
 			finiteMillis(writes.P50), finiteMillis(writes.P99))
+		var commits []time.Duration
+		for _, w := range waits {
+			if w.Kind == load.Write && phase.holds(w.Due) {
+				commits = append(commits, time.Duration(w.Timing.CommitMillis*float32(time.Millisecond)))
+			}
+		}
+		table.Notef("  their commits", "%s", percentiles(commits))
+		reads := phase.spread(waits, load.Read)
+		table.Notef("  reads", "p50 %.0f ms, p99 %.0f ms", finiteMillis(reads.P50), finiteMillis(reads.P99))
 	}
 	table.AtMost("growth of the median", "%.0f%%", 100*(medians[1]/medians[0]-1), 20)
 	table.Target("the primary", service.Primary(), "still "+string(primary), service.Primary() == string(primary))

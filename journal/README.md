@@ -38,7 +38,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Former members](former-members.md) | How do members that have all restarted know that they are still the group? |
 | [Erasing](erasing.md) | What may a node erase when it learns of a deletion late? |
 | [Liveness](liveness.md) | How do nodes connect, and notice a death? |
-| [Packet loss](packet-loss.md) | Which congestion control is right both with loss and without? |
+| [Packet loss](packet-loss.md) | Which congestion control is right both with loss and without, and what keeps a lost packet from delaying others? |
 | [Noisy hosts](noisy-hosts.md) | What should leave a starved machine, and when: its vote, its primary or its copy? |
 | [Nodes that limp](limping.md) | When should a primary leave a machine that is alive, but stalled or lossy? |
 | [Disks that hang](hung-disks.md) | How is a node found out that answers heartbeats, and can do nothing else? |
@@ -57,6 +57,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [A good spec](a-good-spec.md) | What can `init` and `check` find out, and how fast are pages then? |
 | [Read index](read-index.md) | How can a copy answer a linearizable read, and when is that worth it? |
 | [One balancer for reads](balancer.md) | Which copy is sent a read when some are slow, and when is a second? |
+| [Machines that are short of CPU](starved-machines.md) | How do reads make way for writes, before any write is refused? |
 | [A lease on two clocks](two-clock-lease.md) | How can the primary's own site read without a trip, though a machine's clock may stop? |
 | [Gateways confirm the primary](gateways-confirm.md) | How does a linearizable read take one trip, with no clock? |
 | [Browsers' sessions](browser-sessions.md) | When can a browser's cookies stand for all that it has seen? |

@@ -179,7 +179,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - A handover drops its swap of voters if, during the drain, the floor rises past what the incoming voter has acknowledged. The new primary's first commits
   then wait for distant voters. To try: hold the floor back during a move.
 - A copy that reuses a retained one's blocks must read them all for its delta index before it becomes the primary, which takes 18 s at 8 GiB. Next: index them as they are salvaged.
-- **At the peak, 1% packet loss raises a write's median by 46%,** against a target of a fifth ([the runs](packet-loss.md#congestion-control)). To try: more connections for calls, or parity.
 - **A copy across an ocean takes 1.4 to 1.5 times the link's time,** against a target of 1.3, and longer if its source is a busy primary, since it [yields to losses](repair.md#heeding-loss).
   Most of those come from its own bursts. To try: pace the sender's sockets.
 - A primary whose first stall in 10 minutes lasts over 300 to 450 ms is failed over ([the trade-off](liveness.md#suspecting-a-peer-before-it-is-down)).
@@ -215,7 +214,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Placement and the main job
 
-- **Two whole days on noisy hosts** showed a starved primary. [The remedies in placement](noisy-hosts.md) have been tried only in simulation and on one machine. [Their record](main-job.md#after-the-work-on-reads-writes-and-moves) says what to try.
+- **With every host withholding 10%, writes' p99 excess is 108 to 127 ms,** against a target of 100 ([the runs](starved-machines.md#what-it-gains)). A primary whose writes alone fill its machine still forwards its own clients' reads.
+- **Two whole days on noisy hosts** showed a starved primary. [The remedies in placement](noisy-hosts.md) and [in the balancer](starved-machines.md) have been tried only in simulation and on one machine. [Their record](main-job.md#after-the-work-on-reads-writes-and-moves) says what to try.
 - **The main job scores 122 ms at `linearizable` and 218 at `session`, against 15, with means of 0.62× and 0.26×, against 0.55× and 0.18×** ([why](main-job.md#with-a-warm-standby-and-admission-control)).
   One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
 - **Those figures are from 323e01e, and no later reference day has a score.** Two were played at `linearizable`, and [both records were lost](main-job.md#two-days-whose-records-were-lost) before they were checked.

@@ -36,7 +36,24 @@ At the main job's peak of 6,000 requests/s, with `-state-mib 256 -length 11s`, o
 | **BBR, restarted every 5 s** | 172–176 / 190–218 | 253–254 / 410–426 |
 
 **So at the peak the median grows by 44 to 47%, against a target of a fifth.** That is one round trip. A lost packet holds up all that follows it on its connection until it has been sent again,
-and a connection that carries 100 packets in a round trip nearly always has such a gap. No congestion control can change that. Spreading calls over more connections, or sending parity, could. Neither was built.
+and a connection that carries 100 packets in a round trip nearly always has such a gap. No congestion control can change that.
+
+## More connections for calls
+
+Calls promise no order, so they need not share a connection. Twice a second a busy session works out, from the kernel's counts, which share of its calls
+were held up by a lost packet. It then uses as many connections as bring that down to a tenth, up to 32. Without loss it keeps to one, on which calls share packets.
+
+`BenchmarkPacketLoss` with `-state-mib 128 -length 7s`, at 6,000 requests/s, on 19 cores of a quiet machine, three runs each in turn. Writes' waits in ms:
+
+| | No loss, p50 | 1% on every link, p50 | p99 | Growth of the median |
+|---|---|---|---|---|
+| One connection | 173, 172, 170 | 255, 255, 241 | 411, 409, 423 | 48, 48, 41% |
+| **As many as the losses need** | 170, 171, 171 | 182, 180, 181 | 318, 313, 311 | **7, 5, 6%** |
+
+**Wrong guess: that the log's messages would need the same.** They must arrive in order, so they would have had to be sent twice. But a commit needs only the quicker
+of two voters here, and its median grew by just 6 to 13 ms. Where one voter is near and the other far, a loss costs only the short round trip.
+
+Calls that average over 16 KiB stay on one connection. They may be what fills the link, and services share it fairly only within one connection.
 
 ## What it may cost
 

@@ -213,7 +213,7 @@ The index knows nothing just after it has been rewritten, and is not asked if it
 
 ## A primary that is starved of CPU
 
-**Open.** When its host withheld 20 to 45% of the time, a primary fell to 12 cuts a second and refused most writes, while its
+[Reads have since been made to leave such a machine](starved-machines.md). When its host withheld 20 to 45% of the time, a primary fell to 12 cuts a second and refused most writes, while its
 reader went on serving. A dev cluster does the same with two cores for each node, `noise_percent: 30`, and 600 writes and 2,400 reads
 a second: 5 cuts a second. In one such run the medians were 83 ms with the gate open, 33 waiting for running writes, 36 for the cut
 with `health`, **268 for encoding** and 65 for the commit. Those 1,070 blocks need some 40 ms of CPU, so the guess is that the

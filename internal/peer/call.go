@@ -54,7 +54,9 @@ func (m *Mesh) Call(ctx context.Context, to id.Node, method string, req []byte) 
 	if err := lane.wait(ctx); err != nil {
 		return nil, notSent(to, err)
 	}
-	return lane.caller.call(ctx, method, req)
+	reply, err := lane.caller.call(ctx, method, req)
+	s.spread.carriedBytes.Add(int64(len(req) + len(reply)))
+	return reply, err
 }
 
 func (m *Mesh) sessionWith(node id.Node) (*session, error) {

@@ -75,6 +75,7 @@ type caller struct {
 	numbers atomic.Uint64
 	ended   chan struct{} // closed once err is set and no reply will come
 	err     error
+	losses  losses // as of the last [caller.takeLosses]
 
 	mu      sync.Mutex
 	waiting map[uint64]chan callFrame

@@ -20,16 +20,26 @@ type session struct {
 	answered   chan struct{} // closed once the peer has no sign that this process was put back: see rewound.go
 	heartbeats *heartbeats   // set before the peer is up; nil for a node's session with itself
 
-	mu                sync.Mutex
-	calls, largeCalls lane
-	bulk              [bulkLanes]lane
-	prompt            [1]lane
+	mu         sync.Mutex
+	calls      [maxCallLanes]lane
+	spread     spread
+	largeCalls lane
+	bulk       [bulkLanes]lane
+	prompt     [1]lane
 }
 
 // lane is a connection that is dialled when needed. Its session's mu guards it.
 type lane struct {
 	dialing *dialing // the latest; nil before the first use
 	users   int
+}
+
+// caller returns nil unless the lane is one for calls, and has a working connection.
+func (l *lane) caller() *caller {
+	if d := l.dialing; d != nil && notify.Closed(d.done) && !d.failed() {
+		return d.caller
+	}
+	return nil
 }
 
 // dialing is a link that may not be ready yet.
@@ -98,7 +108,7 @@ func (s *session) callLane(requestBytes int) *dialing {
 	if requestBytes > bulkCallBytes {
 		return s.connect(&s.largeCalls, s.openCaller)
 	}
-	return s.connect(&s.calls, s.openCaller)
+	return s.smallCallLane()
 }
 
 func (s *session) bulkLane() (d *dialing, release func())   { return s.useLane(s.bulk[:]) }

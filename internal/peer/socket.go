@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/portable"
 	"github.com/driftwell/driftwell/internal/socket"
 )
@@ -141,8 +140,10 @@ func (m *Mesh) Losses(node id.Node) (losses uint64) {
 	conns := m.server.inbound.from(node)
 	if s, err := m.sessionWith(node); err == nil {
 		s.mu.Lock()
-		if d := s.calls.dialing; d != nil && notify.Closed(d.done) && d.caller != nil {
-			conns = append(conns, d.caller.socket)
+		for i := range s.calls {
+			if c := s.calls[i].caller(); c != nil {
+				conns = append(conns, c.socket)
+			}
 		}
 		s.mu.Unlock()
 	}

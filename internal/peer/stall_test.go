@@ -24,6 +24,8 @@ type memoryNetwork struct {
 	// lateBy delays all connections but the first.
 	lateBy time.Duration
 	dials  atomic.Int32
+	// lossy makes each connection report that every packet has been held up.
+	lossy atomic.Bool
 }
 
 func (n *memoryNetwork) Listen(addr string) (net.Listener, error) { return n.listeners[addr], nil }
@@ -39,7 +41,7 @@ func (n *memoryNetwork) Dial(ctx context.Context, addr string) (net.Conn, error)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Err: err}
 	}
-	return stallingConn{conn, &n.stalled}, nil
+	return &lossyConn{Conn: stallingConn{conn, &n.stalled}, lossy: &n.lossy}, nil
 }
 
 type stallingConn struct {

@@ -135,13 +135,21 @@ func (c *Conn) limitBuffers(bytes int) {
 
 // OutOfOrder returns how many packets have arrived before an earlier one, which mostly means that
 // it was lost. It is zero if the kernel does not say.
-func (c *Conn) OutOfOrder() (packets uint64) {
+func (c *Conn) OutOfOrder() (packets uint64) { return uint64(c.info().Rcv_ooopack) }
+
+// Resent returns how many of the packets that were sent have been lost. It is zero if the kernel does not say.
+func (c *Conn) Resent() (packets uint64) {
+	info := c.info()
+	return uint64(max(int32(info.Total_retrans-info.Dsack_dups), 0)) // One that has arrived twice was only late.
+}
+
+func (c *Conn) info() (info unix.TCPInfo) {
 	_ = c.raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			packets = uint64(info.Rcv_ooopack)
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
 		}
 	})
-	return packets
+	return info
 }
 
 // Silent reports whether the connection is open and has nothing to read.

@@ -391,3 +391,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A partial copy froze with its source](a-partial-copy-froze-with-its-source.md)
 - [A waiting app got a serving one killed](a-waiting-app-got-a-serving-one-killed.md)
 - [Two primaries disagreed about a voter](two-primaries-disagreed-about-a-voter.md)
+- [A starved primary served reads, and refused writes](a-starved-primary-served-reads-and-refused-writes.md)
