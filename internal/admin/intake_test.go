@@ -114,3 +114,24 @@ func (f fixture) postRaw(token, path, body string) string {
 	defer func() { _ = response.Body.Close() }()
 	return string(testkit.Must(io.ReadAll(response.Body)))
 }
+
+// The node that took the image may have been lost since, with the only copy.
+func TestAnImageThatOnlyAPendingReleaseNamesIsSentAgain(t *testing.T) {
+	f := startSteady(t)
+	f.mustDeploy("a")
+	_, next := numberedDeployment(2)
+	record := testkit.Must(f.Nodes["a"].Catalog.Fetch(t.Context(), "shop"))
+	record.KeptImages, next.Spec = []string{next.ImageDigest}, shop
+	check(t, f.Nodes["a"].Catalog.PublishRelease(t.Context(), record.ID, record.Publication))
+	for _, node := range f.Nodes {
+		check(t, node.Catalog.CatchUp(t.Context()))
+	}
+	image := io.NewSectionReader(strings.NewReader(packed), 0, int64(len(packed)))
+	testkit.Must(f.client.Deploy(t.Context(), "shop", next, image, nil, func(operator.Progress) {}))
+	for _, node := range f.Nodes {
+		if node.Images.Has(next.ImageDigest) {
+			return
+		}
+	}
+	t.Error("no node has the image")
+}

@@ -90,10 +90,12 @@ func (s *Server) redeploy(r *http.Request, progress func(operator.Progress)) (De
 	defer s.holdImage(request.ImageDigest)()
 	if request.ImageBytes > 0 {
 		err = s.receiveImage(r.Context(), service, request, payload)
-	} else if !slices.Contains(service.Brief().Images, request.ImageDigest) {
+	} else if request.ReuseImage {
 		if err = s.checkReuse(r.Context(), request.ImageDigest); err == nil {
 			err = s.reuseImage(r.Context(), service.Tenant, request.ImageDigest)
 		}
+	} else if !slices.Contains(service.Brief().Images, request.ImageDigest) {
+		err = errorf(Conflict, "%s has changed meanwhile; deploy again", service.ID.Name)
 	}
 	if err != nil {
 		return Deployed{}, err

@@ -392,3 +392,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A waiting app got a serving one killed](a-waiting-app-got-a-serving-one-killed.md)
 - [Two primaries disagreed about a voter](two-primaries-disagreed-about-a-voter.md)
 - [A starved primary served reads, and refused writes](a-starved-primary-served-reads-and-refused-writes.md)
+- [A retried deploy left out an image that no node had](a-retried-deploy-left-out-its-only-image.md)
+- [A burst of deploys lost its connection](a-burst-of-deploys-lost-its-connection.md)
