@@ -87,6 +87,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Stock kernels](stock-kernels.md) | What differs on the kernels that users have, and how does a node find out? |
 | [Running a command](exec.md) | How does a shell in the primary show only what is saved? |
 | [Scheduled jobs](schedule.md) | How does a job run at most once for each time, in a service that sleeps? |
+| [Extended attributes and times](file-metadata.md) | How can a mount have attributes without a round trip for each write? |
 | [`stop`, `start` and `restart`](stop-and-start.md) | Where is it recorded that a service is stopped? |
 | [Logs](logs.md) | How does what an app printed outlive its primary? |
 | [Stopping an app](stopping.md) | Whom does a planned stop wait for, and what tells a job from an idle server? |

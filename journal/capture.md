@@ -159,5 +159,5 @@ its primary has to start again from the last commit.
 
 ## Not supported
 
-Extended attributes, `O_TMPFILE` and device files. `SEEK_HOLE` sees no holes, though they take no space. atime
+Extended attributes ([added later](file-metadata.md)), `O_TMPFILE` and device files. `SEEK_HOLE` sees no holes, though they take no space. atime
 changes only when it is set.

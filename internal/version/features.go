@@ -33,6 +33,8 @@ var (
 	EarlyStart = Feature{since: 3}
 	// ExactManifests lets a member that fetches a copy rely on its source to list every block that has been written.
 	ExactManifests = Feature{since: 3}
+	// FileExtras lets a volume's files have extended attributes, and times of birth.
+	FileExtras = Feature{since: 3}
 	// GatewaysConfirm lets a gateway ask voters for their endorsements, and take a response that has only a claim.
 	GatewaysConfirm = Feature{since: 3}
 	// KeptOutput lets members keep what the app prints on their disks, and send it to each other.

@@ -125,6 +125,8 @@ func (p puppet) do(c call, o *outcome) (err error) {
 			p.fds[c.Slot] = fd
 		}
 		return err
+	case "setxattr", "getxattr", "listxattr", "removexattr", "born", "makeInOrder":
+		return p.metadata(c, o)
 	case "chdir":
 		return unix.Chdir(c.Path)
 	case "apart": // a thread of its own enters Path, or opens it if there are Flags

@@ -81,6 +81,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 	}
 	file.UID, file.GID = in.Uid, in.Gid
 	return fs.change(func(now int64) error {
+		file.Born = kernelTime()
 		attr, err := fs.view.Create(volume.Inode(in.NodeId), name, file, now)
 		if err != nil {
 			return err

@@ -47,9 +47,9 @@ type dirCursor struct {
 	after  string
 }
 
-// noteLookup counts a lookup in dir, if the kernel did not have the file.
+// noteLookup counts a lookup in dir, if the kernel did not have the file, or has closed it since.
 func (fs *fileSystem) noteLookup(dir, file volume.Inode) {
-	if _, known := fs.nodes.get(file); !known {
+	if n, known := fs.nodes.get(file); !known || n.staleAttrs {
 		fs.noteMiss(dir)
 	}
 }

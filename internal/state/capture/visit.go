@@ -49,7 +49,8 @@ func (v *Visit) End() {
 // mayHoldVisitor reports whether such a request may wait in [fileSystem.admitsVisitor].
 func (fs *fileSystem) mayHoldVisitor(op fusedev.Op) bool {
 	switch op {
-	case fusedev.OpGetAttr, fusedev.OpLookup, fusedev.OpSetAttr, fusedev.OpStatFs, fusedev.OpOpenDir:
+	case fusedev.OpGetAttr, fusedev.OpLookup, fusedev.OpSetAttr, fusedev.OpStatFs, fusedev.OpOpenDir,
+		fusedev.OpStatx, fusedev.OpListXattr:
 		return fs.visit.Load() != nil
 	}
 	return false

@@ -28,13 +28,19 @@ func PackDir(ctx context.Context, dir string, w io.Writer) error { return packDi
 func packDir(ctx context.Context, dir string, w io.Writer, direct bool) error {
 	p := newPacker(w)
 	var uncached disk.DirectReader
+	xattrs := new(xattrReader)
 	err := walkDir(dir, func(c *cursor, e entry) error {
-		if !e.is(syscall.S_IFREG) {
+		if !e.mayHaveXattrs() {
 			return p.add(ctx, e, nil)
 		}
 		file, err := c.open(e.place, unix.O_RDONLY)
 		if err != nil {
 			return err
+		}
+		if e.xattrs, err = xattrs.of(file); err != nil {
+			return errors.Join(err, file.Close())
+		} else if e.is(syscall.S_IFDIR) {
+			return errors.Join(p.add(ctx, e, nil), file.Close())
 		}
 		content := diskFile{ReaderAt: file, file: file}
 		if content.room, err = roomOf(file, e); err != nil {

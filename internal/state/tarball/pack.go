@@ -27,6 +27,7 @@ type entry struct {
 	size           int64
 	storedBytes    int64  // less than size if there are holes
 	target         string // of a symbolic link
+	xattrs         map[string]string
 	// identity is the same for all names of a file, and zero if it has only one.
 	identity [2]uint64
 }
@@ -97,7 +98,7 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 	}
 	h := &tar.Header{
 		Format: tar.FormatPAX, Name: e.String(), Mode: int64(e.mode & 0o7777),
-		Uid: int(e.uid), Gid: int(e.gid), ModTime: time.Unix(0, e.mtime),
+		Uid: int(e.uid), Gid: int(e.gid), ModTime: time.Unix(0, e.mtime), PAXRecords: xattrRecords(e.xattrs),
 	}
 	first, seen := p.firstName[e.identity]
 	if !seen && e.identity != [2]uint64{} {
@@ -105,7 +106,7 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 	}
 	switch {
 	case seen:
-		h.Typeflag, h.Linkname = tar.TypeLink, first.String()
+		h.Typeflag, h.Linkname, h.PAXRecords = tar.TypeLink, first.String(), nil
 	case e.is(syscall.S_IFDIR):
 		h.Typeflag, h.Name = tar.TypeDir, h.Name+"/"
 	case e.is(syscall.S_IFLNK):
@@ -118,7 +119,7 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 		return p.addSparse(ctx, h, e.size, data)
 	default:
 		if runs := data.reserved(); len(runs) > 0 {
-			h.PAXRecords = map[string]string{reservedRecord: listRuns(runs)}
+			h.PAXRecords[reservedRecord] = listRuns(runs)
 		}
 		return p.addRun(ctx, h, data, 0, e.size)
 	}
@@ -126,7 +127,7 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 }
 
 func (p *packer) addSparse(ctx context.Context, h *tar.Header, size int64, data contents) error {
-	h.PAXRecords = map[string]string{sizeRecord: strconv.FormatInt(size, 10)}
+	h.PAXRecords[sizeRecord] = strconv.FormatInt(size, 10)
 	if err := p.addRun(ctx, h, data, 0, 0); err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ type tree interface {
 	link(from, to place) error
 	// setAttrs applies e's mode, owner and time.
 	setAttrs(e entry) error
+	setXattrs(at place, all map[string]string) error
 	// ended comes after the whole stream, and before the directories get their attributes.
 	ended(ctx context.Context) error
 }
@@ -190,10 +191,14 @@ func (u *unpacker) add(ctx context.Context, h *tar.Header, data io.Reader) error
 		if err == nil {
 			dir := &u.dirs[number]
 			dir.mode, dir.uid, dir.gid, dir.mtime = e.mode, e.uid, e.gid, e.mtime
+			err = u.setXattrs(e, h)
 		}
 		return err
 	}
 	if err := u.tree.create(e); err != nil {
+		return err
+	}
+	if err := u.setXattrs(e, h); err != nil {
 		return err
 	}
 	if !e.is(syscall.S_IFREG) {

@@ -159,6 +159,8 @@ func (t *volumeTree) describe(at place) (entry, error) {
 	}
 	if attr.IsSymlink() {
 		e.target, err = t.view.Readlink(attr.Inode)
+	} else if err == nil {
+		e.xattrs, err = t.view.Xattrs(attr.Inode)
 	}
 	return e, err
 }

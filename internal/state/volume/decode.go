@@ -72,7 +72,7 @@ func (in *decoder) blockRange() Range {
 
 func (in *decoder) meta() {
 	m := in.draft.file(in.ino).meta
-	mask, numbers := in.atMost(2*targetBit-1), m.numbers()
+	mask, numbers := in.atMost(2*xattrsBit-1), m.numbers()
 	for i := range numbers {
 		if mask&(1<<i) != 0 {
 			numbers[i] += in.Int()
@@ -82,11 +82,27 @@ func (in *decoder) meta() {
 	if mask&targetBit != 0 {
 		m.target = in.Text()
 	}
+	if mask&btimeBit != 0 {
+		m.btime = m.atime + in.Int()
+	}
+	if mask&xattrsBit != 0 {
+		m.xattrs = in.xattrs()
+	}
 	if in.Err() != nil || !validMode(m.mode) || m.size < 0 || m.size > MaxFileBytes || len(m.target) > maxTargetBytes {
 		in.Fail()
 		return
 	}
 	in.draft.setMeta(in.ino, m)
+}
+
+func (in *decoder) xattrs() xattrs {
+	if encoded := in.Text(); len(encoded) <= MaxXattrBytes {
+		if _, err := xattrsOf(encoded).decode(); err == nil {
+			return xattrsOf(encoded)
+		}
+	}
+	in.Fail()
+	return xattrs{}
 }
 
 func (in *decoder) entry() {

@@ -12,7 +12,7 @@ const (
 	opSerial   byte = iota + 1 // the newest inode's serial
 	opSelect                   // the inode to which the next operations apply
 	opRemove                   // no operands
-	opMeta                     // a mask, then each numeric field in it as a difference, then the target
+	opMeta                     // a mask, then each numeric field in it as a difference, then its other fields
 	opEntry                    // a name and its inode, or 0
 	opHoles                    // the first block and a count
 	opBlocks                   // the first block, a count and that many refs
@@ -41,6 +41,8 @@ const (
 
 	metaFields = 9
 	targetBit  = 1 << metaFields
+	btimeBit   = targetBit << 1
+	xattrsBit  = targetBit << 2
 )
 
 // numbers lists the numeric fields, with those that change most in front, where
@@ -190,6 +192,12 @@ func (e *encoder) meta(before, after *meta) {
 	if after.target != before.target {
 		mask |= targetBit
 	}
+	if after.btime != before.btime {
+		mask |= btimeBit
+	}
+	if after.xattrs != before.xattrs {
+		mask |= xattrsBit
+	}
 	e.begin(opMeta)
 	e.out.Uint(mask)
 	for i := range now {
@@ -199,6 +207,12 @@ func (e *encoder) meta(before, after *meta) {
 	}
 	if mask&targetBit != 0 {
 		e.out.Text(after.target)
+	}
+	if mask&btimeBit != 0 {
+		e.out.Int(after.btime - after.atime) // which is mostly zero
+	}
+	if mask&xattrsBit != 0 {
+		e.out.Text(after.xattrs.encoded())
 	}
 }
 

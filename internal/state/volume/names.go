@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"strings"
 	"syscall"
 )
@@ -18,6 +19,8 @@ type NewFile struct {
 	Mode     uint32
 	UID, GID uint32
 	Target   string // of a symbolic link
+	// Born, if set, is the file's birth and its other times. Only its directory then gets the time of the call.
+	Born int64
 }
 
 // directory returns a directory. The caller holds either lock.
@@ -110,12 +113,15 @@ func (w *View) Create(dir Inode, name string, spec NewFile, now int64) (Attr, er
 	if err := w.checkVacant(dir, name); err != nil {
 		return Attr{}, err
 	}
-	m, err := newMeta(spec, dir, w.draft.file(dir), now)
+	m, err := newMeta(spec, dir, w.draft.file(dir), cmp.Or(spec.Born, now))
 	if err != nil {
 		return Attr{}, err
 	}
 	if err := w.checkMetaQuota(dir, m.cost()+entryCost(name, dir)); err != nil {
 		return Attr{}, err
+	}
+	if w.volume.keepsExtras() {
+		m.btime = spec.Born
 	}
 	serial := &w.privateSerial
 	if w.isWriter {

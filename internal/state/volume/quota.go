@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"math"
 	"sync/atomic"
 	"syscall"
 )
@@ -32,6 +33,14 @@ func (w *View) Usage() (usedBytes, quotaBytes, inodes int64) {
 	w.mu.RLock()
 	defer w.mu.RUnlock()
 	return w.draft.usedBytes(RootInode), w.quota(), w.draft.fileCount[RootInode.tree()]
+}
+
+// FreeBytes returns how much more the disk could take, whatever the quota allows.
+func (w *View) FreeBytes() int64 {
+	if w.volume.freeBytes == nil {
+		return math.MaxInt64
+	}
+	return w.volume.freeBytes()
 }
 
 // ReservedBytes returns how much of [View.Usage] is [Attr.Reserved], and so takes no disk.

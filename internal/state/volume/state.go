@@ -45,6 +45,9 @@ type meta struct {
 	size, atime, mtime, ctime int64
 	parent                    Inode
 	target                    string
+	// btime is zero for a file that was made before births were recorded, or was imported.
+	btime  int64
+	xattrs xattrs
 }
 
 func (m *meta) is(kind uint32) bool { return m.mode&syscall.S_IFMT == kind }
@@ -80,7 +83,7 @@ func (f *file) attr(ino Inode) Attr {
 	return Attr{
 		Inode: ino, Mode: f.mode, UID: f.uid, GID: f.gid, Nlink: f.nlink,
 		Size: f.size, Blocks: f.blockCount, Reserved: f.reservedCount,
-		Atime: f.atime, Mtime: f.mtime, Ctime: f.ctime, Parent: f.parent,
+		Atime: f.atime, Mtime: f.mtime, Ctime: f.ctime, Btime: f.btime, Parent: f.parent,
 	}
 }
 
@@ -106,7 +109,7 @@ func (m *meta) cost() int64 {
 	if m.mode == 0 {
 		return 0
 	}
-	return fileBytes + int64(len(m.target))
+	return fileBytes + int64(len(m.target)+len(m.xattrs.encoded()))
 }
 
 func entryCost(name string, ino Inode) int64 {
@@ -227,7 +230,11 @@ func metaTerm(ino Inode, m *meta) Sum {
 	if m.mode == 0 {
 		return 0
 	}
-	return term('m', m.target, uint64(ino), uint64(m.mode), uint64(m.uid), uint64(m.gid), uint64(m.nlink),
+	var extras Sum // A file without them has the Sum that earlier releases gave it.
+	if m.btime != 0 || m.xattrs != (xattrs{}) {
+		extras = term('x', m.xattrs.encoded(), uint64(ino), uint64(m.btime))
+	}
+	return extras + term('m', m.target, uint64(ino), uint64(m.mode), uint64(m.uid), uint64(m.gid), uint64(m.nlink),
 		uint64(m.size), uint64(m.atime), uint64(m.mtime), uint64(m.ctime), uint64(m.parent))
 }
 

@@ -74,6 +74,7 @@ type Attr struct {
 	Atime  int64 // changes only when it is set: reading is not a write
 	Mtime  int64
 	Ctime  int64
+	Btime  int64 // of its birth, or zero if that is not known
 	Parent Inode // of a directory; a root is its own
 	// Reserved counts the holes that were written with zeros or allocated, and so count against the quota.
 	Reserved int64

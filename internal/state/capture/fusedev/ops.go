@@ -13,12 +13,14 @@ const (
 	OpOpen        Op = 14
 	OpWrite       Op = 16
 	OpStatFs      Op = 17
+	OpListXattr   Op = 23
 	OpOpenDir     Op = 27
 	OpReadDir     Op = 28
 	OpSetLk       Op = 32
 	OpSetLkw      Op = 33
 	OpFallocate   Op = 43
 	OpReadDirPlus Op = 44
+	OpStatx       Op = 52
 
 	opUnlink, opRename, opRead, opCreate, opInterrupt, opNotifyReply Op = 10, 12, 15, 35, 36, 41
 )
@@ -29,6 +31,7 @@ var opNames = [...]string{
 	opUnlink: "unlink", 11: "rmdir", opRename: "rename", 13: "link", OpOpen: "open", opRead: "read", OpWrite: "write",
 	17: "statfs", 18: "release", 25: "flush", 27: "opendir", OpReadDir: "readdir", 29: "releasedir", OpSetLk: "setlk",
 	OpSetLkw: "setlkw", opCreate: "create", 42: "batch_forget", OpFallocate: "fallocate", OpReadDirPlus: "readdirplus", 45: "rename2",
+	21: "setxattr", 22: "getxattr", OpListXattr: "listxattr", 24: "removexattr", OpStatx: "statx",
 }
 
 type opCounts [len(opNames)]atomic.Uint64
