@@ -3,6 +3,7 @@ package inprocess
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -88,6 +89,9 @@ func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Stan
 }
 
 func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
+	if greeting := launcher.Spec.Env[greetingEnv]; greeting != "" {
+		_, _ = fmt.Fprintln(launcher.Output, greeting) // It never fails.
+	}
 	started := &process{graces: &p.graces, mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
 	started.startTime, _ = time.ParseDuration(launcher.Spec.Env[startEnv])
 	started.cutShort, started.usesGrace = &p.cutShort, launcher.Spec.StopGrace > 0
@@ -374,3 +378,6 @@ func (*mount) ExpectSyncedWrite(uint64)         {}
 func (*process) HoldSyncs(container.SyncHolder) {}
 
 func (*process) CheckHTTP2(context.Context, int) error { return app.ErrNoHTTP2 }
+
+// greetingEnv holds a line that the app prints as it starts.
+const greetingEnv = "GREETING"
