@@ -18,7 +18,7 @@ import (
 const (
 	// sidecarPoll is how often the port of a starting sidecar is tried. A failover waits for it.
 	sidecarPoll = 5 * time.Millisecond
-	// A health check costs a process, so the pause between its tries grows.
+	// A health check costs a process, so the pause between its tries grows: slowly, since a failover waits for it.
 	firstCheckPause, maxCheckPause = 20 * time.Millisecond, 500 * time.Millisecond
 	// checkOutputBytes is how much of a failed check's output is reported.
 	checkOutputBytes = 512
@@ -86,7 +86,7 @@ func (c *Container) awaitReady(report func(error)) bool {
 		}
 	}
 	var shown []byte
-	for pause := firstCheckPause; len(c.config.HealthCheck.Command) > 0; pause = min(pause+pause/2, maxCheckPause) {
+	for pause := firstCheckPause; len(c.config.HealthCheck.Command) > 0; pause = min(pause+pause/8, maxCheckPause) {
 		output, err := c.checkHealth()
 		if err == nil || c.succeeded.Load() {
 			break
