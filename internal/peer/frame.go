@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,6 +90,11 @@ func (w *frameWriter) send(ctx context.Context, head, body []byte, flow func() s
 		return nil
 	}
 	w.writing = true
+	if notify.Knob.Load() == 3 {
+		w.mu.Unlock()
+		runtime.Gosched()
+		w.mu.Lock()
+	}
 	batch := w.take()
 	w.mu.Unlock()
 	if w.takeRoom(len(batch)) {
