@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,11 +89,6 @@ func (w *frameWriter) send(ctx context.Context, head, body []byte, flow func() s
 		return nil
 	}
 	w.writing = true
-	if notify.Knob.Load() == 3 {
-		w.mu.Unlock()
-		runtime.Gosched()
-		w.mu.Lock()
-	}
 	batch := w.take()
 	w.mu.Unlock()
 	if w.takeRoom(len(batch)) {

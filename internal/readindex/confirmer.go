@@ -69,9 +69,6 @@ func (c *Confirmer) ask(node id.Node, service id.Service, delay time.Duration, r
 	}
 	now := time.Now()
 	delay = max(0, delay, l.lastSent.Add(minVoterGap).Sub(now))
-	if notify.Knob.Load() == 2 {
-		delay = max(delay, l.lastSent.Add(2*time.Millisecond).Sub(now))
-	}
 	q, due := l.unsent, now.Add(delay)
 	if q == nil {
 		q = &voterQuestion{due: due, waiting: map[id.Service][]chan<- endorse.Endorsement{}}

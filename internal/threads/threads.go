@@ -21,8 +21,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -81,14 +79,9 @@ func Fit(least int) (stop func()) {
 			now, total := time.Now(), cpuTime()
 			took := now.Sub(at)
 			g.least = max(least, int(burst.Load()/burstPerThread))
-			n := g.observe((total-used).Seconds()/took.Seconds(), took-interval)
-			switch notify.Knob.Load() {
-			case 4:
-				n = max(most/2, 1)
-			case 5:
-				n = most
+			if was := g.threads; g.observe((total-used).Seconds()/took.Seconds(), took-interval) != was {
+				runtime.GOMAXPROCS(g.threads)
 			}
-			runtime.GOMAXPROCS(n)
 			at, used = now, total
 		}
 	}()
