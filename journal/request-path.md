@@ -70,6 +70,29 @@ It is still not the default, for [the earlier reasons](cost.md#what-was-tried): 
 So the next step is a change of design, which was not built: one event loop that carries a plain request from the client's socket to the peer's or the app's, and back, and makes no goroutine ready.
 Routing, retries and the reader's gate would have to become state machines for it.
 
+## Hand-offs, system calls and packets
+
+**Wrong guess: that since one thread saves a fifth, fewer hand-offs between goroutines would save much of that.**
+
+`BenchmarkStarved` at `linearizable`, with `-starved-nodes 1 -home-cores 4 -cores 2` and no noise, sent 3,000 requests/s, on six cores of a busy machine. Trials took
+turns for 2 s each, six times, in one cluster. These are medians, with ranges. The first two trials give up hedges and promptness, and so are only bounds.
+
+| | The primary's node, cores | Its context switches a second | A gateway's node | Its switches |
+|---|---|---|---|---|
+| As it is | 1.33 (1.30–1.46) | 14,500 | 0.52 (0.51–0.56) | 7,200 |
+| Each attempt runs on its request's goroutine, which saves two hand-offs | 1.31 (1.29–1.35) | 12,900 | 0.51 (0.48–0.52) | 6,200 |
+| Questions to voters, and for a read index, are 2 ms apart | 1.32 (1.26–1.40) | 12,800 | 0.51 (0.50–0.53) | 6,600 |
+| A sender yields first, so that more frames share a packet | 1.38 (1.32–1.49) | 14,600 | 0.52 (0.51–0.56) | 7,500 |
+| 1 ms of timer slack for Go's monitor thread | 1.26 (1.23–1.30) | 9,200 | 0.50 (0.49–0.52) | 6,200 |
+| As many threads as cores | 1.41 (1.37–1.43) | 15,500 | 0.54 (0.48–0.56) | 7,400 |
+| **Half as many** | **1.16** (1.07–1.20) | 10,200 | **0.43** (0.42–0.45) | 3,400 |
+
+None was kept. They are in "gateway: try fewer hand-offs, packets and threads, for comparison", but for the slack, which was set from outside. Fewer threads
+[cost the tail](cost.md#what-was-tried), and containers would inherit the slack.
+
+In a like run the primary's node made about 12 system calls for each request: 2.0 receives, of which half found nothing, 1.3 sends, 1.6 readings of a clock, 0.5 polls,
+2.5 sleeps and wake-ups of the runtime, and 2.7 for files and mounts. The sends took 11% of the node, and the receives 4%. So no saving among these can give a half.
+
 ## Against 0.2.0
 
 `BenchmarkPeak` with `-bare=false -length 15s -state-mib 256`, in turn on a quiet machine of 32 cores. The newer cluster also

@@ -51,3 +51,12 @@ clusters at once. In the first run of "before" its processors waited 36 s for th
 Every host withheld that share. The last four rows are at `linearizable`, and the others at `session`. With five cores each site had one node, so the primary's own gateway took half of all requests.
 
 **With 10% withheld, the writes' p99 of 108 to 127 ms misses the target of 100.** And once all reads have left, the machine still forwards those that its own clients send.
+
+## Beyond what the writes alone allow
+
+With two cores less 30%, the load went from 3,000 requests/s to 6,000 for 12 s, and back, in one run at each level on a busy machine. Over nine tenths of the reads left.
+The clients' retries did not keep the overload going: refusals ended within 12 s at `session`, and 18 s at `linearizable`, where 20 requests were never answered.
+
+- **Refusing reads at the primary's gateway was not built.** Forwarding a read costs far less than a write does, so many would be refused for each write that was spared.
+- **A bound on the runnable requests was not built either.** It would save no CPU, and the reads that it held back can go elsewhere.
+- **As many threads as cores,** in place of six, saved a tenth of the node's CPU at 3,300 requests/s. But writes' median excess was 98, 148, 131 and 646 ms, against 83, 123, 231 and 141 in turn.
