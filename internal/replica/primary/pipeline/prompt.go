@@ -56,15 +56,3 @@ func (p *Pipeline) countBacklog() {
 		p.backlogCuts = 0
 	}
 }
-
-// reopen ends the stall that follows a cut. After a prompt one the pipeline goes on from where it was. But the writes
-// that have come meanwhile are let in first, so that the app can run them as soon as its burst has ended.
-func (p *Pipeline) reopen(now time.Duration, after *cut) {
-	if p.phase = open; !after.prompt {
-		p.openedAt = now
-	}
-	if after.interrupted == open || now < p.shutAt+patience {
-		p.Tick(now)
-	}
-	p.phase = after.interrupted
-}

@@ -43,21 +43,19 @@ func TestAnEmptyCutRevealsThePromptOneBeforeIt(t *testing.T) {
 		revealed   -> 2 of 2`)
 }
 
-func TestWritesFollowABurstIntoTheAppButCannotPutOffTheUsualCut(t *testing.T) {
+func TestPromptCutsNeitherOpenAShutGateNorPutOffTheUsualCut(t *testing.T) {
 	play(t, afterAQuietCut+`
 		finish b   -> record b
 		write d    -> look up d
 		absent d
 		burst      -> record c as running, seal promptly
-		sealed     -> run d
-		wait 20ms
-		write e    -> look up e
-		absent e
-		burst      -> record d as running, seal promptly
+		sealed
+		burst
+		wait 1ms   -> seal promptly
 		sealed
 		burst
 		wait 50ms  -> seal
-		sealed     -> run e
+		sealed     -> run d
 		commit     -> release b`)
 }
 

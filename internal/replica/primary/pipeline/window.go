@@ -81,8 +81,10 @@ func (p *Pipeline) progress(now time.Duration) {
 		p.release(c)
 	}
 	if p.phase == stalled && p.withinBounds(now) {
-		p.stalledFor += now - p.stalledAt
-		p.reopen(now, p.lastSealed)
+		if p.phase, p.stalledFor = p.lastSealed.interrupted, p.stalledFor+now-p.stalledAt; !p.lastSealed.prompt {
+			p.phase, p.openedAt = open, now
+		}
+		p.Tick(now)
 	} else if p.writesAlone.Waiting() > 0 || p.alone != nil {
 		p.Tick(now)
 	}
