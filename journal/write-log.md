@@ -1,7 +1,7 @@
 # The write log: cuts that do not stop the app
 
-**State: built, and off by default.** It takes a write's excess from 12 / 35 ms (p50 / p99) to about 7 / 20. That misses
-the targets of 4 and 13, reads' p99 is worse, and the node's CPU is higher. `DRIFTWELL_WRITE_LOG=on`, `always` or
+**State: built, and off by default.** It takes a write's excess from 9.4 / 30 ms (p50 / p99) to 6.5 / 19. That misses
+the targets of 4 and 13. Reads wait as long as without it, and the node's CPU is the same. `DRIFTWELL_WRITE_LOG=on`, `always` or
 `compare` in a node's environment turns it on, as does the flag `--write-log`.
 
 **Problem.** At 6,000 requests/s a write waited 12 ms beyond the network at the median, and 31 at p99.
@@ -18,7 +18,7 @@ an eBPF ring instead, and gave 6.3 and 18 ms. But it lost any `writev`, and any 
 | `capture/logstate.go` | When a mount has a log: from its 24th cut in 3 s, until it is idle or the log is of no use. The programs are attached only while some log is open. |
 | `capture/audit.go`, `dispute.go` | The comparison of the log with writeback. In `compare` mode every cut also flushes the logged files, and a difference fails the mount. |
 | `capture/sweep.go` | Each cut starts the writeback of a few pages of a logged file. |
-| `capture/prompt.go`, `primary/pipeline/prompt.go` | **Prompt cuts**, 0.75 ms apart and during a burst, which list the running writes and do not wait for them. They leave out small disposable files, which other cuts copy by value. A cut is for readers if no write happens to be running, and after 4 ms the gate stays shut until one is. |
+| `capture/prompt.go`, `primary/pipeline/prompt.go` | **Prompt cuts**, during a burst, which list the running writes and do not wait for them. They leave out small disposable files, which other cuts copy by value. They release no response, and no read needs them. |
 | `primary/ship.go` | Up to three cuts are encoded at once, each while `health` is asked about it. This needs no log. |
 
 ## Where the bytes come from
@@ -66,8 +66,8 @@ A write of 4 KiB to a FUSE mount, with the reading of its records, took 3.3 to 3
 
 **Raw tracepoints.** The kernel skips the programs of the other kind while a map is being used on that processor.
 
-**A freeze lets a log begin beneath a running app.** A new log, or one that has lost a record, may lack the beginning
-of a call that is still running. Once the app has been frozen, all such calls have ended.
+**A log can begin beneath a running app.** It may lack the beginning of a write that is still running. But that write has
+its file locked, so it has ended by the time that the log has all of a later one. The first design had to freeze the app.
 
 **A wrong first rule.** Any writeback beside a running call sent the file back to passes. By reasoning, a database
 crosses the dirty limit during its checkpoint, so that would have flushed 16 MiB at the worst moment. It was narrowed,
@@ -88,7 +88,7 @@ before it was measured, to writebacks that overlap the call.
 | Two of the prototype's runs could take no cut | A cut waits 12 ms for a call, and then freezes the app. The prototype's cause is still unproven | `TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates` |
 | Times, and the quota | The record has the inode's times. A full state goes by passes | `TestALoggedWriteIsCutInOnePassWithNoWriteback`, `TestLoggedWritesMeetTheQuota` |
 | Stale disposable files | Only in prompt cuts, and only under the name that the file has now. This narrows I1 | `TestAPromptCutLeavesOutOnlyWhatIsDisposableNow` |
-| Reads wait longer | **Unanswered:** they still do | The figures below |
+| Reads wait longer | No response leaves with a cut that readers cannot be shown | `TestAPromptCutListsTheRunningWritesAndRevealsNothing` |
 | A slower failover | A new primary starts without a log, and opens one in the background | `TestAMountHasALogOnlyWhileItIsBusy` |
 | The licence | The programs declare "Dual BSD/GPL", which the kernel demands | |
 
@@ -98,6 +98,49 @@ write waits for the file's lock while it is disturbed.
 
 **One gap is known.** A direct write that fails before it has sent a byte moves the file's mtime, and cuts lack that
 until the kernel writes the times back.
+
+## The stalls
+
+At 8 GiB on separate machines, the first design [made the p99 of reads and writes worse](main-job.md#the-reference-day-at-linearizable-with-the-write-log-on).
+
+**The stall is SQLite's checkpoint, and it waits for nothing but a processor.** A trace at 3 GiB showed about 750 `pread`s and
+`pwrite`s in each, of which no write took over 1.6 ms, and one `ftruncate` of about 0.4 ms. So the guesses of cold pages, writeback and
+throttling were wrong. The log made it longer in three ways.
+
+- Its program was half of each `pwrite`, mostly in calls of helpers. It now copies each of the kernel's structures once. A logged write of a
+  page, with the reading of its records, went from 3.3–3.7 µs to 2.6–2.7.
+- Each prompt cut began a sweep, whose writeback moved the log's position and so spoiled the next cut's passes. The app was frozen 1 to 7 times
+  in 5 s. Only usual cuts now sweep, and opening a log needs no freeze. There was one in 40 s.
+- 700 cuts a second took processors from it.
+
+**Reads waited because responses left with prompt cuts.** A linearizable read must show every acknowledged write, and readers are shown only
+quiet cuts. So a write that was acknowledged just before a checkpoint held up all reads until after it. Now responses wait for a usual cut,
+as they do without the log. Prompt cuts remain for bursts, and `Pipeline.Revealed` leaves their versions out of what a read needs.
+
+These are from a quiet virtual machine of 32 cores, with 8 for each node, 2 GiB and `BenchmarkPeak`'s load. The settings took turns within each
+run, for 5 to 7 s in all. Three runs were at `session` and three at `linearizable`, where reads include a round trip of 10 ms. All passed the checker and `verify`.
+
+| Ranges, in ms | Write's excess, p50 | p99 | Read's p99, `session` | `linearizable` | Cuts/s | Node + flusher, µs a request |
+|---|---|---|---|---|---|---|
+| No log | 10.2–13.0 | 31–38 | 6.8–7.9 | 17.1–17.6 | 120–166 | 562–640 |
+| Responses in prompt cuts | 5.8–7.2 | 19–25 | 8.6–10.4 | **22.5–26.7** | 663–738 | 594–674 |
+| Responses only in usual cuts | 7.3–8.8 | 22–26 | 7.8–9.1 | 16.1–17.4 | 289–327 | 587–655 |
+| That, with no cuts in bursts, and the gate open for 0.5 ms, not 1.5 | 7.3–9.5 | 25–32 | 6.8–8.6 | 16.8–18.5 | 290–380 | 598–653 |
+
+The second table has all the changes above, and a cheaper encoder in every row. The first figure of each pair is from five calm runs, and the second from one on a noisy host.
+
+| | Write's excess, p50 | p99 | Read's p99, `session` | `linearizable` | Cuts/s | Node + flusher |
+|---|---|---|---|---|---|---|
+| No log | 8.7–9.9; 13.5 | 27.7–30.4; 41.5 | 5.2–6.5 | 16.6–17.1; 18.0 | 165–186 | 516–575 |
+| **Kept** | **6.1–6.6; 8.6** | **17.4–20.5; 27.8** | 5.9–6.2 | 16.3; 19.0 | 327–356 | 524–586 |
+| Waiting writes follow a burst into the app | 5.8–7.2; 8.5 | 19.0–23.1; 26.8 | 6.3–7.3 | 16.0–16.2; 17.6 | 296–364 | 525–586 |
+| That, with the gate open for 2.5 ms | 6.6–7.5; 8.8 | 18.9–20.9; 28.4 | 5.7–7.4 | 15.9–16.5; 17.6 | 254–277 | 495–562 |
+
+A `session` read's median is 0.1 ms longer with the log, and a replica's node takes up to a quarter more CPU. The third row was meant to spare the
+backlog one cut. The commit "pipeline: keep the gate shut through a burst" removed it.
+
+**The checkpoint is still not as quick as on a bare directory.** A write's p99 in the app is 7.5 to 7.9 ms, against 9.5 to 10.6 without the log, and the
+bare app's was 3 to 4 in earlier runs. Nothing here ran at 8 GiB, or on separate machines.
 
 ## Measured with the first design
 
@@ -191,17 +234,15 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
 
 ## What is left
 
-1. Run **`make soak` and `make promises`** with `DRIFTWELL_WRITE_LOG=compare` and then `always`.
-   The rig fails on a difference, and prints each line about the log. arm64 has no log.
+1. In `compare` mode the present design has passed two rounds of the soak, and Redis, SQLite, PostgreSQL and MariaDB through a power loss
+   and a move. Run **all of `make soak` and `make promises`** with `DRIFTWELL_WRITE_LOG=compare` and then `always`. The rig fails on a difference.
+   It has run on one kernel only, a 7.3 without preemption. arm64 has no log.
 2. **Count the writes that a failover leaves in doubt.** Prompt cuts list running writes, so there will be more. Give
    `test/sim` prompt cuts too.
-3. **Reads.** One that needs a prompt cut's version waits for the next quiet cut. Linearizable reads need the latest
-   version, so they should suffer most, and have not been timed.
+3. **A day at 8 GiB** on separate machines.
 4. **Other stores.** In one pair of runs on six crowded cores, bbolt made 1,139 bookings a second without the log and 1,201
    with it, and a rollback journal 430 and 450. PostgreSQL and plain files have not been timed.
    A mapped file, or one that is opened for each request, gains nothing.
-5. **CPU.** Encode by call, and name a page that an earlier call wrote. Have the programs read each kernel structure once,
-   and not field by field.
+5. **CPU.** Encode by call, and name a page that an earlier call wrote.
 
-At 8 GiB on separate machines, the log [made the p99 of reads and writes worse](main-job.md#the-reference-day-at-linearizable-with-the-write-log-on).
-The history keeps the change that would make it the default, at 49f3a6f6, and the timers of stages, at 3b3762de.
+The history keeps the timers of stages, at 3b3762de.
