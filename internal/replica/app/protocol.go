@@ -55,7 +55,7 @@ func (c *protocolCheck) isFinal(err error) bool {
 
 // maySpeakHTTP gives a server the benefit of every doubt.
 func (p *parser) maySpeakHTTP() bool {
-	const head = "HEAD " + parserPath + " HTTP/1.1\r\nHost: localhost\r\n"
+	const head = "HEAD " + parserPath + " HTTP/1.0\r\n" // Some databases log a Host line as an attack.
 	const emptySettings = "\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 	// Some small servers read only once, and hang up on a part of a request.
 	return p.waitsOrSpeaksHTTP(head, silenceWait) || p.waitsOrSpeaksHTTP(head+"\r\n", parserTimeout) ||
