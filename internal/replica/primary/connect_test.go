@@ -96,3 +96,20 @@ func TestACallToAnotherServiceWaitsForItsRequestsIDToCommit(t *testing.T) {
 		r.expect(r.post("a", "/slow"), "in-doubt")
 	})
 }
+
+func TestAnEmptyCutIsConfirmedWhileEarlierOnesCommit(t *testing.T) {
+	withRig(t, func(r *rig) {
+		s, _ := r.connect()
+		r.holdCommits()
+		r.expect(r.post("a", "/"), "held")
+		before := r.confirms.Load()
+		s.say("saved")
+		s.expect("held")
+		meanwhile := r.confirms.Load() - before
+		r.releaseCommits()
+		s.expect("saved")
+		if all := r.confirms.Load() - before; meanwhile != 1 || all != 1 {
+			r.t.Errorf("the quorum was asked %d times, %d of them before the commit", all, meanwhile)
+		}
+	})
+}

@@ -18,6 +18,8 @@ import (
 type sharedHold struct {
 	pipeline.Attempt
 	p *Primary
+	// confirmed is made when the hold's cut is sealed, and gets the quorum's verdict if that is empty.
+	confirmed chan error
 	// decided is closed once err is set.
 	decided chan struct{}
 	err     error
@@ -39,6 +41,24 @@ func (p *Primary) nextHold() *sharedHold {
 	return h
 }
 
+// lastCutHold returns the latest hold whose cut has begun, or nil. p.mu is held.
+func (p *Primary) lastCutHold() *sharedHold {
+	if p.hold != nil && p.pipeline.AwaitsNextCut(&p.hold.Attempt) {
+		return p.holdBefore
+	}
+	return p.hold
+}
+
+// confirmIfEmpty is called at each seal, with p.mu held. The bytes of an empty cut wait both for earlier cuts to commit
+// and for a quorum to confirm the Primary. They have all been read by now, so the two round trips can overlap.
+func (p *Primary) confirmIfEmpty(empty bool) {
+	if h := p.lastCutHold(); h != nil && h.confirmed == nil {
+		if h.confirmed = make(chan error, 1); empty {
+			go func() { h.confirmed <- p.cfg.Group.Confirm(p.ctx) }()
+		}
+	}
+}
+
 // release is called with p.mu held, in the order of the cuts.
 func (h *sharedHold) release(step pipeline.Step) {
 	p := h.p
@@ -47,7 +67,7 @@ func (h *sharedHold) release(step pipeline.Step) {
 		return
 	}
 	go func() {
-		err := p.cfg.Group.Confirm(p.ctx)
+		err := <-h.confirmed
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		h.decide(err)
@@ -88,10 +108,7 @@ func (p *Primary) awaitHeldBytes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, heldBytesTimeout)
 	defer cancel()
 	p.mu.Lock()
-	h := p.hold
-	if h != nil && p.pipeline.AwaitsNextCut(&h.Attempt) {
-		h = p.holdBefore
-	}
+	h := p.lastCutHold()
 	p.mu.Unlock()
 	if h != nil {
 		_ = h.Wait(ctx) // if it fails, so do the streams
