@@ -29,7 +29,9 @@ func (g callGate) Hold() stream.Hold {
 	if isOnTrial := g.p.cfg.Proven != nil && g.p.app.recovered.Load() == nil; isOnTrial {
 		return trialHold(g)
 	}
-	return callHold{g.p.nextHold()}
+	h := g.p.nextHold()
+	g.p.update(func(time.Duration) { g.p.pipeline.Hurry(&h.Attempt) }) // A running write may be waiting for the reply.
+	return callHold{h}
 }
 
 // trialHold only has the Primary confirmed. Nothing is cut until a trial start is healthy, which may take such calls.

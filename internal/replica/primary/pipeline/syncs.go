@@ -10,5 +10,8 @@ const syncInterval = 500 * time.Microsecond
 // they may be waiting for that sync.
 func (p *Pipeline) HoldSync(a *Attempt) {
 	p.Hold(a)
-	p.next.blocksApp = true
+	p.Hurry(a)
 }
+
+// Hurry does the same for an attempt that is held already, unless its cut has begun.
+func (p *Pipeline) Hurry(a *Attempt) { p.next.blocksApp = p.next.blocksApp || p.AwaitsNextCut(a) }
