@@ -34,7 +34,7 @@ func (p *Primary) nextHold() *sharedHold {
 		if p.hold == nil || !p.pipeline.AwaitsNextCut(&p.hold.Attempt) {
 			p.holdBefore, p.hold = p.hold, &sharedHold{p: p, decided: make(chan struct{})}
 			p.hold.Tell = p.hold.release
-			p.pipeline.HoldSync(&p.hold.Attempt)
+			p.pipeline.Hold(&p.hold.Attempt)
 		}
 		h = p.hold
 	})
