@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/spec"
@@ -94,6 +95,23 @@ func TestACallToAnotherServiceWaitsForItsRequestsIDToCommit(t *testing.T) {
 		r.failOver()
 		callee.expect("interrupted")
 		r.expect(r.post("a", "/slow"), "in-doubt")
+	})
+}
+
+func TestACallsCutDoesNotWaitForTheWriteThatMakesIt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		ours, apps := net.Pipe()
+		conn := r.primary.HoldCall(appStream{ours})
+		defer func() { _ = conn.Close() }()
+		r.expect(r.post("a", "/"), "1")
+		write, began := r.post("b", "/slow"), time.Now() // on the bubble's clock
+		synctest.Wait()
+		testkit.Must(io.WriteString(apps, "?"))
+		if testkit.Must(conn.Read(make([]byte, 1))); time.Since(began) >= patience {
+			r.t.Errorf("the call was held for %v", time.Since(began))
+		}
+		close(r.finishSlow)
+		r.expect(write, "2")
 	})
 }
 
