@@ -48,7 +48,8 @@ func (c *Container) setUpNetwork() error {
 		}
 	}
 	own := &netlink.Addr{IPNet: netlink.NewIPNet(outbound.Self.AsSlice())}
-	return errors.Join(netlink.AddrAdd(pair, own), routeToNode(c.nodeAddresses()))
+	return errors.Join(
+		netlink.AddrAdd(pair, own), routeToNode(c.nodeAddresses()), routeToNode(reservedNode4, reservedNode6))
 }
 
 // routeToNode lets the calling thread's network answer those addresses, without giving them to any interface.
@@ -56,7 +57,9 @@ func routeToNode(nodeAddress4, nodeAddress6 net.IP) error {
 	add := func(ip net.IP) error {
 		const loopback = 1
 		to := &net.IPNet{IP: ip, Mask: net.CIDRMask(8*len(ip), 8*len(ip))}
-		return netlink.RouteAdd(&netlink.Route{LinkIndex: loopback, Dst: to, Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST})
+		return netlink.RouteReplace(&netlink.Route{
+			LinkIndex: loopback, Dst: to, Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST,
+		})
 	}
 	_ = add(nodeAddress6) // the kernel may have no IPv6
 	return add(nodeAddress4)
@@ -65,6 +68,16 @@ func routeToNode(nodeAddress4, nodeAddress6 net.IP) error {
 // Dial connects to a TCP port on the container's loopback, over IPv4 or else IPv6, or else on its own address.
 // While the listener's queue is full it waits, until ctx ends.
 func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
+	from4, from6 := c.nodeAddresses()
+	return c.dialFrom(ctx, from4, from6, port)
+}
+
+// DialAsStranger is [Container.Dial] from an address in no private range, which an app has no reason to trust.
+func (c *Container) DialAsStranger(ctx context.Context, port int) (net.Conn, error) {
+	return c.dialFrom(ctx, reservedNode4, reservedNode6, port)
+}
+
+func (c *Container) dialFrom(ctx context.Context, nodeAddress4, nodeAddress6 net.IP, port int) (net.Conn, error) {
 	if !c.ownNotes.isSettled.Load() {
 		if groups := c.hangUpGroups(); len(groups) > 0 {
 			c.ownNotes.open(c.hangUps, groups) // Any answer may come without a length, even the first.
@@ -75,7 +88,6 @@ func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
 		source, _ := netip.AddrFromSlice(from)
 		return c.handshakes.dial(ctx, within, source, netip.AddrPortFrom(to, uint16(port)))
 	}
-	nodeAddress4, nodeAddress6 := c.nodeAddresses()
 	conn, err := dial(nodeAddress4, netip.AddrFrom4([4]byte{127, 0, 0, 1}))
 	if errors.Is(err, unix.ECONNREFUSED) {
 		six, err6 := dial(nodeAddress6, netip.IPv6Loopback())

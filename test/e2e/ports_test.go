@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,7 +33,9 @@ type jotters struct {
 func (j *jotters) run(ctx context.Context, address, line string) {
 	for ctx.Err() == nil {
 		conn, err := net.Dial("tcp", address)
-		if err != nil {
+		if errors.Is(err, syscall.ECONNRESET) {
+			continue
+		} else if err != nil {
 			j.c.T.Errorf("the proxy has ended: %v", err)
 			return
 		}
@@ -150,7 +154,7 @@ func TestPublicPortsAreClaimedServedAndShut(t *testing.T) {
 		t.Fatalf("the ports are %+v", ports)
 	}
 	for _, address := range addresses {
-		awaitJot(c, address, "count", "0")
+		awaitJot(c, address, "whence", "192.0.0.3") // which is in no private network
 	}
 	count := addNote(c, addresses[1], "add")
 	overTLS := func() error {

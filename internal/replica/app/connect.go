@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/tunnel"
 )
@@ -13,7 +15,12 @@ import (
 // Connect opens a client's connection to a port in any of the containers.
 // Its bytes come straight from the app, and are the caller's to hold (I2).
 func (a *App) Connect(ctx context.Context, port int, client string) (stream.Conn, error) {
-	dialled, err := a.Dial(ctx, port)
+	dial := a.Dial
+	isExposed := func(p spec.Port) bool { return p.Port == port && p.Expose != spec.ExposePrivate }
+	if slices.ContainsFunc(a.spec.Ports, isExposed) { // No header can tell the app that the client is not its neighbour.
+		dial = a.DialAsStranger
+	}
+	dialled, err := dial(ctx, port)
 	if err != nil {
 		return nil, err
 	}

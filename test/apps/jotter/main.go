@@ -3,6 +3,7 @@
 //	add              adds a note, and replies with how many there are
 //	count            replies with how many there are
 //	echo             sends back all that follows, and after the client's end, "bye"
+//	whence           replies with the client's address
 //	dump N           sends N bytes
 //	call ADDRESS ... sends the rest of the line to another jotter, and passes its reply on
 //	post URL KEY     makes that request, and replies with its status and body
@@ -91,6 +92,8 @@ func (j *jotter) serve(conn net.Conn) {
 		case "echo":
 			_, _ = io.Copy(conn, from)
 			_, _ = io.WriteString(conn, "bye")
+		case "whence":
+			_, _ = fmt.Fprintln(conn, conn.RemoteAddr().(*net.TCPAddr).IP)
 		case "dump":
 			size, _ := strconv.ParseInt(rest, 10, 64)
 			_, _ = io.CopyN(conn, rand.Reader, size)
