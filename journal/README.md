@@ -13,6 +13,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
 | [The write log](write-log.md) | Can a cut take the bytes of write calls from the kernel, and not stop the app? |
 | [Streams](streams.md) | How does a WebSocket keep the promises, and what tells a long poll from an overload? |
+| [TCP ports and private services](ports.md) | How do other protocols reach a primary, and what may one service tell another before it commits? |
 | [Holding syncs](hold-sync.md) | How does a database pay one round trip for a transaction, and not one for each statement? |
 | [gRPC](grpc.md) | How does a call reach a server that speaks only HTTP/2? |
 | [The cost of a request](cost.md) | Where does the CPU of the primary's machine go, and what saves any? |
@@ -38,7 +39,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Former members](former-members.md) | How do members that have all restarted know that they are still the group? |
 | [Erasing](erasing.md) | What may a node erase when it learns of a deletion late? |
 | [Liveness](liveness.md) | How do nodes connect, and notice a death? |
-| [Packet loss](packet-loss.md) | Which congestion control is right both with loss and without? |
+| [Packet loss](packet-loss.md) | Which congestion control is right both with loss and without, and what keeps a lost packet from delaying others? |
 | [Noisy hosts](noisy-hosts.md) | What should leave a starved machine, and when: its vote, its primary or its copy? |
 | [Nodes that limp](limping.md) | When should a primary leave a machine that is alive, but stalled or lossy? |
 | [Disks that hang](hung-disks.md) | How is a node found out that answers heartbeats, and can do nothing else? |
@@ -57,6 +58,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [A good spec](a-good-spec.md) | What can `init` and `check` find out, and how fast are pages then? |
 | [Read index](read-index.md) | How can a copy answer a linearizable read, and when is that worth it? |
 | [One balancer for reads](balancer.md) | Which copy is sent a read when some are slow, and when is a second? |
+| [Machines that are short of CPU](starved-machines.md) | How do reads make way for writes, before any write is refused? |
 | [A lease on two clocks](two-clock-lease.md) | How can the primary's own site read without a trip, though a machine's clock may stop? |
 | [Gateways confirm the primary](gateways-confirm.md) | How does a linearizable read take one trip, with no clock? |
 | [Browsers' sessions](browser-sessions.md) | When can a browser's cookies stand for all that it has seen? |
@@ -86,6 +88,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Stock kernels](stock-kernels.md) | What differs on the kernels that users have, and how does a node find out? |
 | [Running a command](exec.md) | How does a shell in the primary show only what is saved? |
 | [Scheduled jobs](schedule.md) | How does a job run at most once for each time, in a service that sleeps? |
+| [Extended attributes and times](file-metadata.md) | How can a mount have attributes without a round trip for each write? |
 | [`stop`, `start` and `restart`](stop-and-start.md) | Where is it recorded that a service is stopped? |
 | [Logs](logs.md) | How does what an app printed outlive its primary? |
 | [Stopping an app](stopping.md) | Whom does a planned stop wait for, and what tells a job from an idle server? |

@@ -33,6 +33,8 @@ var (
 	EarlyStart = Feature{since: 3}
 	// ExactManifests lets a member that fetches a copy rely on its source to list every block that has been written.
 	ExactManifests = Feature{since: 3}
+	// FileExtras lets a volume's files have extended attributes, and times of birth.
+	FileExtras = Feature{since: 3}
 	// GatewaysConfirm lets a gateway ask voters for their endorsements, and take a response that has only a claim.
 	GatewaysConfirm = Feature{since: 3}
 	// Instances lets a spec have `instances`.
@@ -64,6 +66,8 @@ var (
 	ProxyAddress = Feature{since: 3}
 	// PrefixCodedDeltas lets a primary write its cuts with fixed prefix codes, in place of the slower arithmetic code.
 	PrefixCodedDeltas = Feature{since: 3}
+	// PressureReports lets a member's response say how short of CPU its node is.
+	PressureReports = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
 	RequiredFraming = Feature{since: 3}
 	// Schedules is a spec's `schedule`, and the record of its jobs in the volume.
