@@ -148,7 +148,8 @@ func (a instancesAPI) create(r *http.Request) (Made, error) {
 func (a instancesAPI) addStatus(ctx context.Context, parent catalog.Service, to *status.Service) {
 	if to.Primary.Node == "" {
 		to.Instances = &status.Instances{
-			Max: parent.Spec.Instances.Max, Problem: "the instances cannot be counted, or made, without this primary",
+			Uncounted: true, Max: parent.Spec.Instances.Max,
+			Problem: "the instances cannot be counted, or made, without this primary",
 		}
 		return
 	}

@@ -55,6 +55,10 @@ func newInstancesCommand() *cobra.Command {
 		return []string{i.Key, string(i.State), yesOrNo(i.Current), place(i.Primary), down}
 	})
 	list := func(ctx context.Context, client *admin.Client, args []string) ([]admin.Instance, error) {
+		service, _ := client.Status(ctx, args[0]) // The listing reports any error.
+		if service.Instances != nil && service.Instances.Sealed {
+			note(cmd, "Warning: some may be missing here, because %s.", printable(service.Instances.Problem))
+		}
 		return client.Instances(ctx, args[0])
 	}
 	return withResult(cmd, table, list)
@@ -82,6 +86,9 @@ func newCreateCommand() *cobra.Command {
 
 // describeInstances returns lines of `status`.
 func describeInstances(all status.Instances) [][]string {
+	if all.Uncounted {
+		return [][]string{{"Problem:", all.Problem}}
+	}
 	lines := [][]string{{"Instances:", fmt.Sprintf(
 		"%d of at most %d; %d on this release, %d redundant, %d awake; %s of state",
 		all.Count, all.Max, all.Current, all.Redundant, all.Awake, spec.FormatSize(all.StateBytes))}}

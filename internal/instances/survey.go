@@ -32,7 +32,7 @@ func (s *Service) Status(ctx context.Context, parent catalog.Service) status.Ins
 	}
 	switch lacking := max(all.Count-all.Redundant, len(all.Troubled)); {
 	case err != nil:
-		all.Problem = err.Error()
+		all.Uncounted, all.Problem = true, err.Error()
 	case all.Sealed:
 		all.Problem = "the directory of instances waits for the nodes to list theirs, and makes no new one; " +
 			"start the nodes that are down, or run `driftwell node revoke NODE` for any that is gone for good"

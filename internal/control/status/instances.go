@@ -7,8 +7,10 @@ const maxExamples = 10
 
 // Instances says how the instances of a service stand.
 type Instances struct {
-	Count int `json:"count"`
-	Max   int `json:"max"`
+	// Uncounted says that the directory did not answer, so that Count and Current mean nothing.
+	Uncounted bool `json:"uncounted,omitempty"`
+	Count     int  `json:"count"`
+	Max       int  `json:"max"`
 	// Current counts those that run the service's release, and Failed has the keys of those that could not.
 	Current int      `json:"current"`
 	Failed  []string `json:"failed,omitempty"`
