@@ -89,6 +89,12 @@ func (h *Host) reserve(name string) (release func(), err error) {
 	}, nil
 }
 
+func (h *Host) isReserved(name string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.founding[name]
+}
+
 // awaitRedundant with orSitesDown is content with a service that serves, while too few sites are up for more.
 func (h *Host) awaitRedundant(
 	ctx context.Context, m *member.Member, orSitesDown bool, progress func(operator.Progress),

@@ -296,6 +296,9 @@ func (h *Host) join(service id.Service) *member.Member {
 		return h.member(service)
 	}
 	if id.IsInstance(service.Name) && record.Runs(service) {
+		if h.isReserved(service.Name) { // A recovery is about to move a copy to that directory.
+			return h.member(service)
+		}
 		if err := errors.Join(h.Files(service).Make(), h.saveRecord(record)); err != nil {
 			h.Logger.Warn("saving an instance's record", "service", service, "error", err)
 			return nil

@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -132,6 +133,32 @@ func TestCommandsReachInstances(t *testing.T) {
 	c.Run("delete", "notes")
 	c.Run("archive", "erase", "notes")
 	refused(c, "archive", "restore", "notes/ada", "--at", "now", "--name", "late")
+}
+
+func TestAnInstanceAndItsDirectoryAreRecovered(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t, "oslo", "riga")
+	s := withInstances(c, nil)
+	opsNote(atKey(s, "ada"), "london-1", "kept")
+	for _, group := range []*rig.Service{s, instance(s, "ada")} {
+		group.Await("members in the nearest sites", func(reported status.Service) bool {
+			return reported.Redundant && reported.Member("paris-1").Voter && reported.Member("rome-1").Voter
+		})
+	}
+	c.Must(errors.Join(c.PowerOff(t.Context(), "paris-1"), c.PowerOff(t.Context(), "rome-1")))
+	recoverFromLondon := func(name string) {
+		c.Eventually("a plan", func() error { _, err := c.Try("recover", name, "--dry-run"); return err })
+		c.Run("recover", name, "--yes")
+	}
+	recoverFromLondon("notes")
+	s.Await("a sealed directory", func(reported status.Service) bool { return reported.Instances.Sealed })
+	refused(c, "may go on running instances", "delete", "notes")
+	c.Run("node", "revoke", "rome-1")
+	s.Await("an open one", func(now status.Service) bool { return !now.Instances.Sealed && !now.Instances.Uncounted })
+	recoverFromLondon("notes/ada")
+	if got := opsNotes(atKey(s, "ada"), "oslo-1"); !slices.Equal(got, []string{"kept"}) {
+		t.Errorf("the instance has the notes %v", got)
+	}
 }
 
 func TestATenantsInstancesRunJobsAndTakeCalls(t *testing.T) {
