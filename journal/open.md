@@ -291,3 +291,4 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   a write with no key cannot be sent again, and its client may choose the dead gateway for 1.5 s.
 - The counts for each client, and the watch on sockets, add about 0.8 µs and 8 allocations to a read at the primary, and more at the gateway. They have not been timed on a cluster.
 - The simulation seldom has a member adopt a pending configuration from an inquiry. To try: add the [power loss after a record](independent-check.md#a-review-of-the-last-fixes) to its faults.
+- With `hold: output`, Redis reached 0.68 to 0.87 of its rate with `WAIT`, on four shared cores, and the goal is 0.9. `driftwell proxy` adds 0.4 ms to a read, and the goal is 0.3. See [ports](ports.md).
