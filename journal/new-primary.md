@@ -19,6 +19,17 @@ on a quiet machine, 10 ms between sites. Three runs had `-move-level linearizabl
 **The handover misses its target between near sites.** By its events at a tenth of the load, 40 to 48 ms go on the drain, the app's orderly stop and that cut's commit,
 9 on the offer, 3 to 7 on the promotion, and 29 to 34 on the app's start. The first write then takes 25. Most of that is the app's own.
 
+## The first seconds after an import
+
+**Open.** A day that begins at its peak [is overloaded for 20 s](main-job.md#the-reference-day-at-linearizable-with-the-write-log-on). The primary's mount was
+blamed, but it is warm. It fills at about 1.4 s for each GiB, and the deploy waits far longer than that for its first copy. At 3 GiB and a third of the
+peak's load, the primary's mount had no miss in the first 2 s, and the reader's had 2,778.
+
+The reader starts only at the first read. For 200 ms all reads then run in the primary's container and wait for commits, and after that they meet a cold mount.
+At 2 GiB and the full peak on a quiet machine, the first second's p99 was 270 to 460 ms in four runs. In the other two over 1% of its requests
+got no answer, probably because the generator had reached its bound on requests in flight. All six were normal within 4 s. That does not explain 20 s at 8 GiB, where
+the primary was also sending two copies. To try: start the reader with the primary, and fill its mount.
+
 ## What a handover now waits for
 
 Each rule has a test, and none has been measured under load.

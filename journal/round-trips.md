@@ -20,6 +20,9 @@ within a table. `make bench-files` runs both apps, and `DRIFTWELL_BINARY` choose
 
 ee1446f's small files were timed on the second machine below, by a test that first writes them through the mount. The server took 48 to 50 µs there.
 
+**`chown -R`** makes two round trips for each file, and the server fell asleep between them. It now polls, as it does between opens. In three pairs of
+`BenchmarkChown` on four crowded cores, a file took 101, 164 and 101 µs, against 217, 220 and 203. The disk took 3.5.
+
 ## The fall since ee1446f
 
 **Most of it was the short time slice,** or rather what comes with it. During a run of opens the server kept to one thread, and slept in `poll` and not in Go's poller. That was made for

@@ -142,6 +142,9 @@ backlog one cut. The commit "pipeline: keep the gate shut through a burst" remov
 **The checkpoint is still not as quick as on a bare directory.** A write's p99 in the app is 7.5 to 7.9 ms, against 9.5 to 10.6 without the log, and the
 bare app's was 3 to 4 in earlier runs. Nothing here ran at 8 GiB, or on separate machines.
 
+**The highest write rate may be lower.** In two pairs of floods, with all nodes on four crowded cores, the log made 1,956 and 1,614 writes a second
+against 2,606 and 1,665. It took 111 to 131 cuts a second, against 17. That needs a quiet machine.
+
 ## Measured with the first design
 
 A virtual machine of 32 cores ran `BenchmarkPeak`'s load, with a temporary patch that timed stages and switched settings
