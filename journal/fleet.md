@@ -97,3 +97,33 @@ hundred MB on each node. Ten times larger would need connections made on demand,
 
 **The question for separate machines.** Do 70 nodes take 5,000 deploys in one burst, at 50 a second, with no node taken for down? Is the main job at most 10% worse beside
 those services? Do all of a lost site's services take writes within 5 s? The nodes and the main job together do not fit 32 cores.
+
+It ran twice, on twelve virtual machines. [The manual](../docs/fleet.md#what-it-costs) has the second run and its conditions. In the first the six reference nodes had two cores, and there was no main job.
+
+| | First run | Second run |
+|---|---|---|
+| 4,991 deploys at once | About 69 a second once under way, and [53 failed](bugs/a-burst-of-deploys-lost-its-connection.md) | 40 a second over all, 48 once under way, and none failed |
+| An empty node's share of a core, which shows how the machines differed | 4.7% | 8.8% |
+| A node took a peer for down in the burst | 3 times | 68 times, 39 of them on the busiest machine |
+| A site is lost | 8.4 s for 257 members, with no other load, at 1% steal | 8.4 s for 201 members, under the tenants' load, at 6% |
+| Another | 27 s for 227 members, at 25 to 48% steal and under `perf` | With the catalog down: over 30 s, and 7,071 of 66,722 requests unanswered |
+
+**The losses are bound by one machine's CPU.** A group takes the nearest sites, and here those share a machine. So all of a lost site's services woke on eight cores, 45 a second.
+Elections were over in 2 s. Ten nodes each allowed eight starts at once on those cores, which a node with its own machine would not.
+
+**The last loss is not understood.** That machine was 70% busy before it, and stayed saturated for the 110 s that it was watched. Nodes took each other for down only in the first 10 s. The nodes' logs were
+deleted by mistake, and the checker had not finished. On one machine with ten nodes, the same faults left reconcilers' polls as 40% of the successors' work: a group that waits was looked at ten times a second, and each look takes in every node.
+Quiet groups in a large cluster are now looked at less often. That has not been run at full size, and can be only a part of the cause: the mover takes 0.12 ms a look with 70 nodes, which is a quarter of a core for all those groups.
+
+| What grew with the fleet | Found by | Now |
+|---|---|---|
+| Once a second, each node sorted all tenants, and looked on its disk for each one's images | Reading | One pass and one listing. What remains of that second's work is 0.9% of a core. |
+| A change to a tenant woke every leader, and had every node read its newest records from etcd | Reading | It wakes neither. |
+| Each member of a new service offered it to every node: 207 calls | Reading | Such offers wait 100 ms for each node, and share calls. |
+| The mover sorted all nodes several times in each look | A profile of a loss: 4.8% of the machine | Twice. |
+
+None of those was timed by itself. A deploy still costs the 70 nodes 630 ms of CPU together. About a sixth of that is each node taking the record in four times: two announcements, and two changes by the watch.
+
+**A container's start** ran the initialization of the whole program first, because it begins as a copy of it. `GODEBUG=inittrace=1` showed 11 ms until libcontainer was ready, and about 30 more after that, for JSON schemas
+and etcd's metrics. Package `entrance` now takes over at the earlier point. A cold wake then took 68 ms on twelve nodes with no delay between them. The 106 ms from before had delays, so the two do not compare.
+The rest is flat. Of the nodes' CPU in a hundred wakes at once, making the container is 19%, and probing its port 6%.

@@ -223,8 +223,10 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.
 - **A generated day scored 4,072 ms at `linearizable`, and left 15 requests unanswered,** on a primary whose host withheld 30% of its processors ([the day](main-job.md#a-generated-day)). At `session` it scored 169 ms,
   with a mean of 0.50×, against 0.30×. To try: move a primary that is overloaded by its node's CPU to a nearby copy that has more.
-- **The fleet benchmark has not been finished on this code, and deployed only two services a second.** That was on one nearly idle machine, with ten nodes and the relay's delays, twenty deploys at a time. It was stopped at about 900 of 5,000.
-  [The 19 a second on record](../docs/fleet.md#what-it-costs) had no delay to the catalog, so it is not known whether deploys have become slower. Next: look for a step that they take in turn, across the ocean.
+- **The fleet misses its targets for the loss of a site, and once did not recover from one while it was watched** ([the runs](fleet.md#the-whole-fleet-again-with-quick-deploys)).
+  Next: repeat that loss, keeping the logs and a profile. Then limit starts by idle CPUs as foundings are, and make the mover's cost independent of the nodes that it would never choose.
+- **The planner adds copies to a service that has slept for a minute,** on demand that it says is seconds old. In the fleet's benchmark 31 members were still awake two minutes after their last request, which was not traced.
+- **A cold wake takes 68 ms here and 97 ms in the fleet, against a target of 60.** Its profile is flat. A pool of containers that have been made beforehand is what is left to try.
 - **Not run on this code:** `make bench-bytes` beyond its first figures at 1 GiB, and the comparison with earlier versions at `linearizable`.
 - **The worst of 200 generated days at session level is 1.75 to 2.0 times the best plan with hindsight,** against a target of 1.4, and the worst of 1,600 was 3.9 times ([placement.md](placement.md#the-worst-days)).
   One day in 50 is over it, and 9 of the last 200 were. They have few writes and more busy sites than copies. About half are due to the rule for swings, which delays the correction of a wrong guess.
@@ -273,7 +275,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   came during the restore, nor `partial-copy` that the copy was still partial. `large-bodies` passes with no broken download. It, `cached`,
   `early-start` and `browser-sessions` pass if every deploy fails.
 - **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
-  `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause.
+  `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.
 - **`TestSoak` fails at seed 1740256700 on a busy machine,** where nodes with the race detector are too slow to be called redundant. [The cause is likely, and not proved](soak.md#the-runs-at-df8a52f8).
 - **The seeds in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs,** since [reads send other messages now](bugs/a-lease-outlasted-a-stopped-clock.md). Scripted tests cover each of those fixes.
 - No test shows that a leader has a quorum confirm [a `move` that has nothing to do](bugs/a-move-succeeded-with-the-primary-elsewhere.md).
