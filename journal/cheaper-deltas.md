@@ -2,23 +2,39 @@
 
 **Problem.** In [whole days on separate machines](main-job.md), encoding cuts was the largest part of the primary's node: 29% of
 2.2 cores, or about 600 µs a write. The aim was a quarter of that, and half of what a replica spends on following, for no more bytes.
-**Neither was reached.** Encoding takes 0.5 to 0.6 of what it did, and following 0.6. Entries are a little shorter.
+**Neither was reached.** Encoding takes 0.54 of what it did. Following takes 0.6, and a replica's whole node 0.8. Entries are shorter.
+
+## On the running system
+
+`go test ./bench -bench BytesWriteAheadLog -state-mib 1024 -length 12s -third-copy=false`, at 1,200 bookings a second. Commit ea9b3bbc and the new code
+took turns, on a guest with 32 cores that ran nothing else. Its host made it wait for CPU in every run.
+
+| Three runs of each | Before | After |
+|---|---|---|
+| Encoding, ms for each MB written | 14.0, 13.8, 13.8 | 7.4, 7.8, 6.8 |
+| Written against sent | 44.0, 43.3, 43.7 | 55.6, 54.6, 56.2 |
+| The primary's node, cores | 2.44, 2.41, 2.42 | 2.04, 2.00, 2.06 |
+| The replica's node, cores | 0.74, 0.72, 0.74 | 0.59, 0.59, 0.60 |
+| A write's wait at p50, ms | 51, 38, 39 | 30, 32, 27 |
+| and at p99 | 198, 90, 161 | 78, 131, 132 |
+
+That was not run at 8 GiB. By the recording below, the ratio there is about 48 with packet headers, in the first minute after an import.
 
 ## How it was measured
 
 A node was made to save its volume and the parts that followed, under six loads. A test then applied a few MiB of those cuts,
 emptied the processor's caches, and encoded them again, with the whole index. It is the commit "patch: play recorded cuts again, to time
 their encoding and decoding". The machine was a shared AMD EPYC guest at a load average of 40 to 150, so times vary by a fifth from run to run.
-Old and new ran side by side. Counts and bytes are exact.
+Old and new took turns. Bytes are exact, but the number of writes in a recording is only close.
 
 | For each write | Blocks | µs to encode, before | After | Bytes, before | After |
 |---|---|---|---|---|---|
-| Quaystall, 8 GiB, 40 writes to a cut | 13.8 | 469, 425 | 260, 270 | 1,062 | 1,016 |
-| Quaystall, 1 GiB, 2.5 to a cut | 16.0 | 479 | 234 | 943 | 900 |
-| Quaystall, rollback journal, 256 MiB | 6.5 | 160 | 88 | 552 | 549 |
-| bbolt, 512 MiB | 3.4 | 82 | 45 | 292 | 249 |
-| Miniflux on PostgreSQL | 2.5 | 311 | 100 | 1,549 | 1,546 |
-| DokuWiki's plain files | 6.5 | 214 | 152 | 1,023 | 1,019 |
+| Quaystall, 8 GiB, 40 writes to a cut | 13.8 | 416, 461 | 278, 230 | 1,062 | 990 |
+| Quaystall, 1 GiB, 2.5 to a cut | 16.0 | 409 | 258 | 943 | 893 |
+| Quaystall, rollback journal, 256 MiB | 6.5 | 191 | 113 | 552 | 523 |
+| bbolt, 512 MiB | 3.4 | 103 | 48 | 292 | 223 |
+| Miniflux on PostgreSQL | 2.5 | 315 | 141 | 1,549 | 1,346 |
+| DokuWiki's plain files, too few to time well | 6.5 | 175 to 234 | 108 to 245 | 1,023 | 1,019 |
 
 ## The roofline is latency
 
@@ -51,6 +67,7 @@ Shares are of the old encoder's time, from profiles, so they are rough.
 | Fragments come from two neighbours on each side, not four | 17 → 11 blocks hashed a booking | +1% |
 | No search for arrays among new records | Half as many searches, and a fifth with PostgreSQL | 0 to +1% |
 | The fragments within 512 bytes of an insertion are always added | +2 blocks hashed | −3% |
+| A block after a long match may cost 1,600 bytes before it is skimmed, not 600 | Up to +10% of the new time | 0 to −13% |
 | Lookups in the volume's tries go down side by side, and a full node is one allocation | 8% → 5% of the new time | |
 
 The format needs cluster version 3. Before that, the same search writes the arithmetic code. The code lengths were fitted to five of the recordings,
@@ -66,6 +83,8 @@ that queue behind requests. That was not measured by itself.
 - **That waiting for many misses at once would save a fifth.** The whole did not move beyond the noise. In a guest, misses are mostly
   walks of two page tables, and only a few of those run at once.
 - **That the self-check must read again to be worth anything.** A read trusts only the block's checksum, so comparing that is as strong.
+- Picking candidates with no branch saved 3 to 6% of the time, and cost 2 to 5% more bytes at 8 GiB. It is the commit "delta: pick candidates for anchors with no branch".
+- Allowing every block 2,000 bytes took a booking at 8 GiB to 944, but new lines of JSON then took 12.8 ms a MiB, against 2.8. So that patience shrinks until a long match renews it.
 - Fragments of five bytes, or twice as many of them, changed the size by under 1%.
 
 **Not built.** The search could borrow cached blocks and not copy them. But the check must still take the checksum of each whole source, or damage in the
@@ -101,3 +120,9 @@ free slots end up as scattered as the app's writes. Only a cleaner that moves li
 
 A checkpoint was due after 32 MiB had been written. It is now due when 32 MiB wait in memory, or after 8 MiB of entries, or 5 s. At 8 GiB that made 17
 checkpoints in place of 47, and wrote 4.9 blocks a booking in place of 6.8. The cache is fuller, within the same bound.
+
+## Small files and metadata
+
+In a throw-away test on 20,000 files, a `chown` took about 1 µs in the volume and the encoder together. So `chown -R` is slow elsewhere, presumably in the mount's round trips.
+Replacing a file of 300 bytes by a rename took 75 µs there, before and after, and 45 on a replica. About a quarter of that is the index, which asks
+whether each file is still there when one of its tables fills. Nothing was changed for it.
