@@ -1,12 +1,15 @@
 package delta
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"math/bits"
 )
 
 const (
 	anchorBytes    = 16 // short enough to fit inside a small record
+	minAnchorGap   = 8  // bounds the work on a block that is all marks
 	sketchAnchors  = 6  // looked up for each new block
 	indexedAnchors = 4  // remembered for each block of the state
 
@@ -28,15 +31,30 @@ type sketch [sketchAnchors]anchor
 
 func load(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }
 
+// marks are the values of a mix at which an anchor may begin. Each picks about one offset in 256, and none among
+// zeros. Those after the usual ones are for blocks in which those pick too few.
+var marks = [...]byte{0x9d, 0xb2, 0x4b, 0x08}
+
+const usualMarks = 3
+
 func sketchOf(data []byte) (s sketch) {
 	block := (*[BlockSize]byte)(data)
-	var offsets [maxCandidates]uint16
-	var best [sketchAnchors]uint64 // hashes, with their offsets in the low bits
-	for _, offset := range candidates(&offsets, block) {
-		b := block[offset:][:anchorBytes]
-		high, low := bits.Mul64(load(b)^goldenRatio, load(b[8:])^(goldenRatio>>1))
-		if hash := (high^low)<<16 | uint64(offset); hash > best[sketchAnchors-1] {
-			keep(&best, hash)
+	var space [BlockSize]byte
+	mixed := mix(&space, block)
+	var best [sketchAnchors]uint64 // from the top: whether the mark is a usual one, a hash, and 16 bits of offset
+	for i := 0; i < len(marks) && (i < usualMarks || best[sketchAnchors-1] == 0); i++ {
+		rank := one(i < usualMarks) << 62
+		for offset := 0; ; offset += minAnchorGap {
+			gap := bytes.IndexByte(mixed[min(offset, len(mixed)):], marks[i])
+			if gap < 0 {
+				break
+			}
+			offset += gap
+			b := block[offset:][:anchorBytes]
+			high, low := bits.Mul64(load(b)^goldenRatio, load(b[8:])^(goldenRatio>>1))
+			if hash := rank | (high^low)<<18>>2 | uint64(offset); hash > best[sketchAnchors-1] {
+				keep(&best, hash)
+			}
 		}
 	}
 	for i, hash := range best {
@@ -59,32 +77,21 @@ func keep(best *[sketchAnchors]uint64, hash uint64) {
 	}
 }
 
-const (
-	groupBytes    = 64
-	maxCandidates = BlockSize / groupBytes * 3
-)
-
-// candidates picks about one offset in 64, and at most three in each group. It has no branch that depends on the
-// bytes, since one that is mispredicted takes as long as a whole group.
-func candidates(offsets *[maxCandidates]uint16, block *[BlockSize]byte) []uint16 {
-	n := 0
-	for group := 0; group < BlockSize-groupBytes; group += groupBytes {
-		b := (*[groupBytes + 8]byte)(block[group:])
-		hits := passes(b[0:])>>6 | passes(b[8:])>>5 | passes(b[16:])>>4 | passes(b[24:])>>3 |
-			passes(b[32:])>>2 | passes(b[40:])>>1 | passes(b[48:]) | passes(b[56:])<<1
-		first, count := (*[3]uint16)(offsets[n:]), bits.OnesCount64(hits)
-		for i := range first {
-			bit := uint(bits.TrailingZeros64(hits))
-			first[i], hits = uint16(uint(group)+bit%8*8+bit/8), hits&(hits-1)
-		}
-		n += min(count, len(first))
+// mix returns a byte for each offset at which an anchor fits, made from three of the bytes there. It is varied even
+// for text, so one value of it marks all kinds of data about as often. The standard library then does most of the
+// work, with vectors, which is several times as fast as any test that Go code could make of each offset.
+func mix(space, block *[BlockSize]byte) []byte {
+	// A word that is shifted by a few bits has seven good bytes, and the next overwrites the eighth.
+	const shift, good = 5, 7
+	for i := 0; i+5*good < BlockSize; i += 5 * good {
+		from, to := (*[5*good + 1]byte)(block[i:]), (*[5*good + 1]byte)(space[i:])
+		binary.LittleEndian.PutUint64(to[:], load(from[:])>>shift)
+		binary.LittleEndian.PutUint64(to[good:], load(from[good:])>>shift)
+		binary.LittleEndian.PutUint64(to[2*good:], load(from[2*good:])>>shift)
+		binary.LittleEndian.PutUint64(to[3*good:], load(from[3*good:])>>shift)
+		binary.LittleEndian.PutUint64(to[4*good:], load(from[4*good:])>>shift)
 	}
-	return offsets[:n]
-}
-
-// passes sets bit 6 of its i-th byte if offset i of b is a candidate: if six bits mixed from two
-// of the bytes there have one particular value. Zeros never pass.
-func passes(b []byte) uint64 {
-	mix := load(b) ^ load(b[3:]) ^ load(b[5:])>>2 ^ load(b[6:])&(0x0f*everyByte)<<2
-	return ((mix^0x14*everyByte)&(0x3f*everyByte) + everyByte) & (0x40 * everyByte)
+	mixed := space[:BlockSize-anchorBytes]
+	subtle.XORBytes(mixed, mixed, block[3:])
+	return mixed
 }
