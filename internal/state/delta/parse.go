@@ -22,10 +22,10 @@ const (
 	otherFragmentsBytes = 128
 
 	// A block whose delta has passed the search's patience, and is not this many
-	// times smaller than what it covers, is only skimmed. So are the next ones,
-	// sooner, until a long match turns up.
+	// times smaller than what it covers, is only skimmed. Patience shrinks with
+	// each block, and at once after skimming, until a long match turns up.
 	worthwhileRatio = 4
-	fullPatience    = 600
+	fullPatience    = 2400
 	shortPatience   = 32
 	skimStride      = 128
 )
@@ -73,6 +73,7 @@ func (e *encoder) parseBlock(i, at int) int {
 		return at
 	}
 	s.block, s.spent, s.reach = i, 0, 0
+	s.patience = max(s.patience*2/3, shortPatience)
 	s.region = e.fragments.addRegion(Block{output, int64(i)})
 	e.chooseLeads(i)
 	for at < blockEnd {
