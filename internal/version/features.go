@@ -60,10 +60,10 @@ var (
 	PartialCopies = Feature{since: 3}
 	// Ports is a spec's `ports` and `uses`, a spec without `port`, and the tunnels that carry such connections.
 	Ports = Feature{since: 3}
-	// ProxyAddress is the spec's `proxy_address`, and its default.
-	ProxyAddress = Feature{since: 3}
 	// PrefixCodedDeltas lets a primary write its cuts with fixed prefix codes, in place of the slower arithmetic code.
 	PrefixCodedDeltas = Feature{since: 3}
+	// ProxyAddress is the spec's `proxy_address`, and its default.
+	ProxyAddress = Feature{since: 3}
 	// PressureReports lets a member's response say how short of CPU its node is.
 	PressureReports = Feature{since: 3}
 	// RequiredFraming is the spec's require_framing.
