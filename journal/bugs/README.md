@@ -395,3 +395,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A starved primary served reads, and refused writes](a-starved-primary-served-reads-and-refused-writes.md)
 - [A retried deploy left out an image that no node had](a-retried-deploy-left-out-its-only-image.md)
 - [A burst of deploys lost its connection](a-burst-of-deploys-lost-its-connection.md)
+- [Two releases ran a job for one time](two-releases-ran-one-time.md)

@@ -58,7 +58,8 @@ func TestAScheduledJobRunsAtMostOnceForEachTime(t *testing.T) {
 	}
 	awaitRun(s, "absent", time.Time{}, jobs.NotStarted)
 	awaitRun(s, "endless", time.Time{}, jobs.Running)
-	c.Run("deploy", c.WriteSpec(s.Spec.With(rig.Spec{"schedule": s.Spec["schedule"].([]any)[:1]})))
+	calmer := []any{s.Spec["schedule"].([]any)[0], scheduled("absent", "0 0 29 2 *")}
+	c.Run("deploy", c.WriteSpec(s.Spec.With(rig.Spec{"schedule": calmer})))
 	runsOnAndNeverTwice()
 	if logs := string(c.Run("logs", s.Name)); !strings.Contains(logs, "job:tick") {
 		t.Errorf("the job's output is not in the log:\n%s", logs)
@@ -88,4 +89,9 @@ func TestAScheduledJobRunsAtMostOnceForEachTime(t *testing.T) {
 	})
 	c.Run("restore", s.Name, "--at", "now", "--yes")
 	runsOnAndNeverTwice()
+	// A restored state has no record of jobs, so this one can only have come from the group that was replaced.
+	var rare jobs.Status
+	if c.Must(c.TryJSON(&rare, "jobs", s.Name, "--job", "absent")); rare.Last == nil {
+		t.Error("the restore has not carried over the claims")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -33,6 +34,32 @@ func TestAScheduleWakesASleepingServiceBrieflyThoughItsLeaderIsLost(t *testing.T
 		}
 		if !testkit.Must(other.operator.Status(t.Context(), serviceName)).Asleep {
 			t.Error("it has stayed awake")
+		}
+	})
+}
+
+// A job with no name gets another when its command changes, and so has none of its claims.
+func TestATimeThatFallsDuringADeployIsNotRunByBothReleases(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(specWith("1h", "schedule: [{cron: '*/3 * * * *', command: [invoice]}]\n"))
+		at := c.awaitRedundant()
+		due := time.Now().Truncate(3 * time.Minute).Add(3 * time.Minute)
+		time.Sleep(time.Until(due) - 5*time.Second)
+		next := specWith("1h", "schedule: [{cron: '*/3 * * * *', command: [invoice, --verbose]}]\n")
+		slow := requestFor("20s", next, startEnv)
+		testkit.Must(at.operator.Deploy(t.Context(), serviceName, slow, func(operator.Progress) {}))
+		time.Sleep(30 * time.Second)
+
+		record, _ := c.registry.Service(serviceName)
+		runs := 0
+		for _, job := range testkit.Must(at.operator.Jobs(t.Context(), record.ID)).Book.Records {
+			if job.Last != nil && job.Last.Time.Equal(due) {
+				runs++
+			}
+		}
+		if runs != 1 {
+			t.Errorf("there were %d runs for %v", runs, due)
 		}
 	})
 }

@@ -157,7 +157,7 @@ func (b *Book) Claim(schedule []Job, job Job, run Run) {
 type Job struct {
 	spec.Job
 	Times spec.Times
-	// Since is when it was deployed with these times. Earlier ones do not count.
+	// Since is when the first release that gave it these times took over. Earlier ones do not count.
 	Since time.Time
 }
 
@@ -169,7 +169,7 @@ func Schedule(history release.History) (schedule []Job, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		job := Job{Job: declared, Times: times, Since: current.Time}
+		job := Job{Job: declared, Times: times, Since: beginning(current)}
 		same := func(other spec.Job) bool { return other.Name == job.Name && other.Cron == job.Cron }
 		for _, r := range slices.Backward(history) {
 			if r.State != release.Superseded {
@@ -178,13 +178,21 @@ func Schedule(history release.History) (schedule []Job, _ error) {
 			if r.Spec.Stopped || !slices.ContainsFunc(r.Spec.Schedule, same) {
 				break
 			}
-			if r.Time.Before(job.Since) {
-				job.Since = r.Time
+			if beginning(r).Before(job.Since) {
+				job.Since = beginning(r)
 			}
 		}
 		schedule = append(schedule, job)
 	}
 	return schedule, nil
+}
+
+// beginning returns when a release's jobs begin. A first release has only its own time.
+func beginning(r release.Release) time.Time {
+	if r.JobsBegin.IsZero() {
+		return r.Time
+	}
+	return r.JobsBegin
 }
 
 // Status is what a tenant is told of a job.

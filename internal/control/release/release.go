@@ -89,6 +89,8 @@ type Release struct {
 	Heard bool `json:"heard,omitempty"`
 	// FollowsLaxer marks the oldest release, if a site that goes by a forgotten one could answer a read where one that goes by this could not.
 	FollowsLaxer bool `json:"follows_laxer,omitempty"`
+	// JobsBegin, in a release with a schedule, is when it took over. Its predecessor ran the jobs until then.
+	JobsBegin time.Time `json:"jobs_begin,omitzero"`
 	// Attempts counts the times that a primary has taken it up.
 	Attempts int `json:"attempts,omitempty"`
 	// Failure is why it failed, and Output the last that its app printed.
@@ -355,6 +357,15 @@ func (b History) Promote(number id.Release) History {
 		r.FormerHosts, old.FormerHosts = old.FormerHosts, nil
 		old.State, old.Secrets, old.EarlierCallers, r.State = Superseded, nil, nil, Current
 	}).forgetOld(Superseded)
+}
+
+// TakeOver is Promote for a release whose predecessor has gone on serving since [History.Begin].
+func (b History) TakeOver(number id.Release, now time.Time) History {
+	return b.changePending(number, func(_ History, r *Release) {
+		if len(r.Spec.Schedule) > 0 {
+			r.JobsBegin = now
+		}
+	}).Promote(number)
 }
 
 // Fail ends the release of that number, if it is pending.

@@ -227,6 +227,17 @@ func TestADeployNeitherRunsAnEarlierTimeNorLosesOneThatWasDue(t *testing.T) {
 	})
 }
 
+func TestARestartOfAllMembersOnSoundDisksRepeatsNoTimeUnderAnyClock(t *testing.T) {
+	hourly(t, func(s *service) {
+		s.live(5 * time.Hour)
+		s.epoch = "restarted"
+		s.failOver()
+		s.skew.Store(int64(-4 * time.Hour))
+		s.live(5 * time.Hour)
+		s.expect("01:00", "02:00", "03:00", "04:00", "05:00", "06:00")
+	})
+}
+
 func TestAnAppThatCannotStartIsWokenOnceForEachTime(t *testing.T) {
 	hourly(t, func(s *service) {
 		s.appErr = primary.ErrNotStarted
