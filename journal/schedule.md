@@ -40,3 +40,8 @@ sleeps again after ten idle seconds. Neither was measured with thousands of real
 
 `robfig/cron` parses expressions and finds the next time. It cannot find the previous one, so `Times.Latest` bisects.
 Times are in UTC. With a zone, two nodes with different zone data would disagree about a time's instant and each claim its own, and an hour repeats each autumn.
+
+## Moves
+
+At first the planner took no notice of jobs, so a shift of demand could kill a nightly job whose time is never run again. It now begins no move while one runs, whatever the gain.
+A job that begins during a move is still interrupted. Holding jobs back for a move was weighed and left out, since a move can wait hours for its copy.

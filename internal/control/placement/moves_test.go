@@ -40,6 +40,16 @@ func TestOneVisitorRestartsOnlyAnAppThatLosesNothingByIt(t *testing.T) {
 	}
 }
 
+func TestAMoveWaitsForAScheduledJob(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	w.MaxCopies, w.RunsJob = 2, true
+	if step, _ := w.run(strongCrowd, 10*time.Minute); step.Kind == placement.Move {
+		t.Fatal(step)
+	}
+	w.RunsJob = false
+	w.expect(strongCrowd, placement.Move, "b1")
+}
+
 func TestAPauseAndABacklogMakeAMoveDearer(t *testing.T) {
 	var last time.Duration
 	for _, restart := range []placement.Restart{

@@ -16,6 +16,9 @@ var ErrNotStarted = errors.New("the command was not started")
 // Release returns the one that the Primary runs.
 func (p *Primary) Release() id.Release { return p.cfg.Release }
 
+// RunsJob reports whether a stop would interrupt a scheduled job.
+func (p *Primary) RunsJob() bool { return p.jobs.Load() > 0 }
+
 // RunJob runs a command as [Primary.Exec] does, with no input. It calls claim once the app is healthy and the primary
 // confirmed, and starts the command that claim returns. The outcome does not wait for a commit.
 func (p *Primary) RunJob(ctx context.Context, claim func() (container.Command, error)) (status int, _ error) {
@@ -30,6 +33,8 @@ func (p *Primary) RunJob(ctx context.Context, claim func() (container.Command, e
 	} else if err != nil {
 		return 0, err
 	}
+	p.jobs.Add(1)
+	defer p.jobs.Add(-1)
 	command, err := claim()
 	if err != nil {
 		return 0, err

@@ -192,6 +192,7 @@ func (r *Reconciler) restart() placement.Restart {
 	}
 	if p := r.cfg.Leader.Primary(); p != nil {
 		restart.Streams, restart.Queued = p.Streams()+p.Connections(), p.Stats().Queued
+		restart.RunsJob = p.RunsJob()
 	}
 	return restart
 }
