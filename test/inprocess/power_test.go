@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
@@ -64,6 +65,40 @@ func TestAStoppedServiceStaysStoppedAndRedundantUntilItIsStarted(t *testing.T) {
 			if got := c.customers(other); !slices.Equal(got, []string{"ann"}) || c.count("app-ready") != starts {
 				t.Errorf("after the %s, the app has started %d times of %d, and has %v", power, c.count("app-ready"), starts, got)
 			}
+		}
+	})
+}
+
+func TestAServiceThatIsStoppedWithoutTheCatalogCanBeStartedWithoutIt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, declared := newCluster(t, 1, 3), specWith("1m", "")
+		declared.Reads[0].Consistency = consistency.Static
+		c.create(declared)
+		at := c.awaitRedundant()
+		record, _ := c.registry.Service(serviceName)
+		for _, m := range c.machines {
+			m.oldRecord.Store(&record)
+			m.routesBy.Store(&record)
+		}
+		expect := func(when, path string, want int) {
+			if code, body := c.send(at, "GET", path, ""); code != want {
+				t.Errorf("%s, %s got %d: %s", when, path, code, body)
+			}
+		}
+		const cached, other = sizePath + "?cached", sizePath + "?other"
+		expect("at first", cached, http.StatusOK)
+		c.changePower(release.Stop)
+		expect("after the stop", other, http.StatusServiceUnavailable)
+		expect("once the gateway has heard of the stop", cached, http.StatusServiceUnavailable)
+		c.changePower(release.Start)
+		expect("after the start", cached, http.StatusOK)
+
+		for _, m := range c.machines {
+			m.oldRecord.Store(nil)
+		}
+		time.Sleep(time.Minute)
+		if now, _ := c.registry.Service(serviceName); now.Release != record.Release+2 {
+			t.Errorf("the catalog has release %d", now.Release)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -19,7 +20,7 @@ func (m *Member) Connect(ctx context.Context, request tunnel.Request) (stream.Co
 	defer m.release(lifecycle.Request)
 	for expired := time.After(request.MaxWait); ; {
 		changed, v := m.changed.Wait(), m.view.Load()
-		if err := m.refuseAll(v); err != nil {
+		if err := cmp.Or(m.refuseAll(v), m.refuseIfStopped(v)); err != nil {
 			return nil, err
 		}
 		if p := v.primary(); p != nil && p.Err() == nil {

@@ -143,7 +143,10 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 	// Publishing first claims the release's hosts, and keeps its image from being pruned.
 	r.intended.Store(&intended)
 	defer func() { r.intended.Store(nil); r.cfg.Changed.Broadcast() }()
-	if err := r.Publish(r.ctx); errors.Is(err, catalog.ErrConflict) {
+	if request.Code != nil { // Any other has the hosts and the image that are serving, and needs no catalog.
+		err = r.Publish(r.ctx)
+	}
+	if errors.Is(err, catalog.ErrConflict) {
 		return next, release.Refusal(err.Error())
 	} else if err != nil {
 		return next, err
