@@ -66,6 +66,7 @@ func TestOutcomesOfQueuedWrites(t *testing.T) {
 		"a holder may have it":      {"/always", nil, unsure, 504, codeOutcomeUnknown},
 		"the primary answers":       {"/fallback", primaryAt("a", 1), nil, 200, ""},
 		"the primary is overloaded": {"/fallback", refusing(exchange.Overloaded), nil, 503, exchange.Overloaded},
+		"the service is stopped":    {"/fallback", refusing(exchange.Stopped), nil, 202, ""},
 		"no primary":                {"/fallback", refusing(exchange.NoQuorum), nil, 202, ""},
 		"no primary, and full":      {"/fallback", refusing(exchange.NoQuorum), full, 503, exchange.Full},
 		"it may have run":           {"/fallback", failing(unsure), nil, 202, ""},
