@@ -24,6 +24,16 @@ func (s Seen) Has(series string, r Range) bool {
 	return i < len(ranges) && ranges[i].First <= r.First
 }
 
+// Covers reports whether all that another has seen has been seen.
+func (s Seen) Covers(other Seen) bool {
+	for series, ranges := range other {
+		if slices.ContainsFunc(ranges, func(r Range) bool { return !s.Has(series, r) }) {
+			return false
+		}
+	}
+	return true
+}
+
 // Add counts a range as seen. If that comes after all the others of its series, it returns how many lines lie between.
 func (s Seen) Add(series string, r Range) (passedOver uint64) {
 	ranges := s[series]

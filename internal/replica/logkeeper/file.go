@@ -19,6 +19,8 @@ const (
 	maxWeight, keptWeight = 4 << 20, 2 << 20
 	// maxRatio bounds what a log unpacks to, as a multiple of its weight.
 	maxRatio = 16
+	// followerLag is how far one follower of a log may be behind another, and still be spared the whole file.
+	followerLag = 5 * time.Second
 )
 
 // file holds batches, one to a line, as a checksum and JSON. It is never synced, and damage costs only the lines
@@ -29,6 +31,13 @@ type file struct {
 	// weight is that of all its batches, if weighed.
 	weight  int
 	weighed bool
+	passed  prefix
+}
+
+// prefix is the beginning of a file, which whoever has its lines need not read.
+type prefix struct {
+	bytes int64
+	lines applog.Seen
 }
 
 // weigh returns about how many bytes some batches take in the file, or more for those that compress very well.
@@ -47,26 +56,53 @@ func (f *file) exists() bool {
 	return err == nil && opened.Close() == nil
 }
 
-func (f *file) read() (batches []applog.Batch, _ error) {
+func (f *file) read() (batches []applog.Batch, err error) {
+	err = f.scan(0, func(b applog.Batch, _ int64) { batches = append(batches, b) })
+	return batches, err
+}
+
+// unseen returns the batches that have unseen lines. Followers ask twice a second, and cost only the file's end.
+func (f *file) unseen(seen applog.Seen) (batches []applog.Batch, err error) {
+	passed := f.passed
+	if passed.lines == nil || !seen.Covers(passed.lines) {
+		passed = prefix{lines: applog.Seen{}}
+	}
+	passing := true
+	err = f.scan(passed.bytes, func(b applog.Batch, endBytes int64) {
+		wasSeen := seen.Has(b.Series, b.Range)
+		if passing = passing && wasSeen && time.Since(b.End).Abs() > followerLag; passing {
+			passed.bytes = endBytes
+			passed.lines.Add(b.Series, b.Range)
+			f.passed = passed
+		} else if !wasSeen {
+			batches = append(batches, b)
+		}
+	})
+	return batches, err
+}
+
+// scan visits the sound batches from an offset on, each with the offset of its end.
+func (f *file) scan(offset int64, visit func(b applog.Batch, endBytes int64)) error {
 	opened, err := f.disk.Open(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	size, err := opened.Size()
-	data := make([]byte, min(size, 2*maxWeight))
-	if err == nil && size > 0 {
-		_, err = opened.ReadAt(data, 0)
+	data := make([]byte, max(min(size, 2*maxWeight)-offset, 0))
+	if err == nil && len(data) > 0 {
+		_, err = opened.ReadAt(data, offset)
 	}
 	for line := range bytes.SplitSeq(data, []byte("\n")) {
 		var b applog.Batch
 		sum, record, _ := bytes.Cut(line, []byte(" "))
 		if bytes.Equal(sum, checksum(record)) && json.Unmarshal(record, &b) == nil {
-			batches = append(batches, b)
+			visit(b, offset+int64(len(line)))
 		}
+		offset += int64(len(line)) + 1
 	}
-	return batches, errors.Join(err, opened.Close())
+	return errors.Join(err, opened.Close())
 }
 
 // add appends batches, and drops the oldest if they are then too many. What cannot be read is dropped too.
@@ -84,7 +120,7 @@ func (f *file) add(batches []applog.Batch) error {
 
 func (f *file) replace(batches []applog.Batch) error {
 	draft := f.path + ".draft"
-	f.weighed = false
+	f.weighed, f.passed = false, prefix{}
 	if err := f.disk.RemoveAll(draft); err != nil {
 		return err
 	}

@@ -148,7 +148,9 @@ func (k *Keeper) stored() (batches []applog.Batch) {
 // Unseen returns the batches that have unseen lines and do not end before since, and adds them to seen.
 // recent are the member's last lines, which may not be on its disk.
 func (k *Keeper) Unseen(seen applog.Seen, since time.Time, recent []app.Line) []applog.Batch {
-	batches := seen.AddNew(slices.DeleteFunc(k.stored(), func(b applog.Batch) bool { return b.End.Before(since) }))
+	var batches []applog.Batch
+	k.withFile(func(f *file) (err error) { batches, err = f.unseen(seen); return err })
+	batches = seen.AddNew(slices.DeleteFunc(batches, func(b applog.Batch) bool { return b.End.Before(since) }))
 	var rest []applog.Line
 	for _, line := range recent {
 		if rest != nil || !seen.Has(k.Series, applog.Range{First: line.Number, Last: line.Number}) {

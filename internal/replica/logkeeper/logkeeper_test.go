@@ -26,12 +26,34 @@ type member struct {
 	other     *member
 	full      bool
 	sentBytes int
+	readBytes int
+}
+
+// countingDisk adds what is read to a member's readBytes.
+type countingDisk struct {
+	disk.OS
+	m *member
+}
+
+type countingFile struct {
+	disk.File
+	m *member
+}
+
+func (d countingDisk) Open(path string) (disk.File, error) {
+	file, err := d.OS.Open(path)
+	return countingFile{file, d.m}, err
+}
+
+func (f countingFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.m.readBytes += len(p)
+	return f.File.ReadAt(p, offset)
 }
 
 func newMember(dir string, other *member) *member {
 	m := &member{other: other}
 	m.Keeper = logkeeper.New(logkeeper.Config{
-		Disk: disk.OS{}, Dir: dir, Logger: slog.New(slog.DiscardHandler),
+		Disk: countingDisk{m: m}, Dir: dir, Logger: slog.New(slog.DiscardHandler),
 		HasRoom: func() bool { return !m.full }, Allowed: func() bool { return true },
 		Send: func(_ context.Context, b applog.Batch) {
 			if m.sentBytes += len(b.Packed); m.other != nil {
@@ -130,4 +152,33 @@ func TestAFloodIsBoundedOnTheDiskAndOnTheWireAndItsEndIsKept(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFollowersGetEachLineOnceAndReadLittleOfTheFile(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		const rounds = 700 // in which the file is cut down once
+		voter := newMember(t.TempDir(), nil)
+		m, prompt, slow := newMember(t.TempDir(), voter), applog.Seen{}, applog.Seen{}
+		var all []string
+		for round := range rounds {
+			lines := make([]string, 300)
+			for i := range lines {
+				lines[i] = rand.Text()
+			}
+			m.print(lines...)
+			voter.expect(t, prompt, lines...)
+			if all = append(all, lines...); round%2 == 1 {
+				voter.expect(t, slow, all[len(all)-2*len(lines):]...)
+			}
+			if round == 50 {
+				voter.expect(t, applog.Seen{}, all...)
+			}
+		}
+		if perRound := voter.readBytes / rounds; perRound > 128<<10 {
+			t.Errorf("each round has read %d bytes", perRound)
+		}
+		if kept := len(voter.texts(applog.Seen{})); kept == len(all) {
+			t.Error("the file was never cut down")
+		}
+	})
 }
