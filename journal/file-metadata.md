@@ -21,7 +21,15 @@ These are counts from `driftwell_mount_requests_total`, in one run each, on Linu
 | The same with a rollback journal | 609 | 409 | 407 |
 | Making and writing 3,000 files, then `chown` of each | 6,020 | 3,015 | 6,013 |
 
-So a file that stays open pays nothing, and each new file pays one more round trip. The time that this takes was not measured on a quiet machine.
+So a file pays one more round trip when it is new, and one for the first write after each `stat`. These times are from five alternating runs of 2,000 rounds each, with attributes
+off and on. They had three cores of a machine whose load was over 100, so only the counts are exact. Three later runs, which were about twice as slow, overlapped.
+
+| Round | Requests | Time, off | Time, on |
+|---|---|---|---|
+| The calls of a transaction with a rollback journal | 13.4 to 15.5 | 567 to 766 µs | 757 to 955 µs |
+| Make a file, write a page and close it | 5.0 to 6.1 | 244 to 326 µs | 263 to 381 µs |
+
+No way was found to remove that. A mount can refuse `getxattr` only as a whole, and for good.
 
 At first the last row also had 3,000 more lookups. The prefetcher had been set off by the `getattr` before each `chown`, which the kernel no longer sends. It now counts the lookup instead.
 

@@ -194,6 +194,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Cost of a request
 
+- **Extended attributes cost every app up to a fifth more requests to the mount** if it makes many files, as SQLite does with a rollback journal ([file-metadata.md](file-metadata.md)).
 - **At 8 GiB the primary's machine takes about as much CPU as at ee1446f:** 4% less at `linearizable` and 4% more at `session`, against aims of a half and a third less
   ([cost.md](cost.md#results)). Its writes wait far less. Its node takes nearly twice what its containers do.
 - **Copies and other bulk between nodes take nearly twice the CPU of plain TLS,** because they [go through gRPC](deletions.md#grpc-between-nodes), which older nodes require.

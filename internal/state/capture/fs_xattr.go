@@ -81,8 +81,14 @@ func (fs *fileSystem) editXattrs(in *fuse.InHeader, name string, edit func(map[s
 			now = fs.dataTime(now)
 		}
 		fs.log.leave(inode, false)
-		err := fs.view.EditXattrs(inode, now, edit)
-		if err == nil {
+		changed := false
+		err := fs.view.EditXattrs(inode, now, func(all map[string]string) error {
+			before := maps.Clone(all)
+			err := edit(all)
+			changed = !maps.Equal(before, all)
+			return err
+		})
+		if err == nil && changed {
 			fs.noteTampering("changed the extended attributes of", inode)
 		}
 		return err

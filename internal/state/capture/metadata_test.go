@@ -158,3 +158,20 @@ func TestFreeSpaceIsNoMoreThanTheDiskHas(t *testing.T) {
 		t.Errorf("statfs says %s", got)
 	}
 }
+
+func TestAReaderFollowsExtendedAttributesAndMaySetThemAsTheyAre(t *testing.T) {
+	p, f := startWithFile(t)
+	get := call{Op: "getxattr", Path: "d/f", To: "user.a", Len: 9}
+	set := func(value string) call { return call{Op: "setxattr", Path: "d/f", To: "user.a", Text: value} }
+	for _, value := range []string{"old", "new"} {
+		p.must(set(value))
+		check(t, f.advance())
+		if got := f.must(get).Text; got != "3 "+value {
+			t.Errorf("the reader has %q, and the primary %q", got, value)
+		}
+		f.must(set(value))
+		f.wantTampering("[]")
+	}
+	f.must(set("own"))
+	f.wantTampering(`[changed the extended attributes of "d/f"]`)
+}
