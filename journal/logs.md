@@ -19,7 +19,7 @@ new and in each new term, so the log follows a group that moves. Sending is capp
 Members catch up with the same request that `logs --follow` makes.
 
 **A follower had every member read and parse its whole file twice a second,** which cost about 50 ms of CPU each second on an idle primary with 3 MiB of log. A member now remembers which lines
-the file's beginning holds, and skips that for whoever has them all. It stays five seconds behind, so that followers do not undo each other's progress. An index of every batch would also do, at about 1 MiB for each member.
+the file's beginning holds, and skips that for whoever has them all. The cost fell to 15 ms (one run of each, on a busy machine). It stays five seconds behind, so that followers do not undo each other's progress. An index of every batch would also do, at about 1 MiB for each member.
 
 **A flood is not charged to its tenant.** A job that printed 20 lines of 260 bytes every millisecond or so cost its node 0.19 CPUs, and the other voters nothing measurable (one run, on a busy machine).
 
