@@ -395,3 +395,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A starved primary served reads, and refused writes](a-starved-primary-served-reads-and-refused-writes.md)
 - [A retried deploy left out an image that no node had](a-retried-deploy-left-out-its-only-image.md)
 - [A burst of deploys lost its connection](a-burst-of-deploys-lost-its-connection.md)
+- [Two releases ran a job for one time](two-releases-ran-one-time.md)
+- [A stop without the catalog could not be undone](a-stop-without-the-catalog-could-not-be-undone.md)
+- [A stopped service refused writes that it should have queued](a-stopped-service-refused-fallback-writes.md)
+- [A reader could not set an attribute to the value that it had](a-reader-could-not-set-an-attribute-as-it-was.md)
