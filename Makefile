@@ -345,6 +345,11 @@ bench-pages: example-images
 bench-fleet: can-run
 	$(BENCH) -timeout 3h -bench '^BenchmarkFleet$$' -state-mib 256 $(BENCHFLAGS)
 
+## bench-instances: 4,300 members of instances on each of 4 nodes, then busy markets against one primary (20 minutes)
+.PHONY: bench-instances
+bench-instances: can-run
+	$(BENCH) -timeout 2h -bench '^Benchmark(Instances|Markets)$$' $(BENCHFLAGS)
+
 ## bench-fleet-simulated: one node's and the catalog's work among 1,000 machines and 50,000 services (3 minutes)
 bench-fleet-simulated: setup
 	$(BENCH) -timeout 30m -bench SimulatedFleet $(BENCHFLAGS)

@@ -96,6 +96,15 @@ func (f *fleet) answers(node admin.NodeStatus, within time.Duration) bool {
 	return fleetTenant{}.send(ctx, node, http.MethodGet+" /.driftwell/health", "", nil)
 }
 
+func (f *fleet) awaitHealthy(node admin.NodeStatus) {
+	f.Eventually("the node to answer", func() error {
+		if !f.answers(node, time.Second) {
+			return fmt.Errorf("%s is not healthy", node.Name)
+		}
+		return nil
+	})
+}
+
 // measureRestart takes the time from a node's death until all its members have their votes back.
 func (f *fleet) measureRestart() {
 	victim := f.others()[1]
@@ -104,12 +113,7 @@ func (f *fleet) measureRestart() {
 	striking.Go(func() { f.faults.restart(victim.Name) })
 	died := f.awaitSilence(victim)
 	striking.Wait()
-	f.Eventually("the node to answer", func() error {
-		if !f.answers(victim, time.Second) {
-			return fmt.Errorf("%s is not healthy", victim.Name)
-		}
-		return nil
-	})
+	f.awaitHealthy(victim)
 	healthy := time.Since(died)
 	f.awaitRedundant(tenants)
 	f.table.Notef(fmt.Sprintf("a node with %d members is killed and started", len(tenants)),

@@ -97,15 +97,19 @@ func fleetTopology(nodes int) devcluster.Topology {
 	return topology
 }
 
-func runFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) {
+func newFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) *fleet {
 	f := &fleet{Cluster: c, b: b, table: NewTable(b), client: admin.NewClient(c.ClientConfig()), faults: faults}
-	defer f.client.Close()
+	b.Cleanup(f.client.Close)
 	f.table.AsTheyCome = true
 	var err error
 	f.nodes, err = f.client.Nodes(b.Context())
 	must(b, err)
 	f.table.Notef("nodes", "%d, at %d sites", len(f.nodes), len(f.sites()))
+	return f
+}
 
+func runFleet(b *testing.B, c *rig.Cluster, faults fleetFaults) {
+	f := newFleet(b, c, faults)
 	empty := f.measureIdle("no services", idleCost{})
 	var alone map[string]float64
 	if phase("day") {
