@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -191,7 +192,8 @@ type pass struct {
 	*Directory
 	wanted release.Release
 	// turns has one for each deploy that may begin.
-	turns chan struct{}
+	turns   chan struct{}
+	running atomic.Int64
 
 	counting sync.Mutex
 	standing Standing
@@ -203,8 +205,10 @@ func (p *pass) isHalted() bool {
 	return p.standing.Halted
 }
 
+// deploy gives back two turns after a success, and one after a failure. One that it cannot see to its end may still be
+// running on a machine that is overloaded. For that it gives back none, unless the sweep would then stop.
 func (p *pass) deploy(key string) {
-	defer notify.Wake(p.turns)
+	p.running.Add(1)
 	var record catalog.Service
 	err := p.peek(func(t table) (err error) { record, err = t.get(id.InstanceOf(p.parent.ID.Name, key)); return err })
 	if err == nil {
@@ -212,6 +216,9 @@ func (p *pass) deploy(key string) {
 	}
 	_, failed := errors.AsType[*operator.AppError](err)
 	_, refused := errors.AsType[release.Refusal](err)
+	if wasLast := p.running.Add(-1) == 0; wasLast || err == nil || failed || refused {
+		defer notify.Wake(p.turns)
+	}
 	p.counting.Lock()
 	defer p.counting.Unlock()
 	switch s := &p.standing; {

@@ -77,6 +77,7 @@ func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succe
 	l.watcher.Store(watcher)
 	launcher.EarlyExits = new(app.EarlyExits)
 	return func() (primary.App, error) {
+		defer l.cfg.TakeServiceTurn(l.ctx)()
 		leave := sync.OnceFunc(l.cfg.TakeTurn(l.ctx))
 		defer leave()
 		defer time.AfterFunc(maxTurn, leave).Stop()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -26,7 +27,11 @@ func (l *Leader) AwaitsFirstStart() bool {
 }
 
 // StartsEarly reports whether the app is so slow to start that its next run, with that spec, begins beforehand.
-func (l *Leader) StartsEarly(declared spec.Spec) bool {
+// An instance must also be busy. A burst makes every start slow, and second containers would then double it.
+func (l *Leader) StartsEarly(declared spec.Spec, busy bool) bool {
+	if id.IsInstance(l.cfg.Sandbox.Service.Name) && !busy {
+		return false
+	}
 	slow := l.AppTimes().Start >= standby.SlowStart
 	return slow && standby.CanStartEarly(declared) && l.cfg.Gate.Allows(version.EarlyStart)
 }

@@ -14,7 +14,7 @@ const (
 	suspendAfterTicks = 4
 	// busynessMemoryTicks is roughly how long a use counts towards [Member.Busyness].
 	busynessMemoryTicks = 8
-	// briefSleepAfter takes the place of a longer `sleep` for a member that only a scheduled job has woken.
+	// briefSleepAfter takes the place of a longer `sleep` for a member that only a job or a sweep has woken.
 	briefSleepAfter = 10 * time.Second
 )
 

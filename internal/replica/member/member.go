@@ -261,6 +261,15 @@ func (m *Member) Engage() (done func()) {
 	return func() { m.step(m.life.Disengage) }
 }
 
+// engageForRelease has an instance that a sweep has woken go back to sleep soon, or thousands would be awake together.
+func (m *Member) engageForRelease() (done func()) {
+	if !id.IsInstance(m.ID.Name) {
+		return m.Engage()
+	}
+	m.step(m.life.EngageBriefly)
+	return func() { m.step(m.life.Disengage) }
+}
+
 func (m *Member) awake() bool { return m.view.Load().awake }
 
 // monitorPeers has the loss of another member's node noticed quickly.

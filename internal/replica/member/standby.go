@@ -20,7 +20,8 @@ var (
 // noteEarlyStart tells the successors whether the app is to be started beforehand. That of a sleeping service is not.
 func (l *Lead) noteEarlyStart(awake bool) {
 	var early standby.EarlyStart
-	if current := l.Store.Releases().Current; awake && l.Directory == nil && l.StartsEarly(current.Spec) {
+	current := l.Store.Releases().Current
+	if awake && l.Directory == nil && l.StartsEarly(current.Spec, l.successors.Busy()) {
 		early = standby.EarlyStart{Release: current.Number, Timeout: current.Spec.Limits.StartTimeout}
 	}
 	l.successors.StartEarly(early)

@@ -218,7 +218,7 @@ func (r *Rollout) checkRoomForCut(cutBytes int64) error {
 // It reports whether it has started a slow app there.
 func (r *Rollout) warmUp(pending release.Release) (early bool) {
 	need, patience := standby.Need{Quiet: !r.cfg.Busy()}, standby.Patience
-	if need.Early = pending.Attempts == 0 && r.cfg.Leader.StartsEarly(pending.Spec); need.Early {
+	if need.Early = pending.Attempts == 0 && r.cfg.Leader.StartsEarly(pending.Spec, !need.Quiet); need.Early {
 		patience += pending.Spec.Limits.StartTimeout
 	}
 	if need.Quiet && !need.Early || layout.Grows(r.history().Current().Spec, pending.Spec) {
