@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -67,7 +68,7 @@ func (s *Service) create(name string) (founded, error) {
 	defer cancel()
 	// A second try follows a founding that another node has given up.
 	for range 2 {
-		founder, err := s.chooseFounder(parent)
+		founder, err := s.chooseFounder(parent, name)
 		if err != nil {
 			return s.findWithoutFounder(ctx, name, err)
 		}
@@ -107,8 +108,9 @@ func (s *Service) callFounder(ctx context.Context, founder id.Node, method, name
 	return result, err
 }
 
-// chooseFounder returns this node if it may hold the service's data, and otherwise the nearest that may.
-func (s *Service) chooseFounder(parent catalog.Service) (id.Node, error) {
+// chooseFounder returns a node of the nearest site that may hold the service's data. Each key draws lots among
+// that site's nodes, so instances fill it evenly whichever gateway their clients use.
+func (s *Service) chooseFounder(parent catalog.Service, name string) (id.Node, error) {
 	sites := map[id.Site]bool{}
 	nodes := slices.DeleteFunc(s.Catalog.Nodes(), func(n catalog.Node) bool {
 		isUp := n.Name == s.self || s.Peers.Alive(n.Name)
@@ -127,7 +129,10 @@ func (s *Service) chooseFounder(parent catalog.Service) (id.Node, error) {
 		}
 		return s.Peers.RTT(n.Name)
 	}
-	return slices.MinFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(distance(a), distance(b)) }).Name, nil
+	site := slices.MinFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(distance(a), distance(b)) }).Site
+	nodes = slices.DeleteFunc(nodes, func(n catalog.Node) bool { return n.Site != site })
+	lot := func(n catalog.Node) float64 { return mover.Rank(name, n.Name, n.Weight()) }
+	return slices.MinFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(lot(a), lot(b)) }).Name, nil
 }
 
 // awaitFounder returns once a record is no longer being created. It abandons one whose founder has stopped. That is

@@ -44,6 +44,8 @@ type Facts struct {
 	StateBytes int64
 	LogFilling bool
 	Members    []driver.MemberStatus
+	// Key is set for an instance, whose spec has the same name as all the others'.
+	Key string
 	// Unfit has what each member last gave as its [status.Report.Unfit].
 	Unfit map[id.Node]string
 	// Flapping lists the nodes that keep becoming unreachable, members or not.
@@ -195,6 +197,9 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		n := &g.Nodes[i]
 		recorded := slices.ContainsFunc(f.Members, func(m driver.MemberStatus) bool { return m.Node == n.Name && m.Recorded })
 		n.RTT, n.Unrecorded = f.Peers.RTT(n.Name), !recorded
+		if f.Key != "" { // Thousands choose alike, so their lots must decide between sites that are about as near.
+			n.RTT = (n.RTT + time.Millisecond - 1).Truncate(time.Millisecond)
+		}
 		if f.Health != nil {
 			n.Health = f.Health(n.Name)
 		}
@@ -249,7 +254,8 @@ func (s *Surveyor) nodes(now time.Time, f Facts) []mover.Node {
 		} else if f.Spec.AllowsSite(n.Site) {
 			up := f.Peers.Alive(n.Name) && !now.Before(s.AvoidUntil[n.Name])
 			nodes = append(nodes, mover.Node{
-				Name: n.Name, Site: n.Site, Down: s.downFor(now, n.Name, up), Draining: n.Draining, Rank: mover.Rank(f.Spec.Name, n.Name, n.Weight()),
+				Name: n.Name, Site: n.Site, Down: s.downFor(now, n.Name, up), Draining: n.Draining,
+				Rank: mover.Rank(f.Spec.Name+f.Key, n.Name, n.Weight()),
 			})
 		}
 	}
