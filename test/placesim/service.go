@@ -177,7 +177,7 @@ func (s *service) situation() placement.Situation {
 		}
 	}
 	situation := placement.Situation{
-		Now: s.now(), Network: sim.network, History: &s.history,
+		Now: s.now(), Network: sim.network, History: &s.history, Instance: s.Instance,
 		F: f, MaxCopies: maxCopies, StateBytes: s.StateBytes, Primary: s.nodes[s.primary].Name, Nodes: s.nodes,
 	}
 	if len(s.ready) <= f {

@@ -28,6 +28,7 @@ import (
 type Service struct {
 	StateBytes   int64
 	Linearizable bool
+	Instance     bool
 	// WriteShare is a fifth if it is zero. MoveStall, for which a move holds up the
 	// requests that need the primary, is then half a second.
 	WriteShare float64

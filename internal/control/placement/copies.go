@@ -26,7 +26,11 @@ const (
 )
 
 func (s *survey) copyPrice() float64 {
-	return copyPrice + copyPricePerGiB*float64(s.StateBytes)/(1<<30)
+	fixed := copyPrice
+	if s.isLight() {
+		fixed = max(lightCopyPrice, copyPrice*float64(s.StateBytes)/lightBytes)
+	}
+	return fixed + copyPricePerGiB*float64(s.StateBytes)/(1<<30)
 }
 
 // keepFor is how long an idle copy is kept: the dearer to make again, the longer.

@@ -107,11 +107,12 @@ func (h *History) rates(now time.Time, network *Network, window int) []Demand {
 
 // present returns the demand in the shortest window, from least on, that holds
 // enough requests. So a quiet service is judged over a longer time, and not by chance.
-func (h *History) present(now time.Time, network *Network, least int) (rates []Demand, window int) {
+func (s *survey) present(least int) (rates []Demand, window int) {
+	h, now, network := s.History, s.Now, s.Network
 	age := now.Sub(h.began).Seconds()
 	for window = least; ; window++ {
 		rates = h.rates(now, network, window)
-		if window == len(windows)-1 || sum(rates).Total()*min(age, windows[window]) >= enoughRequests {
+		if window == len(windows)-1 || sum(rates).Total()*min(age, windows[window]) >= s.enoughRequests(window) {
 			return h.fade(now, network, window, rates), window
 		}
 	}

@@ -90,9 +90,9 @@ func (o Outlook) Due() (Step, bool) {
 
 // Planner plans for one service. The zero Planner has learned nothing.
 type Planner struct {
-	Memory                      Memory
-	moves, copies, replacements wishes
-	refusal                     refusal
+	Memory Memory
+	Wishes
+	refusal refusal
 	// began is when each copy in transit is thought to have begun.
 	began map[id.Site]time.Time
 }
@@ -111,7 +111,7 @@ func (p *Planner) Look(situation Situation) Outlook {
 	if !ok {
 		return Outlook{}
 	}
-	rates, window := s.History.present(s.Now, s.Network, 0)
+	rates, window := s.present(0)
 	present := newModel(s, rates)
 	// A quiet service's window would hide a swing, so its centre is judged on fewer requests.
 	if window == 0 {
@@ -121,7 +121,7 @@ func (p *Planner) Look(situation Situation) Outlook {
 	}
 	soon := newModel(s, s.History.forecast(s.Now, s.Network, window, shortestStay/2))
 	if patience := p.Memory.patience(s.Now); patience > window {
-		rates, window = s.History.present(s.Now, s.Network, patience)
+		rates, window = s.present(patience)
 		present = newModel(s, rates)
 	}
 	p.Memory.noteMove(s)

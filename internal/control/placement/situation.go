@@ -60,6 +60,8 @@ type Situation struct {
 	Restart
 	// WeakReads says that the reads which go to the primary mostly need no quorum.
 	WeakReads bool
+	// Instance says that the group is one key's, and so has few users.
+	Instance bool
 
 	Primary id.Node
 	Nodes   []Node

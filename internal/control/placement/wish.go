@@ -22,6 +22,9 @@ type wish struct {
 // neighbours that take turns at being best, or regions that all need a copy, earn together.
 type wishes map[id.Site]wish
 
+// Wishes are all of a planner's. They are not in the log, but may be kept while its group sleeps.
+type Wishes struct{ moves, copies, replacements wishes }
+
 // renew returns the wishes for the sites that would gain more than least.
 func (old wishes) renew(s *survey, gains []float64, least float64) (renewed wishes) {
 	for site, gain := range gains {

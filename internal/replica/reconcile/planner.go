@@ -37,6 +37,9 @@ type Demand struct {
 	mu       sync.Mutex
 	history  placement.History
 	reported notify.Signal
+	// wishes are those that the leader of wishedIn had when it fell asleep.
+	wishes   placement.Wishes
+	wishedIn id.Term
 }
 
 // Add takes in the requests that one site's gateway counted over a span that has just ended.
@@ -45,6 +48,20 @@ func (d *Demand) Add(site id.Site, span time.Duration, count placement.Count) {
 	defer d.mu.Unlock()
 	d.history.Add(time.Now(), site, span, count)
 	d.reported.Broadcast()
+}
+
+// lendWishes gives a planner those that the last one of its term had. takeBack follows the planner's last use.
+func (d *Demand) lendWishes(p *placement.Planner, term id.Term) (takeBack func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.wishedIn == term {
+		p.Wishes = d.wishes
+	}
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.wishes, d.wishedIn = p.Wishes, term
+	}
 }
 
 // planning is the planner, and how far its memory is in the log.
@@ -169,7 +186,7 @@ func (r *Reconciler) situation(g mover.Group, topology telemetry.Topology) place
 		F: g.F, MaxCopies: g.MaxCopies, StateBytes: stateBytes, Primary: g.Primary, Obstacle: r.obstacle(g),
 		Needs: placement.Resources{DiskBytes: diskspace.ForCopy(stateBytes), MemoryBytes: max(declared.MemoryBytes, minMemoryBytes), CPUs: declared.CPUs},
 	}
-	s.Restart, s.WeakReads = r.restart(), r.cfg.Spec().HasWeakReads()
+	s.Restart, s.WeakReads, s.Instance = r.restart(), r.cfg.Spec().HasWeakReads(), id.IsInstance(r.cfg.Service.Name)
 	for _, n := range g.Nodes {
 		node := ForPlanner(n, topology, stateBytes)
 		node.Usable = node.Usable && !r.cutOff(g, n.Name)
