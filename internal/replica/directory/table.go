@@ -117,16 +117,42 @@ func (t table) bucketOf(key string) int {
 
 func bucketName(bucket int) string { return fmt.Sprintf("%03x", bucket) }
 
+func parseRow(line []byte) (row, error) {
+	space := []byte(" ")
+	key, line, _ := bytes.Cut(bytes.TrimSpace(line), space)
+	state, line, _ := bytes.Cut(line, space)
+	publication, record, whole := bytes.Cut(line, space)
+	if !whole {
+		return row{}, fmt.Errorf("the directory has a malformed row for %.80q", key)
+	}
+	return row{string(key), catalog.State(state), string(publication), record}, nil
+}
+
+// findRow returns where a key's line is in a bucket, or else the bucket's end twice.
+func findRow(data []byte, key string) (from, to int) {
+	prefix := []byte(key + " ")
+	for line := range bytes.Lines(data) {
+		if bytes.HasPrefix(line, prefix) {
+			return from, from + len(line)
+		}
+		from += len(line)
+	}
+	return from, from
+}
+
 func (t table) rows(bucket int) (rows []row, _ error) {
 	data, err := t.read(bucketName(bucket))
-	for line := range bytes.Lines(data) {
-		fields := bytes.SplitN(bytes.TrimSpace(line), []byte(" "), 4)
-		if len(fields) != 4 {
-			return nil, errors.Join(err, fmt.Errorf("bucket %d of the directory has a malformed row", bucket))
-		}
-		rows = append(rows, row{string(fields[0]), catalog.State(fields[1]), string(fields[2]), fields[3]})
+	if err != nil {
+		return nil, err
 	}
-	return rows, err
+	for line := range bytes.Lines(data) {
+		r, err := parseRow(line)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, r)
+	}
+	return rows, nil
 }
 
 // scan calls visit with every row, until that fails.
@@ -161,11 +187,16 @@ func (t table) decode(r row) (s catalog.Service, err error) {
 // get returns the record under an instance's name.
 func (t table) get(name string) (catalog.Service, error) {
 	key := id.KeyOf(name)
-	rows, err := t.rows(t.bucketOf(key))
-	if at := slices.IndexFunc(rows, func(r row) bool { return r.key == key }); at >= 0 && err == nil {
-		return t.decode(rows[at])
+	data, err := t.read(bucketName(t.bucketOf(key)))
+	from, to := findRow(data, key)
+	if err != nil || from == to {
+		return catalog.NoInstance(name, t.parent), err
 	}
-	return catalog.NoInstance(name, t.parent), err
+	r, err := parseRow(data[from:to])
+	if err != nil {
+		return catalog.Service{}, err
+	}
+	return t.decode(r)
 }
 
 func (t table) put(s catalog.Service) error {
@@ -186,14 +217,12 @@ func (t table) put(s catalog.Service) error {
 	if err != nil {
 		return err
 	}
-	bucket := t.bucketOf(added.key)
-	rows, err := t.rows(bucket)
+	bucket := bucketName(t.bucketOf(added.key))
+	data, err := t.read(bucket)
 	if err != nil {
 		return err
 	}
-	var data []byte
-	for _, r := range append(slices.DeleteFunc(rows, func(r row) bool { return r.key == added.key }), added) {
-		data = fmt.Appendf(data, "%s %s %s %s\n", r.key, r.state, r.publication, r.record)
-	}
-	return t.write(bucketName(bucket), data)
+	from, to := findRow(data, added.key)
+	line := fmt.Appendf(nil, "%s %s %s %s\n", added.key, added.state, added.publication, added.record)
+	return t.write(bucket, slices.Replace(data, from, to, line...))
 }
