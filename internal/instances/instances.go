@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -81,6 +80,7 @@ func New(cfg Config) *Service {
 		return d.Standing(ctx)
 	})
 	s.handleFoundings()
+	peer.HandleJSON(s.Peers, methodDeploy, s.deployFromHere)
 	cfg.Peers.OnChange(func(node id.Node) {
 		if cfg.Peers.Alive(node) {
 			notify.Wake(s.peersChanged)
@@ -171,15 +171,6 @@ func (s *Service) List(ctx context.Context, parent string, from int) (directory.
 // Standing is [directory.Directory.Standing] for the service of that name.
 func (s *Service) Standing(ctx context.Context, parent string) (directory.Standing, error) {
 	return ask[directory.Standing](ctx, s, parent, methodStanding, struct{}{})
-}
-
-func (s *Service) deploy(ctx context.Context, instance catalog.Service, request release.Request) error {
-	if err := s.Catalog.Learn(instance); err != nil {
-		return err
-	}
-	client := operator.Client{Self: s.self, Peers: s.Peers, Catalog: s.Catalog}
-	_, err := client.Deploy(ctx, instance.ID.Name, request, func(operator.Progress) {})
-	return err
 }
 
 // share runs f once for all who want the same work at the same time. It goes on if they leave.

@@ -28,8 +28,7 @@ const (
 	maxSweepPause = 30 * time.Second
 )
 
-// Deploy takes an instance to a release. Its error is an [*operator.AppError] or a [release.Refusal] if that has
-// failed.
+// Deploy takes an instance to a release. Its error is an [*operator.AppError] if that has failed.
 type Deploy func(ctx context.Context, instance catalog.Service, request release.Request) error
 
 // sweep is what is stored of the latest one.
@@ -215,8 +214,7 @@ func (p *pass) deploy(key string) {
 		err = p.cfg.Deploy(p.ctx, record, release.Inherit(p.wanted))
 	}
 	_, failed := errors.AsType[*operator.AppError](err)
-	_, refused := errors.AsType[release.Refusal](err)
-	if wasLast := p.running.Add(-1) == 0; wasLast || err == nil || failed || refused {
+	if wasLast := p.running.Add(-1) == 0; wasLast || err == nil || failed {
 		defer notify.Wake(p.turns)
 	}
 	p.counting.Lock()
@@ -225,7 +223,7 @@ func (p *pass) deploy(key string) {
 	case err == nil:
 		s.Current++
 		notify.Wake(p.turns)
-	case failed || refused:
+	case failed:
 		s.Failed = append(s.Failed, key)
 		tooCommon := !p.wanted.Forced && len(s.Failed)*failureShare > s.Current+len(s.Failed)
 		s.Halted = s.Halted || tooCommon || len(s.Failed) > maxFailures
