@@ -350,9 +350,10 @@ bench-fleet: can-run
 bench-instances: can-run
 	$(BENCH) -timeout 2h -bench '^Benchmark(Instances|Markets)$$' $(BENCHFLAGS)
 
-## bench-fleet-simulated: one node's and the catalog's work among 1,000 machines and 50,000 services (3 minutes)
+## bench-fleet-simulated: one node's and the catalog's work among 1,000 machines, 50,000 services and a million instances (4 minutes)
 bench-fleet-simulated: setup
 	$(BENCH) -timeout 30m -bench SimulatedFleet $(BENCHFLAGS)
+	$(GO_TEST) ./internal/replica/directory -run '^$$' -bench Table
 
 # What the targets above need, each installed if it is missing.
 .PHONY: example-images setup can-test can-run

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -47,6 +48,7 @@ func BenchmarkSimulatedFleet(b *testing.B) {
 	b.Run("peers", simulatePeers)
 	b.Run("catalog", simulateCatalog)
 	b.Run("planning", simulatePlanning)
+	b.Run("instances", simulateInstances)
 }
 
 func simNode(i int) id.Node { return id.Node(fmt.Sprint("machine-", i)) }
@@ -255,4 +257,42 @@ func simulatePlanning(b *testing.B) {
 	step, primaries := time.Since(began)/trials, float64(*simServices)/float64(*simMachines)
 	table.Notef("simulated: a planner's look", "%.2f ms, or %.1f%% of a core if all of a node's %.0f primaries are busy", millis(look), 100*primaries*look.Seconds(), primaries)
 	table.Notef("simulated: a mover's step", "%.2f ms", millis(step))
+}
+
+// simulateInstances places a million by the real lots. Each site has as many new keys as any other, and an instance's
+// members go to its own site and the two nearest.
+func simulateInstances(b *testing.B) {
+	const instances, voters = 1_000_000, 3
+	table, world, members := NewTable(b), days.Invent(simSites, 1), make([]int, *simMachines)
+	for home := range simSites {
+		distance := func(machine int) time.Duration {
+			if machine%simSites == home {
+				return 0
+			}
+			return mover.Coarse(time.Duration(world.RTT[home][machine%simSites] * float64(time.Second)))
+		}
+		machines := rand.Perm(*simMachines)
+		slices.SortFunc(machines, func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })
+		for key := home; key < instances; key += simSites {
+			name, taken := fmt.Sprint("shop/k", key), [simSites]bool{}
+			for range voters {
+				best, least := -1, 0.0
+				for _, machine := range machines {
+					if best >= 0 && distance(machine) > distance(best) {
+						break
+					} else if taken[machine%simSites] {
+						continue
+					}
+					if lot := mover.Rank(name, simNode(machine), 1); best < 0 || lot < least {
+						best, least = machine, lot
+					}
+				}
+				members[best]++
+				taken[best%simSites] = true
+			}
+		}
+	}
+	slices.Sort(members)
+	table.Notef("simulated: a machine's members, of a million instances", "least %d, median %d, most %d",
+		members[0], members[len(members)/2], members[len(members)-1])
 }

@@ -18,6 +18,12 @@ func Rank(service string, node id.Node, capacity float64) float64 {
 	return -math.Log(lot) / capacity
 }
 
+// Coarse rounds a round trip up for an instance. Thousands of those choose alike, so their lots must also decide
+// between sites that are about as near.
+func Coarse(rtt time.Duration) time.Duration {
+	return (rtt + time.Millisecond - 1).Truncate(time.Millisecond)
+}
+
 // LevelSites puts all nodes of a site as near as its nearest that is up, so that
 // their ranks decide between them, and not the noise in their round trips.
 func (g Group) LevelSites() {

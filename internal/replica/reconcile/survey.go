@@ -197,8 +197,8 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		n := &g.Nodes[i]
 		recorded := slices.ContainsFunc(f.Members, func(m driver.MemberStatus) bool { return m.Node == n.Name && m.Recorded })
 		n.RTT, n.Unrecorded = f.Peers.RTT(n.Name), !recorded
-		if f.Key != "" { // Thousands choose alike, so their lots must decide between sites that are about as near.
-			n.RTT = (n.RTT + time.Millisecond - 1).Truncate(time.Millisecond)
+		if f.Key != "" {
+			n.RTT = mover.Coarse(n.RTT)
 		}
 		if f.Health != nil {
 			n.Health = f.Health(n.Name)
