@@ -18,6 +18,8 @@ const (
 	quietBytes    = 8 << 20
 	// worthFreeingBytes of allocations must have gone by since memory was last given back.
 	worthFreeingBytes = 2 << 20
+	// Both grow with the node's members, since even sleepers are counted and reported on.
+	quietBytesPerMember, worthFreeingBytesPerMember = 8 << 10, 4 << 10
 )
 
 // heapShare gives tenants' copies half of what their containers have, since garbage can double it.
@@ -27,13 +29,15 @@ func heapShare(containers fair.Share) fair.Share {
 
 // giveBackMemory collects garbage whenever the node is quiet. Go would otherwise keep
 // what it needed when the node was busy, and room for as much again, for minutes.
-func giveBackMemory(ctx context.Context) {
+func giveBackMemory(ctx context.Context, countMembers func() int) {
 	sample := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var last, freedAt uint64
 	for notify.Sleep(ctx, quietInterval) {
 		runtimemetrics.Read(sample)
 		allocated := sample[0].Value.Uint64()
-		if allocated-last < quietBytes && allocated-freedAt > worthFreeingBytes {
+		members := uint64(countMembers())
+		isQuiet := allocated-last < quietBytes+members*quietBytesPerMember
+		if isQuiet && allocated-freedAt > worthFreeingBytes+members*worthFreeingBytesPerMember {
 			debug.FreeOSMemory()
 			freedAt = allocated
 		}

@@ -355,8 +355,15 @@ func (h *Host) member(service id.Service) *member.Member {
 	return h.members[service]
 }
 
+// CountMembers includes those that sleep.
+func (h *Host) CountMembers() int {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return len(h.members)
+}
+
 func (h *Host) allMembers() []*member.Member {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return slices.Collect(maps.Values(h.members))
+	return slices.AppendSeq(make([]*member.Member, 0, len(h.members)), maps.Values(h.members))
 }
