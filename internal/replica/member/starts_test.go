@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestSlowStartsOfInstancesLetNoMoreInAndHoldUpNoOtherService(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var starts instanceStarts
 		var entered atomic.Int64
 		ctx, cancel := context.WithCancel(t.Context())

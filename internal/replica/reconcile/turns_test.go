@@ -2,14 +2,14 @@ package reconcile
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestSleepersAddMembersOnlyAsFastAsThoseAnswer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		var turns JoinTurns
 		add, wait := mover.Step{Action: mover.AddWitness}, mover.Step{Action: mover.Wait}
 		expectFree := func(want int, when string) {
