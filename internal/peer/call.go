@@ -55,7 +55,9 @@ func (m *Mesh) Call(ctx context.Context, to id.Node, method string, req []byte) 
 		return nil, notSent(to, err)
 	}
 	reply, err := lane.caller.call(ctx, method, req)
-	s.spread.carriedBytes.Add(int64(len(req) + len(reply)))
+	if err == nil {
+		s.spread.noteAnswer(len(req) + len(reply))
+	}
 	return reply, err
 }
 

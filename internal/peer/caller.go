@@ -125,6 +125,12 @@ func (c *caller) forget(number uint64) chan callFrame {
 	return reply
 }
 
+func (c *caller) idle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.waiting) == 0
+}
+
 func (c *caller) enqueue(ctx context.Context, f callFrame) error {
 	if err := ctx.Err(); err != nil {
 		return err

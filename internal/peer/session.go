@@ -32,6 +32,7 @@ type session struct {
 type lane struct {
 	dialing *dialing // the latest; nil before the first use
 	users   int
+	chosen  bool // for a small call, since [session.detachIfUnused] last looked
 }
 
 // caller returns nil unless the lane is one for calls, and has a working connection.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 const (
@@ -19,17 +21,22 @@ const (
 	// Calls that average more than bulkyBytes are not spread. Their losses may be their own doing, and on a full link
 	// each connection would have a backlog, in which no service gets its fair share.
 	bulkyBytes = 16 << 10
+	// A connection other than the first is closed once it has been unused for spareFor, or up to twice that.
+	spareFor = 20 * time.Second
 )
 
 // spread decides over how many connections a session's small calls go. A lost packet holds up all that follows it on
 // its connection for a round trip, so a busy connection on a lossy link is nearly always held up. Without loss one
 // connection is cheapest, since calls then share packets. See journal/packet-loss.md.
 type spread struct {
-	// carriedBytes counts the requests and replies since the last review. The session's mu guards the rest.
-	carriedBytes atomic.Int64
-	calls        int
-	reviewedAt   time.Time
-	wanted       float64
+	// answered counts the calls that have got a reply since the last review, and answeredBytes their requests and
+	// replies. Only those show how large calls are, since a full link leaves the others unanswered.
+	answered, answeredBytes atomic.Int64
+
+	// The session's mu guards the rest.
+	calls      int
+	reviewedAt time.Time
+	wanted     float64
 }
 
 // losses counts the packets that have arrived ahead of a missing one, and those that this end has had to send again.
@@ -43,6 +50,11 @@ func (s *spread) next() int {
 	return s.calls % s.lanes()
 }
 
+func (s *spread) noteAnswer(bytes int) {
+	s.answered.Add(1)
+	s.answeredBytes.Add(int64(bytes))
+}
+
 // review takes the losses since the last review.
 func (s *spread) review(now time.Time, roundTrip time.Duration, lost losses) {
 	calls, lanes, elapsed := float64(s.calls), float64(s.lanes()), now.Sub(s.reviewedAt).Seconds()
@@ -50,7 +62,7 @@ func (s *spread) review(now time.Time, roundTrip time.Duration, lost losses) {
 	heldUp := float64(lost.outOfOrder) + float64(lost.resent)*callsInFlight/lanes
 	needed := lanes * heldUp / max(calls, 1) / heldUpShare
 	s.wanted = min(max(needed, easing*s.wanted), callsInFlight, maxCallLanes)
-	if float64(s.carriedBytes.Swap(0)) > bulkyBytes*calls {
+	if knownSmall := s.answeredBytes.Swap(0) < bulkyBytes*s.answered.Swap(0); !knownSmall {
 		s.wanted = 0
 	}
 	s.calls, s.reviewedAt = 0, now
@@ -80,6 +92,7 @@ func (s *session) smallCallLane() *dialing {
 		s.reviewSpread()
 	}
 	if l := &s.calls[s.spread.next()]; l.caller() != nil {
+		l.chosen = true
 		return l.dialing
 	}
 	return s.connect(&s.calls[0], s.openCaller)
@@ -94,7 +107,41 @@ func (s *session) reviewSpread() {
 		}
 	}
 	s.spread.review(time.Now(), time.Duration(s.remote.rtt.Load()), all)
-	for i := range s.spread.lanes() {
-		s.connect(&s.calls[i], s.openCaller)
+	s.connect(&s.calls[0], s.openCaller)
+	for i := 1; i < s.spread.lanes(); i++ {
+		s.connectSpare(&s.calls[i])
 	}
+}
+
+func (s *session) connectSpare(l *lane) {
+	s.connect(l, func(d *dialing) error {
+		err := s.openCaller(d)
+		if err == nil {
+			go s.closeWhenUnused(l, d)
+		}
+		return err
+	})
+}
+
+func (s *session) closeWhenUnused(l *lane, d *dialing) {
+	for notify.Sleep(s.ctx, spareFor) {
+		if s.detachIfUnused(l, d) {
+			_ = d.caller.socket.Close()
+			return
+		}
+	}
+}
+
+// detachIfUnused reports whether no call needs d any more, and sees to it that none will.
+func (s *session) detachIfUnused(l *lane, d *dialing) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.dialing != d { // It has failed, and been replaced.
+		return true
+	}
+	unused := !l.chosen && d.caller.idle()
+	if l.chosen = false; unused {
+		l.dialing = nil
+	}
+	return unused
 }

@@ -5,11 +5,13 @@ import (
 	"math"
 	"net"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -83,7 +85,8 @@ func TestHowFarCallsAreSpread(t *testing.T) {
 			calls := c.perSecond * reviewEvery.Seconds()
 			gapsInATrip := c.lossBack * c.perSecond * oceanTrip.Seconds() / float64(s.lanes())
 			s.calls = int(calls)
-			s.carriedBytes.Store(int64(calls) * c.callBytes)
+			s.answered.Store(int64(calls))
+			s.answeredBytes.Store(int64(calls) * c.callBytes)
 			lost := losses{outOfOrder: uint64(calls * (1 - math.Exp(-gapsInATrip))), resent: uint64(calls * c.lossOut)}
 			s.review(s.reviewedAt.Add(reviewEvery), oceanTrip, lost)
 		}
@@ -91,4 +94,68 @@ func TestHowFarCallsAreSpread(t *testing.T) {
 			t.Errorf("%s: %d connections", name, s.lanes())
 		}
 	}
+}
+
+// startLossyPair returns a session whose link loses packets, and both of its ends.
+func startLossyPair(t *testing.T) (s *session, a, b *Mesh) {
+	network := &memoryNetwork{}
+	a, b = startPair(t, network)
+	network.lossy.Store(true)
+	<-time.After(time.Nanosecond) // so that no heartbeat sets the round trip just as a call reads it
+	return testkit.Must(a.sessionWith("b")), a, b
+}
+
+// A link that is far too slow for its replies carries few of them, because the others' callers have left.
+func TestBulkyCallsAreNotSpreadThoughMostGoUnanswered(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		s, a, b := startLossyPair(t)
+		b.Handle("fetch", func(ctx context.Context, _ id.Node, req []byte) ([]byte, error) {
+			if req[0] != 0 {
+				<-ctx.Done()
+			}
+			return make([]byte, 4*bulkyBytes), nil
+		})
+		for i := range 400 {
+			s.remote.rtt.Store(int64(oceanTrip))
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Millisecond)
+			_, _ = a.Call(ctx, "b", "fetch", []byte{byte(i % 10)})
+			<-ctx.Done()
+			cancel()
+		}
+		if lanes := s.spread.lanes(); lanes != 1 {
+			t.Errorf("calls use %d connections", lanes)
+		}
+		<-time.After(2 * time.Second) // for the handlers' idle goroutines to end
+	})
+}
+
+func TestSpareConnectionsCloseOnceTheirCallsHaveEnded(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		s, a, b := startLossyPair(t)
+		b.Handle("wait", func(ctx context.Context, _ id.Node, req []byte) ([]byte, error) {
+			notify.Sleep(ctx, time.Duration(len(req))*time.Minute)
+			return nil, ctx.Err()
+		})
+		connections := func() int { return len(b.server.inbound.from("a")) }
+		<-time.After(time.Second)
+		before := connections()
+		for range 400 {
+			<-time.After(5 * time.Millisecond)
+			s.remote.rtt.Store(int64(oceanTrip))
+			testkit.Must(a.Call(t.Context(), "b", "wait", nil))
+		}
+		during := connections()
+		var long sync.WaitGroup
+		for range 3 {
+			long.Go(func() {
+				if _, err := a.Call(t.Context(), "b", "wait", make([]byte, 2)); err != nil {
+					t.Errorf("a long call failed: %v", err)
+				}
+			})
+		}
+		long.Wait()
+		if <-time.After(time.Minute); during <= before+3 || connections() != before {
+			t.Errorf("there were %d connections, then %d, then %d", before, during, connections())
+		}
+	})
 }
