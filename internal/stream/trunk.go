@@ -149,11 +149,13 @@ func (t *Trunk) find(number uint64) *strand {
 	return t.links[number]
 }
 
-func (t *Trunk) forget(number uint64) (wasKnown bool) {
+// forget leaves alone a later strand to which the other end has given the same number.
+func (t *Trunk) forget(s *strand) (wasKnown bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	wasKnown = t.links[number] != nil
-	delete(t.links, number)
+	if wasKnown = t.links[s.number] == s; wasKnown {
+		delete(t.links, s.number)
+	}
 	return wasKnown
 }
 
@@ -192,7 +194,7 @@ func (t *Trunk) receive(opened func(*strand)) {
 			opened(s)
 		case s == nil: // This end has closed it.
 		case kind == recordClose:
-			t.forget(number)
+			t.forget(s)
 			// A link that has finished both ways may still have bytes for its handler to pass on.
 			if s.link.fail(errLinkLost); s.interrupt != nil && !s.link.isComplete() {
 				s.interrupt()
@@ -226,7 +228,7 @@ func (s *strand) Write(record []byte) (int, error) {
 // Close never waits.
 func (s *strand) Close() error {
 	t := s.trunk
-	if !t.forget(s.number) {
+	if !t.forget(s) {
 		return nil
 	}
 	t.sending.Lock()

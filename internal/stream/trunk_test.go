@@ -110,8 +110,27 @@ func TestATrunkServesOnlyItsShareOfLinksAndItsEndInterruptsThem(t *testing.T) {
 	})
 }
 
+const number = "\x01\x00\x00\x00\x00\x00\x00\x00"
+
+func TestATrunksEndInterruptsALinkThatHasAnEarlierOnesNumber(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		const open, forget = number + "\x05\x00\x00\x00\x00", number + "\x06\x00\x00\x00\x00"
+		near, far := net.Pipe()
+		places, sent := fair.NewPool(10), make(chan struct{})
+		handle := func(ctx context.Context, link *stream.Link) { <-sent; echoLink(ctx, link) }
+		go stream.ServeTrunk(t.Context(), far, stream.TrunkServer{Handle: handle, Places: places})
+		testkit.Must(io.WriteString(near, open+forget+open))
+		synctest.Wait()
+		close(sent)
+		synctest.Wait()
+		testkit.Check(t, near.Close())
+		if synctest.Wait(); places.Used() != 0 {
+			t.Errorf("%d places are still taken", places.Used())
+		}
+	})
+}
+
 func FuzzTrunk(f *testing.F) {
-	const number = "\x01\x00\x00\x00\x00\x00\x00\x00"
 	const open, data, end = "\x05\x00\x00\x00\x00", "\x01\x02\x00\x00\x00hi", "\x03\x00\x00\x00\x00"
 	f.Add([]byte(number + open + number + data + number + end + number + open))
 	f.Fuzz(func(t *testing.T, input []byte) {
