@@ -64,13 +64,19 @@ func (n *node) connectToGateway(target tunnel.Target) stream.Conn {
 		}
 		return n.directory().describe(&record), err
 	}
-	return n.front.inner.Connect(n.front.servers.Count(n.gateway.ForTenant(find)))
+	// A tenant is one client, however many services it has. No name of either has a slash.
+	client := cmp.Or(string(target.Tenant), "/"+target.Service.Name)
+	return n.front.inner.Connect(client, n.front.servers.Count(n.gateway.ForTenant(find)))
 }
+
+// innerMemoryBytes is enough for 16,384 idle connections.
+const innerMemoryBytes = 512 << 20
 
 // openInner returns the server for the HTTP requests that come through tunnels.
 func (n *node) openInner() *http.Server {
 	server := n.gateway.Server()
-	n.front.inner = port.NewInner(server)
+	limits := port.Limits{Connections: n.front.limits.Connections, MemoryBytes: innerMemoryBytes}
+	n.front.inner = port.NewInner(server, limits)
 	n.front.servers.Add(server)
 	return server
 }

@@ -301,6 +301,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Behind a TCP load balancer, one client's crowd shed the others](a-crowd-behind-a-load-balancer-shed-others.md)
 - [A deploy refused all writes while it waited for a slow one](a-deploy-refused-writes-behind-a-slow-one.md)
 - [An empty cut cost a stream two round trips](an-empty-cut-cost-two-round-trips.md)
+- [A tenant's own HTTP connections had no bound on memory](a-tenants-own-connections-had-no-bound-on-memory.md)
 - [A killed app ended its connections cleanly](a-killed-app-ended-its-connections-cleanly.md)
 - [A reused link number leaked its place](a-reused-link-number-leaked-its-place.md)
 - [A stream that its member had opened dropped its last bytes](an-offered-stream-dropped-its-last-bytes.md)

@@ -1,7 +1,6 @@
 package port
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -17,43 +16,43 @@ var innerAddress = &net.TCPAddr{IP: net.IPv4(192, 0, 0, 3)}
 
 // Inner is a listener with no socket, for connections that have reached the node in some other way.
 // Each has a handler of its own.
-type Inner struct{ *queue }
+type Inner struct {
+	*queue
+	limiter *limiter
+}
 
-// NewInner takes over a server's handler. The server must then serve the listener.
-func NewInner(server *http.Server) Inner {
-	type connKey struct{}
+// NewInner takes over a server's handler, and bounds its clients' memory as [LimitClients] does.
+// The server must then serve the listener.
+func NewInner(server *http.Server, limits Limits) Inner {
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true) // for gRPC
-	connContext := server.ConnContext
-	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		if connContext != nil {
-			ctx = connContext(ctx, conn)
-		}
-		return context.WithValue(ctx, connKey{}, conn)
-	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		conn := r.Context().Value(connKey{}).(*innerEnd)
-		conn.unfinished.Store(r.ProtoMajor == 1) // It stays so if the handler gives up, which it does by a panic.
+		conn := connOf(r).conn.(*innerServer)
+		conn.ResetAtClose(r.ProtoMajor == 1) // It stays so if the handler gives up, which it does by a panic.
 		conn.handler.ServeHTTP(w, r)
-		conn.unfinished.Store(false)
+		conn.ResetAtClose(false)
 	})
+	l := Inner{newQueue(), newLimiter(server, limits)}
+	connState := server.ConnState
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateHijacked { // Its protocol says how it ends.
-			conn.(*innerEnd).unfinished.Store(false)
+		if connState(conn, state); state == http.StateHijacked { // Its protocol says how it ends.
+			tallyOf(conn).conn.ResetAtClose(false)
 		}
 	}
-	return Inner{newQueue()}
+	return l
 }
 
-// Connect returns the client's end of a new connection.
-func (l Inner) Connect(handler http.Handler) stream.Conn {
+// Connect returns the client's end of a new connection, which counts against that client.
+func (l Inner) Connect(client string, handler http.Handler) stream.Conn {
 	shared := &innerConn{handler: handler}
-	client, server := &innerEnd{innerConn: shared}, &innerEnd{innerConn: shared}
-	client.out, server.in = net.Pipe()
-	server.out, client.in = net.Pipe()
+	near, far := &innerEnd{innerConn: shared}, &innerEnd{innerConn: shared}
+	near.out, far.in = net.Pipe()
+	far.out, near.in = net.Pipe()
+	server := &innerServer{innerEnd: far}
+	l.limiter.join(server, client, func() { shared.wasShed.Store(true); _ = far.Close() })
 	l.offer(server, nil)
-	return innerClient{client}
+	return innerClient{near}
 }
 
 // Accept implements [net.Listener].
@@ -72,6 +71,8 @@ type innerConn struct {
 	handler http.Handler
 	// unfinished is set while the end of the connection would cut a response short.
 	unfinished atomic.Bool
+	// wasShed is set if the connection had to make way for others.
+	wasShed atomic.Bool
 }
 
 // innerEnd has a pipe for each direction, so that one can end before the other.
@@ -93,11 +94,35 @@ func (e *innerEnd) SetDeadline(t time.Time) error {
 	return errors.Join(e.SetReadDeadline(t), e.SetWriteDeadline(t))
 }
 
+type innerServer struct {
+	*innerEnd
+	tally
+}
+
+func (s *innerServer) ResetAtClose(reset bool) { s.unfinished.Store(reset) }
+
+func (s *innerServer) Read(p []byte) (int, error) {
+	n, err := s.innerEnd.Read(p)
+	s.countRead(n)
+	return n, err
+}
+
+func (s *innerServer) Write(p []byte) (int, error) {
+	n, err := s.innerEnd.Write(p)
+	s.place.Moved(n)
+	return n, err
+}
+
+func (s *innerServer) Close() error {
+	s.place.Leave()
+	return s.innerEnd.Close()
+}
+
 type innerClient struct{ *innerEnd }
 
 func (c innerClient) Read(p []byte) (int, error) {
 	n, err := c.innerEnd.Read(p)
-	if errors.Is(err, io.EOF) && c.unfinished.Load() {
+	if errors.Is(err, io.EOF) && (c.unfinished.Load() || c.wasShed.Load()) {
 		err = io.ErrUnexpectedEOF
 	}
 	return n, err

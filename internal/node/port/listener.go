@@ -1,8 +1,6 @@
 package port
 
 import (
-	"cmp"
-	"context"
 	"io"
 	"net"
 	"net/http"
@@ -12,22 +10,12 @@ import (
 	"syscall"
 
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/socket"
 )
 
-const (
-	// headGrowth is how many times its length a head of tiny fields takes when it is parsed.
-	headGrowth = 20
-	// maxTrailers is how many trailers a request may announce. The server keeps a map of their names.
-	maxTrailers = 32
-	// Trailers arrive after a request has been weighed, so it is charged for the most that the server takes:
-	// a read buffer of them after a chunked body, and as much as a head over HTTP/2 if any were announced.
-	chunkedTrailerBytes, streamTrailerMemoryBytes = 4 << 10, 256 << 10
-	// maxUnsentBytes keeps a download's progress visible. With the kernel's usual megabytes of
-	// buffer, a client that reads steadily would let no write through for many seconds, and seem stalled.
-	maxUnsentBytes = 64 << 10
-)
+// maxUnsentBytes keeps a download's progress visible. With the kernel's usual megabytes of
+// buffer, a client that reads steadily would let no write through for many seconds, and seem stalled.
+const maxUnsentBytes = 64 << 10
 
 // Limits are what the clients of one port may hold.
 type Limits struct {
@@ -54,80 +42,15 @@ func MaxClients() (int, error) {
 // Whatever a connection is doing, it counts as waiting for its client, unless a handler has said
 // otherwise with [fair.Place.BeginServing]. So no path through the server needs a deadline to keep the port open.
 func LimitClients(server *http.Server, listener net.Listener, limits Limits) net.Listener {
-	l := &limitedListener{TCPListener: listener.(*net.TCPListener), limits: limits, maxHeadBytes: int64(cmp.Or(server.MaxHeaderBytes, http.DefaultMaxHeaderBytes))}
-	settings := *cmp.Or(server.HTTP2, &http.HTTP2Config{})
-	settings.MaxReadFrameSize, settings.MaxConcurrentStreams, server.HTTP2 = maxFrameBytes, maxConnStreams, &settings
-	connContext := server.ConnContext
-	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		if connContext != nil {
-			ctx = connContext(ctx, conn)
-		}
-		counted := unwrap(conn)
-		return fair.WithPlace(context.WithValue(ctx, countedKey{}, counted), counted.place)
-	}
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		counted := unwrap(conn)
-		if counted.active.Store(state == http.StateActive || state == http.StateHijacked); state == http.StateIdle {
-			counted.setHeadBytes(0)
-		}
-	}
-	handler := server.Handler
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if len(r.Trailer) > maxTrailers {
-			// An answer, or the reset of one stream, would keep the names for as long as the client left it unread.
-			connOf(r).expel()
-			panic(http.ErrAbortHandler)
-		}
-		if r.ProtoMajor > 1 {
-			l.serveStream(w, r, handler)
-			return
-		}
-		if r.TransferEncoding != nil {
-			conn := connOf(r)
-			conn.setHeadBytes(conn.headBytes.Load() + chunkedTrailerBytes)
-		}
-		if !r.ProtoAtLeast(1, 1) {
-			serveUnframed(w, r, handler)
-			return
-		}
-		handler.ServeHTTP(w, r)
-	})
-	return l
+	return &limitedListener{TCPListener: listener.(*net.TCPListener), limiter: newLimiter(server, limits)}
 }
 
-// serveUnframed serves HTTP/1.0, in which an answer may end with its connection. So only a reset
-// can tell the client that the handler has given up on an answer, or that the node has died.
-func serveUnframed(w http.ResponseWriter, r *http.Request, handler http.Handler) {
-	conn, whole := connOf(r), false
-	conn.ResetAtClose(true)
-	defer func() {
-		if conn.ResetAtClose(!whole); !whole {
-			_ = conn.Close() // before TLS can announce a clean end
-		}
-	}()
-	handler.ServeHTTP(w, r)
-	whole = true
-}
-
-type countedKey struct{}
-
-func connOf(r *http.Request) *countedConn { return r.Context().Value(countedKey{}).(*countedConn) }
-
-func unwrap(conn net.Conn) *countedConn {
-	for {
-		if counted, ok := conn.(*countedConn); ok {
-			return counted
-		}
-		conn = conn.(interface{ NetConn() net.Conn }).NetConn()
-	}
-}
+func unwrap(conn net.Conn) *countedConn { return tallyOf(conn).conn.(*countedConn) }
 
 type limitedListener struct {
 	*net.TCPListener
-	limits               Limits
-	maxHeadBytes         int64
-	open                 atomic.Int64
-	connections, streams fair.Crowd
+	*limiter
+	open atomic.Int64
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) { return l.acceptFrom(l.TCPListener, false) }
@@ -142,7 +65,6 @@ func (l *limitedListener) acceptFrom(listener *net.TCPListener, isRaw bool) (net
 			_ = tcp.Close() // Every connection is being served, which the handlers' own bounds should prevent.
 			continue
 		}
-		l.connections.ShedOver(l.limits.MemoryBytes/fair.PlaceBytes - 1)
 		l.open.Add(1)
 		client, isProxy := l.clientAt(tcp.RemoteAddr().String())
 		conn := &countedConn{Conn: socket.New(tcp), listener: l}
@@ -151,7 +73,7 @@ func (l *limitedListener) acceptFrom(listener *net.TCPListener, isRaw bool) (net
 			conn.origin = &proxied{conn: conn.Conn, named: conn.belongTo, isRaw: isRaw}
 		}
 		conn.LimitUnsent(maxUnsentBytes)
-		conn.place = l.connections.Join(client, func() { _ = conn.release() })
+		l.join(conn, client, func() { _ = conn.release() })
 		conn.Charge(client, func() { _ = conn.Close() })
 		return conn, nil
 	}
@@ -168,21 +90,14 @@ func (l *limitedListener) clientAt(address string) (client string, isProxy bool)
 // countedConn can be half closed, which netutil's limited connections cannot.
 type countedConn struct {
 	*socket.Conn
+	tally
 	listener *limitedListener
-	place    *fair.Place
-	// isShared is set if a load balancer may send it the requests of many clients.
-	isShared atomic.Bool
 	// origin is the connection without a load balancer's header.
 	origin interface {
 		io.Reader
 		RemoteAddr() net.Addr
 	}
-	// active is set from the end of a request's head to the end of its answer.
-	active, released atomic.Bool
-	// headBytes is what has been read of the current request's head.
-	headBytes atomic.Int64
-	// handlers counts those of its HTTP/2 streams, and abandoned those that have outlasted their stream.
-	handlers, abandoned atomic.Int32
+	released atomic.Bool
 }
 
 // belongTo makes a load balancer's connection count against the client that it has named.
@@ -199,10 +114,7 @@ func (c *countedConn) RemoteAddr() net.Addr { return c.origin.RemoteAddr() }
 
 func (c *countedConn) Read(p []byte) (int, error) {
 	n, err := c.origin.Read(p)
-	c.place.Moved(n)
-	if !c.active.Load() {
-		c.setHeadBytes(min(c.headBytes.Load()+int64(n), c.listener.maxHeadBytes))
-	}
+	c.countRead(n)
 	return n, err
 }
 
@@ -217,21 +129,6 @@ func (c *countedConn) WriteNow(text []byte) bool {
 	c.place.Moved(len(text))
 	c.setHeadBytes(0)
 	return c.Conn.WriteNow(text)
-}
-
-func (c *countedConn) setHeadBytes(bytes int64) {
-	weight := func(headBytes int64) int64 { return 1 + headBytes*headGrowth/fair.PlaceBytes }
-	if weight(c.headBytes.Swap(bytes)) != weight(bytes) {
-		c.place.Weigh(weight(bytes))
-		c.listener.connections.ShedOver(c.listener.limits.MemoryBytes / fair.PlaceBytes)
-	}
-}
-
-// expel closes a connection because of one of its requests, unless it is a load balancer's and so carries others' too.
-func (c *countedConn) expel() {
-	if !c.isShared.Load() {
-		_ = c.Close()
-	}
 }
 
 func (c *countedConn) Close() error {

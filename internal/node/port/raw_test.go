@@ -6,8 +6,12 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"testing"
+	"testing/synctest"
 
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -38,11 +42,11 @@ func TestOnlyALoadBalancerMayNameTheClientOfARawPort(t *testing.T) {
 
 func TestAnInnerResponseThatIsCutShortDoesNotLookWhole(t *testing.T) {
 	server := new(http.Server)
-	inner := NewInner(server)
+	inner := NewInner(server, ample)
 	go func() { _ = server.Serve(inner) }()
 	defer func() { _ = server.Close() }()
 	for _, whole := range []bool{true, false} {
-		conn := inner.Connect(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn := inner.Connect("acme", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			_, _ = io.WriteString(w, "begun")
 			if _ = http.NewResponseController(w).Flush(); !whole {
 				panic(http.ErrAbortHandler)
@@ -54,5 +58,41 @@ func TestAnInnerResponseThatIsCutShortDoesNotLookWhole(t *testing.T) {
 			t.Errorf("whole: %v; the client read %q and %v", whole, got, err)
 		}
 		_, _ = response.Body.Close(), conn.Close()
+	}
+}
+
+func TestAnInnerClientCannotTakeTheMemoryOrAnothersPlace(t *testing.T) {
+	const preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+	for name, unfinished := range map[string]string{
+		"heads":  "GET / HTTP/1.1\r\n" + strings.Repeat("a: b\r\n", 10_000),
+		"frames": preface + "\x10\x00\x00\x20\x00\x00\x00\x00\x00" + strings.Repeat("a", 100_000),
+	} {
+		testkit.Bubble(t, func(t *testing.T) {
+			server := new(http.Server)
+			inner := NewInner(server, Limits{Connections: 1000, MemoryBytes: 200 * fair.PlaceBytes})
+			go func() { _ = server.Serve(inner) }()
+			defer func() { _ = server.Close() }()
+			modest, open := inner.Connect("modest", http.NotFoundHandler()), 0
+			var greedy []stream.Conn
+			for range 50 {
+				conn := inner.Connect("greedy", http.NotFoundHandler())
+				go func() { _, _ = io.Copy(io.Discard, conn) }()
+				_, _ = io.WriteString(conn, unfinished)
+				greedy = append(greedy, conn)
+			}
+			synctest.Wait()
+			for _, conn := range greedy {
+				if _, err := io.WriteString(conn, "a"); err == nil {
+					open++
+				}
+			}
+			if open > 5 {
+				t.Errorf("%d connections hold long %s", open, name)
+			}
+			testkit.Must(io.WriteString(modest, "GET / HTTP/1.0\r\n\r\n"))
+			if got, err := io.ReadAll(modest); !strings.Contains(string(got), "404") || err != nil {
+				t.Errorf("beside long %s, another client read %q and %v", name, got, err)
+			}
+		})
 	}
 }

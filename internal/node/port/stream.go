@@ -24,7 +24,7 @@ const (
 
 // serveStream keeps a stream's place until the client has taken the end of its answer.
 // Every error here means that the stream is over already.
-func (l *limitedListener) serveStream(w http.ResponseWriter, r *http.Request, handler http.Handler) {
+func (l *limiter) serveStream(w http.ResponseWriter, r *http.Request, handler http.Handler) {
 	defer connOf(r).countHandler(r.Context())()
 	weight := 1 + streamMemoryBytes(r)/fair.PlaceBytes
 	l.streams.ShedOver(int64(min(l.limits.Connections, maxWaitingStreams)) - weight)
@@ -51,7 +51,7 @@ func streamMemoryBytes(r *http.Request) int64 {
 // countHandler closes a connection that is near its limit of handlers while one of them goes on after its
 // stream was reset. Its client could then open streams for which no handler is free, and the server
 // would queue a thousand of those, with their heads, where nothing weighs them.
-func (c *countedConn) countHandler(stream context.Context) (done func()) {
+func (c *tally) countHandler(stream context.Context) (done func()) {
 	c.handlers.Add(1)
 	c.closeIfQueueing()
 	returned := make(chan struct{})
@@ -72,7 +72,7 @@ func (c *countedConn) countHandler(stream context.Context) (done func()) {
 	}
 }
 
-func (c *countedConn) closeIfQueueing() {
+func (c *tally) closeIfQueueing() {
 	if c.abandoned.Load() > 0 && c.handlers.Load() >= crowdedHandlers {
 		c.expel()
 	}

@@ -1,0 +1,152 @@
+package port
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/driftwell/driftwell/internal/fair"
+)
+
+const (
+	// headGrowth is how many times its length a head of tiny fields takes when it is parsed.
+	headGrowth = 20
+	// maxTrailers is how many trailers a request may announce. The server keeps a map of their names.
+	maxTrailers = 32
+	// Trailers arrive after a request has been weighed, so it is charged for the most that the server takes:
+	// a read buffer of them after a chunked body, and as much as a head over HTTP/2 if any were announced.
+	chunkedTrailerBytes, streamTrailerMemoryBytes = 4 << 10, 256 << 10
+)
+
+// limiter bounds the memory of one server's clients, however their connections have come.
+type limiter struct {
+	limits               Limits
+	maxHeadBytes         int64
+	connections, streams fair.Crowd
+}
+
+// newLimiter hooks into a server, each of whose connections must then pass [limiter.join].
+func newLimiter(server *http.Server, limits Limits) *limiter {
+	l := &limiter{limits: limits, maxHeadBytes: int64(cmp.Or(server.MaxHeaderBytes, http.DefaultMaxHeaderBytes))}
+	settings := *cmp.Or(server.HTTP2, &http.HTTP2Config{})
+	settings.MaxReadFrameSize, settings.MaxConcurrentStreams, server.HTTP2 = maxFrameBytes, maxConnStreams, &settings
+	connContext := server.ConnContext
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if connContext != nil {
+			ctx = connContext(ctx, conn)
+		}
+		counted := tallyOf(conn)
+		return fair.WithPlace(context.WithValue(ctx, countedKey{}, counted), counted.place)
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		counted := tallyOf(conn)
+		if counted.active.Store(state == http.StateActive || state == http.StateHijacked); state == http.StateIdle {
+			counted.setHeadBytes(0)
+		}
+	}
+	handler := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if len(r.Trailer) > maxTrailers {
+			// An answer, or the reset of one stream, would keep the names for as long as the client left it unread.
+			connOf(r).expel()
+			panic(http.ErrAbortHandler)
+		}
+		if r.ProtoMajor > 1 {
+			l.serveStream(w, r, handler)
+			return
+		}
+		if r.TransferEncoding != nil {
+			conn := connOf(r)
+			conn.setHeadBytes(conn.headBytes.Load() + chunkedTrailerBytes)
+		}
+		if !r.ProtoAtLeast(1, 1) {
+			serveUnframed(w, r, handler)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+	return l
+}
+
+// join makes room for a new connection. The limiter may later call shed, which must close it without blocking.
+func (l *limiter) join(conn talliedConn, client string, shed func()) {
+	l.connections.ShedOver(l.limits.MemoryBytes/fair.PlaceBytes - 1)
+	c := conn.ownTally()
+	c.limiter, c.conn = l, conn
+	c.place = l.connections.Join(client, shed)
+}
+
+// serveUnframed serves HTTP/1.0, in which an answer may end with its connection. So only a reset
+// can tell the client that the handler has given up on an answer, or that the node has died.
+func serveUnframed(w http.ResponseWriter, r *http.Request, handler http.Handler) {
+	conn, whole := connOf(r).conn, false
+	conn.ResetAtClose(true)
+	defer func() {
+		if conn.ResetAtClose(!whole); !whole {
+			_ = conn.Close() // before TLS can announce a clean end
+		}
+	}()
+	handler.ServeHTTP(w, r)
+	whole = true
+}
+
+// talliedConn embeds a [tally]. Its Close gives up that place.
+type talliedConn interface {
+	net.Conn
+	ResetAtClose(reset bool)
+	ownTally() *tally
+}
+
+// tally is what a [limiter] knows of one connection.
+type tally struct {
+	limiter *limiter
+	conn    talliedConn
+	place   *fair.Place
+	// isShared is set if a load balancer may send it the requests of many clients.
+	isShared atomic.Bool
+	// active is set from the end of a request's head to the end of its answer.
+	active atomic.Bool
+	// headBytes is what has been read of the current request's head.
+	headBytes atomic.Int64
+	// handlers counts those of its HTTP/2 streams, and abandoned those that have outlasted their stream.
+	handlers, abandoned atomic.Int32
+}
+
+type countedKey struct{}
+
+func connOf(r *http.Request) *tally { return r.Context().Value(countedKey{}).(*tally) }
+
+func tallyOf(conn net.Conn) *tally {
+	for {
+		if tallied, ok := conn.(talliedConn); ok {
+			return tallied.ownTally()
+		}
+		conn = conn.(interface{ NetConn() net.Conn }).NetConn()
+	}
+}
+
+func (c *tally) ownTally() *tally { return c }
+
+func (c *tally) countRead(bytes int) {
+	c.place.Moved(bytes)
+	if !c.active.Load() {
+		c.setHeadBytes(min(c.headBytes.Load()+int64(bytes), c.limiter.maxHeadBytes))
+	}
+}
+
+func (c *tally) setHeadBytes(bytes int64) {
+	weight := func(headBytes int64) int64 { return 1 + headBytes*headGrowth/fair.PlaceBytes }
+	if weight(c.headBytes.Swap(bytes)) != weight(bytes) {
+		c.place.Weigh(weight(bytes))
+		c.limiter.connections.ShedOver(c.limiter.limits.MemoryBytes / fair.PlaceBytes)
+	}
+}
+
+// expel closes a connection because of one of its requests, unless it is a load balancer's and so carries others' too.
+func (c *tally) expel() {
+	if !c.isShared.Load() {
+		_ = c.conn.Close()
+	}
+}
