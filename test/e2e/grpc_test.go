@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	pb "google.golang.org/grpc/interop/grpc_testing"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -51,6 +53,11 @@ func TestGRPCThroughTheGateway(t *testing.T) {
 			wantStatus(dial("notes").add("", ""), codes.Unavailable, "does not speak HTTP/2"))
 	})
 
+	c.Deploy(jotterSpec("caller").With(rig.Spec{"uses": []string{"abacus"}}))
+	neighbour := dialFromJotter(t, c.Proxy("caller", "lines"), "abacus.internal:8080")
+	c.Eventually("heads and trailers for another service", neighbour.tryMetadata)
+	c.Eventually("a stream both ways for another service", neighbour.tryConversation)
+
 	// A primary that can commit nothing must show nothing, even through its own node's gateway.
 	service.AwaitRedundant()
 	c.Run("move", "abacus", "--primary", "tokyo")
@@ -59,6 +66,21 @@ func TestGRPCThroughTheGateway(t *testing.T) {
 	c.Must(wantStatus(client.add("lost", ""), codes.Unavailable, ""))
 	c.Must(c.Heal(t.Context()))
 	c.Eventually("a call after the failover", func() error { return client.add("", "kept") })
+}
+
+// dialFromJotter has the jotter at an address make the client's connections.
+func dialFromJotter(t *testing.T, jotter, target string) abacusClient {
+	join := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+		conn, err := net.Dial("tcp", jotter)
+		if err == nil {
+			_, _ = fmt.Fprintln(conn, "join", target) // If it fails, so does the next write.
+		}
+		return conn, err
+	})
+	plain := grpc.WithTransportCredentials(insecure.NewCredentials())
+	conn := testkit.Must(grpc.NewClient("passthrough:///"+target, plain, join))
+	t.Cleanup(func() { _ = conn.Close() })
+	return abacusClient{pb.NewTestServiceClient(conn), t.Context()}
 }
 
 func wantStatus(err error, code codes.Code, words string) error {

@@ -35,6 +35,9 @@ func TestAWriteAfterAForcedDeletionIsKeptInTheMiddleOfAnUpgrade(t *testing.T) {
 				deleter, hearer = london, previousProgram()
 			}
 			expectFailure(london, deployArgs(london, s.Spec.With(rig.Spec{"require_framing": true})), "upgrade finish")
+			for _, keys := range []rig.Spec{{"uses": []string{"other"}}, {"ports": []rig.Spec{{"name": "a", "port": 1}}}} {
+				expectFailure(london, deployArgs(london, s.Spec.With(keys)), "`ports` or `uses`", "upgrade finish")
+			}
 			c.Must(c.Isolate(ctx, "tokyo", false))
 			deleter.Run("delete", s.Name, "--yes", "--force")
 			opsNote(s, "tokyo-1", "late")

@@ -6,6 +6,7 @@
 //	whence           replies with the client's address
 //	dump N           sends N bytes
 //	call ADDRESS ... sends the rest of the line to another jotter, and passes its reply on
+//	join ADDRESS     passes all that follows to that address, and its replies back
 //	post URL KEY     makes that request, and replies with its status and body
 //
 // AT_START and AT_STOP in its environment are lines that must succeed before it listens and before it exits.
@@ -94,6 +95,9 @@ func (j *jotter) serve(conn net.Conn) {
 			_, _ = io.WriteString(conn, "bye")
 		case "whence":
 			_, _ = fmt.Fprintln(conn, conn.RemoteAddr().(*net.TCPAddr).IP)
+		case "join":
+			join(conn, from, rest)
+			return
 		case "dump":
 			size, _ := strconv.ParseInt(rest, 10, 64)
 			_, _ = io.CopyN(conn, rand.Reader, size)
@@ -162,6 +166,15 @@ func call(address, line string) (string, error) {
 	}
 	reply, err := bufio.NewReader(conn).ReadString('\n')
 	return strings.TrimSpace(reply), err
+}
+
+func join(client io.Writer, from io.Reader, address string) {
+	far, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	go func() { _, _ = io.Copy(far, from); _ = far.Close() }()
+	_, _ = io.Copy(client, far)
 }
 
 func post(url, key string) (string, error) {
