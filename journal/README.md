@@ -14,6 +14,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The write log](write-log.md) | Can a cut take the bytes of write calls from the kernel, and not stop the app? |
 | [Streams](streams.md) | How does a WebSocket keep the promises, and what tells a long poll from an overload? |
 | [TCP ports and private services](ports.md) | How do other protocols reach a primary, and what may one service tell another before it commits? |
+| [A record of transactions under faults](transactions-under-faults.md) | Does either hold lose a commit or show what is later undone, and would the record tell? |
 | [Holding syncs](hold-sync.md) | How does a database pay one round trip for a transaction, and not one for each statement? |
 | [gRPC](grpc.md) | How does a call reach a server that speaks only HTTP/2? |
 | [The cost of a request](cost.md) | Where does the CPU of the primary's machine go, and what saves any? |
