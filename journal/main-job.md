@@ -251,3 +251,9 @@ The clients' own host withheld up to 42%, and they sent 4.1 ms late at p99, whic
 **What to try next,** in this order: cheaper encoding, which is the largest cost and the longest stage under starvation; sending
 reads far away before any write is refused; stolen time as a sign for the limp rule and for a move's target; a second near voter, so
 that one slow host does not delay every commit; and giving up a dead copy sooner when its continent is busy.
+
+## After cheaper deltas, and the rules for noisy hosts
+
+**The question for separate machines.** The four remedies above were each measured on one machine or in simulation, where
+noise is made to order and does not grow with load. Do they keep a primary at 8 GiB answering through a day on real shared
+hosts, and what does the bare container score there? It takes the same thirteen machines, and one for the bare container.
