@@ -1,0 +1,5 @@
+package pipeline
+
+import "os"
+
+var eager = os.Getenv("DRIFTWELL_EAGER") != ""
