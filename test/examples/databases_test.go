@@ -160,7 +160,7 @@ func measurePostgres(d contender, table *bench.Table) {
 	for _, clients := range []int{1, 16, 64} {
 		d.note(table, fmt.Sprintf("7 statements, by %d", clients), pgbench(clients, ""))
 	}
-	d.run("psql -c 'alter role postgres set commit_delay = '${DELAY:-1000}")
+	d.run("psql -c 'alter role postgres set commit_delay = 1000'")
 	for _, clients := range []int{16, 64} {
 		d.note(table, fmt.Sprintf("with commit_delay, by %d", clients), pgbench(clients, ""))
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -45,9 +44,6 @@ func (p *Primary) Connect(ctx context.Context, request tunnel.Request) (stream.C
 	gate := stream.Gate(p)
 	if port.Hold == spec.HoldSync {
 		gate = current.syncs
-		if os.Getenv("DRIFTWELL_EAGER") != "" {
-			return direct{app, gate}, nil
-		}
 	}
 	return &drainedConn{p.streams.AddConnection(current.streams, app, request.Client, gate), p}, nil
 }

@@ -85,7 +85,6 @@ func (p *Primary) ship(s *shipment) error {
 		<-s.previous
 	}
 	var cutBytes int64
-	defer func(t time.Time) { p.dbg("enc", time.Since(t)) }(time.Now())
 	return s.encode(func(part []byte, last bool) error {
 		s.awaitTurn()
 		e := entry.Entry{Kind: entry.Part, Payload: part}

@@ -1,5 +1,0 @@
-package pipeline
-
-import "os"
-
-var eager = os.Getenv("DRIFTWELL_EAGER") != ""
