@@ -107,7 +107,7 @@ JOBS ?= $(AT_ONCE)
 promises: can-run build $(CURDIR)/build/driftwell-$(RELEASED)
 	test/promises/run -jobs $(JOBS) -old build/driftwell-$(RELEASED) bin/driftwell $(SCENARIOS)
 
-## test-examples: other people's apps through a power loss and a move (about 15 minutes, and 5 more to build their images; TENANT=1 runs them as a tenant)
+## test-examples: other people's apps and databases through a power loss and a move (about 20 minutes, and 8 more to build their images; TENANT=1 runs them as a tenant)
 test-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 1h -parallel $$((($$(nproc) + 7) / 8)) ./test/examples $(if $(TENANT),-tenant)
 
@@ -213,7 +213,7 @@ placesim-days: setup
 
 ### Benchmarks, which take BENCHFLAGS
 .PHONY: bench bench-short bench-crowds bench-capacity bench-cost bench-hop bench-files bench-overload bench-rate bench-reads bench-bytes bench-move bench-releases
-.PHONY: bench-archive bench-against bench-large bench-failover bench-slow-start bench-near-reads bench-neighbour bench-examples bench-pages bench-fleet bench-fleet-simulated bench-streams bench-queue
+.PHONY: bench-archive bench-against bench-large bench-failover bench-slow-start bench-near-reads bench-neighbour bench-examples bench-databases bench-pages bench-fleet bench-fleet-simulated bench-streams bench-queue
 
 ## bench: the main job: a 30-minute day, bare and at both levels (100 minutes, 60 GB of disk; RUNS=3 for medians)
 RUNS ?= 1
@@ -336,6 +336,11 @@ bench-neighbour: can-run
 ## bench-examples: what replication costs other people's apps
 bench-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench Overhead -benchtime 1x
+
+## bench-databases: PostgreSQL and Redis under both holds, beside their own replication (10 minutes)
+bench-databases: can-run
+	@scripts/setup --examples
+	go test $(TAGS),examples -count 1 -timeout 30m ./test/examples -run '^$$' -bench Databases -benchtime 1x
 
 ## bench-pages: whole pages of three apps in Chromium, from another continent (5 minutes)
 bench-pages: example-images

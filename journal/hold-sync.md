@@ -39,3 +39,26 @@ which all bytes wait. The debt answers four hard cases at once:
 Watching for files that change between a sync and a reply would accuse PostgreSQL, which extends tables in mid-transaction, and would
 acquit `synchronous_commit = off`, which writes nothing in time. So `driftwell check` judges only what clients see: it holds all syncs,
 and runs the app's own client.
+
+## Speed
+
+[The figures](../docs/performance.md#databases) miss the goal of 0.9 of a synchronous standby: pgbench reaches 0.8 with one client, and 0.34 to 0.50 with many.
+
+**The limit with many clients is about a half.** PostgreSQL lets one process at a time flush its log. With a standby that flush is local and quick, and
+the waits for the standby overlap. Here the flush itself takes the round trip. When it ends, the next begins at once, just before the transactions that
+were waiting for the freed rows can commit. So each of those waits for two flushes, and pgbench's 20 busy rows change at half the rate.
+Cuts are pipelined, but the database never has two syncs outstanding. Redis is the same, since it does nothing while it syncs.
+
+**With one client** the excess is the seal, which took 1 to 2 ms for its two passes over the open files.
+
+Each of these was one run, on a machine whose runs differ by a quarter. The plain runs gave 52 to 57, 277 to 348, and 300 to 408.
+
+| Tried, with `hold: sync` | Transactions a second, by 1, 16 and 64 clients | Verdict |
+|---|---|---|
+| PostgreSQL's `commit_delay` at 1 ms (two runs) | not run, 309 and 316, 418 and 448 | I expected 0.8 of the standby, since the freed rows' transactions could join the next flush. It reached 0.46. Probably too few finish their last two statements in time. |
+| The same at 2 ms | not run, 271, 422 | No better. The example sets neither. |
+| Bytes pass without the queue that held bytes use | 41, 218, 351, in the noisiest run | No gain, even for one `SELECT`. Reverted: "primary: time each stage of a cut, and pass a synced port's bytes directly". |
+| [The write log](write-log.md) | 58, 358, 453 | It halves the seal. Redis under `hold: output` gains more: its seal falls from over 1 ms to 0.07, and it makes 75, 3,457 and 11,772 `SET`s. |
+
+To go beyond a half, a sync would have to return before its commit while other connections' bytes still pass. That needs to know which bytes
+depend on it, which only the database does.

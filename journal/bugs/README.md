@@ -403,3 +403,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A stopped service refused writes that it should have queued](a-stopped-service-refused-fallback-writes.md)
 - [A reader could not set an attribute to the value that it had](a-reader-could-not-set-an-attribute-as-it-was.md)
 - [Calls were spread on a full link, and their connections never closed](calls-were-spread-on-a-full-link.md)
+- [Three faults in holding syncs](three-faults-in-holding-syncs.md)
