@@ -389,6 +389,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A move left the primary without a near voter](a-move-left-the-primary-without-a-near-voter.md)
 - [The planner forgot a swing that went on](the-planner-forgot-a-swing-that-went-on.md)
 - [The write log dropped a true writeback, and a cut lacked a finished write](the-write-log-dropped-a-true-writeback.md)
+- [A cut's copy of a disposable file undid its truncation](a-copy-of-a-disposable-file-undid-its-truncation.md)
 - [A restore across a deletion ran undone writes again](a-restore-across-a-deletion-forgot-keys.md)
 - [Going back undid a service's safeguards](going-back-undid-safeguards.md)
 - [Half a restore waited for a lost site](half-a-restore-waited-for-a-lost-site.md)

@@ -309,11 +309,21 @@ func (l *writeLog) cannotLog(inode volume.Inode) (cannot bool) {
 }
 
 // isAt reports whether the view still has the log as it was at a pass's instant.
-// With paused, the app must also have begun no call since. The caller holds the gate exclusively.
+// With paused, the app must also have begun no call since, and mapped no logged file.
+// The caller holds the gate exclusively.
 func (l *writeLog) isAt(position writelog.Position, paused bool) bool {
 	at := true
-	l.with(func() { at = l.log.Position() == position && (!paused || l.log.End() == position) })
+	l.with(func() { at = l.log.Position() == position && (!paused || l.log.End() == position && !l.anyWasMapped()) })
 	return at
+}
+
+func (l *writeLog) anyWasMapped() bool {
+	for _, f := range l.files {
+		if f.logged && l.log.WasMapped(f.unmapped) {
+			return true
+		}
+	}
+	return false
 }
 
 var errLogDiffers = errors.New("the write log differs from the kernel's cache")

@@ -1,6 +1,7 @@
 package flusher
 
 import (
+	"io"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -22,8 +23,9 @@ func (m *mount) copies(files []File) (all []Copy) {
 		if f == nil || f.fd == notOpen {
 			continue
 		}
-		size := sizeOf(f.fd)
-		if size > MaxCopyBytes {
+		// Unlike stat, this waits for the file's lock, and so for a truncation that the view has and the cache has not.
+		size, err := unix.Seek(f.fd, 0, io.SeekEnd)
+		if err != nil || size > MaxCopyBytes {
 			continue
 		}
 		f.copy = slices.Grow(f.copy[:0], int(size))[:size]

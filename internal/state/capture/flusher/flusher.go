@@ -120,7 +120,7 @@ func (l *Link) Track(files []File, copied ...File) ([]locks.Lock, []Copy, error)
 // Pass returns once the server has answered for every page and time of the
 // tracked, writable files that was dirty or being written when Pass was called.
 // It lists at least the locks that were held from then until the flush began.
-// After the flush it copies as many of the given files as it can. The copies are valid until the next pass.
+// Before the flush it copies as many of the given files as it can. The copies are valid until the next pass.
 func (l *Link) Pass(copied ...File) ([]locks.Lock, []Copy, error) {
 	return l.pass(request{op: opPass, copied: copied})
 }

@@ -9,8 +9,6 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
 // mount is the flusher's side of a link.
@@ -51,24 +49,24 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 		m.files.track(r.files)
 		fallthrough
 	default:
-		answer.locks, err = m.pass(r.mode)
-		answer.copies = m.copies(r.copied)
+		answer, err = m.pass(r)
 	}
 	return answer, err
 }
 
-func (m *mount) pass(mode Mode) ([]locks.Lock, error) {
+func (m *mount) pass(r request) (answer reply, err error) {
 	var openRest opener
 	if err := m.files.openAll(m.openUnlessLeased); errors.Is(err, errNoDescriptor) || errors.Is(err, errLeased) {
 		openRest = m.openPastLease
 	} else if err != nil {
-		return nil, err
+		return answer, err
 	}
-	held, err := m.listLocks(mode, openRest)
-	if err != nil {
-		return nil, err
+	if answer.locks, err = m.listLocks(r.mode, openRest); err != nil {
+		return answer, err
 	}
-	return held, m.flush(openRest)
+	// The flush comes last. If it finds nothing, the other files stood still while these were copied.
+	answer.copies = m.copies(r.copied)
+	return answer, m.flush(openRest)
 }
 
 // open finds a file by its node ID, whatever it is called by now.
