@@ -99,6 +99,21 @@ write waits for the file's lock while it is disturbed.
 **One gap is known.** A direct write that fails before it has sent a byte moves the file's mtime, and cuts lack that
 until the kernel writes the times back.
 
+## An attack on the second design
+
+It changed no byte of a file that holds data. It found [three faults](bugs/a-copy-of-a-disposable-file-undid-its-truncation.md) in what
+a pass reads after its instant: the copies of disposable files, and the locks. `compare` mode checks neither.
+A copy is still not atomic, so an app that stores to a disposable file meanwhile can tear it.
+
+| What held | Count |
+|---|---|
+| Threads that race writes with truncation, holes, direct and faulting writes, mappings, renames, set-ID bits and extended attributes | Over 6,000 comparisons with what the app saw |
+| A check of each prompt cut for a state that `kill -9` could leave, with 22 ways to write, constant reclaim, or the log closing, reopening and restarting | 5,438 cuts, and 245,000 logged writes |
+| Power losses under load, with live readers and linearizable reads, or with a tenant's sidecar, and with `exec` | 20, among 17,845 acknowledged writes. One write was in doubt |
+| A program altered to find no tracepoint, no write or no page | Each went by passes |
+
+No page was forced to migrate, and large folios were not tried.
+
 ## The stalls
 
 At 8 GiB on separate machines, the first design [made the p99 of reads and writes worse](main-job.md#the-reference-day-at-linearizable-with-the-write-log-on).
