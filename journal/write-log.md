@@ -1,8 +1,8 @@
 # The write log: cuts that do not stop the app
 
-**State: built, and off by default.** It takes a write's excess from 9.4 / 30 ms (p50 / p99) to 6.5 / 19. That misses
-the targets of 4 and 13. Reads wait as long as without it, and the node's CPU is the same. `DRIFTWELL_WRITE_LOG=on`, `always` or
-`compare` in a node's environment turns it on, as does the flag `--write-log`.
+**State: on by default.** It takes a write's excess from 9.4 / 30 ms (p50 / p99) to 6.5 / 19. That misses
+the targets of 4 and 13. Reads wait as long as without it, and the node's CPU is the same. `DRIFTWELL_WRITE_LOG` in a node's
+environment sets [its mode](../docs/kernels.md#the-write-log), as does the flag `--write-log`.
 
 **Problem.** At 6,000 requests/s a write waited 12 ms beyond the network at the median, and 31 at p99.
 [Tuning](write-path.md) had stalled, because the gate was shut for half of the time: a cut must flush every written
@@ -98,6 +98,21 @@ write waits for the file's lock while it is disturbed.
 
 **One gap is known.** A direct write that fails before it has sent a byte moves the file's mtime, and cuts lack that
 until the kernel writes the times back.
+
+## An attack on the second design
+
+It changed no byte of a file that holds data. It found [three faults](bugs/a-copy-of-a-disposable-file-undid-its-truncation.md) in what
+a pass reads after its instant: the copies of disposable files, and the locks. `compare` mode checks neither.
+A copy is still not atomic, so an app that stores to a disposable file meanwhile can tear it.
+
+| What held | Count |
+|---|---|
+| Threads that race writes with truncation, holes, direct and faulting writes, mappings, renames, set-ID bits and extended attributes | Over 6,000 comparisons with what the app saw |
+| A check of each prompt cut for a state that `kill -9` could leave, with 22 ways to write, constant reclaim, or the log closing, reopening and restarting | 5,438 cuts, and 245,000 logged writes |
+| Power losses under load, with live readers and linearizable reads, or with a tenant's sidecar, and with `exec` | 20, among 17,845 acknowledged writes. One write was in doubt |
+| A program altered to find no tracepoint, no write or no page | Each went by passes |
+
+No page was forced to migrate, and large folios were not tried.
 
 ## The stalls
 

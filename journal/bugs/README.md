@@ -301,6 +301,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Behind a TCP load balancer, one client's crowd shed the others](a-crowd-behind-a-load-balancer-shed-others.md)
 - [A deploy refused all writes while it waited for a slow one](a-deploy-refused-writes-behind-a-slow-one.md)
 - [An empty cut cost a stream two round trips](an-empty-cut-cost-two-round-trips.md)
+- [A tenant's own HTTP connections had no bound on memory](a-tenants-own-connections-had-no-bound-on-memory.md)
+- [A killed app ended its connections cleanly](a-killed-app-ended-its-connections-cleanly.md)
+- [A reused link number leaked its place](a-reused-link-number-leaked-its-place.md)
 - [A stream that its member had opened dropped its last bytes](an-offered-stream-dropped-its-last-bytes.md)
 - [A long poll that was over 20 s old was not run again at a move](an-old-long-poll-was-not-run-again.md)
 - [Chunk sizes became part of an answer that said HTTP/1.0](chunk-sizes-became-part-of-an-answer.md)
@@ -386,6 +389,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A move left the primary without a near voter](a-move-left-the-primary-without-a-near-voter.md)
 - [The planner forgot a swing that went on](the-planner-forgot-a-swing-that-went-on.md)
 - [The write log dropped a true writeback, and a cut lacked a finished write](the-write-log-dropped-a-true-writeback.md)
+- [A cut's copy of a disposable file undid its truncation](a-copy-of-a-disposable-file-undid-its-truncation.md)
 - [A restore across a deletion ran undone writes again](a-restore-across-a-deletion-forgot-keys.md)
 - [Going back undid a service's safeguards](going-back-undid-safeguards.md)
 - [Half a restore waited for a lost site](half-a-restore-waited-for-a-lost-site.md)
@@ -399,3 +403,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A stop without the catalog could not be undone](a-stop-without-the-catalog-could-not-be-undone.md)
 - [A stopped service refused writes that it should have queued](a-stopped-service-refused-fallback-writes.md)
 - [A reader could not set an attribute to the value that it had](a-reader-could-not-set-an-attribute-as-it-was.md)
+- [Calls were spread on a full link, and their connections never closed](calls-were-spread-on-a-full-link.md)
+- [Three faults in holding syncs](three-faults-in-holding-syncs.md)
