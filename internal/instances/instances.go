@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -39,10 +40,26 @@ const (
 	retryPause       = 100 * time.Millisecond
 )
 
+// Catalog is the part of [catalog.Catalog] that a Service uses.
+type Catalog interface {
+	operator.Catalog
+	Loaded() bool
+	Owner(name string) id.Tenant
+	Instances() []catalog.Brief
+	ForgetInstance(name string) bool
+	Learn(catalog.Service) error
+	Fetch(ctx context.Context, name string) (catalog.Service, error)
+	FetchStored(ctx context.Context, name string) (catalog.Service, error)
+	CreateInstance(ctx context.Context, name string, owner id.Tenant, first catalog.Publication) (catalog.Service, error)
+	ActivateWith(context.Context, id.Service, catalog.Group) (catalog.Service, error)
+	Abandon(context.Context, id.Service) (catalog.Service, error)
+	Withdraw(context.Context, id.Service) (catalog.Service, error)
+}
+
 // Config is what a Service works with.
 type Config struct {
 	Peers   *peer.Mesh
-	Catalog *catalog.Catalog
+	Catalog Catalog
 	Host    *replica.Host
 	// Forgotten is told of each instance whose record the node has dropped.
 	Forgotten func(name string)

@@ -15,7 +15,10 @@ import (
 )
 
 // instanceFinder is the node's instances as [gateway.Instances].
-type instanceFinder struct{ *instances.Service }
+type instanceFinder struct {
+	*instances.Service
+	services directory
+}
 
 func (f instanceFinder) Find(ctx context.Context, name, client string, mayCreate bool) (gateway.Service, error) {
 	switch record, err := f.Service.Find(ctx, name, client, mayCreate); {
@@ -38,7 +41,7 @@ func (f instanceFinder) Again(name string) (gateway.Service, error) {
 }
 
 func (f instanceFinder) describe(record *catalog.Service) gateway.Service {
-	svc := directory{mirror: f.Catalog}.describe(record)
+	svc := f.services.describe(record)
 	parent, _ := f.Catalog.Service(id.ParentOf(record.ID.Name))
 	svc.Outdated = record.Origin != parent.Origin && record.Spec.MayUndercut(parent.Spec)
 	return svc

@@ -180,10 +180,14 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 	if !ok {
 		return gateway.Service{}, gateway.ErrUnknownService
 	}
+	return describe(s), nil
+}
+
+func describe(s catalog.Service) gateway.Service {
 	return gateway.Service{
 		ID: s.ID, Release: s.Release, Spec: &s.Spec, Router: s.Router, TokenKey: s.TokenKey,
 		Members: s.Members, Primary: s.Primary,
-	}, nil
+	}
 }
 
 // Sites implements [gateway.Directory].

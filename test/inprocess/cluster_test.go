@@ -201,8 +201,12 @@ func runStorm(t *testing.T, seed uint64) (counts map[string]int) {
 
 // Each run meets every fault once, most of them in the middle of a move or a deploy, and some while the service sleeps.
 func TestRealHostsKeepEveryPromiseUnderFaults(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) { t.Log(runStorm(t, seed)) })
+}
+
+func forEachSeed(t *testing.T, run func(*testing.T, uint64)) {
 	if *alone {
-		testkit.Bubble(t, func(t *testing.T) { t.Log(runStorm(t, *firstSeed)) })
+		testkit.Bubble(t, func(t *testing.T) { run(t, *firstSeed) })
 		return
 	}
 	// Each seed gets a process, because libraries keep channels in globals, which two bubbles may not share.

@@ -1,0 +1,328 @@
+package inprocess
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+// onKeys runs a case on a cluster whose directory is at the first three sites.
+func onKeys(t *testing.T, sites int, run func(*testing.T, *keyed)) {
+	testkit.Bubble(t, func(t *testing.T) {
+		k := newKeyed(t, 1, sites, "")
+		run(t, k)
+		k.judge()
+	})
+}
+
+// step is a moment in a founding: just before or after the directory gives the record a state.
+type step struct {
+	state catalog.State
+	after bool
+}
+
+// holdFounding has a machine make an instance as far as a step. It goes on once resume is called.
+func (k *keyed) holdFounding(founder *machine, key string, at step) (resume func()) {
+	var taken atomic.Bool
+	reached, resumed := make(chan struct{}), make(chan struct{})
+	hold := func() { close(reached); notify.Await(k.t.Context(), resumed) }
+	k.carryBy(func(ctx context.Context, from *machine, p catalog.Proposal, deliver delivery) (catalog.Outcome, error) {
+		isStep := from == founder && p.Next != nil && p.Next.State == at.state && p.Known.State != at.state
+		switch {
+		case !isStep || taken.Swap(true):
+		case at.after:
+			defer hold()
+		default:
+			hold()
+		}
+		return deliver(ctx)
+	})
+	var client sync.WaitGroup
+	client.Go(func() { k.write(founder, key) })
+	<-reached
+	return func() { close(resumed); client.Wait(); time.Sleep(time.Second) }
+}
+
+func (k *keyed) awaitStanding(what string, wanted func(status.Standing) bool) {
+	k.t.Helper()
+	k.insist(what, func() error {
+		standing, err := k.machines[0].instances.Standing(k.t.Context(), serviceName)
+		if err == nil && !wanted(standing) {
+			err = fmt.Errorf("%+v", standing)
+		}
+		return err
+	})
+}
+
+func (k *keyed) awaitOpen() {
+	k.t.Helper()
+	k.awaitStanding("an open directory", func(s status.Standing) bool { return !s.Sealed })
+}
+
+// awaitGroups waits until the disks hold that many incarnations of instances, apart from those set aside.
+func (k *keyed) awaitGroups(want int) {
+	k.t.Helper()
+	k.insist(fmt.Sprint(want, " groups"), func() error {
+		groups := map[id.Service]bool{}
+		for _, m := range k.machines {
+			inPlace, _, err := m.host.Kept()
+			testkit.Check(k.t, err)
+			for _, group := range inPlace {
+				if id.IsInstance(group.Name) {
+					groups[group] = true
+				}
+			}
+		}
+		if len(groups) != want {
+			return fmt.Errorf("there are %v", groups)
+		}
+		return nil
+	})
+}
+
+// split cuts or mends every link between the first sites and the rest.
+func (k *keyed) split(first int, cut bool) {
+	for _, near := range k.machines[:first] {
+		for _, far := range k.machines[first:] {
+			k.sever(near, far, cut)
+			k.sever(far, near, cut)
+		}
+	}
+}
+
+var racers = flag.Int("racers", 12, "how many gateways race for one key; 70 take a minute")
+
+func TestEveryGatewayRacesForOneKey(t *testing.T) {
+	onKeys(t, *racers, func(t *testing.T, k *keyed) {
+		var racing sync.WaitGroup
+		for _, m := range k.machines {
+			racing.Go(func() {
+				if !k.write(m, "ada") {
+					t.Errorf("the write at %s was refused", m.Name)
+				}
+			})
+		}
+		racing.Wait()
+		k.readEverywhere("ada")
+		k.awaitGroups(1)
+	})
+}
+
+func TestAFounderIsKilledAtEachStep(t *testing.T) {
+	for _, state := range []catalog.State{catalog.Creating, catalog.Ready} {
+		for _, at := range []step{{state, false}, {state, true}} {
+			t.Run(fmt.Sprintf("%+v", at), func(t *testing.T) {
+				onKeys(t, 5, func(_ *testing.T, k *keyed) {
+					founder := k.machines[4]
+					resume := k.holdFounding(founder, "ada", at)
+					k.powerOff(founder)
+					resume()
+					k.mustWrite(k.machines[0], "ada")
+					k.boot(founder)
+					k.mustWrite(founder, "ada")
+					k.readEverywhere("ada")
+					k.awaitGroups(1)
+				})
+			})
+		}
+	}
+}
+
+func TestAClaimThatArrivesAfterADeleteMakesNothing(t *testing.T) {
+	onKeys(t, 4, func(t *testing.T, k *keyed) {
+		sent := make(chan delivery, 100)
+		k.carryBy(func(ctx context.Context, _ *machine, _ catalog.Proposal, deliver delivery) (catalog.Outcome, error) {
+			sent <- deliver
+			return deliver(ctx)
+		})
+		k.mustWrite(k.machines[3], "ada")
+		k.interfere.Store(nil)
+		k.deleteKey(k.machines[0], "ada")
+		for len(sent) > 0 {
+			if outcome := testkit.Must((<-sent)(t.Context())); outcome.Record.State != catalog.Deleted {
+				t.Errorf("a late proposal has led to %+v", outcome)
+			}
+		}
+		k.readEverywhere("ada")
+		k.awaitGroups(0)
+	})
+}
+
+func TestADirectoryThatIsRestoredWithASiteDownFindsEveryInstance(t *testing.T) {
+	onKeys(t, 6, func(_ *testing.T, k *keyed) {
+		a, f := k.machines[0], k.machines[5]
+		empty := k.saveDirectory(a)
+		k.mustWrite(f, "ada")
+		k.powerOff(f)
+		k.split(3, true)
+		k.restoreDirectory(a, empty)
+		if _, err := k.read(a, "ada"); err == nil || k.write(a, "ada") {
+			k.t.Error("a directory that has not heard from half of the sites has answered")
+		}
+		k.split(3, false)
+		k.mustWrite(a, "ada")
+		k.boot(f)
+		k.readEverywhere("ada")
+	})
+}
+
+// Its founder is then the only node to have heard that it is ready.
+func TestAnInstanceThatHasAnsweredIsNotTakenForUnfinished(t *testing.T) {
+	onKeys(t, 6, func(t *testing.T, k *keyed) {
+		a, b, f := k.machines[0], k.machines[1], k.machines[5]
+		empty := k.saveDirectory(a)
+		resume := k.holdFounding(f, "ada", step{catalog.Ready, true})
+		k.mustWrite(b, "ada")
+		k.carryBy(func(context.Context, *machine, catalog.Proposal, delivery) (catalog.Outcome, error) {
+			return catalog.Outcome{}, catalog.ErrUnavailable
+		})
+		k.powerOff(f)
+		resume()
+		k.killProcess(b)
+		k.boot(b)
+		k.restoreDirectory(a, empty)
+		k.awaitOpen()
+		k.interfere.Store(nil)
+		k.mustWrite(a, "ada")
+		k.boot(f)
+		k.readEverywhere("ada")
+	})
+}
+
+func TestAFounderThatWasGivenUpCannotFinishInASealedDirectory(t *testing.T) {
+	onKeys(t, 8, func(t *testing.T, k *keyed) {
+		a, late, h := k.machines[0], k.machines[1], k.machines[7]
+		empty := k.saveDirectory(a)
+		resume := k.holdFounding(late, "ada", step{catalog.Ready, false})
+		k.sever(late, h, true)
+		k.sever(h, late, true)
+		k.mustWrite(h, "ada")
+		k.split(5, true)
+		k.restoreDirectory(a, empty)
+		resume()
+		if _, err := k.read(late, "ada"); err == nil || k.write(late, "ada") {
+			t.Error("a second history has answered")
+		}
+		k.split(5, false)
+		k.readEverywhere("ada")
+		k.awaitGroups(1)
+	})
+}
+
+// Nothing then tells it from an instance whose disks are all lost, for which 404 would be wrong.
+func TestAKeyWhoseDeletionIsForgottenWaitsToBeDeletedAgain(t *testing.T) {
+	onKeys(t, 4, func(t *testing.T, k *keyed) {
+		a := k.machines[0]
+		k.mustWrite(a, "ada")
+		saved := k.saveDirectory(a)
+		k.deleteKey(a, "ada")
+		k.awaitGroups(0)
+		for _, m := range k.machines { // No mirror then has the tombstone.
+			k.killProcess(m)
+			k.boot(m)
+		}
+		k.restoreDirectory(a, saved)
+		k.awaitOpen()
+		if _, err := k.read(a, "ada"); err == nil {
+			t.Error("the key has answered")
+		}
+		k.insist("deleting again", func() error { return k.deleteAgain(a) })
+		k.mustWrite(a, "ada")
+		k.readEverywhere("ada")
+	})
+}
+
+func TestACensusBringsBackTheDeletionsThatNodesRemember(t *testing.T) {
+	onKeys(t, 4, func(t *testing.T, k *keyed) {
+		a := k.machines[0]
+		k.mustWrite(a, "ada")
+		saved := k.saveDirectory(a)
+		k.deleteKey(a, "ada")
+		k.awaitGroups(0)
+		k.restoreDirectory(a, saved)
+		k.awaitOpen()
+		if names := testkit.Must(a.instances.Names(t.Context(), serviceName)); len(names) > 0 {
+			t.Errorf("the directory lists %v", names)
+		}
+	})
+}
+
+func TestANodeThatMissesADeleteAndANewDeployEndsItsInstances(t *testing.T) {
+	onKeys(t, 6, func(t *testing.T, k *keyed) {
+		a, f := k.machines[0], k.machines[5]
+		k.mustWrite(f, "ada")
+		k.isolate(f, true)
+		began := k.now()
+		k.registry.update(func(record *catalog.Service) bool { record.State = catalog.Deleted; return true })
+		time.Sleep(time.Second)
+		k.record("ada", call{kind: deleted, began: began})
+		k.deployAnew("")
+		if k.write(f, "ada") {
+			t.Error("an instance of the deleted service has taken a write")
+		}
+		k.isolate(f, false)
+		k.awaitGroups(0)
+		k.mustWrite(a, "ada")
+		k.mustWrite(f, "ada")
+		k.readEverywhere("ada")
+	})
+}
+
+func TestASweepThatIsCutOffHalfWayGoesOn(t *testing.T) {
+	onKeys(t, 4, func(t *testing.T, k *keyed) {
+		const keys = 6
+		a := k.machines[0]
+		for key := range keys {
+			k.mustWrite(k.machines[key%4], fmt.Sprint("k", key))
+		}
+		code := release.Code{Spec: specWith("3s", keyedSpec+"env: {"+startEnv+": 2s}\n"), ImageDigest: "sha256:0"}
+		next := release.Request{ID: "second", Code: &code}
+		testkit.Must(a.operator.Deploy(t.Context(), serviceName, next, func(operator.Progress) {}))
+		k.awaitStanding("half a sweep", func(s status.Standing) bool { return s.Current > 0 && s.Current < keys })
+		for _, m := range k.machines {
+			k.powerOff(m)
+		}
+		for _, m := range k.machines {
+			k.boot(m)
+		}
+		k.mustWrite(a, fmt.Sprint("k", keys))
+		k.awaitStanding("the rest", func(s status.Standing) bool { return s.Release == 2 && s.Current == keys+1 })
+		for key := range keys + 1 {
+			k.readEverywhere(fmt.Sprint("k", key))
+		}
+	})
+}
+
+func TestAScanOfRandomKeysLeavesNothingBehind(t *testing.T) {
+	onKeys(t, 4, func(t *testing.T, k *keyed) {
+		d := k.machines[3]
+		k.mustWrite(d, "ada")
+		var refused atomic.Int32
+		var scanning sync.WaitGroup
+		for range 2000 {
+			scanning.Go(func() {
+				if _, err := k.read(d, fmt.Sprint("k", rand.Uint64())); err != nil {
+					refused.Add(1)
+				}
+			})
+		}
+		scanning.Wait()
+		if _, err := k.read(d, "ada"); err != nil || refused.Load() == 0 || len(d.records.Instances()) != 1 {
+			t.Errorf("%d were refused, and the mirror has %d records (%v)", refused.Load(), len(d.records.Instances()), err)
+		}
+		k.awaitGroups(1)
+	})
+}
