@@ -69,6 +69,8 @@ func (s *Service) lookUp(ctx context.Context, name string) (catalog.Service, err
 		return stored, err
 	case stored.Contested():
 		return stored, catalog.ErrContested
+	case stored.State == catalog.Ready: // The mirror has dropped it, or changed, since.
+		return stored, nil
 	}
 	return stored, ErrNone // One that is being made has taken no request yet.
 }

@@ -103,6 +103,9 @@ func (h *Host) noteHeld(service id.Service) {
 		service.Incarnation = 0
 	}
 	h.held[service.Name] = service.Incarnation
+	if id.IsInstance(service.Name) { // It ends with its service, whose tombstone the mirror may never show.
+		h.held[id.ParentOf(service.Name)] = 0
+	}
 }
 
 func (h *Host) mayHoldOther(service id.Service) bool {

@@ -55,7 +55,8 @@ type Host struct {
 
 	mu      sync.RWMutex
 	members map[id.Service]*member.Member
-	// held has the incarnation of each name that the node has had files of, or zero if there were several.
+	// held has the incarnation of each name that the node has had files of, or zero if there were several,
+	// or any of its instances.
 	held map[string]id.Incarnation
 	// founding holds the names whose files belong to a Create or a Recover.
 	founding map[string]bool

@@ -116,22 +116,29 @@ func (h *Host) loadRecords() {
 	}
 }
 
-// listHeld fails if the node has files that it cannot place, so that it counts as silent and not as holding nothing.
+// listHeld also lists what only the mirror has: deletions, and instances that have moved to nodes which the census has
+// passed. It fails if the node has files that it cannot place, so that it counts as silent and not as holding nothing.
 func (h *Host) listHeld(_ context.Context, r directory.HeldRequest) (held directory.Held, _ error) {
-	inPlace, _, err := h.Kept()
-	inPlace = slices.DeleteFunc(inPlace, func(s id.Service) bool {
+	all, _, err := h.Kept()
+	for _, brief := range h.Catalog.Instances() {
+		all = append(all, brief.ID)
+	}
+	all = slices.DeleteFunc(all, func(s id.Service) bool {
 		return s.Name <= r.After || !id.IsInstance(s.Name) || id.ParentOf(s.Name) != r.Parent.Name
 	})
-	slices.SortFunc(inPlace, func(a, b id.Service) int { return strings.Compare(a.Name, b.Name) })
-	for _, instance := range slices.CompactFunc(inPlace, func(a, b id.Service) bool { return a.Name == b.Name }) {
+	slices.SortFunc(all, func(a, b id.Service) int { return strings.Compare(a.Name, b.Name) })
+	for _, instance := range slices.CompactFunc(all, func(a, b id.Service) bool { return a.Name == b.Name }) {
 		record, known := h.Catalog.Service(instance.Name)
 		if !known && len(h.Inquiries.LastVoters(instance)) > 0 {
 			return nil, fmt.Errorf("%s has lost its record of %s", h.Self, instance)
 		}
-		if known && record.Parent == r.Parent.Incarnation && len(held) < heldPerPage {
+		if known && record.Parent == r.Parent.Incarnation {
 			files := h.Files(record.ID)
 			mayHaveServed := disk.HasDir(h.Disk, files.Dir) && !files.NeverServed()
 			held = append(held, directory.Holding{Record: record, MayHaveServed: mayHaveServed})
+		}
+		if len(held) == heldPerPage {
+			break
 		}
 	}
 	return held, err

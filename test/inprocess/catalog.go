@@ -94,6 +94,7 @@ func (m mirror) write(change func(*catalog.Service) bool) error {
 
 // Learn is only for instances, of which the registry has none.
 func (mirror) Learn(catalog.Service) error { return catalog.ErrUnknownService }
+func (mirror) Instances() []catalog.Brief  { return nil }
 
 func (m mirror) FetchStored(_ context.Context, name string) (catalog.Service, error) {
 	if !m.connected() {
