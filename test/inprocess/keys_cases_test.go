@@ -121,6 +121,24 @@ func TestEveryGatewayRacesForOneKey(t *testing.T) {
 	})
 }
 
+func TestOneOfTheClaimsOfTheSameMicrosecondWins(t *testing.T) {
+	onKeys(t, 3, func(t *testing.T, k *keyed) {
+		parent, _ := k.registry.Service(serviceName)
+		var winners atomic.Int32
+		var racing sync.WaitGroup
+		for _, m := range k.machines {
+			racing.Go(func() {
+				if _, err := m.records.CreateInstance(t.Context(), serviceName+"/ada", "", parent.Publication); err == nil {
+					winners.Add(1)
+				}
+			})
+		}
+		if racing.Wait(); winners.Load() != 1 {
+			t.Errorf("%d nodes may found the instance", winners.Load())
+		}
+	})
+}
+
 func TestAFounderIsKilledAtEachStep(t *testing.T) {
 	for _, state := range []catalog.State{catalog.Creating, catalog.Ready} {
 		for _, at := range []step{{state, false}, {state, true}} {

@@ -179,11 +179,20 @@ func (s *keyStorm) settle() {
 	s.clients.Wait()
 	s.awaitRedundant()
 	s.insist("redundant instances", func() error {
+		ctx, at := s.t.Context(), s.machines[0]
 		parent, _ := s.registry.Service(serviceName)
-		if all := s.machines[0].instances.Status(s.t.Context(), parent); all.Problem != "" {
-			return errors.Join(fmt.Errorf("%+v", all), s.deleteAgain(s.machines[0]))
+		all := at.instances.Status(ctx, parent)
+		if all.Problem == "" {
+			return nil
 		}
-		return nil
+		names, err := at.instances.Names(ctx, serviceName)
+		for name := range names {
+			record, _ := at.records.Fetch(ctx, name)
+			if one, _ := at.operator.Status(ctx, name); !one.Redundant {
+				err = errors.Join(err, fmt.Errorf("%s is %s: %s", name, record.State, one.Problem))
+			}
+		}
+		return errors.Join(err, errors.New(all.Problem), s.deleteAgain(at))
 	})
 }
 

@@ -125,7 +125,9 @@ func (c *Catalog) CreateInstance(
 ) (Service, error) {
 	var tried []id.Service
 	return c.apply(ctx, change{name: name, needsOpen: true, edit: func(s *Service) error {
-		if s.State == Creating && slices.Contains(tried, s.ID) { // Only the directory's reply was lost.
+		// Nodes that race may draw the same incarnation, which is the time.
+		isOwn := s.Founder == c.config.Self.Name && slices.Contains(tried, s.ID)
+		if s.State == Creating && isOwn { // Only the directory's reply was lost.
 			return errUnchanged
 		} else if s.State != Deleted {
 			return ErrTaken
