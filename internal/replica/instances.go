@@ -119,6 +119,9 @@ func (h *Host) loadRecords() {
 // listHeld also lists what only the mirror has: deletions, and instances that have moved to nodes which the census has
 // passed. It fails if the node has files that it cannot place, so that it counts as silent and not as holding nothing.
 func (h *Host) listHeld(_ context.Context, r directory.HeldRequest) (held directory.Held, _ error) {
+	if _, err := h.Logs.Get(); err != nil {
+		return nil, err
+	}
 	all, _, err := h.Kept()
 	for _, brief := range h.Catalog.Instances() {
 		all = append(all, brief.ID)
@@ -133,15 +136,19 @@ func (h *Host) listHeld(_ context.Context, r directory.HeldRequest) (held direct
 			return nil, fmt.Errorf("%s has lost its record of %s", h.Self, instance)
 		}
 		if known && record.Parent == r.Parent.Incarnation {
-			files := h.Files(record.ID)
-			mayHaveServed := disk.HasDir(h.Disk, files.Dir) && !files.NeverServed()
-			held = append(held, directory.Holding{Record: record, MayHaveServed: mayHaveServed})
+			held = append(held, directory.Holding{Record: record, MayHaveServed: h.mayHaveServed(record)})
 		}
 		if len(held) == heldPerPage {
 			break
 		}
 	}
 	return held, err
+}
+
+// mayHaveServed rests on the rule that a group which has spread never again has f voters or fewer (I7).
+// One that was cut short before that cannot restart, so its key would be stuck if it were made ready.
+func (h *Host) mayHaveServed(record catalog.Service) bool {
+	return len(h.Inquiries.LastVoters(record.ID)) > record.Spec.F && !h.Files(record.ID).NeverServed()
 }
 
 // receiveOnceKnown takes a message that opens a member of an instance, once its sender has given the record.

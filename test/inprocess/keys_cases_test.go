@@ -93,6 +93,15 @@ func (k *keyed) awaitGroups(want int) {
 	})
 }
 
+func (k *keyed) blackOut() {
+	for _, m := range k.machines {
+		k.powerOff(m)
+	}
+	for _, m := range k.machines {
+		k.boot(m)
+	}
+}
+
 // split cuts or mends every link between the first sites and the rest.
 func (k *keyed) split(first int, cut bool) {
 	for _, near := range k.machines[:first] {
@@ -159,6 +168,25 @@ func TestAFounderIsKilledAtEachStep(t *testing.T) {
 	}
 }
 
+func TestAKeyCanBeUsedAfterAPowerCutDuringItsFounding(t *testing.T) {
+	for _, event := range []string{"elected", "joined", "copied", "promoted"} {
+		t.Run(event, func(t *testing.T) {
+			onKeys(t, 3, func(_ *testing.T, k *keyed) {
+				a, before := k.machines[0], k.count(event)
+				var client sync.WaitGroup
+				client.Go(func() { k.write(a, "ada") })
+				for k.count(event) == before {
+					time.Sleep(time.Millisecond)
+				}
+				k.blackOut()
+				client.Wait()
+				k.mustWrite(a, "ada")
+				k.readEverywhere("ada")
+			})
+		})
+	}
+}
+
 func TestAClaimThatArrivesAfterADeleteMakesNothing(t *testing.T) {
 	onKeys(t, 4, func(t *testing.T, k *keyed) {
 		sent := make(chan delivery, 100)
@@ -197,7 +225,7 @@ func TestADirectoryThatIsRestoredWithASiteDownFindsEveryInstance(t *testing.T) {
 	})
 }
 
-// Its founder is then the only node to have heard that it is ready.
+// Only a gateway hears that it is ready, and forgets that in a power cut.
 func TestAnInstanceThatHasAnsweredIsNotTakenForUnfinished(t *testing.T) {
 	onKeys(t, 6, func(t *testing.T, k *keyed) {
 		a, b, f := k.machines[0], k.machines[1], k.machines[5]
@@ -207,15 +235,12 @@ func TestAnInstanceThatHasAnsweredIsNotTakenForUnfinished(t *testing.T) {
 		k.carryBy(func(context.Context, *machine, catalog.Proposal, delivery) (catalog.Outcome, error) {
 			return catalog.Outcome{}, catalog.ErrUnavailable
 		})
-		k.powerOff(f)
+		k.blackOut()
 		resume()
-		k.killProcess(b)
-		k.boot(b)
 		k.restoreDirectory(a, empty)
 		k.awaitOpen()
 		k.interfere.Store(nil)
 		k.mustWrite(a, "ada")
-		k.boot(f)
 		k.readEverywhere("ada")
 	})
 }
@@ -310,12 +335,7 @@ func TestASweepThatIsCutOffHalfWayGoesOn(t *testing.T) {
 		next := release.Request{ID: "second", Code: &code}
 		testkit.Must(a.operator.Deploy(t.Context(), serviceName, next, func(operator.Progress) {}))
 		k.awaitStanding("half a sweep", func(s status.Standing) bool { return s.Current > 0 && s.Current < keys })
-		for _, m := range k.machines {
-			k.powerOff(m)
-		}
-		for _, m := range k.machines {
-			k.boot(m)
-		}
+		k.blackOut()
 		k.mustWrite(a, fmt.Sprint("k", keys))
 		k.awaitStanding("the rest", func(s status.Standing) bool { return s.Release == 2 && s.Current == keys+1 })
 		for key := range keys + 1 {

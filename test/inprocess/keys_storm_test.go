@@ -167,6 +167,7 @@ var keyFaults = map[string]func(*keyStorm, *machine){
 	"restore": (*keyStorm).goBack,
 	"restore with a site down": func(s *keyStorm, m *machine) {
 		s.powerOff(m)
+		time.Sleep(2 * time.Second) // A first copy that is sent to it before it is missed would take a minute to fail.
 		s.goBack(s.another(m))
 		s.pause(5 * time.Second)
 		s.boot(m)
@@ -178,6 +179,16 @@ func (s *keyStorm) settle() {
 	s.t.Helper()
 	s.clients.Wait()
 	s.awaitRedundant()
+	s.insist("the end of all foundings", func() error {
+		for _, m := range s.machines {
+			for _, brief := range m.records.Instances() {
+				if brief.State == catalog.Creating {
+					return fmt.Errorf("%s has %+v", m.Name, brief)
+				}
+			}
+		}
+		return nil
+	})
 	s.insist("redundant instances", func() error {
 		ctx, at := s.t.Context(), s.machines[0]
 		parent, _ := s.registry.Service(serviceName)

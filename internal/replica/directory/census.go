@@ -40,7 +40,7 @@ type Held []Holding
 // Holding is a node's record of an instance.
 type Holding struct {
 	Record catalog.Service
-	// MayHaveServed is unset only at a founder that knows that it never finished.
+	// MayHaveServed is set by a member, unless it knows that the founding never finished.
 	MayHaveServed bool
 }
 
