@@ -102,6 +102,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Compose files](compose.md) | What does a spec need, for a Compose file to run as it is? |
 | [A wrong `state`](wrong-state.md) | How is a mistake in a spec noticed before it costs the data? |
 | [Trying an app](trial.md) | What can `driftwell check` find out? |
+| [Many instances](many-instances.md) | What breaks when a node has thousands of members, and how does a small one follow its user? |
 | [An instance for each key](instances.md) | How does each key get its own group, with no record in the catalog? |
 | [The dashboard, `init` and the schema](dashboard.md) | How does a browser get in, and a fleet fit on a page? |
 

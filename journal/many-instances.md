@@ -1,0 +1,61 @@
+# Many instances
+
+100,000 instances on 70 nodes are 4,300 members a node. So four nodes were run at that density, on six cores of a busy machine. Each figure is one run,
+unless it says otherwise. [The results](../docs/performance.md#instances) are in the documents.
+
+## A burst that fed on itself
+
+The first release on 1,000 instances reached 488 in 80 s. By then about 270 containers were waiting for the kernel's lock on mounts, though the sweep allows 16 deploys at once.
+
+- Under load a start took over 500 ms, so the app counted as slow, and its copy started a second container early. Now an instance must be busy for that.
+- A turn to start a container lapsed after a second, so slow starts let more in. Now one service's instances also share at most four turns that never lapse.
+- The sweep began another deploy for each that it lost sight of. Now it narrows instead.
+
+Together these made the release take 74 s. They were not timed one by one. **On a quiet machine they gain nothing:** in three runs each, 600 new keys
+came at 60, 64 and 67 a second before all the changes on this page, and at 59, 64 and 65 after them.
+
+A member now watches each deploy, where the directory's node made 40 calls a second for each. An instance that only a sweep has woken sleeps after 10 s. Neither was timed.
+
+## Thousands at once
+
+| At 4,300 members a node | Before | After | The change |
+|---|---|---|---|
+| An idle node | 221–348 MB | 229–242 MB | Only 131 MB was live. Counting the sleepers allocated too much for the node to seem quiet, so it kept its garbage. That limit now grows with the members. |
+| One node restarts | 57 s | 14 s | 8,000 witnesses were added, and 900 joined before they were given up on. Now a node's sleepers wait for 32 new members at a time. |
+| All restart | 1,300 members back in a minute, and slowing | over 10,000 in 140 s, but **not recovered after 170 s** | Hellos, repeated every 2 s, took much of the CPU. An instance's now back off to 15 s. |
+
+The last row is open. Once a group has a leader, it replaces the voters that have yet to answer, and 9,000 removals later the nodes are still short of CPU. A removal's
+notice seems also to make a member, with its syncs, at a node that never joined. The likely cure is to start members a few hundred at a time, in the same order at every node.
+
+All instances have one spec, and so drew the same lots for nodes. Now the key is in the lot. It also picks the founder within a site, and decides between sites within a millisecond.
+Four nodes had 709 to 800 members before, and 736 to 763 after. Nothing yet moves a busy instance off a crowded machine.
+
+| The directory's table | 100,000 rows | A million |
+|---|---|---|
+| Find a row: parsing its whole bucket; only that row | 44; 36 µs | 179; 91 µs |
+| Replace one, likewise | 115; 85 µs | 621; 363 µs |
+| Read all, as the first change after each wake does | 62 ms | 660 ms |
+
+**Wrong guesses.** Polls, syncs and walks over all members were suspected first. A founding costs the nodes about 150 ms of CPU, with a flat profile, and its rate
+barely fell between 1,000 and 5,000 instances. **Left alone:** a live reader's watch on locks opens an event for each CPU at each start, which was 7% of the CPU with 32.
+A container's start reads all of its node's mounts. The directory never drops a publication's file.
+
+## Following one user
+
+Simulated: 1 MiB of state, and one user who sends 50 requests in Tokyo and then goes on in Paris. Each figure is the median of 11 runs.
+
+| Requests until it has moved, at so many a second | 0.02 | 0.1 | 0.5 | Most moves; copies in 1,000 requests, with users in both places |
+|---|---|---|---|---|
+| As a service | over 200 | over 200 | 100 | 0.6; 1.0 |
+| A copy's fixed price scaled to its size | 89 | 98 | 101 | 0.6; 1.6 |
+| And demand judged on 10 requests, over 64 s or more | 44 | 48 | 60 | 2.6; 7.2 |
+| On 5 | 30 | 24 | 60 | 2.7; 8.4 |
+| **On 5, over 16 s or more** | 30 | 24 | 24 | 2.7; 8.4 |
+
+The target of about 10 is missed. A move must save three standard deviations more than chance, which alone takes nine requests after demand has tipped.
+An instance's wishes now outlast its sleep, which the simulation does not model. Services keep their prices.
+
+## The questions for separate machines
+
+Does one directory keep up with 70 nodes that found 1,000 instances a second, and release to 100,000 in 10 minutes? Do the markets' writes grow in step from 4 to 32 machines?
+On one machine all nodes share the kernel's lock on mounts, and the processors.
