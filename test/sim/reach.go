@@ -72,7 +72,7 @@ func (c *checker) survivors(list []remains) (_ []remains, spare int) {
 	return list, max(spare, 0)
 }
 
-// checkReach tries every choice of members to lose.
+// checkReach tries every choice of members to lose, each with its whole site.
 func (c *checker) checkReach(n *node) {
 	// Entries that are dropped may be gone before the next sync.
 	log, d := n.log(), &c.record(n).log
@@ -88,12 +88,27 @@ func (c *checker) checkReach(n *node) {
 		return
 	}
 	c.reached = reachInput{space, spare, c.commit()}
-	for lost := range uint(1) << len(members) {
-		if bits.OnesCount(lost) == spare && reach(members, lost) < c.commit() {
+	for chosen := range uint(1) << len(members) {
+		if bits.OnesCount(chosen) != spare {
+			continue
+		}
+		if lost := withNeighbours(members, chosen); reach(members, lost) < c.commit() {
 			c.w.failf("I7: entry %d is committed, and only %d can be reached from:%s", c.commit(), reach(members, lost), describe(members, lost))
 			return
 		}
 	}
+}
+
+// withNeighbours adds to a bit set of members all the others at their sites.
+func withNeighbours(members []remains, chosen uint) (all uint) {
+	for i, m := range members {
+		for j, other := range members {
+			if chosen&(1<<i) != 0 && other.node.site == m.node.site {
+				all |= 1 << j
+			}
+		}
+	}
+	return all
 }
 
 // reachInput is all that the answer depends on, so that most steps need not ask.
