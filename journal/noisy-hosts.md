@@ -69,6 +69,19 @@ but would send every commit across an ocean for several round trips each time.
 
 `TestServiceKeepsItsPromisesWhileVotesFleeFromStrain` draws strains at random amid all the other faults. 300 seeds broke no promise.
 
+## How often a site has two voters
+
+On 30 simulated days of half an hour (`-seed 40001`), a vote passed within a site 380 times at `linearizable` and 359 at `session`. With nodes that measure nothing, it passed 25 and 32 times.
+On real processes on a crowded machine, with the near site 10 ms away, the demotion committed 15 to 99 ms after the promotion, in 17 passes. The promotion's own commit comes on top.
+So the gap is open for up to about a thousandth of the time. Cutting off the site just after a promotion did stop the service, which went on when the site returned, and had lost nothing.
+
+Noise that changed between the two machines every 5 to 40 s moved the vote six times in 150 s.
+
+Not tried: where a far copy must first get a vote, as with a witness at a third site, the strained copy could give up its own then. That would close the gap on the way out, but not on the way back.
+
+A primary that flees from a limping node passes over a near copy that has lent its vote. In one run it crossed an ocean, though that copy had been calm for 27 s.
+Letting it flee to such a copy took the simulated mean at `linearizable` from 69.6 to 69.0 ms, so that was not built.
+
 ## A copy that is away
 
 Dropping it after a few seconds would turn a cut-off of 20 s into 100 s without a copy. So it keeps its place, an idle copy makes room, and the replacement is called off if the node returns.
