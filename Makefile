@@ -93,8 +93,9 @@ unit: can-test
 		./test/inprocess ./test/sim ./internal/state/capture $$(grep -Ev "/test/(e2e|soak)" <<<"$$all")
 
 ## e2e: clusters of real processes, with every kind of fault, and the hosts in one process again, on many threads
+# Those hosts take prompt cuts here, and in unit they do not.
 e2e: can-test
-	$(GO_TEST) -p 2 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/inprocess ./test/soak
+	DRIFTWELL_WRITE_LOG=on $(GO_TEST) -p 2 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/inprocess ./test/soak
 
 ### Longer trials
 .PHONY: promises test-examples upgrade moves soak soak-archive soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days

@@ -1,7 +1,7 @@
 package capture
 
-// Some stores make an empty file in order to read, beside one that the spec calls disposable. SQLite makes
-// "app.db-wal" beside "app.db-shm". Such a companion may hold data at the primary, so a reader may put no byte in it.
+// Some stores make an empty file in order to read, beside one that the spec calls disposable.
+// Such a companion may hold data at the primary, so a reader may put no byte in it.
 // But even an empty file says something by being there. So a reader's has no name: the call that makes it gets a
 // descriptor, and every lookup and listing still shows the committed version.
 
