@@ -176,6 +176,9 @@ func (f fixture) wantUnknownAtB(token string) {
 	if status != http.StatusUnauthorized && !isSealed {
 		f.t.Errorf("a revoked token got %d %s", status, body)
 	}
+	if record, _ := f.Nodes["b"].Catalog.Tenant("alice"); !record.Exists || len(record.Tokens) > 0 {
+		f.t.Errorf("b has not learnt of the revocation, and has %+v", record)
+	}
 }
 
 func TestANodeAsksItsPeersBeforeItBelievesARestoredCatalog(t *testing.T) {
