@@ -405,3 +405,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A reader could not set an attribute to the value that it had](a-reader-could-not-set-an-attribute-as-it-was.md)
 - [Calls were spread on a full link, and their connections never closed](calls-were-spread-on-a-full-link.md)
 - [Three faults in holding syncs](three-faults-in-holding-syncs.md)
+- [An image could be pruned under a deploy that had just found it](an-image-was-pruned-under-a-deploy.md)

@@ -279,12 +279,20 @@ func (s *Store) Open(digest string) (*os.File, error) {
 }
 
 // Prune removes every image for which keep returns false. No container may be using those.
+// keep is asked again with the image locked, so it must not wait for the store.
 func (s *Store) Prune(keep func(digest string) bool) error {
 	entries, err := os.ReadDir(s.dir)
 	for _, entry := range entries {
-		if digest := "sha256:" + entry.Name(); entry.Name() != stagingName && !keep(digest) {
-			err = errors.Join(err, s.withSlot(digest, s.discard))
+		digest := "sha256:" + entry.Name()
+		if entry.Name() == stagingName || keep(digest) {
+			continue
 		}
+		err = errors.Join(err, s.withSlot(digest, func(slot *slot) error {
+			if keep(digest) { // A deploy may have found the image before it was locked.
+				return nil
+			}
+			return s.discard(slot)
+		}))
 	}
 	return err
 }
