@@ -52,3 +52,6 @@ with a large service. So a node founds one more than it has idle CPUs. That turn
 see its own effect. An earlier, fixed limit bounds what etcd and the other nodes must hear of.
 
 Turns lapse, or one app that never becomes healthy would hold a busy node's only place for minutes.
+That still let one tenant's stalled uploads hold all four places of a node in a large cluster, and add up to 10 s to every other deploy there.
+So while one tenant has all of several places, one turn of another's comes besides (`TestOneTenantsStalledWorkKeepsNoOtherWaiting`). Keeping a place free instead
+would have slowed an operator's burst. A single place gets no second, since that would double the foundings on a node with no idle CPU.

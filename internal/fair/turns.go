@@ -15,6 +15,7 @@ import (
 const recountInterval = 125 * time.Millisecond
 
 // Turns lets a few pieces of work begin at a time, and takes the tenants that wait in rotation.
+// A tenant that holds all of several places may have stalled, so one turn of another's then comes besides.
 type Turns struct {
 	// Places returns how many may have a turn now, which is at least one.
 	Places func() int
@@ -22,7 +23,7 @@ type Turns struct {
 	Lapse time.Duration
 
 	mu    sync.Mutex
-	taken int
+	taken []*turn
 	// waiting is in order of rounds, in each of which a tenant has one turn.
 	waiting   []*turn
 	round     uint64
@@ -31,8 +32,9 @@ type Turns struct {
 }
 
 type turn struct {
-	round uint64
-	come  chan struct{}
+	tenant string
+	round  uint64
+	come   chan struct{}
 }
 
 // Await returns at the tenant's turn, or with an error when ctx ends. It calls waits first if the turn does
@@ -57,7 +59,7 @@ func (t *Turns) join(tenant string) *turn {
 	if t.lastRound == nil {
 		t.lastRound = map[string]uint64{}
 	}
-	own := &turn{max(t.round, t.lastRound[tenant]) + 1, make(chan struct{})}
+	own := &turn{tenant, max(t.round, t.lastRound[tenant]) + 1, make(chan struct{})}
 	t.lastRound[tenant] = own.round
 	byRound := func(other *turn, round uint64) int { return cmp.Compare(other.round, round) }
 	behind, _ := slices.BinarySearchFunc(t.waiting, own.round+1, byRound)
@@ -69,19 +71,30 @@ func (t *Turns) join(tenant string) *turn {
 func (t *Turns) leave(own *turn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if notify.Closed(own.come) {
-		t.taken--
-	} else {
-		t.waiting = slices.DeleteFunc(t.waiting, func(other *turn) bool { return other == own })
-	}
+	isOwn := func(other *turn) bool { return other == own }
+	t.taken, t.waiting = slices.DeleteFunc(t.taken, isOwn), slices.DeleteFunc(t.waiting, isOwn)
 	t.admit()
 }
 
+// next returns the index of the waiting turn that may come now, or -1.
+func (t *Turns) next() int {
+	isAnothers := func(other *turn) bool { return other.tenant != t.taken[0].tenant }
+	switch {
+	case len(t.waiting) == 0:
+	case len(t.taken) == 0 || len(t.taken) < t.Places():
+		return 0
+	case len(t.taken) > 1 && !slices.ContainsFunc(t.taken, isAnothers):
+		return slices.IndexFunc(t.waiting, isAnothers)
+	}
+	return -1
+}
+
 func (t *Turns) admit() {
-	for ; len(t.waiting) > 0 && (t.taken == 0 || t.taken < t.Places()); t.taken++ {
-		t.round = max(t.round, t.waiting[0].round)
-		close(t.waiting[0].come)
-		t.waiting = slices.Delete(t.waiting, 0, 1)
+	for i := t.next(); i >= 0; i = t.next() {
+		next := t.waiting[i]
+		t.round = max(t.round, next.round)
+		close(next.come)
+		t.taken, t.waiting = append(t.taken, next), slices.Delete(t.waiting, i, i+1)
 	}
 	if len(t.waiting) > 0 && t.recount == nil {
 		t.recount = time.AfterFunc(recountInterval, func() {

@@ -61,3 +61,27 @@ func TestATurnComesWhenPlacesGrowOrAnotherLapses(t *testing.T) {
 		wantAfter(time.Minute, 3)
 	})
 }
+
+func TestOneTenantsStalledWorkKeepsNoOtherWaiting(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		turns := Turns{Places: func() int { return 4 }, Lapse: time.Hour}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		begun := make(chan string, 32)
+		for _, tenant := range append(slices.Repeat([]string{"a"}, 16), "b", "b", "c") {
+			go func() {
+				if _, err := turns.Await(ctx, tenant, func() {}); err == nil {
+					begun <- tenant
+				}
+			}()
+			synctest.Wait()
+		}
+		var order []string
+		for len(begun) > 0 {
+			order = append(order, <-begun)
+		}
+		if !slices.Equal(order, []string{"a", "a", "a", "a", "b"}) {
+			t.Errorf("%v have begun", order)
+		}
+	})
+}
