@@ -406,3 +406,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Calls were spread on a full link, and their connections never closed](calls-were-spread-on-a-full-link.md)
 - [Three faults in holding syncs](three-faults-in-holding-syncs.md)
 - [An image could be pruned under a deploy that had just found it](an-image-was-pruned-under-a-deploy.md)
+- [One request from far away earned a service a copy](one-request-earned-a-copy.md)

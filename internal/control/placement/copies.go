@@ -56,7 +56,8 @@ func (p *Planner) addCopy(s *survey, future *prospects) Step {
 	}
 	w := p.copies[s.Network.sites[to]]
 	left := max(w.untilPaid(deposit*s.copyPrice(), minWait<<p.Memory.patience(s.Now)), p.untilAskingAgain(s, w))
-	return p.copyTo(s, future, to, w.gain, Step{Reason: whyCopy(s, future, w, to), Waiting: cmp.Or(p.whyTooSoon(s, to), whyUnpaid(left))})
+	waiting := cmp.Or(p.whyTooSoon(s, to), whyUnpaid(left), s.History.whyInDoubt(s.Now))
+	return p.copyTo(s, future, to, w.gain, Step{Reason: whyCopy(s, future, w, to), Waiting: waiting})
 }
 
 // untilAskingAgain is what is left of the wait that follows [Planner.Denied].

@@ -56,6 +56,9 @@ type History struct {
 	sites  []series
 	index  map[id.Site]int
 	delays delays
+	// requests counts all that it has seen, and last is when the latest was reported.
+	requests float64
+	last     time.Time
 }
 
 type series struct {
@@ -85,6 +88,19 @@ func (h *History) Add(now time.Time, site id.Site, span time.Duration, count Cou
 	}
 	s.at = now
 	h.delays.add(now, count)
+	if count.Total() > 0 {
+		h.requests, h.last = h.requests+count.Total(), now
+	}
+}
+
+// whyInDoubt is empty unless the rates may come from one short visit. They linger
+// long after it, and the first request ever seen reads as one a second.
+func (h *History) whyInDoubt(now time.Time) string {
+	const fewRequests = enoughRequests / 5
+	if h.requests < fewRequests || now.Sub(h.last) >= minWait {
+		return "it pays only if more requests come"
+	}
+	return ""
 }
 
 // rates returns each site's demand in one window, in the network's order.

@@ -400,3 +400,27 @@ func TestDemandThatSwingsEveryFiveSecondsIsChasedOnlyBriefly(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewFirstRequestsGetNoCopy(t *testing.T) {
+	w, visit := newWorld(t, "a1", "a2"), map[id.Site]placement.Demand{"b1": {Writes: 1}}
+	if step, _ := w.run(visit, 5*time.Second); step.Kind != "" {
+		t.Errorf("five requests lead to: %v", step)
+	}
+	w.expect(visit, placement.AddCopy, "b1")
+}
+
+func TestDemandThatHasStoppedGetsNoCopy(t *testing.T) {
+	for _, requests := range []float64{1, 2, 5, 50} {
+		w, visit := newWorld(t, "a1", "a2"), map[id.Site]placement.Demand{"b1": {Writes: requests}}
+		w.run(visit, time.Second)
+		if step, _ := w.run(nil, 10*time.Minute); step.Kind != "" {
+			t.Errorf("%v requests and then none lead to: %v", requests, step)
+		}
+	}
+	w, visit := newWorld(t, "a1", "a2"), map[id.Site]placement.Demand{"b1": {Writes: 50}}
+	w.run(visit, time.Second)
+	w.run(nil, 30*time.Second)
+	if step, outlook := w.run(visit, time.Second); step.Kind != placement.AddCopy {
+		t.Errorf("the demand is back, and the steps are %+v", outlook.Steps)
+	}
+}
