@@ -63,6 +63,8 @@ type run struct {
 	refusedRead atomic.Bool
 	// diskFullAt is when the reconciler was last woken because the disk is full.
 	diskFullAt atomic.Int64
+	// owesCatalog is set if a leader was suspended with news that it could not publish.
+	owesCatalog atomic.Bool
 
 	// Only the action that starts a leader uses these. imported is set until the first leader of a new group.
 	imported              bool
@@ -329,6 +331,9 @@ func (m *Member) Tick(freeBytes int64) {
 	if v.lead != nil {
 		v.lead.noteEarlyStart(v.awake)
 		v.lead.successors.Tick(lifecycle.UsesPerTick(m.busyness.Load()), r.likelySuccessors)
+	}
+	if m.node.Catalog.Connected() && r.owesCatalog.Swap(false) {
+		m.alert()
 	}
 	m.tickJobs(v)
 	m.Output.tick(v)
