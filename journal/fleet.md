@@ -115,6 +115,20 @@ Elections were over in 2 s. Ten nodes each allowed eight starts at once on those
 deleted by mistake, and the checker had not finished. On one machine with ten nodes, the same faults left reconcilers' polls as 40% of the successors' work: a group that waits was looked at ten times a second, and each look takes in every node.
 Quiet groups in a large cluster are now looked at less often. That has not been run at full size, and can be only a part of the cause: the mover takes 0.12 ms a look with 70 nodes, which is a quarter of a core for all those groups.
 
+A smaller copy of that loss found three costs that linger, and no loop that spins. It had 120 services on six nodes, which shared three cores of a busy machine. The catalog was stopped, a site
+with a member of every service fell silent, and each service was asked for one write. Each row is one run, and sums the five survivors.
+
+| 90 to 110 s after the loss | Open leaders | Members awake | Goroutines | Cores |
+|---|---|---|---|---|
+| For comparison, before the loss | 0 | 0 to 6 | 570 | 0.29 to 0.33 |
+| With no fix | 120 | 120 | 2,400 to 2,800 | 0.39 to 0.43 |
+| [Leaders may sleep without the catalog](bugs/no-successor-slept-without-the-catalog.md) | 120 | 120 | 2,300 to 2,800 | 0.45 to 0.47 |
+| [And a lost copy keeps none open](bugs/a-lost-copy-kept-its-leader-open.md) | 0 | 0 | 550 | 0.31 to 0.34 |
+
+The third is that [one request from far away earned a copy](bugs/one-request-earned-a-copy.md), and a quarter of the benchmark's requests come from anywhere. It and the second
+need no outage of the catalog, so they may be why that machine was 70% busy beforehand. That is a guess, and the full size has not run since.
+The saturation itself did not come back. All writes were answered, the last after 11 s, and after 16 and 29 s in the later runs, which shared their cores with other tests.
+
 | What grew with the fleet | Found by | Now |
 |---|---|---|
 | Once a second, each node sorted all tenants, and looked on its disk for each one's images | Reading | One pass and one listing. What remains of that second's work is 0.9% of a core. |

@@ -408,3 +408,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An image could be pruned under a deploy that had just found it](an-image-was-pruned-under-a-deploy.md)
 - [One request from far away earned a service a copy](one-request-earned-a-copy.md)
 - [No successor slept while the catalog was down](no-successor-slept-without-the-catalog.md)
+- [A lost copy kept its sleeping leader open for an hour](a-lost-copy-kept-its-leader-open.md)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -23,7 +24,9 @@ func openCopies(machines []*machine) (nodes []id.Node) {
 func TestASuccessorSleepsWithoutTheCatalogAndPublishesWhenItIsBack(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 5)
-		c.create(specWith("5s", ""))
+		declared := specWith("5s", "")
+		declared.Placement = spec.PlacementAuto
+		c.create(declared)
 		lost := c.awaitRedundant()
 		c.await("sleep", func(s status.Service) bool { return s.Asleep })
 		record, _ := c.registry.Service(serviceName)
@@ -34,9 +37,9 @@ func TestASuccessorSleepsWithoutTheCatalogAndPublishesWhenItIsBack(t *testing.T)
 		survivors := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m == lost })
 		time.Sleep(10 * time.Second)
 		c.book(survivors[0], "waking")
-		time.Sleep(10 * time.Minute)
+		time.Sleep(3 * time.Minute)
 		if open := openCopies(survivors); len(open) > 0 {
-			t.Errorf("ten minutes after its last request, the service has open copies at %v", open)
+			t.Errorf("three minutes after its last request, the service has open copies at %v", open)
 		}
 
 		for _, m := range survivors {
@@ -50,6 +53,12 @@ func TestASuccessorSleepsWithoutTheCatalogAndPublishesWhenItIsBack(t *testing.T)
 		}
 		if !s.Asleep {
 			t.Error("the catalog's return has woken the service")
+		}
+
+		c.boot(lost)
+		time.Sleep(20 * time.Minute)
+		if copies, _ := c.liveCopies(survivors[0]); copies != 2 || len(openCopies(c.machines)) > 0 {
+			t.Errorf("the lost node is back; there are %d copies, and %v are open", copies, openCopies(c.machines))
 		}
 	})
 }

@@ -77,6 +77,7 @@ func (r *Reconciler) keepPlanning() {
 			idle := false
 			_ = r.betweenSteps(r.ctx, func(context.Context) error { idle = !pending && r.plannerIdle(r.survey()); return nil })
 			if idle {
+				due = time.After(surplusPoll)
 				continue
 			}
 		case <-r.ctx.Done():
@@ -101,9 +102,16 @@ func (r *Reconciler) keepPlanning() {
 }
 
 // plannerIdle reports whether only demand could give the planner something to do.
+// A copy whose node is down cannot be given back, and the leader is alerted if that node returns.
 func (r *Reconciler) plannerIdle(g mover.Group) bool {
 	pin := r.planning.Memory.Orders.Pin
-	return len(copies(g)) <= g.F+1 && (pin == "" || pin == r.cfg.Site)
+	live := 0
+	for _, n := range g.Nodes {
+		if n.Full && n.Down == 0 {
+			live++
+		}
+	}
+	return live <= g.F+1 && (pin == "" || pin == r.cfg.Site)
 }
 
 func copies(g mover.Group) (places []status.Place) {
