@@ -180,7 +180,9 @@ func (m *Mirror) putInstance(s Service) error {
 func (m *Mirror) underParent(s Service) Service {
 	name := id.ParentOf(s.ID.Name)
 	if parent, _ := m.Service(name); parent.ShowsDeleted(id.Service{Name: name, Incarnation: s.Parent}) {
-		return Service{ID: s.ID, Ancestors: s.Ancestors, State: Deleted, Tenant: s.Tenant, Parent: s.Parent}
+		// Its own group has not confirmed that, and may have gone on taking writes while it was cut off.
+		forced := []ForcedDeletion{{Incarnation: s.ID.Incarnation}}
+		return Service{ID: s.ID, Ancestors: s.Ancestors, State: Deleted, Tenant: s.Tenant, Parent: s.Parent, Forced: forced}
 	}
 	return s
 }
