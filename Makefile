@@ -98,7 +98,7 @@ e2e: can-test
 	DRIFTWELL_WRITE_LOG=on $(GO_TEST) -p 2 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/inprocess ./test/soak
 
 ### Longer trials
-.PHONY: promises test-examples upgrade moves soak soak-archive soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
+.PHONY: promises test-examples upgrade moves soak soak-archive soak-instances soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
 # The releases before the last, whose data must still open.
 OLDER := 5eba9b2 ee1446f
@@ -169,6 +169,10 @@ soak-limps: can-run
 soak-lasting: can-run
 	$(GO_TEST) -v -timeout 0 ./test/inprocess -run TestAServiceOutlivesFaultsThatAreNeverMended -seeds 280
 	$(STORMS) -run TestFaultsThatAreNeverMended -lasting -rounds 15
+
+## soak-instances: gateways race for keys while nodes fail and the directory goes back (about 5 minutes on 8 cores)
+soak-instances: can-run
+	$(GO_TEST) -timeout 0 ./test/inprocess -run 'TestOneHistoryOfEachKey|TestEveryGatewayRaces' -seeds 300 -racers 70
 
 ## soak-operations: each disk operation of a founding, a move, a restart, a purge and a recovery fails in turn, in four ways
 soak-operations: can-run

@@ -76,3 +76,19 @@ Instead a gateway compares the two records that it has. While the instance's is 
 
 The first rule cleaned each reading of the decoded path, and compared the keys. `/rooms/ada/x%2Fy/../../bob` passed it, though a server that leaves `%2F` alone reads that as `/rooms/bob`.
 Now any `..` segment is refused.
+
+## The simulation
+
+`test/inprocess` runs the real catalog, directory, instances code, hosts and gateways on a fake clock. Only etcd is stood in for. A model of the protocol alone would have run
+more seeds, but most of [the bugs](bugs/a-key-was-founded-twice.md) lay where the protocol meets the rest.
+In each run, gateways race for 21 keys while ten faults strike, and a quarter of the directory's messages are lost, late or repeated. A run takes 4 to 12 s of one busy core.
+
+| Planted bug | Runs of 8 that fail | Also caught by |
+|---|---|---|
+| No seal | 6 | `TestADirectoryThatIsRestoredWithASiteDownFindsEveryInstance` |
+| No compare in the swap | 8 | `TestAClaimThatArrivesAfterADeleteMakesNothing` |
+| No promotion in the census | 0 | `TestAnInstanceThatHasAnsweredIsNotTakenForUnfinished` |
+
+Random faults do not reach the last, since every member must miss that its record is ready. The first test that was written for it passed too, because the leader learnt that as it published its members.
+
+A census cannot free a key that the directory lists and no node holds. That may be a deletion that was forgotten, or an instance whose disks are all lost, for which 404 would be wrong.

@@ -28,6 +28,16 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
 - By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
 
+### Instances
+
+These come from reading the code, but for the first.
+
+- A restore in place that begins just as a site dies can send its first copy there. It takes no writes for a minute, and the command fails. A founding chooses its members in the same way.
+- A claim that reaches the directory after its node has given up stays as `creating`, and counts towards `max`, until its key is next used.
+- A census can make ready a founding that had more than f voters and has since lost its quorum for good. That key gets 503 until `delete --force`.
+- `delete NAME` counts only the silent sites that the present spec's `sites` allow. Instances that a change of `sites` has yet to reach may be at others.
+- A directory that goes back twice can abandon an instance that has answered. The first census must have promoted a founding that was abandoned, and the second must hear of that abandonment, and from nobody of the promotion. The copies are set aside.
+
 ### The archive
 
 - Nothing lists the timelines that a name should have, so the loss of a whole earlier one is not seen.

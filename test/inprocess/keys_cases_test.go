@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -225,18 +226,82 @@ func TestADirectoryThatIsRestoredWithASiteDownFindsEveryInstance(t *testing.T) {
 	})
 }
 
+func TestADirectoryOnOldDisksFindsEveryInstance(t *testing.T) {
+	for name, wiped := range map[string]int{"restarted": 0, "recovered": 2} {
+		t.Run(name, func(t *testing.T) {
+			onKeys(t, 6, func(_ *testing.T, k *keyed) {
+				a, members := k.machines[0], k.machines[:3]
+				var old []*crashdisk.Disk
+				for _, m := range members {
+					old = append(old, m.disk.Clone())
+				}
+				k.mustWrite(k.machines[5], "ada")
+				for i, m := range members {
+					k.powerOff(m)
+					if m.disk = old[i]; i >= len(members)-wiped {
+						m.disk = crashdisk.New(1)
+					}
+				}
+				for _, m := range members {
+					k.boot(m)
+				}
+				if wiped > 0 {
+					k.recoverIfStuck(a)
+				}
+				k.mustWrite(a, "ada")
+				k.readEverywhere("ada")
+			})
+		})
+	}
+}
+
+func TestARecoveredInstanceOutlivesADirectoryAndMembersThatKnowNothingOfIt(t *testing.T) {
+	onKeys(t, 6, func(t *testing.T, k *keyed) {
+		const name = serviceName + "/ada"
+		a, f, lost := k.machines[0], k.machines[5], k.machines[3:5]
+		k.mustWrite(f, "ada")
+		saved := k.saveDirectory(a)
+		for _, m := range lost {
+			k.powerOff(m)
+		}
+		k.insist("a recovery", func() error {
+			plan, err := f.operator.PlanRecovery(t.Context(), name)
+			if err != nil {
+				return err
+			}
+			return f.operator.Recover(t.Context(), name, plan)
+		})
+		k.mustWrite(f, "ada")
+		k.restoreDirectory(a, saved)
+		k.isolate(f, true)
+		for _, m := range lost {
+			k.boot(m)
+		}
+		k.mustWrite(lost[0], "ada")
+		k.isolate(f, false)
+		k.readEverywhere("ada")
+		k.awaitGroups(1)
+	})
+}
+
 // Only a gateway hears that it is ready, and forgets that in a power cut.
 func TestAnInstanceThatHasAnsweredIsNotTakenForUnfinished(t *testing.T) {
 	onKeys(t, 6, func(t *testing.T, k *keyed) {
 		a, b, f := k.machines[0], k.machines[1], k.machines[5]
 		empty := k.saveDirectory(a)
-		resume := k.holdFounding(f, "ada", step{catalog.Ready, true})
+		k.carryBy(func(ctx context.Context, from *machine, _ catalog.Proposal, deliver delivery) (catalog.Outcome, error) {
+			outcome, err := deliver(ctx)
+			if outcome.Record.State == catalog.Ready && from != b {
+				return catalog.Outcome{}, catalog.ErrUnavailable
+			}
+			return outcome, err
+		})
+		k.write(f, "ada")
 		k.mustWrite(b, "ada")
 		k.carryBy(func(context.Context, *machine, catalog.Proposal, delivery) (catalog.Outcome, error) {
 			return catalog.Outcome{}, catalog.ErrUnavailable
 		})
 		k.blackOut()
-		resume()
 		k.restoreDirectory(a, empty)
 		k.awaitOpen()
 		k.interfere.Store(nil)
