@@ -172,15 +172,15 @@ func (k *keyed) deleteKey(at *machine, key string) {
 		ctx, cancel := context.WithTimeout(k.t.Context(), 15*time.Second)
 		defer cancel()
 		record, err := at.records.FetchStored(ctx, id.InstanceOf(serviceName, key))
-		if err != nil || record.State != catalog.Ready {
-			return err
-		}
-		retired, err := at.operator.Retire(ctx, record.ID)
-		if stopped = true; err != nil {
-			return err
-		}
-		if record, err = at.records.DeleteDespite(ctx, record.ID, &retired, nil); err == nil {
+		if err == nil && record.State == catalog.Ready {
 			k.gone = append(k.gone, record.ID)
+			var retired catalog.Retired
+			retired, err = at.operator.Retire(ctx, record.ID)
+			if stopped = true; err == nil {
+				record, err = at.records.DeleteDespite(ctx, record.ID, &retired, nil)
+			}
+		}
+		if err == nil && stopped { // Real nodes offer each other a tombstone, even if the reply to its command was lost.
 			k.announce(at, record)
 		}
 		return err
