@@ -62,6 +62,11 @@ func measure(r *record.Record) figures {
 			f.refused++
 		}
 	}
+	for _, instance := range r.Instances {
+		of := measure(instance)
+		f.attempts, f.saved, f.reads = f.attempts+of.attempts, f.saved+of.saved, f.reads+of.reads
+		f.refused, f.inDoubt = f.refused+of.refused, f.inDoubt+of.inDoubt
+	}
 	return f
 }
 

@@ -18,6 +18,7 @@
 // SPLIT=1 keeps the log in a second directory, and DAWDLE=1 rests in the middle of each write on a WebSocket.
 // MEANS=1 adds to the log by each of [means] in turn, and POSE=1 tries to pass every answer off as Driftwell's.
 // SLOW_START=1 rests for a second before the first look at the state.
+// LINES=PORT also serves [store.serveLines] there.
 package main
 
 import (
@@ -116,6 +117,14 @@ func serve(port string) error {
 	}
 	if secret := os.Getenv("SECRET"); secret != "" {
 		log.Print("the secret is ", secret)
+	}
+	if lines := os.Getenv("LINES"); lines != "" {
+		listener := must(net.Listen("tcp", ":"+lines))
+		go func() {
+			for {
+				go s.serveLines(must(listener.Accept()))
+			}
+		}()
 	}
 	if port == sloppy {
 		return serveSloppily(must(net.Listen("tcp", ":"+frontPort)), routes(s))

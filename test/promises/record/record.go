@@ -22,6 +22,7 @@ const (
 	Theft   Kind = "theft"   // another caller's use of a key or a Location
 	Open    Kind = "open"    // the head of a stream
 	Message Kind = "message" // a write on a WebSocket, and its reply
+	Line    Kind = "line"    // a write on a TCP port, and its reply
 	Event   Kind = "event"   // one server-sent event of a subscription
 	Command Kind = "command" // a write through `driftwell exec`
 	Export  Kind = "export"  // what `driftwell export` wrote
@@ -52,6 +53,8 @@ type Attempt struct {
 	Level  string      `json:",omitempty"`
 	Stream string      `json:",omitempty"` // the ID of the attempt that opened it
 
+	// OnPort is set if it was sent on a TCP port. Node is then the address.
+	OnPort bool `json:",omitempty"`
 	// Cookies are the app's cookies that were sent with a write.
 	Cookies string `json:",omitempty"`
 
@@ -135,6 +138,8 @@ type Record struct {
 	Staleness, KeyLife time.Duration // as in the spec
 	// CookiesIgnored is set if the spec says that the clients' cookies do not tell callers apart.
 	CookiesIgnored bool
+	// OfInstance is set in the record of one key of a service with instances.
+	OfInstance bool
 
 	Attempts   []*Attempt
 	Faults     []*Fault
@@ -146,6 +151,8 @@ type Record struct {
 	HasLog bool
 	// Listed gives the state of each write that `driftwell queue` listed as ended.
 	Listed map[string]string
+	// Instances has a record for each key of a second service. The rules judge each by itself.
+	Instances map[string]*Record `json:",omitempty"`
 }
 
 // Struck reports whether any fault was on the attempt's gateway while it lasted.
@@ -163,9 +170,21 @@ type Recorder struct {
 }
 
 // NewRecorder starts the run's clock.
-func NewRecorder() *Recorder { return &Recorder{began: time.Now()} }
+func NewRecorder() *Recorder {
+	return &Recorder{began: time.Now(), record: Record{Instances: map[string]*Record{}}}
+}
 
-// Now reads that clock.
+// Instance returns the recorder of a new key, on the same clock.
+func (r *Recorder) Instance(key string) *Recorder {
+	instance := &Recorder{began: r.began}
+	r.With(func(whole *Record) {
+		instance.record = Record{Staleness: whole.Staleness, KeyLife: whole.KeyLife, OfInstance: true}
+		whole.Instances[key] = &instance.record
+	})
+	return instance
+}
+
+// Now reads the run's clock.
 func (r *Recorder) Now() time.Duration { return time.Since(r.began) }
 
 // With calls f with the record, which nothing else uses meanwhile.

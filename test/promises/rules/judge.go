@@ -32,14 +32,24 @@ type Verdict struct {
 	Examples         []string
 }
 
+const mostExamples = 3
+
 // Judge counts a case, and describes it if it is one of the first breaches.
 func (v *Verdict) Judge(holds bool, format string, args ...any) {
 	v.Judged++
 	if holds {
 		return
 	}
-	if v.Breaches++; len(v.Examples) < 3 {
+	if v.Breaches++; len(v.Examples) < mostExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
+	}
+}
+
+// add counts the same rule's verdict on one instance.
+func (v *Verdict) add(key string, instance Verdict) {
+	v.Judged += instance.Judged
+	if v.Breaches += instance.Breaches; instance.Breaches > 0 && len(v.Examples) < mostExamples {
+		v.Examples = append(v.Examples, fmt.Sprintf("in the instance %s: %s", key, instance.Examples[0]))
 	}
 }
 
@@ -99,6 +109,13 @@ func Judge(r *record.Record) (verdicts []Verdict) {
 	h := newHistory(r)
 	for _, rule := range All {
 		verdicts = append(verdicts, rule.judge(h))
+	}
+	for key, instance := range r.Instances {
+		struck := *instance
+		struck.Faults = r.Faults
+		for i, v := range Judge(&struck) {
+			verdicts[i].add(key, v)
+		}
 	}
 	for _, claim := range r.Claims {
 		i := slices.IndexFunc(verdicts, func(v Verdict) bool { return v.Name == claim.What })

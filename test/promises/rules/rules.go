@@ -88,7 +88,7 @@ func groupBy(attempts []*attempt, key func(*attempt) string) map[string][]*attem
 var statuses = map[string][]int{
 	"unavailable": {503}, "overloaded": {503}, "full": {503}, "app-failed": {503}, "client-left": {503},
 	"outcome-unknown": {504}, "in-doubt": {409}, "answer-gone": {409}, "expired": {409}, "key-reused": {422, 409},
-	"unknown-request": {404}, "no-answer": {409}, "caller-changed": {409},
+	"unknown-request": {404}, "no-answer": {409}, "caller-changed": {409}, "unknown-instance": {404},
 }
 
 // All are the rules.
@@ -388,7 +388,7 @@ var All = []Rule{{
 	Name: "answers and errors have their documented form", Promise: 34,
 	Check: func(h *History, v *Verdict) {
 		for _, a := range h.where(func(a *attempt) bool { return a.Status != 0 }) {
-			flaw := flawIn(a)
+			flaw := h.flawIn(a)
 			v.Judge(flaw == "", "(%v) %s", a, flaw)
 		}
 	},
@@ -496,10 +496,10 @@ func isCarriedOut(a *attempt) bool {
 }
 
 // flawIn says what is wrong with the form of an answer, if anything.
-func flawIn(a *attempt) string {
+func (h *History) flawIn(a *attempt) string {
 	var problem struct{ Code string }
 	switch {
-	case a.Token == "":
+	case a.Token == "" && !h.OfInstance:
 		return "has no token"
 	case a.Queued && a.Kind == record.Write && (a.Status != http.StatusAccepted || a.Location == "" || a.Key == ""):
 		return "is queued, without 202, a Location or a key"
@@ -507,7 +507,7 @@ func flawIn(a *attempt) string {
 		return "does not name its sites"
 	case a.Code == "":
 		return ""
-	case !slices.Contains(statuses[a.Code], a.Status):
+	case !slices.Contains(statuses[a.Code], a.Status), a.Code == "unknown-instance" && !h.OfInstance:
 		return "is not an error that this request can get"
 	case a.Status == http.StatusServiceUnavailable && a.RetryAfter == "":
 		return "has no Retry-After"

@@ -152,6 +152,20 @@ func (s *Stage) redundancy() error {
 	return err
 }
 
+// redundantPrimary waits until another service is redundant, and returns its primary's node.
+func (s *Stage) redundantPrimary(service string) (node string) {
+	if !s.Await(isRedundant, redundancyBound, func() error {
+		status, err := s.Status(service)
+		if node = status.Primary.Node; err == nil && (!status.Redundant || node == "") {
+			err = fmt.Errorf("status: %+v", status)
+		}
+		return err
+	}) {
+		panic(ended{})
+	}
+	return node
+}
+
 // checkNodes claims that the only nodes which are down are those that the scenario took down.
 func (s *Stage) checkNodes() {
 	machines, err := s.Look()
@@ -178,27 +192,36 @@ func (s *Stage) finish() {
 	s.Wait(time.Second)
 	s.Stop()
 	s.Logf("settling")
-	s.Await(everythingEnds, recoveryBound, func() error {
-		if open, waiting := s.Settle(); open+waiting > 0 {
-			return fmt.Errorf("%d writes are open, and %d wait in a queue", open, waiting)
-		}
-		return nil
-	})
+	s.settle(s.Crowd)
 	s.Await(everythingEnds, recoveryBound, s.readQueue)
 	s.Wait(time.Second) // for the app's background work
 	s.Await(answersAgain, recoveryBound, s.readLog)
 	if !s.Service.MayLoseReaders {
 		s.ReadersAnswer()
 	}
+	s.verify(serviceName)
+	s.Await(stateCanBeTaken, failoverBound, s.Export)
+}
+
+// settle claims that the fate of each of a crowd's writes becomes known.
+func (s *Stage) settle(crowd *load.Crowd) {
+	s.Await(everythingEnds, recoveryBound, func() error {
+		if open, waiting := crowd.Settle(); open+waiting > 0 {
+			return fmt.Errorf("%d writes are open, and %d wait in a queue", open, waiting)
+		}
+		return nil
+	})
+}
+
+func (s *Stage) verify(name string) {
 	s.Await(copiesAreAlike, recoveryBound, func() error {
-		result := s.Run("verify", serviceName)
+		result := s.Run("verify", name)
 		s.Claim(copiesAreAlike, result.Exit != 1, "%s%s", result.Stdout, result.Stderr)
 		if result.Exit == 1 {
 			return nil
 		}
 		return result.Err()
 	})
-	s.Await(stateCanBeTaken, failoverBound, s.Export)
 }
 
 type queueListing struct {
@@ -229,8 +252,10 @@ func (s *Stage) readQueue() error {
 	return err
 }
 
-func (s *Stage) readLog() error {
-	c := s.NewClient()
+func (s *Stage) readLog() error { return readFinalLog(s.Crowd, s.recorder) }
+
+func readFinalLog(crowd *load.Crowd, into *record.Recorder) error {
+	c := crowd.NewClient()
 	c.Patience = load.Patient
 	a := c.Begin(record.Read)
 	body := c.Fetch(a, c.Request(a, "GET", "/log", nil))
@@ -238,6 +263,6 @@ func (s *Stage) readLog() error {
 		return fmt.Errorf("reading the log: %v", a)
 	}
 	log, err := chain.Decode(body)
-	s.recorder.With(func(r *record.Record) { r.Log, r.HasLog = log, err == nil })
+	into.With(func(r *record.Record) { r.Log, r.HasLog = log, err == nil })
 	return err
 }

@@ -46,15 +46,18 @@ func gatewayScenarios() []Scenario {
 
 // failovers takes the primary's site away in several ways, and each time deploys before it returns.
 func (s *Stage) failovers() {
-	isolate := func(s *Stage, victims []string) { s.Isolate(victims) }
+	deployed := false
 	for _, strike := range []func(*Stage, []string){plainly("power-off"), isolate, wakeAlone, plainly("kill")} {
 		s.Wait(s.Between(2*time.Second, 3*time.Second))
 		victims := s.atSitesOf(s.Primary())
 		strike(s, victims)
 		s.GoesOn(victims...)
-		_ = s.Deploy() // It may fail. The rules judge what it says.
+		if s.Deploy() == nil { // It may fail. The rules judge what it says.
+			deployed = true
+		}
 		s.Recover()
 	}
+	s.Meets(deployed, "a deploy that succeeded while a site was away")
 }
 
 func cachedResponses(s *Stage) {
@@ -114,22 +117,43 @@ func noiseOf(name string, size int) []byte {
 	return noise
 }
 
+// download fetches so many bytes, with or without a declared length, and judges what comes.
+func (s *Stage) download(c *load.Client, size int, sized bool) *record.Attempt {
+	a := c.Begin(record.Other)
+	body := c.Fetch(a, c.Request(a, "GET", fmt.Sprintf("/download?bytes=%d&sized=%t", size, sized), nil))
+	if s.recorder.Add(a); a.Status == http.StatusOK {
+		isTrue := bytes.Equal(body, noiseOf(a.ID, len(body)))
+		isWhole := len(body) == size
+		s.Claim(downloadIsWhole, isTrue && (isWhole || a.Failure != ""), "(%v) has %d of %d bytes", a, len(body), size)
+	}
+	return a
+}
+
+// breakDownload cuts the power of the site that serves a download, before the client reads any of the body.
+func (s *Stage) breakDownload(sized bool) {
+	c := s.NewClient(s.Others(s.Members().Voters("primary", "backup")...)...)
+	c.Patience = load.Patient
+	c.Heard = func(a *record.Attempt, _ http.Header) {
+		if a.Status == http.StatusOK {
+			s.Strike("power-off", a.ServedBy+"-1")
+		}
+	}
+	a := s.download(c, 200<<20, sized)
+	brokeOff := a.Status == http.StatusOK && a.Failure != ""
+	s.Meets(brokeOff, fmt.Sprintf("a download that broke off, with sized=%t", sized))
+	s.Recover()
+}
+
 func largeBodies(s *Stage) {
 	var downloads, broken, uploads atomic.Int64
 	s.Murmur()
 	s.Play(3, 50*ms, load.Patiently(func(_ context.Context, c *load.Client) {
 		size := []int{2 << 20, 12 << 20, 12 << 20, 70 << 20}[rand.N(4)] // The last is too large to be buffered.
-		a := c.Begin(record.Other)
-		body := c.Fetch(a, c.Request(a, "GET", fmt.Sprintf("/download?bytes=%d&sized=%t", size, rand.N(2) == 0), nil))
-		if s.recorder.Add(a); a.Status != http.StatusOK {
-			return
-		}
-		isTrue := bytes.Equal(body, noiseOf(a.ID, len(body)))
-		isWhole := len(body) == size
-		s.Claim(downloadIsWhole, isTrue && (isWhole || a.Failure != ""), "(%v) has %d of %d bytes", a, len(body), size)
-		if isWhole {
+		switch a := s.download(c, size, rand.N(2) == 0); {
+		case a.Status != http.StatusOK:
+		case a.Failure == "":
 			downloads.Add(1)
-		} else {
+		default:
 			broken.Add(1)
 		}
 	}))
@@ -144,6 +168,8 @@ func largeBodies(s *Stage) {
 		}
 	}))
 	s.failovers()
+	s.breakDownload(true)
+	s.breakDownload(false)
 	passed := fmt.Sprintf("%d uploads, %d whole downloads, %d broken off", uploads.Load(), downloads.Load(), broken.Load())
 	s.Logf("%s", passed)
 	s.Claim(largeBodiesPass, uploads.Load() > 0 && downloads.Load() > 0, "%s", passed)

@@ -39,7 +39,8 @@ func All() []Scenario {
 		answerScenarios(), lastingScenarios(), loadScenarios(), commandScenarios(), securityScenarios(), otherScenarios(),
 		upgradeScenarios(), mixedScenarios(), edgeScenarios(), appScenarios(), intruderScenarios(), operatorScenarios(),
 		fleetScenarios(), adviceScenarios(), unqueuedScenarios(), crashScenarios(), catalogScenarios(), purgeScenarios(),
-		stopScenarios(), gatewayScenarios(), undoScenarios(), successorScenarios())
+		stopScenarios(), gatewayScenarios(), undoScenarios(), successorScenarios(), instanceScenarios(), portScenarios(),
+		noiseScenarios())
 }
 
 // Setting is what a run needs.
@@ -64,6 +65,7 @@ type Stage struct {
 	release  int
 	down     map[string]bool // nodes that the scenario has taken down
 	faults   []*fault
+	unmet    error // see [Stage.Meets]
 	// operation draws what a storm does beside a blow.
 	operation func(victims []string) func() error
 }
@@ -75,6 +77,14 @@ type ended struct{ err error }
 func (s *Stage) Must(err error) {
 	if err != nil {
 		panic(ended{err})
+	}
+}
+
+// Meets makes the run inconclusive unless it has met the mechanism at which it aims. The scenario goes on.
+func (s *Stage) Meets(met bool, mechanism string) {
+	if !met {
+		s.Logf("NOT MET: %s", mechanism)
+		s.unmet = errors.Join(s.unmet, fmt.Errorf("it never met %s", mechanism))
 	}
 }
 
@@ -121,7 +131,7 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 		s.finish()
 	})
 	s.Stop()
-	return result, errors.Join(err, try(s.checkNodes), try(s.checkLogs))
+	return result, errors.Join(err, s.unmet, try(s.checkNodes), try(s.checkLogs))
 }
 
 func (s *Stage) gateways() map[string]string {

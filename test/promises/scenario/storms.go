@@ -93,6 +93,8 @@ func plainly(verb string) func(*Stage, []string) {
 	return func(s *Stage, victims []string) { s.Strike(verb, victims...) }
 }
 
+func isolate(s *Stage, victims []string) { s.Isolate(victims) }
+
 // everywhere strikes all machines, and then perhaps the victims' disks.
 func everywhere(verb, thenVerb string) func(*Stage, []string) {
 	return func(s *Stage, victims []string) {
@@ -119,7 +121,7 @@ var blows = []blow{
 	{strike: plainly("pause")},
 	{strike: plainly("wipe"), losesDisks: true},
 	{strike: plainly("restore-disk"), losesDisks: true},
-	{strike: func(s *Stage, victims []string) { s.Isolate(victims) }},
+	{strike: isolate},
 	{strike: func(s *Stage, victims []string) { s.Isolate(victims, "--outbound") }},
 	{strike: func(s *Stage, victims []string) { // only some of their links
 		s.Cut(victims, s.Shuffled(s.Others(victims...))[:1+s.Rand.IntN(len(s.Nodes)-len(victims)-1)], []string{"--one-way"}[:s.Rand.IntN(2)]...)

@@ -120,8 +120,11 @@ func partialCopy(s *Stage) {
 	})
 	events := s.Run("events", serviceName).Stdout
 	s.Claim(partServes, slices.Contains(strings.Fields(events), "partial-copy"), "the events are %s", events)
+	s.Meets(s.Members().Role("d-1") == "copying", "a read at a copy that was still partial")
 	s.Wait(3 * time.Second)
-	primary := s.Primary()
+	status := s.Members()
+	s.Meets(status.Role("d-1") == "copying", "a failover while the copy was still partial")
+	primary := status.Primary.Node
 	s.Strike("power-off", primary)
 	s.GoesOn(primary)
 	s.Heal()

@@ -55,23 +55,9 @@ func (u *undoing) write(_ context.Context, c *load.Client) {
 	c.Write(r)
 }
 
-// primary waits until the service is redundant.
-func (u *undoing) primary() (node string) {
-	if !u.stage.Await(isRedundant, redundancyBound, func() error {
-		status, err := u.stage.Status(undoneService)
-		if node = status.Primary.Node; err == nil && (!status.Redundant || node == "") {
-			err = fmt.Errorf("status: %+v", status)
-		}
-		return err
-	}) {
-		panic(ended{})
-	}
-	return node
-}
-
 func (u *undoing) failOver() {
 	u.stage.Wait(2 * time.Second)
-	u.stage.Strike("power-off", u.primary())
+	u.stage.Strike("power-off", u.stage.redundantPrimary(undoneService))
 	u.stage.Wait(3 * time.Second)
 	u.stage.Recover()
 }
@@ -92,14 +78,20 @@ func undo(s *Stage, interrupt bool) {
 
 	u.Play(6, 100*ms, u.write)
 	u.failOver()
-	primary, done := u.primary(), make(chan error, 1)
+	primary, done := s.redundantPrimary(undoneService), make(chan error, 1)
 	u.began = u.recorder.Now()
 	go func() { done <- s.Operate(restore...) }()
+	outlasted := false
 	if interrupt {
 		s.Wait(s.Between(100*ms, 1500*ms))
-		s.Bounce("power-off", primary)
+		s.Strike("power-off", primary)
+		outlasted = len(done) == 0
+		s.Heal()
 	}
 	err := <-done
+	if interrupt {
+		s.Meets(outlasted || err != nil, "a power loss during the restore")
+	}
 	if err != nil && interrupt {
 		err = s.Poll(recoveryBound, func() error { return s.Operate(restore...) })
 	}
