@@ -75,7 +75,7 @@ func (k *keyed) directory() string { return k.stage.redundantPrimary(keyedServic
 
 func instances(s *Stage) {
 	deploy := func(release string) error {
-		return s.Operate("deploy", s.specFile(map[string]any{"name": keyedService, "sleep": "2s",
+		return s.Operate("deploy", s.specFile(map[string]any{"name": keyedService, "sleep": "2s", "writes": nil,
 			"instances": map[string]string{"key": "host"}, "env": map[string]string{"RELEASE": release}}))
 	}
 	s.Must(deploy("1"))

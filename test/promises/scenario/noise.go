@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/test/promises/cluster"
 	"github.com/driftwell/driftwell/test/promises/record"
 )
 
@@ -12,9 +13,12 @@ import (
 const lendingBound = 20 * time.Second
 
 func noiseScenarios() []Scenario {
+	// A vote is lent only if every commit waits for its site. Those of a wait for b.
+	trips := map[string]map[string]int{"a": {"b": 4, "c": 60}, "b": {"c": 60}}
 	return []Scenario{{Name: "noisy-hosts", Nodes: 6, NodesAtSite: 2, Play: noisyHosts,
-		About:   "hosts stall voters until their neighbours vote, and then the primary, the neighbour or all are struck",
-		Service: Service{F: 1, Level: record.Session, Readers: "live", Locks: true, More: map[string]any{"copies": 3}}}}
+		Topology: map[string]any{"rtt_ms": trips},
+		About:    "a host stalls a voter until its neighbour votes, and then the primary, that one or all are struck",
+		Service:  Service{F: 1, Level: record.Session, Readers: "live", Locks: true, More: map[string]any{"copies": 3}}}}
 }
 
 // stall withholds a node's processors for half of the time.
@@ -40,10 +44,9 @@ func noisyHosts(s *Stage) {
 		func(neighbour string) { everywhere("power-off", "wipe")(s, []string{neighbour}) },
 		strikePrimary(func(s *Stage, primary []string) { s.stall(primary[0]); s.Isolate(primary) }),
 	} {
-		status := s.Members()
-		// Of the other voters this is a nearest one, since b lies between a and c.
-		voters := slices.DeleteFunc(status.Voters(), func(node string) bool { return node == status.Primary.Node })
-		voter := voters[max(0, slices.IndexFunc(voters, func(node string) bool { return node[0] == 'b' }))]
+		s.Must(s.Poll(recoveryBound, func() error { return s.Move("a-1") }))
+		voters := s.Members().Voters()
+		voter := voters[slices.IndexFunc(voters, func(node string) bool { return cluster.Site(node) == "b" })]
 		neighbour := s.atSitesOf(voter)[1]
 		s.stall(voter)
 		if s.Poll(lendingBound, func() error {
