@@ -10,6 +10,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Promises and availability
 
+- **Calls that a release makes to another service before it is first healthy are not held,** by reading. So that service can act on state that a failed deploy
+  then undoes. P154 excepts them, though private calls were designed to rule that out.
 ### Former members
 
 - With f of 2 or more, [a recovery in the middle of a removal](bugs/a-recovery-amid-a-removal-waits-for-one-voter.md) may wait for one voter: `TestARecoveryInTheMiddleOfARemovalOutlivesOneVoter`.
@@ -282,9 +284,6 @@ These come from reading the code, but for the first.
 
 ## Code and tests
 
-- **Some scenarios of `make promises` can pass without meeting their mechanism,** by reading. `undo-interrupted` does not check that its fault
-  came during the restore, nor `partial-copy` that the copy was still partial. `large-bodies` passes with no broken download. It, `cached`,
-  `early-start` and `browser-sessions` pass if every deploy fails.
 - **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
   `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.
 - **`TestThePrimaryFollowsACrowdAndSaysWhy/session` once left 6 requests unanswered,** with three clusters and other tests on three cores. The checker passed, and the planner's steps were the usual ones. The clients' record was not kept, so the cause is unknown.

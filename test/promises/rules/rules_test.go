@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,5 +63,14 @@ func TestAClaimThatFailedIsABreach(t *testing.T) {
 	verdicts := Judge(r)
 	if last := verdicts[len(verdicts)-1]; last.Judged != 2 || last.Breaches != 1 {
 		t.Errorf("got %+v", last)
+	}
+}
+
+func TestAWriteThatOneInstanceLosesIsABreach(t *testing.T) {
+	r, lossy := soundRecord(), soundRecord()
+	lossy.Log = lossy.Log[:len(lossy.Log)-1]
+	r.Instances = map[string]*record.Record{"sound": soundRecord(), "lossy": lossy}
+	if v := Judge(r)[0]; v.Promise != 1 || v.Breaches != 1 || !strings.Contains(v.Examples[0], "lossy") {
+		t.Errorf("got %+v", v)
 	}
 }

@@ -97,10 +97,10 @@ func instances(s *Stage) {
 	deal(isolate, k.directory())
 	deal(wakeAlone, another())
 
-	victim, struck := another(), make(chan error, 1)
-	go func() { struck <- deploy("2") }()
+	victim, struck := another(), make(chan struct{})
+	go func() { defer close(struck); _ = deploy("2") }() // It may fail, and leave instances on either release.
 	deal(plainly("power-off"), victim)
-	<-struck // It may fail, and leave the instances on either release.
+	<-struck
 	var deploys []record.Operation
 	if s.Await(releaseSpreads, recoveryBound, func() error { return deploy("3") }) {
 		deploys = append(deploys, record.Operation{Release: 3, End: s.recorder.Now()})
