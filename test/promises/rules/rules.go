@@ -498,6 +498,7 @@ func isCarriedOut(a *attempt) bool {
 // flawIn says what is wrong with the form of an answer, if anything.
 func (h *History) flawIn(a *attempt) string {
 	var problem struct{ Code string }
+	isUnknownKey := a.Code == "unknown-instance"
 	switch {
 	case a.Token == "" && !h.OfInstance:
 		return "has no token"
@@ -507,13 +508,15 @@ func (h *History) flawIn(a *attempt) string {
 		return "does not name its sites"
 	case a.Code == "":
 		return ""
-	case !slices.Contains(statuses[a.Code], a.Status), a.Code == "unknown-instance" && !h.OfInstance:
+	case !slices.Contains(statuses[a.Code], a.Status):
 		return "is not an error that this request can get"
 	case a.Status == http.StatusServiceUnavailable && a.RetryAfter == "":
 		return "has no Retry-After"
 	case a.Status == http.StatusGatewayTimeout && a.Key == "":
 		return "names no key"
-	case a.Kind == record.Read && a.Status != http.StatusServiceUnavailable:
+	case isUnknownKey && (!h.OfInstance || a.Kind != record.Read):
+		return "is an error that only a read of an instance can get"
+	case a.Kind == record.Read && a.Status != http.StatusServiceUnavailable && !isUnknownKey:
 		return "is not an error that a read can get"
 	case a.Failure == "" && (json.Unmarshal([]byte(a.Body), &problem) != nil || problem.Code != a.Code):
 		return "has the body " + cmp.Or(a.Body, "(none)")
