@@ -10,4 +10,6 @@
 | A node kept the members of a deleted service's instances. | It was cut off until the name had been deployed again, and so never saw a tombstone. | Any change to a service has a node look at its instances. | `TestANodeThatMissesADeleteAndANewDeployEndsItsInstances` |
 | A node that missed `delete NAME` erased its instances, which after `--force` may hold later writes. | Their tombstones read as confirmed by their groups, though none is asked. | They count as forced, so the node quarantines them. | `TestAServiceWithInstancesIsDeletedAndDeployedAgainWhileASiteIsCutOff` |
 
+A gateway whose catalog did not know a request's host passed on a stopped instance's refusal as 404, though the key might have another. That is now always 503 (`TestAnInstanceThatHasBeenStoppedDoesNotDenyItsKey`).
+
 A census also asked only for what nodes had on disk, so a restored directory forgot deletions that every mirror knew (`TestACensusBringsBackTheDeletionsThatNodesRemember`).

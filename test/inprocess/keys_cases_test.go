@@ -208,6 +208,19 @@ func TestAClaimThatArrivesAfterADeleteMakesNothing(t *testing.T) {
 	})
 }
 
+// A restore in place begins so, and a gateway that has missed a delete sees the same.
+func TestAnInstanceThatHasBeenStoppedDoesNotDenyItsKey(t *testing.T) {
+	onKeys(t, 3, func(t *testing.T, k *keyed) {
+		a := k.machines[0]
+		k.mustWrite(a, "ada")
+		record, _ := a.records.Service(serviceName + "/ada")
+		testkit.Must(a.operator.Retire(t.Context(), record.ID))
+		if _, err := k.read(a, "ada"); err == nil {
+			t.Error("the key has answered")
+		}
+	})
+}
+
 func TestADirectoryThatIsRestoredWithASiteDownFindsEveryInstance(t *testing.T) {
 	onKeys(t, 6, func(_ *testing.T, k *keyed) {
 		a, f := k.machines[0], k.machines[5]
