@@ -16,13 +16,14 @@ type Processors struct {
 	Stolen time.Duration
 }
 
-// StolenSince returns the share of the time since an earlier reading that a host has withheld.
-func (u Processors) StolenSince(before Processors) float64 {
+// SharesSince returns Busy and Stolen as shares of the time since an earlier reading.
+func (u Processors) SharesSince(before Processors) (busy, stolen float64) {
 	all := u.Busy + u.Idle - before.Busy - before.Idle
 	if all <= 0 {
-		return 0
+		return 0, 0
 	}
-	return min(float64(u.Stolen-before.Stolen)/float64(all), 1)
+	share := func(part time.Duration) float64 { return min(max(float64(part)/float64(all), 0), 1) }
+	return share(u.Busy - before.Busy), share(u.Stolen - before.Stolen)
 }
 
 // ReadProcessors reads the kernel's counters. They are zero if it cannot.

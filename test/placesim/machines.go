@@ -27,6 +27,8 @@ type HostedDay struct {
 	Linearizable bool
 	// Withholds is the share of its processors that a machine's host withholds.
 	Withholds func(machine int, at time.Duration) float64
+	// ByLoad says that this is a busy machine's share, and that one with less work loses less.
+	ByLoad bool
 	// Blind keeps that from the nodes, for comparison.
 	Blind   bool
 	Outages []Outage
@@ -36,10 +38,19 @@ type HostedDay struct {
 type Outage struct{ At, For time.Duration }
 
 // Noisy returns a day on the hosts that its seed draws.
-func Noisy(day days.Day) HostedDay {
+func Noisy(day days.Day) HostedDay { return onHosts(day, day.Withheld) }
+
+// Shared is like [Noisy], but its hosts take little from a machine until it is given work.
+func Shared(day days.Day) HostedDay {
+	hosted := onHosts(day, day.Stolen)
+	hosted.ByLoad = true
+	return hosted
+}
+
+func onHosts(day days.Day, draw func(machine int) []float64) HostedDay {
 	var shares [][]float64
 	for m := range machinesPerSite * len(day.World.Sites) {
-		shares = append(shares, day.Withheld(m))
+		shares = append(shares, draw(m))
 	}
 	return HostedDay{Day: day, Withholds: func(m int, at time.Duration) float64 { return shares[m][at/time.Second] }}
 }
@@ -133,11 +144,31 @@ func (h *hosted) up(m *machine) bool    { return h.at >= m.downUntil }
 func (h *hosted) whole(m *machine) bool { return m.kind == driver.Full && h.at >= m.wholeAt }
 func (h *hosted) ready(m *machine) bool { return h.up(m) && h.whole(m) }
 
+// load is the share of its processors that a machine uses, as real ones do in its role.
+func (h *hosted) load(m *machine) float64 {
+	switch {
+	case m == h.primary:
+		return 0.45
+	case m.kind == driver.Full:
+		return 0.17
+	case m.kind == driver.Witness:
+		return 0.11
+	}
+	return 0.03
+}
+
 func (h *hosted) measureHosts() {
-	const probes = 20
+	// Stolen time grows with the load up to fullLoad, and no further.
+	const probes, fullLoad = 20, 0.2
 	for i, m := range h.machines {
 		m.withheld = h.Withholds(i, h.at)
-		if h.Blind || !m.judge.Observe(h.at, limp.Second{Stalls: limp.Count{All: probes}.AtLeast(m.withheld)}) {
+		asked := 1.0
+		if h.ByLoad {
+			m.withheld *= min(h.load(m)/fullLoad, 1)
+			asked = h.load(m) + m.withheld
+		}
+		second := limp.Second{Stalls: limp.Count{All: probes}.AtLeast(m.withheld), Asked: asked, Stolen: m.withheld}
+		if h.Blind || !m.judge.Observe(h.at, second) {
 			continue
 		}
 		var signs []limp.Signs

@@ -24,6 +24,8 @@ type Health struct {
 	Strain float64 `json:",omitempty"`
 	// Peak is at least that. It rises within two seconds, and falls slowly.
 	Peak float64 `json:",omitempty"`
+	// Forecast is the strain to expect in the next minutes if the node has work, though it may be idle now.
+	Forecast float64 `json:",omitempty"`
 	// Why is [Judge.Why].
 	Why string `json:",omitempty"`
 }
@@ -33,6 +35,9 @@ func (h Health) Limps() bool { return h.Why != "" }
 
 // Ails reports whether the node limps, and its trouble is still there.
 func (h Health) Ails() bool { return h.Limps() && h.Strain >= ailingStrain }
+
+// Risk is the strain to reckon with before the node is given work.
+func (h Health) Risk() float64 { return max(h.Peak, h.Forecast) }
 
 // Drag is what to add to the round trip to the node, when it is compared with nodes at other sites.
 func (h Health) Drag() time.Duration {
@@ -69,7 +74,8 @@ func (j *Judge) Health(now time.Duration) Health {
 		h.Strain = min(max(h.Strain, strainPerLoss*lost), 1)
 	}
 	if h.Peak = max(h.Strain, j.peak); h.Peak < leastStrain && !h.Limps() {
-		return Health{}
+		h = Health{}
 	}
+	h.Forecast = j.theft.forecast()
 	return h
 }

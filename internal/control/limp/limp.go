@@ -55,6 +55,7 @@ type Judge struct {
 	seconds []Second
 	own     Signs // sums them up
 	peak    float64
+	theft   theft
 	// troubledSince is when the present spell of trouble began, and troubledUntil when it will be over.
 	troubledSince, troubledUntil time.Duration
 	// why is empty until the node is first found to limp. limpedAt is the last time that it was.
@@ -71,6 +72,7 @@ func (j *Judge) Observe(now time.Duration, second Second) (troubled bool) {
 	j.seconds = append(j.latest(windowSeconds[len(windowSeconds)-1]-1), second)
 	j.own = j.sumUp()
 	j.notePeak()
+	j.theft.add(second)
 	for _, s := range symptoms {
 		for window := range windowSeconds {
 			troubled = troubled || s.shows(j.own, window)

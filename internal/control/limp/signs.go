@@ -25,6 +25,8 @@ func (c Count) share() float64 { return float64(c.Bad) / float64(max(c.All, 1)) 
 type Second struct {
 	// Stalls counts the times that it looked whether its host was running it.
 	Stalls Count
+	// Asked is the share of its processors' time that it wanted. Stolen is the share that it wanted and was not given.
+	Asked, Stolen float64
 	// Losses counts the packets that it sent to each other site.
 	Losses map[id.Site]Count
 }

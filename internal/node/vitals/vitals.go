@@ -105,9 +105,10 @@ func (w *Watch) observe() (troubled bool) {
 	// Only the probe shows a host that keeps no such count, or a frozen control group.
 	before := w.processors
 	w.processors = threads.ReadProcessors()
+	second.Asked, second.Stolen = w.processors.SharesSince(before)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	second.Stalls, w.stalls = w.stalls.AtLeast(w.processors.StolenSince(before)), limp.Count{}
+	second.Stalls, w.stalls = w.stalls.AtLeast(second.Stolen), limp.Count{}
 	return w.judge.Observe(time.Since(w.began), second)
 }
 

@@ -11,17 +11,22 @@ import (
 )
 
 var noisy = flag.Bool("noisy", false, "with -days, play on two machines at each site, whose hosts withhold processors")
+var byLoad = flag.Bool("by-load", false, "with -noisy, hosts take little from a machine until it is given work")
 
 // playNoisyDays compares nodes that measure their hosts with nodes that do not.
 func playNoisyDays(world days.World) {
 	const row = "%-13v %-6v %8.4v %16.3v %14.3v %6v %7v %6v\n"
+	hosts := placesim.Noisy
+	if *byLoad {
+		hosts = placesim.Shared
+	}
 	fmt.Printf("Simulated: %d days from seed %d, on noisy hosts.\n", *dayCount, *seed)
 	fmt.Println("level         blind   mean ms  starved primary% starved voter%  moves  copies  votes")
 	for _, level := range []string{"linearizable", "session"} {
 		for _, blind := range []bool{true, false} {
 			var sum placesim.HostedOutcome
 			for i := range uint64(*dayCount) {
-				day := placesim.Noisy(generate(world, *seed+i))
+				day := hosts(generate(world, *seed+i))
 				day.Linearizable, day.Blind = level == "linearizable", blind
 				o, err := day.Play()
 				if err != nil {
