@@ -60,9 +60,6 @@ func PrimaryDelay(strain float64) time.Duration { return 4 * Delay(strain) }
 // notePeak needs two bad seconds in a row, so that a single pause moves nothing.
 func (j *Judge) notePeak() {
 	j.peak *= math.Exp2(-1.0 / peakHalfLife)
-	if On("L") {
-		j.peak *= math.Exp2(0.5 / peakHalfLife)
-	}
 	if last := j.latest(2); len(last) == 2 {
 		j.peak = max(j.peak, min(last[0].Stalls.share(), last[1].Stalls.share()))
 	}

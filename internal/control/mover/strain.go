@@ -16,17 +16,14 @@ import (
 func (n Node) calmerThan(other Node) bool {
 	const narrow, wide = 0.05, 0.15
 	if !other.Member || n.Voter || n.newWitness() {
-		if limp.On("V") && n.Health.Peak <= other.Health.Peak && n.Health.Forecast+narrow <= other.Health.Forecast {
-			return true
-		}
-		return n.Health.RiskIf("v")+narrow <= other.Health.RiskIf("v")
+		return n.Health.Peak+narrow <= other.Health.Peak
 	}
-	return 1.25*n.Health.RiskIf("v")+wide <= other.Health.RiskIf("v")
+	return 1.25*n.Health.Peak+wide <= other.Health.Peak
 }
 
 // outdone reports whether a calmer node at n's site could take its part.
 func (g Group) outdone(n Node) bool {
-	return n.Health.Risk() > 0 && slices.ContainsFunc(g.Nodes, func(o Node) bool {
+	return n.Health.Peak > 0 && slices.ContainsFunc(g.Nodes, func(o Node) bool {
 		if !o.sharesSite(n) || !o.calmerThan(n) {
 			return false
 		}
@@ -54,11 +51,7 @@ func (g Group) yieldsVote(n, leader Node, rtt func(Node) time.Duration) bool {
 // The clients are taken to be near the primary.
 func (g Group) relief(n Node) time.Duration {
 	self, _ := g.node(g.Primary)
-	own := self.Health.Strain
-	if limp.On("h") {
-		own = min(own, (own+self.Health.Forecast)/2)
-	}
-	return limp.PrimaryDelay(own) - limp.PrimaryDelay(n.Health.RiskIf("f")) - n.RTT
+	return limp.PrimaryDelay(self.Health.Strain) - limp.PrimaryDelay(n.Health.Peak) - n.RTT
 }
 
 // IsRefuge reports whether the primary ails, and would do better at n.

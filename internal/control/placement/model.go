@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -28,13 +27,6 @@ func newModel(s *survey, rates []Demand) *model {
 	m.weakReads = s.WeakReads
 	for site := range m.primary {
 		m.primary[site] = m.primaryAt(site, s.commit[site])
-		if n := cmp.Or(s.holder[site], s.vacancy[site]); n != nil && limp.On("d") {
-			own := limp.PrimaryDelay(s.holder[s.primary].Health.Forecast)
-			m.primary[site] += m.total.trips() * max(0, limp.PrimaryDelay(n.Health.Forecast)-own).Seconds()
-		}
-		if n := cmp.Or(s.holder[site], s.vacancy[site]); n != nil && limp.On("c") {
-			m.primary[site] += m.total.trips() * limp.PrimaryDelay(n.Health.Forecast).Seconds()
-		}
 	}
 	return m
 }
@@ -57,23 +49,13 @@ func (m *model) primaryAt(site int, commit float64) (total float64) {
 // and suffers the strain of its target. The primary's own strain only offsets that: it comes and goes too
 // fast to be worth a move, until the node limps.
 func (m *model) forMove(s *survey) *model {
-	delay := func(site int) float64 { return limp.PrimaryDelay(s.holder[site].Health.RiskIf("m")).Seconds() }
+	delay := func(site int) float64 { return limp.PrimaryDelay(s.holder[site].Health.Peak).Seconds() }
 	now := *m
 	now.primary = slices.Clone(m.primary)
 	for _, site := range s.ready {
 		added := max(0, delay(site)-delay(s.primary))
 		if site != s.primary && s.holder[site].Health.Ails() { // or the primary would go there only to flee
 			added = delay(site)
-		}
-		if limp.On("M") || limp.On("N") {
-			h := s.holder[site].Health
-			added = limp.PrimaryDelay(h.Risk()).Seconds()
-			if site == s.primary {
-				added = limp.PrimaryDelay(h.Forecast).Seconds()
-			} else if limp.On("N") {
-				own := limp.PrimaryDelay(s.holder[s.primary].Health.Forecast).Seconds()
-				added = max(added, min(own, added+0.015))
-			}
 		}
 		now.primary[site] = m.primaryAt(site, s.commitNow[site]) + m.total.trips()*added
 	}

@@ -7,8 +7,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-
-	"github.com/driftwell/driftwell/internal/control/limp"
 )
 
 // impairment is the share of its worth that a node's copy lacks for now.
@@ -18,8 +16,6 @@ func (n *Node) impairment() float64 {
 		return 1
 	case n.Holds == Ready && n.Health.Ails():
 		return n.Health.Strain
-	case n.Holds == Ready && limp.On("x") && n.Health.Forecast >= 0.12:
-		return n.Health.Forecast
 	}
 	return 0
 }
@@ -64,7 +60,7 @@ func (p *Planner) replaceCopy(s *survey, future *prospects) Step {
 	before, gains := future.cost(rest)+s.crowding(future.present, impaired), make([]float64, len(s.holder))
 	for site, vacancy := range s.vacancy {
 		near := s.holder[site] == nil && s.Network.rtt[impaired][site] <= regionRTT
-		if vacancy == nil || site != impaired && !near || 2*vacancy.Health.RiskIf("p") > old.impairment() {
+		if vacancy == nil || site != impaired && !near || 2*vacancy.Health.Peak > old.impairment() {
 			continue
 		}
 		gains[site] = old.impairment() * (before - future.cost(append(slices.Clip(rest), site)))

@@ -164,12 +164,6 @@ func (s *survey) hasRoom(n *Node, primary Node) bool {
 // roomier prefers a node that is clearly calmer, then a witness, which has the log already, and then whole idle CPUs.
 func roomier(a, b *Node) bool {
 	const clearly = 0.1
-	if by := b.Health.Risk() - a.Health.Risk(); limp.On("r") && math.Abs(by) >= 0.04 {
-		return by > 0
-	}
-	if by := b.Health.Forecast - a.Health.Forecast; limp.On("R") && math.Abs(by) >= 0.04 {
-		return by > 0
-	}
 	if calmerBy := b.Health.Peak - a.Health.Peak; math.Abs(calmerBy) >= clearly {
 		return calmerBy > 0
 	}
