@@ -115,10 +115,14 @@ func TestMeasuringNoisyHostsShortensWaitsWithoutThrash(t *testing.T) {
 }
 
 func TestSwingsOnNoisyHostsBeginOneCopyInTenMinutes(t *testing.T) {
+	expectFewCopiesInSwings(t, placesim.Noisy)
+}
+
+func expectFewCopiesInSwings(t *testing.T, onHosts func(days.Day) placesim.HostedDay) {
 	const every = 2 * time.Minute
 	for seed := range uint64(3) {
 		day := days.Day{World: days.Reference(), Seed: seed, Length: 30 * time.Minute, StateBytes: 8 << 30 >> (3 * seed)}
-		o, err := placesim.Noisy(day.WithRate(crowd(func(at time.Duration) int { return int(at/every) % 2 }))).Play()
+		o, err := onHosts(day.WithRate(crowd(func(at time.Duration) int { return int(at/every) % 2 }))).Play()
 		if most := o.MostCopies(every, 10*time.Minute); err != nil || most > 1 {
 			t.Errorf("seed %d: the copies were %v (%v)", seed, o.Of(placement.AddCopy), err)
 		}
@@ -139,5 +143,24 @@ func TestABusyPrimaryIsNotLeftAloneWithItsRegionsReads(t *testing.T) {
 		if err != nil || o.MostCopies(peak, length) != 1 {
 			t.Errorf("with linearizable = %t, the steps were %v (%v)", linearizable, o.Steps, err)
 		}
+	}
+}
+
+func TestSwingsOnSharedHostsBeginOneCopyInTenMinutes(t *testing.T) {
+	expectFewCopiesInSwings(t, placesim.Shared)
+}
+
+// Each Asian site's first machine loses 4.5% while it is idle, and would lose 30% with work.
+func TestCopiesGoToTheMachinesThatWillBearThePeak(t *testing.T) {
+	day := asianPeak(nil, 0)
+	day.ByLoad, day.Withholds = true, func(m int, _ time.Duration) float64 {
+		if continent(m/2) == asia && m%2 == 0 {
+			return 0.3
+		}
+		return 0
+	}
+	o, err := day.Play()
+	if moves := o.Of(placement.Move); err != nil || len(moves) != 1 || o.StarvedPrimary > 0 {
+		t.Errorf("%.0f writes met a starved primary, and the steps were %v (%v)", o.StarvedPrimary, o.Steps, err)
 	}
 }

@@ -33,6 +33,9 @@ type Health struct {
 // Limps reports whether the node has done much worse than its peers within [RecoverAfter].
 func (h Health) Limps() bool { return h.Why != "" }
 
+// Strained reports whether the node has had trouble lately. A forecast alone is none.
+func (h Health) Strained() bool { return h.Peak > 0 || h.Limps() }
+
 // Ails reports whether the node limps, and its trouble is still there.
 func (h Health) Ails() bool { return h.Limps() && h.Strain >= ailingStrain }
 

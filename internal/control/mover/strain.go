@@ -13,8 +13,12 @@ import (
 
 // calmerThan reports whether n should be preferred to other, which is at the same site.
 // It takes a wide gap to bring in a new member, and a narrow one to keep it, so that noise moves no vote to and fro.
+// A vote passes so quickly that it follows the present strain. Only a choice between non-members heeds the forecast.
 func (n Node) calmerThan(other Node) bool {
 	const narrow, wide = 0.05, 0.15
+	if !other.Member && !n.Member {
+		return n.Health.Risk()+narrow <= other.Health.Risk()
+	}
 	if !other.Member || n.Voter || n.newWitness() {
 		return n.Health.Peak+narrow <= other.Health.Peak
 	}
@@ -23,7 +27,7 @@ func (n Node) calmerThan(other Node) bool {
 
 // outdone reports whether a calmer node at n's site could take its part.
 func (g Group) outdone(n Node) bool {
-	return n.Health.Peak > 0 && slices.ContainsFunc(g.Nodes, func(o Node) bool {
+	return n.Health.Risk() > 0 && slices.ContainsFunc(g.Nodes, func(o Node) bool {
 		if !o.sharesSite(n) || !o.calmerThan(n) {
 			return false
 		}
@@ -51,7 +55,7 @@ func (g Group) yieldsVote(n, leader Node, rtt func(Node) time.Duration) bool {
 // The clients are taken to be near the primary.
 func (g Group) relief(n Node) time.Duration {
 	self, _ := g.node(g.Primary)
-	return limp.PrimaryDelay(self.Health.Strain) - limp.PrimaryDelay(n.Health.Peak) - n.RTT
+	return limp.PrimaryDelay(self.Health.Strain) - limp.PrimaryDelay(n.Health.Risk()) - n.RTT
 }
 
 // IsRefuge reports whether the primary ails, and would do better at n.

@@ -1,6 +1,10 @@
 package mover
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/control/limp"
+)
 
 func TestNewMembersGoToTheCalmerNodeOfTheirSite(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "b2", "c1", "c2")
@@ -29,4 +33,21 @@ func TestAStrainedCopyLendsItsVoteOnlyIfAnotherCopyCanVote(t *testing.T) {
 	w.expect("a1:P b1:V y1:V")
 	w.at("b1").Health.Peak = 0.1
 	w.expect("a1:P b1:V y1:V")
+}
+
+func TestNewMembersAvoidANodeThatIsCalmOnlyForBeingIdle(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "b2", "c1", "c2")
+	w.at("b1").Health.Forecast, w.at("c1").Health.Forecast = 0.2, 0.2
+	w.expect("a1:P b2:V c2:W")
+}
+
+func TestANodeThatWouldBeAsStrainedWithTheWorkIsNoRefuge(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1")
+	w.settle()
+	w.at("a1").Health = limp.Health{Strain: 0.3, Peak: 0.3, Why: "its host stalls it"}
+	for forecast, want := range map[float64]bool{0: true, 0.3: false} {
+		if w.at("b1").Health.Forecast = forecast; w.IsRefuge(*w.at("b1")) != want {
+			t.Errorf("with a forecast of %v, IsRefuge is %t", forecast, !want)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -8,8 +9,8 @@ import (
 )
 
 // model prices placements under one demand. Its unit is seconds of waiting a
-// second, summed over all clients, and it counts network time only. Sites are
-// indexes into the network.
+// second, summed over all clients, and it counts network time and what a worse host
+// would add to it. Sites are indexes into the network.
 type model struct {
 	network *Network
 	rates   []Demand
@@ -26,9 +27,18 @@ func newModel(s *survey, rates []Demand) *model {
 	m := &model{network: s.Network, rates: rates, total: sum(rates), primary: make([]float64, len(rates)), pin: s.pin}
 	m.weakReads = s.WeakReads
 	for site := range m.primary {
-		m.primary[site] = m.primaryAt(site, s.commit[site])
+		m.primary[site] = m.primaryAt(site, s.commit[site]) + m.total.trips()*s.handicap(site)
 	}
 	return m
+}
+
+// handicap is how many seconds longer than the primary's own host a site's is forecast to delay a request.
+func (s *survey) handicap(site int) float64 {
+	n, own := cmp.Or(s.holder[site], s.vacancy[site]), s.holder[s.primary].Health.Forecast
+	if n == nil || n.Health.Forecast <= own {
+		return 0
+	}
+	return (limp.PrimaryDelay(n.Health.Forecast) - limp.PrimaryDelay(own)).Seconds()
 }
 
 // primaryAt is what the requests that need the primary cost, if it is at a site with that round trip to its quorum.
@@ -49,7 +59,7 @@ func (m *model) primaryAt(site int, commit float64) (total float64) {
 // and suffers the strain of its target. The primary's own strain only offsets that: it comes and goes too
 // fast to be worth a move, until the node limps.
 func (m *model) forMove(s *survey) *model {
-	delay := func(site int) float64 { return limp.PrimaryDelay(s.holder[site].Health.Peak).Seconds() }
+	delay := func(site int) float64 { return limp.PrimaryDelay(s.holder[site].Health.Risk()).Seconds() }
 	now := *m
 	now.primary = slices.Clone(m.primary)
 	for _, site := range s.ready {

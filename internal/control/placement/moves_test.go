@@ -108,3 +108,28 @@ func TestAMoveAndACopyGoToTheCalmerMachine(t *testing.T) {
 	w.Nodes = append(w.Nodes, placement.Node{Name: "calm", Site: "b1", Usable: true, Free: roomy})
 	w.expect(strongCrowd, placement.AddCopy, "calm")
 }
+
+func TestAMachineThatIsCalmOnlyForBeingIdleIsPassedOver(t *testing.T) {
+	t.Run("by a move", func(t *testing.T) {
+		w := newWorld(t, "a1", "b1", "b2")
+		w.MaxCopies, w.node("b1").Health.Forecast = 3, 0.2
+		w.expect(strongCrowd, placement.Move, "b2")
+	})
+	t.Run("by a copy, for the next site", func(t *testing.T) {
+		w := newWorld(t, "a1", "a2")
+		w.node("b1").Health.Forecast = 0.2
+		w.expect(strongCrowd, placement.AddCopy, "b2")
+	})
+	t.Run("by a copy, for its neighbour", func(t *testing.T) {
+		w := newWorld(t, "a1", "a2")
+		w.node("b1").Health.Forecast = 0.06
+		w.Nodes = append(w.Nodes, placement.Node{Name: "calm", Site: "b1", Usable: true, Free: roomy})
+		w.expect(strongCrowd, placement.AddCopy, "calm")
+	})
+}
+
+func TestAForecastAloneMovesNothing(t *testing.T) {
+	w := newWorld(t, "b1", "b2")
+	w.node("b1").Health.Forecast = 0.3
+	w.expect(strongCrowd, "", "")
+}

@@ -60,7 +60,7 @@ func (p *Planner) replaceCopy(s *survey, future *prospects) Step {
 	before, gains := future.cost(rest)+s.crowding(future.present, impaired), make([]float64, len(s.holder))
 	for site, vacancy := range s.vacancy {
 		near := s.holder[site] == nil && s.Network.rtt[impaired][site] <= regionRTT
-		if vacancy == nil || site != impaired && !near || 2*vacancy.Health.Peak > old.impairment() {
+		if vacancy == nil || site != impaired && !near || 2*vacancy.Health.Risk() > old.impairment() {
 			continue
 		}
 		gains[site] = old.impairment() * (before - future.cost(append(slices.Clip(rest), site)))

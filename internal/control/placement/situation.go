@@ -163,8 +163,8 @@ func (s *survey) hasRoom(n *Node, primary Node) bool {
 
 // roomier prefers a node that is clearly calmer, then a witness, which has the log already, and then whole idle CPUs.
 func roomier(a, b *Node) bool {
-	const clearly = 0.1
-	if calmerBy := b.Health.Peak - a.Health.Peak; math.Abs(calmerBy) >= clearly {
+	const clearly = 0.04
+	if calmerBy := b.Health.Risk() - a.Health.Risk(); math.Abs(calmerBy) >= clearly {
 		return calmerBy > 0
 	}
 	return cmp.Or(cmp.Compare(a.Holds, b.Holds), cmp.Compare(int(a.Free.CPUs), int(b.Free.CPUs)), cmp.Compare(a.Free.DiskBytes, b.Free.DiskBytes)) > 0

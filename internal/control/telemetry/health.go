@@ -20,6 +20,8 @@ const (
 	tellEvery, tellGap = time.Second, 25 * time.Millisecond
 	// What a node has told is believed for this many intervals.
 	believedFor = 10
+	// A forecast changes slowly, so a node that has nothing else to tell skips this many intervals.
+	forecastSkips = 3
 )
 
 // HealthBoard has every node's [limp.Health], so that all primaries judge a node alike, and a new one
@@ -37,8 +39,8 @@ type HealthBoard struct {
 	mu    sync.Mutex
 	own   limp.Health
 	heard map[id.Node]heardHealth
-	// heardUntil is when the last of those runs out.
-	heardUntil time.Time
+	// strainedUntil is when the last of those that told of strain runs out.
+	strainedUntil time.Time
 }
 
 type heardHealth struct {
@@ -53,10 +55,13 @@ func NewHealthBoard(peers *peer.Mesh, nodes func() []catalog.Node) *HealthBoard 
 		until := time.Now().Add(believedFor * b.interval())
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if !time.Now().Before(b.heardUntil) {
-			b.FirstStrain.Broadcast()
+		b.heard[from] = heardHealth{health, until}
+		if health.Strained() {
+			if !time.Now().Before(b.strainedUntil) {
+				b.FirstStrain.Broadcast()
+			}
+			b.strainedUntil = until
 		}
-		b.heard[from], b.heardUntil = heardHealth{health, until}, until
 		return struct{}{}, nil
 	})
 	return b
@@ -93,7 +98,7 @@ func (b *HealthBoard) Of(node id.Node) limp.Health {
 func (b *HealthBoard) AnyStrained() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return time.Now().Before(b.heardUntil)
+	return time.Now().Before(b.strainedUntil)
 }
 
 // Run keeps the other nodes told, until ctx ends.
@@ -113,5 +118,10 @@ func (b *HealthBoard) Run(ctx context.Context) {
 		peer.CallAll[struct{}](round, b.peers, others, methodHealth, told)
 		<-round.Done()
 		cancel()
+		if !told.Strained() {
+			pause, cancel := context.WithTimeout(ctx, forecastSkips*b.interval())
+			_ = b.OwnChanged.Until(pause, func() bool { return b.Of(self).Strained() }) // It usually runs out.
+			cancel()
+		}
 	}
 }
