@@ -129,3 +129,23 @@ func TestAPrimaryThatLimpsMildlyCrossesNoOcean(t *testing.T) {
 		}
 	})
 }
+
+// Strain anywhere makes every leader look at its group from time to time, which an idle fleet must be spared.
+func TestAForecastIsAlwaysKnownAndWakesNobody(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(awakeSpec(""))
+		c.awaitRedundant()
+		teller, board := c.machines[0], c.machines[1].host.Health
+		teller.host.Health.Set(limp.Health{Forecast: 0.2})
+		for range 30 {
+			if time.Sleep(time.Second); board.Of(teller.Name).Forecast != 0.2 || board.AnyStrained() {
+				t.Fatalf("it has heard %+v, and AnyStrained is %t", board.Of(teller.Name), board.AnyStrained())
+			}
+		}
+		teller.host.Health.Set(limp.Health{Peak: 0.4, Forecast: 0.2})
+		if time.Sleep(time.Second); !board.AnyStrained() {
+			t.Error("the news of strain has waited for the next forecast")
+		}
+	})
+}
