@@ -26,7 +26,7 @@ It overrates the delay of a service that is nearly idle.
 ## The simulation
 
 `go run ./test/cmd/placesim -noisy -main-job -days 30` runs the real judge, surveyor, mover and planner on twelve machines. Its hosts add 160 ms × s², and eight times that at a primary, which is fitted to the same two points.
-It has no permits, no partial copies, no cost for a change of voters, and no strain that depends on load. So it compares policies, and predicts no score.
+It has no permits, no partial copies, no cost for a change of voters, and no [strain that depends on load](stolen-time.md). So it compares policies, and predicts no score.
 
 These days (`-seed 20001`) were first played once the design was fixed. "Starved" is the share of writes that met a machine with 25% or more withheld.
 
