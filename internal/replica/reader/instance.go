@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
-	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 const (
@@ -34,8 +32,13 @@ type instance struct {
 	needed   chan struct{} // of a spare, and closed when its app is to run
 	ctx      context.Context
 	stop     context.CancelFunc
-	mount    *capture.Mount
-	app      *app.App
+	// setUpSawState says that making its container looked at files which may change, say along its PATH.
+	setUpSawState bool
+	startedIn     time.Duration // from running its app until that was healthy
+	mount         *sharedMount
+	app           *app.App
+
+	elder *instance // whose mount it is to take over, until it has become current
 
 	at    *point        // whose view is not this instance's to use
 	moved time.Time     // when it came there
@@ -64,27 +67,33 @@ func (in *instance) begin(now time.Time) *read {
 	return rd
 }
 
-// start runs an app at the newest point, in the spare container if there is one.
+// start runs an app at the newest point, beside any that is running. It uses the spare container if it can.
 func (r *Reader) start(now time.Time) {
-	in := r.spare
-	if in != nil && r.kind(now) == spec.ReadersLive {
-		r.spare, in.born, in.at, in.moved = nil, now, r.newest, now
-		close(in.needed)
-	} else if in = r.create(now, nil); in == nil {
-		return
+	if r.spare != nil && r.spare.elder != nil {
+		r.retire(r.spare)
 	}
+	if r.spare != nil && r.kind(now) == spec.ReadersLive {
+		r.startSpare(now)
+	} else if in := r.create(now, nil); in != nil {
+		r.noteStart(in)
+	}
+}
+
+func (r *Reader) startSpare(now time.Time) {
+	in := r.spare
+	r.spare, in.born, in.at, in.moved = nil, now, r.newest, now
+	close(in.needed)
+	r.noteStart(in)
+}
+
+func (r *Reader) noteStart(in *instance) {
 	r.starting, r.demand, r.schedule.tried = in, demand{}, true
 	r.stats.Starts++
 }
 
-// create begins to make an instance at the newest point, or returns nil. If needed is
+// newInstance counts an instance as alive, until [Reader.ended] is called. If needed is
 // not nil, the instance is a spare, and runs no app until that is closed.
-func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
-	view, err := r.cfg.Volume.ViewAt(r.newest.version)
-	if err != nil { // the volume is closed or has failed, which its owner deals with
-		r.schedule.failed(now, 0)
-		return nil
-	}
+func (r *Reader) newInstance(now time.Time, needed chan struct{}) *instance {
 	in := &instance{
 		launcher: r.cfg.Launcher, live: r.kind(now) == spec.ReadersLive, born: now, needed: needed,
 		at: r.newest, moved: now, reads: make(map[*read]struct{}),
@@ -93,35 +102,49 @@ func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
 	in.ctx, in.stop = context.WithCancel(r.ctx)
 	r.alive++
 	r.created++
-	dir := filepath.Join(r.cfg.Dir, strconv.Itoa(r.created))
-	held := r.newest.held
+	return in
+}
+
+// create begins to make an instance on a new mount of the newest point, or returns nil.
+func (r *Reader) create(now time.Time, needed chan struct{}) *instance {
+	view, err := r.cfg.Volume.ViewAt(r.newest.version)
+	if err != nil { // the volume is closed or has failed, which its owner deals with
+		r.schedule.failed(now, 0)
+		return nil
+	}
+	in := r.newInstance(now, needed)
+	dir, held := filepath.Join(r.cfg.Dir, strconv.Itoa(r.created)), r.newest.held
 	r.goroutines.Go(func() {
-		err := r.runMount(in, dir, view, held)
-		view.Close()
+		if in.mount, err = r.newMount(in, dir, view); err == nil {
+			err = r.runOnMount(in, held)
+		}
 		r.ended(in, err)
 	})
 	return in
 }
 
-// runMount keeps an instance's mount for as long as its container runs. It returns why the start failed, if it did.
-func (r *Reader) runMount(in *instance, dir string, view *volume.View, held []locks.Lock) (err error) {
-	if in.mount, err = capture.New(dir, view, capture.Options{
-		Follow: true, Locks: in.live, Disposable: in.launcher.Spec.Disposable, MaxPrivateBytes: maxPrivateBytes, Reads: r.cfg.Reads, Logger: r.cfg.Logger,
-		Processes: func() ([]int, error) { return in.app.Pids() }, UnnamedCompanions: true,
-	}); err != nil {
-		return err
-	}
+// createHeir begins to make a spare on the mount of a running instance.
+func (r *Reader) createHeir(now time.Time, elder *instance) *instance {
+	in := r.newInstance(now, make(chan struct{}))
+	in.elder, in.mount = elder, elder.mount
+	in.mount.containers.Add(1)
+	r.goroutines.Go(func() { r.ended(in, r.runOnMount(in, nil)) })
+	return in
+}
+
+// runOnMount keeps an instance's mount for as long as its container runs. It returns why the start failed, if it did.
+func (r *Reader) runOnMount(in *instance, held []locks.Lock) error {
 	defer func() {
-		if err := errors.Join(in.mount.Close(), os.Remove(dir)); err != nil {
+		if err := in.mount.leave(); err != nil {
 			r.cfg.Logger.Warn("a reader's mount was not removed", "error", err)
 		}
 	}()
-	return r.runApp(in, dir, held)
+	return r.runApp(in, held)
 }
 
 // runApp runs an instance's container until it is stopped or ends.
-func (r *Reader) runApp(in *instance, dir string, held []locks.Lock) (err error) {
-	if in.app, err = in.launcher.Create(dir); err != nil {
+func (r *Reader) runApp(in *instance, held []locks.Lock) (err error) {
+	if in.app, err = in.launcher.Create(in.mount.Dir()); err != nil {
 		return err
 	}
 	defer func() {
@@ -129,6 +152,10 @@ func (r *Reader) runApp(in *instance, dir string, held []locks.Lock) (err error)
 			r.cfg.Logger.Warn("a reader's container was not removed", "error", err)
 		}
 	}()
+	if in.elder == nil {
+		in.mount.running.Store(in.app)
+		in.setUpSawState = in.mount.Stats().Lookups > 0
+	}
 	if in.needed != nil {
 		if held, err = r.awaitNeed(in); err != nil {
 			return err
@@ -137,17 +164,19 @@ func (r *Reader) runApp(in *instance, dir string, held []locks.Lock) (err error)
 	if err := in.mount.HoldLocks(held); err != nil {
 		return err
 	}
+	began := time.Now()
 	if err := in.app.Run(); err != nil {
 		return err
 	}
 	if in.app.Trap() != nil {
 		r.goroutines.Go(func() { r.watchTrap(in) })
 	}
-	stopReleasing := r.releaseLocksWithPrimary(in.mount, held)
+	stopReleasing := r.releaseLocksWithPrimary(in.mount.Mount, held)
 	took, err := awaitReady(in)
 	if stopReleasing(); err != nil {
 		return err
 	}
+	in.startedIn = time.Since(began)
 	r.install(in, took)
 	select {
 	case <-in.ctx.Done():
@@ -220,7 +249,7 @@ func (r *Reader) install(in *instance, took time.Duration) {
 		r.schedule.replaced(now, old.used)
 		r.retire(old)
 	}
-	r.current, r.starting = in, nil
+	r.current, r.starting, in.elder = in, nil, nil
 	r.settled.Broadcast()
 	r.admitWaiters(now)
 	r.wakeSupervisor()
@@ -249,6 +278,8 @@ func (r *Reader) retire(in *instance) {
 	}
 	if r.spare == in {
 		r.spare = nil
+	} else if r.spare.isHeirOf(in) { // Whatever is wrong with the elder may be wrong with its mount.
+		r.retire(r.spare)
 	}
 	in.retired = true
 	if len(in.reads) == 0 {

@@ -26,7 +26,8 @@
 //     it holds a lock between reads that the primary does not. Until its successor
 //     is ready it answers the reads that its version satisfies. It is stopped at once
 //     if a file that it has open loses a name. Most changes of primary have this effect,
-//     so [Reader.ExpectNewPrimary] makes the successor's container beforehand.
+//     so [Reader.ExpectNewPrimary] makes the successor's container beforehand. An app that
+//     starts quickly is then restarted on the old reader's mount, to keep its cache (heir.go).
 //  6. It is demoted to a snapshot reader if it changes its files, even at start-up,
 //     other than by storing into disposable ones through mmap. Undoing that is not enough,
 //     because the counters by which a store notices changes could then collide with the primary's.

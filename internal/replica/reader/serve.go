@@ -158,8 +158,12 @@ func (r *Reader) enqueue(now time.Time, req *exchange.Request, atLeast id.Versio
 
 // patience is how long a read may wait in all, as things stand.
 func (r *Reader) patience(atLeast id.Version, maxWait time.Duration) time.Duration {
-	if r.current != nil && r.current.live && atLeast <= r.committed {
+	switch {
+	case atLeast > r.committed:
+	case r.current != nil && r.current.live:
 		return max(maxWait, liveWait)
+	case r.starting != nil && r.starting.elder != nil:
+		return max(maxWait, quickStart)
 	}
 	return maxWait
 }

@@ -33,7 +33,7 @@ func (r *Reader) Prepare(ctx context.Context) error {
 }
 
 // ExpectNewPrimary says that another primary is likely to start soon, which mostly ends a live
-// reader (rule 5). If one is busy, its successor's mount and container are made now, as a spare.
+// reader (rule 5). If one is busy, its successor's container is made now, as a spare.
 // The reads that need the new primary's writes then wait only for the app to start.
 func (r *Reader) ExpectNewPrimary() {
 	r.ExpectBacklog() // the reads that a lost copy did not answer come all at once
@@ -41,10 +41,16 @@ func (r *Reader) ExpectNewPrimary() {
 	defer r.mu.Unlock()
 	now := time.Now()
 	busy := r.current.advances() && now.Sub(r.lastRead) < outdatedIdleTimeout
-	if busy && r.spare == nil && r.starting == nil && r.newest != nil && r.alive < maxContainers && r.ctx.Err() == nil {
-		r.spare = r.create(now, make(chan struct{}))
-		r.wakeSupervisor()
+	hasRoom := r.spare == nil && r.starting == nil && r.alive < maxContainers
+	if !busy || !hasRoom || r.newest == nil || r.ctx.Err() != nil {
+		return
 	}
+	if r.current.canHaveHeir() {
+		r.spare = r.createHeir(now, r.current)
+	} else {
+		r.spare = r.create(now, make(chan struct{}))
+	}
+	r.wakeSupervisor()
 }
 
 // dropSpareIfUnused ends a spare as it would an outdated snapshot, because it holds old blocks too.
@@ -61,7 +67,7 @@ func (r *Reader) dropSpareIfUnused(now time.Time) (next time.Time) {
 
 // awaitNeed waits until a spare is needed, and moves its mount to the newest point, whose locks it returns.
 func (r *Reader) awaitNeed(in *instance) (held []locks.Lock, err error) {
-	if in.mount.Stats().Lookups > 0 { // Setting up has looked at files which may change, say along its PATH.
+	if in.setUpSawState {
 		return nil, errSpareUnfit
 	}
 	select {
@@ -71,6 +77,21 @@ func (r *Reader) awaitNeed(in *instance) (held []locks.Lock, err error) {
 	case <-in.app.Done():
 		return nil, errSpareUnfit
 	}
+	if in.elder == nil {
+		return r.moveToNewest(in)
+	}
+	if err = in.takeOverMount(); err == nil {
+		held, err = r.moveToNewest(in)
+	}
+	if err != nil {
+		r.cfg.Logger.Info("the next reader starts on a new mount", "reason", err)
+		return nil, errSpareUnfit
+	}
+	return held, nil
+}
+
+// moveToNewest moves the mount of an app that has yet to run, and returns the locks to hold on it.
+func (r *Reader) moveToNewest(in *instance) (held []locks.Lock, err error) {
 	r.mu.Lock()
 	to := r.newest
 	if to == nil {
@@ -84,5 +105,5 @@ func (r *Reader) awaitNeed(in *instance) (held []locks.Lock, err error) {
 		return nil, err
 	}
 	defer view.Close()
-	return to.held, in.mount.Advance(view, locks.Report{Held: to.held})
+	return to.held, moveMount(in.mount.Mount, view, locks.Report{Held: to.held}, false)
 }

@@ -162,8 +162,9 @@ func (r *Reader) advance(in *instance) {
 	in.paused, in.taken = true, locks.History{}
 	view, err := r.cfg.Volume.ViewAt(to.version)
 	if err == nil {
+		expectsNewPrimary := r.spare != nil
 		r.mu.Unlock()
-		err = moveMount(in.mount, view, report)
+		err = moveMount(in.mount.Mount, view, report, expectsNewPrimary)
 		view.Close()
 		r.mu.Lock()
 	}
@@ -177,7 +178,10 @@ func (r *Reader) advance(in *instance) {
 		// Every change of primary ends here. The mount has not moved, so the container is
 		// as good as a snapshot, and is replaced like one: when reads need that, and not before.
 		in.pinned, in.stuck = true, never
-		if r.spare != nil { // then reads are frequent, and the next would have to wait
+		// Under no lock of the primary's, a successor is likely to be demoted. The old reader then had better stay.
+		if r.spare.isHeirOf(in) && len(to.held) > 0 {
+			r.passToHeir(now, in)
+		} else if r.spare != nil { // then reads are frequent, and the next would have to wait
 			r.demand.add(to.version)
 		}
 		r.stats.Restarts++
@@ -187,10 +191,16 @@ func (r *Reader) advance(in *instance) {
 	}
 }
 
-func moveMount(mount *capture.Mount, to *volume.View, report locks.Report) error {
+// moveMount gives the app a moment to let go of its locks. It gives none for a lock on a file that
+// has gone with the old primary, such as the index of SQLite's log, since an app keeps that for life.
+func moveMount(mount *capture.Mount, to *volume.View, report locks.Report, expectsNewPrimary bool) error {
+	mayPass := func(err error) bool {
+		isForLife := expectsNewPrimary && errors.Is(err, capture.ErrLockedFileGone)
+		return errors.Is(err, capture.ErrLockHeld) && !isForLife
+	}
 	deadline := time.Now().Add(unlockGrace)
 	err := mount.Advance(to, report)
-	for errors.Is(err, capture.ErrLockHeld) && time.Now().Before(deadline) {
+	for mayPass(err) && time.Now().Before(deadline) {
 		time.Sleep(unlockPoll)
 		err = mount.Advance(to, report)
 	}

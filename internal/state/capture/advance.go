@@ -31,6 +31,8 @@ var (
 	// ErrLockHeld means that the app holds a lock which the primary's does not,
 	// so it may be in the middle of something. The mount has not moved.
 	ErrLockHeld = errors.New("the reader holds a lock that the primary does not")
+	// ErrLockedFileGone comes with ErrLockHeld if the version to move to no longer has the file.
+	ErrLockedFileGone = errors.New("the primary has removed that file")
 	// ErrLockTaken means that the app relies on a lock to keep something from changing,
 	// which has changed. The mount has not moved, and never can beneath this app.
 	ErrLockTaken = errors.New("the primary may have taken a write lock where the reader holds a lock")
@@ -75,7 +77,7 @@ func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	m.server.AwaitQuickOpens() // one that met the gate would hold up the requests that the move needs
 	m.fs.entryGate.Lock()
 	defer m.fs.entryGate.Unlock()
-	if err := m.fence(primary); err != nil {
+	if err := m.fence(to, primary); err != nil {
 		return cmp.Or(m.holdLocks(m.locks.proxies), err)
 	}
 	changes, err := m.move(to)
@@ -95,7 +97,7 @@ func (m *Mount) updateTracked() {
 }
 
 // fence locks the app out of its files, and checks the locks that it holds.
-func (m *Mount) fence(primary locks.Report) error {
+func (m *Mount) fence(to *volume.View, primary locks.Report) error {
 	if err := m.fs.err(); err != nil {
 		return err
 	}
@@ -118,12 +120,22 @@ func (m *Mount) fence(primary locks.Report) error {
 	}
 	held = locks.Merge(append(held, m.fs.flocks.Held()...))
 	if i := slices.IndexFunc(held, func(l locks.Lock) bool { return !primary.Covers(l) }); i >= 0 {
-		return fmt.Errorf("%w, on %s", ErrLockHeld, m.fs.describe(volume.Inode(held[i].Inode)))
+		return m.explainHeldLock(to, held, held[i])
 	}
 	if i := slices.IndexFunc(held, primary.Taken.Overlaps); i >= 0 {
 		return fmt.Errorf("%w, on %s", ErrLockTaken, m.fs.describe(volume.Inode(held[i].Inode)))
 	}
 	return nil
+}
+
+// explainHeldLock names the first of the app's locks that is on a removed file, or else the given one.
+func (m *Mount) explainHeldLock(to *volume.View, held []locks.Lock, uncovered locks.Lock) error {
+	for _, l := range held {
+		if _, err := to.GetAttr(volume.Inode(l.Inode)); err != nil {
+			return fmt.Errorf("%w, on %s: %w", ErrLockHeld, m.fs.describe(volume.Inode(l.Inode)), ErrLockedFileGone)
+		}
+	}
+	return fmt.Errorf("%w, on %s", ErrLockHeld, m.fs.describe(volume.Inode(uncovered.Inode)))
 }
 
 // move changes the view and the kernel's caches. Only a flush shows which pages the app
