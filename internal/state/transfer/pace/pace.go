@@ -18,6 +18,7 @@ package pace
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -91,6 +92,22 @@ type Pacer struct {
 	lowered      bool   // the ceiling, at the end of the last step
 	// arrivals are the rates of the last steps, the latest first.
 	arrivals [stepsRemembered]float64
+
+	slowdowns Slowdowns
+}
+
+// Slowdowns counts the times that a transfer has given way to the link's other traffic.
+type Slowdowns struct{ ForDelay, ForLoss int }
+
+func (s Slowdowns) String() string {
+	return fmt.Sprintf("slowed down %d times for delays on the link, and %d for lost packets", s.ForDelay, s.ForLoss)
+}
+
+// Slowdowns returns those so far.
+func (p *Pacer) Slowdowns() Slowdowns {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.slowdowns
 }
 
 // step is the time for which a rate is kept: as long as its effect takes to show.
@@ -207,6 +224,7 @@ func (p *Pacer) observe(now time.Time, requestBytes int) {
 func (p *Pacer) moveCeiling() {
 	lost := p.losses()
 	if p.lowered = lost > p.lost && !p.lowered; p.lowered {
+		p.slowdowns.ForLoss++
 		p.ceiling = max(min(p.rate, p.ceiling)*lossShare, minBytesPerSecond)
 	} else {
 		p.ceiling *= 1 + ceilingGrowth
@@ -250,6 +268,7 @@ func (p *Pacer) yield(got float64, queue time.Duration) {
 			clear(p.arrivals[2:])
 		}
 	}
+	p.slowdowns.ForDelay++
 	share := float64(queue) / float64(p.base+probeLag)
 	p.rate = best * (1 - min(max(share, minYield), maxYield))
 }

@@ -25,25 +25,32 @@ type link struct {
 	// maxQueue, if set, is the longest that a probe can queue. Beyond it the link drops packets.
 	maxQueue   time.Duration
 	lostProbes atomic.Uint64
+	// stalledFor, if set, says how much longer the source's host will withhold its processors.
+	stalledFor func() time.Duration
+	slowdowns  Slowdowns // at the end of the transfer
 
 	mu     sync.Mutex
 	freeAt time.Time
 	delays []time.Duration // of the probes that have come back
 }
 
-func (l *link) carry(bytes int) (queued time.Duration) {
+func (l *link) carry(bytes int) {
 	<-time.After(l.rtt / 2)
+	if l.stalledFor != nil {
+		<-time.After(l.stalledFor())
+	}
 	l.mu.Lock()
-	queued = max(time.Until(l.freeAt), 0)
+	queued := max(time.Until(l.freeAt), 0)
 	sent := queued + time.Duration(float64(bytes)/l.bytesPerSecond*float64(time.Second))
 	l.freeAt = time.Now().Add(sent)
 	l.mu.Unlock()
 	<-time.After(sent + l.rtt/2)
-	return queued
 }
 
 func (l *link) sendProbe() {
-	delay := l.carry(0)
+	sent := time.Now()
+	l.carry(0)
+	delay := time.Since(sent) - l.rtt
 	if l.maxQueue > 0 && delay > l.maxQueue {
 		l.lostProbes.Add(1)
 		delay = l.maxQueue
@@ -76,6 +83,7 @@ func (l *link) transfer(t *testing.T, noise func(elapsed time.Duration) time.Dur
 		})
 		began := time.Now()
 		pacer := New(func() time.Duration { return l.latestRTT() + noise(time.Since(began)) }, l.lostProbes.Load)
+		defer func() { l.slowdowns = pacer.Slowdowns() }()
 		for ; ctx.Err() == nil; used += requestBytes / l.bytesPerSecond / length.Seconds() {
 			if arrived, err := pacer.Admit(ctx, requestBytes); err == nil {
 				running.Go(func() { l.carry(requestBytes); arrived() })
@@ -143,6 +151,9 @@ func TestATransferGivesWayOnALinkThatDropsRatherThanDelays(t *testing.T) {
 	if t.Logf("%.0f%% used, %.0f%% of probes lost", 100*used, 100*lost); used < 0.6 || lost > 0.1 {
 		t.Error("want 60% of the link, and a tenth lost at most")
 	}
+	if l.slowdowns.ForLoss == 0 || l.slowdowns.ForDelay > 0 {
+		t.Errorf("it %v", l.slowdowns)
+	}
 }
 
 func TestATransferKeepsMovingOnABusyMachine(t *testing.T) {
@@ -164,6 +175,40 @@ func TestJitterCostsATransferLittle(t *testing.T) {
 			if t.Logf("%v, seed %d: %.0f%% used", rtt, seed, 100*used); used < 0.8 {
 				t.Error("want 80% of the link")
 			}
+		}
+	}
+}
+
+// stalls returns a [link.stalledFor] for a host that withholds a quarter of the first 30 s, and then a thirtieth.
+func stalls(seed uint64, meanStall time.Duration) func() time.Duration {
+	var mu sync.Mutex
+	var from, until time.Time
+	random, began := rand.New(rand.NewPCG(seed, 0)), sync.OnceValue(time.Now)
+	about := func(mean time.Duration) time.Duration { return time.Duration(random.ExpFloat64() * float64(mean)) }
+	return func() time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		if now := time.Now(); now.After(until) {
+			meanRun := 29 * meanStall
+			if now.Sub(began()) < 30*time.Second {
+				meanRun = 3 * meanStall
+			}
+			from = now.Add(about(meanRun))
+			until = from.Add(about(meanStall))
+		}
+		if time.Now().Before(from) {
+			return 0
+		}
+		return time.Until(until)
+	}
+}
+
+func TestASourceThatIsStalledCostsATransferLittle(t *testing.T) {
+	for seed := range uint64(3) {
+		l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond, stalledFor: stalls(seed, 20*time.Millisecond)}
+		used := l.transfer(t, func(time.Duration) time.Duration { return 0 })
+		if t.Logf("seed %d: %.0f%% used", seed, 100*used); used < 0.5 {
+			t.Error("want half of the link")
 		}
 	}
 }
