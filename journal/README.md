@@ -74,6 +74,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The handover](handover.md) | How short can the pause be? |
 | [Starting slow apps early](early-start.md) | How can an app start before it has its state? |
 | [A new primary](new-primary.md) | What must a handover wait for, and what does a restart cost? |
+| [Warm readers](warm-readers.md) | How can a reader restart without losing its cache? |
 | [A warm standby](standby.md) | How does a new primary start with a warm cache? |
 | [Repair](repair.md) | How does a group get back to full strength? |
 
