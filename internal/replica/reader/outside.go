@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
 const (
@@ -47,7 +48,9 @@ func routeOf(uri string) uint64 {
 
 // check returns why an instance may not give the answers that it has finished, given a look at its files.
 func (in *instance) check(files error) error {
-	if files == nil && in.app.Trap().IsSprung() {
+	// A reader that has called out is stopped, so its mount may be closed before the read is checked.
+	filesSayNothing := files == nil || errors.Is(files, capture.ErrClosed)
+	if filesSayNothing && in.app.Trap().IsSprung() {
 		return ErrCalledOut
 	}
 	return files

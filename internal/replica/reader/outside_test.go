@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/spec"
@@ -31,6 +32,18 @@ func TestAReadThatCallsOutIsRefusedAndSoonCostsNoMoreReaders(t *testing.T) {
 				t.Errorf("after %d starts: %+v", starts, stats)
 			}
 		})
+	}
+}
+
+func TestACallOutIsStillNamedOnceTheReadersMountIsClosed(t *testing.T) {
+	g := startSQL(t, spec.ReadersLive)
+	g.allowOutbound()
+	g.wantRead(count, g.write("/sql", insert), "1")
+	in := g.running()
+	g.wantRefusal("/call/1?by=tcp&waits=1", 0, patience)
+	eventually(t, "the mount is closed", func() bool { return in.mount.Err() != nil })
+	if verdict := in.check(judge(in.mount.Tamperings())); !errors.Is(verdict, ErrCalledOut) {
+		t.Errorf("a read that is checked this late is refused because %v", verdict)
 	}
 }
 
