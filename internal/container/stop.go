@@ -41,7 +41,6 @@ var (
 // then killed. One that cannot receive the signal is killed at once. Stop returns nil once all are dead.
 // If ctx ends first, those that are left are killed at once. So are any whose turn to start has not come.
 func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
-	defer c.putOffUnmounting()()
 	c.fate.stopping.Store(true)
 	for _, each := range c.all() {
 		if ctx.Err() != nil {
@@ -59,22 +58,6 @@ func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
 		}
 	}
 	return c.Kill()
-}
-
-// KillForSuccessor is [Container.Kill], but does not wait for the kernel to take the container's mounts apart.
-func (c *Container) KillForSuccessor() error {
-	defer c.putOffUnmounting()()
-	return c.Kill()
-}
-
-// putOffUnmounting keeps the app's mount namespace alive, until release lets go of it in the background.
-// Otherwise the last process unmounts everything as it exits, and is not seen to be dead before it has finished.
-func (c *Container) putOffUnmounting() (release func()) {
-	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/mnt", c.pid.Load()))
-	if err != nil { // The app has exited already.
-		return func() {}
-	}
-	return func() { c.runtime.releasing.Go(func() { _ = namespace.Close() }) }
 }
 
 // stopSignal takes a name that is no signal's for none, as Docker does. An image that has one must still run.

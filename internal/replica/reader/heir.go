@@ -70,7 +70,7 @@ func (r *Reader) passToHeir(now time.Time, elder *instance) {
 
 // takeOverMount returns when no process of the elder's is left on the heir's mount.
 func (in *instance) takeOverMount() error {
-	if err := in.elder.app.KillForSuccessor(); err != nil {
+	if err := in.elder.app.Kill(); err != nil {
 		return err
 	}
 	in.mount.running.Store(in.app)

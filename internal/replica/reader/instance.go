@@ -180,7 +180,6 @@ func (r *Reader) runApp(in *instance, held []locks.Lock) (err error) {
 	r.install(in, took)
 	select {
 	case <-in.ctx.Done():
-		_ = in.app.KillForSuccessor() // Close tries again, and reports.
 	case <-in.app.Done():
 		r.mu.Lock()
 		defer r.mu.Unlock()
