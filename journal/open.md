@@ -180,10 +180,10 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   then wait for distant voters. To try: hold the floor back during a move.
 - A copy that reuses a retained one's blocks must read them all for its delta index before it becomes the primary, which takes 18 s at 8 GiB. Next: index them as they are salvaged.
 - **A copy across an ocean takes 1.4 to 1.5 times the link's time,** against a target of 1.3, and longer if its source is a busy primary, since it [yields to losses](repair.md#heeding-loss).
-  Most of those come from its own bursts. To try: pace the sender's sockets.
+  Most of those come from its own bursts. To try: pace the sender's sockets. Two copies from one busy source [took 2 and 2.6 times](repair.md#two-copies-that-took-140-and-180-s).
 - A primary whose first stall in 10 minutes lasts over 300 to 450 ms is failed over ([the trade-off](liveness.md#suspecting-a-peer-before-it-is-down)).
 - **In one run of three, waits were normal only 2.1 to 2.6 s after a move,** against a target of 2, and reads beside the new primary had a p99 excess of up to 0.9 s
-  ([the runs](handover.md#three-moves-and-three-power-losses)). Its reader restarts on a cold mount. To try: keep the spare's mount from the start of a move, and fill it as a standby's is.
+  ([the runs](handover.md#three-moves-and-three-power-losses)). Readers have since [kept their caches](warm-readers.md), which is not measured at 8 GiB. A slow app's reader, and the first after a deploy, still start cold.
 - **`session` reads at other copies had a p99 excess of up to 120 ms through a move and 337 ms through a failover,** against a target of 50. Those were on a busy host, and an earlier run's worst was 67. Every live reader of a SQLite app
   still [restarts](readers.md#what-a-restart-costs), and an app that starts more slowly keeps its fresh reads waiting longer.
 - **Where the busy continent loses its only copy, its backlog lasted 4.3, 5.2 and 10.6 s,** against a target of 4 ([the run](handover.md#a-third-run)). Writes were normal after 3 s, and the rest is reads that now cross an ocean.

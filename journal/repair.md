@@ -92,6 +92,21 @@ In the others the primary reached the crowd 8.4, 7.4 and 7.0 s after the copy's 
 The copy's own losses are not the signal, or a link that loses packets at random would hold every copy to the least rate. A copy that shares its link with little
 but heartbeats still yields now and then. Most losses at the lower rates came from bursts after a stall, so pacing at the sender might give that time back.
 
+### Two copies that took 140 and 180 s
+
+In one day at 8 GiB, New York and Paris both began to copy from the replica in Seoul. Ten seconds later Tokyo limped and handed over to Seoul, so both copies changed to Tokyo.
+That became the primary again after 74 s, and they stayed, having no source left to try. They averaged 62 and 48 MB/s from it. Later a copy from a replica across the Atlantic took 88 s.
+
+| Suspect | |
+|---|---|
+| The change of source | It cost under 10 s, since what had arrived was reused. |
+| The source's CPU | Sending blocks and feeding partial copies took 0.14 cores. |
+| Its host's stalls, taken for a queue | A wrong guess, as far as the pacer's simulation shows. With a quarter of the first 30 s withheld, in stalls of 5 to 60 ms, a copy still used 78% of the link or more. |
+| Yielding to losses | Likely, and not proved. Simulated at 200 ms, a loss every 10 s leaves a copy 91% of the link, one every 5 s 49%, and one a second 22%. |
+
+The `copied` event now counts both kinds of slowdown, so the next day will tell. The rule is unchanged. It was made when calls used CUBIC, and may be too cautious with BBR,
+but only separate machines can show what a bolder one costs the calls. Going back to Seoul was rejected: a change of source ends the partial copy, and its reads cross the ocean for 10 s.
+
 ### Priority on the disk
 
 A copy's reads and writes could be given the idle class with `ioprio_set`. A small script synced 8 KiB every 4 ms, as the log does, beside 120 MB/s of either, on a

@@ -409,3 +409,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One request from far away earned a service a copy](one-request-earned-a-copy.md)
 - [No successor slept while the catalog was down](no-successor-slept-without-the-catalog.md)
 - [A lost copy kept its sleeping leader open for an hour](a-lost-copy-kept-its-leader-open.md)
+- [A late check hid a reader's call to the outside](a-late-check-hid-a-readers-call-out.md)
