@@ -42,6 +42,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Liveness](liveness.md) | How do nodes connect, and notice a death? |
 | [Packet loss](packet-loss.md) | Which congestion control is right both with loss and without, and what keeps a lost packet from delaying others? |
 | [Noisy hosts](noisy-hosts.md) | What should leave a starved machine, and when: its vote, its primary or its copy? |
+| [Stolen time and load](stolen-time.md) | What does an idle machine show of how its host will treat it at the peak? |
 | [Nodes that limp](limping.md) | When should a primary leave a machine that is alive, but stalled or lossy? |
 | [Disks that hang](hung-disks.md) | How is a node found out that answers heartbeats, and can do nothing else? |
 
@@ -73,6 +74,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [The handover](handover.md) | How short can the pause be? |
 | [Starting slow apps early](early-start.md) | How can an app start before it has its state? |
 | [A new primary](new-primary.md) | What must a handover wait for, and what does a restart cost? |
+| [Warm readers](warm-readers.md) | How can a reader restart without losing its cache? |
 | [A warm standby](standby.md) | How does a new primary start with a warm cache? |
 | [Repair](repair.md) | How does a group get back to full strength? |
 
