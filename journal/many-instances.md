@@ -24,8 +24,8 @@ A member now watches each deploy, where the directory's node made 40 calls a sec
 | One node restarts | 57 s | 14 s | 8,000 witnesses were added, and 900 joined before they were given up on. Now a node's sleepers wait for 32 new members at a time. |
 | All restart | 1,300 members back in a minute, and slowing | over 10,000 in 140 s, but **not recovered after 170 s** | Hellos, repeated every 2 s, took much of the CPU. An instance's now back off to 15 s. |
 
-The last row is open. Once a group has a leader, it replaces the voters that have yet to answer, and 9,000 removals later the nodes are still short of CPU. A removal's
-notice seems also to make a member, with its syncs, at a node that never joined. The likely cure is to start members a few hundred at a time, in the same order at every node.
+In the last row, a group that had a leader replaced the voters that had yet to answer, and 9,000 removals later the nodes were still short of CPU. A removal's
+notice seems also to make a member, with its syncs, at a node that never joined. The cure was to [let them rejoin in turn](bugs/thousands-of-instances-rejoined-at-once.md).
 
 All instances have one spec, and so drew the same lots for nodes. Now the key is in the lot. It also picks the founder within a site, and decides between sites within a millisecond.
 Four nodes had 709 to 800 members before, and 736 to 763 after. Nothing yet moves a busy instance off a crowded machine.

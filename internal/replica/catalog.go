@@ -62,13 +62,13 @@ func (h *Host) takeFounded() (names []string) {
 
 // followRecord starts the member that this node may have, or tells it of the change.
 func (h *Host) followRecord(record catalog.Service) {
-	if m := h.member(record.ID); m != nil && record.State != catalog.Deleted {
+	if m := h.peek(record.ID); m != nil && record.State != catalog.Deleted {
 		m.RecordChanged(record)
 		if id.IsInstance(record.ID.Name) { // An earlier record is on disk, and will do.
 			go func() { _ = h.saveRecord(record) }()
 		}
 	} else if record.State == catalog.Ready && slices.Contains(record.Members, h.Self) || disk.HasDir(h.Disk, h.Files(record.ID).Dir) {
-		h.join(record.ID)
+		h.join(record.ID, id.IsInstance(record.ID.Name))
 	}
 }
 

@@ -271,7 +271,7 @@ func (h *Host) receive(from id.Node, topic string, msg []byte) {
 func (h *Host) deliver(from id.Node, service id.Service, msg []byte) {
 	m := h.member(service)
 	if m == nil && group.Opens(msg) && !h.drainedOf(service) {
-		m = h.join(service)
+		m = h.join(service, false)
 	}
 	if (m == nil || !m.Receive(from, msg)) && group.Opens(msg) {
 		h.Peers.Send(from, service.String(), group.Absence())
@@ -287,7 +287,8 @@ func (h *Host) drainedOf(service id.Service) bool {
 
 // join returns the node's member of a service that exists, and starts one if need be.
 // A node that is stopping or at one of its limits starts none, and the primary then turns to another.
-func (h *Host) join(service id.Service) *member.Member {
+// inTurn is [member.Member.RejoinInTurn].
+func (h *Host) join(service id.Service, inTurn bool) *member.Member {
 	record, ok := h.Catalog.Service(service.Name)
 	if ok && record.ID == service && h.declines(service) {
 		return nil
@@ -308,7 +309,11 @@ func (h *Host) join(service id.Service) *member.Member {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.members[service] == nil && record.Runs(service) && !h.founding[service.Name] && !h.Shutdown.Begun() {
-		h.start(member.New(h.Node, record), false)
+		m := member.New(h.Node, record)
+		if inTurn {
+			m.RejoinInTurn()
+		}
+		h.start(m, false)
 	}
 	return h.members[service]
 }
@@ -350,7 +355,17 @@ func (h *Host) stop(ctx context.Context, service id.Service) error {
 	return nil
 }
 
+// member returns the node's member of a service, or nil, to a caller that has a use for it.
 func (h *Host) member(service id.Service) *member.Member {
+	m := h.peek(service)
+	if m != nil {
+		m.Want()
+	}
+	return m
+}
+
+// peek is [Host.member], but leaves one that waits for its turn to rejoin waiting.
+func (h *Host) peek(service id.Service) *member.Member {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	return h.members[service]

@@ -410,4 +410,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [No successor slept while the catalog was down](no-successor-slept-without-the-catalog.md)
 - [A lost copy kept its sleeping leader open for an hour](a-lost-copy-kept-its-leader-open.md)
 - [A key was founded twice, and four more bugs of instances](a-key-was-founded-twice.md)
+- [Thousands of instances rejoined at once](thousands-of-instances-rejoined-at-once.md)
 - [A late check hid a reader's call to the outside](a-late-check-hid-a-readers-call-out.md)

@@ -65,6 +65,8 @@ type Member struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 	onExit func()
+	// rejoinWait is nil unless the member rejoins in turn.
+	rejoinWait *rejoinWait
 
 	mu   sync.Mutex
 	life lifecycle.Member

@@ -1,0 +1,22 @@
+# Thousands of instances rejoined at once
+
+**Seen:** four nodes with 4,300 members each were killed and started together. They had not recovered after 170 s, and took up to 2 GB each. With 750 members it took 8 s.
+
+**Cause:** every member began at once. Each step of a group's return has a time limit: 2 s for a round of inquiries, 10 s for using its findings, and 10 s before a leader
+replaces a silent voter. With thousands of groups in progress, the steps outlasted those limits, and each miss made more work.
+
+**Fix:** a node lets 16 of a service's instances rejoin at a time (`member/rejoins.go`). Any message, request or command for a waiting member starts it at once.
+So one member's hello brings in the rest of its group, and the nodes need no common order. A turn lapses after 5 s, but not while the directory is down, since no inquiry can succeed then.
+Only the moment at which a member begins has changed, and nothing that it must prove (I8, I14).
+
+A waiting member is already in the node's table, as one that is still loading. Leaving it out was rejected on paper: `recover`, `node vouch` and deletions would each have had to look in two places.
+
+| 5,720 instances on four nodes, sharing nine cores of a busy machine; one run each | Until all are redundant | Most memory at a node | Members removed |
+|---|---|---|---|
+| All are killed | 57 s | 434 MB | 0 |
+| All lose power | 59 s | 432 MB | 0 |
+| One is killed | 16 s | 1,057 MB | 1,597 |
+
+**What remains:** turns do nothing for a node that restarts alone, since the leaders elsewhere ask for all its members at once. Nor would they if clients asked for thousands of keys at once.
+
+**Test:** `TestInstancesRejoinInTurnAfterAllNodesRestart`.
