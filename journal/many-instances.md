@@ -59,3 +59,8 @@ An instance's wishes now outlast its sleep, which the simulation does not model.
 
 Does one directory keep up with 70 nodes that found 1,000 instances a second, and release to 100,000 in 10 minutes? Do the markets' writes grow in step from 4 to 32 machines?
 On one machine all nodes share the kernel's lock on mounts, and the processors.
+
+## On separate machines
+
+**Two questions that one machine cannot answer.** Does the rate of writes grow in step with the machines, when each has
+processors of its own? That takes 32 small ones. And does one directory keep up with 70 nodes that make 100,000 instances?
