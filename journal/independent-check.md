@@ -240,3 +240,26 @@ Somebody who had changed none of these read each against its earlier form.
 | The tests of two groups | The one in one process had lost its demands for a warning and an event for each copy that is set aside. Both are back. That of the catalog rightly demands a noticed fork in place of a winner. |
 | `make unit` leaves out three tests of forks. | `make e2e` runs them, but nothing did under the race detector. `make soak` now does. Its longer timeout judges nothing. |
 | b2917a5, the lock on the list of nodes | It changes no step and no demand. |
+
+## With the write log as the default
+
+Somebody who wrote none of the product ran 87 of the 166 scenarios, with new seeds, those with failovers, moves, copies and readers first. Four of them ran twice.
+Of the 91 runs, 90 held and none broke a promise. `queue-expiry` was stopped for lack of time. The 90 made 1,489,907 attempts, with 215,527 saved writes and 449 faults.
+They were spread over five builds, from e6a830cf to ef42e8a1, and only about 25 ran on the last. Eight to fourteen ran at once on nine cores, so their waits say nothing.
+The 79 that did not run include nine storms, `overlaps*`, `hostile-*`, `lasting-*` and `vouch*`.
+
+| New scenario | What it does | Attempts in each run |
+|---|---|---|
+| `instances` | Five gateways race to make each of 48 keys, through power losses, isolation and deploys. Every rule judges each key. | 7,580 and 6,382 |
+| `storm-port` | A storm, with a port under `hold: output`, on which clients got 8,189 replies and 201 resets. | 71,000 |
+| `noisy-hosts` | A stalled voter lends its vote, and a fault follows. The vote passed in all eight rounds. | 29,541 and 24,008 |
+
+Three runs of their drafts are not counted, and each was the scenario's mistake. One spec gave instances queued writes, and was refused.
+One run reported P34, because the rule did not know the documented 404 for a read before a key's first write. Such a read must now have begun before the key's first answer.
+In the third no vote passed, because another site was as near as the stalled one.
+
+Six older scenarios could pass without meeting their mechanism. Such a run is now inconclusive, and `large-bodies` breaks two downloads on purpose. All six met theirs, and held.
+
+Three promises have been narrowed since they were first written. P129 still runs a job at most once for each time, which is all that was asked of it.
+P152 holds once the deploy has succeeded. P154 does give something up, and [open.md](open.md) lists it.
+No scenario covers `hold: sync`, private calls, gRPC, schedules, `stop`, logs or extended attributes.
