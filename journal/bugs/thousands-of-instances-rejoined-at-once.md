@@ -11,11 +11,15 @@ Only the moment at which a member begins has changed, and nothing that it must p
 
 A waiting member is already in the node's table, as one that is still loading. Leaving it out was rejected on paper: `recover`, `node vouch` and deletions would each have had to look in two places.
 
-| 5,720 instances on four nodes, sharing nine cores of a busy machine; one run each | Until all are redundant | Most memory at a node | Members removed |
-|---|---|---|---|
-| All are killed | 57 s | 434 MB | 0 |
-| All lose power | 59 s | 432 MB | 0 |
-| One is killed | 16 s | 1,057 MB | 1,597 |
+| Until 5,720 instances are redundant; most memory at a node. Four nodes on a busy machine, one run each | Before | After |
+|---|---|---|
+| All are killed, on three cores in all | Not after 173 s, with 3,350 of 17,160 members back; 874 MB | 119 s; 527 MB |
+| All are killed, on nine cores | 43 s; 957 MB | 57 s; 434 MB |
+| All lose power, on nine | | 59 s; 432 MB |
+| One is killed, on nine | | 16 s; 1,057 MB |
+
+With processors to spare, turns are slower, but no member was removed where 3,623 had been. No other number of turns was tried.
+Which limit was missed most was not traced. On three cores, leaders still added 2,948 witnesses, and 2,820 of those because another node seemed nearer.
 
 **What remains:** turns do nothing for a node that restarts alone, since the leaders elsewhere ask for all its members at once. Nor would they if clients asked for thousands of keys at once.
 
