@@ -197,6 +197,7 @@ func (p *heartbeats) hear() error {
 		samples[n%rttSamples] = max(time.Since(p.start)-sent, time.Microsecond)
 		// Queues and scheduling only ever add to a round trip.
 		p.session.remote.rtt.Store(int64(slices.Min(samples[:min(n+1, rttSamples)])))
+		p.session.remote.distance.note(time.Now(), time.Duration(p.session.remote.rtt.Load()))
 		p.session.remote.latest.Store(int64(min(samples[n%rttSamples], samples[max(n-1, 0)%rttSamples])))
 		if n == 0 {
 			p.session.remote.goUp(p.session, binary.BigEndian.Uint64(pong[pingBytes:]))

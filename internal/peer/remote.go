@@ -36,6 +36,8 @@ type remote struct {
 	rtt     atomic.Int64
 	latest  atomic.Int64
 	boot    atomic.Uint64
+
+	distance distance
 	downs   atomic.Uint64
 	// highestPong is the highest number that a pong of that boot has had.
 	highestPong atomic.Uint64

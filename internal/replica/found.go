@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/member"
@@ -107,7 +108,8 @@ func (h *Host) awaitRedundant(
 			return err
 		}
 		service, serving := reports.Status(), reports.Reports[reports.Best].Serving
-		deployRecordsIt := reports.Record.State == catalog.Creating && reports.Best == h.Self
+		// No watch would show this node what another leader publishes of an instance.
+		deployRecordsIt := reports.Record.State == catalog.Creating && (reports.Best == h.Self || id.IsInstance(m.ID.Name))
 		recorded := deployRecordsIt || len(reports.Record.Members) >= m.Spec().Voters()
 		if service.Redundant && serving && recorded {
 			return nil

@@ -412,3 +412,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A key was founded twice, and four more bugs of instances](a-key-was-founded-twice.md)
 - [Thousands of instances rejoined at once](thousands-of-instances-rejoined-at-once.md)
 - [A late check hid a reader's call to the outside](a-late-check-hid-a-readers-call-out.md)
+- [Witnesses chased the load, and a founder that handed over never finished](witnesses-chased-the-load.md)

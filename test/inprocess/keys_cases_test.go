@@ -442,3 +442,14 @@ func TestAScanOfRandomKeysLeavesNothingBehind(t *testing.T) {
 		k.awaitGroups(1)
 	})
 }
+
+func TestAFounderThatHandsOverStillFinishes(t *testing.T) {
+	onKeys(t, 5, func(t *testing.T, k *keyed) {
+		founder := k.machines[4]
+		founder.host.Health.Set(limping)
+		if time.Sleep(time.Second); !k.write(founder, "ada") {
+			t.Error("the write was refused")
+		}
+		k.readEverywhere("ada")
+	})
+}

@@ -53,7 +53,7 @@ func (c *control) count(now time.Time, site id.Site, mix placement.Demand, rate 
 // Alive and RTT are the primary's view of its peers.
 func (h *hosted) Alive(node id.Node) bool { return h.up(h.machine(node)) }
 
-func (h *hosted) RTT(node id.Node) time.Duration {
+func (h *hosted) Distance(node id.Node) time.Duration {
 	return time.Duration(h.World.RTT[h.primary.site][h.machine(node).site] * float64(time.Second))
 }
 

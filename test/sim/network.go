@@ -116,3 +116,6 @@ func (n *node) Receiving(peer id.Node) bool {
 	l := n.w.network.link(n.w.byName[peer], n)
 	return !l.cut && l.clearAt > n.w.now
 }
+
+// Distance is the round trip, since no load adds to a round trip here.
+func (n *node) Distance(peer id.Node) time.Duration { return n.RTT(peer) }

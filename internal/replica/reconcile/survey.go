@@ -66,7 +66,7 @@ type Facts struct {
 	Warm  func(id.Node) bool
 	Peers interface {
 		Alive(id.Node) bool
-		RTT(id.Node) time.Duration
+		Distance(id.Node) time.Duration
 	}
 }
 
@@ -196,7 +196,7 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 	for i := range g.Nodes {
 		n := &g.Nodes[i]
 		recorded := slices.ContainsFunc(f.Members, func(m driver.MemberStatus) bool { return m.Node == n.Name && m.Recorded })
-		n.RTT, n.Unrecorded = f.Peers.RTT(n.Name), !recorded
+		n.RTT, n.Unrecorded = f.Peers.Distance(n.Name), !recorded
 		if f.Key != "" {
 			n.RTT = mover.Coarse(n.RTT)
 		}

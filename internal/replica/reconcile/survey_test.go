@@ -15,8 +15,8 @@ import (
 
 type allAlive struct{}
 
-func (allAlive) Alive(id.Node) bool        { return true }
-func (allAlive) RTT(id.Node) time.Duration { return time.Millisecond }
+func (allAlive) Alive(id.Node) bool             { return true }
+func (allAlive) Distance(id.Node) time.Duration { return time.Millisecond }
 
 func TestACopyThatHoldsTheLogBackIsReplaced(t *testing.T) {
 	for _, filling := range []bool{false, true} {
