@@ -257,3 +257,30 @@ that one slow host does not delay every commit; and giving up a dead copy sooner
 **The question for separate machines.** The four remedies above were each measured on one machine or in simulation, where
 noise is made to order and does not grow with load. Do they keep a primary at 8 GiB answering through a day on real shared
 hosts, and what does the bare container score there? It takes the same thirteen machines, and one for the bare container.
+
+### The reference day at `linearizable`
+
+One run at eae3f2f6, with the write log on, and otherwise as before. **The power was cut 91 s late,** at 691 s, so the benchmark
+failed the run, and that failover counts in the score. Hosts withheld 2 to 12% on average, and up to 59% over 10 s.
+The generator was 1.5 ms late at p99.
+
+| | Driftwell | The bare container |
+|---|---|---|
+| Broken promises; requests with no answer | 0; 0 | 0 broken |
+| Mean wait | 61.2 ms, or 0.69×, of which 42.6 are network time | 88.6 ms |
+| Score | 534 ms, or 187 without the day's first tenth | 5.3 ms |
+| Reads' p99 excess in Asia, Europe and America | 85, 40 and 82 ms | 5, 4 and 3 ms |
+| Writes' | 534, 79 and 211 ms | 0, against a floor that includes a second site |
+| Moves; the longest stop; attempts that they failed | 11; 302 ms; 4,198 | |
+
+The bare container shared one machine with its clients, whose distance was simulated. Driftwell's clients also crossed 2 ms to their gateway.
+
+1. **The collapse is gone.** After the power loss a replacement began in 6 s, and answered reads 11 s later.
+2. **In the median stretch of 10 s, the writes' p99 is 39 ms,** and 21 at best. It was over 100 ms in 23 stretches of 180.
+3. **Fleeing a limping machine now sets the score.** The primary fled five times, at a strain of 20 to 38%, and four times left its refuge again within 75 s.
+   The first flight took the writes' p99 from 213 ms to 4,671 and 2,781 for 20 s, since Seoul starved as badly under the load, and had a backlog besides. The last took it
+   from 210 to 1,478. [Stolen time grows with load](stolen-time.md), so a refuge looks better than it is.
+4. **The cut-off sent the primary across the ocean,** because the near copy had lent its vote. Four moves followed in 70 s.
+5. **The steady excess adds 16.4 ms to the mean,** and the target leaves room for 6. Of that, reads' wait for the near voter is about 5, which only leases remove.
+
+**What to try next:** flee only when the primary's own clients have waited, for longer than a move costs them; keep a copy that has lent its vote as the successor; and play the day with leases.
