@@ -38,7 +38,7 @@ type remote struct {
 	boot    atomic.Uint64
 
 	distance distance
-	downs   atomic.Uint64
+	downs    atomic.Uint64
 	// highestPong is the highest number that a pong of that boot has had.
 	highestPong atomic.Uint64
 	// rivalled is set when another process than the session's has asked after a twin.
