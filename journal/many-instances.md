@@ -64,3 +64,20 @@ On one machine all nodes share the kernel's lock on mounts, and the processors.
 
 **Two questions that one machine cannot answer.** Does the rate of writes grow in step with the machines, when each has
 processors of its own? That takes 32 small ones. And does one directory keep up with 70 nodes that make 100,000 instances?
+
+**The markets,** once, on machines of two cores, whose hosts withheld 3% on average. 256 markets shared a skewed load.
+
+| | Writes a second | p50 / p99, ms | Nodes' CPU for each, ms |
+|---|---|---|---|
+| One primary | 2,262 | 111 / 193 | 1.3 |
+| 4 machines | 969 | 297 / 4,357 | 5.5 |
+| 8 | 1,550 | 201 / 4,661 | 5.3 |
+| 16 | 3,618 | 272 / 4,515 | 3.5 |
+| 32 | A key got no answer | | |
+
+So 16 machines took 1.6 times one primary's writes, where the aim is ten times on 32. At a few writes a second, a market presumably pays for a whole cut with each.
+The run also met [two bugs](bugs/witnesses-chased-the-load.md), and has not been repeated since they were fixed.
+
+**100,000 instances,** once, on 70 nodes on 35 machines of 8 cores, whose hosts withheld 7% on average and up to 72%. It made 40,000, at 330 a second, with the two machines that
+were sampled two thirds idle. Then it stopped, because a key had had no answer for two minutes. A stalled founder had been taken for lost and its record abandoned, which nobody told it.
+It held the key at its own gateway until its time ran out, as 155 others seem to have. A founder now looks at its record every 2 s (`TestAFounderFindsOutThatItWasGivenUp`). That run has not been repeated either.

@@ -188,8 +188,10 @@ func (s *Service) foundHere(name string) (founded, error) {
 		return founded{}, err
 	}
 	// If the record is left unfinished, whoever next meets it finds its founder stopped, and abandons it.
-	group, err := s.Host.Create(ctx, record, founding.Material{First: release.Inherit(first)}, func(operator.Progress) {})
-	if err != nil { // What the app has printed is for its tenant, and not for a client.
+	group, err := s.foundGroup(ctx, record, founding.Material{First: release.Inherit(first)}, func(operator.Progress) {})
+	if errors.Is(err, errGivenUp) {
+		return founded{}, nil // The caller tries again.
+	} else if err != nil { // What the app has printed is for its tenant, and not for a client.
 		s.Host.Events.Record(name, "deploy-abandoned", err.Error())
 		_, err = s.Catalog.Withdraw(s.ctx, record.ID)
 		return founded{}, cmp.Or(err, fmt.Errorf("%s could not be started, and `driftwell events %[1]s` says why", name))
@@ -198,6 +200,29 @@ func (s *Service) foundHere(name string) (founded, error) {
 		go s.tell(record.Members, record)
 	}
 	return founded{Record: record, Made: true}, err
+}
+
+var errGivenUp = errors.New("another node took this one for lost, and ended the making of the instance")
+
+// foundGroup is [replica.Host.Create], but gives up if the record is abandoned. Nobody tells a founder of that.
+func (s *Service) foundGroup(
+	ctx context.Context, record catalog.Service, material founding.Material, progress func(operator.Progress),
+) (catalog.Group, error) {
+	const lookInterval = 2 * time.Second
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() {
+		for notify.Sleep(ctx, lookInterval) {
+			if now, err := s.Catalog.Fetch(ctx, record.ID.Name); err == nil && !now.Runs(record.ID) {
+				end(errGivenUp)
+			}
+		}
+	}()
+	group, err := s.Host.Create(ctx, record, material, progress)
+	if now, _ := s.Catalog.Service(record.ID.Name); !now.Runs(record.ID) {
+		err = errGivenUp
+	}
+	return group, err
 }
 
 // tell gives nodes a record. One that misses it finds out when it next compares its own.

@@ -33,7 +33,7 @@ func (s *Service) FoundFrom(
 	var group catalog.Group
 	material, err := supply(ctx, record)
 	if material.First = first; err == nil {
-		group, err = s.Host.Create(ctx, record, material, progress)
+		group, err = s.foundGroup(ctx, record, material, progress)
 	}
 	if err != nil {
 		_, failure := s.Catalog.Withdraw(s.ctx, record.ID)

@@ -453,3 +453,29 @@ func TestAFounderThatHandsOverStillFinishes(t *testing.T) {
 		k.readEverywhere("ada")
 	})
 }
+
+func TestAFounderFindsOutThatItWasGivenUp(t *testing.T) {
+	onKeys(t, 5, func(t *testing.T, k *keyed) {
+		founder := k.machines[4]
+		time.Sleep(time.Minute) // Nodes that have just met compare all their records anyway.
+		resume := k.holdFounding(founder, "ada", step{catalog.Creating, true})
+		record := testkit.Must(k.machines[0].records.Fetch(t.Context(), serviceName+"/ada"))
+		tombstone := testkit.Must(k.machines[0].records.Abandon(t.Context(), record.ID))
+		go func() { // The others hear of that once the founder depends on them, so it can publish nothing.
+			for len(founder.host.Inquiries.LastVoters(record.ID)) < 2 {
+				if !notify.Sleep(t.Context(), time.Millisecond) {
+					return
+				}
+			}
+			for _, other := range k.machines[:4] {
+				if err := other.records.Learn(tombstone); err != nil {
+					t.Error(err)
+				}
+			}
+		}()
+		if resume(); !k.write(founder, "ada") {
+			t.Error("the founder's gateway still refuses the key")
+		}
+		k.readEverywhere("ada")
+	})
+}
