@@ -127,7 +127,7 @@ func (s *sender) answer(body []byte) error {
 	if len(s.compressed) < len(body)-len(body)/32 {
 		return writeMessage(s.stream, &s.out, sayCompressed, s.compressed)
 	}
-	if len(body) > volume.BlockSize { // A short body says little about the next.
+	if len(body) > plainAnswers*volume.BlockSize { // A short body says little about the next.
 		s.plainLeft = plainAnswers
 	}
 	return writeMessage(s.stream, &s.out, sayPlain, body)
