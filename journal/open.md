@@ -284,6 +284,7 @@ These come from reading the code, but for the first.
 
 ## Code and tests
 
+- A node that is started under `nohup` leaves SIGHUP ignored in its apps, and `TestACommandGetsNothingOfItsReaper` fails there.
 - **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
   `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.
 - **`TestThePrimaryFollowsACrowdAndSaysWhy/session` once left 6 requests unanswered,** with three clusters and other tests on three cores. The checker passed, and the planner's steps were the usual ones. The clients' record was not kept, so the cause is unknown.

@@ -23,7 +23,8 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-var notesApp = images.App{Name: "jotter", Package: "./internal/appcheck/testdata/jotter"}
+// Its name is that of its file under build/, so it must differ from those of other packages' apps.
+var notesApp = images.App{Name: "flawed-jotter", Package: "./internal/appcheck/testdata/jotter"}
 
 // trialsAtOnce keeps the machine from running out of mounts and patience.
 var trialsAtOnce = make(chan struct{}, 6)

@@ -15,7 +15,7 @@ import (
 func TestByDefaultNoAnswerShowsAReadersOwnRecovery(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "paris", "rome"))
-	jotter := images.App{Name: "jotter", Package: "./internal/appcheck/testdata/jotter"}
+	jotter := images.App{Name: "flawed-jotter", Package: "./internal/appcheck/testdata/jotter"}
 	spec := rig.Spec{
 		"name": "jobs", "image": jotter, "command": []string{"/jotter", "fails-jobs"},
 		"port": 8080, "state": "/data", "consistency": "session", "reads": []string{"GET /"}, "placement": "manual",
