@@ -48,6 +48,9 @@ func Load() (_ *Programs, err error) {
 	if a.layout, err = readLayout(); err != nil {
 		return nil, err
 	}
+	if a.excerpts, err = planExcerpts(a.layout); err != nil {
+		return nil, err
+	}
 	p := &Programs{layout: a.layout, logs: map[uint32]*Log{}}
 	defer p.owned.closeIfFailed(&err)
 	a.rings, err = ebpf.NewMap(&ebpf.MapSpec{

@@ -56,7 +56,7 @@ func (a assembler) countMappings() code {
 
 // findFaults puts in R0 the address of the file's count of faults.
 func (a assembler) findFaults() code {
-	return slices.Concat(read(inodeSlot, a.inodeNumber, asm.DWord), code{
+	return slices.Concat(a.inode.get(a.inodeNumber, asm.DWord), code{
 		recall(asm.R1, deviceSlot), asm.Mul.Imm(asm.R1, deviceSpread), asm.Add.Reg(asm.R0, asm.R1),
 		asm.And.Imm(asm.R0, faultCounters-1), asm.Add.Imm(asm.R0, maxDevices),
 	}, a.findCounter())

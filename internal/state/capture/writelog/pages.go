@@ -18,7 +18,7 @@ const (
 	pageStructBytes      = 64
 	pageScale            = pageBytes / pageStructBytes
 
-	slotsInBranch, maxDepth = 64, 6
+	branchBits, slotsInBranch, maxShift = 6, 1 << 6, 30
 	// The low bits of an entry in the tree are zero for a page, and branchTag for a branch.
 	tagMask, branchTag = 3, 2
 	// These are PG_writeback and PG_dirty.
@@ -49,27 +49,32 @@ func (a assembler) copyPages() code {
 			asm.FnProbeReadKernel.Call(), asm.JNE.Imm(asm.R0, 0, "filled"),
 		},
 		a.checkPage("filled"),
+		code{recall(asm.R0, copiedSlot), recall(asm.R1, lengthSlot), asm.JEq.Reg(asm.R0, asm.R1, "copied")},
 
 		// Read by a helper, the count has no known bounds, which spares the verifier a path for each that it could have.
 		code{asm.Mov.Reg(asm.R0, asm.RFP)}, follow(int32(copiedSlot), asm.DWord), code{
-			keep(copiedSlot), asm.Add.Imm(pieces, 1), asm.JGT.Imm(pieces, MaxCallBytes/pageBytes+1, "filled"),
-			recall(asm.R1, lengthSlot), asm.JNE.Reg(asm.R0, asm.R1, "next piece"),
+			keep(copiedSlot), asm.Add.Imm(pieces, 1),
+			asm.JLE.Imm(pieces, MaxCallBytes/pageBytes, "next piece"), asm.Ja.Label("filled"),
 		},
+		code{recall(asm.R0, copiedSlot).WithSymbol("copied")},
 		put(unsafe.Offsetof(header{}.dataBytes), asm.DWord),
 	)
 }
 
 // findPage fills pageSlot with the file's page at indexSlot, or jumps.
 func (a assembler) findPage(otherwise string) code {
+	const unknown = -1 // until the root has said how many bits of an index lie below it
 	return slices.Concat(
-		code{asm.Mov.Imm(depth, 0)}, read(inodeSlot, a.inodeCache+a.cacheRoot, asm.DWord),
+		code{asm.Mov.Imm(shift, unknown)}, read(inodeSlot, a.inodeCache+a.cacheRoot, asm.DWord),
 		code{
 			keep(pageSlot).WithSymbol("descend"), asm.JLT.Imm(asm.R0, pageBytes, otherwise), // which is no address
 			asm.And.Imm(asm.R0, tagMask), asm.JEq.Imm(asm.R0, 0, "found"), asm.JNE.Imm(asm.R0, branchTag, otherwise),
-			asm.Add.Imm(depth, 1), asm.JGT.Imm(depth, maxDepth, otherwise),
+			asm.JNE.Imm(shift, unknown, "next level"),
 		},
 		read(pageSlot, a.branchShift-branchTag, asm.Byte), code{
-			recall(asm.R1, indexSlot), asm.RSh.Reg(asm.R1, asm.R0), asm.And.Imm(asm.R1, slotsInBranch-1),
+			asm.JGT.Imm(asm.R0, maxShift, otherwise), asm.Mov.Reg(shift, asm.R0), asm.Add.Imm(shift, branchBits),
+			asm.JLT.Imm(shift, branchBits, otherwise).WithSymbol("next level"), asm.Sub.Imm(shift, branchBits),
+			recall(asm.R1, indexSlot), asm.RSh.Reg(asm.R1, shift), asm.And.Imm(asm.R1, slotsInBranch-1),
 			asm.Mul.Imm(asm.R1, 8), recall(asm.R0, pageSlot), asm.Add.Reg(asm.R0, asm.R1),
 		},
 		follow(a.branchSlots-branchTag, asm.DWord), code{asm.Ja.Label("descend")}, label("found"),
@@ -81,10 +86,10 @@ func (a assembler) findPage(otherwise string) code {
 // nobody else can write to the file.
 func (a assembler) checkPage(otherwise string) code {
 	return slices.Concat(
-		read(pageSlot, a.pageCache, asm.DWord),
+		code{recall(asm.R0, pageSlot)}, a.page.take(), a.page.get(a.pageCache, asm.DWord),
 		code{recall(asm.R1, inodeSlot), asm.Add.Imm(asm.R1, a.inodeCache), asm.JNE.Reg(asm.R0, asm.R1, otherwise)},
-		read(pageSlot, a.pageIndex, asm.DWord), code{recall(asm.R1, indexSlot), asm.JNE.Reg(asm.R0, asm.R1, otherwise)},
-		read(pageSlot, a.pageFlags, asm.DWord), code{asm.And.Imm(asm.R0, unsavedFlags), asm.JEq.Imm(asm.R0, 0, otherwise)},
+		a.page.get(a.pageIndex, asm.DWord), code{recall(asm.R1, indexSlot), asm.JNE.Reg(asm.R0, asm.R1, otherwise)},
+		a.page.get(a.pageFlags, asm.DWord), code{asm.And.Imm(asm.R0, unsavedFlags), asm.JEq.Imm(asm.R0, 0, otherwise)},
 	)
 }
 

@@ -41,7 +41,6 @@ const headerBytes = int32(unsafe.Sizeof(header{}))
 // The programs keep these on their stack. Each has eight bytes.
 const (
 	scratchSlot int16 = -8 * (iota + 1)
-	loopSlot
 	inodeSlot
 	deviceSlot
 	counterSlot
@@ -55,11 +54,12 @@ const (
 	copiedSlot
 	indexSlot
 	pageSlot
+	lastSlot = pageSlot
 )
 
 // These registers keep their values across calls of helpers.
 const (
-	depth    = asm.R6
+	shift    = asm.R6
 	ringAt   = asm.R7
 	recordAt = asm.R8
 	pieces   = asm.R9
@@ -70,6 +70,7 @@ type code = asm.Instructions
 // assembler writes the programs. They keep no state between the two ends of a write: the reader pairs the records.
 type assembler struct {
 	layout
+	excerpts
 	rings, counters *ebpf.Map
 	// pagesAt is what [Programs.locatePages] has found.
 	pagesAt uint64
@@ -91,21 +92,6 @@ func recall(to asm.Register, slot int16) asm.Instruction {
 
 func keep(slot int16) asm.Instruction { return asm.StoreMem(asm.RFP, slot, asm.R0, asm.DWord) }
 
-// follow replaces the address in R0 with the value at an offset from it. A read that fails gives zero.
-func follow(offset int32, size asm.Size) code {
-	return code{
-		asm.Mov.Reg(asm.R3, asm.R0), asm.Add.Imm(asm.R3, offset),
-		asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, int32(scratchSlot)),
-		asm.Mov.Imm(asm.R2, int32(size.Sizeof())), asm.FnProbeReadKernel.Call(),
-		asm.LoadMem(asm.R0, asm.RFP, scratchSlot, size),
-	}
-}
-
-// read puts in R0 a field of the structure whose address is in a slot.
-func read(slot int16, offset int32, size asm.Size) code {
-	return slices.Concat(code{recall(asm.R0, slot)}, follow(offset, size))
-}
-
 // lookUp puts in R0 what a map has for the key in a slot, or ends the program.
 func lookUp(in *ebpf.Map, key int16) code {
 	return code{
@@ -121,10 +107,10 @@ func (a assembler) findCounter() code {
 
 func increment() code { return code{asm.Mov.Imm(asm.R1, 1), asm.StoreXAdd(asm.R0, asm.R1, asm.DWord)} }
 
-// findRing ends the program unless the inode in R0 is on a watched mount.
+// findRing takes the excerpt of the inode in R0, and ends the program unless that is on a watched mount.
 func (a assembler) findRing() code {
 	return slices.Concat(
-		code{keep(inodeSlot)}, follow(a.inodeSuper, asm.DWord), follow(a.superDevice, asm.Word),
+		code{keep(inodeSlot)}, a.inode.take(), a.inode.get(a.inodeSuper, asm.DWord), follow(a.superDevice, asm.Word),
 		code{keep(deviceSlot)}, lookUp(a.rings, deviceSlot), code{asm.Mov.Reg(ringAt, asm.R0)},
 	)
 }
@@ -133,9 +119,9 @@ func (a assembler) findRing() code {
 func (a assembler) chooseWrite() code {
 	const writes = 1 // IOMAP_WRITE
 	return slices.Concat(
-		code{asm.LoadMem(asm.R0, asm.R1, 0, asm.DWord), keep(loopSlot)}, follow(a.loopFlags, asm.Word),
+		code{asm.LoadMem(asm.R0, asm.R1, 0, asm.DWord)}, a.loop.take(), a.loop.get(a.loopFlags, asm.Word),
 		code{asm.And.Imm(asm.R0, writes), asm.JEq.Imm(asm.R0, 0, "end")},
-		read(loopSlot, a.loopInode, asm.DWord), a.findRing(),
+		a.loop.get(a.loopInode, asm.DWord), a.findRing(),
 	)
 }
 
@@ -144,13 +130,13 @@ func (a assembler) chooseWrite() code {
 func (a assembler) measure() code {
 	return slices.Concat(
 		code{asm.Mov.Imm(asm.R0, 0), keep(endsSlot), keep(faultsSlot)},
-		read(loopSlot, a.loopPosition, asm.DWord), code{keep(offsetSlot)},
-		read(loopSlot, a.loopLeft, asm.DWord), code{keep(lengthSlot)},
-		read(loopSlot, a.loopMapped, asm.DWord), code{
+		a.loop.get(a.loopPosition, asm.DWord), code{keep(offsetSlot)},
+		a.loop.get(a.loopLeft, asm.DWord), code{keep(lengthSlot)},
+		a.loop.get(a.loopMapped, asm.DWord), code{
 			asm.JEq.Imm(asm.R0, 0, "no data"), asm.Mov.Imm(asm.R0, 1), keep(endsSlot),
 			recall(asm.R0, lengthSlot), asm.JNE.Imm(asm.R0, 0, "no data"),
 		},
-		read(loopSlot, a.loopStart, asm.DWord), code{
+		a.loop.get(a.loopStart, asm.DWord), code{
 			recall(asm.R1, offsetSlot), keep(offsetSlot), asm.Sub.Reg(asm.R1, asm.R0),
 			asm.Mov.Reg(asm.R0, asm.R1), keep(lengthSlot),
 		},
@@ -217,16 +203,16 @@ func (a assembler) describe() code {
 		code{asm.FnGetCurrentPidTgid.Call()}, put(unsafe.Offsetof(h.thread), asm.Word),
 		code{recall(asm.R0, offsetSlot)}, put(unsafe.Offsetof(h.offset), asm.DWord),
 		code{recall(asm.R0, lengthSlot)}, put(unsafe.Offsetof(h.length), asm.DWord),
-		read(inodeSlot, a.inodeNumber, asm.DWord), put(unsafe.Offsetof(h.inode), asm.DWord),
+		a.inode.get(a.inodeNumber, asm.DWord), put(unsafe.Offsetof(h.inode), asm.DWord),
 		code{recall(asm.R0, maxPieceSlot), asm.JEq.Imm(asm.R0, 0, "filled")},
 		code{recall(asm.R0, inodeSlot)}, put(unmapped+unsafe.Offsetof(h.unmapped.inodeAt), asm.DWord),
 		code{recall(asm.R0, counterSlot)}, put(unmapped+unsafe.Offsetof(h.unmapped.counter), asm.DWord),
 		code{recall(asm.R0, faultsSlot)}, put(unmapped+unsafe.Offsetof(h.unmapped.faults), asm.DWord),
-		read(inodeSlot, a.inodeSize, asm.DWord), put(unsafe.Offsetof(h.size), asm.DWord),
-		read(inodeSlot, a.mtimeSeconds, asm.DWord), put(unsafe.Offsetof(h.mtimeSeconds), asm.DWord),
-		read(inodeSlot, a.mtimeNanos, asm.Word), put(unsafe.Offsetof(h.mtimeNanos), asm.Word),
-		read(inodeSlot, a.ctimeSeconds, asm.DWord), put(unsafe.Offsetof(h.ctimeSeconds), asm.DWord),
-		read(inodeSlot, a.ctimeNanos, asm.Word), put(unsafe.Offsetof(h.ctimeNanos), asm.Word),
+		a.inode.get(a.inodeSize, asm.DWord), put(unsafe.Offsetof(h.size), asm.DWord),
+		a.inode.get(a.mtimeSeconds, asm.DWord), put(unsafe.Offsetof(h.mtimeSeconds), asm.DWord),
+		a.inode.get(a.mtimeNanos, asm.Word), put(unsafe.Offsetof(h.mtimeNanos), asm.Word),
+		a.inode.get(a.ctimeSeconds, asm.DWord), put(unsafe.Offsetof(h.ctimeSeconds), asm.DWord),
+		a.inode.get(a.ctimeNanos, asm.Word), put(unsafe.Offsetof(h.ctimeNanos), asm.Word),
 	)
 }
 
