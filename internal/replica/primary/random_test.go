@@ -55,6 +55,8 @@ func (h *history) step() {
 		h.write(len(h.uris) - 1)
 	case n < 50:
 		h.write(max(0, len(h.uris)-1-h.rng.IntN(12)))
+	case n < 53:
+		h.primary.update(h.primary.pipeline.NoteBurst)
 	case n < 60:
 		h.watch("", h.get)
 	case n < 64:

@@ -172,7 +172,7 @@ func New(cfg Config) *Pipeline {
 		cutter:  cutter{next: &cut{}, dueAt: Never, shutAt: -cutInterval, hasReaders: cfg.HasReaders},
 		polls:   polls{pollPaths: map[string]*pollPath{}, pollCheckAt: Never},
 		clients: clients{pollers: map[string]*poller{}, hangs: map[string]hang{}},
-		window:  window{committed: cfg.Committed},
+		window:  window{committed: cfg.Committed, revealed: cfg.Committed},
 	}
 }
 

@@ -63,6 +63,8 @@ func (s *scene) do(verb, arg string) {
 		s.Sealed(s.now, Sealing{Version: s.newest, Empty: arg == "empty"})
 	case "commit":
 		s.Committed(s.now, 0, s.newest)
+	case "revealed":
+		s.said = append(s.said, fmt.Sprint(s.Revealed(s.newest), " of ", s.newest))
 	case "burst":
 		s.NoteBurst(s.now)
 	case "log":

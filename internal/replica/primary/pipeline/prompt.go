@@ -2,75 +2,69 @@ package pipeline
 
 import "time"
 
-// A mount with a write log can be cut while the app is writing. Most cuts are then prompt: they wait for no
-// running write, and list it instead. Readers are shown none of them, so every few milliseconds a cut is of the
-// usual kind. The price is that a failover leaves more writes in doubt. See journal/write-log.md.
+// A mount with a write log has nothing to flush, so its cuts are short and come more often. It can also be cut while
+// the app is writing. Such a prompt cut is taken during a burst, like a database's checkpoint, so that the burst is
+// encoded as the app goes. No reader can be shown it, so it releases no answer either: every linearizable read would
+// then have to wait for the burst to end. See journal/write-log.md.
 const (
-	// These take the places of cutInterval and busyInterval.
-	promptInterval, busyPromptInterval = 750 * time.Microsecond, 4 * time.Millisecond
-	// After a usual cut, the next may come after easyInterval if no write happens to be running. That also bounds how
-	// often `health` is asked. After quietInterval, the gate stays shut until there has been one. Prompt cuts go on
-	// meanwhile, so that the writes which finish first need not wait for the last.
-	easyInterval, quietInterval = time.Millisecond, 4 * time.Millisecond
+	// promptInterval is the least time from any cut to a prompt one.
+	promptInterval = 750 * time.Microsecond
+	// Between two usual cuts the gate is open for at least minOpenTime, or for busyOpenTime while writes queue for the
+	// app or cuts for the encoder. A backlog that lasts makes that longer with each cut, up to busyInterval.
+	minOpenTime, busyOpenTime = time.Millisecond, 4 * time.Millisecond
 )
 
-// prompter is the part of a [Pipeline] that decides which cuts are prompt.
+// prompter is the part of a [Pipeline] that paces the cuts of a mount with a write log.
 type prompter struct {
 	allowsPrompt bool
-	// usualAt is when the last usual cut began.
-	usualAt time.Duration
-	// owesUsual says that there has been a prompt cut since, and staysShut that the gate does until the next usual one.
-	owesUsual, staysShut bool
-	// shutOnBacklog says that writes were queueing for the app when the gate last shut.
-	shutOnBacklog bool
+	// hasBurst says that there has been one since the last cut began.
+	hasBurst bool
+	// backlogCuts counts the usual cuts in a row that found writes queueing for the app.
+	backlogCuts int
 }
 
 // AllowPromptCuts says whether the mount can take them for now.
 func (p *Pipeline) AllowPromptCuts(allowed bool) { p.allowsPrompt = allowed }
 
-// NoteBurst says that the app has written much since the last cut. If a write is running, its answer would wait
-// for all of that to be encoded, so a prompt cut is taken now.
-func (p *Pipeline) NoteBurst(now time.Duration) {
-	if p.allowsPrompt && len(p.writing) > 0 {
-		p.WantCut(now)
-	}
-}
+// NoteBurst says that the app has written much since the last cut.
+func (p *Pipeline) NoteBurst(time.Duration) { p.hasBurst = true }
 
-// usualDueAt returns when readers are owed a usual cut, even if nothing else waits for one.
-func (p *prompter) usualDueAt() time.Duration {
-	if !p.owesUsual {
-		return Never
-	}
-	return p.usualAt + quietInterval
-}
-
-// promptAt returns when a prompt cut goes ahead of the usual one that is settling.
+// promptAt returns when a prompt cut is due.
 func (p *Pipeline) promptAt() time.Duration {
-	switch since, running := p.shutAt-p.usualAt, len(p.writing) > 0; {
-	case !p.allowsPrompt, p.drains > 0, p.listsFrom > p.shutAt, p.pausedUntil > p.shutAt:
-		return Never
-	case !running && since >= easyInterval:
-		return Never
-	case !p.isUsualOverdue():
-		return 0
-	}
-	if at := max(p.dueAt, max(p.shutAt, p.sealAt)+p.promptGap()); at < p.settledAt() {
+	at, wanted := p.sealAt+promptInterval, p.allowsPrompt && p.hasBurst && len(p.writing) > 0
+	mayList := p.drains == 0 && p.listsFrom <= at
+	canSeal := (p.phase == open || p.phase == settling) && p.unshipped <= Shippers
+	if wanted && mayList && canSeal {
 		return at
 	}
 	return Never
 }
 
-// isUsualOverdue allows more time under a backlog, since the app has nothing to do during a usual cut.
-func (p *Pipeline) isUsualOverdue() bool {
-	if p.shutOnBacklog {
-		return p.shutAt-p.usualAt >= busyInterval
+// openTime returns how long the gate is to stay open after a usual cut. The app gets more of the time than cuts take,
+// however slow the machine is.
+func (p *Pipeline) openTime() time.Duration {
+	least := minOpenTime
+	if p.hasBacklog() || p.unshipped > Shippers {
+		least = min(busyOpenTime*time.Duration(1+p.backlogCuts), busyInterval)
 	}
-	return p.shutAt-p.usualAt >= quietInterval
+	return max(least, min(p.sealTime*3/2, maxSettle/2), p.slack())
 }
 
-func (p *Pipeline) promptGap() time.Duration {
-	if p.unshipped > Shippers || p.shutOnBacklog && p.phase == settling {
-		return busyPromptInterval
+// countBacklog is called as the gate shuts for a usual cut.
+func (p *Pipeline) countBacklog() {
+	if p.backlogCuts++; !p.hasBacklog() {
+		p.backlogCuts = 0
 	}
-	return promptInterval
+}
+
+// reopen ends the stall that follows a cut. After a prompt one the pipeline goes on from where it was. But the writes
+// that have come meanwhile are let in first, so that the app can run them as soon as its burst has ended.
+func (p *Pipeline) reopen(now time.Duration, after *cut) {
+	if p.phase = open; !after.prompt {
+		p.openedAt = now
+	}
+	if after.interrupted == open || now < p.shutAt+patience {
+		p.Tick(now)
+	}
+	p.phase = after.interrupted
 }

@@ -2,7 +2,7 @@ package pipeline
 
 import "testing"
 
-// afterAQuietCut leaves the writes b and c running, with a cut allowed at once and a quiet one due in 3 ms.
+// afterAQuietCut leaves the writes b and c running, with a cut allowed at once.
 const afterAQuietCut = `
 		log on
 		wait 1s
@@ -17,38 +17,56 @@ const afterAQuietCut = `
 		absent c   -> run c
 		wait 1ms`
 
-func TestAPromptCutListsTheRunningWritesAndAQuietOneFollows(t *testing.T) {
+func TestAPromptCutListsTheRunningWritesAndRevealsNothing(t *testing.T) {
 	play(t, afterAQuietCut+`
-		finish b   -> record b, record c as running, seal promptly
-		write d    -> look up d
-		absent d
-		sealed     -> run d
-		commit     -> release b
-		finish c
-		wait 1ms   -> record c, record d as running, seal promptly
+		finish b   -> record b
+		write b2
+		burst      -> record c as running, seal promptly
 		sealed
-		finish d
-		wait 1ms   -> record d, seal quietly
+		revealed   -> 2 of 2
+		commit
+		revealed   -> 1 of 2
+		finish c   -> record c, seal quietly
 		sealed
-		wait 1s`)
+		commit     -> look up b2, release b, release c
+		revealed   -> 3 of 3`)
 }
 
-func TestPromptCutsGoOnWhileTheGateIsShutForAQuietOne(t *testing.T) {
+func TestAnEmptyCutRevealsThePromptOneBeforeIt(t *testing.T) {
 	play(t, afterAQuietCut+`
-		write d    -> look up d
-		absent d   -> run d
-		finish b   -> record b, record c as running, record d as running, seal promptly
+		finish b   -> record b
+		burst      -> record c as running, seal promptly
 		sealed
-		wait 3ms
+		wait 50ms  -> seal
+		sealed empty
+		commit     -> release b
+		revealed   -> 2 of 2`)
+}
+
+func TestWritesFollowABurstIntoTheAppButCannotPutOffTheUsualCut(t *testing.T) {
+	play(t, afterAQuietCut+`
+		finish b   -> record b
+		write d    -> look up d
+		absent d
+		burst      -> record c as running, seal promptly
+		sealed     -> run d
+		wait 20ms
 		write e    -> look up e
 		absent e
-		wait 5ms
-		finish c   -> record c, seal promptly
+		burst      -> record d as running, seal promptly
 		sealed
-		commit     -> release b, release c
-		wait 5ms
-		finish d   -> record d, seal quietly
-		sealed     -> run e`)
+		burst
+		wait 50ms  -> seal
+		sealed     -> run e
+		commit     -> release b`)
+}
+
+func TestAPromptCutLeavesAnOpenGateOpen(t *testing.T) {
+	play(t, afterAQuietCut+`
+		burst      -> record b as running, record c as running, seal promptly
+		sealed
+		write d    -> look up d
+		absent d   -> run d`)
 }
 
 func TestNoCutIsPromptInADrainOrOnceTheLogHasEnded(t *testing.T) {
@@ -56,18 +74,13 @@ func TestNoCutIsPromptInADrainOrOnceTheLogHasEnded(t *testing.T) {
 		play(t, afterAQuietCut+`
 		`+input+`
 		wait 1ms
+		burst
 		finish b   -> record b
 		finish c   -> record c, seal quietly`)
 	}
 }
 
-func TestABurstIsCutOnlyWhileAWriteIsRunningOnALoggedMount(t *testing.T) {
-	play(t, afterAQuietCut+`
-		burst      -> record b as running, record c as running, seal promptly`)
-	play(t, afterAQuietCut+`
-		log off
-		burst
-		wait 1s`)
+func TestABurstIsCutOnlyWhileAWriteIsRunning(t *testing.T) {
 	play(t, `
 		log on
 		burst

@@ -28,7 +28,9 @@ const maxProposedBytes = 32 << 20
 
 // window is the part of a [Pipeline] that follows cuts from their seal to their commit.
 type window struct {
-	committed     id.Version
+	committed id.Version
+	// revealed is the last committed version but for those of prompt cuts, of which no client can know anything.
+	revealed      id.Version
 	pending       []*cut // oldest first
 	unshipped     int
 	writtenBytes  int64 // of pending
@@ -73,14 +75,14 @@ func (p *Pipeline) progress(now time.Duration) {
 		if p.writtenBytes -= c.writtenBytes; !c.empty {
 			p.commitTime += (now - c.sealedAt - p.commitTime) / 8
 		}
+		if !c.prompt {
+			p.revealed = c.version
+		}
 		p.release(c)
 	}
 	if p.phase == stalled && p.withinBounds(now) {
-		p.phase, p.openedAt, p.stalledFor = open, now, p.stalledFor+now-p.stalledAt
-		if p.staysShut {
-			p.phase = settling
-		}
-		p.Tick(now)
+		p.stalledFor += now - p.stalledAt
+		p.reopen(now, p.lastSealed)
 	} else if p.writesAlone.Waiting() > 0 || p.alone != nil {
 		p.Tick(now)
 	}
@@ -93,6 +95,14 @@ func (w *window) withinBounds(now time.Duration) bool {
 	return w.unshipped < MaxUnshipped && (len(w.pending) == 0 ||
 		len(w.pending) < maxPendingCuts && w.writtenBytes < maxPendingWritten &&
 			float64(w.proposedBytes) < max(minWindowBytes, w.recentBytes) && now-w.pending[0].sealedAt < maxCommitLag)
+}
+
+// Revealed takes the committed version, and returns the least that has all which any client can have seen by then.
+func (p *Pipeline) Revealed(committed id.Version) id.Version {
+	if committed > p.committed {
+		return committed
+	}
+	return min(committed, p.revealed)
 }
 
 // Backlog returns a function that reports whether the cuts which have begun by now have all committed.
