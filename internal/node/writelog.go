@@ -1,6 +1,8 @@
 package node
 
 import (
+	"sync"
+
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/state/capture/writelog"
 )
@@ -15,17 +17,23 @@ const (
 	WriteLogCompare = "compare"
 )
 
-// platform loads the write log's programs if the node is to use them.
+// platform offers mounts the write log, if the node is to use it.
 func (n *node) platform() (platform sandbox.Linux) {
 	if n.WriteLog == WriteLogOff || n.WriteLog == "" {
 		return platform
 	}
-	var err error
-	if platform.WriteLog, err = writelog.Load(); err != nil {
-		n.Logger.Warn("this machine cannot have a write log, so cuts flush every file", "error", err)
-		return platform
-	}
+	platform.WriteLog = sync.OnceValue(n.loadWriteLog)
 	platform.CompareWriteLog, platform.AlwaysLog = n.WriteLog == WriteLogCompare, n.WriteLog != WriteLogOn
-	n.Logger.Info("write calls are logged in the kernel", "mode", n.WriteLog)
 	return platform
+}
+
+// loadWriteLog takes about 0.2 s of CPU, which a node with no busy primary is spared.
+func (n *node) loadWriteLog() *writelog.Programs {
+	programs, err := writelog.Load()
+	if err != nil {
+		n.Logger.Info("this machine cannot have a write log, so cuts flush every file", "error", err)
+		return nil
+	}
+	n.Logger.Info("write calls are logged in the kernel", "mode", n.WriteLog)
+	return programs
 }

@@ -68,7 +68,7 @@ type Platform interface {
 // Linux is the real Platform.
 type Linux struct {
 	// These are for every mount. See [capture.Options].
-	WriteLog                   *writelog.Programs
+	WriteLog                   func() *writelog.Programs
 	CompareWriteLog, AlwaysLog bool
 }
 

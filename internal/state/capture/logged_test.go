@@ -36,7 +36,7 @@ func withLog(t testing.TB, opts Options) Options {
 		t.Skip(err)
 	}
 	check(t, err)
-	opts.WriteLog, opts.AlwaysLog = programs, true
+	opts.WriteLog, opts.AlwaysLog = func() *writelog.Programs { return programs }, true
 	return opts
 }
 

@@ -1,8 +1,6 @@
 package capture
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,7 +13,8 @@ import (
 // its log when it becomes busy, and closes it when it is idle again, or for a while if it is of no use.
 //
 // A log that was opened beneath a running app, or that has lost a record, may lack the beginning of a call that is
-// still running. No file becomes logged until a cut has frozen the app, which shows that all such calls have ended.
+// still running. That call has its file locked, so it has ended by the time that the log has the whole of a later one,
+// and no file becomes logged before that.
 
 const (
 	// A mount is busy once it has had busyCuts in busyTime, and idle once it has had fewer in auditGap.
@@ -35,32 +34,26 @@ type busyness struct {
 }
 
 // prepareLog begins a cut. The caller holds flushMu.
-func (m *Mount) prepareLog(freezer Freezer) error {
+func (m *Mount) prepareLog() {
 	l, now := &m.fs.log, time.Now()
 	if m.fs.opts.WriteLog == nil {
-		return nil
+		return
 	}
 	if m.busy.cuts++; now.Sub(m.busy.since) > busyTime {
 		m.busy = busyness{since: now}
 	}
 	if m.busy.cuts == busyCuts && l.kept.CompareAndSwap(false, true) {
 		go func() { // The kernel takes milliseconds over it.
-			if l.open(m.dir, false) {
+			if l.open(m.dir) {
 				m.keepLog()
 			}
 		}()
 	}
-	due := false
-	l.with(func() { due = !l.trusted && now.After(l.restsUntil) })
-	if !due {
-		return nil
-	}
-	freezeErr := freezer.Freeze()
-	l.trust(freezeErr)
-	if err := freezer.Thaw(); err != nil {
-		return fmt.Errorf("thaw the app: %w", errors.Join(err, freezeErr))
-	}
-	return nil
+	l.with(func() {
+		if !l.trusted && now.After(l.restsUntil) {
+			l.trust()
+		}
+	})
 }
 
 // keepLog audits an open log until the mount is idle or closed, and then closes it.
@@ -95,14 +88,18 @@ func (m *Mount) closeUnusedLog(cuts, calls uint64) bool {
 }
 
 // open begins the log, and reports whether it could. A mount that cannot have one goes by passes.
-func (l *writeLog) open(dir string, trusted bool) bool {
+func (l *writeLog) open(dir string) bool {
+	programs := l.fs.opts.WriteLog()
+	if programs == nil {
+		return false
+	}
 	var root unix.Statx_t
 	var log *writelog.Log
 	err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &root) // asks the server nothing
 	if l.fs.err() != nil {
 		return false // The directory may be another mount's by now.
 	} else if err == nil {
-		log, err = l.fs.opts.WriteLog.Watch(root.Dev_major, root.Dev_minor)
+		log, err = programs.Watch(root.Dev_major, root.Dev_minor)
 	}
 	if err != nil {
 		l.fs.opts.Logger.Warn("the write log cannot be opened, so cuts flush every file", "error", err)
@@ -110,7 +107,7 @@ func (l *writeLog) open(dir string, trusted bool) bool {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.log, l.files, l.trusted = log, map[volume.Inode]*loggedFile{}, trusted
+	l.log, l.files, l.trusted = log, map[volume.Inode]*loggedFile{}, true
 	l.on.Store(true)
 	l.fs.nodes.relist()
 	go log.OnBursts(l.readBurst)
@@ -130,21 +127,13 @@ func (l *writeLog) distrust(why error) {
 	l.fs.opts.Logger.Info("the write log may lack a call, so cuts flush every file", "for", l.rest, "error", why)
 }
 
-// trust forgets all that the log has said, while the app is frozen.
-func (l *writeLog) trust(freezeErr error) {
-	l.fs.gate.RLock()
-	defer l.fs.gate.RUnlock()
-	l.with(func() {
-		if freezeErr != nil {
-			l.distrust(freezeErr)
-			return
-		}
-		l.log.Restart()
-		for _, f := range l.files {
-			f.running, f.plain, f.dispute = 0, false, nil
-		}
-		l.trusted = true
-	})
+// trust forgets all that the log has said.
+func (l *writeLog) trust() {
+	l.log.Restart()
+	for _, f := range l.files {
+		f.running, f.plain, f.dispute = 0, false, nil
+	}
+	l.trusted = true
 }
 
 // closeIfAudited closes the log unless the kernel has yet to confirm some of its writes. It can be opened again.

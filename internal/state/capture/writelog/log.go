@@ -40,7 +40,7 @@ type Log struct {
 	replaced atomic.Bool
 }
 
-// Watch begins the log of the mount that has a device number. Calls that are running are not in it.
+// Watch begins the log of the mount that has a device number. Writes that are running end as [Opaque].
 func (p *Programs) Watch(major, minor uint32) (_ *Log, err error) {
 	if major != 0 || minor >= maxDevices {
 		return nil, fmt.Errorf("the write log cannot watch device %d:%d", major, minor)
@@ -133,7 +133,7 @@ func (l *Log) Err() error {
 
 func (l *Log) losses() uint64 { return l.programs.counters[l.device].Load() }
 
-// Restart drops all records, and forgets any error. The caller must know that no call is running on the mount.
+// Restart drops all records, and forgets any error. A write that is running will end as [Opaque].
 func (l *Log) Restart() {
 	l.lossesBefore, l.pairing = l.losses(), pairing{}
 	l.skipsBefore, l.pairing.err = l.programs.skips()
