@@ -4,7 +4,9 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/threads"
@@ -14,7 +16,7 @@ const (
 	// An app that makes or removes a file waits for some ten answers in a row. So for
 	// namingTime after a name has changed, the next request is expected within namingGap,
 	// which allows for the app's own work between two of them.
-	// The same goes for an app that opens one file within missGap of another.
+	// The same goes for an app that opens one file, or sets its owner or mode, within missGap of another.
 	namingTime, namingGap = 2 * time.Millisecond, 400 * time.Microsecond
 	// Two misses within missGap are a cold cache, and another is expected as soon.
 	missGap = 700 * time.Microsecond
@@ -35,13 +37,19 @@ var (
 // busyPoll decides when the server waits for a request awake. Being woken takes
 // several times as long as most answers do, and the app waits for both.
 type busyPoll struct {
-	until, namedAt, missedAt, openedAt, endedAt atomic.Int64 // since the epoch
+	until, namedAt, missedAt, visitedAt, endedAt atomic.Int64 // since the epoch
 }
 
-func (p *busyPoll) answered(op Op) {
-	now := int64(time.Since(epoch))
-	opening := op == OpOpen && now-p.openedAt.Swap(now) < int64(missGap)
-	if opening || op == opUnlink || op == opRename || op == opCreate {
+// setsAccess reports whether a request is for chown or chmod.
+func setsAccess(request []byte) bool {
+	const access = fuse.FATTR_UID | fuse.FATTR_GID | fuse.FATTR_MODE
+	return Op(headerOf(request).Opcode) == OpSetAttr && (*fuse.SetAttrIn)(unsafe.Pointer(&request[0])).Valid&access != 0
+}
+
+func (p *busyPoll) answered(request []byte) {
+	now, op := int64(time.Since(epoch)), Op(headerOf(request).Opcode)
+	walking := (op == OpOpen || setsAccess(request)) && now-p.visitedAt.Swap(now) < int64(missGap)
+	if walking || op == opUnlink || op == opRename || op == opCreate {
 		p.namedAt.Store(now)
 	}
 	switch {

@@ -162,7 +162,7 @@ func (s *server) dispatch(request []byte, unanswered *atomic.Int64) {
 	case op == opRead:
 		s.dispatchRead(request)
 	case !s.fs.MayWait(op) && s.answer(request):
-		s.busyPoll.answered(op)
+		s.busyPoll.answered(request)
 	default:
 		request := bytes.Clone(request)
 		unique := headerOf(request).Unique
@@ -206,7 +206,7 @@ func (s *server) dispatchRead(request []byte) {
 	}
 	if small && s.quickReads.Load() >= quickReadsTrusted {
 		answer(request)
-		s.busyPoll.answered(opRead)
+		s.busyPoll.answered(request)
 		return
 	}
 	own := bytes.Clone(request)
