@@ -140,9 +140,8 @@ func newNodeCommand() *cobra.Command {
 			f.LeaseHost = strings.ToLower(strings.TrimSpace(name)) // Two spellings must not count as two hosts.
 			return nil
 		})
-	flags.StringVar(&f.WriteLog, "write-log", cmp.Or(os.Getenv("DRIFTWELL_WRITE_LOG"), node.WriteLogOff),
-		"the `mode` of the experimental log of write calls: off, on, always or compare")
-	flags.Lookup("write-log").Hidden = true
+	flags.StringVar(&f.WriteLog, "write-log", cmp.Or(os.Getenv("DRIFTWELL_WRITE_LOG"), node.WriteLogOn),
+		"the `mode` of the kernel's log of write calls: off, on, always or compare")
 	flags.DurationVar(&f.PeerTimeout, "peer-timeout", 600*time.Millisecond, "how long a silent node counts as up; it adds to a failover, or half of it on steady links")
 	flags.DurationVar(&f.DiskTimeout, "disk-timeout", 10*time.Second, "how long a write to the disk may take before the node counts as down")
 	flags.DurationVar(&f.RequestDeadline, "request-deadline", gateway.DefaultDeadline, "how long the gateway tries to get a request answered")

@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
+	"github.com/driftwell/driftwell/internal/state/capture/writelog"
 )
 
 // wantedOpenFiles leaves room for some 30,000 clients.
@@ -109,6 +110,18 @@ func checkExitTracing() Finding {
 			"use a kernel with tracefs and BPF, and mount the cgroup v2 hierarchy")
 	}
 	return okf("the exits of apps' processes are counted")
+}
+
+func checkWriteLog() Finding {
+	programs, err := writelog.Load()
+	if err == nil {
+		err = programs.Close()
+	}
+	if err != nil {
+		return warning(fmt.Sprint("a busy database's writes will wait some milliseconds longer: ", err),
+			"use Linux 6.17 or later on amd64, with BPF and BTF")
+	}
+	return okf("write calls can be logged in the kernel")
 }
 
 func checkCrashTracing() Finding {

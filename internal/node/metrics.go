@@ -124,6 +124,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for operation, count := range capture.Requests() {
 		node.with("operation", operation).report("mount_requests_total", float64(count), "Requests from the kernel to the mounts of this node's apps.")
 	}
+	logged, fallbacks := capture.WriteLogTotals()
+	node.report("logged_writes_total", float64(logged), "Write calls that cuts took from the kernel's log.")
+	node.report("write_log_fallbacks_total", float64(fallbacks), "Times that a logged file had to be flushed instead.")
 	confirmer := m.node.confirmer
 	claims := map[string]uint64{"confirmed": confirmer.Confirmed.Load(), "rejected": confirmer.Rejected.Load()}
 	for outcome, count := range claims {

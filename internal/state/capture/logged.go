@@ -33,6 +33,11 @@ const (
 	cutBacklogBytes = 2 << 20
 )
 
+var allLoggedCalls, allFallbacks atomic.Uint64
+
+// WriteLogTotals returns [Stats.LoggedCalls] and [Stats.Fallbacks] of all the mounts that this process has had.
+func WriteLogTotals() (calls, fallbacks uint64) { return allLoggedCalls.Load(), allFallbacks.Load() }
+
 // writeLog is a mount's use of its log. The zero value has no log, and sends every file by passes.
 // Whoever calls a method that can read the log must hold the gate.
 type writeLog struct {
@@ -219,6 +224,7 @@ func (l *writeLog) addToRun(e writelog.Event) {
 	}
 	run.Data, run.Size, run.Mtime, run.Ctime = append(run.Data, e.Data...), e.Size, e.Mtime, e.Ctime
 	l.calls.Add(1)
+	allLoggedCalls.Add(1)
 }
 
 // applyRun leaves a write that the view refuses to the kernel's writeback, which then meets the same error.
@@ -254,6 +260,7 @@ func (l *writeLog) sendBack(f *loggedFile) {
 	if f.logged {
 		f.logged, l.running = false, l.running-f.running
 		l.fallbacks.Add(1)
+		allFallbacks.Add(1)
 		l.fs.nodes.relist()
 	}
 }
