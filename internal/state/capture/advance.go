@@ -1,4 +1,5 @@
 package capture
+import "github.com/driftwell/driftwell/internal/lab"
 
 import (
 	"cmp"
@@ -68,6 +69,7 @@ func (m *Mount) holdLocks(held []locks.Lock) error {
 //
 // After any error but [ErrLockHeld] and [ErrLockTaken], the app's answers must not be used.
 func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
+defer lab.Since("adv", lab.Now())
 	m.flushMu.Lock()
 	defer m.flushMu.Unlock()
 	m.fs.advancing.Store(true)

@@ -1,4 +1,5 @@
 package capture
+import "github.com/driftwell/driftwell/internal/lab"
 
 import (
 	"bytes"
@@ -114,6 +115,7 @@ func (l *writeLog) raiseDoubts() {
 
 // hasBytes reports whether a writeback would change nothing in a logged file. If not, the view must take it.
 func (l *writeLog) hasBytes(inode volume.Inode, data []byte, offset int64) bool {
+defer lab.Since("wb", lab.Now())
 	has := l.judge(inode, func(f *loggedFile, d *dispute) bool {
 		if f.logged {
 			if l.readUntil(func() bool { return f.running == 0 }, callSpin); !f.logged {

@@ -1,4 +1,5 @@
 package capture
+import "github.com/driftwell/driftwell/internal/lab"
 
 import (
 	"errors"
@@ -116,6 +117,7 @@ func (l *writeLog) catchUp() {
 // and if that comes about, the position that it returns is the instant of a pass. A call may be waiting for the mount,
 // so the wait is short.
 func (l *writeLog) read(settle bool) (position writelog.Position, settled bool) {
+defer lab.Since("settle", lab.Now())
 	if settled = true; !l.on.Load() {
 		return 0, true
 	}
@@ -259,8 +261,7 @@ func (l *writeLog) applyRun() {
 func (l *writeLog) sendBack(f *loggedFile) {
 	if f.logged {
 		f.logged, l.running = false, l.running-f.running
-		l.fallbacks.Add(1)
-		allFallbacks.Add(1)
+		l.fallbacks.Add(1); lab.Observe("FALLBACK"+lab.Caller(),0)
 		l.fs.nodes.relist()
 	}
 }

@@ -1,4 +1,5 @@
 package capture
+import "github.com/driftwell/driftwell/internal/lab"
 
 import (
 	"time"
@@ -39,6 +40,7 @@ func (m *Mount) prepareLog() {
 	if m.fs.opts.WriteLog == nil {
 		return
 	}
+if lab.K("off",0)==1 { if l.on.Load() { m.fs.gate.RLock(); l.with(func(){l.end(); l.kept.Store(false)}); m.fs.gate.RUnlock() }; m.busy=busyness{since:now,cuts:busyCuts-1}; return }
 	if m.busy.cuts++; now.Sub(m.busy.since) > busyTime {
 		m.busy = busyness{since: now}
 	}

@@ -1,4 +1,5 @@
 package capture
+import "github.com/driftwell/driftwell/internal/lab"
 
 import (
 	"maps"
@@ -31,6 +32,7 @@ type sweep struct {
 
 // sweepOn follows a cut. The caller holds flushMu.
 func (m *Mount) sweepOn() {
+	if lab.K("nosweep",0)==1 {return}
 	s := &m.sweep
 	if len(s.blocks) == 0 && time.Since(s.chosenAt) > sweepAge/4 {
 		s.inode, s.blocks = m.fs.log.chooseSweep()

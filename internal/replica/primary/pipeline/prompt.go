@@ -1,6 +1,7 @@
 package pipeline
 
 import "time"
+import "github.com/driftwell/driftwell/internal/lab"
 
 // A mount with a write log has nothing to flush, so its cuts are short and come more often. It can also be cut while
 // the app is writing. Such a prompt cut is taken during a burst, like a database's checkpoint, so that the burst is
@@ -43,11 +44,11 @@ func (p *Pipeline) promptAt() time.Duration {
 // openTime returns how long the gate is to stay open after a usual cut. The app gets more of the time than cuts take,
 // however slow the machine is.
 func (p *Pipeline) openTime() time.Duration {
-	least := minOpenTime
+	least := lab.D("open",minOpenTime)
 	if p.hasBacklog() || p.unshipped > Shippers {
 		least = min(busyOpenTime*time.Duration(1+p.backlogCuts), busyInterval)
 	}
-	return max(least, min(p.sealTime*3/2, maxSettle/2), p.slack())
+	return max(least, min(p.sealTime*time.Duration(lab.K("m",3))/2, maxSettle/2), p.slack())
 }
 
 // countBacklog is called as the gate shuts for a usual cut.
@@ -63,7 +64,7 @@ func (p *Pipeline) reopen(now time.Duration, after *cut) {
 	if p.phase = open; !after.prompt {
 		p.openedAt = now
 	}
-	if after.interrupted == open || now < p.shutAt+patience {
+	if after.interrupted == open || now < p.shutAt+lab.D("follow",patience) {
 		p.Tick(now)
 	}
 	p.phase = after.interrupted

@@ -12,6 +12,7 @@
 // by the next one if it dies, and ends with the node. One goroutine of the node
 // waits for it. A mount that needs more descriptors than that one can spare gets another, by [AttachAlone].
 package flusher
+import "github.com/driftwell/driftwell/internal/lab"
 
 import (
 	"errors"
@@ -126,6 +127,7 @@ func (l *Link) Pass(copied ...File) ([]locks.Lock, []Copy, error) {
 }
 
 func (l *Link) pass(r request) ([]locks.Lock, []Copy, error) {
+defer lab.Since("ipc", lab.Now())
 	if err := l.send(r); err != nil {
 		return nil, nil, err
 	}
