@@ -17,7 +17,7 @@ func TestByDefaultNoAnswerShowsAReadersOwnRecovery(t *testing.T) {
 	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "paris", "rome"))
 	jotter := images.App{Name: "flawed-jotter", Package: "./internal/appcheck/testdata/jotter"}
 	spec := rig.Spec{
-		"name": "jobs", "image": jotter, "command": []string{"/jotter", "fails-jobs"},
+		"name": "jobs", "image": jotter, "command": []string{"/flawed-jotter", "fails-jobs"},
 		"port": 8080, "state": "/data", "consistency": "session", "reads": []string{"GET /"}, "placement": "manual",
 	}
 	s := deployEverywhere(c, spec)
