@@ -158,6 +158,9 @@ func (h *hosted) take(step mover.Step) {
 }
 
 func (h *hosted) lead(m *machine, how placement.Kind, reason string) {
+	if how == placement.Move {
+		h.backlog = backlogOf(h.primary, m, h.rate(), h.at)
+	}
 	h.primary, h.control.surveyor = m, nil
 	for site := range h.World.Sites {
 		h.outcome.Planner += h.service.moveWait(h.Rate(site, h.at))

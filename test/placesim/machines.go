@@ -62,6 +62,8 @@ type HostedOutcome struct {
 	Writes, StarvedPrimary, StarvedVoter float64
 	// Votes counts the promotions.
 	Votes int
+	// WritesP99 is the 99th percentile of what writes waited beyond network time. A failover's stop is left out.
+	WritesP99 time.Duration
 }
 
 type machine struct {
@@ -85,6 +87,8 @@ type hosted struct {
 	machines []*machine
 	primary  *machine
 	control  control
+	backlog  backlog
+	tail     tail
 	outcome  HostedOutcome
 }
 
@@ -101,6 +105,7 @@ func (day HostedDay) Play() (HostedOutcome, error) {
 			return h.outcome, fmt.Errorf("at %v: %w", h.at, err)
 		}
 	}
+	h.outcome.WritesP99 = h.tail.p99()
 	return h.outcome, nil
 }
 
@@ -194,13 +199,16 @@ func (h *hosted) sufferOutages() error {
 	return nil
 }
 
-// delay is the seconds that a machine adds to each message. It is fitted to days on real machines, and is not the
-// planner's estimate. A primary at the peak adds primaryFactor times as much.
-func (m *machine) delay() float64 { return 0.16 * m.withheld * m.withheld }
+// rate is the requests a second from all sites.
+func (h *hosted) rate() (total float64) {
+	for site := range h.World.Sites {
+		total += h.Rate(site, h.at)
+	}
+	return total
+}
 
 // serve lives through a second's requests.
 func (h *hosted) serve() {
-	const primaryFactor = 8
 	rtt, mix, o := h.World.RTT, h.service.mix(), &h.outcome
 	quickest := func(from int, fits func(*machine) bool) (best *machine, wait float64) {
 		best, wait = h.primary, math.Inf(1)
@@ -214,9 +222,12 @@ func (h *hosted) serve() {
 	voter, commit := quickest(h.primary.site, func(m *machine) bool {
 		return m.votes && h.up(m) && m.site != h.primary.site
 	})
+	rate := h.rate()
+	h.tail.add(rate*mix.Writes, h.primary.primaryDelay(rate), voter.delay(), h.backlog.at(h.at))
+	queue := h.primary.primaryDelay(rate) + h.backlog.at(h.at)
 	for site, s := range h.World.Sites {
 		n := h.Rate(site, h.at)
-		trip := rtt[site][h.primary.site] + primaryFactor*h.primary.delay()
+		trip := rtt[site][h.primary.site] + queue
 		_, read := quickest(site, h.ready)
 		o.Requests += n
 		o.Planner += n * (mix.Writes*(trip+commit) + mix.PrimaryReads*max(trip, commit) + mix.CopyReads*read)

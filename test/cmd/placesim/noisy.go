@@ -15,13 +15,13 @@ var byLoad = flag.Bool("by-load", false, "with -noisy, hosts take little from a 
 
 // playNoisyDays compares nodes that measure their hosts with nodes that do not.
 func playNoisyDays(world days.World) {
-	const row = "%-13v %-6v %8.4v %16.3v %14.3v %6v %7v %6v\n"
+	const row = "%-13v %-6v %8.4v %16.3v %14.3v %6v %7v %6v %12v\n"
 	hosts := placesim.Noisy
 	if *byLoad {
 		hosts = placesim.Shared
 	}
-	fmt.Printf("Simulated: %d days from seed %d, on noisy hosts.\n", *dayCount, *seed)
-	fmt.Println("level         blind   mean ms  starved primary% starved voter%  moves  copies  votes")
+	fmt.Printf("Simulated: %d days from seed %d, on noisy hosts. The p99 is the days' mean, in ms.\n", *dayCount, *seed)
+	fmt.Println("level         blind   mean ms  starved primary% starved voter%  moves  copies  votes  writes' p99")
 	for _, level := range []string{"linearizable", "session"} {
 		for _, blind := range []bool{true, false} {
 			var sum placesim.HostedOutcome
@@ -37,11 +37,13 @@ func playNoisyDays(world days.World) {
 				}
 				sum.Waits, sum.Steps, sum.Votes = sum.Plus(o.Waits), append(sum.Steps, o.Steps...), sum.Votes+o.Votes
 				sum.Writes += o.Writes
+				sum.WritesP99 += o.WritesP99
 				sum.StarvedPrimary += o.StarvedPrimary
 				sum.StarvedVoter += o.StarvedVoter
 			}
 			fmt.Printf(row, level, blind, 1000*sum.Planner/sum.Requests, 100*sum.StarvedPrimary/sum.Writes,
-				100*sum.StarvedVoter/sum.Writes, len(sum.Of(placement.Move)), len(sum.Of(placement.AddCopy)), sum.Votes)
+				100*sum.StarvedVoter/sum.Writes, len(sum.Of(placement.Move)), len(sum.Of(placement.AddCopy)), sum.Votes,
+				sum.WritesP99.Milliseconds()/int64(*dayCount))
 		}
 	}
 }
