@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,11 +103,11 @@ func TestAStrainedCopyLendsItsVoteToItsNeighbour(t *testing.T) {
 				return s.Redundant && votes(s, to) && !votes(s, from)
 			})
 		}
-		near.host.Health.Set(limp.Health{Strain: 0.1, Peak: 0.4})
+		near.host.Health.Set(limp.Health{Strain: 0.5, Peak: 0.5})
 		awaitVote(neighbour, near)
 		near.host.Health.Set(limp.Health{})
 		awaitVote(near, neighbour)
-		near.host.Health.Set(limp.Health{Strain: 0.1, Peak: 0.4})
+		near.host.Health.Set(limp.Health{Strain: 0.5, Peak: 0.5})
 		awaitVote(neighbour, near)
 		if c.count("copy-started") != copies {
 			t.Error("a copy was made")
@@ -126,6 +127,41 @@ func TestAPrimaryThatLimpsMildlyCrossesNoOcean(t *testing.T) {
 		primary.host.Health.Set(limp.Health{Strain: 0.11, Peak: 0.11, Why: "its host stalls it 11% of the time"})
 		if time.Sleep(time.Minute); c.awaitRedundant() != primary {
 			t.Error("the primary has moved")
+		}
+	})
+}
+
+func TestAStrainedPrimaryStaysUntilItsClientsHaveWaited(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		var slow atomic.Bool
+		c := newClusterOn(t, 1, 3, func(from, _ byte) time.Duration {
+			if from == 'a' && slow.Load() {
+				return 120 * time.Millisecond
+			}
+			return 5 * time.Millisecond
+		})
+		c.create(awakeSpec(""))
+		old := c.awaitRedundant()
+		old.host.Health.Set(limp.Health{Strain: 0.45, Peak: 0.45, Why: "its host stalls it 45% of the time"})
+		var saved []string
+		fleesWithin := func(span time.Duration) bool {
+			for began := time.Now(); time.Since(began) < span && c.count("handover-started") == 0; {
+				saved = append(saved, c.bookMany(old, fmt.Sprint(len(saved), "-"), 1)...)
+				time.Sleep(50 * time.Millisecond)
+			}
+			return c.count("handover-started") > 0
+		}
+		if time.Sleep(time.Minute); fleesWithin(15 * time.Second) {
+			t.Fatal("it fled, though no client had waited")
+		}
+		if slow.Store(true); fleesWithin(5 * time.Second) {
+			t.Fatal("it fled before that had been paid for")
+		}
+		if !fleesWithin(10 * time.Second) {
+			t.Fatal("it stays, though its clients wait")
+		}
+		if lost := c.missing(old, saved); len(lost) > 0 {
+			t.Errorf("%q are lost", lost)
 		}
 	})
 }

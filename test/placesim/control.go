@@ -30,6 +30,7 @@ type control struct {
 	planner  placement.Planner
 	plan     mover.Plan
 	commit   float64
+	waits    limp.Waits
 	// surveyor is nil until a new primary first looks, since it inherits none.
 	surveyor *reconcile.Surveyor
 }
@@ -50,6 +51,15 @@ func (c *control) count(now time.Time, site id.Site, mix placement.Demand, rate 
 	c.history.Add(now, site, time.Second, placement.Count{Demand: demand})
 }
 
+// wait takes in the requests that the primary has answered in a second, and their mean waits in seconds.
+func (c *control) wait(requests placement.Demand, queue, commit float64) {
+	all, writes := int64(requests.Writes+requests.PrimaryReads), int64(requests.Writes)
+	c.waits.Requests += all
+	c.waits.Writes += writes
+	c.waits.Queue += time.Duration(float64(all) * queue * float64(time.Second))
+	c.waits.Commit += time.Duration(float64(writes) * commit * float64(time.Second))
+}
+
 // Alive and RTT are the primary's view of its peers.
 func (h *hosted) Alive(node id.Node) bool { return h.up(h.machine(node)) }
 
@@ -61,7 +71,7 @@ func (h *hosted) survey() mover.Group {
 	c := &h.control
 	facts := reconcile.Facts{
 		Self: h.primary.name, Spec: &spec.Spec{F: f, Copies: maxCopies}, Plan: c.plan, StateBytes: h.StateBytes,
-		Commit: id.Index(c.commit), CatalogConnected: true, Nodes: c.nodes, Peers: h,
+		Commit: id.Index(c.commit), CatalogConnected: true, Nodes: c.nodes, Peers: h, Waits: c.waits,
 		Revoked: func(id.Node) bool { return false },
 		Health:  func(node id.Node) limp.Health { return h.machine(node).judge.Health(h.at) },
 	}

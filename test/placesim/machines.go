@@ -225,6 +225,7 @@ func (h *hosted) serve() {
 	rate := h.rate()
 	h.tail.add(rate*mix.Writes, h.primary.primaryDelay(rate), voter.delay(), h.backlog.at(h.at))
 	queue := h.primary.primaryDelay(rate) + h.backlog.at(h.at)
+	h.control.wait(mix.Times(rate), queue, commit)
 	for site, s := range h.World.Sites {
 		n := h.Rate(site, h.at)
 		trip := rtt[site][h.primary.site] + queue

@@ -55,11 +55,40 @@ func TestThePrimaryStaysThoughAllOfItsNearSiteLimps(t *testing.T) {
 	}
 }
 
-func TestASpellAtTheNearCopyMovesOnlyItsVote(t *testing.T) {
-	o := playTrouble(t, asianPeak(func(m int) bool { return m == 2*slices.Index(sites, "seoul") }, 2*time.Minute))
+func spellAtTheNearCopy() placesim.HostedDay {
+	return asianPeak(func(m int) bool { return m == 2*slices.Index(sites, "seoul") }, 2*time.Minute)
+}
+
+func TestAMildSpellAtTheNearCopyMovesNothing(t *testing.T) {
+	o, calm := playTrouble(t, spellAtTheNearCopy()), playTrouble(t, asianPeak(nil, 0))
+	if len(o.Steps) > 0 || o.Votes != calm.Votes {
+		t.Errorf("%d more votes passed, and the steps were %v", o.Votes-calm.Votes, o.Steps)
+	}
+}
+
+// crippling turns the trouble of an asianPeak from 45% into 70%.
+func crippling(day placesim.HostedDay) placesim.HostedDay {
+	mild := day.Withholds
+	day.Withholds = func(m int, at time.Duration) float64 { return mild(m, at) * 70 / 45 }
+	return day
+}
+
+func TestACripplingSpellAtTheNearCopyMovesOnlyItsVote(t *testing.T) {
+	o := playTrouble(t, crippling(spellAtTheNearCopy()))
 	const writesPerSecond = 1180
-	if len(o.Steps) > 0 || o.StarvedVoter == 0 || o.StarvedVoter > 3*writesPerSecond {
+	if len(o.Steps) > 0 || o.StarvedVoter == 0 || o.StarvedVoter > 4*writesPerSecond {
 		t.Errorf("%.0f writes waited for a starved voter, and the steps were %v", o.StarvedVoter, o.Steps)
+	}
+}
+
+func TestAPrimarySitsOutABurstUnlessItIsCrippled(t *testing.T) {
+	burst := asianPeak(func(m int) bool { return m == 2*slices.Index(sites, "tokyo") }, 20*time.Second)
+	if o := playTrouble(t, burst); len(o.Steps) > 0 {
+		t.Errorf("the steps were %v", o.Steps)
+	}
+	moves := playTrouble(t, crippling(burst)).Of(placement.Move)
+	if len(moves) == 0 || moves[0].At > trouble+5*time.Second {
+		t.Errorf("a crippled primary's moves were %v", moves)
 	}
 }
 
@@ -94,7 +123,7 @@ func TestABusyRegionsLostCopyIsReplacedWithinSeconds(t *testing.T) {
 }
 
 func TestMeasuringNoisyHostsShortensWaitsWithoutThrash(t *testing.T) {
-	var waits, starved, copies [2]float64
+	var waits, tails, moves, copies [2]float64
 	for seed := range uint64(4) {
 		day := placesim.Noisy(days.Generate(days.Reference(), seed, 30*time.Minute))
 		day.Peak, day.WriteShare, day.StateBytes, day.Linearizable = 6000, 0.2, 8<<30, seed%2 == 0
@@ -105,12 +134,16 @@ func TestMeasuringNoisyHostsShortensWaitsWithoutThrash(t *testing.T) {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 			waits[i] += o.Planner
-			starved[i] += o.StarvedPrimary + o.StarvedVoter
+			tails[i] += o.WritesP99.Seconds()
+			moves[i] += float64(len(o.Of(placement.Move)))
 			copies[i] += float64(len(o.Of(placement.AddCopy)))
 		}
 	}
-	if waits[1] > waits[0] || starved[1] > starved[0]/2 || copies[1] > 1.25*copies[0] {
-		t.Errorf("blind and not, waits were %.0f s, starved writes %.0f, and copies %v", waits, starved, copies)
+	if tails[1] > tails[0] {
+		t.Errorf("blind and not, the days' p99s add up to %.3f s", tails)
+	}
+	if waits[1] > waits[0] || moves[1] > 1.25*moves[0] || copies[1] > 1.25*copies[0] {
+		t.Errorf("blind and not, waits were %.0f s, moves %v, and copies %v", waits, moves, copies)
 	}
 }
 

@@ -119,7 +119,8 @@ func (s *reconciler) survey(leader *node) mover.Group {
 }
 
 func (s *reconciler) drawHealth() {
-	calm, strained, limping := limp.Health{}, limp.Health{Peak: 0.4}, limp.Health{Strain: 0.6, Peak: 0.6, Why: "it limps"}
+	calm, strained := limp.Health{}, limp.Health{Strain: 0.5, Peak: 0.5}
+	limping := limp.Health{Strain: 0.6, Peak: 0.6, Why: "it limps"}
 	s.health = map[id.Node]limp.Health{}
 	for _, n := range s.w.nodes {
 		s.health[n.name] = pick(s.w, calm, calm, strained, limping)

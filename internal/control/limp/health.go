@@ -14,6 +14,8 @@ const (
 	leastStrain, mostStrain = 0.05, 0.9
 	// ailingStrain is the mildest trouble for which a node can be found to limp.
 	ailingStrain = 0.1
+	// cripplingStrain is the least of a node that is [Health.Crippled].
+	cripplingStrain = 0.5
 	// strainPerLoss makes lost packets comparable with stalls, as the symptoms' limits do.
 	strainPerLoss = 7.5
 )
@@ -39,6 +41,10 @@ func (h Health) Strained() bool { return h.Peak > 0 || h.Limps() }
 // Ails reports whether the node limps, and its trouble is still there.
 func (h Health) Ails() bool { return h.Limps() && h.Strain >= ailingStrain }
 
+// Crippled reports whether the node's strain is so great that its work should leave, whatever has been measured of
+// that. Requests may then wait, or be lost, before they get to where their waits are counted.
+func (h Health) Crippled() bool { return h.Strain >= cripplingStrain }
+
 // Risk is the strain to reckon with before the node is given work.
 func (h Health) Risk() float64 { return max(h.Peak, h.Forecast) }
 
@@ -58,6 +64,7 @@ func Delay(strain float64) time.Duration {
 }
 
 // PrimaryDelay is the same for a request to a primary, which several threads handle in turn.
+// It is the most to expect: real primaries have added a quarter to a half of it to the mean, and twice it to the p99.
 func PrimaryDelay(strain float64) time.Duration { return 4 * Delay(strain) }
 
 // notePeak needs two bad seconds in a row, so that a single pause moves nothing.
@@ -74,7 +81,9 @@ func (j *Judge) Health(now time.Duration) Health {
 	h := Health{Strain: windowOf(latest, stalls).share(), Why: j.Why(now)}
 	if h.Limps() {
 		lost := windowOf(latest, lossesExceptTo(worstSite(latest))).share()
-		h.Strain = min(max(h.Strain, strainPerLoss*lost), 1)
+		h.Strain = max(h.Strain, strainPerLoss*lost)
+		// Sudden trouble counts in full as soon as it has brought a verdict.
+		h.Strain = min(max(h.Strain, j.own.Stalls[0].share(), strainPerLoss*j.own.Losses[0].share()), 1)
 	}
 	if h.Peak = max(h.Strain, j.peak); h.Peak < leastStrain && !h.Limps() {
 		h = Health{}

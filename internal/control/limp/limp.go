@@ -3,6 +3,7 @@
 //
 // It looks only at what a move could cure. The time that requests take plays no part, so neither a slow app nor an
 // overload makes a node limp. And a node is compared with its peers, so trouble that most of them share moves nothing.
+// Whether a primary then leaves is a second question, which its [Toll] answers from what requests have waited.
 //
 // The package is pure. Times are read on any steady clock of the caller's. See journal/limping.md.
 package limp

@@ -10,12 +10,12 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// commitTrip returns the transferee's round trip to its quorum, if the nodes that fit were its voters.
-func (g Group) commitTrip(transferee Node, fits func(Node) bool) time.Duration {
+// commitTrip returns a leader's round trip to its quorum, if the nodes that fit were its voters.
+func (g Group) commitTrip(leader Node, rtt func(Node) time.Duration, fits func(Node) bool) time.Duration {
 	bySite := map[id.Site]time.Duration{}
 	for _, n := range g.Nodes {
-		if reachable := n.Down == 0 || n.Joining; reachable && !n.sharesSite(transferee) && fits(n) {
-			bySite[n.Site] = n.TransfereeRTT
+		if reachable := n.Down == 0 || n.Joining; reachable && !n.sharesSite(leader) && fits(n) {
+			bySite[n.Site] = rtt(n)
 		}
 	}
 	trips := slices.Sorted(maps.Values(bySite))
@@ -29,7 +29,8 @@ func (g Group) commitTrip(transferee Node, fits func(Node) bool) time.Duration {
 func (g Group) wouldCommitFar(voters, others func(Node) bool) bool {
 	transferee, ready := g.Transferee()
 	either := func(n Node) bool { return voters(n) || others(n) }
-	return ready && MuchFarther(g.commitTrip(transferee, voters), g.commitTrip(transferee, either))
+	trip := func(fits func(Node) bool) time.Duration { return g.commitTrip(transferee, fromTransferee, fits) }
+	return ready && MuchFarther(trip(voters), trip(either))
 }
 
 // MuchFarther reports whether a quorum at one round trip is too far for a primary that could have it at another.

@@ -1,7 +1,8 @@
 package mover
 
-// A host that starves a node does so for seconds or minutes. A vote can leave such a node, and return, for
-// next to nothing. A move stops writes, and a copy may take longer than the trouble lasts.
+// A host that starves a node does so for seconds or minutes. No remedy is free. While a vote passes within a site,
+// the group cannot lose that site, and while a copy has lent its vote, a failover goes far. A move stops writes,
+// and a copy may take longer than the trouble lasts.
 
 import (
 	"fmt"
@@ -37,6 +38,13 @@ func (g Group) outdone(n Node) bool {
 	})
 }
 
+// tooStrainedToVote asks for less once a neighbour has joined to take the vote, so that it does not go to and fro.
+func (g Group) tooStrainedToVote(n Node) bool {
+	const recoveredBelow = 0.3
+	standsIn := func(o Node) bool { return o.Member && o.sharesSite(n) && o.Name != n.Name }
+	return n.Health.Crippled() || n.Health.Strain >= recoveredBelow && slices.ContainsFunc(g.Nodes, standsIn)
+}
+
 // yieldsVote reports whether n leaves its site's vote to a calmer node, because every commit of leader's waits for
 // that site. A copy does so only if f+1 others can vote, so that a failover still finds one.
 func (g Group) yieldsVote(n, leader Node, rtt func(Node) time.Duration) bool {
@@ -44,24 +52,31 @@ func (g Group) yieldsVote(n, leader Node, rtt func(Node) time.Duration) bool {
 		asNear := func(o Node) bool {
 			return o.mayBeAskedFor() && !o.sharesSite(m) && !o.sharesSite(leader) && rtt(o) <= rtt(m)+nearRTT
 		}
-		worthIt := m.Member && (g.Busy || !m.Voter)
+		worthIt := m.Member && (g.Busy || !m.Voter) && g.tooStrainedToVote(m)
 		return worthIt && !m.sharesSite(leader) && g.outdone(m) && len(g.sites(asNear)) < g.F
 	}
 	keepsVoting := func(o Node) bool { return g.reliable(o) && !holdsUpCommits(o) }
 	return holdsUpCommits(n) && (!n.HasCopy || g.sparable(n, keepsVoting))
 }
 
-// relief returns the waiting that a request is spared if an ailing primary hands over to n. It may be negative.
+// IsRefuge reports whether the primary ails, and would do so much better at n that a move pays.
 // The clients are taken to be near the primary.
-func (g Group) relief(n Node) time.Duration {
-	self, _ := g.node(g.Primary)
-	return limp.PrimaryDelay(self.Health.Strain) - limp.PrimaryDelay(n.Health.Risk()) - n.RTT
-}
-
-// IsRefuge reports whether the primary ails, and would do better at n.
 func (g Group) IsRefuge(n Node) bool {
 	self, _ := g.node(g.Primary)
-	return self.Health.Ails() && !n.Health.Ails() && n.Down == 0 && !g.leaving(n) && g.relief(n) > 0
+	if sound := !n.Health.Ails() && n.Down == 0 && !g.leaving(n); !sound || !self.Health.Ails() {
+		return false
+	}
+	// An estimate is the most to expect, so it must be a multiple of the round trip.
+	const margin = 3
+	here, there := limp.PrimaryDelay(self.Health.Strain), limp.PrimaryDelay(n.Health.Risk())
+	needsNoProof := self.Health.Crippled() && here-there > margin*n.RTT
+	return needsNoProof || g.Toll.PaysForFlight(there+n.RTT)
+}
+
+// QuorumTrip returns the round trip for which the primary's commits wait.
+func (g Group) QuorumTrip() time.Duration {
+	self, _ := g.node(g.Primary)
+	return g.commitTrip(self, fromPrimary, Node.isVoter)
 }
 
 // WhyFlee is the reason for a move to a refuge.

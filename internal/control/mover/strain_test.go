@@ -2,9 +2,12 @@ package mover
 
 import (
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/limp"
 )
+
+func strained(strain float64) limp.Health { return limp.Health{Strain: strain, Peak: strain} }
 
 func TestNewMembersGoToTheCalmerNodeOfTheirSite(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "b2", "c1", "c2")
@@ -15,23 +18,25 @@ func TestNewMembersGoToTheCalmerNodeOfTheirSite(t *testing.T) {
 func TestAStrainedCopyLendsItsVoteOnlyIfAnotherCopyCanVote(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "b2", "x1", "y1")
 	w.settle()
-	w.Busy, w.at("b1").Health.Peak = true, 0.4
+	w.Busy, w.at("b1").Health = true, strained(0.5)
 	w.expect("a1:P b1:V x1:W")
 	w.Busy = false
 	w.ask(AddCopyAt, "y")
 	w.expect("a1:P b1:V x1:W y1:C")
-	w.Busy = true
+	w.Busy, w.at("b1").Health = true, limp.Health{Strain: 0.45, Peak: 0.7}
+	w.expect("a1:P b1:V x1:W y1:C")
+	w.at("b1").Health = strained(0.5)
 	for range 10 {
 		if w.step(); w.count(func(n Node) bool { return n.Voter && n.HasCopy }) <= w.F {
 			t.Fatalf("the group is %q", w.shape())
 		}
 		w.catchUp()
 	}
-	w.at("b1").Health.Peak = 0.1
+	w.at("b1").Health = strained(0.35)
 	w.expect("a1:P b1:C b2:W y1:V")
-	w.at("b1").Health.Peak = 0
+	w.at("b1").Health = strained(0.25)
 	w.expect("a1:P b1:V y1:V")
-	w.at("b1").Health.Peak = 0.1
+	w.at("b1").Health = strained(0.35)
 	w.expect("a1:P b1:V y1:V")
 }
 
@@ -45,6 +50,13 @@ func TestANodeThatWouldBeAsStrainedWithTheWorkIsNoRefuge(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1")
 	w.settle()
 	w.at("a1").Health = limp.Health{Strain: 0.3, Peak: 0.3, Why: "its host stalls it"}
+	if w.IsRefuge(*w.at("b1")) {
+		t.Error("the primary flees, though no client has waited")
+	}
+	for second := range int64(60) {
+		waits := limp.Waits{Requests: 100 * second, Queue: time.Duration(second) * 10 * time.Second}
+		w.Toll.Observe(time.Unix(second, 0), waits, 0, 0.3)
+	}
 	for forecast, want := range map[float64]bool{0: true, 0.3: false} {
 		if w.at("b1").Health.Forecast = forecast; w.IsRefuge(*w.at("b1")) != want {
 			t.Errorf("with a forecast of %v, IsRefuge is %t", forecast, !want)

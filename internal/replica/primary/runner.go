@@ -198,5 +198,6 @@ func (a *attempt) isAside() bool {
 func (a *attempt) stamp(answer *exchange.Answer) *exchange.Answer {
 	answer.Version = a.Version
 	answer.Timing = exchange.Timing{Queue: a.began - a.arrived, App: a.finished - a.began, Commit: a.p.now() - a.finished}
+	a.p.waits.add(a.Write, answer.Timing)
 	return answer
 }

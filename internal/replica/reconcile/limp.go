@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/id"
@@ -12,7 +13,14 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/leader"
 )
 
-// keepWatchingLimp hands over as soon as the node ails, if another copy is near enough to do better.
+func (r *Reconciler) waits() limp.Waits {
+	if p := r.cfg.Leader.Primary(); p != nil {
+		return p.Waits()
+	}
+	return limp.Waits{}
+}
+
+// keepWatchingLimp hands over as soon as the node ails and another copy is a refuge. See [mover.Group.IsRefuge].
 // The mover would first arrange voters and warm a cache, and clients suffer meanwhile.
 func (r *Reconciler) keepWatchingLimp() {
 	ails := func() bool { return r.cfg.Health.Of(r.cfg.Self).Ails() }

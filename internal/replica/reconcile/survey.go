@@ -62,6 +62,8 @@ type Facts struct {
 	Revoked func(id.Node) bool
 	// Health may be nil, if all nodes are calm.
 	Health func(id.Node) limp.Health
+	// Waits are those at this leader's primary.
+	Waits limp.Waits
 	// Warm, if set, is asked about a transferee, and reports whether its cache is ready. Asking makes it so.
 	Warm  func(id.Node) bool
 	Peers interface {
@@ -92,6 +94,7 @@ type Surveyor struct {
 	busySince  time.Time
 	commits    recentCommits
 	pace       pace
+	toll       limp.Toll
 	ailments   map[id.Node]ailment
 	relievedAt time.Time
 }
@@ -219,6 +222,10 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 	s.passOverUnfit(now, g)
 	s.markLimping(now, f, g)
 	g.Busy = s.pace.isBusy(now, f.Commit)
+	if f.Health != nil {
+		s.toll.Observe(now, f.Waits, g.QuorumTrip(), f.Health(f.Self).Strain)
+		g.Toll = s.toll
+	}
 	s.describeTransferee(now, &g, f.Warm)
 	g.LevelSites()
 	for i := range g.Nodes {
