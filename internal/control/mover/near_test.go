@@ -77,3 +77,19 @@ func TestASuccessorSoonHasAVoterBesideACopyInTransit(t *testing.T) {
 		t.Fatalf("the group is %q", w.shape())
 	}
 }
+
+// A move leaves the near voter unrecorded. Four voters would need a far one for each commit.
+func TestFarVotersAreExchangedOnlyOnceBothStepsCanFollowAtOnce(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "m1", "z1")
+	w.at("m1").Draining = true
+	w.expect("a1:P b1:V z1:W")
+	w.at("m1").Draining, w.at("m1").Unrecorded, w.at("b1").Unrecorded = false, true, true
+	w.expect("a1:P b1:V m1:w z1:W")
+	w.at("b1").Unrecorded = false
+	w.expect("a1:P b1:V m1:W")
+
+	w.at("b1").Unrecorded, w.at("z1").Unrecorded, w.at("m1").Down = true, true, ReplaceVoterAfter
+	if w.settle(); !w.at("z1").Voter {
+		t.Errorf("a repair waits for the catalog: the group is %q", w.shape())
+	}
+}

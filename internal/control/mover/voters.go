@@ -93,6 +93,15 @@ func (g Group) wouldCrowd(n Node) bool {
 	return !n.Voter && shared && g.mustVote(neighbour)
 }
 
+// wouldStretchQuorum reports whether giving n a vote would make every commit wait for a far voter until the catalog
+// has caught up, though the group is sound as it is. With a voter too many, a quorum needs one more.
+func (g Group) wouldStretchQuorum(n Node, wanted []Node) bool {
+	out, found := g.worstVoter(wanted)
+	_, arranging := g.arranging()
+	optional := found && !out.Draining && !arranging && g.Redundant() && len(g.Broken) == 0
+	return optional && g.mustVote(out) && MuchFarther(min(n.RTT, out.RTT), g.QuorumTrip())
+}
+
 // giveWayTo takes the vote from the other voter at n's site, if n should lose its own and cannot. A primary must first hand over.
 func (g Group) giveWayTo(n Node) (Step, bool) {
 	other, shared := g.voterBeside(n)
@@ -159,7 +168,8 @@ func (g Group) changeVoters(wanted []Node) (Step, bool) {
 	early := arranging && g.count(Node.liveVoter) > 2*g.F &&
 		(g.TransfereeCold || slices.ContainsFunc(wanted, func(n Node) bool { return !n.Voter && !n.current() }))
 	for _, n := range wanted {
-		if !early && !n.Voter && n.promotable() && !g.wouldCrowd(n) && !g.failed(Promote, n) {
+		due := !early && !n.Voter && n.promotable() && !g.failed(Promote, n)
+		if due && !g.wouldCrowd(n) && !g.wouldStretchQuorum(n, wanted) {
 			return Step{Action: Promote, Node: n, Reason: "it has caught up"}, true
 		}
 	}
