@@ -43,6 +43,7 @@ describes the code of its day. [docs/](../docs) and [the architecture](../ARCHIT
 | [Packet loss](packet-loss.md) | Which congestion control is right both with loss and without, and what keeps a lost packet from delaying others? |
 | [Noisy hosts](noisy-hosts.md) | What should leave a starved machine, and when: its vote, its primary or its copy? |
 | [Stolen time and load](stolen-time.md) | What does an idle machine show of how its host will treat it at the peak? |
+| [When a primary flees](fleeing.md) | What do a starved host, a move and a lent vote really cost, and when does leaving pay? |
 | [Nodes that limp](limping.md) | When should a primary leave a machine that is alive, but stalled or lossy? |
 | [Disks that hang](hung-disks.md) | How is a node found out that answers heartbeats, and can do nothing else? |
 

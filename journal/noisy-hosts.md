@@ -21,7 +21,7 @@ Each node tells all others its strain. There are three remedies, and the dearer 
 | Replace the copy | gigabytes, and minutes | a verdict that has lasted as long as a copy takes |
 
 The delay is taken as 40 ms × s/(1−s) for a strain s, and four times that at a primary. That is a rough fit to two points of the real days: a primary at the peak added about 30 ms at 17%, and 300 ms at 45%.
-It overrates the delay of a service that is nearly idle.
+It overrates the delay of a service that is nearly idle. A later day showed that it overrates a busy one's too, so [flights and lent votes now need more](fleeing.md), and the simulation has other costs than those below.
 
 ## The simulation
 

@@ -180,6 +180,12 @@ These come from reading the code, but for the first.
 - **Between sites 10 ms apart a handover stops writes for 94 to 169 ms, where the target is 70.** Most of that is the app's own stop and start ([figures](new-primary.md)). The rules for busy targets have not been measured under load, nor at 8 GiB.
 - **Two lossy sites of five get no [verdict](limping.md).** With 15% loss at the primary and its backup, nothing moved in 100 s. Each peer leaves out the asker's site, but not the other bad one.
   If peers left that out too, a healthy node that sends mostly to those two sites would be blamed. By reasoning, loss only on the way to a node gets no verdict either, since each sender sees one bad link. `dev lose` cannot make such loss.
+- **The [rules for flights and lent votes](fleeing.md) have not run on real hosts.** The price of a flight is a constant, though an app that is slow to start costs more. A failover still goes far while a crippled copy has lent its vote.
+- **A move at the peak can overload a node.** On [one day](main-job.md#after-cheaper-deltas-and-the-rules-for-noisy-hosts), 4,198 attempts failed around moves. All three `overloaded` events followed the flights at 15 and 1,254 s.
+  Two were at the old primary's node, within a second of the handover, so its reader may have been given more reads than a starved machine could take. Nodes refused 1,353 requests.
+  The rest were presumably refused by gateways: the report does not count failures by move or by cause. Why the first of those flights left a backlog for 15 s is not known.
+- **A stall of the primary's disk seems to reach clients in full.** On that day the writes' p99 was 655 ms at 1,540 s, with no event in any log. The primary lost only 2% to its host, but waited for I/O for 9% of the time, against the usual 2%.
+  Its near voter was calm. The 257 ms of the next stretch were a planned move over 170 ms.
 - An app that was started early keeps its memory after its service has gone to sleep, until the standby's lease of 150 s ends.
 - An app with sidecars, `scratch` or several state directories is [not started early](early-start.md).
 - **A clean stop fails clients (P54) if what the app saves as it stops takes longer than they wait to reach the next primary:** `TestACleanStopFailsNoClientThoughADumpCrossesNarrowLinks`. [No primary may start without it](bugs/a-stop-sent-a-dump-many-times.md).
