@@ -21,7 +21,7 @@ The mean is the writes' time in the queue, in the app and in the commit, less th
 By least squares on 149 of them, a primary adds 47 ms × s/(1−s)² to the mean at the peak, and less in proportion to the load. It adds 7.5 times as much to the p99.
 A voter adds 13 ms × s/(1−s). The fit explains 58% of the mean's variance, and 38% of the p99's. Above 25% it rests on one stretch for a primary, and two for a voter.
 
-**So the estimates were two to four times too high,** and no primary's host added as much as an ocean does.
+**So the estimates were two to four times too high,** and no primary's host added as much to the mean as an ocean does.
 
 ## What a move costs
 

@@ -4,11 +4,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/limp"
 	"github.com/driftwell/driftwell/internal/exchange"
 )
 
-// waits is a [limp.Waits] that is safe for concurrent use.
+// Waits has running totals. Requests have waited Queue for their turn, and the Writes among them Commit for a quorum.
+type Waits struct {
+	Requests, Writes int64
+	Queue, Commit    time.Duration
+}
+
+// waits is a [Waits] that is safe for concurrent use.
 type waits struct{ requests, writes, queue, commit atomic.Int64 }
 
 // longestWait keeps a few requests that are slow by nature, such as large uploads, from speaking for the rest.
@@ -24,9 +29,9 @@ func (w *waits) add(write bool, timing exchange.Timing) {
 }
 
 // Waits returns what the requests that the Primary has answered waited here.
-func (p *Primary) Waits() limp.Waits {
+func (p *Primary) Waits() Waits {
 	w := &p.waits
-	return limp.Waits{
+	return Waits{
 		Requests: w.requests.Load(), Writes: w.writes.Load(),
 		Queue: time.Duration(w.queue.Load()), Commit: time.Duration(w.commit.Load()),
 	}

@@ -15,7 +15,7 @@ import (
 
 func (r *Reconciler) waits() limp.Waits {
 	if p := r.cfg.Leader.Primary(); p != nil {
-		return p.Waits()
+		return limp.Waits(p.Waits())
 	}
 	return limp.Waits{}
 }
