@@ -284,3 +284,9 @@ The bare container shared one machine with its clients, whose distance was simul
 5. **The steady excess adds 16.4 ms to the mean,** and the target leaves room for 6. Of that, reads' wait for the near voter is about 5, which only leases remove.
 
 **What to try next:** flee only when the primary's own clients have waited, for longer than a move costs them; keep a copy that has lent its vote as the successor; and play the day with leases.
+
+## After the rule for fleeing
+
+**The question for separate machines.** With [flights that wait for proof](fleeing.md), what does the reference day score on real shared hosts,
+at `session`, at `linearizable`, and with leases, which have never played it? One machine has neither the cores nor the disk for a whole day's copies.
+Three clusters of thirteen machines play side by side, so that they meet the same hosts at the same hour. One more machine runs the bare container.
