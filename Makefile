@@ -59,12 +59,9 @@ help:
 ### Tests
 .PHONY: quick quick-unit quick-e2e test lint unit e2e
 
-# Runs the targets that follow side by side, if the machine has the cores, and prints the output of each when it ends.
-SIDE_BY_SIDE = $(MAKE) --no-print-directory --keep-going --output-sync=target --jobs $$((($$(nproc) + 7) / 8))
-
 ## quick: lint, the unit tests but for the slowest packages, and one cluster under faults (3 minutes on 32 cores)
 quick: can-test $(LINT)
-	@$(SIDE_BY_SIDE) quick-unit quick-e2e lint
+	@$(MAKE) --no-print-directory --keep-going --output-sync=target --jobs $$((($$(nproc) + 7) / 8)) quick-unit quick-e2e lint
 
 quick-unit:
 	go test $(TAGS) $$(go list ./... | grep -Ev '/test/(e2e|soak|inprocess|sim)$$|/state/capture$$')
@@ -72,9 +69,10 @@ quick-unit:
 quick-e2e:
 	go test $(TAGS) ./test/e2e -run BookingsSurvive
 
-## test: all that CI runs: lint, unit, e2e and upgrade (under 20 minutes on 32 cores)
+## test: all that CI runs: lint, unit, upgrade and e2e (about 35 minutes on 32 cores)
+# They take turns, because each is sized for the whole machine, and a starved cluster rightly refuses requests.
 test: can-test $(LINT)
-	@$(SIDE_BY_SIDE) e2e unit lint upgrade
+	@$(MAKE) --no-print-directory --keep-going --jobs 1 lint unit upgrade e2e
 
 ## lint: formatting and static checks, and at most 120 columns in the lines that are new since the last release
 lint: setup $(LINT)

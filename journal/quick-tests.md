@@ -29,3 +29,12 @@ The first whole run, with the upgrade tests beside the rest, took 15 min 27 s an
 - `TestACopyAtTheSameAddressEndsThoughOnlyOthersHearBoth` failed once, in the busiest minute: the copy had not ended after
   12 s. That is not explained. The code that finds a copy has not changed, and 32 repeats under load passed. The test now
   keeps the copy's log, and its limit stands. The upgrade tests now run four at a time, not eleven, to lower that peak.
+
+## Back to taking turns
+
+Side by side, the suite passed on one machine and then failed twice running on another, each time in two different tests. Each stage is sized for the
+whole machine, so together they kept the load average near 100 on 32 cores. In the last failure a service at 200 requests/s had a median
+write of 200 ms on a 20 ms network, and refused 868 attempts as overload, in a test that allows no refusal. That broke no promise.
+
+`make test` now runs its stages in turn again. No test's limit, load or seed changed. It takes longer, and `make quick` remains for every day.
+Starved runs did find real bugs, so they are still worth making by hand: `make -j4 lint unit upgrade e2e`.
