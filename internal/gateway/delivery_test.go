@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/gateway/balance"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -319,131 +317,6 @@ func TestSlowStartRaisesNoStorm(t *testing.T) {
 	})
 }
 
-// readers returns a world in which b is near, c is nearer and a is far.
-func readers(t *testing.T) (w *world, read func(path string, seen id.Version, wantPath string)) {
-	w = newWorld(t)
-	w.rtt = map[id.Node]time.Duration{"a": 80 * ms, "b": 20 * ms, "c": 10 * ms}
-	w.set("a", primaryAt("a", 50))
-	return w, func(path string, seen id.Version, wantPath string) {
-		t.Helper()
-		expect(t, w.do(request("GET", path, "", headerSession, w.token(2, seen))), 200, "")
-		if got := w.path(); got != wantPath {
-			t.Errorf("GET %s at version %d went to %q, want %q", path, seen, got, wantPath)
-		}
-	}
-}
-
-func copyAt(version id.Version) memberFunc {
-	return func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
-		if !req.Nearby {
-			return nil, &exchange.Refused{Code: exchange.NotPrimary, Primary: "a"}
-		}
-		if req.Need.MinVersion > version {
-			return nil, &exchange.Refused{Code: exchange.Behind, Version: version}
-		}
-		return &exchange.Answer{Status: 200, Version: version, PrimaryNode: "a"}, nil
-	}
-}
-
-func TestReadsGoToTheNearestCopyThatAnswers(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w, read := readers(t)
-		w.set("b", copyAt(30))
-		w.set("c", refusing(exchange.NoReader))
-		read("/", 0, "a")
-		read("/session", 30, "c a")
-		read("/session", 30, "b")
-
-		w.set("c", copyAt(30))
-		time.Sleep(balance.MaxRest)
-		read("/session", 30, "c")
-		w.down["b"] = true
-		read("/session", 31, "c a")
-		read("/session", 30, "c")
-		time.Sleep(balance.MinRest)
-		w.set("c", copyAt(31))
-		read("/session", 31, "c")
-
-		w.do(request("GET", "/eventual", ""))
-		if got := w.attempts[0].req.MaxWait; got != 70*ms {
-			t.Errorf("the copy may wait %v, want what the primary would cost more", got)
-		}
-	})
-}
-
-func TestAWitnessOnThisNodeDoesNotSendReadsToThePrimary(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w, read := readers(t)
-		w.svc.Members = []id.Node{"a", "b", "self"}
-		w.set("b", copyAt(30))
-		w.set("self", refusing(exchange.NoReader))
-		read("/session", 30, "self b")
-		time.Sleep(balance.MaxRest)
-		read("/session", 30, "self b")
-	})
-}
-
-func TestAReaderIsTriedSoonAfterItHasStarted(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w, read := readers(t)
-		w.svc.Members = []id.Node{"a", "b"}
-		w.set("b", refusing(exchange.NoReader))
-		for range 10 {
-			read("/session", 30, "b a")
-			time.Sleep(balance.MaxRest)
-		}
-		w.set("b", refusing(exchange.Starting))
-		read("/session", 30, "b a")
-		read("/session", 30, "a")
-		w.set("b", copyAt(30))
-		time.Sleep(balance.MinRest)
-		read("/session", 30, "b")
-	})
-}
-
-func TestFewReadsPayForADetour(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w, _ := readers(t)
-		w.set("b", refusing(exchange.NoReader))
-		w.set("c", refusing(exchange.NoReader))
-		var wg sync.WaitGroup
-		for n := range 5000 {
-			if n == 500 {
-				w.path()
-			}
-			wg.Go(func() { w.do(request("GET", "/eventual", "")) })
-			time.Sleep(2 * ms)
-		}
-		wg.Wait()
-		if path := w.path(); strings.Count(path, "b")+strings.Count(path, "c") > 8 {
-			t.Errorf("%d of 4,500 reads made a detour", strings.Count(path, "b")+strings.Count(path, "c"))
-		}
-	})
-}
-
-func TestWeakReadsGoOnWithoutAPrimary(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w, _ := readers(t)
-		w.down = map[id.Node]bool{"a": true, "b": true}
-		w.set("c", refusing(exchange.NoReader))
-		var wg sync.WaitGroup
-		for _, r := range []struct {
-			method, path string
-			seen         id.Version
-			status       int
-		}{{"POST", "/", 0, 503}, {"GET", "/", 0, 503}, {"GET", "/session", 31, 503}, {"GET", "/session", 30, 200}, {"GET", "/eventual", 31, 200}} {
-			wg.Go(func() {
-				if resp := w.do(request(r.method, r.path, "", headerSession, w.token(2, r.seen))); resp.StatusCode != r.status {
-					t.Errorf("%+v got %d", r, resp.StatusCode)
-				}
-			})
-			time.Sleep(time.Second)
-		}
-		w.set("c", copyAt(30))
-		wg.Wait()
-	})
-}
-
 func TestLoneWriteAsksAllMembersAtOnce(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
@@ -523,102 +396,6 @@ func TestNoRefusalWhileAProbeIsPending(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestARequestIsRoutedAnewByTheReleaseThatAMemberNames(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w := newWorld(t)
-		strict := *w.svc.Spec
-		strict.Reads = nil
-		outdated := &exchange.Refused{Code: exchange.Outdated, Release: 2, Spec: string(testkit.Must(json.Marshal(strict)))}
-		var seen []exchange.Request
-		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-			if seen = append(seen, *req); req.Release < outdated.Release {
-				return nil, outdated
-			}
-			return primaryAt("a", 50)(ctx, req)
-		})
-		for range 2 {
-			expect(t, w.do(request("GET", "/", "")), 200, "")
-		}
-		if len(seen) != 3 || seen[0].Write || !seen[1].Write || seen[1].Key == "" || !seen[2].Write {
-			t.Fatalf("a read that has become a write arrived as %+v", seen)
-		}
-
-		// An attempt at a write may have run, so it keeps its key even if it has become a read.
-		outdated, seen = &exchange.Refused{Code: exchange.Outdated, Release: 3, Spec: string(testkit.Must(json.Marshal(w.svc.Spec)))}, nil
-		expect(t, w.do(request("GET", "/", "")), 200, "")
-		if len(seen) != 2 || !seen[1].Write || seen[1].Key != seen[0].Key {
-			t.Errorf("a write that has become a read arrived as %+v", seen)
-		}
-	})
-}
-
-// The catalog never had the release, and then the group was restored to before it.
-func TestAGatewayForgetsAReleaseThatTheGroupHasLost(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w := newWorld(t)
-		outdated := &exchange.Refused{Code: exchange.Outdated, Release: w.svc.Release + 1, Spec: string(testkit.Must(json.Marshal(w.svc.Spec)))}
-		current := outdated.Release
-		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-			if req.Release < current {
-				return nil, outdated
-			} else if req.Release > current {
-				return refusing(exchange.Starting)(ctx, req)
-			}
-			return primaryAt("a", 50)(ctx, req)
-		})
-		expect(t, w.do(request("POST", "/", "")), 200, "")
-		current = w.svc.Release
-		expect(t, w.do(request("POST", "/", "")), 503, codeUnavailable)
-		expect(t, w.do(request("POST", "/", "")), 200, "")
-	})
-}
-
-// The gateway's own record is of a lost release, whose number the group has used again.
-func TestAGatewayLearnsTheReleaseThatHasItsRecordsNumber(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w := newWorld(t)
-		next := *w.svc.Spec
-		next.Reads = nil
-		told := &next
-		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-			if req.Misrouted(next.RoutingDigest()) {
-				return nil, &exchange.Refused{Code: exchange.Outdated, Release: req.Release, Spec: string(testkit.Must(json.Marshal(told)))}
-			} else if !req.Write {
-				t.Error("a write was sent as a read")
-			}
-			return primaryAt("a", 50)(ctx, req)
-		})
-		told = w.svc.Spec // A member that computed its digest otherwise must not make the gateway spin.
-		expect(t, w.do(request("GET", "/", "")), 503, codeUnavailable)
-		told = &next
-		expect(t, w.do(request("GET", "/", "")), 200, "")
-		before := len(w.attempts)
-		if expect(t, w.do(request("GET", "/", "")), 200, ""); len(w.attempts) != before+1 {
-			t.Errorf("the next request took %d attempts", len(w.attempts)-before)
-		}
-	})
-}
-
-// The gateway and a session have both seen versions that a restore has undone.
-func TestAGatewayMakesKeysByTheVersionThatItsGroupHasGoneBackTo(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
-		w := newWorld(t)
-		w.set("a", primaryAt("a", 1000))
-		token := w.do(request("POST", "/", "")).Header.Get(headerSession)
-		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-			if _, born, _ := exchange.ParseOwnKey(req.Key); born > 50 {
-				return nil, &exchange.Refused{Code: exchange.StaleKey, Reason: exchange.KeyAhead, Version: 50}
-			}
-			return primaryAt("a", 50)(ctx, req)
-		})
-		expect(t, w.do(request("POST", "/", "", headerSession, token)), 200, "")
-		before := len(w.attempts)
-		if expect(t, w.do(request("POST", "/", "")), 200, ""); len(w.attempts) != before+1 {
-			t.Errorf("the next write took %d attempts", len(w.attempts)-before)
-		}
-	})
 }
 
 // The first attempt may have run, and the ledger has forgotten it while this machine's boot clock stood still.

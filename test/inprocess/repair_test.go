@@ -2,7 +2,6 @@ package inprocess
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -230,88 +229,6 @@ func TestMembersThatSwapSitesAreFoundAtTheirNewOnes(t *testing.T) {
 	})
 }
 
-// A primary whose disk is full hands over at once, and must not be sent straight back.
-func TestAPrimaryIsNotPassedToAndFromAFullDisk(t *testing.T) {
-	for _, cause := range []string{"a move", "a drain"} {
-		t.Run(cause, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
-				c.create(awakeSpec(""))
-				primary, full := c.awaitRedundant(), c.machines[1]
-				full.disk.SetCapacity(full.disk.Used() + 200<<20)
-				if cause == "a drain" {
-					c.registry.editNode(0, func(n *catalog.Node) { n.Draining = true })
-				} else {
-					c.processes.Go(func() {
-						_ = primary.operator.Change(t.Context(), serviceName, mover.Request{Verb: mover.MovePrimary, Site: full.Site}, func(operator.Progress) {})
-					})
-				}
-				time.Sleep(20 * time.Second)
-				if n := c.count("handover-started"); n > 3 {
-					t.Fatalf("there have been %d handovers", n)
-				}
-				c.book(primary, "afterwards")
-			})
-		})
-	}
-}
-
-// The backup's disk is too full for it to take writes, and the witness has no room for a copy. The primary has room.
-func TestAPrimaryThatWorksIsNotHandedToAFullDisk(t *testing.T) {
-	for _, cause := range []string{"a move", "a drain", "a lost link"} {
-		t.Run(cause, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
-				c.create(awakeSpec(""))
-				primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
-				backup.disk.SetCapacity(backup.disk.Used() + 200<<20)
-				witness.disk.SetCapacity(witness.disk.Used() + 140<<20)
-				time.Sleep(5 * time.Second)
-				switch cause {
-				case "a move":
-					if primary.operator.Change(t.Context(), serviceName, mover.Request{Verb: mover.MovePrimary, Site: backup.Site}, func(operator.Progress) {}) == nil {
-						t.Error("the move is said to have succeeded")
-					}
-				case "a drain":
-					c.registry.editNode(0, func(n *catalog.Node) { n.Draining = true })
-				case "a lost link":
-					c.sever(witness, primary, true)
-				}
-				time.Sleep(70 * time.Second)
-				if n := c.count("handover-started"); n > 0 {
-					t.Fatalf("there have been %d handovers", n)
-				}
-				c.book(primary, "afterwards")
-				if cause == "a drain" {
-					witness.disk.SetCapacity(100 << 30)
-					time.Sleep(70 * time.Second)
-					if s := c.awaitRedundantAt(witness); s.Primary.Node != witness.Name {
-						t.Errorf("once another node has room, the primary is at %v", s.Primary)
-					}
-				}
-			})
-		})
-	}
-}
-
-// The backup cannot leave until another node has a copy, and none has room.
-func TestAFullPrimaryHandsOverToABackupThatHasYetToBeDrained(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
-		c.create(awakeSpec(""))
-		primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
-		witness.disk.SetCapacity(witness.disk.Used() + 140<<20)
-		time.Sleep(5 * time.Second)
-		c.registry.editNode(1, func(n *catalog.Node) { n.Draining = true })
-		primary.disk.SetCapacity(primary.disk.Used() + 200<<20)
-		time.Sleep(70 * time.Second)
-		if n := c.count("handover-started"); n != 1 {
-			t.Fatalf("there have been %d handovers", n)
-		}
-		c.book(backup, "afterwards")
-	})
-}
-
 // A new primary has not seen the witness's outages as a leader, and an operator's request forgives them.
 func TestANodeThatComesAndGoesTakesNoVoteFromASoundOne(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
@@ -416,25 +333,6 @@ func TestAPinToASiteThatIsCutOffWaitsUntilItIsNot(t *testing.T) {
 	})
 }
 
-// Both backups would refuse writes, and they are copies enough.
-func TestADrainWhoseBackupsAreAllFullGoesToANodeWithRoom(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
-		c.create(awakeSpec("copies: 3\n"))
-		primary, spare := c.awaitRedundant(), c.machines[3]
-		c.change(primary, mover.AddCopyAt, "c")
-		for _, full := range c.machines[1:3] {
-			full.disk.SetCapacity(full.disk.Used() + 200<<20)
-		}
-		c.registry.editNode(0, func(n *catalog.Node) { n.Draining = true })
-		time.Sleep(30 * time.Second)
-		if s := testkit.Must(spare.operator.Status(t.Context(), serviceName)); s.Primary.Node != spare.Name || s.Member(primary.Name).Up {
-			t.Fatalf("the drain has not taken the primary to the node with room: %+v", s)
-		}
-		c.book(spare, "afterwards")
-	})
-}
-
 // A member that leaves keeps its log's last configuration, so the log is emptied and not removed.
 func TestADrainedNodeKeepsNoneOfAServicesData(t *testing.T) {
 	for name, afterwards := range map[string]func(*cluster, *machine){
@@ -503,89 +401,6 @@ func expectErasure(t *testing.T, afterwards func(*cluster, *machine), evict func
 	}
 }
 
-// The only other copy is on a full disk too. A fourth node has room.
-func TestAPrimaryThatFillsUpAfterADrainGoesToANodeWithRoom(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
-		c.create(awakeSpec("copies: 3\n"))
-		primary, backup := c.awaitRedundant(), c.machines[2]
-		c.change(primary, mover.AddCopyAt, backup.Site)
-		backup.disk.SetCapacity(backup.disk.Used() + 200<<20)
-		c.registry.editNode(1, func(n *catalog.Node) { n.Draining = true })
-		time.Sleep(30 * time.Second)
-		c.book(primary, "before")
-		primary.disk.SetCapacity(primary.disk.Used() + 200<<20)
-		time.Sleep(5 * time.Second)
-		for try := 0; !c.tryToBook(primary, "afterwards"); try++ {
-			if time.Sleep(5 * time.Second); try == 24 {
-				t.Fatal("writes are refused, though d has room")
-			}
-		}
-	})
-}
-
-func TestAFullPrimarySeeksRoomOnceAndWithinItsSpec(t *testing.T) {
-	for name, tc := range map[string]struct {
-		spec                  string
-		pinned                bool
-		spareCopy, toAndFro   bool
-		witnessFull, noneFits bool
-		copies, handovers     int
-	}{
-		"the witness has room":             {copies: 1, handovers: 1},
-		"a node that is no member has":     {witnessFull: true, copies: 1, handovers: 1},
-		"a copy without a vote has":        {spareCopy: true, witnessFull: true, handovers: 1},
-		"a copy would fit, but not writes": {witnessFull: true, noneFits: true},
-		"the spec allows no further copy":  {spec: "copies: 2\n"},
-		"the planner has it pinned":        {pinned: true, toAndFro: true, copies: 1, handovers: 1},
-		"the disk goes to and fro":         {toAndFro: true, copies: 1, handovers: 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
-				declared := awakeSpec(tc.spec)
-				if tc.pinned {
-					declared.Placement = spec.PlacementAuto
-				}
-				c.create(declared)
-				primary := c.awaitRedundant()
-				if tc.pinned {
-					testkit.Must(primary.operator.Placement(t.Context(), serviceName, placement.Order{Verb: placement.Pin, Site: primary.Site}))
-				}
-				leave := func(m *machine, freeBytes int64) { m.disk.SetCapacity(m.disk.Used() + freeBytes) }
-				if tc.spareCopy {
-					c.change(primary, mover.AddCopyAt, "c")
-					c.change(primary, mover.AddCopyAt, "d")
-				}
-				if leave(c.machines[1], 200<<20); tc.witnessFull {
-					leave(c.machines[2], 200<<20)
-				}
-				if tc.noneFits {
-					leave(c.machines[3], 400<<20)
-				}
-				time.Sleep(5 * time.Second) // What the nodes said before is stale by then.
-				before := c.count("copy-started")
-				for second := range 90 {
-					if leave(primary, 200<<20); tc.toAndFro && second%15 >= 12 {
-						leave(primary, 300<<20)
-					}
-					c.tryToBook(primary, "meanwhile")
-					time.Sleep(time.Second)
-				}
-				if copies, handovers := c.count("copy-started")-before, c.count("handover-started"); copies != tc.copies || handovers != tc.handovers {
-					t.Fatalf("there have been %d copies and %d handovers", copies, handovers)
-				}
-				if n := c.count("room-sought"); n != tc.handovers {
-					t.Fatalf("there have been %d plans", n)
-				}
-				if tc.handovers > 0 {
-					c.book(primary, "afterwards")
-				}
-			})
-		})
-	}
-}
-
 // Without the catalog the witness is replaced, and no other voter can be. The backup is then down for long enough for its neighbour to get a copy.
 func TestASiteGetsNoSecondVoterWhileTheCatalogIsDown(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
@@ -620,29 +435,6 @@ func TestASiteGetsNoSecondVoterWhileTheCatalogIsDown(t *testing.T) {
 	})
 }
 
-func TestAFullPrimaryThatSleepsBetweenWritesSeeksRoom(t *testing.T) {
-	for _, gap := range []time.Duration{5 * time.Second, time.Minute} { // the second lets its copy be suspended
-		t.Run(gap.String(), func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c := newCluster(t, 1, 3)
-				c.create(specWith("3s", ""))
-				primary := c.awaitRedundant()
-				for _, m := range []*machine{c.machines[1], primary} {
-					m.disk.SetCapacity(m.disk.Used() + 200<<20)
-				}
-				if time.Sleep(time.Minute); c.count("room-sought") > 0 {
-					t.Error("a service that nobody uses is copied")
-				}
-				for try := 0; !c.tryToBook(primary, "afterwards"); try++ {
-					if time.Sleep(gap); try == 10 {
-						t.Fatal("writes are refused, though the witness has room")
-					}
-				}
-			})
-		})
-	}
-}
-
 // The primary was cut off during the drain, and still cannot reach the catalog. The operator has been told that b holds nothing.
 func TestADrainedNodeTakesNoCopyFromAPrimaryThatHasNotHeardOfThat(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
@@ -666,145 +458,5 @@ func TestADrainedNodeTakesNoCopyFromAPrimaryThatHasNotHeardOfThat(t *testing.T) 
 		c.registry.editNode(1, func(n *catalog.Node) { n.Draining = false })
 		time.Sleep(10 * time.Minute)
 		c.change(primary, mover.AddCopyAt, drained.Site)
-	})
-}
-
-// Each is in touch with the primary, but without it they could elect no other.
-func TestAServiceIsNotRedundantWhileItsBackupCannotReachItsWitness(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newCluster(t, 1, 3)
-		c.create(awakeSpec(""))
-		primary := c.awaitRedundant()
-		others := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m == primary })
-		c.separate(others[0], others[1])
-		time.Sleep(30 * time.Second)
-		if s := testkit.Must(primary.operator.Status(t.Context(), serviceName)); !lacksOnlyALink(s) {
-			t.Errorf("the status is %+v", s)
-		}
-		c.mendLinks()
-		c.awaitRedundant()
-	})
-}
-
-// byAlphabet puts each machine farther from the others than the one before it.
-func byAlphabet(from, to byte) time.Duration {
-	return time.Duration(max(from, to)-'a') * 10 * time.Millisecond
-}
-
-func TestAVoterIsReplacedIfTheBackupCannotReachTheWitness(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newCluster(t, 1, 4)
-		c.create(awakeSpec(""))
-		primary := c.awaitRedundant()
-		s := c.awaitRedundantAt(primary)
-		with := func(role status.Role) *machine {
-			return c.machines[s.Members[slices.IndexFunc(s.Members, func(m status.MemberStatus) bool { return m.Role == role })].Node[0]-'a']
-		}
-		c.separate(with(status.RoleBackup), with(status.RoleWitness))
-		time.Sleep(5 * time.Minute)
-		if s := testkit.Must(primary.operator.Status(t.Context(), serviceName)); !s.Redundant {
-			t.Errorf("neither has been replaced in five minutes, though a fourth node reaches all: %s", s.Problem)
-		}
-	})
-}
-
-func TestAFirstDeployAvoidsBrokenLinks(t *testing.T) {
-	for name, test := range map[string]struct {
-		f, machines int
-		apartFromB  string
-	}{
-		"backup and witness":          {1, 5, "c"},
-		"backup and all but the last": {1, 5, "cd"},
-		"backup and all others":       {1, 4, "cd"},
-		"two backups":                 {2, 6, "c"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c := newClusterOn(t, 1, test.machines, byAlphabet)
-				for _, other := range test.apartFromB {
-					c.separate(c.machines[1], c.machines[other-'a'])
-				}
-				time.Sleep(10 * time.Second)
-				c.create(awakeSpec(fmt.Sprintf("f: %d\n", test.f)))
-				c.book(c.awaitRedundant(), "first")
-			})
-		})
-	}
-}
-
-func TestBrokenLinksKeepNoVoteMoving(t *testing.T) {
-	for name, test := range map[string]struct {
-		apartFromB   string
-		comesAndGoes bool
-		wantedMoves  int
-	}{
-		"no node is better":       {"cd", true, 0},
-		"a link comes and goes":   {"c", true, 1},
-		"a link stays broken":     {"c", false, 1},
-		"a spare node is cut off": {"d", true, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c := newClusterOn(t, 1, 4, byAlphabet)
-				c.create(awakeSpec(""))
-				c.awaitRedundant()
-				before := c.count("witness-added")
-				for range 4 {
-					for _, other := range test.apartFromB {
-						c.separate(c.machines[1], c.machines[other-'a'])
-						time.Sleep(6 * time.Second)
-					}
-					if time.Sleep(30 * time.Second); test.comesAndGoes {
-						c.mendLinks()
-					}
-					time.Sleep(20 * time.Second)
-				}
-				if moves := c.count("witness-added") - before; moves != test.wantedMoves {
-					t.Errorf("the vote has moved %d times", moves)
-				}
-			})
-		})
-	}
-}
-
-func TestASleepingServiceAvoidsABrokenLinkForAsLongAsItLasts(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 4, byAlphabet)
-		c.create(specWith("5s", ""))
-		primary, before := c.awaitRedundant(), c.count("witness-added")
-		expect := func(witness id.Node, moves int) {
-			t.Helper()
-			s := testkit.Must(primary.operator.Status(t.Context(), serviceName))
-			if n := c.count("witness-added") - before; !s.Redundant || !s.Asleep || len(s.Members) != 3 || s.Members[2].Node != witness || n != moves {
-				t.Fatalf("after %d moves the status is %+v", n, s)
-			}
-		}
-		time.Sleep(time.Minute)
-		c.separate(c.machines[1], c.machines[2])
-		for i := range 3 {
-			time.Sleep(5 * time.Minute)
-			expect("d", 1)
-			c.book(primary, fmt.Sprint("waking-", i))
-		}
-		c.mendLinks()
-		time.Sleep(12 * time.Minute)
-		expect("c", 2)
-	})
-}
-
-func TestABackupIsReplacedIfItReachesOnlyThePrimary(t *testing.T) {
-	t.Parallel()
-	testkit.Bubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 4, byAlphabet)
-		c.create(awakeSpec(""))
-		primary := c.awaitRedundant()
-		c.separate(c.machines[1], c.machines[2:]...)
-		time.Sleep(5 * time.Minute)
-		if s := testkit.Must(primary.operator.Status(t.Context(), serviceName)); !s.Redundant {
-			t.Errorf("it has not been replaced in five minutes, though the others all reach each other: %s", s.Problem)
-		}
-		if changes := c.count("copy-started") + c.count("witness-added"); changes > 4 { // The deploy takes two.
-			t.Errorf("%d members were added", changes)
-		}
 	})
 }

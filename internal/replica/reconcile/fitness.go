@@ -1,0 +1,102 @@
+package reconcile
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/peer"
+)
+
+// outlook is where a member says that it is, which nodes it reaches, and how long the app took there.
+type outlook struct {
+	site     id.Site
+	alive    []id.Node
+	appTimes status.AppTimes
+}
+
+// Unfit reports whether a member has said that it should be replaced.
+func (r *Reconciler) Unfit(node id.Node) bool { return (*r.unfit.Load())[node] != "" }
+
+func (r *Reconciler) keepAskingMembers() {
+	for notify.Sleep(r.ctx, fitnessPoll) {
+		r.AskMembers()
+	}
+}
+
+// AskMembers finds those that are up, and so pass for sound in the group, but know that they are not.
+// A Reconciler does so by itself, but that of a sleeping service does not last for long enough.
+func (r *Reconciler) AskMembers() {
+	before, unfit := *r.unfit.Load(), map[id.Node]string{}
+	ctx, cancel := context.WithTimeout(r.ctx, status.Timeout)
+	replies := peer.CallAll[status.Report](ctx, r.cfg.Peers, r.cfg.Group.Status().Nodes(), status.Method, r.cfg.Service)
+	cancel()
+	outlooks, reports, nodes := map[id.Node]outlook{}, map[id.Node]status.Report{}, r.nodes()
+	for _, reply := range replies {
+		node, why := reply.Node, reply.Value.Unfit
+		if reply.Err == nil {
+			outlooks[node] = outlook{reply.Value.Site, reply.Value.Alive, reply.Value.AppTimes}
+			if node != r.cfg.Self {
+				reports[node] = reply.Value
+			}
+		}
+		// A copy that is arriving may be what makes its disk slow.
+		if reply.Err != nil || why == status.SlowDisk && reply.Value.Role == status.RoleCopying {
+			why = before[node]
+		}
+		if why == "" {
+			continue
+		}
+		if unfit[node] = why; before[node] == "" {
+			r.cfg.Record("member-unfit", fmt.Sprintf("will replace %s if another node can take its place, because %s", node, why))
+		}
+	}
+	r.outlooks.Store(&outlooks)
+	moved := !slices.EqualFunc(nodes, r.nodes(), func(a, b catalog.Node) bool { return a.Site == b.Site })
+	relinked := r.cfg.Links.look(time.Now(), reports, r.cfg.Peers.Alive)
+	if relinked {
+		r.settled.Store(false) // or a sleeping service would be suspended before the next step
+	}
+	if moved || relinked || !maps.Equal(before, unfit) {
+		r.unfit.Store(&unfit)
+		r.cfg.Changed.Broadcast()
+	}
+}
+
+// nodes lists the cluster. Where a member is, it knows better than a mirror, which may be out of date.
+func (r *Reconciler) nodes() []catalog.Node {
+	nodes := r.cfg.Catalog.Nodes()
+	for name, said := range *r.outlooks.Load() {
+		if i := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == name }); i >= 0 && said.site != "" && said.site != nodes[i].Site {
+			nodes = slices.Clone(nodes)
+			nodes[i].Site = said.site
+		}
+	}
+	record, _ := r.cfg.Catalog.Service(r.cfg.Service.Name)
+	if slices.ContainsFunc(nodes, func(n catalog.Node) bool { return n.Refuses(record.Tenant) }) {
+		nodes = slices.Clone(nodes)
+		for i, n := range nodes { // To this service, such a node is as one that is drained.
+			nodes[i].Draining = n.Draining || n.Refuses(record.Tenant)
+		}
+	}
+	return nodes
+}
+
+// askIfMoved asks the members at once if the mirror has begun to have one at another site than the group has.
+func (r *Reconciler) askIfMoved() {
+	nodes, ask := r.cfg.Catalog.Nodes(), false
+	for _, m := range r.cfg.Group.Status().Members {
+		if site := PresentSite(nodes, m); site != m.Site && site != r.doubted[m.Node] {
+			r.doubted[m.Node], ask = site, true
+		}
+	}
+	if ask {
+		r.AskMembers()
+	}
+}

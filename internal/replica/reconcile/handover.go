@@ -1,0 +1,100 @@
+package reconcile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+)
+
+var errCutOff = errors.New("it reaches sites that this node cannot, and the group needs them")
+
+func (r *Reconciler) leaveFullDisk() error {
+	ctx, cancel := context.WithTimeout(r.ctx, stepTimeout)
+	defer cancel()
+	// The next primary must have no reason to hand straight back: neither a plan, nor that it is unfit.
+	g, hasSpace := r.survey(), map[id.Node]bool{}
+	if g.Plan.Primary == r.cfg.Self {
+		if err := r.commitPlan(ctx, mover.Plan{}); err == nil {
+			r.cfg.Record("plan-abandoned", fmt.Sprintf("abandoned the plan: the disk of %s is too full for it to be the primary", r.cfg.Self))
+		}
+	}
+	for _, n := range g.Nodes {
+		stays := !n.Draining && n.Name != g.Plan.Drop || n.Unfit == ""
+		if n.Name != r.cfg.Self && n.Voter && n.Down == 0 && n.HasCopy && stays {
+			hasSpace[n.Name] = canTakeOver(r.ask(ctx, n.Name))
+		}
+	}
+	return r.handOver("", func(patience context.Context) error {
+		return r.cfg.Leader.StepDown(ctx, patience, diskspace.ErrDiskFull, func(node id.Node) bool { return hasSpace[node] })
+	})
+}
+
+// leaveIfCutOff hands over if this node has long reached too few sites for the group's voters, and another copy reaches enough.
+func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left bool) {
+	short := !g.Redundant() && !r.reachesEnough(g, g.Primary, r.cfg.Peers.Alive)
+	if !short || r.shortSince.IsZero() {
+		r.shortSince = time.Now()
+	}
+	if time.Since(r.shortSince) < mover.ReplaceCopyAfter || g.DataAtRisk != "" {
+		return false
+	}
+	r.shortSince = time.Now()
+	reachesEnough := map[id.Node]bool{}
+	for _, other := range g.Nodes {
+		if other.Name != g.Primary && other.Voter && other.HasCopy && other.Down == 0 && !other.Draining && other.Name != g.Plan.Drop {
+			report := r.ask(ctx, other.Name)
+			reachesEnough[other.Name] = !report.LacksImage && report.FreeBytes >= diskspace.WriteReserveBytes &&
+				r.reachesEnough(g, other.Name, func(node id.Node) bool { return slices.Contains(report.Alive, node) })
+		}
+	}
+	return r.handOver("", func(patience context.Context) error {
+		return r.cfg.Leader.StepDown(ctx, patience, errCutOff, func(node id.Node) bool { return reachesEnough[node] })
+	}) == nil
+}
+
+// reachesEnough reports whether a primary at a node, which reaches the nodes that alive accepts, could have all its voters.
+func (r *Reconciler) reachesEnough(g mover.Group, at id.Node, alive func(id.Node) bool) bool {
+	// A node that answers, but whose member does not run, is of no use to any primary.
+	broken := func(n mover.Node) bool { return n.Member && n.Down > 0 && r.cfg.Peers.Alive(n.Name) }
+	return g.HasSitesEnough(func(n mover.Node) bool { return n.Name == at || alive(n.Name) && !broken(n) })
+}
+
+// cutOff reports whether the group would lose a voter if that member were the primary, by what the member last said.
+func (r *Reconciler) cutOff(g mover.Group, member id.Node) bool {
+	alive := (*r.outlooks.Load())[member].alive
+	return len(alive) > 0 && member != g.Primary && r.reachesEnough(g, g.Primary, r.cfg.Peers.Alive) &&
+		!r.reachesEnough(g, member, func(node id.Node) bool { return slices.Contains(alive, node) })
+}
+
+// handOver runs a handover, which may wait for minutes for a client's long write or the app's start. That wait
+// gives way to a repair or an operator's request, and the handover begins again afterwards (I11).
+func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) error) error {
+	patience, giveWay := context.WithCancel(r.ctx)
+	defer giveWay()
+	done := make(chan error)
+	go func() { done <- run(patience) }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(asleepPoll):
+		}
+		if p := r.cfg.Leader.Primary(); p == nil || p.Stats().LongWrites == 0 && !p.TooEarlyToFinish() {
+			continue
+		}
+		if r.requests.Load() > 0 || r.survey().Interrupts(to) {
+			giveWay()
+		}
+		select {
+		case look := <-r.looks:
+			look()
+		default:
+		}
+	}
+}
