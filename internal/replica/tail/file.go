@@ -155,18 +155,6 @@ func Open(fsys disk.FS, dir string, otherLogs ...string) (v *volume.Volume, unus
 	return v, unused, nil
 }
 
-// Replay visits the entries of the log in dir, if that has one.
-func Replay(fsys disk.FS, dir string, visit func(driver.Entry) error) error {
-	path := filepath.Join(dir, LogName)
-	log, err := scan(fsys, path, nil)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil || len(log.Log) == 0 {
-		return err
-	}
-	return readLeg(fsys, operator.Leg{Node: log.Node, Through: log.Log[len(log.Log)-1].End()}, visit)
-}
-
 func readLeg(fsys disk.FS, leg operator.Leg, visit func(driver.Entry) error) error {
 	_, err := scan(fsys, string(leg.Node), func(e driver.Entry) (bool, error) {
 		if e.Index <= leg.After.Index {
