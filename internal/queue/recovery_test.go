@@ -85,12 +85,7 @@ func TestAChoiceOfHistoryRunsNoWriteTwice(t *testing.T) {
 		c.expect(202, "a", "one", "x")
 		c.crash("b")
 		c.change(func() { c.goBackTo(0) })
-		c.heal()
-		c.destroy("a")
-		time.Sleep(10 * time.Minute)
-		c.recoverTo(time.Since(c.began))
-		c.start("b")
-		c.settle()
+		c.deliverAgainAfterARecovery()
 		c.expectRuns("one", 1)
 	})
 }
@@ -103,12 +98,7 @@ func TestARecoveryAfterAnUnnoticedRestoreRunsNoWriteTwice(t *testing.T) {
 		c.expect(202, "a", "one", "x")
 		c.crash("b")
 		c.change(func() { c.goBackTo(0) })
-		c.heal()
-		c.destroy("a")
-		time.Sleep(10 * time.Minute)
-		c.recoverTo(time.Since(c.began))
-		c.start("b")
-		c.settle()
+		c.deliverAgainAfterARecovery()
 		c.expectRuns("one", 1)
 	})
 }
@@ -120,12 +110,7 @@ func TestTwoRecoveriesRunNoWriteTwice(t *testing.T) {
 		c.expect(202, "a", "one", "x")
 		c.crash("b")
 		c.recoverTo(0)
-		c.heal()
-		c.destroy("a")
-		time.Sleep(10 * time.Minute)
-		c.recoverTo(time.Since(c.began))
-		c.start("b")
-		c.settle()
+		c.deliverAgainAfterARecovery()
 		c.expectRuns("one", 1)
 	})
 }
@@ -146,4 +131,15 @@ func TestARecoveryThatTakesTheLedgerBackRunsNoWriteTwice(t *testing.T) {
 		c.expectRuns("one", 1)
 		c.expectEnded("b", Expired, "x")
 	})
+}
+
+// deliverAgainAfterARecovery lets a deliver its writes. Once their keys are forgotten it recovers the service, and
+// starts b, which still has them waiting.
+func (c *cluster) deliverAgainAfterARecovery() {
+	c.heal()
+	c.destroy("a")
+	time.Sleep(10 * time.Minute)
+	c.recoverTo(time.Since(c.began))
+	c.start("b")
+	c.settle()
 }

@@ -64,6 +64,24 @@ func (s *storm) pause(most time.Duration) { time.Sleep(time.Duration(s.rng.Int64
 
 func (s *storm) anyMachine() *machine { return s.machines[s.rng.IntN(len(s.machines))] }
 
+// rebootAll cuts every machine's power, and boots them up to a second apart.
+func (c *cluster) rebootAll(rng *rand.Rand) {
+	for _, m := range c.machines {
+		c.powerOff(m)
+	}
+	for _, m := range c.machines {
+		time.Sleep(time.Duration(rng.Int64N(int64(time.Second))))
+		c.boot(m)
+	}
+}
+
+// emptyDisk reboots a machine on a new disk.
+func (c *cluster) emptyDisk(m *machine, rng *rand.Rand) {
+	c.powerOff(m)
+	m.disk = crashdisk.New(rng.Uint64())
+	c.boot(m)
+}
+
 // faults each strike a machine, and have mended it when they return.
 var faults = map[string]func(*storm, *machine){
 	"power loss": func(s *storm, m *machine) {
@@ -71,20 +89,8 @@ var faults = map[string]func(*storm, *machine){
 		s.pause(5 * time.Second)
 		s.boot(m)
 	},
-	"blackout": func(s *storm, _ *machine) {
-		for _, m := range s.machines {
-			s.powerOff(m)
-		}
-		for _, m := range s.machines {
-			s.pause(time.Second)
-			s.boot(m)
-		}
-	},
-	"empty disk": func(s *storm, m *machine) {
-		s.powerOff(m)
-		m.disk = crashdisk.New(s.rng.Uint64())
-		s.boot(m)
-	},
+	"blackout":   func(s *storm, _ *machine) { s.rebootAll(s.rng) },
+	"empty disk": func(s *storm, m *machine) { s.emptyDisk(m, s.rng) },
 	"failing disk": func(s *storm, m *machine) {
 		m.disk.SetFault(crashdisk.FailAfter(s.rng.IntN(20), syscall.EIO))
 		s.pause(4 * time.Second)

@@ -15,7 +15,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
-	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
@@ -114,20 +113,8 @@ var keyFaults = map[string]func(*keyStorm, *machine){
 		s.pause(6 * time.Second)
 		s.boot(m)
 	},
-	"blackout": func(s *keyStorm, _ *machine) {
-		for _, m := range s.machines {
-			s.powerOff(m)
-		}
-		for _, m := range s.machines {
-			s.pause(time.Second)
-			s.boot(m)
-		}
-	},
-	"empty disk": func(s *keyStorm, m *machine) {
-		s.powerOff(m)
-		m.disk = crashdisk.New(s.rng.Uint64())
-		s.boot(m)
-	},
+	"blackout":   func(s *keyStorm, _ *machine) { s.rebootAll(s.rng) },
+	"empty disk": func(s *keyStorm, m *machine) { s.emptyDisk(m, s.rng) },
 	"isolation": func(s *keyStorm, m *machine) {
 		s.isolate(m, true)
 		s.pause(5 * time.Second)

@@ -315,12 +315,21 @@ func TestAWritesChangesAreShownOnlyIfHealthSucceedsAfterThem(t *testing.T) {
 
 // A server with one thread undoes a write's half before it gets to `health`, which so says nothing of the cut.
 func TestACutIsNotShownIfFilesChangeBeforeHealthAnswers(t *testing.T) {
+	expectCutHidden(t, func(r *rig) { r.changes.Add(1) })
+}
+
+func TestACutIsNotShownIfFilesChangeInTheCacheBeforeHealthAnswers(t *testing.T) {
+	expectCutHidden(t, func(r *rig) { r.cachedChanges.Add(1) })
+}
+
+// expectCutHidden calls change while `health` is being asked about a cut, which live readers must then not be shown.
+func expectCutHidden(t *testing.T, change func(*rig)) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		const takes = healthPatience / 2
 		r.primary.app.current().App.(*counter).healthTime.Store(int64(takes))
 		time.AfterFunc(takes/2, func() {
 			r.tookLock.Store(true)
-			r.changes.Add(1)
+			change(r)
 		})
 		r.changeDuringWrite("half", true)
 		r.mu.Lock()
@@ -448,25 +457,6 @@ func TestOnePassOverTheFilesFollowsHealth(t *testing.T) {
 		if r.expectShown(toAll); r.extraPasses.Load() != 1 {
 			t.Errorf("there were %d", r.extraPasses.Load())
 		}
-	})
-}
-
-func TestACutIsNotShownIfFilesChangeInTheCacheBeforeHealthAnswers(t *testing.T) {
-	withLiveReaders(t, "/healthz", func(r *rig) {
-		const takes = healthPatience / 2
-		r.primary.app.current().App.(*counter).healthTime.Store(int64(takes))
-		time.AfterFunc(takes/2, func() {
-			r.tookLock.Store(true)
-			r.cachedChanges.Add(1)
-		})
-		r.changeDuringWrite("half", true)
-		r.mu.Lock()
-		if r.lastQuiet {
-			t.Error("the cut with the write's half is for all readers")
-		}
-		r.mu.Unlock()
-		<-time.After(2 * slowStart)
-		r.expectShown(toAll)
 	})
 }
 

@@ -28,6 +28,14 @@ func (r *rig) startDatabase() database {
 	return r.database()
 }
 
+// startWithUncommittedWrite returns a database that has made a write, which cannot commit before releaseCommits.
+func (r *rig) startWithUncommittedWrite() database {
+	db := r.startDatabase()
+	r.holdCommits()
+	db.write()
+	return db
+}
+
 func (r *rig) database() database {
 	<-time.After(time.Second)
 	r.primary.app.launching.Lock()
@@ -67,9 +75,7 @@ func (d database) expect(result <-chan error, want string) {
 
 func TestASyncWaitsForItsCommitAndBytesDoNot(t *testing.T) {
 	withRig(t, func(r *rig) {
-		db := r.startDatabase()
-		r.holdCommits()
-		db.write()
+		db := r.startWithUncommittedWrite()
 		first := db.sync()
 		db.expect(first, "held")
 		db.expect(db.show(), "passed")
@@ -83,9 +89,7 @@ func TestASyncWaitsForItsCommitAndBytesDoNot(t *testing.T) {
 
 func TestADeposedPrimarysSyncsNeverSucceed(t *testing.T) {
 	withRig(t, func(r *rig) {
-		db := r.startDatabase()
-		r.holdCommits()
-		db.write()
+		db := r.startWithUncommittedWrite()
 		waiting := db.sync()
 		db.expect(waiting, "held")
 		r.primary.Stop()
@@ -147,9 +151,7 @@ func TestASyncsCutDoesNotWaitForTheRequestThatMadeIt(t *testing.T) {
 
 func TestBytesWaitForAWriteThatSyncedByItself(t *testing.T) {
 	withRig(t, func(r *rig) {
-		db := r.startDatabase()
-		r.holdCommits()
-		db.write()
+		db := r.startWithUncommittedWrite()
 		r.syncedWrite()
 		shown := db.show()
 		db.expect(shown, "held")
@@ -167,9 +169,7 @@ func TestBytesWaitForAWriteThatSyncedByItself(t *testing.T) {
 func TestBytesWaitForTheSyncsOfATrialStart(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.startTime, r.proven = time.Minute, func() error { return nil }
-		db := r.startDatabase()
-		r.holdCommits()
-		db.write()
+		db := r.startWithUncommittedWrite()
 		db.expect(db.sync(), "passed")
 		early := db.show()
 		<-time.After(r.startTime - time.Second)
@@ -184,9 +184,7 @@ func TestBytesWaitForTheSyncsOfATrialStart(t *testing.T) {
 
 func TestBytesWaitForWhatAnEarlierRunNeverSynced(t *testing.T) {
 	withRig(t, func(r *rig) {
-		db := r.startDatabase()
-		r.holdCommits()
-		db.write()
+		db := r.startWithUncommittedWrite()
 		testkit.Check(t, db.app.Close())
 		shown := r.database().show()
 		db.expect(shown, "held")
