@@ -30,7 +30,8 @@ func TestARequestIsRoutedAnewByTheReleaseThatAMemberNames(t *testing.T) {
 		}
 
 		// An attempt at a write may have run, so it keeps its key even if it has become a read.
-		outdated, seen = &exchange.Refused{Code: exchange.Outdated, Release: 3, Spec: string(testkit.Must(json.Marshal(w.svc.Spec)))}, nil
+		outdated, seen = &exchange.Refused{Code: exchange.Outdated, Release: 3,
+			Spec: string(testkit.Must(json.Marshal(w.svc.Spec)))}, nil
 		expect(t, w.do(request("GET", "/", "")), 200, "")
 		if len(seen) != 2 || !seen[1].Write || seen[1].Key != seen[0].Key {
 			t.Errorf("a write that has become a read arrived as %+v", seen)
@@ -42,7 +43,8 @@ func TestARequestIsRoutedAnewByTheReleaseThatAMemberNames(t *testing.T) {
 func TestAGatewayForgetsAReleaseThatTheGroupHasLost(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		w := newWorld(t)
-		outdated := &exchange.Refused{Code: exchange.Outdated, Release: w.svc.Release + 1, Spec: string(testkit.Must(json.Marshal(w.svc.Spec)))}
+		outdated := &exchange.Refused{Code: exchange.Outdated, Release: w.svc.Release + 1,
+			Spec: string(testkit.Must(json.Marshal(w.svc.Spec)))}
 		current := outdated.Release
 		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 			if req.Release < current {
@@ -68,7 +70,8 @@ func TestAGatewayLearnsTheReleaseThatHasItsRecordsNumber(t *testing.T) {
 		told := &next
 		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 			if req.Misrouted(next.RoutingDigest()) {
-				return nil, &exchange.Refused{Code: exchange.Outdated, Release: req.Release, Spec: string(testkit.Must(json.Marshal(told)))}
+				return nil, &exchange.Refused{Code: exchange.Outdated, Release: req.Release,
+					Spec: string(testkit.Must(json.Marshal(told)))}
 			} else if !req.Write {
 				t.Error("a write was sent as a read")
 			}

@@ -125,7 +125,8 @@ func TestWeakReadsGoOnWithoutAPrimary(t *testing.T) {
 			method, path string
 			seen         id.Version
 			status       int
-		}{{"POST", "/", 0, 503}, {"GET", "/", 0, 503}, {"GET", "/session", 31, 503}, {"GET", "/session", 30, 200}, {"GET", "/eventual", 31, 200}} {
+		}{{"POST", "/", 0, 503}, {"GET", "/", 0, 503}, {"GET", "/session", 31, 503},
+			{"GET", "/session", 30, 200}, {"GET", "/eventual", 31, 200}} {
 			wg.Go(func() {
 				if resp := w.do(request(r.method, r.path, "", headerSession, w.token(2, r.seen))); resp.StatusCode != r.status {
 					t.Errorf("%+v got %d", r, resp.StatusCode)

@@ -30,7 +30,8 @@ func TestWritesThatAnAppTurnsAwayAreListedAndTheRestWait(t *testing.T) {
 		})
 		c.heal()
 		c.destroy("a")
-		if ended := c.ended("b"); len(ended) != turnedAway || turnedAway == 0 || turnedAway > writes/4 || ended[0].State != Failed {
+		if ended := c.ended("b"); len(ended) != turnedAway || turnedAway == 0 ||
+			turnedAway > writes/4 || ended[0].State != Failed {
 			c.t.Errorf("the app turned %d writes away, and %d are listed", turnedAway, len(ended))
 		}
 	})
@@ -105,7 +106,8 @@ func TestAHolderThatIsBehindShowsNoWriteToAnotherTenant(t *testing.T) {
 				if restored {
 					c.destroy("a")
 				}
-				if shown := testkit.Must(c.machines["c"].queue.List(c.t.Context(), "shop", ID{})); len(shown.Waiting)+len(shown.Ended)+len(shown.Holders) > 0 {
+				shown := testkit.Must(c.machines["c"].queue.List(c.t.Context(), "shop", ID{}))
+				if len(shown.Waiting)+len(shown.Ended)+len(shown.Holders) > 0 {
 					c.t.Errorf("another tenant is shown %+v", shown)
 				}
 			})
@@ -145,7 +147,8 @@ func TestOnlyTheWriteThatEndsThePrimaryIsGivenUp(t *testing.T) {
 	})
 }
 
-// The primary ends once under the holder's only delivery, because of a live write. The queued one would run at the next try.
+// The primary ends once under the holder's only delivery, because of a live write.
+// The queued one would run at the next try.
 func TestAWriteIsNotGivenUpForWhatAnotherDid(t *testing.T) {
 	inCluster(t, "ab", nil, func(c *cluster) {
 		c.expect(202, "a", "one", "x")

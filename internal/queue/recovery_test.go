@@ -17,7 +17,10 @@ func (c *cluster) recoverTo(age time.Duration) {
 }
 
 func TestAWriteThatWaitsOutlivesARecovery(t *testing.T) {
-	for name, age := range map[string]time.Duration{"of a young ledger": 0, "of one that has forgotten keys": 100 * time.Hour} {
+	for name, age := range map[string]time.Duration{
+		"of a young ledger":              0,
+		"of one that has forgotten keys": 100 * time.Hour,
+	} {
 		t.Run(name, func(t *testing.T) {
 			inCluster(t, "ab", nil, func(c *cluster) {
 				c.change(func() { c.goBackTo(age) })

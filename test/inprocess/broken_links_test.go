@@ -40,7 +40,8 @@ func TestAVoterIsReplacedIfTheBackupCannotReachTheWitness(t *testing.T) {
 		primary := c.awaitRedundant()
 		s := c.awaitRedundantAt(primary)
 		with := func(role status.Role) *machine {
-			return c.machines[s.Members[slices.IndexFunc(s.Members, func(m status.MemberStatus) bool { return m.Role == role })].Node[0]-'a']
+			return c.machines[s.Members[slices.IndexFunc(s.Members,
+				func(m status.MemberStatus) bool { return m.Role == role })].Node[0]-'a']
 		}
 		c.separate(with(status.RoleBackup), with(status.RoleWitness))
 		time.Sleep(5 * time.Minute)
@@ -117,7 +118,8 @@ func TestASleepingServiceAvoidsABrokenLinkForAsLongAsItLasts(t *testing.T) {
 		expect := func(witness id.Node, moves int) {
 			t.Helper()
 			s := testkit.Must(primary.operator.Status(t.Context(), serviceName))
-			if n := c.count("witness-added") - before; !s.Redundant || !s.Asleep || len(s.Members) != 3 || s.Members[2].Node != witness || n != moves {
+			if n := c.count("witness-added") - before; !s.Redundant || !s.Asleep || len(s.Members) != 3 ||
+				s.Members[2].Node != witness || n != moves {
 				t.Fatalf("after %d moves the status is %+v", n, s)
 			}
 		}

@@ -11,7 +11,8 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-// cutOffAQuorum leaves the primary and its witness with each other, and with the record as it is. It returns the other machines too.
+// cutOffAQuorum leaves the primary and its witness with each other, and with the record as it is.
+// It returns the other machines too.
 func cutOffAQuorum(t *testing.T) (c *cluster, quorum, rest []*machine) {
 	c = newCluster(t, 1, 5)
 	c.create(specWith("never", ""))
@@ -20,7 +21,8 @@ func cutOffAQuorum(t *testing.T) (c *cluster, quorum, rest []*machine) {
 	record := c.awaitRecord("three voters", func(voters []id.Node) bool { return len(voters) == 3 })
 	members := testkit.Must(primary.operator.Status(t.Context(), serviceName)).Members
 	for _, m := range c.machines {
-		if m == primary || slices.ContainsFunc(members, func(s status.MemberStatus) bool { return s.Node == m.Name && s.Role == status.RoleWitness }) {
+		if m == primary || slices.ContainsFunc(members,
+			func(s status.MemberStatus) bool { return s.Node == m.Name && s.Role == status.RoleWitness }) {
 			quorum = append(quorum, m)
 		} else {
 			rest = append(rest, m)

@@ -17,7 +17,7 @@ func TestAPrimaryIsNotPassedToAndFromAFullDisk(t *testing.T) {
 	for _, cause := range []string{"a move", "a drain"} {
 		t.Run(cause, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
-				c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+				c := newClusterOn(t, 1, 4, byAlphabet)
 				c.create(awakeSpec(""))
 				primary, full := c.awaitRedundant(), c.machines[1]
 				full.disk.SetCapacity(full.disk.Used() + 200<<20)
@@ -25,7 +25,8 @@ func TestAPrimaryIsNotPassedToAndFromAFullDisk(t *testing.T) {
 					c.registry.editNode(0, func(n *catalog.Node) { n.Draining = true })
 				} else {
 					c.processes.Go(func() {
-						_ = primary.operator.Change(t.Context(), serviceName, mover.Request{Verb: mover.MovePrimary, Site: full.Site}, func(operator.Progress) {})
+						_ = primary.operator.Change(t.Context(), serviceName,
+							mover.Request{Verb: mover.MovePrimary, Site: full.Site}, func(operator.Progress) {})
 					})
 				}
 				time.Sleep(20 * time.Second)
@@ -43,7 +44,7 @@ func TestAPrimaryThatWorksIsNotHandedToAFullDisk(t *testing.T) {
 	for _, cause := range []string{"a move", "a drain", "a lost link"} {
 		t.Run(cause, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
-				c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+				c := newClusterOn(t, 1, 3, byAlphabet)
 				c.create(awakeSpec(""))
 				primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
 				backup.disk.SetCapacity(backup.disk.Used() + 200<<20)
@@ -51,7 +52,8 @@ func TestAPrimaryThatWorksIsNotHandedToAFullDisk(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				switch cause {
 				case "a move":
-					if primary.operator.Change(t.Context(), serviceName, mover.Request{Verb: mover.MovePrimary, Site: backup.Site}, func(operator.Progress) {}) == nil {
+					if primary.operator.Change(t.Context(), serviceName,
+						mover.Request{Verb: mover.MovePrimary, Site: backup.Site}, func(operator.Progress) {}) == nil {
 						t.Error("the move is said to have succeeded")
 					}
 				case "a drain":
@@ -79,7 +81,7 @@ func TestAPrimaryThatWorksIsNotHandedToAFullDisk(t *testing.T) {
 // The backup cannot leave until another node has a copy, and none has room.
 func TestAFullPrimaryHandsOverToABackupThatHasYetToBeDrained(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 3, byAlphabet)
 		c.create(awakeSpec(""))
 		primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
 		witness.disk.SetCapacity(witness.disk.Used() + 140<<20)
@@ -97,7 +99,7 @@ func TestAFullPrimaryHandsOverToABackupThatHasYetToBeDrained(t *testing.T) {
 // Both backups would refuse writes, and they are copies enough.
 func TestADrainWhoseBackupsAreAllFullGoesToANodeWithRoom(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 4, byAlphabet)
 		c.create(awakeSpec("copies: 3\n"))
 		primary, spare := c.awaitRedundant(), c.machines[3]
 		c.change(primary, mover.AddCopyAt, "c")
@@ -106,7 +108,8 @@ func TestADrainWhoseBackupsAreAllFullGoesToANodeWithRoom(t *testing.T) {
 		}
 		c.registry.editNode(0, func(n *catalog.Node) { n.Draining = true })
 		time.Sleep(30 * time.Second)
-		if s := testkit.Must(spare.operator.Status(t.Context(), serviceName)); s.Primary.Node != spare.Name || s.Member(primary.Name).Up {
+		if s := testkit.Must(spare.operator.Status(t.Context(), serviceName)); s.Primary.Node != spare.Name ||
+			s.Member(primary.Name).Up {
 			t.Fatalf("the drain has not taken the primary to the node with room: %+v", s)
 		}
 		c.book(spare, "afterwards")
@@ -116,7 +119,7 @@ func TestADrainWhoseBackupsAreAllFullGoesToANodeWithRoom(t *testing.T) {
 // The only other copy is on a full disk too. A fourth node has room.
 func TestAPrimaryThatFillsUpAfterADrainGoesToANodeWithRoom(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 4, byAlphabet)
 		c.create(awakeSpec("copies: 3\n"))
 		primary, backup := c.awaitRedundant(), c.machines[2]
 		c.change(primary, mover.AddCopyAt, backup.Site)
@@ -152,7 +155,7 @@ func TestAFullPrimarySeeksRoomOnceAndWithinItsSpec(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
-				c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+				c := newClusterOn(t, 1, 4, byAlphabet)
 				declared := awakeSpec(tc.spec)
 				if tc.pinned {
 					declared.Placement = spec.PlacementAuto
@@ -160,7 +163,8 @@ func TestAFullPrimarySeeksRoomOnceAndWithinItsSpec(t *testing.T) {
 				c.create(declared)
 				primary := c.awaitRedundant()
 				if tc.pinned {
-					testkit.Must(primary.operator.Placement(t.Context(), serviceName, placement.Order{Verb: placement.Pin, Site: primary.Site}))
+					testkit.Must(primary.operator.Placement(t.Context(), serviceName,
+						placement.Order{Verb: placement.Pin, Site: primary.Site}))
 				}
 				leave := func(m *machine, freeBytes int64) { m.disk.SetCapacity(m.disk.Used() + freeBytes) }
 				if tc.spareCopy {
@@ -182,7 +186,8 @@ func TestAFullPrimarySeeksRoomOnceAndWithinItsSpec(t *testing.T) {
 					c.tryToBook(primary, "meanwhile")
 					time.Sleep(time.Second)
 				}
-				if copies, handovers := c.count("copy-started")-before, c.count("handover-started"); copies != tc.copies || handovers != tc.handovers {
+				copies, handovers := c.count("copy-started")-before, c.count("handover-started")
+				if copies != tc.copies || handovers != tc.handovers {
 					t.Fatalf("there have been %d copies and %d handovers", copies, handovers)
 				}
 				if n := c.count("room-sought"); n != tc.handovers {

@@ -131,7 +131,7 @@ func TestAMemberWhoseNodeHasMovedIsFoundAtItsNewSite(t *testing.T) {
 // The backup is never away for the minute after which a copy is replaced, and is nearest whenever it is back.
 func TestAMemberThatComesAndGoesIsReplaced(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 4, byAlphabet)
 		primary, backup := c.machines[0], c.machines[1]
 		c.create(testkit.Must(spec.Parse("market.yaml", []byte(marketSpec))))
 		c.awaitRedundant()
@@ -149,7 +149,7 @@ func TestAMemberThatComesAndGoesIsReplaced(t *testing.T) {
 
 func TestAPrimaryThatIsCutOffFromTheOnlyWitnessHandsOver(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 3, byAlphabet)
 		c.create(awakeSpec(""))
 		c.sever(c.machines[2], c.awaitRedundant(), true)
 		time.Sleep(10 * time.Second)
@@ -192,7 +192,7 @@ func TestAMemberThatCannotMountItsCopyIsNoRedundancyAndGivesWayAgain(t *testing.
 // Without the catalog a group replaces only f voters. So the second that is lost keeps its vote, and each try to take it waits in vain.
 func TestALostCopyIsReplacedThoughItsVoteCannotBeTaken(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 5, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 5, byAlphabet)
 		primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
 		c.create(awakeSpec(""))
 		c.awaitRedundant()
@@ -259,7 +259,7 @@ func TestANodeThatComesAndGoesTakesNoVoteFromASoundOne(t *testing.T) {
 // The backup's node answers, but its member cannot start. So its site does not help a primary that is cut off from the only spare one.
 func TestAPrimaryThatIsCutOffCountsNoSiteWhoseMemberIsDown(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 4, byAlphabet)
 		primary, backup := c.machines[0], c.machines[1]
 		c.create(awakeSpec(""))
 		c.awaitRedundant()
@@ -286,7 +286,7 @@ func (c *cluster) forgetful(m *machine) {
 
 func TestAStaleMirrorHidesNoTwoMembersAtOneSite(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 4, byAlphabet)
 		primary := c.machines[0]
 		c.forgetful(primary)
 		c.create(awakeSpec(""))
@@ -301,7 +301,7 @@ func TestAStaleMirrorHidesNoTwoMembersAtOneSite(t *testing.T) {
 
 func TestAStaleMirrorTakesNoMemberBackToItsFormerSite(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 3, byAlphabet)
 		backup := c.machines[1]
 		c.forgetful(backup)
 		c.create(awakeSpec(""))
@@ -318,7 +318,7 @@ func TestAStaleMirrorTakesNoMemberBackToItsFormerSite(t *testing.T) {
 // Each return would leave the service with two voters for a minute.
 func TestAPinToASiteThatIsCutOffWaitsUntilItIsNot(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 3, byAlphabet)
 		declared := awakeSpec("")
 		declared.Placement = spec.PlacementAuto
 		c.create(declared)

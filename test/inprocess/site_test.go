@@ -28,7 +28,7 @@ func TestAGroupGivesNoVoteBackToANodeAtAnotherVotersSite(t *testing.T) {
 	for name, allCrash := range map[string]bool{"through a leader": false, "in a recovery": true} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
-				c := newClusterOn(t, 1, 3, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+				c := newClusterOn(t, 1, 3, byAlphabet)
 				primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
 				c.create(awakeSpec(""))
 				c.awaitRedundant()
@@ -75,7 +75,7 @@ func TestStatusTellsOfNoElectionWhileAPrimaryIsOnlyOutOfReach(t *testing.T) {
 	for name, asked := range map[string]int{"through a member": 1, "through another node": 3} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
-				c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+				c := newClusterOn(t, 1, 4, byAlphabet)
 				c.create(awakeSpec("sites: [a, b, c]\n"))
 				primary, cutOff := c.awaitRedundant(), c.machines[asked]
 				c.separate(primary, cutOff)
@@ -112,7 +112,7 @@ func TestAGroupRecoversThoughItsNodesHaveTakenEachOthersFormerSites(t *testing.T
 // Only a witness can lead then, so no primary is there to record the new site.
 func TestTheOnlyCopyGetsItsVoteBackAtANewSite(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 4, func(from, to byte) time.Duration { return time.Duration(max(from, to)-'a') * 10 * time.Millisecond })
+		c := newClusterOn(t, 1, 4, byAlphabet)
 		primary, backup := c.machines[0], c.machines[1]
 		c.create(awakeSpec(""))
 		c.book(c.awaitRedundant(), "before")

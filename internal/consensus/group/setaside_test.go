@@ -11,7 +11,8 @@ import (
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
-// An absentee is a copy without a vote that is away while the voters restart, and until they have removed it or compacted their logs.
+// An absentee is a copy without a vote that is away while the voters restart, and
+// until they have removed it or compacted their logs.
 type absentee struct {
 	restored   bool      // the voters go back to before its last writes
 	writes     int       // how many those are
@@ -56,7 +57,8 @@ func (a absentee) comesBack(t *testing.T) (setAside bool) {
 		passes = c.split([]id.Node{"d"})
 		if a.firstFails && i == 0 {
 			leads := func(n *node) bool { return n.group.lead != nil }
-			c.runWithCatalog(10*time.Second, recorded, func(e envelope) bool { return passes(e) && !slices.ContainsFunc(c.nodes[:3], leads) })
+			c.runWithCatalog(10*time.Second, recorded,
+				func(e envelope) bool { return passes(e) && !slices.ContainsFunc(c.nodes[:3], leads) })
 			continue
 		}
 		c.runWithCatalog(10*time.Second, recorded, passes)
@@ -160,7 +162,10 @@ func TestACopyThatIsJustAheadOfAFailedRestartIsSetAside(t *testing.T) {
 }
 
 func TestACopyThatARestartHasNotKeptIsSetAsideWhateverBecameOfIt(t *testing.T) {
-	for _, a := range []absentee{{crashes: true}, {}, {crashes: true, losesLog: true}, {crashes: true, restarts: 2}, {removed: true}, {crashes: true, witness: true}} {
+	for _, a := range []absentee{
+		{crashes: true}, {}, {crashes: true, losesLog: true},
+		{crashes: true, restarts: 2}, {removed: true}, {crashes: true, witness: true},
+	} {
 		if a.restored, a.writes = true, 6; !a.comesBack(t) {
 			t.Errorf("%+v: the only copy of some writes has been replaced", a)
 		}
@@ -181,7 +186,8 @@ func TestACopyThatCanCatchUpAfterARestartIsNotSetAside(t *testing.T) {
 	if d.group.configuration.Restarts.Count >= leader.group.configuration.Restarts.Count {
 		t.Fatalf("it has not missed the restart, so the test shows nothing: %s", d.describe())
 	}
-	testkit.Check(t, d.group.Receive(c.now, leader.name, encode(&message{body: &configurationNotice{leader.group.configuration}})))
+	testkit.Check(t, d.group.Receive(c.now, leader.name,
+		encode(&message{body: &configurationNotice{leader.group.configuration}})))
 	for _, n := range c.nodes {
 		n.believe([]id.Node{"a", "b", "c", "d"}, true)
 	}

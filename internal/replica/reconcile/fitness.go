@@ -54,7 +54,8 @@ func (r *Reconciler) AskMembers() {
 			continue
 		}
 		if unfit[node] = why; before[node] == "" {
-			r.cfg.Record("member-unfit", fmt.Sprintf("will replace %s if another node can take its place, because %s", node, why))
+			r.cfg.Record("member-unfit",
+				fmt.Sprintf("will replace %s if another node can take its place, because %s", node, why))
 		}
 	}
 	r.outlooks.Store(&outlooks)
@@ -73,7 +74,8 @@ func (r *Reconciler) AskMembers() {
 func (r *Reconciler) nodes() []catalog.Node {
 	nodes := r.cfg.Catalog.Nodes()
 	for name, said := range *r.outlooks.Load() {
-		if i := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == name }); i >= 0 && said.site != "" && said.site != nodes[i].Site {
+		i := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == name })
+		if i >= 0 && said.site != "" && said.site != nodes[i].Site {
 			nodes = slices.Clone(nodes)
 			nodes[i].Site = said.site
 		}

@@ -21,7 +21,8 @@ func (r *Reconciler) leaveFullDisk() error {
 	g, hasSpace := r.survey(), map[id.Node]bool{}
 	if g.Plan.Primary == r.cfg.Self {
 		if err := r.commitPlan(ctx, mover.Plan{}); err == nil {
-			r.cfg.Record("plan-abandoned", fmt.Sprintf("abandoned the plan: the disk of %s is too full for it to be the primary", r.cfg.Self))
+			r.cfg.Record("plan-abandoned",
+				fmt.Sprintf("abandoned the plan: the disk of %s is too full for it to be the primary", r.cfg.Self))
 		}
 	}
 	for _, n := range g.Nodes {
@@ -35,7 +36,8 @@ func (r *Reconciler) leaveFullDisk() error {
 	})
 }
 
-// leaveIfCutOff hands over if this node has long reached too few sites for the group's voters, and another copy reaches enough.
+// leaveIfCutOff hands over if this node has long reached too few sites for the group's voters,
+// and another copy reaches enough.
 func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left bool) {
 	short := !g.Redundant() && !r.reachesEnough(g, g.Primary, r.cfg.Peers.Alive)
 	if !short || r.shortSince.IsZero() {
@@ -47,7 +49,8 @@ func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left boo
 	r.shortSince = time.Now()
 	reachesEnough := map[id.Node]bool{}
 	for _, other := range g.Nodes {
-		if other.Name != g.Primary && other.Voter && other.HasCopy && other.Down == 0 && !other.Draining && other.Name != g.Plan.Drop {
+		if other.Name != g.Primary && other.Voter && other.HasCopy && other.Down == 0 &&
+			!other.Draining && other.Name != g.Plan.Drop {
 			report := r.ask(ctx, other.Name)
 			reachesEnough[other.Name] = !report.LacksImage && report.FreeBytes >= diskspace.WriteReserveBytes &&
 				r.reachesEnough(g, other.Name, func(node id.Node) bool { return slices.Contains(report.Alive, node) })
@@ -58,7 +61,8 @@ func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left boo
 	}) == nil
 }
 
-// reachesEnough reports whether a primary at a node, which reaches the nodes that alive accepts, could have all its voters.
+// reachesEnough reports whether a primary at a node, which reaches the nodes that alive accepts,
+// could have all its voters.
 func (r *Reconciler) reachesEnough(g mover.Group, at id.Node, alive func(id.Node) bool) bool {
 	// A node that answers, but whose member does not run, is of no use to any primary.
 	broken := func(n mover.Node) bool { return n.Member && n.Down > 0 && r.cfg.Peers.Alive(n.Name) }
