@@ -2,6 +2,7 @@
 
 Why each mechanism is as it is: the problem, what was tried, the numbers with their commands, and the wrong guesses. A page
 describes the code of its day. [docs/](../docs) and [the architecture](../ARCHITECTURE.md) describe the present.
+The reviewers and testers that these pages mention were language models that had not written the code in question.
 
 | State | |
 |---|---|

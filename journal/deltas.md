@@ -212,3 +212,9 @@ On one recorded WAL trace, in bytes a booking:
   large deletion its memory is reused, but not returned.
 - **An index that missed cuts is thrown away**; one that saw cuts which were rolled back is kept.
 - **The self-check reads its sources again** instead of trusting the encoder's cache. See [bugs.md](bugs.md).
+
+## In bytes, at 5eba9b2 or before
+
+At 8 GB, Quaystall wrote 60 MB/s and each replica got 1.27 MB/s. With a rollback journal that was 51 and 0.48, and with bbolt 39 and 0.43.
+In half-hour runs the primary's node took 610–870 MB, growing with the state, and a witness under 70 MB. Under floods a primary's node took up to 840 MB.
+An 8.6 GB state with a 0.7 GB ledger took 10.6 GB of disk.

@@ -111,7 +111,7 @@ It ran twice, on twelve virtual machines. [The manual](../docs/fleet.md#what-it-
 **The losses are bound by one machine's CPU.** A group takes the nearest sites, and here those share a machine. So all of a lost site's services woke on eight cores, 45 a second.
 Elections were over in 2 s. Ten nodes each allowed eight starts at once on those cores, which a node with its own machine would not.
 
-**The last loss is not understood.** That machine was 70% busy before it, and stayed saturated for the 110 s that it was watched. Nodes took each other for down only in the first 10 s. The nodes' logs were
+**The last loss is not understood.** That machine was 70% busy before it, and stayed saturated for the 110 s that it was watched. 218 services were wanted at once, and a tenth of the cluster's requests went unanswered. Nodes took each other for down only in the first 10 s. The nodes' logs were
 deleted by mistake, and the checker had not finished. On one machine with ten nodes, the same faults left reconcilers' polls as 40% of the successors' work: a group that waits was looked at ten times a second, and each look takes in every node.
 Quiet groups in a large cluster are now looked at less often. That has not been run at full size, and can be only a part of the cause: the mover takes 0.12 ms a look with 70 nodes, which is a quarter of a core for all those groups.
 

@@ -12,6 +12,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 - **Calls that a release makes to another service before it is first healthy are not held,** by reading. So that service can act on state that a failed deploy
   then undoes. P154 excepts them, though private calls were designed to rule that out.
+
 ### Former members
 
 - With f of 2 or more, [a recovery in the middle of a removal](bugs/a-recovery-amid-a-removal-waits-for-one-voter.md) may wait for one voter: `TestARecoveryInTheMiddleOfARemovalOutlivesOneVoter`.

@@ -56,3 +56,22 @@ variables, because many files have no `depends_on`. Every key that is not known 
 They come from `mmdebstrap`, npm and the Go module proxy, in one to two and a half minutes each on a busy machine. Each Go app has a module
 of its own, so its dependencies are pinned and stay out of ours. `mmdebstrap` empties `/run`, which cost PostgreSQL
 its first start.
+
+## What replication costs them
+
+| | Write, one user | Writes a second, eight users | Read, one user | Reads a second, eight users | Sent for each write | Pause at a move |
+|---|---|---|---|---|---|---|
+| Webdis | 0.9 → 5.5 ms | 6,087 → 1,307 | 0.4 → 2.6 ms | 15,108 → 2,625 | 0.4 kB | 0.15 s |
+| DokuWiki | 22 → 39 ms | 237 → 146 | 17 → 24 ms | 465 → 274 | 1.1 kB | 0.44 s |
+| Miniflux | 8.9 → 14 ms | 250 → 163 | 11 → 15 ms | 215 → 177 | 1.6 kB | 1.05 s |
+| PocketBase | 2.1 → 11 ms | 1,445 → 386 | 2.0 → 6.0 ms | 1,605 → 752 | 0.9 kB | 0.15 s |
+
+Each pair is the bare container, then Driftwell, and times are medians. They come from one run, at commit 26a76eb, on
+one virtual machine whose 8 cores held the users and all three sites. Miniflux then shared one container with PostgreSQL. `make bench-examples` measures them on yours. Each user
+waits for one response before the next request, so the rates follow from the waits, and are not the most that the app can take.
+
+The bare container has a plain directory, and its syncs are real. The
+cluster has three sites 1 ms apart, with clients at the primary's. The two take turns of a second, five for each figure,
+and a user never pauses. A write stores 500 random letters. For DokuWiki it includes the page to which the form redirects,
+and a read there and at PocketBase is two requests. The bytes are all that went to the replica, with eight users. A real
+write also waits for one round trip to the nearest other site.

@@ -3,7 +3,7 @@
 The numbers with a P are those of [the list of promises](../docs/promises.md). This is how the limits stood at eb61d048.
 
 The last column says where each stands, as judged by somebody who wrote none of the fixes. The commit is the first in which `git log -S` finds the words in README.md or `docs/`. **After a finding** means that the limit was written down
-because a failing run, an attack or a review had shown the defect, and in place of a fix. The contract itself allows only these limits: data outside `state`,
+because a failing run, an attack or a review had shown the defect, and in place of a fix. The design itself allows only these limits: data outside `state`,
 repeated calls to the outside, side effects of reads, the tenant's word on readers, and the stated lives of IDs and answers.
 
 | | The limit | Weakens | Written in | After a finding? | Shown by | Now |
@@ -11,8 +11,8 @@ repeated calls to the outside, side effects of reads, the tenant's word on reade
 | L1 | An app that closes a write's connection and goes on can have its effect after `in-doubt`, and readers can show it half done. | P3, P4, P31 | 1403fbe | **Yes:** the first independent check. It came in a commit about HTML error pages. | `dropped-connection` | **Fixed** ([how](bugs/a-write-took-effect-after-in-doubt.md)): `TestTheStateSettlesAWriteThatIsInDoubt`, `TestAReaderShowsNoHalfOfAWriteWhoseConnectionTheAppDropped`. |
 | L2 | What follows the head of an event stream or a WebSocket is "background work", which readers can show half done. | P3, P4 | bbba0f9, 56da4ea | **Yes:** left over from the fix for streamed writes. | `event-writes` | **Fixed** for events, and for a WebSocket of an app that is seen to take no lock ([how](bugs/a-live-reader-showed-half-of-a-write.md)): `TestAReaderShowsNoHalfOfAWriteThatIsAnsweredWithEvents`, `socket-halves`. Work that goes on after a message is a job, as in L5. |
 | L3 | A move may stop a write halfway if its answer is a stream, or it is a slow `GET`. A retry of one with events gets `answer-gone` all the same. | P32, P54 | c39285b | **Yes:** the same fix. | `event-writes-moved`, `chunked-writes-moved` | **Fixed up to `request_timeout`** ([how](bugs/a-move-killed-a-write-that-had-been-told-200.md)): `TestEveryPlannedStopWaitsForStreamedWrites`, `TestAMoveWaitsForASlowGetOnAWriteRoute`. Past its deadline a write is stopped, visibly, and is in doubt. To refuse the move would let any client forbid all moves. |
-| L4 | With live readers, a server that recovers at its start must be its container's first process. | P3, P4, P7 | b8e9b4f | **Yes:** the second independent check. | `supervised-proxy`, `supervised-locked` | **Fixed** ([how](bugs/a-live-reader-showed-half-of-work-that-was-killed.md)): `TestAReaderShowsNoHalfOfAWriteWhoseServerDiedBehindASupervisor`. A worker that dies while `health` stays good is the tenant's word, which the contract allows. |
-| L5 | Readers can show half of a background job or of an `exec`, unless it holds a file lock. | P3, P4 | 89039fa (`exec`); jobs were only in journal/open.md | **Yes** for jobs: the attack on readers. guarantees.md did not list it. | `background-job` | **Fixed** for `exec` and for a job that is seen: `TestAReaderShowsNoHalfOfACommandThatWasKilled`, `TestAReaderShowsNoHalfOfAJobThatHoldsNoLock`. **No fix** for one that begins during a write, short of no live readers for such apps ([why](bugs/a-live-reader-showed-half-of-a-job.md)). That is the tenant's word, which the contract allows. |
+| L4 | With live readers, a server that recovers at its start must be its container's first process. | P3, P4, P7 | b8e9b4f | **Yes:** the second independent check. | `supervised-proxy`, `supervised-locked` | **Fixed** ([how](bugs/a-live-reader-showed-half-of-work-that-was-killed.md)): `TestAReaderShowsNoHalfOfAWriteWhoseServerDiedBehindASupervisor`. A worker that dies while `health` stays good is the tenant's word, which the design allows. |
+| L5 | Readers can show half of a background job or of an `exec`, unless it holds a file lock. | P3, P4 | 89039fa (`exec`); jobs were only in journal/open.md | **Yes** for jobs: the attack on readers. guarantees.md did not list it. | `background-job` | **Fixed** for `exec` and for a job that is seen: `TestAReaderShowsNoHalfOfACommandThatWasKilled`, `TestAReaderShowsNoHalfOfAJobThatHoldsNoLock`. **No fix** for one that begins during a write, short of no live readers for such apps ([why](bugs/a-live-reader-showed-half-of-a-job.md)). That is the tenant's word, which the design allows. |
 | L6 | An app that discards a mapped file at some starts only can mislead a reader, and a job at start-up counts as recovery. | P20 | 0ec7283 | **Yes:** attacks on `tamper`. | | **Fixed** ([how](bugs/a-reader-showed-its-own-changes.md)): `TestASnapshotDoesNotShowItsOwnStoreIntoAFileThatWasOnceDisposable`, `TestASnapshotDoesNotShowTheFirstRunOfItsOwnHourlyJob`. |
 | L7 | Former members serve if the catalog, or every node that they know, is restored with them. Writes that they acknowledge are not in the service. | P1, P13, P16 | 3dced35, 5a10eb2 | **Yes:** "former members formed a second group" in journal/bugs.md, and reviews of that fix. | `former-catalog` | **Fixed** unless the catalog *and* most nodes are restored: `TestFormerMembersAcknowledgeNothingWithoutTheCatalog`. **No fix** then ([proof](bugs/restored-machines-formed-a-second-group.md)), given that P48 demands a restart with no operator. |
 | L8 | A second group that has used more member IDs displaces the present one, even if the catalog was never harmed. | P1, P13, P14 | 9ed3032 | **Yes:** reviews, and the attack on second groups. | `former-usurp` | **Fixed** ([how](bugs/a-group-that-kept-restarting-displaced-another.md)): `TestASecondGroupDoesNotDisplaceThePresentOne`, `TestASecondGroupThatKeepsRestartingDoesNotDisplaceOneThatIsDown`. |
