@@ -314,3 +314,28 @@ func TestAWriteThatStillWaitedWhenItWasClearedIsKeptAndRepaired(t *testing.T) {
 		c.expectEnded("c", Failed, "x")
 	})
 }
+
+func TestWritesThatEndAreKeptByEveryHolderUntilCleared(t *testing.T) {
+	for state, record := range map[State]ledgerRecord{InDoubt: {inDoubt: true}, KeyReused: {}} {
+		inCluster(t, "ab", nil, func(c *cluster) {
+			record.at = time.Now()
+			c.change(func() { c.ledger["one"] = record })
+			c.expect(202, "a", "one", "x")
+			c.heal()
+			c.change(func() { c.primaryUp = false })
+			c.destroy("a")
+			c.crash("b")
+			c.start("b")
+			c.expectEnded("b", state, "x")
+
+			c.start("a")
+			c.expect(202, "a", "waits", "y")
+			c.settle()
+			page := testkit.Must(c.machines["a"].queue.List(c.t.Context(), "shop", ID{}))
+			c.machines["a"].queue.Clear(c.t.Context(), "shop", []ID{page.Ended[0].ID, page.Waiting[0].ID})
+			c.heal()
+			c.expectRuns("waits", 1)
+			c.expectHolders("")
+		})
+	}
+}

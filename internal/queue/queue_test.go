@@ -441,31 +441,6 @@ func TestAnExpiredWriteStaysSoUntilItsClientRetries(t *testing.T) {
 	})
 }
 
-func TestWritesThatEndAreKeptByEveryHolderUntilCleared(t *testing.T) {
-	for state, record := range map[State]ledgerRecord{InDoubt: {inDoubt: true}, KeyReused: {}} {
-		inCluster(t, "ab", nil, func(c *cluster) {
-			record.at = time.Now()
-			c.change(func() { c.ledger["one"] = record })
-			c.expect(202, "a", "one", "x")
-			c.heal()
-			c.change(func() { c.primaryUp = false })
-			c.destroy("a")
-			c.crash("b")
-			c.start("b")
-			c.expectEnded("b", state, "x")
-
-			c.start("a")
-			c.expect(202, "a", "waits", "y")
-			c.settle()
-			page := testkit.Must(c.machines["a"].queue.List(c.t.Context(), "shop", ID{}))
-			c.machines["a"].queue.Clear(c.t.Context(), "shop", []ID{page.Ended[0].ID, page.Waiting[0].ID})
-			c.heal()
-			c.expectRuns("waits", 1)
-			c.expectHolders("")
-		})
-	}
-}
-
 func TestAnotherIncarnationListsWritesAndADeletionErasesThem(t *testing.T) {
 	inCluster(t, "ab", nil, func(c *cluster) {
 		const body = "a body that is easy to find"
