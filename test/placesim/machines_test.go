@@ -123,7 +123,7 @@ func TestABusyRegionsLostCopyIsReplacedWithinSeconds(t *testing.T) {
 }
 
 func TestMeasuringNoisyHostsShortensWaitsWithoutThrash(t *testing.T) {
-	var waits, tails, moves, copies [2]float64
+	var waits, starved, tails, moves, copies [2]float64
 	for seed := range uint64(4) {
 		day := placesim.Noisy(days.Generate(days.Reference(), seed, 30*time.Minute))
 		day.Peak, day.WriteShare, day.StateBytes, day.Linearizable = 6000, 0.2, 8<<30, seed%2 == 0
@@ -134,13 +134,14 @@ func TestMeasuringNoisyHostsShortensWaitsWithoutThrash(t *testing.T) {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 			waits[i] += o.Planner
+			starved[i] += o.StarvedPrimary + o.StarvedVoter
 			tails[i] += o.WritesP99.Seconds()
 			moves[i] += float64(len(o.Of(placement.Move)))
 			copies[i] += float64(len(o.Of(placement.AddCopy)))
 		}
 	}
-	if tails[1] > tails[0] {
-		t.Errorf("blind and not, the days' p99s add up to %.3f s", tails)
+	if tails[1] > 0.9*tails[0] || starved[1] > 0.75*starved[0] {
+		t.Errorf("blind and not, the days' p99s add up to %.3f s, and starved writes to %.0f", tails, starved)
 	}
 	if waits[1] > waits[0] || moves[1] > 1.25*moves[0] || copies[1] > 1.25*copies[0] {
 		t.Errorf("blind and not, waits were %.0f s, moves %v, and copies %v", waits, moves, copies)
