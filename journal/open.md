@@ -43,6 +43,8 @@ These come from reading the code, but for the first.
 
 ### The archive
 
+- A restore in place records the new incarnation before its group has f+1 voters. If the founder loses power in between, it has no record of the group, or nobody can check its disk.
+  The service then waits for `restore --force`, though that incarnation has acknowledged nothing. The scenario `undo-stranded` gets there. If the record said that the group has never had f+1 voters, no force would be needed.
 - Nothing lists the timelines that a name should have, so the loss of a whole earlier one is not seen.
 - After all members restart, the seconds that the old timeline had yet to ship are never archived, though the log has them. Their keys are still carried over.
 - `delete` only warns if the archive lags, and a later restore then speaks of a few seconds, however long the lag was.

@@ -3,8 +3,11 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
@@ -23,11 +26,14 @@ var (
 
 func undoScenarios() []Scenario {
 	service := Service{F: 1, Level: record.Linearizable}
+	farApart := map[string]map[string]int{"a": {"b": 100, "c": 100}, "b": {"c": 100}}
 	return []Scenario{
 		{Name: "undo", About: "a restore amid writes, between two failovers", Nodes: 3, Service: service,
-			Play: func(s *Stage) { undo(s, false) }},
+			Play: func(s *Stage) { undo(s, nil) }},
 		{Name: "undo-interrupted", About: "the primary also loses power during the restore", Nodes: 3, Service: service,
-			Play: func(s *Stage) { undo(s, true) }},
+			Play: func(s *Stage) { undo(s, func(string) { s.Wait(s.Between(100*ms, 1500*ms)) }) }},
+		{Name: "undo-stranded", About: "it does so before the restored group has a second voter", Nodes: 3, Service: service,
+			Topology: map[string]any{"rtt_ms": farApart}, Play: undoStranded},
 		{Name: "private-fork", About: "a fork under load, and restarts", Nodes: 3, Service: service, Play: privateFork},
 	}
 }
@@ -62,7 +68,35 @@ func (u *undoing) failOver() {
 	u.stage.Recover()
 }
 
-func undo(s *Stage, interrupt bool) {
+func undoStranded(s *Stage) {
+	forced := undo(s, func(primary string) {
+		machines, err := s.Look()
+		s.Must(err)
+		for deadline := time.Now().Add(failoverBound); time.Now().Before(deadline); s.Wait(5 * ms) {
+			if s.isStranded(primary) {
+				// A command may take longer to cut the power than the group takes to find its voters.
+				node, err := os.FindProcess(machines.Node(primary).Pid)
+				s.Must(err)
+				s.Must(node.Signal(syscall.SIGSTOP))
+				return
+			}
+		}
+	})
+	s.Meets(forced, "a restored group whose only voter had lost power")
+}
+
+// isStranded reports whether a node restored the service, and then gave no other a vote. In no other case may a
+// restore need force while all nodes are up.
+func (s *Stage) isStranded(node string) bool {
+	log, err := os.ReadFile(s.Node(node).Log)
+	s.Must(err)
+	_, since, restored := strings.Cut(string(log), "event=restored")
+	return restored && !strings.Contains(since, "event=promoted service="+undoneService)
+}
+
+// undo cuts the primary's power once interruptAfter returns, unless that is nil. It reports whether it used force.
+func undo(s *Stage, interruptAfter func(primary string)) (forced bool) {
+	interrupt := interruptAfter != nil
 	s.Must(s.Run("deploy", s.specFile(map[string]any{"name": undoneService}), "--primary", "a").Err())
 	u := &undoing{stage: s, recorder: record.NewRecorder()}
 	u.Crowd = load.NewCrowd(undoneService, s.gateways(), u.recorder)
@@ -83,7 +117,7 @@ func undo(s *Stage, interrupt bool) {
 	go func() { done <- s.Operate(restore...) }()
 	outlasted := false
 	if interrupt {
-		s.Wait(s.Between(100*ms, 1500*ms))
+		interruptAfter(primary)
 		s.Strike("power-off", primary)
 		outlasted = len(done) == 0
 		s.Heal()
@@ -93,15 +127,24 @@ func undo(s *Stage, interrupt bool) {
 		s.Meets(outlasted || err != nil, "a power loss during the restore")
 	}
 	if err != nil && interrupt {
-		err = s.Poll(recoveryBound, func() error { return s.Operate(restore...) })
+		err = s.Poll(recoveryBound, func() error {
+			err := s.Operate(restore...)
+			asksForForce := err != nil && strings.Contains(err.Error(), "--force")
+			if asksForForce && s.isStranded(primary) {
+				s.Logf("status: %+v", s.Run("status", undoneService))
+				forced, restore = true, append(restore, "--force")
+			}
+			return err
+		})
 	}
 	if s.Claim(restoreSucceeds, err == nil, "%v", err); err != nil {
-		return
+		return forced
 	}
 	u.ended = u.recorder.Now()
 	u.failOver()
 	u.Stop()
 	u.judge(u.retryAll(), u.readLog())
+	return forced
 }
 
 // retryAll sends every write again until it has a final response, and returns those by write.
