@@ -262,4 +262,30 @@ Six older scenarios could pass without meeting their mechanism. Such a run is no
 
 Three promises have been narrowed since they were first written. P129 still runs a job at most once for each time, which is all that was asked of it.
 P152 holds once the deploy has succeeded. P154 does give something up, and [open.md](open.md) lists it.
-No scenario covers `hold: sync`, private calls, gRPC, schedules, `stop`, logs or extended attributes.
+
+## Syncs, calls, schedules and stops
+
+No scenario had covered these. Their first runs, at 5ac0df34, shared three cores with two or three other clusters, so their waits say nothing.
+
+| Scenario | What the record had | Verdict |
+|---|---|---|
+| `storm-sync` | 3,981 replies and 207 resets on a port with `hold: sync` | held |
+| `sync-isolated` | A primary that is cut off, under each of six means of syncing | held |
+| `sync-omitted` | The same without syncs, as a control | 69 of 611 saved writes were lost, as they should be |
+| `storm-calls` | 6,220 private calls that arrived, and 423 writes of another tenant's that tried to call | held |
+| `storm-schedule` | 314 runs, of which four were interrupted | held |
+| `storm-attributes` | 9,739 writes, each partly in an extended attribute | held |
+| `stopped` | 5,496 refusals, through three faults | held |
+
+Two drafts reported breaches that were their own mistakes. The client of `storm-grpc` sent no token with a call, and then took the response's for its session (P17).
+The app of `sync-isolated` wrote a file as it started, and so rightly lost its readers (P73).
+
+**`undo-interrupted` found a service that stays down.** The power failed after the restore had begun a new group, and before that had a second voter. [open.md](open.md#the-archive) has the cause.
+The documents say to repeat the command with `--force` if it asks for that, which the scenario never did. It now does, in that one case, and `undo-stranded` makes the case certain.
+After the forced restore no write ran twice, and all 275 that had been undone were told so.
+
+**The exception for instances was too wide.** They may issue no token because their session reads are linearizable, but no rule checked those reads for that. P16's rule now does.
+That a key is never unknown after its first answer was a claim of one scenario's. It is now a rule, with a planted breach.
+
+**The simulation of noisy hosts had stopped demanding a gain.** When [flights became rarer](fleeing.md), its bound of half as many starved writes was dropped, and all the others allowed equality.
+Nodes that measure now have 0.71 of the starved writes and 0.87 of the p99, and the test demands 0.75 and 0.9.

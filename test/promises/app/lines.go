@@ -3,15 +3,18 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"strings"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/grpc"
 )
 
-// serveLines takes "ATTEMPT WRITE" as a write and "ATTEMPT " as a read, and replies with the attempt and the view.
-// It never syncs, and never ends a connection before its client does.
+// serveLines never ends a connection before its client does.
 func (s *store) serveLines(conn net.Conn) {
 	defer conn.Close()
 	for lines := bufio.NewReader(conn); ; {
@@ -19,13 +22,34 @@ func (s *store) serveLines(conn net.Conn) {
 		if err != nil {
 			return
 		}
-		var view chain.View
-		attempt, write, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if write == "" {
-			view = s.view()
-		} else {
-			view = s.add(write, attempt, func() {})
+		_, _ = conn.Write(s.reply(line))
+	}
+}
+
+// reply takes "ATTEMPT WRITE" as a write and "ATTEMPT " as a read, and returns a line with the attempt and the view.
+func (s *store) reply(line string) []byte {
+	var view chain.View
+	attempt, write, _ := strings.Cut(strings.TrimSpace(line), " ")
+	if write == "" {
+		view = s.view()
+	} else {
+		view = s.add(write, attempt, func() {})
+	}
+	return fmt.Appendf(nil, "%s %s\n", attempt, must(json.Marshal(view)))
+}
+
+// serveGRPC takes each message of a call as a line.
+func (s *store) serveGRPC(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", grpc.ContentType)
+	for {
+		line, err := grpc.Read(r.Body)
+		if errors.Is(err, io.EOF) {
+			w.Header().Set(http.TrailerPrefix+grpc.HeaderStatus, grpc.OK)
+			return
 		}
-		_, _ = fmt.Fprintf(conn, "%s %s\n", attempt, must(json.Marshal(view)))
+		if err != nil || grpc.Write(w, s.reply(string(line))) != nil {
+			panic(http.ErrAbortHandler)
+		}
+		_ = http.NewResponseController(w).Flush()
 	}
 }

@@ -10,6 +10,7 @@
 //	app sloppy           the server, behind an HTTP implementation that frames some answers wrongly
 //	app append FILE      adds its input to a file
 //	app toil HOW         a long job, which writes a file at its end
+//	app job              a scheduled job
 //	app call ATTEMPT ORDER   makes a write through the server, and prints the view
 //
 // RELEASE numbers the release, LOCKS=1 guards the files with flock, and BAD=1 makes a release
@@ -19,6 +20,8 @@
 // MEANS=1 adds to the log by each of [means] in turn, and POSE=1 tries to pass every answer off as Driftwell's.
 // SLOW_START=1 rests for a second before the first look at the state.
 // LINES=PORT also serves [store.serveLines] there.
+// SYNC lists some of [chain.SyncMeans], which take turns before a change is shown.
+// ATTRIBUTE=1 keeps the count in an extended attribute.
 package main
 
 import (
@@ -71,6 +74,8 @@ func main() {
 		must(io.Copy(must(os.OpenFile(os.Args[2], os.O_WRONLY|os.O_APPEND, 0)), os.Stdin))
 	case "toil":
 		toil(os.Args[2])
+	case "job":
+		job()
 	case "call":
 		if err := call(os.Args[2], os.Args[3]); err != nil {
 			log.Fatal(err)
@@ -84,11 +89,15 @@ func serve(port string) error {
 	if os.Getenv("MEANS") != "" {
 		s.means = means
 	}
+	s.syncs, s.countsInAttribute = strings.Fields(os.Getenv("SYNC")), os.Getenv("ATTRIBUTE") != ""
 	if os.Getenv("SLOW_START") != "" {
 		time.Sleep(time.Second)
 	}
 	if err := s.recover(); err != nil {
 		return err
+	}
+	if len(s.syncs) > 0 { // The last server may have died just before its sync.
+		s.syncBy("fsync")
 	}
 	if os.Getenv("BAD") != "" {
 		s.add(chain.BadRelease, chain.BadRelease, func() {})
@@ -132,7 +141,10 @@ func serve(port string) error {
 	if port == inherited {
 		return http.Serve(must(net.FileListener(os.NewFile(3, port))), routes(s))
 	}
-	return http.ListenAndServe(":"+port, routes(s))
+	server := http.Server{Addr: ":" + port, Handler: routes(s), Protocols: new(http.Protocols)}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	return server.ListenAndServe()
 }
 
 func keepRunning(port string, files ...*os.File) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/grpc"
 	"github.com/driftwell/driftwell/test/promises/socket"
 )
 
@@ -23,6 +24,7 @@ func routes(s *store) http.Handler {
 	mux.HandleFunc("GET /log", s.serveLog)
 	mux.HandleFunc("GET /watch", s.serveWatch)
 	mux.HandleFunc("GET /socket", s.serveSocket)
+	mux.HandleFunc("POST "+grpc.Path, s.serveGRPC)
 	mux.HandleFunc("GET /pose", servePose)
 	mux.HandleFunc("POST /write", s.serveWrite)
 	mux.HandleFunc("POST /queue/{when}", s.serveWrite)
@@ -66,6 +68,9 @@ func (s *store) serveRead(w http.ResponseWriter, r *http.Request) {
 		sideEffect()
 	case "later":
 		time.AfterFunc(20*time.Millisecond, sideEffect)
+	}
+	if r.URL.Query().Has("print") {
+		fmt.Println("read", r.Header.Get(chain.HeaderAttempt))
 	}
 	if s.visits != nil {
 		s.visits.Add(1)
@@ -138,6 +143,8 @@ func (s *store) serveWrite(w http.ResponseWriter, r *http.Request) {
 		}
 		sendEvent(w, "working")
 		sendEvent(w, s.add(order.Write, attempt, pause))
+	case chain.Telling:
+		s.addAndTell(w, order.Write, attempt)
 	case chain.Crash:
 		s.add(order.Write, attempt, func() { pause(); os.Exit(1) })
 	case chain.Drop:

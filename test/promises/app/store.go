@@ -16,7 +16,7 @@ import (
 	"github.com/driftwell/driftwell/test/promises/chain"
 )
 
-// store changes three files in each write, one by each means, and never syncs:
+// store changes three files in each write, one by each means, and syncs only if it is told to:
 //
 //	log     gets the entry, by write
 //	count   gets the new length, through mmap
@@ -29,6 +29,9 @@ type store struct {
 	locks   bool
 	split   bool
 	means   []func(log string, end int64, entry []byte)
+
+	syncs             []string
+	countsInAttribute bool // in place of mmap
 
 	mu    sync.RWMutex
 	count *atomic.Uint64 // mapped by the first write, so never in a reader
@@ -83,6 +86,10 @@ func (s *store) setHead(length int, hash string) {
 }
 
 func (s *store) setCount(length int) {
+	if s.countsInAttribute {
+		check(chain.SetCountAttribute(s.path("count"), length))
+		return
+	}
 	if s.count == nil {
 		s.count = s.mapCounter("count")
 	}
@@ -97,6 +104,9 @@ func (s *store) mapCounter(name string) *atomic.Uint64 {
 }
 
 func (s *store) readCount() int {
+	if s.countsInAttribute {
+		return must(chain.CountAttribute(s.path("count")))
+	}
 	return int(binary.NativeEndian.Uint64(must(os.ReadFile(s.path("count")))))
 }
 
@@ -156,6 +166,7 @@ func (s *store) add(write, attempt string, halfway func()) chain.View {
 	halfway()
 	s.setCount(length + 1)
 	s.setHead(length+1, entry.Hash)
+	s.sync(length)
 	view := s.look()
 	if s.cache.Load() != nil {
 		s.cache.Store(&view)

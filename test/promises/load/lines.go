@@ -11,9 +11,9 @@ import (
 	"github.com/driftwell/driftwell/test/promises/record"
 )
 
-// Dialer writes and reads on a TCP connection to one of the addresses. A primary that has been replaced
-// may send nothing on it, so its reads are recorded as linearizable.
-func Dialer(addresses []string) Role {
+// Dialer writes and reads on a TCP connection to one of the addresses.
+// Its reads are recorded at the level that the port's hold promises.
+func Dialer(addresses []string, level string) Role {
 	return func(ctx context.Context, c *Client) {
 		ctx, cancel := context.WithTimeout(ctx, streamLife)
 		defer cancel()
@@ -22,19 +22,19 @@ func Dialer(addresses []string) Role {
 			return
 		}
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		for replies := bufio.NewReader(conn); c.exchange(ctx, conn, replies); {
+		for replies := bufio.NewReader(conn); c.exchange(ctx, conn, replies, level); {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
 }
 
 // exchange sends one line, and reports whether it got a reply.
-func (c *Client) exchange(ctx context.Context, conn net.Conn, replies *bufio.Reader) bool {
+func (c *Client) exchange(ctx context.Context, conn net.Conn, replies *bufio.Reader, level string) bool {
 	a := c.Begin(record.Line)
 	defer c.crowd.recorder.Add(a)
 	a.Node, a.OnPort = conn.RemoteAddr().String(), true
 	if oneIn(2) {
-		a.Kind, a.Level = record.Read, record.Linearizable
+		a.Kind, a.Level = record.Read, level
 	} else {
 		a.Write = c.crowd.newName("w")
 	}

@@ -23,6 +23,7 @@ const (
 	Open    Kind = "open"    // the head of a stream
 	Message Kind = "message" // a write on a WebSocket, and its reply
 	Line    Kind = "line"    // a write on a TCP port, and its reply
+	Call    Kind = "call"    // a write in a gRPC call, and its reply
 	Event   Kind = "event"   // one server-sent event of a subscription
 	Command Kind = "command" // a write through `driftwell exec`
 	Export  Kind = "export"  // what `driftwell export` wrote
@@ -39,6 +40,9 @@ const (
 
 // ClientLeft is the failure of a message whose client closed the stream itself.
 const ClientLeft = "the client left"
+
+// NoStatus is the CallStatus of a gRPC call whose response ended properly, but had none.
+const NoStatus = "none"
 
 // Attempt is one sending of a request, with whatever came back. Times count from the start of the run.
 type Attempt struct {
@@ -64,6 +68,8 @@ type Attempt struct {
 	Overdue bool `json:",omitempty"`
 	// CloseCode is that of the frame which came in place of a message's reply.
 	CloseCode int `json:",omitempty"`
+	// CallStatus is that with which a gRPC call ended, in place of the reply or after it.
+	CallStatus string `json:",omitempty"`
 
 	Status     int         `json:",omitempty"`
 	Code       string      `json:",omitempty"` // Driftwell-Error
@@ -91,7 +97,7 @@ func (a *Attempt) Saved() bool { return a.View != nil && a.Write != "" && a.Kind
 
 func (a *Attempt) String() string {
 	s := fmt.Sprintf("%s %s at %s, %.3f-%.3fs", a.Kind, a.ID, a.Node, a.Start.Seconds(), a.End.Seconds())
-	for _, part := range []string{a.Write, string(a.Shape), a.Level, a.Code, a.Failure} {
+	for _, part := range []string{a.Write, string(a.Shape), a.Level, a.Code, a.CallStatus, a.Failure} {
 		if part != "" {
 			s += ", " + part
 		}
@@ -151,6 +157,12 @@ type Record struct {
 	HasLog bool
 	// Listed gives the state of each write that `driftwell queue` listed as ended.
 	Listed map[string]string
+	// Heard is the final log of the [chain.Hearer].
+	Heard []chain.Entry `json:",omitempty"`
+	// JobsSaved is the final [chain.JobsFile]. JobsPrinted has each mark that `driftwell logs` ever showed, saved or not.
+	JobsSaved, JobsPrinted []chain.JobMark `json:",omitempty"`
+	// JobsSucceeded has the times of the runs of which `driftwell jobs` said so.
+	JobsSucceeded []time.Time `json:",omitempty"`
 	// Instances has a record for each key of a second service. The rules judge each by itself.
 	Instances map[string]*Record `json:",omitempty"`
 }

@@ -89,10 +89,13 @@ var statuses = map[string][]int{
 	"unavailable": {503}, "overloaded": {503}, "full": {503}, "app-failed": {503}, "client-left": {503},
 	"outcome-unknown": {504}, "in-doubt": {409}, "answer-gone": {409}, "expired": {409}, "key-reused": {422, 409},
 	"unknown-request": {404}, "no-answer": {409}, "caller-changed": {409}, "unknown-instance": {404},
+	"stopped": {503},
 }
 
 // All are the rules.
-var All = []Rule{{
+var All = slices.Concat(requestRules, callRules, jobRules)
+
+var requestRules = []Rule{{
 	Name: "a saved write is in the final log, where it was said to be", Promise: 1, NeedsLog: true,
 	Check: func(h *History, v *Verdict) {
 		for _, a := range h.where(isSaved) {
@@ -155,7 +158,9 @@ var All = []Rule{{
 }, {
 	Name: "a linearizable read reflects all that was acknowledged", Promise: 16,
 	Check: func(h *History, v *Verdict) {
-		isRead := isReadAt(record.Linearizable)
+		isRead := func(a *attempt) bool { // An instance issues no tokens, and makes up for that.
+			return isReadAt(record.Linearizable)(a) || h.OfInstance && isReadAt(record.Session)(a)
+		}
 		isFresh(v, h.where(isRead), h.where(func(a *attempt) bool { return isSaved(a) || isRead(a) }), 0)
 	},
 	Plant: func(h *History) bool { return h.spoil(isReadAt(record.Linearizable), showNothing) },
@@ -480,7 +485,56 @@ var All = []Rule{{
 		h.Operations = append(h.Operations, record.Operation{Release: 1 << 20, Exit: 1})
 		return true
 	},
+}, {
+	Name: "a stopped service runs no write, and answers no linearizable read", Promise: 130,
+	Check: func(h *History, v *Verdict) {
+		for _, a := range h.where(func(a *attempt) bool { return isWrite(a) || a.Level == record.Linearizable }) {
+			if surely, _ := h.stoppedDuring(a); surely {
+				v.Judge(!a.FromApp() || a.Replayed, "(%v)", a)
+			}
+		}
+	},
+	Plant: func(h *History) bool {
+		h.Operations = []record.Operation{{Args: []string{"stop"}}}
+		return len(h.where(isFirstAnswer)) > 0
+	},
+}, {
+	Name: "only a service that its owner has stopped is said to be stopped", Promise: 34,
+	Check: func(h *History, v *Verdict) {
+		for _, a := range h.where(func(a *attempt) bool { return a.Code == "stopped" }) {
+			_, perhaps := h.stoppedDuring(a)
+			v.Judge(perhaps, "(%v)", a)
+		}
+	},
+	Plant: func(h *History) bool {
+		h.Operations = nil
+		return h.spoil(isFirstAnswer, tell("stopped"))
+	},
+}, {
+	Name: "a key that has answered is never said to be unknown", Promise: 170,
+	Check: func(h *History, v *Verdict) {
+		answered := h.where((*attempt).FromApp)
+		for _, a := range h.where(func(a *attempt) bool { return a.Code == "unknown-instance" && len(answered) > 0 }) {
+			v.Judge(a.Start < answered[0].End, "(%v) after (%v)", a, answered[0])
+		}
+	},
+	Plant: func(h *History) bool { return h.spoil(isReadAt(record.Linearizable), tell("unknown-instance")) },
 }}
+
+// stoppedDuring reports whether an attempt lay wholly between a `stop` that succeeded and the next `start`, and
+// whether it touched such a time, counting the commands themselves and those that failed.
+func (h *History) stoppedDuring(a *attempt) (surely, perhaps bool) {
+	for _, op := range h.Operations {
+		switch succeeded := op.Exit == 0 && op.End < a.Start; {
+		case len(op.Args) == 0 || op.Start > a.End:
+		case op.Args[0] == "stop":
+			surely, perhaps = succeeded, true
+		case op.Args[0] == "start":
+			surely, perhaps = false, perhaps && !succeeded
+		}
+	}
+	return surely, perhaps
+}
 
 // isRefusal matches the errors which say that the attempt did not run.
 func isRefusal(a *attempt) bool {

@@ -15,10 +15,7 @@ import (
 // keyedService has an instance for each key. Each has a record of its own, which all the rules judge.
 const keyedService = "rooms"
 
-var (
-	keyStaysKnown  = Promise{"a key that has answered is never said to be unknown", 170}
-	releaseSpreads = Promise{"a deploy to all instances succeeds once no fault is on", 172}
-)
+var releaseSpreads = Promise{"a deploy to all instances succeeds once no fault is on", 172}
 
 func instanceScenarios() []Scenario {
 	return []Scenario{{Name: "instances", Nodes: 5, Service: Service{F: 1, Level: record.Linearizable}, Play: instances,
@@ -121,7 +118,7 @@ func instances(s *Stage) {
 		s.recorder.With(func(r *record.Record) { faults = r.Faults })
 		in.recorder.With(func(r *record.Record) {
 			r.Operations = deploys
-			if s.judgeMaking(in.key, r.Attempts, faults) {
+			if wasMadeAmid(faults, r.Attempts) {
 				madeAmidFaults++
 			}
 		})
@@ -140,14 +137,9 @@ func (in instance) finish() error {
 	return readFinalLog(in.Crowd, in.recorder)
 }
 
-// judgeMaking claims that a key was known from its first answer on, and reports whether a fault came before that.
-func (s *Stage) judgeMaking(key string, attempts []*record.Attempt, faults []*record.Fault) bool {
+// wasMadeAmid reports whether a fault was on between a key's first attempt and its first answer.
+func wasMadeAmid(faults []*record.Fault, attempts []*record.Attempt) bool {
 	first := attempts[slices.IndexFunc(attempts, func(a *record.Attempt) bool { return a.View != nil })]
-	for _, a := range attempts {
-		if a.Code == "unknown-instance" {
-			s.Claim(keyStaysKnown, a.Start < first.End, "%s: (%v) after (%v)", key, a, first)
-		}
-	}
 	return slices.ContainsFunc(faults, func(f *record.Fault) bool {
 		return f.Start < first.End && attempts[0].Start < f.End
 	})

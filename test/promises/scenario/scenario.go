@@ -40,7 +40,7 @@ func All() []Scenario {
 		upgradeScenarios(), mixedScenarios(), edgeScenarios(), appScenarios(), intruderScenarios(), operatorScenarios(),
 		fleetScenarios(), adviceScenarios(), unqueuedScenarios(), crashScenarios(), catalogScenarios(), purgeScenarios(),
 		stopScenarios(), gatewayScenarios(), undoScenarios(), successorScenarios(), instanceScenarios(), portScenarios(),
-		noiseScenarios())
+		noiseScenarios(), callScenarios(), grpcScenarios(), scheduleScenarios())
 }
 
 // Setting is what a run needs.

@@ -254,6 +254,12 @@ func (s *Stage) export(service string, a *record.Attempt) error {
 	if extra := len(log) - a.View.Length*chain.EntrySize; err != nil || extra != 0 && extra != chain.EntrySize {
 		a.View.Damage = fmt.Sprintf("the export has a log of %d bytes, and the head %q", len(log), head)
 	}
+	if s.Service.Env["ATTRIBUTE"] != "" {
+		count, err := chain.CountAttribute(filepath.Join(state, "count"))
+		if err != nil || count < a.View.Length || count > len(log)/chain.EntrySize {
+			a.View.Damage = fmt.Sprintf("the export's attribute counts %d (%v), beside the head %q", count, err, head)
+		}
+	}
 	s.recorder.Add(a)
 	return nil
 }

@@ -10,7 +10,10 @@ import (
 	"github.com/driftwell/driftwell/test/promises/record"
 )
 
-var jobsEnd = Promise{"sleep waits for a job that is still working, and saves what it writes", 98}
+var (
+	jobsEnd      = Promise{"sleep waits for a job that is still working, and saves what it writes", 98}
+	staysStopped = Promise{"after a fault, a stopped service is redundant again, and every gateway says stopped", 130}
+)
 
 func stopScenarios() []Scenario {
 	farewell := Service{F: 1, Level: record.Session, Readers: "live", Env: map[string]string{"FAREWELL": "1"}}
@@ -24,6 +27,33 @@ func stopScenarios() []Scenario {
 			Name: "sleep-jobs", Nodes: 3, Service: sleepy, Play: sleepJobs,
 			About: "the clients fall silent while a job computes, or runs as a program, and the sleeper's disk is lost",
 		},
+		{
+			Name: "stopped", Nodes: 4, Service: Service{F: 1, Level: record.Session, Readers: "live", Locks: true},
+			About: "the owner stops a service under load, its primary is wiped, cut off or blacked out, and it is started",
+			Play:  stopped,
+		},
+	}
+}
+
+func stopped(s *Stage) {
+	s.Bustle()
+	for _, strike := range []func(*Stage, []string){plainly("wipe"), wakeAlone, everywhere("power-off", "restore-disk")} {
+		s.Do("save-disk", s.Names()...) // of a service that runs
+		s.Wait(2 * time.Second)
+		s.Must(s.Operate("stop", serviceName))
+		strike(s, []string{s.Primary()})
+		s.Wait(2 * time.Second)
+		s.Heal()
+		s.Await(staysStopped, redundancyBound, func() error {
+			for _, node := range s.Names() {
+				if a := s.NewClient(node).Read(record.Linearizable); a.Code != "stopped" {
+					return s.explain(fmt.Errorf("(%v)", a))
+				}
+			}
+			return s.redundancy()
+		})
+		s.Must(s.Operate("start", serviceName))
+		s.Recover()
 	}
 }
 

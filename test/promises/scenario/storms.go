@@ -47,6 +47,9 @@ func storms() []Scenario {
 	}
 	large := storm("large", 4, Service{F: 1, Level: record.Session, Readers: "live", BallastMiB: 96, More: map[string]any{"copies": 3}})
 	large.About += ", with a state that takes a second to copy"
+	attributes := storm("attributes", 4, Service{F: 1, Level: record.Session, Readers: "live",
+		Env: map[string]string{"ATTRIBUTE": "1"}})
+	attributes.About += ", with a part of each write in an extended attribute"
 	return []Scenario{
 		storm("lin-f0", 3, Service{F: 0, Level: record.Linearizable, Readers: "none"}),
 		storm("lin-f1", 5, Service{F: 1, Level: record.Linearizable, Readers: "live", More: auto}),
@@ -54,7 +57,7 @@ func storms() []Scenario {
 		storm("session-f0", 3, Service{F: 0, Level: record.Session, Readers: "live"}),
 		storm("session-f1", 5, Service{F: 1, Level: record.Session, Readers: "live", More: auto}),
 		storm("session-f2", 6, Service{F: 2, Level: record.Session, Readers: "snapshot"}),
-		sleepy, sidecar, large,
+		sleepy, sidecar, large, attributes,
 	}
 }
 
