@@ -273,6 +273,8 @@ No scenario had covered these. Their first runs, at 5ac0df34, shared three cores
 | `sync-isolated` | A primary that is cut off, under each of six means of syncing | held |
 | `sync-omitted` | The same without syncs, as a control | 69 of 611 saved writes were lost, as they should be |
 | `storm-calls` | 6,220 private calls that arrived, and 423 writes of another tenant's that tried to call | held |
+| The same, on a build that holds no call | A control | 16 calls showed lost state, and 13 writes began twice |
+| `storm-grpc` | 656 whole calls, 99 that were interrupted, and two that were refused | held |
 | `storm-schedule` | 314 runs, of which four were interrupted | held |
 | `storm-attributes` | 9,739 writes, each partly in an extended attribute | held |
 | `stopped` | 5,496 refusals, through three faults | held |
