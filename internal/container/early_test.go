@@ -8,14 +8,17 @@ import (
 	"github.com/driftwell/driftwell/internal/fair"
 )
 
+// largeHolder can take far more than its copier does, which is some 16 MiB under the race detector.
+func largeHolder(tenant string, mebibytes int) Config {
+	config := holder(tenant, mebibytes)
+	config.Resources.MemoryBytes = 256 * mib
+	return config
+}
+
 // Without that, the tenant's next container would have the kernel kill the largest, which is the one that serves.
 func TestAWaitingAppGivesUpItsMemoryBeforeOneThatServesMust(t *testing.T) {
 	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 400 * mib, All: 2048 * mib} })
-	hold := func(mebibytes int) *Container { // far more than the runtime's own processes take under the race detector
-		config := holder("alice", mebibytes)
-		config.Resources.MemoryBytes = 256 * mib
-		return s.settle(config)
-	}
+	hold := func(mebibytes int) *Container { return s.settle(largeHolder("alice", mebibytes)) }
 	waiting := hold(130)
 	check(t, waiting.Park())
 	needed, cancel := context.WithCancel(t.Context())
@@ -29,13 +32,15 @@ func TestAWaitingAppGivesUpItsMemoryBeforeOneThatServesMust(t *testing.T) {
 	s.wentOn(hold(130), serving)
 }
 
+// The two apps alone hold over three quarters of all tenants' share. With their copiers they are still well within
+// it, so the watcher stops neither, and alice is far from her own.
 func TestAWaitingAppGivesUpItsMemoryToOtherOwners(t *testing.T) {
 	for tenant, change := range map[string]func(*Runtime){
-		"alice": func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 128 * mib, All: 160 * mib} },
+		"alice": func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 400 * mib, All: 512 * mib} },
 		"":      func(rt *Runtime) { rt.tenants.spare = func() int64 { return 32 * mib } },
 	} {
 		s := newStreet(t, change)
-		serving, waiting := s.settle(holder("bob", 85)), s.settle(holder(tenant, 40))
+		serving, waiting := s.settle(largeHolder("bob", 220)), s.settle(largeHolder(tenant, 185))
 		needed, cancel := context.WithCancel(t.Context())
 		cancel()
 		if err := waiting.YieldMemory(needed, func() {}); !errors.Is(err, errYielded) || waiting.Err() == nil {

@@ -106,21 +106,24 @@ func TestATenantWhoseContainersTogetherTakeTooMuchMemoryLosesOneOfItsOwn(t *test
 	s.wentOn(neighbour)
 }
 
+// Alice has the largest container. Whether a copier takes nothing or 40 MiB, mallory has the most by the time that
+// the share is passed, and stays within what the kernel allows her.
 func TestOfSeveralGreedyTenantsTheOneWithTheMostMemoryPays(t *testing.T) {
 	for name, change := range map[string]func(*Runtime){
-		"past their share": func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 256 * mib, All: 256 * mib} },
+		"past their share": func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 512 * mib, All: 512 * mib} },
 		"on a machine that others have filled": func(rt *Runtime) {
-			rt.Shares.Memory, rt.tenants.spare = fair.Share{Each: 256 * mib, All: leastRoomPart * 256 * mib}, func() int64 { return -1 << 40 }
+			rt.Shares.Memory = fair.Share{Each: 512 * mib, All: leastRoomPart * 512 * mib}
+			rt.tenants.spare = func() int64 { return -1 << 40 }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStreet(t, change)
-			neighbour, lesser := s.settle(holder("alice", 70)), s.settle(holder("trudy", 55))
+			neighbour, lesser := s.settle(holder("alice", 100)), s.settle(holder("trudy", 95))
 			var greedy []*Container
 			for range 4 {
-				greedy = append(greedy, s.settle(holder("mallory", 35)))
+				greedy = append(greedy, s.settle(holder("mallory", 85)))
 			}
-			s.oneEnds("where 256 MiB is allowed, and its own had the most", greedy...)
+			s.oneEnds("where 512 MiB is allowed, and its own had the most", greedy...)
 			s.wentOn(neighbour, lesser)
 		})
 	}
