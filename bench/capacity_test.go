@@ -89,6 +89,7 @@ type stretch struct {
 	lateness                               time.Duration
 	appCPU, nodeCPU, flusherCPU, backupCPU time.Duration
 	cuts, memoryBytes, cachedBytes         float64
+	writtenBytes, shippedBytes             float64
 }
 
 func runBare(b *testing.B, config load.Config, synchronous string) (s stretch) {
@@ -138,6 +139,8 @@ func runReplicated(b *testing.B, config load.Config) (s stretch) {
 	s.backupCPU = after.Nodes[nearNode].CPU - before.Nodes[nearNode].CPU
 	s.cuts, s.memoryBytes = c.Metrics(homeNode).Sum("driftwell_cuts_total")-cuts, float64(last.MemoryBytes)
 	s.cachedBytes = float64(c.CachedBytes(homeNode))
+	s.writtenBytes = float64(last.AppFileBytes - first.AppFileBytes)
+	s.shippedBytes = trafficBetween(before, after, homeSite, nearSite).wireBytes
 
 	must(b, run.Finish())
 	s.judge(b, run.Path)
@@ -222,6 +225,8 @@ func (s stretch) each(cpu time.Duration) string {
 
 func (s stretch) reportCost(table *Table) {
 	table.Notef("cuts", "%.0f/s", s.cuts/(s.to-s.from).Seconds())
+	table.Notef("bytes to the nearest backup", "%.2f MB/s, 1/%.1f of what the app wrote",
+		s.shippedBytes/1e6/(s.to-s.from).Seconds(), s.writtenBytes/s.shippedBytes)
 	table.Notef("CPU for each request: the app's containers", "%s", s.each(s.appCPU))
 	table.Notef("  the primary's node", "%s", s.each(s.nodeCPU))
 	table.Notef("  its flusher", "%s", s.each(s.flusherCPU))
