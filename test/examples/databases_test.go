@@ -160,6 +160,7 @@ func measurePostgres(d contender, table *bench.Table) {
 	for _, clients := range []int{1, 16, 64} {
 		d.note(table, fmt.Sprintf("7 statements, by %d", clients), pgbench(clients, ""))
 	}
+	d.noteWaits(table)
 	d.run("psql -c 'alter role postgres set commit_delay = 1000'")
 	for _, clients := range []int{16, 64} {
 		d.note(table, fmt.Sprintf("with commit_delay, by %d", clients), pgbench(clients, ""))
@@ -169,6 +170,19 @@ func measurePostgres(d contender, table *bench.Table) {
 	d.note(table, "one message, by 64", pgbench(64, "--scale 20 --file "+script))
 	d.note(table, "one SELECT, by 1", pgbench(1, "--select-only"))
 	d.noteFailover(table, `psql -c 'delete from pgbench_history where tid = 1'`)
+}
+
+// noteWaits shows where 16 clients' time goes: by statement, and by what PostgreSQL says that they are waiting for.
+func (d contender) noteWaits(table *bench.Table) {
+	const script = `pgbench -n -c 16 -j 4 -T 5 --report-per-command > report &
+		for _ in {1..80}; do
+			echo "select coalesce(wait_event, 'CPU') from pg_stat_activity where application_name = 'pgbench';"
+			sleep 0.05
+		done | psql -At > waits
+		wait $!
+		sort waits | uniq -c | sort -rn | awk -v all=$(wc -l < waits) 'NR <= 6 { printf "%s %.0f%% ", $2, 100*$1/all }'`
+	table.Notef("what 16 clients wait for", "%s", d.run(script))
+	table.Notef("their statements' means", "%s ms", d.run(`awk '$3 ~ /^[A-Z]+;?$/ { printf "%.1f ", $1 }' report`))
 }
 
 func measureRedis(d contender, table *bench.Table) {
