@@ -11,7 +11,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 ## Promises and availability
 
 - **Calls that a release makes to another service before it is first healthy are not held,** by reading. So that service can act on state that a failed deploy
-  then undoes. P154 excepts them, though private calls were designed to rule that out.
+  then undoes. P154 excepts them, though private calls were designed to rule that out. [No small rule does](ports.md#calls-between-services).
+
 
 ### Former members
 
@@ -40,6 +41,7 @@ These come from reading the code, but for the first.
 - A census can make ready a founding that had more than f voters and has since lost its quorum for good. That key gets 503 until `delete --force`.
 - `delete NAME` counts only the silent sites that the present spec's `sites` allow. Instances that a change of `sites` has yet to reach may be at others.
 - A directory that goes back twice can abandon an instance that has answered. The first census must have promoted a founding that was abandoned, and the second must hear of that abandonment, and from nobody of the promotion. The copies are set aside.
+  To try: have a census store each promotion at f+1 of the instance's sites before any gateway can learn of it.
 
 ### The archive
 

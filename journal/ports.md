@@ -73,6 +73,15 @@ The caller's bytes wait for its own cut. That rule stops twice:
   No request has run by then, so only what the start itself wrote can be undone. Holding them would have made every such deploy time out.
 - **A drained primary takes no more cuts,** but an app may flush to its database as it stops. A held call then asks for one more.
 
+No small rule closes the first gap. A failed deploy must leave the state as it was, a call must wait for the state behind it to commit, and a start may need the call's reply. Any two of these exclude the third.
+The options below were reasoned about, and none was built.
+
+| Option | Why not |
+|---|---|
+| Commit the start's writes at its first call | A failed deploy would give the old release a half-migrated state. |
+| Let calls pass only while the start has written nothing | An app that opens a log or a lock file before it connects could never be deployed. |
+| Undo the other service too | It has answered its other clients meanwhile. |
+
 A rehearsal must not call, since a migration would run beside the old release. With no network it would fail every time, so it gets a reader's trap, and ends without a verdict if it springs that.
 
 A write that calls another service took 62 ms. Its cut waited 20 ms for the running write, which was waiting for the call. Such a cut now goes ahead at once, and the write takes 42 to 43 ms: three commits.
