@@ -124,6 +124,7 @@ The reviewers and testers that these pages mention were language models that had
 | [What the fixes cost](fixes-cost.md) | The speed of the program after the fixes since 5eba9b2. |
 | [From expected failures to assumptions](assumptions.md) | What do the tests show of the faults that no fix could cover? |
 | [Limits that weakened a promise](weakened-promises.md) | What the documents once subtracted from the promises, and what became of each limit. |
+| [Measuring 0.3.0](measuring-0.3.0.md) | Which targets does the release miss, and why? |
 | [Earlier figures](earlier-figures.md) | The main job at earlier commits, and those commits against each other. |
 | [Bugs](bugs/README.md), and [those until 5eba9b2](bugs.md) | Each real one, with the test that now holds it. |
 

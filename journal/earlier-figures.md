@@ -1,6 +1,6 @@
 # Earlier figures of the main job
 
-These runs are of commits before eb61d048, when linearizable reads still rested on leases. [docs/performance.md](../docs/performance.md) has the present figures, and defines the terms.
+The whole days here are of commits before eb61d048, when linearizable reads still rested on leases. [docs/performance.md](../docs/performance.md) has the present figures, and defines the terms.
 
 ## The whole day, on separate machines
 
@@ -74,3 +74,35 @@ At `linearizable` there are only earlier comparisons, of two versions each.
 | e2e87f2, in turn with it | 378, 375, 408 | 101, 97, 102 | 1,413, 1,489, 1,384 |
 
 The generator was late in all of these but e2e87f2's.
+
+## Single benchmarks before 0.3.0
+
+Medians of three runs, with their ranges, on an otherwise idle machine of 32 cores, with 256 MiB of state.
+Each command follows `go test -tags seccomp ./bench -run '^$' -benchtime 1x -state-mib 256`.
+
+| | Measured | Target | Commit | Command |
+|---|---|---|---|---|
+| A write's median excess at 6,000 requests/s | 11.4 ms (11.3–12.7) | 4 ms | c62939ec | `-bench 'Peak$' -bare=false -length 15s` |
+| Its p99, with the generator over 2 ms late in two runs | 30.3 ms (29.5–33.0) | 13 ms | c62939ec | the same |
+| A read's p99 excess in that run | 5.7 ms (5.4–6.0) | | c62939ec | the same |
+| Driftwell's CPU, against the app's | 1.54–1.58× | 1× | c62939ec | the same |
+| Highest rate of writes | 3,601/s (3,368–3,642) | | 6da94be | `-bench 'Capacity$' -bare=false -length 20s` |
+| A linearizable read's median wait at 6,000 requests/s, beyond the longer of the trips to the primary and to the nearest other voter | 1.9 ms (1.8–2.4) | 2 ms | 649532d4 | `-bench 'Reads$/live-linearizable' -length 8s -state-mib 64` |
+| Its p99 | 6.1 ms (5.8–9.4) | 8 ms | 649532d4 | the same |
+| Its median excess at the primary's own site, where the trip to that voter is 30 ms | 31.3 ms (31.2–31.6) | 2 ms | 649532d4 | the same |
+| A `session` read's median excess there, with no readers and 12 writes a second | 3.3 ms (3.1–3.5) | | 678c634c | `-bench 'Reads$/none-session' -length 8s -state-mib 64 -reads-rate 600 -reads-writes 0.02` |
+| Writes pause for a move across an ocean: from Asia | 140 ms (95–164) | 500 ms | 33547e0b | `-bench 'Move$' -length 10s -move-level linearizable` |
+| The same, from Europe | 434 ms (388–457) | 500 ms | 33547e0b | the same |
+| Writes resume after the primary loses power | 1.07 s (1.05–1.16) | 2 s | 33547e0b | the same |
+| The backlog is gone | 2.8 s (2.3–3.2) | | 33547e0b | the same |
+
+An app that sleeps for 20 s before it reads its files [starts early](../docs/moves.md#slow-apps-start-early). Its writes stopped for 76 ms at a move and 433 ms at a failover
+(`make bench-slow-start`, sites 10 to 20 ms apart, one run on five shared cores of an AMD EPYC).
+
+These are from 5eba9b2 or before, and mostly from single runs.
+
+| | Measured | Target | Command |
+|---|---|---|---|
+| [Highest write rate](write-path.md), against the bare app with fsync | 2.1–2.4× on 18 cores; 1.0–1.4× on 8 | 2× | `make bench-capacity` |
+| [A `session` read's median excess](read-path.md) | 1.5 ms | 2 ms | `make bench-reads` |
+| [Writes pause for a move of 8 GiB](handover.md#where-it-stands), on separate machines 225 ms and 1 Gbit/s apart | 0.40 s at worst in six moves, after a copy of 95–99 s | 0.5 s | `make bench-move` |
