@@ -67,13 +67,6 @@ func Delay(strain float64) time.Duration {
 // It is the most to expect: real primaries have added a quarter to a half of it to the mean, and twice it to the p99.
 func PrimaryDelay(strain float64) time.Duration { return 4 * Delay(strain) }
 
-// UsualDelay is what busy primaries under a strain have added to their requests' mean wait. See journal/fleeing.md.
-func UsualDelay(strain float64) time.Duration {
-	const fitted = 47 * time.Millisecond
-	left := 1 - min(strain, mostStrain)
-	return min(time.Duration(float64(fitted)*strain/(left*left)), PrimaryDelay(strain))
-}
-
 // notePeak needs two bad seconds in a row, so that a single pause moves nothing.
 func (j *Judge) notePeak() {
 	j.peak *= math.Exp2(-1.0 / peakHalfLife)

@@ -38,7 +38,7 @@ func (s *survey) handicap(site int) float64 {
 	if n == nil || n.Health.Forecast <= own {
 		return 0
 	}
-	return (limp.UsualDelay(n.Health.Forecast) - limp.UsualDelay(own)).Seconds()
+	return (limp.PrimaryDelay(n.Health.Forecast) - limp.PrimaryDelay(own)).Seconds()
 }
 
 // primaryAt is what the requests that need the primary cost, if it is at a site with that round trip to its quorum.
@@ -59,13 +59,13 @@ func (m *model) primaryAt(site int, commit float64) (total float64) {
 // and suffers the strain of its target. The primary's own strain only offsets that: it comes and goes too
 // fast to be worth a move, until the node limps.
 func (m *model) forMove(s *survey) *model {
-	delay := func(site int) float64 { return limp.UsualDelay(s.holder[site].Health.Risk()).Seconds() }
+	delay := func(site int) float64 { return limp.PrimaryDelay(s.holder[site].Health.Risk()).Seconds() }
 	now := *m
 	now.primary = slices.Clone(m.primary)
 	for _, site := range s.ready {
 		added := max(0, delay(site)-delay(s.primary))
 		if site != s.primary && s.holder[site].Health.Ails() { // or the primary would go there only to flee
-			added = limp.PrimaryDelay(s.holder[site].Health.Risk()).Seconds()
+			added = delay(site)
 		}
 		now.primary[site] = m.primaryAt(site, s.commitNow[site]) + m.total.trips()*added
 	}
