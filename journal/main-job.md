@@ -290,3 +290,5 @@ The bare container shared one machine with its clients, whose distance was simul
 **The question for separate machines.** With [flights that wait for proof](fleeing.md), what does the reference day score on real shared hosts,
 at `session`, at `linearizable`, and with leases, which have never played it? One machine has neither the cores nor the disk for a whole day's copies.
 Three clusters of thirteen machines play side by side, so that they meet the same hosts at the same hour. One more machine runs the bare container.
+
+**The next question** is whether that holds on a day that nothing was tuned to. Two such clusters play generated days, one at each level.
