@@ -249,6 +249,10 @@ func TestAnInterruptedDeployLeavesNothing(t *testing.T) {
 	f := start(t)
 	ctx, interrupt := context.WithCancel(t.Context())
 	outcome := f.stallDeploy(ctx)
+	await(t, "the other node has heard of the deploy", func() bool {
+		record, _ := f.Nodes["a"].Catalog.Service("shop")
+		return record.ID.Incarnation != 0
+	})
 	f.wantLookup(catalog.ErrCreating, "a", "b")
 	_, err := f.deploy(t.Context(), shop, "a", nil)
 	wantError(t, err, admin.Conflict, "already running")

@@ -178,7 +178,11 @@ func TestADeployTakesNoHostThatOnlyAnotherMirrorShowsAsTaken(t *testing.T) {
 	f.Etcd.Stop(0)
 	check(t, f.Nodes["b"].Catalog.Learn(lost))
 	f.Etcd.Rebuild()
-	_, err := f.deploy(t.Context(), shop, "a", nil)
+	var err error
+	await(t, "the catalog is no longer sealed", func() bool {
+		_, err = f.deploy(t.Context(), shop, "a", nil)
+		return err == nil || !strings.Contains(err.Error(), "sealed")
+	})
 	wantError(t, err, admin.Conflict, `the host "shop" belongs to the service "lost"`)
 }
 

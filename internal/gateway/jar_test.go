@@ -45,7 +45,10 @@ func (b *visitor) start(method, url string, header ...string) (arrive func() *ht
 	return func() *http.Response { b.jar.SetCookies(r.URL, response.Cookies()); return response }
 }
 
-func (b *visitor) lastRequest() *exchange.Request { return b.attempts[len(b.attempts)-1].req }
+func (b *visitor) lastRequest() (last *exchange.Request) {
+	b.locked(func() { last = b.attempts[len(b.attempts)-1].req })
+	return last
+}
 
 // reads makes session reads, and says of each whether a copy could have served it.
 func (b *visitor) reads(count int, header ...string) string {

@@ -110,7 +110,7 @@ func killUnderLoad(t *testing.T, p *process) {
 	if err := errors.Join(err, run.Finish()); err != nil {
 		t.Fatal(err)
 	}
-	report, err := check.File(ctx, config.Path, check.Options{MinReads: 20})
+	report, err := check.File(t.Context(), config.Path, check.Options{MinReads: 20})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -65,8 +65,13 @@ func TestASmallDisposableFileIsCopiedInOnePassAndALargeOneIsFlushed(t *testing.T
 		before := p.Stats().Passes
 		p.must(call{Op: "store", Slot: 1, Text: fmt.Sprint(size % 1000)})
 		p.must(call{Op: "write", Slot: 1, Offset: size - 1, Text: "!"})
-		if p.commitAndCompare(); (p.Stats().Passes-before == 1) != (size <= flusher.MaxCopyBytes) {
+		small := size <= flusher.MaxCopyBytes
+		if p.commitAndCompare(); small && p.Stats().Passes-before != 1 {
 			t.Errorf("with %d bytes the cut took %d passes", size, p.Stats().Passes-before)
+		}
+		// Passes would not show this, since the kernel may write the file back before the cut asks.
+		if (len(p.copied) > 0) != small {
+			t.Errorf("with %d bytes the cut copied %d files", size, len(p.copied))
 		}
 	}
 }
