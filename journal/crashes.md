@@ -101,3 +101,18 @@ With f = 2, two killed members may both have missed a restart that the other thr
 only one running voter to recognise it. That ended 2 of 200 simulated storms of kills in which two voters were lost at a random moment. A word ends that wait too.
 
 A machine that reboots has no memo, so a rolling reset that takes more than f voters at once still stops a service until all are back.
+
+## Three seeds that fail
+
+A long run of `TestNoOldOrCopiedDiskResumesAmidCrashes` found these. None is fixed.
+
+**`service` 435179890263 and `restarts` 768213995004: the checker is too strict.** A node is killed, and its disk is copied. The next run
+resumes by its memo, and is killed before it syncs again. A third run starts on the copy, and resumes too. The checker reports I8, because
+the second run held the ID and the copy is older than that run. But a trace shows that the second run sent only hellos, introductions and
+pre-votes, and that the stored state was the same in all three. So the copy lacked nothing. Votes and acknowledgements wait for a sync, and
+a sync that has records changes the frame in the memo first, so a disk that lacks one is refused. An exact check would mark the disk with a
+run only once that run has synced a record while it held the ID.
+
+**`restarts` 768213982223: the leader is lost as a repair ends.** n1 has lost its vote after a power cut, which leaves n0 and n2 as voters. n0 commits
+n1's promotion, and is lost for good 12 ms later, before the others learn of the commit. They still go by two voters, so they wait for n0.
+The simulation took the group for repaired, because `staffed` asks only the leader.
