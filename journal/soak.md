@@ -156,6 +156,43 @@ These too had new seeds and a busy machine. Two small changes came after 33547e0
 
 The simulation gives its members no sites of their own, so it does not reach `consensus/group/site.go`. The failure of seed 1740256700 has not been traced further.
 
+## Before version 0.3.0
+
+These had new seeds, on six cores of a machine whose load was 80 to 260 on 32. Where there are six rounds of one kind, the later ones ran at 4080f1f9,
+except in `TestSoak`. All else ran at 5ac0df34. Counts are of the rounds that passed. Minutes are summed over runs that shared the cores.
+Core-minutes are for the whole target, scaled from what ran, and may leave out the containers.
+
+| | Ran | Faults | Writes and reads checked | Minutes | Core-minutes | Failed |
+|---|---|---|---|---|---|---|
+| `moves` | In full | 90 | 1,014,542 attempts, the failed test's included | 21 | 90 | **The 100 handovers** |
+| `soak-limps` | In full | 258 | 383,248 | 16 | 42 | |
+| `TestSoak` | 6 of 40 | 153 | 364,223 | 17 | 350 | |
+| Impatient clients | 6 of 16 | 93 | 119,318 | 7 | 37 | |
+| `soak-deploys` | 4 of 16 | 47 | 198,799 | 12 | 185 | **Seed 3728486659** |
+| `soak-disks` | 6 of 16 | 99 | 133,628 | 12 | 62 | |
+| `soak-former` | 6 of 16 | 83 | 205,366 | 20 | 113 | |
+| `soak-streams` | 6 of 16 | 97 | 60,354 | 9 | 37 | |
+| `soak-queue` | 6 of 16 | 94 | 44,018 | 8 | 35 | |
+| `soak-archive`, SQLite | 50 of 200 moments | 18 | | 4 | under 20 | |
+| `soak-archive`, PostgreSQL | 5 of 200 moments | 18 | | 7 | | **The fifth restore** |
+| `soak-lasting`, real processes | 6 of 15 | 6 | 28,203 | 6 | 18 | |
+| `soak-lasting`, in one process | 28 of 280 seeds | | | 10 | 27 | |
+| `soak-placement` | 40 of 200 seeds | | | 10 | 18 | |
+| `soak-instances` | 20 of 300 seeds | | | 7 | under 66 | |
+| `soak-operations` | 23 of 40 sweeps, 1673 operations | | | over 21 | | |
+
+**The handovers** shared the cores with four other clusters. The checker passed, but requests were refused or unanswered, and the generator itself sent 33.5 s late at p99.
+Alone on those cores at 4080f1f9, it sent 4.4 ms late, and no request failed in 100 handovers and 75,172 attempts.
+
+**The round with deploys** passed the checker, and then failed [the closing audit of small files](#the-closing-audit-of-many-small-files), which took over 5 s.
+The cores were saturated, and the round had written files for eight minutes. That is the likely cause, but it is not proved.
+
+**The restore** (`SEED=18255996962625087070`) was to a moment 80 ms before a crashed primary was suspected. It gave the state of 0.77 s earlier, which lacked an acknowledged write.
+It reported that time, but counted no version as passed over or undated. This fits the limit that [the manual](../docs/archive.md#restoring) states: the next primary dates
+the last cuts by their arrival. But the test allows 100 ms for that, and the round trip was 4 ms. Why the dates were so late was not traced, and **it is not fixed.**
+One guess is that the replica lagged while the witness made the quorum. Another is that `arrivals.date` had no record of those entries, and used the time at which they were applied.
+The primary's own time in each entry would remove both.
+
 ## Separate machines
 
 Three machines of 4 cores ran one node and one member of the catalog each, set up as in
