@@ -189,9 +189,13 @@ The cores were saturated, and the round had written files for eight minutes. Tha
 
 **The restore** (`SEED=18255996962625087070`) was to a moment 80 ms before a crashed primary was suspected. It gave the state of 0.77 s earlier, which lacked an acknowledged write.
 It reported that time, but counted no version as passed over or undated. This fits the limit that [the manual](../docs/archive.md#restoring) states: the next primary dates
-the last cuts by their arrival. But the test allows 100 ms for that, and the round trip was 4 ms. Why the dates were so late was not traced, and **it is not fixed.**
-One guess is that the replica lagged while the witness made the quorum. Another is that `arrivals.date` had no record of those entries, and used the time at which they were applied.
-The primary's own time in each entry would remove both.
+the last cuts by their arrival. But the test allows 100 ms for that, and the round trip was 4 ms. A second run (`SEED=15499563857579821728`) gave a state 0.62 s too old,
+for a moment 50 ms before the primary lost power.
+
+Reading the code showed one way to such dates. A replica noted an entry's arrival only when it decoded the entry ahead of its commit, which it does not do
+while committed entries wait. So a replica whose copy was behind dated cuts when it applied them. The driver now notes the time of each message as it comes.
+**It is not proved that this caused either failure,** since the logs do not say when entries arrived. A replica that gets entries late, while another member makes the quorum,
+still dates them late. Only the primary's own time in each entry would remove that, and it needs a new form of entry.
 
 ## Separate machines
 

@@ -46,6 +46,7 @@ type testNode struct {
 	driver   *Driver
 	isolated bool
 	events   []string
+	arrived  id.Index
 
 	clock func() time.Duration // nil for the machine's
 
@@ -157,6 +158,7 @@ func (n *testNode) run(begin func(Config) (*Driver, error), f int) {
 		Contacts: func() []id.Node { return []id.Node{"n0", "n1"}[:min(2, len(n.c.nodes))] },
 		Inquire:  func(done func(Findings)) { go done(Findings{CatalogRead: true, Answered: 1}) },
 		OnChange: n.changed.Broadcast,
+		Arrived:  n.noteArrival,
 		OnEvent: func(kind, _ string) {
 			n.c.mu.Lock()
 			defer n.c.mu.Unlock()

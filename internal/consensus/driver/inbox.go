@@ -2,6 +2,7 @@ package driver
 
 import (
 	"sync"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -17,6 +18,7 @@ const (
 type input struct {
 	node id.Node
 	msg  []byte
+	at   time.Time // when msg came
 }
 
 // inbox is a bounded queue that never blocks. A change of liveness is never

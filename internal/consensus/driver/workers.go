@@ -13,7 +13,7 @@ import (
 // too much is waiting the message is dropped.
 func (d *Driver) Receive(from id.Node, msg []byte) {
 	if len(msg) > 0 {
-		d.inbox.put(input{from, msg})
+		d.inbox.put(input{from, msg, time.Now()})
 		d.inputs.Raise()
 	}
 }
@@ -49,8 +49,15 @@ func (d *Driver) takeInputs() {
 func (d *Driver) deliver(now time.Duration, in input) {
 	if in.msg == nil {
 		d.group.LivenessChanged(now, in.node)
-	} else if err := d.group.Receive(now, in.node, in.msg); err != nil {
+		return
+	}
+	before := d.group.Followed()
+	if err := d.group.Receive(now, in.node, in.msg); err != nil {
 		d.config.Logger.Warn("dropped a message", "service", d.config.Service, "from", in.node, "error", err)
+	}
+	after := d.group.Followed()
+	if following := before.Index != 0 && after.Index != 0; following && after != before && d.config.Arrived != nil {
+		d.config.Arrived(after, in.at)
 	}
 }
 

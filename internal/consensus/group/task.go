@@ -130,6 +130,14 @@ func (g *Group) Uncommitted(taken id.Index) (from, through id.Index) {
 	return taken + 1, g.log.Last()
 }
 
+// Followed returns the end of the log, or nothing unless this member is a follower with a copy.
+func (g *Group) Followed() Position {
+	if g.lead != nil || !g.copy.present {
+		return Position{}
+	}
+	return g.last()
+}
+
 // Applied tells the Group how far an [Apply] task got.
 func (g *Group) Applied(now time.Duration, through Position) {
 	g.run(now, func() {

@@ -7,7 +7,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/group"
 )
 
-// maxArrivals bounds the entries whose arrival is remembered. Any others are dated when they are applied.
+// maxArrivals bounds the messages that are remembered. The entries of others may be dated when they are applied.
 const maxArrivals = 1024
 
 // arrivals remembers when a follower got the entries that it has yet to apply. If their leader dies, it learns only
@@ -22,7 +22,7 @@ type arrival struct {
 	at time.Time
 }
 
-// note may be shown an entry again.
+// note records that an entry has arrived, with all before it.
 func (a *arrivals) note(entry group.Position, now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -35,10 +35,11 @@ func (a *arrivals) note(entry group.Position, now time.Time) {
 func (a *arrivals) date(entry group.Position, now time.Time) time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for ; len(a.waiting) > 0 && a.waiting[0].Index <= entry.Index; a.waiting = a.waiting[1:] {
-		if a.waiting[0].Position == entry {
-			now = a.waiting[0].at
-		}
+	for len(a.waiting) > 0 && a.waiting[0].Index < entry.Index {
+		a.waiting = a.waiting[1:]
+	}
+	if len(a.waiting) > 0 && a.waiting[0].Term == entry.Term {
+		return a.waiting[0].at
 	}
 	return now
 }

@@ -113,6 +113,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 	config := driver.Config{
 		Self: r.node.Self, PresentSite: r.node.Site, Site: r.node.Site, F: r.Spec().F, Service: r.ID, Clock: r.node.Clock,
 		Version: r.node.Peers.Gate(),
+		Arrived: r.arrivals.note,
 		WAL:     r.logs, Network: network{r.node.Peers, r.Member, r.ID.String()}, Machine: r, Speculate: r.speculate,
 		Inquire:  func(done func(driver.Findings)) { r.node.Inquiries.Inquire(r.ID, done) },
 		Contacts: r.contacts, ListedSite: r.node.listedSite, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
@@ -254,7 +255,6 @@ func (r *run) Apply(committed driver.Entry) error {
 
 // speculate is the driver's [driver.Config.Speculate]. It does not open a suspended copy.
 func (r *run) speculate(previous []byte, e driver.Entry) (bool, error) {
-	r.arrivals.note(e.Position(), time.Now())
 	var s *store.Store
 	r.step(func() {
 		if r.life.Settled() && r.next.store != nil {
