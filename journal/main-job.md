@@ -292,3 +292,38 @@ at `session`, at `linearizable`, and with leases, which have never played it? On
 Three clusters of thirteen machines play side by side, so that they meet the same hosts at the same hour. One more machine runs the bare container.
 
 **The next question** is whether that holds on a day that nothing was tuned to. Two such clusters play generated days, one at each level.
+
+### What the five days showed
+
+[The figures](../docs/performance.md#a-whole-day) are from 5ac0df34 for the reference day, and 8dd8d999 for the generated ones. No promise was broken in 35 million requests.
+A node that lost power had its packets dropped and its process killed.
+
+1. **No primary fled on the reference day,** where one had fled five times. Each run had three or four moves, which failed no attempt and added 0.1 to 0.3 ms to the mean.
+2. **Placement meets its target, and the steady excess misses it.** Network time alone was 0.46× and 0.14× of the best single site's.
+
+   | Mean wait, ms | Network | Faults | Steady excess | Room that the target leaves |
+   |---|---|---|---|---|
+   | `linearizable` | 40.4 | 3.3 | 34.0 | 8 |
+   | with leases | 39.9 | 2.2 | 22.7 | 8 |
+   | `session` | 12.6 | 0.9 | 11.1 | 3 |
+
+3. **That excess follows what the hosts withhold.** These are medians over the three runs' stretches of 10 s, away from moves and faults.
+
+   | Stolen from the primary, % | 0–3 | 3–6 | 6–10 | 10–15 | 15–20 | 20–30 | over 30 |
+   |---|---|---|---|---|---|---|---|
+   | Stretches | 119 | 86 | 104 | 92 | 42 | 37 | 7 |
+   | Writes' median excess, ms | 13 | 18 | 20 | 22 | 26 | 40 | 169 |
+   | Their p99 | 42 | 60 | 57 | 71 | 74 | 132 | 508 |
+
+   The first column still misses the target. It includes the noise of the voter's, the gateways' and the clients' hosts, which was not separated from Driftwell's own cost.
+4. **The score of 1,253 ms is from Europe's peak.** Amsterdam's primary was overloaded just before it lost power, and Paris's three times in the two minutes after, once by its disk.
+   Refused writes then waited up to 10 s for their retries. Since the runs met different noise, they do not show what leases gain.
+5. **On calmer hosts a generated day scored 46 ms,** and both generated days met their means. They had three fifths and two thirds of the reference day's requests, and their power was cut late, at a quiet time.
+   That failover counts in their scores. The 158 ms at `session` are America's reads, which were not traced.
+6. **The bare container collapsed in Asia's first peak,** while its host withheld 17 to 45%: 238,482 requests had no answer. Its p99 excess on the other continents was at most 9 ms.
+
+**Tried, and not kept.** Three moves went to a site with 9 to 12% of the demand, apparently because the busy continent's host looked noisy.
+The planner prices such a host at two to four times what it has really added to the mean. The commit "placement: price a noisy host by what it has added to the mean" used the fitted price.
+On 25 simulated days from seed 60001, with `-noisy -by-load`, the mean went from 66.6 to 66.9 ms and the writes' p99 from 160 to 181. On the other hosts the mean fell by 0.7 ms. So the high price stays.
+
+**What to try next:** a shorter wait before a refused write is retried, and less CPU for each request at the primary, which is what leaves it no room when its host takes a third.

@@ -239,14 +239,13 @@ These come from reading the code, but for the first.
 ## Placement and the main job
 
 - **With every host withholding 10%, writes' p99 excess is 108 to 127 ms,** against a target of 100 ([the runs](starved-machines.md#what-it-gains)). A primary whose writes alone fill its machine still forwards its own clients' reads.
-- **Two whole days on noisy hosts** showed a starved primary. [The remedies in placement](noisy-hosts.md) and [in the balancer](starved-machines.md) have been tried only in simulation and on one machine. [Their record](main-job.md#after-the-work-on-reads-writes-and-moves) says what to try.
-- **The main job scores 122 ms at `linearizable` and 218 at `session`, against 15, with means of 0.62× and 0.26×, against 0.55× and 0.18×** ([why](main-job.md#with-a-warm-standby-and-admission-control)).
-  One move stopped writes for 516 ms. Each is one run, and whether its 12 or 19 unanswered requests were all writes in doubt was not checked.
-- **Those figures are from 323e01e, and no later reference day has a score.** Two were played at `linearizable`, and [both records were lost](main-job.md#two-days-whose-records-were-lost) before they were checked.
+- **The reference day misses its score and its means** ([the figures](../docs/performance.md#a-whole-day), and [their causes](main-job.md#after-the-rule-for-fleeing)).
+- **A starved primary refuses reads that it could have answered.** Its admission lowers the limit in rounds where demand sets the throughput, and the gateways' window then stays small for seconds.
+  In one run the primary refused 173 reads, and the gateways 958. A rule against the first broke two tests of slow apps. The merge "admission: keep an attempt at a steadier limit" has it.
+- **`driftwell instances` shows `CURRENT no` throughout a service's first release,** since `Catalog.Create` records no `Origin` to compare with.
+- A `.env` file whose lines end in CR alone is read as one value. A spec refuses `TRUE`. A malformed `--requests` file gives an error that names a Go type.
 - **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](earlier-figures.md#against-earlier-versions)).
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.
-- **A generated day scored 4,072 ms at `linearizable`, and left 15 requests unanswered,** on a primary whose host withheld 30% of its processors ([the day](main-job.md#a-generated-day)). At `session` it scored 169 ms,
-  with a mean of 0.50×, against 0.30×. To try: move a primary that is overloaded by its node's CPU to a nearby copy that has more.
 - **The fleet misses its targets for the loss of a site, and once did not recover from one while it was watched** ([the runs](fleet.md#the-whole-fleet-again-with-quick-deploys)).
   Next: repeat that loss, keeping the logs and a profile. Then limit starts by idle CPUs as foundings are, and make the mover's cost independent of the nodes that it would never choose.
 - **The planner adds copies to a service that has slept for a minute,** on demand that it says is seconds old. In the fleet's benchmark 31 members were still awake two minutes after their last request, which was not traced.
