@@ -103,6 +103,46 @@ These are from 5eba9b2 or before, and mostly from single runs.
 
 | | Measured | Target | Command |
 |---|---|---|---|
+| [Driftwell's CPU](cost.md) at 8 GiB, against the app's | 1.9× | 1× | `make bench-cost` |
+| [Writes of an app that reopens SQLite for each transaction](round-trips.md), against the bare app's | 0.30× | 0.6× | `make bench-files` |
+| Time to read 20,000 warm small files, against a plain directory | 4.5× | 3× | the same |
 | [Highest write rate](write-path.md), against the bare app with fsync | 2.1–2.4× on 18 cores; 1.0–1.4× on 8 | 2× | `make bench-capacity` |
 | [A `session` read's median excess](read-path.md) | 1.5 ms | 2 ms | `make bench-reads` |
 | [Writes pause for a move of 8 GiB](handover.md#where-it-stands), on separate machines 225 ms and 1 Gbit/s apart | 0.40 s at worst in six moves, after a copy of 95–99 s | 0.5 s | `make bench-move` |
+
+## Databases, with the write log off
+
+`make bench-databases` compares [each hold](../docs/databases.md) with PostgreSQL 15's synchronous standby, and with Redis 7.0's replica and `WAIT 1`.
+Every copy is 10 ms away and really syncs. Clients are at the primary's site, and pgbench has scale 20. Each cell gives two runs, in operations a second.
+
+| | Clients | Its own replication | `hold: sync` | `hold: output` | The better hold's ratio | Target |
+|---|---|---|---|---|---|---|
+| pgbench, 7 statements | 1 | 71, 63 | 57, 52 | 11, 11 | 0.80, 0.83 | 0.9 |
+| | 16 | 692, 606 | 348, 277 | 142, 108 | 0.50, 0.46 | 0.9 |
+| | 64 | 967, 901 | 326, 408 | 221, 256 | 0.34, 0.45 | 0.9 |
+| The same in one message | 64 | 861, 791 | 469, 498 | 1,761, 1,905 | 2.0, 2.4 | 2 |
+| Redis, `SET` | 1 | 81, 78 | 73, 67 | 71, 64 | 0.90, 0.86 | 0.9 |
+| | 50 | 3,373, 2,784 | 1,786, 1,680 | 3,315, 2,947 | 0.98, 1.06 | 0.9 |
+| | 200 | 13,290, 11,723 | 5,905, 5,448 | 9,202, 8,064 | 0.69, 0.69 | 0.9 |
+| Redis, `GET` | 1 | 6,933, 5,109 | 3,392, 2,897 | 87, 85 | 0.49, 0.57 | |
+
+- **Bytes to the other site,** with the most clients: a transaction takes 216 to 222 with `hold: sync`, or 158 in one message with `hold: output`, where PostgreSQL
+  sends about 435. A `SET` takes 27, where Redis sends 70.
+- **After a power loss** a new connection writes in 0.4 to 0.7 s plus the database's start. That start took 3.0 to 3.5 s for PostgreSQL, and 0.1 s for Redis.
+- **These figures are rough.** Each load ran for 2 or 3 s, with the write log off. The three contenders ran side by side on 32 virtual cores, which their host often kept
+  waiting. A third run did not finish in the time allowed. [The journal](hold-sync.md#speed) explains the misses.
+
+## The archive, at 1 GiB
+
+`make bench-archive BENCHFLAGS='-state-mib 1024 -load 0.15 -length 60s'`, once, with all nodes on three cores of a busy AMD EPYC machine.
+Quaystall had 1 GiB and 180 writes a second, and the store was SeaweedFS 4.18 on loopback.
+
+| | Measured | Target |
+|---|---|---|
+| Writes lost when every node was killed at once | 0.4 s | 5 s |
+| Uploaded for each write, without full copies | 905 bytes; Litestream 0.5.10 at its defaults, 17,728 | a fifth of Litestream's |
+| The first base | 1,018 MiB, stored 1 s after `deploy` returned | |
+| To rebuild that base; to replay 10 MiB of log | 6.1 s; 4.6 s | |
+| A restore into a new cluster, to full redundancy | 32 s | 300 s at 8 GiB |
+
+The run was too short for an increment. A state of 8 GiB, the full load, and the effect on the waits' p99 have not been measured, and no hosted store has been tried.
