@@ -55,7 +55,7 @@ The primary's node takes 9% less CPU than eb61d048's, and a backup's node the sa
 ## The day in three minutes
 
 The mean misses on network time alone, which is 0.29 and 0.65 of the bare app's wait. The primary moved when a continent had sent 51 to 54% of recent requests,
-8 to 10 s after the demand had crossed over. That is a sixth of each continent's turn in so short a day.
+7 to 10 s after the demand had crossed over. That is a sixth of each continent's turn in so short a day.
 Asia's writes set all three scores, and no stretch had more slow ones than the first 5 s, when a cold service meets the peak at once.
 A write's median excess was 7.5 to 8.9 ms on every continent. The generator ran 0.8 to 1.7 ms late.
 
