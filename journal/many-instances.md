@@ -81,3 +81,5 @@ The run also met [two bugs](bugs/witnesses-chased-the-load.md), and has not been
 **100,000 instances,** once, on 70 nodes on 35 machines of 8 cores, whose hosts withheld 7% on average and up to 72%. It made 40,000, at 330 a second, with the two machines that
 were sampled two thirds idle. Then it stopped, because a key had had no answer for two minutes. A stalled founder had been taken for lost and its record abandoned, which nobody told it.
 It held the key at its own gateway until its time ran out, as 155 others seem to have. A founder now looks at its record every 2 s (`TestAFounderFindsOutThatItWasGivenUp`). That run has not been repeated either.
+
+**The next question for separate machines.** With those bugs fixed, do the markets' writes go on growing from 16 machines to 32? It takes 32 machines of two cores, and one for the clients.
