@@ -69,7 +69,7 @@ quick-unit:
 quick-e2e:
 	go test $(TAGS) ./test/e2e -run BookingsSurvive
 
-## test: all that CI runs: lint, unit, upgrade and e2e (about 35 minutes on 32 cores)
+## test: all that CI runs: lint, unit, upgrade and e2e (about 45 minutes on 32 cores)
 # They take turns, because each is sized for the whole machine, and a starved cluster rightly refuses requests.
 test: can-test $(LINT)
 	@$(MAKE) --no-print-directory --keep-going --jobs 1 lint unit upgrade e2e

@@ -83,3 +83,15 @@ were sampled two thirds idle. Then it stopped, because a key had had no answer f
 It held the key at its own gateway until its time ran out, as 155 others seem to have. A founder now looks at its record every 2 s (`TestAFounderFindsOutThatItWasGivenUp`). That run has not been repeated either.
 
 **The next question for separate machines.** With those bugs fixed, do the markets' writes go on growing from 16 machines to 32? It takes 32 machines of two cores, and one for the clients.
+
+They do not. This is one run at 0bc94133, whose hosts withheld 5% on average. One primary took 1,650 writes a second, at 1.8 ms of the nodes' CPU each.
+
+| Machines | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|
+| Writes a second | 844 | 2,158 | 1,987 | 3,802 |
+| The nodes' CPU for each, ms | 6.0 | 3.6 | 5.0 | 4.0 |
+| Median and p99 wait, ms | 284; 3,414 | 306; 2,169 | 120; 20,168 | 87; 22,758 |
+| Retries | 0 | 6,269 | 86,055 | 200,076 |
+
+On 32 machines the nodes used only 15 of their 64 cores, so their CPU in all is not the limit. The falling median and the retries suggest that
+the busiest markets' machines are overloaded, and hold most of the clients. That was not traced.
