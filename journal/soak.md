@@ -196,6 +196,7 @@ Reading the code showed one way to such dates. A replica noted an entry's arriva
 while committed entries wait. So a replica whose copy was behind dated cuts when it applied them. The driver now notes the time of each message as it comes.
 **It is not proved that this caused either failure,** since the logs do not say when entries arrived. A replica that gets entries late, while another member makes the quorum,
 still dates them late. Only the primary's own time in each entry would remove that, and it needs a new form of entry.
+With the change, 70 moments of each store passed, in runs of 6 faults. That says little: 25 of PostgreSQL passed without it, and few moments fall just before a crash.
 
 ## Separate machines
 
