@@ -152,7 +152,9 @@ func (c *Controller[T]) judge(now time.Duration) {
 }
 
 // Finished notes that the app has answered a request.
-func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) { c.limit.finished(now, t) }
+func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) {
+	c.limit.finished(now, t, len(c.waiting))
+}
 
 // Withdraw ends an admitted request that says nothing of the app's speed.
 func (c *Controller[T]) Withdraw(t *Ticket[T]) { c.limit.remove(t) }

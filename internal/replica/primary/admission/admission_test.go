@@ -143,3 +143,22 @@ func TestAVerySlowAppIsSoonGivenTheRightNumber(t *testing.T) {
 		}
 	}
 }
+
+// On a crowded machine, requests wait side by side for a processor, for a time that keeps changing, and they come in
+// bursts. The first limit has room for this load throughout.
+func TestAnAppOnACrowdedMachineIsRefusedNothingThatItCouldServe(t *testing.T) {
+	const rate = 160
+	var lag time.Duration
+	crowded := app{workers: MaxRunning, time: func(rng *rand.Rand) time.Duration { return exponential(lag)(rng) }}
+	m, refused := newModel(crowded, deadline, *seed), 0
+	for range 1000 {
+		lag = time.Duration(10+m.rng.IntN(90)) * ms
+		m.stalled = true
+		refused += m.offer(rate, time.Duration(m.rng.IntN(300))*ms).refused
+		m.stalled = false
+		refused += m.offer(rate, 2*time.Second).refused
+	}
+	if refused > 0 {
+		t.Errorf("%d of about %.0f requests were refused", refused, rate*m.now.Seconds())
+	}
+}

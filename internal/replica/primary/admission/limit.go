@@ -25,6 +25,8 @@ const (
 	roundAnswers = 128
 	step         = 1.5
 	restRounds   = 8
+	// An app is short of work if nothing waits at more than one answer in shortOfWorkShare.
+	shortOfWorkShare = 4
 )
 
 // limit finds how many requests an app can usefully work on at once, by experiment.
@@ -73,11 +75,16 @@ type round struct {
 	fastest    time.Duration
 	// reached is set once a request has had to wait for room.
 	reached bool
+	// keptUp counts the answers at which no request was waiting.
+	keptUp int
 }
 
 func (r round) meanTime() time.Duration { return r.work / time.Duration(r.answers) }
 func (r round) throughput() float64     { return float64(r.answers) / r.busy.Seconds() }
 func (r round) concurrency() float64    { return float64(r.work) / float64(r.busy) }
+
+// wasShortOfWork reports whether the app often had no queue. Its throughput then shows the demand, and not what it can do.
+func (r round) wasShortOfWork() bool { return r.keptUp*shortOfWorkShare > r.answers }
 
 // complete reports whether a round has measured enough. A slow app is judged on fewer answers.
 // Those of an app that runs many at once come in waves, and a round must span two.
@@ -125,7 +132,7 @@ func (l *limit[T]) passed(now time.Duration, t *Ticket[T]) {
 	l.finishedAt, l.outliersBefore = now, max(l.outliersBefore, t.AdmittedAt-l.overtakenBy())
 }
 
-func (l *limit[T]) finished(now time.Duration, t *Ticket[T]) {
+func (l *limit[T]) finished(now time.Duration, t *Ticket[T], waiting int) {
 	gap, beside, overtaken := now-l.busySince, l.counted(), l.overtakenBy()
 	l.remove(t)
 	l.passed(now, t)
@@ -139,6 +146,9 @@ func (l *limit[T]) finished(now time.Duration, t *Ticket[T]) {
 		return
 	}
 	r.answers, r.busy, r.work = r.answers+1, r.busy+gap, r.work+gap*time.Duration(max(beside, 1))
+	if waiting == 0 {
+		r.keptUp++
+	}
 	if r.complete(l.allowed) {
 		before := l.allowed
 		l.adjust()
@@ -156,7 +166,9 @@ func (l *limit[T]) adjust() {
 	meanTime := r.meanTime()
 	l.doubling, l.bestTime = false, min(cmp.Or(l.bestTime, meanTime), meanTime)
 	l.parallel = l.parallel || gain > 0.8
-	switch gains := gain >= 0.3; {
+	gains := gain >= 0.3
+	seemsTooHigh := !gains || meanTime > 2*l.bestTime // The second keeps chance gains from adding up.
+	switch {
 	case meanTime > l.deadline/3:
 		next = min(next, r.concurrency()/2)
 	case !r.reached:
@@ -165,7 +177,9 @@ func (l *limit[T]) adjust() {
 		l.rest--
 	case gains && fell:
 		next, l.fellTooFar, l.bestTime = step*next, true, min(meanTime, 2*l.bestTime)
-	case !gains || meanTime > 2*l.bestTime: // The second keeps chance gains from adding up.
+	case seemsTooHigh && r.wasShortOfWork() && l.allowed <= usualLimit:
+		l.bestTime = meanTime
+	case seemsTooHigh:
 		if next /= step; !gains && fell && !l.parallel {
 			next = max(next/step/step, min(next, r.throughput()*OverloadWait.Seconds()))
 		}
