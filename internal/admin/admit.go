@@ -86,7 +86,7 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 		return declared, "", errorf(Conflict, "the previous release cannot run `instances`; "+
 			"deploy this spec after `driftwell upgrade finish`")
 	}
-	if declared.NoEarlyStart && !s.Peers.Gate().Allows(version.EarlyStart) {
+	if declared.NoEarlyStart != nil && !s.Peers.Gate().Allows(version.EarlyStart) {
 		return declared, "", errorf(Conflict, "the previous release cannot read `early_start`, and starts no app early; "+
 			"deploy this spec after `driftwell upgrade finish`")
 	}

@@ -72,7 +72,7 @@ type Container struct {
 	sidecars   []*Container
 	relay      *outbound.Relay // nil without an outbound network
 	trap       *outbound.Trap  // takes its place with [Config.Trapped]
-	early      bool            // see [Container.RunEarly]
+	early      atomic.Bool     // from [Container.RunEarly] until [Container.GoOn]
 	network    *os.File        // its namespace
 	handshakes handshakes
 	owner      *os.File // the user namespace that owns it; nil with neither sidecars nor a tenant
@@ -248,7 +248,7 @@ func (c *Container) Run() error {
 		if !c.config.Outbound {
 			policy = nil
 		}
-		if c.early {
+		if c.early.Load() {
 			open = outbound.OpenHeld
 		}
 		err := inNetwork(c.network, func() (err error) {

@@ -22,9 +22,14 @@ var errYielded = errors.New("the app was stopped before it was needed, because m
 
 // RunEarly is [Container.Run], but the app's outbound connections and queries wait for [Container.GoOn].
 func (c *Container) RunEarly() error {
-	c.early = true
+	if err := c.runtime.tenants.lend(c); err != nil {
+		return err
+	}
 	return c.Run()
 }
+
+// waits reports whether the app was run early, and is neither needed nor dead yet.
+func (c *Container) waits() bool { return c.early.Load() && !notify.Closed(c.Done()) }
 
 // AwaitsOutbound reports whether the app has tried to use the outbound network since RunEarly.
 func (c *Container) AwaitsOutbound() bool { return c.relay != nil && c.relay.Used() }
@@ -35,6 +40,7 @@ func (c *Container) Park() error { return c.cgroup.BeginFreeze() }
 
 // GoOn undoes Park, and opens the outbound network. RunEarly must have returned.
 func (c *Container) GoOn() error {
+	c.early.Store(false)
 	if c.relay != nil {
 		c.relay.Release()
 	}
@@ -64,7 +70,7 @@ func (ts *tenants) crowdedBy(c *Container) bool {
 	nears := func(heldBytes, limitBytes int64) bool { return heldBytes > limitBytes-limitBytes/headroomPart }
 	tenantBytes := ts.memoryBytes(c) // zero if the runtime sets no limits
 	tenantIsShort := tenantBytes > 0 && nears(c.tenant.cgroup.HeldBytes(), tenantBytes)
-	return tenantIsShort || nears(ts.cgroup.HeldBytes(), ts.runtime.Shares.Memory.All)
+	return tenantIsShort || ts.outgrewLoan(c.tenant) || nears(ts.cgroup.HeldBytes(), ts.runtime.Shares.Memory.All)
 }
 
 // MayOwnThread reports whether a thread of the machine is in the container, or is not known to be elsewhere.

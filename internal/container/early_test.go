@@ -49,3 +49,30 @@ func TestAWaitingAppGivesUpItsMemoryToOtherOwners(t *testing.T) {
 		s.wentOn(serving)
 	}
 }
+
+// runEarly starts a holder that nothing asks to yield, as if the others took their memory between two looks.
+func (s street) runEarly(config Config) *Container {
+	s.t.Helper()
+	c, err := s.Create(config)
+	check(s.t, err)
+	check(s.t, c.RunEarly())
+	eventually(s.t, "the app has its memory", func() bool { return echoes(s.t.Context(), c) })
+	return c
+}
+
+func TestAWaitingAppTakesNothingFromTheShareOfThoseThatServe(t *testing.T) {
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 340 * mib, All: 340 * mib} })
+	waiting := s.runEarly(largeHolder("alice", 140))
+	s.wentOn(s.settle(largeHolder("alice", 210)))
+
+	check(t, waiting.Kill())
+	eventually(t, "the kernel holds the tenant to its share again", func() bool {
+		return waiting.tenant.cgroup.MemoryLimit() == 340*mib
+	})
+}
+
+func TestAWaitingAppAddsNothingToTheShareOfThoseThatServe(t *testing.T) {
+	s := newStreet(t, func(rt *Runtime) { rt.Shares.Memory = fair.Share{Each: 400 * mib, All: 2048 * mib} })
+	s.runEarly(largeHolder("alice", 1))
+	s.oneEnds("memory", s.settle(largeHolder("alice", 205)), s.settle(largeHolder("alice", 205)))
+}

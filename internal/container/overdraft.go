@@ -35,6 +35,7 @@ func (ts *tenants) watch() {
 	for pause := watchInterval; notify.Sleep(ts.ctx, pause) && ts.dropUnused(); {
 		began := time.Now()
 		ts.checkMemory()
+		ts.checkLoans()
 		ts.checkThrashing()
 		ts.checkSockets()
 		ts.checkScratch()
@@ -47,8 +48,7 @@ func (ts *tenants) checkMemory() {
 	// The node and the containers of no tenant come first.
 	room := min(all, max(held+ts.spare(), all/leastRoomPart))
 	if held > room {
-		found := ts.measure(func(c *Container) int64 { return c.cgroup.HeldBytes() + c.copiers.heldBytes() })
-		ts.stopOverdrawn(found, fair.Share{Each: room, All: room}, "memory")
+		ts.stopOverdrawn(ts.measure((*Container).servingBytes), fair.Share{Each: room, All: room}, "memory")
 	}
 }
 

@@ -63,6 +63,8 @@ type tenant struct {
 	// The limits that have been applied, which only grow.
 	memoryBytes, processes int64
 	barredUntil, keptUntil time.Time
+	// lentBytes is what the kernel allows it beyond memoryBytes. See loans.go.
+	lentBytes int64
 }
 
 func newTenants(rt *Runtime) *tenants {
@@ -114,7 +116,7 @@ func (ts *tenants) confine(c *Container) error {
 	if memoryBytes > t.memoryBytes || processes > t.processes {
 		err := errors.Join(
 			limit(ts.cgroup, shares.Memory.All+shares.Memory.Each, shares.Processes.All),
-			limit(t.cgroup, memoryBytes, processes), t.cgroup.LimitOwnSockets(burstFactor*shares.Sockets.Each))
+			limit(t.cgroup, memoryBytes+t.lentBytes, processes), t.cgroup.LimitOwnSockets(burstFactor*shares.Sockets.Each))
 		if err != nil {
 			return fmt.Errorf("limit its tenant: %w", err)
 		}

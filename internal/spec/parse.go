@@ -245,9 +245,9 @@ func parseBool(text string) (bool, error) {
 	return choice == "true", err
 }
 
-func parseNegated(text string) (bool, error) {
+func parseNegated(text string) (*bool, error) {
 	value, err := parseBool(text)
-	return !value, err
+	return new(!value), err
 }
 
 // CheckCaller returns an error unless a spec could have that as its idempotency.caller.

@@ -85,8 +85,8 @@ type Spec struct {
 	// answered 13,700 and 16,400 reads a second with it, and 9,300 without. Turn it on only for a server that reads every body, frames
 	// every answer and serves many connections at once. See journal/bugs/clients-got-each-others-answers.md.
 	KeepAlive bool `json:"keep_alive,omitempty"`
-	// NoEarlyStart keeps an app that is slow to start from being started beforehand at its likely successors.
-	NoEarlyStart bool `json:"no_early_start,omitempty"`
+	// NoEarlyStart is the opposite of `early_start`, or nil if the spec is silent. See [Spec.WantsEarlyStart].
+	NoEarlyStart *bool `json:"no_early_start,omitempty"`
 	// RequireFraming refuses an answer that has neither a length nor chunks, since it looks whole even if it is not.
 	// Off by default, since CGI and other servers of HTTP/1.0 answer only so. It costs no time. Turn it on for a server
 	// that frames every answer, or can be told to. See journal/bugs/what-was-cut-short-looked-whole.md.
@@ -312,3 +312,9 @@ func (s Spec) Equal(other Spec) bool {
 	}
 	return reflect.DeepEqual(s, other)
 }
+
+// WantsEarlyStart reports whether an app that is slow to start may be started beforehand at its likely successors.
+// Off by default, since the app's timers run while its load waits, and may save an empty store. It hides all of a
+// start that comes before the first look at the state. Turn it on only for an app that writes nothing until it has
+// loaded. See journal/bugs/an-early-start-saved-an-empty-store.md.
+func (s Spec) WantsEarlyStart() bool { return s.NoEarlyStart != nil && !*s.NoEarlyStart }

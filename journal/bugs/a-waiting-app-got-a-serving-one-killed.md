@@ -8,6 +8,9 @@ largest, which was serving, in three runs of three. An early start puts such an 
 **Cause.** The waiting app counted like any other, and both the kernel and the runtime stop the largest. Tenants' apps already have the highest `oom_score_adj`, so it cannot be given a higher one.
 
 **Fix.** A waiting app is stopped when its tenant, or all tenants, pass three quarters of their share, or when the machine is down to an eighth of its memory.
-The node looks four times a second, so an app that takes the last quarter sooner than that can still be the one to die.
+
+**The rest of it.** The node looks four times a second. An independent test at 60fc4d91 had a request take 450 MiB sooner than that, and the kernel killed the serving app in four runs of five.
+So while a tenant has a waiting app, the kernel's limit on the tenant is now half a share higher (`container/loans.go`). The waiting apps are stopped if they outgrow that,
+and the node's watcher holds the others to the share. The cost is that a tenant can pass its share by half for a tenth of a second. The machine's own memory is still only polled.
 
 **Tests.** `internal/container/early_test.go`.

@@ -63,7 +63,7 @@ func (s slowStarter) check() {
 
 func TestASlowAppIsStartedEarlyForAMoveANewSecretAndAFailover(t *testing.T) {
 	t.Parallel()
-	s := deploySlowStarter(t, rig.Spec{"outbound": true})
+	s := deploySlowStarter(t, rig.Spec{"early_start": true, "outbound": true})
 	c := s.Cluster
 	c.Run("move", s.Name, "--primary", strings.TrimSuffix(s.backup, "-1"))
 	s.expectEarlyStarts(1)
@@ -86,7 +86,7 @@ func TestASlowAppIsStartedEarlyForAMoveANewSecretAndAFailover(t *testing.T) {
 
 func TestAnEarlyAppOrItsNodeMayBeKilledWhileItWaits(t *testing.T) {
 	t.Parallel()
-	s := deploySlowStarter(t, nil)
+	s := deploySlowStarter(t, rig.Spec{"early_start": true})
 	c := s.Cluster
 	first := s.awaitEarlyApp(s.backup, nil)
 	c.Must(c.Kill(t.Context(), s.backup))
@@ -104,7 +104,7 @@ func TestAnEarlyAppOrItsNodeMayBeKilledWhileItWaits(t *testing.T) {
 
 func TestAnEarlyAppWaitsForLongerThanAnyStartMayTake(t *testing.T) {
 	t.Parallel()
-	s := deploySlowStarter(t, rig.Spec{"limits": map[string]any{"start_timeout": "5s"}, "sleep": "3s"})
+	s := deploySlowStarter(t, rig.Spec{"early_start": true, "limits": map[string]any{"start_timeout": "5s"}, "sleep": "3s"})
 	waiting := s.awaitEarlyApp(s.backup, nil)
 	s.clients.Writes(50)
 	s.Cluster.Run("move", s.Name, "--primary", strings.TrimSuffix(s.backup, "-1"))
@@ -112,12 +112,18 @@ func TestAnEarlyAppWaitsForLongerThanAnyStartMayTake(t *testing.T) {
 	if running := containerPids(s.Cluster, s.backup); !slices.Equal(running, waiting) {
 		t.Errorf("the app runs as %v, and not as the one that was waiting, %v", running, waiting)
 	}
+	s.awaitEarlyApp("london-1", nil)
 	s.check()
+
+	s.Cluster.Run("stop", s.Name)
+	s.Await("the end of the app that was waiting", func(status.Service) bool {
+		return len(containerPids(s.Cluster, "london-1")) == 0
+	})
 }
 
-func TestASpecCanForbidAnEarlyStart(t *testing.T) {
+func TestNoAppIsStartedEarlyUnlessItsSpecAsks(t *testing.T) {
 	t.Parallel()
-	s := deploySlowStarter(t, rig.Spec{"early_start": false})
+	s := deploySlowStarter(t, nil)
 	s.Cluster.Run("move", s.Name, "--primary", strings.TrimSuffix(s.backup, "-1"))
 	s.expectEarlyStarts(0)
 	s.check()

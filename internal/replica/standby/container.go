@@ -43,15 +43,14 @@ func (w waitingApp) close() error {
 	return nil
 }
 
-// canWait reports whether a container can be set up without looking inside the state.
+// canWait reports whether a spec has a container that can be set up without looking inside the state.
 func canWait(declared spec.Spec) bool {
-	return len(declared.Scratch) == 0 && declared.SingleDirectory()
+	return !declared.Stopped && len(declared.Scratch) == 0 && declared.SingleDirectory()
 }
 
 // CanStartEarly reports whether a spec lets its app be started before it is needed.
 func CanStartEarly(declared spec.Spec) bool {
-	wanted := !declared.NoEarlyStart && !declared.Stopped
-	return wanted && canWait(declared) && len(declared.Sidecars) == 0
+	return declared.WantsEarlyStart() && canWait(declared) && len(declared.Sidecars) == 0
 }
 
 // createContainer gives m a container that suits launcher, if it can. It does not hold the
@@ -92,6 +91,17 @@ func (k *Keeper) createContainer(m *mount, launcher app.Launcher) {
 	if err := errors.Join(err, spare.close()); err != nil {
 		k.cfg.Logger.Debug("the standby has no container", "error", err)
 	}
+}
+
+// dropOutdatedContainer closes m's container if its release will never run again. The caller holds mu.
+func (k *Keeper) dropOutdatedContainer(m *mount) error {
+	old := m.waiting
+	if old.App == nil || !k.cfg.IsOver(old.release) {
+		return nil
+	}
+	m.waiting, m.earlyExits = waitingApp{}, 0
+	k.early.Store(nil)
+	return old.close()
 }
 
 // runEarly starts the app in m's container, if it has one, and waits until it can get no further or ctx ends.

@@ -4,7 +4,7 @@
 // several times in each write, which halves its rate just when it has a backlog to clear.
 // So the leader of a busy service asks its likely [Successors] to stand by. Each has a
 // [Keeper], which keeps a [capture.Standby] filled, and a container waiting on it, until
-// the request lapses or they are needed. An app that is slow to start is also run in that container,
+// the request lapses or they are needed. If its spec asks, a slow app is also run in that container,
 // at any rate of requests, until it first looks at its state (see [capture.Visit]).
 //
 // Whatever fails here, the next primary only starts cold.
@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/state/blockset"
@@ -66,7 +67,9 @@ type Config struct {
 	Dir    string
 	Memory *Memory
 	// Mount is [capture.NewStandby].
-	Mount  func(dir string, v *volume.Volume, options capture.Options) (*capture.Standby, error)
+	Mount func(dir string, v *volume.Volume, options capture.Options) (*capture.Standby, error)
+	// IsOver reports whether a release is known to have failed or been superseded. It must not wait.
+	IsOver func(id.Release) bool
 	Logger *slog.Logger
 }
 
@@ -192,6 +195,9 @@ func (k *Keeper) follow(ctx context.Context, m *mount) {
 		err := k.use(m, func() (err error) {
 			if time.Now().After(m.expires) {
 				return errLapsed
+			}
+			if err := k.dropOutdatedContainer(m); err != nil {
+				return err
 			}
 			if time.Since(caughtUp) >= catchUpInterval {
 				if caughtUp, err = time.Now(), m.CatchUp(); err != nil {

@@ -26,6 +26,12 @@ type Releases struct {
 	revision volume.Inode
 }
 
+// isOver reports whether a release has failed or been superseded. One that is newer than the history has not.
+func (r *Releases) isOver(number id.Release) bool {
+	found, _ := r.History.Find(number)
+	return number < r.Current.Number || found.State == release.Failed
+}
+
 // Releases returns those of the committed version.
 func (s *Store) Releases() *Releases { return s.releases.Load() }
 

@@ -126,8 +126,12 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 	if v.IsPartial() { // Its readers run beside the full copy's until those take over.
 		readersDir += "-partial"
 	}
-	keeper := standby.NewKeeper(standby.Config{Volume: v, Dir: box.Dir, Memory: cfg.StandbyMemory, Mount: box.Platform.Standby, Logger: box.Logger})
-	s := &Store{
+	var s *Store
+	keeper := standby.NewKeeper(standby.Config{
+		Volume: v, Dir: box.Dir, Memory: cfg.StandbyMemory, Mount: box.Platform.Standby, Logger: box.Logger,
+		IsOver: func(number id.Release) bool { return s.Releases().isOver(number) },
+	})
+	s = &Store{
 		cfg: cfg, Standby: keeper, Volume: v, follower: follower, pins: map[string]*volume.View{},
 		Encoder: patch.NewEncoder(v, patch.Options{Index: cfg.Index, Gate: cfg.Gate, Logger: box.Logger}),
 		Reader: reader.New(reader.Config{

@@ -24,7 +24,7 @@ func successorScenarios() []Scenario {
 	live := Service{F: 1, Level: record.Session, Readers: "live", Locks: true}
 	slowStart, large, patient := live, live, plain
 	large.BallastMiB, large.More = 320, map[string]any{"copies": 3}
-	slowStart.Env = map[string]string{"SLOW_START": "1"}
+	slowStart.Env, slowStart.More = map[string]string{"SLOW_START": "1"}, map[string]any{"early_start": true}
 	patient.More = map[string]any{"limits": nil}
 	return []Scenario{
 		{Name: "leases", About: "a site whose primary holds leases is cut off or paused, under linearizable reads",
