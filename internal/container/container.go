@@ -69,27 +69,28 @@ type Container struct {
 	succeeded atomic.Bool
 
 	// Only an app has these.
-	sidecars   []*Container
-	relay      *outbound.Relay // nil without an outbound network
-	trap       *outbound.Trap  // takes its place with [Config.Trapped]
-	early      atomic.Bool     // from [Container.RunEarly] until [Container.GoOn]
-	network    *os.File        // its namespace
-	handshakes handshakes
-	owner      *os.File // the user namespace that owns it; nil with neither sidecars nor a tenant
-	copiers    *copiers // nil if its sendfile is the kernel's
-	syncs      syncs
-	freezer    freezer
-	uncharged  uncharged
-	crashes    crashes
-	workers    workers
-	hangUps    *hangUps // nil if the kernel takes no such notes
-	ownNotes   ownHangUps
-	searching  sync.Mutex    // for a connection's [Handlers]
-	handled    atomic.Int32  // how many of those are open
-	commands   atomic.Uint64 // how many have been started by Exec
-	closeOnce  sync.Once
-	closeErr   error
-	sampledCPU time.Duration // see [meter], whose lock guards it
+	sidecars     []*Container
+	relay        *outbound.Relay // nil without an outbound network
+	trap         *outbound.Trap  // takes its place with [Config.Trapped]
+	early        atomic.Bool     // from [Container.RunEarly] until [Container.GoOn]
+	network      *os.File        // its namespace
+	handshakes   handshakes
+	owner        *os.File // the user namespace that owns it; nil with neither sidecars nor a tenant
+	copiers      *copiers // nil if its sendfile is the kernel's
+	syncs        syncs
+	freezer      freezer
+	uncharged    uncharged
+	crashes      crashes
+	workers      workers
+	hangUps      *hangUps // nil if the kernel takes no such notes
+	ownNotes     ownHangUps
+	searching    sync.Mutex    // for a connection's [Handlers]
+	handled      atomic.Int32  // how many of those are open
+	commands     atomic.Uint64 // how many have been started by Exec
+	closeOnce    sync.Once
+	closeErr     error
+	releaseImage func()
+	sampledCPU   time.Duration // see [meter], whose lock guards it
 }
 
 // ExitError says how a container's first process ended.
@@ -457,6 +458,7 @@ func (c *Container) Close() error {
 
 func (c *Container) release() (err error) {
 	defer c.runtime.forget(c)
+	defer c.releaseImage()
 	c.tidying.Wait() // The start may still be using any of the containers.
 	err = c.endCopiers()
 	for _, each := range c.all() {

@@ -26,6 +26,7 @@
 package container
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -189,19 +190,32 @@ func (rt *Runtime) Create(config Config) (*Container, error) {
 	if err := config.check(); err != nil {
 		return nil, fmt.Errorf("start container %s: %w", config.Name, err)
 	}
+	imageIsCurrent, releaseImage, err := config.Image.Hold()
+	if err != nil {
+		return nil, fmt.Errorf("start container %s: %w", config.Name, err)
+	}
 	c, err := rt.admit(config)
 	if err != nil {
+		releaseImage()
 		return nil, err
 	}
 	defer rt.starting.Done()
+	c.releaseImage = releaseImage
 	if err = c.createAll(); err == nil {
 		err = rt.tenants.confine(c)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("start container %s: %w", config.Name, errors.Join(err, c.Close()))
 	}
+	unwatch := context.AfterFunc(imageIsCurrent, func() {
+		c.fate.blame(errImageReplaced)
+		_ = c.killProcesses() // Close tries again and reports
+	})
+	c.releaseImage = func() { unwatch(); releaseImage() }
 	return c, nil
 }
+
+var errImageReplaced = errors.New("the app was stopped, because its image was damaged and has been repaired")
 
 // beginStart makes Close wait until the caller has called starting.Done.
 func (rt *Runtime) beginStart() error {

@@ -19,6 +19,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Sidecars that had started at the deploy never started after a failover](sidecars-never-started-after-a-failover.md)
 - [An early start made an app save an empty store over its records](an-early-start-saved-an-empty-store.md)
 - [A stopped service kept the app that had been started early](a-stopped-service-kept-its-waiting-app.md)
+- [The repair of an image removed it from under its apps](an-image-was-removed-under-its-apps.md)
 - [An append vanished under memory pressure](an-append-vanished-under-memory-pressure.md)
 - [A tenant's secrets or image took the node's heap](a-tenant-took-the-nodes-heap.md)
 - [An image that hung in its set-up kept other tenants' apps from starting](an-image-held-the-turns-to-start-apps.md)

@@ -12,13 +12,15 @@
 //   - nothing is kept under a digest that it does not match;
 //   - no image, however hostile, writes outside its own root or past [Limits];
 //   - an image is absent or whole, whenever the power fails;
-//   - files damaged while the node was down are noticed before their first use.
+//   - files damaged while the node was down are noticed before their first use;
+//   - no file is removed while a container holds its image.
 //
-// The package starts no goroutines that outlive a call.
+// The only goroutine that outlives a call is the brief one that ends a hold.
 package image
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,6 +54,7 @@ type Image struct {
 	Sidecars map[string]*Image
 
 	cache cacheState
+	hold  func() (context.Context, func(), error)
 }
 
 // User is the account that an image runs as, resolved against its own files.

@@ -58,7 +58,8 @@ type slot struct {
 	verified    *Image // nil until the files have been read back by this process
 	// packless is set in its place if only the pack is damaged.
 	packless *Image
-	users    int // guarded by the store's lock
+	held     *unpacking // nil unless a container runs on the files in dir
+	users    int        // guarded by the store's lock
 }
 
 // OpenStore opens or creates the store in dir and drops unfinished work.
@@ -190,14 +191,16 @@ func (s *Store) put(digest string, r io.Reader, limits Limits, terms *Terms) err
 // Get returns an image, or [ErrNotFound]. The first call for each reads all of
 // its files. If they are damaged it unpacks them again, or failing that returns
 // [ErrNotFound], so that the caller fetches it anew. See also [Store.Unpacked].
-func (s *Store) Get(digest string) (*Image, error) {
-	slot, err := s.slot(digest)
-	if err != nil {
-		return nil, err
-	}
-	defer s.release(slot)
-	slot.Lock()
-	defer slot.Unlock()
+func (s *Store) Get(digest string) (img *Image, err error) {
+	err = s.withSlot(digest, func(slot *slot) error {
+		img, err = s.get(slot)
+		return err
+	})
+	return img, err
+}
+
+func (s *Store) get(slot *slot) (_ *Image, err error) {
+	digest := slot.digest
 	if slot.verified != nil {
 		return slot.verified, nil
 	}
@@ -211,12 +214,12 @@ func (s *Store) Get(digest string) (*Image, error) {
 		if !disk.Exists(filepath.Join(slot.dir, unpackedSumName)) {
 			_ = writeSums(slot.dir, unpackedSumName) // An earlier version made none, and the image is of use without.
 		}
-		err = slot.load()
+		slot.verified, err = s.load(slot)
 	} else if err = s.repair(slot); err != nil {
 		// No other node may have the image, so the half that may be sound stays until it is replaced or pruned.
 		if sound, unread := slot.matches(unpackedSumName); sound {
-			slot.packless, _ = load(slot.dir)
-		} else if unread == nil || errors.Is(unread, fs.ErrNotExist) { // Otherwise the disk may come back.
+			slot.packless, _ = s.load(slot)
+		} else if mayComeBack := unread != nil && !errors.Is(unread, fs.ErrNotExist); !mayComeBack && slot.held == nil {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(slot.dir, rootName)), os.RemoveAll(filepath.Join(slot.dir, sidecarsName)))
 		}
 		err = fmt.Errorf("%w: %s is damaged, and cannot be repaired: %w", ErrNotFound, digest, err)
@@ -278,7 +281,7 @@ func (s *Store) Open(digest string) (*os.File, error) {
 	return os.Open(filepath.Join(filepath.Dir(img.Root), packName))
 }
 
-// Prune removes every image for which keep returns false. No container may be using those.
+// Prune removes every image for which keep returns false, unless a container holds it.
 // keep is asked again with the image locked, so it must not wait for the store.
 func (s *Store) Prune(keep func(digest string) bool) error {
 	entries, err := os.ReadDir(s.dir)
@@ -288,7 +291,7 @@ func (s *Store) Prune(keep func(digest string) bool) error {
 			continue
 		}
 		err = errors.Join(err, s.withSlot(digest, func(slot *slot) error {
-			if keep(digest) { // A deploy may have found the image before it was locked.
+			if slot.held != nil || keep(digest) { // A deploy may have found the image before it was locked.
 				return nil
 			}
 			return s.discard(slot)
@@ -351,22 +354,38 @@ func build(dir, digest string, r io.Reader, limits Limits) error {
 	return os.NewSyscallError("syncfs", portable.SyncFilesystem(int(pack.Fd())))
 }
 
-func (s *Store) install(slot *slot, staged string) error {
+func (s *Store) install(slot *slot, staged string) (err error) {
 	// What is there may have the only pack, so it stays until the new one has its place.
 	slot.verified, slot.packless = nil, nil
-	err := portable.Exchange(staged, slot.dir)
-	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINVAL) { // Nothing is, or the filesystem cannot exchange.
-		if err = s.discard(slot); err == nil {
-			err = os.Rename(staged, slot.dir)
-		}
-	}
-	if err != nil {
+	aside := filepath.Dir(staged) + "-aside" // which outlasts the staging directory
+	if err := os.Rename(staged, aside); err != nil {
 		return err
 	}
-	if err := (disk.OS{}).SyncDir(s.dir); err != nil {
+	if err := exchange(aside, slot.dir, staged); err != nil {
+		return errors.Join(err, os.RemoveAll(aside))
+	}
+	defer slot.retire(aside)
+	if err = (disk.OS{}).SyncDir(s.dir); err == nil {
+		slot.verified, err = s.load(slot)
+	}
+	return err
+}
+
+// exchange swaps two directories, of which the second need not exist. It may use the path spare meanwhile.
+func exchange(first, second, spare string) error {
+	switch err := portable.Exchange(first, second); {
+	case err != nil && !disk.Exists(second):
+		return os.Rename(first, second)
+	case !errors.Is(err, unix.EINVAL): // which says that the filesystem cannot exchange
 		return err
 	}
-	return slot.load()
+	if err := os.Rename(second, spare); err != nil {
+		return err
+	}
+	if err := os.Rename(first, second); err != nil {
+		return errors.Join(err, os.Rename(spare, second))
+	}
+	return os.Rename(spare, first)
 }
 
 func (s *Store) repair(slot *slot) error {
@@ -432,11 +451,6 @@ func (s *slot) matches(name string) (bool, error) {
 	}
 	got, err := checksums(s.calls, s.dir, direct, name == sumName)
 	return err == nil && bytes.Equal(got[name], want), err
-}
-
-func (s *slot) load() (err error) {
-	s.verified, err = load(s.dir)
-	return err
 }
 
 // checksums cover the names, owners, modes and content of an image directory, and are given by the names of their files.
