@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -250,6 +251,11 @@ func (p puppet) doOnFile(fd int, c call, o *outcome) error {
 	case "writev":
 		_, err := unix.Writev(fd, [][]byte{c.data(), c.data()})
 		return err
+	case "writeMany": // Flags times the data, in one call whose length the mount cannot tell
+		_, err := unix.Pwritev(fd, slices.Repeat([][]byte{pageAligned(c.data())}, c.Flags), c.Offset)
+		return err
+	case "untilKilled":
+		return p.repeatUntilKilled(fd, c)
 	case "read":
 		b := pageAligned(make([]byte, c.Len))
 		n, err := unix.Pread(fd, b, c.Offset)

@@ -79,3 +79,34 @@ func TestAMappingAfterAPassesInstantIsNoPause(t *testing.T) {
 		t.Error("the cut could be sealed, with locks and copies that are newer than its files")
 	}
 }
+
+const pairBytes = 128 << 10
+
+// runPairWriter stores each lap's number to the start of "index" and then to its end, and never stops.
+func runPairWriter() error {
+	fd := openAll("index")[0]
+	if err := unix.Ftruncate(fd, pairBytes); err != nil {
+		return err
+	}
+	mapping := testkit.Must(unix.Mmap(fd, 0, pairBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED))
+	for fmt.Println("{}"); ; {
+		(*atomic.Uint64)(unsafe.Pointer(&mapping[0])).Add(1)
+		(*atomic.Uint64)(unsafe.Pointer(&mapping[pairBytes-8])).Add(1)
+	}
+}
+
+func TestACopyOfADisposableFileIsNotTorn(t *testing.T) {
+	p := startPrimary(t, newVolume(t, volume.Options{}), withLog(t, Options{Disposable: []string{"index"}}))
+	writer := startApp(t, "pairWriter", p.Dir())
+	writer.receive()
+	for range 30 {
+		check(t, p.Cut(t.Context(), writer, func() error {
+			index := testkit.Must(readFile(p.head, "index"))
+			start, end := binary.NativeEndian.Uint64(index), binary.NativeEndian.Uint64(index[pairBytes-8:])
+			if start-end > 1 {
+				return fmt.Errorf("kill -9 cannot leave lap %d at the start and lap %d at the end", start, end)
+			}
+			return nil
+		}))
+	}
+}

@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"syscall"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -21,10 +23,10 @@ const maxCallBytes = 2 << 30
 // The kernel makes one such call at a time.
 type directCall struct{ next, end int64 }
 
-// admitDirect reports whether the primary's state has room for a direct write.
-func (fs *fileSystem) admitDirect(in *fuse.WriteIn) bool {
+// admitDirect refuses a direct write for which the primary's state has no room.
+func (fs *fileSystem) admitDirect(in *fuse.WriteIn) fuse.Status {
 	if !fs.oneCallCanFill() {
-		return true
+		return fuse.OK
 	}
 	inode, start := volume.Inode(in.NodeId), int64(in.Offset)
 	rest := directCall{next: start + int64(in.Size)}
@@ -32,17 +34,22 @@ func (fs *fileSystem) admitDirect(in *fuse.WriteIn) bool {
 	fs.nodes.withNode(inode, func(n *node) { last = n.direct })
 	if continues := last.next == start && rest.next <= last.end; continues {
 		rest.end = last.end
+	} else if mayGoOn(in) && !fs.server.IsApart(in.Unique) { // see caller.go
+		return fusedev.Again
 	} else if rest.end = start + directBytes(in); !fs.hasRoomFor(inode, start, rest.end) {
-		return false
+		return fuse.Status(syscall.ENOSPC)
 	}
 	fs.nodes.withNode(inode, func(n *node) { n.direct = rest })
-	return true
+	return fuse.OK
 }
+
+// mayGoOn reports whether a request is as large as one can be, given that its buffer may begin within a page.
+func mayGoOn(in *fuse.WriteIn) bool { return in.Size > fusedev.MaxDataBytes-volume.BlockSize }
 
 // directBytes returns how much the call that begins with a request writes, as far as that can be told.
 func directBytes(in *fuse.WriteIn) int64 {
 	bytes := uint64(in.Size)
-	if mayGoOn := bytes > fusedev.MaxDataBytes-volume.BlockSize; mayGoOn { // its buffer may begin within a page
+	if mayGoOn(in) {
 		if call, args := callOf(in.Pid); call == unix.SYS_WRITE || call == unix.SYS_PWRITE64 {
 			bytes = max(bytes, min(args[2], maxCallBytes))
 		}

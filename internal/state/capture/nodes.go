@@ -72,6 +72,9 @@ type nodeTable struct {
 	doubts     doubts
 	untimed    map[volume.Inode]uint32 // the files whose names have changed, each with the thread that has yet to send its times
 	closed     map[volume.Inode]bool   // those that have lost a writable handle since their times were compared
+	// See strays.go for these.
+	writtenThrough map[volume.Inode]bool
+	suspect        map[volume.Inode]byteRange
 }
 
 func newNodeTable(opts Options) *nodeTable {
@@ -87,6 +90,9 @@ func newNodeTable(opts Options) *nodeTable {
 		doubts:      doubts{},
 		untimed:     make(map[volume.Inode]uint32),
 		closed:      make(map[volume.Inode]bool),
+
+		writtenThrough: make(map[volume.Inode]bool),
+		suspect:        make(map[volume.Inode]byteRange),
 	}
 }
 
@@ -140,6 +146,8 @@ func (t *nodeTable) forget(inode volume.Inode, lookups uint64) *node {
 	}
 	delete(t.nodes, inode)
 	delete(t.closed, inode)
+	delete(t.writtenThrough, inode)
+	delete(t.suspect, inode)
 	return n
 }
 

@@ -27,9 +27,6 @@ func (fs *fileSystem) awaitsFirstWrite(attr volume.Attr) bool {
 
 // judgeFirstWrite answers a refresh of such a file's attributes.
 func (fs *fileSystem) judgeFirstWrite(in *fuse.GetAttrIn) (time.Duration, fuse.Status) {
-	if in.Flags()&fuse.FUSE_GETATTR_FH == 0 {
-		return 0, fuse.OK
-	}
 	call, args := callOf(in.Pid)
 	count, writes := fs.writtenBy(in, call, args)
 	if !writes {

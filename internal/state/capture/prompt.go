@@ -21,6 +21,8 @@ const maxCopiedFiles = 8
 // sparing is the files that are open for writing, and that passes do not flush. A Mount's flushMu guards it.
 type sparing struct {
 	spared map[volume.Inode]bool
+	// sparedTimes is what the kernel said of them in the last pass.
+	sparedTimes []flusher.Times
 	// copied are those of them that are not logged, and copies is what the last pass read of them.
 	copied []flusher.File
 	copies []flusher.Copy

@@ -1,21 +1,14 @@
 package capture
 
 import (
-	"encoding/binary"
-	"fmt"
-	"math"
-	"os"
-	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/state/capture/fusedev"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -156,16 +149,22 @@ func (fs *fileSystem) grant(bytes int64, intoHoles bool) bool {
 
 // refreshAnswer returns how long attributes may be cached, or why they are refused.
 func (fs *fileSystem) refreshAnswer(in *fuse.GetAttrIn) (time.Duration, fuse.Status) {
-	if !fs.stillFull() {
-		if attr, err := fs.view.GetAttr(volume.Inode(in.NodeId)); err == nil && fs.awaitsFirstWrite(attr) {
-			return fs.judgeFirstWrite(in)
+	full := fs.stillFull()
+	if !full {
+		if attr, err := fs.view.GetAttr(volume.Inode(in.NodeId)); err != nil || !fs.awaitsFirstWrite(attr) {
+			return cacheTime, fuse.OK
 		}
-		return cacheTime, fuse.OK
 	}
-	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
-		if bytes, intoHoles := fs.growth(in); bytes > 0 && !fs.grant(bytes, intoHoles) {
-			return 0, fuse.Status(syscall.ENOSPC)
-		}
+	switch {
+	case in.Flags()&fuse.FUSE_GETATTR_FH == 0: // so it is for no write
+		return 0, fuse.OK
+	case !fs.server.IsApart(in.Unique): // see caller.go
+		return 0, fusedev.Again
+	case !full:
+		return fs.judgeFirstWrite(in)
+	}
+	if bytes, intoHoles := fs.growth(in); bytes > 0 && !fs.grant(bytes, intoHoles) {
+		return 0, fuse.Status(syscall.ENOSPC)
 	}
 	return 0, fuse.OK
 }
@@ -193,84 +192,6 @@ func (fs *fileSystem) growth(in *fuse.GetAttrIn) (bytes int64, intoHoles bool) {
 	return max(1, holes), false
 }
 
-// unknownBytes is the length of a write that cannot be told.
-const unknownBytes = math.MaxUint64
-
-// writtenBy returns how much a call writes to the file whose attributes it refreshes, if it is a write.
-func (fs *fileSystem) writtenBy(in *fuse.GetAttrIn, call int, args [6]uint64) (count uint64, writes bool) {
-	switch call {
-	case unix.SYS_WRITE, unix.SYS_PWRITE64:
-		return args[2], true
-	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		return vectorBytes(in.Pid, args[1], args[2]), true
-	case unix.SYS_SPLICE, unix.SYS_SENDFILE, unix.SYS_COPY_FILE_RANGE: // which read one file and write another
-		if fs.nodes.withHandle(in.Fh(), func(h *handle) { writes = h.writable }); writes {
-			return unknownBytes, true
-		}
-	}
-	return 0, false
-}
-
-// startOf returns where in its file a thread's call writes, unless it appends or that cannot be told.
-func startOf(thread uint32, call int, args [6]uint64) (start int64, known bool) {
-	info, err := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", thread, uint32(args[0])))
-	var position, flags uint64
-	if err == nil {
-		_, err = fmt.Sscanf(string(info), "pos: %d\nflags: %o", &position, &flags)
-	}
-	if err != nil || flags&unix.O_APPEND != 0 || call == unix.SYS_PWRITEV2 && args[5]&unix.RWF_APPEND != 0 {
-		return 0, false
-	}
-	switch call {
-	case unix.SYS_WRITE, unix.SYS_WRITEV:
-	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
-		if args[3] != math.MaxUint64 { // which stands for the file's position
-			position = args[3]
-		}
-	default:
-		return 0, false
-	}
-	return int64(min(position, volume.MaxFileBytes)), true
-}
-
 func wholeBlocks(bytes int64) int64 {
 	return (bytes + volume.BlockSize - 1) / volume.BlockSize * volume.BlockSize
-}
-
-// vectorBytes adds up the lengths in a thread's array of iovecs. If it cannot, it assumes the worst.
-func vectorBytes(thread uint32, address, count uint64) (bytes uint64) {
-	const maxVectors, vectorSize = 1024, 16
-	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", thread))
-	if err != nil {
-		return unknownBytes
-	}
-	defer func() { _ = memory.Close() }() // it was only read
-	vectors := make([]byte, min(count, maxVectors)*vectorSize)
-	if _, err := memory.ReadAt(vectors, int64(address)); err != nil {
-		return unknownBytes
-	}
-	for vector := range slices.Chunk(vectors, vectorSize) {
-		bytes += min(binary.NativeEndian.Uint64(vector[vectorSize/2:]), volume.MaxFileBytes)
-	}
-	return bytes
-}
-
-// callOf returns the system call in which a thread waits for us, or -1.
-func callOf(thread uint32) (call int, args [6]uint64) {
-	const tries = 10_000 // it may not have gone to sleep yet, and a busy machine can keep it from that
-	for range tries {
-		text, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
-		if err != nil {
-			break
-		}
-		if fields := strings.Fields(string(text)); len(fields) > len(args) {
-			for i := range args {
-				args[i], _ = strconv.ParseUint(fields[1+i], 0, 64)
-			}
-			call, _ = strconv.Atoi(fields[0])
-			return call, args
-		}
-		time.Sleep(50 * time.Microsecond)
-	}
-	return -1, args
 }

@@ -1,7 +1,6 @@
 package flusher
 
 import (
-	"cmp"
 	"errors"
 
 	"golang.org/x/sys/unix"
@@ -80,12 +79,8 @@ func (l *Link) Times(files []File) ([]Times, error) {
 }
 
 func (m *mount) times(files []File) (all []Times, err error) {
-	wanted := make(fileSet, len(files))
-	for _, f := range files {
-		wanted[f.Node] = cmp.Or(m.files[f.Node], &file{fd: notOpen})
-	}
 	openPath := func(node uint64) (int, error) { return m.open(node, unix.O_PATH) }
-	err = wanted.visit(openPath, func(*file) bool { return true }, func(node uint64, fd int) error {
+	err = m.files.visitEach(files, openPath, func(node uint64, fd int) error {
 		times, err := timesOf(node, fd)
 		all = append(all, times)
 		return err

@@ -1,6 +1,7 @@
 package flusher
 
 import (
+	"bytes"
 	"io"
 	"slices"
 
@@ -10,13 +11,14 @@ import (
 // MaxCopyBytes is the size of the largest file that a pass copies.
 const MaxCopyBytes = 256 << 10
 
-// A Copy is a whole file as the app sees it. Its pages are read one after another, and stay dirty if they were.
+// A Copy is a whole file as the app sees it. Its pages stay dirty if they were.
 type Copy struct {
 	Times
 	Data []byte
 }
 
 // copies leaves out the files that it cannot read whole, such as one that has grown, or one that is leased.
+// It reads each twice, and also leaves out one that a store has torn.
 func (m *mount) copies(files []File) (all []Copy) {
 	for _, wanted := range files {
 		f := m.files[wanted.Node]
@@ -28,14 +30,19 @@ func (m *mount) copies(files []File) (all []Copy) {
 		if err != nil || size > MaxCopyBytes {
 			continue
 		}
-		f.copy = slices.Grow(f.copy[:0], int(size))[:size]
-		n, err := unix.Pread(f.fd, f.copy, 0)
-		if err != nil || n < len(f.copy) {
+		f.copy = slices.Grow(f.copy[:0], 2*int(size))
+		first, second := f.copy[:size], f.copy[size:2*size]
+		if !f.readWhole(first) || !f.readWhole(second) || !bytes.Equal(first, second) {
 			continue
 		}
 		if times, err := timesOf(wanted.Node, f.fd); err == nil {
-			all = append(all, Copy{times, f.copy[:n]})
+			all = append(all, Copy{times, first})
 		}
 	}
 	return all
+}
+
+func (f *file) readWhole(into []byte) bool {
+	n, err := unix.Pread(f.fd, into, 0)
+	return err == nil && n == len(into)
 }

@@ -1,6 +1,7 @@
 package flusher
 
 import (
+	"cmp"
 	"errors"
 
 	"golang.org/x/sys/unix"
@@ -125,4 +126,13 @@ func (s fileSet) visit(open opener, wanted func(*file) bool, use func(node uint6
 		}
 	}
 	return nil
+}
+
+// visitEach is visit for a list of files, which need not be in the set.
+func (s fileSet) visitEach(files []File, open opener, use func(node uint64, fd int) error) error {
+	wanted := make(fileSet, len(files))
+	for _, f := range files {
+		wanted[f.Node] = cmp.Or(s[f.Node], &file{fd: notOpen})
+	}
+	return wanted.visit(open, func(*file) bool { return true }, use)
 }

@@ -163,6 +163,12 @@ func (l *Link) ReopenRoot() error {
 	return err
 }
 
+// Ping has the kernel send the server a request, and waits for the answer.
+func (l *Link) Ping() error {
+	_, err := l.call(request{op: opPing})
+	return err
+}
+
 // Prefetch has the kernel read parts of a tracked file, and does not wait for it.
 func (l *Link) Prefetch(f File, spans []Span) error {
 	_, err := l.call(request{op: opPrefetch, files: []File{f}, spans: spans})

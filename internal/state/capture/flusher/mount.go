@@ -43,6 +43,10 @@ func (m *mount) do(c conn, r request) (answer reply, err error) {
 		answer, err = m.cached(r.files[0].Node, r.spans, m.openAfterLease)
 	case opTimes:
 		answer.times, err = m.times(r.files)
+	case opResident:
+		answer.spans, err = m.resident(r.files[0].Node, r.spans[0])
+	case opPing:
+		err = unix.Fstatfs(m.root, new(unix.Statfs_t))
 	case opReopenRoot:
 		err = m.reopenRoot()
 	case opTrack:

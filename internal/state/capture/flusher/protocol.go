@@ -35,6 +35,8 @@ const (
 	opTimes
 	opReopenRoot
 	opWriteBack
+	opResident
+	opPing
 )
 
 type request struct {
@@ -55,6 +57,7 @@ type reply struct {
 	cached Cached
 	times  []Times
 	copies []Copy
+	spans  []Span
 }
 
 // conn carries messages, each after its length, between two copies of one
@@ -106,11 +109,7 @@ func (c conn) writeRequest(r request) error {
 	w.Int(r.time)
 	writeFiles(&w, r.files)
 	writeFiles(&w, r.copied)
-	w.Uint(uint64(len(r.spans)))
-	for _, s := range r.spans {
-		w.Uint(uint64(s.Offset))
-		w.Uint(uint64(s.Length))
-	}
+	writeSpans(&w, r.spans)
 	return c.write(w)
 }
 
@@ -120,9 +119,7 @@ func (c conn) readRequest() (request, error) {
 		return request{}, err
 	}
 	r := request{op: op(in.Byte()), mode: Mode(in.Byte()), time: in.Int(), files: readFiles(in), copied: readFiles(in)}
-	for range in.Count() {
-		r.spans = append(r.spans, Span{int64(in.Uint()), int64(in.Uint())})
-	}
+	r.spans = readSpans(in)
 	return r, in.Finish()
 }
 
@@ -137,6 +134,7 @@ func (c conn) writeReply(r reply, failure error) error {
 	locks.WriteList(&w, r.locks)
 	w.Int(r.time)
 	writeFiles(&w, r.files)
+	writeSpans(&w, r.spans)
 	w.Int(r.cached.Mtime)
 	w.Int(r.cached.Ctime)
 	w.Uint(uint64(len(r.cached.Data)))
@@ -166,6 +164,7 @@ func (c conn) readReply() (reply, error) {
 		return reply{}, fmt.Errorf("%w: %w", ErrRefused, errno)
 	}
 	r := reply{thread: uint32(in.Uint()), locks: locks.ReadList(in), time: in.Int(), files: readFiles(in)}
+	r.spans = readSpans(in)
 	r.cached = Cached{Mtime: in.Int(), Ctime: in.Int()}
 	for range in.Count() {
 		r.cached.Data = append(r.cached.Data, in.Bytes())
@@ -206,4 +205,19 @@ func readFiles(in *wire.Reader) (files []File) {
 		files = append(files, File{in.Uint(), in.Bool()})
 	}
 	return files
+}
+
+func writeSpans(w *wire.Writer, spans []Span) {
+	w.Uint(uint64(len(spans)))
+	for _, s := range spans {
+		w.Uint(uint64(s.Offset))
+		w.Uint(uint64(s.Length))
+	}
+}
+
+func readSpans(in *wire.Reader) (spans []Span) {
+	for range in.Count() {
+		spans = append(spans, Span{int64(in.Uint()), int64(in.Uint())})
+	}
+	return spans
 }

@@ -39,7 +39,10 @@ type Device struct {
 	// begun and ended count the work that [Device.Idle] waits for.
 	begun, ended atomic.Int64
 	taken        taken
+	tally        tally
 	retrieved    chan []byte
+	// waiting has the numbers of the requests that may be awaiting their turn, and that no signal ends.
+	waiting sync.Map
 }
 
 // Mount mounts a file system at dir. Whoever uses it waits until [Device.Serve] is called.

@@ -51,9 +51,6 @@ type server struct {
 	busyPoll   busyPoll
 	streak     streak
 
-	// waiting has the numbers of the requests that may be awaiting their turn, and that no signal ends.
-	waiting sync.Map
-
 	helpers    atomic.Int32
 	quickReads atomic.Int64 // in a row
 }
@@ -146,6 +143,7 @@ func (s *server) dispatch(request []byte, unanswered *atomic.Int64) {
 	op := Op(headerOf(request).Opcode)
 	s.requests.add(op)
 	allRequests.add(op)
+	s.tally.add(op, headerOf(request).Unique)
 	if op == OpOpen {
 		s.streak.noteOpen()
 		s.opening.RLock()
@@ -185,8 +183,13 @@ func (s *server) dispatch(request []byte, unanswered *atomic.Int64) {
 }
 
 func (s *server) isWaiting(interrupt []byte) bool {
-	_, waiting := s.waiting.Load((*fuse.InterruptIn)(unsafe.Pointer(&interrupt[0])).Unique)
-	return waiting
+	return s.IsApart((*fuse.InterruptIn)(unsafe.Pointer(&interrupt[0])).Unique)
+}
+
+// IsApart reports whether a request has a goroutine of its own, as it does once it has been answered [Again].
+func (d *Device) IsApart(unique uint64) bool {
+	_, apart := d.waiting.Load(unique)
+	return apart
 }
 
 // isReserved reports whether a lookup is of the name for which go-fuse makes up a file of its own, which loses what is written to it.

@@ -16,8 +16,8 @@
 //
 // # What it cannot see
 //
-// A direct write that fails before it has sent a byte still moves the file's times. The mount hears of that only when
-// the kernel writes them back.
+// A call that fails or is killed before it has sent its request can still move the file's times. So the reader
+// must ask the kernel for those.
 //
 // # Goroutines
 //
