@@ -96,14 +96,13 @@ With the wait for running calls, the comparison of buffers, the rule for overlap
 the test of each failed. A first test raced two threads, and failed on a busy machine because they never met. Now the
 write waits for the file's lock while it is disturbed.
 
-**One gap is known.** A direct write that fails before it has sent a byte moves the file's mtime, and cuts lack that
-until the kernel writes the times back.
+A call that fails or is killed can move a file's times with no record in the log. So [cuts ask the kernel for those](bugs/a-killed-call-moved-times-that-no-copy-got.md).
 
 ## An attack on the second design
 
 It changed no byte of a file that holds data. It found [three faults](bugs/a-copy-of-a-disposable-file-undid-its-truncation.md) in what
 a pass reads after its instant: the copies of disposable files, and the locks. `compare` mode checks neither.
-A copy is still not atomic, so an app that stores to a disposable file meanwhile can tear it.
+A copy is now read twice. Only stores that are made and undone in step with both reads could still tear it.
 
 | What held | Count |
 |---|---|

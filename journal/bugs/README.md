@@ -20,6 +20,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An early start made an app save an empty store over its records](an-early-start-saved-an-empty-store.md)
 - [A stopped service kept the app that had been started early](a-stopped-service-kept-its-waiting-app.md)
 - [The repair of an image removed it from under its apps](an-image-was-removed-under-its-apps.md)
+- [A killed or refused write stayed in the cache, and reached no copy](a-failed-write-stayed-in-the-cache.md)
+- [A killed or failed call moved times that no copy got](a-killed-call-moved-times-that-no-copy-got.md)
+- [One `writev` deadlocked a mount](one-writev-deadlocked-a-mount.md)
 - [An append vanished under memory pressure](an-append-vanished-under-memory-pressure.md)
 - [A tenant's secrets or image took the node's heap](a-tenant-took-the-nodes-heap.md)
 - [An image that hung in its set-up kept other tenants' apps from starting](an-image-held-the-turns-to-start-apps.md)

@@ -409,6 +409,7 @@ func runEcho() error {
 }
 
 func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
+	t.Parallel()
 	p := startPrimary(t, newVolume(t, volume.Options{}), withLog(t, Options{Locks: true}))
 	echo := startApp(t, "echo", p.Dir())
 	echo.receive()
@@ -416,7 +417,7 @@ func TestLoggedCutsOfAnAppThatNeverPausesAreCrashStates(t *testing.T) {
 		b, _ := readFile(p.head, name)
 		return binary.NativeEndian.Uint64(append(b, make([]byte, 8)...))
 	}
-	for fresh, last := 0, uint64(0); fresh < 400; {
+	for fresh, last := 0, uint64(0); fresh < 5000; {
 		check(t, p.CutPromptly(t.Context(), echo, func() error {
 			first, second, echoed := lap("first"), lap("second"), lap("echo")
 			if first-second > 1 || echoed > first {

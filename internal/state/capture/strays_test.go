@@ -109,7 +109,7 @@ func TestACopyHasWhatARefusedWriteLeavesInTheCache(t *testing.T) {
 func TestACopyHasTheTimesOfADirectWriteThatSentNothing(t *testing.T) {
 	t.Parallel()
 	p := startLogged(t, newVolume(t, volume.Options{}), Options{})
-	mtime := func() int64 { return p.must(call{Op: "tree"}).Tree["f"].Mtime }
+	mtime := func() unix.Timespec { return p.must(call{Op: "stats"}).Stats["f"].Mtim }
 	before := mtime()
 	p.must(call{Op: "open", Slot: 1, Path: "f", Flags: os.O_RDWR | unix.O_DIRECT})
 	eventually(t, "a failed write moves the mtime", func() bool {
