@@ -104,7 +104,8 @@ func TestAnEarlyAppOrItsNodeMayBeKilledWhileItWaits(t *testing.T) {
 
 func TestAnEarlyAppWaitsForLongerThanAnyStartMayTake(t *testing.T) {
 	t.Parallel()
-	s := deploySlowStarter(t, rig.Spec{"early_start": true, "limits": map[string]any{"start_timeout": "5s"}, "sleep": "3s"})
+	limits := map[string]any{"start_timeout": "5s"}
+	s := deploySlowStarter(t, rig.Spec{"early_start": true, "limits": limits, "sleep": "3s"})
 	waiting := s.awaitEarlyApp(s.backup, nil)
 	s.clients.Writes(50)
 	s.Cluster.Run("move", s.Name, "--primary", strings.TrimSuffix(s.backup, "-1"))
