@@ -419,3 +419,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Thousands of instances rejoined at once](thousands-of-instances-rejoined-at-once.md)
 - [A late check hid a reader's call to the outside](a-late-check-hid-a-readers-call-out.md)
 - [Witnesses chased the load, and a founder that handed over never finished](witnesses-chased-the-load.md)
+- [A lost backup fills the witness's disk, and the service stops (open)](a-lost-backup-filled-the-witness.md)
