@@ -33,9 +33,6 @@ func (s *Server) reachPrimary(r *http.Request) (io.ReadWriteCloser, error) {
 	if err = cmp.Or(err, checkHasData(service)); err != nil {
 		return nil, err
 	}
-	if service.Spec.Stopped {
-		return nil, errorf(Unavailable, "%s is stopped; `driftwell start %[1]s` starts it", service.ID.Name)
-	}
 	if r.ProtoMajor < 2 {
 		return nil, errorf(Invalid, "running a command needs HTTP/2, whose pings show that a silent client is still there")
 	}

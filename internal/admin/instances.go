@@ -3,6 +3,7 @@ package admin
 // These list and make a service's instances, and wait for its releases to reach them.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -161,25 +162,53 @@ func (a instancesAPI) addStatus(ctx context.Context, parent catalog.Service, to 
 	}
 }
 
-func describeFailures(name string, s status.Standing) string {
+// someKeys returns the first of several keys, and a list of the first few.
+func someKeys(all []string) (first, list string) {
 	const mostKeys = 10
-	keys, outcome := slices.Sorted(slices.Values(s.Failed)), "failed"
+	keys := slices.Sorted(slices.Values(all))
 	if len(keys) > mostKeys {
 		keys = append(keys[:mostKeys], "and more")
 	}
-	if s.Halted {
-		outcome = "was halted, because it failed"
-	}
-	return fmt.Sprintf("release %d %s in %d of the instances (%s). It runs in %d of %d, and the others keep their "+
-		"releases. `driftwell releases %s` says why. Deploy a fix, go back with `driftwell rollback %s`, "+
-		"or try it in all of them with `driftwell restart %[8]s`", s.Release, outcome, len(s.Failed),
-		strings.Join(keys, ", "), s.Current, s.Instances, id.InstanceOf(name, keys[0]), name)
+	return keys[0], strings.Join(keys, ", ")
 }
 
-// awaitSweep returns nil once every instance runs a release of its service.
+func describeFailures(name string, s status.Standing) string {
+	outcome, advice := "was halted", ""
+	if len(s.Failed) > 0 {
+		first, keys := someKeys(s.Failed)
+		if outcome = fmt.Sprintf("failed in %d of the instances (%s)", len(s.Failed), keys); s.Halted {
+			outcome = "was halted, because it " + outcome
+		}
+		advice = fmt.Sprintf("`driftwell releases %s` says why. ", id.InstanceOf(name, first))
+	}
+	return fmt.Sprintf("release %d %s. It runs in %d of %d, and the others keep their releases. %sDeploy a fix, "+
+		"go back with `driftwell rollback %s`, or try it in all of them by deploying it again",
+		cmp.Or(s.Change, s.Release), outcome, s.Current, s.Instances, advice, name)
+}
+
+// judgeSweep returns the outcome of a command whose sweep has ended.
+func judgeSweep(name string, s status.Standing, power release.Power) (warnings []string, _ error) {
+	var failures []string
+	if leavesSomeOut := s.Halted || len(s.Failed) > 0; leavesSomeOut && power == "" {
+		failures = append(failures, describeFailures(name, s))
+	} else if leavesSomeOut {
+		warnings = append(warnings, describeFailures(name, s)+".")
+	}
+	if len(s.Unstarted) > 0 {
+		first, keys := someKeys(s.Unstarted)
+		failures = append(failures, fmt.Sprintf("the app did not start in %d of the instances (%s). `driftwell releases %s` "+
+			"says why, and `driftwell restart %s` tries again", len(s.Unstarted), keys, id.InstanceOf(name, first), name))
+	}
+	if warnings = append(warnings, s.Warnings...); len(failures) > 0 {
+		return nil, errorf(Failed, "%s", strings.Join(append(failures, warnings...), ". Also, "))
+	}
+	return warnings, nil
+}
+
+// awaitSweep returns nil once a command has succeeded in every instance. power is that of the command, if it has one.
 func (a instancesAPI) awaitSweep(
-	ctx context.Context, name string, wanted release.Release, progress func(operator.Progress),
-) error {
+	ctx context.Context, name string, wanted release.Release, power release.Power, progress func(operator.Progress),
+) (warnings []string, _ error) {
 	const restFactor = 4 // Each question has the directory read all its rows.
 	limits := wanted.Spec.Limits
 	stall := operator.NewStall(limits.RequestTimeout + wanted.Spec.StopTime() + limits.StartTimeout + time.Minute)
@@ -188,24 +217,24 @@ func (a instancesAPI) awaitSweep(
 		asked := time.Now()
 		switch s, err := a.Instances.Standing(ctx, name); {
 		case errors.Is(err, catalog.ErrUnknownService):
-			return errReplaced(name)
+			return nil, errReplaced(name)
 		case err != nil:
 		case s.Release != wanted.Number:
-			return errorf(Conflict, "release %d has taken the place of release %d", s.Release, wanted.Number)
-		case s.Halted || s.Done && len(s.Failed) > 0:
-			return errorf(Failed, "%s", describeFailures(name, s))
-		case s.Done && !s.Sealed:
-			return nil
+			return nil, errorf(Conflict, "release %d has taken the place of release %d", s.Release, wanted.Number)
+		case s.Halted || s.Done:
+			if warnings, err = judgeSweep(name, s, power); err != nil || !s.Sealed {
+				return warnings, err
+			}
 		default:
-			reached.Done, reached.Total = int64(s.Current), int64(s.Instances)
+			reached.Done, reached.Total = int64(cmp.Or(s.Settled, s.Current)), int64(s.Instances)
 		}
 		if progress(reached); !stall.Advances(reached) && stall.Over() {
-			return errorf(Failed, "release %d runs in %d of %d instances, and has reached no other for %v. They get it "+
+			return nil, errorf(Failed, "release %d runs in %d of %d instances, and has reached no other for %v. They get it "+
 				"once they answer; see `driftwell status %s`", wanted.Number, reached.Done, reached.Total, stall.Patience, name)
 		}
 		rest := min(restFactor*time.Since(asked), peerTimeout)
 		if !notify.Sleep(ctx, max(rest, pause.Next(settlePoll, 2*time.Second))) {
-			return context.Cause(ctx)
+			return nil, context.Cause(ctx)
 		}
 	}
 }

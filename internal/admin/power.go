@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
-	"slices"
 
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
@@ -25,7 +24,7 @@ func changePower(s *Server) func(*http.Request, func(operator.Progress)) (Deploy
 		switch {
 		case err != nil:
 			return Deployed{}, err
-		case !slices.Contains([]release.Power{release.Stop, release.Start, release.Restart}, change.Power):
+		case !change.Power.IsValid():
 			return Deployed{}, errorf(Invalid, "power must be stop, start or restart")
 		case id.IsInstance(service.ID.Name) && change.Power != release.Restart:
 			return Deployed{}, errWholeService(service.ID.Name)
@@ -33,8 +32,7 @@ func changePower(s *Server) func(*http.Request, func(operator.Progress)) (Deploy
 			return Deployed{}, errorf(Conflict, "nodes of the previous release cannot %s a service; "+
 				"try again after `driftwell upgrade finish`", change.Power)
 		}
-		// The code is what last served, so there is nothing to rehearse, and no new `state` to doubt.
-		rollout := Rollout{ID: change.ID, Unrehearsed: true, Force: true}
+		rollout := Rollout{ID: change.ID, Unrehearsed: true} // The code is what last served.
 		request := release.Request{Reason: string(change.Power), Power: change.Power, Alone: id.IsInstance(service.ID.Name)}
 		return s.roll(r.Context(), service, rollout, request, progress)
 	}

@@ -127,6 +127,10 @@ func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (De
 		return Deployed{}, err
 	}
 	deployed, err := s.roll(r.Context(), service, request.Rollout, release.Request{Reason: fmt.Sprintf("rollback to %d", target.Number), Code: code}, progress)
+	if err == nil && request.To == 0 && deployed.Release == cmp.Or(request.From, history.Current().Number) {
+		return Deployed{}, errorf(Conflict, "nothing was rolled back, since release %d would now run just as release %d "+
+			"does; choose another from `driftwell releases %s` with --to", target.Number, deployed.Release, service.ID.Name)
+	}
 	if err != nil && request.To == 0 && describe(err).Code == Unavailable {
 		err = fmt.Errorf("%w. To repeat it, use `driftwell rollback %s --to %d`, since without --to it could undo itself", err, service.ID.Name, target.Number)
 	}
@@ -217,8 +221,8 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 		return Deployed{}, err
 	}
 	if id.IsInstance(name) { // It was only restarted, which no other node needs to know.
-		service.Release = outcome.Number
-		return Deployed{Summary: s.summarize(service)}, nil
+		service.Release, service.Spec.Stopped = outcome.Number, false
+		return Deployed{Summary: s.summarize(service), Warnings: outcome.Warnings}, nil
 	}
 	service, unaware := s.spread(ctx, service, outcome.Number)
 	now, _ := outcome.History.Find(outcome.Number)
@@ -247,13 +251,15 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 		}
 	}
 	if hasInstances(service) {
-		if err := (instancesAPI{s}).awaitSweep(ctx, name, now, progress); err != nil {
+		warnings, err := instancesAPI{s}.awaitSweep(ctx, name, now, request.Power, progress)
+		if err != nil {
 			return Deployed{}, err
 		}
+		outcome.Warnings = append(outcome.Warnings, warnings...)
 	}
 	deployed := Deployed{Summary: s.summarize(service), Unchanged: outcome.Unchanged}
-	deployed.Warnings = exposure{&s.Config}.warnings(ctx, &service)
-	deployed.Release, deployed.Image = now.Number, now.ImageDigest
+	deployed.Warnings = slices.Concat(outcome.Warnings, exposure{&s.Config}.warnings(ctx, &service))
+	deployed.Release, deployed.Image, deployed.Stopped = now.Number, now.ImageDigest, now.Spec.Stopped
 	return deployed, nil
 }
 

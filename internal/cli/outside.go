@@ -19,7 +19,7 @@ const (
 	maxWarningWait = 2 * time.Second
 )
 
-// warnOfErasure repeats what `status` says of the files that a service loses with its primary's container.
+// warnOfErasure names the files that a service loses with its primary's container.
 // If that cannot be learnt, the command goes on without it, and reports any error of its own.
 func warnOfErasure(cmd *cobra.Command, client *admin.Client, name string) {
 	ctx, cancel := context.WithTimeout(cmd.Context(), maxWarningWait)
@@ -51,7 +51,7 @@ func warnOfErasuresAt(cmd *cobra.Command, client *admin.Client, node id.Node) {
 }
 
 func erasures(ctx context.Context, client *admin.Client, name string) (warnings []string) {
-	service, _ := client.Status(ctx, name)
+	service, _ := client.StatusAfresh(ctx, name)
 	for _, warning := range service.Warnings {
 		if strings.Contains(warning, notReplicated) {
 			warnings = append(warnings, name+": "+warning)

@@ -61,6 +61,7 @@ type Container struct {
 	// executing is held while process is being let run or replaced, and hadItsTurn is set from the first time.
 	executing  sync.Mutex
 	hadItsTurn atomic.Bool
+	lives      lives
 
 	// Only a sidecar has these.
 	app  *Container
@@ -356,7 +357,7 @@ func (c *Container) wait() {
 		if finished {
 			break
 		}
-		if !c.retries() || !c.hadItsTurn.Load() || !c.fate.beginRetry(exit) {
+		if !c.retries() || !c.hadItsTurn.Load() || !c.beginRetry(exit) {
 			break
 		}
 		copying.Wait()

@@ -79,7 +79,18 @@ func (c *Container) executeInOrder() error {
 }
 
 // awaitReady reports what it is waiting for, and returns false if the containers end first.
+// All its steps must pass in one life.
 func (c *Container) awaitReady(report func(error)) bool {
+	c.fate.mu.Lock()
+	ended, ready := c.lives.ended, false
+	c.fate.mu.Unlock()
+	for !ready && c.passSteps(report) {
+		ended, ready = c.noteReady(ended)
+	}
+	return ready
+}
+
+func (c *Container) passSteps(report func(error)) bool {
 	for err := c.notServing(); err != nil; err = c.notServing() {
 		if report(err); c.doneWithin(sidecarPoll) {
 			return false

@@ -17,13 +17,24 @@ const firstRetryPause, maxRetryPause = 20 * time.Millisecond, time.Second
 
 // Ready ends the time in which [Config.RetryUntilReady] starts containers again. Call it when the app
 // answers, until it succeeds. It fails while [Container.Awaited] has an error, and until the app's health check
-// has passed and the sidecars that follow the app are ready.
+// has passed, the sidecars that follow the app are ready, and so is each container that has been started again.
 func (c *Container) Ready() error {
+	return c.ReadyAfter(func(time.Duration) time.Duration { return 0 })
+}
+
+// ReadyAfter is Ready, but each container must also have run for as long as proof says.
+// That is given the longest of the container's earlier lives, or zero.
+func (c *Container) ReadyAfter(proof func(longest time.Duration) time.Duration) error {
 	c.fate.appAnswers.Store(true)
 	c.fate.mu.Lock()
 	defer c.fate.mu.Unlock()
 	if c.fate.awaitedLater != nil {
 		return cmp.Or(c.fate.unready(), c.fate.awaitedLater)
+	}
+	for _, each := range c.all() {
+		if err := each.unproven(proof); err != nil {
+			return cmp.Or(c.fate.unready(), err)
+		}
 	}
 	if c.fate.unready() == nil && c.fate.retrying && c.fate.cause == nil {
 		c.fate.retrying = false
@@ -48,6 +59,27 @@ func (c *Container) SteadyFor() time.Duration {
 	c.fate.mu.Lock()
 	defer c.fate.mu.Unlock()
 	return time.Since(c.fate.lastStart)
+}
+
+// lives is what is known of one container's starts. Its fate's mu guards it.
+type lives struct {
+	// ended counts those that were followed by another, and began is when the present one did.
+	ended int
+	began time.Time
+	// longest is how long any of the earlier ones lasted.
+	longest time.Duration
+	// wasReady is set once any has been ready. unproven then says why the present one is not.
+	wasReady bool
+	unproven error
+}
+
+// unproven returns why a container does not count as ready in its present life. The caller holds its fate's mu.
+func (c *Container) unproven(proof func(longest time.Duration) time.Duration) error {
+	needed := proof(c.lives.longest)
+	if c.lives.unproven == nil && !c.succeeded.Load() && time.Since(c.lives.began) < needed {
+		return fmt.Errorf("%s has not yet stayed up for %v", c.title(), needed.Round(time.Millisecond))
+	}
+	return c.lives.unproven
 }
 
 // retries is for all but a sidecar that is the first to start, which has nothing to wait for.
@@ -76,13 +108,14 @@ func (c *Container) executeFirst() error {
 	}
 	c.hadItsTurn.Store(true)
 	c.fate.mu.Lock()
-	c.fate.lastStart = time.Now()
+	c.fate.lastStart, c.lives.began = time.Now(), time.Now()
 	c.fate.mu.Unlock()
 	return c.execute()
 }
 
 // beginRetry reports whether a container that has exited is to be started again.
-func (f *fate) beginRetry(exit error) bool {
+func (c *Container) beginRetry(exit error) bool {
+	f, l := c.fate, &c.lives
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.retrying || f.cause != nil || f.stopping.Load() {
@@ -90,6 +123,10 @@ func (f *fate) beginRetry(exit error) bool {
 	}
 	f.retried = exit
 	f.restarting++
+	// An app that has never answered shows by doing so that it has got further.
+	if l.ended++; c.app != nil || f.appAnswers.Load() {
+		l.longest = max(l.longest, time.Since(l.began))
+	}
 	return true
 }
 
@@ -120,8 +157,28 @@ func (c *Container) retry(exit error, pause time.Duration) error {
 	c.fate.mu.Lock()
 	defer c.fate.mu.Unlock()
 	c.fate.restarting--
-	c.fate.lastStart = time.Now()
+	c.fate.lastStart, c.lives.began = time.Now(), time.Now()
+	if c.lives.wasReady && c.lives.unproven == nil {
+		c.lives.unproven = fmt.Errorf("%s has been started again", c.title())
+		cmp.Or(c.app, c).tidying.Go(func() { c.awaitReady(c.noteUnproven) })
+	}
 	return nil
+}
+
+func (c *Container) noteUnproven(why error) {
+	c.fate.mu.Lock()
+	defer c.fate.mu.Unlock()
+	c.lives.unproven = why
+}
+
+// noteReady reports whether the container has had no other life since that many had ended, and how many have now.
+func (c *Container) noteReady(ended int) (_ int, same bool) {
+	c.fate.mu.Lock()
+	defer c.fate.mu.Unlock()
+	if same = c.lives.ended == ended; same {
+		c.lives.wasReady, c.lives.unproven = true, nil
+	}
+	return c.lives.ended, same
 }
 
 func (f *fate) ending() bool {

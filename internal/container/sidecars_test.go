@@ -208,3 +208,31 @@ func TestALaterSidecarIsStartedAgainUntilTheAppIsReady(t *testing.T) {
 	check(t, c.sidecars[1].process.Signal(syscall.SIGKILL))
 	eventually(t, "the pool's end is final", func() bool { return c.Err() != nil })
 }
+
+// The worker has been ready once. It is then killed, and opens its port again only when the test lets it.
+func TestASidecarThatIsStartedAgainMustBeReadyAgainAndStayUp(t *testing.T) {
+	config, worker := probe("echo", ":8080"), sidecar("worker", 7002, "await", "/data/go", "echo", ":7002")
+	worker.State = wholeAtData
+	config.StateSource, config.RetryUntilReady = t.TempDir(), true
+	config.Sidecars = []Sidecar{sidecar("db", 0, "wait", ""), worker}
+	gate := filepath.Join(config.StateSource, "go")
+	check(t, os.WriteFile(gate, nil, 0o644))
+	c := start(t, config)
+	eventually(t, "the app listens", func() bool { return c.Awaited() == nil && c.accepts(8080) })
+	check(t, os.Remove(gate))
+	check(t, syscall.Kill(int(c.sidecars[1].commandPid.Load()), syscall.SIGKILL))
+	eventually(t, "the worker runs again", func() bool { return c.Retried() != nil && c.Awaited() == nil })
+	if c.Ready() == nil {
+		t.Fatal("the containers are ready, though the worker's port is shut")
+	}
+	check(t, os.WriteFile(gate, nil, 0o644))
+	forEver := func(longest time.Duration) time.Duration { return min(longest, 1) * time.Hour }
+	eventually(t, "the worker has only to stay up", func() bool {
+		err := c.ReadyAfter(forEver)
+		if err == nil {
+			t.Fatal("the worker's first life was not counted")
+		}
+		return strings.Contains(err.Error(), "worker has not yet stayed up")
+	})
+	check(t, c.Ready())
+}

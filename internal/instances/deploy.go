@@ -5,6 +5,7 @@ package instances
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,37 +17,61 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 )
 
-// methodDeploy gives a node a [deployment]. It returns why the release has failed, or nothing if it serves.
+// methodDeploy gives a node a [deployment], and returns how it ended. See [deployed.UnmarshalJSON].
 const methodDeploy = "instances.deploy"
 
 type deployment struct {
 	Instance catalog.Service
 	Request  release.Request
+	// TakesWarnings is unset by a node of version 0.3.0.
+	TakesWarnings bool
+}
+
+type deployed struct {
+	// Failure is empty if the release serves.
+	Failure  string
+	Warnings []string
+}
+
+// UnmarshalJSON takes a string, which is the failure, or else the list of a success's warnings.
+func (d *deployed) UnmarshalJSON(data []byte) error {
+	if json.Unmarshal(data, &d.Failure) == nil {
+		return nil
+	}
+	return json.Unmarshal(data, &d.Warnings)
 }
 
 // deploy is a [directory.Deploy].
-func (s *Service) deploy(ctx context.Context, instance catalog.Service, request release.Request) error {
+func (s *Service) deploy(ctx context.Context, instance catalog.Service, request release.Request) ([]string, error) {
+	if instance.State == catalog.Creating {
+		if err := s.Catalog.Learn(instance); err != nil {
+			return nil, err
+		}
+		return nil, s.awaitFounder(ctx, instance)
+	}
 	nodes := append([]id.Node{instance.Primary}, instance.Members...)
 	at := slices.IndexFunc(nodes, func(node id.Node) bool { return node == s.self || s.Peers.Alive(node) })
 	if at < 0 {
-		return fmt.Errorf("no member of %s can be reached", instance.ID.Name)
+		return nil, fmt.Errorf("no member of %s can be reached", instance.ID.Name)
 	}
-	failure, err := peer.CallJSON[string](ctx, s.Peers, nodes[at], methodDeploy, deployment{instance, request})
-	if failure != "" {
-		return &operator.AppError{Err: errors.New(failure)}
+	ended, err := peer.CallJSON[deployed](ctx, s.Peers, nodes[at], methodDeploy, deployment{instance, request, true})
+	if ended.Failure != "" {
+		return nil, &operator.AppError{Err: errors.New(ended.Failure)}
 	}
-	return err
+	return ended.Warnings, err
 }
 
-func (s *Service) deployFromHere(ctx context.Context, _ id.Node, d deployment) (failure string, _ error) {
+func (s *Service) deployFromHere(ctx context.Context, _ id.Node, d deployment) (failureOrWarnings any, _ error) {
 	if err := s.Catalog.Learn(d.Instance); err != nil {
 		return "", err
 	}
 	client := operator.Client{Self: s.self, Peers: s.Peers, Catalog: s.Catalog}
-	_, err := client.Deploy(ctx, d.Instance.ID.Name, d.Request, func(operator.Progress) {})
+	outcome, err := client.Deploy(ctx, d.Instance.ID.Name, d.Request, func(operator.Progress) {})
 	_, failed := errors.AsType[*operator.AppError](err)
 	if _, refused := errors.AsType[release.Refusal](err); failed || refused {
 		return err.Error(), nil
+	} else if d.TakesWarnings {
+		return outcome.Warnings, err
 	}
 	return "", err
 }

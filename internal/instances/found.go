@@ -185,6 +185,9 @@ func (s *Service) foundHere(name string) (founded, error) {
 	if errors.Is(err, catalog.ErrTaken) {
 		return founded{Record: record}, nil
 	} else if err != nil {
+		if !errors.Is(err, catalog.ErrConflict) && s.hasLaterRelease(ctx, parent, first) {
+			err = nil // The caller tries again.
+		}
 		return founded{}, err
 	}
 	// If the record is left unfinished, whoever next meets it finds its founder stopped, and abandons it.
@@ -251,6 +254,17 @@ func (s *Service) releaseOf(ctx context.Context, parent catalog.Service) (releas
 		}
 		return current, err
 	})
+}
+
+// hasLaterRelease asks the directory afresh, since that refuses a claim with a release which it has replaced.
+func (s *Service) hasLaterRelease(ctx context.Context, parent catalog.Service, than release.Release) bool {
+	ctx, cancel := context.WithTimeout(ctx, status.Timeout)
+	defer cancel()
+	current, err := ask[release.Release](ctx, s, parent.ID.Name, methodRelease, struct{}{})
+	if err == nil {
+		s.releases.Store(parent.ID.Name, givenRelease{parent.ID, current})
+	}
+	return err == nil && current.Request != than.Request
 }
 
 // foundings are the instances that this node is making.

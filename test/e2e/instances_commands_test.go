@@ -71,6 +71,10 @@ func TestCommandsReachInstances(t *testing.T) {
 	opsNote(atKey(s, "cy"), "rome-1", "c1")
 	refused(c, "halted, because it failed in 1 of", "deploy", c.WriteSpec(s.Spec.WithEnv("NOTES", "/data/notes/x")))
 	expectNotes(ada, "a1")
+	for _, command := range []string{"restart", "stop", "start"} { // None may give ada that release.
+		c.Run(command, "notes")
+	}
+	expectNotes(ada, "a1")
 	c.Run("rollback", "notes")
 	c.Run("restart", "notes/ada")
 	c.Run("stop", "notes")

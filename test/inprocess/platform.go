@@ -31,8 +31,10 @@ import (
 )
 
 const (
-	// brokenEnv makes a release's app damage its state and exit, instead of starting.
+	// brokenEnv makes a release's app damage its state and exit, instead of starting. It may be a secret.
 	brokenEnv = "BROKEN"
+	// astrayEnv makes it start without looking at its state.
+	astrayEnv = "ASTRAY"
 	// steadyEnv makes all its requests quick.
 	steadyEnv = "STEADY"
 	// startEnv is how much longer it takes to start.
@@ -61,6 +63,8 @@ type platform struct {
 	lacksImages atomic.Bool
 	// cutShort counts its apps that were signalled or killed during a slow start.
 	cutShort atomic.Int32
+	// breaksApps keeps every app from starting.
+	breaksApps atomic.Bool
 }
 
 func (p *platform) Get(digest string) (*image.Image, error) {
@@ -89,10 +93,15 @@ func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Stan
 }
 
 func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
+	if p.breaksApps.Load() {
+		return nil, errKilled
+	}
 	if greeting := launcher.Spec.Env[greetingEnv]; greeting != "" {
 		_, _ = fmt.Fprintln(launcher.Output, greeting) // It never fails.
 	}
 	started := &process{graces: &p.graces, mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
+	started.broken = started.broken || launcher.Secrets[brokenEnv] != ""
+	started.astray = launcher.Spec.Env[astrayEnv] != ""
 	started.startTime, _ = time.ParseDuration(launcher.Spec.Env[startEnv])
 	started.cutShort, started.usesGrace = &p.cutShort, launcher.Spec.StopGrace > 0
 	started.dumpKiB, _ = strconv.Atoi(launcher.Spec.Env[dumpEnv])
@@ -110,6 +119,12 @@ func (p *platform) failMounts(fail bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.mountsFail = fail
+}
+
+func (p *platform) litter() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lastPrimary.littered.Store(true)
 }
 
 func (p *platform) killApp() {
@@ -191,6 +206,9 @@ type process struct {
 	dumpKiB int
 	// numbersDumps makes each dump a new file, which has to be shipped again.
 	numbersDumps bool
+	astray       bool
+	// littered is set once it has a file outside its state.
+	littered atomic.Bool
 }
 
 // call is a system call on the mount, which a dead process cannot make. A fault of the volume kills it.
@@ -265,6 +283,10 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 	}
 	if !p.work(50 * time.Millisecond) {
 		return p.Err()
+	}
+	if p.astray {
+		p.handler = http.NotFoundHandler()
+		return nil
 	}
 	p.handler, err = apps.OnFiles(p.open)
 	return err
@@ -366,7 +388,12 @@ func (*process) Ending() bool               { return false }
 func (*process) Freeze() error              { return nil }
 func (*process) Thaw() error                { return nil }
 
-func (*process) Written(func(string) bool) (map[string]container.Stamp, error) { return nil, nil }
+func (p *process) Written(func(string) bool) (map[string]container.Stamp, error) {
+	if p.littered.Load() && p.alive.Err() == nil {
+		return map[string]container.Stamp{"/srv/upload": {Size: 1}}, nil
+	}
+	return nil, nil
+}
 
 func (*process) Exec(container.Command) (*container.Process, error) {
 	return nil, errors.ErrUnsupported

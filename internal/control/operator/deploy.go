@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -25,6 +26,8 @@ type Deployed struct {
 	History release.History
 	// Unchanged means that it was serving before the request was made.
 	Unchanged bool
+	// Warnings name the files that were lost with its predecessor's container.
+	Warnings []string
 }
 
 // ReleaseRequest asks a primary to record a release.
@@ -48,6 +51,8 @@ type HistoryReply struct {
 	History release.History `json:"Book"`
 	// Phase is that of the pending release.
 	Phase string
+	// Warnings are those of the last release that this member has tried, by its number.
+	Warnings map[id.Release][]string `json:",omitempty"`
 }
 
 // Deploy records a request for a release in the service's log, and waits until it
@@ -87,11 +92,9 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 		case !known || asked != recordedIn && r.Request != request.ID: // A recovery may have kept it. Otherwise the number is another release's.
 			return Deployed{}, fmt.Errorf("%s no longer knows of this deploy, as happens if it is deleted or recovered meanwhile; `driftwell releases %[1]s` shows what it runs", name)
 		case r.State == release.Failed:
-			return Deployed{}, &AppError{
-				Err: fmt.Errorf("release %d failed, and release %d goes on serving: %s", r.Number, now.History.Current().Number, r.Failure), Output: r.Output,
-			}
+			return Deployed{}, now.failure(r)
 		case r.State != release.Pending:
-			return Deployed{Number: accepted.Number, History: now.History, Unchanged: accepted.Unchanged}, nil
+			return Deployed{r.Number, now.History, accepted.Unchanged, now.warningsOf(r, accepted)}, nil
 		case !stall.Advances(Progress{Phase: now.Phase, Done: int64(r.Attempts)}) && stall.Over():
 			return Deployed{}, fmt.Errorf("release %d has made no progress for %v; it is recorded and goes on, so see `driftwell status %s`, and `driftwell releases %[3]s` for how it ends",
 				r.Number, stall.Patience, name)
@@ -102,6 +105,23 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 			return Deployed{}, context.Cause(ctx)
 		}
 	}
+}
+
+func (h HistoryReply) warningsOf(r release.Release, accepted ReleaseReply) []string {
+	if accepted.Unchanged {
+		return nil
+	}
+	return h.Warnings[r.Number]
+}
+
+func (h HistoryReply) failure(r release.Release) error {
+	current, outcome := h.History.Current(), "goes on serving"
+	if current.Spec.Stopped {
+		outcome = "stays stopped"
+	}
+	why := strings.Join(append([]string{r.Failure}, h.Warnings[r.Number]...), ". Warning: ")
+	err := fmt.Errorf("release %d failed, and release %d %s: %s", r.Number, current.Number, outcome, why)
+	return &AppError{Err: err, Output: r.Output}
 }
 
 // HeardRequest tells a primary that all nodes have heard of a release.

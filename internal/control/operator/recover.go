@@ -46,7 +46,7 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 		return Recovery{}, err
 	}
 	anyStuck := slices.ContainsFunc(c.Asked, func(node id.Node) bool { return c.Reports[node].Group.Stuck })
-	var lostReleases string
+	var wentBackTo id.Release
 	if primary, err := c.Primary(); err == nil {
 		current, err := cl.wentBackTo(ctx, c, primary)
 		if err != nil {
@@ -54,7 +54,7 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 		} else if current == 0 {
 			return Recovery{}, fmt.Errorf("%s needs no recovery: its primary is %s", name, primary)
 		}
-		lostReleases = fmt.Sprintf("Its members have gone back from release %d to release %d, so repeat any deploy or change of secrets since that. ", c.Record.Release, current)
+		wentBackTo = current
 	} else if why := c.PrimaryOutOfReach(); why != "" {
 		return Recovery{}, fmt.Errorf("%s may need no recovery: %s", name, why)
 	} else if c.Best != "" && !c.Reports[c.Best].Group.Stuck && (from == "" || !anyStuck) {
@@ -73,8 +73,58 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 		plan.Service, plan.Lost = best.Source, nil
 	}
 	_, plan.Reach = best.Route(all)
-	plan.Warning = lostReleases + warn(plan, best, all)
-	return plan, nil
+	var undone string
+	if plan.Service == c.Record.ID {
+		reported := cmp.Or(wentBackTo, c.Reports[best.Node].Release)
+		undone, err = undoneReleases(c.Record, best, reported, wentBackTo != 0 || plan.Reach == best.Copy)
+	}
+	plan.Warning = undone + warn(plan, best, all)
+	return plan, err
+}
+
+// undoneReleases names the recorded releases that a copy lacks. reported is its release by other accounts, if any,
+// and final says that the logs add none.
+func undoneReleases(record catalog.Service, best Remains, reported id.Release, final bool) (string, error) {
+	has, last, declared := cmp.Or(best.Release, reported), record.Release, record.Spec
+	hasSafeguards := declared.Private || declared.Stopped || len(declared.Sites) > 0
+	var text string
+	switch {
+	case last == 0:
+		text = "An unfinished recovery has left no record of the last release, so any that the copy lacks would be undone"
+	case has >= last:
+		return "", nil
+	case best.Release == 0 && (hasSafeguards || declared.HasInstances()):
+		return "", fmt.Errorf("the copy at %s may lack release %d, and that node would undo what it says of `private`, "+
+			"`sites`, a stop or the instances; upgrade the node first, or choose another with --from", best.Node, last)
+	case has+1 == last:
+		text = fmt.Sprintf("Release %d would be undone", last)
+	default:
+		text = fmt.Sprintf("Releases %s would be undone", listReleases(has+1, last))
+	}
+	if !final {
+		text += ", except as far as the logs take the copy"
+	}
+	if has != 0 {
+		text += fmt.Sprintf(". The copy has the image, spec and secrets of release %d", has)
+	}
+	text += ", so repeat any later deploy or change of secrets. " +
+		"The service keeps its `sites`, and stays private or stopped if it is. "
+	if declared.OnlyListsInstances(record.ID.Name) {
+		text += "Its instances keep their releases until the next deploy, but new ones begin with the copy's. "
+	}
+	return text, nil
+}
+
+func listReleases(first, last id.Release) string {
+	const mostListed = 20
+	if last-first >= mostListed {
+		return fmt.Sprintf("%d to %d", first, last)
+	}
+	var numbers []string
+	for number := first; number < last; number++ {
+		numbers = append(numbers, fmt.Sprint(number))
+	}
+	return fmt.Sprintf("%s and %d", strings.Join(numbers, ", "), last)
 }
 
 // wentBackTo returns a primary's release if that is earlier than the recorded one, and otherwise zero.

@@ -25,6 +25,8 @@ type Remains struct {
 	// Copy is where its copy stands in the log, or zero if it has no sound one.
 	Copy    group.Position
 	Version id.Version
+	// Release is that copy's, or zero if its node is of version 0.3.0 or cannot tell.
+	Release id.Release `json:",omitempty"`
 	// DeadEnd is where a recovery has found that the logs' next entry does not fit the copy.
 	DeadEnd group.Position
 	// Log has the stretches of its log that could be read, and LogEnd is its last entry, readable or not.

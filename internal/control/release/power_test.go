@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestOnlyAStartOrADeployEndsAStopAndNeitherCostsTheRollback(t *testing.T) {
@@ -29,5 +31,56 @@ func TestOnlyAStartOrADeployEndsAStopAndNeitherCostsTheRollback(t *testing.T) {
 	}
 	if target, err := history.RollbackTarget(0); err != nil || target.ImageDigest != "old" || len(history) > 12 {
 		t.Errorf("of %d releases, a rollback goes to %+v: %v", len(history), target, err)
+	}
+}
+
+func TestNoChangeOfPowerIsForced(t *testing.T) {
+	b := release.Found(deploy("1", "a"), now)
+	_, restart, err := b.Begin(release.Request{ID: "2", Power: release.Restart, Forced: true}, now)
+	if err != nil || restart.Forced {
+		t.Errorf("got %+v, %v", restart, err)
+	}
+	restart.Forced = true // as version 0.3.0 stored it
+	if _, inherited, err := release.Found(deploy("0", "b"), now).Begin(release.Inherit(restart), now); inherited.Forced {
+		t.Errorf("an instance got %+v, %v", inherited, err)
+	}
+}
+
+func TestARestartIsNotGrantedByOneThatHasBegun(t *testing.T) {
+	first := release.Request{ID: "2", Power: release.Restart}
+	b, number := begin(t, release.Found(deploy("1", "a"), now), first)
+	if _, again := begin(t, b, first); again != number {
+		t.Errorf("a repeat made release %d", again)
+	}
+	_, _, err := b.Begin(release.Request{ID: "3", Power: release.Restart}, now)
+	expectRefusal(t, err, "still being deployed")
+}
+
+func deployText(requestID, lines string) release.Request {
+	request := deploy(requestID, "image")
+	request.Code.Source = "name: a\nimage: a\nport: 1\nstate: /data\n" + lines
+	request.Code.Spec = testkit.Must(spec.Parse("", []byte(request.Code.Source)))
+	return request
+}
+
+func TestARollbackPassesOverWhatDiffersOnlyByAnOldDefault(t *testing.T) {
+	b, bad := release.Found(deployText("1", "env: {CODE: good}"), now), deployText("2", "env: {CODE: bad}")
+	bad.Code.Spec.NoEarlyStart = !bad.Code.Spec.NoEarlyStart
+	for _, request := range []release.Request{bad, deployText("3", "env: {CODE: bad} # again")} {
+		next, number := begin(t, b, request)
+		b = next.Promote(number)
+	}
+	if target := testkit.Must(b.RollbackTarget(0)); target.Number != 1 || b.Current().Number != 3 {
+		t.Errorf("a rollback goes from release %d to %d", b.Current().Number, target.Number)
+	}
+}
+
+func TestARecoveryPutsWhatItKeepsInTheSpecsText(t *testing.T) {
+	const queued = "writes: [{match: POST /a, consistency: eventual, queue: always}, POST /b]"
+	lost := deployText("2", "private: true\nsites: [a, b, c]").Code.Spec
+	got := release.Found(deployText("1", queued), now).Recover("again", 5, lost, now).Current()
+	written, err := spec.Parse("", []byte(got.Source))
+	if err != nil || !written.Equal(got.Spec) || !written.Private || len(written.Sites) != 3 || got.Number != 6 {
+		t.Errorf("release %d has %+v, from this text (%v):\n%s", got.Number, got.Spec, err, got.Source)
 	}
 }

@@ -63,6 +63,16 @@ func (c Code) Equal(other Code) bool {
 	return c.ImageDigest == other.ImageDigest && c.Spec.Equal(other.Spec)
 }
 
+// deploysAs is Equal, but also holds for specs that differ only by the defaults of the days when they were deployed.
+func (c Code) deploysAs(other Code) bool {
+	if c.ImageDigest != other.ImageDigest || c.Equal(other) {
+		return c.ImageDigest == other.ImageDigest
+	}
+	own, ownErr := spec.Parse("spec", []byte(c.Source))
+	others, othersErr := spec.Parse("spec", []byte(other.Source))
+	return ownErr == nil && othersErr == nil && own.Equal(others)
+}
+
 // Release is one entry of a history.
 type Release struct {
 	Number id.Release `json:"number"`
@@ -76,7 +86,7 @@ type Release struct {
 	Secrets     map[string][]byte `json:"secrets,omitempty"`
 	Unrehearsed bool              `json:"unrehearsed,omitempty"`
 	Forced      bool              `json:"forced,omitempty"`
-	// Repeats, after the restart of one instance, is the [Release.Origin] of what was restarted.
+	// Repeats, after a change of power in one instance alone, is the [Release.Origin] that the instance had.
 	Repeats string `json:"repeats,omitempty"`
 	// ReadersWithdrawn marks a release that had readers only by an earlier default, and has lost them.
 	ReadersWithdrawn bool `json:"readers_withdrawn,omitempty"`
@@ -124,31 +134,24 @@ type Request struct {
 	// Inherited is the number that the release has in the service, if the request is for one of its instances.
 	// Set then has all of its secrets.
 	Inherited id.Release `json:",omitempty"`
-	// Alone marks the restart of one instance, which stays on the release that it has of its service.
+	// Alone marks a change of power in one instance, which stays on the release that it has of its service.
 	Alone bool `json:",omitempty"`
+	// Incomplete says that some instances do not run the current release, so that asking for it again is a retry.
+	Incomplete bool `json:"-"`
 	// EarlierCallers and FormerHosts come with a restored ledger.
 	EarlierCallers [][]string `json:",omitempty"`
 	FormerHosts    []string   `json:",omitempty"`
 }
 
-// Power is a change to whether the app runs.
-type Power string
-
-// Restart makes a release even if the app is running.
-const (
-	Stop    Power = "stop"
-	Start   Power = "start"
-	Restart Power = "restart"
-)
-
 // Origin names a release alike in a service and in its instances.
 func (r Release) Origin() string { return cmp.Or(r.Repeats, r.Request) }
 
-// Inherit returns the request by which an instance takes on a release of its service. That has had its rehearsal.
+// Inherit returns the request by which an instance takes on a release of its service. That has had its rehearsal,
+// so an instance needs its own only if it will have no trial start.
 func Inherit(r Release) Request {
 	return Request{
-		ID: r.Request, Reason: r.Reason, Code: &r.Code, Set: r.Secrets, Unrehearsed: true, Forced: r.Forced,
-		Inherited: r.Number,
+		ID: r.Request, Reason: r.Reason, Code: &r.Code, Set: r.Secrets, Forced: r.Forced, Inherited: r.Number,
+		Unrehearsed: r.Unrehearsed || !r.Spec.Stopped,
 	}
 }
 
@@ -263,7 +266,8 @@ func (b History) RollbackTarget(number id.Release) (Release, error) {
 // RollbackFrom returns the last release that served before the one of that number, and ran other code.
 func (b History) RollbackFrom(number id.Release) (Release, error) {
 	from, known := b.Find(number)
-	if r, ok := b.last(func(r Release) bool { return r.Number < number && r.State == Superseded && !r.Equal(from.Code) }); ok && known {
+	differs := func(r Release) bool { return r.Number < number && r.State == Superseded && !r.deploysAs(from.Code) }
+	if r, ok := b.last(differs); ok && known {
 		return b.RollbackTarget(r.Number)
 	}
 	return Release{}, Refusef("no earlier release had another image or spec")
@@ -304,27 +308,35 @@ func (b History) Callers() (callers [][]string) {
 func (b History) Begin(request Request, now time.Time) (History, Release, error) {
 	isInherited := request.Inherited != 0
 	r, repeated := b.last(func(r Release) bool { return r.Request == request.ID })
-	// A service that has been restored takes its instances back to its own release.
-	if goesBack := isInherited && r.State == Superseded; repeated && !goesBack {
+	current := b.Current()
+	// Only a service that has lost its later releases asks for that.
+	if goesBack := isInherited && r.State == Superseded && current.Origin() != request.ID; goesBack {
+		return b, r, Refusef("the instance has gone on from release %d, and only a deploy takes it back", r.Number)
+	} else if repeated {
 		return b, r, nil
 	}
-	current := b.Current()
 	next, err := request.after(current)
 	if err != nil {
 		return b, next, err
 	}
+	if changesOnlySecrets := request.Code == nil && request.Power == ""; changesOnlySecrets &&
+		current.Spec.HasInstances() && b.FollowsLoss() {
+		return b, next, Refusef("a recovery has taken %s back to code that its instances may have left behind, and a "+
+			"change of secrets would bring them that; deploy the code that they are to run, with --secrets", current.Spec.Name)
+	}
 	pending, busy := b.Pending()
+	// An instance's record must name its origin, and a restart's process must begin after its command.
+	needsItsOwn := isInherited || request.Power == Restart
 	switch {
-	case isInherited && busy:
-		return b, pending, nil // The next pass of the sweep brings this one.
-	case isInherited: // Even the same code gets a release, so that the record names its origin.
-	case busy && pending.runsAs(next):
+	case busy && pending.runsAs(next) && !needsItsOwn:
 		return b, pending, nil
 	case busy:
 		return b, next, Refusef("release %d (%s) is still being deployed; try again when `driftwell releases %s` shows that it has ended",
 			pending.Number, pending.Reason, current.Spec.Name)
-	case request.Power == Restart:
-	case current.runsAs(next) && !current.ReadersWithdrawn: // a deploy ends the notice, even if it asks for no readers
+	case needsItsOwn || !current.runsAs(next):
+	case request.Incomplete && request.Power == "":
+		next.Reason = reasonRetry
+	case !current.ReadersWithdrawn: // a deploy ends the notice, even if it asks for no readers
 		return b, current, nil
 	}
 	next.Number, next.Time = max(b[len(b)-1].Number+1, request.Inherited), now
@@ -338,8 +350,12 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 }
 
 func (r Release) runsAs(other Release) bool {
-	return r.Equal(other.Code) && r.Spec.Stopped == other.Spec.Stopped &&
-		maps.EqualFunc(r.Secrets, other.Secrets, bytes.Equal)
+	return r.HasAppOf(other) && r.Spec.Stopped == other.Spec.Stopped
+}
+
+// HasAppOf reports whether two releases have the same code and secrets, whether or not either is stopped.
+func (r Release) HasAppOf(other Release) bool {
+	return r.Equal(other.Code) && maps.EqualFunc(r.Secrets, other.Secrets, bytes.Equal)
 }
 
 // after returns what the request makes of the current release.
@@ -348,15 +364,15 @@ func (r Request) after(current Release) (Release, error) {
 		Request: r.ID, State: Pending, Reason: r.Reason, Code: *cmp.Or(r.Code, &current.Code),
 		Secrets: map[string][]byte{}, Unrehearsed: r.Unrehearsed, Forced: r.Forced,
 	}
-	if r.Alone && current.Spec.Stopped {
+	if r.Alone && r.Power == Restart && current.Spec.Stopped {
 		return next, Refusef("%s is stopped; `driftwell start %[1]s` starts all its instances", current.Spec.Name)
 	} else if r.Alone {
 		next.Repeats = current.Origin()
 	}
 	if r.Power != "" {
-		next.Spec.Stopped = r.Power == Stop
+		next.Reason, next.Spec.Stopped = string(r.Power), r.Power == Stop
 	}
-	next.Unrehearsed = next.Unrehearsed || next.Spec.Stopped
+	next.Forced = next.IsForced()
 	if r.Inherited == 0 {
 		maps.Copy(next.Secrets, current.Secrets)
 	}
@@ -370,8 +386,13 @@ func (r Request) after(current Release) (Release, error) {
 	if len(next.Secrets) > MaxSecrets {
 		return next, Refusef("a service may have %d secrets", MaxSecrets)
 	}
-	if err := current.Spec.CheckSuccessor(next.Spec, r.Forced); err != nil {
+	if err := current.Spec.CheckSuccessor(next.Spec, next.Forced); err != nil {
 		return next, Refusal(err.Error())
+	}
+	if next.HasAppOf(current) {
+		next.Unrehearsed = true
+	} else if next.Spec.Stopped && !next.Forced { // It will have no other start before it takes over.
+		next.Unrehearsed = false
 	}
 	return next, nil
 }
@@ -416,15 +437,17 @@ func (b History) changePending(number id.Release, change func(changed History, r
 }
 
 // forgetOld counts each state by itself, so that no run of failures pushes out
-// the release to roll back to. Nor do restarts or changes of secrets. It changes b.
+// the release to roll back to. Nor do restarts or changes of secrets, and restarts spare the last change too.
+// It changes b.
 func (b History) forgetOld(state State) History {
 	kept, next := 0, 0
 	target, _ := b.RollbackTarget(0)
+	change := b.SinceChange()[0]
 	for i := len(b) - 1; i >= 0; i-- {
 		if b[i].State != state {
 			continue
 		}
-		if kept++; kept <= keepEach || b[i].Number == target.Number {
+		if kept++; kept <= keepEach || b[i].Number == target.Number || b[i].Number == change.Number {
 			next = i
 			continue
 		}

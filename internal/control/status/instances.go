@@ -53,11 +53,18 @@ func (t *Tally) Add(more Tally) {
 // Standing says how far a service's current release has come among its instances.
 type Standing struct {
 	Release id.Release `json:"release"`
+	// Change is the release that brought its code and secrets. Any later ones only stop, start or restart the app.
+	Change id.Release `json:"change,omitempty"`
 	// Instances counts all that are ready, and Current those that run the release.
 	Instances int `json:"instances"`
 	Current   int `json:"current"`
 	// Failed has the keys of those that could not.
 	Failed []string `json:"failed,omitempty"`
+	// Unstarted has the keys of those in which a start or a restart of their own release has failed.
+	Unstarted []string `json:"unstarted,omitempty"`
+	// Settled counts those of which nothing more will be asked, and Warnings are some that they have given.
+	Settled  int      `json:"settled,omitempty"`
+	Warnings []string `json:"warnings,omitempty"`
 	// Halted says that no more will be tried, and Done that all have been.
 	Halted bool `json:"halted,omitempty"`
 	Done   bool `json:"done,omitempty"`

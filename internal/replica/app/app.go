@@ -79,13 +79,15 @@ type App struct {
 	HeadStart time.Duration
 
 	// client is for the app's port. clients has it too, with those for the spec's other HTTP ports.
-	client   *client
-	clients  map[int]*client
-	spec     spec.Spec
-	outputs  []*lineWriter
-	untried  bool
-	protocol protocolCheck
-	exits    *EarlyExits
+	client  *client
+	clients map[int]*client
+	spec    spec.Spec
+	outputs []*lineWriter
+	untried bool
+	// rehearses is set if no client waits for the start.
+	rehearses bool
+	protocol  protocolCheck
+	exits     *EarlyExits
 	// healthy is set from the end of WaitHealthy until Close.
 	healthy atomic.Bool
 	work    work
@@ -111,7 +113,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 		return nil, err
 	}
 	a := &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits}
-	a.client = l.newClient(c, l.Spec.Port, l.Parsers)
+	a.client, a.rehearses = l.newClient(c, l.Spec.Port, l.Parsers), l.Untried && !l.Primary
 	isShownByHealth := l.Spec.Health != ""
 	a.protocol.parser.dial, a.protocol.spec = a.client.dial, &a.spec
 	a.protocol.passed = !l.ChecksProtocol || !l.Spec.ServesHTTP() || isShownByHealth
@@ -219,7 +221,7 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 			err = fmt.Errorf("its containers have not all run for %v, within which one has been exiting", settle)
 		}
 		if err == nil {
-			err = a.Ready()
+			err = a.ReadyAfter(a.proof)
 		}
 		if err == nil {
 			err = a.probeForwarded(ctx)

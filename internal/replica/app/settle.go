@@ -18,6 +18,8 @@ const (
 	// minEarlyExits keeps a single crash from delaying the next start.
 	minEarlyExits = 2
 	settleMargin  = time.Second
+	// rehearsalSettling is how long sidecars must stay up in a rehearsal. A quick app is healthy before any has crashed.
+	rehearsalSettling = 2 * time.Second
 )
 
 // EarlyExits remembers the runs in a row that a container has ended soon after its start. The zero value has none, and nil remembers none.
@@ -53,4 +55,16 @@ func (e *EarlyExits) settleTime() time.Duration {
 		return 0
 	}
 	return e.longest + settleMargin
+}
+
+// proof returns how long each container must have run, given the longest of its earlier lives, if it has had any.
+// A release that could replace a working one waits to see that they stay up, but a failover does not.
+func (a *App) proof(longest time.Duration) (needed time.Duration) {
+	if a.untried && longest > 0 {
+		needed = longest + longest/2 + settleMargin
+	}
+	if a.rehearses && len(a.spec.Sidecars) > 0 {
+		needed = max(needed, rehearsalSettling)
+	}
+	return min(needed, a.longestSettling())
 }

@@ -10,7 +10,9 @@ package directory
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
@@ -23,6 +25,7 @@ import (
 var (
 	errRetired = errors.New("the service has been stopped by a delete or a restore")
 	errForeign = errors.New("the instance is of another service")
+	errStale   = errors.New("the service has had a later release than the one with which the instance would begin")
 )
 
 // Catalog is the node's mirror of the catalog.
@@ -52,6 +55,9 @@ type Directory struct {
 	// parent is the service's record, of which only what never changes is used.
 	parent catalog.Service
 
+	// asking counts the tasks of a sweep that are under way.
+	asking atomic.Int64
+
 	// mu makes edits of the head one at a time, and guards the rest.
 	mu sync.Mutex
 	// live counts the rows that are not tombstones, in the head of counted.
@@ -59,6 +65,7 @@ type Directory struct {
 	counted *primary.Primary
 	// stragglers counts the times that a record has been stored with another release than the last sweep's.
 	stragglers uint64
+	replies    replies
 }
 
 // New returns a Directory that lasts until ctx ends.
@@ -173,6 +180,10 @@ func (d *Directory) settle(t table, p catalog.Proposal) (catalog.Outcome, error)
 	if err != nil || !outcome.Swapped && !outcome.Lacked {
 		return outcome, err
 	}
+	// The command that replaced that release may have ended, since no row kept it waiting.
+	if isClaim := outcome.Swapped && p.Known.State == catalog.Deleted; isClaim && d.isSuperseded(outcome.Record) {
+		return catalog.Outcome{}, errStale
+	}
 	if err := d.noteRelease(t, outcome.Record); err != nil {
 		return outcome, err
 	}
@@ -181,6 +192,11 @@ func (d *Directory) settle(t table, p catalog.Proposal) (catalog.Outcome, error)
 	}
 	d.live += weight(outcome.Record.State) - weight(stored.State)
 	return outcome, nil
+}
+
+func (d *Directory) isSuperseded(claim catalog.Service) bool {
+	return claim.State == catalog.Creating && slices.ContainsFunc(d.cfg.Store.Releases().History,
+		func(r release.Release) bool { return r.State == release.Superseded && r.Request == claim.Origin })
 }
 
 // Release returns the one with which a new instance begins, with its sealed secrets.

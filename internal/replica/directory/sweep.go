@@ -2,11 +2,14 @@ package directory
 
 // A release is first tried on the service's own state. Once it serves there, a sweep brings it to the instances: one
 // at first, and more at once with each success. Each gives it a trial start, and keeps its old release if that fails.
+// An instance that has kept its release is still stopped, started and restarted with its service.
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,32 +25,46 @@ import (
 const (
 	// sweepPerNode is how many instances a sweep deploys to at once, for each of the cluster's nodes.
 	sweepPerNode = 4
-	// A sweep halts once more than one instance in failureShare has failed, or more than maxFailures have.
-	failureShare, maxFailures = 100, 1000
 	// maxSweepPause is the longest between two passes for instances that could not be reached.
 	maxSweepPause = 30 * time.Second
+	// maxWarnings is how many of its instances' warnings a sweep passes on. It counts the rest.
+	maxWarnings = 10
 )
 
-// Deploy takes an instance to a release. Its error is an [*operator.AppError] if that has failed.
-type Deploy func(ctx context.Context, instance catalog.Service, request release.Request) error
+// Deploy has an instance carry out a request. Its error is an [*operator.AppError] if that has failed.
+// For one that is being made, it only waits until the founding has ended, and abandons it if its founder has.
+type Deploy func(ctx context.Context, instance catalog.Service, request release.Request) (warnings []string, _ error)
 
-// sweep is what is stored of the latest one.
-type sweep struct {
-	// Origin is the request that began its release.
-	Origin string `json:"origin"`
-	// Failed has the keys of the instances that could not run it.
-	Failed map[string]bool `json:"failed,omitempty"`
-	Halted bool            `json:"halted,omitempty"`
-	// Done says that every other instance runs it.
-	Done bool `json:"done,omitempty"`
+// replies is what instances have told this leader in one sweep. The next one asks again, and is told the same.
+type replies struct {
+	origin string
+	// powered says of each change of power whether it succeeded.
+	powered  map[string]bool
+	warnings []string
+	unlisted int
 }
 
-// of returns the sweep of a release.
-func (s sweep) of(r release.Release) sweep {
-	if s.Origin != r.Request {
-		return sweep{Origin: r.Request}
+// repliesTo returns those in the sweep for a goal. The caller holds d.mu.
+func (d *Directory) repliesTo(g goal) replies {
+	if d.replies.origin != g.Origin {
+		return replies{origin: g.Origin, powered: map[string]bool{}}
 	}
-	return s
+	return d.replies
+}
+
+func (d *Directory) goal(t table) (goal, error) {
+	h, err := t.header()
+	return newGoal(d.cfg.Store.Releases().History, h.Sweep), err
+}
+
+// LeavesSomeOut reports whether any instances are to stay with another release than the service's.
+func (d *Directory) LeavesSomeOut() (some bool) {
+	_ = d.peek(func(t table) error { // The sweep reports any error.
+		g, err := d.goal(t)
+		some = g.leavesSomeOut()
+		return err
+	})
+	return some
 }
 
 // Standing says how far the service's current release has come.
@@ -55,58 +72,100 @@ type Standing = status.Standing
 
 // Standing looks at every row.
 func (d *Directory) Standing(ctx context.Context) (s Standing, err error) {
-	err = d.read(ctx, func(t table) (err error) {
-		s, _, err = d.survey(t, d.current())
+	err = d.read(ctx, func(t table) error {
+		seen, err := d.survey(t)
+		s = seen.standing
 		return err
 	})
 	return s, err
 }
 
-// survey also returns the keys of the instances that have yet to try a release.
-func (d *Directory) survey(t table, wanted release.Release) (s Standing, behind []string, _ error) {
+// survey is how all instances stand to a goal.
+type survey struct {
+	goal     goal
+	standing Standing
+	tasks    []task
+	// founding has the keys of the instances that are being made with another release.
+	founding []string
+}
+
+func (d *Directory) survey(t table) (survey, error) {
 	h, err := t.header()
 	if err != nil {
-		return s, nil, err
+		return survey{}, err
 	}
-	last, origins := h.Sweep.of(wanted), map[string]string{}
-	s = Standing{Release: wanted.Number, Halted: last.Halted, Sealed: d.isSealed(h)}
-	err = t.scan(func(r row) error {
-		if r.state != catalog.Ready {
-			return nil
+	g, publications := newGoal(d.cfg.Store.Releases().History, h.Sweep), map[string]catalog.Publication{}
+	s := survey{goal: g, standing: Standing{Release: g.wanted.Number, Change: g.alike[0].Number, Sealed: d.isSealed(h)}}
+	d.mu.Lock()
+	told, asking := d.repliesTo(g), d.asking.Load() > 0
+	powered := maps.Clone(told.powered)
+	d.mu.Unlock()
+	err = t.scan(func(r row) (err error) {
+		published, known := publications[r.publication]
+		if !known && r.state != catalog.Deleted {
+			published, err = t.publication(r)
+			publications[r.publication] = published
 		}
-		if _, known := origins[r.publication]; !known {
-			published, err := t.publication(r)
-			if origins[r.publication] = published.Origin; err != nil {
-				return err
-			}
+		if r.state == catalog.Ready {
+			s.count(r.key, published, powered)
+		} else if r.state == catalog.Creating && published.Origin != g.Origin {
+			s.founding = append(s.founding, r.key)
 		}
-		switch s.Instances++; {
-		case origins[r.publication] == wanted.Request:
-			s.Current++
-		case last.Failed[r.key]:
-			s.Failed = append(s.Failed, r.key)
-		default:
-			behind = append(behind, r.key)
-		}
-		return nil
+		return err
 	})
-	s.Done = len(behind) == 0
-	return s, behind, err
+	s.standing.Done = len(s.tasks)+len(s.founding) == 0 && !asking // A reply may still bring a warning.
+	s.standing.Halted = g.Halted && s.standing.Done
+	if s.standing.Warnings = slices.Clone(told.warnings); told.unlisted > 0 {
+		more := fmt.Sprintf("%d more instances have such a warning, which `driftwell events` shows.", told.unlisted)
+		s.standing.Warnings = append(s.standing.Warnings, more)
+	}
+	return s, err
+}
+
+func (s *survey) count(key string, published catalog.Publication, powered map[string]bool) {
+	if s.standing.Instances++; s.goal.isAlike(published.Origin) {
+		s.standing.Current++
+	} else if s.goal.Failed[key] {
+		s.standing.Failed = append(s.standing.Failed, key)
+	}
+	next, due := s.goal.taskFor(key, published)
+	switch succeeded, asked := powered[key]; {
+	case !due, succeeded && next.request.Power == release.Restart: // No record shows a restart.
+		s.standing.Settled++
+	case next.onlyPower && asked && !succeeded:
+		s.standing.Unstarted = append(s.standing.Unstarted, key)
+		s.standing.Settled++
+	default:
+		s.tasks = append(s.tasks, next)
+	}
 }
 
 // noteRelease has the sweep go on if a record that is about to be stored is behind it. The caller holds d.mu.
 func (d *Directory) noteRelease(t table, record catalog.Service) error {
-	if record.State != catalog.Ready || record.Origin == d.current().Request {
+	if record.State == catalog.Deleted || record.Origin == d.current().Request {
 		return nil
 	}
-	h, err := t.header()
-	if err != nil || h.Sweep.of(d.current()).Failed[id.KeyOf(record.ID.Name)] {
+	key := id.KeyOf(record.ID.Name)
+	g, err := d.goal(t)
+	if err != nil {
 		return err
 	}
-	if d.stragglers++; !h.Sweep.Done {
+	if record.State == catalog.Creating { // What has failed in the key's last instance may work in this one.
+		if delete(d.replies.powered, key); !g.Failed[key] {
+			return nil
+		}
+		return t.editHeader(func(h *header) { delete(h.Sweep.Failed, key) })
+	}
+	if _, due := g.taskFor(key, record.Publication); !due {
 		return nil
 	}
-	d.cfg.Changed.Broadcast()
+	d.stragglers++
+	if d.asking.Load() == 0 {
+		d.cfg.Changed.Broadcast()
+	}
+	if !g.Done {
+		return nil
+	}
 	return t.editHeader(func(h *header) { h.Sweep.Done = false })
 }
 
@@ -124,64 +183,72 @@ func (d *Directory) keepSweeping() {
 		rest = h.Sweep
 		return err
 	})
-	isDue := func() bool {
-		last := rest.of(d.current())
-		return !last.Halted && (!last.Done || seen != d.countStragglers())
-	}
+	isDue := func() bool { return rest.Origin != d.current().Request || !rest.Done || seen != d.countStragglers() }
 	for pause := retryDelay; d.ctx.Err() == nil && d.cfg.Changed.Until(d.ctx, isDue) == nil; {
-		done := d.cfg.Engage()
+		done, wanted := d.cfg.Engage(), d.current().Request
 		seen = d.countStragglers()
 		var err error
-		if rest, err = d.pass(d.current(), seen); err != nil && d.ctx.Err() == nil {
+		if rest, err = d.pass(seen); err != nil && d.ctx.Err() == nil {
 			d.cfg.Sandbox.Logger.Debug("a pass over the instances was interrupted", "error", err)
 		}
-		if rest.Done || rest.Halted {
+		if rest.Done || d.awaitOtherThan(wanted, pause) {
 			pause = retryDelay
-		} else if notify.Sleep(d.ctx, pause) {
+		} else {
 			pause = min(2*pause, maxSweepPause)
 		}
 		done()
 	}
 }
 
-// pass tries each instance that is behind, once. It finds the sweep done only if none was, nor has been stored since
-// there were that many stragglers.
-func (d *Directory) pass(wanted release.Release, stragglers uint64) (ended sweep, _ error) {
+// awaitOtherThan reports whether the service has got another release within some time.
+func (d *Directory) awaitOtherThan(request string, within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(d.ctx, within)
+	defer cancel()
+	return d.cfg.Changed.Until(ctx, func() bool { return d.current().Request != request }) == nil
+}
+
+// pass asks each instance for what is due, once. It finds the sweep done only if nothing was, and no record that is
+// behind has been stored since there were that many stragglers.
+func (d *Directory) pass(stragglers uint64) (ended sweep, _ error) {
 	atOnce := max(1, sweepPerNode*len(d.cfg.Catalog.Nodes()))
-	p := &pass{Directory: d, wanted: wanted, turns: make(chan struct{}, atOnce)}
-	var behind []string
+	p := &pass{Directory: d, turns: make(chan struct{}, atOnce)}
 	if err := d.amend(d.ctx, func(table) error { return nil }); err != nil { // Those stragglers are then committed.
 		return sweep{}, err
 	}
-	err := d.peek(func(t table) (err error) { p.standing, behind, err = d.survey(t, wanted); return err })
-	if err != nil {
+	if err := d.peek(func(t table) (err error) { p.seen, err = d.survey(t); return err }); err != nil {
 		return sweep{}, err
+	}
+	g, s, tasks := p.seen.goal, &p.seen.standing, p.seen.tasks
+	for _, key := range p.seen.founding {
+		tasks = append(tasks, task{key: key})
 	}
 	var deploying sync.WaitGroup
 	p.turns <- struct{}{}
-	for _, key := range behind {
-		if !notify.Await(d.ctx, p.turns) || p.isHalted() || d.current().Request != wanted.Request {
+	for _, next := range tasks {
+		if !notify.Await(d.ctx, p.turns) || p.halted.Load() || d.current().Request != g.Origin {
 			break
 		}
-		deploying.Go(func() { p.deploy(key) })
+		d.asking.Add(1)
+		deploying.Go(func() { p.carryOut(next) })
 	}
 	deploying.Wait()
-	err = d.amend(d.ctx, func(t table) error {
+	err := d.amend(d.ctx, func(t table) error {
+		ended = sweep{Origin: g.Origin, Failed: map[string]bool{}, Halted: g.Halted || p.halted.Load()}
+		ended.Done = len(tasks) == 0 && d.stragglers == stragglers
+		for _, key := range s.Failed {
+			ended.Failed[key] = true
+		}
 		return t.editHeader(func(h *header) {
-			h.Sweep = sweep{Origin: wanted.Request, Failed: map[string]bool{}, Halted: p.isHalted()}
-			h.Sweep.Done = len(behind) == 0 && d.stragglers == stragglers
-			for _, key := range p.standing.Failed {
-				h.Sweep.Failed[key] = true
-			}
-			ended = h.Sweep
+			h.Sweep = ended
+			h.Sweep.Done = ended.Done && len(s.Unstarted) == 0 // The next leader must learn of those too.
 		})
 	})
 	if err != nil {
 		return sweep{}, err
 	}
-	if s := p.standing; ended.Halted {
+	if p.halted.Load() {
 		d.cfg.Sandbox.Record("release-halted", fmt.Sprintf("release %d failed in %d instances, such as %s/%s, and runs in "+
-			"%d of %d", wanted.Number, len(s.Failed), d.parent.ID.Name, s.Failed[0], s.Current, s.Instances))
+			"%d of %d", g.wanted.Number, len(s.Failed), d.parent.ID.Name, s.Failed[0], s.Current, s.Instances))
 	}
 	return ended, nil
 }
@@ -189,43 +256,56 @@ func (d *Directory) pass(wanted release.Release, stragglers uint64) (ended sweep
 // pass is one that is under way.
 type pass struct {
 	*Directory
-	wanted release.Release
-	// turns has one for each deploy that may begin.
-	turns   chan struct{}
-	running atomic.Int64
-
-	counting sync.Mutex
-	standing Standing
+	// turns has one for each task that may begin.
+	turns chan struct{}
+	// halted is set if this pass has halted the sweep.
+	halted atomic.Bool
+	// seen is guarded by the Directory's mu.
+	seen survey
 }
 
-func (p *pass) isHalted() bool {
-	p.counting.Lock()
-	defer p.counting.Unlock()
-	return p.standing.Halted
-}
-
-// deploy gives back two turns after a success, and one after a failure. One that it cannot see to its end may still be
-// running on a machine that is overloaded. For that it gives back none, unless the sweep would then stop.
-func (p *pass) deploy(key string) {
-	p.running.Add(1)
+// carryOut gives back two turns after a success, and one after a failure. A task that it cannot see to its end may
+// still be running on a machine that is overloaded. For that it gives back none, unless the sweep would then stop.
+func (p *pass) carryOut(next task) {
 	var record catalog.Service
-	err := p.peek(func(t table) (err error) { record, err = t.get(id.InstanceOf(p.parent.ID.Name, key)); return err })
-	if err == nil {
-		err = p.cfg.Deploy(p.ctx, record, release.Inherit(p.wanted))
+	var warnings []string
+	name := id.InstanceOf(p.parent.ID.Name, next.key)
+	err := p.peek(func(t table) (err error) { record, err = t.get(name); return err })
+	isAsSurveyed := next.awaitsFounding() == (record.State == catalog.Creating)
+	if err == nil && isAsSurveyed {
+		warnings, err = p.cfg.Deploy(p.ctx, record, next.request)
 	}
 	_, failed := errors.AsType[*operator.AppError](err)
-	if wasLast := p.running.Add(-1) == 0; wasLast || err == nil || failed {
-		defer notify.Wake(p.turns)
+	ended := err == nil || failed
+	if ended && isAsSurveyed && !next.awaitsFounding() {
+		p.note(next, failed, warnings)
 	}
-	p.counting.Lock()
-	defer p.counting.Unlock()
-	switch s := &p.standing; {
-	case err == nil:
-		s.Current++
+	if wasLast := p.asking.Add(-1) == 0; wasLast || ended {
 		notify.Wake(p.turns)
-	case failed:
-		s.Failed = append(s.Failed, key)
-		tooCommon := !p.wanted.Forced && len(s.Failed)*failureShare > s.Current+len(s.Failed)
-		s.Halted = s.Halted || tooCommon || len(s.Failed) > maxFailures
+	}
+	if err == nil {
+		notify.Wake(p.turns)
+	}
+}
+
+func (p *pass) note(done task, failed bool, warnings []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.replies = p.repliesTo(p.seen.goal)
+	if len(p.replies.warnings) < maxWarnings {
+		isListed := func(warning string) bool { return slices.Contains(p.replies.warnings, warning) }
+		p.replies.warnings = append(p.replies.warnings, slices.DeleteFunc(warnings, isListed)...)
+	} else if len(warnings) > 0 {
+		p.replies.unlisted++
+	}
+	switch s := &p.seen.standing; {
+	case done.onlyPower:
+		p.replies.powered[done.key] = !failed
+	case !failed:
+		s.Current++
+	default:
+		if s.Failed = append(s.Failed, done.key); p.seen.goal.halts(len(s.Failed), s.Current) {
+			p.halted.Store(true)
+		}
 	}
 }

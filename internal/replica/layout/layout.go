@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -234,7 +235,7 @@ func (t tree) makeAll(name string, owner image.User) (dir volume.Attr, created b
 	return dir, created, nil
 }
 
-// moveRootTo moves all that is in the root into a new directory with the root's owner and mode. No data is copied.
+// moveRootTo moves all that is in the root into a new directory with the root's attributes. No data is copied.
 func (t tree) moveRootTo(name string) error {
 	root, err := t.view.GetAttr(volume.RootInode)
 	if err != nil {
@@ -246,7 +247,7 @@ func (t tree) moveRootTo(name string) error {
 	}
 	// The root may have an entry with the name that the new path begins with.
 	interim := rand.Text()
-	moved, err := t.view.Create(volume.RootInode, interim, volume.NewFile{Mode: root.Mode}, t.now)
+	moved, err := t.view.Create(volume.RootInode, interim, volume.NewFile{Mode: root.Mode, Born: root.Btime}, t.now)
 	if err != nil {
 		return err
 	}
@@ -256,7 +257,13 @@ func (t tree) moveRootTo(name string) error {
 		}
 	}
 	const ownerAndMode = volume.SetUID | volume.SetGID | volume.SetMode
-	if _, err := t.view.SetAttr(moved.Inode, volume.Update{Fields: ownerAndMode, UID: root.UID, GID: root.GID, Mode: root.Mode}); err != nil {
+	if _, err := t.view.SetAttr(moved.Inode, volume.Update{
+		Fields: ownerAndMode | volume.SetAtime | volume.SetMtime,
+		UID:    root.UID, GID: root.GID, Mode: root.Mode, Atime: root.Atime, Mtime: root.Mtime,
+	}); err != nil {
+		return err
+	}
+	if err := t.moveXattrs(volume.RootInode, moved.Inode); err != nil {
 		return err
 	}
 	if _, err := t.view.SetAttr(volume.RootInode, volume.Update{Fields: ownerAndMode, Mode: syscall.S_IFDIR | 0o755}); err != nil {
@@ -267,6 +274,18 @@ func (t tree) moveRootTo(name string) error {
 		return err
 	}
 	return t.view.Rename(volume.RootInode, interim, parent.Inode, path.Base(name), 0, t.now)
+}
+
+func (t tree) moveXattrs(from, to volume.Inode) error {
+	moving, err := t.view.Xattrs(from)
+	if err != nil || len(moving) == 0 {
+		return err
+	}
+	// They go first, since they count against the quota.
+	if err := t.view.EditXattrs(from, t.now, func(all map[string]string) error { clear(all); return nil }); err != nil {
+		return err
+	}
+	return t.view.EditXattrs(to, t.now, func(all map[string]string) error { maps.Copy(all, moving); return nil })
 }
 
 // checkForStrays returns an error if there is anything at or below a path that no container would see.

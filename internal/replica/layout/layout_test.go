@@ -180,3 +180,20 @@ func TestReleasesAddDirectoriesAndLoseNone(t *testing.T) {
 		t.Errorf("the directory that was the root now has the owner %d", attrs["app/var/wiki"].UID)
 	}
 }
+
+func TestADirectoryKeepsItsOwnAttributesWhenASecondIsAdded(t *testing.T) {
+	old, next := specWith("state: /data"), specWith("state: [/data, /uploads]")
+	view := testkit.Must(populated(t, Contents{Spec: old, Stream: streamOf(t, "file")}))
+	testkit.Check(t, view.EditXattrs(volume.RootInode, 1, func(all map[string]string) error {
+		all["user.id"] = "42"
+		return nil
+	}))
+	times := volume.Update{Fields: volume.SetAtime | volume.SetMtime, Atime: 7, Mtime: 8}
+	testkit.Must(view.SetAttr(volume.RootInode, times))
+	testkit.Check(t, Grow(t.Context(), view, old, next, sampleImage(t)))
+	_, attrs := leaves(view)
+	moved := attrs["app/data"]
+	if got := testkit.Must(view.Xattrs(moved.Inode)); got["user.id"] != "42" || moved.Atime != 7 || moved.Mtime != 8 {
+		t.Errorf("the directory has %v and %+v", got, moved)
+	}
+}

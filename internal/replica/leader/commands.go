@@ -212,6 +212,12 @@ func (l *Leader) handOver(ctx, patience context.Context, to id.Node, swap driver
 		if err != nil {
 			return err
 		}
+		noteErased := l.listAtRisk()
+		defer func() {
+			if woundDown || l.cfg.Group.Status().Leader != l.cfg.Self {
+				noteErased()
+			}
+		}()
 		if p.HasStopGrace() {
 			ctx = l.ctx // the caller's deadline does not allow for the grace
 			shippedBefore := p.Stats().BytesShipped
@@ -287,6 +293,7 @@ func (l *Leader) stopApp(patience context.Context) (resume func(), err error) {
 		earlier()
 	}
 	resume, err = l.drainBacklog(p, resume, err)
+	l.listAtRisk()()
 	if p.HasStopGrace() { // The app goes in any case, so a write that is still running must not cost it its grace.
 		return l.finish(p, resume)
 	}
@@ -370,6 +377,11 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	defer func() { resume() }()
 	if err == nil {
 		err = awaitLastCut(p)
+	}
+	if err == nil && next != nil {
+		if warning := l.listAtRisk()(); warning != "" {
+			l.cfg.Memory.erased.Store(&erasure{next.Release.Number, warning})
+		}
 	}
 	// Sleep is called off if the member has woken, and the app must then be left running.
 	if err == nil && p.HasStopGrace() && (next != nil || !l.cfg.Awake()) {

@@ -62,7 +62,9 @@ func (l *Leader) report(kind, message string) {
 }
 
 // watchedLaunch returns how a primary starts its app: under a watcher that notices a wrong `state`.
-func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succession statecheck.Succession) func() (primary.App, error) {
+func (l *Leader) watchedLaunch(
+	code release.Release, launcher app.Launcher, mount sandbox.Mount, succession statecheck.Succession,
+) func() (primary.App, error) {
 	stats := func() (s primary.Stats) {
 		if p := l.Primary(); p != nil {
 			s = p.Stats()
@@ -76,6 +78,9 @@ func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succe
 	})
 	l.watcher.Store(watcher)
 	launcher.EarlyExits = new(app.EarlyExits)
+	onOwnData := l.hasData() && !l.cfg.Sandbox.Creating()
+	// The mount's figures show a start only until requests have added to them.
+	noteStart := sync.OnceFunc(func() { l.noteStart(code, mount.Stats(), onOwnData) })
 	return func() (primary.App, error) {
 		defer l.cfg.TakeServiceTurn(l.ctx)()
 		leave := sync.OnceFunc(l.cfg.TakeTurn(l.ctx))
@@ -102,8 +107,7 @@ func (l *Leader) watchedLaunch(launcher app.Launcher, mount sandbox.Mount, succe
 				time.Since(executed).Milliseconds(), executed.Sub(began).Milliseconds()))
 			err := succession.Judge(launcher.Spec, mount.Stats())
 			if err == nil {
-				l.cfg.Memory.opensStateAtStart.Store(mount.Stats().Files > 0)
-				l.cfg.Memory.findsStateAtStart.Store(mount.Stats().Found > 0)
+				noteStart()
 			}
 			return err
 		}), nil
@@ -129,15 +133,4 @@ func (l *Leader) Doubt(maxAge time.Duration) statecheck.Doubt {
 		return statecheck.Doubt{}
 	}
 	return l.watcher.Load().Doubt(maxAge)
-}
-
-// Succession returns what the start of a pending release is compared with.
-func (l *Leader) Succession(pending release.Release) statecheck.Succession {
-	if pending.Forced || !l.hasData() {
-		return statecheck.Succession{}
-	}
-	return statecheck.Succession{
-		State:        l.cfg.Store.Releases().Current.Spec.Replicated(),
-		OpensAtStart: l.cfg.Memory.opensStateAtStart.Load(), FindsAtStart: l.cfg.Memory.findsStateAtStart.Load(),
-	}
 }

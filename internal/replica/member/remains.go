@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/wal"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
@@ -102,6 +103,8 @@ func (n *Node) SurveyCopy(r *operator.Remains) error {
 	v, err := n.Files(r.Source).Open(volume.Options{})
 	if err == nil {
 		_, err = tail.Locate(r, v)
+		history, _ := historyOf(v) // The plan says what it cannot tell.
+		r.Release = history.Current().Number
 		err = errors.Join(err, v.Close())
 	}
 	if store.IsDamage(err) || errors.Is(err, fs.ErrNotExist) {
@@ -125,7 +128,10 @@ func (n *Node) ReadLeg(leg operator.Leg, visit func(driver.Entry) error) error {
 
 // Salvage makes the node's copy of an earlier incarnation this member's, with all that
 // the logs can add to it. It fails if that is less than the operator has accepted.
-func (m *Member) Salvage(plan operator.Recovery, logs []operator.Remains, read tail.LegReader) error {
+// recorded is what the catalog last heard of the service's releases.
+func (m *Member) Salvage(
+	plan operator.Recovery, recorded catalog.Publication, logs []operator.Remains, read tail.LegReader,
+) error {
 	n, old := m.node, m.node.Files(plan.Source)
 	v, err := old.Open(m.volumeOptions())
 	if err != nil {
@@ -144,7 +150,10 @@ func (m *Member) Salvage(plan operator.Recovery, logs []operator.Remains, read t
 	if v, err = m.files.Open(m.volumeOptions()); err != nil {
 		return err
 	}
-	return errors.Join(tail.Refound(v), v.Close())
+	if err = m.keepSafeguards(v, recorded); err == nil {
+		err = tail.Refound(v)
+	}
+	return errors.Join(err, v.Close())
 }
 
 // applyTail takes a copy as far as the logs reach, durably. If it cannot, the next plan will say so.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -50,4 +51,26 @@ func (p *Primary) Amend(ctx context.Context, edit func(head *volume.View) error)
 // come only while the Primary is drained.
 func (p *Primary) AwaitCommits(ctx context.Context) error {
 	return p.await(ctx, func() bool { return !p.pipeline.Status(p.now()).Committing })
+}
+
+// AwaitFirstRun returns once the app has been healthy or has failed, if it is meant to run.
+func (p *Primary) AwaitFirstRun(ctx context.Context) {
+	ctx, stop := notify.Either(ctx, p.ctx)
+	defer stop()
+	if !p.cfg.Spec.Stopped {
+		_, _ = p.app.waitFirstRun(ctx) // The caller looks at the outcome in its own way.
+	}
+}
+
+// AwaitHealthy returns once the app is healthy or is not meant to run, or else with how its next start has failed.
+func (p *Primary) AwaitHealthy(ctx context.Context) (failure, err error) {
+	ctx, stop := notify.Either(ctx, p.ctx)
+	defer stop()
+	_, before, _ := p.app.health()
+	err = p.app.changed.Until(ctx, func() bool {
+		healthy, failures, last := p.app.health()
+		failure = last
+		return healthy || p.cfg.Spec.Stopped || failures > before && last != nil
+	})
+	return failure, err
 }

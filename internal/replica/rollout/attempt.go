@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container/image"
@@ -82,15 +81,13 @@ func (r *Rollout) attempt(pending release.Release) error {
 	if err := r.checkDirectories(pending); err != nil {
 		return err
 	}
-	if !pending.Unrehearsed {
-		r.enter("rehearsing on a private copy of the state", "release-rehearsing", pending)
-		if err := r.rehearse(pending); err != nil {
-			return err
-		}
+	succession, err := r.rehearse(pending)
+	if err != nil {
+		return err
 	}
 	early := r.warmUp(pending)
 	r.enter("starting the new release", "release-switching", pending)
-	if err := r.switchTo(pending); err != nil && early { // The wait may be at fault, so the next attempt has none.
+	if err := r.switchTo(pending, succession); err != nil && early { // The wait may be at fault, so the next attempt has none.
 		r.cfg.Store.Standby.StandDown()
 		return errors.New("after an early start: " + err.Error())
 	} else if err != nil {
@@ -122,70 +119,6 @@ func (r *Rollout) checkDirectories(pending release.Release) error {
 		return &operator.AppError{Err: err}
 	}
 	return nil
-}
-
-// rehearse starts a release on a private view of the committed state, and throws away whatever it writes.
-func (r *Rollout) rehearse(pending release.Release) (err error) {
-	box, v := r.cfg.Sandbox, r.cfg.Store.Volume
-	launcher, err := box.Launcher(r.ctx, pending, sandbox.Rehearsal)
-	if err != nil {
-		return err
-	}
-	var output app.Output
-	launcher.Reader = len(pending.Spec.Uses) > 0
-	launcher.Output = io.MultiWriter(launcher.Output, output.From(sandbox.Rehearsal))
-	view := v.View()
-	defer view.Close()
-	view.SetQuota(pending.Spec.Resources.DiskBytes)
-	if err := layout.Grow(r.ctx, view, r.history().Current().Spec, pending.Spec, launcher.Image); err != nil {
-		return &operator.AppError{Err: fmt.Errorf("in its rehearsal, %w", err)}
-	}
-	mount, err := box.Mount(sandbox.Rehearsal, view, capture.Options{OverdraftBytes: capture.UsualOverdraftBytes, Crowded: r.cfg.Space.Crowded})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, mount.Close()) }()
-
-	defer mount.Starting()()
-	started, unhealthy := box.Platform.Start(launcher, mount)
-	if unhealthy == nil {
-		if unhealthy = awaitRehearsal(r.ctx, started); errors.Is(unhealthy, errCalledOut) {
-			box.Record("rehearsal-skipped", fmt.Sprintf("release %d: %v", pending.Number, errCalledOut))
-			return started.Close()
-		} else if unhealthy == nil {
-			unhealthy = r.cfg.Leader.Succession(pending).Judge(pending.Spec, mount.Stats())
-		}
-		if unhealthy == nil {
-			// Only a flush shows whether what it has written would fit.
-			unhealthy = mount.Cut(r.ctx, started, func() error { return nil })
-		}
-		err = started.Close()
-	}
-	if unhealthy == nil {
-		unhealthy = r.checkRoom(pending, view, mount.Stats())
-	}
-	if unhealthy != nil {
-		return &operator.AppError{Err: fmt.Errorf("in its rehearsal, %w", unhealthy), Output: output.Tail(sandbox.ErrorLines)}
-	}
-	return err
-}
-
-var errCalledOut = errors.New("the app calls another service as it starts, which only a primary may")
-
-// awaitRehearsal is WaitHealthy, but gives up on an app that has called out, since it gets no reply.
-func awaitRehearsal(ctx context.Context, started statecheck.App) error {
-	var calledOut <-chan struct{}
-	if running, ok := started.(*app.App); ok {
-		calledOut = running.Trap().Sprung()
-	}
-	healthy := make(chan error, 1)
-	go func() { healthy <- started.WaitHealthy(ctx) }()
-	select {
-	case err := <-healthy:
-		return err
-	case <-calledOut:
-		return errCalledOut
-	}
 }
 
 // checkRoom returns an error if what a release has made of the state, by the time that it is healthy, may not commit.
@@ -233,11 +166,11 @@ func (r *Rollout) warmUp(pending release.Release) (early bool) {
 }
 
 // switchTo returns nil once a release's first cut has committed.
-func (r *Rollout) switchTo(pending release.Release) (err error) {
+func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succession) (err error) {
 	var output app.Output
 	running, ended := context.WithCancelCause(r.ctx)
 	defer ended(nil)
-	trial := &leader.Trial{Release: pending, Succession: r.cfg.Leader.Succession(pending), Output: output.From(sandbox.Primary), Ended: ended}
+	trial := &leader.Trial{Release: pending, Succession: succession, Output: output.From(sandbox.Primary), Ended: ended}
 	// What the kernel still has in its cache is within the disks' reserves.
 	trial.Check = func(head *volume.View, mount capture.Stats) error { return r.checkRoom(pending, head, mount) }
 	// The last attempt to drain waits for as long as an ordinary write may take.

@@ -110,6 +110,9 @@ func (r *Rollout) Phase() string {
 func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Release, error) {
 	defer r.accepting.take()()
 	defer r.cfg.Engage()()
+	if err := r.awaitTurn(request); err != nil {
+		return release.Release{}, err
+	}
 	record, _ := r.cfg.Catalog.Service(r.cfg.Sandbox.Service.Name) // before Confirm, so that no later leader has written it
 	// A deposed leader must not call a request unchanged, or refuse it, by an old history.
 	if err := r.cfg.Leader.Confirm(r.ctx); err != nil {
@@ -162,6 +165,34 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 		r.cfg.Sandbox.Record("release-begun", fmt.Sprintf("release %d (%s) will run the image %s", next.Number, next.Reason, next.ImageDigest))
 	}
 	return next, err
+}
+
+// awaitTurn lets an instance finish another release first. A sweep would take the refusal for a failure.
+func (r *Rollout) awaitTurn(request release.Request) error {
+	if !id.IsInstance(r.cfg.Sandbox.Service.Name) {
+		return nil
+	}
+	return r.cfg.Changed.Until(r.ctx, func() bool {
+		pending, busy := r.history().Pending()
+		return !busy || pending.Request == request.ID || r.cfg.Store.Retired()
+	})
+}
+
+// AwaitServing is for a request that changes nothing. Its error is a [release.Refusal] if the app fails to start.
+func (r *Rollout) AwaitServing(ctx context.Context) error {
+	defer r.cfg.Engage()()
+	waiting, cancel := context.WithTimeout(ctx, primaryTimeout)
+	defer cancel()
+	p, err := r.cfg.Leader.AwaitPrimary(waiting)
+	if err != nil {
+		return err
+	}
+	failure, err := p.AwaitHealthy(ctx)
+	if err != nil || failure == nil {
+		return err
+	}
+	return release.Refusef("release %d is deployed just so, but its app does not become healthy: %v; "+
+		"`driftwell logs %s` shows what it printed", r.history().Current().Number, failure, r.cfg.Sandbox.Service.Name)
 }
 
 // checkQuota refuses a release that lowers the quota below the state. One that does not may be just what a full service needs.

@@ -23,10 +23,21 @@ func (d Doubt) String() string {
 	return fmt.Sprintf("the app has changed %s, outside `state`", strings.Join(d.Files, ", "))
 }
 
-// Warning also says what follows from that, and what to do.
+// AtRisk also says what follows from that.
+func (d Doubt) AtRisk() string {
+	return d.String() + ". Those files are not replicated: a restart, a failover, a move or a deploy erases them"
+}
+
+// Warning also says what Driftwell does about it, and what to do.
 func (d Doubt) Warning() string {
-	return d.String() + ". Those files are not replicated: a restart, a failover, a move or a deploy erases them. " +
+	return d.AtRisk() + ". " +
 		"Sleep and automatic moves are held off. Add their directory to `state`; or, if they may be lost, have the app keep them in a `scratch` directory inside it"
+}
+
+// Erased is Warning for a container that has been stopped.
+func (d Doubt) Erased() string {
+	return d.String() + ". Those files were not replicated, and have been erased with its container. " +
+		"If they were data, add their directory to `state`"
 }
 
 type lister func(skip func(path string) bool) (map[string]container.Stamp, error)
@@ -35,12 +46,12 @@ type lister func(skip func(path string) bool) (map[string]container.Stamp, error
 type doubting struct {
 	written lister
 	atStart map[string]container.Stamp
-	// writesAtStart and writes count the write requests before that listing, and before the last.
-	writesAtStart, writes uint64
-	socketsAtStart        uint64
-	listedAt              time.Time
-	last                  Doubt
-	reported              bool
+	// writesAtStart counts the write requests before that listing.
+	writesAtStart  uint64
+	socketsAtStart uint64
+	listedAt       time.Time
+	last           Doubt
+	reported       bool
 }
 
 func (w *Watcher) beginDoubting(written lister) {
@@ -49,7 +60,7 @@ func (w *Watcher) beginDoubting(written lister) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(atStart, container.Unlisted) // so those files always seem to have changed
-	w.doubting = doubting{written: written, atStart: atStart, writesAtStart: writes, writes: writes, socketsAtStart: sockets}
+	w.doubting = doubting{written: written, atStart: atStart, writesAtStart: writes, socketsAtStart: sockets}
 }
 
 // Doubt returns what was known at most maxAge ago. There is none beside a [Finding], or before the first write or WebSocket.
@@ -62,21 +73,35 @@ func (w *Watcher) Doubt(maxAge time.Duration) Doubt {
 	if w.finding.Found() || d.written == nil || writes == d.writesAtStart && !hadSocket {
 		return Doubt{}
 	}
-	// A write can change a file after its answer, so the last look before a stop is always made.
-	if maxAge > 0 && (writes == d.writes && !hadSocket && !d.last.Found() || time.Since(d.listedAt) < maxAge) {
+	// A write can change a file long after its answer, so a listing ages even if no other write has come.
+	if time.Since(d.listedAt) < maxAge {
 		return d.last
 	}
-	// A listing is bounded, so the first leaves out the caches that could crowd out the rest.
-	for _, skip := range []func(string) bool{Disposable, transient.MatchString} {
-		now, _ := d.written(skip)
-		if d.last = (Doubt{changed(d.atStart, now, func(string) bool { return false })}); d.last.Found() {
-			break
-		}
-	}
-	d.writes, d.listedAt = writes, time.Now()
+	d.last, d.listedAt = d.list(), time.Now()
 	if d.last.Found() && !d.reported {
 		d.reported = true
 		w.cfg.Report(EventDoubt, d.last.Warning())
 	}
 	return d.last
+}
+
+// Changed lists afresh what stopping the container would erase, whether a request, a job or a command has written it.
+func (w *Watcher) Changed() Doubt {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.doubting.written == nil {
+		return Doubt{}
+	}
+	return w.doubting.list()
+}
+
+func (d *doubting) list() (found Doubt) {
+	// A listing is bounded, so the first leaves out the caches that could crowd out the rest.
+	for _, skip := range []func(string) bool{Disposable, transient.MatchString} {
+		now, _ := d.written(skip)
+		if found = (Doubt{changed(d.atStart, now, func(string) bool { return false })}); found.Found() {
+			break
+		}
+	}
+	return found
 }

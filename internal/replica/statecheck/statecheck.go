@@ -32,6 +32,7 @@ const (
 	EventOutside = "data-outside-state"
 	EventInside  = "data-inside-state"
 	EventDoubt   = "files-outside-state"
+	EventErased  = "files-erased"
 )
 
 const (

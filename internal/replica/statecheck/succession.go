@@ -17,6 +17,8 @@ type Succession struct {
 	// OpensAtStart is set if that release opens or makes files there before it is
 	// healthy, and FindsAtStart if some of those were there before.
 	OpensAtStart, FindsAtStart bool
+	// Assumed says that OpensAtStart is set only because that release could not be started to find out.
+	Assumed bool
 }
 
 // Judge returns an error if a release that has just become healthy, on a new mount
@@ -39,6 +41,8 @@ func (s Succession) Judge(next spec.Spec, mount capture.Stats) error {
 		contrast = fmt.Sprintf("the release before it has `state: %s`", s.State)
 	case !s.FindsAtStart && (!s.OpensAtStart || mount.Lookups > mountLookups(next)):
 		return nil
+	case s.Assumed:
+		contrast = "the release before it could not be started to see whether it does"
 	}
 	return fmt.Errorf("the app started without looking at the existing data under `state: %s`, and %s. "+
 		"Correct `state` or the app's settings, or use --force if they are right", state, contrast)

@@ -1,0 +1,71 @@
+package release
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// Recover returns the history of a copy that lacks later releases. The last of those had the spec lost, and that
+// number, or zero if it is not known. The copy's own code and secrets go on (I12), under a number that is past the
+// lost ones. But the service is no more public, nor at other sites, nor running, than its owner last said.
+func (b History) Recover(request string, number id.Release, lost spec.Spec, now time.Time) History {
+	current := b.Current()
+	next := Release{
+		Number: max(b[len(b)-1].Number, number) + 1, Request: request, State: Pending, Time: now, Reason: reasonRecover,
+		Code: current.Code, Secrets: current.Secrets,
+	}
+	next.Spec.Stopped = lost.Stopped || number == 0 && current.Spec.Stopped
+	changes := map[string]any{}
+	if lost.Private && !next.Spec.Private {
+		next.Spec.Private, changes["private"] = true, true
+		next.Spec.Queues = nil // No private service has any.
+	}
+	if len(lost.Sites) > 0 && !slices.Equal(lost.Sites, next.Spec.Sites) {
+		next.Spec.Sites, changes["sites"] = lost.Sites, lost.Sites
+	} else if len(lost.Sites) == 0 && len(next.Spec.Sites) > 0 && number != 0 {
+		next.Spec.Sites, changes["sites"] = nil, nil
+	}
+	next.Source = withKeys(next.Source, changes)
+	if pending, busy := b.Pending(); busy {
+		b = b.Fail(pending.Number, "the service was recovered from a copy that had not seen it end", nil)
+	}
+	return append(slices.Clone(b), next).TakeOver(next.Number, now)
+}
+
+// FollowsLoss reports whether the current code and secrets are those to which a recovery has gone back.
+func (b History) FollowsLoss() bool { return b.SinceChange()[0].Reason == reasonRecover }
+
+// withKeys returns a spec's text with other values for some keys, or without those whose value is nil.
+// Restores and rollbacks go by the text.
+func withKeys(source string, changes map[string]any) string {
+	mapping, err := spec.Mapping(source)
+	if err != nil || len(changes) == 0 {
+		return source
+	}
+	if changes["private"] != nil {
+		dropQueues(mapping)
+	}
+	spec.DropKeys(mapping, slices.Collect(maps.Keys(changes))...)
+	maps.DeleteFunc(changes, func(_ string, value any) bool { return value == nil })
+	var added yaml.Node
+	_ = added.Encode(changes) // plain data
+	mapping.Content = append(mapping.Content, added.Content...)
+	text, _ := yaml.Marshal(mapping) // It has just been parsed.
+	return string(text)
+}
+
+func dropQueues(mapping *yaml.Node) {
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		for _, item := range pair[1].Content {
+			if pair[0].Value == "writes" && item.Kind == yaml.MappingNode {
+				spec.DropKeys(item, "queue")
+			}
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package leader
+
+import (
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/state/capture"
+)
+
+// start is what a release's app did with its state until it was healthy.
+type start struct {
+	of    release.Release
+	mount capture.Stats
+}
+
+// noteStart passes over an app that found nothing because it had yet to store anything.
+func (l *Leader) noteStart(of release.Release, mount capture.Stats, onOwnData bool) {
+	if onOwnData || mount.Found > 0 {
+		l.cfg.Memory.lastStart.Store(&start{of, mount})
+	}
+}
+
+// Rehearse starts a release on a private view, and returns that mount's figures. An error says that they are partial.
+type Rehearse func(release.Release) (capture.Stats, error)
+
+// Succession returns what the start of a pending release is compared with. If this node has not seen the current
+// release start, it finds out by rehearse, unless that is nil.
+func (l *Leader) Succession(pending release.Release, rehearse Rehearse) statecheck.Succession {
+	current := l.cfg.Store.Releases().Current
+	if pending.IsForced() || pending.HasAppOf(current) || !l.hasData() {
+		return statecheck.Succession{}
+	}
+	s := statecheck.Succession{State: current.Spec.Replicated()}
+	mount, known := l.startOf(current)
+	if p := l.Primary(); !known && p != nil && rehearse != nil { // The deploy may have woken it a moment ago.
+		p.AwaitFirstRun(l.ctx)
+		mount, known = l.startOf(current)
+	}
+	if !known && rehearse != nil {
+		var err error
+		mount, err = rehearse(current)
+		if s.Assumed = err != nil && mount.Found == 0; !s.Assumed {
+			l.noteStart(current, mount, true)
+		}
+	}
+	s.OpensAtStart, s.FindsAtStart = mount.Files > 0 || s.Assumed, mount.Found > 0
+	return s
+}
+
+func (l *Leader) startOf(r release.Release) (_ capture.Stats, known bool) {
+	if last := l.cfg.Memory.lastStart.Load(); last != nil && last.of.HasAppOf(r) {
+		return last.mount, true
+	}
+	return capture.Stats{}, false
+}

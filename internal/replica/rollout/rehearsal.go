@@ -1,0 +1,132 @@
+package rollout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/layout"
+	"github.com/driftwell/driftwell/internal/replica/sandbox"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+var errCalledOut = errors.New("the app calls another service as it starts, which only a primary may")
+
+// whileStopped follows the failure of a rehearsal that was all that a release could have.
+const whileStopped = "A stopped service has no other start by which to try the change. If the app needs the network " +
+	"to start, use `driftwell deploy --secrets`, which starts it, or else --skip-rehearsal with --force"
+
+// rehearse gives a release its rehearsal, if it is to have one, and returns what its trial start is compared with.
+func (r *Rollout) rehearse(pending release.Release) (succession statecheck.Succession, _ error) {
+	if pending.Unrehearsed {
+		return r.cfg.Leader.Succession(pending, r.rehearseCurrent), nil
+	}
+	r.enter("rehearsing on a private copy of the state", "release-rehearsing", pending)
+	var output app.Output
+	var atStart capture.Stats
+	unhealthy, err := r.runPrivately(pending, &output, func(run privateRun) error {
+		if err := run.await(r.ctx, func() bool { return false }); err != nil {
+			return err
+		}
+		atStart = run.mount.Stats()
+		// Only a flush shows whether what it has written would fit.
+		if err := run.mount.Cut(r.ctx, run.app, func() error { return nil }); err != nil {
+			return err
+		}
+		return r.checkRoom(pending, run.view, run.mount.Stats())
+	})
+	switch needsNoOtherStart := !pending.Spec.Stopped || pending.IsForced(); {
+	case errors.Is(unhealthy, errCalledOut) && needsNoOtherStart:
+		r.cfg.Sandbox.Record("rehearsal-skipped", fmt.Sprintf("release %d: %v", pending.Number, errCalledOut))
+		return r.cfg.Leader.Succession(pending, r.rehearseCurrent), err
+	case unhealthy == nil && err == nil:
+		learn := r.rehearseCurrent
+		if atStart.Found > 0 { // That passes, whatever the current release does.
+			learn = nil
+		}
+		succession = r.cfg.Leader.Succession(pending, learn)
+		unhealthy = succession.Judge(pending.Spec, atStart)
+	case unhealthy != nil && pending.Spec.Stopped:
+		unhealthy = fmt.Errorf("%w. %s", unhealthy, whileStopped)
+	}
+	if unhealthy != nil {
+		err = &operator.AppError{Err: fmt.Errorf("in its rehearsal, %w", unhealthy), Output: output.Tail(sandbox.ErrorLines)}
+	}
+	return succession, err
+}
+
+// rehearseCurrent is a [leader.Rehearse]. It needs to see no more of an app that has found its data.
+func (r *Rollout) rehearseCurrent(current release.Release) (atStart capture.Stats, _ error) {
+	r.phase.Store(new("seeing how the current release opens its data"))
+	unhealthy, err := r.runPrivately(current, new(app.Output), func(run privateRun) error {
+		defer func() { atStart = run.mount.Stats() }()
+		return run.await(r.ctx, func() bool { return run.mount.Stats().Found > 0 })
+	})
+	return atStart, errors.Join(unhealthy, err)
+}
+
+// privateRun is an app on a private view of the committed state.
+type privateRun struct {
+	app   statecheck.App
+	mount sandbox.Mount
+	view  *volume.View
+}
+
+// runPrivately starts a release for watch, and throws away whatever it writes. unhealthy is the release's own fault.
+func (r *Rollout) runPrivately(
+	code release.Release, output *app.Output, watch func(privateRun) error,
+) (unhealthy, err error) {
+	box := r.cfg.Sandbox
+	launcher, err := box.Launcher(r.ctx, code, sandbox.Rehearsal)
+	if err != nil {
+		return nil, err
+	}
+	launcher.Reader = len(code.Spec.Uses) > 0
+	launcher.Output = io.MultiWriter(launcher.Output, output.From(sandbox.Rehearsal))
+	view := r.cfg.Store.Volume.View()
+	defer view.Close()
+	view.SetQuota(code.Spec.Resources.DiskBytes)
+	if err := layout.Grow(r.ctx, view, r.history().Current().Spec, code.Spec, launcher.Image); err != nil {
+		return err, nil
+	}
+	options := capture.Options{OverdraftBytes: capture.UsualOverdraftBytes, Crowded: r.cfg.Space.Crowded}
+	mount, err := box.Mount(sandbox.Rehearsal, view, options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, mount.Close()) }()
+
+	defer mount.Starting()()
+	started, unhealthy := box.Platform.Start(launcher, mount)
+	if unhealthy != nil {
+		return unhealthy, nil
+	}
+	return watch(privateRun{started, mount, view}), started.Close()
+}
+
+// await is WaitHealthy, but ends once it has seen enough. It gives up on an app that has called out, and gets no reply.
+func (p privateRun) await(ctx context.Context, seenEnough func() bool) error {
+	var calledOut <-chan struct{}
+	if running, ok := p.app.(*app.App); ok {
+		calledOut = running.Trap().Sprung()
+	}
+	healthy := make(chan error, 1)
+	go func() { healthy <- p.app.WaitHealthy(ctx) }()
+	for ticks := time.Tick(operator.ProgressPoll); !seenEnough(); {
+		select {
+		case err := <-healthy:
+			return err
+		case <-calledOut:
+			return errCalledOut
+		case <-ticks:
+		}
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+package inprocess
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func (c *cluster) roll(request release.Request) (operator.Deployed, error) {
+	return c.machines[0].operator.Deploy(c.t.Context(), serviceName, request, func(operator.Progress) {})
+}
+
+func expectFailure(t *testing.T, err error, says string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), says) {
+		t.Errorf("got %v, want a failure that says %q", err, says)
+	}
+}
+
+func TestAReleaseThatIgnoresTheDataIsRefusedWhereTheAppHasNeverRun(t *testing.T) {
+	for _, unrehearsed := range []bool{false, true} {
+		t.Run(fmt.Sprint("unrehearsed=", unrehearsed), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, declared := newCluster(t, 1, 3), awakeSpec("")
+				c.create(declared)
+				c.book(c.awaitRedundant(), "ann")
+				c.changePower(release.Stop)
+				c.change(c.machines[0], mover.MovePrimary, c.machines[1].Site)
+				request := requestFor("astray", declared, astrayEnv)
+				request.Unrehearsed = unrehearsed
+				_, err := c.roll(request)
+				expectFailure(t, err, "without looking at the existing data")
+				request.ID, request.Forced = "forced", true
+				testkit.Must(c.roll(request))
+			})
+		})
+	}
+}
+
+func TestASecretThatKeepsTheAppFromStartingIsRefusedWhileItIsStopped(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, vault := newCluster(t, 1, 3), testkit.Must(release.NewVault(make([]byte, 32)))
+		c.create(awakeSpec(""))
+		c.book(c.awaitRedundant(), "ann")
+		c.changePower(release.Stop)
+		set := func(name string) (operator.Deployed, error) {
+			sealed := testkit.Must(vault.Seal(serviceName, map[string]string{name: "yes"}))
+			return c.roll(release.Request{ID: name, Set: sealed, Unrehearsed: true})
+		}
+		_, err := set(brokenEnv)
+		expectFailure(t, err, "stays stopped")
+		if !testkit.Must(set("HARMLESS")).History.Current().Spec.Stopped {
+			t.Error("a secret has started the service")
+		}
+		c.changePower(release.Start)
+		if got := c.customers(c.machines[0]); !slices.Equal(got, []string{"ann"}) {
+			t.Errorf("the bookings are %q", got)
+		}
+	})
+}
+
+func TestARequestThatChangesNothingFailsWhileTheAppDoesNotStart(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, declared := newCluster(t, 1, 3), awakeSpec("")
+		c.create(declared)
+		at := c.awaitRedundant()
+		at.platform.breaksApps.Store(true)
+		at.platform.killApp()
+		c.await("the crash", func(s status.Service) bool { return s.Problem != "" })
+		same := release.Request{ID: "same", Code: &release.Code{Spec: declared, ImageDigest: "sha256:0"}}
+		for _, request := range []release.Request{same, {ID: "start", Power: release.Start}} {
+			_, err := c.roll(request)
+			expectFailure(t, err, "does not become healthy")
+		}
+		at.platform.breaksApps.Store(false)
+		c.book(at, "ann")
+		if !testkit.Must(c.roll(same)).Unchanged {
+			t.Error("the same code has made a release")
+		}
+	})
+}
+
+func TestThePrimarySaysWhetherACommandsServiceIsStopped(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(awakeSpec(""))
+		c.changePower(release.Stop)
+		_, err := c.machines[0].operator.Exec(t.Context(), serviceName, "someone")
+		expectFailure(t, err, "is stopped")
+	})
+}
+
+func TestAPlannedStopNamesAFileThatHasJustBeenWrittenOutsideTheState(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(awakeSpec(""))
+		at := c.awaitRedundant()
+		record, _ := c.registry.Service(serviceName)
+		at.platform.litter()
+		before := testkit.Must(at.operator.AtRisk(t.Context(), record.ID, at.Name))
+		after := fmt.Sprint(c.changePower(release.Restart).Warnings)
+		if !strings.Contains(before, "/srv/upload") || !strings.Contains(after, "/srv/upload") {
+			t.Errorf("the warning before a restart is %q, and after it %s", before, after)
+		}
+		if again := c.changePower(release.Restart).Warnings; len(again) > 0 {
+			t.Errorf("a restart that erased nothing has the warnings %q", again)
+		}
+		at.platform.litter()
+		c.change(at, mover.MovePrimary, c.machines[1].Site)
+		c.await("an event for each", func(status.Service) bool { return c.count("files-erased") == 2 })
+	})
+}
+
+func TestARecoveryNamesTheReleasesThatItUndoesAndKeepsTheirSafeguards(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, declared := newCluster(t, 1, 3), awakeSpec("")
+		primary, backup, witness := c.machines[0], c.machines[1], c.machines[2]
+		c.create(declared)
+		c.book(primary, "ann")
+		if s := c.awaitRedundantAt(primary); s.Member(backup.Name).Role != status.RoleBackup {
+			t.Fatalf("want the replica at b: %+v", s)
+		}
+		c.powerOff(backup)
+		declared.Private, declared.Sites = true, []id.Site{primary.Site, backup.Site, witness.Site}
+		testkit.Must(c.roll(requestFor("private", declared, "NAME")))
+		c.changePower(release.Stop)
+		recorded := func(number id.Release) func(status.Service) bool {
+			return func(status.Service) bool {
+				record, _ := c.registry.Service(serviceName)
+				return record.Release >= number
+			}
+		}
+		c.await("the catalog", recorded(3))
+		for _, m := range []*machine{primary, witness} {
+			c.powerOff(m)
+			m.disk = crashdisk.New(1)
+		}
+		for _, m := range c.machines {
+			c.boot(m)
+		}
+		var plan operator.Recovery
+		c.await("a plan", func(status.Service) bool {
+			var err error
+			plan, err = backup.operator.PlanRecovery(t.Context(), serviceName)
+			return err == nil
+		})
+		if !strings.Contains(plan.Warning, "Releases 2 and 3 would be undone") {
+			t.Errorf("the plan says: %s", plan.Warning)
+		}
+		testkit.Check(t, backup.operator.Recover(t.Context(), serviceName, plan))
+		c.awaitRedundant()
+		c.await("the catalog", recorded(1))
+		record, _ := c.registry.Service(serviceName)
+		if now := record.Spec; !now.Private || !now.Stopped || !slices.Equal(now.Sites, declared.Sites) {
+			t.Errorf("the service goes on with %+v", now)
+		}
+		if started := c.changePower(release.Start); started.Number != 5 || started.History.Current().Spec.Env["NAME"] != "" {
+			t.Errorf("it is started as %+v", started.History.Current())
+		}
+	})
+}
