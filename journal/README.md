@@ -99,6 +99,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Stopping an app](stopping.md) | Whom does a planned stop wait for, and what tells a job from an idle server? |
 | [Sidecars and several directories](sidecars.md) | How do an app and its database share one cut? |
 | [One cluster version](versions.md) | How do formats grow, with a way back until an operator says otherwise? |
+| [Power and code](power-and-code.md) | How do `stop`, `start` and `restart` reach instances that run different releases? |
 | [Releases, secrets and backups](releases.md) | How does new code take over, with the data safe if it fails? |
 | [Tenants](tenants.md) | What keeps one from reading, or slowing, another? |
 | [Abuse](abuse.md) | What bounds the time and memory that an input causes? |

@@ -405,6 +405,17 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A starved primary served reads, and refused writes](a-starved-primary-served-reads-and-refused-writes.md)
 - [A retried deploy left out an image that no node had](a-retried-deploy-left-out-its-only-image.md)
 - [A burst of deploys lost its connection](a-burst-of-deploys-lost-its-connection.md)
+- [A restart forced a refused release on every instance](a-restart-forced-a-refused-release.md)
+- [The check of a release rested on one node's memory](the-state-check-rested-on-memory.md)
+- [A stopped service took a secret with which it could not start](a-stopped-service-took-a-bad-secret.md)
+- [A second restart did nothing](a-second-restart-did-nothing.md)
+- [`start` and a repeated deploy succeeded while the app was down](start-succeeded-while-the-app-was-down.md)
+- [Without the catalog, a started service was called stopped](a-started-service-was-called-stopped.md)
+- [A rollback did nothing after a default had changed](a-rollback-stopped-at-a-changed-default.md)
+- [A release whose sidecar kept crashing was deployed](a-crashing-sidecar-was-deployed.md)
+- [A deploy erased files outside `state` in silence](a-deploy-erased-files-in-silence.md)
+- [Adding a second directory erased the first one's attributes](a-second-directory-erased-attributes.md)
+- [`recover` undid releases in silence](recover-undid-releases-in-silence.md)
 - [Two releases ran a job for one time](two-releases-ran-one-time.md)
 - [A stop without the catalog could not be undone](a-stop-without-the-catalog-could-not-be-undone.md)
 - [A stopped service refused writes that it should have queued](a-stopped-service-refused-fallback-writes.md)
