@@ -65,7 +65,7 @@ func deployText(requestID, lines string) release.Request {
 
 func TestARollbackPassesOverWhatDiffersOnlyByAnOldDefault(t *testing.T) {
 	b, bad := release.Found(deployText("1", "env: {CODE: good}"), now), deployText("2", "env: {CODE: bad}")
-	bad.Code.Spec.NoEarlyStart = !bad.Code.Spec.NoEarlyStart
+	bad.Code.Spec.Limits.BodyBytes /= 2
 	for _, request := range []release.Request{bad, deployText("3", "env: {CODE: bad} # again")} {
 		next, number := begin(t, b, request)
 		b = next.Promote(number)

@@ -87,7 +87,8 @@ func (r *Rollout) attempt(pending release.Release) error {
 	}
 	early := r.warmUp(pending)
 	r.enter("starting the new release", "release-switching", pending)
-	if err := r.switchTo(pending, succession); err != nil && early { // The wait may be at fault, so the next attempt has none.
+	if err := r.switchTo(pending, succession); err != nil && early {
+		// The wait may be at fault, so the next attempt has none.
 		r.cfg.Store.Standby.StandDown()
 		return errors.New("after an early start: " + err.Error())
 	} else if err != nil {
