@@ -19,6 +19,7 @@ type family struct {
 	service   release.History
 	instances map[string]release.History
 	stored    sweep
+	rng       *rand.Rand
 }
 
 var keys = []string{"ada", "bob", "cy"}
@@ -53,7 +54,8 @@ func (f *family) sweep(t *testing.T) Standing {
 		if f.stored.Done = len(s.tasks) == 0; f.stored.Done {
 			return s.standing
 		}
-		if next, succeeded := s.tasks[0], f.ask(s.tasks[0]); next.onlyPower {
+		next := s.tasks[f.rng.IntN(len(s.tasks))]
+		if succeeded := f.ask(next); next.onlyPower {
 			powered[next.key] = succeeded
 		} else if !succeeded {
 			f.stored.Failed = maps.Collect(maps.All(f.stored.Failed))
@@ -75,7 +77,7 @@ func TestRandomCommandsGiveAnInstanceOnlyWhatTheySay(t *testing.T) {
 func giveRandomCommands(t *testing.T, declared spec.Spec, seed uint64) {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	first := release.Request{ID: "first", Code: &release.Code{Spec: declared}}
-	f := &family{service: release.Found(first, time.Time{}), instances: map[string]release.History{}}
+	f := &family{service: release.Found(first, time.Time{}), instances: map[string]release.History{}, rng: rng}
 	for _, key := range keys {
 		f.instances[key] = release.Found(release.Inherit(f.service.Current()), time.Time{})
 	}
