@@ -3,6 +3,7 @@ package port
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -49,9 +50,8 @@ func newLimiter(server *http.Server, limits Limits) *limiter {
 	handler := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if len(r.Trailer) > maxTrailers {
-			// An answer, or the reset of one stream, would keep the names for as long as the client left it unread.
-			connOf(r).expel()
-			panic(http.ErrAbortHandler)
+			refuseTrailers(w, r)
+			return
 		}
 		if r.ProtoMajor > 1 {
 			l.serveStream(w, r, handler)
@@ -104,14 +104,10 @@ type tally struct {
 	limiter *limiter
 	conn    talliedConn
 	place   *fair.Place
-	// isShared is set if a load balancer may send it the requests of many clients.
-	isShared atomic.Bool
 	// active is set from the end of a request's head to the end of its answer.
 	active atomic.Bool
 	// headBytes is what has been read of the current request's head.
 	headBytes atomic.Int64
-	// handlers counts those of its HTTP/2 streams, and abandoned those that have outlasted their stream.
-	handlers, abandoned atomic.Int32
 }
 
 type countedKey struct{}
@@ -144,9 +140,18 @@ func (c *tally) setHeadBytes(bytes int64) {
 	}
 }
 
-// expel closes a connection because of one of its requests, unless it is a load balancer's and so carries others' too.
-func (c *tally) expel() {
-	if !c.isShared.Load() {
-		_ = c.conn.Close()
+// refuseTrailers ends the connection of a request that announces too many, since the server keeps their names for as
+// long as the client leaves a response unread.
+func refuseTrailers(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor < 2 {
+		_ = connOf(r).conn.Close()
+		panic(http.ErrAbortHandler)
 	}
+	// The server makes a GOAWAY of this, and finishes the other streams. If the connection were closed under a
+	// write, its client might send that again.
+	w.Header().Set("Connection", "close")
+	status, header, body := problemFor(http.StatusRequestHeaderFieldsTooLarge, "too many trailers")
+	maps.Copy(w.Header(), header)
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // fails only if the client has gone
 }

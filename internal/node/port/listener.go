@@ -69,7 +69,6 @@ func (l *limitedListener) acceptFrom(listener *net.TCPListener, isRaw bool) (net
 		client, isProxy := l.clientAt(tcp.RemoteAddr().String())
 		conn := &countedConn{Conn: socket.New(tcp), listener: l}
 		if conn.origin = conn.Conn; isProxy {
-			conn.isShared.Store(true)
 			conn.origin = &proxied{conn: conn.Conn, named: conn.belongTo, isRaw: isRaw}
 		}
 		conn.LimitUnsent(maxUnsentBytes)
@@ -102,8 +101,7 @@ type countedConn struct {
 
 // belongTo makes a load balancer's connection count against the client that it has named.
 func (c *countedConn) belongTo(address net.Addr) {
-	client, isProxy := c.listener.clientAt(address.String())
-	c.isShared.Store(isProxy)
+	client, _ := c.listener.clientAt(address.String())
 	c.place.Reassign(client)
 	if c.Charge(client, func() { _ = c.Close() }); c.released.Load() {
 		_ = c.Conn.Close() // It was shed meanwhile, and the new charge must end too.

@@ -14,6 +14,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -276,7 +277,7 @@ func TestTrailersAreFewAndWeighed(t *testing.T) {
 				r.Trailer.Set(fmt.Sprint("T", i), "x")
 			}
 			got := "heavy"
-			if response, err := c.Client().Do(r); err != nil {
+			if response, err := c.Client().Do(r); err != nil || response.Header["Driftwell-Error"] != nil {
 				got = "refused"
 			} else if response.Header.Get("Weight") == "1" {
 				got = "light"
@@ -304,26 +305,98 @@ func TestFramesFitTheWeightOfAConnection(t *testing.T) {
 	}
 }
 
-func TestResetStreamsCannotQueueBehindBusyHandlers(t *testing.T) {
-	c := newLimited(t, true, Limits{Connections: 1000, MemoryBytes: 1 << 30})
-	defer close(c.finish)
-	frames := c.frames()
+// openStream sends a whole request for /wait, with more fields as pairs of name and value.
+func openStream(t *testing.T, frames *http2.Framer, stream uint32, more ...string) {
 	var head bytes.Buffer
-	for name, value := range map[string]string{":method": "GET", ":scheme": "https", ":path": "/wait"} {
-		check(t, hpack.NewEncoder(&head).WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: true}))
+	for pair := range slices.Chunk(append([]string{":method", "POST", ":scheme", "https", ":path", "/wait"}, more...), 2) {
+		check(t, hpack.NewEncoder(&head).WriteField(hpack.HeaderField{Name: pair[0], Value: pair[1], Sensitive: true}))
 	}
-	for i := range uint32(maxConnStreams) {
-		check(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: head.Bytes(), EndHeaders: true, EndStream: true}))
-		<-c.arrived
-	}
-	err := frames.WriteRSTStream(1, http2.ErrCodeCancel)
-	for err == nil {
-		_, err = frames.ReadFrame()
-	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Error("the connection stayed open")
+	check(t, frames.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: stream, BlockFragment: head.Bytes(), EndHeaders: true, EndStream: true,
+	}))
+}
+
+// awaitFrames reads until so many frames of a type have come.
+func awaitFrames(t *testing.T, frames *http2.Framer, kind http2.FrameType, count int) {
+	t.Helper()
+	for count > 0 {
+		frame, err := frames.ReadFrame()
+		if err != nil {
+			t.Fatalf("the connection ended before %d more %v frames: %v", count, kind, err)
+		} else if frame.Header().Type == kind {
+			count--
+		}
 	}
 }
+
+func TestTooManyTrailersEndAConnectionOnlyAfterItsOtherStreams(t *testing.T) {
+	c := newCrowded(t, true)
+	finish := sync.OnceFunc(func() { close(c.finish) })
+	defer finish()
+	frames := c.frames()
+	openStream(t, frames, 1)
+	<-c.arrived
+	var names []string
+	for i := range maxTrailers + 1 {
+		names = append(names, fmt.Sprint("t", i))
+	}
+	openStream(t, frames, 3, "trailer", strings.Join(names, ","))
+	awaitFrames(t, frames, http2.FrameGoAway, 1)
+	finish()
+	for {
+		if frame, err := frames.ReadFrame(); err != nil {
+			t.Fatalf("the first request got no response: %v", err)
+		} else if frame.Header().Type == http2.FrameHeaders && frame.Header().StreamID == 1 {
+			return
+		}
+	}
+}
+
+// A browser would send the others again. The connection is in memory, so that the bubble's clock can run.
+func TestOneResetStreamCostsTheOthersOfABusyConnectionNothing(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		server := &http.Server{
+			Handler:   http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-time.After(time.Minute) }),
+			Protocols: new(http.Protocols),
+		}
+		server.Protocols.SetUnencryptedHTTP2(true)
+		client, conn := net.Pipe()
+		accepted := &pipeConn{Conn: conn}
+		newLimiter(server, Limits{Connections: 1000, MemoryBytes: 1 << 30}).join(accepted, "ada", func() {})
+		listener := make(pipeListener, 1)
+		listener <- accepted
+		go func() { _ = server.Serve(listener) }()
+		defer func() { _ = server.Close(); <-time.After(time.Minute) }()
+
+		testkit.Must(io.WriteString(client, http2.ClientPreface))
+		frames := http2.NewFramer(client, client)
+		check(t, frames.WriteSettings())
+		for i := range uint32(maxConnStreams) {
+			openStream(t, frames, 2*i+1)
+		}
+		check(t, frames.WriteRSTStream(1, http2.ErrCodeCancel))
+		awaitFrames(t, frames, http2.FrameHeaders, maxConnStreams-1)
+	})
+}
+
+type pipeConn struct {
+	net.Conn
+	tally
+}
+
+func (*pipeConn) ResetAtClose(bool) {}
+
+type pipeListener chan net.Conn
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	if conn, open := <-l; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l pipeListener) Close() error { close(l); return nil }
+func (pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
 
 func TestUnreadBytesCostOnlyTheirClient(t *testing.T) {
 	const attackers = 40

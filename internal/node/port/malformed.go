@@ -24,21 +24,23 @@ func (c *plainConn) Write(p []byte) (int, error) {
 	return len(p), writeProblem(c.Conn, refusal)
 }
 
-func writeProblem(w io.Writer, refusal *http.Response) error {
-	status, code := refusal.StatusCode, "bad-request"
+// problemFor returns Driftwell's form of a refusal with that status.
+func problemFor(status int, reason string) (int, http.Header, []byte) {
+	code := "bad-request"
 	if status >= http.StatusInternalServerError {
 		status, code = http.StatusNotImplemented, "unsupported-protocol"
 	}
-	body, err := json.Marshal(map[string]any{
+	body, _ := json.Marshal(map[string]any{ // It has only strings and numbers.
 		"type": "urn:driftwell:error:" + code, "title": http.StatusText(status), "status": status, "code": code,
-		"detail": "The request is not HTTP that Driftwell can read (" + refusal.Status + "). Nothing ran.",
+		"detail": "The request is not HTTP that Driftwell can read (" + reason + "). Nothing ran.",
 	})
-	if err != nil {
-		return err
-	}
+	return status, http.Header{"Content-Type": {"application/problem+json"}, "Driftwell-Error": {code}}, body
+}
+
+func writeProblem(w io.Writer, refusal *http.Response) error {
+	status, header, body := problemFor(refusal.StatusCode, refusal.Status)
 	problem := http.Response{
-		StatusCode: status, ProtoMajor: 1, ProtoMinor: 1, Close: true,
-		Header:        http.Header{"Content-Type": {"application/problem+json"}, "Driftwell-Error": {code}},
+		StatusCode: status, ProtoMajor: 1, ProtoMinor: 1, Close: true, Header: header,
 		ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
 	}
 	buffered := bufio.NewWriter(w)

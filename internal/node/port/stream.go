@@ -1,7 +1,6 @@
 package port
 
 import (
-	"context"
 	"net/http"
 	"time"
 
@@ -15,17 +14,13 @@ const (
 	// maxWaitingStreams bounds the weight of one port's HTTP/2 streams that wait for their clients.
 	maxWaitingStreams = 1 << 14
 	// maxConnStreams is how many streams a connection may have open, and how many handlers the server runs for it.
+	// It queues the others where nothing weighs them, so a handler must end soon after its stream is reset.
 	maxConnStreams = 250
-	// A connection with crowdedHandlers is near that limit. The server also counts those that have returned and are writing their last frame.
-	crowdedHandlers = maxConnStreams * 4 / 5
-	// abandonedAfter is ample for a handler that ends with its stream.
-	abandonedAfter = 250 * time.Millisecond
 )
 
 // serveStream keeps a stream's place until the client has taken the end of its answer.
 // Every error here means that the stream is over already.
 func (l *limiter) serveStream(w http.ResponseWriter, r *http.Request, handler http.Handler) {
-	defer connOf(r).countHandler(r.Context())()
 	weight := 1 + streamMemoryBytes(r)/fair.PlaceBytes
 	l.streams.ShedOver(int64(min(l.limits.Connections, maxWaitingStreams)) - weight)
 	control := http.NewResponseController(w)
@@ -46,34 +41,4 @@ func streamMemoryBytes(r *http.Request) int64 {
 		bytes += streamTrailerMemoryBytes
 	}
 	return bytes
-}
-
-// countHandler closes a connection that is near its limit of handlers while one of them goes on after its
-// stream was reset. Its client could then open streams for which no handler is free, and the server
-// would queue a thousand of those, with their heads, where nothing weighs them.
-func (c *tally) countHandler(stream context.Context) (done func()) {
-	c.handlers.Add(1)
-	c.closeIfQueueing()
-	returned := make(chan struct{})
-	stop := context.AfterFunc(stream, func() {
-		select {
-		case <-returned:
-		case <-time.After(abandonedAfter):
-			c.abandoned.Add(1)
-			c.closeIfQueueing()
-			<-returned
-			c.abandoned.Add(-1)
-		}
-	})
-	return func() {
-		stop()
-		close(returned)
-		c.handlers.Add(-1)
-	}
-}
-
-func (c *tally) closeIfQueueing() {
-	if c.abandoned.Load() > 0 && c.handlers.Load() >= crowdedHandlers {
-		c.expel()
-	}
 }
