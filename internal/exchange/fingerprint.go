@@ -32,8 +32,11 @@ func BindingOf(s *spec.Spec) Binding {
 // Sum is a request's fingerprint. The part that [Sum.Cookieless] returns is that of the same request without cookies.
 type Sum [sha256.Size]byte
 
+// RecalledBytes is how much of a [Sum] is needed to match it with the ledger's record.
+const RecalledBytes = 11
+
 // Cookieless returns the bytes that two requests share if they differ only in their cookies.
-func (s *Sum) Cookieless() []byte { return s[8:11] }
+func (s *Sum) Cookieless() []byte { return s[8:RecalledBytes] }
 
 // Fingerprint sums up a write, so that a retry can be told from another request with the same key.
 func (b Binding) Fingerprint(req *Request, s *spec.Spec) (sum Sum, err error) {

@@ -1,6 +1,9 @@
 package exchange
 
-import "strings"
+import (
+	"net/http"
+	"strings"
+)
 
 // routedBy begins the name of a [Flag], which goes on with a [spec.Spec.RoutingDigest].
 const routedBy = "Driftwell-Routed-By-"
@@ -12,13 +15,16 @@ func (r *Request) SetRouting(digest string) { Flag(routedBy + digest).Set(r.Head
 // Misrouted reports whether a read was routed by a spec with another digest.
 // A write is safe as one under any spec.
 func (r *Request) Misrouted(digest string) bool {
-	if r.Write {
-		return false
-	}
-	for name, values := range r.Header {
-		if used, ok := strings.CutPrefix(name, routedBy); ok && len(values) == 0 {
-			return used != digest
+	used, found := flagWithPrefix(r.Header, routedBy)
+	return !r.Write && found && used != digest
+}
+
+// flagWithPrefix returns the rest of the name of a [Flag] that begins so.
+func flagWithPrefix(h http.Header, prefix string) (rest string, found bool) {
+	for name, values := range h {
+		if rest, ok := strings.CutPrefix(name, prefix); ok && len(values) == 0 {
+			return rest, true
 		}
 	}
-	return false
+	return "", false
 }

@@ -27,6 +27,8 @@ const (
 	// InheritedKey is on a write whose key is an [OwnKey] from before the service was recovered or restored. Any other
 	// of another incarnation is one that a different service has passed on.
 	InheritedKey Flag = "Driftwell-Inherited-Key"
+	// FromPublic is on a request whose client is not known to be the service's tenant. A private release refuses it.
+	FromPublic Flag = "Driftwell-From-Public"
 	// NoStreams says that the primary had no stream open when the request arrived.
 	NoStreams Flag = "Driftwell-No-Streams"
 	// Download is on an answer whose stream is a file or the like. It goes to one client, for which the app may wait.

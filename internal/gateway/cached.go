@@ -5,11 +5,11 @@ package gateway
 import (
 	"cmp"
 	"net/http"
-	"strings"
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/gateway/cache"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/version"
 )
@@ -21,16 +21,22 @@ const (
 	copiedAtOnceBytes = 256 << 10
 )
 
-func (v *clientRequest) cacheKey() cache.Key {
-	return cache.Key{
-		Service: v.svc.ID, Release: v.svc.Release, Routing: v.svc.Router.Digest(),
-		Secure: v.session.secure, Host: v.r.Host, URI: v.r.RequestURI,
+func (s Service) cacheKey(host, uri string) cache.Key {
+	return cache.Key{Service: s.ID, Host: spec.OneSpelling(host, s.ID.Name, s.Spec.Hosts), URI: uri}
+}
+
+func (v *clientRequest) cacheKey() cache.Key { return v.svc.cacheKey(v.r.Host, pathAndQuery(v.r)) }
+
+func (v *clientRequest) cacheScope() cache.Scope {
+	return cache.Scope{
+		Release: v.svc.Release, Routing: v.svc.Router.Digest(),
+		Host: v.r.Host, Secure: v.session.secure, FromPublic: v.svc.forPublic,
 	}
 }
 
 // serveCached reports whether it has answered the request with a kept response.
 func (v *clientRequest) serveCached(route spec.Route) bool {
-	if !v.state.hasCached.Load() || route.Write || !cache.IsPlainGet(v.r) {
+	if !v.state.hasCached.Load() || route.Write || v.svc.mayBePrivate() || !cache.IsPlainGet(v.r) {
 		return false
 	}
 	variants := v.state.cache.Variants(v.cacheKey())
@@ -43,8 +49,8 @@ func (v *clientRequest) serveCached(route spec.Route) bool {
 	}
 	now := v.cfg.Clock()
 	for _, e := range variants {
-		if e.Suits(req.Header, now) && v.isNewEnough(e, req.Need) {
-			v.respondFromCache(e.Answer(req.Header, now), e.Timeless)
+		if e.Suits(v.cacheScope(), req.Header, now) && v.isNewEnough(e, req.Need) {
+			v.respondFromCache(e.Answer(req.Header, now), e.Static)
 			return true
 		}
 	}
@@ -52,63 +58,90 @@ func (v *clientRequest) serveCached(route spec.Route) bool {
 }
 
 func (v *clientRequest) isNewEnough(e *cache.Entry, need consistency.Need) bool {
-	if e.Timeless {
-		return v.session.token.Version <= e.Version || v.session.token.IsWithin(v.svc.Release)
-	}
-	return need.MetBy(e.MinVersion, consistency.Unconfirmed)
+	token := v.session.token
+	// A token that names no release is of none later than the entry's, if its version is no later.
+	hasSeenNoLaterRelease := token.IsWithin(v.svc.Release) || token.Release == 0 && token.Version <= e.Version
+	return hasSeenNoLaterRelease && (e.Static || need.MetBy(e.MinVersion, consistency.Unconfirmed))
 }
 
 // respondFromCache counts no demand, since no copy would serve the client sooner.
-func (v *clientRequest) respondFromCache(a *exchange.Answer, timeless bool) {
+func (v *clientRequest) respondFromCache(a *exchange.Answer, static bool) {
 	if a.ServedBy = v.cfg.Site; a.PrimaryNode != v.svc.Primary {
 		a.Primary = cmp.Or(v.cfg.Directory.Sites()[v.svc.Primary], a.Primary)
 	}
-	if v.session.setsNoCookie = timeless || a.Version <= v.session.token.Version; !v.session.setsNoCookie {
-		v.cover(a.Version, v.svc.Release)
-	}
+	v.session.setsNoCookie = static || a.Version <= v.session.token.Version
+	v.cover(a.Version, v.svc.Release)
 	v.respond(a, 0)
 }
 
-// offerToCache takes note of the app's response, before it is relayed.
-func (v *clientRequest) offerToCache(req *exchange.Request, a *exchange.Answer) {
-	if isGone := a.Status == http.StatusNotFound || a.Status == http.StatusGone; req.Write || isGone {
-		if v.state.hasCached.Load() {
-			v.state.cache.Drop(v.cacheKey())
+// A filling is a read whose response the cache may keep. It shares nothing that changes, so it can outlive its client.
+type filling struct {
+	cache.Fetch
+	state      *serviceState
+	tenant     id.Tenant
+	key        cache.Key
+	generation cache.Generation
+}
+
+// newFilling is called before a request is sent. It returns false if no response to that may be kept.
+func (v *clientRequest) newFilling(req *exchange.Request) (filling, bool) {
+	switch {
+	case req.Write, !cache.IsPlainGet(v.r), !v.cfg.Gate.Allows(version.CachedResponses):
+	case !v.isStatic && !v.svc.Spec.AllowsSite(v.cfg.Site):
+	case v.svc.Spec.HasInstances(): // No gateway is told when an instance takes another release.
+	case v.svc.isLearned: // Until the catalog has a release, a group that is restored can use its number again.
+	default:
+		key := v.cacheKey()
+		fetch := cache.Fetch{
+			Scope: v.cacheScope(), Header: req.Header, Static: v.isStatic,
+			Committed: req.Need.MinVersion, SentAt: v.cfg.Clock(),
 		}
-		return
+		return filling{fetch, v.state, v.svc.Tenant, key, v.state.cache.Generation(key)}, true
 	}
-	terms := cache.TermsOf(a.Header)
-	// No gateway is told when an instance takes another release.
-	if a.Stream != nil || v.svc.Spec.HasInstances() || !v.isStatic && !terms.IsFresh() {
-		return
+	return filling{}, false
+}
+
+// keep waits for the whole body, and reports whether the response was fit for the cache.
+func (f filling) keep(a *exchange.Answer) bool {
+	e := cache.NewEntry(f.Fetch, a)
+	if e != nil {
+		f.state.cache.Put(f.tenant, f.key, f.generation, e)
+		f.state.hasCached.Store(true)
 	}
-	// Most caches keep no response that sets a cookie.
-	v.session.setsNoCookie = v.isStatic || terms.Immutable || !v.svc.Spec.HasSessionReads()
-	mayStayHere := v.isStatic || v.svc.Spec.AllowsSite(v.cfg.Site)
-	if !mayStayHere || !cache.IsPlainGet(v.r) || !v.cfg.Gate.Allows(version.CachedResponses) {
-		return
-	}
-	if v.svc.isLearned { // Until the catalog has a release, a group that is restored can use its number again.
-		return
-	}
-	key, state, tenant, static, now := v.cacheKey(), v.state, v.svc.Tenant, v.isStatic, v.cfg.Clock()
-	key.Host, key.URI = strings.Clone(key.Host), strings.Clone(key.URI) // or they might keep the whole head alive
-	committed := req.Need.MinVersion
-	keep := func(request http.Header, a *exchange.Answer) {
-		if e := cache.NewEntry(request, committed, a, static, now); e != nil {
-			state.cache.Put(tenant, key, e)
-			state.hasCached.Store(true)
+	return e != nil
+}
+
+// runThroughCache runs a delivery, and takes note of the app's response.
+func (v *clientRequest) runThroughCache(d *delivery) (*exchange.Answer, *problem) {
+	f, mayKeep := v.newFilling(d.req)
+	a, p := d.run(v.r.Context())
+	switch {
+	case a == nil, d.req.Write:
+	case a.Status == http.StatusNotFound, a.Status == http.StatusGone:
+		v.state.cache.Drop(v.cacheKey())
+	case a.Stream == nil && (v.isStatic || cache.TermsOf(a.Header).IsFresh()):
+		// Most caches keep no response that sets a cookie.
+		v.session.setsNoCookie = v.session.setsNoCookie || v.isStatic || !v.svc.Spec.HasSessionReads()
+		if mayKeep {
+			v.fill(f, d.req, a)
 		}
 	}
-	switch size := a.Body.Len(); {
-	case size <= copiedAtOnceBytes:
-		keep(req.Header, a)
-	case size <= cache.MaxBodyBytes: // It may still be arriving, and the client's first byte must not wait for the last.
-		request, held := req.Header.Clone(), *a
-		held.Header, held.Body = a.Header.Clone(), a.Body.Retain()
+	return a, p
+}
+
+func (v *clientRequest) fill(f filling, req *exchange.Request, a *exchange.Answer) {
+	switch {
+	case !cache.IsKeepable(a, f.Static):
+	case f.Static && cache.MayHaveCredentials(f.Header):
+		v.fillAnonymously(f, *req)
+	case a.Body.Len() <= copiedAtOnceBytes:
+		f.keep(a)
+	default: // It may still be arriving, and the client's first byte must not wait for the last.
+		held := *a
+		f.Header, held.Header, held.Body = f.Header.Clone(), a.Header.Clone(), a.Body.Retain()
 		go func() {
 			defer held.Body.Close()
-			keep(request, &held)
+			f.keep(&held)
 		}()
 	}
 }

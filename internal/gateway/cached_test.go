@@ -79,6 +79,11 @@ func TestWhichResponsesAreServedAgain(t *testing.T) {
 		"outside its sites":     {response: public, spec: "sites: [a, b, c]"},
 
 		"one login's":             {response: fresh, first: "Cookie|user=ada"},
+		"one login's, to share":   {response: "Cache-Control|s-maxage=60", first: "Cookie|user=ada"},
+		"public in quotes":        {response: fresh + `Cache-Control|x="a,public,b"`, first: "Cookie|user=ada"},
+		"private to a CDN":        {response: public + "CDN-Cache-Control|private"},
+		"like a browser's field":  {response: fresh, first: "Sec-Token|ada"},
+		"a browser's field":       {response: fresh, first: "Sec-Gpc|1", hit: true},
 		"one key's":               {response: immutable, first: "X-Secret|ada"},
 		"a stranger's to a login": {response: fresh, second: "Authorization|ada"},
 		"public to two logins":    {response: public, first: "Cookie|u=ada", second: "Cookie|u=bob", hit: true},
@@ -90,9 +95,9 @@ func TestWhichResponsesAreServedAgain(t *testing.T) {
 		"with Driftwell's cookie": {response: fresh + "Vary|Cookie", second: "Cookie|Driftwell-Jar=x", hit: true},
 
 		"linearizable":           {path: "/a", response: public},
-		"and immutable":          {path: "/a", response: immutable, hit: true},
-		"immutable and stale":    {path: "/a", response: immutable, later: time.Minute},
-		"static":                 {path: static, first: "Cookie|u=ada", later: 1000 * time.Hour, hit: true},
+		"and immutable":          {path: "/a", response: immutable},
+		"immutable and stale":    {response: immutable, later: time.Minute},
+		"static":                 {path: static, second: "Cookie|u=ada", later: 1000 * time.Hour, hit: true},
 		"static, to revalidate":  {path: static, response: "Cache-Control|no-cache", hit: true},
 		"static, but private":    {path: static, response: "Cache-Control|no-store"},
 		"static, with a cookie":  {path: static, response: "Set-Cookie|user=ada"},
@@ -160,9 +165,14 @@ func TestAKeptResponseSetsACookieOnlyIfItShowsTheSessionSomethingNew(t *testing.
 	}
 	s.get("/session", headerSession, token) // Only a response to this token is sure to show its version.
 	immutable := newShelfWorld(t, "", "Cache-Control", "public, max-age=60, immutable")
+	for _, wantHit := range []bool{false, true} {
+		if r := immutable.get("/session"); isHit(r) != wantHit || len(r.Cookies()) != 1 || r.Cookies()[0].Value != token {
+			t.Errorf("an immutable response came to a new client as %v", r.Header)
+		}
+	}
 	for i, r := range []*http.Response{
 		s.get("/session", headerSession, token), s.get("/static/a"), s.get("/static/a"),
-		newVisitor(s.world).start(http.MethodGet, home+"/static/b")(), immutable.get("/a"), immutable.get("/a"),
+		newVisitor(s.world).start(http.MethodGet, home+"/static/b")(),
 		s.get("/static/a", "Sec-Fetch-Site", "cross-site"), // at another host than the home
 	} {
 		if r.StatusCode != http.StatusOK || r.Header["Set-Cookie"] != nil || r.Header[headerSession] == nil {
@@ -173,6 +183,10 @@ func TestAKeptResponseSetsACookieOnlyIfItShowsTheSessionSomethingNew(t *testing.
 
 // Rack answers such a field with an empty 200, for a proxy to fill.
 func TestOneClientsFieldsCannotChangeAStaticFileForAll(t *testing.T) {
+	testkit.Bubble(t, oneClientsFieldsCannotChangeAStaticFile)
+}
+
+func oneClientsFieldsCannotChangeAStaticFile(t *testing.T) {
 	s := newShelfWorld(t, "")
 	app := s.members["a"]
 	s.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
@@ -183,6 +197,7 @@ func TestOneClientsFieldsCannotChangeAStaticFileForAll(t *testing.T) {
 		return answer, err
 	})
 	s.get("/static/a", "X-Sendfile-Type", "X-Sendfile", "Cookie", "u=ada", "Accept-Encoding", "br")
+	synctest.Wait()
 	if response := s.get("/static/a"); !isHit(response) || bodyOf(response) != "5" {
 		t.Errorf("the next client got %v", response.Header)
 	}
@@ -198,8 +213,7 @@ func TestAKeptResponseDropsNoStreamsMarker(t *testing.T) {
 	flagged := http.Header{}
 	exchange.NoStreams.Set(flagged)
 	s := newShelfWorld(t, "", string(exchange.NoStreams), flagged.Get(string(exchange.NoStreams)))
-	s.get("/static/a")
-	marked := s.token(2, 5) + "," + s.token(0, 77)
+	marked := s.get("/static/a").Header.Get(headerSession) + "," + s.token(0, 77)
 	if r := s.get("/static/a", headerSession, marked); !isHit(r) || r.Header.Get(headerSession) != marked {
 		t.Errorf("got %v", r.Header)
 	}
@@ -274,8 +288,8 @@ func TestAGatewayThatMissedADeployServesNoOldFileToAClientThatDidNot(t *testing.
 func TestDuringAnUpgradeNothingIsKeptAndTokensNameNoRelease(t *testing.T) {
 	s := newShelfWorld(t, "", "Cache-Control", "max-age=60, immutable")
 	s.cfg.Gate = version.NewGate(version.Oldest)
-	s.get("/a")
-	if r := s.get("/a"); isHit(r) || r.Header.Get(headerSession) != s.token(2, 5) {
+	s.get("/eventual")
+	if r := s.get("/eventual"); isHit(r) || r.Header.Get(headerSession) != s.token(2, 5) {
 		t.Errorf("got %v", r.Header)
 	}
 }
@@ -306,5 +320,79 @@ func TestNothingIsKeptOfAReleaseThatTheCatalogLacks(t *testing.T) {
 	s.get("/static/a")
 	if response := s.get("/static/a"); isHit(response) || response.StatusCode != http.StatusOK {
 		t.Errorf("got %s, with %v", response.Status, response.Header)
+	}
+}
+
+func TestAStaticFileIsKeptOnlyIfTheAppGivesItToAStranger(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		s := newShelfWorld(t, "", "Cache-Control", "public, max-age=60")
+		app := s.members["a"]
+		s.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			answer, err := app(ctx, req)
+			if req.URI == "/static/upload" && req.Header["Cookie"] == nil && req.Header["Authorization"] == nil {
+				answer.Status = http.StatusUnauthorized
+			}
+			return answer, err
+		})
+		for _, login := range []string{"Cookie", "Authorization", "Cookie"} {
+			expect(t, s.get("/static/upload", login, "ada"), http.StatusOK, "")
+			synctest.Wait()
+		}
+		if tried := s.path(); tried != "a a a a" {
+			t.Errorf("three reads, and one as a stranger, went to %s", tried)
+		}
+		expect(t, s.get("/static/upload"), http.StatusUnauthorized, "")
+
+		s.get("/static/app.js", "Cookie", "ada")
+		if synctest.Wait(); !isHit(s.get("/static/app.js", "Cookie", "bob")) {
+			t.Error("a file that only users ask for is never kept")
+		}
+	})
+}
+
+func TestEveryKindOfWriteDropsItsURL(t *testing.T) {
+	const queued = "writes: [{match: PUT /eventual, consistency: eventual, queue: fallback}]\n"
+	post := func(s *shelfWorld) { s.do(request(http.MethodPost, "/eventual", "")) }
+	for name, c := range map[string]struct {
+		write func(*shelfWorld)
+		err   error
+	}{
+		"of unknown outcome": {post, &exchange.Unknown{}},
+		"in doubt":           {post, &exchange.Final{Code: exchange.InDoubt}},
+		"on a queued route":  {write: func(s *shelfWorld) { s.do(request(http.MethodPut, "/eventual", "")) }},
+		"from the queue, by the full name": {write: func(s *shelfWorld) {
+			_, _ = s.DeliverQueued(context.Background(), &exchange.Request{
+				Service: s.svc.ID, Host: "shop.localhost:80", URI: "/eventual", Header: http.Header{},
+				Write: true, Queued: true, Key: "k",
+			}, time.Second)
+		}},
+	} {
+		testkit.Bubble(t, func(t *testing.T) {
+			s := newShelfWorld(t, queued, "Cache-Control", "max-age=60")
+			s.cfg.Queue = new(fakeQueue)
+			app := s.members["a"]
+			if s.get("/eventual"); c.err != nil {
+				s.set("a", failing(c.err))
+			}
+			c.write(s)
+			if s.set("a", app); isHit(s.get("/eventual")) || !isHit(s.get("/eventual")) {
+				t.Errorf("after a write %s, the page was not fetched exactly once more", name)
+			}
+		})
+	}
+}
+
+func TestAReadThatAWriteOvertookIsNotKept(t *testing.T) {
+	s := newShelfWorld(t, "", "Cache-Control", "max-age=60")
+	app := s.members["a"]
+	s.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		answer, err := app(ctx, req)
+		s.version++
+		s.set("a", app)
+		s.do(request(http.MethodPut, "/eventual", ""))
+		return answer, err
+	})
+	if got := bodyOf(s.get("/eventual")) + bodyOf(s.get("/eventual")); got != "56" {
+		t.Errorf("the reads showed versions %s", got)
 	}
 }

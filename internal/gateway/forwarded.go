@@ -42,7 +42,7 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request) {
 		}
 		// Under CGI a Proxy field becomes HTTP_PROXY, which redirects the app's own calls.
 		if isReserved(plain) || plain == "Proxy" || replacesPath(plain) ||
-			(isFromProxy(plain) || namesClient(plain)) && (alias || !trusted) || alias && isInterpreted(plain) {
+			(isFromProxy(plain) || exchange.NamesClientAddress(plain)) && (alias || !trusted) || alias && isInterpreted(plain) {
 			delete(h, name)
 		}
 	}
@@ -54,7 +54,7 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request) {
 	h["X-Real-Ip"] = []string{client}
 	if trusted { // A proxy passes on such fields as it does not know.
 		for name := range h {
-			if namesClient(name) {
+			if exchange.NamesClientAddress(name) {
 				h[name] = []string{client}
 			}
 		}
@@ -100,17 +100,6 @@ func isFromProxy(canonicalName string) bool {
 		return true
 	}
 	return strings.HasPrefix(canonicalName, "X-Forwarded-")
-}
-
-// namesClient reports whether some apps take a field for the client's address, though few proxies set or remove it.
-func namesClient(canonicalName string) bool {
-	switch canonicalName {
-	case "Client-Ip", "X-Client-Ip", "True-Client-Ip", "X-Cluster-Client-Ip", "Cf-Connecting-Ip", "Fastly-Client-Ip", "Fly-Client-Ip",
-		"X-Azure-Clientip", "X-Appengine-User-Ip", "X-Envoy-External-Address", "Proxy-Client-Ip", "Wl-Proxy-Client-Ip",
-		"Forwarded-For", "X-Original-Forwarded-For", "X-Originating-Ip", "X-Remote-Ip", "X-Remote-Addr":
-		return true
-	}
-	return false
 }
 
 // replacesPath reports whether some apps route by a field in place of the request's path, which would pass by the spec's routes.

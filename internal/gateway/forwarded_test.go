@@ -29,6 +29,7 @@ func TestOnlyNamedProxiesAreBelieved(t *testing.T) {
 		resp := w.do(r)
 		want["X-Forwarded-Host"], want["X_own"] = []string{"shop"}, []string{"kept"}
 		exchange.TakesStream.Set(want)
+		exchange.FromPublic.Set(want)
 		(&exchange.Request{Header: want}).SetRouting(w.svc.Router.Digest())
 		if got := w.attempts[0].req.Header; !reflect.DeepEqual(got, want) {
 			t.Errorf("from %s the app got %v, want %v", sender, got, want)

@@ -120,6 +120,7 @@ func (v *clientRequest) newCall() (*exchange.Request, *problem) {
 
 func (v *clientRequest) opener(req *exchange.Request) opener {
 	cfg, find, host, uri, client := v.cfg, v.svc.findAgain, req.Host, req.URI, req.Client()
+	public := v.svc.forPublic
 	return func(ctx context.Context) (stream.Conn, error) {
 		return cfg.Dial(ctx, client, func() (tunnel.Target, error) {
 			svc, err := cfg.lookUp(host, find)
@@ -129,7 +130,7 @@ func (v *clientRequest) opener(req *exchange.Request) opener {
 				return tunnel.Target{}, ErrUnknownService
 			}
 			return tunnel.Target{
-				Service: svc.ID, Tenant: svc.Tenant, Members: svc.Members, Primary: svc.Primary, Public: !svc.Spec.Private,
+				Service: svc.ID, Tenant: svc.Tenant, Members: svc.Members, Primary: svc.Primary, Public: public,
 				Port: spec.Port{Name: tunnel.CallsPort, Port: svc.Spec.PortFor(host, uri)},
 			}, nil
 		})
@@ -139,7 +140,8 @@ func (v *clientRequest) opener(req *exchange.Request) opener {
 // callToApp has a body that cannot be rewound, so the transport never sends again what the app may have taken.
 func (v *clientRequest) callToApp(req *exchange.Request) *http.Request {
 	// The transport shares tunnels by the URL's host, and sends only the request's.
-	sharedBy := sha256.Sum224(fmt.Appendln(nil, req.Service, v.svc.Spec.PortFor(req.Host, req.URI), req.Client()))
+	port := v.svc.Spec.PortFor(req.Host, req.URI)
+	sharedBy := sha256.Sum224(fmt.Appendln(nil, req.Service, port, req.Client(), v.svc.forPublic))
 	target := *v.r.URL
 	target.Scheme, target.Host = "http", fmt.Sprintf("%x", sharedBy)
 	header := http.Header{"Te": {"trailers"}, "User-Agent": nil}

@@ -74,6 +74,7 @@ hello
 		"X-Forwarded-For": {"127.0.0.1"}, "X-Forwarded-Host": {"Shop:8080"}, "X-Forwarded-Proto": {"http"},
 	}
 	exchange.TakesStream.Set(want)
+	exchange.FromPublic.Set(want)
 	w.locked(func() {
 		if got.URI != "//a/../b%2Fc?x=%7e&y" || got.Host != "Shop:8080" || !got.Write || got.Key != "order-17" ||
 			string(body) != "hello" || !reflect.DeepEqual(got.Header, want) {

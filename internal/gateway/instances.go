@@ -48,6 +48,7 @@ func (g *Gateway) instanceFor(parent Service, r *http.Request) (Service, *proble
 	switch instance, err := g.cfg.Instances.Find(ctx, name, g.cfg.Proxies.clientOf(r), mayCreate && !declared.Stopped); {
 	case err == nil:
 		instance.findAgain = func() (Service, error) { return g.cfg.Instances.Again(name) }
+		instance.forPublic = parent.forPublic
 		return instance, nil
 	case declared.Stopped: // The key's instance may be waiting to be restored.
 		return parent, refusal(exchange.Stopped, "The service's owner has stopped it.")

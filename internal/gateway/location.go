@@ -9,6 +9,8 @@ import (
 	"encoding/base64"
 	"maps"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +23,9 @@ import (
 
 // locationPrefix is followed by a sealed ticket.
 const locationPrefix = "/.driftwell/requests/"
+
+// callerParameter has the sealed [exchange.Caller] in a Location's query, if its write had one.
+const callerParameter = "caller"
 
 // ticket is all that any gateway needs to find out what became of a queued write.
 type ticket struct {
@@ -50,34 +55,63 @@ func sign(key, text []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// seal returns the ticket's Location. The nonce is a signature of the ticket, so that a retry gets the same one.
-// For a page at another origin it is random, or two Locations would tell that page whether its visitor's cookies differ.
+// seal returns the Location of a write that had that header.
 func (t ticket) seal(svc Service, header http.Header, otherOrigin bool) string {
 	var plain wire.Writer
 	plain.Uint(uint64(t.incarnation))
 	plain.Raw(t.request[:])
 	plain.Text(t.key)
 	aead, nonceKey := callerCipher(svc, header)
-	nonce := sign(nonceKey, plain)[:aead.NonceSize()]
-	if otherOrigin {
-		_, _ = rand.Read(nonce) // It never fails.
+	// The nonce is a signature of the text, so that a retry gets the same one. For a page at another origin
+	// it is random, or two Locations would tell that page whether its visitor's cookies differ.
+	seal := func(text, boundTo []byte) string {
+		nonce := sign(nonceKey, slices.Concat(text, boundTo))[:aead.NonceSize()]
+		if otherOrigin {
+			_, _ = rand.Read(nonce) // It never fails.
+		}
+		return base64.RawURLEncoding.EncodeToString(aead.Seal(nonce, nonce, text, boundTo))
 	}
-	return locationPrefix + base64.RawURLEncoding.EncodeToString(aead.Seal(nonce, nonce, plain, nil))
+	location := locationPrefix + seal(plain, nil)
+	if caller := exchange.CallerOf(t.key, header); caller != "" && !svc.Spec.Idempotency.NamesCaller() {
+		location += "?" + callerParameter + "=" + seal([]byte(caller), t.withLogins(header))
+	}
+	return location
 }
 
-// openTicket reverses [ticket.seal], for the same caller only.
-func openTicket(svc Service, header http.Header, location string) (t ticket, ok bool) {
-	aead, _ := callerCipher(svc, header)
-	sealed, err := base64.RawURLEncoding.Strict().DecodeString(strings.TrimPrefix(location, locationPrefix))
+// withLogins returns what the seal of a ticket's [exchange.Caller] is bound to.
+func (t ticket) withLogins(header http.Header) []byte {
+	return slices.Concat(t.request[:], exchange.Logins(header))
+}
+
+func unseal(aead cipher.AEAD, text string, boundTo []byte) (plain []byte, ok bool) {
+	sealed, err := base64.RawURLEncoding.Strict().DecodeString(text)
 	if err != nil || len(sealed) < aead.NonceSize() {
-		return t, false
+		return nil, false
 	}
-	plain, err := aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], nil)
+	plain, err = aead.Open(nil, sealed[:aead.NonceSize()], sealed[aead.NonceSize():], boundTo)
+	return plain, err == nil
+}
+
+// openTicket reverses [ticket.seal] for a Location's path, for the same caller only.
+func openTicket(svc Service, header http.Header, path string) (t ticket, ok bool) {
+	aead, _ := callerCipher(svc, header)
+	plain, ok := unseal(aead, strings.TrimPrefix(path, locationPrefix), nil)
 	r := wire.NewReader(plain)
 	t.incarnation = id.Incarnation(r.Uint())
 	copy(t.request[:], r.Raw(len(t.request)))
 	t.key = r.Text()
-	return t, err == nil && r.Finish() == nil
+	return t, ok && r.Finish() == nil
+}
+
+// callerAt returns for whom a request at the ticket's Location asks. Its query stands for the fields that only the
+// write had, such as a webhook's signature, and opens only for a request with the write's logins.
+func (t ticket) callerAt(svc Service, header http.Header, query url.Values) (_ exchange.Caller, ok bool) {
+	if !query.Has(callerParameter) {
+		return exchange.CallerOf(t.key, header), true
+	}
+	aead, _ := callerCipher(svc, header)
+	plain, ok := unseal(aead, query.Get(callerParameter), t.withLogins(header))
+	return exchange.Caller(plain), ok
 }
 
 func isLocation(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, locationPrefix) }
@@ -90,18 +124,19 @@ func (v *clientRequest) serveLocation() *problem {
 		return p
 	}
 	t, ok := openTicket(v.svc, req.Header, v.r.URL.Path)
-	if !ok || v.r.Method != http.MethodGet && v.r.Method != http.MethodHead {
+	caller, isCallers := t.callerAt(v.svc, req.Header, v.r.URL.Query())
+	if !ok || !isCallers || v.r.Method != http.MethodGet && v.r.Method != http.MethodHead {
 		return newProblem(http.StatusNotFound, codeUnknownRequest,
 			"No queued write is known here. GET its Location unchanged, with the same credentials and cookies that the write had. The write may still wait or have run, so do not send it again with a new key.")
 	}
 	start := time.Now()
-	answer, p := v.findOutcome(req, t)
+	answer, p := v.findOutcome(req, t, caller)
 	switch {
 	case p != nil && p.Code == exchange.KeyReused:
 		p.Status, p.Title = http.StatusConflict, http.StatusText(http.StatusConflict) // There is nothing wrong with the GET itself.
 	case p != nil:
 	case answer == nil:
-		v.sayWaiting(t, v.r.URL.Path)
+		v.sayWaiting(t, req.URI)
 	default:
 		// The app took this for the answer to a write, which no cache would have shown to another caller.
 		saved := answer.Header
@@ -115,7 +150,9 @@ func (v *clientRequest) serveLocation() *problem {
 
 // findOutcome returns neither an answer nor a problem for a write that waits.
 // The ledger knows best, so the holders are asked only if it has no record of this request, or cannot be reached.
-func (v *clientRequest) findOutcome(req *exchange.Request, t ticket) (*exchange.Answer, *problem) {
+func (v *clientRequest) findOutcome(
+	req *exchange.Request, t ticket, caller exchange.Caller,
+) (*exchange.Answer, *problem) {
 	admitted, p := v.admit(req)
 	if p != nil {
 		return nil, p
@@ -127,6 +164,7 @@ func (v *clientRequest) findOutcome(req *exchange.Request, t ticket) (*exchange.
 	for search := range 3 {
 		recall := queue.Recall(v.svc.ID, t.key, t.request)
 		recall.Host, recall.Release = req.Host, v.svc.Release
+		caller.Set(recall.Header)
 		answer, p := v.tryPrimary(recall)
 		// A record that does not match settles nothing. It may be this write's own, summed up as another release
 		// bound keys. Or it may be forgotten before the write is delivered, which then runs.

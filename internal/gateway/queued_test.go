@@ -358,3 +358,52 @@ func TestAQueuedWriteWhoseKeyIsAheadDoesNotRunOnceItIsInDoubt(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAFinalStatusLetsAHolderForgetAWrite(t *testing.T) {
+	w := newWorld(t)
+	isListed := func(status int, header http.Header) bool {
+		w.set("a", func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+			return &exchange.Answer{Status: status, Header: header, PrimaryNode: "a"}, nil
+		})
+		req := &exchange.Request{Service: w.svc.ID, Write: true, Queued: true, Key: "k", Header: http.Header{}}
+		_, err := w.DeliverQueued(t.Context(), req, time.Minute)
+		_, isTurnedAway := errors.AsType[*queue.TurnedAway](err)
+		return isTurnedAway
+	}
+	for listed, statuses := range map[bool][]int{
+		false: {200, 201, 202, 204, 303, 400, 401, 403, 404, 409, 422},
+		true:  {300, 301, 302, 304, 307, 308, 408, 421, 423, 425, 426, 429, 449, 500, 503, 999},
+	} {
+		for _, status := range statuses {
+			if isListed(status, nil) != listed {
+				t.Errorf("after %d, that the write stays listed is %v", status, !listed)
+			}
+		}
+	}
+	if !isListed(http.StatusForbidden, http.Header{"Retry-After": {"1"}}) {
+		t.Error("a write is forgotten though the app asked for a retry")
+	}
+}
+
+func TestALocationAsksForTheCallerOfItsOwnWrite(t *testing.T) {
+	w := queueingWorld(t, &fakeQueue{state: queue.Waiting})
+	w.set("a", refusing(exchange.NoRecord))
+	write := request("POST", "/always", "x", headerKey, "k", "X-Auth-Token", "ada", "X-Event", "vote")
+	ada, location := exchange.CallerOf("k", write.Header), w.do(write).Header.Get("Location")
+	askedFor := func(location string, header ...string) exchange.Caller {
+		response := w.do(request("GET", location, "", header...))
+		if expect(t, response, http.StatusAccepted, ""); response.Header.Get("Location") != location {
+			t.Errorf("%s leads on to %s", location, response.Header.Get("Location"))
+		}
+		caller, found := exchange.CallerIn(w.attempts[len(w.attempts)-1].req.Header)
+		if !found {
+			t.Error("the recall names no caller")
+		}
+		return caller
+	}
+	if path, _, _ := strings.Cut(location, "?"); askedFor(location, "X-Auth-Token", "ada") != ada || askedFor(path) != "" {
+		t.Error("the primary was asked for another caller's response")
+	}
+	expect(t, w.do(request("GET", location, "", "X-Auth-Token", "bob")), http.StatusNotFound, codeUnknownRequest)
+	expect(t, w.do(request("GET", location, "")), http.StatusNotFound, codeUnknownRequest)
+}

@@ -23,11 +23,26 @@ type rules struct {
 // serves a new release before the catalog names it, or with the catalog gone.
 type newestRules struct{ latest atomic.Pointer[rules] }
 
-// update returns svc with the later of its own spec and the one that was learned.
+// supersedes reports whether the rules are later than a service's own.
+func (r *rules) supersedes(svc Service) bool {
+	return r != nil && (r.release > svc.Release || r.release == svc.Release && r.corrects == svc.Router.Digest())
+}
+
+// update returns svc with the later of its own spec and the one that was learned, and judges it by that spec.
+//
+// A public request is never routed by a private release that was learned. It goes to the primary under the older
+// number, and so the gateway hears whether the service is still private.
 func (l *newestRules) update(svc Service) Service {
-	if r := l.latest.Load(); r != nil && (r.release > svc.Release || r.release == svc.Release && r.corrects == svc.Router.Digest()) {
+	svc.privateIn = 0
+	switch r := l.latest.Load(); {
+	case r.supersedes(svc) && svc.forPublic && r.spec.Private:
+		svc.privateIn = r.release
+	case r.supersedes(svc):
 		svc.Release, svc.Spec, svc.Router, svc.isLearned = r.release, r.spec, r.router, true
+	case svc.forPublic && svc.Spec.Private: // An instance's record can be later than its service's.
+		svc.privateIn = svc.Release
 	}
+	svc.mayBeLaxer = svc.Parent != nil && svc.Spec.MayUndercut(*svc.Parent)
 	return svc
 }
 
@@ -59,7 +74,7 @@ func (l *newestRules) learn(refused *exchange.Refused, used Service) (err error)
 		}
 		if r.router, err = r.spec.Router(); err != nil {
 			return err
-		} else if r.router.Digest() == corrects {
+		} else if r.router.Digest() == corrects && r.spec.Private == used.Spec.Private {
 			return errSameRouting
 		}
 		if l.latest.CompareAndSwap(known, r) {

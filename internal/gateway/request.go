@@ -41,15 +41,12 @@ func endless() *problem {
 
 // newRequest returns all of the request but its Need and its body.
 func newRequest(svc id.Service, r *http.Request, proxies Proxies, write bool) (*exchange.Request, *problem) {
-	req := &exchange.Request{Service: svc, Method: r.Method, URI: r.RequestURI, Host: r.Host, Write: write}
+	req := &exchange.Request{Service: svc, Method: r.Method, URI: pathAndQuery(r), Host: r.Host, Write: write}
 	if p := malformed(r); p != nil {
 		return nil, p
 	}
 	if exchange.Fields(r.Header) > exchange.MaxHeadFields {
 		return nil, newProblem(http.StatusRequestHeaderFieldsTooLarge, codeBadRequest, fmt.Sprintf("Send at most %d header fields.", exchange.MaxHeadFields))
-	}
-	if !strings.HasPrefix(req.URI, "/") {
-		req.URI = r.URL.RequestURI()
 	}
 	if write {
 		req.Key = r.Header.Get(headerKey)
@@ -67,6 +64,14 @@ func newRequest(svc id.Service, r *http.Request, proxies Proxies, write bool) (*
 		exchange.OpensWebSocket.Set(req.Header)
 	}
 	return req, nil
+}
+
+// pathAndQuery returns a request's target as its client spelled it, but without a scheme or a host.
+func pathAndQuery(r *http.Request) string {
+	if strings.HasPrefix(r.RequestURI, "/") {
+		return r.RequestURI
+	}
+	return r.URL.RequestURI()
 }
 
 // malformed returns a problem for a request whose target is neither a path nor an

@@ -142,19 +142,23 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 	return req, nil
 }
 
+func (v *clientRequest) newDelivery(req *exchange.Request) *delivery {
+	d := newDelivery(v.cfg, v.isolation, v.svc, v.state, req)
+	d.endsWithClient = v.r.ProtoMajor > 1
+	return d
+}
+
 // deliver routes a read anew each time that it meets another release, by whose
 // spec it may need more, or be a write.
 func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *problem) {
 	for body := req.Body; ; req.Body = body {
-		d := newDelivery(v.cfg, v.isolation, v.svc, v.state, req)
-		answer, p := d.run(v.r.Context())
+		d := v.newDelivery(req)
+		answer, p := v.runThroughCache(d)
 		v.seen.Write, v.seen.AnyCopy = req.Write, d.choice.anyCopy
 		if answer != nil && !d.choice.anyCopy {
 			v.seen.Trip = v.cfg.Peers.RTT(answer.PrimaryNode)
 		}
-		if v.cover(d.shown, req.Release); answer != nil {
-			v.offerToCache(req, answer)
-		}
+		v.cover(d.shown, req.Release)
 		if p != reroute {
 			v.session.jar.proves = !req.Write && req.Need.Linearizable
 			return answer, p

@@ -110,7 +110,15 @@ func (w *world) locked(fn func()) {
 	fn()
 }
 
-func (w *world) Lookup(host string) (svc Service, err error) {
+func (w *world) Lookup(host string) (Service, error) {
+	svc, err := w.LookupAny(host)
+	if err == nil && svc.Spec.Private {
+		return Service{}, ErrUnknownService
+	}
+	return svc, err
+}
+
+func (w *world) LookupAny(host string) (svc Service, err error) {
 	if host = spec.CanonicalHost(host); host != "shop" && !strings.HasPrefix(host, "shop.") {
 		return Service{}, ErrUnknownService
 	}

@@ -26,9 +26,12 @@ func (n *node) directory() directory {
 	return directory{n.catalog, n.name, n.peers.Alive}
 }
 
-func (d directory) Lookup(host string) (gateway.Service, error) {
+func (d directory) Lookup(host string) (gateway.Service, error)    { return d.lookup(host, true) }
+func (d directory) LookupAny(host string) (gateway.Service, error) { return d.lookup(host, false) }
+
+func (d directory) lookup(host string, forPublic bool) (gateway.Service, error) {
 	record, err := d.mirror.LookupShared(host)
-	if record.Spec.Private || err == nil && !record.Spec.ServesHTTP() {
+	if isHidden := forPublic && record.Spec.Private; isHidden || err == nil && !record.Spec.ServesHTTP() {
 		record, err = &catalog.Service{}, catalog.ErrUnknownService
 	}
 	if errors.Is(err, catalog.ErrUnknownService) {

@@ -43,7 +43,7 @@ func (f instanceFinder) Again(name string) (gateway.Service, error) {
 func (f instanceFinder) describe(record *catalog.Service) gateway.Service {
 	svc := f.services.describe(record)
 	parent, _ := f.Catalog.Service(id.ParentOf(record.ID.Name))
-	svc.Outdated = record.Origin != parent.Origin && record.Spec.MayUndercut(parent.Spec)
+	svc.Parent = &parent.Spec
 	return svc
 }
 

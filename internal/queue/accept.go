@@ -2,6 +2,7 @@ package queue
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -72,6 +73,11 @@ func (q *Queue) newRecord(svc Service, req *exchange.Request, stamp exchange.Sta
 		c.body, err = req.Body.Bytes()
 	}
 	r.status = status{id: ID(sum[:]), state: Waiting, client: req.Client(), since: q.cfg.Clock()}
+	if caller := exchange.CallerOf(req.Key, req.Header); caller != "" && !svc.Spec.Idempotency.NamesCaller() {
+		// Another caller's write must not pass for this one's retry. A recall reads only the bytes before these.
+		mark := sha256.Sum256([]byte(caller))
+		copy(r.id[exchange.RecalledBytes:], mark[:])
+	}
 	r.origin = origin{stamp: stamp, lifetime: svc.Spec.QueueLifetime()}
 	r.content = encode(&c)
 	return r, err

@@ -10,7 +10,8 @@ import (
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
-// ID is the beginning of a request's fingerprint. A retry has the same one, and another request with the same key does not.
+// ID is the beginning of a request's fingerprint, and then a digest of its [exchange.Caller] if it has one.
+// A retry has the same ID, and another request with the same key does not.
 type ID [16]byte
 
 // String returns the ID in hexadecimal.

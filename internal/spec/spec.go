@@ -216,7 +216,7 @@ func Default() Spec {
 			LedgerBytes:      8 << 30,
 			SavedAnswerBytes: 1 << 20,
 		},
-		Idempotency: Idempotency{Keys: 24 * time.Hour, Answers: 15 * time.Minute, Caller: []string{"Cookie", "X-Api-Key"}},
+		Idempotency: Idempotency{Keys: 24 * time.Hour, Answers: 15 * time.Minute, Caller: defaultCaller()},
 	}
 }
 
@@ -285,6 +285,11 @@ func (s Spec) HasStaticReads() bool {
 // AnswersAlone reports whether a member that is cut off may go on answering some reads. Without readers, that is a
 // primary which has yet to find out that it has been replaced. An instance may answer anything without its service.
 func (s Spec) AnswersAlone() bool { return s.HasWeakReads() || s.HasInstances() }
+
+func defaultCaller() []string { return []string{"Cookie", "X-Api-Key"} }
+
+// NamesCaller reports whether the spec has a list of its own, and so vouches that no other header names a caller.
+func (i Idempotency) NamesCaller() bool { return !slices.Equal(i.Caller, defaultCaller()) }
 
 // MayUndercut reports whether a site that still goes by s could answer, without
 // the primary, a request that next treats differently, or could serve a host that next gives up.

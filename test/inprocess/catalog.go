@@ -146,12 +146,14 @@ func (m mirror) UpFor() time.Duration {
 	return time.Hour
 }
 
-func (m mirror) Connected() bool                                  { return m.connected() }
-func (m mirror) Current() bool                                    { return m.connected() && !m.catchingUp.Load() }
-func (r *registry) Changed() <-chan struct{}                      { return r.changed.Wait() }
-func (r *registry) NodesChanged() <-chan struct{}                 { return r.nodesChanged.Wait() }
-func (*registry) Revoked(id.Node) bool                            { return false }
-func (*registry) ListsNodesFor(id.Service) bool                   { return true }
+func (m mirror) Connected() bool                                   { return m.connected() }
+func (m mirror) Current() bool                                     { return m.connected() && !m.catchingUp.Load() }
+func (r *registry) Changed() <-chan struct{}                       { return r.changed.Wait() }
+func (r *registry) NodesChanged() <-chan struct{}                  { return r.nodesChanged.Wait() }
+func (*registry) Revoked(id.Node) bool                             { return false }
+func (*registry) ListsNodesFor(id.Service) bool                    { return true }
+func (r *registry) LookupAny(host string) (gateway.Service, error) { return r.Lookup(host) }
+
 func (*registry) Draining() bool                                  { return false }
 func (*registry) Grant(context.Context, placement.Permit) error   { return nil }
 func (*registry) Release(context.Context, placement.Permit) error { return nil }

@@ -9,7 +9,10 @@ package cache
 
 import (
 	"container/list"
+	"hash/maphash"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/id"
 )
@@ -23,19 +26,32 @@ const (
 	overheadBytes = 512
 )
 
-// Key names a resource of one release.
+// Key names a resource. A write to it drops all its entries, whatever their [Scope].
 type Key struct {
-	Service id.Service
-	Release id.Release
-	// Routing tells apart two releases that have the same number, since a restore has undone the first.
-	Routing   string
-	Secure    bool
+	Service   id.Service
 	Host, URI string
 }
+
+// Scope is what two requests for a resource must have in common, besides their headers, to share a response.
+type Scope struct {
+	Release id.Release
+	// Routing tells apart two releases that have the same number, since a restore has undone the first.
+	Routing string
+	// Host is as the client spelled it.
+	Host string
+	// FromPublic is unset for a request from the service's own tenant.
+	Secure, FromPublic bool
+}
+
+// Generation changes whenever a resource is dropped.
+type Generation uint64
 
 // Cache is safe for concurrent use. When it is full, the tenant that has the most loses what it has used least lately.
 type Cache struct {
 	maxBytes int64
+	// Resources share generations by their hash. At worst that keeps one response out of the cache.
+	seed        maphash.Seed
+	generations [1 << 14]atomic.Uint64
 
 	mu        sync.Mutex
 	usedBytes int64
@@ -58,7 +74,17 @@ type resource struct {
 
 // New returns a cache that holds up to so many bytes.
 func New(maxBytes int64) *Cache {
-	return &Cache{maxBytes: maxBytes, resources: map[Key]*list.Element{}, tenants: map[id.Tenant]*tenant{}}
+	return &Cache{
+		maxBytes: maxBytes, seed: maphash.MakeSeed(),
+		resources: map[Key]*list.Element{}, tenants: map[id.Tenant]*tenant{},
+	}
+}
+
+// Generation must be called before a request is sent whose response may be given to [Cache.Put].
+func (c *Cache) Generation(key Key) Generation { return Generation(c.generationOf(key).Load()) }
+
+func (c *Cache) generationOf(key Key) *atomic.Uint64 {
+	return &c.generations[maphash.Comparable(c.seed, key)%uint64(len(c.generations))]
 }
 
 // Variants returns the entries of a resource, the latest first. The caller must change nothing in them.
@@ -74,13 +100,18 @@ func (c *Cache) Variants(key Key) []*Entry {
 	return r.variants
 }
 
-// Put keeps an entry, in place of any for the same requests.
-func (c *Cache) Put(owner id.Tenant, key Key, e *Entry) {
+// Put keeps an entry, in place of any for the same requests or of another release. It does nothing if
+// the resource has been dropped since the entry's request was sent.
+func (c *Cache) Put(owner id.Tenant, key Key, sentIn Generation, e *Entry) {
+	key.Host, key.URI = strings.Clone(key.Host), strings.Clone(key.URI) // or they might keep the whole head alive
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.Generation(key) != sentIn {
+		return
+	}
 	r := &resource{key: key, variants: []*Entry{e}, bytes: int64(len(key.Host)+len(key.URI)) + e.bytes()}
 	for _, old := range c.remove(key) {
-		if !old.isForSameRequests(e) && len(r.variants) < maxVariants {
+		if old.scope.Release == e.scope.Release && !old.isForSameRequests(e) && len(r.variants) < maxVariants {
 			r.variants, r.bytes = append(r.variants, old), r.bytes+old.bytes()
 		}
 	}
@@ -95,8 +126,9 @@ func (c *Cache) Put(owner id.Tenant, key Key, e *Entry) {
 	}
 }
 
-// Drop forgets a resource.
+// Drop forgets a resource, and the responses for it that are still on their way.
 func (c *Cache) Drop(key Key) {
+	c.generationOf(key).Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.remove(key)

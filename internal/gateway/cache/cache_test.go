@@ -10,16 +10,16 @@ import (
 
 func entryOf(bodyBytes int, origin string) *Entry {
 	a := &exchange.Answer{Status: http.StatusOK, Body: exchange.NewBody(make([]byte, bodyBytes))}
-	return NewEntry(http.Header{"Origin": {origin}}, 0, a, true, 0)
+	return NewEntry(Fetch{Header: http.Header{"Origin": {origin}}, Static: true}, a)
 }
 
 func TestAFloodCostsOnlyItsOwnTenantWhatThatHasNotUsed(t *testing.T) {
 	const maxBytes = 1 << 20
 	c, quiet, popular := New(maxBytes), Key{URI: "/quiet"}, Key{URI: "/popular"}
-	c.Put("quiet", quiet, entryOf(maxBytes/4, ""))
-	c.Put("loud", popular, entryOf(1000, ""))
+	c.Put("quiet", quiet, 0, entryOf(maxBytes/4, ""))
+	c.Put("loud", popular, 0, entryOf(1000, ""))
 	for i := range 1000 {
-		c.Put("loud", Key{URI: strconv.Itoa(i)}, entryOf(10_000, ""))
+		c.Put("loud", Key{URI: strconv.Itoa(i)}, 0, entryOf(10_000, ""))
 		if c.usedBytes > maxBytes || c.Variants(popular) == nil {
 			t.Fatalf("after %d entries it holds %d bytes, and %v", i, c.usedBytes, c.Variants(popular))
 		}
@@ -38,7 +38,7 @@ func TestAFloodCostsOnlyItsOwnTenantWhatThatHasNotUsed(t *testing.T) {
 func TestVariantsAreReplacedAndBounded(t *testing.T) {
 	c := New(1 << 20)
 	for i := range 100 {
-		c.Put("", Key{}, entryOf(1, strconv.Itoa(i/2)))
+		c.Put("", Key{}, 0, entryOf(1, strconv.Itoa(i/2)))
 		if got := len(c.Variants(Key{})); got != min(i/2+1, maxVariants) {
 			t.Fatalf("%d entries left %d variants", i+1, got)
 		}

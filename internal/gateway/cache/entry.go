@@ -18,10 +18,10 @@ type Entry struct {
 	// The response shows all writes up to MinVersion, and none after Version. It may lack those between, since the
 	// primary gives a read the version of any write that it overlapped.
 	MinVersion, Version id.Version
-	// Timeless says that no write can change the response, since it is static or immutable.
-	Timeless bool
+	// Static says that the response depends on its release alone.
+	Static bool
 
-	static   bool
+	scope    Scope
 	terms    Terms
 	storedAt time.Duration
 	// selectors are the fields of its request on which the response depends. Those that were absent are nil.
@@ -34,21 +34,35 @@ type Entry struct {
 	primaryNode id.Node
 }
 
-// NewEntry returns a copy of the response to a plain GET, or nil if it may not be kept. request is what the app got.
-// committed is a version that had committed before the request was sent.
-func NewEntry(request http.Header, committed id.Version, a *exchange.Answer, static bool, now time.Duration) *Entry {
-	terms := TermsOf(a.Header)
+// A Fetch is a plain GET that has gone to the app.
+type Fetch struct {
+	Scope Scope
+	// Header is what the app got.
+	Header http.Header
+	Static bool
+	// Committed is a version that had committed before the request was sent.
+	Committed id.Version
+	// SentAt is when the response's age begins.
+	SentAt time.Duration
+}
+
+// IsKeepable reports whether a response is of a kind that is kept, if its request allows that.
+func IsKeepable(a *exchange.Answer, static bool) bool {
 	// A static 304 is kept too, or browsers that have the file would each go to the app until a new one came.
-	isValidation := static && a.Status == http.StatusNotModified
+	hasFile := a.Status == http.StatusOK || static && a.Status == http.StatusNotModified
+	return hasFile && a.Stream == nil && a.Body.Len() <= MaxBodyBytes && !TermsOf(a.Header).Private
+}
+
+// NewEntry returns a copy of a response, or nil if it may not be kept.
+func NewEntry(f Fetch, a *exchange.Answer) *Entry {
+	request, terms := f.Header, TermsOf(a.Header)
 	switch {
-	case a.Stream != nil, a.Body.Len() > MaxBodyBytes, a.Status != http.StatusOK && !isValidation, terms.Private:
+	case !IsKeepable(a, f.Static), slices.ContainsFunc(slices.Collect(maps.Keys(request)), maySteer):
 		return nil
-	case slices.ContainsFunc(slices.Collect(maps.Keys(request)), maySteer):
+	case MayHaveCredentials(request) && (f.Static || !terms.Public): // File servers say "public" behind a login too.
 		return nil
-	case static:
-	case !terms.IsFresh(), !terms.Public && mayHaveCredentials(request):
-		return nil
-	case strings.Contains(strings.ToLower(strings.Join(request["Cache-Control"], ",")), "no-store"):
+	case f.Static:
+	case !terms.IsFresh(), strings.Contains(strings.ToLower(strings.Join(request["Cache-Control"], ",")), "no-store"):
 		return nil
 	}
 	// Many apps forget to name Origin and Accept-Encoding.
@@ -56,7 +70,7 @@ func NewEntry(request http.Header, committed id.Version, a *exchange.Answer, sta
 	if a.Header["Content-Encoding"] != nil {
 		names = append(names, "Accept-Encoding")
 	}
-	if isValidation {
+	if a.Status == http.StatusNotModified {
 		names = append(names, "If-None-Match", "If-Modified-Since")
 	}
 	body, err := a.Body.Bytes()
@@ -70,9 +84,10 @@ func NewEntry(request http.Header, committed id.Version, a *exchange.Answer, sta
 	for _, name := range names {
 		selectors[http.CanonicalHeaderKey(name)] = request.Values(name)
 	}
+	f.Scope.Host = strings.Clone(f.Scope.Host)
 	return &Entry{
-		MinVersion: min(committed, a.Version), Version: a.Version, Timeless: static || terms.Immutable,
-		static: static, terms: terms, storedAt: now, selectors: detach(selectors),
+		MinVersion: min(f.Committed, a.Version), Version: a.Version, Static: f.Static,
+		scope: f.Scope, terms: terms, storedAt: f.SentAt, selectors: detach(selectors),
 		status: a.Status, header: header, body: bytes.Clone(body), primary: a.Primary, primaryNode: a.PrimaryNode,
 	}
 }
@@ -95,21 +110,24 @@ func (e *Entry) bytes() int64 {
 }
 
 func (e *Entry) isForSameRequests(other *Entry) bool {
-	return maps.EqualFunc(e.selectors, other.selectors, slices.Equal)
+	return e.scope == other.scope && maps.EqualFunc(e.selectors, other.selectors, slices.Equal)
 }
 
 // Suits reports whether HTTP's rules let the entry answer a plain GET, which the app would get with that header.
-func (e *Entry) Suits(request http.Header, now time.Duration) bool {
+func (e *Entry) Suits(scope Scope, request http.Header, now time.Duration) bool {
+	if scope != e.scope {
+		return false
+	}
 	for name, values := range e.selectors {
 		if !slices.Equal(request[name], values) {
 			return false
 		}
 	}
-	if e.static {
+	if e.Static {
 		return true
 	}
 	isFresh := now-e.storedAt < e.terms.Lifetime && !asksAfresh(request)
-	return isFresh && (e.terms.Public || !mayHaveCredentials(request))
+	return isFresh && (e.terms.Public || !MayHaveCredentials(request))
 }
 
 // Answer returns the response to a request that the entry suits.
@@ -124,7 +142,7 @@ func (e *Entry) Answer(request http.Header, now time.Duration) *exchange.Answer 
 	}
 	a.Header.Add("Cache-Status", "Driftwell; hit")
 	age := now - e.storedAt
-	if !e.static {
+	if !e.Static {
 		a.Header.Set("Age", strconv.FormatInt(int64((seconds(e.header.Get("Age"))+age)/time.Second), 10))
 		return a
 	}

@@ -7,18 +7,18 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
 )
 
 // Terms are what a response's header allows a shared cache. The zero value says nothing.
 type Terms struct {
 	// Private forbids keeping the response, even on a static route.
 	Private bool
-	// Public allows keeping it though its request had credentials.
+	// Public lets it pass between logins. Unlike in RFC 9111, no other directive implies that.
 	Public bool
 	// Lifetime is how much longer the response is fresh.
 	Lifetime time.Duration
-	// Immutable says that the resource will not change within its lifetime.
-	Immutable bool
 }
 
 // IsFresh reports whether the header lets a shared cache serve the response without asking the app.
@@ -28,7 +28,7 @@ func (t Terms) IsFresh() bool { return !t.Private && t.Lifetime > 0 }
 func TermsOf(h http.Header) Terms {
 	t := Terms{Private: h["Set-Cookie"] != nil || h["Clear-Site-Data"] != nil}
 	var forAll, forShared shortest
-	mustAsk := false
+	mustAsk, quotes := false, 0
 	for directive := range items(h["Cache-Control"]) {
 		switch name, value, _ := strings.Cut(directive, "="); strings.ToLower(strings.TrimSpace(name)) {
 		case "private", "no-store":
@@ -36,15 +36,18 @@ func TermsOf(h http.Header) Terms {
 		case "no-cache":
 			mustAsk = true
 		case "public":
-			t.Public = true
-		case "immutable":
-			t.Immutable = true
+			t.Public = t.Public || quotes%2 == 0 // not as a word in another directive's value
 		case "max-age":
 			forAll.add(seconds(value))
 		case "s-maxage":
-			t.Public = true
 			forShared.add(seconds(value))
 		}
+		quotes += strings.Count(directive, `"`)
+	}
+	for _, name := range [...]string{"Cdn-Cache-Control", "Surrogate-Control"} { // Here they can only forbid.
+		control := strings.ToLower(strings.Join(h[name], ","))
+		t.Private = t.Private || strings.Contains(control, "private") || strings.Contains(control, "no-store")
+		mustAsk = mustAsk || strings.Contains(control, "no-cache")
 	}
 	switch {
 	case mustAsk:
@@ -95,32 +98,27 @@ func items(lines []string) iter.Seq[string] {
 	}
 }
 
-// isOrdinary reports whether browsers or gateways add a field to any request by themselves.
-func isOrdinary(name string) bool {
-	switch name {
-	case "Accept", "Accept-Charset", "Accept-Encoding", "Accept-Language", "Cache-Control", "Content-Length", "Dnt",
-		"If-Modified-Since", "If-None-Match", "Origin", "Pragma", "Priority", "Referer", "Save-Data",
-		"Upgrade-Insecure-Requests", "User-Agent", "Via",
-		"X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Port", "X-Forwarded-Proto", "X-Real-Ip":
-		return true
-	}
-	return strings.HasPrefix(name, "Sec-") || strings.HasPrefix(name, "Driftwell-")
-}
-
-// mayHaveCredentials errs towards yes, since an app may take a key from a header of any name.
-func mayHaveCredentials(request http.Header) bool {
+// MayHaveCredentials errs towards yes, since an app may take a key from a header of any name.
+func MayHaveCredentials(request http.Header) bool {
 	for name := range request {
-		if !isOrdinary(name) {
+		if !exchange.IsOrdinary(name) {
 			return true
 		}
 	}
 	return false
 }
 
+// Anonymous returns a copy of a request's header that has no credentials.
+func Anonymous(request http.Header) http.Header {
+	request = request.Clone()
+	maps.DeleteFunc(request, func(name string, _ []string) bool { return !exchange.IsOrdinary(name) })
+	return request
+}
+
 // maySteer reports whether a framework may take orders from a field, and not name it in Vary.
 // With such a field one client could have an empty file kept for everybody.
 func maySteer(name string) bool {
-	return !isOrdinary(name) && name != "Cookie" && name != "Authorization"
+	return !exchange.IsOrdinary(name) && name != "Cookie" && name != "Authorization"
 }
 
 // TrimStatic removes such fields from a request on a static route, so that its response can be kept.

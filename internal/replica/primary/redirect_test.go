@@ -145,3 +145,26 @@ func TestAStreamedRedirectKeepsItsKey(t *testing.T) {
 		r.expect(r.sendKeyed("a", "GET", "/done"), "replayed 2")
 	})
 }
+
+func TestAKeyOutlivesItsLastHop(t *testing.T) {
+	const life = 40 * time.Second
+	withRig(t, func(r *rig) {
+		r.keyLife = life
+		r.failOver()
+		writes := 0
+		write := func(key, uri string) {
+			writes++
+			r.expect(r.post(key, uri), strconv.Itoa(writes))
+		}
+		for _, uri := range []string{"/redirect;307;/redirect;307;/pay", "/redirect;307;/pay", "/pay"} {
+			write("a", uri)
+			ranAs := strconv.Itoa(writes)
+			for range life/time.Second - 5 { // The ledger ages only in cuts.
+				<-time.After(time.Second)
+				write(strconv.Itoa(writes), "/")
+				r.expect(r.post("a", uri), "replayed "+ranAs)
+			}
+			r.failOver()
+		}
+	})
+}

@@ -108,6 +108,8 @@ type rig struct {
 	holding   bool
 	proposed  [][]byte
 	lastQuiet bool
+	// keyLife, if set, is how long the next primary keeps keys and answers.
+	keyLife time.Duration
 }
 
 func newRig(t *testing.T) *rig {
@@ -141,6 +143,9 @@ func (r *rig) failOver() {
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
 	s.Limits.SavedAnswerBytes, s.Resources.Files = largeAnswerBytes-1, r.files
 	s.Resources.DiskBytes, s.Port, s.Ports = r.diskBytes, 80, append([]spec.Port{rigPort}, r.ports...)
+	if r.keyLife != 0 {
+		s.Idempotency.Keys, s.Idempotency.Answers = r.keyLife, r.keyLife
+	}
 	if r.limits != nil {
 		r.limits(&s.Limits)
 	}

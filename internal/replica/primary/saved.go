@@ -5,10 +5,31 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/wire"
 )
+
+// annotate adds to the app's answer what a later request with the same key is judged by.
+func (p *Primary) annotate(req *exchange.Request, answer *exchange.Answer) {
+	if markRedirect(req, answer); !p.cfg.Spec.Idempotency.NamesCaller() {
+		if answer.Header == nil {
+			answer.Header = http.Header{}
+		}
+		exchange.CallerOf(req.Key, req.Header).Set(answer.Header)
+	}
+}
+
+// isForCaller reports whether a saved answer may go to a request that has the same fingerprint as its own.
+func isForCaller(saved *exchange.Answer, req *exchange.Request) bool {
+	own, isBound := exchange.CallerIn(saved.Header)
+	if !req.Recall {
+		return !isBound || own == exchange.CallerOf(req.Key, req.Header)
+	}
+	asking, isNamed := exchange.CallerIn(req.Header) // Only a gateway's recall is for a client.
+	return own == "" || !isNamed || own == asking
+}
 
 // encodeAnswer returns the form in which the ledger keeps an answer, unless it
 // is too large. Headers are sorted so that each answer resembles the one before.
@@ -48,8 +69,9 @@ func decodeAnswer(saved []byte) (*exchange.Answer, error) {
 		if fields += values; fields > exchange.MaxHeadFields {
 			return nil, errors.New("the saved answer has too many header fields")
 		}
-		if name == string(leadsElsewhere) && values == 0 {
-			leadsElsewhere.Set(answer.Header)
+		isAnnotation := name == string(leadsElsewhere) || strings.HasPrefix(name, exchange.CallerFlag)
+		if isAnnotation && values == 0 {
+			exchange.Flag(name).Set(answer.Header)
 		}
 		for range values {
 			answer.Header[name] = append(answer.Header[name], r.Text())

@@ -36,7 +36,7 @@ func (p *Primary) releaseHead(a *attempt, current *run, req *exchange.Request, a
 		p.pipeline.BeginStream(now, &a.Attempt)
 	})
 	headAt, hold := p.now(), p.nextHold()
-	markRedirect(req, answer)
+	p.annotate(req, answer)
 	answer.Stream = p.followWrite(a, current, answer, req.Timeout(p.cfg.Spec.Limits.RequestTimeout))
 	p.gateStream(current, req, answer)
 	if err := hold.Wait(context.Background()); err != nil {
