@@ -54,12 +54,9 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 	if err != nil {
 		return declared, "", err
 	}
-	if !s.Peers.Gate().Allows(version.ProxyAddress) {
-		if declared.ProxyAddress != spec.ProxyByDefault {
-			return declared, "", errorf(Conflict, "the previous release cannot read `proxy_address`; "+
-				"deploy this spec after `driftwell upgrade finish`")
-		}
-		declared.ProxyAddress = "" // or the app would see another address at each kind of node
+	if declared.ProxyAddress != "" && !s.Peers.Gate().Allows(version.ProxyAddress) {
+		return declared, "", errorf(Conflict, "the previous release cannot read `proxy_address`; "+
+			"deploy this spec after `driftwell upgrade finish`")
 	}
 	if declared.RequireFraming && !s.Peers.Gate().Allows(version.RequiredFraming) {
 		return declared, "", errorf(Conflict, "nodes of the previous release would ignore require_framing; "+

@@ -4,18 +4,18 @@ package spec
 type ProxyAddress string
 
 const (
-	// ProxyPrivate is what images expect of a proxy, so they believe its X-Forwarded-For.
+	// ProxyPrivate is what images expect of a proxy, so they believe its X-Forwarded-For. It is off by default, since
+	// an app that opens pages to private addresses, and ignores that header, would open them to everybody.
+	// See journal/https-and-dns.md.
 	ProxyPrivate ProxyAddress = "private"
-	// ProxyReserved is neither private nor public. It is off by default, since most images then take all clients for
-	// one. Choose it for an app that opens pages to private addresses. See journal/https-and-dns.md.
+	// ProxyReserved is neither private nor public. A spec that has no value means this.
 	ProxyReserved ProxyAddress = "reserved"
-	// ProxyByDefault is ProxyPrivate in a spec that does not say. One that was stored before the key existed has none
-	// of these values, and keeps the reserved address.
-	ProxyByDefault ProxyAddress = "default"
+	// proxyFormerDefault is in releases that were stored while ProxyPrivate was the default. They keep that address.
+	proxyFormerDefault ProxyAddress = "default"
 )
 
 // IsPrivate reports whether requests come from a private address.
-func (a ProxyAddress) IsPrivate() bool { return a == ProxyPrivate || a == ProxyByDefault }
+func (a ProxyAddress) IsPrivate() bool { return a == ProxyPrivate || a == proxyFormerDefault }
 
 func parseProxyAddress(text string) (ProxyAddress, error) {
 	return oneOf(text, "a kind of address", ProxyPrivate, ProxyReserved)

@@ -200,14 +200,13 @@ const CookiePrefix = "cookie:"
 // Default returns a spec with every optional field at its default.
 func Default() Spec {
 	return Spec{
-		Consistency:  consistency.Linearizable,
-		F:            1,
-		Copies:       5,
-		ProxyAddress: ProxyByDefault,
-		Readers:      ReadersNone,
-		Placement:    PlacementAuto,
-		Sleep:        5 * time.Minute,
-		Staleness:    2 * time.Second,
+		Consistency: consistency.Linearizable,
+		F:           1,
+		Copies:      5,
+		Readers:     ReadersNone,
+		Placement:   PlacementAuto,
+		Sleep:       5 * time.Minute,
+		Staleness:   2 * time.Second,
 		Limits: Limits{
 			BodyBytes:        1 << 40,
 			RequestTimeout:   30 * time.Second,

@@ -64,7 +64,7 @@ var (
 	Ports = Feature{since: 3}
 	// PrefixCodedDeltas lets a primary write its cuts with fixed prefix codes, in place of the slower arithmetic code.
 	PrefixCodedDeltas = Feature{since: 3}
-	// ProxyAddress is the spec's `proxy_address`, and its default.
+	// ProxyAddress is the spec's `proxy_address`.
 	ProxyAddress = Feature{since: 3}
 	// PressureReports lets a member's response say how short of CPU its node is.
 	PressureReports = Feature{since: 3}
