@@ -61,10 +61,8 @@ type Config struct {
 	Init bool
 	// Aliases are more names for it in /etc/hosts, its own and that of the containers in its network.
 	Aliases []string
-	// HealthCheck, if it has a command, must pass before the next container starts. CheckOutput gets what it prints
-	// when it fails.
+	// HealthCheck, if it has a command, must pass before the next container starts.
 	HealthCheck HealthCheck
-	CheckOutput io.Writer
 	// Files are files and directories of FileSource that the container sees read-only.
 	Files      []Directory
 	FileSource *image.Image
@@ -89,9 +87,11 @@ type Config struct {
 	Trapped bool
 	// PrivateProxy has the node's connections come from a private address, as those of a proxy in Docker do.
 	PrivateProxy bool
-	// Output gets stdout and stderr, from one goroutine, and with Outbound the
-	// reasons for failed connections, from others. While it blocks, so may the app.
-	Output io.Writer
+	// Output gets stdout, and stderr too unless Stderr is set. While either blocks, so may the app.
+	Output, Stderr io.Writer
+	// Notices gets Driftwell's own lines about the container, and what a health check prints as it fails.
+	// Each write is of whole lines, and may come from any goroutine. The default is Output.
+	Notices io.Writer
 	// RealSync lets fsync and its kin reach the filesystem, for state that is not replicated.
 	// It is off in every node, since a write is made durable by its cut's commit. Turn it on only for a container on a plain
 	// directory, as the comparison with a bare app does. No gain was measured. journal/containers.md, "System calls", mentions the

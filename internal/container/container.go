@@ -1,10 +1,8 @@
 package container
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -43,7 +41,7 @@ type Container struct {
 	ownGroup string
 	inner    *libcontainer.Container
 	process  *libcontainer.Process // nil until it has been created
-	output   *os.File
+	outputs  outputs
 	upper    *os.File     // what the app has written to its root
 	scratch  *scratchDisk // nil without scratch directories
 	abort    *os.File     // see openAbort; nil unless the state is on FUSE
@@ -200,27 +198,22 @@ func (c *Container) spawn() error {
 	if c.inner, err = libcontainer.Create(c.runtime.dir, c.name, isolation); err != nil {
 		return err
 	}
-	output, input, err := os.Pipe()
+	outputs, err := c.config.openOutputs()
 	if err != nil {
 		return err
 	}
-	// A server that has given up root opens /dev/stdout by name for its log.
-	if err := input.Chmod(0o622); err != nil {
-		return errors.Join(err, input.Close(), output.Close())
-	}
 	process := c.config.process()
-	process.Stdout, process.Stderr = input, input
+	process.Stdout, process.Stderr = outputs[0].theirs, outputs[len(outputs)-1].theirs
 
 	// Setting up touches the state directory, and so can hang with it.
 	watchdog := time.AfterFunc(startTimeout, func() { _ = c.killProcesses() })
 	defer watchdog.Stop()
 	err = c.startFirst(process)
-	_ = input.Close()
-	if err != nil {
-		_ = output.Close()
+	if outputs.closeTheirs(); err != nil {
+		outputs.close()
 		return err
 	}
-	c.process, c.output = process, output
+	c.process, c.outputs = process, outputs
 	pid, _ := process.Pid() // it fails only for a process that was never started
 	c.pid.Store(int64(pid))
 	c.commandPid.Store(int64(pid))
@@ -258,7 +251,7 @@ func (c *Container) Run() error {
 				c.trap, err = outbound.OpenTrap()
 				return err
 			}
-			c.relay, err = open(policy, c.config.Internal, c.config.Tenant, cmp.Or(c.config.Output, io.Discard))
+			c.relay, err = open(policy, c.config.Internal, c.config.Tenant, c.config.notices())
 			return err
 		})
 		if err != nil {
@@ -346,10 +339,7 @@ func (c *Container) wait() {
 	var exit error
 	var finished bool
 	for pause := firstRetryPause; ; pause = min(2*pause, maxRetryPause) {
-		copying.Go(func() {
-			c.copyOutput(cmp.Or(c.config.Output, io.Discard), c.output)
-			_ = c.output.Close()
-		})
+		c.copyOutputs(&copying)
 		exit = c.waitForExit()
 		if end, ok := errors.AsType[*ExitError](exit); ok && c.role.Job {
 			finished = end.Code == 0 && c.hadItsTurn.Load()

@@ -129,6 +129,16 @@ func TestAServerThatGaveUpRootCanOpenItsOutput(t *testing.T) {
 	wantOutput(t, probe("become", "33", "write", "/dev/stdout", "write", "/dev/stderr"), "written written")
 }
 
+// In one pipe, a line of either could land inside a secret of the other, which would then not be masked.
+func TestStdoutAndStderrAreKeptApart(t *testing.T) {
+	var stderr bytes.Buffer
+	config := probe("become", "33", "say", "said", "write", "/dev/stderr")
+	config.Stderr = &stderr
+	if wantOutput(t, config, "said"); strings.TrimSpace(stderr.String()) != "written" {
+		t.Errorf("stderr has %q", &stderr)
+	}
+}
+
 func TestOnlyStateOutlivesAContainer(t *testing.T) {
 	state := t.TempDir()
 	for verb, want := range [][2]string{{"write", ""}, {"read", "false written true false"}} {

@@ -103,8 +103,8 @@ func (c *Container) passSteps(report func(error)) bool {
 			break
 		}
 		// The output goes to the log, where secrets are masked, and not into the error.
-		if c.config.CheckOutput != nil && len(output) > 0 && !bytes.Equal(output, shown) {
-			_, _ = fmt.Fprintf(c.config.CheckOutput, "health check: %s\n", output)
+		if len(output) > 0 && !bytes.Equal(output, shown) {
+			_, _ = fmt.Fprintf(c.config.notices(), "health check: %s\n", output)
 			shown = output
 		}
 		if report(fmt.Errorf("the health check of %s fails: %w", c.title(), err)); c.doneWithin(pause) {
@@ -136,9 +136,9 @@ func (c *Container) accepts(port int) bool {
 
 // checkHealth runs the health check once, and returns the first whole lines of its output.
 func (c *Container) checkHealth() ([]byte, error) {
-	var output head
+	var stdout, stderr head
 	check := c.config.HealthCheck
-	command := Command{Args: check.Command, Stdout: &output, Stderr: &output}
+	command := Command{Args: check.Command, Stdout: &stdout, Stderr: &stderr}
 	if c.app != nil {
 		command.Sidecar = c.config.Name
 	}
@@ -158,7 +158,7 @@ func (c *Container) checkHealth() ([]byte, error) {
 	if status != 0 {
 		err = fmt.Errorf("it exited with status %d", status)
 	}
-	return output.lines(), err
+	return bytes.TrimSpace(bytes.Join([][]byte{stdout.lines(), stderr.lines()}, []byte("\n"))), err
 }
 
 // head keeps the beginning of what is written to it.

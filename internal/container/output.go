@@ -1,10 +1,12 @@
 package container
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/opencontainers/cgroups"
@@ -22,14 +24,67 @@ const (
 	pipeBytes            = 64 << 10
 )
 
+// output is a pipe from a container's processes.
+type output struct {
+	ours, theirs *os.File
+	sink         io.Writer
+}
+
+// outputs has stdout first and stderr last, which may be the same.
+type outputs []output
+
+func (c *Config) notices() io.Writer { return cmp.Or(c.Notices, c.Output, io.Discard) }
+
+func (c *Config) openOutputs() (opened outputs, err error) {
+	sinks := []io.Writer{cmp.Or(c.Output, io.Discard)}
+	if c.Stderr != nil {
+		sinks = append(sinks, c.Stderr)
+	}
+	for _, sink := range sinks {
+		o := output{sink: sink}
+		if o.ours, o.theirs, err = os.Pipe(); err == nil {
+			opened = append(opened, o)
+			err = o.theirs.Chmod(0o622) // A server that has given up root opens /dev/stdout by name for its log.
+		}
+		if err != nil {
+			opened.close()
+			return nil, err
+		}
+	}
+	return opened, nil
+}
+
+func (all outputs) closeTheirs() {
+	for _, o := range all {
+		_ = o.theirs.Close() // A pipe's end fails to close only if it is closed already.
+	}
+}
+
+func (all outputs) close() {
+	all.closeTheirs()
+	for _, o := range all {
+		_ = o.ours.Close()
+	}
+}
+
+// copyOutputs starts a goroutine for each. The first also watches the container's limits.
+func (c *Container) copyOutputs(copying *sync.WaitGroup) {
+	_ = c.outputs[0].ours.SetReadDeadline(time.Now().Add(limitsCheck)) // a pipe takes deadlines
+	for _, o := range c.outputs {
+		copying.Go(func() {
+			c.copyOutput(o.sink, o.ours)
+			_ = o.ours.Close()
+		})
+	}
+}
+
 // copyOutput reads to the end whatever becomes of sink, since a failed log must not stop the app.
 func (c *Container) copyOutput(sink io.Writer, output *os.File) {
 	var told limitsReached
-	_ = output.SetReadDeadline(time.Now().Add(limitsCheck)) // a pipe takes deadlines
 	for buffer := make([]byte, 4<<10); ; {
 		n, err := output.Read(buffer)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			told = c.tellOfLimits(sink, told)
+			told = c.tellOfLimits(c.config.notices(), told)
 			_ = output.SetReadDeadline(time.Now().Add(limitsCheck))
 			continue
 		} else if err != nil {
@@ -77,7 +132,7 @@ func (c *Container) tellOfOverdraft() {
 	c.fate.mu.Lock()
 	exit, ok := errors.AsType[*ExitError](c.fate.cause)
 	c.fate.mu.Unlock()
-	if ok && exit.Overdraft != "" && c.app == nil && c.config.Output != nil {
-		_, _ = fmt.Fprintf(c.config.Output, "driftwell: %v\n", exit)
+	if ok && exit.Overdraft != "" && c.app == nil {
+		_, _ = fmt.Fprintf(c.config.notices(), "driftwell: %v\n", exit)
 	}
 }

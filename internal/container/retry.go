@@ -6,7 +6,6 @@ package container
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -133,7 +132,8 @@ func (c *Container) beginRetry(exit error) bool {
 // retry gives a container a new first process, with the same files and network. Unless it
 // fails, that process must be waited for.
 func (c *Container) retry(exit error, pause time.Duration) error {
-	_, _ = fmt.Fprintf(cmp.Or(c.config.Output, io.Discard), "driftwell: %v before the service was ready, and is started again beside its sidecars\n", exit)
+	_, _ = fmt.Fprintf(c.config.notices(),
+		"driftwell: %v before the service was ready, and is started again beside its sidecars\n", exit)
 	c.executing.Lock() // The first start uses the old process.
 	defer c.executing.Unlock()
 	for end := time.Now().Add(pause); time.Now().Before(end) && !c.fate.ending(); {

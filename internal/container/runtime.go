@@ -19,7 +19,7 @@
 // a thread that waits for its own server cannot be killed. So nothing here
 // makes a request of that mount; only the container does.
 //
-// Each container owns two goroutines, which end with it: one copies its output and
+// Each container owns up to three goroutines, which end with it: two copy its output and
 // one waits for its exit. With sidecars, a third starts them in order. A tenant's container or
 // command has one more, for the process that answers its sendfile, and so has each [Handlers] until its search is over. While there are
 // tenants' containers, the runtime owns one that watches them.

@@ -11,18 +11,17 @@ import (
 
 // containers describes the app's container and its sidecars, and returns what their output goes through.
 func (l Launcher) containers(stateDir string) (app container.Config, outputs []*lineWriter, err error) {
+	secrets := newMasker(l.Secrets)
 	for _, c := range l.Spec.Containers() {
 		config, err := l.describe(c)
 		if err != nil {
 			return app, nil, err
 		}
 		newOutput := func() io.Writer {
-			outputs = append(outputs, newLineWriter(labelled(l.Output, c.Name), l.Secrets))
+			outputs = append(outputs, secrets.linesTo(labelled(l.Output, c.Name)))
 			return outputs[len(outputs)-1]
 		}
-		if config.Output = newOutput(); len(c.HealthCheck.Command) > 0 {
-			config.CheckOutput = newOutput()
-		}
+		config.Output, config.Stderr, config.Notices = newOutput(), newOutput(), newOutput()
 		if c.Name == "" {
 			app = config
 			continue

@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
@@ -15,11 +13,8 @@ import (
 const (
 	maxLines     = 1000
 	maxLineBytes = 2048
-	// maxLinesPerSecond bounds what one container's output costs its node.
+	// maxLinesPerSecond bounds what one stream of output costs its node.
 	maxLinesPerSecond = 20_000
-	// minMaskedBytes spares a log the masking of every "1" or "}" that is part of a secret.
-	minMaskedBytes = 4
-	mask           = "[secret]"
 )
 
 // Line is one line that an app printed.
@@ -96,18 +91,11 @@ func (o *Output) Tail(lines int) (texts []string) {
 	return texts
 }
 
-// blanks matches what a lineWriter's masker leaves of a secret.
-var blanks = regexp.MustCompile(`\x00+`)
-
-// lineWriter turns one container's output into whole lines of bounded length,
-// with its secrets masked, and passes each on in one write.
+// lineWriter turns one stream of output into whole lines of bounded length, with its secrets masked, and passes each
+// on in one write. No two streams may share one, or a line of either could land inside a secret of the other.
 type lineWriter struct {
-	to      io.Writer
-	secrets []string // their lines, sorted
-	// beginnings has, for each of those, the longest other with which it begins, or -1.
-	beginnings []int32
-	// keepBytes allows for a secret that begins just before a line is cut off.
-	keepBytes int
+	*masker
+	to io.Writer
 
 	mu      sync.Mutex
 	partial []byte
@@ -123,59 +111,11 @@ func MaskedLines(to io.Writer, secrets map[string]string) (_ io.Writer, flush fu
 }
 
 func newLineWriter(to io.Writer, secrets map[string]string) *lineWriter {
-	w := &lineWriter{to: cmp.Or(to, io.Discard), keepBytes: maxLineBytes}
-	for _, value := range secrets {
-		for piece := range strings.Lines(value) {
-			if piece = strings.TrimSpace(piece); len(piece) >= minMaskedBytes {
-				w.secrets = append(w.secrets, piece)
-				w.keepBytes = max(w.keepBytes, maxLineBytes+len(piece))
-			}
-		}
-	}
-	slices.Sort(w.secrets)
-	w.secrets = slices.Compact(w.secrets)
-	for i, secret := range w.secrets {
-		w.beginnings = append(w.beginnings, int32(w.longestOf(i-1, secret)))
-	}
-	return w
+	return newMasker(secrets).linesTo(to)
 }
 
-// blank overwrites the secrets in a line with zeros. Keeping their length keeps the cut-off end of the line from moving into view.
-// A [strings.Replacer] would be quicker, but can take 2 KiB of the node's memory for each line of a secret.
-func (w *lineWriter) blank(line []byte) {
-	for text, at := string(line), 0; at < min(len(text), maxLineBytes); {
-		length := w.longestSecretAt(text[at:])
-		clear(line[at : at+length])
-		at += max(length, 1)
-	}
-}
-
-// longestSecretAt returns the length of the longest secret with which text begins, or zero.
-func (w *lineWriter) longestSecretAt(text string) int {
-	i, found := slices.BinarySearch(w.secrets, text)
-	if found {
-		return len(text)
-	}
-	// Any secret with which text begins is also the beginning of the one that sorts just before text.
-	if i = w.longestOf(i-1, text); i < 0 {
-		return 0
-	}
-	return len(w.secrets[i])
-}
-
-// longestOf returns the longest with which text begins, of secret i and those that begin it, or -1.
-func (w *lineWriter) longestOf(i int, text string) int {
-	if i < 0 || strings.HasPrefix(text, w.secrets[i]) {
-		return i
-	}
-	shared := 0
-	for other := w.secrets[i]; shared < min(len(other), len(text)) && other[shared] == text[shared]; {
-		shared++
-	}
-	for i >= 0 && len(w.secrets[i]) > shared {
-		i = int(w.beginnings[i])
-	}
-	return i
+func (m *masker) linesTo(to io.Writer) *lineWriter {
+	return &lineWriter{masker: m, to: cmp.Or(to, io.Discard)}
 }
 
 func (w *lineWriter) Write(p []byte) (int, error) {
@@ -212,8 +152,7 @@ func (w *lineWriter) endLine() {
 	case w.lines > maxLinesPerSecond:
 		line = fmt.Appendf(nil, "driftwell: the app prints more than %d lines a second, so some are dropped", maxLinesPerSecond)
 	case len(w.secrets) > 0:
-		w.blank(line)
-		line = blanks.ReplaceAllLiteral(line[:min(len(line), maxLineBytes)], []byte(mask))
+		line = w.masked(line)
 	}
 	_, _ = w.to.Write(append(line, '\n')) // a failed log must not stop the app
 }

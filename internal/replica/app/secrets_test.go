@@ -69,8 +69,8 @@ func TestEveryLineOfEverySecretIsMasked(t *testing.T) {
 	secrets["LONGER"], secrets["SHORTER"], secrets["BETWEEN"] = "hunter2222", "hunter", "hunter1"
 	var out strings.Builder
 	w := newLineWriter(&out, secrets)
-	testkit.Must(w.Write([]byte("x hunter2222 hunter22 hunte\n")))
-	if got, want := out.String(), "x [secret] [secret]22 hunte\n"; got != want {
+	testkit.Must(w.Write([]byte("x hunter2222 hunter23 hunte\n")))
+	if got, want := out.String(), "x [secret] [secret]23 hunte\n"; got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 	for _, value := range secrets {
@@ -120,6 +120,24 @@ func TestTheLongestSecretIsFound(t *testing.T) {
 			if got := w.longestSecretAt(text); got != want {
 				t.Fatalf("%s begins with %d bytes of %v, not %d", text, want, w.secrets, got)
 			}
+		}
+	}
+}
+
+// Workers that share a pipe each flush a full buffer, wherever in a line that ends.
+func TestASecretThatAnotherProcessCutsInTwoIsMasked(t *testing.T) {
+	const secret = "t0Yc9QwLm4Hn2ZgXe7Vb5KsJ"
+	for at := 1; at < len(secret); at++ {
+		var out strings.Builder
+		w := newLineWriter(&out, map[string]string{"KEY": secret, "URL": "postgresql://shop:" + secret + "@db"})
+		testkit.Must(fmt.Fprintf(w, "key %spostgresql is down\nanother%s fails\n", secret[:at], secret[at:]))
+		for from := range len(secret) - minEndBytes + 1 {
+			if strings.Contains(out.String(), secret[from:from+minEndBytes]) {
+				t.Fatalf("the log has %q", &out)
+			}
+		}
+		if !strings.Contains(out.String(), "postgresql is down\nanother") {
+			t.Errorf("more than the secret is masked in %q", &out)
 		}
 	}
 }
