@@ -124,6 +124,9 @@ func (q *Queue) hold(_ context.Context, _ id.Node, m *message) (refusal string, 
 		svc.ShowsDeleted(m.service) && r.state != Orphaned || r.state == Orphaned && m.tenant != svc.Tenant {
 		return "the node knows of no such service", nil
 	}
+	if m.fresh && svc.Spec.Private { // Its gateway has an old record.
+		return "the service has become private", nil
+	}
 	v := q.view(svc)
 	if _, ok := v.find(q.self); !ok {
 		return "the node is draining, or is not at one of the service's sites", nil

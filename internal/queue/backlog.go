@@ -50,6 +50,8 @@ type entry struct {
 	scheduled, sending bool
 	// undone counts the deliveries under which the primary has ended. The first time, any write may have been to blame.
 	undone int
+	// wasRefused is set once the primary has had no room for it.
+	wasRefused bool
 	// hardToCopy is set once an attempt at that has had no answer. The next ones go on for as long as their bytes move.
 	hardToCopy bool
 	// gone is set once it is no longer held, and delivered if that is because the ledger has its answer.

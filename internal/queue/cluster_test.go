@@ -25,6 +25,9 @@ import (
 // cluster is some queues on a fake clock, with a network, disks and a primary in memory.
 // Its nodes are named by letters, each is a site, and they lie along a line.
 type cluster struct {
+	// lacksRoomFor, if set, says which writes the primary refuses as full.
+	lacksRoomFor func(*exchange.Request) bool
+
 	t     *testing.T
 	began time.Time
 
@@ -241,6 +244,8 @@ func (m *machine) deliver(_ context.Context, req *exchange.Request, _ time.Durat
 		return 0, &exchange.Refused{Code: exchange.Unreachable}
 	} else if req.Service != c.service.ID {
 		return 0, &exchange.Refused{Code: exchange.Deleted}
+	} else if c.lacksRoomFor != nil && c.lacksRoomFor(req) {
+		return 0, &exchange.Refused{Code: exchange.Full}
 	}
 	sum := testkit.Must(exchange.BindingOf(c.service.Spec).Fingerprint(req, c.service.Spec))
 	c.deliveries++

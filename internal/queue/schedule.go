@@ -29,8 +29,9 @@ const (
 // them promptly, halves when they wait there, and falls to one at a failure. So they use what live requests leave.
 // A busy primary always has some wait, however, so a holder that is falling behind puts up with a longer one.
 type schedule struct {
-	self  id.Node
-	lines map[id.Node]*line // by the requests' first holder
+	self     id.Node
+	lines    map[id.Node]*line // by the requests' first holder
+	refusals refusals
 
 	sending      int
 	sendingBytes int64
@@ -78,25 +79,37 @@ func (s *schedule) heard(from id.Node, e *entry, now time.Duration) {
 	}
 }
 
-// next returns a request to deliver now, if there is one. The caller must report to finished.
+// next returns a request to deliver now, if there is one. The caller must report to finished or refused.
 func (s *schedule) next(now time.Duration) *entry {
 	mayBegin := s.sending < int(s.window) && s.sendingBytes < maxSendingBytes && now >= s.resumeAt && !s.solo
 	var chosen *line
 	for first, l := range s.lines {
-		for len(l.entries) > 0 && !l.entries[0].needsPrimary() {
-			l.pop().scheduled = false
+		for l.hasNext() && l.due(first == s.self, now) && s.refusals.holdsBack(l.entries[0]) {
+			l.pop()
 		}
 		if mayBegin && len(l.entries) > 0 && l.due(first == s.self, now) && (chosen == nil || l.entries[0].undone > 0) {
 			chosen = l
 		}
 	}
+	if l := s.refusals.due(now, chosen != nil); mayBegin && l != nil {
+		chosen = l
+	}
 	if chosen == nil || chosen.entries[0].undone > 0 && s.sending > 0 {
 		return nil
 	}
 	e := chosen.pop()
+	s.refusals.noteTurn(chosen)
 	s.solo = e.undone > 0
 	s.sending, s.sendingBytes, e.sending = s.sending+1, s.sendingBytes+e.bytes, true
 	return e
+}
+
+// hasNext first drops the requests at the front that are done with.
+func (l *line) hasNext() bool {
+	for len(l.entries) > 0 && !l.entries[0].needsPrimary() {
+		l.pop().scheduled = false
+	}
+	return len(l.entries) > 0
 }
 
 func (l *line) pop() *entry {
@@ -119,9 +132,10 @@ func (l *line) due(own bool, now time.Duration) bool {
 // finished takes in the end of a delivery. A request that is not done with goes to the back, where it holds up no others.
 func (s *schedule) finished(e *entry, began, now, waited time.Duration, failed bool) {
 	used := float64(s.sending) >= s.window/2
-	s.sending, s.sendingBytes, e.scheduled, e.sending = s.sending-1, s.sendingBytes-e.bytes, false, false
-	if s.solo = false; e.needsPrimary() {
+	if s.endSending(e); e.needsPrimary() {
 		s.add(e)
+	} else {
+		s.refusals.done(e)
 	}
 	switch {
 	case failed && began >= s.resumeAt: // The others that were under way have met the same trouble.
@@ -136,6 +150,18 @@ func (s *schedule) finished(e *entry, began, now, waited time.Duration, failed b
 		s.backoff.Reset()
 		s.noteLag(now-e.since, now)
 	}
+}
+
+// refused is in place of finished, if the primary has no room for this request. It may well have room for others.
+func (s *schedule) refused(e *entry, began, now time.Duration) {
+	s.endSending(e)
+	s.window = max(s.window+perLongWait, 1)
+	s.refusals.add(e, began, now)
+}
+
+func (s *schedule) endSending(e *entry) {
+	s.sending, s.sendingBytes, s.solo = s.sending-1, s.sendingBytes-e.bytes, false
+	e.scheduled, e.sending = false, false
 }
 
 // appAnswered notes that the app has taken a request.
