@@ -5,11 +5,14 @@ package cli
 import (
 	"crypto/x509"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/driftwell/driftwell/internal/devcluster"
 	"github.com/driftwell/driftwell/internal/gateway/certs"
@@ -46,8 +49,12 @@ func (f *frontFlags) register(cmd *cobra.Command, config *node.Config) {
 		"the `range` of public port numbers that tenants' services may claim")
 	// None by default, since whoever is named can choose a client's address. Name your load balancers, or all their clients count as
 	// one, and share its limits. That gain was not measured. See journal/bugs/a-client-could-choose-its-address.md.
-	flags.Func("trusted-proxies", "the `networks` of your load balancers, such as 10.0.0.0/24, whose X-Forwarded-* headers are believed",
+	flags.Func("trusted-proxies",
+		"the `networks` of your load balancers, such as 10.0.0.0/24, whose X-Forwarded-For and -Proto are believed",
 		appendEach(&config.TrustedProxies, netip.ParsePrefix))
+	flags.Func("trusted-headers",
+		"the `names` of other forwarding headers that your load balancers always set or remove, such as X-Forwarded-Port",
+		appendEach(&config.ProxyFields, parseHeaderName))
 	// Off by default, since it is of use only once the domain is delegated to the nodes. It sends each client to a healthy site
 	// nearby, so turn it on at two or more sites if nothing else does that. The gain was not measured. See journal/https-and-dns.md.
 	flags.StringVar(&config.DNS.Listen, "dns", "", "an `address` on which to be a name server for --domain, such as 192.0.2.5:53")
@@ -96,4 +103,11 @@ func (f *frontFlags) complete(config *node.Config) (err error) {
 		return usageError{err}
 	}
 	return nil
+}
+
+func parseHeaderName(text string) (string, error) {
+	if !httpguts.ValidHeaderFieldName(text) || strings.Contains(text, "*") {
+		return "", fmt.Errorf("%q is not the name of one header", text)
+	}
+	return http.CanonicalHeaderKey(text), nil
 }

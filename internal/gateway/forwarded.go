@@ -20,7 +20,8 @@ func (p Proxies) include(address netip.Addr) bool {
 
 // isSecure reports whether the client used HTTPS, which a proxy may have ended.
 func (p Proxies) isSecure(r *http.Request) bool {
-	return r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" && p.include(exchange.ParseAddress(r.RemoteAddr))
+	said := r.Header["X-Forwarded-Proto"] // A proxy may add its line after a client's own.
+	return r.TLS != nil || len(said) > 0 && said[len(said)-1] == "https" && p.include(exchange.ParseAddress(r.RemoteAddr))
 }
 
 // clientOf returns what [exchange.Request.Client] will say of r.
@@ -31,7 +32,7 @@ func (p Proxies) clientOf(r *http.Request) string {
 
 // setForwarded makes h, a copy of r's header, say where r came from, and removes
 // all that a client could have put there to pose as Driftwell or as a proxy.
-func (p Proxies) setForwarded(h http.Header, r *http.Request) {
+func (p Proxies) setForwarded(h http.Header, r *http.Request, vouched []string) {
 	sender := exchange.ParseAddress(r.RemoteAddr)
 	trusted := p.include(sender)
 	for name := range h {
@@ -40,9 +41,11 @@ func (p Proxies) setForwarded(h http.Header, r *http.Request) {
 		if alias {
 			plain = http.CanonicalHeaderKey(plain)
 		}
+		isRewritten := plain == "X-Forwarded-For" || exchange.NamesClientAddress(plain)
+		isBelieved := trusted && !alias && (isRewritten || slices.Contains(vouched, plain))
 		// Under CGI a Proxy field becomes HTTP_PROXY, which redirects the app's own calls.
 		if isReserved(plain) || plain == "Proxy" || replacesPath(plain) ||
-			(isFromProxy(plain) || exchange.NamesClientAddress(plain)) && (alias || !trusted) || alias && isInterpreted(plain) {
+			(isFromProxy(plain) || isRewritten) && !isBelieved || alias && isInterpreted(plain) {
 			delete(h, name)
 		}
 	}

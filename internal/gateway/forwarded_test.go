@@ -11,18 +11,20 @@ import (
 
 func TestOnlyNamedProxiesAreBelieved(t *testing.T) {
 	w := newWorld(t, func(cfg *Config) { cfg.Proxies = Proxies{netip.MustParsePrefix("10.0.0.0/8")} })
+	w.cfg.ProxyFields = []string{"X-Forwarded-Port"}
 	w.set("a", primaryAt("a", 1))
 	for sender, want := range map[string]http.Header{
 		"198.51.100.7:1": {"X-Forwarded-For": {"198.51.100.7"}, "X-Forwarded-Proto": {"http"}, "X-Real-Ip": {"198.51.100.7"}},
 		"10.0.0.1:1": {
 			"X-Forwarded-For": {"203.0.113.9, 10.0.0.2, 10.0.0.1"}, "X-Forwarded-Proto": {"https"},
-			"Forwarded": {"for=1.1.1.1"}, "X-Forwarded-Port": {"443"}, "X-Real-Ip": {"203.0.113.9"},
+			"X-Forwarded-Port": {"443"}, "X-Real-Ip": {"203.0.113.9"},
 		},
 	} {
 		r := request("GET", "/", "",
 			"X-Forwarded-For", "10.9.9.9, 1.1.1.1, 203.0.113.9:4711", "X-Forwarded-For", "10.0.0.2", "X-Forwarded-Proto", "https",
 			"Forwarded", "for=1.1.1.1", "X-Forwarded-Port", "443", "X-Real-IP", "1.1.1.1", "X-Forwarded-Host", "evil.example",
 			"X_Forwarded_Host", "evil.example", "X-Forwarded_For", "1.1.1.1", "Idempotency_Key", "other", "Transfer_Encoding", "chunked",
+			"X-Forwarded-User", "admin", "X-Forwarded-Prefix", "//evil.example", "X-Url-Scheme", "https",
 			"X.Forwarded.For", "1.1.1.1", "X~Real~IP", "1.1.1.1", "Driftwell.Primary", "mars", "Proxy", "evil.example",
 			"Driftwell-Primary", "mars", "Driftwell_Served_By", "mars", headerSession, w.token(2, 1), "X_Own", "kept")
 		r.RemoteAddr, w.attempts = sender, nil

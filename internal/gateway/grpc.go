@@ -115,7 +115,7 @@ func (v *clientRequest) newCall() (*exchange.Request, *problem) {
 		return nil, newProblem(http.StatusBadRequest, codeBadRequest, "Driftwell cannot recognise the retry of a gRPC "+
 			"call, so a call may have no Idempotency-Key. If the app does that itself, give the field another name.")
 	}
-	return newRequest(v.svc.ID, v.r, v.cfg.Proxies, true)
+	return newRequest(v.svc.ID, v.r, v.cfg, true)
 }
 
 func (v *clientRequest) opener(req *exchange.Request) opener {

@@ -5,6 +5,7 @@ package gateway
 //
 //   - The name cookie is random, and is set whenever a request lacks it. It never gets the same value twice.
 //   - The proof cookie repeats that name, and is set by a linearizable read whose request carried the name.
+//     The service must have no stream open at the first such read: one may be this browser's, whose mark was cleared.
 //
 // If both come and agree, nothing was cleared since that read began. The read covered all that was seen before it, and
 // each later response has left its token. See journal/browser-sessions.md.
@@ -42,12 +43,17 @@ type jar struct {
 	isProven bool
 	// fromHome is set if a page of the home sent the request. Another origin's page may have been shown more.
 	fromHome bool
-	// proves is set if the response is that of a linearizable read.
+	// proves is set if the response is that of a linearizable read that has ruled out an unmarked stream.
 	proves bool
 }
 
 // isWhole reports whether the tokens in the cookies cover all that the browser has seen.
 func (j *jar) isWhole() bool { return j.isProven && j.fromHome }
+
+// awaitsFirstProof reports whether the jar has a name that no release has proved.
+func (j *jar) awaitsFirstProof() bool {
+	return j.counts && j.name != "" && !strings.HasPrefix(j.proof, j.name+".")
+}
 
 // readJar turns a browser away from any host but the home, whose cookies would not learn what it saw there.
 func (v *clientRequest) readJar() *problem {

@@ -71,6 +71,9 @@ func (l *lab) answer(ctx context.Context, req *exchange.Request) (*exchange.Answ
 		Status: 200, Version: shown, Body: exchange.NewBody(fmt.Appendf(nil, "%d %s", shown, place)),
 		Header: http.Header{"Content-Type": {"text/html"}, "Cache-Control": {"no-store"}},
 	}
+	if exchange.AsksForStreams.In(req.Header) {
+		exchange.NoStreams.Set(a.Header)
+	}
 	switch query := testkit.Must(url.Parse(req.URI)).Query(); {
 	case query.Has("clear"):
 		a.Header.Set("Clear-Site-Data", `"cookies"`)

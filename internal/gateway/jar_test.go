@@ -215,3 +215,23 @@ func TestANameThatWouldNeedQuotingIsNeverRepeatedInAProof(t *testing.T) {
 		t.Errorf("the response set %s", set)
 	}
 }
+
+// The stream may be that of a page whose cookies have been cleared, and with them the stream's mark.
+func TestANewJarIsNotProvedWhileAStreamIsOpen(t *testing.T) {
+	b := newVisitor(newWorld(t, withDomain))
+	streaming := func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		answer, err := primaryAt("a", 5)(ctx, req)
+		answer.Header = nil
+		return answer, err
+	}
+	for _, step := range []struct {
+		primary memberFunc
+		want    string
+	}{{streaming, "far far far"}, {primaryAt("a", 5), "far near near"}, {streaming, "far near near"}} {
+		b.set("a", step.primary)
+		if got := b.reads(3); got != step.want {
+			t.Errorf("at release %d the reads were %s, want %s", b.svc.Release, got, step.want)
+		}
+		b.svc.Release++
+	}
+}

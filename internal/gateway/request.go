@@ -40,7 +40,7 @@ func endless() *problem {
 }
 
 // newRequest returns all of the request but its Need and its body.
-func newRequest(svc id.Service, r *http.Request, proxies Proxies, write bool) (*exchange.Request, *problem) {
+func newRequest(svc id.Service, r *http.Request, cfg *Config, write bool) (*exchange.Request, *problem) {
 	req := &exchange.Request{Service: svc, Method: r.Method, URI: pathAndQuery(r), Host: r.Host, Write: write}
 	if p := malformed(r); p != nil {
 		return nil, p
@@ -59,7 +59,7 @@ func newRequest(svc id.Service, r *http.Request, proxies Proxies, write bool) (*
 	removeHopByHop(req.Header)
 	removeSessionCookies(req.Header)
 	delete(req.Header, "Expect") // the body is already on its way
-	proxies.setForwarded(req.Header, r)
+	cfg.Proxies.setForwarded(req.Header, r, cfg.ProxyFields)
 	if exchange.TakesStream.Set(req.Header); opensWebSocket(r) {
 		exchange.OpensWebSocket.Set(req.Header)
 	}

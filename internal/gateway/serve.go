@@ -119,7 +119,7 @@ func (v *clientRequest) admitAndDeliver(req *exchange.Request, throttle *throttl
 
 // newRequest returns all of the request but its body.
 func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *problem) {
-	req, p := newRequest(v.svc.ID, v.r, v.cfg.Proxies, route.Write)
+	req, p := newRequest(v.svc.ID, v.r, v.cfg, route.Write)
 	if p != nil {
 		return nil, p
 	}
@@ -137,6 +137,9 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
 		// No token tells what the client's streams have shown it, but all of that is committed.
 		req.Need.Linearizable = true
+		exchange.AsksForStreams.Set(req.Header)
+	}
+	if !req.Write && req.Need.Linearizable && v.session.jar.awaitsFirstProof() {
 		exchange.AsksForStreams.Set(req.Header)
 	}
 	return req, nil
@@ -160,7 +163,8 @@ func (v *clientRequest) deliver(req *exchange.Request) (*exchange.Answer, *probl
 		}
 		v.cover(d.shown, req.Release)
 		if p != reroute {
-			v.session.jar.proves = !req.Write && req.Need.Linearizable
+			jar, noStreams := &v.session.jar, answer != nil && exchange.NoStreams.In(answer.Header)
+			jar.proves = !req.Write && req.Need.Linearizable && (noStreams || !jar.awaitsFirstProof())
 			return answer, p
 		}
 		v.svc = v.state.newestRules.update(v.svc)

@@ -172,8 +172,14 @@ func (w *world) path() string {
 }
 
 func primaryAt(node id.Node, version id.Version) memberFunc {
-	return func(context.Context, *exchange.Request) (*exchange.Answer, error) {
-		return &exchange.Answer{Status: 200, Version: version, ServedBy: id.Site(node), Primary: id.Site(node), PrimaryNode: node}, nil
+	return func(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		site := id.Site(node)
+		answer := &exchange.Answer{Status: 200, Version: version, ServedBy: site, Primary: site, PrimaryNode: node}
+		if exchange.AsksForStreams.In(req.Header) {
+			answer.Header = http.Header{}
+			exchange.NoStreams.Set(answer.Header)
+		}
+		return answer, nil
 	}
 }
 

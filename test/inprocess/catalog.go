@@ -146,14 +146,12 @@ func (m mirror) UpFor() time.Duration {
 	return time.Hour
 }
 
-func (m mirror) Connected() bool                                   { return m.connected() }
-func (m mirror) Current() bool                                     { return m.connected() && !m.catchingUp.Load() }
-func (r *registry) Changed() <-chan struct{}                       { return r.changed.Wait() }
-func (r *registry) NodesChanged() <-chan struct{}                  { return r.nodesChanged.Wait() }
-func (*registry) Revoked(id.Node) bool                             { return false }
-func (*registry) ListsNodesFor(id.Service) bool                    { return true }
-func (r *registry) LookupAny(host string) (gateway.Service, error) { return r.Lookup(host) }
-
+func (m mirror) Connected() bool                                  { return m.connected() }
+func (m mirror) Current() bool                                    { return m.connected() && !m.catchingUp.Load() }
+func (r *registry) Changed() <-chan struct{}                      { return r.changed.Wait() }
+func (r *registry) NodesChanged() <-chan struct{}                 { return r.nodesChanged.Wait() }
+func (*registry) Revoked(id.Node) bool                            { return false }
+func (*registry) ListsNodesFor(id.Service) bool                   { return true }
 func (*registry) Draining() bool                                  { return false }
 func (*registry) Grant(context.Context, placement.Permit) error   { return nil }
 func (*registry) Release(context.Context, placement.Permit) error { return nil }
@@ -185,6 +183,8 @@ func (d directory) Lookup(host string) (gateway.Service, error) {
 	}
 	return describe(s), nil
 }
+
+func (d directory) LookupAny(host string) (gateway.Service, error) { return d.Lookup(host) }
 
 func describe(s catalog.Service) gateway.Service {
 	return gateway.Service{
