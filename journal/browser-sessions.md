@@ -29,7 +29,7 @@ No cookie can mend the last row, since the browser drops that response's token. 
 
 ## Left as a limit
 
-A stream that stays open while the cookies are cleared loses its marker. The proof could be withheld while the service has any stream open. One user's WebSocket would then keep every new visitor from the copies, so that was not built.
+A stream that stays open while the cookies are cleared loses its marker. So [a new jar gets no proof while the service has any stream open](bugs/cleared-cookies-lost-a-streams-mark.md), though one user's WebSocket then keeps every new visitor from the copies.
 
 ## Tests
 

@@ -18,12 +18,14 @@ HTTP's own headers do little for three of the five, so the tenant's word is need
 
 ## Decisions
 
-- **A lifetime does not override a level.** An entry notes [the version that it is sure to show](bugs/a-cached-page-hid-a-write.md), and must meet the read's need as a copy would. Only `immutable` and `static` say that no write matters.
+- **A lifetime does not override a level.** An entry notes [the version that it is sure to show](bugs/a-cached-page-hid-a-write.md), and must meet the read's need as a copy would. Only `static` says that no write matters. `immutable` did too, [which was wrong](bugs/immutable-outranked-the-level.md).
 - **Tokens name their release.** A page of release 2 must not get a script of release 1 from a gateway that missed the deploy. One way needs no new format: remember the highest version seen under each release, and forward
   any newer token. But under steady writes nearly every token from another gateway is newer, so a site that is cut off would refuse files that it has. That was reasoned, and not built.
 - **Unknown headers are credentials.** RFC 9111 knows only `Authorization`. Tenants did not ask for this cache, and an API that takes `X-Token` and says `max-age=60` must not begin to leak.
 - **A static route's requests lose their unknown headers.** Rack answers `X-Sendfile-Type` with an empty 200, and with a mock of that, one request emptied a file for all of a gateway's clients until the next deploy.
   To keep no response to such a request would turn the cache off behind any proxy that adds a request ID. Other routes may need such headers, so they pay that price.
+- **A static route is filled only by strangers,** so that a wrong one leaks nothing. If that were all, an app whose users are all logged in would never fill it. To strip their credentials, or to try without them first,
+  would give a user a stranger's response or a second trip. So the user's request goes as it is, and the gateway repeats it without credentials in the background. The alternatives were reasoned, and not built.
 - **A static 304 is kept,** for requests with the same validators. Otherwise, after a deploy that changes few files, returning browsers would revalidate across the ocean until a new visitor filled the cache.
   To drop the validators on a miss would instead fetch, every time, a file that is too large to keep.
 - **Hits are not demand.** The planner should not copy gigabytes to a site for the sake of its style sheets.

@@ -46,5 +46,5 @@ The nodes already have the account, the lock and the name server, so they order 
 ## The address that apps see
 
 Requests came from 192.0.0.3, which no app takes for a trusted one. But images such as Nextcloud's believe `X-Forwarded-For` only from private addresses, so all their clients shared one limit on failed logins.
-The default is now a private address, as behind nginx in Docker. It brings that setup's risk too: an app that trusts its LAN and ignores the header trusts everybody.
-So a running service keeps the old address until it is deployed again, and `proxy_address: reserved` keeps it for good.
+For a while the default was a private address, as behind nginx in Docker. That brought that setup's risk too: an app that trusts its LAN and ignores the header [trusted everybody](bugs/strangers-had-a-private-address.md).
+So a private address now takes `proxy_address: private`.

@@ -53,6 +53,5 @@ and [connections with no bound on their memory](bugs/a-tenants-own-connections-h
 
 ## A gateway that has not heard of `private: true`
 
-A member tells such a gateway the new spec, and the gateway goes on serving the public by it. Refusing at that point was built, and dropped:
-if a recovery then lost that release, the gateway would send no request by which to find out, and would refuse until the next deploy. Nodes also pass records to each other, so a gateway
-that reaches any member soon has the record. Until all have it, the deploy exits 4.
+A member told such a gateway the new spec, and the gateway went on serving the public by it. Refusing at that point was built, and dropped:
+if a recovery then lost that release, the gateway would send no request by which to find out. [The member now refuses](bugs/an-old-record-opened-a-private-service.md).

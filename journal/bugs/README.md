@@ -435,3 +435,20 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A late check hid a reader's call to the outside](a-late-check-hid-a-readers-call-out.md)
 - [Witnesses chased the load, and a founder that handed over never finished](witnesses-chased-the-load.md)
 - [A lost backup fills the witness's disk, and the service stops (open)](a-lost-backup-filled-the-witness.md)
+- [A cached page passed between logins](a-cached-page-passed-between-logins.md)
+- [`immutable` outranked a read's level and its token](immutable-outranked-the-level.md)
+- [The cache served an earlier release than the client had seen](the-cache-served-an-earlier-release.md)
+- [A write left its URL in the cache](a-write-left-its-url-in-the-cache.md)
+- [A wrong static route gave private files to strangers](a-wrong-static-route-leaked.md)
+- [A gateway's old record opened a private service](an-old-record-opened-a-private-service.md)
+- [A private release stranded its queued writes](a-private-release-stranded-its-queue.md)
+- [A rollback left an instance's reads weak](a-rollback-left-an-instances-reads-weak.md)
+- [One cancelled `fetch` made a browser's other writes run twice](a-cancelled-fetch-doubled-other-writes.md)
+- [A queued write that was redirected vanished](a-redirected-queued-write-vanished.md)
+- [A key was forgotten before its last hop](a-key-was-forgotten-before-its-last-hop.md)
+- [A saved response went to another caller](a-saved-response-went-to-another-caller.md)
+- [Strangers had a private address](strangers-had-a-private-address.md)
+- [`logs` showed a secret when another line landed inside it](another-line-landed-inside-a-secret.md)
+- [One client's refused writes held up everybody's queue](refused-writes-held-up-the-queue.md)
+- [Cleared cookies let a read show less than a stream had](cleared-cookies-lost-a-streams-mark.md)
+- [A trusted proxy passed on a client's forged headers](a-proxy-passed-on-forged-headers.md)
