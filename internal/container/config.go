@@ -90,7 +90,7 @@ type Config struct {
 	// Output gets stdout, and stderr too unless Stderr is set. While either blocks, so may the app.
 	Output, Stderr io.Writer
 	// Notices gets Driftwell's own lines about the container, and what a health check prints as it fails.
-	// Each write is of whole lines, and may come from any goroutine. The default is Output.
+	// Each write is of whole lines, and may come from any goroutine. Without it, Driftwell's lines go to Output.
 	Notices io.Writer
 	// RealSync lets fsync and its kin reach the filesystem, for state that is not replicated.
 	// It is off in every node, since a write is made durable by its cut's commit. Turn it on only for a container on a plain

@@ -103,8 +103,8 @@ func (c *Container) passSteps(report func(error)) bool {
 			break
 		}
 		// The output goes to the log, where secrets are masked, and not into the error.
-		if len(output) > 0 && !bytes.Equal(output, shown) {
-			_, _ = fmt.Fprintf(c.config.notices(), "health check: %s\n", output)
+		if c.config.Notices != nil && len(output) > 0 && !bytes.Equal(output, shown) {
+			_, _ = fmt.Fprintf(c.config.Notices, "health check: %s\n", output)
 			shown = output
 		}
 		if report(fmt.Errorf("the health check of %s fails: %w", c.title(), err)); c.doneWithin(pause) {

@@ -42,13 +42,13 @@ func NamesClientAddress(canonicalName string) bool {
 	return false
 }
 
-// describesMessage reports whether a field has a settled meaning that is about a request or its way, and not its sender.
+// describesMessage reports whether a field is known to be about a request or its way, and not its sender.
 func describesMessage(canonicalName string) bool {
 	switch canonicalName {
 	case "Content-Digest", "Content-Disposition", "Content-Encoding", "Content-Language", "Content-Md5", "Content-Range",
 		"Content-Type", "Date", "Digest", "Early-Data", "Idempotency-Key", "If-Match", "If-Range", "If-Unmodified-Since",
 		"Max-Forwards", "Prefer", "Range", "Repr-Digest", "X-Requested-With", "X-Idempotency-Key",
-		"Device-Memory", "Downlink", "Ect", "Rtt", "Viewport-Width",
+		"Device-Memory", "Downlink", "Ect", "Rtt", "Viewport-Width", //nolint:misspell // the effective connection type
 		"Cdn-Loop", "Cf-Ipcountry", "Cf-Ray", "Cf-Visitor", "Forwarded", "Front-End-Https", "X-Amz-Cf-Id", "X-Amz-Date",
 		"X-Azure-Ref", "X-Envoy-Internal", "X-Forwarded-Scheme", "X-Forwarded-Server", "X-Forwarded-Ssl", "X-Scheme",
 		"X-Url-Scheme", "X-Varnish", "X-Queue-Start", "X-Request-Start", "Amz-Sdk-Invocation-Id", "Amz-Sdk-Request":
