@@ -65,13 +65,13 @@ func TestARecallGetsOnlyItsOwnCallersResponse(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.deployDefaultCaller()
 		write := keyedWrite("a", http.Header{"X-Who": {"ada"}})
-		r.expect(r.send(t.Context(), write), "1")
+		r.expect(r.send(r.t.Context(), write), "1")
 		sum := testkit.Must(r.primary.sum(write))
 		for user, want := range map[string]string{"ada": "replayed 1", "bob": "caller-changed"} {
 			recall := keyedWrite("a", http.Header{})
 			recall.Recall, recall.Body = true, exchange.NewBody(sum[:exchange.RecalledBytes])
 			exchange.CallerOf("a", http.Header{"X-Who": {user}}).Set(recall.Header)
-			r.expect(r.send(t.Context(), recall), want)
+			r.expect(r.send(r.t.Context(), recall), want)
 		}
 	})
 }
