@@ -452,3 +452,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One client's refused writes held up everybody's queue](refused-writes-held-up-the-queue.md)
 - [Cleared cookies let a read show less than a stream had](cleared-cookies-lost-a-streams-mark.md)
 - [A trusted proxy passed on a client's forged headers](a-proxy-passed-on-forged-headers.md)
+- [`node vouch` exits 0 while the service stays down (open)](vouch-exited-0-while-the-service-was-down.md)
