@@ -15,6 +15,9 @@ const (
 	longRunQueue = 128
 	// saturatedAfter is longer than it takes to read a burst of requests, or those that a short stall has held up.
 	saturatedAfter = 200 * time.Millisecond
+	// Requests that come further apart than floodGap are not what fills the run queue, since each takes a gateway
+	// far less time. Refusing them would free little, and the members see any queue of theirs.
+	floodGap = 2 * time.Millisecond
 	// backlogTime is how long a new primary's backlog may keep the run queue long.
 	backlogTime = 4 * time.Second
 )
@@ -28,17 +31,23 @@ type saturation struct {
 
 	mu      sync.Mutex
 	sampled time.Time
+	// arrivals counts the requests since then.
+	arrivals int
 	// longFor is the time for which the run queue has lately been long, less that for which it has not.
 	longFor time.Duration
 }
 
-// saturated takes a sample if one is due. It needs no timer, since it matters only while requests keep arriving.
+// saturated counts a request, and takes a sample if one is due.
+// It needs no timer, since it matters only while requests keep arriving.
 func (s *saturation) saturated() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.arrivals++
 	if elapsed := time.Since(s.sampled); elapsed >= sampleInterval && s.runQueue != nil {
-		if s.sampled = time.Now(); elapsed < saturatedAfter && s.runQueue() >= longRunQueue {
-			s.longFor = min(s.longFor+elapsed, saturatedAfter)
+		isFlood := elapsed < min(time.Duration(s.arrivals)*floodGap, saturatedAfter)
+		if s.sampled, s.arrivals = time.Now(), 0; isFlood && s.runQueue() >= longRunQueue {
+			// The queue is always long when the host gives the processor back, so that time counts for little.
+			s.longFor = min(s.longFor+min(elapsed, 2*sampleInterval), saturatedAfter)
 		} else {
 			s.longFor = max(s.longFor-elapsed, 0)
 		}

@@ -9,7 +9,7 @@
 // Is the queue a backlog or an overload? A backlog shrinks while the app works, and
 // its requests may wait for up to [MaxWait]. An overload does not, and then no request
 // waits for longer than [OverloadWait], so that those which are served still have clients.
-// See trend.go.
+// See trend.go. A queue that grows only because the app is slow for a while is a backlog too. See slowdown.go.
 //
 // The package is pure: it reads no clock and starts no goroutine. Times are on any monotonic clock.
 package admission
@@ -47,11 +47,12 @@ type Ticket[T any] struct {
 
 // Controller is a queue in front of an app. It is not safe for concurrent use.
 type Controller[T any] struct {
-	waiting queue[T]
-	newest  *Ticket[T] // the last to be enqueued, if it still waits
-	serial  uint64
-	limit   limit[T]
-	trend   trend
+	waiting  queue[T]
+	newest   *Ticket[T] // the last to be enqueued, if it still waits
+	serial   uint64
+	limit    limit[T]
+	trend    trend
+	slowdown slowdown
 	// refusalsDue adds up the share of each newcomer that is to be refused.
 	refusalsDue float64
 }
@@ -64,14 +65,20 @@ func New[T any](deadline time.Duration) *Controller[T] {
 // Enqueue adds a request, and reports false if it is refused instead.
 func (c *Controller[T]) Enqueue(now time.Duration, t *Ticket[T]) bool {
 	c.judge(now)
+	c.slowdown.arrive(now, len(c.waiting))
 	if len(c.waiting) >= MaxWaiting || c.refusesEarly(now) {
-		c.trend.refused++
+		c.noteRefusal(now)
 		return false
 	}
 	c.serial++
 	t.serial, c.newest = c.serial, t
 	heap.Push(&c.waiting, t)
 	return true
+}
+
+func (c *Controller[T]) noteRefusal(now time.Duration) {
+	c.trend.refused++
+	c.slowdown.refuse(now)
 }
 
 // refusesEarly spreads refusals evenly, which tells gateways to slow down before the queue is too long.
@@ -110,7 +117,7 @@ func (c *Controller[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitt
 	c.judge(now)
 	switch t = c.waiting[0]; {
 	case now >= c.refusalAt():
-		c.trend.refused++
+		c.noteRefusal(now)
 		c.remove(t)
 		return t, false
 	case !open:
@@ -122,6 +129,7 @@ func (c *Controller[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitt
 	case c.newest != nil: // Those at the head are likely to be of the kind that fills the app.
 		t = c.newest
 	}
+	c.slowdown.serve()
 	c.trend.served++
 	c.trend.abandonment.served++
 	c.remove(t)
@@ -148,11 +156,13 @@ func (c *Controller[T]) refusalAt() time.Duration {
 }
 
 func (c *Controller[T]) judge(now time.Duration) {
-	c.trend.update(now, len(c.waiting), c.limit.doubling)
+	c.trend.update(now, len(c.waiting), c.limit.doubling, c.slowdown.explains(now, len(c.waiting)))
 }
 
 // Finished notes that the app has answered a request.
-func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) { c.limit.finished(now, t) }
+func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) {
+	c.limit.finished(now, t, c.slowdown.explains(now, len(c.waiting)))
+}
 
 // Withdraw ends an admitted request that says nothing of the app's speed.
 func (c *Controller[T]) Withdraw(t *Ticket[T]) { c.limit.remove(t) }
@@ -172,7 +182,10 @@ func (c *Controller[T]) MissedDeadline() { c.limit.restart() }
 
 // ExpectBacklog notes that the app has stood still and may be cold, so that
 // for a while a queue that grows is no sign of an overload.
-func (c *Controller[T]) ExpectBacklog(now time.Duration) { c.trend.excuse(now) }
+func (c *Controller[T]) ExpectBacklog(now time.Duration) {
+	c.trend.excuse(now)
+	c.slowdown = slowdown{trial: span{began: now}, behind: span{began: now}}
+}
 
 // Backlogged reports whether requests are queued while a backlog is expected.
 func (c *Controller[T]) Backlogged(now time.Duration) bool {

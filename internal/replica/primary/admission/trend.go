@@ -6,7 +6,7 @@ const (
 	// The queue is measured at this interval, or once the app has been given leastSamples
 	// more requests if that takes longer. So a time in which the app stands still is one measurement.
 	interval     = 100 * time.Millisecond
-	leastSamples = 8
+	leastSamples = 6
 	// overloadGrowth is by how many intervals' work a queue must grow to be an overload.
 	overloadGrowth = 5
 	// leastDrain is the share of the app's work that must go towards shortening a backlog.
@@ -56,11 +56,12 @@ func (a *abandonment) prevails(now time.Duration) bool {
 }
 
 // update ends the present interval if it is time. excused says that the queue is not the app's fault.
-func (t *trend) update(now time.Duration, length int, excused bool) {
+// passing says that its growth is likely to end in time, so that no overload begins.
+func (t *trend) update(now time.Duration, length int, excused, passing bool) {
 	keptUp := (t.emptied || length == 0) && t.refused == 0
 	switch elapsed := now - t.began; {
 	case t.abandonment.prevails(now) && now >= t.excusedUntil:
-		t.growth = overloadGrowth
+		t.growth, passing = overloadGrowth, false
 	case elapsed < interval, t.overloaded && t.served < leastSamples && elapsed < 10*interval:
 		return
 	case keptUp:
@@ -73,7 +74,7 @@ func (t *trend) update(now time.Duration, length int, excused bool) {
 	}
 	t.usualServed += (float64(t.served) - t.usualServed) / leastSamples
 	t.growth = min(max(t.growth, 0), overloadGrowth)
-	t.overloaded = t.growth == overloadGrowth || t.overloaded && t.growth > 0
+	t.overloaded = t.growth == overloadGrowth && !passing || t.overloaded && t.growth > 0
 	t.began, t.length, t.served, t.refused, t.emptied = now, length, 0, 0, false
 }
 
