@@ -427,7 +427,11 @@ func isFull(err error) bool { return errors.Is(err, rpctypes.ErrNoSpace) }
 
 // markIfWhole may be called only once all of etcd's records have been read.
 func (c *Catalog) markIfWhole() {
-	if !c.Sealed() && !c.whole.Swap(true) {
+	if c.Sealed() {
+		return
+	}
+	c.olderCache.Store(nil)
+	if !c.whole.Swap(true) {
 		if c.config.Founding {
 			c.config.Founded()
 		}
