@@ -105,6 +105,9 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 	if request.Restore && len(request.Sources.Incarnations) == 0 {
 		return declared, "", errorf(Invalid, "this driftwell command is too old to say which service the backup is of, so a retried write could run twice; restore with the cluster's version")
 	}
+	if err := catalog.CheckFits(declared); err != nil {
+		return declared, "", errorf(Invalid, "%v", err)
+	}
 	caller := callerOf(ctx)
 	owner := cmp.Or(request.Tenant, caller.Tenant)
 	if !caller.is(owner) {

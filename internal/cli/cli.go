@@ -117,6 +117,10 @@ func report(cmd *cobra.Command, err error) int {
 	for _, line := range refusal.Output {
 		note(cmd, "  | %s", printable(line))
 	}
+	return exitCodeOf(refusal)
+}
+
+func exitCodeOf(refusal *admin.Error) int {
 	switch refusal.Code {
 	case admin.Invalid:
 		return exitUsage

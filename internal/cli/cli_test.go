@@ -21,6 +21,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8"
 
+	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/control/credentials"
@@ -103,6 +104,20 @@ func TestMistakesInUsage(t *testing.T) {
 	sh.run("list", exitUsage, configEnv)
 	sh.run("list --config $DIR/good.yaml", exitUsage, "not a cluster's configuration")
 	sh.run("version --json", exitOK)
+}
+
+func TestVerifyExitsOneOnlyForItsVerdict(t *testing.T) {
+	for err, want := range map[error]int{
+		&admin.Error{Code: admin.Conflict}: exitUnavailable,
+		&admin.Error{Code: admin.Failed}:   exitUnavailable,
+		&admin.Error{Code: admin.NotFound}: exitNotFound,
+		io.ErrUnexpectedEOF:                exitUnavailable,
+	} {
+		refusal, _ := errors.AsType[*admin.Error](withoutVerdict(err))
+		if got := exitCodeOf(refusal); got != want {
+			t.Errorf("%#v: exit code %d, want %d", err, got, want)
+		}
+	}
 }
 
 func TestCredentialsCanBeExtended(t *testing.T) {

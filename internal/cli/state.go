@@ -68,11 +68,8 @@ func newVerifyCommand() *cobra.Command {
 	addJSONFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		found, err := client.Verify(cmd.Context(), args[0])
-		if failure, ok := errors.AsType[*admin.Error](err); ok && failure.Code == admin.Failed {
-			failure.Code = admin.Unavailable // here, exit code 1 is a verdict
-		}
 		if err != nil {
-			return err
+			return withoutVerdict(err)
 		}
 		if err := printResult(cmd, found, printCopies); err != nil {
 			return err
@@ -88,6 +85,14 @@ func newVerifyCommand() *cobra.Command {
 		return nil
 	})
 	return cmd
+}
+
+// withoutVerdict keeps a failure from exit code 1, for a command whose verdict that is.
+func withoutVerdict(err error) error {
+	if refusal, ok := errors.AsType[*admin.Error](err); ok && exitCodeOf(refusal) != exitFailed {
+		return err
+	}
+	return &admin.Error{Code: admin.Unavailable, Message: err.Error()}
 }
 
 func printCopies(cmd *cobra.Command, found operator.Verification) error {

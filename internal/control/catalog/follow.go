@@ -31,7 +31,7 @@ const (
 	// attemptTimeout bounds one try at one etcd member. It allows for a
 	// handshake and a quorum's round trip between continents.
 	attemptTimeout = 4 * time.Second
-	// loadTimeout bounds reading one page of the catalog.
+	// loadTimeout bounds each step in reading the catalog, but for its pages.
 	loadTimeout = 30 * time.Second
 	pageRecords = 2048
 	// changeTimeout bounds all tries at a change. It allows for an election.
@@ -77,6 +77,8 @@ type session struct {
 	// caughtUp is set once the mirror has all that etcd had when the session began.
 	caughtUp atomic.Bool
 	catchUps catchUps
+
+	receivedBytes atomic.Int64
 }
 
 // Connected reports whether etcd answered when it was last asked.
@@ -172,7 +174,11 @@ func (c *Catalog) dial(ctx context.Context, endpoint string) (*session, error) {
 					s.end(errConnectionLost)
 					return nil, errConnectionLost
 				}
-				return dialer.DialContext(ctx, "tcp", addr)
+				conn, err := dialer.DialContext(ctx, "tcp", addr)
+				if err != nil {
+					return nil, err
+				}
+				return countingConn{conn, &s.receivedBytes}, nil
 			}),
 		},
 		MaxUnaryRetries: 1,
@@ -262,10 +268,12 @@ func (c *Catalog) probeInterval() time.Duration {
 // keepProbing ends the session when its member stops answering.
 func (c *Catalog) keepProbing(s *session) {
 	for notify.Sleep(s.ctx, c.probeInterval()) {
-		asked := time.Now()
-		if _, _, err := s.probe(s.ctx); err != nil {
+		asked, bytesBefore := time.Now(), s.receivedBytes.Load()
+		_, _, err := s.probe(s.ctx)
+		// On a slow link, the reply can wait behind records.
+		if err != nil && s.receivedBytes.Load()-bytesBefore < leastProgressBytes {
 			s.end(err)
-		} else if s.caughtUp.Load() {
+		} else if err == nil && s.caughtUp.Load() {
 			c.noteCurrent(asked)
 		}
 	}
@@ -439,13 +447,12 @@ func (c *Catalog) markIfWhole() {
 	}
 }
 
-// loadPage reads records from a key on, at the revision of the first page.
+// loadPage reads records from a key on, at the revision of the first page. It takes as long as the link needs,
+// since [Catalog.keepProbing] ends the session once nothing arrives.
 func (c *Catalog) loadPage(
 	s *session, from string, read *bookmark, seal *sealState,
 ) (next string, more bool, err error) {
-	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
-	defer cancel()
-	reply, err := s.client.Get(ctx, from,
+	reply, err := s.client.Get(s.ctx, from,
 		clientv3.WithRange(followedEnd), clientv3.WithRev(read.revision), clientv3.WithLimit(pageRecords))
 	if err != nil {
 		return "", false, err
@@ -500,6 +507,9 @@ func (c *Catalog) do(caller context.Context, op func(context.Context, *clientv3.
 		cancel()
 		if err == nil || errors.Is(err, ErrConflict) {
 			return err
+		}
+		if errors.Is(err, rpctypes.ErrRequestTooLarge) || errors.Is(err, rpctypes.ErrTooManyOps) {
+			return conflictf("the catalog cannot store so large a change: %v", err)
 		}
 		if errors.Is(err, ErrSealed) {
 			seal, _ := c.Seal()

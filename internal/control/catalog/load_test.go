@@ -24,14 +24,10 @@ type writerFunc func()
 
 func (f writerFunc) Write(p []byte) (int, error) { f(); return len(p), nil }
 
-func countTrips(t *testing.T, target string) *tripCounter {
+// relay returns an address at which join is given each connection, and a new one to the target.
+func relay(t *testing.T, target string, join func(client, server net.Conn)) (addr string) {
 	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { _ = listener.Close() })
-	c := &tripCounter{addr: listener.Addr().String()}
-	pass := func(to, from net.Conn, note writerFunc) {
-		_, _ = io.Copy(io.MultiWriter(note, to), from)
-		_ = to.Close()
-	}
 	go func() {
 		for {
 			client, err := listener.Accept()
@@ -43,14 +39,26 @@ func countTrips(t *testing.T, target string) *tripCounter {
 				_ = client.Close()
 				continue
 			}
-			go pass(client, server, func() { c.answered.Store(true) })
-			go pass(server, client, func() {
-				if c.answered.Swap(false) {
-					c.trips.Add(1)
-				}
-			})
+			go join(client, server)
 		}
 	}()
+	return listener.Addr().String()
+}
+
+func countTrips(t *testing.T, target string) *tripCounter {
+	c := new(tripCounter)
+	pass := func(to, from net.Conn, note writerFunc) {
+		_, _ = io.Copy(io.MultiWriter(note, to), from)
+		_ = to.Close()
+	}
+	c.addr = relay(t, target, func(client, server net.Conn) {
+		go pass(client, server, func() { c.answered.Store(true) })
+		pass(server, client, func() {
+			if c.answered.Swap(false) {
+				c.trips.Add(1)
+			}
+		})
+	})
 	return c
 }
 
