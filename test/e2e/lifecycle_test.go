@@ -46,7 +46,20 @@ func expectNoFailure(t *testing.T, clients *rig.Load) {
 
 func TestARollingRestartFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	c := rig.Up(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+	restartInTurn(t, rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo"))
+}
+
+func TestARollingRestartOnBusyHostsFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	topology := rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo")
+	for i := range topology.Sites {
+		topology.Sites[i].NoisePercent = 35
+	}
+	restartInTurn(t, topology)
+}
+
+func restartInTurn(t *testing.T, topology devcluster.Topology) {
+	c := rig.Up(t, topology)
 	services := []*rig.Service{
 		c.Deploy(rig.Quaystall(), "--primary", "london"),
 		c.Deploy(rig.Quaystall().With(rig.Spec{"name": "sessions", "consistency": "session", "readers": "live", "placement": "auto"}), "--primary", "tokyo"),

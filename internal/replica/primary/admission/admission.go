@@ -161,7 +161,19 @@ func (c *Controller[T]) judge(now time.Duration) {
 
 // Finished notes that the app has answered a request.
 func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) {
-	c.limit.finished(now, t, c.slowdown.explains(now, len(c.waiting)))
+	c.limit.finished(now, t, c.bearableTime(now))
+}
+
+// bearableTime is how long requests may take in the app, before it is given fewer than the usual number.
+// Outside an overload, throughput follows the demand and the host, so it does not show that fewer would do.
+func (c *Controller[T]) bearableTime(now time.Duration) time.Duration {
+	switch {
+	case c.trend.overloaded:
+		return 0
+	case c.slowdown.explains(now, len(c.waiting)):
+		return time.Second
+	}
+	return OverloadWait
 }
 
 // Withdraw ends an admitted request that says nothing of the app's speed.

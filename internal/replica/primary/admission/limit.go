@@ -13,8 +13,6 @@ const (
 	// through that many requests in harmlessTime, for which a lower one would gain nothing.
 	usualLimit   = 32
 	harmlessTime = 40 * time.Millisecond
-	// bearableTime is how long requests may take in an app that keeps up, before it is given fewer than that.
-	bearableTime = time.Second
 	minLimit     = 2
 	// MaxRunning bounds the requests inside the app, whether or not they count towards the limit.
 	MaxRunning = 1024
@@ -127,8 +125,7 @@ func (l *limit[T]) passed(now time.Duration, t *Ticket[T]) {
 	l.finishedAt, l.outliersBefore = now, max(l.outliersBefore, t.AdmittedAt-l.overtakenBy())
 }
 
-// finished notes an answer. bearable says that the app is asked for no more than it has carried before.
-func (l *limit[T]) finished(now time.Duration, t *Ticket[T], bearable bool) {
+func (l *limit[T]) finished(now time.Duration, t *Ticket[T], bearableTime time.Duration) {
 	gap, beside, overtaken := now-l.busySince, l.counted(), l.overtakenBy()
 	l.remove(t)
 	l.passed(now, t)
@@ -144,7 +141,7 @@ func (l *limit[T]) finished(now time.Duration, t *Ticket[T], bearable bool) {
 	r.answers, r.busy, r.work = r.answers+1, r.busy+gap, r.work+gap*time.Duration(max(beside, 1))
 	if r.complete(l.allowed) {
 		before := l.allowed
-		l.adjust(bearable)
+		l.adjust(bearableTime)
 		if l.round, l.lastRound = (round{}), l.round; l.allowed != before {
 			l.round.settling = before
 		}
@@ -152,7 +149,7 @@ func (l *limit[T]) finished(now time.Duration, t *Ticket[T], bearable bool) {
 }
 
 // adjust sets the limit for the next round.
-func (l *limit[T]) adjust(bearable bool) {
+func (l *limit[T]) adjust(bearableTime time.Duration) {
 	r, next := l.round, float64(l.allowed)
 	gain, fell := r.gainOver(l.lastRound)
 	least := max(min(r.throughput()*harmlessTime.Seconds(), usualLimit), minLimit)
@@ -180,8 +177,7 @@ func (l *limit[T]) adjust(bearable bool) {
 	default:
 		next *= step
 	}
-	if bearable && meanTime < min(bearableTime, l.deadline/3) {
-		// Throughput now follows the demand and the host's moods, so it does not show that fewer would do.
+	if meanTime < min(bearableTime, l.deadline/3) {
 		least = max(least, float64(min(l.allowed, usualLimit)))
 	}
 	l.allowed = int(math.Round(min(max(next, least), MaxRunning)))
