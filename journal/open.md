@@ -176,8 +176,9 @@ These come from reading the code, but for the first.
 - While a primary is near its capacity, reads move between it and a nearby copy about once a second, and waits swing with them. **The reopening app's waits were not normal again after a stall in three runs of four.**
 - **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/overload.md#demand-in-an-overload). Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.
-- An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests use seed 1.
-  With others, the two slow apps miss their bounds in a third to a half of 24 seeds, and one app that calls out has part of a backlog refused in three.
+- An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests of overloads use seed 1.
+  Of 48 seeds, the slow lock's p99 just misses its bound in 6, and the very slow apps miss theirs in 32. Behind a lock of uneven times near 50 ms, chance gains take the limit to 90, and the p99 to 5 s.
+- A node that has handed over as it stops often logs `stopping without a handover`, because success ends the context first.
 - The bottlenecks `disk` and `link` are tested only with made-up counters. A slow disk at another member is reported as `link`.
 
 ## Failovers and moves

@@ -37,6 +37,37 @@ CoDel refuses whenever a queue has stood for an interval. With that rule in plac
 load had 26,959 requests refused, against none. So the controller adds up how much the queue *grows* while the app works. A stall or a
 burst is one measurement, however large. Newest-first was not built: retries of reads look new, so it would only move the backlog into the clients.
 
+## A slowdown or an overload
+
+A queue also grows when the host is busy or the app is cold, and that passes. Refusing then [failed clients for nothing](bugs/a-busy-host-refused-what-it-could-serve.md).
+Waiting longer for every queue breaks the p99 of a true overload. But the two differ in their arrivals: in a slowdown they stay at a rate that the app has lately kept up with.
+So only such a queue gets more time. These are seeds that failed in the model:
+
+| | 60fc4d91 | Slowdowns get time | And the limit stays at 32 in a slowdown | It stays there outside any overload | **The same, but only up to 250 ms in the app once demand has risen** |
+|---|---|---|---|---|---|
+| A crowded machine | 24 of 24 | 4 of 24 | 0 | 0 | 0 |
+| Slow for a while | 24 of 24 | 0 | 0 | 0 | 0 |
+| A slow warm-up | 24 of 24 | 0 | 0 | 0 | 0 |
+| A backlog after a stall | 5 of 48 | 0 | 0 | 0 | 0 |
+| True overloads | 14 of 48 | 14 of 48 | 3 of 24 | 6 of 24 | 6 of 48 |
+| Very slow apps | 33 of 48 | 33 of 48 | 16 of 24 | 16 of 24 | 32 of 48 |
+
+From the third column on, a slow app's queue is measured every six requests in place of eight. Each miss in true overloads is the slow lock's p99, at 1.0 to 1.1 s where the bound is 1.
+
+On real processes, a rolling restart ran with one core for each node and `noise_percent: 62`, both builds at once. The new one was that of the third column. Other work shared those cores.
+
+| Load average on 32 cores | 32 | 33 | 47–57 | 71 | 77–81 | 67 |
+|---|---|---|---|---|---|---|
+| Failed attempts, 60fc4d91 | 175 | 285 | 824 | 14,571 | 30,993 | 7,593 |
+| New | 0 | 0 | 0 | 10 | 59 | **888,811** |
+
+The 10 and the 59 were clients' timeouts. In the last run, nodes stood still for long enough to be taken for down before any queue had grown.
+Failover followed failover, and the retries swamped the nodes for good. One run does not show whether later refusals make that likelier.
+
+- **Wrong guess: that the members' queues were the main cause.** On real processes it was mostly the gateway's watch on its run queue.
+- **Trusting a proof five seconds after a refusal** made a lasting mild overload alternate with waits of 3 s. It is now twenty.
+- **Applying the floor before the limit's own rules** began a rest each time, which delayed the fall in a true overload.
+
 ## The gateways
 
 The first version refused all that had waited 100 ms, and took one from a gateway's window for each. On a busy core every hiccup then

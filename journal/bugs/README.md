@@ -453,3 +453,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Cleared cookies let a read show less than a stream had](cleared-cookies-lost-a-streams-mark.md)
 - [A trusted proxy passed on a client's forged headers](a-proxy-passed-on-forged-headers.md)
 - [`node vouch` exits 0 while the service stays down (open)](vouch-exited-0-while-the-service-was-down.md)
+- [A busy host refused requests that it could have served](a-busy-host-refused-what-it-could-serve.md)
+- [A node that had run an older program kept records without their newer fields](an-old-program-stripped-the-catalogs-records.md)
+- [A restored catalog kept a host that had been given up](a-restored-catalog-kept-a-freed-host.md)
+- [A release that was too large for the catalog could never be replaced](a-release-was-too-large-for-the-catalog.md)
+- [Over a slow link, a node never finished reading the catalog](a-slow-link-never-loaded-the-catalog.md)
+- [`verify` exited 1 for a service that was only being deployed](verify-exited-1-without-a-verdict.md)
