@@ -32,6 +32,9 @@ func (v *clientRequest) setHead(a *exchange.Answer, took time.Duration) {
 		set("Content-Length", strconv.FormatInt(a.Body.Len(), 10))
 	}
 	if (v.r.Method == http.MethodGet || v.r.Method == http.MethodHead) && mayBeCached(a.Status, h) && h.Get("Vary") != "*" {
+		if keyField := v.svc.Spec.Instances.Header; keyField != "" { // The app need not know what chose its instance.
+			h.Add("Vary", keyField)
+		}
 		// Or a cache would hand a client an earlier token than it sent. Some caches heed only one line.
 		set("Vary", strings.Join(append(h["Vary"], headerSession), ", "))
 	}

@@ -407,3 +407,16 @@ func TestALocationAsksForTheCallerOfItsOwnWrite(t *testing.T) {
 	expect(t, w.do(request("GET", location, "", "X-Auth-Token", "bob")), http.StatusNotFound, codeUnknownRequest)
 	expect(t, w.do(request("GET", location, "")), http.StatusNotFound, codeUnknownRequest)
 }
+
+func TestALocationIsBoundToALoginOfAnyName(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "a stranger may use the Location") {
+		return
+	}
+	w := queueingWorld(t, &fakeQueue{state: queue.Waiting})
+	w.set("a", refusing(exchange.NoRecord))
+	location := w.do(request("POST", "/always", "x", "X-Who", "ada")).Header.Get("Location")
+	if w.do(request("GET", location, "")).StatusCode != http.StatusNotFound {
+		t.Error("a stranger may use the Location")
+	}
+}

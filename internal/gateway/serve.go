@@ -134,6 +134,7 @@ func (v *clientRequest) newRequest(route spec.Route) (*exchange.Request, *proble
 	if v.isStatic && cache.IsPlainGet(v.r) {
 		cache.TrimStatic(req.Header)
 	}
+	v.dropForeignValidators(req)
 	if v.session.streamMark != 0 && (req.Need.Linearizable || route.Level.HasSession()) {
 		// No token tells what the client's streams have shown it, but all of that is committed.
 		req.Need.Linearizable = true

@@ -268,7 +268,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A live reader cannot run a script in `state`, and its 500 is passed on (open)](a-live-reader-could-not-run-a-script.md)
 - [Behind a proxy, a write that the app's death cuts short gets a whole 200 (open)](a-crash-behind-a-proxy-was-saved-as-a-whole-answer.md)
 - [A move cuts reads short behind a proxy, and they look whole (open)](a-move-cut-reads-short-behind-a-proxy.md)
-- [A browser shows one instance's data for another key (open)](a-browser-showed-one-instance-for-another.md)
+- [A browser showed one instance's data for another key](a-browser-showed-one-instance-for-another.md)
 - [A clean stop broke off the writes that only passed through the node](a-clean-stop-broke-the-writes-that-passed-through.md)
 - [A clean stop lost the answers that were on their way to other gateways](a-clean-stop-lost-answers-on-their-way.md)
 - [No backup could be restored if a link led to a scratch directory](a-link-on-the-way-to-scratch-spoiled-every-backup.md)

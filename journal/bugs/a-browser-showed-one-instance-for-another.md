@@ -1,4 +1,4 @@
-# A browser shows one instance's data for another key (open)
+# A browser showed one instance's data for another key
 
 **How it showed.** With `instances: {key: header X-Room}` at `linearizable`, a page in Chromium asked for room `bob`'s document and got room `ada`'s, with 200.
 It appended to that text and saved it, which overwrote `bob`'s. That took no fault, and came in 2 of 2 runs. With `Vary: X-Room` from the app it did not.
@@ -14,9 +14,11 @@ It appended to that text and saved it, which overwrote `bob`'s. That took no fau
 3. From one page, `fetch("/doc", {headers: {"X-Room": "ada"}})`, and then the same for `bob`. The page names no key, so a proxy that caches nothing served it from the same origin.
 4. The browser sends `ada`'s date to `bob`'s instance, gets 304, and shows `ada`'s body. Both responses have only `Vary: Driftwell-Session`.
 
-**Cause.** The gateway chooses the instance by a header, and `setHead` in `internal/gateway/answer.go` does not add that header to `Vary`. The app cannot be expected to, since it finds its key in `DRIFTWELL_INSTANCE`.
+**Cause.** The gateway chooses the instance by a header, and `setHead` in `internal/gateway/answer.go` did not add that header to `Vary`. The app cannot be expected to, since it finds its key in `DRIFTWELL_INSTANCE`.
 By reasoning, a response with a lifetime is reused with no request at all, and a shared cache passes it between users.
 
-**To try.** Add `Instances.Header` to `Vary` wherever `Driftwell-Session` is added.
+**Fix.** The key's header is added to `Vary`. A cache may still offer another key's `ETag` (RFC 9111, section 4.3.1), which can be equal by chance. So a browser's read loses its `If-None-Match`.
 
-**Tests.** None yet.
+**Tests.** `TestNoCacheIsLedToTakeOneInstancesResponseForAnothers`.
+
+**Cost.** With a key in a header, browsers get a whole body where an `ETag` would have earned a 304.

@@ -141,3 +141,18 @@ func TestASecretThatAnotherProcessCutsInTwoIsMasked(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortSecretThatAnotherProcessCutsInTwoIsMasked(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "both halves show") {
+		return
+	}
+	var out strings.Builder
+	w := newLineWriter(&out, map[string]string{"KEY": "t0Yc9QwLm4Hn"})
+	for _, flushed := range []string{"key t0Yc9Q", "another's line\n", "wLm4Hn fails\n"} {
+		testkit.Must(io.WriteString(w, flushed))
+	}
+	if strings.Contains(out.String(), "t0Yc9Q") && strings.Contains(out.String(), "wLm4Hn") {
+		t.Error("both halves show")
+	}
+}
