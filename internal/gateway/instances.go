@@ -72,8 +72,8 @@ func (g *Gateway) observeUnrouted(parent Service, r *http.Request, p *problem, s
 	}
 }
 
-// dropForeignValidators makes a browser's read unconditional, if its key is in a header. Whatever Vary says, a cache may
-// offer the ETag that it has for another key. Two instances can give the same one, as by counting revisions.
+// dropForeignValidators makes a browser's read unconditional, if its key is in a header. Whatever Vary says, a cache
+// may offer the ETag that it has for another key. Two instances can give the same one, as by counting revisions.
 func (v *clientRequest) dropForeignValidators(req *exchange.Request) {
 	revalidates := req.Header["If-None-Match"] != nil && (req.Method == http.MethodGet || req.Method == http.MethodHead)
 	if revalidates && v.svc.Spec.Instances.Header != "" && sentByBrowser(v.r) {
