@@ -3,6 +3,7 @@ package admin
 // These look at a service's archive, and look after it.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,10 @@ type MomentRequest struct {
 	At time.Time `json:"at,omitzero"`
 	// Ago counts back from the node's own time.
 	Ago *time.Duration `json:"ago_ns,omitempty"`
+	// Chosen says that At is a [Moment.Asked], which a primary's clock may have put in this node's future.
+	Chosen bool `json:"chosen,omitempty"`
+	// Unproven takes the archive's best state for that time, even if it may lack writes that were acknowledged by then.
+	Unproven bool `json:"unproven,omitempty"`
 }
 
 // Moment is what a restore or a fork would begin with.
@@ -49,6 +54,8 @@ type Moment struct {
 	Asked time.Time `json:"asked,omitzero"`
 	// MayBeShort says that it is the archive's last cut before the service stopped or restarted.
 	MayBeShort bool `json:"may_be_short,omitempty"`
+	// Unproven says why a moment that was chosen by force may lack writes.
+	Unproven string `json:"unproven,omitempty"`
 	// PassedOver and Undated are as in [archive.Plan].
 	PassedOver uint64 `json:"passed_over,omitempty"`
 	Undated    uint64 `json:"undated,omitempty"`
@@ -74,7 +81,7 @@ type ArchiveFate struct {
 	Store string        `json:"store,omitempty"`
 	Own   bool          `json:"own,omitempty"`
 	Keep  time.Duration `json:"keep_ns,omitempty"`
-	// Problem says why the archive may lack the service's last writes, if it may.
+	// Problem says why the archive is behind, if it is.
 	Problem string `json:"problem,omitempty"`
 }
 
@@ -118,7 +125,10 @@ func (a archives) originUnder(ctx context.Context, parent catalog.Service, name 
 		}
 	}
 	record.Tenant = parent.Tenant
-	if o, err = a.Restorer.Find(ctx, record); err == nil && hasInstances(parent) {
+	if o, err = a.Restorer.Find(ctx, record); err != nil {
+		return nil, err
+	}
+	if o.Owner = archive.OwnerOf(parent).Instance(record); hasInstances(parent) {
 		o.Parent, err = a.Restorer.Find(ctx, parent)
 	}
 	return o, err
@@ -149,6 +159,7 @@ func (a archives) moment(r *http.Request, request MomentRequest) (m *restore.Mom
 	case at.IsZero():
 		m, err = a.present(r)
 		return m, at, err
+	case request.Chosen:
 	case at.Sub(now) > clockSlack:
 		return nil, at, errorf(Invalid, "%s is in the future; it is now %s", archive.FormatTime(at), archive.FormatTime(now))
 	case at.After(now):
@@ -158,8 +169,13 @@ func (a archives) moment(r *http.Request, request MomentRequest) (m *restore.Mom
 	if err != nil {
 		return nil, at, err
 	}
+	if request.Ago != nil && *request.Ago == 0 {
+		m, at, err = origin.Now(r.Context(), now, request.Unproven)
+	} else {
+		m, err = origin.At(r.Context(), at, request.Unproven)
+	}
 	// A catalog that was lost may have let the name pass to another tenant.
-	if m, err = origin.At(r.Context(), at); err == nil && !callerOf(r.Context()).is(m.Code.Tenant) {
+	if err == nil && !callerOf(r.Context()).is(m.Code.Tenant) {
 		return nil, at, errorf(Forbidden, "at that time the name was another tenant's")
 	}
 	return m, at, err
@@ -183,6 +199,9 @@ func (a archives) describe(m *restore.Moment, asked time.Time) Moment {
 	if m.Plan != nil {
 		described.MayBeShort, described.Bytes = m.MayBeShort, m.Plan.Bytes
 		described.PassedOver, described.Undated = m.Plan.PassedOver, m.Plan.Undated
+	}
+	if m.Unproven != nil {
+		described.Unproven = m.Unproven.Error()
 	}
 	if m.Record.State != catalog.Deleted {
 		described.Existing = new(a.summarize(m.Record))
@@ -243,8 +262,20 @@ func (a archives) survey(r *http.Request, source ArchiveSource) (archive.Survey,
 	if err != nil {
 		return archive.Survey{}, err
 	}
-	origin.Flush(r.Context()) // If that fails, the last span just ends earlier.
-	return origin.Archive.Survey(r.Context(), origin.Name)
+	look := func() (survey archive.Survey, err error) {
+		origin.Flush(r.Context()) // If that fails, the last span just ends earlier.
+		if callerOf(r.Context()).Operator {
+			survey, err = origin.Archive.Survey(r.Context(), origin.Name)
+		} else {
+			survey, err = origin.Archive.SurveyOwned(r.Context(), origin.Owner)
+		}
+		survey.NoteLost(origin.Owner)
+		return survey, err
+	}
+	if survey, err := look(); err != nil || len(survey.Damage) == 0 {
+		return survey, err
+	}
+	return look() // A listing may catch a base that is stored just before its segments.
 }
 
 // verify is [archives.survey], but also reads every object.
@@ -291,10 +322,10 @@ func (a archives) erase(r *http.Request, source ArchiveSource) (struct{}, error)
 		return err
 	}
 	if !id.IsInstance(origin.Name) {
-		err = origin.Archive.EraseInstances(r.Context(), origin.Name, stillUnused)
+		err = origin.Archive.EraseInstances(r.Context(), origin.Owner, stillUnused)
 	}
 	if err == nil {
-		err = origin.Archive.Erase(r.Context(), record.ID)
+		err = origin.Archive.Erase(r.Context(), origin.Owner)
 	}
 	if err != nil {
 		return struct{}{}, fmt.Errorf("a part of the archive may be left, so erase it again: %w", err)
@@ -305,24 +336,29 @@ func (a archives) erase(r *http.Request, source ArchiveSource) (struct{}, error)
 
 func (a archives) fate(r *http.Request) (ArchiveFate, error) {
 	service, err := a.named(r)
-	if err != nil || a.Restorer == nil || !a.Peers.Gate().Allows(version.Archives) {
+	if err != nil {
 		return ArchiveFate{}, err
 	}
-	stores, declared := a.Restorer.Stores, service.Spec.Archive
-	if !stores.Archives(service.Spec) || service.State != catalog.Ready {
-		return ArchiveFate{}, nil
+	return a.fateOf(r.Context(), service), nil
+}
+
+// fateOf also asks the primary, since either that node or this one may have been started without the store.
+func (a archives) fateOf(ctx context.Context, service catalog.Service) (fate ArchiveFate) {
+	declared := service.Spec.Archive
+	mayArchive := a.Restorer != nil && a.Peers.Gate().Allows(version.Archives)
+	if !mayArchive || declared.None || service.State != catalog.Ready {
+		return fate
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), peerTimeout)
-	defer cancel()
-	flushed, err := a.Restorer.Operator.FlushArchive(ctx, service.ID, false)
-	if err != nil {
-		flushed.Problem = err.Error()
+	if now, _ := a.Host.Status(ctx, service.ID.Name); now.Archive != nil {
+		fate = ArchiveFate{Store: cmp.Or(now.Archive.Store, "its store"), Keep: now.Archive.Keep}
+		fate.Problem = now.Archive.Problem
 	}
-	if declared.To != "" {
-		return ArchiveFate{Store: declared.To, Own: true, Problem: flushed.Problem}, nil
+	if stores := a.Restorer.Stores; declared.To != "" {
+		fate.Store, fate.Own, fate.Keep = declared.To, true, 0
+	} else if stores.Archives(service.Spec) {
+		fate.Store, fate.Keep = stores.Cluster.String(), stores.KeepOf(service.Tenant, declared)
 	}
-	keep := stores.KeepOf(service.Tenant, declared)
-	return ArchiveFate{Store: stores.Cluster.String(), Keep: keep, Problem: flushed.Problem}, nil
+	return fate
 }
 
 func (a archives) key(*http.Request) (string, error) {
@@ -380,7 +416,7 @@ func (c *Client) Rehearse(
 	if chosen.Node.Name == "" {
 		return Moment{}, errorf(Unavailable, "no node is up at a site where the data of %s may be", name)
 	}
-	request := MomentRequest{ArchiveSource: source, At: chosen.Asked}
+	request := MomentRequest{ArchiveSource: source, At: chosen.Asked, Chosen: true, Unproven: chosen.Unproven != ""}
 	path := servicePath(name) + "/archive/rehearsals"
 	return follow[Moment](ctx, c, c.addressOf(chosen.Node), path, request, progress)
 }

@@ -30,6 +30,7 @@ const headerInstances = "Driftwell-Instances-Of"
 // Instances is a node's way to the instances of services. Package instances describes its methods.
 type Instances interface {
 	Page(ctx context.Context, service string, from int) (records []catalog.Service, next int, _ error)
+	AllReady(ctx context.Context, service string) ([]catalog.Service, error)
 	Standing(ctx context.Context, service string) (status.Standing, error)
 	Status(context.Context, catalog.Service) status.Instances
 	CreateInTurn(ctx context.Context, name string) (_ catalog.Service, made bool, _ error)

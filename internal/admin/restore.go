@@ -340,6 +340,7 @@ func (c *Client) Restore(
 		return Restored{}, err
 	}
 	request.Moment.At, request.Moment.Ago, request.Version = chosen.Asked, nil, chosen.Version
+	request.Moment.Chosen = true
 	deployment := &request.Deployment
 	deployment.ID, deployment.ImageDigest = rand.Text(), chosen.ImageDigest
 	deployment.Tenant = cmp.Or(deployment.Tenant, chosen.Tenant)

@@ -2,18 +2,23 @@ package admin_test
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type transportFunc func(*http.Request) (*http.Response, error)
@@ -88,12 +93,38 @@ func TestALateCommandLeavesTheNextServiceOfItsNameAlone(t *testing.T) {
 	f.wantLookup(nil, "a")
 
 	// The name may also change hands while the operator is being asked.
-	wantError(t, f.client.DeleteIf(t.Context(), "shop", true, func() error {
+	wantError(t, errorOf(f.client.DeleteIf(t.Context(), "shop", true, func() error {
 		check(t, deleteShop(f))
 		f.mustDeploy("a")
 		return nil
-	}), admin.Conflict, "since this command was given")
+	})), admin.Conflict, "since this command was given")
 	f.wantLookup(nil, "a")
+}
+
+func TestADeleteThatArrivesAfterItsUserHasLeftDoesNothing(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("a")
+	for _, leaves := range []bool{true, false} {
+		ctx, leave := context.WithCancel(t.Context())
+		delayed := false
+		slow := f.through(func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
+			if r.Method != http.MethodDelete || delayed {
+				return next.RoundTrip(r)
+			}
+			if delayed = true; leaves {
+				leave()
+			}
+			var ticket operator.Ticket
+			check(t, json.Unmarshal([]byte(r.FormValue("ticket")), &ticket))
+			<-time.After(time.Duration(ticket.LifeMillis+2) * time.Millisecond) // the link's delay
+			return next.RoundTrip(r.WithContext(t.Context()))
+		})
+		err := slow.client.Delete(ctx, "shop", false)
+		leave()
+		if now := testkit.Must(f.Nodes["a"].Catalog.Fetch(t.Context(), "shop")); (now.State == catalog.Ready) != leaves {
+			t.Fatalf("the user has left: %t, and the service is %s: %v", leaves, now.State, err)
+		}
+	}
 }
 
 func TestALateFirstDeployUndoesNoDelete(t *testing.T) {
@@ -184,7 +215,7 @@ func TestALateDeleteUndoesNoLaterRelease(t *testing.T) {
 	f.wantLookup(nil, "a")
 
 	// A client that still waits asks again.
-	check(t, f.client.DeleteIf(t.Context(), "shop", false, publish))
+	check(t, errorOf(f.client.DeleteIf(t.Context(), "shop", false, publish)))
 }
 
 // Nothing would show that it is not late, and meant for an earlier service of the name.

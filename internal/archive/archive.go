@@ -42,7 +42,16 @@ import (
 // stallTimeout gives up on a store that makes no progress.
 const stallTimeout = 30 * time.Second
 
+// These bound what a store can make a node hold. A listed name counts as its length and bytesPerName.
+const (
+	maxListingBytes, bytesPerName = 16 << 20, 32
+	listingTimeout                = 10 * time.Minute
+	// maxHeld is for the segments and snapshots that one plan or survey keeps from all its listings.
+	maxHeld = 1 << 19
+)
+
 var (
+	errTooMany = errors.New("the store lists more objects than an archive may have")
 	// ErrDamaged reports an object that is missing, or is not what was written.
 	ErrDamaged = errors.New("the archive is damaged")
 	// ErrNotArchived reports a moment that the archive never had, or no longer has.
@@ -57,12 +66,21 @@ type Archive struct {
 
 func (a Archive) path(name string) string { return path.Join(a.Key.ID(), name) }
 
-// visit shows a directory's contents, in order, until see returns false.
+// visit shows a directory's contents, in order, until see returns false. The store may be a tenant's, which can say
+// anything, so the listing is bounded in its length and its time.
 func (a Archive) visit(ctx context.Context, dir, after string, see func(backup.Listed) bool) error {
-	ctx, cancel := notify.WithStallTimeout(ctx, stallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	advance := notify.Progress(ctx)
+	ctx, cancel = notify.WithStallTimeout(ctx, stallTimeout)
+	defer cancel()
+	advance, left := notify.Progress(ctx), maxListingBytes
+	if dir == servicesDir { // It has every instance of a cluster.
+		left *= 4
+	}
 	for listed, err := range a.Store.List(ctx, a.path(dir), after) {
+		if left -= len(listed.Name) + bytesPerName; err == nil && left < 0 {
+			err = fmt.Errorf("%s/%s: %w", a.Store, a.path(dir), errTooMany)
+		}
 		if advance(); err != nil || !see(listed) {
 			return err
 		}
@@ -87,11 +105,13 @@ func (a Archive) remove(ctx context.Context, name string) error {
 	return a.Store.Remove(ctx, a.path(name))
 }
 
-func dirOf(name string) string { return path.Join("services", id.FileName(name)) }
+const servicesDir = "services"
+
+func dirOf(name string) string { return path.Join(servicesDir, id.FileName(name)) }
 
 // Services returns the names that have an archive, those of instances among them.
 func (a Archive) Services(ctx context.Context) ([]string, error) {
-	return list(ctx, a, "services", func(l backup.Listed) (string, bool) { return id.NameOfFile(l.Name), l.IsDir })
+	return list(ctx, a, servicesDir, func(l backup.Listed) (string, bool) { return id.NameOfFile(l.Name), l.IsDir })
 }
 
 // Instances returns the names of those that have an archive, by service.

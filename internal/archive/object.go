@@ -25,6 +25,8 @@ import (
 
 const windowBytes = 1 << 20
 
+var errMissing = errors.New("it is missing")
+
 var encoders = reuse.Stack[*zstd.Encoder]{Max: 2, New: func() *zstd.Encoder {
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
 		zstd.WithWindowSize(windowBytes), zstd.WithEncoderConcurrency(1)) // the options are valid
@@ -132,7 +134,7 @@ func (a Archive) read(ctx context.Context, name string, onRead func(bytes int), 
 	defer cancel()
 	content, _, err := a.Store.Open(ctx, a.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return a.damaged(name, errors.New("it is missing"))
+		return a.damaged(name, errMissing)
 	} else if err != nil {
 		return err
 	}

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -21,8 +21,12 @@ var Latest = time.Unix(0, 1<<63-1)
 type Plan struct {
 	Timeline Timeline
 	Point
-	// EndsAt is set if the timeline has no cut after the time that was asked for. It is the last entry that it has.
-	EndsAt id.Index
+	// EndsAt is set if nothing in the archive is known to come after the time that was asked for. It is the timeline's
+	// last entry. Retired says that this is the group's tombstone. Otherwise the caller must prove that it is the last.
+	EndsAt  id.Index
+	Retired bool
+	// Proven is the last time, up to the one that was asked for, that needs no later entry as its proof.
+	Proven time.Time
 	// IsNewest is set if the archive has no later timeline of the name.
 	IsNewest bool
 	// PassedOver counts the cuts that had committed by that time too, and at which a write was running.
@@ -43,13 +47,15 @@ type step struct {
 }
 
 // Plan chooses the last cut that a name's service had committed at a time, whichever incarnation had the name then.
+// With an [Unproven] error, it also returns the best plan that there is.
 func (a Archive) Plan(ctx context.Context, name string, at time.Time) (Plan, error) {
 	timelines, err := a.Timelines(ctx, name)
 	if err != nil {
 		return Plan{}, err
 	}
 	why := fmt.Errorf("%w: %s has nothing of %s under the key %s", ErrNotArchived, a.Store, name, a.Key.ID())
-	isNewest := true
+	var successor Timeline
+	var resumed Snapshot
 	for _, t := range timelines {
 		snapshots, err := t.snapshots(ctx)
 		if err != nil {
@@ -61,14 +67,50 @@ func (a Archive) Plan(ctx context.Context, name string, at time.Time) (Plan, err
 			continue // A first deploy that fails leaves an empty directory.
 		}
 		if anchor := lastBefore(snapshots, at, func(s Snapshot) int64 { return s.Time.UnixNano() }); anchor >= 0 {
-			p, err := t.plan(ctx, snapshots, snapshots[anchor], at)
-			p.IsNewest = isNewest
+			p, err := t.plan(ctx, snapshots, anchor, at)
+			if p.IsNewest = successor.Name == ""; err == nil && p.EndsAt != 0 && !p.IsNewest {
+				err = p.bridge(at, successor, resumed)
+			}
 			return p, err
 		}
-		isNewest = false
+		successor, resumed = t, snapshots[0]
 		why = fmt.Errorf("%w, which begins at %s", ErrNotArchived, FormatTime(snapshots[0].Time))
 	}
 	return Plan{}, why
+}
+
+// WhyLater is the [Unproven.Why] for a time of an incarnation whose archive begins later, or is gone.
+const WhyLater = "a later incarnation had the name, and its history of that time is missing"
+
+// bridge judges a time between the end of the plan's timeline and the first snapshot of the next.
+func (p *Plan) bridge(at time.Time, next Timeline, first Snapshot) error {
+	switch hasRestarted := next.Service == p.Timeline.Service; {
+	case hasRestarted && first.Version == p.Version+id.Version(p.PassedOver):
+		p.EndsAt = 0
+	case hasRestarted && !p.Retired:
+		return &Unproven{"the members restarted before they had stored every version", p.Proven, first.Time}
+	case !hasRestarted && catalog.DrawnBy(next.Service.Incarnation, at):
+		return &Unproven{WhyLater, p.Proven, first.Time}
+	}
+	return nil
+}
+
+// Reaches fails unless the store has every object that a restore of the timeline's end needs, through an entry.
+func (t Timeline) Reaches(ctx context.Context, through id.Index) error {
+	p, err := t.PlanEnd(ctx)
+	if err != nil {
+		return err
+	} else if p.EndsAt < through && !p.Retired {
+		return t.lacks(p.EndsAt + 1)
+	}
+	r, err := t.Release(ctx, p.Release)
+	if err != nil {
+		return err
+	}
+	if has, err := t.HasImage(ctx, r.ImageDigest); err != nil || has {
+		return err
+	}
+	return t.damaged(imageObject(r.ImageDigest), errMissing)
 }
 
 // PlanEnd chooses the timeline's last cut, whether or not it is quiet.
@@ -79,7 +121,7 @@ func (t Timeline) PlanEnd(ctx context.Context) (Plan, error) {
 	} else if len(snapshots) == 0 {
 		return Plan{}, t.damaged(t.object("snapshots"), errNoBase)
 	}
-	return t.plan(ctx, snapshots, snapshots[len(snapshots)-1], Latest)
+	return t.plan(ctx, snapshots, len(snapshots)-1, Latest)
 }
 
 // lastBefore returns the place of the item whose time is nearest before at, or -1. A time of zero is none.
@@ -96,96 +138,31 @@ func lastBefore[T any](items []T, at time.Time, unixNano func(T) int64) int {
 }
 
 // plan looks for the point between a snapshot and the next.
-func (t Timeline) plan(ctx context.Context, snapshots []Snapshot, anchor Snapshot, at time.Time) (Plan, error) {
-	next := Snapshot{Point: Point{Index: endOfLog}}
-	if i := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Index > anchor.Index }); i >= 0 {
-		next = snapshots[i]
-	}
-	segments, err := t.segments(ctx, anchor.Index, next.Index)
+func (t Timeline) plan(ctx context.Context, snapshots []Snapshot, anchor int, at time.Time) (Plan, error) {
+	p := Plan{Timeline: t}
+	s, err := t.newSearch(ctx, snapshots, anchor, at)
 	if err != nil {
-		return Plan{}, err
-	}
-	chosen := lastBefore(segments, at, func(s Segment) int64 { return s.From })
-	points, err := t.recentPoints(ctx, anchor.Point, segments[:chosen+1], at)
-	if err != nil {
-		return Plan{}, err
-	}
-	last := points[len(points)-1]
-	p := Plan{Timeline: t, Point: last}
-
-	// Only an unbroken log up to a later cut shows that nothing else had committed by then.
-	linked, reach := chain(segments, last.Index)
-	hasLaterCut := slices.ContainsFunc(linked, func(s Segment) bool { return time.Unix(0, s.To).After(at) })
-	goesOn := next.Index != endOfLog || slices.ContainsFunc(segments, func(s Segment) bool { return s.Last > reach })
-	switch {
-	case hasLaterCut || reach >= next.Index || last.Time.Equal(at):
-	case !goesOn:
-		p.EndsAt = reach
-	case lastOf(snapshots, Start, next.Index).Index == next.Index:
-		return p, fmt.Errorf("%w, which has a gap from %s to %s; choose one of those times",
-			ErrNotArchived, FormatTime(last.Time), FormatTime(next.Time))
-	default:
-		return p, fmt.Errorf("%w; the last moment before that is %s", t.lacks(reach+1), FormatTime(last.Time))
-	}
-	for _, earlier := range points {
-		if earlier.Quiet && last.Time.Sub(earlier.Time) <= quietReach && !at.Equal(Latest) {
-			p.Point, p.PassedOver = earlier, uint64(last.Version-earlier.Version)
-		}
-	}
-	if p.Undated, err = t.undatedAfter(ctx, last, linked); err != nil {
 		return p, err
 	}
-	return p, p.route(ctx, snapshots)
-}
-
-// undatedAfter counts the cuts between a point and the next. An archiver has no time for those that it had yet to apply
-// when its node restarted or its copy was made, and forgets some while its store is down.
-func (t Timeline) undatedAfter(ctx context.Context, last Point, following []Segment) (uint64, error) {
-	for _, s := range following {
-		if s.From == 0 {
-			continue
-		}
-		c, err := t.readSegment(ctx, s)
-		if errors.Is(err, ErrDamaged) { // The point does not need it.
-			break
-		} else if err != nil {
-			return 0, err
-		}
-		if i := slices.IndexFunc(c.points, func(p Point) bool { return p.Index > last.Index }); i >= 0 {
-			return uint64(max(c.points[i].Version-last.Version, 1) - 1), nil
-		}
+	doubt, err := s.walk(ctx, &p)
+	if storeAnswered := err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotArchived); storeAnswered &&
+		s.isSettled() {
+		doubt, err, p.EndsAt, p.Retired = "", nil, 0, false
 	}
-	return 0, nil
+	if err == nil {
+		err = s.lookBack(ctx, &p)
+	}
+	if err == nil {
+		err = p.route(ctx, snapshots)
+	}
+	if err == nil && doubt != "" {
+		err = s.explain(ctx, &p, doubt)
+	}
+	return p, err
 }
 
 func (t Timeline) lacks(entry id.Index) error {
 	return t.damaged(t.object("segments"), fmt.Errorf("the segment with entry %d is missing", entry))
-}
-
-// recentPoints returns, in order, the last points at or before a time. They go back to a quiet one if that is within
-// reach, but not beyond anchor. There is at least one.
-func (t Timeline) recentPoints(ctx context.Context, anchor Point, segments []Segment, at time.Time) ([]Point, error) {
-	var points []Point
-	for _, s := range slices.Backward(segments) {
-		if s.From == 0 {
-			continue
-		}
-		c, err := t.readSegment(ctx, s)
-		if err != nil {
-			return nil, err
-		}
-		if len(points) == 0 {
-			c.points = c.points[:1+lastBefore(c.points, at, func(p Point) int64 { return p.Time.UnixNano() })]
-		}
-		points = append(slices.DeleteFunc(c.points, func(p Point) bool {
-			return p.Index <= anchor.Index || len(points) > 0 && p.Index >= points[0].Index
-		}), points...)
-		farEnough := len(points) > 0 && points[len(points)-1].Time.Sub(points[0].Time) > quietReach
-		if farEnough || slices.ContainsFunc(points, func(p Point) bool { return p.Quiet }) {
-			return points, nil
-		}
-	}
-	return append([]Point{anchor}, points...), nil
 }
 
 // route finds the steps to the plan's point: from the last base, by each increment that leads on.
@@ -202,6 +179,7 @@ func (p *Plan) route(ctx context.Context, snapshots []Snapshot) error {
 			p.steps = append(p.steps, step{snapshot: s, through: p.Index})
 		}
 	}
+	held := 0
 	for i := range p.steps {
 		s := &p.steps[i]
 		segments, err := p.Timeline.segments(ctx, s.snapshot.Index, s.through)
@@ -211,6 +189,9 @@ func (p *Plan) route(ctx context.Context, snapshots []Snapshot) error {
 		var reach id.Index
 		if s.segments, reach = chain(segments, s.snapshot.Index); reach < s.through {
 			return p.Timeline.lacks(reach + 1)
+		}
+		if held += len(s.segments); held > maxHeld {
+			return errTooMany
 		}
 		p.Bytes += s.snapshot.Bytes
 		for _, segment := range s.segments {

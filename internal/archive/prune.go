@@ -1,17 +1,20 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -21,13 +24,22 @@ const parallelRemovals = 8
 // pastEverything is a base before which all of a timeline lies.
 var pastEverything = Point{Index: endOfLog, Release: math.MaxInt64}
 
-// Prune removes all that precedes the last base which is older than keep. So every moment since keep ago can still
-// be restored, and so can the latest, however old it is.
-func (a Archive) Prune(ctx context.Context, name string, keep time.Duration, now time.Time) error {
-	timelines, err := a.Timelines(ctx, name)
-	if err != nil {
+// Prune removes all of a live service's archive that precedes the last base which is older than keep. So every moment
+// since keep ago can still be restored, and so can the latest, however old it is. The archives of deleted services
+// of its name expire by their own terms.
+func (a Archive) Prune(ctx context.Context, o Owner, keep time.Duration, now time.Time) error {
+	lives, err := a.lives(ctx, o)
+	if err != nil || len(lives) == 0 || lives[0][0].Service != o.Record.ID {
 		return err
 	}
+	for _, life := range slices.Backward(lives[1:]) {
+		_, failure := a.expire(ctx, life, 0, now)
+		err = errors.Join(err, failure)
+	}
+	return errors.Join(err, prune(ctx, lives[0], keep, now))
+}
+
+func prune(ctx context.Context, timelines []kept, keep time.Duration, now time.Time) error {
 	var storeNow time.Time // The store's clock has reached at least this.
 	for i, t := range timelines {
 		snapshots, err := t.snapshots(ctx)
@@ -51,7 +63,7 @@ func (a Archive) Prune(ctx context.Context, name string, keep time.Duration, now
 	return nil
 }
 
-func removeAll(ctx context.Context, newestFirst []Timeline) error {
+func removeAll(ctx context.Context, newestFirst []kept) error {
 	for _, t := range slices.Backward(newestFirst) {
 		if err := t.removeBefore(ctx, pastEverything); err != nil {
 			return err
@@ -66,6 +78,10 @@ func (t Timeline) removeBefore(ctx context.Context, base Point) error {
 	if err != nil {
 		return err
 	}
+	// A start that had outlived its base would look like damage.
+	slices.SortStableFunc(snapshots, func(a, b Snapshot) int {
+		return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(b.Kind, a.Kind))
+	})
 	for _, s := range snapshots {
 		if s.Index >= base.Index {
 			break
@@ -76,11 +92,13 @@ func (t Timeline) removeBefore(ctx context.Context, base Point) error {
 	}
 	removals, removing := errgroup.WithContext(ctx)
 	removals.SetLimit(parallelRemovals)
-	err = t.visitSegments(removing, base.Index, func(s Segment) bool {
-		if s.Last <= base.Index {
-			removals.Go(func() error { return t.remove(removing, t.object("segments", s.name())) })
+	err = t.eachPage(removing, base.Index, func(page []Segment) error {
+		for _, s := range page {
+			if s.Last <= base.Index && removing.Err() == nil {
+				removals.Go(func() error { return t.remove(removing, t.object("segments", s.name())) })
+			}
 		}
-		return removing.Err() == nil
+		return removing.Err()
 	})
 	if err := errors.Join(removals.Wait(), err); err != nil {
 		return err
@@ -113,25 +131,24 @@ func (t Timeline) removeRelease(ctx context.Context, number id.Release) error {
 	return t.remove(ctx, t.releaseObject(number))
 }
 
-// Erase removes the archive of an incarnation, and of all that had its name before.
-func (a Archive) Erase(ctx context.Context, last id.Service) error {
-	timelines, err := a.Timelines(ctx, last.Name)
+// Erase removes the owner's archives of a name, up to that of its record's incarnation.
+func (a Archive) Erase(ctx context.Context, o Owner) error {
+	lives, err := a.lives(ctx, o)
 	if err != nil {
 		return err
 	}
-	isLater := func(t Timeline) bool { return t.Service.Incarnation > last.Incarnation }
-	return a.erase(ctx, last.Name, slices.DeleteFunc(timelines, isLater))
+	return a.erase(ctx, o.Record.ID.Name, slices.Concat(lives...))
 }
 
-// EraseInstances removes the archives of all of a service's instances. It calls check after it has listed the
+// EraseInstances removes the owner's archives of all of a service's instances. It calls check after it has listed the
 // timelines of each, and before it removes them.
-func (a Archive) EraseInstances(ctx context.Context, service string, check func(context.Context) error) error {
+func (a Archive) EraseInstances(ctx context.Context, o Owner, check func(context.Context) error) error {
 	byService, err := a.Instances(ctx)
 	erasing, ctx := errgroup.WithContext(ctx)
 	erasing.SetLimit(4 * parallelRemovals)
-	for _, name := range byService[service] {
+	for _, name := range byService[o.Record.ID.Name] {
 		erasing.Go(func() error {
-			timelines, err := a.Timelines(ctx, name)
+			timelines, err := a.owned(ctx, o.Instance(catalog.NoInstance(name, o.Record)))
 			if err = errors.Join(err, check(ctx)); err != nil {
 				return err
 			}
@@ -141,16 +158,28 @@ func (a Archive) EraseInstances(ctx context.Context, service string, check func(
 	return errors.Join(err, erasing.Wait())
 }
 
-func (a Archive) erase(ctx context.Context, name string, timelines []Timeline) error {
+// erase also removes the notes that no timeline needs any longer.
+func (a Archive) erase(ctx context.Context, name string, timelines []kept) error {
 	if err := removeAll(ctx, timelines); err != nil {
 		return err
 	}
+	left, err := a.Timelines(ctx, name)
+	if err != nil {
+		return err
+	}
+	left = slices.DeleteFunc(left, func(t Timeline) bool { // An empty directory may stay.
+		return slices.ContainsFunc(timelines, func(gone kept) bool { return gone.Name == t.Name })
+	})
 	notes, err := a.notes(ctx, name)
 	for note := range notes {
-		err = errors.Join(err, a.remove(ctx, path.Join(dirOf(name), note)))
+		if !slices.ContainsFunc(left, func(t Timeline) bool { return strings.HasPrefix(note, endedPrefix(t.Service)) }) {
+			err = errors.Join(err, a.remove(ctx, path.Join(dirOf(name), note)))
+		}
 	}
 	return err
 }
+
+func endedPrefix(service id.Service) string { return fmt.Sprintf("ended-%d-", service.Incarnation) }
 
 // notes returns the empty objects that lie beside a name's timelines, with their times by the store's clock.
 func (a Archive) notes(ctx context.Context, name string) (map[string]time.Time, error) {
@@ -163,40 +192,46 @@ func (a Archive) notes(ctx context.Context, name string) (map[string]time.Time, 
 	})
 }
 
-// Expire is for a name that is no longer archived here, as of one release of its last incarnation. The first call notes
-// the time. A call that comes after the archive's [Release.Keep] has passed erases it, and reports that.
-func (a Archive) Expire(ctx context.Context, last id.Service, release id.Release, now time.Time) (bool, error) {
-	const clock = "clock"
-	dir, ended := dirOf(last.Name), fmt.Sprintf("ended-%d-%d", last.Incarnation, release)
-	timelines, err := a.Timelines(ctx, last.Name)
-	if err != nil || len(timelines) == 0 || timelines[0].Service.Incarnation > last.Incarnation {
-		return false, err // The name may be in use again.
+// Expire is for a name that is no longer archived here, as of its record's incarnation and release. The first call
+// notes the time. A later one erases each service's archive once its own [Release.Keep] has passed. It reports whether
+// it has erased the last of them.
+func (a Archive) Expire(ctx context.Context, o Owner, now time.Time) (bool, error) {
+	lives, err := a.lives(ctx, o)
+	erasedAll := len(lives) > 0
+	for _, life := range slices.Backward(lives) {
+		var release id.Release
+		if life[0].Service == o.Record.ID {
+			release = o.Record.Release
+		}
+		erased, failure := a.expire(ctx, life, release, now)
+		erasedAll, err = erasedAll && erased, errors.Join(err, failure)
 	}
+	return erasedAll, err
+}
+
+// expire takes the timelines of one service, which has left the store as of a release, or for good if that is zero.
+func (a Archive) expire(ctx context.Context, life []kept, release id.Release, now time.Time) (bool, error) {
+	const clock = "clock"
+	last, keep := life[0].Service, DefaultKeep
+	if i := slices.IndexFunc(life, func(t kept) bool { return t.keep != 0 }); i >= 0 {
+		keep = life[i].keep
+	}
+	dir, ended := dirOf(last.Name), fmt.Sprintf("%s%d", endedPrefix(last), release)
 	notes, err := a.notes(ctx, last.Name)
 	if err != nil {
 		return false, err
 	} else if notes[ended].IsZero() {
 		_, err := a.put(ctx, path.Join(dir, ended), nil)
 		return false, err
+	} else if now.Sub(notes[ended]) < keep {
+		return false, nil
 	}
-	keep, err := lastKeep(ctx, timelines)
-	if err != nil || now.Sub(notes[ended]) < keep {
+	if _, err = a.put(ctx, path.Join(dir, clock), nil); err != nil {
 		return false, err
 	}
-	if _, err = a.put(ctx, path.Join(dir, clock), nil); err == nil {
-		notes, err = a.notes(ctx, last.Name)
-	}
-	if err != nil || notes[clock].Sub(notes[ended]) < keep {
+	later, err := a.notes(ctx, last.Name)
+	if err != nil || later[clock].Sub(notes[ended]) < keep {
 		return false, err
 	}
-	return true, a.erase(ctx, last.Name, timelines)
-}
-
-func lastKeep(ctx context.Context, newestFirst []Timeline) (time.Duration, error) {
-	for _, t := range newestFirst {
-		if r, err := t.LastRelease(ctx); err != nil || r.Number != 0 {
-			return r.Keep, err
-		}
-	}
-	return DefaultKeep, nil
+	return true, a.erase(ctx, last.Name, life)
 }

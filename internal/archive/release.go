@@ -59,6 +59,8 @@ func (t Timeline) PutRelease(ctx context.Context, r Release) error {
 
 // Release reads the one of that number.
 func (t Timeline) Release(ctx context.Context, number id.Release) (r Release, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 4*stallTimeout)
+	defer cancel()
 	err := t.read(ctx, t.releaseObject(number), nil, func(in io.Reader) error { return json.NewDecoder(in).Decode(&r) })
 	return r, err
 }
@@ -82,15 +84,21 @@ func (t Timeline) releases(ctx context.Context) ([]id.Release, error) {
 	return numbers, err
 }
 
-// SaveImage stores the packed image that write writes, unless the archive has it. It returns the bytes that it stored.
-func (a Archive) SaveImage(ctx context.Context, digest string, write func(io.Writer) error) (int64, error) {
-	asking, cancel := context.WithTimeout(ctx, stallTimeout)
+// HasImage does not read the image.
+func (a Archive) HasImage(ctx context.Context, digest string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	if stored, _, err := a.Store.Open(asking, a.path(imageObject(digest))); err == nil {
-		return 0, stored.Close()
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+	stored, _, err := a.Store.Open(ctx, a.path(imageObject(digest)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
+	return true, stored.Close()
+}
+
+// SaveImage stores the packed image that write writes. It returns the bytes that it stored.
+func (a Archive) SaveImage(ctx context.Context, digest string, write func(io.Writer) error) (int64, error) {
 	return a.save(ctx, imageObject(digest), func(_ context.Context, w io.Writer) error { return write(w) })
 }
 

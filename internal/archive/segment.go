@@ -38,10 +38,11 @@ func parseSegment(l backup.Listed) (Segment, bool) {
 	s := Segment{Bytes: l.Bytes}
 	_, err := fmt.Sscanf(l.Name, segmentFormat, &s.First, &s.Last, &s.From, &s.To, &s.Cost)
 	s.First = ^s.First
-	return s, err == nil && s.name() == l.Name
+	return s, err == nil && s.name() == l.Name && s.First <= s.Last && s.Last < endOfLog
 }
 
-// PutSegment stores consecutive entries, with the points among them.
+// PutSegment stores consecutive entries, with the points among them. A plan takes the time of a point for that of its
+// own primary if no later term follows in the segment.
 func (t Timeline) PutSegment(ctx context.Context, entries []group.Entry, points []Point, cost int64) (Segment, error) {
 	s := Segment{First: entries[0].Index, Last: entries[len(entries)-1].Index, Cost: cost}
 	if len(points) > 0 {
@@ -135,6 +136,31 @@ func (t Timeline) segments(ctx context.Context, after, through id.Index) (found 
 	})
 	slices.Reverse(found)
 	return found, err
+}
+
+// eachPage shows all the segments that begin at or before an entry, newest first, a few thousand at a time.
+func (t Timeline) eachPage(ctx context.Context, through id.Index, use func([]Segment) error) error {
+	// That many pages hold four years of segments.
+	const perPage, maxPages = 4000, 1 << 14
+	for range maxPages {
+		var page []Segment
+		hasMore := false
+		err := t.visitSegments(ctx, through, func(s Segment) bool {
+			if hasMore = len(page) >= perPage && s.First != page[len(page)-1].First; hasMore {
+				through = s.First
+			} else {
+				page = append(page, s)
+			}
+			return !hasMore
+		})
+		if err == nil {
+			err = use(page)
+		}
+		if err != nil || !hasMore {
+			return err
+		}
+	}
+	return errTooMany
 }
 
 // chain returns those of some segments, which are oldest first, that go on from an entry without a break.

@@ -89,6 +89,8 @@ type End struct {
 	Cost int64
 	// BaseAt is the time of the last base. It is zero if there is none since the last start.
 	BaseAt time.Time
+	// BaseRelease is the release of the last base, or zero.
+	BaseRelease id.Release
 	// GapUntil is when the last gap ended, or zero if there has been none.
 	GapUntil time.Time
 }
@@ -100,10 +102,10 @@ func (t Timeline) End(ctx context.Context) (end End, _ error) {
 		return end, err
 	}
 	base, start := lastOf(snapshots, Base, endOfLog), lastOf(snapshots, Start, endOfLog)
-	if base.Index >= start.Index {
+	if end.BaseRelease = base.Release; base.Index >= start.Index {
 		end.BaseAt = base.Time
 	}
-	if start.Index > snapshots[0].Index {
+	if start.Index > 0 && lastOf(snapshots, Base, start.Index-1).Kind != "" {
 		end.GapUntil = start.Time
 	}
 	// A later base may be ahead of the segments, which must still be stored.

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -33,6 +34,9 @@ type Stores struct {
 	AtEverySite bool
 	// Confined is the way to the stores that tenants name. See [Confine].
 	Confined http.RoundTripper
+
+	// bounded has each tenant's way through Confined.
+	bounded sync.Map
 }
 
 // Confine returns a transport that connects only to the addresses which check allows, and never through a proxy.
@@ -44,7 +48,10 @@ func Confine(check func(netip.Addr) error) http.RoundTripper {
 		}
 		return check(to.Addr().Unmap())
 	}}
-	return &http.Transport{DialContext: dialer.DialContext, IdleConnTimeout: time.Minute, DisableCompression: true}
+	return &http.Transport{
+		DialContext: dialer.DialContext, IdleConnTimeout: time.Minute, DisableCompression: true,
+		MaxResponseHeaderBytes: 64 << 10,
+	}
 }
 
 // Locate returns an operator's store: an absolute path, or s3://BUCKET/PATH.
@@ -79,7 +86,8 @@ func (s *Stores) Open(owner id.Tenant, declared spec.Archive, secrets map[string
 			return Archive{}, fmt.Errorf("the store %s needs the secrets %s and %s",
 				declared.To, spec.ArchiveKeyIDSecret, spec.ArchiveKeySecret)
 		}
-		server.Transport, locate = s.Confined, backup.Bucket
+		transport, _ := s.bounded.LoadOrStore(owner, backup.Bounded(s.Confined))
+		server.Transport, locate = transport.(http.RoundTripper), backup.Bucket
 	}
 	store, err := locate(declared.To, server)
 	return Archive{store, s.Key}, err

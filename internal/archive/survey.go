@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -10,6 +11,9 @@ import (
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/id"
 )
+
+// maxDamage bounds [Survey.Damage].
+const maxDamage = 1000
 
 // Span is a stretch of time in which every moment can be restored.
 type Span struct {
@@ -36,36 +40,93 @@ type Survey struct {
 type inventory struct {
 	Timeline
 	snapshots []Snapshot
-	segments  []Segment
+	// runs has the segments, oldest first, with those that follow each other merged into one.
+	runs []Segment
 }
 
-// Survey lists a name's objects, and reads none.
+// Survey lists a name's objects, whoever's they are, and reads none.
 func (a Archive) Survey(ctx context.Context, name string) (Survey, error) {
-	survey := Survey{Store: a.Store.String(), Spans: []Span{}}
 	timelines, err := a.Timelines(ctx, name)
 	if err != nil {
-		return survey, err
+		return Survey{}, err
 	}
+	return a.survey(ctx, timelines)
+}
+
+// SurveyOwned is [Archive.Survey] for the timelines of one tenant.
+func (a Archive) SurveyOwned(ctx context.Context, o Owner) (Survey, error) {
+	owned, err := a.owned(ctx, o)
+	if err != nil {
+		return Survey{}, err
+	}
+	var timelines []Timeline
+	for _, t := range owned {
+		timelines = append(timelines, t.Timeline)
+	}
+	return a.survey(ctx, timelines)
+}
+
+// NoteLost adds to Damage each incarnation of which nothing is left, though the one that it took over from is there.
+// Pruning removes the older one first.
+func (s *Survey) NoteLost(o Owner) {
+	has := func(i id.Incarnation) bool {
+		return slices.ContainsFunc(s.inventories, func(found inventory) bool { return found.Service.Incarnation == i })
+	}
+	served := o.Served()
+	for i := 1; i+1 < len(served); i++ {
+		isBetween := has(served[i-1]) && slices.ContainsFunc(served[i+1:], has)
+		if isBetween && o.Continues(served[i], served[i-1]) && !has(served[i]) {
+			s.Damage = append(s.Damage, fmt.Sprintf("%v: every object of incarnation %d is missing", ErrDamaged, served[i]))
+		}
+	}
+}
+
+func (a Archive) survey(ctx context.Context, timelines []Timeline) (survey Survey, err error) {
+	survey = Survey{Store: a.Store.String(), Spans: []Span{}}
+	budget := maxHeld
 	for _, t := range slices.Backward(timelines) {
 		found := inventory{Timeline: t}
 		// A start is stored before its segments, so this order shows no segment without its start.
-		if found.segments, err = t.segments(ctx, 0, endOfLog); err != nil {
+		if found.runs, err = survey.countSegments(ctx, t); err != nil {
 			return survey, err
 		}
 		if found.snapshots, err = t.snapshots(ctx); err != nil {
 			return survey, err
+		}
+		if budget -= len(found.runs) + len(found.snapshots); budget < 0 {
+			return survey, errTooMany
 		}
 		survey.add(found)
 	}
 	return survey, nil
 }
 
+// countSegments returns a timeline's runs.
+func (s *Survey) countSegments(ctx context.Context, t Timeline) (runs []Segment, _ error) {
+	err := t.eachPage(ctx, endOfLog, func(page []Segment) error {
+		for _, run := range page {
+			s.Objects, s.Bytes = s.Objects+1, s.Bytes+run.Bytes
+			for ; len(runs) > 0 && runs[len(runs)-1].First <= run.Last+1; runs = runs[:len(runs)-1] {
+				later := runs[len(runs)-1]
+				run.Last, run.To = max(run.Last, later.Last), max(run.To, later.To)
+			}
+			if runs = append(runs, run); len(runs) > maxHeld {
+				return errTooMany
+			}
+		}
+		return nil
+	})
+	slices.Reverse(runs)
+	return runs, err
+}
+
 func (s *Survey) add(found inventory) {
 	s.inventories = append(s.inventories, found)
-	s.Objects += len(found.snapshots) + len(found.segments)
+	s.Objects += len(found.snapshots)
 	var last, reach id.Index
-	for _, segment := range found.segments {
-		s.Bytes, last = s.Bytes+segment.Bytes, max(last, segment.Last)
+	s.noteLostBases(found)
+	for _, segment := range found.runs {
+		last = max(last, segment.Last)
 	}
 	for _, snapshot := range found.snapshots {
 		if s.Bytes += snapshot.Bytes; snapshot.Kind != Base || snapshot.Index <= reach {
@@ -73,22 +134,41 @@ func (s *Survey) add(found inventory) {
 		}
 		span := Span{Incarnation: found.Service.Incarnation, From: snapshot.Time, To: snapshot.Time}
 		var linked []Segment
-		linked, reach = chain(found.segments, snapshot.Index)
+		linked, reach = chain(found.runs, snapshot.Index)
 		for _, segment := range linked {
 			if segment.To > span.To.UnixNano() {
 				span.To = time.Unix(0, segment.To)
 			}
 		}
-		if s.Spans = append(s.Spans, span); last > reach && !found.startsAfter(reach) {
+		goesOn := max(last, found.snapshots[len(found.snapshots)-1].Index) > reach
+		if s.Spans = append(s.Spans, span); goesOn && len(s.Damage) < maxDamage && !found.startsAfter(reach) {
 			s.Damage = append(s.Damage, found.lacks(reach+1).Error())
 		}
 	}
 }
 
-// startsAfter reports whether the next segment after a break follows a start, so that the break is a recorded gap.
+// noteLostBases finds each start whose base is gone. An archiver that fails to store one gives the next a start too.
+func (s *Survey) noteLostBases(found inventory) {
+	var previous id.Index
+	for _, base := range found.snapshots {
+		if base.Kind != Base || len(s.Damage) >= maxDamage {
+			continue
+		}
+		if start := lastOf(found.snapshots, Start, base.Index); start.Index > previous && start.Index < base.Index {
+			why := fmt.Errorf("the base of %s is missing", FormatTime(start.Time))
+			s.Damage = append(s.Damage, found.damaged(found.object("snapshots"), why).Error())
+		}
+		previous = base.Index
+	}
+}
+
+// startsAfter reports whether what comes next after a break begins with a start, so that the break is a recorded gap.
 func (found inventory) startsAfter(reach id.Index) bool {
-	next := slices.IndexFunc(found.segments, func(s Segment) bool { return s.Last > reach })
-	return lastOf(found.snapshots, Start, found.segments[next].First).Index > reach
+	next := endOfLog
+	if i := slices.IndexFunc(found.runs, func(s Segment) bool { return s.Last > reach }); i >= 0 {
+		next = found.runs[i].First
+	}
+	return lastOf(found.snapshots, Start, next).Index > reach
 }
 
 // Verify reads every object that the survey has found, and every release and image, and adds to Damage.
@@ -104,15 +184,10 @@ func (s *Survey) Verify(ctx context.Context, fetched func(bytes int)) error {
 				return err
 			}
 		}
-		for rest := found.segments; len(rest) > 0; rest = rest[min(1, len(rest)):] { // It goes on after each damaged one.
-			if err := s.note(found.eachSegment(ctx, rest, func(segment Segment, c content) error {
-				for _, p := range c.points {
-					needed[p.Release] = true
-				}
-				fetched(int(segment.Bytes))
-				rest = rest[1:]
-				return nil
-			})); err != nil {
+		if len(found.runs) > 0 {
+			if err := found.eachPage(ctx, found.runs[len(found.runs)-1].Last, func(page []Segment) error {
+				return s.verifySegments(ctx, found.Timeline, page, needed, fetched)
+			}); err != nil {
 				return err
 			}
 		}
@@ -128,9 +203,28 @@ func (s *Survey) Verify(ctx context.Context, fetched func(bytes int)) error {
 	return nil
 }
 
-// note returns the error, unless it is damage.
+// verifySegments goes on after each damaged one. It adds their releases to needed.
+func (s *Survey) verifySegments(
+	ctx context.Context, t Timeline, rest []Segment, needed map[id.Release]bool, fetched func(bytes int),
+) error {
+	for ; len(rest) > 0; rest = rest[min(1, len(rest)):] {
+		if err := s.note(t.eachSegment(ctx, rest, func(segment Segment, c content) error {
+			for _, p := range c.points {
+				needed[p.Release] = true
+			}
+			fetched(int(segment.Bytes))
+			rest = rest[1:]
+			return nil
+		})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// note returns the error, unless it is damage for which there is room.
 func (s *Survey) note(err error) error {
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, ErrDamaged) && len(s.Damage) < maxDamage {
 		s.Damage = append(s.Damage, err.Error())
 		return nil
 	}

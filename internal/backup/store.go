@@ -152,7 +152,7 @@ func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, int64, er
 func (b bucket) List(ctx context.Context, dir, after string) iter.Seq2[Listed, error] {
 	return func(yield func(Listed, error) bool) {
 		o := b.at(dir)
-		options := minio.ListObjectsOptions{Prefix: o.key + "/"}
+		options := minio.ListObjectsOptions{Prefix: o.key + "/", MaxKeys: keysPerPage}
 		if after != "" {
 			options.StartAfter = options.Prefix + after
 		}

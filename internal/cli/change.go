@@ -153,18 +153,21 @@ func newDeleteCommand() *cobra.Command {
 	// Off by default, since members that are cut off may then serve until they hear of the deletion. Use it for a service that cannot
 	// confirm, as when its disks are full and it must go to make room. No gain was measured. journal/tenants.md mentions that use, and
 	// no entry covers the rest: see docs/cli.md.
-	force := cmd.Flags().Bool("force", false, "delete even if the service's members do not confirm that they have stopped")
+	force := cmd.Flags().Bool("force", false,
+		"delete even if the service's members do not confirm that they have stopped, or its archive lacks writes")
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name := args[0]
 		fate, _ := client.ArchiveFate(cmd.Context(), name) // If that cannot be asked, the deletion says why.
-		if fate.Problem != "" {
-			note(cmd, "Warning: the archive of %s may lack its last writes: %s.", name, printable(fate.Problem))
-		}
-		if err := client.DeleteIf(cmd.Context(), name, *force, func() error { return confirmed(name) }); err != nil {
+		deleted, err := client.DeleteIf(cmd.Context(), name, *force, func() error { return confirmed(name) })
+		if err != nil {
 			return err
 		}
 		note(cmd, "Deleted %s.", name)
 		describeFate(cmd, name, fate)
+		if deleted.Unarchived != "" {
+			note(cmd, "Warning: the archive of %s may lack its last writes, so that restore may need --force: %s.",
+				name, printable(deleted.Unarchived))
+		}
 		if *force {
 			note(cmd, "A node that is down or cut off will keep its data until `driftwell purge %s`.", name)
 		}

@@ -104,8 +104,10 @@ func (r *restoration) withInstances(
 	cmd *cobra.Command, client *admin.Client, name string, chosen admin.Moment, request admin.Restoration,
 ) error {
 	if !r.missing {
-		if _, err := restoreShown(cmd, client, name, chosen, request); err != nil {
+		if restored, err := restoreShown(cmd, client, name, chosen, request); err != nil {
 			return err
+		} else if restored.Warning != "" {
+			note(cmd, "%s", printable(restored.Warning))
 		}
 	}
 	if r.specPath == "" { // Each has the spec that it had then.
@@ -113,7 +115,14 @@ func (r *restoration) withInstances(
 	}
 	progress := newDisplay(cmd)
 	defer progress.close()
-	count, err := restoreMissing(cmd.Context(), client, name, chosen, request, progress.show)
+	var notes []string
+	count, err := restoreMissing(cmd.Context(), client, name, chosen, request, progress.show, &notes)
+	defer func() {
+		progress.close()
+		for _, text := range slices.Sorted(slices.Values(notes)) {
+			note(cmd, "%s", printable(text))
+		}
+	}()
 	if err != nil {
 		return fmt.Errorf("%w\nNot every instance is back. Run `driftwell restore %s --at %s --missing`, "+
 			"and then `driftwell start %[2]s` if it is stopped", err, name, chosen.Asked.UTC().Format(time.RFC3339Nano))
@@ -135,9 +144,10 @@ func (r *restoration) withInstances(
 }
 
 // restoreMissing restores each key that had an instance at a moment, and has none now. It goes on after a failure.
+// It adds to notes what the user must be told of each.
 func restoreMissing(
 	ctx context.Context, client *admin.Client, name string, then admin.Moment, request admin.Restoration,
-	progress func(operator.Progress),
+	progress func(operator.Progress), notes *[]string,
 ) (count int, _ error) {
 	const mostShown = 10
 	rebuilt, err := client.Rehearse(ctx, name, request.Moment.ArchiveSource, then, progress)
@@ -153,7 +163,9 @@ func restoreMissing(
 		exists[instance.Key] = instance.State == catalog.Ready
 	}
 	keys := slices.DeleteFunc(rebuilt.Keys, func(key string) bool { return exists[key] })
-	request.Moment.At, request.Moment.Ago = then.Asked, nil
+	if ago := request.Moment.Ago; ago == nil || *ago != 0 { // Each instance's own clock says when its last write was.
+		request.Moment.At, request.Moment.Ago = then.Asked, nil
+	}
 
 	var restoring errgroup.Group
 	var mu sync.Mutex
@@ -162,11 +174,14 @@ func restoreMissing(
 	restoring.SetLimit(instancesAtOnce)
 	for _, key := range keys {
 		restoring.Go(func() error {
-			err := restoreInstance(ctx, client, id.InstanceOf(name, key), request)
+			caveats, err := restoreInstance(ctx, client, id.InstanceOf(name, key), request)
 			mu.Lock()
 			defer mu.Unlock()
 			if tried.Done++; err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", id.InstanceOf(name, key), err))
+			}
+			for _, text := range caveats {
+				*notes = append(*notes, id.InstanceOf(name, key)+": "+text)
 			}
 			progress(tried)
 			return ctx.Err()
@@ -179,12 +194,18 @@ func restoreMissing(
 	return 0, fmt.Errorf("%d of %d instances could not be restored, among them:\n%w", len(failures), len(keys), shown)
 }
 
-func restoreInstance(ctx context.Context, client *admin.Client, name string, request admin.Restoration) error {
+func restoreInstance(
+	ctx context.Context, client *admin.Client, name string, request admin.Restoration,
+) (caveats []string, _ error) {
 	chosen, err := client.ChooseMoment(ctx, name, request.Moment)
-	if err == nil {
-		request.Deployment.Key, request.Deployment.Primary = id.KeyOf(name), ""
-		request.Deployment.Spec = cmp.Or(request.Deployment.Spec, chosen.Spec)
-		_, err = client.Restore(ctx, name, chosen, request, func(operator.Progress) {})
+	if err != nil {
+		return nil, err
 	}
-	return err
+	request.Deployment.Key, request.Deployment.Primary = id.KeyOf(name), ""
+	request.Deployment.Spec = cmp.Or(request.Deployment.Spec, chosen.Spec)
+	restored, err := client.Restore(ctx, name, chosen, request, func(operator.Progress) {})
+	if caveats = caveatsOf(chosen); restored.Warning != "" {
+		caveats = append(caveats, restored.Warning)
+	}
+	return caveats, err
 }

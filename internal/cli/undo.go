@@ -42,18 +42,26 @@ func parseTimeFlag(flag, text string) (request admin.MomentRequest, err error) {
 func describeMoment(cmd *cobra.Command, name string, m admin.Moment) {
 	note(cmd, "At %s, %s was at version %d and release %d. That state is from %s.",
 		archive.FormatTime(m.Asked), name, m.Version, m.Release, archive.FormatTime(m.Time))
-	if m.MayBeShort {
-		note(cmd, "It is the archive's last before the service stopped. If that was a crash, a few seconds may be missing.")
+	for _, text := range caveatsOf(m) {
+		note(cmd, "%s", printable(text))
 	}
-	if m.PassedOver > 0 {
-		note(cmd, "%d later versions are passed over, since a write was running at each.", m.PassedOver)
+}
+
+// caveatsOf returns a sentence for each way in which a state may differ from that of the time that was asked for.
+func caveatsOf(m admin.Moment) (caveats []string) {
+	add := func(applies bool, text string) {
+		if applies {
+			caveats = append(caveats, text)
+		}
 	}
-	if m.Undated > 0 {
-		note(cmd, "The next %d versions have no time in the archive, and may be from before then too.", m.Undated)
-	}
-	if !m.Quiet {
-		note(cmd, unquietTime)
-	}
+	add(m.Unproven != "", "Warning: "+m.Unproven+".")
+	add(m.Unproven == "" && m.MayBeShort,
+		"It is the last that its cluster stored. Any writes that were acknowledged after it may be missing.")
+	add(m.PassedOver > 0, fmt.Sprint(m.PassedOver, " later versions are passed over, since a write was running at each."))
+	add(m.Undated > 0,
+		fmt.Sprintf("The next %d versions have no time in the archive, and may be from before then too.", m.Undated))
+	add(!m.Quiet, unquietTime)
+	return caveats
 }
 
 // fromArchive is `restore NAME --at TIME`.
@@ -67,6 +75,7 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 	if request.Moment, err = parseMoment(r.at); err != nil {
 		return err
 	}
+	request.Moment.Unproven = r.force
 	if request.Deployment.Secrets, err = r.secrets(); err != nil {
 		return err
 	}

@@ -68,6 +68,20 @@ func (s *Service) Page(ctx context.Context, parent string, from int) (records []
 	return page.Records, page.Next % directory.Buckets, err
 }
 
+// AllReady returns every instance of a service that may have taken a write, or fails.
+func (s *Service) AllReady(ctx context.Context, parent string) (ready []catalog.Service, _ error) {
+	for from := 0; from < directory.Buckets; {
+		page, err := s.List(ctx, parent, from)
+		if err != nil {
+			return nil, err
+		} else if !page.Complete {
+			return nil, errors.New("its instances cannot all be listed until every node is up and upgraded")
+		}
+		from, ready = page.Next, append(ready, page.Records...)
+	}
+	return slices.DeleteFunc(ready, func(r catalog.Service) bool { return r.State != catalog.Ready }), nil
+}
+
 // CreateInTurn is [Service.Create], but waits where that would fail with [ErrBusy].
 func (s *Service) CreateInTurn(ctx context.Context, name string) (_ catalog.Service, made bool, _ error) {
 	for {

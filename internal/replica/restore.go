@@ -4,11 +4,11 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"io"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/archive/archiver"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
@@ -17,8 +17,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/member"
 )
-
-var errStillUploading = errors.New("the rest is still being uploaded")
 
 func (h *Host) handleRestores() {
 	handle(h, operator.MethodFlush, h.flushArchive)
@@ -34,10 +32,10 @@ func (h *Host) flushArchive(ctx context.Context, r operator.FlushRequest) (opera
 	}
 	if !r.NewBase {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, flushTimeout, errStillUploading)
+		ctx, cancel = context.WithTimeoutCause(ctx, flushTimeout, archiver.ErrPending)
 		defer cancel()
 	}
-	return m.FlushArchive(ctx, r.NewBase)
+	return m.FlushArchive(ctx, r)
 }
 
 // streamAsLeader serves what send writes, once the copy has every write that was acknowledged before the call.

@@ -103,17 +103,35 @@ func TestGoingBackKeepsTheLatestSecretsSitesAndPrivacy(t *testing.T) {
 	}
 }
 
-func TestADeletionSaysThatTheArchiveLacksWrites(t *testing.T) {
+func TestADeletionErasesNoWriteThatTheArchiveLacks(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
-	s := c.Deploy(opsSpec(rig.Spec{"sites": opsEurope})) // A development cluster's own store is at all of them.
-	awaitArchived(s)
-	dir := archiveDir(c)
-	c.Must(errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600)))
+	// A development cluster's own store is at all the sites.
+	s, rooms := c.Deploy(opsSpec(rig.Spec{"name": "plain", "sites": opsEurope})), withInstances(c, nil)
+	opsNote(atKey(rooms, "ada"), "paris-1", "early")
+	for _, each := range []*rig.Service{s, rooms, instance(rooms, "ada")} {
+		awaitArchived(each)
+	}
+	// Only the groups that take writes find the store down.
+	dirs := append(archived(c, "services/plain"), archived(c, "services/*ada")...)
+	for _, dir := range dirs {
+		c.Must(errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600)))
+	}
 	opsNote(s, "paris-1", "lost")
-	if said := string(withStdin(c, "", "delete", s.Name)); !strings.Contains(said, "may lack its last writes") {
+	expectFailure(c, []string{"delete", s.Name}, "nothing was changed", "--force")
+	opsNote(atKey(rooms, "ada"), "paris-1", "late")
+	expectFailure(c, []string{"delete", rooms.Name}, "nothing was changed", rooms.Name+"/ada")
+	if said := string(withStdin(c, "", "delete", s.Name, "--force")); !strings.Contains(said, "may lack its last writes") {
 		t.Errorf("the deletion says: %s", said)
 	}
+	for _, dir := range dirs {
+		c.Must(errors.Join(os.Symlink(dir+".away", dir+".link"), os.Rename(dir+".link", dir)))
+	}
+	expectFailure(c, []string{"restore", s.Name, "--at", "now"}, "may lack writes", "--force")
+	opsNote(atKey(rooms, "ada"), "paris-1", "last")
+	c.Run("delete", rooms.Name)
+	c.Run("restore", rooms.Name, "--at", "now")
+	expectNotes(atKey(rooms, "ada"), "early", "late", "last")
 }
 
 func TestAServiceIsRestoredInPlaceWithASiteDown(t *testing.T) {

@@ -331,7 +331,10 @@ func TestWritesGoOnWhileTheArchiveIsDown(t *testing.T) {
 	c.Must(errors.Join(os.Remove(dir), os.Rename(dir+".away", dir)))
 	c.Must(c.Start(t.Context(), "london-1"))
 	s.AwaitRedundant()
-	c.Run("restore", s.Name, "--at", then, "--yes")
+	// Only london knew when the second note was acknowledged.
+	expectFailure(c, []string{"restore", s.Name, "--at", then, "--yes"}, "nearest times that it can prove")
+	expectNotes(s, "a", "b", "c")
+	c.Run("restore", s.Name, "--at", then, "--yes", "--force")
 	expectNotes(s, "a")
 }
 

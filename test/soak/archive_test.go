@@ -7,6 +7,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -26,9 +28,6 @@ var (
 	moments      = flag.Int("moments", 4, "how many random moments of each run to restore")
 	withPostgres = flag.Bool("postgres", false, "also restore a service with PostgreSQL, whose image is slow to build")
 )
-
-// handoffSlack is how late a replica may date the last cuts of a primary that has died, for their trip to it.
-const handoffSlack = 100 * time.Millisecond
 
 // Clients write through failovers, moves and deploys. Each restore must then match their record.
 func TestRandomMomentsAreRestored(t *testing.T) {
@@ -59,9 +58,10 @@ type registration struct {
 // registrar is the clients of one run, with their record.
 type registrar struct {
 	*rig.Service
-	mu      sync.Mutex
-	writes  []registration
-	crashes []time.Time
+	mu     sync.Mutex
+	writes []registration
+	// doubts are the times from the last write that a primary had surely stored, until its successor served.
+	doubts [][2]time.Time
 }
 
 func restoreRandomMoments(t *testing.T, spec rig.Spec) {
@@ -80,9 +80,13 @@ func restoreRandomMoments(t *testing.T, spec rig.Spec) {
 	}
 	crash := func(strike func(context.Context, string) error) {
 		primary := r.Primary()
-		r.crashes = append(r.crashes, time.Now())
+		stored := time.Now()
+		r.awaitWrites(20)
+		c.Run("archive", "list", r.Name) // It flushes.
+		r.awaitWrites(50)
 		c.Must(strike(t.Context(), primary))
 		r.awaitWrites(20)
+		r.doubts = append(r.doubts, [2]time.Time{stored, time.Now()})
 		c.Must(c.Start(t.Context(), primary))
 	}
 	for upset, release := 0, 1; upset < *perRound; upset++ {
@@ -106,7 +110,8 @@ func restoreRandomMoments(t *testing.T, spec rig.Spec) {
 	exact, furthest := 0, time.Duration(0)
 	for i := range *moments {
 		at := began.Add(time.Duration(rng.Int64N(int64(length))))
-		if from := r.checkRestore(fmt.Sprint("copy-", i), at); from.PassedOver+from.Undated == 0 {
+		at = r.nearestProven(at)
+		if from := r.checkRestore(fmt.Sprint("copy-", i), at); from.PassedOver == 0 {
 			exact++
 		} else {
 			furthest = max(furthest, at.Sub(from.Time))
@@ -159,6 +164,19 @@ func (r *registrar) awaitWrites(n int) {
 	})
 }
 
+// nearestProven returns the time itself, unless a crash excuses its refusal. It then returns one that is offered.
+func (r *registrar) nearestProven(at time.Time) time.Time {
+	if !slices.ContainsFunc(r.doubts, func(d [2]time.Time) bool { return at.After(d[0]) && at.Before(d[1]) }) {
+		return at
+	}
+	_, err := r.Cluster.Try("restore", r.Name, "--at", at.Format(time.RFC3339Nano), "--check")
+	if offer := regexp.MustCompile(`can prove are (\S+) and`).FindStringSubmatch(fmt.Sprint(err)); offer != nil {
+		at, err = time.Parse(time.RFC3339Nano, offer[1])
+	}
+	r.Cluster.Must(err)
+	return at
+}
+
 // checkRestore restores a moment under another name, and compares that service with the record.
 func (r *registrar) checkRestore(name string, at time.Time) admin.Moment {
 	c, t := r.Cluster, r.Cluster.T
@@ -179,14 +197,8 @@ func (r *registrar) checkRestore(name string, at time.Time) admin.Moment {
 
 	// Every write that was acknowledged by then must be there, unless the command has said that it went further back.
 	saved := at
-	if from.PassedOver+from.Undated > 0 {
+	if from.PassedOver > 0 {
 		saved = from.Time
-	}
-	for _, crash := range r.crashes {
-		if at.Sub(crash).Abs() < 3*time.Second {
-			saved = saved.Add(-handoffSlack)
-			break
-		}
 	}
 	var lastKept, firstUndone registration
 	found := 0

@@ -38,14 +38,9 @@ const (
 	lagWarning = 15 * time.Second
 	// stopTimeout is how long a member that stops may take over its last segment.
 	stopTimeout = 2 * time.Second
-	// Past these numbers of points that wait, every other one of the older half is forgotten.
-	maxLeadersPoints, maxFollowersPoints = 1 << 16, 1 << 12
 	// maxReleases bounds those that wait.
 	maxReleases = 64
 )
-
-// ErrNotArchived reports that this member does not archive its service.
-var ErrNotArchived = errors.New("the service is not being archived")
 
 // Config is what an Archiver works with. Its functions are called without any lock, unless they say otherwise.
 type Config struct {
@@ -97,22 +92,25 @@ type Archiver struct {
 	// current is the copy's release, and releases are those that wait to be stored.
 	current  release.Release
 	releases []release.Release
-	points   []archive.Point
+	dates    dates
 	// applied is the copy's last entry. owed is the last that it applied while it led, and shipped the last stored.
 	applied, owed, shipped id.Index
 	// owedSince is when the oldest entry that is not stored was applied, if there is one.
 	owedSince time.Duration
 	// wantsRound is set if there is work besides entries, and wantsBase if somebody has asked for a base.
 	wantsRound, wantsBase bool
-	begun, ended          int
-	begunAt               time.Duration
-	last                  outcome
-	toldOfLag             bool
+	// hurried is set if somebody waits for the next round, which then retries what has failed without a pause.
+	hurried      bool
+	begun, ended int
+	begunAt      time.Duration
+	last         outcome
+	toldOfLag    bool
 }
 
 // outcome is how a round has left the archive.
 type outcome struct {
-	timeline, store string
+	timeline archive.Timeline
+	store    string
 	// incomplete is set while a base or an image that a restore would need is not stored.
 	incomplete bool
 	// busy is set while any upload is running or due.
@@ -160,32 +158,6 @@ func (a *Archiver) Released(current release.Release) {
 	a.current, a.wantsRound = current, a.leading
 }
 
-// Applied reports a committed entry. If it has ended a cut, the point has a time, and otherwise only an index.
-func (a *Archiver) Applied(p archive.Point) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	limit := maxFollowersPoints
-	if a.applied = p.Index; a.leading || a.owes() {
-		limit = maxLeadersPoints
-	}
-	if a.leading {
-		a.owe()
-	}
-	if p.Time.IsZero() || !a.enabled() {
-		return
-	}
-	if len(a.points) >= limit {
-		kept := a.points[:0]
-		for i, old := range a.points {
-			if i%2 == 1 || i >= len(a.points)/2 {
-				kept = append(kept, old)
-			}
-		}
-		a.points = kept
-	}
-	a.points = append(a.points, p)
-}
-
 // Lead says whether the member leads. One that has ceased to still ships what committed while it did, since
 // its successor's log may begin later.
 func (a *Archiver) Lead(leading bool) {
@@ -195,6 +167,7 @@ func (a *Archiver) Lead(leading bool) {
 		a.term++
 		a.last = outcome{incomplete: true}
 		a.owe()
+		a.takeOver()
 	}
 	if a.enabled() {
 		a.rounds.Raise()
@@ -205,7 +178,7 @@ func (a *Archiver) Lead(leading bool) {
 func (a *Archiver) Tick(asleep bool) {
 	a.mu.Lock()
 	if asleep && !a.owes() {
-		a.points = nil
+		a.dates.points = nil
 	}
 	// A round that finds the archive turned off ends the uploads.
 	hasWork := a.owes() || a.wantsRound && (a.enabled() || a.last.busy)
@@ -256,29 +229,6 @@ func (a *Archiver) Status() *status.Archive {
 		s.Problem = "its store is slow"
 	}
 	return s
-}
-
-// Flush returns once all that has been applied can be restored. It returns the name of the timeline, and the last entry
-// that this has. With newBase it also stores a base, after which no restore needs any earlier object.
-func (a *Archiver) Flush(ctx context.Context, newBase bool) (timeline string, through id.Index, err error) {
-	ctx, stop := notify.Either(ctx, a.ctx)
-	defer stop()
-	a.mu.Lock()
-	before := a.begun
-	a.wantsBase = a.wantsBase || newBase
-	a.mu.Unlock()
-	a.rounds.Raise()
-	interrupted := a.roundEnded.Until(ctx, func() bool {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		if timeline, through, err = a.last.timeline, a.shipped, a.last.err; !a.leading || !a.enabled() {
-			err = ErrNotArchived
-			return true
-		}
-		unfinished := a.last.incomplete || newBase && a.last.busy
-		return a.ended > before && (err != nil || !unfinished)
-	})
-	return timeline, through, cmp.Or(interrupted, err)
 }
 
 // Stop makes one short attempt at what has not been shipped. The log must still be open.

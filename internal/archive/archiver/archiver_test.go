@@ -67,7 +67,7 @@ func TestEveryMomentIsRestoredWhoeverLed(t *testing.T) {
 		case 0:
 			r.increment(leader)
 		case 1: // For a while both believe that they lead.
-			other.Lead(true)
+			r.elect(other)
 			r.must(r.flush(other, false))
 			moments = append(moments, r.shipped(leader)...)
 			leader.Lead(false)
@@ -193,13 +193,13 @@ func TestANewLeaderLeavesTheOldOneTimeForTheEntriesThatItLacks(t *testing.T) {
 func TestAPlanCountsTheCutsThatHaveNoTime(t *testing.T) {
 	r := newRig(t)
 	before := r.shipped(r.lead())[2]
-	undated := r.writes(4)
-	r.members = nil // The leader has crashed, and starts again.
+	undated := r.unshipped(4)
+	r.crash(r.members[0])
 	r.shipped(r.lead())
-	if plan := testkit.Must(r.archive.Plan(t.Context(), "shop", undated[1].at)); plan.Undated != 4 {
+	if plan, _ := r.archive.Plan(t.Context(), "shop", undated[1].at); plan.Undated != 4 {
 		t.Errorf("the plan is %+v", plan)
 	}
-	r.expect(before)
+	r.expectUnproven(undated[1], before, undated[3])
 }
 
 func TestRestartsAndRecoveriesBeginTimelinesOfTheirOwn(t *testing.T) {
@@ -246,11 +246,19 @@ func TestAClockThatStepsHidesAndPrunesNothing(t *testing.T) {
 	r := newRig(t)
 	a := r.lead()
 	moments := r.shipped(a)
+	var doubtful []moment
 	for _, step := range []time.Duration{year, -year, -year, year} {
-		r.wall.Add(int64(step))
+		if r.wall.Add(int64(step)); step < 0 { // By their own times, the next writes came before this moment.
+			last := &moments[len(moments)-1]
+			doubtful = append(doubtful, *last)
+			last.at = last.at.Add(-time.Microsecond) // the time of the cut itself
+		}
 		r.must(r.flush(a, true))
 		moments = append(moments, r.shipped(a)...)
-		r.must(r.archive.Prune(t.Context(), "shop", time.Hour, r.now()))
+		r.must(r.archive.Prune(t.Context(), archive.OwnerOf(r.record), time.Hour, r.now()))
+	}
+	for _, m := range doubtful {
+		r.expectFailure(m, archive.ErrNotArchived, "a clock was set back")
 	}
 	r.expect(moments...)
 }

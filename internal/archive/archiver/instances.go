@@ -63,5 +63,6 @@ func expireInstance(
 	if err != nil || !wentWithService && !hasLeft(stores, own) {
 		return false, err
 	}
-	return in.Expire(ctx, last, own.Release, now)
+	own.ID = last
+	return in.Expire(ctx, archive.OwnerOf(parent).Instance(own), now)
 }

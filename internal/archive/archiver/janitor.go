@@ -33,7 +33,7 @@ func Sweep(ctx context.Context, stores *archive.Stores, records Catalog, now tim
 		} else if !hasLeft(stores, record) {
 			continue
 		}
-		if expired, err := in.Expire(ctx, record.ID, record.Release, now); err != nil {
+		if expired, err := in.Expire(ctx, archive.OwnerOf(record), now); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("the archive of %s: %w", name, err))
 		} else if expired {
 			erased = append(erased, name)

@@ -54,6 +54,8 @@ func (s *faultyStore) fill() {
 	s.fault.Store(new(func(context.Context, string) error { return errFull }))
 }
 
+const shopSpec = "{name: shop, image: shop, port: 80, state: /data}"
+
 // rig is a group whose part is played by hand. All its members share one volume and one log.
 type rig struct {
 	t       *testing.T
@@ -66,6 +68,7 @@ type rig struct {
 	encoder *patch.Encoder
 	leader  *follow.Follower
 	members []*Archiver
+	written id.Index
 	// clock and wall are in nanoseconds.
 	clock, wall atomic.Int64
 
@@ -74,11 +77,12 @@ type rig struct {
 	restarts lineage.Restarts
 	log      map[id.Index]group.Entry
 	last     id.Index
+	term     id.Term
 	events   []string
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, dir: t.TempDir(), log: map[id.Index]group.Entry{}, last: group.Origin.Index}
+	r := &rig{t: t, dir: t.TempDir(), log: map[id.Index]group.Entry{}, last: group.Origin.Index, term: 1}
 	r.record = catalog.Service{ID: id.Service{Name: "shop", Incarnation: 1}, State: catalog.Ready}
 	r.store = &faultyStore{Store: backup.Directory(r.dir)}
 	r.archive = archive.Archive{Store: r.store, Key: archive.Key{1}}
@@ -86,7 +90,8 @@ func newRig(t *testing.T) *rig {
 	r.volume = testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{}))
 	r.head = testkit.Must(r.volume.Head())
 	r.file = testkit.Must(r.head.Create(volume.RootInode, "f", volume.NewFile{Mode: 0o600}, 1)).Inode
-	r.must(release.Found(release.Request{Code: &release.Code{}}, time.Time{}).Store(r.head))
+	code := release.Code{ImageDigest: "sha256:1", Source: shopSpec}
+	r.must(release.Found(release.Request{Code: &code}, time.Time{}).Store(r.head))
 	testkit.Must(r.head.Seal()).Release()
 	r.must(follow.Found(r.volume, group.Origin.Mark()))
 	r.leader, r.encoder = testkit.Must(follow.New(r.volume)), patch.NewEncoder(r.volume, patch.Options{})
@@ -115,6 +120,7 @@ func (r *rig) now() time.Time { return time.Unix(0, r.wall.Add(1000)) }
 func (r *rig) member() *Archiver {
 	a := New(Config{
 		Service: r.record.ID, Slots: new(Slots), Vault: testkit.Must(release.NewVault(make([]byte, 32))),
+		Tenant:   r.record.Tenant,
 		Stores:   &archive.Stores{Key: r.archive.Key, Cluster: r.store, Keep: time.Hour},
 		Allowed:  func() bool { return true },
 		Record:   func() (record catalog.Service) { r.locked(func() { record = r.record }); return record },
@@ -133,7 +139,7 @@ func (r *rig) member() *Archiver {
 		Clock:      func() time.Duration { return time.Duration(r.clock.Load()) }, Now: r.now,
 	})
 	r.t.Cleanup(a.Stop)
-	a.Released(release.Release{Number: 1, Code: release.Code{ImageDigest: "sha256:1"}})
+	a.Released(r.current())
 	a.Applied(archive.Point{Index: r.last})
 	r.members = append(r.members, a)
 	return a
@@ -142,9 +148,74 @@ func (r *rig) member() *Archiver {
 // lead returns a new member that leads, once it has stored a base.
 func (r *rig) lead() *Archiver {
 	a := r.member()
-	a.Lead(true)
+	r.elect(a)
 	r.must(r.flush(a, false))
 	return a
+}
+
+// commit adds an entry to the log, and applies it to the volume.
+func (r *rig) commit(data []byte) {
+	e := group.Entry{Index: r.last + 1, Term: r.term, Data: data}
+	r.locked(func() { r.log[e.Index], r.last = e, e.Index })
+	testkit.Must(r.leader.Apply(e.Term, e.Data, e.Position().Mark()))
+}
+
+// beginTerm commits a new leader's first entry.
+func (r *rig) beginTerm() {
+	r.term++
+	r.commit(nil)
+	version, _, _ := r.volume.Committed()
+	for _, a := range r.members {
+		a.Applied(archive.Point{Index: r.last, Version: version, Release: r.current().Number, Quiet: true})
+	}
+}
+
+func (r *rig) elect(a *Archiver) {
+	r.beginTerm()
+	a.Lead(true)
+}
+
+// retire commits the tombstone, and has a leader store that.
+func (r *rig) retire(a *Archiver) {
+	e := group.Entry{Index: r.last + 1, Term: r.term, Data: entry.Entry{Kind: entry.Tombstone}.Encode()}
+	r.locked(func() { r.log[e.Index], r.last = e, e.Index }) // The next incarnation goes on with the same volume.
+	a.Applied(archive.Point{Index: r.last})
+	r.must(r.flush(a, false))
+	r.settle(a)
+	r.locked(func() { r.record.State = catalog.Deleted })
+	r.stopAll()
+}
+
+func (r *rig) stopAll() {
+	for _, a := range r.members {
+		a.Stop()
+	}
+	r.members = nil
+}
+
+// reincarnate gives the name to a new incarnation, as a deploy does, or with handedOn a restore.
+func (r *rig) reincarnate(handedOn bool) {
+	r.stopAll()
+	r.locked(func() {
+		old := r.record.ID.Incarnation
+		r.record.Ancestors = append(r.record.Ancestors, old)
+		r.record.Endings = append(r.record.Endings, catalog.Ending{Incarnation: old, HandedOn: handedOn})
+		r.record.ID.Incarnation, r.record.State = id.Incarnation(r.now().UnixMicro()), catalog.Ready
+	})
+}
+
+func (r *rig) current() release.Release { return testkit.Must(release.Load(r.head)).Current() }
+
+// deploy commits a release with an image of its own.
+func (r *rig) deploy() moment {
+	digest := fmt.Sprint("sha256:", r.current().Number+1)
+	request := release.Request{ID: digest, Code: &release.Code{ImageDigest: digest, Source: shopSpec}}
+	history, next, err := testkit.Must(release.Load(r.head)).Begin(request, time.Time{})
+	r.must(errors.Join(err, history.Promote(next.Number).Store(r.head)))
+	for _, a := range r.members {
+		a.Released(r.current())
+	}
+	return r.write(true)
 }
 
 // flush lets every pause pass first.
@@ -161,19 +232,17 @@ type moment struct {
 }
 
 func (r *rig) write(quiet bool) moment {
-	text := fmt.Sprintf("%08d", r.last)
+	text := fmt.Sprintf("%08d", group.Origin.Index+r.written)
+	r.written++
 	testkit.Must(r.head.WriteAt(r.file, []byte(text), 0, 1))
 	cut := testkit.Must(r.head.Seal())
 	defer cut.Release()
 	r.must(r.encoder.Encode(cut, func(part []byte, _ bool) error {
-		e := group.Entry{Index: r.last + 1, Term: 1}
-		e.Data = entry.Entry{Kind: entry.Part, Moment: entry.Moment{Quiet: quiet}, Payload: part}.Encode()
-		r.locked(func() { r.log[e.Index], r.last = e, e.Index })
-		_, err := r.leader.Apply(e.Term, e.Data, e.Position().Mark())
-		return err
+		r.commit(entry.Entry{Kind: entry.Part, Moment: entry.Moment{Quiet: quiet}, Payload: part}.Encode())
+		return nil
 	}))
 	for _, a := range r.members {
-		a.Applied(archive.Point{Index: r.last, Version: cut.Version(), Release: 1, Time: r.now(), Quiet: quiet})
+		a.Applied(archive.Point{Index: r.last, Version: cut.Version(), Release: r.current().Number, Time: r.now(), Quiet: quiet})
 	}
 	return moment{r.now(), text}
 }
@@ -190,6 +259,10 @@ func (r *rig) restore(at time.Time) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return r.rebuild(plan)
+}
+
+func (r *rig) rebuild(plan archive.Plan) (string, error) {
 	v := testkit.Must(volume.Create(crashdisk.New(1), "v", volume.Options{}))
 	if err := plan.Rebuild(r.t.Context(), v, func(int) {}); err != nil {
 		return "", err

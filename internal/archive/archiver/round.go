@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"slices"
 	"time"
 
@@ -22,7 +22,12 @@ const (
 	gapPatience = 5 * time.Second
 )
 
-var errAwaitsEntries = errors.New("this member's log lacks some entries, which the last primary may yet store")
+var (
+	errAwaitsEntries = fmt.Errorf("%w: this member's log lacks some entries, which the last primary may yet store",
+		ErrPending)
+	// errAwaitsTerm holds a segment back until it can end with the leader's own first entry.
+	errAwaitsTerm = errors.New("no entry of this term has committed")
+)
 
 // task is what a round has to do.
 type task struct {
@@ -32,6 +37,7 @@ type task struct {
 	current   release.Release
 	releases  []release.Release
 	wantsBase bool
+	hurried   bool
 }
 
 // shipment is a member's work on one timeline, during one term.
@@ -57,18 +63,20 @@ type shipment struct {
 	// changed is set once a cut has been shipped since the last base, and wantsBase if somebody has asked for one.
 	changed, wantsBase bool
 	snapshots          lane
-	// images has the digests that may not be stored.
-	images       []string
+	// images are those that may not be stored, oldest first.
+	images       []wantedImage
 	imageUploads lane
+	// inherited is set once the leader has taken on the releases that its predecessors may have left unstored.
+	inherited bool
 }
 
 // round does all that is due, and takes note of how that went.
 func (a *Archiver) round() {
 	a.mu.Lock()
 	a.begun, a.begunAt = a.begun+1, a.cfg.Clock()
-	t := task{a.term, a.leading, a.owed, a.current, a.releases, a.wantsBase}
+	t := task{a.term, a.leading, a.owed, a.current, a.releases, a.wantsBase, a.hurried}
 	active := a.enabled() && (a.leading || a.owes())
-	a.wantsRound = false
+	a.wantsRound, a.hurried = false, false
 	a.mu.Unlock()
 
 	var result outcome
@@ -98,7 +106,7 @@ func (a *Archiver) round() {
 	if a.shipped = max(a.shipped, shipped); shipped >= t.through || a.shipment != nil && !a.shipment.ready() {
 		a.owedSince = a.begunAt
 	}
-	a.points = slices.DeleteFunc(a.points, func(p archive.Point) bool { return p.Index <= a.shipped })
+	a.dates.points = slices.DeleteFunc(a.dates.points, func(p dated) bool { return p.Index <= a.shipped })
 }
 
 func (a *Archiver) endShipment() {
@@ -166,14 +174,21 @@ func (s *shipment) advance(t task) outcome {
 	s.wantsBase = s.wantsBase || t.wantsBase
 	s.snapshots.collect(s.cfg.Clock())
 	s.imageUploads.collect(s.cfg.Clock())
+	if t.hurried {
+		s.snapshots.retryAt, s.imageUploads.retryAt = 0, 0
+	}
 	err := s.ship(t)
+	awaitsTerm := errors.Is(err, errAwaitsTerm)
+	if awaitsTerm {
+		err = nil
+	}
 	if err == nil && t.leading {
 		s.shipImage()
 		err = s.shipSnapshot()
 	}
 	return outcome{
-		timeline: s.timeline.Name, store: s.timeline.Store.String(), gapUntil: s.GapUntil,
-		incomplete: s.BaseAt.IsZero() || s.stored != t.current.Number || len(s.images) > 0,
+		timeline: s.timeline, store: s.timeline.Store.String(), gapUntil: s.GapUntil,
+		incomplete: awaitsTerm || s.BaseAt.IsZero() || s.stored != t.current.Number || len(s.images) > 0,
 		busy:       s.wantsBase || s.snapshots.running() || s.imageUploads.running(),
 		err:        cmp.Or(err, s.snapshots.err, s.imageUploads.err),
 	}
@@ -188,6 +203,11 @@ func (s *shipment) ship(t task) error {
 	}
 	if !s.ready() {
 		return nil
+	}
+	if t.leading && !s.inherited {
+		if err := s.inheritReleases(t); err != nil {
+			return err
+		}
 	}
 	for s.start != nil || s.Through < t.through || t.leading && s.stored != t.current.Number {
 		entries, err := s.readEntries(t.through)
@@ -269,65 +289,18 @@ func (s *shipment) store(t task, entries []group.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	points := s.pointsIn(entries[0].Index, entries[len(entries)-1].Index)
-	segment, err := s.timeline.PutSegment(s.ctx, entries, points, s.Cost+objectCost)
+	entries = s.throughOwnTerm(entries)
+	l := s.labelsOf(entries)
+	if l.thinned && t.leading && entries[len(entries)-1].Index == t.through {
+		return errAwaitsTerm
+	}
+	segment, err := s.timeline.PutSegment(s.ctx, entries, l.points, s.Cost+objectCost)
 	if err != nil {
 		return err
 	}
 	s.uploadedBytes.Add(segment.Bytes)
 	cost := objectCost + segment.Bytes*replayCost
 	s.Through, s.Cost, s.trackedCost = segment.Last, s.Cost+cost, s.trackedCost+cost
-	s.changed = s.changed || len(points) > 0
+	s.changed = s.changed || l.hasCut
 	return nil
-}
-
-func (a *Archiver) pointsIn(first, last id.Index) []archive.Point {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	byIndex := func(p archive.Point, index id.Index) int { return cmp.Compare(p.Index, index) }
-	from, _ := slices.BinarySearchFunc(a.points, first, byIndex)
-	to, _ := slices.BinarySearchFunc(a.points, last+1, byIndex)
-	return slices.Clone(a.points[from:to])
-}
-
-func (s *shipment) storeRelease(r release.Release) error {
-	if r.Number <= s.stored {
-		return nil
-	}
-	secrets, err := s.cfg.Vault.Open(s.cfg.Service.Name, r.Secrets)
-	if err != nil {
-		return err
-	}
-	if err := s.timeline.PutRelease(s.ctx, archive.Release{
-		Number: r.Number, Tenant: s.cfg.Tenant, Spec: r.Source, ImageDigest: r.ImageDigest, Secrets: secrets,
-		Sources: s.cfg.Record().AsSource(), Keep: s.keep,
-	}); err != nil {
-		return err
-	}
-	s.stored = r.Number
-	s.wantImage(r.ImageDigest)
-	return nil
-}
-
-func (s *shipment) wantImage(digest string) {
-	if !slices.Contains(s.images, digest) {
-		s.images = append(s.images, digest)
-	}
-}
-
-// shipImage begins with the newest, so that one which the cluster has lost holds up no later one.
-func (s *shipment) shipImage() {
-	if len(s.images) == 0 || !s.imageUploads.free(s.cfg.Clock()) {
-		return
-	}
-	digest, in, slot := s.images[len(s.images)-1], s.timeline.Archive, s.slot(false)
-	s.imageUploads.run(s, func(ctx context.Context) (func(), error) {
-		if err := slot.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer slot.Release(1)
-		bytes, err := in.SaveImage(ctx, digest, func(w io.Writer) error { return s.cfg.WriteImage(ctx, digest, w) })
-		s.uploadedBytes.Add(bytes)
-		return func() { s.images = slices.DeleteFunc(s.images, func(d string) bool { return d == digest }) }, err
-	})
 }

@@ -78,6 +78,8 @@ func (s *shipment) takeSnapshot(kind archive.Kind) (archive.Point, error) {
 	}
 	s.trackedCost, s.tracks = 0, true
 	timeline, keep, wanted, slot := s.timeline, s.keep, s.wantsBase, s.slot(v.Stats().StateBytes > smallBytes)
+	// A survey takes a start for the sign of a lost base, unless the next base has a start of its own.
+	needsStart := snapshot.Kind == archive.Base && s.BaseAt.IsZero() && s.Through != 0
 	save := func(ctx context.Context) (int64, error) {
 		defer letGo()
 		defer leap.Close()
@@ -86,7 +88,11 @@ func (s *shipment) takeSnapshot(kind archive.Kind) (archive.Point, error) {
 		}
 		release := sync.OnceFunc(func() { slot.Release(1) })
 		defer release()
-		return timeline.SaveSnapshot(ctx, snapshot, leap, func() bool { release(); return s.ready() })
+		bytes, err := timeline.SaveSnapshot(ctx, snapshot, leap, func() bool { release(); return s.ready() })
+		if err == nil && needsStart {
+			err = timeline.PutStart(ctx, snapshot.Point)
+		}
+		return bytes, err
 	}
 	s.snapshots.run(s, func(ctx context.Context) (func(), error) {
 		bytes, err := save(ctx)
@@ -94,8 +100,10 @@ func (s *shipment) takeSnapshot(kind archive.Kind) (archive.Point, error) {
 			return func() { s.Cost += bytes - saved }, err
 		}
 		return func() {
+			if !s.BaseAt.IsZero() || !s.GapUntil.IsZero() || wanted { // The first base has just had its release stored.
+				s.storeReleaseAgain(wanted)
+			}
 			s.BaseAt, s.Cost, s.changed, s.wantsBase = snapshot.Time, s.Cost-saved, false, s.wantsBase && !wanted
-			s.wantImage(s.declared.ImageDigest) // in case the store has lost it
 			s.prune(timeline, keep)
 		}, err
 	})
@@ -111,7 +119,11 @@ func (s *shipment) prune(timeline archive.Timeline, keep time.Duration) {
 	s.uploads.Go(func() {
 		defer s.roundEnded.Broadcast()
 		defer s.pruning.Store(false)
-		if err := timeline.Prune(s.ctx, s.cfg.Service.Name, keep, s.cfg.Now()); err != nil && s.ctx.Err() == nil {
+		owner := archive.OwnerOf(s.cfg.Record())
+		if owner.Record.Tenant = s.cfg.Tenant; owner.Record.ID != s.cfg.Service {
+			return // Its successor prunes.
+		}
+		if err := timeline.Prune(s.ctx, owner, keep, s.cfg.Now()); err != nil && s.ctx.Err() == nil {
 			s.cfg.Event("archive-unpruned", fmt.Sprintf("old objects stay in the archive until its next base: %v", err))
 		}
 	})

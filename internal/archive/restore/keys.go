@@ -67,10 +67,7 @@ func (m *Moment) ContinuedBy(deleted catalog.Service, in spec.Archive, secrets m
 // continues reports whether an incarnation is known to have the keys of an earlier one. Across a deletion nothing
 // ensures that, even if both ledgers have one origin.
 func (m *Moment) continues(later, earlier id.Service) bool {
-	isBreak := func(e catalog.Ending) bool {
-		return e.Incarnation > earlier.Incarnation && e.Incarnation < later.Incarnation && !e.HandedOn
-	}
-	return later == earlier || m.Record.EndingOf(earlier).HandedOn && !slices.ContainsFunc(m.Record.Endings, isBreak)
+	return archive.OwnerOf(m.Record).Continues(later.Incarnation, earlier.Incarnation)
 }
 
 func (m *Moment) isServing(earlier id.Service) bool {

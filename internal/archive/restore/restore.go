@@ -6,10 +6,8 @@
 package restore
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"time"
@@ -47,6 +45,8 @@ type Origin struct {
 	Name string
 	// Record is what the catalog has under the name. It is a tombstone if the name is free.
 	Record catalog.Service
+	// Owner says which of the name's timelines are those of Record's tenant.
+	Owner archive.Owner
 	// Serving is the release that the service runs. Its number is zero if there is none, and Silence says why if
 	// there should be one.
 	Serving release.Release
@@ -62,7 +62,7 @@ type Origin struct {
 
 // Find asks the service that has a record's name, if there is one, what it runs.
 func (r *Restorer) Find(ctx context.Context, record catalog.Service) (o *Origin, err error) {
-	o = &Origin{Restorer: r, Name: record.ID.Name, Record: record}
+	o = &Origin{Restorer: r, Name: record.ID.Name, Record: record, Owner: archive.OwnerOf(record)}
 	if record.State != catalog.Ready {
 		return o, nil
 	}
@@ -109,6 +109,8 @@ type Moment struct {
 	Plan *archive.Plan
 	// MayBeShort is set for the last cut of a history that no primary has shown to be whole.
 	MayBeShort bool
+	// Unproven is set for a moment that was chosen only by force.
+	Unproven *archive.Unproven
 	// Spec is that of Code, but for the service's present safeguards. Sites are those that it allows, if it lists any.
 	Spec  string
 	Sites []id.Site
@@ -146,38 +148,6 @@ func (o *Origin) Flush(ctx context.Context) operator.Flushed {
 		flushed.Problem = err.Error()
 	}
 	return flushed
-}
-
-// At chooses a moment in the archive. While the service has a primary, it never passes the archive's last
-// moment off as a later one.
-func (o *Origin) At(ctx context.Context, at time.Time) (*Moment, error) {
-	flushed := o.Flush(ctx)
-	plan, err := o.Archive.Plan(ctx, o.Name, at)
-	if err != nil {
-		return nil, err
-	}
-	if atEnd := plan.EndsAt != 0 && plan.Timeline.Service == o.Record.ID; atEnd && flushed.Problem != "" {
-		return nil, fmt.Errorf("%w, whose last is %s: %s",
-			archive.ErrNotArchived, archive.FormatTime(plan.Time), flushed.Problem)
-	} else if atEnd && plan.Timeline.Name == flushed.Timeline && plan.EndsAt < flushed.Through {
-		return nil, fmt.Errorf("%w: the segments after %s are missing", archive.ErrDamaged, archive.FormatTime(plan.Time))
-	}
-	hasRestarted := flushed.Timeline != "" && flushed.Timeline != plan.Timeline.Name
-	hasMovedOn := o.Record.State == catalog.Ready && (plan.Timeline.Service != o.Record.ID || hasRestarted)
-	if plan.EndsAt != 0 && plan.IsNewest && hasMovedOn {
-		return nil, fmt.Errorf("%w, whose last is %s: %s", archive.ErrNotArchived, archive.FormatTime(plan.Time),
-			cmp.Or(flushed.Problem, "all that the service has stored since is missing"))
-	}
-	code, err := plan.Timeline.Release(ctx, plan.Release)
-	if err != nil {
-		return nil, err
-	}
-	mayBeShort := plan.EndsAt != 0 && plan.Timeline.Name != flushed.Timeline
-	m := &Moment{Origin: o, Point: plan.Point, Code: code, Plan: &plan, MayBeShort: mayBeShort}
-	if m.latest, err = m.findLatest(ctx); err != nil {
-		return nil, err
-	}
-	return m, m.keepSafeguards()
 }
 
 // Secrets returns those that the service had last, so that a restore brings back no value which has been replaced.

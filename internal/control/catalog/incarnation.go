@@ -27,6 +27,12 @@ func nextIncarnation(last id.Incarnation) id.Incarnation {
 	return max(id.Incarnation(max(time.Now().UnixMicro(), 0)), max(last, countedBelow)+1+rand.N[id.Incarnation](maxStep))
 }
 
+// DrawnBy reports whether an incarnation's number says that it was drawn by some time. A clock may have been wrong, so
+// this serves only to refuse.
+func DrawnBy(incarnation id.Incarnation, t time.Time) bool {
+	return incarnation > countedBelow && !time.UnixMicro(int64(incarnation)).After(t)
+}
+
 // Ends reports whether the record shows that an incarnation of its name was deleted, abandoned or recovered.
 func (s Service) Ends(service id.Service) bool {
 	if service == s.ID {

@@ -2,10 +2,12 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // What a restore or a fork asks of a primary.
@@ -20,6 +22,8 @@ const (
 type FlushRequest struct {
 	Service id.Service
 	NewBase bool
+	// Check also looks in the store for each object that a restore of the present would need.
+	Check bool
 }
 
 // Flushed says how far an archive reaches, or why it may not be up to date.
@@ -27,12 +31,27 @@ type Flushed struct {
 	Timeline string
 	Through  id.Index
 	Problem  string
+	// Pending says that nothing has failed, and the rest only needs more time.
+	Pending bool
 }
 
 // FlushArchive fails only if no primary answers.
 func (cl *Client) FlushArchive(ctx context.Context, service id.Service, newBase bool) (Flushed, error) {
-	request := func(id.Service) any { return FlushRequest{service, newBase} }
+	request := func(id.Service) any { return FlushRequest{Service: service, NewBase: newBase} }
 	return askPrimary[Flushed](ctx, cl, service.Name, MethodFlush, request)
+}
+
+// SecureArchive returns nil once the archive can restore all that the service had committed when it was called.
+func (cl *Client) SecureArchive(ctx context.Context, service id.Service) error {
+	request := func(id.Service) any { return FlushRequest{Service: service, Check: true} }
+	for {
+		flushed, err := askPrimary[Flushed](ctx, cl, service.Name, MethodFlush, request)
+		if err != nil || flushed.Problem == "" {
+			return err
+		} else if !flushed.Pending || !notify.Sleep(ctx, ProgressPoll) {
+			return errors.New(flushed.Problem)
+		}
+	}
 }
 
 // ReadFromPrimary opens a stream at a service's primary, and gives it to read.

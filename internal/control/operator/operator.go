@@ -38,6 +38,23 @@ type Client struct {
 	Catalog Catalog
 }
 
+// For returns a client that finds one service by the given record. A mirror may lack that of an instance.
+func (cl *Client) For(record catalog.Service) *Client {
+	return &Client{Self: cl.Self, Peers: cl.Peers, Catalog: withRecord{cl.Catalog, record}}
+}
+
+type withRecord struct {
+	Catalog
+	record catalog.Service
+}
+
+func (c withRecord) Service(name string) (catalog.Service, bool) {
+	if name == c.record.ID.Name {
+		return c.record, true
+	}
+	return c.Catalog.Service(name)
+}
+
 // Progress says how far a long command has come.
 type Progress struct {
 	Phase string  `json:"phase"`

@@ -210,15 +210,25 @@ type Page struct {
 	Records []catalog.Service
 	// Next is where the following page begins, or [Buckets] after the last.
 	Next int
+	// Complete says that the directory is not sealed, so that it lacks no instance.
+	Complete bool
 }
 
 // pageRecords keeps a page well within a message between nodes.
 const pageRecords = 4096
 
 // List returns some of the instances that are not deleted, with only their hints and releases, in no useful order.
-// The first page is from zero.
+// The first page is from zero. A retired directory still answers, since its deletion must find the instances.
 func (d *Directory) List(ctx context.Context, from int) (page Page, err error) {
-	err = d.read(ctx, func(t table) error {
+	if err := errors.Join(d.cfg.Leader.Confirm(ctx), d.cfg.CheckSpread()); err != nil {
+		return page, err
+	}
+	err = d.peek(func(t table) error {
+		h, err := t.header()
+		if err != nil {
+			return err
+		}
+		page.Complete = !d.isSealed(h)
 		for page.Next = max(from, 0); page.Next < Buckets && len(page.Records) < pageRecords; page.Next++ {
 			rows, err := t.rows(page.Next)
 			for _, r := range rows {

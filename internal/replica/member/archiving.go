@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -57,7 +58,7 @@ func (r *run) holdVolume(open bool) (_ *volume.Volume, letGo func()) {
 func (m *Member) writeImage(ctx context.Context, digest string, w io.Writer) error {
 	m.Sandbox.CheckImage(ctx, digest) // otherwise only a restore would show that it is damaged
 	if _, err := m.Sandbox.Image(ctx, digest); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", archiver.ErrNoImage, err)
 	}
 	pack, err := m.node.Images.Open(digest)
 	if err != nil {
@@ -75,15 +76,18 @@ func (r *run) applyAndDate(s *store.Store, committed driver.Entry) (entry.Kind, 
 	if err != nil {
 		return kind, err
 	}
-	if quiet, midCut := s.Moment(); !midCut && (kind == entry.Part || kind == entry.Report) {
-		point.Version, point.Release, point.Time, point.Quiet = s.Version(), s.Releases().Current.Number, now, quiet
+	if quiet, midCut := s.Moment(); !midCut && kind != entry.Tombstone {
+		point.Version, point.Release, point.Quiet = s.Version(), s.Releases().Current.Number, quiet
+		if kind == entry.Part || kind == entry.Report {
+			point.Time = now
+		}
 	}
 	r.archiver.Applied(point)
 	return kind, nil
 }
 
 // FlushArchive has a leader store every write that was acknowledged before the call.
-func (m *Member) FlushArchive(ctx context.Context, newBase bool) (flushed operator.Flushed, _ error) {
+func (m *Member) FlushArchive(ctx context.Context, asked operator.FlushRequest) (flushed operator.Flushed, _ error) {
 	if err := m.WithLead(func(l *Lead) error { _, err := l.CommittedVersion(ctx); return err }); err != nil {
 		return flushed, err
 	}
@@ -92,8 +96,14 @@ func (m *Member) FlushArchive(ctx context.Context, newBase bool) (flushed operat
 		return flushed, leader.ErrNotPrimary
 	}
 	var err error
-	if flushed.Timeline, flushed.Through, err = r.archiver.Flush(ctx, newBase); err != nil {
-		flushed.Problem = err.Error()
+	flushed.Timeline, flushed.Through, err = r.archiver.Flush(ctx, asked.NewBase)
+	if err == nil && asked.Check {
+		err = r.archiver.Check(ctx)
+	}
+	if errors.Is(err, archiver.ErrNotLeading) {
+		return flushed, leader.ErrNotPrimary
+	} else if err != nil {
+		flushed.Problem, flushed.Pending = err.Error(), errors.Is(err, archiver.ErrPending)
 	}
 	return flushed, nil
 }

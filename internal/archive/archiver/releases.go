@@ -1,0 +1,116 @@
+package archiver
+
+// Releases and their images.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/control/release"
+)
+
+// maxImageFailures is how often the cluster may fail to give the image of an earlier release, which it may have dropped.
+const maxImageFailures = 3
+
+type wantedImage struct {
+	digest string
+	// anew has it stored even if the archive has an object of its name.
+	anew     bool
+	failures int
+}
+
+// inheritReleases stores those that have served since the last base. The last leader may have stored none of them, or
+// not their images.
+func (s *shipment) inheritReleases(t task) error {
+	if s.BaseRelease == 0 || s.BaseRelease >= t.current.Number {
+		s.inherited = true
+		return nil
+	}
+	v, letGo := s.cfg.Hold(true)
+	if v == nil {
+		letGo()
+		return errNoCopy
+	}
+	view := v.View()
+	history, err := release.Load(view)
+	view.Close()
+	letGo()
+	for _, r := range history {
+		isSinceBase := r.State == release.Superseded && r.Number >= s.BaseRelease && r.Number < t.current.Number
+		if err == nil && isSinceBase && s.cfg.Stores.Archives(r.Spec) && s.isOf(s.timeline, r) {
+			err = s.storeRelease(r)
+		}
+	}
+	s.inherited = err == nil
+	return err
+}
+
+func (s *shipment) storeRelease(r release.Release) error {
+	if r.Number <= s.stored {
+		return nil
+	}
+	secrets, err := s.cfg.Vault.Open(s.cfg.Service.Name, r.Secrets)
+	if err != nil {
+		return err
+	}
+	if err := s.timeline.PutRelease(s.ctx, archive.Release{
+		Number: r.Number, Tenant: s.cfg.Tenant, Spec: r.Source, ImageDigest: r.ImageDigest, Secrets: secrets,
+		Sources: s.cfg.Record().AsSource(), Keep: s.keep,
+	}); err != nil {
+		return err
+	}
+	s.stored = r.Number
+	s.wantImage(wantedImage{digest: r.ImageDigest})
+	return nil
+}
+
+// storeReleaseAgain follows a base, after which no restore may need an earlier object.
+func (s *shipment) storeReleaseAgain(withImage bool) {
+	if s.stored = min(s.stored, s.declared.Number-1); withImage {
+		s.wantImage(wantedImage{digest: s.declared.ImageDigest, anew: true})
+	}
+}
+
+func (s *shipment) wantImage(image wantedImage) {
+	if !slices.Contains(s.images, image) {
+		s.images = append(s.images, image)
+	}
+}
+
+// shipImage begins with the newest, so that one which the cluster has lost holds up no later one.
+func (s *shipment) shipImage() {
+	if len(s.images) == 0 || !s.imageUploads.free(s.cfg.Clock()) {
+		return
+	}
+	image, in, slot := s.images[len(s.images)-1], s.timeline.Archive, s.slot(false)
+	isCurrent := image.digest == s.declared.ImageDigest
+	forget := func() { s.images = slices.DeleteFunc(s.images, func(w wantedImage) bool { return w == image }) }
+	s.imageUploads.run(s, func(ctx context.Context) (func(), error) {
+		if err := slot.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer slot.Release(1)
+		if has, err := in.HasImage(ctx, image.digest); err != nil || has && !image.anew {
+			return forget, err
+		}
+		bytes, err := in.SaveImage(ctx, image.digest, func(w io.Writer) error {
+			return s.cfg.WriteImage(ctx, image.digest, w)
+		})
+		if s.uploadedBytes.Add(bytes); errors.Is(err, ErrNoImage) && !isCurrent {
+			return func() { forget(); s.noteLostImage(image, err) }, nil
+		}
+		return forget, err
+	})
+}
+
+func (s *shipment) noteLostImage(image wantedImage, why error) {
+	if image.failures++; image.failures < maxImageFailures {
+		s.images = slices.Insert(s.images, 0, image)
+		return
+	}
+	s.cfg.Event("archive-gap", fmt.Sprintf("the moments that ran the image %s cannot be restored: %v", image.digest, why))
+}

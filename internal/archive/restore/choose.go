@@ -1,0 +1,97 @@
+package restore
+
+// Which state a time names. The archive proves what it can, and the primary and the catalog speak for its end.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// At chooses a moment in the archive. Without force, it refuses one that may lack a write which was acknowledged by then.
+func (o *Origin) At(ctx context.Context, at time.Time, force bool) (*Moment, error) {
+	return o.choose(ctx, o.Flush(ctx), at, force)
+}
+
+// Now is [Origin.At] for the archive's last version, whatever the clocks say. It also returns a time that names it.
+func (o *Origin) Now(ctx context.Context, now time.Time, force bool) (*Moment, time.Time, error) {
+	flushed := o.Flush(ctx)
+	end, err := o.Archive.Plan(ctx, o.Name, archive.Latest)
+	if _, isUnproven := errors.AsType[*archive.Unproven](err); err != nil && (!isUnproven || !force) {
+		return nil, now, err
+	}
+	// The very time of the last version would name it without any proof that it is the last.
+	justAfter := end.Time.Add(time.Nanosecond)
+	if now.Before(justAfter) {
+		now = justAfter
+	}
+	isEnd := func(m *Moment) bool {
+		return m.Plan.Timeline.Name >= end.Timeline.Name && m.Version+id.Version(m.Plan.PassedOver) >= end.Version
+	}
+	m, err := o.choose(ctx, flushed, now, force)
+	if err == nil && isEnd(m) || flushed.Timeline == "" {
+		return m, now, err
+	}
+	// The primary's clock may be far behind that of the one before it.
+	if m, err = o.choose(ctx, flushed, justAfter, force); err == nil && !isEnd(m) {
+		return nil, now, fmt.Errorf("%w: its times are out of order; `driftwell archive renew %s` mends that",
+			archive.ErrNotArchived, o.Name)
+	}
+	return m, justAfter, err
+}
+
+func (o *Origin) choose(ctx context.Context, flushed operator.Flushed, at time.Time, force bool) (*Moment, error) {
+	plan, err := o.Archive.Plan(ctx, o.Name, at)
+	if err == nil && plan.EndsAt != 0 {
+		err = o.proveEnd(plan, flushed, at)
+	}
+	m := &Moment{Origin: o, Point: plan.Point, Plan: &plan}
+	m.MayBeShort = plan.EndsAt != 0 && !plan.Retired && plan.Timeline.Name != flushed.Timeline
+	if m.Unproven, _ = errors.AsType[*archive.Unproven](err); m.Unproven != nil && !force {
+		return nil, fmt.Errorf("%w; `restore --force` takes the state of %s all the same",
+			err, archive.FormatTime(plan.Time))
+	} else if err != nil && m.Unproven == nil {
+		return nil, err
+	}
+	if m.Code, err = plan.Timeline.Release(ctx, plan.Release); err != nil {
+		return nil, err
+	}
+	if m.latest, err = m.findLatest(ctx); err != nil {
+		return nil, err
+	}
+	return m, m.keepSafeguards()
+}
+
+// proveEnd is for a time after the last entry that a timeline has.
+func (o *Origin) proveEnd(plan archive.Plan, flushed operator.Flushed, at time.Time) error {
+	t, last := plan.Timeline, archive.FormatTime(plan.Proven)
+	hasRestarted := flushed.Timeline != "" && flushed.Timeline != t.Name
+	hadBegun := func(later id.Incarnation) bool { return later > t.Service.Incarnation && catalog.DrawnBy(later, at) }
+	hasMovedOn := t.Service == o.Record.ID && hasRestarted || hadBegun(o.Record.ID.Incarnation)
+	switch {
+	case plan.IsNewest && hasMovedOn && o.Record.State == catalog.Ready:
+		return fmt.Errorf("%w, whose last is %s: %s", archive.ErrNotArchived, last,
+			cmp.Or(flushed.Problem, "all that the service has stored since is missing"))
+	case !o.Owner.Remembers(t):
+		return nil // Its cluster is lost, so nothing else is left of it.
+	case slices.ContainsFunc(o.Owner.Served(), hadBegun):
+		return &archive.Unproven{Why: archive.WhyLater, Before: plan.Proven}
+	case plan.Retired:
+		return nil
+	case t.Service == o.Record.ID && flushed.Problem != "":
+		return fmt.Errorf("%w, whose last is %s: %s", archive.ErrNotArchived, last, flushed.Problem)
+	case t.Name != flushed.Timeline:
+		return &archive.Unproven{Why: "the end of that history is missing, and no primary speaks for it", Before: plan.Proven}
+	case plan.EndsAt < flushed.Through:
+		return fmt.Errorf("%w: the segments after %s are missing", archive.ErrDamaged, last)
+	}
+	return nil
+}
