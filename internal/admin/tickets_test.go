@@ -117,7 +117,7 @@ func TestADeleteThatArrivesAfterItsUserHasLeftDoesNothing(t *testing.T) {
 			var ticket operator.Ticket
 			check(t, json.Unmarshal([]byte(r.FormValue("ticket")), &ticket))
 			<-time.After(time.Duration(ticket.LifeMillis+2) * time.Millisecond) // the link's delay
-			return next.RoundTrip(r.WithContext(t.Context()))
+			return next.RoundTrip(r.WithContext(context.WithoutCancel(r.Context())))
 		})
 		err := slow.client.Delete(ctx, "shop", false)
 		leave()

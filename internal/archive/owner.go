@@ -52,10 +52,12 @@ func (o Owner) ending(of id.Incarnation) catalog.Ending {
 	return o.Record.EndingOf(id.Service{Name: o.Record.ID.Name, Incarnation: of})
 }
 
-// kept is a timeline, with the time for which it outlasts its service. That is zero if no release says.
+// kept is a timeline, with the time for which it outlasts its service.
 type kept struct {
 	Timeline
 	keep time.Duration
+	// unstated says that it has no release that can be read, and so no keep.
+	unstated bool
 }
 
 // owned returns the timelines of the owner's tenant, newest first.
@@ -69,9 +71,9 @@ func (a Archive) owned(ctx context.Context, o Owner) (owned []kept, _ error) {
 		case err != nil:
 			return nil, err
 		case r.Number == 0 && o.Remembers(t):
-			owned = append(owned, kept{Timeline: t})
+			owned = append(owned, kept{Timeline: t, unstated: true})
 		case r.Number != 0 && r.Tenant == o.Record.Tenant:
-			owned = append(owned, kept{t, r.Keep})
+			owned = append(owned, kept{Timeline: t, keep: r.Keep})
 		}
 	}
 	return owned, nil

@@ -213,7 +213,7 @@ func (a Archive) Expire(ctx context.Context, o Owner, now time.Time) (bool, erro
 func (a Archive) expire(ctx context.Context, life []kept, release id.Release, now time.Time) (bool, error) {
 	const clock = "clock"
 	last, keep := life[0].Service, DefaultKeep
-	if i := slices.IndexFunc(life, func(t kept) bool { return t.keep != 0 }); i >= 0 {
+	if i := slices.IndexFunc(life, func(t kept) bool { return !t.unstated }); i >= 0 {
 		keep = life[i].keep
 	}
 	dir, ended := dirOf(last.Name), fmt.Sprintf("%s%d", endedPrefix(last), release)

@@ -116,7 +116,9 @@ type outcome struct {
 	// busy is set while any upload is running or due.
 	busy     bool
 	gapUntil time.Time
-	err      error
+	// recheckAt is when a round is due even without entries, or zero.
+	recheckAt time.Duration
+	err       error
 }
 
 // New returns an Archiver whose member does not lead.
@@ -182,7 +184,8 @@ func (a *Archiver) Tick(asleep bool) {
 	}
 	// A round that finds the archive turned off ends the uploads.
 	hasWork := a.owes() || a.wantsRound && (a.enabled() || a.last.busy)
-	if hasWork && a.cfg.Clock()-a.begunAt >= shipInterval {
+	isRecheckDue := a.leading && a.last.recheckAt != 0 && a.cfg.Clock() >= a.last.recheckAt
+	if (hasWork || isRecheckDue) && a.cfg.Clock()-a.begunAt >= shipInterval {
 		a.rounds.Raise()
 	}
 	lagging, told, err := a.leading && a.lag() >= lagWarning, a.toldOfLag, a.last.err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/release"
@@ -16,11 +17,16 @@ import (
 // maxImageFailures is how often the cluster may fail to give the image of an earlier release, which it may have dropped.
 const maxImageFailures = 3
 
+// removalTime is how long the removal of an image may take, from when its pruner saw no release use it.
+const removalTime = 90 * time.Second
+
 type wantedImage struct {
 	digest string
 	// anew has it stored even if the archive has an object of its name.
-	anew     bool
-	failures int
+	anew bool
+	// isFirstUse says that no release of this timeline may have protected it from pruning until now.
+	isFirstUse bool
+	failures   int
 }
 
 // inheritReleases stores those that have served since the last base. The last leader may have stored none of them, or
@@ -64,7 +70,7 @@ func (s *shipment) storeRelease(r release.Release) error {
 		return err
 	}
 	s.stored = r.Number
-	s.wantImage(wantedImage{digest: r.ImageDigest})
+	s.wantImage(wantedImage{digest: r.ImageDigest, isFirstUse: r.Number > s.BaseRelease})
 	return nil
 }
 
@@ -78,6 +84,15 @@ func (s *shipment) storeReleaseAgain(withImage bool) {
 func (s *shipment) wantImage(image wantedImage) {
 	if !slices.Contains(s.images, image) {
 		s.images = append(s.images, image)
+	}
+}
+
+// recheckImage looks again for an image that was found in the store, since its removal may have been under way.
+func (s *shipment) recheckImage(hurried bool) {
+	if isDue := s.cfg.Clock() >= s.recheckAt; s.recheckAt != 0 && (isDue || hurried) {
+		if s.wantImage(wantedImage{digest: s.declared.ImageDigest}); isDue {
+			s.recheckAt = 0
+		}
 	}
 }
 
@@ -95,7 +110,11 @@ func (s *shipment) shipImage() {
 		}
 		defer slot.Release(1)
 		if has, err := in.HasImage(ctx, image.digest); err != nil || has && !image.anew {
-			return forget, err
+			return func() {
+				if forget(); image.isFirstUse {
+					s.recheckAt = s.cfg.Clock() + removalTime
+				}
+			}, err
 		}
 		bytes, err := in.SaveImage(ctx, image.digest, func(w io.Writer) error {
 			return s.cfg.WriteImage(ctx, image.digest, w)

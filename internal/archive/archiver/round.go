@@ -66,6 +66,8 @@ type shipment struct {
 	// images are those that may not be stored, oldest first.
 	images       []wantedImage
 	imageUploads lane
+	// recheckAt is when to look for the current image once more, or zero.
+	recheckAt time.Duration
 	// inherited is set once the leader has taken on the releases that its predecessors may have left unstored.
 	inherited bool
 }
@@ -183,11 +185,12 @@ func (s *shipment) advance(t task) outcome {
 		err = nil
 	}
 	if err == nil && t.leading {
+		s.recheckImage(t.hurried)
 		s.shipImage()
 		err = s.shipSnapshot()
 	}
 	return outcome{
-		timeline: s.timeline, store: s.timeline.Store.String(), gapUntil: s.GapUntil,
+		timeline: s.timeline, store: s.timeline.Store.String(), gapUntil: s.GapUntil, recheckAt: s.recheckAt,
 		incomplete: awaitsTerm || s.BaseAt.IsZero() || s.stored != t.current.Number || len(s.images) > 0,
 		busy:       s.wantsBase || s.snapshots.running() || s.imageUploads.running(),
 		err:        cmp.Or(err, s.snapshots.err, s.imageUploads.err),

@@ -170,3 +170,11 @@ func TestATenantLeavesAnothersArchiveOfItsNameAlone(t *testing.T) {
 	r.expectRunnable(acmes)
 	r.expectBases(1)
 }
+
+func TestAnImageThatIsPrunedAsItIsFoundIsStoredAgain(t *testing.T) {
+	r := newRig(t)
+	testkit.Must(r.archive.SaveImage(t.Context(), r.current().ImageDigest, func(io.Writer) error { return nil }))
+	a := r.lead()
+	r.must(os.Remove(testkit.Must(filepath.Glob(r.dir + "/*/images/*"))[0]))
+	r.expectRunnable(r.shipped(a)[0])
+}
