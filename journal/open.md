@@ -47,10 +47,10 @@ These come from reading the code, but for the first.
 
 - A restore in place records the new incarnation before its group has f+1 voters. If the founder loses power in between, it has no record of the group, or nobody can check its disk.
   The service then waits for `restore --force`, though that incarnation has acknowledged nothing. The scenario `undo-stranded` gets there. If the record said that the group has never had f+1 voters, no force would be needed.
-- Nothing lists the timelines that a name should have, so the loss of a whole earlier one is not seen.
-- After all members restart, the seconds that the old timeline had yet to ship are never archived, though the log has them. Their keys are still carried over.
-- `delete` only warns if the archive lags, and a later restore then speaks of a few seconds, however long the lag was.
-- By reading: pruning can remove an image just as another service finds it stored. That service's next base stores it again.
+- A recovery leaves no tombstone in its timeline, so a survey cannot tell it from a replaced incarnation that has lost its last segments: `TestASurveyFindsTheLostEndOfAReplacedIncarnation`.
+  The loss of a name's oldest timelines passes for pruning. Both need [records of each timeline's ends](proving-a-restore.md#what-needs-a-new-format).
+- After all members restart, the seconds that the old timeline had yet to ship are never archived, though the log has them, and a restore to them is refused. The same goes for a deploy that leaves the store.
+- A segment gets 30 s in all, so below about 1 Mbit/s one of 4 MiB is never stored.
 
 ### Queued writes
 

@@ -131,7 +131,7 @@ func (a Archive) Instances(ctx context.Context) (map[string][]string, error) {
 type Timeline struct {
 	Archive
 	Service id.Service
-	// Name sorts a service's timelines by age, with no help from a clock.
+	// Name sorts a service's timelines by age, with no help from a clock, unless all its disks have gone back.
 	Name string
 }
 
@@ -148,8 +148,40 @@ func (a Archive) Timelines(ctx context.Context, name string) ([]Timeline, error)
 		_, err := fmt.Sscanf(l.Name, "%16x-", &t.Service.Incarnation)
 		return t, l.IsDir && err == nil
 	})
+	if err == nil {
+		err = putAbandonedFirst(ctx, timelines)
+	}
 	slices.Reverse(timelines)
 	return timelines, err
+}
+
+// putAbandonedFirst takes timelines in the order of their names. Disks that have all gone back count their restarts
+// again, so their timeline may sort before one that they have abandoned. It moves only if both the node's clock and
+// the store's say that it began after the other's last snapshot.
+func putAbandonedFirst(ctx context.Context, timelines []Timeline) error {
+	first, last := map[string]Snapshot{}, map[string]Snapshot{}
+	for i, t := range timelines {
+		isAlone := (i == 0 || timelines[i-1].Service != t.Service) &&
+			(i+1 == len(timelines) || timelines[i+1].Service != t.Service)
+		if isAlone {
+			continue
+		}
+		snapshots, err := t.snapshots(ctx)
+		if err != nil {
+			return err
+		} else if len(snapshots) == 0 {
+			continue
+		}
+		first[t.Name], last[t.Name] = snapshots[0], snapshots[len(snapshots)-1]
+		for j := i; j > 0 && timelines[j-1].Service == t.Service; j-- {
+			began, ended := first[timelines[j-1].Name], last[t.Name]
+			if !began.Time.After(ended.Time) || began.Modified.Before(ended.Modified) {
+				break
+			}
+			timelines[j-1], timelines[j] = t, timelines[j-1]
+		}
+	}
+	return nil
 }
 
 func (t Timeline) object(names ...string) string {

@@ -56,8 +56,8 @@ func (o Owner) ending(of id.Incarnation) catalog.Ending {
 type kept struct {
 	Timeline
 	keep time.Duration
-	// unstated says that it has no release that can be read, and so no keep.
-	unstated bool
+	// release is the last that can be read, which has stated keep. It is zero if there is none.
+	release id.Release
 }
 
 // owned returns the timelines of the owner's tenant, newest first.
@@ -71,9 +71,9 @@ func (a Archive) owned(ctx context.Context, o Owner) (owned []kept, _ error) {
 		case err != nil:
 			return nil, err
 		case r.Number == 0 && o.Remembers(t):
-			owned = append(owned, kept{Timeline: t, unstated: true})
+			owned = append(owned, kept{Timeline: t})
 		case r.Number != 0 && r.Tenant == o.Record.Tenant:
-			owned = append(owned, kept{Timeline: t, keep: r.Keep})
+			owned = append(owned, kept{t, r.Keep, r.Number})
 		}
 	}
 	return owned, nil

@@ -97,10 +97,13 @@ func (p *Plan) bridge(at time.Time, next Timeline, first Snapshot) error {
 
 // Reaches fails unless the store has every object that a restore of the timeline's end needs, through an entry.
 func (t Timeline) Reaches(ctx context.Context, through id.Index) error {
-	p, err := t.PlanEnd(ctx)
-	if err != nil {
+	p, err := t.Plan(ctx, t.Service.Name, Latest)
+	switch {
+	case err != nil:
 		return err
-	} else if p.EndsAt < through && !p.Retired {
+	case p.Timeline.Name != t.Name:
+		return fmt.Errorf("%w: a restore would take %s for the latest history", ErrNotArchived, p.Timeline.object())
+	case p.EndsAt < through && !p.Retired:
 		return t.lacks(p.EndsAt + 1)
 	}
 	r, err := t.Release(ctx, p.Release)

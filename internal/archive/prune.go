@@ -192,7 +192,7 @@ func (a Archive) notes(ctx context.Context, name string) (map[string]time.Time, 
 	})
 }
 
-// Expire is for a name that is no longer archived here, as of its record's incarnation and release. The first call
+// Expire is for a name that is no longer archived here, as of its record's incarnation. The first call
 // notes the time. A later one erases each service's archive once its own [Release.Keep] has passed. It reports whether
 // it has erased the last of them.
 func (a Archive) Expire(ctx context.Context, o Owner, now time.Time) (bool, error) {
@@ -200,8 +200,8 @@ func (a Archive) Expire(ctx context.Context, o Owner, now time.Time) (bool, erro
 	erasedAll := len(lives) > 0
 	for _, life := range slices.Backward(lives) {
 		var release id.Release
-		if life[0].Service == o.Record.ID {
-			release = o.Record.Release
+		if life[0].Service == o.Record.ID && o.Record.Release != 0 {
+			release = life[0].release
 		}
 		erased, failure := a.expire(ctx, life, release, now)
 		erasedAll, err = erasedAll && erased, errors.Join(err, failure)
@@ -209,11 +209,11 @@ func (a Archive) Expire(ctx context.Context, o Owner, now time.Time) (bool, erro
 	return erasedAll, err
 }
 
-// expire takes the timelines of one service, which has left the store as of a release, or for good if that is zero.
+// expire takes the timelines of one service, which has left the store after a release, or for good if that is zero.
 func (a Archive) expire(ctx context.Context, life []kept, release id.Release, now time.Time) (bool, error) {
 	const clock = "clock"
 	last, keep := life[0].Service, DefaultKeep
-	if i := slices.IndexFunc(life, func(t kept) bool { return !t.unstated }); i >= 0 {
+	if i := slices.IndexFunc(life, func(t kept) bool { return t.release != 0 }); i >= 0 {
 		keep = life[i].keep
 	}
 	dir, ended := dirOf(last.Name), fmt.Sprintf("%s%d", endedPrefix(last), release)

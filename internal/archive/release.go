@@ -74,6 +74,12 @@ func (t Timeline) LastRelease(ctx context.Context) (Release, error) {
 	return t.Release(ctx, numbers[len(numbers)-1])
 }
 
+// HasReleaseAfter reports whether any later release is stored.
+func (t Timeline) HasReleaseAfter(ctx context.Context, number id.Release) (bool, error) {
+	numbers, err := t.releases(ctx)
+	return len(numbers) > 0 && numbers[len(numbers)-1] > number, err
+}
+
 // releases returns their numbers, in order.
 func (t Timeline) releases(ctx context.Context) ([]id.Release, error) {
 	numbers, err := list(ctx, t.Archive, t.object("releases"), func(l backup.Listed) (id.Release, bool) {

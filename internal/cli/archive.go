@@ -164,6 +164,9 @@ func checkArchive(cmd *cobra.Command, client *admin.Client, name string, source 
 
 // describeArchive is a line of `status`.
 func describeArchive(a status.Archive) string {
+	if a.Keep == 0 && a.Problem != "" {
+		return "halted, since " + a.Problem
+	}
 	text := fmt.Sprintf("%s, kept for %s, %.0f s behind", a.Store, spec.FormatDuration(a.Keep), a.LagSeconds)
 	if a.Incomplete {
 		text += "; the present cannot be restored until a base and the image are stored"

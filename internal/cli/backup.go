@@ -146,7 +146,8 @@ func newRestoreCommand() *cobra.Command {
 	cmd.Flags().BoolVarP(&r.yes, "yes", "y", false, "replace a running service without being asked")
 	// Off by default, since members that are only cut off go on taking writes, whose retries could then run again. Use it
 	// for a service whose members are gone for good. See journal/archive.md.
-	cmd.Flags().BoolVar(&r.force, "force", false, "go on without the service's members, or without its later request IDs")
+	cmd.Flags().BoolVar(&r.force, "force", false,
+		"go on without the service's members, its later request IDs, or proof that the state has every write")
 	cmd.Flags().BoolVar(&r.missing, "missing", false, "restore only the instances that the service had then, and lacks")
 	r.source = addSourceFlags(cmd)
 	asJSON := addJSONFlag(cmd)

@@ -401,6 +401,23 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The write log dropped a true writeback, and a cut lacked a finished write](the-write-log-dropped-a-true-writeback.md)
 - [A cut's copy of a disposable file undid its truncation](a-copy-of-a-disposable-file-undid-its-truncation.md)
 - [A restore across a deletion ran undone writes again](a-restore-across-a-deletion-forgot-keys.md)
+- [A delete erased writes that were not archived](a-delete-erased-writes-that-were-not-archived.md)
+- [An interrupted delete erased later writes](an-interrupted-delete-erased-later-writes.md)
+- [A short segment hid a longer one](a-short-segment-hid-a-longer-one.md)
+- [Undated writes were left out of a restore](undated-writes-were-left-out-of-a-restore.md)
+- [A follower's late dates hid writes](a-followers-late-dates-hid-writes.md)
+- [A timeline's end passed for later times](a-timelines-end-passed-for-later-times.md)
+- [An undo passed over the last writes](an-undo-passed-over-the-last-writes.md)
+- [An abandoned history passed for the latest](an-abandoned-history-passed-for-the-latest.md)
+- [A renewal did not mend a release](a-renewal-did-not-mend-a-release.md)
+- [A move lost a release's image](a-move-lost-a-releases-image.md)
+- [An image was pruned as it was found](an-image-was-pruned-as-it-was-found.md)
+- [A name decided whose archive was erased](a-name-decided-whose-archive-was-erased.md)
+- [`archive check` missed lost objects](archive-check-missed-lost-objects.md)
+- [Unarchived writes were uploaded later](unarchived-writes-were-uploaded-later.md)
+- [An archive that was left never expired](a-left-archive-never-expired.md)
+- [A tenant's store used up nodes' memory](a-tenants-store-used-up-nodes-memory.md)
+- [A primary without the store archived nothing, in silence](a-primary-without-the-store-archived-nothing.md)
 - [Going back undid a service's safeguards](going-back-undid-safeguards.md)
 - [Half a restore waited for a lost site](half-a-restore-waited-for-a-lost-site.md)
 - [A partial copy froze with its source](a-partial-copy-froze-with-its-source.md)

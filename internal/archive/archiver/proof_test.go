@@ -201,3 +201,15 @@ func TestADeletedServiceIsRestoredWholeOrByForce(t *testing.T) {
 		t.Errorf("by force, got %q: %v", text, err)
 	}
 }
+
+func TestAHistoryThatTheDisksHaveAbandonedIsNotTheLatest(t *testing.T) {
+	r := newRig(t)
+	r.restart()
+	r.restart()
+	abandoned := r.shipped(r.lead())[1]
+	r.stopAll()
+	r.restarts = lineage.Restarts{}
+	r.restart()
+	live := r.shipped(r.lead())[2]
+	r.expect(abandoned, live, moment{archive.Latest, live.text})
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // maxImageFailures is how often the cluster may fail to give the image of an earlier release, which it may have dropped.
@@ -29,30 +30,53 @@ type wantedImage struct {
 	failures   int
 }
 
-// inheritReleases stores those that have served since the last base. The last leader may have stored none of them, or
-// not their images.
-func (s *shipment) inheritReleases(t task) error {
-	if s.BaseRelease == 0 || s.BaseRelease >= t.current.Number {
-		s.inherited = true
-		return nil
+// reviewReleases looks at those that have served since the last base. It stores them, since the last leader may have
+// stored none of them, or not their images. But if one of them kept its data out of this store, the log of its time
+// must stay out too, and the timeline goes on with a gap.
+func (s *shipment) reviewReleases(t task) error {
+	served, err := s.servedSinceBase(t.current.Number)
+	if err != nil {
+		return err
 	}
-	v, letGo := s.cfg.Hold(true)
-	if v == nil {
-		letGo()
-		return errNoCopy
-	}
-	view := v.View()
-	history, err := release.Load(view)
-	view.Close()
-	letGo()
-	for _, r := range history {
-		isSinceBase := r.State == release.Superseded && r.Number >= s.BaseRelease && r.Number < t.current.Number
-		if err == nil && isSinceBase && s.cfg.Stores.Archives(r.Spec) && s.isOf(s.timeline, r) {
-			err = s.storeRelease(r)
+	var lastAway id.Release
+	isAway := func(r release.Release) bool { return !s.cfg.Stores.Archives(r.Spec) || !s.isOf(s.timeline, r) }
+	for _, r := range served {
+		if isAway(r) {
+			lastAway = r.Number
 		}
 	}
-	s.inherited = err == nil
-	return err
+	if lastAway != 0 {
+		hasResumed, err := s.timeline.HasReleaseAfter(s.ctx, lastAway)
+		if err == nil && !hasResumed {
+			err = s.begin(t)
+		}
+		if err != nil || !hasResumed {
+			return err
+		}
+	}
+	for _, r := range slices.DeleteFunc(served, isAway) {
+		if err := s.storeRelease(r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *shipment) servedSinceBase(current id.Release) ([]release.Release, error) {
+	if s.BaseRelease == 0 || s.BaseRelease >= current {
+		return nil, nil
+	}
+	v, letGo := s.cfg.Hold(true)
+	defer letGo()
+	if v == nil {
+		return nil, errNoCopy
+	}
+	view := v.View()
+	defer view.Close()
+	history, err := release.Load(view)
+	return slices.DeleteFunc(history, func(r release.Release) bool {
+		return r.State != release.Superseded || r.Number < s.BaseRelease || r.Number >= current
+	}), err
 }
 
 func (s *shipment) storeRelease(r release.Release) error {

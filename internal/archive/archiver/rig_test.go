@@ -21,6 +21,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/follow"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -207,9 +208,10 @@ func (r *rig) reincarnate(handedOn bool) {
 func (r *rig) current() release.Release { return testkit.Must(release.Load(r.head)).Current() }
 
 // deploy commits a release with an image of its own.
-func (r *rig) deploy() moment {
+func (r *rig) deploy(to spec.Archive) moment {
 	digest := fmt.Sprint("sha256:", r.current().Number+1)
 	request := release.Request{ID: digest, Code: &release.Code{ImageDigest: digest, Source: shopSpec}}
+	request.Code.Spec.Archive = to
 	history, next, err := testkit.Must(release.Load(r.head)).Begin(request, time.Time{})
 	r.must(errors.Join(err, history.Promote(next.Number).Store(r.head)))
 	for _, a := range r.members {

@@ -68,8 +68,8 @@ type shipment struct {
 	imageUploads lane
 	// recheckAt is when to look for the current image once more, or zero.
 	recheckAt time.Duration
-	// inherited is set once the leader has taken on the releases that its predecessors may have left unstored.
-	inherited bool
+	// reviewed is the last release whose predecessors the leader has looked at.
+	reviewed id.Release
 }
 
 // round does all that is due, and takes note of how that went.
@@ -207,10 +207,11 @@ func (s *shipment) ship(t task) error {
 	if !s.ready() {
 		return nil
 	}
-	if t.leading && !s.inherited {
-		if err := s.inheritReleases(t); err != nil {
+	if t.leading && s.reviewed != t.current.Number {
+		if err := s.reviewReleases(t); err != nil {
 			return err
 		}
+		s.reviewed = t.current.Number
 	}
 	for s.start != nil || s.Through < t.through || t.leading && s.stored != t.current.Number {
 		entries, err := s.readEntries(t.through)

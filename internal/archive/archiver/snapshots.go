@@ -104,6 +104,7 @@ func (s *shipment) takeSnapshot(kind archive.Kind) (archive.Point, error) {
 				s.storeReleaseAgain(wanted)
 			}
 			s.BaseAt, s.Cost, s.changed, s.wantsBase = snapshot.Time, s.Cost-saved, false, s.wantsBase && !wanted
+			s.BaseRelease = snapshot.Release
 			s.prune(timeline, keep)
 		}, err
 	})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -57,9 +58,9 @@ func TestANewLeaderStoresTheReleasesThatTheLastDidNot(t *testing.T) {
 	r := newRig(t)
 	a := r.lead()
 	r.store.fill()
-	second := r.deploy()
+	second := r.deploy(spec.Archive{})
 	r.write(true)
-	r.deploy()
+	r.deploy(spec.Archive{})
 	a.Lead(false)
 	r.awaitRound(a)
 	r.store.fault.Store(nil)
@@ -177,4 +178,31 @@ func TestAnImageThatIsPrunedAsItIsFoundIsStoredAgain(t *testing.T) {
 	a := r.lead()
 	r.must(os.Remove(testkit.Must(filepath.Glob(r.dir + "/*/images/*"))[0]))
 	r.expectRunnable(r.shipped(a)[0])
+}
+
+func TestTheLogOfATimeWithoutAnArchiveStaysOut(t *testing.T) {
+	r := newRig(t)
+	a := r.lead()
+	before := r.shipped(a)[0]
+	r.deploy(spec.Archive{None: true})
+	private := r.writes(2)[0]
+	r.deploy(spec.Archive{})
+	r.must(r.flush(a, false))
+	r.expectFailure(private, archive.ErrNotArchived, "gap from")
+	if r.expect(append(r.shipped(a), before)...); len(r.damage()) > 0 {
+		t.Error(r.damage())
+	}
+}
+
+func TestLaterReleasesDoNotProlongAnArchiveThatWasLeft(t *testing.T) {
+	r := newRig(t)
+	r.lead()
+	r.stopAll()
+	for _, want := range []bool{false, false, true} {
+		r.record.Release += 2
+		if testkit.Must(r.archive.Expire(t.Context(), archive.OwnerOf(r.record), r.now())) != want {
+			t.Fatalf("at release %d, there are %v", r.record.Release, r.objects(""))
+		}
+		r.age(40 * time.Minute)
+	}
 }

@@ -34,7 +34,7 @@ func (o *Origin) Now(ctx context.Context, now time.Time, force bool) (*Moment, t
 		now = justAfter
 	}
 	isEnd := func(m *Moment) bool {
-		return m.Plan.Timeline.Name >= end.Timeline.Name && m.Version+id.Version(m.Plan.PassedOver) >= end.Version
+		return m.Plan.IsNewest && m.Version+id.Version(m.Plan.PassedOver) >= end.Version
 	}
 	m, err := o.choose(ctx, flushed, now, force)
 	if err == nil && isEnd(m) || flushed.Timeline == "" {

@@ -17,6 +17,11 @@ import (
 // timelinesSince returns the moment's timeline and all later ones, newest first.
 func (m *Moment) timelinesSince(ctx context.Context) ([]archive.Timeline, error) {
 	timelines, err := m.Archive.Timelines(ctx, m.Name)
+	own := slices.IndexFunc(timelines, func(t archive.Timeline) bool { return t.Name == m.Plan.Timeline.Name })
+	if own >= 0 {
+		return timelines[:own+1], err
+	}
+	// The moment is another cluster's.
 	return slices.DeleteFunc(timelines, func(t archive.Timeline) bool { return t.Name < m.Plan.Timeline.Name }), err
 }
 

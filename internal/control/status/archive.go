@@ -29,3 +29,18 @@ func (a *Archive) Warnings() []string {
 	return []string{fmt.Sprintf("The archive is %.0f s behind: %s. Writes go on, but if the log outgrows `limits.log` "+
 		"meanwhile, the archive will have a gap.", a.LagSeconds, a.Problem)}
 }
+
+// noteHaltedArchive is for a primary whose node lacks the store that another member's has.
+func (c *Reports) noteHaltedArchive(s *Service) {
+	if best := c.Reports[c.Best]; best.Role != RolePrimary || best.Archive != nil || !best.LacksArchiveStore {
+		return
+	}
+	for _, r := range c.Reports {
+		if r.WouldArchive {
+			problem := fmt.Sprintf("its primary's node, %s, was started without --archive", c.Best)
+			s.Archive = &Archive{Store: "the cluster's store", Incomplete: true, Problem: problem}
+			s.Warnings = append(s.Warnings, "The service is not being archived, since "+problem+". Give it that flag.")
+			return
+		}
+	}
+}

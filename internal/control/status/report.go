@@ -71,6 +71,10 @@ const SlowDisk = "its disk is very slow"
 // Report is what one node knows of a service.
 type Report struct {
 	MemberStats
+	// WouldArchive says that the member would archive the service if it led, and LacksArchiveStore that its node was
+	// started without the cluster's store.
+	WouldArchive                bool `json:"would_archive,omitempty"`
+	LacksArchiveStore           bool `json:"lacks_archive_store,omitempty"`
 	Running                     bool
 	Group                       driver.Status
 	Plan                        mover.Plan

@@ -172,6 +172,7 @@ func (c *Reports) Status() Service {
 		}
 	}
 	status.Warnings = append(status.Warnings, c.readerWarnings()...)
+	c.noteHaltedArchive(&status)
 	if status.ImageDamaged {
 		status.Warnings = append(status.Warnings, "The app's image is damaged, and no node has sent a sound one. Deploy it again.")
 	}
