@@ -50,7 +50,6 @@ These come from reading the code, but for the first.
 - A recovery leaves no tombstone in its timeline, so a survey cannot tell it from a replaced incarnation that has lost its last segments: `TestASurveyFindsTheLostEndOfAReplacedIncarnation`.
   The loss of a name's oldest timelines passes for pruning. Both need [records of each timeline's ends](proving-a-restore.md#what-needs-a-new-format).
 - After all members restart, the seconds that the old timeline had yet to ship are never archived, though the log has them, and a restore to them is refused. The same goes for a deploy that leaves the store.
-- A segment gets 30 s in all, so below about 1 Mbit/s one of 4 MiB is never stored.
 
 ### Queued writes
 

@@ -76,7 +76,9 @@ func (a Archive) put(ctx context.Context, name string, content []byte) (storedBy
 	if err := a.seal(&sealed, name, func(w io.Writer) error { _, err := w.Write(content); return err }); err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	// The kernel's buffers may take all of it at once, and so hide its progress.
+	const slowestBytesPerSecond = 16 << 10
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout+time.Duration(sealed.Len()/slowestBytesPerSecond)*time.Second)
 	defer cancel()
 	return int64(sealed.Len()), a.Store.Put(ctx, a.path(name), sealed.Bytes())
 }

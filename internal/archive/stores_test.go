@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +13,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -53,4 +57,22 @@ func TestAnEndlessListingIsRefused(t *testing.T) {
 	if _, err := a.notes(t.Context(), "shop"); !errors.Is(err, errTooMany) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// narrowStore takes 100 kB a second.
+type narrowStore struct{ backup.Store }
+
+func (narrowStore) Put(ctx context.Context, _ string, content []byte) error {
+	notify.Sleep(ctx, time.Duration(len(content))*time.Second/100_000)
+	return ctx.Err()
+}
+
+func TestALargeSegmentCrossesANarrowLink(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		content := make([]byte, 4<<20)
+		testkit.Must(rand.Read(content))
+		if _, err := (Archive{Store: narrowStore{}}).put(t.Context(), "segment", content); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -409,6 +409,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A timeline's end passed for later times](a-timelines-end-passed-for-later-times.md)
 - [An undo passed over the last writes](an-undo-passed-over-the-last-writes.md)
 - [An abandoned history passed for the latest](an-abandoned-history-passed-for-the-latest.md)
+- [A narrow link stopped the archive](a-narrow-link-stopped-the-archive.md)
 - [A renewal did not mend a release](a-renewal-did-not-mend-a-release.md)
 - [A move lost a release's image](a-move-lost-a-releases-image.md)
 - [An image was pruned as it was found](an-image-was-pruned-as-it-was-found.md)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
@@ -47,8 +48,19 @@ func (a *Archiver) Flush(ctx context.Context, newBase bool) (timeline string, th
 	return timeline, through, cmp.Or(err, interrupted)
 }
 
-// Check follows a [Archiver.Flush]. It fails if the store has lost an object that a restore of the present needs.
-func (a *Archiver) Check(ctx context.Context) error {
+// Secure follows a [Archiver.Flush]. It looks in the store for each object that a restore of the present needs, and
+// stores a new base if one is lost.
+func (a *Archiver) Secure(ctx context.Context) error {
+	err := a.check(ctx)
+	if errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrNotArchived) {
+		if _, _, err = a.Flush(ctx, true); err == nil {
+			err = a.check(ctx)
+		}
+	}
+	return err
+}
+
+func (a *Archiver) check(ctx context.Context) error {
 	a.mu.Lock()
 	timeline, through := a.last.timeline, a.shipped
 	a.mu.Unlock()

@@ -15,7 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// maxImageFailures is how often the cluster may fail to give the image of an earlier release, which it may have dropped.
+// maxImageFailures is how often the cluster may fail to give an earlier release's image, which it may have dropped.
 const maxImageFailures = 3
 
 // removalTime is how long the removal of an image may take, from when its pruner saw no release use it.

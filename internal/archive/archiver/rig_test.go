@@ -244,7 +244,9 @@ func (r *rig) write(quiet bool) moment {
 		return nil
 	}))
 	for _, a := range r.members {
-		a.Applied(archive.Point{Index: r.last, Version: cut.Version(), Release: r.current().Number, Time: r.now(), Quiet: quiet})
+		a.Applied(archive.Point{
+			Index: r.last, Version: cut.Version(), Release: r.current().Number, Time: r.now(), Quiet: quiet,
+		})
 	}
 	return moment{r.now(), text}
 }

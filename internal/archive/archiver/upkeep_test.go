@@ -46,12 +46,21 @@ func TestARenewalMendsTheReleaseAndTheImage(t *testing.T) {
 	for _, path := range append(r.objects("releases/*"), testkit.Must(filepath.Glob(r.dir+"/*/images/*"))...) {
 		r.must(os.WriteFile(path, []byte("damaged"), 0o600))
 	}
-	if err := a.Check(t.Context()); !errors.Is(err, archive.ErrDamaged) {
-		t.Errorf("a deletion would go on: %v", err)
+	if err := a.check(t.Context()); !errors.Is(err, archive.ErrDamaged) {
+		t.Errorf("the damage was not seen: %v", err)
 	}
 	r.must(r.flush(a, true))
-	r.must(a.Check(t.Context()))
+	r.must(a.check(t.Context()))
 	r.expectRunnable(r.shipped(a)[0])
+}
+
+func TestAnEmptiedStoreIsFilledAgainBeforeADeletion(t *testing.T) {
+	r := newRig(t)
+	a := r.lead()
+	last := r.shipped(a)[2]
+	r.settle(a)
+	r.must(errors.Join(os.RemoveAll(r.dir), a.Secure(t.Context())))
+	r.expectRunnable(moment{r.now(), last.text})
 }
 
 func TestANewLeaderStoresTheReleasesThatTheLastDidNot(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
-// At chooses a moment in the archive. Without force, it refuses one that may lack a write which was acknowledged by then.
+// At chooses a moment in the archive. Without force, it refuses one that may lack a write acknowledged by then.
 func (o *Origin) At(ctx context.Context, at time.Time, force bool) (*Moment, error) {
 	return o.choose(ctx, o.Flush(ctx), at, force)
 }

@@ -98,7 +98,7 @@ func (m *Member) FlushArchive(ctx context.Context, asked operator.FlushRequest) 
 	var err error
 	flushed.Timeline, flushed.Through, err = r.archiver.Flush(ctx, asked.NewBase)
 	if err == nil && asked.Check {
-		err = r.archiver.Check(ctx)
+		err = r.archiver.Secure(ctx)
 	}
 	if errors.Is(err, archiver.ErrNotLeading) {
 		return flushed, leader.ErrNotPrimary
