@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/backup"
 	"github.com/driftwell/driftwell/internal/notify"
