@@ -142,10 +142,13 @@ func TestAServiceIsRestoredInPlaceWithASiteDown(t *testing.T) {
 	opsNote(s, "paris-1", "kept")
 	then := thisMoment()
 	opsNote(s, "paris-1", "undone")
+	awaitArchived(s) // which proves that this write came after that moment
+	opsNote(s, "paris-1", "unshipped")
 	c.Must(c.Kill(t.Context(), "london-1"))
 	opsNote(s, "paris-1", "later")
 	c.Run("restore", s.Name, "--at", then, "--yes", "--primary", "rome")
 	s.Expect("409 rolled-back", "paris-1", "POST /notes", "undone", "Idempotency-Key", "undone")
+	s.Expect("409 rolled-back", "paris-1", "POST /notes", "unshipped", "Idempotency-Key", "unshipped")
 	s.Expect("200", "paris-1", "POST /notes", "new", "Idempotency-Key", "new")
 	c.Must(c.Start(t.Context(), "london-1"))
 	opsAwait(s, "409 rolled-back", "london-1", "POST /notes", "later", "Idempotency-Key", "later")

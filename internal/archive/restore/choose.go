@@ -75,7 +75,7 @@ func (o *Origin) proveEnd(plan archive.Plan, flushed operator.Flushed, at time.T
 	t, last := plan.Timeline, archive.FormatTime(plan.Proven)
 	hasRestarted := flushed.Timeline != "" && flushed.Timeline != t.Name
 	hadBegun := func(later id.Incarnation) bool { return later > t.Service.Incarnation && catalog.DrawnBy(later, at) }
-	hasMovedOn := t.Service == o.Record.ID && hasRestarted || hadBegun(o.Record.ID.Incarnation)
+	hasMovedOn := t.Service != o.Record.ID || hasRestarted
 	switch {
 	case plan.IsNewest && hasMovedOn && o.Record.State == catalog.Ready:
 		return fmt.Errorf("%w, whose last is %s: %s", archive.ErrNotArchived, last,
