@@ -58,10 +58,9 @@ type registration struct {
 // registrar is the clients of one run, with their record.
 type registrar struct {
 	*rig.Service
-	mu     sync.Mutex
-	writes []registration
-	// doubts are the times from the last write that a primary had surely stored, until its successor served.
-	doubts [][2]time.Time
+	mu      sync.Mutex
+	writes  []registration
+	crashes [][2]time.Time
 }
 
 func restoreRandomMoments(t *testing.T, spec rig.Spec) {
@@ -80,13 +79,10 @@ func restoreRandomMoments(t *testing.T, spec rig.Spec) {
 	}
 	crash := func(strike func(context.Context, string) error) {
 		primary := r.Primary()
-		stored := time.Now()
-		r.awaitWrites(20)
-		c.Run("archive", "list", r.Name) // It flushes.
-		r.awaitWrites(50)
+		struck := time.Now()
 		c.Must(strike(t.Context(), primary))
 		r.awaitWrites(20)
-		r.doubts = append(r.doubts, [2]time.Time{stored, time.Now()})
+		r.crashes = append(r.crashes, [2]time.Time{struck, time.Now()})
 		c.Must(c.Start(t.Context(), primary))
 	}
 	for upset, release := 0, 1; upset < *perRound; upset++ {
@@ -164,17 +160,26 @@ func (r *registrar) awaitWrites(n int) {
 	})
 }
 
-// nearestProven returns the time itself, unless a crash excuses its refusal. It then returns one that is offered.
+// nearestProven returns the time itself, unless that is refused for a failover. It then returns one that is offered.
 func (r *registrar) nearestProven(at time.Time) time.Time {
-	if !slices.ContainsFunc(r.doubts, func(d [2]time.Time) bool { return at.After(d[0]) && at.Before(d[1]) }) {
+	_, err := r.Cluster.Try("restore", r.Name, "--at", at.Format(time.RFC3339Nano), "--check")
+	offer := regexp.MustCompile(`can prove are (\S+) and (\S+);`).FindStringSubmatch(fmt.Sprint(err))
+	if offer == nil {
+		r.Cluster.Must(err)
 		return at
 	}
-	_, err := r.Cluster.Try("restore", r.Name, "--at", at.Format(time.RFC3339Nano), "--check")
-	if offer := regexp.MustCompile(`can prove are (\S+) and`).FindStringSubmatch(fmt.Sprint(err)); offer != nil {
-		at, err = time.Parse(time.RFC3339Nano, offer[1])
+	before := testkit.Must(time.Parse(time.RFC3339Nano, offer[1]))
+	after := testkit.Must(time.Parse(time.RFC3339Nano, offer[2]))
+	failovers := slices.Clone(r.crashes)
+	for _, e := range r.Cluster.Events(r.Name) {
+		if e.Kind == "elected" {
+			failovers = append(failovers, [2]time.Time{e.Time, e.Time})
+		}
 	}
-	r.Cluster.Must(err)
-	return at
+	if !slices.ContainsFunc(failovers, func(f [2]time.Time) bool { return f[0].Before(after) && f[1].After(before) }) {
+		r.Cluster.T.Fatalf("no failover excuses this: %v", err)
+	}
+	return before
 }
 
 // checkRestore restores a moment under another name, and compares that service with the record.
