@@ -12,7 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/tunnel"
+	"github.com/driftwell/driftwell/internal/stream"
 )
 
 func newProxyCommand() *cobra.Command {
@@ -76,10 +76,10 @@ func serveProxy(
 			return
 		}
 		connections.Go(func() {
-			near := tunnel.Socket(socket.New(accepted))
+			near := stream.Socket(socket.New(accepted))
 			far, err := proxy.Open()
 			if err == nil {
-				tunnel.Join(ctx, near, far)
+				_ = stream.Join(ctx, near, far) // Both ends have been told.
 				return
 			}
 			if _ = near.Close(); admin.IsRefusal(err) {

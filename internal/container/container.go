@@ -251,7 +251,8 @@ func (c *Container) Run() error {
 				c.trap, err = outbound.OpenTrap()
 				return err
 			}
-			c.relay, err = open(policy, c.config.Internal, c.config.Tenant, c.config.notices())
+			owner := outbound.Owner{Tenant: c.config.Tenant, Report: c.config.notices(), Watch: c.watchCall}
+			c.relay, err = open(policy, c.config.Internal, owner)
 			return err
 		})
 		if err != nil {

@@ -78,11 +78,7 @@ func (c *Container) DialAsStranger(ctx context.Context, port int) (net.Conn, err
 }
 
 func (c *Container) dialFrom(ctx context.Context, nodeAddress4, nodeAddress6 net.IP, port int) (net.Conn, error) {
-	if !c.ownNotes.isSettled.Load() {
-		if groups := c.hangUpGroups(); len(groups) > 0 {
-			c.ownNotes.open(c.hangUps, groups) // Any answer may come without a length, even the first.
-		}
-	}
+	c.openOwnNotes() // Any answer may come without a length, even the first.
 	within := func(work func() error) error { return inNetwork(c.network, work) }
 	dial := func(from net.IP, to netip.Addr) (net.Conn, error) {
 		source, _ := netip.AddrFromSlice(from)

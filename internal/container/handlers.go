@@ -49,7 +49,10 @@ func (c *Container) WatchHandlers(conn net.Conn, killedBefore uint64) *Handlers 
 	ours, isTCP := conn.LocalAddr().(*net.TCPAddr)
 	h.killedUnfound = func() bool { return len(h.pidfds) == 0 && c.workers.count() > killedBefore }
 	if groups := c.hangUpGroups(); isTCP && len(groups) > 0 {
-		h.killedUnfound = func() bool { return c.killedCloser(groups, conn.RemoteAddr().(*net.TCPAddr), ours) }
+		h.killedUnfound = func() bool {
+			how := c.closerOf(groups, conn.RemoteAddr().(*net.TCPAddr), ours)
+			return how == closerKilled || how == closerUnknown
+		}
 	}
 	if c.handled.Add(1) > maxHandled || !isTCP {
 		c.handled.Add(-1)
@@ -164,6 +167,8 @@ func (c *Container) socketInode(local, remote *net.TCPAddr) (inode uint32, err e
 	return inode, err
 }
 
+var errNoSocket = errors.New("the kernel knows of no such socket")
+
 // socketInode looks up one socket of the calling thread's network. It is zero if no process holds that.
 func socketInode(local, remote *net.TCPAddr) (uint32, error) {
 	request, from, to := diagRequest{Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP, Cookie: math.MaxUint64}, local.IP.To4(), remote.IP.To4()
@@ -187,7 +192,7 @@ func socketInode(local, remote *net.TCPAddr) (uint32, error) {
 	reply := make([]byte, 1024)
 	n, err := unix.Read(fd, reply) // The kernel answers as it is asked.
 	if err != nil || n < unix.NLMSG_HDRLEN+diagInodeOffset+4 || binary.NativeEndian.Uint16(reply[4:]) != unix.SOCK_DIAG_BY_FAMILY {
-		return 0, errors.Join(err, errors.New("the kernel knows of no such socket"))
+		return 0, errors.Join(err, errNoSocket)
 	}
 	return binary.NativeEndian.Uint32(reply[unix.NLMSG_HDRLEN+diagInodeOffset:]), nil
 }

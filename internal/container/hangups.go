@@ -42,8 +42,8 @@ const (
 // The kernel keeps a record for every thread's ID, so that none is forgotten. A process's is that of its first thread.
 // These are its fields' offsets. Each flag has a byte, so that no two threads overwrite each other's.
 const (
-	recordParent, recordKilled, recordThreadExits, recordProcessExits = 0, 4, 5, 6
-	recordBytes                                                       = 8
+	recordParent, recordKilled, recordThreadExits, recordProcessExits, recordFails = 0, 4, 5, 6, 7
+	recordBytes                                                                    = 8
 )
 
 // hangUp names the app's end of a connection. With the control group in it, no tenant can speak for another's.
@@ -52,6 +52,20 @@ type hangUp struct {
 	TheirPort, OurPort uint16
 	_                  uint32
 }
+
+// closerFate is what a note says of the process that ended a connection.
+type closerFate uint64
+
+const (
+	closerKilled closerFate = iota
+	// These two left the connection open as they exited, with status 0 or with another. Only [ownHangUps] say so.
+	closerExited
+	closerFailed
+	// closerUnknown is for a connection whose users the kernel may have forgotten.
+	closerUnknown
+	// closerLived has no note.
+	closerLived
+)
 
 // socketUsers keeps in each socket the IDs of its last reader and its last writer, which are zero until known.
 func socketUsers() *ebpf.MapSpec {
@@ -233,16 +247,30 @@ func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
 	}
 	closerStandsIn := slices.Concat(thisProcess, copyID(closer, pid), copyID(reader, pid), copyID(writer, pid))
 	findBoth := slices.Concat(findUser(reader, closer, lastReader), findUser(writer, reader, lastWriter))
+	say := func(fate closerFate) asm.Instructions {
+		return asm.Instructions{asm.Mov.Imm(asm.R0, int32(fate)), asm.StoreMem(asm.RFP, blank, asm.R0, asm.DWord)}
+	}
+	noteIfExiting := slices.Concat(
+		copyID(pid, closer), jumpIf(recordProcessExits, 0, "end"),
+		say(closerExited), jumpIf(recordFails, 0, "exiting"), say(closerFailed), label("exiting"),
+		call(asm.FnMapLookupElem, tables, connection), asm.Instructions{endIfZero},
+		callOn(asm.FnMapUpdateElem, asm.Mov.Reg(asm.R1, asm.R0), connection),
+	)
 	judge := slices.Concat(
 		makeBlank, callOnBoth(asm.FnMapDeleteElem), // Ports are used again too.
 		noteIfKilled(closer, reader), noteIfKilled(closer, writer), noteIfKilled(reader, writer), noteIfProgramKilled,
-		asm.Instructions{asm.Ja.Label("end")}, label("note"), callOnBoth(asm.FnMapUpdateElem),
+		noteIfExiting, asm.Instructions{asm.Ja.Label("end")}, label("note"), callOnBoth(asm.FnMapUpdateElem),
 	)
 	// A close after a shutdown may report the same state again.
 	endIfSameState := func(field loadField) asm.Instructions {
 		return asm.Instructions{field("newstate", asm.Word), asm.Mov.Reg(asm.R8, asm.R0), field("oldstate", asm.Word), asm.JEq.Reg(asm.R0, asm.R8, "end")}
 	}
-	endUnlessHangUp := asm.JNE.Imm(asm.R0, unix.BPF_TCP_FIN_WAIT1, "end")
+	// These take a socket's new state in R0. It is the last to hang up if the other end has half closed.
+	const hangsUpFirst, hangsUpLast = unix.BPF_TCP_FIN_WAIT1, unix.BPF_TCP_LAST_ACK
+	endUnlessHangUp := slices.Concat(
+		asm.Instructions{asm.JEq.Imm(asm.R0, hangsUpLast, "hangsUp"), asm.JNE.Imm(asm.R0, hangsUpFirst, "end")},
+		label("hangsUp"),
+	)
 	const readPoint, statePoint = "tcp/tcp_rcv_space_adjust", "sock/inet_sock_set_state"
 	programs := []program{
 		{"task/task_newtask", false, func(field loadField) []asm.Instructions { // Its ID may have been another's.
@@ -257,8 +285,12 @@ func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
 		{"syscalls/sys_enter_exit", false, func(loadField) []asm.Instructions {
 			return []asm.Instructions{thisThread, set(recordThreadExits)}
 		}},
-		{"syscalls/sys_enter_exit_group", false, func(loadField) []asm.Instructions {
-			return []asm.Instructions{thisProcess, set(recordProcessExits)}
+		{"syscalls/sys_enter_exit_group", false, func(field loadField) []asm.Instructions {
+			const statusBits = 0xff
+			return []asm.Instructions{
+				thisProcess, set(recordProcessExits),
+				{field("error_code", asm.DWord), asm.And.Imm(asm.R0, statusBits), endIfZero}, set(recordFails),
+			}
 		}},
 		{"sched/sched_process_exit", false, func(loadField) []asm.Instructions {
 			return []asm.Instructions{thisThread, jumpIf(recordThreadExits, 1, "end"), thisProcess, jumpIf(recordProcessExits, 1, "end"), set(recordKilled)}
@@ -275,14 +307,17 @@ func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
 			// Only this one can read the ports, and only the next the users. A tracepoint runs them in the order in which they were attached.
 			{statePoint, false, func(field loadField) []asm.Instructions {
 				return []asm.Instructions{
-					{field("newstate", asm.Word), endUnlessHangUp}, endIfSameState(field), identify(field), findTable("judge"), identifySocket(field("skaddr", asm.DWord)),
+					{field("newstate", asm.Word)}, endUnlessHangUp, endIfSameState(field), identify(field),
+					findTable("judge"), identifySocket(field("skaddr", asm.DWord)),
 					{asm.LoadMem(asm.R0, asm.RFP, connection+8, asm.DWord), asm.StoreMem(asm.RFP, blank, asm.R0, asm.DWord)}, onSocket(asm.FnMapUpdateElem),
-					{asm.Ja.Label("end")}, label("judge"), closerStandsIn, judge,
+					{asm.Ja.Label("end")}, label("judge"), {field("newstate", asm.Word), asm.JEq.Imm(asm.R0, hangsUpLast, "end")},
+					closerStandsIn, judge,
 				}
 			}},
 			{statePoint, true, func(loadField) []asm.Instructions {
 				return []asm.Instructions{
-					{argument(asm.R0, 2), endUnlessHangUp}, findTable("end"), identifySocket(argument(asm.R0, 0)), onSocket(asm.FnMapLookupElem),
+					{argument(asm.R0, 2)}, endUnlessHangUp, findTable("end"),
+					identifySocket(argument(asm.R0, 0)), onSocket(asm.FnMapLookupElem),
 					{endIfZero, asm.LoadMem(asm.R0, asm.R0, 0, asm.DWord), asm.StoreMem(asm.RFP, connection+8, asm.R0, asm.DWord)}, onSocket(asm.FnMapDeleteElem),
 					{asm.FnGetCurrentCgroupId.Call(), asm.StoreMem(asm.RFP, connection, asm.R0, asm.DWord)}, closerStandsIn, findBoth, judge,
 				}
@@ -306,7 +341,9 @@ func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
 					// A request has been read. If R9 names no reader, the table has forgotten it, and nothing shows that the answer is whole.
 					{asm.Mov.Imm(asm.R9, 0)}, findUsers, {asm.JEq.Imm(asm.R0, 0, "forgotten"), asm.LoadMem(asm.R9, asm.R0, lastReader, asm.Word)}, label("forgotten"),
 					onSocket(asm.FnMapDeleteElem), // Only open sockets take room.
-					label("judge"), {field("newstate", asm.Word), endUnlessHangUp}, identify(field), makeBlank, {asm.JEq.Imm(asm.R9, 0, "note")}, judge,
+					label("judge"), {field("newstate", asm.Word)}, endUnlessHangUp, identify(field),
+					{field("newstate", asm.Word), asm.JEq.Imm(asm.R0, hangsUpLast, "remembered")}, // as after a probe, which sends nothing
+					say(closerUnknown), {asm.JEq.Imm(asm.R9, 0, "note")}, label("remembered"), judge,
 				}
 			}},
 		}...)
@@ -479,19 +516,38 @@ func (o *ownHangUps) close(h *hangUps) {
 	}
 }
 
-func (o *ownHangUps) has(key hangUp) bool {
+// groups returns those for which the kernel has the table.
+func (o *ownHangUps) groups() []uint64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.table != nil && o.table.Lookup(key, new(uint64)) == nil
+	return o.cgroups
 }
 
-// killedCloser reports whether a connection from [Container.Dial] has been closed by the killing of a process in one of some groups.
-func (c *Container) killedCloser(cgroups []uint64, theirs, ours *net.TCPAddr) bool {
-	for _, id := range cgroups {
-		key := hangUp{Cgroup: id, TheirPort: uint16(theirs.Port), OurPort: uint16(ours.Port)}
-		if c.ownNotes.has(key) || c.hangUps.connections.Lookup(key, new(uint64)) == nil {
-			return true
+func (o *ownHangUps) lookUp(key hangUp, fate *closerFate) (found bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.table != nil && o.table.Lookup(key, fate) == nil
+}
+
+// openOwnNotes gives the container its own table, if the kernel takes notes.
+func (c *Container) openOwnNotes() {
+	if !c.ownNotes.isSettled.Load() {
+		if groups := c.hangUpGroups(); len(groups) > 0 {
+			c.ownNotes.open(c.hangUps, groups)
 		}
 	}
-	return false
+}
+
+// closerOf returns the kernel's note on a connection that a process in one of some groups has ended.
+func (c *Container) closerOf(cgroups []uint64, theirs, ours *net.TCPAddr) (fate closerFate) {
+	if len(cgroups) == 0 {
+		return closerUnknown
+	}
+	for _, id := range cgroups {
+		key := hangUp{Cgroup: id, TheirPort: uint16(theirs.Port), OurPort: uint16(ours.Port)}
+		if c.ownNotes.lookUp(key, &fate) || c.hangUps.connections.Lookup(key, &fate) == nil {
+			return fate
+		}
+	}
+	return closerLived
 }

@@ -46,7 +46,7 @@ func (e *endpoint) offer(ctx context.Context, to sender, p parkedAnswer) bool {
 		defer end.finish() // which is how the gateway hears of any error
 		defer p.close()
 		if p.answer.Stream != nil {
-			_ = p.sendStream(end.gateway, stream.NewSendingLink(end))
+			_ = p.sendStream(end.gateway, stream.NewSendingLink(handlerEnd{end}))
 			return
 		}
 		go func() { _, _ = io.Copy(io.Discard, end) }()

@@ -90,15 +90,14 @@ func (e *endpoint) serveAttach(ctx context.Context, _ id.Node, transport io.Read
 
 // sendStream returns when the stream has failed, or the gateway has closed its end, whose context is ctx.
 func (p parkedAnswer) sendStream(ctx context.Context, link *stream.Link) error {
-	defer context.AfterFunc(ctx, p.answer.Close)() // the gateway may leave while the app is silent
-	if err := stream.Join(link, p.answer.Stream); err != nil {
+	if err := stream.Join(ctx, link, p.answer.Stream); err != nil {
 		return err
 	}
 	p.awaitReceipt(ctx)
 	return nil
 }
 
-// handlerEnd is a transport that is closed by its handler's return.
+// handlerEnd is a transport that is closed by its handler's return, once what was written has arrived.
 type handlerEnd struct{ io.ReadWriter }
 
 func (handlerEnd) Close() error { return nil }

@@ -37,6 +37,8 @@ type Conn struct {
 	tcp           *net.TCPConn
 	raw           syscall.RawConn
 	reads, writes transfer
+	broken        breakage
+	hasReadEnd    atomic.Bool
 	onClose       atomic.Pointer[func()]
 	tending       atomic.Pointer[tending]
 }
@@ -55,19 +57,24 @@ type transfer struct {
 func New(tcp *net.TCPConn) *Conn {
 	c := &Conn{Conn: tcp, tcp: tcp}
 	c.raw, _ = tcp.SyscallConn() // fails only for the zero TCPConn
-	c.reads.step, c.writes.step = c.reads.receive, c.writes.send
+	c.reads.step, c.writes.step = c.receive, c.send
 	return c
 }
 
-func (t *transfer) receive(fd uintptr) bool {
+func (c *Conn) receive(fd uintptr) bool {
+	t := &c.reads
 	t.done, t.errno = read(fd, t.buf[:min(len(t.buf), maxCallBytes)])
+	if t.done == 0 && t.errno == 0 {
+		t.errno = c.broken.cause()
+	}
 	return t.errno != unix.EAGAIN
 }
 
-func (t *transfer) send(fd uintptr) bool {
+func (c *Conn) send(fd uintptr) bool {
+	t := &c.writes
 	for t.errno = 0; t.errno == 0 && t.done < len(t.buf); {
 		var n int
-		n, t.errno = write(fd, t.buf[t.done:min(len(t.buf), t.done+maxCallBytes)])
+		n, t.errno = c.broken.write(fd, t.buf[t.done:min(len(t.buf), t.done+maxCallBytes)])
 		t.done += n
 	}
 	return t.errno != unix.EAGAIN
@@ -79,6 +86,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	n, err := c.run(&c.reads, "read", p, c.raw.Read)
 	if n == 0 && err == nil {
+		c.hasReadEnd.Store(true)
 		return 0, io.EOF
 	}
 	return n, err
@@ -167,7 +175,7 @@ func (c *Conn) HasRoom() bool {
 // TryWrite writes as much of text as it can without waiting. A failure is left for [Conn.Write] to report.
 func (c *Conn) TryWrite(text []byte) (written int) {
 	if len(text) > 0 {
-		_ = c.raw.Control(func(fd uintptr) { written, _ = write(fd, text[:min(len(text), maxCallBytes)]) })
+		_ = c.raw.Control(func(fd uintptr) { written, _ = c.broken.write(fd, text[:min(len(text), maxCallBytes)]) })
 	}
 	return written
 }

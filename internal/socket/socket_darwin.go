@@ -5,6 +5,8 @@ package socket
 import (
 	"net"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // Conn is a TCP connection.
@@ -22,6 +24,14 @@ func (c *Conn) ResetAtClose(reset bool) {
 	_ = c.SetLinger(seconds) // It fails only for a connection that has ended.
 }
 
+// Undelivered returns how many written bytes the other end has yet to acknowledge.
+func (c *Conn) Undelivered() (bytes int) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { bytes, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NWRITE) })
+	}
+	return bytes
+}
+
 // Packets stays at zero.
 type Packets struct{ Sent, Lost atomic.Int64 }
 
@@ -29,3 +39,6 @@ func (*Conn) PreferThroughput()          {}
 func (*Conn) PreferSteadyDelay(*Packets) {}
 func (*Conn) HasRoom() bool              { return false }
 func (*Conn) OutOfOrder() uint64         { return 0 }
+func (*Conn) AwaitRoom()                 {}
+func (*Conn) HasReadEnd() bool           { return false }
+func (*Conn) HasFailed() bool            { return false }

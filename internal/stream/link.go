@@ -235,6 +235,13 @@ func (l *Link) isComplete() bool {
 	return l.finished && l.hasFinished
 }
 
+func (l *Link) interrupted() bool {
+	l.mu.Lock()
+	hasFailed := l.err != nil
+	l.mu.Unlock()
+	return hasFailed && !l.isComplete()
+}
+
 // Close interrupts the stream, unless it has finished.
 func (l *Link) Close() error {
 	l.fail(net.ErrClosed)
@@ -242,18 +249,4 @@ func (l *Link) Close() error {
 	l.window.release()
 	l.mu.Unlock()
 	return l.transport.Close()
-}
-
-// Join passes each end's bytes to the other until the app's end has finished, either fails,
-// or the client's is closed. The caller must then close both, which ends the goroutine that Join starts.
-func Join(client, app Conn) error {
-	go func() {
-		if Copy(app, client) == nil {
-			_ = app.CloseWrite() // if the app has gone, the other direction will end
-		}
-	}()
-	if err := Copy(client, app); err != nil {
-		return err
-	}
-	return client.CloseWrite()
 }

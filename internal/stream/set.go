@@ -103,6 +103,7 @@ type gatedConn struct {
 	leave  func()
 }
 
+func (c *gatedConn) Unwrap() Conn               { return c.Conn }
 func (c *gatedConn) Read(p []byte) (int, error) { return c.output.Read(p) }
 
 // Write closes the stream if the app does not take p, and the service has no memory left for what waits behind it.

@@ -4,6 +4,7 @@
 //   - An [Output] holds the app's bytes until a [Gate] lets them leave (I2).
 //   - A [Set] bounds one service's streams, within the [Room] of its node.
 //   - A [Link] takes a stream from one node to another, and a [Trunk] carries many links on one connection.
+//   - [Join] passes bytes between two ends, such as a [Socket] and a Link, and never makes a broken one look whole.
 //   - [Frames] finds the places at which a WebSocket can be closed.
 //
 // Bytes keep their order, and nothing is ever sent twice or reconnected. An Output, a Trunk and a Link outside
@@ -22,6 +23,10 @@ type Conn interface {
 	// CloseWrite makes the other end read [io.EOF] after what was written.
 	CloseWrite() error
 }
+
+// Wrapper is a [Conn] that is built on another. Through it, [Join] sees a failure that no read has come to yet,
+// and what a reset would drop.
+type Wrapper interface{ Unwrap() Conn }
 
 // SocketBytes is what the kernel may hold for each direction of a stream's socket. Left to itself it would hold megabytes.
 const SocketBytes = 256 << 10

@@ -83,7 +83,7 @@ func (d *Dialer) Serve(ctx context.Context, conn stream.Conn, client string, fin
 		_ = conn.Close() // which resets it
 		return err
 	}
-	Join(ctx, conn, far)
+	_ = stream.Join(ctx, conn, far) // Both ends have been told.
 	return nil
 }
 

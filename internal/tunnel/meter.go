@@ -22,6 +22,8 @@ type meteredConn struct {
 	clientSpoke atomic.Bool
 }
 
+func (c *meteredConn) Unwrap() stream.Conn { return c.Conn }
+
 func (c *meteredConn) Write(p []byte) (int, error) {
 	c.clientSpoke.Store(true)
 	c.meter.Sent(len(p))

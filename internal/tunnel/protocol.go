@@ -72,7 +72,8 @@ func Answer(ctx context.Context, link *stream.Link, vet func(Request) Request, o
 	}
 	link.LetGrow(windows, request.holder())
 	_ = send(link, reply{}) // Join notices a link that has failed.
-	Join(ctx, link, conn)
+	// ctx ends as soon as the link is interrupted, and the bytes that came before that are still to be passed on.
+	_ = stream.Join(context.WithoutCancel(ctx), link, conn)
 }
 
 func send(to io.Writer, message any) error {

@@ -8,7 +8,7 @@
 //   - The primary has the last word on who may reach a port, so a stale record opens nothing that a deploy has shut.
 //
 // The primary, and not this package, holds the app's bytes until they may leave (I2). Each connection
-// has two goroutines at every node that it passes, which have ended when [Join] returns.
+// has two goroutines at every node that it passes, which have ended when [stream.Join] returns.
 package tunnel
 
 import (

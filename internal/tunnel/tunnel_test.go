@@ -26,7 +26,7 @@ func pair(t testing.TB) (*net.TCPConn, stream.Conn) {
 	defer func() { _ = listener.Close() }()
 	program := testkit.Must(net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr)))
 	t.Cleanup(func() { _ = program.Close() })
-	return program, tunnel.Socket(socket.New(testkit.Must(listener.AcceptTCP())))
+	return program, stream.Socket(socket.New(testkit.Must(listener.AcceptTCP())))
 }
 
 // route is a gateway, a follower and a primary. The gateway's record names only the follower.
@@ -71,7 +71,8 @@ func staleRecord() (tunnel.Target, error) {
 
 func (r *route) connect(at id.Node) (client, app *net.TCPConn) {
 	client, conn := pair(r.t)
-	go tunnel.Join(context.Background(), conn, testkit.Must(r.dialers[at].Dial(r.t.Context(), "client", staleRecord)))
+	far := testkit.Must(r.dialers[at].Dial(r.t.Context(), "client", staleRecord))
+	go func() { _ = stream.Join(context.Background(), conn, far) }()
 	return client, <-r.apps
 }
 

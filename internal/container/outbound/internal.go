@@ -3,11 +3,11 @@ package outbound
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/netip"
 	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/stream"
 )
 
 // internalNetwork has an address for each of a container's [Internal] hosts. No [Policy] lets any of them out.
@@ -21,8 +21,8 @@ type Internal struct {
 	Carry Carrier
 }
 
-// Carrier serves a connection, which embeds a [socket.Conn], until that or ctx ends. If it fails, the app is told why.
-type Carrier func(ctx context.Context, app net.Conn, host string, port int) error
+// Carrier serves a connection until that or ctx ends. If it fails, the app is told why.
+type Carrier func(ctx context.Context, app stream.Conn, host string, port int) error
 
 func internalAddress(i int) netip.Addr {
 	address := internalNetwork.Addr().As4()
@@ -48,10 +48,8 @@ func (in Internal) hostAt(address netip.Addr) (host string, found bool) {
 	return "", false
 }
 
-func (r *Relay) carryInternal(app *socket.Conn, host string, port int) {
-	app.LimitUnsent(maxUnsentBytes)
-	app.Charge(r.holder(), app.Reset)
-	if err := r.internal.Carry(r.ctx, countedConn{app, &r.carriedBytes}, host, port); err != nil {
+func (r *Relay) carryInternal(app *socket.Conn, died func() bool, host string, port int) {
+	if err := r.internal.Carry(r.ctx, r.appEnd(app, died, app.Reset), host, port); err != nil {
 		r.refuse(app, fmt.Errorf("%s:%d: %w", host, port, err))
 	}
 }
@@ -67,4 +65,7 @@ func (c countedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c countedConn) Write(p []byte) (int, error) { return countingWriter{c.Conn, c.total}.Write(p) }
+func (c countedConn) Write(p []byte) (int, error) {
+	c.total.Add(int64(len(p)))
+	return c.Conn.Write(p)
+}

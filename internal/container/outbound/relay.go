@@ -25,6 +25,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/stream"
 )
 
 const (
@@ -84,6 +85,7 @@ type Relay struct {
 	internal Internal
 	tenant   string
 	report   io.Writer
+	watch    func(net.Conn, netip.AddrPort) (died func() bool)
 	ports
 
 	carriedBytes atomic.Int64
@@ -96,12 +98,20 @@ type Relay struct {
 	running sync.WaitGroup
 }
 
+// Owner is the container that a relay is for.
+type Owner struct {
+	// All relays of one Tenant answer together for what their sockets hold.
+	Tenant string
+	// Report gets the reason for each connection that fails, as a line, since the app sees only a reset.
+	Report io.Writer
+	// Watch takes each connection that the app makes, and where it was meant to go. See [stream.AppSocket].
+	Watch func(app net.Conn, wanted netip.AddrPort) (died func() bool)
+}
+
 // Open makes a relay for the network namespace that the calling thread is in.
-// The reason for each connection that fails is written to report, as a line,
-// since the app sees only a reset. All relays of one tenant answer together for what their sockets hold.
 // With a nil policy, nothing outside can be reached.
-func Open(policy *Policy, internal Internal, tenant string, report io.Writer) (*Relay, error) {
-	r, err := OpenHeld(policy, internal, tenant, report)
+func Open(policy *Policy, internal Internal, owner Owner) (*Relay, error) {
+	r, err := OpenHeld(policy, internal, owner)
 	if err == nil {
 		r.Release()
 	}
@@ -109,8 +119,11 @@ func Open(policy *Policy, internal Internal, tenant string, report io.Writer) (*
 }
 
 // OpenHeld is like Open, but connections and queries wait for [Relay.Release].
-func OpenHeld(policy *Policy, internal Internal, tenant string, report io.Writer) (_ *Relay, err error) {
-	r := &Relay{policy: policy, internal: internal, tenant: tenant, report: report, released: make(chan struct{})}
+func OpenHeld(policy *Policy, internal Internal, owner Owner) (_ *Relay, err error) {
+	r := &Relay{
+		policy: policy, internal: internal, released: make(chan struct{}),
+		tenant: owner.Tenant, report: owner.Report, watch: owner.Watch,
+	}
 	if r.ports, err = openPorts(policy != nil); err != nil {
 		return nil, err
 	}
@@ -184,8 +197,9 @@ func (r *Relay) carry(accepted *net.TCPConn) {
 		r.refuse(app, err)
 		return
 	}
+	died := r.watch(app, wanted)
 	if host, isInternal := r.internal.hostAt(wanted.Addr()); isInternal {
-		r.carryInternal(app, host, int(wanted.Port()))
+		r.carryInternal(app, died, host, int(wanted.Port()))
 		return
 	}
 	dialed, err := r.connect(wanted)
@@ -193,45 +207,29 @@ func (r *Relay) carry(accepted *net.TCPConn) {
 		r.refuse(app, err)
 		return
 	}
-	r.join(app, socket.New(dialed))
+	r.join(app, socket.New(dialed), died)
 }
 
 // CarriedBytes returns how much has passed through the relay's connections, in both directions.
 func (r *Relay) CarriedBytes() int64 { return r.carriedBytes.Load() }
 
-type countingWriter struct {
-	to    io.Writer
-	total *atomic.Int64
+// appEnd takes over a connection that the app has made. shed is as in [socket.Conn.Charge].
+func (r *Relay) appEnd(app *socket.Conn, died func() bool, shed func()) stream.Conn {
+	app.LimitUnsent(maxUnsentBytes)
+	app.Charge(r.holder(), shed)
+	return stream.AppSocket(countedConn{app, &r.carriedBytes}, died)
 }
 
-func (w countingWriter) Write(data []byte) (int, error) {
-	w.total.Add(int64(len(data)))
-	return w.to.Write(data)
-}
-
-// join passes each end's bytes to the other, and closes both.
-func (r *Relay) join(app, far *socket.Conn) {
-	abort := func() { app.Reset(); far.Reset() }
-	defer context.AfterFunc(r.ctx, abort)()
-	var shed atomic.Bool
-	for _, conn := range []*socket.Conn{app, far} {
-		conn.LimitUnsent(maxUnsentBytes)
-		conn.Charge(r.holder(), func() { shed.Store(true); abort() })
-	}
-	pass := func(to, from *socket.Conn) {
-		// These types keep the copy from splice, which takes two more descriptors each way.
-		if _, err := io.Copy(countingWriter{to, &r.carriedBytes}, from); err != nil {
-			abort()
-		}
-		_ = to.CloseWrite() // if it has gone, the other direction finds out
-	}
-	var back sync.WaitGroup
-	back.Go(func() { pass(app, far) })
-	pass(far, app)
-	if back.Wait(); shed.Load() {
+// join carries a connection to the outside, and closes both its ends.
+func (r *Relay) join(app, far *socket.Conn, died func() bool) {
+	var wasShed atomic.Bool
+	shed := func() { wasShed.Store(true); app.Reset(); far.Reset() }
+	far.LimitUnsent(maxUnsentBytes)
+	far.Charge(r.holder(), shed)
+	_ = stream.Join(r.ctx, r.appEnd(app, died, shed), stream.Socket(far)) // Both ends have been told.
+	if wasShed.Load() {
 		r.refuse(app, errUnread)
 	}
-	_, _ = app.Close(), far.Close()
 }
 
 // awaitDestination returns where a connection was meant to go, once it may.

@@ -141,7 +141,7 @@ func (l Launcher) newClient(c *container.Container, port int, parsers *Parsers) 
 	dial := func(ctx context.Context) (net.Conn, error) { return c.Dial(ctx, port) }
 	parser := &parser{dial: dial, memory: parsers, release: l.Release}
 	return &client{
-		dial: dial, ending: c.Ending, killed: c.Killed, deaths: func() uint64 { return c.OutOfMemoryKills() + c.Crashes() },
+		dial: dial, ending: c.Ending, killed: c.Killed, deaths: c.Deaths,
 		watch: func(conn net.Conn, killed uint64) handlers { return c.WatchHandlers(conn, killed) }, killedWorkers: c.KilledWorkers,
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: min(l.Spec.Limits.BodyBytes, maxBufferedBytes), heldFor: l.HeldFor,
 		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},

@@ -6,10 +6,10 @@ import (
 	"net"
 	"slices"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/stream"
-	"github.com/driftwell/driftwell/internal/tunnel"
 )
 
 // Connect opens a client's connection to a port in any of the containers.
@@ -27,15 +27,24 @@ func (a *App) Connect(ctx context.Context, port int, client string) (stream.Conn
 	tcp := socket.New(dialled.(*net.TCPConn))
 	socket.LimitBuffers(tcp, stream.SocketBytes)
 	tcp.Charge(client, tcp.Reset)
-	return &portConn{Conn: tunnel.Socket(tcp), unread: &a.client.unread, client: client}, nil
+	end := a.WatchEnd(tcp)
+	return &portConn{Conn: stream.AppSocket(tcp, end.Died), end: end, unread: &a.client.unread, client: client}, nil
 }
 
 // portConn keeps one client from filling the sockets that its app's tenant may have.
 type portConn struct {
 	stream.Conn
+	end    *container.End
 	unread *unread
 	client string
 	sent   deposit
+}
+
+func (c *portConn) Unwrap() stream.Conn { return c.Conn }
+
+func (c *portConn) Close() error {
+	defer c.end.Close()
+	return c.Conn.Close()
 }
 
 func (c *portConn) Write(p []byte) (int, error) {

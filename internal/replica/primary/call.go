@@ -19,6 +19,7 @@ type heldCall struct {
 	output *stream.Output
 }
 
+func (c heldCall) Unwrap() stream.Conn        { return c.Conn }
 func (c heldCall) Read(p []byte) (int, error) { return c.output.Read(p) }
 func (c heldCall) Close() error               { return c.output.Close() }
 

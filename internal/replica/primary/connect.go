@@ -2,9 +2,7 @@ package primary
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -35,7 +33,6 @@ func (p *Primary) Connect(ctx context.Context, request tunnel.Request) (stream.C
 	if err != nil {
 		return nil, p.readFailed(current, fmt.Errorf("nothing accepts connections on port %d: %w", port.Port, err))
 	}
-	app = mortalConn{app, current}
 	p.sockets.Add(1)
 	current.doubts.webSocket.Store(true)
 	if isForCalls { // Like a WebSocket, it keeps the service awake, and its session's reads at the primary.
@@ -50,23 +47,6 @@ func (p *Primary) Connect(ctx context.Context, request tunnel.Request) (stream.C
 
 // Connections returns how many are open to the spec's ports.
 func (p *Primary) Connections() int { return p.streams.Connections() }
-
-var errAppEnded = errors.New("the app has ended")
-
-// mortalConn takes the app's death for an interruption. The kernel closes a dead process's sockets
-// as the process itself would, and so a client would take what it has got so far for the whole.
-type mortalConn struct {
-	stream.Conn
-	app App
-}
-
-func (c mortalConn) Read(data []byte) (int, error) {
-	n, err := c.Conn.Read(data)
-	if errors.Is(err, io.EOF) && c.app.Ending() {
-		err = errAppEnded
-	}
-	return n, err
-}
 
 // isDrained reports whether a drain has taken its last cut.
 func (p *Primary) isDrained() bool {
@@ -84,6 +64,8 @@ type drainedConn struct {
 	stream.Conn
 	p *Primary
 }
+
+func (c *drainedConn) Unwrap() stream.Conn { return c.Conn }
 
 func (c *drainedConn) Write(data []byte) (int, error) {
 	if p := c.p; p.isDrained() {

@@ -57,19 +57,6 @@ func TestADeposedPrimarySendsNothingOnAConnection(t *testing.T) {
 	})
 }
 
-func TestOnlyAnAppThatLivesOnEndsAConnectionCleanly(t *testing.T) {
-	for isDying, want := range map[bool]string{false: "end", true: "interrupted"} {
-		withRig(t, func(r *rig) {
-			s, _ := r.connect()
-			r.database().app.lostSidecar.Store(isDying)
-			s.say("a part")
-			testkit.Check(t, s.app.Close())
-			s.expect("a part")
-			s.expect(want)
-		})
-	}
-}
-
 func TestADrainedPrimaryGivesItsAppNoMoreBytesOrConnections(t *testing.T) {
 	withRig(t, func(r *rig) {
 		s, conn := r.connect()

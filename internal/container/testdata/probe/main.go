@@ -356,6 +356,10 @@ func run(verb, arg string) {
 		check(proceed.Close())
 	case "hand-off":
 		handOff(arg)
+	case "end":
+		end(arg)
+	case "supervise":
+		supervise(arg)
 	case "answer":
 		answer(arg)
 	case "program":

@@ -1,0 +1,88 @@
+package container
+
+import (
+	"context"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/container/outbound"
+	"github.com/driftwell/driftwell/internal/stream"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestOnlyAnAppThatMeansToEndsAConnectionCleanly(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		args             []string
+		died, needsNotes bool
+	}{
+		"it closes":                  {args: []string{"supervise", "accept echo close live"}},
+		"it closes after its client": {args: []string{"supervise", "accept echo drain close live"}},
+		"it exits":                   {args: []string{"end", "accept echo exit"}, died: true},
+		"it fails under a script":    {args: []string{"supervise", "accept echo fail"}, died: true},
+		"its server exits":           {args: []string{"supervise", "accept echo exit", "pause", ""}, died: true},
+		"its server fails":           {args: []string{"supervise", "accept echo drain fail", "pause", ""}, died: true},
+		"its server is killed":       {args: []string{"supervise", "accept echo drain die", "pause", ""}, died: true},
+		"a worker exits":             {args: []string{"end", "accept fork echo exit"}},
+		"a worker fails":             {args: []string{"end", "accept fork echo fail"}, died: true, needsNotes: true},
+		"a worker is killed":         {args: []string{"end", "accept fork echo drain die"}, died: true, needsNotes: true},
+	} {
+		for kernel, on := range kernels {
+			t.Run(name+"/"+kernel, func(t *testing.T) {
+				t.Parallel()
+				app := on(start(t, probe(c.args...)))
+				if c.needsNotes && app.hangUps == nil {
+					t.Skip("only the kernel's notes show it")
+				}
+				conn := dialWorker(t, app)
+				end := app.WatchEnd(conn)
+				defer end.Close()
+				check(t, conn.(*net.TCPConn).CloseWrite())
+				_, err := io.ReadAll(conn)
+				if check(t, err); end.Died() != c.died {
+					t.Errorf("the end is taken for a death: %v", !c.died)
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyACallerThatMeansToEndsACallCleanly(t *testing.T) {
+	t.Parallel()
+	needHangUps(t)
+	for name, c := range map[string]struct {
+		args             []string
+		isStopped, whole bool
+	}{
+		"it closes":             {args: []string{"end", "call echo close live"}, whole: true},
+		"a helper exits":        {args: []string{"supervise", "call echo exit", "pause", ""}, whole: true},
+		"a helper fails":        {args: []string{"supervise", "call echo fail", "pause", ""}},
+		"a helper is killed":    {args: []string{"supervise", "call echo die", "pause", ""}},
+		"it fails":              {args: []string{"end", "call echo fail"}},
+		"it exits as it stops":  {args: []string{"end", "call echo await-stop exit"}, isStopped: true},
+		"it closes as it stops": {args: []string{"end", "call echo await-stop close live"}, isStopped: true, whole: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config, calls := probe(c.args...), make(chan stream.Conn, 1)
+			config.Internal = outbound.Internal{
+				Hosts: []string{"sink.internal"},
+				Carry: func(_ context.Context, app stream.Conn, _ string, _ int) error { calls <- app; return nil },
+			}
+			app := start(t, config)
+			call := <-calls
+			defer func() { _ = call.Close() }()
+			_, err := call.Write([]byte{1})
+			check(t, err)
+			_, err = io.ReadFull(call, make([]byte, 1))
+			if check(t, err); c.isStopped {
+				testkit.Run(t, func(ctx context.Context) { _ = app.Stop(ctx, time.Hour) })
+			}
+			if _, err := io.ReadAll(call); (err == nil) != c.whole {
+				t.Errorf("the call ended with %v", err)
+			}
+		})
+	}
+}
