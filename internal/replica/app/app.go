@@ -124,7 +124,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 		}
 	}
 	for _, client := range a.clients {
-		client.long.longest, client.long.responsive = longestWriteOf(l.Spec), a.Responsive
+		client.long.allowed, client.long.responsive = allowsLongWrites(l.Spec), a.Responsive
 	}
 	return a, nil
 }
@@ -196,16 +196,7 @@ func (a *App) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer
 // OpenWrite is Open for a write. It calls connected once the app's listen queue has taken the
 // connection, and before any byte is sent. If that fails, so does OpenWrite, with [ErrNotSent].
 func (a *App) OpenWrite(req *exchange.Request, connected func() error) (*exchange.Answer, error) {
-	client := a.clientFor(req)
-	cn, err := client.connect(req, a.deadline(req))
-	if err != nil {
-		return nil, err
-	}
-	if err := connected(); err != nil {
-		client.put(cn)
-		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
-	}
-	return client.roundTrip(context.Background(), cn, req, exchange.TakesStream.In(req.Header))
+	return a.clientFor(req).write(req, req.Timeout(a.spec.Limits.RequestTimeout), connected)
 }
 
 // WaitHealthy returns nil once the app is ready for requests, and an error if it

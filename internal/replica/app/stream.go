@@ -75,8 +75,8 @@ func newPromptPart(cn *conn, resp *http.Response, period time.Duration, roomByte
 }
 
 func (p *promptPart) beginPeriod() {
-	if p.periodEnds = time.Now().Add(p.period); p.periodEnds.After(p.cn.deadline) {
-		p.periodEnds = p.cn.deadline
+	if p.periodEnds = time.Now().Add(p.period); p.periodEnds.After(p.cn.timeLimit.deadline) {
+		p.periodEnds = p.cn.timeLimit.deadline
 	}
 	_ = p.cn.socket.SetReadDeadline(p.periodEnds) // a broken connection fails the next read
 }
@@ -91,14 +91,29 @@ func (p *promptPart) Read(b []byte) (int, error) {
 		return n, err
 	}
 	wasPaused := time.Since(p.periodEnds) > pauseNotice
-	p.unfinished = !wasPaused || !time.Now().Before(p.cn.deadline)
+	p.unfinished = !wasPaused || !time.Now().Before(p.cn.timeLimit.deadline)
 	p.beginPeriod()
 	return n, nil
 }
 
+// dropRest reads to its end the answer to a write, whose beginning could not be kept for the reason given.
+func (p *promptPart) dropRest(why error, crashed func() bool) error {
+	p.cn.limit.source = &p.cn.timeLimit
+	switch _, err := io.Copy(io.Discard, p.body); {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return ErrUnfinished
+	case err != nil:
+		return err
+	case crashed != nil && crashed():
+		return errDied
+	}
+	return why
+}
+
 // appStream is the app's end of a stream.
 type appStream struct {
-	cn *conn
+	client *client
+	cn     *conn
 	// beginning is what came before the answer was known to be a stream, until it has been read.
 	beginning atomic.Pointer[beginning]
 	rest      io.Reader
@@ -123,7 +138,7 @@ func (c *client) newStream(cn *conn, req *exchange.Request, buffered *exchange.B
 	cn.limit.source = cn.socket
 	socket.LimitBuffers(cn.socket, stream.SocketBytes)
 	_ = cn.socket.SetDeadline(time.Time{}) // a broken connection fails the next read
-	s, mayEnd := &appStream{cn: cn, rest: rest, crashed: crashed}, !req.Write || req.Upgrades()
+	s, mayEnd := &appStream{client: c, cn: cn, rest: rest, crashed: crashed}, !req.Write || req.Upgrades()
 	client, sent := req.Client(), new(deposit)
 	s.maySend = func(bytes int) bool { return c.unread.add(client, sent, int64(bytes)) }
 	if tcp, ok := cn.socket.(*socket.Conn); ok && mayEnd {
@@ -171,10 +186,18 @@ func (s *appStream) Read(p []byte) (int, error) {
 		_ = s.cn.socket.SetReadDeadline(time.Now().Add(s.stallTimeout)) // a broken connection fails the read
 	}
 	n, err := s.rest.Read(p)
-	if errors.Is(err, io.EOF) && s.crashed != nil && s.crashed() {
-		err = errDied
+	switch {
+	case !errors.Is(err, io.EOF):
+		return n, err
+	case s.crashed != nil && s.crashed():
+		return n, errDied
 	}
-	return n, err
+	if err := s.client.finishUpload(s.cn); err != nil {
+		return n, err
+	} else if s.closed.Load() && !s.cn.hasSentAll() {
+		return n, net.ErrClosed
+	}
+	return n, io.EOF
 }
 
 func (s *appStream) Write(p []byte) (int, error) {

@@ -15,10 +15,10 @@ const lastCommitTimeout = 10 * time.Second
 // HasStopGrace reports whether a planned stop must go through [Primary.Finish].
 func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.Grace() > 0 && !p.cfg.Spec.Stopped }
 
-// Working is [App.Working] for the run that is healthy, if there is one.
+// Working is [App.Working] for the run that is healthy, if there is one. A write whose client has left counts too.
 func (p *Primary) Working(due bool) bool {
 	current := p.app.current()
-	return current != nil && current.Working(due)
+	return current != nil && current.Working(due) || p.hasStreamedWork()
 }
 
 // TooEarlyToFinish reports whether an app with a stop_grace is starting. It may have consumed what it saved as it

@@ -347,6 +347,9 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		}
 	case "/call-out":
 		<-time.After(100 * time.Millisecond)
+	case "/slow-progress":
+		<-c.finishSlow
+		fallthrough
 	case "/stream", "/progress":
 		near, far := net.Pipe()
 		c.appEnds <- far
@@ -381,6 +384,9 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 	case "/overdue":
 		return nil, app.ErrTimeout
 	case "/endless":
+		if req.Write {
+			return nil, app.ErrUnfinished
+		}
 		return nil, app.ErrEndless
 	case "/broken":
 		return nil, io.ErrUnexpectedEOF

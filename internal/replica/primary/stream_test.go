@@ -287,7 +287,7 @@ func TestAStreamedWriteGoesOnWithoutItsClient(t *testing.T) {
 func TestAStreamedWriteThatDoesNotEndIsInDoubt(t *testing.T) {
 	withRig(t, func(r *rig) {
 		overdue := r.subscribe(r.post("a", "/progress"))
-		<-time.After(r.primary.cfg.Spec.Limits.RequestTimeout)
+		<-time.After(5 * time.Minute)
 		r.expect(r.post("a", "/progress"), "no-answer")
 		overdue.say("more")
 		overdue.expect("more")

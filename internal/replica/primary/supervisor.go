@@ -74,7 +74,7 @@ func (r *run) kill(why error) {
 // mayBeWorkingAfter reports whether a write is to count as running until the app is dead, given how it failed.
 // An app that has begun its answer, or has closed the connection and lives on, is spared. See [unanswered].
 func (r *run) mayBeWorkingAfter(err error) bool {
-	if timedOut := errors.Is(err, app.ErrTimeout); timedOut || errors.Is(err, app.ErrEndless) {
+	if timedOut := errors.Is(err, app.ErrTimeout); timedOut || errors.Is(err, app.ErrUnfinished) {
 		return timedOut
 	}
 	select {

@@ -112,6 +112,8 @@ type Attempt struct {
 	// heldFor is the cut whose commit releases it.
 	heldFor *cut
 	aside   bool
+	// overdue is set for a write that is set aside, and that no drain waits for.
+	overdue bool
 	// apart is set if it is in one of the lanes for clients with many polls.
 	apart bool
 	// besidePoll is set for a write that was admitted while another client's request was set aside.

@@ -27,8 +27,10 @@ type polls struct {
 	aside int
 	// asideWrites of those may be half done, so no cut is quiet while there are any.
 	asideWrites int
-	pollPaths   map[string]*pollPath
-	pollCheckAt time.Duration
+	// No drain waits for overdueWrites of those.
+	overdueWrites int
+	pollPaths     map[string]*pollPath
+	pollCheckAt   time.Duration
 }
 
 // pollPath is a path at which there are polls, or just were.
@@ -86,7 +88,7 @@ func (p *Pipeline) findPolls(now time.Duration) {
 }
 
 // BeginStream takes a running write whose answer has become a stream. It is set aside like a long poll. But its
-// client may have been told of its success, so a drain waits for [Pipeline.EndStream], which must follow Finished.
+// client may have been told of its success, so a drain waits for [Pipeline.EndStream].
 func (p *Pipeline) BeginStream(now time.Duration, a *Attempt) {
 	if p.streamedWrites++; !a.aside {
 		p.setAside(now, a)
@@ -94,11 +96,18 @@ func (p *Pipeline) BeginStream(now time.Duration, a *Attempt) {
 	}
 }
 
-// EndStream undoes one call of BeginStream.
-func (p *Pipeline) EndStream() { p.streamedWrites-- }
+// EndStream has no drain wait for a write from BeginStream any longer. If that is still running, no cut is quiet.
+func (p *Pipeline) EndStream(a *Attempt) {
+	if p.streamedWrites--; a.aside && a.stage == running {
+		a.overdue = true
+		p.overdueWrites++
+	}
+}
 
 // hasLongWrites reports whether a drain must wait for writes for which cuts do not.
-func (p *Pipeline) hasLongWrites() bool { return p.asideWrites > 0 || p.streamedWrites > 0 }
+func (p *Pipeline) hasLongWrites() bool {
+	return p.asideWrites > p.overdueWrites || p.streamedWrites > 0
+}
 
 // setAside returns the poll's path, or nil if there is no room for it. A write keeps
 // its claim, and its ID goes into the next cut as if it were listed as running (I3).
@@ -143,6 +152,9 @@ func (p *Pipeline) leaveApp(now time.Duration, a *Attempt, answered bool) {
 		p.aside, path.aside = p.aside-1, path.aside-1
 		if a.Write {
 			p.asideWrites--
+		}
+		if a.overdue {
+			p.overdueWrites--
 		}
 		if now >= path.expectedUntil {
 			path.expected = 0

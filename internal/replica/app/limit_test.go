@@ -31,7 +31,7 @@ func TestALongWriteIsWaitedForUnlessTheAppSeemsToHang(t *testing.T) {
 		"two imports":            {"POST", 2, 4 * time.Minute, true, true},
 		"a frozen app":           {"POST", 2, 2 * timeout, false, false},
 		"a deadlock":             {"POST", 3, 2 * timeout, true, false},
-		"one that never ends":    {"POST", 1, longestWrite + time.Second, true, false},
+		"one that never ends":    {"POST", 1, LongestWrite + time.Second, true, false},
 		"a poll":                 {"GET", 1, 2 * timeout, true, false},
 	} {
 		testkit.Bubble(t, func(t *testing.T) {
@@ -44,7 +44,7 @@ func TestALongWriteIsWaitedForUnlessTheAppSeemsToHang(t *testing.T) {
 				}()
 				return near, nil
 			}}
-			app.long.longest, app.long.responsive = longestWrite, func() bool { return c.responsive }
+			app.long.allowed, app.long.responsive = true, func() bool { return c.responsive }
 			var writing sync.WaitGroup
 			var timedOut atomic.Bool
 			for range c.writes {
@@ -79,7 +79,7 @@ func TestAnImportThatReadsItsBodyAsItWorksIsWaitedFor(t *testing.T) {
 				_, _ = io.WriteString(far, ok) // The client may have given up.
 			}()
 			app := &client{spool: spool, maxBodyBytes: testBodyLimit, heldFor: func() time.Duration { return 0 }}
-			app.dial, app.long.longest = func(context.Context) (net.Conn, error) { return near, nil }, longestWrite
+			app.dial, app.long.allowed = func(context.Context) (net.Conn, error) { return near, nil }, true
 			req := &exchange.Request{Method: "POST", URI: "/", Write: true, Body: exchange.NewBody(make([]byte, rows*rowBytes))}
 			answer, err := app.do(req, time.Now().Add(timeout))
 			if answer.Close(); !errors.Is(err, want) {

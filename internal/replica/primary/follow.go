@@ -1,0 +1,144 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/stream"
+)
+
+// followedWrite owns a write whose answer has become a stream, and reads that whether or not the client is still there.
+//
+// The write is overdue after its request timeout, which means only that no drain waits for it. It is settled in the
+// ledger when its answer ends or its limit passes. Past the limit it goes on for as long as it has a client.
+type followedWrite struct {
+	*attempt
+	head    exchange.Answer
+	timeout time.Duration
+
+	settling    sync.Once
+	settled     context.Context
+	markSettled context.CancelFunc
+}
+
+// followWrite takes over an answer's stream, and returns the end for its client.
+func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, answer *exchange.Answer) stream.Conn {
+	w := &followedWrite{
+		attempt: a, timeout: req.Timeout(p.cfg.Spec.Limits.RequestTimeout),
+		head: exchange.Answer{Status: answer.Status, Header: answer.Header.Clone()},
+	}
+	w.settled, w.markSettled = context.WithCancel(current.streams)
+	untilOverdue := a.began + w.timeout - p.now()
+	if untilOverdue <= 0 { // It has had extra time, and drains have waited all along.
+		untilOverdue = w.timeout
+	}
+	// A subscription is not meant to end, so its client's leaving is its only end, and it keeps nothing from readers.
+	untilLimit, endWork := untilOverdue, func() {}
+	if !answer.IsSubscription(req.Method) {
+		untilLimit, endWork = max(untilOverdue, a.began+app.LongestWrite-p.now()), p.beginStreamedWork()
+	}
+	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
+	overdue := time.AfterFunc(untilOverdue, releaseDrain)
+	limit := time.AfterFunc(untilLimit, func() { w.settle(ledger.Record{State: ledger.Running}) })
+
+	fromApp, toClient := io.Pipe()
+	rest := &relayedBody{source: answer.Stream, client: toClient}
+	passedOn, markPassedOn := context.WithCancel(p.ctx)
+	go func() {
+		defer limit.Stop()
+		defer overdue.Stop()
+		defer releaseDrain()
+		record := w.readToEnd(rest)
+		endWork()
+		w.settle(record) // before the end is passed on, so that it waits for this record's cut
+		_ = toClient.CloseWithError(rest.err)
+		// The end must leave before a drain is over, or a whole answer would look broken.
+		<-passedOn.Done()
+		_ = p.Hold().Wait(p.ctx) // if it fails, so does the client's
+	}()
+	return &followedConn{Conn: answer.Stream, fromApp: fromApp, settled: w.settled, markPassedOn: markPassedOn}
+}
+
+func (w *followedWrite) readToEnd(rest *relayedBody) ledger.Record {
+	record := w.p.recordOf(w.head, rest)
+	if record.State == ledger.Running && w.settled.Err() == nil && w.run.mayBeWorkingAfter(rest.err) {
+		notify.Sleep(w.settled, w.timeout) // The app is dying, and no cut may be quiet before that is known.
+	}
+	return record
+}
+
+func (w *followedWrite) settle(record ledger.Record) {
+	w.settling.Do(func() {
+		if record.State == ledger.Running {
+			w.p.doubt(w.run, 0)
+		} else {
+			w.p.doubt(w.run, w.head.Status)
+		}
+		w.finish(record)
+		w.markSettled()
+	})
+}
+
+// recordOf reads the rest of an answer, and returns what the ledger is to say of its write.
+func (p *Primary) recordOf(answer exchange.Answer, rest *relayedBody) ledger.Record {
+	limitBytes := p.cfg.Spec.Limits.SavedAnswerBytes
+	body, err := p.cfg.Spool.Read(rest, limitBytes)
+	if err == nil {
+		defer body.Close()
+	} else {
+		_ = stream.Copy(io.Discard, rest) // rest keeps the error
+	}
+	if !errors.Is(rest.err, io.EOF) {
+		return ledger.Record{State: ledger.Running}
+	}
+	if answer.Body = body; err == nil {
+		if saved, ok := encodeAnswer(&answer, limitBytes); ok {
+			return ledger.Record{State: ledger.Answered, Answer: saved}
+		}
+	}
+	return ledger.Record{State: ledger.AnswerGone}
+}
+
+// relayedBody passes on all that is read from it, for as long as the client takes it.
+type relayedBody struct {
+	source io.Reader
+	client io.Writer
+	err    error
+}
+
+func (b *relayedBody) Read(p []byte) (n int, _ error) {
+	if b.err == nil {
+		n, b.err = b.source.Read(p)
+	}
+	if n > 0 {
+		_, _ = b.client.Write(p[:n]) // fails only if the client has left
+	}
+	return n, b.err
+}
+
+// followedConn is the client's end of an unfinished write's answer.
+// Closing it hangs up on the app only once the write is settled.
+type followedConn struct {
+	stream.Conn
+	fromApp      *io.PipeReader
+	settled      context.Context
+	markPassedOn func()
+}
+
+func (c *followedConn) Read(p []byte) (int, error) { return c.fromApp.Read(p) }
+
+// EndHeld implements [stream.EndWatcher].
+func (c *followedConn) EndHeld() { c.markPassedOn() }
+
+func (c *followedConn) Close() error {
+	c.markPassedOn()
+	context.AfterFunc(c.settled, func() { _ = c.Conn.Close() })
+	return c.fromApp.Close()
+}

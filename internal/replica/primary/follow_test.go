@@ -1,0 +1,58 @@
+package primary
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestAStreamedWriteThatEndsWithinTheLimitIsReplayedWhateverItsClientDoes(t *testing.T) {
+	random := testkit.NewRand(t)
+	for range 30 {
+		withRig(t, func(r *rig) {
+			rows := 1 + random.IntN(5)
+			pause := func() time.Duration { return time.Duration(random.IntN(290/(rows+1))) * time.Second }
+			first := r.post("a", "/slow-progress")
+			<-time.After(pause())
+			close(r.finishSlow)
+			r.expect(first, "")
+			defer first.answer.Close()
+			defer time.AfterFunc(pause()*time.Duration(random.IntN(rows+1)), first.answer.Close).Stop()
+			go func() { _, _ = io.Copy(io.Discard, first.answer.Stream) }()
+			app := <-r.appEnds
+			for range rows {
+				<-time.After(pause())
+				_, err := io.WriteString(app, "row")
+				testkit.Check(r.t, err)
+			}
+			retry := r.post("a", "/slow-progress")
+			r.expect(retry, "held")
+			testkit.Check(r.t, app.Close())
+			r.expect(retry, "replayed "+strings.Repeat("row", rows))
+		})
+	}
+}
+
+func TestNoCutIsQuietUntilAStreamedWriteHasEnded(t *testing.T) {
+	withRig(t, func(r *rig) {
+		isQuiet := func() bool {
+			r.primary.owners.mu.Lock()
+			defer r.primary.owners.mu.Unlock()
+			return !r.primary.cfg.Unquiet
+		}
+		s := r.subscribe(r.post("a", "/progress"))
+		for _, key := range []string{"2", "3"} {
+			<-time.After(4 * time.Minute)
+			if r.expect(r.post(key, "/"), key); isQuiet() || !r.primary.Working(true) {
+				r.t.Error("readers may be shown half of the write, or the service fall asleep under it")
+			}
+		}
+		testkit.Check(r.t, s.app.Close())
+		if s.expect("end"); !isQuiet() {
+			r.t.Error("readers are never shown the write")
+		}
+	})
+}
