@@ -14,6 +14,8 @@ The reviewers and testers that these pages mention were language models that had
 | [The write path](write-path.md) | Where do a write's milliseconds go, and how many can a primary take? |
 | [The write log](write-log.md) | Can a cut take the bytes of write calls from the kernel, and not stop the app? |
 | [Streams](streams.md) | How does a WebSocket keep the promises, and what tells a long poll from an overload? |
+| [Joining two connections](joining-connections.md) | When is the end of a connection clean, and how long may last words take? |
+| [One limit for a write](one-limit-for-a-write.md) | When is a write over, whatever its client and its response do? |
 | [TCP ports and private services](ports.md) | How do other protocols reach a primary, and what may one service tell another before it commits? |
 | [A record of transactions under faults](transactions-under-faults.md) | Does either hold lose a commit or show what is later undone, and would the record tell? |
 | [Holding syncs](hold-sync.md) | How does a database pay one round trip for a transaction, and not one for each statement? |

@@ -71,7 +71,6 @@ These come from reading the code, but for the first.
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). To try: give browsers a cookie of one name, now that [their session reads are linearizable anyway](bugs/a-browsers-cookies-passed-for-its-session.md).
 - A member's gateway that is cut off from both other voters answers 503, though a node that is no member could relay. A tester saw that on real processes. Only a way through a member is promised (P55).
 - A full listen queue [can still leave a write in doubt](bugs/a-full-listen-queue-left-a-write-in-doubt.md) if the app uses `TCP_DEFER_ACCEPT` or connects to its own port, or on a busy kernel before 6.5. No test shows it.
-- A write takes its connection to the app, and then waits for a cut that is being sealed. A seal that outlasts the app's keep-alive gives it `no-answer` though it never ran, and one that outlasts its deadline can restart the app. `OpenWrite` should check both again after the wait. This is known by reading only.
 
 ### Disks
 

@@ -12,6 +12,20 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A retry of a write that had run was told to use a new key](a-retry-was-told-to-use-a-new-key.md)
 - [In mid-upgrade, an old node misread what a new one had written](an-old-node-could-not-read-what-a-new-one-wrote.md)
 - [What was cut short looked whole](what-was-cut-short-looked-whole.md)
+- [A caller that crashed or was moved ended its upload cleanly](a-dead-caller-ended-its-upload-cleanly.md)
+- [An app behind an entry script died, and its clients got a clean end](an-app-behind-a-script-died-cleanly.md)
+- [A reset became a clean end if bytes were going the other way](a-reset-became-a-clean-end.md)
+- [A TLS client that died gave the app a clean end](a-dead-tls-client-ended-cleanly.md)
+- [A dead client kept its database's locks](a-dead-client-kept-its-locks.md)
+- [A failover left a client that was sending a batch hanging](a-failover-left-a-sender-hanging.md)
+- [A move dropped the end of a reply that had committed](a-move-dropped-the-end-of-a-reply.md)
+- [A TLS client that paused lost the end of its download](a-pausing-tls-client-lost-the-end.md)
+- [An app that responded early got only the start of an upload](an-early-response-cut-its-upload.md)
+- [An app's 102 got it killed half way through a slow write](an-interim-response-got-the-app-killed.md)
+- [A client that hung up cut a streamed write short](a-hang-up-cut-a-streamed-write.md)
+- [A queued write that reported its progress was cut short](a-queued-write-with-progress-was-cut.md)
+- [A slow write's response was thrown away if it took a second to send](a-slow-write-lost-its-response.md)
+- [A slow seal used up a write's time or its connection](a-seal-used-up-a-writes-time.md)
 - [Over HTTP/2, a browser took part of a response for all of it](half-a-response-looked-whole-over-http2.md)
 - [A write took effect after `in-doubt`](a-write-took-effect-after-in-doubt.md)
 - [Every stranger reached the app as 127.0.0.1](strangers-reached-the-app-as-localhost.md)

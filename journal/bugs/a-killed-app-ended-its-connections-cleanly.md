@@ -8,5 +8,5 @@ With `hold: output` that end then waits for a commit that never comes, but with 
 killed after a write's timeout, could do the same under either hold.
 
 The primary now asks at each end whether the app has begun to exit or is being stopped, and if so resets the connection.
-In three more runs, none of 1,260 ended cleanly. `TestOnlyAnAppThatLivesOnEndsAConnectionCleanly` covers it.
+In three more runs, none of 1,260 ended cleanly. `TestOnlyAnAppThatMeansToEndsAConnectionCleanly` covers it.
 A worker that dies while its app lives on still looks like a clean end, as it does anywhere.
