@@ -342,7 +342,7 @@ func newHangUps(types map[string]uint32) (_ *hangUps, err error) {
 					{asm.Mov.Imm(asm.R9, 0)}, findUsers, {asm.JEq.Imm(asm.R0, 0, "forgotten"), asm.LoadMem(asm.R9, asm.R0, lastReader, asm.Word)}, label("forgotten"),
 					onSocket(asm.FnMapDeleteElem), // Only open sockets take room.
 					label("judge"), {field("newstate", asm.Word)}, endUnlessHangUp, identify(field),
-					{field("newstate", asm.Word), asm.JEq.Imm(asm.R0, hangsUpLast, "remembered")}, // as after a probe, which sends nothing
+					{field("newstate", asm.Word), asm.JEq.Imm(asm.R0, hangsUpLast, "remembered")}, // as after a probe
 					say(closerUnknown), {asm.JEq.Imm(asm.R9, 0, "note")}, label("remembered"), judge,
 				}
 			}},

@@ -79,9 +79,9 @@ func join(t *testing.T, links int, secure bool) (client, server program, wait fu
 		ends = append(ends, stream.NewLink(one), stream.NewLink(other))
 	}
 	ends = append(ends, far)
-	returned := make(chan error, links+1)
+	returned := make(chan bool, links+1)
 	for i := range cap(returned) {
-		go func() { returned <- stream.Join(t.Context(), ends[2*i], ends[2*i+1]) }()
+		go func() { _ = stream.Join(t.Context(), ends[2*i], ends[2*i+1]); returned <- true }()
 	}
 	return client, server, func() {
 		for range cap(returned) {

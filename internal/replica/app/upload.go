@@ -120,7 +120,8 @@ func (cn *conn) hasUndelivered() bool {
 
 func (cn *conn) send(req *exchange.Request) error {
 	_, _ = cn.w.WriteString(req.Method + " " + req.URI + " HTTP/1.1\r\nHost: " + req.Host + "\r\n")
-	if n := req.Body.Len(); n > 0 || req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch {
+	needsLength := req.Method == http.MethodPost || req.Method == http.MethodPut || req.Method == http.MethodPatch
+	if n := req.Body.Len(); n > 0 || needsLength {
 		_, _ = cn.w.WriteString("Content-Length: " + strconv.FormatInt(n, 10) + "\r\n")
 	}
 	if req.Upgrades() {
