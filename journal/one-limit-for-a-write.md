@@ -8,6 +8,7 @@ At each request timeout it goes on, up to five minutes, if bytes have moved or t
 
 A response that becomes a stream passes to `followedWrite` in package `primary`, with the same five minutes. At the request timeout the write is only
 overdue, which frees drains. The ledger is settled by the end of the response, or by the limit. A stream that still has its client outlives that.
+With a request timeout under 30 s the ledger is settled at that timeout, as its tenant has asked for short waits, but the app is not hung up on any sooner.
 
 **An early response** waits for the upload. A refusal (400 and over, 307, 308) stands once the app has read nothing for 2 s, since servers do send 413 and sit still.
 The same rule for a 202 would lose the upload of an app that pauses before it reads, so a success gets the whole limit, and then `no-answer`.

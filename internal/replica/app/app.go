@@ -124,7 +124,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 		}
 	}
 	for _, client := range a.clients {
-		client.long.allowed, client.long.responsive = allowsLongWrites(l.Spec), a.Responsive
+		client.long.allowed, client.long.responsive = AllowsLongWrites(l.Spec), a.Responsive
 	}
 	return a, nil
 }

@@ -31,8 +31,8 @@ type longWrites struct {
 	answered atomic.Uint64
 }
 
-// allowsLongWrites takes a request timeout below the default for the tenant's word that no write is silent for long.
-func allowsLongWrites(s spec.Spec) bool {
+// AllowsLongWrites takes a request timeout below the default for the tenant's word that no write is silent for long.
+func AllowsLongWrites(s spec.Spec) bool {
 	return s.Limits.RequestTimeout >= spec.Default().Limits.RequestTimeout
 }
 

@@ -18,6 +18,7 @@ import (
 //
 // The write is overdue after its request timeout, which means only that no drain waits for it. It is settled in the
 // ledger when its answer ends or its limit passes. Past the limit it goes on for as long as it has a client.
+// A spec that allows no long writes has it settled once it is overdue, so that no retry waits for longer.
 type followedWrite struct {
 	*attempt
 	head    exchange.Answer
@@ -45,8 +46,14 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 		untilLimit, endWork = max(untilOverdue, a.began+app.LongestWrite-p.now()), p.beginStreamedWork()
 	}
 	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
-	overdue := time.AfterFunc(untilOverdue, releaseDrain)
-	limit := time.AfterFunc(untilLimit, func() { w.settle(ledger.Record{State: ledger.Running}) })
+	overdue := time.AfterFunc(untilOverdue, func() {
+		if !app.AllowsLongWrites(p.cfg.Spec) {
+			w.settle(ledger.Record{State: ledger.Running})
+		}
+		releaseDrain()
+	})
+	over, markOver := context.WithCancel(current.streams)
+	limit := time.AfterFunc(untilLimit, func() { w.settle(ledger.Record{State: ledger.Running}); markOver() })
 
 	fromApp, toClient := io.Pipe()
 	rest := &relayedBody{source: answer.Stream, client: toClient}
@@ -58,12 +65,13 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 		record := w.readToEnd(rest)
 		endWork()
 		w.settle(record) // before the end is passed on, so that it waits for this record's cut
+		markOver()
 		_ = toClient.CloseWithError(rest.err)
 		// The end must leave before a drain is over, or a whole answer would look broken.
 		<-passedOn.Done()
 		_ = p.Hold().Wait(p.ctx) // if it fails, so does the client's
 	}()
-	return &followedConn{Conn: answer.Stream, fromApp: fromApp, settled: w.settled, markPassedOn: markPassedOn}
+	return &followedConn{Conn: answer.Stream, fromApp: fromApp, over: over, markPassedOn: markPassedOn}
 }
 
 func (w *followedWrite) readToEnd(rest *relayedBody) ledger.Record {
@@ -124,11 +132,11 @@ func (b *relayedBody) Read(p []byte) (n int, _ error) {
 }
 
 // followedConn is the client's end of an unfinished write's answer.
-// Closing it hangs up on the app only once the write is settled.
+// Closing it hangs up on the app only once the answer has ended, or the limit has passed.
 type followedConn struct {
 	stream.Conn
 	fromApp      *io.PipeReader
-	settled      context.Context
+	over         context.Context
 	markPassedOn func()
 }
 
@@ -139,6 +147,6 @@ func (c *followedConn) EndHeld() { c.markPassedOn() }
 
 func (c *followedConn) Close() error {
 	c.markPassedOn()
-	context.AfterFunc(c.settled, func() { _ = c.Conn.Close() })
+	context.AfterFunc(c.over, func() { _ = c.Conn.Close() })
 	return c.fromApp.Close()
 }
