@@ -104,7 +104,7 @@ A machine that reboots has no memo, so a rolling reset that takes more than f vo
 
 ## Three seeds that fail
 
-A long run of `TestNoOldOrCopiedDiskResumesAmidCrashes` found these. None is fixed.
+A long run of `TestNoOldOrCopiedDiskResumesAmidCrashes` found these. [All three now pass](bugs/redundant-was-said-before-the-voters-knew.md).
 
 **`service` 435179890263 and `restarts` 768213995004: the checker is too strict.** A node is killed, and its disk is copied. The next run
 resumes by its memo, and is killed before it syncs again. A third run starts on the copy, and resumes too. The checker reports I8, because

@@ -38,8 +38,8 @@ func newVouchCommand() *cobra.Command {
 			}
 		}
 		if waiting > 0 {
-			return fmt.Errorf("%d of the members on these nodes have not rejoined; `driftwell list` shows which "+
-				"services are still down", waiting)
+			return fmt.Errorf("%d of the members on these nodes have not rejoined, or have no quorum; "+
+				"`driftwell list` shows which services are still down", waiting)
 		}
 		note(cmd, "Every member on these nodes has rejoined its service.")
 		return nil

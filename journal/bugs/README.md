@@ -487,7 +487,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One client's refused writes held up everybody's queue](refused-writes-held-up-the-queue.md)
 - [Cleared cookies let a read show less than a stream had](cleared-cookies-lost-a-streams-mark.md)
 - [A trusted proxy passed on a client's forged headers](a-proxy-passed-on-forged-headers.md)
-- [`node vouch` exits 0 while the service stays down (open)](vouch-exited-0-while-the-service-was-down.md)
+- [`node vouch` exits 0 while the service stays down](vouch-exited-0-while-the-service-was-down.md)
 - [A busy host refused requests that it could have served](a-busy-host-refused-what-it-could-serve.md)
 - [A node that had run an older program kept records without their newer fields](an-old-program-stripped-the-catalogs-records.md)
 - [A restored catalog kept a host that had been given up](a-restored-catalog-kept-a-freed-host.md)
@@ -495,3 +495,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Over a slow link, a node never finished reading the catalog](a-slow-link-never-loaded-the-catalog.md)
 - [`verify` exited 1 for a service that was only being deployed](verify-exited-1-without-a-verdict.md)
 - [With live readers, a sleeping service's copy serves no reads when it is cut off (open)](a-sleeping-copy-served-no-weak-reads.md)
+- [A service was called redundant before its voters knew of their repair](redundant-was-said-before-the-voters-knew.md)

@@ -1,4 +1,4 @@
-# `node vouch` exits 0 while the service stays down (open)
+# `node vouch` exits 0 while the service stays down
 
 **How it showed.** The command printed "Every member on these nodes has rejoined its service" and exited 0. No write succeeded in the next 30 s. Nothing is lost, and `status` names the command that helps.
 
@@ -15,6 +15,8 @@ That happened in three runs of three, and once with `dev stop b`. Naming `b-1` t
 **Cause.** `Group.Vouch` returns nil once the member has its ID, whether or not its group has a quorum, and the command asks only the nodes that are named.
 `b-1` does not resume by its memo. By reading, that is because the only other voter has forgotten its run in the power cut.
 
-**To try.** Count a member as waiting until it knows a leader, and print its group's problem. Correct the page.
+**Fix.** A member that has its ID, but neither a leader nor a quorum, counts as waiting, and says why. The page says when a crashed node must be named.
 
-**Tests.** None yet.
+**Cost.** None.
+
+**Test.** `TestAMemberWithoutAQuorumAnswersAWordThatItStillWaits`.

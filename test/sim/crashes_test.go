@@ -498,6 +498,19 @@ func TestAVoterIsRecognisedAfterTheVotersHaveChanged(t *testing.T) {
 	s.until("lead", func() bool { return s.backup.leading != 0 })
 }
 
+func TestAMemberWithoutAQuorumAnswersAWordThatItStillWaits(t *testing.T) {
+	t.Parallel()
+	s := newNearScene(t, 1)
+	if err := s.backup.vouch(); err != nil {
+		t.Errorf("in a working group, it says %v", err)
+	}
+	s.cutOff(s.backup)
+	s.wait(10 * time.Second)
+	if err := s.backup.vouch(); err == nil || !strings.Contains(err.Error(), "no quorum") {
+		t.Errorf("alone, it says %v", err)
+	}
+}
+
 func TestAWordEndsTheWaitAfterABlackout(t *testing.T) {
 	t.Parallel()
 	for f := 1; f <= 2; f++ {

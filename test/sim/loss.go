@@ -12,7 +12,8 @@ import (
 func (w *world) outlast() {
 	w.awaitWrites()
 	w.runUntil("repair its disks", func() bool {
-		return w.staffed() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.harmed && !w.isFormer(n) || w.hasCrashedUnseen(n) })
+		unrepaired := func(n *node) bool { return n.harmed && !w.isFormer(n) || w.hasCrashedUnseen(n) }
+		return w.redundant() && !slices.ContainsFunc(w.nodes, unrepaired)
 	})
 	if w.err != nil {
 		return

@@ -135,6 +135,12 @@ func (w *world) staffed() bool {
 	})
 }
 
+// redundant is what a service's status says: the group is staffed, and all its voters know that.
+func (w *world) redundant() bool {
+	uninformed := func(m group.MemberStatus) bool { return m.Voter && m.Uninformed }
+	return w.staffed() && !slices.ContainsFunc(w.leader().group.Status().Members, uninformed)
+}
+
 // converged reports whether all members agree, and all other nodes know that
 // they are not members.
 func (w *world) converged() bool {

@@ -47,6 +47,14 @@ func (c *checker) synced(n *node) {
 	for i := d.through + 1; i <= log.Last(); i++ {
 		d.tail = append(d.tail, term(i))
 	}
+	c.record(n).stored = storedLog{string(log.State()), log.First(), log.Last(), term(log.Last())}
+}
+
+// storedLog is all that a member's votes and acknowledgements rest on. Logs that end in the same entry are the same.
+type storedLog struct {
+	state       string
+	first, last id.Index
+	lastTerm    id.Term
 }
 
 // survivors lists the members whose disks have come to no harm, and says how many

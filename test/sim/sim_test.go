@@ -298,6 +298,19 @@ func TestTheSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
+func TestTheSeedsThatOnceFailedAmidCrashes(t *testing.T) {
+	for name, config := range map[string]Config{
+		"a run that saved nothing":   {Seed: 435179890263},
+		"the same, in a bare group":  {Seed: 768213995004, GroupOnly: true, Restarts: true, LosesForGood: true},
+		"a loss as a repair commits": {Seed: 768213982223, GroupOnly: true, Restarts: true, LosesForGood: true},
+	} {
+		config.Crashes = true
+		if _, err := Run(config); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 // The last voter came back without the commit of the other's removal, and the other had given up its log by then.
 func TestALoneVoterOutlivesForgettingThatTheOtherHasLeft(t *testing.T) {
 	if _, err := Run(Config{Seed: 377770936733, GroupOnly: true, Migrates: true}); err != nil {

@@ -22,6 +22,7 @@ type leadership struct {
 	owesRestart bool     // see [Group.restarting]
 	restartAt   id.Index // of that entry, once it is proposed
 	followers   map[id.Member]*follower
+	votersSince id.Index  // a configuration from which on the voters have been the present ones
 	wanted      Ask       // the latest that it has drawn
 	granted     Ask       // the latest that a quorum has answered
 	transferee  id.Member // nonzero while a handover holds up proposals
@@ -75,6 +76,7 @@ func (f *follower) forget() {
 func (g *Group) beginLeadership() {
 	// Raft's first entry of the term is about to be stored.
 	g.lead = &leadership{first: g.log.Last() + 1, inherited: g.commit == g.log.Last(), owesRestart: g.owesRestart(), followers: map[id.Member]*follower{}}
+	g.lead.votersSince = g.configuration.At.Index
 	g.follow(contact{g.self, g.options.Self})
 	g.trackFollowers(g.configuration)
 	for _, m := range g.configuration.Members {

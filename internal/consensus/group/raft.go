@@ -98,6 +98,9 @@ func (g *Group) reconfigure(old, next *Configuration) {
 	}
 	if g.lead != nil {
 		g.trackFollowers(old)
+		if !next.sameVoters(old) {
+			g.lead.votersSince = next.At.Index
+		}
 	}
 }
 

@@ -64,6 +64,8 @@ type MemberStatus struct {
 	Behind bool
 	// Recorded says that the catalog is sure to list it as a voter.
 	Recorded bool
+	// Uninformed says that it may still go by earlier voters, and so wait for those if the leader is lost.
+	Uninformed bool
 }
 
 // Summary is cheap enough to call after every input.
@@ -151,6 +153,7 @@ func (g *Group) Status() Status {
 			f := g.lead.followers[m.ID]
 			member.Match, member.Recorded = f.match, g.surelyRecorded(m.Node)
 			member.HasCopy, member.CaughtUp, member.Behind = f.progress.hasCopy, f.progress.caughtUp, f.behind(g.now)
+			member.Uninformed = m.ID != g.self && f.progress.configuration < g.lead.votersSince
 		}
 		s.Members = append(s.Members, member)
 	}

@@ -28,14 +28,17 @@ func TestACopyThatLacksItsImageIsNotRedundancy(t *testing.T) {
 	}
 }
 
-// Each node is at the site of its first letter, and one in capitals is down.
+// Each node is at the site of its first letter. D is down, and u has yet to hear of the last change of voters.
 func TestAServiceIsRedundantOnlyIfAQuorumOutlivesAnySite(t *testing.T) {
-	for voters, want := range map[string]bool{"a b c": true, "a b c d": true, "a b1 b2 c": false, "a b c D": false} {
+	for voters, want := range map[string]bool{
+		"a b c": true, "a b c d": true, "a b1 b2 c": false, "a b c D": false, "a b u": false,
+	} {
 		c := Reports{Best: "a", Reports: map[id.Node]Report{}}
 		c.Record.Spec.F = 1
 		var members []driver.MemberStatus
 		for node := range strings.FieldsSeq(voters) {
 			members = append(members, driver.MemberStatus{Member: group.Member{Node: id.Node(node), Site: id.Site(node[:1]), Kind: driver.Full, Voter: true}, CaughtUp: true})
+			members[len(members)-1].Uninformed = node == "u"
 		}
 		for _, m := range members {
 			r := Report{Running: m.Node != "D"}

@@ -195,7 +195,9 @@ func (c *Reports) Status() Service {
 			status.Primary = Place{m.Node, member.Site}
 		}
 		// A witness that is being given a copy keeps the log as before, and so still counts as a voter.
-		if member.Up && m.Voter && (m.CaughtUp && !m.Behind || member.Role == RoleCopying) && c.Reports[m.Node].Group.Admitted {
+		keepsLog := m.CaughtUp && !m.Behind || member.Role == RoleCopying
+		votes := m.Voter && !m.Uninformed && c.Reports[m.Node].Group.Admitted
+		if member.Up && votes && keepsLog {
 			voterSites[member.Site]++
 			if (member.Role == RolePrimary || member.Role == RoleBackup) && !c.Reports[m.Node].LacksImage {
 				copySites[member.Site] = true

@@ -71,7 +71,8 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	nodes := m.node.Catalog.Nodes()
 	for _, other := range r.Group.Members {
 		r.Lag[other.Node] = uint64(r.Group.Commit - min(other.Match, r.Group.Commit))
-		if other.Up && other.Voter && other.CaughtUp && !other.Behind {
+		keepsLog := other.Up && other.CaughtUp && !other.Behind
+		if keepsLog && other.Voter && !other.Uninformed {
 			site := reconcile.PresentSite(nodes, other)
 			if voters[site]++; other.Kind == driver.Full && other.HasCopy && (v.lead == nil || !v.lead.Reconciler.Unfit(other.Node)) {
 				copies[site] = true
