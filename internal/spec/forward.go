@@ -24,6 +24,9 @@ type Forward struct {
 func (s *Spec) PortFor(host, uri string) int {
 	sent, _, _ := strings.Cut(uri, "?")
 	host, cleaned := CanonicalHost(host), path.Clean(unescape(sent))+"/"
+	if s.Instances.ByHost() {
+		host = withoutKey(host, s.Hosts)
+	}
 	for _, rule := range s.Forward {
 		if (rule.Host == "" || rule.Host == host) && strings.HasPrefix(cleaned, rule.Path+"/") {
 			return rule.Port

@@ -174,5 +174,13 @@ func (s *Spec) IsAbove(host, domain string) bool {
 	return isOwn && !s.AnswersTo(host, domain)
 }
 
+// withoutKey returns the service's host that a canonical one lies under, for a service whose keys are in the host.
+func withoutKey(host string, hosts []string) string {
+	if _, above, found := strings.Cut(host, "."); found && !slices.Contains(hosts, host) {
+		return above
+	}
+	return host
+}
+
 // OnlyListsInstances reports whether the group of that name is the service's own, which takes no requests.
 func (s *Spec) OnlyListsInstances(name string) bool { return s.HasInstances() && name == s.Name }

@@ -73,3 +73,26 @@ func TestAllGatewaysMustHearOfAnotherWayToFindInstances(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleForAHostHoldsForEachKeyUnderIt(t *testing.T) {
+	s := testkit.Must(parseShop(`hosts: [shop.example, admin.example]
+instances: {key: host}
+reads: [GET /]
+writes: [GET shop.example/add, GET shop/pay, GET ada.shop.example/own]
+forward: [{host: admin.example, port: 9000}]`))
+	router := testkit.Must(s.Router())
+	for target, want := range map[string]bool{
+		"ada.shop.example/add": true, "bob.shop.example/add": true, "shop.shop.example/add": true,
+		"ada.shop.edge.example/pay": true, "ada.shop.example/own": true,
+		"bob.shop.example/own": false, "ada.admin.example/add": false, "ada.shop.example/": false,
+	} {
+		if got := router.Route(testkit.Must(http.NewRequest(http.MethodGet, "http://"+target, nil))); got.Write != want {
+			t.Errorf("%s: a write is %t, want %t", target, got.Write, want)
+		}
+	}
+	for host, want := range map[string]int{"ada.admin.example:443": 9000, "admin.example": 9000, "ada.shop.example": 80} {
+		if got := s.PortFor(host, "/"); got != want {
+			t.Errorf("%s leads to port %d, want %d", host, got, want)
+		}
+	}
+}

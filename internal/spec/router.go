@@ -37,6 +37,8 @@ type Router struct {
 	name     string
 	hosts    []string
 	digest   string
+	// keyedByHost says that a request's host begins with the key of an instance.
+	keyedByHost bool
 }
 
 // RoutingDigest sums up what decides whether a request is a read, and which copies may answer it. It leaves out
@@ -63,6 +65,7 @@ func (r *Router) Digest() string { return r.digest }
 // node does this for every service, so it leaves the costly search for conflicts to Parse.
 func (s Spec) Router() (*Router, error) {
 	router := &Router{fallback: Route{Write: true, Level: s.Consistency}, name: s.Name, hosts: s.Hosts, digest: s.RoutingDigest()}
+	router.keyedByHost = s.Instances.ByHost()
 	add := func(pattern string, route Route) error {
 		if !strings.Contains(pattern, "/") {
 			return fmt.Errorf("the pattern %q has no path", pattern)
@@ -99,7 +102,19 @@ func (r *Router) ForeignHost() string {
 // A write taken for a read could be lost, and a read at too weak a level be stale. So a request gets
 // the strictest route of its path as it was sent, and of each of its [otherReadings].
 func (r *Router) Route(req *http.Request) Route {
-	host, sent := CanonicalHost(req.Host), cmp.Or(req.URL.EscapedPath(), "/")
+	host := CanonicalHost(req.Host)
+	if !r.keyedByHost {
+		return r.routeAt(host, req)
+	}
+	route := r.routeAt(withoutKey(host, r.hosts), req)
+	if !slices.ContainsFunc(r.rules, func(other rule) bool { return other.host == host }) {
+		return route
+	}
+	return r.strictest(route, r.routeAt(host, req))
+}
+
+func (r *Router) routeAt(host string, req *http.Request) Route {
+	sent := cmp.Or(req.URL.EscapedPath(), "/")
 	route := r.match(req.Method, host, sent)
 	if route == r.fallback {
 		return route

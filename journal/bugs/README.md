@@ -280,7 +280,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
 - [A challenge, or a redirect from a read route, uses a key up (open)](a-challenge-used-a-key-up.md)
 - [A move resets a slow WebSocket, which loses committed messages (open)](a-move-reset-a-slow-websocket.md)
-- [With `key: host`, requests pass by every rule that names a host (open)](a-key-in-the-host-passed-by-the-rules-for-that-host.md)
+- [With `key: host`, requests pass by every rule that names a host](a-key-in-the-host-passed-by-the-rules-for-that-host.md)
 - [With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes (open)](a-replaced-primary-acknowledged-a-write-that-changed-nothing.md)
 - [A live reader cannot run a script in `state`, and its 500 is passed on (open)](a-live-reader-could-not-run-a-script.md)
 - [Behind a proxy, a write that the app's death cuts short gets a whole 200 (open)](a-crash-behind-a-proxy-was-saved-as-a-whole-answer.md)

@@ -1,4 +1,4 @@
-# With `key: host`, requests pass by every rule that names a host (open)
+# With `key: host`, requests pass by every rule that names a host
 
 **How it showed.** A `GET` that the spec lists under `writes` ran twice with one `Idempotency-Key`. A request for a host that `forward` leads to port 9000 was answered by port 8080.
 That took no fault, and came in 2 of 2 runs. The deploy gave no warning. With the key in a header, the same rules held.
@@ -17,6 +17,8 @@ A request at the bare host names no key, so the rules as written can apply to no
 
 **Cause.** `Router.match` and `Spec.PortFor` in `internal/spec` compare the request's whole host, key included. By reading, a read's stronger level is passed by in the same way.
 
-**To try.** Take the key's label off the host before both comparisons, or refuse such a spec.
+**Fix.** Both comparisons take the key off first. If a pattern names one key's own host, the request gets the stricter of the two routes.
 
-**Tests.** None yet.
+**Cost.** None.
+
+**Test.** `TestARuleForAHostHoldsForEachKeyUnderIt`.
