@@ -10,8 +10,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Promises and availability
 
-- **Calls that a release makes to another service before it is first healthy are not held,** by reading. So that service can act on state that a failed deploy
-  then undoes. P154 excepts them, though private calls were designed to rule that out. [No small rule does](ports.md#calls-between-services).
+- **Calls that a release makes to another service before it is first healthy are not held:** `TestAFailedTrialStartHasToldNoOtherServiceAnything`. So that service can act on state that a failed deploy
+  then undoes. P154 excepts them, though private calls were designed to rule that out. [The fix needs a key in the spec](bugs/a-failed-deploy-kept-its-calls.md).
 
 
 ### Former members
@@ -241,7 +241,6 @@ These come from reading the code, but for the first.
 - **The reference day misses its score and its means** ([the figures](../docs/performance.md#a-whole-day), and [their causes](main-job.md#after-the-rule-for-fleeing)).
 - **A starved primary refuses reads that it could have answered.** Its admission lowers the limit in rounds where demand sets the throughput, and the gateways' window then stays small for seconds.
   In one run the primary refused 173 reads, and the gateways 958. A rule against the first broke two tests of slow apps. The merge "admission: keep an attempt at a steadier limit" has it.
-- **`driftwell instances` shows `CURRENT no` throughout a service's first release,** since `Catalog.Create` records no `Origin` to compare with.
 - A `.env` file whose lines end in CR alone is read as one value. A spec refuses `TRUE`. A malformed `--requests` file gives an error that names a Go type.
 - **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](earlier-figures.md#against-earlier-versions)).
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.
@@ -275,8 +274,8 @@ These come from reading the code, but for the first.
 - **The release that adds a second directory cannot be rolled back,** since a service cannot go back to one in place ([why](sidecars.md)).
 - Each release stores all of a service's images again. Sidecars have no `scratch`, and no secrets of their own.
 - Two containers of a service cannot listen on one port, so `init --compose` [refuses such a file](compose.md#what-is-left). The converter was never run against a registry.
-- **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. The planner does not know of a running command, and may move the
-  primary under it. It was tested only on the hybrid of cgroup v1 and v2.
+- **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. A drain, or a move off an ailing node, does not
+  wait for a running command or job. It was tested only on the hybrid of cgroup v1 and v2.
 
 ## Apps that get little from readers
 

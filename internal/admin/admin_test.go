@@ -188,6 +188,8 @@ func TestDeployingAgain(t *testing.T) {
 	wantError(t, err, admin.Conflict, "another spec")
 	_, err = f.deploy(t.Context(), shop, "", strings.NewReader("state"))
 	wantError(t, err, admin.Conflict, "--import")
+	_, err = f.deploy(t.Context(), shop+"schedule: [{cron: 0 0 1-7 * */7, command: [bill]}]", "", nil)
+	wantError(t, err, admin.Invalid, "other days")
 	f.wantLookup(nil, "a")
 }
 

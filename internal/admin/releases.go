@@ -87,6 +87,9 @@ func (s *Server) redeploy(r *http.Request, progress func(operator.Progress)) (De
 	if err != nil {
 		return Deployed{}, err
 	}
+	if err := code.Spec.CheckJobDays(); err != nil {
+		return Deployed{}, errorf(Invalid, "%v", err)
+	}
 	defer s.holdImage(request.ImageDigest)()
 	if request.ImageBytes > 0 {
 		err = s.receiveImage(r.Context(), service, request, payload)

@@ -291,10 +291,8 @@ func (x *restoration) nextHistory() (release.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	history := x.history
-	if pending, ok := history.Pending(); ok { // It may be the very deploy that is being undone.
-		history = history.Fail(pending.Number, "the service was restored to a time before it served", nil)
-	}
+	// A pending release may be the very deploy that is being undone.
+	history := x.history.Abandon("the service was restored to a time before it served")
 	history, next, err := history.Begin(request, time.Now())
 	return history.Promote(next.Number), err
 }

@@ -83,3 +83,10 @@ func FuzzParseSecrets(f *testing.F) {
 		}
 	})
 }
+
+func TestASecretsBlockLosesItsWholeLastLineEnding(t *testing.T) {
+	got, _, err := parseSecrets(strings.NewReader("KEY<<END\r\nswordfish\r\nEND\r\n"))
+	if err != nil || got["KEY"] != "swordfish" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}

@@ -108,7 +108,7 @@ func cutBlocks(text string) (rest string, blocks map[string]string, err error) {
 		if end == "" || length < 0 {
 			return "", nil, fmt.Errorf("the secret that begins at line %d has no end", i+1)
 		}
-		blocks[name], lines[i] = strings.Join(after[:length], "\n"), name+"=<<"
+		blocks[name], lines[i] = strings.TrimSuffix(strings.Join(after[:length], "\n"), "\r"), name+"=<<"
 		clear(after[:length+1])
 	}
 	return strings.Join(lines, "\n"), blocks, nil

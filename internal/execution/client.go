@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"github.com/driftwell/driftwell/internal/stream"
 )
@@ -26,6 +27,12 @@ func Run(ctx context.Context, transport io.ReadWriteCloser, request Request, std
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = link.Close() }) // nothing more is wanted of it
 
+	for _, argument := range request.Command {
+		if !utf8.ValidString(argument) { // JSON would replace those bytes.
+			return 0, &Failure{Reason: fmt.Sprintf("the argument %.100q is not UTF-8; "+
+				"have a shell in the container make it, with printf", argument)}
+		}
+	}
 	first := jsonRecord(kindRequest, request)
 	if len(first.data) > maxRecordBytes {
 		return 0, &Failure{Reason: fmt.Sprintf("its arguments are longer than %d bytes", maxRecordBytes)}

@@ -98,3 +98,12 @@ func FuzzClientRecords(f *testing.F) {
 		})
 	})
 }
+
+func TestAnArgumentThatWouldBeAlteredIsRefused(t *testing.T) {
+	client, primary := net.Pipe()
+	testkit.Check(t, primary.Close())
+	_, err := Run(t.Context(), client, Request{Command: []string{"rm", "caf\xe9"}}, Stdio{In: strings.NewReader("")})
+	if failure, ok := errors.AsType[*Failure](err); !ok || failure.MayHaveRun || !strings.Contains(err.Error(), "UTF-8") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -99,6 +99,33 @@ func ParseCron(text string) (Times, error) {
 	return times, nil
 }
 
+// CheckJobDays refuses a job that cron would run on other days than Driftwell does. Parse accepts it, since
+// one that is deployed, or in a backup, keeps the days that it has had.
+func (s Spec) CheckJobDays() error {
+	for _, job := range s.Schedule {
+		if daysDifferFromCron(job.Cron) {
+			return fmt.Errorf("schedule: cron would run %q on other days than Driftwell does, since they combine such a day of "+
+				"the month and of the week differently; make one of those a plain *, and have the command test the day", job.Cron)
+		}
+	}
+	return nil
+}
+
+// daysDifferFromCron compares the two rules for when both day fields must match, and not only either. For cron one
+// of them must begin with a star. For the library it must have a star with no step, anywhere.
+func daysDifferFromCron(text string) bool {
+	const star, everyDate, everyWeekday = 1 << 63, 1<<32 - 2, 1<<7 - 1
+	parsed, _ := cronParser.Parse(text)
+	days, ok := parsed.(*cron.SpecSchedule)
+	if !ok || strings.HasPrefix(text, "@") || days.Dom&^star == everyDate && days.Dow&^star == everyWeekday {
+		return false
+	}
+	fields := strings.Fields(text)
+	beginsWithStar := func(field string) bool { return field[0] == '*' || field[0] == '?' }
+	bothForCron := beginsWithStar(fields[len(fields)-3]) || beginsWithStar(fields[len(fields)-1])
+	return bothForCron != ((days.Dom|days.Dow)&star != 0)
+}
+
 // After returns the first time after t, or zero if there is none within five years.
 func (c Times) After(t time.Time) time.Time { return c.schedule.Next(t.UTC()) }
 

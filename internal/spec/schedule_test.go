@@ -60,3 +60,16 @@ func FuzzTheLatestTimeIsTheOneBeforeTheNext(f *testing.F) {
 		}
 	})
 }
+
+func TestDaysThatCronWouldCombineOtherwiseAreNoticed(t *testing.T) {
+	for cron, differs := range map[string]bool{
+		"0 0 1-7 * */7": true, "0 0 */2 * mon": true, "0 0 0 */2 * mon": true, "0 0 5,* * mon": true,
+		"0 0 */2 * *": false, "0 0 * * */2": false, "0 0 1,15 * mon": false, "0 0 1-31/2 * mon": false,
+		"0 0 */1 * mon": false, "*/5 * * */2 *": false, "@weekly": false,
+	} {
+		err := testkit.Must(withSchedule(`{cron: "` + cron + `", command: [a]}`)).CheckJobDays()
+		if (err != nil) != differs {
+			t.Errorf("%s: got %v", cron, err)
+		}
+	}
+}

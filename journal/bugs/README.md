@@ -455,6 +455,17 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A deploy erased files outside `state` in silence](a-deploy-erased-files-in-silence.md)
 - [Adding a second directory erased the first one's attributes](a-second-directory-erased-attributes.md)
 - [`recover` undid releases in silence](recover-undid-releases-in-silence.md)
+- [A release missed an instance that was being made](a-release-missed-an-instance-being-made.md)
+- [Lowering `instances.max` got a tenant past its limit](lowering-max-passed-a-tenants-limit.md)
+- [No instance was current in a service's first release](the-first-release-was-not-current.md)
+- [A secret's block kept a carriage return](a-secrets-block-kept-a-carriage-return.md)
+- [`exec` altered arguments that were not UTF-8](exec-altered-arguments.md)
+- [A step in a day field ran a job on other days than cron would](a-cron-step-ran-on-other-days.md)
+- [A job's time was skipped in a failover](a-missed-time-was-skipped.md)
+- [A job ran for a time at which its service was stopped](a-job-ran-for-a-time-while-stopped.md)
+- [A job ran for a time within the first deploy](a-job-ran-during-the-first-deploy.md)
+- [A move killed a running command or job](a-move-killed-a-command.md)
+- [A failed deploy's calls to another service stay done](a-failed-deploy-kept-its-calls.md) (open)
 - [Two releases ran a job for one time](two-releases-ran-one-time.md)
 - [A stop without the catalog could not be undone](a-stop-without-the-catalog-could-not-be-undone.md)
 - [A stopped service refused writes that it should have queued](a-stopped-service-refused-fallback-writes.md)

@@ -111,7 +111,7 @@ func TestWhatACommandShowsIsSaved(t *testing.T) {
 
 	c.Must(c.Start(t.Context(), "london-1"))
 	s.AwaitRedundant()
-	c.Run("move", s.Name, "--primary", "london")
+	c.Run("move", s.Name, "--primary", "london", "--force")
 	reader.ends(125, "Its effects may be partial")
 
 	talker, silent := openShell(c.At("london-1"), s.Name), openShell(c.At("london-1"), s.Name)
@@ -195,7 +195,7 @@ func TestADumpThatAMoveCutsShortDoesNotSucceed(t *testing.T) {
 			s := c.Deploy(spec, "--primary", "london")
 			s.AwaitRedundant()
 			for _, change := range [][]string{
-				{"move", s.Name, "--primary", "paris"},
+				{"move", s.Name, "--primary", "paris", "--force"},
 				{"deploy", c.WriteSpec(spec.With(rig.Spec{"env": map[string]string{"RELEASE": "2"}}))},
 			} {
 				cmd, _, out := errandStart(c, "dump")
@@ -212,4 +212,25 @@ func TestADumpThatAMoveCutsShortDoesNotSucceed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAMoveWaitsForACommand(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(rig.Hostile("journal"), "--primary", "london")
+	sh := openShell(c, s.Name)
+	sh.ask("write /data/note saved")
+	move := c.Command(t.Context(), "move", s.Name, "--primary", "paris")
+	c.Must(move.Start())
+	c.Eventually("the move to wait", func() error {
+		events, err := c.Try("events", s.Name)
+		if !bytes.Contains(events, []byte("handover-")) {
+			return fmt.Errorf("the events are (%w):\n%s", err, events)
+		}
+		return nil
+	})
+	sh.expect("read /data/note", "saved")
+	sh.send("exit-after-writing /data/note done")
+	sh.ends(0, "")
+	c.Must(move.Wait())
 }

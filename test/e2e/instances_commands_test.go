@@ -210,3 +210,36 @@ func TestATenantsInstancesRunJobsAndTakeCalls(t *testing.T) {
 	lost := dial("abacus", "bob")
 	c.Eventually("a refusal", func() error { return wantStatus(lost.add("", ""), codes.Unimplemented, "no instance") })
 }
+
+func TestAReleaseAllowsForEveryInstanceThatThereIs(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t)
+	s := c.Deploy(instancesSpec(nil).WithEnv("WARMUP", "3s"), "--primary", "london")
+	var listed []admin.Instance
+	expectCurrent := func(when string) {
+		c.Must(c.TryJSON(&listed, "instances", s.Name))
+		if slices.ContainsFunc(listed, func(i admin.Instance) bool { return !i.Current }) {
+			t.Errorf("%s, the instances are %+v", when, listed)
+		}
+	}
+	awaitListed := func(what string, holds func() bool) {
+		c.Eventually(what, func() error {
+			if err := c.TryJSON(&listed, "instances", s.Name); err != nil || !holds() {
+				return fmt.Errorf("the instances are %+v (%w)", listed, err)
+			}
+			return nil
+		})
+	}
+	c.Run("create", "notes/ada")
+	awaitListed("the first release to be current", func() bool { return listed[0].Current })
+
+	creating := c.Command(t.Context(), "create", "notes/bob")
+	c.Must(creating.Start())
+	awaitListed("the second key", func() bool { return len(listed) == 2 })
+	c.Run("deploy", c.WriteSpec(instancesSpec(nil)), "--force")
+	expectCurrent("after a deploy that began while one was being made")
+	c.Must(creating.Wait())
+
+	refused(c, "cannot be lowered", "deploy", c.WriteSpec(instancesSpec(rig.Spec{"max": 1})))
+	c.Run("deploy", c.WriteSpec(instancesSpec(rig.Spec{"max": 2})))
+}

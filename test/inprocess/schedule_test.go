@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -60,6 +61,42 @@ func TestATimeThatFallsDuringADeployIsNotRunByBothReleases(t *testing.T) {
 		}
 		if runs != 1 {
 			t.Errorf("there were %d runs for %v", runs, due)
+		}
+	})
+}
+
+func (c *cluster) lastRun(at *machine) *jobs.Run {
+	record, _ := c.registry.Service(serviceName)
+	return testkit.Must(at.operator.Jobs(c.t.Context(), record.ID)).Jobs[0].Last
+}
+
+func TestAFirstTimeThatAFailoverMissesRunsThoughTheNextLeaderHasJustRestarted(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(specWith("10s", "schedule: [{cron: '3 * * * *', command: [tidy]}]\n"))
+		first, next := c.awaitRedundant(), c.machines[1]
+		due := time.Now().Truncate(time.Hour).Add(3 * time.Minute)
+		c.await("sleep", func(s status.Service) bool { return s.Asleep })
+		time.Sleep(time.Minute)
+		c.killProcess(next)
+		c.boot(next)
+		c.awaitRedundant()
+		time.Sleep(time.Until(due) - 100*time.Millisecond)
+		c.powerOff(first)
+		time.Sleep(time.Minute)
+		if last := c.lastRun(next); last == nil || !last.Time.Equal(due) {
+			t.Errorf("the last run is %+v", last)
+		}
+	})
+}
+
+func TestATimeDuringTheFirstDeployDoesNotCount(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(specWith("1h", "schedule: [{cron: '10 0 * * * *', command: [tidy]}]\nenv: {START: 20s}\n"))
+		time.Sleep(10 * time.Second)
+		if last := c.lastRun(c.machines[0]); last != nil {
+			t.Errorf("the job has run: %+v", last)
 		}
 	})
 }

@@ -51,6 +51,15 @@ type Status struct {
 	// LogBytes keeps growing while fewer than f+1 copies take checkpoints.
 	LogBytes int64
 	Members  []MemberStatus
+
+	NextRestart NextRestart `json:"-"`
+}
+
+// NextRestart is the one that this run would commit as the leader, if it owed one. That may be long after the cause.
+type NextRestart struct {
+	Nonce uint64
+	// Causes counts the times that this run has learnt of a member that goes on from a disk which may be old.
+	Causes uint64
 }
 
 // MemberStatus is one node's view of a member.
@@ -143,6 +152,7 @@ func (g *Group) Status() Status {
 		Summary: g.Summary(), Commit: g.commit, Applied: g.copy.applied.Index,
 		Last: g.last().Index, LastTerm: g.last().Term, MinLog: g.minLog, LogBytes: g.log.Bytes(g.log.First()),
 	}
+	s.NextRestart = NextRestart{uint64(g.options.Boot), g.restartCauses}
 	if g.configuration == nil {
 		return s
 	}

@@ -171,10 +171,7 @@ func Schedule(history release.History) (schedule []Job, _ error) {
 		}
 		job := Job{Job: declared, Times: times, Since: beginning(current)}
 		same := func(other spec.Job) bool { return other.Name == job.Name && other.Cron == job.Cron }
-		for _, r := range slices.Backward(history) {
-			if r.State != release.Superseded {
-				continue
-			}
+		for _, r := range slices.Backward(history.Predecessors()) {
 			if r.Spec.Stopped || !slices.ContainsFunc(r.Spec.Schedule, same) {
 				break
 			}

@@ -21,7 +21,7 @@ type Restart struct {
 	Start, Stop, Hidden time.Duration
 	// Streams counts those that are open at the primary, and Queued the requests that wait there.
 	Streams, Queued int
-	// RunsJob is set while a scheduled job is running. A move would kill it, and its time is never run again.
+	// RunsJob is set while a command or a scheduled job is running. A move would kill it, and nothing runs it again.
 	RunsJob bool
 	// CPUs is how many processors it has lately kept busy.
 	CPUs float64
@@ -41,7 +41,7 @@ func (r Restart) price(moveCost, trips float64) float64 {
 func (r Restart) whyNotFor(gain float64) string {
 	switch {
 	case r.RunsJob:
-		return "a scheduled job is running"
+		return "a command or a scheduled job is running"
 	case gain > oneClient:
 	case r.Start+r.Stop >= slowRestart:
 		return "too few clients would gain to restart an app that is slow to start or stop"

@@ -84,3 +84,13 @@ func TestARecoveryPutsWhatItKeepsInTheSpecsText(t *testing.T) {
 		t.Errorf("release %d has %+v, from this text (%v):\n%s", got.Number, got.Spec, err, got.Source)
 	}
 }
+
+func TestAnInstanceThatIsRestoredToTheMiddleOfAReleaseTriesItAgain(t *testing.T) {
+	const instances = "instances: {key: host}\n"
+	second := deployText("2", instances+"env: {CODE: new}")
+	second.Inherited = 2
+	b, _ := begin(t, release.Found(deployText("1", instances), now), second)
+	if _, again, err := b.Abandon("restored").Begin(second, now); err != nil || again.State != release.Pending {
+		t.Errorf("got %+v, %v", again, err)
+	}
+}

@@ -32,10 +32,8 @@ func (b History) Recover(request string, number id.Release, lost spec.Spec, now 
 		next.Spec.Sites, changes["sites"] = nil, nil
 	}
 	next.Source = withKeys(next.Source, changes)
-	if pending, busy := b.Pending(); busy {
-		b = b.Fail(pending.Number, "the service was recovered from a copy that had not seen it end", nil)
-	}
-	return append(slices.Clone(b), next).TakeOver(next.Number, now)
+	b = b.Abandon("the service was recovered from a copy that had not seen it end")
+	return append(b, next).TakeOver(next.Number, now)
 }
 
 // FollowsLoss reports whether the current code and secrets are those to which a recovery has gone back.

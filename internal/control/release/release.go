@@ -216,6 +216,12 @@ func (b History) Find(number id.Release) (Release, bool) {
 	return b.last(func(r Release) bool { return r.Number == number })
 }
 
+// Predecessors returns the last releases that served before the current one, with none forgotten in between.
+func (b History) Predecessors() []Release {
+	served := slices.DeleteFunc(slices.Clone(b), func(r Release) bool { return r.State != Superseded })
+	return served[max(0, len(served)-keepEach):]
+}
+
 // MayBeUndercut reports whether a site that has not heard of the release of that number could answer a request that it routes
 // differently. Such a site may go by any release since the last that all nodes had heard of.
 func (b History) MayBeUndercut(number id.Release) bool {
@@ -426,6 +432,17 @@ func (b History) Fail(number id.Release, why string, output []string) History {
 	return b.changePending(number, func(_ History, r *Release) {
 		r.State, r.Secrets, r.Failure, r.Output = Failed, nil, why, output
 	}).forgetOld(Failed)
+}
+
+// Abandon fails any pending release, in a history that a restore or a recovery has cut short. An instance is asked for
+// that release again under the same ID, and has yet to try it.
+func (b History) Abandon(why string) History {
+	pending, _ := b.Pending()
+	return b.changePending(pending.Number, func(_ History, r *Release) {
+		if r.Spec.HasInstances() {
+			r.Request += "/abandoned"
+		}
+	}).Fail(pending.Number, why, nil)
 }
 
 func (b History) changePending(number id.Release, change func(changed History, r *Release)) History {

@@ -10,6 +10,7 @@ package directory
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,8 @@ type Directory struct {
 
 	// asking counts the tasks of a sweep that are under way.
 	asking atomic.Int64
+	// onceDone is the origin of the last sweep to have reached every instance. It changes only between passes.
+	onceDone string
 
 	// mu makes edits of the head one at a time, and guards the rest.
 	mu sync.Mutex
@@ -176,7 +179,7 @@ func (d *Directory) consider(t table, p catalog.Proposal, full bool) (catalog.Se
 
 // settle changes the head. The caller holds d.mu.
 func (d *Directory) settle(t table, p catalog.Proposal) (catalog.Outcome, error) {
-	stored, outcome, err := d.consider(t, p, d.live >= d.current().Spec.Instances.Max)
+	stored, outcome, err := d.consider(t, p, d.live >= d.most())
 	if err != nil || !outcome.Swapped && !outcome.Lacked {
 		return outcome, err
 	}
@@ -184,7 +187,7 @@ func (d *Directory) settle(t table, p catalog.Proposal) (catalog.Outcome, error)
 	if isClaim := outcome.Swapped && p.Known.State == catalog.Deleted; isClaim && d.isSuperseded(outcome.Record) {
 		return catalog.Outcome{}, errStale
 	}
-	if err := d.noteRelease(t, outcome.Record); err != nil {
+	if err := d.noteRelease(t, stored.ID, outcome.Record); err != nil {
 		return outcome, err
 	}
 	if err := t.put(outcome.Record); err != nil {
@@ -192,6 +195,29 @@ func (d *Directory) settle(t table, p catalog.Proposal) (catalog.Outcome, error)
 	}
 	d.live += weight(outcome.Record.State) - weight(stored.State)
 	return outcome, nil
+}
+
+// most returns how many instances there may be. A lower limit holds from when its release is pending.
+func (d *Directory) most() int {
+	releases := d.cfg.Store.Releases()
+	if pending, busy := releases.History.Pending(); busy {
+		return min(pending.Spec.Instances.Max, releases.Current.Spec.Instances.Max)
+	}
+	return releases.Current.Spec.Instances.Max
+}
+
+// CheckMax refuses a release that lowers `instances.max` below the count, since tenants' limits go by the former.
+func (d *Directory) CheckMax(next release.Release) error {
+	most, count := next.Spec.Instances.Max, 0
+	if most >= d.current().Spec.Instances.Max {
+		return nil
+	}
+	err := d.peek(func(t table) error { return t.scan(func(r row) error { count += weight(r.state); return nil }) })
+	if err == nil && count > most {
+		err = fmt.Errorf("the service has %d instances, so instances.max cannot be lowered to %d; delete some first",
+			count, most)
+	}
+	return err
 }
 
 func (d *Directory) isSuperseded(claim catalog.Service) bool {

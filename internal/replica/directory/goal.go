@@ -59,9 +59,9 @@ func (g goal) keepsOwn(key string) bool {
 func (g goal) leavesSomeOut() bool { return g.Halted || g.followsLoss || len(g.Failed) > 0 }
 
 // halts reports whether so many failures, beside so many successes, end the sweep.
-func (g goal) halts(failed, current int) bool {
+func (g goal) halts(failed, current int, wasDone bool) bool {
 	tooCommon := failed*failureShare > current+failed
-	return tooCommon && !g.alike[0].IsForEveryInstance() || failed > maxFailures
+	return tooCommon && !wasDone && !g.alike[0].IsForEveryInstance() || failed > maxFailures
 }
 
 // task is what one instance is to be asked.

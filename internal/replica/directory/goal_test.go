@@ -60,7 +60,7 @@ func (f *family) sweep(t *testing.T) Standing {
 		} else if !succeeded {
 			f.stored.Failed = maps.Collect(maps.All(f.stored.Failed))
 			f.stored.Failed[next.key] = true
-			f.stored.Halted = s.goal.halts(len(f.stored.Failed), s.standing.Current)
+			f.stored.Halted = s.goal.halts(len(f.stored.Failed), s.standing.Current, false)
 		}
 	}
 	t.Fatal("the sweep does not end")

@@ -141,7 +141,7 @@ func (s *survey) count(key string, published catalog.Publication, powered map[st
 }
 
 // noteRelease has the sweep go on if a record that is about to be stored is behind it. The caller holds d.mu.
-func (d *Directory) noteRelease(t table, record catalog.Service) error {
+func (d *Directory) noteRelease(t table, stored id.Service, record catalog.Service) error {
 	if record.State == catalog.Deleted || record.Origin == d.current().Request {
 		return nil
 	}
@@ -150,13 +150,15 @@ func (d *Directory) noteRelease(t table, record catalog.Service) error {
 	if err != nil {
 		return err
 	}
-	if record.State == catalog.Creating { // What has failed in the key's last instance may work in this one.
-		if delete(d.replies.powered, key); !g.Failed[key] {
-			return nil
+	if record.ID != stored { // What has failed on the key's last data may work on this.
+		if delete(d.replies.powered, key); g.Failed[key] {
+			delete(g.Failed, key)
+			if err := t.editHeader(func(h *header) { delete(h.Sweep.Failed, key) }); err != nil {
+				return err
+			}
 		}
-		return t.editHeader(func(h *header) { delete(h.Sweep.Failed, key) })
 	}
-	if _, due := g.taskFor(key, record.Publication); !due {
+	if _, due := g.taskFor(key, record.Publication); !due || record.State == catalog.Creating {
 		return nil
 	}
 	d.stragglers++
@@ -185,6 +187,9 @@ func (d *Directory) keepSweeping() {
 	})
 	isDue := func() bool { return rest.Origin != d.current().Request || !rest.Done || seen != d.countStragglers() }
 	for pause := retryDelay; d.ctx.Err() == nil && d.cfg.Changed.Until(d.ctx, isDue) == nil; {
+		if rest.Done {
+			d.onceDone = rest.Origin
+		}
 		done, wanted := d.cfg.Engage(), d.current().Request
 		seen = d.countStragglers()
 		var err error
@@ -208,7 +213,8 @@ func (d *Directory) awaitOtherThan(request string, within time.Duration) bool {
 }
 
 // pass asks each instance for what is due, once. It finds the sweep done only if nothing was, and no record that is
-// behind has been stored since there were that many stragglers.
+// behind has been stored since there were that many stragglers. A sweep that was once done does not halt, since
+// an instance that has been restored says nothing of the others.
 func (d *Directory) pass(stragglers uint64) (ended sweep, _ error) {
 	atOnce := max(1, sweepPerNode*len(d.cfg.Catalog.Nodes()))
 	p := &pass{Directory: d, turns: make(chan struct{}, atOnce)}
@@ -231,7 +237,9 @@ func (d *Directory) pass(stragglers uint64) (ended sweep, _ error) {
 		d.asking.Add(1)
 		deploying.Go(func() { p.carryOut(next) })
 	}
-	deploying.Wait()
+	if deploying.Wait(); s.Current >= s.Instances {
+		d.onceDone = g.Origin
+	}
 	err := d.amend(d.ctx, func(t table) error {
 		ended = sweep{Origin: g.Origin, Failed: map[string]bool{}, Halted: g.Halted || p.halted.Load()}
 		ended.Done = len(tasks) == 0 && d.stragglers == stragglers
@@ -298,13 +306,13 @@ func (p *pass) note(done task, failed bool, warnings []string) {
 	} else if len(warnings) > 0 {
 		p.replies.unlisted++
 	}
-	switch s := &p.seen.standing; {
+	switch s, wasDone := &p.seen.standing, p.onceDone == p.seen.goal.Origin; {
 	case done.onlyPower:
 		p.replies.powered[done.key] = !failed
 	case !failed:
 		s.Current++
 	default:
-		if s.Failed = append(s.Failed, done.key); p.seen.goal.halts(len(s.Failed), s.Current) {
+		if s.Failed = append(s.Failed, done.key); p.seen.goal.halts(len(s.Failed), s.Current, wasDone) {
 			p.halted.Store(true)
 		}
 	}

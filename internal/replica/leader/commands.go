@@ -127,7 +127,18 @@ func (l *Leader) Finishing() bool { return l.finishing.Load() }
 func (l *Leader) HandOver(ctx, patience context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
 	patience, stop := notify.Either(patience, l.cfg.Shutdown.begun)
 	defer stop()
-	return l.inTurn(ctx, lifecycle.HandOver, func() error { return l.handOver(ctx, patience, to, swap, why, drainTimeout) })
+	p, sparesJobs := l.Primary(), l.SparesJobs(to)
+	if p != nil && sparesJobs && p.RunsJob() { // Out of turn, so that deploys and backups go on meanwhile.
+		defer p.PutOffJobs()()
+		l.cfg.Sandbox.Record("handover-waiting", fmt.Sprintf("the move to %s waits for a command or a scheduled job", to))
+		if err := awaitJobs(patience, p); err != nil {
+			return err
+		}
+		ctx = l.ctx // the caller's deadline does not allow for that
+	}
+	return l.inTurn(ctx, lifecycle.HandOver, func() error {
+		return l.handOver(ctx, patience, handover{to, swap, why, drainTimeout, sparesJobs})
+	})
 }
 
 // StepDown hands over to the nearest full copy that can lead now, and that fits unless that is nil.
@@ -146,7 +157,7 @@ func (l *Leader) stepDown(ctx, patience context.Context, why error, fits func(id
 		if l.woundDown.Load() {
 			return errors.New("the app has been stopped for good, since its quorum is leaving")
 		}
-		return l.handOver(ctx, patience, to, driver.Swap{}, why.Error(), longestDrain)
+		return l.handOver(ctx, patience, handover{to: to, why: why.Error(), drainTimeout: longestDrain})
 	})
 }
 
@@ -164,8 +175,9 @@ func (l *Leader) stepDownAfter(failure error) error {
 	if err != nil {
 		return err
 	}
+	h := handover{to: to, why: fmt.Sprintf("the primary keeps failing here: %v", failure), drainTimeout: longestDrain}
 	// A handover that succeeds may end the context before it returns.
-	if err = l.handOver(l.ctx, l.cfg.Shutdown.begun, to, driver.Swap{}, fmt.Sprintf("the primary keeps failing here: %v", failure), longestDrain); err == nil || l.ctx.Err() != nil {
+	if err = l.handOver(l.ctx, l.cfg.Shutdown.begun, h); err == nil || l.ctx.Err() != nil {
 		l.cfg.Memory.steppedDownAt = time.Now()
 	}
 	return err
@@ -184,15 +196,29 @@ func (l *Leader) nearestCopy(fits func(id.Node) bool) (id.Node, error) {
 	return "", errors.New("no other full copy is ready to lead")
 }
 
+// handover says how the lead is to pass.
+type handover struct {
+	to           id.Node
+	swap         driver.Swap
+	why          string
+	drainTimeout time.Duration
+	// sparesJobs has it give way to a command or a scheduled job that begins before the primary is drained.
+	sparesJobs bool
+}
+
 // handOver is the body of a handover. The log is the fence (I10): the group asks the
 // transferee to lead only once the last cut that was made here is committed.
-func (l *Leader) handOver(ctx, patience context.Context, to id.Node, swap driver.Swap, why string, drainTimeout time.Duration) error {
-	l.cfg.Sandbox.Record("handover-started", fmt.Sprintf("handing over to %s: %s", to, why))
+func (l *Leader) handOver(ctx, patience context.Context, h handover) error {
+	to := h.to
+	l.cfg.Sandbox.Record("handover-started", fmt.Sprintf("handing over to %s: %s", to, h.why))
 	if p := l.Primary(); p != nil {
 		var resume func()
 		var err error
 		var woundDown bool
-		ctx, resume, err = l.drainStreamed(ctx, patience, p, drainTimeout)
+		ctx, resume, err = l.drainStreamed(ctx, patience, p, h.drainTimeout)
+		if err == nil && h.sparesJobs && p.RunsJob() {
+			err = errGaveWay
+		}
 		if l.cfg.Shutdown.Begun() && !errors.Is(err, errGaveWay) {
 			ctx = l.ctx // the caller's deadline does not allow for the backlog
 			resume, err = l.drainBacklog(p, resume, err)
@@ -236,7 +262,7 @@ func (l *Leader) handOver(ctx, patience context.Context, to id.Node, swap driver
 	l.cfg.OnOffer(to)
 	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
-	return l.cfg.Group.Handover(ctx, to, swap)
+	return l.cfg.Group.Handover(ctx, to, h.swap)
 }
 
 // isBehind reports whether a member is up, and lacks some of what is committed.

@@ -20,6 +20,7 @@ func (m *Member) carrier(uses []spec.Use) outbound.Carrier {
 		if m.changed.Until(ctx, func() bool { p = m.view.Load().primary(); return p != nil }) != nil {
 			return errors.New("the app is no longer the primary")
 		}
+		p.NoteCall(host)
 		find := targets.Used(m.node.Catalog, m.Sandbox.Tenant, uses, strings.TrimSuffix(host, spec.InternalSuffix), port)
 		// The app's first bytes wait for their cut while the other service is being found.
 		return m.node.Carry(ctx, p.HoldCall(app), m.ID.Name+spec.InternalSuffix, find)

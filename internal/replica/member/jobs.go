@@ -21,17 +21,19 @@ func (m *Member) newJobRunner() *schedule.Runner {
 	}
 }
 
-// epoch names the [jobs.Epoch], if the member knows it.
+// epoch names the [jobs.Epoch], if the member knows it, and tells the runner of the next.
 func (m *Member) epoch() (_ string, known bool) {
 	r := m.view.Load().run
 	if r == nil {
 		return "", false
 	}
-	committed := r.driver.Status().Configuration
-	if committed == nil {
+	group := r.driver.Status()
+	if group.Configuration == nil {
 		return "", false
 	}
-	return fmt.Sprint(m.ID, " ", committed.Restarts.Latest().Nonce), true
+	after := func(restartNonce uint64) string { return fmt.Sprint(m.ID, " ", restartNonce) }
+	m.jobs.Foresee(after(group.NextRestart.Nonce), group.NextRestart.Causes)
+	return after(group.Configuration.Restarts.Latest().Nonce), true
 }
 
 func (m *Member) tickJobs(v *view) {
@@ -40,6 +42,10 @@ func (m *Member) tickJobs(v *view) {
 		return
 	}
 	if epoch, known := m.epoch(); known && !releases.Current.Spec.OnlyListsInstances(m.ID.Name) {
+		if m.Sandbox.Creating() {
+			m.jobs.Postpone(epoch)
+			return
+		}
 		leads := v.state == lifecycle.Leading && m.wentBack(v) == "" && !m.node.Shutdown.Begun()
 		m.jobs.Tick(m.ctx, epoch, releases.History, leads)
 	}

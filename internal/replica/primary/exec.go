@@ -30,6 +30,8 @@ func (p *Primary) Exec(ctx context.Context, caller string, transport io.ReadWrit
 	if err != nil {
 		return err
 	}
+	p.jobs.Add(1)
+	defer p.jobs.Add(-1)
 	if err := ready(); err != nil {
 		return err
 	}

@@ -16,8 +16,14 @@ var ErrNotStarted = errors.New("the command was not started")
 // Release returns the one that the Primary runs.
 func (p *Primary) Release() id.Release { return p.cfg.Release }
 
-// RunsJob reports whether a stop would interrupt a scheduled job.
+// RunsJob reports whether a stop would interrupt a scheduled job, or a command of [Primary.Exec].
 func (p *Primary) RunsJob() bool { return p.jobs.Load() > 0 }
+
+// PutOffJobs keeps scheduled jobs from beginning until done is called, so that they cannot hold up a move in turn.
+func (p *Primary) PutOffJobs() (done func()) {
+	p.jobsPutOff.Add(1)
+	return func() { p.jobsPutOff.Add(-1) }
+}
 
 // RunJob runs a command as [Primary.Exec] does, with no input. It calls claim once the app is healthy and the primary
 // confirmed, and starts the command that claim returns. The outcome does not wait for a commit.
@@ -32,6 +38,9 @@ func (p *Primary) RunJob(ctx context.Context, claim func() (container.Command, e
 		return 0, fmt.Errorf("%w: %w", ErrNotStarted, failure)
 	} else if err != nil {
 		return 0, err
+	}
+	if p.jobsPutOff.Load() > 0 {
+		return 0, errors.New("the primary is about to move")
 	}
 	p.jobs.Add(1)
 	defer p.jobs.Add(-1)

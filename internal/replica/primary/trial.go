@@ -2,6 +2,10 @@ package primary
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
@@ -25,11 +29,32 @@ func (p *Primary) awaitTrial() error {
 			return err
 		}
 		if failure != nil {
-			return &UnprovenError{failure}
+			return p.withCalls(&UnprovenError{failure})
 		}
 	}
 	defer p.wantCut(0)
-	return p.cfg.Proven()
+	return p.withCalls(p.cfg.Proven())
+}
+
+// NoteCall must be told of each service that the app connects to.
+func (p *Primary) NoteCall(host string) {
+	if !p.proven.Load() {
+		p.calledOnTrial.Store(host, true)
+	}
+}
+
+// withCalls adds to an [UnprovenError] what a failed trial start cannot undo.
+func (p *Primary) withCalls(err error) error {
+	var hosts []string
+	for host := range p.calledOnTrial.Range {
+		hosts = append(hosts, host.(string))
+	}
+	failure, failed := errors.AsType[*UnprovenError](err)
+	if slices.Sort(hosts); !failed || len(hosts) == 0 {
+		return err
+	}
+	return &UnprovenError{fmt.Errorf("%w. It had called %s, and whatever it did there has not been undone",
+		failure.Err, strings.Join(hosts, " and "))}
 }
 
 // Amend lets edit change files that the app does not see, and returns nil once

@@ -1,6 +1,9 @@
 package primary
 
 import (
+	"errors"
+	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,5 +36,36 @@ func TestAnAmendmentDoesNotUndoWhatATrialStartHasProven(t *testing.T) {
 		if h := testkit.Must(release.Load(committed)); h.Current().Number != 2 || !h[0].Heard {
 			t.Errorf("what release 2 wrote has committed with release %d as the current one, and heard is %t", h.Current().Number, h[0].Heard)
 		}
+	})
+}
+
+// failTrial begins a trial start that will fail in a minute.
+func (r *rig) failTrial() {
+	r.startTime, r.proven = time.Minute, func() error { return &UnprovenError{errors.New("it is no good")} }
+	r.failOver()
+}
+
+func TestAFailedTrialStartNamesTheServicesThatItCalled(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.failTrial()
+		r.primary.NoteCall("billing.internal")
+		if <-r.primary.Done(); !strings.Contains(r.primary.Err().Error(), "billing.internal") {
+			r.t.Errorf("it has ended with: %v", r.primary.Err())
+		}
+	})
+}
+
+func TestAFailedTrialStartHasToldNoOtherServiceAnything(t *testing.T) {
+	if testkit.KnownBug(t, `the stream gave "charge"`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.failTrial()
+		ours, apps := net.Pipe()
+		conn := r.primary.HoldCall(appStream{ours})
+		defer func() { _ = conn.Close() }()
+		callee := r.listenTo(conn, apps, func() {})
+		callee.say("charge")
+		callee.expect("held")
 	})
 }

@@ -76,8 +76,8 @@ func (r *Reconciler) cutOff(g mover.Group, member id.Node) bool {
 		!r.reachesEnough(g, member, func(node id.Node) bool { return slices.Contains(alive, node) })
 }
 
-// handOver runs a handover, which may wait for minutes for a client's long write or the app's start. That wait
-// gives way to a repair or an operator's request, and the handover begins again afterwards (I11).
+// handOver runs a handover, which may wait for minutes for a client's long write, a job or the app's start.
+// That wait gives way to a repair or an operator's request, and the handover begins again afterwards (I11).
 func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) error) error {
 	patience, giveWay := context.WithCancel(r.ctx)
 	defer giveWay()
@@ -89,7 +89,12 @@ func (r *Reconciler) handOver(to id.Node, run func(patience context.Context) err
 			return err
 		case <-time.After(asleepPoll):
 		}
-		if p := r.cfg.Leader.Primary(); p == nil || p.Stats().LongWrites == 0 && !p.TooEarlyToFinish() {
+		p := r.cfg.Leader.Primary()
+		if p == nil {
+			continue
+		}
+		awaitsJob := p.RunsJob() && r.cfg.Leader.SparesJobs(to)
+		if p.Stats().LongWrites == 0 && !p.TooEarlyToFinish() && !awaitsJob {
 			continue
 		}
 		if r.requests.Load() > 0 || r.survey().Interrupts(to) {

@@ -81,6 +81,9 @@ func (r *Rollout) attempt(pending release.Release) error {
 	if err := r.checkDirectories(pending); err != nil {
 		return err
 	}
+	if err := r.cfg.CheckInstances(pending); err != nil { // More may have been made while it was being accepted.
+		return &operator.AppError{Err: err}
+	}
 	succession, err := r.rehearse(pending)
 	if err != nil {
 		return err

@@ -68,6 +68,8 @@ type Config struct {
 	Engage func() (done func())
 	// CheckSpread returns why one lost disk could undo a commit, as after a recovery, or nil.
 	CheckSpread func() error
+	// CheckInstances returns why a release does not allow for the service's instances, or nil.
+	CheckInstances func(release.Release) error
 }
 
 // Rollout carries out one leader's deploys. It is safe for concurrent use.
@@ -138,7 +140,7 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 		return next, fmt.Errorf("no release was begun, since it would be on too few disks: %w", thin)
 	}
 	view := r.cfg.Store.Volume.View()
-	err = r.checkQuota(next, view)
+	err = errors.Join(r.checkQuota(next, view), r.cfg.CheckInstances(next))
 	if view.Close(); err != nil {
 		return next, release.Refusal(err.Error())
 	}

@@ -55,6 +55,9 @@ type Runner struct {
 	mu    sync.Mutex
 	epoch jobs.Epoch
 	plan  *plan
+	// foreseen was noticed when the count of its causes last changed.
+	foreseen jobs.Epoch
+	causes   uint64
 	// attended has the names of the jobs that have a goroutine, and the time that each is running for, if any.
 	attended map[string]time.Time
 	// editing is held while the book in a primary's head is changed.
@@ -88,12 +91,32 @@ func (r *Runner) Tick(ctx context.Context, epoch string, history release.History
 	}
 }
 
+// Postpone takes the place of Tick while the service is being made. Its first epoch begins when that ends.
+func (r *Runner) Postpone(epoch string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.epoch = jobs.Epoch{Name: epoch, Noticed: r.now()}
+}
+
+// Foresee must precede each Tick and Report. It names the epoch that this member would begin, and counts the causes
+// that it has had to. One restart of its node is a cause, but the epoch begins only when the member is next elected.
+// No claim from after the last cause can have been undone, so the times since then still count.
+func (r *Runner) Foresee(epoch string, causes uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.foreseen.Name != epoch || r.causes != causes {
+		r.foreseen, r.causes = jobs.Epoch{Name: epoch, Noticed: r.now()}, causes
+	}
+}
+
 // now has no monotonic reading, so comparisons see the clock's steps.
 func (r *Runner) now() time.Time { return r.Now().Round(0).UTC() }
 
 // observe takes in a new epoch or release. The caller holds mu.
 func (r *Runner) observe(epoch string, history release.History, now time.Time) {
-	if r.epoch.Name != epoch {
+	if isNew := r.epoch.Name != epoch; isNew && r.foreseen.Name == epoch {
+		r.epoch = r.foreseen
+	} else if isNew {
 		r.epoch = jobs.Epoch{Name: epoch, Noticed: now}
 	}
 	current := history.Current()

@@ -304,3 +304,21 @@ func TestServicesThatNameOneMinuteWakeInTurnsAndTenantsShareThem(t *testing.T) {
 		}
 	})
 }
+
+func TestAStopStillCountsOnceTheHistoryHasForgottenIt(t *testing.T) {
+	began := time.Unix(1_800_000_000, 0)
+	history, started := release.Found(request("@daily"), began), began.Add(48*time.Hour)
+	roll := func(r release.Request, at time.Time) {
+		r.ID = fmt.Sprint(history.Current().Number)
+		begun, next, err := history.Begin(r, at)
+		history = testkit.Must(begun, err).TakeOver(next.Number, at)
+	}
+	roll(request("@daily"), began)
+	roll(release.Request{Power: release.Stop}, began)
+	for range 15 {
+		roll(release.Request{Power: release.Restart}, started)
+		if since := testkit.Must(jobs.Schedule(history))[0].Since; since.Before(started) {
+			t.Fatalf("release %d counts the times since %v", history.Current().Number, since)
+		}
+	}
+}

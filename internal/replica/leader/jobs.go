@@ -1,0 +1,36 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+)
+
+// A move waits for so long for commands and scheduled jobs to end, and looks so often.
+const jobPatience, jobPoll = time.Minute, 50 * time.Millisecond
+
+// ErrRunsJob ends a move that has waited in vain.
+var ErrRunsJob = errors.New("a command or a scheduled job is still running; " +
+	"move again when it has ended, or with --force, which kills it")
+
+// SparesJobs reports whether a handover to that node is one that can wait: a move that nobody has forced.
+func (l *Leader) SparesJobs(to id.Node) bool {
+	plan := l.cfg.Store.Plan()
+	return to != "" && plan.Primary == to && !plan.Forced && !l.cfg.Shutdown.Begun()
+}
+
+// awaitJobs returns nil once p runs no command or scheduled job.
+func awaitJobs(patience context.Context, p *primary.Primary) error {
+	for began := time.Now(); p.RunsJob(); {
+		if !notify.Sleep(patience, jobPoll) {
+			return errGaveWay
+		} else if time.Since(began) > jobPatience {
+			return ErrRunsJob
+		}
+	}
+	return nil
+}
