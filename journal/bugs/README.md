@@ -418,6 +418,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The write log dropped a true writeback, and a cut lacked a finished write](the-write-log-dropped-a-true-writeback.md)
 - [A cut's copy of a disposable file undid its truncation](a-copy-of-a-disposable-file-undid-its-truncation.md)
 - [A restore across a deletion ran undone writes again](a-restore-across-a-deletion-forgot-keys.md)
+- [A restore overfilled the ledger, and writes were refused (open)](a-restore-overfilled-the-ledger.md)
+- [An instance that was restored to the middle of a deploy never took that release (open)](a-restored-instance-never-took-the-release.md)
+- [A restore undid a change of secrets that ran beside it (open)](a-restore-undid-a-change-of-secrets.md)
+- [A restore raised the level, and left weak reads at a cut-off site (open)](a-restore-left-weak-reads-at-a-cut-off-site.md)
 - [A delete erased writes that were not archived](a-delete-erased-writes-that-were-not-archived.md)
 - [An interrupted delete erased later writes](an-interrupted-delete-erased-later-writes.md)
 - [A short segment hid a longer one](a-short-segment-hid-a-longer-one.md)
