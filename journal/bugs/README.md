@@ -419,7 +419,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A cut's copy of a disposable file undid its truncation](a-copy-of-a-disposable-file-undid-its-truncation.md)
 - [A restore across a deletion ran undone writes again](a-restore-across-a-deletion-forgot-keys.md)
 - [A restore overfilled the ledger, and writes were refused (open)](a-restore-overfilled-the-ledger.md)
-- [An instance that was restored to the middle of a deploy never took that release (open)](a-restored-instance-never-took-the-release.md)
 - [A restore undid a change of secrets that ran beside it (open)](a-restore-undid-a-change-of-secrets.md)
 - [A restore raised the level, and left weak reads at a cut-off site (open)](a-restore-left-weak-reads-at-a-cut-off-site.md)
 - [A delete erased writes that were not archived](a-delete-erased-writes-that-were-not-archived.md)
@@ -470,6 +469,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A job ran for a time within the first deploy](a-job-ran-during-the-first-deploy.md)
 - [A move killed a running command or job](a-move-killed-a-command.md)
 - [A failed deploy's calls to another service stay done](a-failed-deploy-kept-its-calls.md) (open)
+- [An instance that was restored to the middle of a deploy never took that release](a-restored-instance-never-took-the-release.md)
 - [Two releases ran a job for one time](two-releases-ran-one-time.md)
 - [A stop without the catalog could not be undone](a-stop-without-the-catalog-could-not-be-undone.md)
 - [A stopped service refused writes that it should have queued](a-stopped-service-refused-fallback-writes.md)

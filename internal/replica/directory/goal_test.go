@@ -125,3 +125,13 @@ func giveRandomCommands(t *testing.T, declared spec.Spec, seed uint64) {
 		}
 	}
 }
+
+func TestAFailureHaltsNoSweepThatWasOnceDone(t *testing.T) {
+	g := newGoal(release.Found(release.Request{ID: "latest", Code: &release.Code{}}, time.Time{}), sweep{})
+	for onceDone, halts := range map[string]bool{"earlier": true, "latest": false} {
+		p := &pass{Directory: &Directory{onceDone: onceDone}, seen: survey{goal: g}}
+		if p.note(task{key: "ada", request: g.inherit}, true, nil); p.halted.Load() != halts {
+			t.Errorf("after the %s sweep was done, halted is %t", onceDone, !halts)
+		}
+	}
+}
