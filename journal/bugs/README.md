@@ -511,4 +511,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`verify` exited 1 for a service that was only being deployed](verify-exited-1-without-a-verdict.md)
 - [With live readers, a sleeping service's copy serves no reads when it is cut off (open)](a-sleeping-copy-served-no-weak-reads.md)
 - [A service was called redundant before its voters knew of their repair](redundant-was-said-before-the-voters-knew.md)
-- [With short-lived keys, the gateway's own retry runs a write twice (open)](short-keys-doubled-one-request.md)
+- [With short-lived keys, the gateway's own retry runs a write twice](short-keys-doubled-one-request.md)

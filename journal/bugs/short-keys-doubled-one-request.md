@@ -1,4 +1,4 @@
-# With short-lived keys, the gateway's own retry runs a write twice (open)
+# With short-lived keys, the gateway's own retry runs a write twice
 
 **How it showed.** A client sent one request with an `Idempotency-Key`, once, and got 200. The app had run it twice.
 It takes an `idempotency.keys` below the nodes' `--request-deadline`, which is 20 s by default, so few specs are at risk.
@@ -16,6 +16,9 @@ The write was in the file twice in two runs of two. It ran once without a key, a
 **Cause.** The gateway repeats an attempt of unknown fate until its deadline, and counts on the ledger to know the key.
 The ledger keeps a gateway's own keys for at least `exchange.KeepOwnKeys`, and refuses older ones. A client's keys have neither guard.
 
-**To try.** Have `delivery` give 504 once an attempt of unknown fate is half of `keys` old. Or keep every key for at least `KeepOwnKeys`.
+**Fix.** Once a write may have run, the gateway begins no attempt later than half of `keys` after it got the request. It then gives 504.
+An attempt that the network itself holds for the other half could still arrive after the key's life, where P24 ends.
 
-**Tests.** None yet.
+**Cost.** With `keys` under 40 s, such a 504 comes before the usual 20 s.
+
+**Test.** `TestAWriteOfUnknownFateIsNotSentAgainOnceItsKeyMayBeForgotten`.
