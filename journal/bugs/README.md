@@ -279,6 +279,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A site that is cut off refused a browser's session reads](a-cut-off-site-refuses-a-browsers-session-reads.md)
 - [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
 - [A challenge, or a redirect from a read route, uses a key up (open)](a-challenge-used-a-key-up.md)
+- [A service that was restored under another name refuses the keys that its original passes on (open)](a-restored-copy-refused-its-originals-keys.md)
 - [A move resets a slow WebSocket, which loses committed messages (open)](a-move-reset-a-slow-websocket.md)
 - [With `key: host`, requests pass by every rule that names a host](a-key-in-the-host-passed-by-the-rules-for-that-host.md)
 - [With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes (open)](a-replaced-primary-acknowledged-a-write-that-changed-nothing.md)
