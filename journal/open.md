@@ -97,7 +97,6 @@ These come from reading the code, but for the first.
   until a deploy raises `resources.disk`. Nothing is lost. They were stored as holes, so [no fix can tell them from a sparse file's](bugs/imported-zeros-were-not-room.md).
 - **A file lease that its app does not give up can still hold up answers for 45 s,** [if the app's stores race its zeroing of part of a block](bugs/a-lease-held-up-every-answer.md): `TestACutDoesNotWaitForALeaseAfterAStoreThatRacedAZeroing`.
 - **Each write at an offset of 16 TiB or more still restarts the primary once,** and the writes beside it are refused. [A limit on the size of files would keep some apps from starting](bugs/one-write-at-16-tib-kept-ending-the-primary.md).
-- By reading, a debugger that holds a node's flusher, or a control group that freezes it alone, [still stops the writes of that node's primaries](bugs/a-stopped-flusher-stopped-its-services.md), with no failover.
 - **An app at its quota [cannot start](bugs/mariadb-at-its-quota-never-started-again.md) if that takes over 32 MiB, or half of the quota,** or if its earlier starts have used up the overdraft. A deploy with a larger `resources.disk` mends it.
   If it deletes enough to fall below the quota, allocates its loan and writes on, its mount can fail: `TestAStartThatHasUsedUpItsLoanKeepsItsMount`.
 - A flood past the quota [still leaves a few of its neighbours in doubt](quota-floods.md#left).

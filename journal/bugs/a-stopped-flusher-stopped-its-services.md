@@ -7,7 +7,7 @@
 **Cause.** Calls to the flusher have no deadline, and the node itself still answered its peers.
 
 **Fix.** The node is the flusher's parent, so the kernel tells it of the stop. It resumes the flusher at once. A deadline would have been a guess, since a sound pass can be long.
-That does not cover a debugger that holds the flusher, or a control group that was made to freeze it alone.
+[A flusher that is held in another way](a-held-flusher-stopped-its-services.md) is replaced.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@
 // that was stuck on one for another reason, such as a cache notification.
 //
 // One flusher serves the whole node. It is started by the first [Attach], again
-// by the next one if it dies, and ends with the node. One goroutine of the node
+// by the next one if it dies or is held, and ends with the node. One goroutine of the node
 // waits for it. A mount that needs more descriptors than that one can spare gets another, by [AttachAlone].
 package flusher
 
@@ -17,8 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"runtime"
 	"sync"
 	"syscall"
 
@@ -40,12 +38,6 @@ const (
 // ErrRefused says that the flusher is alive, and that one of its calls on the mount has failed.
 var ErrRefused = errors.New("the kernel refused the flusher")
 
-// shared is the node's end of the running flusher's control socket, or nil.
-var shared struct {
-	sync.Mutex
-	control *os.File
-}
-
 // Mode says what a pass does about the fcntl locks on the files, before it flushes them.
 type Mode byte
 
@@ -66,13 +58,13 @@ type File struct {
 type Span struct{ Offset, Length int64 }
 
 // Link is the flusher's hold on one mount. Its calls must not overlap, and end
-// when the mount answers or is aborted.
+// when the mount answers or is aborted, or with [ErrHeld].
 type Link struct {
 	conn   conn
+	socket *watchedSocket
 	mode   Mode
-	thread uint32
-	// control is set if the link has a flusher to itself, which ends when this is closed.
-	control *os.File
+	// alone is set if the link has a flusher to itself, which ends when the link is closed.
+	alone bool
 }
 
 // Attach makes the flusher open the mount at dir, which must be being served.
@@ -80,37 +72,39 @@ func Attach(dir string, mode Mode) (*Link, error) { return attach(dir, mode, sen
 
 // AttachAlone is [Attach] with a flusher that serves no other link, and so shares its descriptors with none.
 func AttachAlone(dir string, mode Mode) (*Link, error) {
-	control, err := start()
+	own, err := start()
 	if err != nil {
 		return nil, fmt.Errorf("start a flusher: %w", err)
 	}
-	l, err := attach(dir, mode, func(dir string, link *os.File) error { return sendTo(control, dir, link) })
+	l, err := attach(dir, mode, func(dir string, link *os.File) (*child, error) { return own, own.send(dir, link) })
 	if err != nil {
-		return nil, errors.Join(err, control.Close())
+		return nil, errors.Join(err, own.control.Close())
 	}
-	l.control = control
+	l.alone = true
 	return l, nil
 }
 
-func attach(dir string, mode Mode, send func(dir string, link *os.File) error) (*Link, error) {
+func attach(dir string, mode Mode, send func(dir string, link *os.File) (*child, error)) (*Link, error) {
 	ours, theirs, err := socketPair(unix.SOCK_STREAM)
 	if err != nil {
 		return nil, err
 	}
-	l := &Link{conn: newConn(ours), mode: mode}
+	flusher, err := send(dir, theirs)
+	socket := &watchedSocket{file: ours, flusher: flusher}
+	l := &Link{conn: newConn(ours, socket), socket: socket, mode: mode}
 	var hello reply
-	if err = errors.Join(send(dir, theirs), theirs.Close()); err == nil {
+	if err = errors.Join(err, theirs.Close(), setTimeouts(ours)); err == nil {
 		hello, err = l.conn.readReply()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("attach the flusher to %s: %w", dir, err), ours.Close())
 	}
-	l.thread = hello.thread
+	socket.thread = hello.thread
 	return l, nil
 }
 
 // Thread returns the ID of the thread that makes this link's calls on the mount.
-func (l *Link) Thread() uint32 { return l.thread }
+func (l *Link) Thread() uint32 { return l.socket.thread }
 
 // Track replaces the set of files that the flusher keeps open, and makes a pass.
 func (l *Link) Track(files []File, copied ...File) ([]locks.Lock, []Copy, error) {
@@ -186,8 +180,8 @@ func (l *Link) WriteBack(node uint64, part Span) error {
 
 // Close makes the flusher abort the mount, if it still exists, and let go of it.
 func (l *Link) Close() error {
-	if l.control != nil {
-		defer func() { _ = l.control.Close() }() // nothing is waiting to be sent on it
+	if l.alone {
+		defer func() { _ = l.socket.flusher.control.Close() }() // nothing is waiting to be sent on it
 	}
 	return l.conn.file.Close()
 }
@@ -206,77 +200,6 @@ func (l *Link) call(r request) ([]locks.Lock, error) {
 	}
 	answer, err := l.conn.readReply()
 	return answer.locks, err
-}
-
-// sendLink sends one end of a new link to the flusher, starting one if need be.
-func sendLink(dir string, link *os.File) error {
-	shared.Lock()
-	defer shared.Unlock()
-	if shared.control != nil {
-		if sendTo(shared.control, dir, link) == nil {
-			return nil
-		}
-		_ = shared.control.Close() // its flusher has died
-	}
-	var err error
-	if shared.control, err = start(); err != nil {
-		return fmt.Errorf("start the flusher: %w", err)
-	}
-	return sendTo(shared.control, dir, link)
-}
-
-func sendTo(control *os.File, dir string, link *os.File) error {
-	return unix.Sendmsg(int(control.Fd()), []byte(dir), unix.UnixRights(int(link.Fd())), nil, unix.MSG_NOSIGNAL)
-}
-
-func start() (*os.File, error) {
-	if os.Args[0] == processName {
-		return nil, errors.New("this program does not call capture.Init")
-	}
-	ours, theirs, err := socketPair(unix.SOCK_SEQPACKET)
-	if err != nil {
-		return nil, err
-	}
-	cmd := &exec.Cmd{
-		Path:       "/proc/self/exe",
-		Args:       []string{processName},
-		Dir:        "/",
-		Stderr:     os.Stderr,
-		ExtraFiles: []*os.File{theirs},
-		// Its own process group keeps it clear of signals meant for the node's.
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true, Pdeathsig: deathSignal},
-	}
-	started := make(chan error)
-	go func() {
-		// The death signal follows the thread that forked, so that thread must
-		// live as long as the node and never touch a mount.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		err := cmd.Start()
-		started <- err
-		if err == nil {
-			resumeUntilExit(cmd.Process)
-			_ = cmd.Wait() // each link finds out for itself
-		}
-	}()
-	if err := errors.Join(<-started, theirs.Close()); err != nil {
-		return nil, errors.Join(err, ours.Close())
-	}
-	return ours, nil
-}
-
-// resumeUntilExit undoes each signal that stops the flusher. Calls to it have no deadline, so the node would
-// go on leading services that it cannot serve. It leaves the process to be reaped.
-func resumeUntilExit(flusher *os.Process) {
-	const childStopped = 5 // CLD_STOPPED
-	for {
-		var info unix.Siginfo
-		switch err := unix.Waitid(unix.P_PID, flusher.Pid, &info, unix.WEXITED|unix.WSTOPPED|unix.WNOWAIT, nil); {
-		case errors.Is(err, unix.EINTR):
-		case err != nil || info.Code != childStopped || flusher.Signal(unix.SIGCONT) != nil:
-			return
-		}
-	}
 }
 
 func socketPair(kind int) (a, b *os.File, err error) {

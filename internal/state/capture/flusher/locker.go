@@ -100,7 +100,10 @@ func (l *Link) borrow(node uint64) (fd int, err error) {
 	}
 	rights, rightsLen := make([]byte, unix.CmsgSpace(4)), 0
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		_, rightsLen, _, _, err = unix.Recvmsg(int(l.conn.file.Fd()), make([]byte, 1), rights, unix.MSG_CMSG_CLOEXEC)
+		err = l.socket.await(func() error {
+			_, rightsLen, _, _, err = unix.Recvmsg(int(l.conn.file.Fd()), make([]byte, 1), rights, unix.MSG_CMSG_CLOEXEC)
+			return err
+		})
 	}
 	if err != nil {
 		return notOpen, fmt.Errorf("hear from the flusher: %w", err)

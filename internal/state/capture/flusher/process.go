@@ -65,7 +65,7 @@ func takeThread() {
 func serve(link *os.File, dir string, mounts *sync.Map) {
 	takeThread() // the server also knows the flusher's requests by their thread
 	defer func() { _ = link.Close() }()
-	conn := newConn(link)
+	conn := newConn(link, link)
 	root, err := unix.Open(dir, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		_ = conn.writeReply(reply{}, err) // closing the link says as much

@@ -65,11 +65,15 @@ type reply struct {
 type conn struct {
 	file *os.File
 	in   *bufio.Reader
+	out  io.Writer
 	// bulk is a buffer for the bytes of copies, which follow their reply.
 	bulk *[]byte
 }
 
-func newConn(file *os.File) conn { return conn{file, bufio.NewReader(file), new([]byte)} }
+// newConn reads and writes a socket through stream.
+func newConn(socket *os.File, stream io.ReadWriter) conn {
+	return conn{socket, bufio.NewReader(stream), stream, new([]byte)}
+}
 
 func (c conn) write(message wire.Writer, bulk ...[]byte) error {
 	var frame wire.Writer
@@ -80,7 +84,7 @@ func (c conn) write(message wire.Writer, bulk ...[]byte) error {
 		}
 		*c.bulk = frame
 	}
-	_, err := c.file.Write(frame)
+	_, err := c.out.Write(frame)
 	return err
 }
 

@@ -27,8 +27,10 @@ const (
 // each to a ring in shared memory before the app's call returns, which costs
 // about a microsecond and wakes nobody. A Watch is not safe for concurrent use.
 type Watch struct {
-	tracepoint tracepoint
-	rings      []ring // one for each CPU
+	tracepoint   tracepoint
+	major, minor uint32
+	cpus         string // that were online before the rings were opened
+	rings        []ring // one for each CPU
 }
 
 type ring struct {
@@ -53,7 +55,10 @@ func newWatch(major, minor uint32) (*Watch, error) {
 	}
 	const minorBits = 20 // in the kernel's own dev_t
 	filter := fmt.Sprintf("s_dev == %d && %s == %d && ret == 0", major<<minorBits|minor, tracepoint.typeField, unix.F_WRLCK)
-	w := &Watch{tracepoint: tracepoint}
+	w := &Watch{tracepoint: tracepoint, major: major, minor: minor}
+	if w.cpus, err = onlineCPUs(); err != nil {
+		return nil, err
+	}
 	for cpu := 0; ; cpu++ {
 		switch r, err := openRing(tracepoint.id, cpu, filter); {
 		case err == nil:
@@ -79,8 +84,10 @@ var check = sync.OnceValue(func() error {
 	}
 	attr := unix.PerfEventAttr{Type: unix.PERF_TYPE_TRACEPOINT, Config: tracepoint.id, Bits: unix.PerfBitDisabled}
 	attr.Size = uint32(unsafe.Sizeof(attr))
-	_, _ = unix.PerfEventOpen(&attr, allProcesses, 0, noGroup, unix.PERF_FLAG_FD_CLOEXEC) // the trial reports any fault
-	return tryWatch()
+	if fd, err := unix.PerfEventOpen(&attr, allProcesses, 0, noGroup, unix.PERF_FLAG_FD_CLOEXEC); err == nil {
+		idleEvent.Store(&fd)
+	}
+	return tryWatch() // which reports any fault
 })
 
 func tryWatch() error {
@@ -161,7 +168,7 @@ func (w *Watch) Taken() (taken History, by Owners) {
 			by.unknown = true
 		}
 	}
-	if by.unknown {
+	if by.unknown = !w.coversAll() || by.unknown; by.unknown {
 		taken = Everything()
 	}
 	return taken, by
