@@ -107,7 +107,9 @@ func newNodeCommand() *cobra.Command {
 			} else {
 				defer stop()
 				f.Generation = generation
+				f.TrustMemory = f.TrustMemory || rewind.IsAnnounced(os.DirFS("/"))
 			}
+			f.TrustMemory = f.TrustMemory || rewind.IsImpossible(os.DirFS("/"))
 			return node.Run(cmd.Context(), f.Config)
 		},
 	}
@@ -122,6 +124,8 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&f.Dir, "dir", defaultNodeDir, "the `directory` for all that the node stores")
 	flags.StringVar(&f.RuntimeDir, "runtime-dir", cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/run/driftwell-node"),
 		"a `directory` on a tmpfs, by which the node keeps its votes through a crash")
+	flags.BoolVar(&f.TrustMemory, "trust-memory", os.Getenv("DRIFTWELL_TRUST_MEMORY") == "true",
+		"vouch that this machine is never restored with its memory, if the node cannot rule that out")
 	flags.StringVar(&f.credentialsDir, "credentials", defaultCredentialsDir, credentialsUsage)
 	flags.StringVar(&f.Gateway, "gateway", ":"+gatewayPort, "the `address` on which to listen for clients")
 	flags.StringVar(&f.Peer, "peer", ":"+peerPort, "the `address` on which to listen for other nodes")

@@ -29,8 +29,16 @@ func (c *Config) EraseMemos() error {
 	return nil
 }
 
-// memoFile returns nil if the runtime directory is not in memory. A snapshot of the disk could then include it.
+// memoFile returns nil if a snapshot could bring the runtime directory back unnoticed, together with the disk.
 func (n *node) memoFile() *wal.MemoFile {
+	if !n.TrustMemory {
+		n.Logger.Warn("this machine could be restored with its memory unnoticed, so after a crash this node needs a " +
+			"quorum of the others; give it a VM generation ID, or see --trust-memory")
+		if err := n.EraseMemos(); err != nil { // They would stay as they are while the disk moves on.
+			n.Logger.Warn("erasing an earlier process's memos", "error", err)
+		}
+		return nil
+	}
 	var system unix.Statfs_t
 	err := errors.Join(os.MkdirAll(n.RuntimeDir, 0o700), unix.Statfs(n.RuntimeDir, &system))
 	if err == nil && system.Type != unix.TMPFS_MAGIC {
