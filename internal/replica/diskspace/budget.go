@@ -24,9 +24,13 @@ const (
 	CopyReserveBytes = WriteReserveBytes + 64<<20
 	// VoterCopyReserveBytes replaces that at a voter, whose copy may be the only repair that its group can make.
 	VoterCopyReserveBytes = FloorBytes + 32<<20
-	// Below FloorBytes no volume spills, no log grows and no member starts. What is
+	// Below FloorBytes no volume spills, no log grows and no new member starts. What is
 	// left is for checkpoints, which are how space comes back.
 	FloorBytes = 128 << 20
+	// ResumeBytes are needed for a member to start again with its node. They cover the checkpoint of its replayed log.
+	ResumeBytes = 80 << 20
+	// EraseBytes are needed for one to start only to give up its copy.
+	EraseBytes = 2 * overdraftBytes
 	// overdraftBytes of entries may pass the floor, so that a primary can finish its writes and hand over.
 	overdraftBytes = 4 << 20
 	// floorPatience is how long a member goes without entries before it leaves its group.
@@ -66,6 +70,8 @@ type Budget struct {
 	// Log is the member's, and LimitBytes how much of it the spec wants kept.
 	Log        *wal.Log
 	LimitBytes func() int64
+	// Growth is used while the member leads. It outlasts a leader's sleep.
+	Growth Growth
 
 	overdrawnBytes atomic.Int64
 	// roomyBytes is the size of the state when there was last room for its writes.
@@ -123,6 +129,17 @@ func (r *Budget) ForWrite(neededBytes int64) error {
 
 // HeadroomBytes is how much earlier than a small service one with such a state gives way.
 func HeadroomBytes(stateBytes int64) int64 { return min(stateBytes/4, maxHeadroomBytes) }
+
+// NeededForWrite returns the room that a write needs beyond the reserve. A queued one must fit into
+// what the queue leaves, since only its delivery gives the queue's room back.
+func NeededForWrite(bodyBytes, stateBytes int64, queued bool) int64 {
+	const copies = 2 // in the state and in the log
+	headroomBytes := HeadroomBytes(stateBytes)
+	if queued {
+		headroomBytes = min(headroomBytes, (QueueReserveBytes-WriteReserveBytes)/4)
+	}
+	return copies*bodyBytes + headroomBytes
+}
 
 // TenantHeadroomBytes is how much earlier again every step comes for a tenant that has so much of the disk.
 func TenantHeadroomBytes(heldBytes int64) int64 {

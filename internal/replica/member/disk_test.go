@@ -2,6 +2,7 @@ package member
 
 import (
 	"errors"
+	"io/fs"
 	"log/slog"
 	"testing"
 
@@ -17,6 +18,8 @@ type diskWith struct {
 }
 
 func (d *diskWith) Free(string) (int64, error) { return d.freeBytes, nil }
+
+func (*diskWith) List(string) ([]string, error) { return nil, fs.ErrNotExist }
 
 func TestATenantThatFillsADiskWithSmallServicesGivesWayFirst(t *testing.T) {
 	const gib = 1 << 30

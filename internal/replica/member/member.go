@@ -19,6 +19,7 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -102,6 +103,8 @@ type Member struct {
 	setbacks setbacks
 	// noImage is set while the copy cannot run the current release, and noRoom while the node's disk is below its floor.
 	noImage, noRoom atomic.Pointer[lack]
+	// hasRun is set once a run has joined the group.
+	hasRun atomic.Bool
 	// noMount is set from when a primary's mount has failed until any succeeds.
 	noMount atomic.Pointer[lack]
 	// noHeap is why no run may begin, if so. It and heapBytes are set by [Node.ShareHeap].
@@ -312,6 +315,9 @@ func (m *Member) HeedNews() {
 func (m *Member) Vouch(off []id.Node) error {
 	if r := m.view.Load().run; r != nil {
 		return r.driver.Vouch(off)
+	}
+	if failure := m.failure.Load(); failure != nil {
+		return fmt.Errorf("it is not running: %w", *failure)
 	}
 	return errors.New("it is not running")
 }

@@ -88,7 +88,7 @@ type offer struct {
 
 func (m *Member) newRun() (*run, error) {
 	freeBytes := m.FreeBytes()
-	if freeBytes < diskspace.FloorBytes {
+	if freeBytes < diskspace.FloorBytes && !m.mayStartBelowFloor() {
 		return nil, diskspace.ErrDiskFull
 	}
 	if err := m.noHeap.Load(); err != nil {

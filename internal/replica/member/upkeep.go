@@ -36,12 +36,15 @@ const (
 
 // roomForWrite is [diskspace.Budget.ForWrite] for the primary. A full disk wakes the
 // reconciler, which may find a member with more space.
-func (r *run) roomForWrite(req *exchange.Request, stateBytes int64) error {
+func (r *run) roomForWrite(l *Lead, req *exchange.Request, stateBytes int64) error {
 	if req.Method == http.MethodDelete {
 		return r.space.ForDelete()
 	}
-	const copies = 2 // in the state and in the log
-	err := r.space.ForWrite(copies*req.Body.Len() + diskspace.HeadroomBytes(stateBytes))
+	neededBytes := diskspace.NeededForWrite(req.Body.Len(), stateBytes, req.Queued)
+	err := r.space.ForWrite(neededBytes)
+	if err == nil {
+		return l.Reconciler.RoomAtReplicas(neededBytes)
+	}
 	if errors.Is(err, diskspace.ErrDiskFull) && r.node.Clock()-time.Duration(r.diskFullAt.Load()) >= diskFullInterval {
 		r.diskFullAt.Store(int64(r.node.Clock()))
 		r.changed.Broadcast()

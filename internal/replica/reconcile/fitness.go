@@ -10,7 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 )
 
@@ -25,7 +24,13 @@ type outlook struct {
 func (r *Reconciler) Unfit(node id.Node) bool { return (*r.unfit.Load())[node] != "" }
 
 func (r *Reconciler) keepAskingMembers() {
-	for notify.Sleep(r.ctx, fitnessPoll) {
+	for {
+		select {
+		case <-time.After(fitnessPoll):
+		case <-r.grown:
+		case <-r.ctx.Done():
+			return
+		}
 		r.AskMembers()
 	}
 }
@@ -59,6 +64,7 @@ func (r *Reconciler) AskMembers() {
 		}
 	}
 	r.outlooks.Store(&outlooks)
+	r.noteDisks(reports)
 	moved := !slices.EqualFunc(nodes, r.nodes(), func(a, b catalog.Node) bool { return a.Site == b.Site })
 	relinked := r.cfg.Links.look(time.Now(), reports, r.cfg.Peers.Alive)
 	if relinked {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 )
 
@@ -71,4 +73,23 @@ func (r *Reconciler) hasRoom(n mover.Node, report status.Report) bool {
 
 func canTakeOver(report status.Report) bool {
 	return report.FreeBytes >= 2*diskspace.WriteReserveBytes && !report.LacksImage && report.Unfit == ""
+}
+
+// RoomAtReplicas is [diskspace.Growth.ForWrite]. It never waits.
+func (r *Reconciler) RoomAtReplicas(neededBytes int64) error {
+	ask, err := r.cfg.Space.Growth.ForWrite(r.cfg.Spec().F, r.cfg.Store.Stats().StateBytes, neededBytes)
+	if ask {
+		notify.Wake(r.grown)
+	}
+	return err
+}
+
+func (r *Reconciler) noteDisks(reports map[id.Node]status.Report) {
+	var disks []diskspace.Disk
+	for _, said := range reports {
+		if said.Running {
+			disks = append(disks, diskspace.Disk{RoomBytes: said.RoomBytes, HasCopy: said.Group.HasCopy})
+		}
+	}
+	r.cfg.Space.Growth.Heard(disks)
 }

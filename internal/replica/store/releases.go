@@ -53,7 +53,11 @@ func (s *Store) loadReleases() error {
 	if err != nil {
 		return err
 	}
-	if old == nil || old.Current.Number != current.Number {
+	switched := old == nil || old.Current.Number != current.Number
+	if _, onTrial := history.Pending(); switched || !onTrial { // A primary sets the quota of the release that it tries.
+		s.Volume.SetQuota(current.Spec.Resources.DiskBytes)
+	}
+	if switched {
 		s.Reader.Switch(s.cfg.Sandbox.BareLauncher(current, sandbox.Reader))
 	}
 	s.releases.Store(&Releases{History: history, Current: current, SpecJSON: string(specJSON), Routing: current.Spec.RoutingDigest(), revision: revision})

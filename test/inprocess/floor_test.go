@@ -1,0 +1,74 @@
+package inprocess
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/disk"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func (c *cluster) mustStore(at *machine, kib string) {
+	c.t.Helper()
+	if code, answer := c.send(at, http.MethodPost, storePath+"?"+kib, ""); code != http.StatusOK {
+		c.t.Fatalf("the write gives %d %s", code, answer)
+	}
+}
+
+func TestACopyThatHasBeenReplacedIsErasedFromAFullDisk(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary, backup := c.awaitRedundant(), c.machines[1]
+		backup.disk.SetCapacity(backup.disk.Used() + 60<<20)
+		c.mustStore(primary, "6000") // more than its overdraft
+		time.Sleep(3 * time.Minute)
+		record, _ := c.registry.Service(serviceName)
+		if disk.HasDir(backup.disk, backup.host.Files(record.ID).VolumeDir()) {
+			t.Error("the full disk still has the copy")
+		}
+		c.book(primary, "afterwards")
+	})
+}
+
+func TestAWordCountsForAVoterWhoseDiskIsFull(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
+		saved := c.bookMany(primary, "before", 5)
+		for _, m := range c.machines {
+			c.powerOff(m)
+		}
+		witness.disk.SetCapacity(witness.disk.Used() + 100<<20)
+		c.boot(primary)
+		c.boot(witness)
+		time.Sleep(time.Minute)
+		if waiting := testkit.Must(c.vouch([]*machine{primary, witness}, []*machine{backup})); len(waiting) > 0 {
+			t.Fatalf("these still wait: %v", waiting)
+		}
+		c.expectToGoOn(primary, saved)
+	})
+}
+
+func TestAServiceThatIsFillingItsOnlyReplicasDiskIsRefused(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
+		backup.disk.SetCapacity(backup.disk.Used() + 250<<20)
+		witness.disk.SetCapacity(witness.disk.Used() + 300<<20)
+		time.Sleep(10 * time.Second)
+		c.mustStore(primary, "33000")
+		code, answer := c.send(primary, http.MethodPost, storePath+"?1", "")
+		if code != http.StatusServiceUnavailable || !strings.Contains(string(answer), diskspace.ErrReplicaFull.Error()) {
+			t.Fatalf("the next write gives %d %s", code, answer)
+		}
+		backup.disk.SetCapacity(100 << 30)
+		time.Sleep(10 * time.Second)
+		c.book(primary, "afterwards")
+	})
+}
