@@ -48,7 +48,11 @@ func (m *mount) openAfterLease(node uint64) (int, error) {
 // syncFile is fsync, also for a descriptor made with O_PATH. Before the kernel asks the server to set a
 // time, it takes the file's lock, writes out its pages and times, and waits for them, just as for fsync.
 func syncFile(fd int) error {
-	if err := unix.Fsync(fd); !errors.Is(err, errOnlyPath) {
+	err := unix.Fsync(fd)
+	for errors.Is(err, unix.EINTR) { // The kernel keeps that for the next fsync, if a thread was killed as it sent times.
+		err = unix.Fsync(fd)
+	}
+	if !errors.Is(err, errOnlyPath) {
 		return err
 	}
 	if err := unix.UtimesNanoAt(fd, "", []unix.Timespec{{}, {Nsec: unix.UTIME_OMIT}}, unix.AT_EMPTY_PATH); !errors.Is(err, Synced) {
