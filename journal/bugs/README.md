@@ -40,6 +40,11 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A flusher that a debugger held stopped its services](a-held-flusher-stopped-its-services.md)
 - [Locks on a CPU that came online later were not traced](locks-on-a-new-cpu-were-not-traced.md)
 - [A memo that came back with a snapshot let an old disk vote](a-restored-memo-let-an-old-disk-vote.md)
+- [Readers kept the old quota](readers-kept-the-old-quota.md)
+- [A growing service filled its replicas' disks](a-growing-service-filled-its-replicas-disks.md)
+- [A copy that had filled its disk was never erased](a-full-disk-never-healed.md)
+- [A queue took the room that its deliveries needed](a-queue-took-the-room-for-its-deliveries.md)
+- [On older kernels, a killed call failed the next cut](a-killed-call-failed-the-next-cut.md)
 - [An append vanished under memory pressure](an-append-vanished-under-memory-pressure.md)
 - [A tenant's secrets or image took the node's heap](a-tenant-took-the-nodes-heap.md)
 - [An image that hung in its set-up kept other tenants' apps from starting](an-image-held-the-turns-to-start-apps.md)
