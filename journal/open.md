@@ -78,6 +78,9 @@ These come from reading the code, but for the first.
 - **A gateway with a full disk loses large answers beyond [those that fit its memory](bugs/a-gateways-full-disk-lost-answers.md):** `TestAGatewayWithAFullDiskPassesOnMoreAnswersThanFitItsMemory`. To try: pass them on as they come.
 - **A hung disk costs 10 to 13 s where [no early verdict](hung-disks.md#an-early-verdict) applies, and a very slow one about half a minute.** One file that hangs then costs 20 s or more. It always takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
+- **A member that has had to leave for a full disk returns only when there is room, or when its copy has been replaced.** So it cannot truncate a log that fills its own disk, or catch up with a state that has shrunk.
+  A replica that another member could replace may still fill its disk first, which costs its neighbours their members there for a while. Images, spool and queue still have reserves of their own.
+- **The capture can still miss** [stray bytes that the kernel drops before the next cut](bugs/a-failed-write-stayed-in-the-cache.md), by reading. A reader's write that a kill withdraws is not noticed as tampering either.
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
 

@@ -45,6 +45,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A copy that had filled its disk was never erased](a-full-disk-never-healed.md)
 - [A queue took the room that its deliveries needed](a-queue-took-the-room-for-its-deliveries.md)
 - [On older kernels, a killed call failed the next cut](a-killed-call-failed-the-next-cut.md)
+- [A live reader could not run a script in its state](a-live-reader-could-not-run-a-script.md)
+- [A lost replica filled the witness's disk](a-lost-replica-filled-the-witness.md)
 - [An append vanished under memory pressure](an-append-vanished-under-memory-pressure.md)
 - [A tenant's secrets or image took the node's heap](a-tenant-took-the-nodes-heap.md)
 - [An image that hung in its set-up kept other tenants' apps from starting](an-image-held-the-turns-to-start-apps.md)

@@ -72,3 +72,18 @@ func TestAServiceThatIsFillingItsOnlyReplicasDiskIsRefused(t *testing.T) {
 		c.book(primary, "afterwards")
 	})
 }
+
+func TestALostReplicaIsReplacedBeforeItsLogFillsTheWitness(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 4, byAlphabet)
+		c.create(awakeSpec(""))
+		primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
+		witness.disk.SetCapacity(witness.disk.Used() + 280<<20)
+		c.powerOff(backup)
+		c.mustStore(primary, "17000")
+		time.Sleep(20 * time.Second)
+		if c.count("copy-started") < 2 {
+			t.Error("the group still waits for the replica, though the log is half way to stopping the witness")
+		}
+	})
+}

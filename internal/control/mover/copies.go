@@ -117,6 +117,8 @@ func (g Group) whyShed(n Node, wanted []Node) string {
 		return "its copy is no longer wanted"
 	case n.NoRoom && !n.HasCopy:
 		return "its disk has no room for a copy"
+	case n.OutOfDisk && n.Down >= ReplaceVoterAfter && g.sparable(n, g.reliable):
+		return "its disk is full" // It would never catch up, even with a state that has shrunk since.
 	case n.Down >= ForgetCopyAfter, n.Down >= ReplaceCopyAfter && g.count(Node.isFull) > g.MaxCopies:
 		return fmt.Sprintf("it has been unreachable for %v", n.Down.Round(time.Second))
 	case (!n.Voter || g.lastOfVotingCopies(n)) && n.Name != g.Plan.Add && n.Name != g.Plan.Primary &&

@@ -83,7 +83,9 @@ type Node struct {
 	BarelyFits bool
 	// RefusesWrites marks a node whose disk is so full that a primary there would take none.
 	RefusesWrites bool
-	Health        limp.Health
+	// OutOfDisk marks a member that cannot run for want of room.
+	OutOfDisk bool
+	Health    limp.Health
 
 	// The rest is its part in the group. Full marks a member that is meant to hold
 	// a copy, HasCopy one that does, and CaughtUp one that keeps up with the log.

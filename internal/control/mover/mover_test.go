@@ -298,6 +298,13 @@ func TestACopyThatDoesNotFitIsAbandoned(t *testing.T) {
 	w.expect("a1:P b1:V c1:W")
 }
 
+func TestACopyThatIsOutOfDiskIsGivenUpOnceItHasBeenReplaced(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1")
+	w.settle()
+	w.at("b1").Down, w.at("b1").OutOfDisk = ReplaceCopyAfter, true
+	w.expect("a1:P b1:W c1:V")
+}
+
 func TestRequestsThatCannotBeGranted(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1", "d1", "e1")
 	w.settle()

@@ -9,6 +9,7 @@ package diskspace
 import (
 	"cmp"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -80,8 +81,32 @@ type Budget struct {
 	largeCutBytes atomic.Int64
 	// capacityBytes is what [Budget.LimitLogTo] was last given.
 	capacityBytes atomic.Int64
+	// pinned is nil unless the log cannot be truncated, for want of copies.
+	pinned atomic.Pointer[pinnedLog]
 	// refusingSince is when ForEntry began to refuse, or nil.
 	refusingSince atomic.Pointer[time.Time]
+}
+
+// pinnedLog has the sizes of a primary's log at which another member's disk is half used up by its own, and wholly.
+type pinnedLog struct{ fillingBytes, fullBytes int64 }
+
+// Heard takes what the other members that are running have told a primary. While fewer than f of them have a copy,
+// no log is truncated (I7), and the smallest of their disks may fill before the log reaches its limit.
+func (r *Budget) Heard(f int, others []Disk) {
+	r.Growth.hear(others)
+	copies, ownBytes, pinned := 0, r.LogBytes(), &pinnedLog{math.MaxInt64, math.MaxInt64}
+	for _, d := range others {
+		if d.HasCopy {
+			copies++
+		}
+		capacity := max(LogCapacity(d.LogBytes, d.FreeBytes), culpritBytes)
+		pinned.fillingBytes = min(pinned.fillingBytes, ownBytes+capacity/2-d.LogBytes)
+		pinned.fullBytes = min(pinned.fullBytes, ownBytes+capacity-d.LogBytes)
+	}
+	if copies >= f {
+		pinned = nil
+	}
+	r.pinned.Store(pinned)
 }
 
 // LogBytes returns the size of the member's log.
@@ -95,8 +120,14 @@ func (r *Budget) fullLogBytes() int64 {
 	return cmp.Or(r.capacityBytes.Load(), r.usualLogBytes()+r.largeCutBytes.Load())
 }
 
-// Filling reports whether the log is past its limit, and half way to being full.
-func (r *Budget) Filling() bool { return r.LogBytes() > (r.LimitBytes()+r.usualLogBytes())/2 }
+// Filling reports whether the log is past its limit and half way to being full, or half way to filling a member's disk.
+func (r *Budget) Filling() bool {
+	fillingBytes := (r.LimitBytes() + r.usualLogBytes()) / 2
+	if pinned := r.pinned.Load(); pinned != nil {
+		fillingBytes = min(fillingBytes, pinned.fillingBytes)
+	}
+	return r.LogBytes() > fillingBytes
+}
 
 // LimitLogTo replaces the usual limit of the log with what the members' disks can hold. Zero undoes that.
 func (r *Budget) LimitLogTo(capacityBytes int64) { r.capacityBytes.Store(capacityBytes) }
@@ -118,10 +149,10 @@ func (r *Budget) RetainBytes(freeBytes int64) int64 {
 
 // ForWrite returns why a write that needs so much room should be refused, or nil.
 func (r *Budget) ForWrite(neededBytes int64) error {
-	switch {
+	switch pinned := r.pinned.Load(); {
 	case r.FreeBytes() < WriteReserveBytes+neededBytes:
 		return ErrDiskFull
-	case r.LogBytes() > r.fullLogBytes():
+	case r.LogBytes() > r.fullLogBytes(), pinned != nil && r.LogBytes() > pinned.fullBytes:
 		return errLogFull
 	}
 	return nil

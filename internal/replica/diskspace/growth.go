@@ -6,13 +6,14 @@ import (
 )
 
 // ErrReplicaFull refuses the writes of a service that is filling a replica's disk.
-var ErrReplicaFull = errors.New("the disk of a replica is nearly full, and no other member has room for the state")
+var ErrReplicaFull = errors.New("a replica's disk is full, and no other member has room for the state")
 
 // Disk is what another member of a primary's group has said of its node's disk.
 type Disk struct {
 	// RoomBytes is what a copy could have of it, including what it has.
-	RoomBytes int64
-	HasCopy   bool
+	RoomBytes           int64
+	FreeBytes, LogBytes int64
+	HasCopy             bool
 }
 
 // Growth stops a service before it fills the disks of copies that could not be replaced. Their nodes' other
@@ -28,8 +29,7 @@ type Growth struct {
 	begun                  bool
 }
 
-// Heard replaces what is known of the members that are running.
-func (g *Growth) Heard(others []Disk) {
+func (g *Growth) hear(others []Disk) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.others = others

@@ -18,7 +18,7 @@ func TestAServiceStopsGrowingBeforeItFillsACopyThatItNeeds(t *testing.T) {
 		"no copy left to fill":     {1, []Disk{witnessWith(400)}, lastMiB},
 	} {
 		var g Growth
-		g.Heard(group.others)
+		g.hear(group.others)
 		stateMiB := int64(0)
 		for ; stateMiB < lastMiB; stateMiB++ {
 			if _, err := g.ForWrite(group.f, stateMiB*mib, 0); err != nil {
@@ -34,7 +34,7 @@ func TestAServiceStopsGrowingBeforeItFillsACopyThatItNeeds(t *testing.T) {
 func TestAServiceThatDoesNotGrowOutlivesAReplicasFullDisk(t *testing.T) {
 	const stateBytes = 1 << 30
 	var g Growth
-	g.Heard([]Disk{{RoomBytes: stateBytes + FloorBytes, HasCopy: true}})
+	g.hear([]Disk{{RoomBytes: stateBytes + FloorBytes, HasCopy: true}})
 	for range 3 {
 		if _, err := g.ForWrite(1, stateBytes, HeadroomBytes(stateBytes)); err != nil {
 			t.Error(err)

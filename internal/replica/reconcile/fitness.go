@@ -64,13 +64,13 @@ func (r *Reconciler) AskMembers() {
 		}
 	}
 	r.outlooks.Store(&outlooks)
-	r.noteDisks(reports)
+	filled := r.noteDisks(reports)
 	moved := !slices.EqualFunc(nodes, r.nodes(), func(a, b catalog.Node) bool { return a.Site == b.Site })
 	relinked := r.cfg.Links.look(time.Now(), reports, r.cfg.Peers.Alive)
-	if relinked {
+	if relinked || filled {
 		r.settled.Store(false) // or a sleeping service would be suspended before the next step
 	}
-	if moved || relinked || !maps.Equal(before, unfit) {
+	if moved || relinked || filled || !maps.Equal(before, unfit) {
 		r.unfit.Store(&unfit)
 		r.cfg.Changed.Broadcast()
 	}

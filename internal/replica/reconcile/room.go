@@ -84,12 +84,20 @@ func (r *Reconciler) RoomAtReplicas(neededBytes int64) error {
 	return err
 }
 
-func (r *Reconciler) noteDisks(reports map[id.Node]status.Report) {
+// noteDisks takes the other members' reports, and returns whether there is a change in who is out of disk.
+func (r *Reconciler) noteDisks(reports map[id.Node]status.Report) (changed bool) {
 	var disks []diskspace.Disk
-	for _, said := range reports {
+	var out []id.Node
+	for node, said := range reports {
 		if said.Running {
-			disks = append(disks, diskspace.Disk{RoomBytes: said.RoomBytes, HasCopy: said.Group.HasCopy})
+			disks = append(disks, diskspace.Disk{
+				FreeBytes: said.FreeBytes, RoomBytes: said.RoomBytes, LogBytes: said.LogBytes, HasCopy: said.Group.HasCopy,
+			})
+		} else if said.FreeBytes < diskspace.FloorBytes {
+			out = append(out, node)
 		}
 	}
-	r.cfg.Space.Growth.Heard(disks)
+	r.cfg.Space.Heard(r.cfg.Spec().F, disks)
+	slices.Sort(out)
+	return !slices.Equal(*r.outOfDisk.Swap(&out), out)
 }

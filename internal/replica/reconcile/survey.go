@@ -48,6 +48,8 @@ type Facts struct {
 	Key string
 	// Unfit has what each member last gave as its [status.Report.Unfit].
 	Unfit map[id.Node]string
+	// OutOfDisk lists the members that do not run, and whose disks are below the floor.
+	OutOfDisk []id.Node
 	// Flapping lists the nodes that keep becoming unreachable, members or not.
 	Flapping []id.Node
 	// Broken has the links from members that are broken, or lately were.
@@ -200,6 +202,7 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		n := &g.Nodes[i]
 		recorded := slices.ContainsFunc(f.Members, func(m driver.MemberStatus) bool { return m.Node == n.Name && m.Recorded })
 		n.RTT, n.Unrecorded = f.Peers.Distance(n.Name), !recorded
+		n.OutOfDisk = slices.Contains(f.OutOfDisk, n.Name)
 		if f.Key != "" {
 			n.RTT = mover.Coarse(n.RTT)
 		}

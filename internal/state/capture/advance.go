@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -77,6 +78,7 @@ func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 	m.server.AwaitQuickOpens() // one that met the gate would hold up the requests that the move needs
 	m.fs.entryGate.Lock()
 	defer m.fs.entryGate.Unlock()
+	defer m.trackLockable(locks.History{})
 	if err := m.fence(to, primary); err != nil {
 		return cmp.Or(m.holdLocks(m.locks.proxies), err)
 	}
@@ -92,8 +94,20 @@ func (m *Mount) Advance(to *volume.View, primary locks.Report) error {
 func (m *Mount) updateTracked() {
 	if files, changed := m.fs.nodes.takeTracked(); changed {
 		m.tracked, m.flusherBehind = files, true
-		m.locks.locker.Track(files)
+		m.trackLockable(locks.History{})
 	}
+}
+
+// trackLockable gives the locker its files. It opens them for writing, and the kernel executes no such file. So it
+// does not get a script that the app only reads, unless the primary has write-locked that, and so may guard data by it.
+func (m *Mount) trackLockable(taken locks.History) {
+	m.locks.locker.Track(slices.DeleteFunc(slices.Clone(m.tracked), func(f flusher.File) bool {
+		if f.Writable || taken.Overlaps(locks.Lock{Inode: f.Node, End: math.MaxInt64}) {
+			return false
+		}
+		attr, err := m.fs.view.GetAttr(volume.Inode(f.Node))
+		return err == nil && attr.Mode&0o111 != 0
+	}))
 }
 
 // fence locks the app out of its files, and checks the locks that it holds.
@@ -111,6 +125,7 @@ func (m *Mount) fence(to *volume.View, primary locks.Report) error {
 	if !m.fs.opts.Locks {
 		return nil
 	}
+	m.trackLockable(primary.Taken)
 	held, err := m.locks.locker.Fence()
 	if errors.Is(err, syscall.EAGAIN) {
 		return ErrLockHeld
