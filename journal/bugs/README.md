@@ -293,7 +293,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A move resets a slow WebSocket, which loses committed messages (open)](a-move-reset-a-slow-websocket.md)
 - [With `key: host`, requests pass by every rule that names a host](a-key-in-the-host-passed-by-the-rules-for-that-host.md)
 - [With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes (open)](a-replaced-primary-acknowledged-a-write-that-changed-nothing.md)
-- [A live reader cannot run a script in `state`, and its 500 is passed on (open)](a-live-reader-could-not-run-a-script.md)
 - [Behind a proxy, a write that the app's death cuts short gets a whole 200 (open)](a-crash-behind-a-proxy-was-saved-as-a-whole-answer.md)
 - [A move cuts reads short behind a proxy, and they look whole (open)](a-move-cut-reads-short-behind-a-proxy.md)
 - [A browser showed one instance's data for another key](a-browser-showed-one-instance-for-another.md)
@@ -495,7 +494,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Thousands of instances rejoined at once](thousands-of-instances-rejoined-at-once.md)
 - [A late check hid a reader's call to the outside](a-late-check-hid-a-readers-call-out.md)
 - [Witnesses chased the load, and a founder that handed over never finished](witnesses-chased-the-load.md)
-- [A lost backup fills the witness's disk, and the service stops (open)](a-lost-backup-filled-the-witness.md)
 - [A cached page passed between logins](a-cached-page-passed-between-logins.md)
 - [`immutable` outranked a read's level and its token](immutable-outranked-the-level.md)
 - [The cache served an earlier release than the client had seen](the-cache-served-an-earlier-release.md)
