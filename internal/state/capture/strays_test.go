@@ -80,6 +80,8 @@ func TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused(t *testing.T) {
 				p.try(write)
 			default:
 				p.killAmid(r, open, write)
+				open.Path = "1" // Its bit is never cleared, so every write to it is sent through.
+				p.killAmid(r, open, write)
 			}
 			p.commitAndCompare()
 			p.must(call{Op: "ftruncate", Slot: 2, Len: fileBytes})
