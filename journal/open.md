@@ -49,7 +49,7 @@ These come from reading the code, but for the first.
   The service then waits for `restore --force`, though that incarnation has acknowledged nothing. The scenario `undo-stranded` gets there. If the record said that the group has never had f+1 voters, no force would be needed.
 - A recovery leaves no tombstone in its timeline, so a survey cannot tell it from a replaced incarnation that has lost its last segments: `TestASurveyFindsTheLostEndOfAReplacedIncarnation`.
   The loss of a name's oldest timelines passes for pruning. Both need [records of each timeline's ends](proving-a-restore.md#what-needs-a-new-format).
-- After all members restart, the seconds that the old timeline had yet to ship are never archived, though the log has them, and a restore to them is refused. The same goes for a deploy that leaves the store.
+- After all members restart, the seconds that the old timeline had yet to ship are never archived, though the log has them, and a restore to them is refused: `TestTheLogFromBeforeARestartIsArchived`. The same goes for a deploy that leaves the store.
 
 ### Queued writes
 

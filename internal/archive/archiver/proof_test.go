@@ -150,6 +150,18 @@ func TestARestartThatDropsWritesIsAGap(t *testing.T) {
 	r.expectUnproven(dropped[0], before, dropped[1])
 }
 
+func TestTheLogFromBeforeARestartIsArchived(t *testing.T) {
+	if testkit.KnownBug(t, "the members restarted before") {
+		return
+	}
+	r := newRig(t)
+	r.lead()
+	dropped := r.unshipped(2)
+	r.restart()
+	r.lead()
+	r.expect(dropped...)
+}
+
 func TestAnIncarnationsFirstMomentsAreNotItsPredecessors(t *testing.T) {
 	r := newRig(t)
 	a := r.lead()

@@ -94,7 +94,7 @@ func (s *shipment) storeRelease(r release.Release) error {
 		return err
 	}
 	s.stored = r.Number
-	s.wantImage(wantedImage{digest: r.ImageDigest, isFirstUse: r.Number > s.BaseRelease})
+	s.wantImage(wantedImage{digest: r.ImageDigest, isFirstUse: r.Number > s.inherited})
 	return nil
 }
 

@@ -68,6 +68,8 @@ type shipment struct {
 	imageUploads lane
 	// recheckAt is when to look for the current image once more, or zero.
 	recheckAt time.Duration
+	// inherited is the release of the last base that the timeline had before this term.
+	inherited id.Release
 	// reviewed is the last release whose predecessors the leader has looked at.
 	reviewed id.Release
 }
@@ -142,7 +144,7 @@ func (a *Archiver) prepare(t task) error {
 		if err != nil {
 			return err
 		}
-		s = &shipment{Archiver: a, End: end, term: t.term, beganAt: a.cfg.Clock()}
+		s = &shipment{Archiver: a, End: end, inherited: end.BaseRelease, term: t.term, beganAt: a.cfg.Clock()}
 		s.ctx, s.cancel = context.WithCancel(a.ctx)
 		a.shipment = s
 	}

@@ -3,10 +3,12 @@ package archiver
 // Damage, its repair, and whose archive is removed.
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -184,7 +186,19 @@ func TestATenantLeavesAnothersArchiveOfItsNameAlone(t *testing.T) {
 func TestAnImageThatIsPrunedAsItIsFoundIsStoredAgain(t *testing.T) {
 	r := newRig(t)
 	testkit.Must(r.archive.SaveImage(t.Context(), r.current().ImageDigest, func(io.Writer) error { return nil }))
-	a := r.lead()
+	// The base gets to the store before the release does.
+	r.store.fault.Store(new(func(_ context.Context, name string) error {
+		if strings.Contains(name, "/releases/") {
+			return errFull
+		}
+		return nil
+	}))
+	a := r.member()
+	r.elect(a)
+	r.awaitRound(a)
+	r.settle(a)
+	r.store.fault.Store(nil)
+	r.must(r.flush(a, false))
 	r.must(os.Remove(testkit.Must(filepath.Glob(r.dir + "/*/images/*"))[0]))
 	r.expectRunnable(r.shipped(a)[0])
 }
