@@ -30,20 +30,28 @@ func (p *Primary) Hold() stream.Hold { return p.nextHold() }
 
 func (p *Primary) nextHold() *sharedHold {
 	var h *sharedHold
-	p.update(func(time.Duration) {
-		if p.hold == nil || !p.pipeline.AwaitsNextCut(&p.hold.Attempt) {
-			p.holdBefore, p.hold = p.hold, &sharedHold{p: p, decided: make(chan struct{})}
-			p.hold.Tell = p.hold.release
-			p.pipeline.Hold(&p.hold.Attempt)
-		}
-		h = p.hold
-	})
+	p.update(func(time.Duration) { h = p.joinNextHold() })
 	return h
+}
+
+// joinNextHold is nextHold for a caller that is within [Primary.update].
+func (p *Primary) joinNextHold() *sharedHold {
+	if !p.hasUncutHold() {
+		p.holdBefore, p.hold = p.hold, &sharedHold{p: p, decided: make(chan struct{})}
+		p.hold.Tell = p.hold.release
+		p.pipeline.Hold(&p.hold.Attempt)
+	}
+	return p.hold
+}
+
+// hasUncutHold reports whether bytes are waiting for a cut that has not begun. p.mu is held.
+func (p *Primary) hasUncutHold() bool {
+	return p.hold != nil && p.pipeline.AwaitsNextCut(&p.hold.Attempt)
 }
 
 // lastCutHold returns the latest hold whose cut has begun, or nil. p.mu is held.
 func (p *Primary) lastCutHold() *sharedHold {
-	if p.hold != nil && p.pipeline.AwaitsNextCut(&p.hold.Attempt) {
+	if p.hasUncutHold() {
 		return p.holdBefore
 	}
 	return p.hold

@@ -8,36 +8,49 @@ package primary
 // writes that sync by themselves, which hold a lock that a cut needs. See journal/hold-sync.md.
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
-// commitWait is the one wait of all the syncs that were made between the beginnings of two cuts. If its cut is empty,
-// all that the app has written is saved already, so unlike a [sharedHold] it does not have the primary confirmed.
+// confirmRetry is the rest before a quorum is asked again on behalf of a sync.
+const confirmRetry = 100 * time.Millisecond
+
+// commitWait is the one wait of all the syncs that were made between the beginnings of two cuts. Even if its cut is
+// empty it needs a quorum: a write that changes no byte here may undo one that a later primary has taken.
 type commitWait struct {
-	pipeline.Attempt
-	p         *Primary
-	committed chan struct{}
+	hold   *sharedHold
+	passed atomic.Bool
 }
 
-// Wait implements [stream.Hold].
+// Wait implements [stream.Hold]. It fails only with ctx or the Primary, since few apps survive a failed sync.
 func (w *commitWait) Wait(ctx context.Context) error {
-	if notify.Closed(w.committed) {
+	if w.passed.Load() {
 		return nil
 	}
-	select {
-	case <-w.committed:
-		return nil
-	case <-w.p.ctx.Done():
-		return w.p.Err()
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if w.hold.Wait(ctx) != nil {
+		if err := w.hold.p.confirmAtLast(ctx); err != nil {
+			return err
+		}
 	}
+	w.passed.Store(true)
+	return nil
+}
+
+// confirmAtLast asks until a quorum confirms the Primary, or it or ctx ends.
+func (p *Primary) confirmAtLast(ctx context.Context) error {
+	ctx, cancel := notify.Either(ctx, p.ctx)
+	defer cancel()
+	for notify.Sleep(ctx, confirmRetry) && p.Err() == nil && ctx.Err() == nil {
+		if p.cfg.Group.Confirm(ctx) == nil {
+			return nil
+		}
+	}
+	return cmp.Or(p.Err(), context.Cause(ctx))
 }
 
 // syncAccount is what the runs of one Primary have synced.
@@ -61,11 +74,9 @@ func newSyncAccount(p *Primary) *syncAccount {
 
 // nextCommit returns the wait for a cut that has not begun. The caller is within [Primary.update].
 func (a *syncAccount) nextCommit() *commitWait {
-	if a.latest == nil || !a.p.pipeline.AwaitsNextCut(&a.latest.Attempt) {
-		w := &commitWait{p: a.p, committed: make(chan struct{})}
-		w.Tell = func(pipeline.Step) { close(w.committed) }
-		a.latest = w
-		a.p.pipeline.HoldSync(&w.Attempt)
+	h := a.p.joinNextHold()
+	if a.p.pipeline.Hurry(&h.Attempt); a.latest == nil || a.latest.hold != h {
+		a.latest = &commitWait{hold: h}
 	}
 	return a.latest
 }

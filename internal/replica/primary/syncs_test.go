@@ -98,6 +98,20 @@ func TestADeposedPrimarysSyncsNeverSucceed(t *testing.T) {
 	})
 }
 
+func TestASyncWithNothingToSaveWaitsForAQuorum(t *testing.T) {
+	withRig(t, func(r *rig) {
+		db := r.startDatabase()
+		r.deposed.Store(true)
+		synced := db.sync()
+		db.expect(synced, "held")
+		r.syncedWrite()
+		shown := db.show()
+		db.expect(shown, "held")
+		r.deposed.Store(false)
+		testkit.Check(r.t, <-synced, <-shown)
+	})
+}
+
 func TestSyncsShareCutsAndCutsDoNotWaitForCommits(t *testing.T) {
 	withRig(t, func(r *rig) {
 		db := r.startDatabase()
@@ -121,7 +135,7 @@ func TestSyncsShareCutsAndCutsDoNotWaitForCommits(t *testing.T) {
 	})
 }
 
-func TestSyncsWithNothingToSaveAskNoQuorum(t *testing.T) {
+func TestSyncsWithNothingToSaveTakeNoEntry(t *testing.T) {
 	withRig(t, func(r *rig) {
 		db := r.startDatabase()
 		db.write()
@@ -129,7 +143,7 @@ func TestSyncsWithNothingToSaveAskNoQuorum(t *testing.T) {
 		for range 300 {
 			testkit.Check(t, <-db.sync())
 		}
-		if entries := r.primary.entries.Load() - before; entries != 1 || r.confirms.Load() != 0 {
+		if entries := r.primary.entries.Load() - before; entries != 1 || r.confirms.Load() < 299 {
 			t.Errorf("300 syncs after one write took %d entries and %d confirmations", entries, r.confirms.Load())
 		}
 	})
