@@ -145,7 +145,7 @@ func (l Launcher) newClient(c *container.Container, port int, parsers *Parsers) 
 		watch: func(conn net.Conn, killed uint64) handlers { return c.WatchHandlers(conn, killed) }, killedWorkers: c.KilledWorkers,
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: min(l.Spec.Limits.BodyBytes, maxBufferedBytes), heldFor: l.HeldFor,
 		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},
-		requireFraming: l.Spec.RequireFraming,
+		requireFraming: l.Spec.RequireFraming, hasSidecars: len(l.Spec.Sidecars) > 0,
 	}
 }
 
@@ -162,17 +162,7 @@ func (a *App) deadline(req *exchange.Request) time.Time {
 
 // DoAtCopy is Do for a reader. A long poll would wait there in vain, since no write reaches that
 // container. So a read that gets no answer for long fails with [ErrEndless] too, if it may go to the primary.
-// An answer that may only be an account of a death in this copy's containers is dropped.
 func (a *App) DoAtCopy(req *exchange.Request) (*exchange.Answer, error) {
-	answer, err := a.doPromptly(req)
-	if err == nil && (len(a.spec.Sidecars) > 0 || answer.Status >= http.StatusInternalServerError) && a.client.ending() {
-		answer.Close()
-		return nil, errDied
-	}
-	return answer, err
-}
-
-func (a *App) doPromptly(req *exchange.Request) (*exchange.Answer, error) {
 	timeout := a.spec.Limits.RequestTimeout
 	patience := max(minCopyPatience, timeout/copyPatienceShare)
 	if patience >= timeout || !exchange.TakesStream.In(req.Header) {

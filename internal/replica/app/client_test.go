@@ -287,6 +287,20 @@ func TestAnAnswerThatEndsDuringAKillIsNotWhole(t *testing.T) {
 	}
 }
 
+func TestAProxysAccountOfAnAppThatStopsOrCrashesIsNoAnswer(t *testing.T) {
+	for answer, want := range map[string]error{
+		"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n0\r\n\r\n": errDied,
+		"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n":                       errDied,
+		ok: nil,
+	} {
+		c := serve(t, func(*http.Request) (string, bool) { return answer, false })
+		c.ending = func() bool { return true }
+		if got, err := post(c, nil); !errors.Is(err, want) {
+			t.Errorf("%q gave %q, %v", answer, got, err)
+		}
+	}
+}
+
 // The bytes, and all that the kernel knows, are the same as if "half" were all that the app had to say.
 func TestAnAnswerWithoutALengthThatItsServerGivesUpPassesUnlessFramingIsRequired(t *testing.T) {
 	c := serve(t, func(*http.Request) (string, bool) { return "HTTP/1.0 200 OK\r\n\r\nhalf", true })
@@ -362,7 +376,7 @@ func TestAReadersAnswerIsDroppedIfItsContainersWereEnding(t *testing.T) {
 	for answer, s := range map[string]spec.Spec{ok: withSidecar, "HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n": spec.Default()} {
 		for _, ending := range []bool{false, true} {
 			a := App{spec: s, client: serve(t, func(*http.Request) (string, bool) { return answer, false })}
-			a.client.ending = func() bool { return ending }
+			a.client.ending, a.client.hasSidecars = func() bool { return ending }, len(s.Sidecars) > 0
 			got, err := a.DoAtCopy(&exchange.Request{Method: http.MethodGet, URI: "/", Host: "app"})
 			if got.Close(); ending != (err != nil) {
 				t.Errorf("%q, with ending %v, gave the error %v", answer, ending, err)

@@ -104,7 +104,7 @@ func (p *promptPart) dropRest(why error, crashed func() bool) error {
 		return ErrUnfinished
 	case err != nil:
 		return err
-	case crashed != nil && crashed():
+	case crashed():
 		return errDied
 	}
 	return why
