@@ -106,13 +106,6 @@ func (cn *conn) hasSentAll() bool {
 	return u.isOver() && u.err == nil && (u.done == nil || !cn.hasUndelivered())
 }
 
-// await returns once the request's body is no longer in use, which is soon after its connection is closed.
-func (u *upload) await() {
-	if u.done != nil {
-		<-u.done
-	}
-}
-
 func (cn *conn) hasUndelivered() bool {
 	tcp, ok := cn.socket.(*socket.Conn)
 	return ok && tcp.Undelivered() > 0

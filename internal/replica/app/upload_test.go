@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -156,4 +157,17 @@ func TestAWaitForASealCostsAWriteNeitherItsTimeNorItsConnection(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWriteThatIsGivenUpOnIsWatchedUntilTheAppLetsGo(t *testing.T) {
+	finish := make(chan struct{})
+	c := serve(t, func(*http.Request) (string, bool) { <-finish; return ok, false })
+	req := &exchange.Request{Method: http.MethodGet, URI: "/", Write: true}
+	_, err := c.roundTrip(t.Context(), testkit.Must(c.connect(req, time.Minute)), req, time.Second, false)
+	abandoned, isWatched := errors.AsType[*AbandonedError](err)
+	if !isWatched || !errors.Is(err, ErrTimeout) || notify.Closed(abandoned.Left) {
+		t.Fatalf("the write seems over, with %v", err)
+	}
+	close(finish)
+	testkit.Await(t, "the app has let go", func() bool { return notify.Closed(abandoned.Left) })
 }

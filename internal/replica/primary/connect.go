@@ -55,8 +55,11 @@ func (p *Primary) isDrained() bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.pipeline.Drained()
+	return p.isPastLastCut()
 }
+
+// isPastLastCut is isDrained for a caller that holds p.mu.
+func (p *Primary) isPastLastCut() bool { return p.pipeline.Drained() || p.inLastWords.Load() > 0 }
 
 // drainedConn gives the app nothing after the last cut of a drain, since its reply could no longer leave.
 // To stop any sooner could keep a lock held that a running write is waiting for.
@@ -69,7 +72,7 @@ func (c *drainedConn) Unwrap() stream.Conn { return c.Conn }
 
 func (c *drainedConn) Write(data []byte) (int, error) {
 	if p := c.p; p.isDrained() {
-		if err := p.await(context.Background(), func() bool { return !p.pipeline.Drained() }); err != nil {
+		if err := p.await(context.Background(), func() bool { return !p.isPastLastCut() }); err != nil {
 			return 0, err
 		}
 	}

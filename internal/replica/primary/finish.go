@@ -18,7 +18,7 @@ func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.Grace() > 0 && !p.cfg.
 // Working is [App.Working] for the run that is healthy, if there is one. A write whose client has left counts too.
 func (p *Primary) Working(due bool) bool {
 	current := p.app.current()
-	return current != nil && current.Working(due) || p.hasStreamedWork()
+	return current != nil && current.Working(due) || p.hasLingeringWork()
 }
 
 // TooEarlyToFinish reports whether an app with a stop_grace is starting. It may have consumed what it saved as it

@@ -43,7 +43,7 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 	// A subscription is not meant to end, so its client's leaving is its only end, and it keeps nothing from readers.
 	untilLimit, endWork := untilOverdue, func() {}
 	if !answer.IsSubscription(req.Method) {
-		untilLimit, endWork = max(untilOverdue, a.began+app.LongestWrite-p.now()), p.beginStreamedWork()
+		untilLimit, endWork = max(untilOverdue, a.began+app.LongestWrite-p.now()), p.beginLingeringWork()
 	}
 	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
 	overdue := time.AfterFunc(untilOverdue, func() {

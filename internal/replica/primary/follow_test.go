@@ -2,10 +2,12 @@ package primary
 
 import (
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -54,5 +56,16 @@ func TestNoCutIsQuietUntilAStreamedWriteHasEnded(t *testing.T) {
 		if s.expect("end"); !isQuiet() {
 			r.t.Error("readers are never shown the write")
 		}
+	})
+}
+
+func TestNoReaderIsShownAWriteThatWasGivenUpOnWhileTheAppStillHasIt(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		slow := r.send(r.t.Context(), &exchange.Request{Method: http.MethodGet, URI: "/abandoned", Write: true, Key: "a"})
+		<-slow.done
+		r.expect(slow, "no-answer")
+		r.expectShown(toNone)
+		close(r.finishSlow)
+		r.expectShown(toSnapshots)
 	})
 }

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
@@ -35,11 +36,26 @@ func (o *lockOwners) diedAtWork(current *run, seen sighting, showable bool) bool
 	return died
 }
 
+// isAtWorkUnderLock takes each report, and says whether the run holds a write lock that it does not keep for life, as
+// bbolt does its own. A read that waits for that lock at the primary must not find a snapshot that lacks it.
+func (r *run) isAtWorkUnderLock(report locks.Report) bool {
+	r.lifelong.Held = slices.DeleteFunc(r.lifelong.Held, func(l locks.Lock) bool { return !report.Covers(l) })
+	return slices.ContainsFunc(report.Held, func(l locks.Lock) bool { return l.Write && !r.lifelong.Covers(l) })
+}
+
+// endStart takes a run that has just become healthy, and has been given no request.
+func (p *Primary) endStart(started *run) {
+	if p.hasLiveReaders() {
+		started.lifelong.Held = p.cfg.Mount.HeldLocks()
+		p.forgetTheDead(started)
+	}
+}
+
 // forgetTheDead is for an app that has just started, and has no `health` by which to answer for them.
 // Some may have been seen by no cut yet. While a lock is held none is forgotten, since one that seems dead or
 // is not known may be the only trace of its holder.
 func (p *Primary) forgetTheDead(started *run) {
-	if !p.hasLiveReaders() || p.cfg.Spec.Health != "" {
+	if p.cfg.Spec.Health != "" {
 		return
 	}
 	o := &p.owners

@@ -381,6 +381,9 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		near, far := net.Pipe()
 		c.appEnds <- far
 		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Stream: breakingStream{appStream{near}}}, nil
+	case "/abandoned":
+		<-time.After(spec.Default().Limits.RequestTimeout)
+		return nil, &app.AbandonedError{Err: app.ErrTimeout, Left: c.finishSlow}
 	case "/overdue":
 		return nil, app.ErrTimeout
 	case "/endless":
@@ -477,9 +480,16 @@ func (r *rig) LockOwnersSoFar() (locks.Owners, bool) {
 	return r.LockOwners()
 }
 
-func (r *rig) Locks() []byte {
+func (r *rig) HeldLocks() []locks.Lock {
 	if r.locked.Load() {
-		return locks.Report{Held: []locks.Lock{{Inode: 7, Write: true}}}.Encode(nil)
+		return []locks.Lock{{Inode: 7, Write: true}}
+	}
+	return nil
+}
+
+func (r *rig) Locks() []byte {
+	if held := r.HeldLocks(); held != nil {
+		return locks.Report{Held: held}.Encode(nil)
 	}
 	if r.tookLock.Swap(false) {
 		return locks.Report{Taken: locks.Everything()}.Encode(nil)

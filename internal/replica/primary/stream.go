@@ -107,14 +107,33 @@ func (h *sharedHold) Wait(ctx context.Context) error {
 	return h.err
 }
 
-// heldBytesTimeout allows for one commit, and one more round trip to a quorum.
-const heldBytesTimeout = time.Second
+// lastWordsTimeout allows for one commit, and two more round trips to a quorum.
+const lastWordsTimeout = time.Second
+
+// sendLastWords follows a drain's cut. An app tells its streams of a write just after it has answered that, and so
+// after the write's cut has begun. What it has said by the time of the commit gets one more cut.
+func (p *Primary) sendLastWords(ctx context.Context) error {
+	brief, cancel := context.WithTimeout(ctx, lastWordsTimeout)
+	defer cancel()
+	defer p.awaitHeldBytes(brief)
+	hasCommitted := func() bool { return !p.pipeline.Status(p.now()).Committing }
+	if p.streams.Len()+p.streams.Connections() == 0 || p.await(brief, hasCommitted) != nil {
+		return nil
+	}
+	p.inLastWords.Add(1)
+	defer p.progress.Broadcast()
+	defer p.inLastWords.Add(-1)
+	p.update(func(now time.Duration) {
+		if p.hasUncutHold() {
+			p.pipeline.CutAgain(now)
+		}
+	})
+	return p.await(ctx, p.pipeline.Drained)
+}
 
 // awaitHeldBytes waits until the bytes that were read from the container before the latest cut began may leave.
 // If that cut is empty they are confirmed only after the last commit, so a handover straight after that would drop them.
 func (p *Primary) awaitHeldBytes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, heldBytesTimeout)
-	defer cancel()
 	p.mu.Lock()
 	h := p.lastCutHold()
 	p.mu.Unlock()

@@ -198,7 +198,8 @@ func TestAMessageThatWaitsForAQuorumIsSentBeforeAHandover(t *testing.T) {
 		r.expect(r.post("a", "/"), "held")
 		s.say("saved")
 		s.expect("held")
-		time.AfterFunc(farRoundTrip/3, func() { s.say("too late") })
+		time.AfterFunc(farRoundTrip/3, func() { s.say("late") })
+		time.AfterFunc(3*farRoundTrip/2, func() { s.say("too late") })
 		time.AfterFunc(farRoundTrip, r.releaseCommits)
 		began := time.Now()
 		if testkit.Must(r.primary.Drain(r.t.Context())); time.Since(began) > 2*farRoundTrip {
@@ -207,6 +208,7 @@ func TestAMessageThatWaitsForAQuorumIsSentBeforeAHandover(t *testing.T) {
 		testkit.Check(r.t, r.primary.AwaitCommits(r.t.Context()))
 		r.primary.Stop()
 		s.expect("saved")
+		s.expect("late")
 		s.expect("interrupted")
 	})
 }

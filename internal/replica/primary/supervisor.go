@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
 const (
@@ -51,6 +52,8 @@ type run struct {
 	doubts     doubts
 	// exits is what Exits said at the last two reports with no write lock held, the earlier first. See [lockOwners], whose lock guards it.
 	exits [2]uint64
+	// lifelong has the locks that the run has held ever since it became healthy. The same lock guards it.
+	lifelong locks.Report
 }
 
 // beginWrite counts a write until endWrite is called.

@@ -7,12 +7,15 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"sync"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // maxUnanswered bounds the keys that a run remembers. Past it, any write without an answer may be one of them.
@@ -63,4 +66,18 @@ func (p *Primary) fateOfUnanswered(ctx context.Context, key string, version id.V
 		version = max(version, hold.Version)
 	}
 	return &exchange.Final{Code: exchange.InDoubt, Version: version}
+}
+
+// hideIfAbandoned keeps cuts from readers until the app has let go of a write that ran out of time with err.
+func (p *Primary) hideIfAbandoned(current *run, err error) {
+	abandoned, is := errors.AsType[*app.AbandonedError](err)
+	if !is || p.cfg.Spec.ReaderKind() == spec.ReadersNone {
+		return
+	}
+	endWork := p.beginLingeringWork()
+	go func() {
+		notify.Await(current.streams, abandoned.Left)
+		endWork()
+		p.wantCut(0)
+	}()
 }

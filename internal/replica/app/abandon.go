@@ -1,0 +1,42 @@
+package app
+
+import (
+	"io"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/socket"
+)
+
+// AbandonedError wraps the error of a write that has run out of time, and on which the app may still be working.
+type AbandonedError struct {
+	Err error
+	// Left is closed once the app has let go of the write's connection, or [LongestWrite] has passed.
+	Left <-chan struct{}
+}
+
+func (e *AbandonedError) Error() string { return e.Err.Error() }
+func (e *AbandonedError) Unwrap() error { return e.Err }
+
+// abandon hangs up on a write that has run out of time, and watches for the app to do the same.
+func (cn *conn) abandon(why error) error {
+	tcp, isTCP := cn.socket.(*socket.Conn)
+	if !isTCP || !cn.hasSentAll() || tcp.CloseWrite() != nil {
+		cn.hangUp()
+		return why
+	}
+	left := make(chan struct{})
+	_ = tcp.SetReadDeadline(time.Now().Add(LongestWrite)) // a broken connection fails the read
+	go func() {
+		defer close(left)
+		defer cn.hangUp()
+		_, _ = io.CopyN(io.Discard, tcp, maxBufferedBytes) // Any end will do.
+	}()
+	return &AbandonedError{Err: why, Left: left}
+}
+
+// hangUp returns once the request's body is no longer in use.
+func (cn *conn) hangUp() {
+	if _ = cn.Close(); cn.upload.done != nil {
+		<-cn.upload.done
+	}
+}
