@@ -52,6 +52,9 @@ type instance struct {
 	pinned  bool      // it is live, but rule 5 keeps it at its version until it is replaced
 	retired bool      // it will admit no read again
 	fault   error     // why it was retired, if something went wrong
+
+	failuresInARow int
+	isProbed       bool // `health` is being asked
 }
 
 func (in *instance) admits(atLeast id.Version) bool {

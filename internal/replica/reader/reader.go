@@ -17,7 +17,8 @@
 //  1. Each cut says which locks the primary's app holds, and which write locks
 //     it has taken since the cut before.
 //  2. The reader is shown only cuts at which no write lock was held. While the
-//     primary's app keeps one for good, snapshot readers stand in. An app that dies
+//     primary's app keeps one for good, snapshot readers stand in; under any other it calls no cut quiet.
+//     An app that dies
 //     loses its locks, so the primary then calls no cut quiet until it has recovered.
 //     Where no lock shows half-done work, the primary's report bars live readers.
 //  3. Reads are drained before it moves, and whatever it changed is undone.
@@ -32,7 +33,7 @@
 //     other than by storing into disposable ones through mmap. Undoing that is not enough,
 //     because the counters by which a store notices changes could then collide with the primary's.
 //     So it may change a disposable file in other ways too, if it has closed the file by the end
-//     of its start-up and by each move. Otherwise it is demoted, or replaced.
+//     of its start-up and by each move. Otherwise it is demoted, or replaced. It may make no socket there.
 //
 // Containers start when reads arrive and stop when they cease. A Reader owns
 // one goroutine, the supervisor, that decides all of this, one for each mount, and

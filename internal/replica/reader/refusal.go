@@ -30,7 +30,7 @@ const (
 	RefusedCalledOut = "called-out"
 	// RefusedStream: the answer was a stream or seemed to be a long poll, which only the primary serves.
 	RefusedStream = "stream"
-	// RefusedFailed: the container gave no answer.
+	// RefusedFailed: the container gave no answer, or a 5xx.
 	RefusedFailed = "failed"
 )
 
@@ -86,6 +86,8 @@ func (r *Reader) refuseAnswer(cause error) error {
 	} else if errors.Is(cause, app.ErrUnread) { // Other clients' reads must keep coming.
 		refusal.Code = exchange.Starting
 		return r.refuse(RefusedBusy, refusal)
+	} else if errors.Is(cause, errServerError) && r.current != nil { // So must those of other paths.
+		refusal.Code = exchange.Starting
 	} else if errors.Is(cause, app.ErrEndless) {
 		refusal.Code = exchange.Endless
 		return r.refuse(RefusedStream, refusal)

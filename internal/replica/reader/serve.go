@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -79,9 +80,13 @@ func (r *Reader) Serve(ctx context.Context, req *exchange.Request, atLeast id.Ve
 		r.pollers.Add(client)
 	}
 	r.gate.leave(t, err == nil)
+	isServerError := err == nil && answer.Status >= http.StatusInternalServerError
+	if isServerError && hasPrimary {
+		err = errServerError
+	}
 	// Another read may have made a change that this one saw, so every answer is checked.
 	verdict := rd.in.check(judge(rd.in.mount.Tamperings()))
-	if r.finish(rd, err, verdict); err != nil || verdict != nil {
+	if r.finish(rd, isServerError, err, verdict); err != nil || verdict != nil {
 		if answer != nil {
 			answer.Body.Close()
 		}
@@ -210,7 +215,7 @@ func (r *Reader) admitWaiters(now time.Time) {
 }
 
 // finish ends a turn, given the app's error and the verdict on its files.
-func (r *Reader) finish(rd *read, appErr, verdict error) {
+func (r *Reader) finish(rd *read, isServerError bool, appErr, verdict error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	in, now := rd.in, time.Now()
@@ -229,6 +234,15 @@ func (r *Reader) finish(rd *read, appErr, verdict error) {
 		r.stats.Served++
 		r.stats.Unfit = ""
 		in.answers++
+	}
+	isRequestsDoing := errors.Is(appErr, app.ErrEndless) || errors.Is(appErr, app.ErrAnswerDropped)
+	isLoadsDoing := errors.Is(appErr, app.ErrUnread) || errors.Is(appErr, app.ErrQueueFull)
+	switch {
+	case isRequestsDoing || isLoadsDoing:
+	case isServerError || appErr != nil:
+		r.noteFailure(now, in)
+	default:
+		in.failuresInARow = 0
 	}
 }
 

@@ -88,7 +88,7 @@ func (fs *fileSystem) create(in *fuse.InHeader, name string, file volume.NewFile
 		}
 		fs.outdateAttrs(volume.Inode(in.NodeId))
 		fs.firstMade.CompareAndSwap(0, uint64(attr.Inode))
-		defer fs.noteCreation(attr.Inode)
+		defer fs.noteCreation(attr)
 		defer fs.nodes.touch(attr.Inode)
 		return fs.enter(attr, volume.Inode(in.NodeId), name, out)
 	})

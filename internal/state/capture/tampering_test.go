@@ -238,7 +238,7 @@ func TestAReadersChangesTakeBoundedMemoryAndAreStillFound(t *testing.T) {
 	}
 	for file := dir + 1; file < 20_000; file++ {
 		fs.nodes.remember(volume.Attr{Inode: file, Mode: syscall.S_IFREG}, dir, "f")
-		fs.noteCreation(file)
+		fs.noteCreation(volume.Attr{Inode: file})
 	}
 	keptBytes := 0
 	for _, change := range fs.tampering.changes {

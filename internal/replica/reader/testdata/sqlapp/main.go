@@ -9,9 +9,11 @@
 //	GET  /file      reads that file, through a descriptor that it never closes
 //	POST /flock     shares the lock that START_LOCK asks for, until POST /unflock
 //	GET  /call/ID?by=&waits=  calls out by tcp or udp, as START_CALL has it do at its start
+//	GET  /break     makes this and every later request fail with 502
 //	GET  /exit      ends the process
 //
 // The environment's JOURNAL is the journal mode; its SETUP is run on each new connection, and START once.
+// With LISTEN, it also listens on that Unix socket.
 // With REOPEN, each request has a connection of its own.
 // With START_LOCK, a process does not start until it has had a file to itself for a moment.
 package main
@@ -26,6 +28,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -153,5 +156,19 @@ func main() {
 		os.Exit(1)
 		return "", nil
 	})
-	log.Fatal((&http.Server{Addr: ":8080", ReadHeaderTimeout: time.Minute}).ListenAndServe())
+	if path := os.Getenv("LISTEN"); path != "" {
+		_ = os.Remove(path)
+		if _, err := net.Listen("unix", path); err != nil {
+			log.Fatal(err)
+		}
+	}
+	var broken atomic.Bool
+	front := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if broken.CompareAndSwap(false, r.URL.Path == "/break"); broken.Load() {
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		http.DefaultServeMux.ServeHTTP(w, r)
+	})
+	log.Fatal((&http.Server{Addr: ":8080", Handler: front, ReadHeaderTimeout: time.Minute}).ListenAndServe())
 }
