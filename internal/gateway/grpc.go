@@ -34,6 +34,16 @@ const (
 	idleTunnelTime = 30 * time.Second
 )
 
+// http2Settings gives one stream a small part of its connection's window. A gRPC client has all its calls on
+// one connection, and an upload that the app is not reading keeps its window full.
+func http2Settings() *http.HTTP2Config {
+	const streamWindowBytes, heldStreams = 512 << 10, 64
+	return &http.HTTP2Config{
+		WriteByteTimeout: clientStallTimeout, MaxReceiveBufferPerStream: streamWindowBytes,
+		MaxReceiveBufferPerConnection: heldStreams * streamWindowBytes,
+	}
+}
+
 // isGRPC is false for gRPC-Web, which is ordinary HTTP.
 func isGRPC(r *http.Request) bool {
 	if r.ProtoMajor != 2 || r.Method != http.MethodPost {
@@ -85,7 +95,7 @@ func (g *Gateway) serveCall(v *clientRequest) *problem {
 	}
 	ctx, cancel := context.WithCancel(context.WithValue(v.r.Context(), openerKey{}, v.opener(req)))
 	defer cancel()
-	defer context.AfterFunc(g.streams, func() { time.AfterFunc(closeGrace, cancel) })()
+	defer context.AfterFunc(g.streamsOf(v.r), func() { time.AfterFunc(closeGrace, cancel) })()
 	_ = http.NewResponseController(v.w).SetReadDeadline(time.Time{}) // A client may be silent for as long as it likes.
 
 	admitted, p := v.admit(req)

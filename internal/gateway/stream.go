@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -30,6 +31,24 @@ const (
 
 // EndStreams closes the streams that would not end by themselves, and any that open later, as the node stops.
 func (g *Gateway) EndStreams() { g.endStreams() }
+
+type fromAppKey struct{}
+
+// ForApp is [Gateway.ForTenant] for one of this node's apps, which may call until it has stopped.
+// So [Gateway.EndStreams] leaves its streams alone.
+func (g *Gateway) ForApp(find func() (Service, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		g.serve(w, r.WithContext(context.WithValue(r.Context(), fromAppKey{}, true)), find)
+	})
+}
+
+// streamsOf returns what ends a request's stream as the node stops.
+func (g *Gateway) streamsOf(r *http.Request) context.Context {
+	if r.Context().Value(fromAppKey{}) != nil {
+		return context.Background()
+	}
+	return g.streams
+}
 
 // AwaitWrites returns when the writes that began before [Gateway.EndStreams] have been answered in full, or ctx ends.
 func (g *Gateway) AwaitWrites(ctx context.Context) {
@@ -133,8 +152,31 @@ func (v *clientRequest) relayWebSocket(app stream.Conn, client *streamClient) {
 	if _ = app.Close(); client.err != nil || frames.Close(err) != nil {
 		return
 	}
-	if half, ok := conn.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil && conn.SetReadDeadline(time.Now().Add(closeGrace)) == nil {
+	if half, ok := conn.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+		awaitDelivery(v.r.Context(), conn, clientEnded)
+		_ = conn.SetReadDeadline(time.Now().Add(closeGrace)) // If that fails, so does the read.
 		<-clientEnded
+	}
+}
+
+// awaitDelivery waits while a client that may still send is taking what the kernel holds for it.
+// If the connection were closed, its next heartbeat would draw a reset, which drops all that.
+func awaitDelivery(ctx context.Context, conn net.Conn, clientEnded <-chan struct{}) {
+	const lookInterval = 100 * time.Millisecond
+	tcp, leftBytes := socket.Under(conn), 0
+	for movedAt := time.Now(); tcp != nil && time.Since(movedAt) < clientStallTimeout; {
+		if now := tcp.Undelivered(); now == 0 {
+			return
+		} else if now != leftBytes {
+			leftBytes, movedAt = now, time.Now()
+		}
+		select {
+		case <-time.After(lookInterval):
+		case <-clientEnded:
+			return
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/http/cookiejar"
 	"net/http/httptest"
 	"net/url"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -64,14 +66,32 @@ func openStream(t *testing.T, fields string) *streamed {
 		}
 		return &exchange.Answer{Status: http.StatusOK, Stream: s.app}, nil
 	}))
-	server := httptest.NewServer(s.world)
+	server := httptest.NewUnstartedServer(s.world)
+	server.Listener = socketListener{server.Listener.(*net.TCPListener)}
+	server.Start()
 	t.Cleanup(server.Close)
-	s.conn = testkit.Must(net.Dial("tcp", server.Listener.Addr().String()))
+	withSmallBuffer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) {
+			testkit.Check(t, syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4<<10))
+		})
+	}}
+	s.conn = testkit.Must(withSmallBuffer.Dial("tcp", server.Listener.Addr().String()))
 	t.Cleanup(func() { _ = s.conn.Close() })
 	testkit.Must(io.WriteString(s.conn, "GET / HTTP/1.1\r\nHost: shop\r\n"+fields+"\r\n"))
 	s.r = bufio.NewReader(s.conn)
 	s.resp = testkit.Must(http.ReadResponse(s.r, nil))
 	return s
+}
+
+// socketListener gives a server connections like a node's.
+type socketListener struct{ *net.TCPListener }
+
+func (l socketListener) Accept() (net.Conn, error) {
+	tcp, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return socket.New(tcp), nil
 }
 
 const upgradeFields = "Connection: keep-alive, Upgrade\r\nUpgrade: WebSocket\r\n"
@@ -107,6 +127,20 @@ func TestAWebSocketClosesWith1012BetweenFrames(t *testing.T) {
 			}
 			testkit.Must(io.ReadAll(s.app.received))
 		})
+	}
+}
+
+func TestASlowClientsHeartbeatsCostItNoMessage(t *testing.T) {
+	t.Parallel()
+	s, message := openStream(t, upgradeFields), make([]byte, 24<<10)
+	testkit.Check(t, ws.WriteFrame(s.app.send, ws.NewBinaryFrame(message)))
+	s.app.send.CloseWithError(errors.New("moved"))
+	for range 4 {
+		<-time.After(closeGrace / 2) // This is the client's pace, and no wait for the gateway.
+		testkit.Check(t, ws.WriteFrame(s.conn, ws.MaskFrame(ws.NewPingFrame(nil))))
+	}
+	if got := readFrame(s.r); len(got.Payload) != len(message) || readFrame(s.r).Header.OpCode != ws.OpClose {
+		t.Errorf("the client got %d bytes, or no close frame", len(got.Payload))
 	}
 }
 

@@ -52,6 +52,8 @@ type front struct {
 	// inner takes the HTTP connections that come through tunnels.
 	inner       port.Inner
 	innerServer *http.Server
+	// lastServers has that server. It stops after the members, since an app may call another during its stop_grace.
+	lastServers port.Servers
 }
 
 // maxRequests leaves a quarter of a port's connections to those that can be shed for a newcomer.

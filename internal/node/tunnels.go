@@ -66,6 +66,9 @@ func (n *node) connectToGateway(target tunnel.Target) stream.Conn {
 	}
 	// A tenant is one client, however many services it has. No name of either has a slash.
 	client := cmp.Or(string(target.Tenant), "/"+target.Service.Name)
+	if target.FromApp {
+		return n.front.inner.Connect(client, n.front.lastServers.Count(n.gateway.ForApp(find)))
+	}
 	return n.front.inner.Connect(client, n.front.servers.Count(n.gateway.ForTenant(find)))
 }
 
@@ -77,7 +80,7 @@ func (n *node) openInner() *http.Server {
 	server := n.gateway.Server()
 	limits := port.Limits{Connections: n.front.limits.Connections, MemoryBytes: innerMemoryBytes}
 	n.front.inner = port.NewInner(server, limits)
-	n.front.servers.Add(server)
+	n.front.lastServers.Add(server)
 	return server
 }
 

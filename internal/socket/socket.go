@@ -128,18 +128,24 @@ func (c *Conn) LimitUnsent(bytes int) {
 // LimitBuffers keeps what the kernel holds for conn to about that many bytes in each direction, beside those in flight.
 // It does nothing unless conn is a [Conn] or wraps one.
 func LimitBuffers(conn net.Conn, bytes int) {
-	switch c := conn.(type) {
-	case interface{ limitBuffers(int) }:
-		c.limitBuffers(bytes)
-	case interface{ NetConn() net.Conn }:
-		LimitBuffers(c.NetConn(), bytes)
+	if c := Under(conn); c != nil {
+		c.LimitUnsent(bytes / 4)
+		_ = c.tcp.SetReadBuffer(bytes / 2) // The kernel doubles it. This fails only for a closed connection.
 	}
 }
 
-func (c *Conn) limitBuffers(bytes int) {
-	c.LimitUnsent(bytes / 4)
-	_ = c.tcp.SetReadBuffer(bytes / 2) // The kernel doubles it. This fails only for a closed connection.
+// Under returns the [Conn] that conn is or wraps, or nil.
+func Under(conn net.Conn) *Conn {
+	switch c := conn.(type) {
+	case interface{ self() *Conn }:
+		return c.self()
+	case interface{ NetConn() net.Conn }:
+		return Under(c.NetConn())
+	}
+	return nil
 }
+
+func (c *Conn) self() *Conn { return c }
 
 // OutOfOrder returns how many packets have arrived before an earlier one, which mostly means that
 // it was lost. It is zero if the kernel does not say.

@@ -36,6 +36,8 @@ type Target struct {
 	Public bool
 	// ThroughGateway is set for the HTTP port, whose requests must pass the ledger as any others do.
 	ThroughGateway bool
+	// FromApp is set for a call by one of this node's apps.
+	FromApp bool
 	// Members and Primary are hints.
 	Members []id.Node
 	Primary id.Node

@@ -244,3 +244,16 @@ func TestATenantsServicesCallEachOtherInPrivate(t *testing.T) {
 		t.Error("an app that was stopping got no reply from another service")
 	}
 }
+
+func TestAnAppCanStillCallAsItsNodeStops(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(2*time.Millisecond, "london", "paris", "tokyo"))
+	alone := rig.Spec{"f": 0, "placement": "manual"}
+	c.Deploy(jotterSpec("billing").With(alone).With(rig.Spec{"port": 8080}), "--primary", "london")
+	shop := jotterSpec("shop").With(alone).With(rig.Spec{"uses": []string{"billing"}, "stop_grace": "1m"})
+	c.Deploy(shop.WithEnv("AT_STOP", "post http://billing.internal/ last"), "--primary", "tokyo")
+	awaitJot(c, c.Proxy("shop", "lines"), "post http://billing.internal/ first", "200 1")
+	billing := c.Proxy("billing", "lines")
+	c.Must(c.Stop(t.Context(), "tokyo-1"))
+	awaitJot(c, billing, "count", "2")
+}

@@ -15,7 +15,7 @@ const (
 	maxWaitingStreams = 1 << 14
 	// maxConnStreams is how many streams a connection may have open, and how many handlers the server runs for it.
 	// It queues the others where nothing weighs them, so a handler must end soon after its stream is reset.
-	maxConnStreams = 250
+	maxConnStreams = 1000
 )
 
 // serveStream keeps a stream's place until the client has taken the end of its answer.

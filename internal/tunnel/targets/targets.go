@@ -63,7 +63,9 @@ func Used(records Records, tenant id.Tenant, uses []spec.Use, service string, nu
 		if use := (spec.Use{Service: service, Port: ports[i].Name}); !slices.Contains(uses, use) {
 			return tunnel.Target{}, fmt.Errorf("add %s to `uses`", use)
 		}
-		return targetOf(&record, ports[i]), nil
+		target := targetOf(&record, ports[i])
+		target.FromApp = true
+		return target, nil
 	}
 }
 
