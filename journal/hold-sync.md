@@ -32,7 +32,7 @@ which all bytes wait. The debt answers four hard cases at once:
   waits for the sync, which waits for the cut. So a freeze now looks at each thread, and is done when all but those in syncs have stopped.
 - **One listener.** The kernel allows a process only one, and a tenant's `sendfile` had it. The node now reads it, and passes those calls on to the copier.
 - **A cut waits up to 20 ms for running HTTP writes,** which may themselves be waiting in a sync. A sync's cut does not.
-- **An empty cut needs no quorum.** All that the app has written is saved, so its sync may truthfully return. 300 syncs after one write take one entry.
+- **An empty cut needs no entry,** but we were [wrong to ask no quorum](bugs/a-replaced-primary-acknowledged-a-write-that-changed-nothing.md). 300 syncs after one write take one entry.
 
 ## Testing the tenant's word
 

@@ -263,7 +263,6 @@ These come from reading the code, but for the first.
 
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds. A poll on a write route stays in the app until its deadline, even if its client has left.
-- **A move does not send what the app says after the last cut has begun,** even of a write that has committed. [Ten moves lost two such events](bugs/a-lease-outlasted-a-stopped-clock.md).
 - **One client's long write delays a move,** by up to twice `limits.request_timeout` for each try, and can have all other writes held for one.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile

@@ -26,6 +26,12 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A queued write that reported its progress was cut short](a-queued-write-with-progress-was-cut.md)
 - [A slow write's response was thrown away if it took a second to send](a-slow-write-lost-its-response.md)
 - [A slow seal used up a write's time or its connection](a-seal-used-up-a-writes-time.md)
+- [A live reader lost its Unix socket, and every read got 502](a-live-reader-lost-its-socket.md)
+- [Readers showed half of a streamed write that outlasted its timeout](readers-showed-half-of-a-long-streamed-write.md)
+- [A job that held its lock for over three seconds was shown half done](a-locked-job-was-shown-half-done.md)
+- [A stopping node dropped its apps' last calls](a-stopping-node-dropped-its-apps-last-calls.md)
+- [One gRPC upload, or 250 open calls, blocked a channel](one-grpc-call-blocked-its-channel.md)
+- [A move dropped the event of a committed write](a-move-dropped-a-late-event.md)
 - [Over HTTP/2, a browser took part of a response for all of it](half-a-response-looked-whole-over-http2.md)
 - [A write took effect after `in-doubt`](a-write-took-effect-after-in-doubt.md)
 - [Every stranger reached the app as 127.0.0.1](strangers-reached-the-app-as-localhost.md)
@@ -295,6 +301,12 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes (open)](a-replaced-primary-acknowledged-a-write-that-changed-nothing.md)
 - [Behind a proxy, a write that the app's death cuts short gets a whole 200 (open)](a-crash-behind-a-proxy-was-saved-as-a-whole-answer.md)
 - [A move cuts reads short behind a proxy, and they look whole (open)](a-move-cut-reads-short-behind-a-proxy.md)
+- [A move resets a slow WebSocket, which loses committed messages](a-move-reset-a-slow-websocket.md)
+- [With `key: host`, requests pass by every rule that names a host](a-key-in-the-host-passed-by-the-rules-for-that-host.md)
+- [With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes](a-replaced-primary-acknowledged-a-write-that-changed-nothing.md)
+- [A live reader cannot run a script in `state`, and its 500 is passed on (open)](a-live-reader-could-not-run-a-script.md)
+- [Behind a proxy, a write that the app's death cuts short gets a whole 200](a-crash-behind-a-proxy-was-saved-as-a-whole-answer.md)
+- [A move cuts reads short behind a proxy, and they look whole](a-move-cut-reads-short-behind-a-proxy.md)
 - [A browser showed one instance's data for another key](a-browser-showed-one-instance-for-another.md)
 - [A clean stop broke off the writes that only passed through the node](a-clean-stop-broke-the-writes-that-passed-through.md)
 - [A clean stop lost the answers that were on their way to other gateways](a-clean-stop-lost-answers-on-their-way.md)

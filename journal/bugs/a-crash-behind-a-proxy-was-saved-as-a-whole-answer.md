@@ -1,4 +1,4 @@
-# Behind a proxy, a write that the app's death cuts short gets a whole 200 (open)
+# Behind a proxy, a write that the app's death cuts short gets a whole 200
 
 **How it showed.** The app's first process exited after storing 10 of an import's 50 rows. The client got 200 with a `Content-Length`, and its retry got that again with `Idempotent-Replayed`.
 So it was for 5 of 5 writes in each of two runs. Sent straight to the app, all five got 409 `in-doubt`.
@@ -18,6 +18,8 @@ nginx would complete such a response without Driftwell too. But here the contain
 **Cause.** For a framed response, `client.receive` in `internal/replica/app/client.go` asks only `Container.Killed`. That is set once the runtime has heard of the exit and begun to kill the sidecars.
 The proxy sees the closed socket sooner, and sends its last chunk first. [A move does the same to reads](a-move-cut-reads-short-behind-a-proxy.md).
 
-**To try.** Ask `Container.Ending` at the primary too if the service has sidecars, as `App.DoAtCopy` does. It sees a process that has begun to exit.
+**Fix.** A response that ends while the containers are ending or being stopped is dropped, if the service has sidecars, or the response has no length or is a 5xx.
 
-**Tests.** None yet.
+**Cost.** Each such response reads one file of `/proc` for each container. An app that sends one whole and exits at once may leave its write in doubt.
+
+**Test.** `TestAProxysAccountOfAnAppThatStopsOrCrashesIsNoAnswer`.

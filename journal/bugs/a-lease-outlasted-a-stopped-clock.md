@@ -43,7 +43,7 @@ Expected to fail: `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped
 **Review.** An independent review ran real processes at f = 0, 1 and 2 through 80 moves, with paused and cut-off primaries, links of 124 ms and of 2 Mbit/s, and a primary of either version among followers of the other.
 No read was stale or refused, and 1,800 reads a second took 340 asks a second to each voter. It found that a move dropped a stream's last messages, though their writes had committed:
 they began to wait for a quorum at the very commit at which the lead was offered. Ten moves lost 19 events, against 7 at 5eba9b2. A drain now waits for them, for a second at most
-(`TestAMessageThatWaitsForAQuorumIsSentBeforeAHandover`, `TestADrainDoesNotWaitLongForAMessageThatIsNotConfirmed`), and ten moves then lost 2. What an app sends after the last cut has begun is still not sent.
+(`TestAMessageThatWaitsForAQuorumIsSentBeforeAHandover`, `TestADrainDoesNotWaitLongForAMessageThatIsNotConfirmed`), and ten moves then lost 2. [Those were sent after the last cut had begun](a-move-dropped-a-late-event.md).
 The new messages also change what each seed of the simulation does. So those in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs.
 The review undid each of those six fixes in turn, and a scripted test failed every time.
 

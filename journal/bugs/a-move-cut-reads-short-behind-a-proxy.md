@@ -1,4 +1,4 @@
-# A move cuts reads short behind a proxy, and they look whole (open)
+# A move cuts reads short behind a proxy, and they look whole
 
 **How it showed.** In four moves, 32 linearizable reads got 200 with a `Content-Length` and only a part of their body, in each of two runs. That is every read that was running.
 Long polls got the proxy's 502 as the app's own response, 2 and 4 times. Clients that went straight to the app saw neither.
@@ -20,6 +20,8 @@ The proxy outlives the app and completes their responses. `client.receive` in `i
 `Primary.read` asks `wasStopped` only after an error, so the stop's last cut releases the response.
 By reading, a deploy, a restart and a node's clean stop do the same. So does an app whose read needs a sidecar with `after_app`, and a gateway may cache the part.
 
-**To try.** Refuse as `Starting` any read whose response ends after its run was told to stop, so that the gateway runs it again. `App.DoAtCopy` has such a rule for readers.
+**Fix.** A response that ends while the containers are ending or being stopped is dropped, if the service has sidecars, or the response has no length or is a 5xx.
 
-**Tests.** None yet.
+**Cost.** Each such response reads one file of `/proc` for each container. An app that sends one whole and exits at once may leave its write in doubt.
+
+**Test.** `TestAProxysAccountOfAnAppThatStopsOrCrashesIsNoAnswer`.

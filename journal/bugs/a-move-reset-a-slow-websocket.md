@@ -1,4 +1,4 @@
-# A move resets a slow WebSocket, which loses committed messages (open)
+# A move resets a slow WebSocket, which loses committed messages
 
 **How it showed.** At a move, 3 of 3 slow clients that sent a ping every second got 62 to 75 of 100 committed messages, and then a reset with no close frame. Without the pings, all three got every message and 1012.
 
@@ -14,6 +14,8 @@
 
 **Cause.** `relayWebSocket` in `internal/gateway/stream.go` closes the socket `closeGrace`, two seconds, after its last write, though the kernel may still hold frames. The client's next bytes then draw a reset, which drops them.
 
-**To try.** Go on reading and dropping the client's bytes for as long as the socket's queue shrinks, and begin `closeGrace` once that is empty.
+**Fix.** `closeGrace` begins only once the client has acknowledged every byte, or has taken none for 30 s.
 
-**Tests.** None yet.
+**Cost.** A slow client's connection stays open for that long.
+
+**Test.** `TestASlowClientsHeartbeatsCostItNoMessage`.

@@ -1,4 +1,4 @@
-# With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes (open)
+# With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes
 
 **How it showed.** A client set a value to `on` at the new primary, and then to `off` at the old one. Both updates were acknowledged, each after an `fsync`. The value stayed `on` for good.
 That came in 4 of 4 runs, and the old primary went on acknowledging for under a second. In 2 of 2 runs with a value that it did not hold already, the connection was reset with no reply.
@@ -19,6 +19,8 @@ Isolation alone, and a pause alone, did not show it in one run each.
 
 **Cause.** SQLite writes no page whose bytes stay the same, so the sync's cut is empty. For an empty cut, `commitWait` in `internal/replica/primary/syncs.go` does not have the primary confirmed.
 
-**To try.** Confirm the primary before a sync with an empty cut returns. A database that skips the sync too would still acknowledge, so the page must also say that a write which changes nothing there counts as a read.
+**Fix.** Such a sync waits until a quorum has confirmed the primary, and so do bytes after a write that syncs by itself.
 
-**Tests.** None yet.
+**Cost.** A sync with nothing to save takes a round trip, like any other.
+
+**Test.** `TestASyncWithNothingToSaveWaitsForAQuorum`.
