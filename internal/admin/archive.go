@@ -68,6 +68,8 @@ type Moment struct {
 	Secrets []string `json:"secrets,omitempty"`
 	// Keys, in the result of a rehearsal, are those that had an instance.
 	Keys []string `json:"keys,omitempty"`
+	// LaterKeys had none then, but have had one since.
+	LaterKeys []string `json:"later_keys,omitempty"`
 	// Node is one at which the moment's spec allows its data, for a rehearsal.
 	Node catalog.Node `json:"node,omitzero"`
 	// Existing is the service that has the name now, if any. Silent is set if it has no primary that answers.
@@ -253,6 +255,9 @@ func (a archives) rehearse(r *http.Request, progress func(operator.Progress)) (M
 	}
 	rebuilt := a.describe(m, asked)
 	rebuilt.Keys = m.Keys
+	if rebuilt.LaterKeys, err = m.LaterKeys(r.Context(), asked); err != nil {
+		return Moment{}, err
+	}
 	err = m.ReadImage(r.Context(), func(pack io.Reader) error { return image.CheckPack(pack, m.Code.ImageDigest) })
 	return rebuilt, err
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -31,6 +32,9 @@ type Restoration struct {
 	Moment MomentRequest `json:"moment"`
 	// Version is the one that the asker was told of. It is zero for the present.
 	Version id.Version `json:"version"`
+	// Shown sums up the [Moment.Spec] that the asker was told of, with the safeguards that the service had then.
+	// If it is empty, the deployment's own spec must have the present ones.
+	Shown string `json:"shown,omitempty"`
 	// Deployment has the new service's spec, and so its name, and any secrets that it is to be given.
 	Deployment Deployment `json:"deployment"`
 	// Replaces is, for a restore in place, the incarnation that is to be set aside.
@@ -41,6 +45,8 @@ type Restoration struct {
 	WithSecrets bool `json:"with_secrets,omitempty"`
 	// Force goes on if the replaced group does not confirm that it has stopped, or the later keys cannot be read.
 	Force bool `json:"force,omitempty"`
+	// Blank is for one of [Moment.LaterKeys]. It gets a new instance, which knows only the keys that ran.
+	Blank bool `json:"blank,omitempty"`
 }
 
 // Restored is the result of a restore or a fork.
@@ -62,6 +68,9 @@ type restoration struct {
 	r        *http.Request
 	progress func(operator.Progress)
 
+	givenSecrets map[string]string
+	imageBytes   int64
+
 	moment     *restore.Moment
 	declared   spec.Spec
 	owner      id.Tenant
@@ -82,7 +91,12 @@ func (a archives) restore(r *http.Request, progress func(operator.Progress)) (Re
 	if err != nil {
 		return Restored{}, err
 	}
+	// A history takes an ID that it knows for a repeat, and would go on with a spec that has not been admitted.
+	request.Deployment.ID = rand.Text()
 	x := &restoration{archives: a, Restoration: request, r: r, progress: progress}
+	if x.givenSecrets = request.Deployment.Secrets; x.Blank {
+		return x.makeBlank(r.Context())
+	}
 	if err := x.check(r.Context()); err != nil {
 		return Restored{}, err
 	}
@@ -123,8 +137,11 @@ func (x *restoration) check(ctx context.Context) (err error) {
 	if self, _ := x.Catalog.Node(x.self); !x.declared.AllowsSite(self.Site) {
 		return errorf(Invalid, "the spec of %s confines it to %s", x.declared.Name, join(x.declared.Sites))
 	}
+	if err := x.checkShown(); err != nil {
+		return err
+	}
 	if !x.Fork || x.WithSecrets {
-		request.Secrets = restore.Overlay(m.Secrets(), request.Secrets)
+		request.Secrets = restore.Overlay(m.Secrets(), x.givenSecrets)
 	}
 	replaced := id.Service{Name: request.target(x.declared), Incarnation: x.Replaces}
 	then, _ := spec.Parse("", []byte(m.Spec)) // It has been deployed.
@@ -143,11 +160,34 @@ func (x *restoration) check(ctx context.Context) (err error) {
 		return errorf(Conflict, "%v", catalog.ErrContested)
 	case x.Fork || m.Record.ID != replaced || m.Record.State != catalog.Ready:
 		return errReplaced(replaced.Name)
+	case hasInstances(m.Record) != toDirectory:
+		return errorf(Conflict, "%s cannot gain or lose `instances` in place, and at that time the name was of a "+
+			"service of the other kind; delete it first, or restore the data under another name", m.Name)
 	case !m.Answers() && !x.Force:
 		return errNotStopped(m.Name, m.Silence)
 	}
 	return nil
 }
+
+// checkShown refuses a spec that was drawn up before a deploy changed `private`, `sites` or `archive`.
+func (x *restoration) checkShown() error {
+	m := x.moment
+	isCurrent := x.Shown == sumOf(m.Spec)
+	if x.Shown == "" {
+		guarded, err := m.WithSafeguards(x.Deployment.Spec)
+		if err != nil {
+			return err
+		}
+		isCurrent = guarded == x.Deployment.Spec || x.Deployment.target(x.declared) != m.Name
+	}
+	if !isCurrent {
+		return errorf(Conflict, "nothing was changed: `private`, `sites` or `archive` of %s has changed since this "+
+			"command was given; give it again", m.Name)
+	}
+	return nil
+}
+
+func sumOf(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }
 
 func errNotStopped(name string, why error) error {
 	return errorf(Unavailable, "the members of %s do not confirm that they have stopped, though they may yet (%v); "+
@@ -164,21 +204,29 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 			former.Replicated())
 	}
 	if err := x.moment.ReadImage(ctx, func(pack io.Reader) error {
-		return x.receiveImage(ctx, catalog.Service{Tenant: x.owner}, x.Deployment, pack)
+		meter := &operator.Meter{Report: func(p operator.Progress) { x.imageBytes = p.Done }}
+		return x.receiveImage(ctx, catalog.Service{Tenant: x.owner}, x.Deployment, io.TeeReader(pack, meter))
 	}); err != nil || x.Fork {
 		return err
 	}
-	if x.ledger, err = x.Restorer.OpenLedger(x.staged, x.declared); err != nil {
+	if x.ledger, err = x.Restorer.OpenLedger(x.staged.Head, x.declared); err != nil {
 		return err
 	}
-	err = x.carryKeys(ctx)
+	if err := x.excuseKeys(ctx, x.carryKeys(ctx)); err != nil {
+		return err
+	}
+	_, err = x.staged.Volume.Checkpoint() // now, and not while the service is stopped
+	return err
+}
+
+// excuseKeys turns a failure to read the later keys into a warning, if the restore is forced.
+func (x *restoration) excuseKeys(ctx context.Context, err error) error {
 	if err != nil && (!x.Force || ctx.Err() != nil) {
 		return fmt.Errorf("the keys that ran after that time cannot be read, and --force goes on without them: %w", err)
 	} else if err != nil {
 		x.warn("A retry of a later write may run again, since the later keys could not be read: %v.", err)
 	}
-	_, err = x.staged.Volume.Checkpoint() // now, and not while the service is stopped
-	return err
+	return nil
 }
 
 // carryKeys also looks in this cluster's archive, if the moment is from another's and the name has been used here.
@@ -222,114 +270,6 @@ func (x *restoration) create(context.Context) (Deployed, error) {
 		})
 }
 
-// replace stops the service, and has it go on from the volume. The old group commits a tombstone first, so its ledger
-// then has every key that it will ever acknowledge. No step erases anything, and the command can be repeated after any.
-func (x *restoration) replace(ctx context.Context) (Deployed, error) {
-	old := x.moment.Record
-	history, err := x.nextHistory()
-	if err != nil {
-		return Deployed{}, err
-	}
-	if err := cmp.Or(x.chargeCatalog(ctx, x.declared), x.reserveDisk(ctx, x.owner, old.ID, x.declared)); err != nil {
-		return Deployed{}, err
-	}
-	if now, err := x.Catalog.FetchOnceOpen(ctx, old.ID.Name); err != nil {
-		return Deployed{}, err
-	} else if !now.Runs(old.ID) || x.moment.Answers() && now.Release > x.moment.Serving.Number {
-		return Deployed{}, errReplaced(old.ID.Name)
-	}
-
-	// Half a restore would leave the service stopped, so the rest goes on if the client does not.
-	x.progress(operator.Progress{Phase: "stopping the service"})
-	steady := context.WithoutCancel(ctx)
-	if err := x.stopOld(steady, old.ID); err != nil {
-		return Deployed{}, err
-	}
-	x.stoppedAt = time.Now()
-	if err = x.ledger.ExpireStamps(); err == nil {
-		err = x.staged.Finish(history)
-	}
-	var record catalog.Service
-	if err == nil {
-		err = x.Restorer.Replace(ctx, old.ID, x.staged, func(replaced catalog.Service) {
-			record = replaced
-			x.Events.Record(old.ID.Name, "restored", fmt.Sprintf("%s restored the service to version %d, of %s",
-				callerOf(ctx), x.moment.Version, archive.FormatTime(x.moment.Time)))
-			x.announce(steady, record)
-		}, x.progress)
-	}
-	if err != nil && record.ID.Incarnation == 0 {
-		return Deployed{}, errStopped(old.ID.Name, err)
-	} else if err != nil {
-		return Deployed{}, fmt.Errorf("%s is restored, but see `driftwell status %[1]s`: %w", old.ID.Name, err)
-	}
-	// By now the record has the restored release.
-	if published, err := x.Catalog.Fetch(steady, old.ID.Name); err == nil {
-		if record = published; len(x.nodesOtherThan(x.announce(steady, record))) == 0 {
-			x.settleHosts(steady, record)
-		}
-		for _, host := range x.declared.Claims() {
-			if record.Release != 0 && !slices.Contains(record.Spec.Claims(), host) {
-				x.warn("It is not served at %s, which has passed to another service.", host)
-			}
-		}
-	}
-	return Deployed{Summary: x.summarize(record)}, nil
-}
-
-func errStopped(name string, why error) error {
-	if errors.Is(why, catalog.ErrConflict) { // Another command has overtaken this one.
-		return errReplaced(name)
-	}
-	return fmt.Errorf("%s has stopped, and has lost nothing, but is not restored yet, so restore it again: %w", name, why)
-}
-
-// nextHistory returns the moment's release history, with one more release if the spec or the secrets are to differ.
-func (x *restoration) nextHistory() (release.History, error) {
-	request := release.Request{Reason: x.reason(), Code: x.Deployment.code(x.declared)}
-	request, err := x.seal(x.declared.Name, x.Deployment.Rollout, request)
-	if err != nil {
-		return nil, err
-	}
-	// A pending release may be the very deploy that is being undone.
-	history := x.history.Abandon("the service was restored to a time before it served")
-	history, next, err := history.Begin(request, time.Now())
-	return history.Promote(next.Number), err
-}
-
-// stopOld stops the group, and carries over the last of its keys.
-func (x *restoration) stopOld(ctx context.Context, old id.Service) error {
-	const keysTimeout = 10 * time.Minute
-	ctx, cancel := context.WithTimeout(ctx, keysTimeout)
-	defer cancel()
-	retiring, cancel := context.WithTimeout(ctx, retireTimeout)
-	defer cancel()
-	if _, err := x.Host.Retire(retiring, old); err != nil && !x.Force {
-		return errNotStopped(old.Name, err)
-	} else if err != nil {
-		x.unarchived = true
-		x.warn("The old members did not confirm that they have stopped. " +
-			"A retry of a write that they took, and that never reached the archive, may run again.")
-		return nil
-	}
-	err := x.moment.CarryLiveKeys(ctx, x.ledger)
-	if err == nil {
-		err = x.carryJobs(ctx, old)
-	}
-	if err != nil {
-		if now, _ := x.Catalog.Service(old.Name); !now.Runs(old) {
-			return errReplaced(old.Name)
-		}
-		return errStopped(old.Name, err)
-	}
-	// With its last cuts in the archive, the restore itself can be undone. The copies have them in any case.
-	flushing, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	flushed := x.moment.Flush(flushing)
-	x.unarchived = flushed.Timeline == "" || flushed.Problem != ""
-	return nil
-}
-
 // Restore carries out a restore or a fork of the named service, from a moment that was chosen.
 func (c *Client) Restore(
 	ctx context.Context, name string, chosen Moment, request Restoration, progress func(operator.Progress),
@@ -338,7 +278,7 @@ func (c *Client) Restore(
 		return Restored{}, err
 	}
 	request.Moment.At, request.Moment.Ago, request.Version = chosen.Asked, nil, chosen.Version
-	request.Moment.Chosen = true
+	request.Moment.Chosen, request.Shown = true, sumOf(chosen.Spec)
 	deployment := &request.Deployment
 	deployment.ID, deployment.ImageDigest = rand.Text(), chosen.ImageDigest
 	deployment.Tenant = cmp.Or(deployment.Tenant, chosen.Tenant)
@@ -376,7 +316,7 @@ func (a archives) planRestoration(r *http.Request, request Restoration) (plan, e
 	}
 	sitesUp := declared.Voters()
 	if request.Replaces != 0 { // Otherwise the loss of one site could leave half a restore stopped.
-		sitesUp = max(1, 2*declared.F) // A new group takes writes once it has voters at that many.
+		sitesUp = sitesToServe(declared.F)
 	}
 	founder, err := a.awaitFounder(r.Context(), declared, owner, site, sitesUp)
 	founder = catalog.Node{Name: founder.Name, Site: founder.Site, Admin: founder.Admin}

@@ -62,7 +62,7 @@ func (a Archive) Plan(ctx context.Context, name string, at time.Time) (Plan, err
 			return Plan{}, err
 		} else if len(snapshots) == 0 {
 			if numbers, err := t.releases(ctx); err != nil || len(numbers) > 0 {
-				return Plan{}, cmp.Or(err, t.damaged(t.object("snapshots"), errNoBase))
+				return Plan{}, cmp.Or(err, t.damaged(t.object("snapshots"), ErrNoBase))
 			}
 			continue // A first deploy that fails leaves an empty directory.
 		}
@@ -122,7 +122,7 @@ func (t Timeline) PlanEnd(ctx context.Context) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	} else if len(snapshots) == 0 {
-		return Plan{}, t.damaged(t.object("snapshots"), errNoBase)
+		return Plan{}, t.damaged(t.object("snapshots"), ErrNoBase)
 	}
 	return t.plan(ctx, snapshots, len(snapshots)-1, Latest)
 }

@@ -16,7 +16,8 @@ import (
 // readAhead is how many segments are fetched while one is applied.
 const readAhead = 16
 
-var errNoBase = errors.New("it has no base")
+// ErrNoBase is the damage of a timeline that has no state at all.
+var ErrNoBase = errors.New("it has no base")
 
 // Rebuild takes a new volume to the plan's point. It tells fetched of each part of [Plan.Bytes], one call at a time.
 func (p Plan) Rebuild(ctx context.Context, v *volume.Volume, fetched func(bytes int)) error {

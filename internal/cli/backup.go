@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -74,7 +75,7 @@ func newBackupCommand() *cobra.Command {
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 		name, summary := args[0], backupSummary{Location: args[1]}
 		if strings.HasSuffix(summary.Location, "/") {
-			summary.Location += id.FileName(name) + time.Now().UTC().Format("-20060102T150405Z.backup")
+			summary.Location += backupName(name, time.Now())
 		}
 		place, err := backup.Locate(summary.Location)
 		if err != nil {
@@ -90,6 +91,13 @@ func newBackupCommand() *cobra.Command {
 		return summary.print(cmd, "is saved", *asJSON)
 	})
 	return cmd
+}
+
+// backupName returns a name that sorts by time, and that no other backup gets, even on another machine.
+func backupName(service string, now time.Time) string {
+	const randomLetters = 8
+	return fmt.Sprintf("%s-%s-%03d%s.backup", id.FileName(service), now.UTC().Format("20060102T150405Z"),
+		now.Nanosecond()/int(time.Millisecond), strings.ToLower(rand.Text()[:randomLetters]))
 }
 
 // take writes a backup of a service, and describes it in b.

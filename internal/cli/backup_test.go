@@ -3,6 +3,7 @@ package cli
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -51,5 +52,13 @@ func TestABackupsSummaryNamesTheSecretsThatARestoreNeeds(t *testing.T) {
 	cmd.SetErr(&said)
 	if err := summary.print(cmd, "is sound", false); err != nil || !strings.Contains(said.String(), "PASSWORD, TOKEN") {
 		t.Errorf("got %v and:\n%s", err, &said)
+	}
+}
+
+func TestNoTwoBackupsGetOneName(t *testing.T) {
+	now := time.Date(2027, 1, 8, 14, 30, 0, 0, time.UTC)
+	first, twin, later := backupName("shop", now), backupName("shop", now), backupName("shop", now.Add(time.Millisecond))
+	if first == twin || later <= max(first, twin) || !strings.HasPrefix(first, "shop-20270108T143000Z") {
+		t.Errorf("got %s, %s, and then %s", first, twin, later)
 	}
 }

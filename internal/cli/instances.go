@@ -163,6 +163,8 @@ func restoreMissing(
 		exists[instance.Key] = instance.State == catalog.Ready
 	}
 	keys := slices.DeleteFunc(rebuilt.Keys, func(key string) bool { return exists[key] })
+	count = len(keys)
+	keys = append(keys, slices.DeleteFunc(rebuilt.LaterKeys, func(key string) bool { return exists[key] })...)
 	if ago := request.Moment.Ago; ago == nil || *ago != 0 { // Each instance's own clock says when its last write was.
 		request.Moment.At, request.Moment.Ago = then.Asked, nil
 	}
@@ -172,9 +174,14 @@ func restoreMissing(
 	var failures []error
 	tried := operator.Progress{Phase: "restoring the instances", Total: int64(len(keys)), Items: true}
 	restoring.SetLimit(instancesAtOnce)
-	for _, key := range keys {
-		restoring.Go(func() error {
-			caveats, err := restoreInstance(ctx, client, id.InstanceOf(name, key), request)
+	for i, key := range keys {
+		restoring.Go(func() (err error) {
+			var caveats []string
+			if i < count {
+				caveats, err = restoreInstance(ctx, client, id.InstanceOf(name, key), request)
+			} else {
+				caveats, err = makeBlank(ctx, client, id.InstanceOf(name, key), then, request)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if tried.Done++; err != nil {
@@ -188,7 +195,7 @@ func restoreMissing(
 		})
 	}
 	if err := restoring.Wait(); err != nil || len(failures) == 0 {
-		return len(keys), err
+		return count, err
 	}
 	shown := errors.Join(failures[:min(len(failures), mostShown)]...)
 	return 0, fmt.Errorf("%d of %d instances could not be restored, among them:\n%w", len(failures), len(keys), shown)
@@ -206,6 +213,22 @@ func restoreInstance(
 	restored, err := client.Restore(ctx, name, chosen, request, func(operator.Progress) {})
 	if caveats = caveatsOf(chosen); restored.Warning != "" {
 		caveats = append(caveats, restored.Warning)
+	}
+	return caveats, err
+}
+
+// makeBlank is for one of the [admin.Moment.LaterKeys] of its service's moment.
+func makeBlank(
+	ctx context.Context, client *admin.Client, name string, then admin.Moment, request admin.Restoration,
+) (caveats []string, _ error) {
+	request.Blank, request.Deployment.Key, request.Deployment.Primary = true, id.KeyOf(name), ""
+	request.Deployment.Spec = cmp.Or(request.Deployment.Spec, then.Spec)
+	made, err := client.Restore(ctx, name, then, request, func(operator.Progress) {})
+	if made.Incarnation != 0 {
+		caveats = []string{"It was made after that time, so it begins anew. No retry of its undone writes will run."}
+	}
+	if made.Warning != "" {
+		caveats = append(caveats, made.Warning)
 	}
 	return caveats, err
 }

@@ -43,16 +43,21 @@ func newTenantCommand() *cobra.Command {
 // newTermsCommand makes `create` or `set`, which take the same flags.
 func newTermsCommand(create bool) *cobra.Command {
 	cmd := &cobra.Command{Use: "set TENANT", Short: "Change a tenant's limits, from each service's next deploy", Args: exactArgs("TENANT")}
+	var reopen bool
 	if create {
 		cmd.Use, cmd.Short = "create TENANT", "Create a tenant"
+		cmd.Flags().BoolVar(&reopen, "reopen", false, "give a closed account of this name its names and archives back")
 	}
 	asJSON, amend := addJSONFlag(cmd), addTermsFlags(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) (err error) {
 		var record tenant.Tenant
 		name := id.Tenant(args[0])
-		if create {
+		switch {
+		case reopen:
+			record, err = client.ReopenTenant(cmd.Context(), name, amend(tenant.DefaultTerms()))
+		case create:
 			record, err = client.CreateTenant(cmd.Context(), name, amend(tenant.DefaultTerms()))
-		} else {
+		default:
 			record, err = client.AmendTerms(cmd.Context(), name, amend)
 		}
 		if err != nil {

@@ -25,7 +25,7 @@ func (s *Service) FoundFrom(
 	}
 	defer end()
 	record, err := s.Catalog.CreateInstance(s.ctx, name, s.Catalog.Owner(name), catalog.Publication{
-		Release: 1, Origin: first.ID, Spec: first.Code.Spec, ImageDigest: first.Code.ImageDigest,
+		Release: max(1, first.Inherited), Origin: first.ID, Spec: first.Code.Spec, ImageDigest: first.Code.ImageDigest,
 	})
 	if err != nil {
 		return record, err

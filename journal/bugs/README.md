@@ -533,3 +533,12 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [With live readers, a sleeping service's copy serves no reads when it is cut off (open)](a-sleeping-copy-served-no-weak-reads.md)
 - [A service was called redundant before its voters knew of their repair](redundant-was-said-before-the-voters-knew.md)
 - [With short-lived keys, the gateway's own retry runs a write twice](short-keys-doubled-one-request.md)
+- [With short-lived keys, the gateway's own retry runs a write twice (open)](short-keys-doubled-one-request.md)
+- [A new account inherited a closed one's data](a-new-account-inherited-a-closed-one.md)
+- [A restore with a used request ID skipped admission](a-restore-with-a-used-id-skipped-admission.md)
+- [A restore without room stopped a healthy service](a-restore-without-room-stopped-the-service.md)
+- [A restored service was down behind other services' copies](a-restored-service-waited-behind-other-copies.md)
+- [Two backups in one second got one name](two-backups-got-one-name.md)
+- [After a restore of a whole service, a later instance ran an undone write again](a-later-instance-ran-an-undone-write-again.md)
+- [A restore that waited at its prompt undid `private`](a-waiting-restore-undid-private.md)
+- [A restore in place stranded a service's instances](a-restore-stranded-instances.md)

@@ -15,14 +15,14 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 // OpenLedger opens the ledger of a volume that has been filled.
-func (r *Restorer) OpenLedger(s *founding.Staged, declared spec.Spec) (*ledger.Ledger, error) {
-	return ledger.Open(s.Head, ledger.Options{
+func (r *Restorer) OpenLedger(head *volume.View, declared spec.Spec) (*ledger.Ledger, error) {
+	return ledger.Open(head, ledger.Options{
 		BudgetBytes: declared.Limits.LedgerBytes, Random: rand.Reader, Gate: r.Operator.Peers.Gate(),
 	})
 }

@@ -47,19 +47,41 @@ func (m *Moment) findLatest(ctx context.Context) (archive.Release, error) {
 	return m.Code, nil
 }
 
-// keepSafeguards gives the moment's spec the latest one's `archive`, and its `sites` and `private` if those are set.
+// Refresh asks a service that has stopped for its last release, which may have taken over since the moment was chosen.
+func (m *Moment) Refresh(ctx context.Context) error {
+	if err := m.askPrimary(ctx); err != nil || m.Silence != nil {
+		return cmp.Or(m.Silence, err)
+	}
+	if serving := m.serving(); m.Parent == nil && m.sharesTenant(serving) {
+		m.latest = serving
+	}
+	return m.keepSafeguards()
+}
+
+func (m *Moment) keepSafeguards() (err error) {
+	if m.Spec, err = m.WithSafeguards(m.Code.Spec); err != nil {
+		return err
+	}
+	for _, text := range []string{m.Code.Spec, m.latest.Spec} {
+		if parsed, _ := spec.Parse("", []byte(text)); len(parsed.Sites) > 0 { // Both have just been parsed.
+			m.Sites = parsed.Sites
+		}
+	}
+	return nil
+}
+
+// WithSafeguards gives a spec the latest one's `archive`, and its `sites` and `private` if those are set.
 // Otherwise going back would send data where it may no longer be, or prune the archive by a shorter `keep`.
-func (m *Moment) keepSafeguards() error {
-	earlier, latest := m.Code.Spec, m.latest.Spec
+func (m *Moment) WithSafeguards(earlier string) (string, error) {
+	latest := m.latest.Spec
 	then, thenErr := spec.Parse("the spec of that time", []byte(earlier))
 	now, nowErr := spec.Parse("the latest spec", []byte(latest))
 	if err := errors.Join(thenErr, nowErr); err != nil {
-		return err
+		return "", err
 	}
-	m.Spec, m.Sites = earlier, then.Sites
 	var kept []string
 	if len(now.Sites) > 0 && !slices.Equal(now.Sites, then.Sites) {
-		kept, m.Sites = append(kept, "sites"), now.Sites
+		kept = append(kept, "sites")
 	}
 	if now.Private && !then.Private {
 		kept = append(kept, "private")
@@ -68,12 +90,12 @@ func (m *Moment) keepSafeguards() error {
 		kept = append(kept, "archive")
 	}
 	if len(kept) == 0 {
-		return nil
+		return earlier, nil
 	}
 	into, intoErr := spec.Mapping(earlier)
 	from, fromErr := spec.Mapping(latest)
 	if err := errors.Join(intoErr, fromErr); err != nil {
-		return err
+		return "", err
 	}
 	spec.DropKeys(into, kept...)
 	for pair := range slices.Chunk(from.Content, 2) {
@@ -82,6 +104,5 @@ func (m *Moment) keepSafeguards() error {
 		}
 	}
 	text, err := yaml.Marshal(into)
-	m.Spec = string(text)
-	return err
+	return string(text), err
 }

@@ -51,6 +51,8 @@ type Origin struct {
 	// there should be one.
 	Serving release.Release
 	Silence error
+	// History has Serving, and the releases before it.
+	History release.History
 	// Parent is the service of an instance. Its spec and secrets are the latest, and outlast the instance.
 	Parent *Origin
 	// Archive is set by [Origin.OpenArchive].
@@ -66,11 +68,14 @@ func (r *Restorer) Find(ctx context.Context, record catalog.Service) (o *Origin,
 	if record.State != catalog.Ready {
 		return o, nil
 	}
-	var history release.History
-	history, o.Silence = r.Operator.Releases(ctx, o.Name)
-	o.Serving = history.Current()
-	o.secrets, err = r.Vault.Open(o.Name, o.Serving.Secrets)
-	return o, err
+	return o, o.askPrimary(ctx)
+}
+
+func (o *Origin) askPrimary(ctx context.Context) (err error) {
+	o.History, o.Silence = o.Operator.Releases(ctx, o.Name)
+	o.Serving = o.History.Current()
+	o.secrets, err = o.Vault.Open(o.Name, o.Serving.Secrets)
+	return err
 }
 
 // Answers reports whether the service exists, and has a primary.

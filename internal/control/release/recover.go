@@ -2,6 +2,7 @@ package release
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -66,4 +67,18 @@ func dropQueues(mapping *yaml.Node) {
 			}
 		}
 	}
+}
+
+// Replacing returns a restored history that takes the place of another. A site that is cut off may still go by one of
+// the other's specs, or by the one that was last published, so [History.MayBeUndercut] must not forget those.
+func (b History) Replacing(other History, published spec.Spec) History {
+	b = slices.Clone(b)
+	current := &b[slices.IndexFunc(b, func(r Release) bool { return r.State == Current })]
+	next := Release{Number: math.MaxUint64, State: Current, Code: current.Code}
+	if published.MayUndercut(next.Spec) || append(slices.Clone(other), next).MayBeUndercut(next.Number) {
+		current.Heard, current.FollowsLaxer = false, true
+	} else if len(other) > 0 { // The other's releases came later, so they say all that a site may go by.
+		current.Heard = current.Heard || b.MayBeUndercut(current.Number)
+	}
+	return b
 }

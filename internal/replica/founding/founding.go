@@ -29,6 +29,8 @@ type Material struct {
 	// LedgerBytes, if set, is the most that the service's limits.ledger can have been. Its present
 	// one is no bound, since IDs are kept when that is lowered.
 	LedgerBytes int64
+	// FillLedger, if set, gives a new volume the request IDs that must not run in it.
+	FillLedger func(head *volume.View) error
 }
 
 // Staged is a volume that a restore or a fork fills before any group has it. All that it holds can be had again,

@@ -79,6 +79,11 @@ func (m *Member) fill(ctx context.Context, v *volume.Volume, with founding.Mater
 			return err
 		}
 	}
+	if with.FillLedger != nil {
+		if err := with.FillLedger(head); err != nil {
+			return err
+		}
+	}
 	if err := release.Found(with.First, time.Now()).Store(head); err != nil {
 		return err
 	}

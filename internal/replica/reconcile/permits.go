@@ -38,10 +38,10 @@ type heldPermit struct {
 }
 
 // obtain returns nil if a copy may begin. Only the planner's copies
-// wait for a catalog that cannot be reached.
+// wait for a catalog that cannot be reached, and a service that is down waits for no other's copy.
 func (p *permits) obtain(ctx context.Context, permit placement.Permit) error {
 	to, urgent := permit.Node, permit.Urgent
-	if urgent && p.small() {
+	if urgent && (p.cfg.IsDown() || p.small()) {
 		return nil
 	}
 	p.mu.Lock()

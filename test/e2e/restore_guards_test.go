@@ -1,0 +1,107 @@
+package e2e_test
+
+// What a restore must refuse while the service still runs, and what it must not take back.
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/test/rig"
+)
+
+func TestARestoreInPlaceRunsOnlyWhatWasAdmittedAndShown(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	client := admin.NewClient(c.ClientConfig())
+	defer client.Close()
+	s := c.Deploy(opsSpec(rig.Spec{"hosts": []string{"former.example"}}))
+	postToAdmin(c, "/v1/services/notes/secrets", admin.Rollout{ID: "used", Secrets: map[string]string{"A": "b"}})
+	awaitArchived(s)
+	then := admin.MomentRequest{At: time.Now()}
+	c.Run(deployArgs(c, opsSpec(nil))...)
+
+	choose := func() (admin.Moment, admin.Restoration) {
+		chosen := testkit.Must(client.ChooseMoment(t.Context(), s.Name, then))
+		request := admin.Restoration{Moment: then, Version: chosen.Version, Replaces: chosen.Existing.Incarnation}
+		request.Deployment.Spec = strings.ReplaceAll(chosen.Spec, "former.example", "admitted.example")
+		request.Deployment.ID, request.Deployment.ImageDigest = "used", chosen.ImageDigest
+		return chosen, request
+	}
+	_, request := choose()
+	said := postToAdmin(c, "/v1/services/notes/restorations", request)
+	if !strings.Contains(said, `"admitted.example"`) || strings.Contains(said, `"former.example"`) {
+		t.Errorf("a restore with the ID of an earlier release gave %s", said)
+	}
+
+	chosen, request := choose()
+	c.Run(deployArgs(c, opsSpec(rig.Spec{"private": true}))...)
+	_, err := client.Restore(t.Context(), s.Name, chosen, request, func(operator.Progress) {})
+	if err == nil || !strings.Contains(err.Error(), "`private`") {
+		t.Errorf("a restore that was chosen before the service became private gave %v", err)
+	}
+	s.Expect("404 unknown-service", "paris-1", "GET /notes", "")
+}
+
+func TestARestoreStrandsNoInstanceAndForgetsNoLaterOnesWrites(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	awaitArchived(c.Deploy(opsSpec(nil)))
+	whileOrdinary := thisMoment()
+	c.Run("delete", "notes")
+	s := withInstances(c, nil)
+	ada, bob := atKey(s, "ada"), atKey(s, "bob")
+	opsNote(ada, "paris-1", "kept")
+	opsNote(atKey(s, "gone"), "paris-1", "early")
+	c.Run("delete", "notes/gone")
+	awaitArchived(s)
+	awaitArchived(instance(s, "ada"))
+	then := thisMoment()
+	opsNote(bob, "paris-1", "undone")
+	refused(c, "gain or lose", "restore", s.Name, "--at", whileOrdinary, "--yes")
+
+	c.Run("delete", s.Name)
+	c.Run("restore", s.Name, "--at", then)
+	opsAwait(bob, "409 rolled-back", "paris-1", "POST /notes", "undone", "Idempotency-Key", "undone")
+	opsNote(bob, "paris-1", "new")
+	expectNotes(bob, "new")
+	expectNotes(ada, "kept")
+	expectKeys(s, "ada", "bob")
+	c.Run("delete", "notes/bob")
+	c.Run("restore", s.Name, "--at", then, "--missing")
+	expectKeys(s, "ada")
+}
+
+func TestARestoreWithoutRoomLeavesTheServiceRunning(t *testing.T) {
+	t.Parallel()
+	c := opsUp(t)
+	s := c.Deploy(opsSpec(rig.Spec{"placement": "manual"}), "--primary", "london")
+	opsNote(s, "paris-1", "before")
+	awaitArchived(s)
+	const enoughForWritesBytes = 300 << 20 // but not for a new copy
+	c.Must(c.FillDisk(t.Context(), "paris-1", enoughForWritesBytes))
+	c.Must(c.FillDisk(t.Context(), "rome-1", enoughForWritesBytes))
+	args := []string{"restore", s.Name, "--at", "now", "--yes", "--primary", "london"}
+	expectFailure(c, args, "nothing was changed", "make room")
+	opsNote(s, "paris-1", "after")
+	expectNotes(s, "before", "after")
+}
+
+// postToAdmin makes a request that the client would not, and returns the response.
+func postToAdmin(c *rig.Cluster, path string, body any) string {
+	config, text := c.ClientConfig(), bytes.NewReader(testkit.Must(json.Marshal(body)))
+	address := "https://" + config.Endpoints[0].Address + path
+	request := testkit.Must(http.NewRequestWithContext(c.T.Context(), http.MethodPost, address, text))
+	request.Header.Set("Authorization", "Bearer "+config.Token)
+	response, err := (&http.Transport{TLSClientConfig: config.TLS(), DisableKeepAlives: true}).RoundTrip(request)
+	c.Must(err)
+	defer response.Body.Close()
+	return string(testkit.Must(io.ReadAll(response.Body)))
+}
