@@ -54,10 +54,12 @@ func (g newGroup) fit(replies []peer.Result[status.Report]) error {
 			r.Declines, r.RoomBytes = false, max(r.RoomBytes, r.FreeBytes)
 			founderFits = r.RoomBytes >= neededBytes
 		}
+		// A group uses a tight disk only at a voter, which a node is sure to be only if there are no others.
+		barelyFits := len(replies) <= 2*g.f+1 && diskspace.BarelyFits(g.stateBytes, r.RoomBytes, 0) && g.imageBytes == 0
 		switch up[r.Site] = true; {
 		case r.Declines:
 			lacks = append(lacks, fmt.Sprintf("%s takes no new members", reply.Node))
-		case r.RoomBytes >= neededBytes:
+		case r.RoomBytes >= neededBytes || barelyFits && reply.Node != g.founder:
 			voting[r.Site], copying[r.Site] = true, true
 		default:
 			lacks = append(lacks, fmt.Sprintf("%s has %d MiB, and needs %d", reply.Node, r.RoomBytes>>20, neededBytes>>20))

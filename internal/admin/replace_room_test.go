@@ -20,6 +20,8 @@ func TestARestoredGroupMustFitBesideTheOldOne(t *testing.T) {
 	}{
 		{1, map[id.Node]int64{"a": 600, "b": 450, "c": 2000}, "<nil>"},
 		{1, map[id.Node]int64{"a": 600, "b": silent, "c": 2000}, "<nil>"},
+		{1, map[id.Node]int64{"a": 600, "b": 450, "c": 1100}, "<nil>"},
+		{1, map[id.Node]int64{"a": 600, "b": 450, "c": 450, "d": 1100}, "d has 1100 MiB"},
 		{0, map[id.Node]int64{"a": 600, "b": 0}, "<nil>"},
 		{1, map[id.Node]int64{"a": 600, "a2": 2000, "b": 450, "c": 450}, "b has 450 MiB"},
 		{1, map[id.Node]int64{"a": 300, "b": 2000, "c": 2000}, "a has 300 MiB"},

@@ -15,4 +15,4 @@ with two live incarnations.
 
 **Tests.** `TestARestoredGroupMustFitBesideTheOldOne`, `TestARestoreWithoutRoomLeavesTheServiceRunning`.
 
-**Cost.** One round trip to all nodes. A restore that would barely have fitted is refused.
+**Cost.** One round trip to all nodes. With spare nodes, a restore that might barely have fitted is refused.

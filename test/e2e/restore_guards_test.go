@@ -85,9 +85,9 @@ func TestARestoreWithoutRoomLeavesTheServiceRunning(t *testing.T) {
 	s := c.Deploy(opsSpec(rig.Spec{"placement": "manual"}), "--primary", "london")
 	opsNote(s, "paris-1", "before")
 	awaitArchived(s)
-	const enoughForWritesBytes = 300 << 20 // but not for a new copy
-	c.Must(c.FillDisk(t.Context(), "paris-1", enoughForWritesBytes))
-	c.Must(c.FillDisk(t.Context(), "rome-1", enoughForWritesBytes))
+	const enoughForALogBytes = 220 << 20 // but not for a new copy
+	c.Must(c.FillDisk(t.Context(), "paris-1", enoughForALogBytes))
+	c.Must(c.FillDisk(t.Context(), "rome-1", enoughForALogBytes))
 	args := []string{"restore", s.Name, "--at", "now", "--yes", "--primary", "london"}
 	expectFailure(c, args, "nothing was changed", "make room")
 	opsNote(s, "paris-1", "after")
