@@ -530,7 +530,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A release that was too large for the catalog could never be replaced](a-release-was-too-large-for-the-catalog.md)
 - [Over a slow link, a node never finished reading the catalog](a-slow-link-never-loaded-the-catalog.md)
 - [`verify` exited 1 for a service that was only being deployed](verify-exited-1-without-a-verdict.md)
-- [With live readers, a sleeping service's copy serves no reads when it is cut off (open)](a-sleeping-copy-served-no-weak-reads.md)
+- [With live readers, a sleeping service's copy serves no reads when it is cut off](a-sleeping-copy-served-no-weak-reads.md)
 - [A service was called redundant before its voters knew of their repair](redundant-was-said-before-the-voters-knew.md)
 - [With short-lived keys, the gateway's own retry runs a write twice](short-keys-doubled-one-request.md)
 - [With short-lived keys, the gateway's own retry runs a write twice (open)](short-keys-doubled-one-request.md)

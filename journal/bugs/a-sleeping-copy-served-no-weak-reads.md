@@ -1,4 +1,4 @@
-# With live readers, a sleeping service's copy serves no reads when it is cut off (open)
+# With live readers, a sleeping service's copy serves no reads when it is cut off
 
 **How it showed.** A copy that had never restarted was cut off, and its `eventual` and `session` reads got 503 after 20 s. That breaks P50, and P10, by which sleep changes no promise. No answer was wrong.
 
@@ -17,6 +17,9 @@ The read was served with `sleep: never`, with `readers: snapshot`, and with a ro
 An open copy goes on showing the version before, but a suspended one has dropped that view. When it is opened again, `Reader.Committed` withholds the only version that it has.
 Only a primary's next cut ends that. By reading, each first read after such a sleep also goes to the primary when no site is cut off.
 
-**To try.** Mark the last cut of an app that has exited as quiet, with live readers barred, so that a snapshot stands in.
+**Fix.** If the app has exited in order, one more cut marks that version as quiet and bars live readers, so a snapshot stands in.
+After an app that was killed or failed as it stopped, a copy that is cut off still refuses, since the state may hold half of its work.
 
-**Tests.** None yet.
+**Cost.** One more commit as such a service falls asleep.
+
+**Test.** `TestWhatAnAppSavesAsItFallsAsleepIsShownToSnapshots`.

@@ -411,7 +411,10 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	}
 	// Sleep is called off if the member has woken, and the app must then be left running.
 	if err == nil && p.HasStopGrace() && (next != nil || !l.cfg.Awake()) {
-		if resume, err = l.finish(p, resume); err == nil {
+		if resume, err = l.finish(p, resume); err == nil && next == nil {
+			err = p.LeaveToSnapshots()
+		}
+		if err == nil {
 			err = awaitLastCut(p)
 		}
 	}

@@ -3,9 +3,12 @@ package primary
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
+	"syscall"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
 )
 
@@ -59,6 +62,27 @@ func (p *Primary) Finish() (restart func(), err error) {
 			return restart, err
 		}
 	}
+}
+
+// LeaveToSnapshots follows [Primary.Finish] for a service that falls asleep. What an app writes as it stops is kept
+// from live readers until its next start. That may be long in coming, so a copy that is cut off needs snapshots.
+// An app that was killed or has failed may have left half of its work, which stays hidden.
+func (p *Primary) LeaveToSnapshots() error {
+	last := p.app.recovered.Load()
+	if !p.hasLiveReaders() || last == nil || !notify.Closed(last.Done()) || !p.isUnquiet() {
+		return nil
+	}
+	if exit, exited := errors.AsType[*container.ExitError](last.Err()); !exited || !isOrderly(exit) {
+		return nil
+	}
+	last.isAsleep.Store(true)
+	p.update(p.pipeline.CutAgain)
+	return p.awaitLastCut()
+}
+
+// isOrderly allows for the status with which Java and shells report that they have obeyed SIGTERM.
+func isOrderly(exit *container.ExitError) bool {
+	return exit.Code == 0 || exit.Code == container.SignalStatus+int(syscall.SIGTERM)
 }
 
 func (p *Primary) awaitLastCut() error {

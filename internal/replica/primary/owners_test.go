@@ -3,6 +3,9 @@ package primary
 import (
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestSnapshotsStandInOnlyUnderALockThatIsKeptForLife(t *testing.T) {
@@ -26,4 +29,25 @@ func TestSnapshotsStandInOnlyUnderALockThatIsKeptForLife(t *testing.T) {
 		<-time.After(2 * slowStart)
 		r.expectShown(toAll)
 	})
+}
+
+func TestWhatAnAppSavesAsItFallsAsleepIsShownToSnapshots(t *testing.T) {
+	for code, want := range map[int]string{0: toSnapshots, -1: toNone} {
+		withLiveReaders(t, "/healthz", func(r *rig) {
+			r.database().app.exit.Store(&container.ExitError{Code: code})
+			resume := testkit.Must(r.primary.Drain(r.t.Context()))
+			restart := testkit.Must(r.primary.Finish())
+			r.expectShown(toNone)
+			testkit.Check(r.t, r.primary.LeaveToSnapshots())
+			r.expectShown(want)
+
+			restart()
+			<-time.After(aMoment)
+			resume()
+			r.changeUnasked("recovery")
+			r.expectShown(toNone)
+			<-time.After(slowStart)
+			r.expectShown(toAll)
+		})
+	}
 }

@@ -277,6 +277,7 @@ type counter struct {
 	slowHealth    atomic.Bool
 	healthTime    atomic.Int64
 	exits         atomic.Uint64
+	exit          atomic.Pointer[container.ExitError]
 	nobody
 	view        *volume.View
 	inApp       *atomic.Int32
@@ -434,7 +435,13 @@ func (*counter) Working(bool) bool       { return false }
 func (c *counter) Responsive() bool      { return !notify.Closed(c.stopping) }
 func (c *counter) Ending() bool          { return c.lostSidecar.Load() }
 func (c *counter) Done() <-chan struct{} { return c.dead }
-func (c *counter) Err() error            { return errors.New("dead") }
+
+func (c *counter) Err() error {
+	if exit := c.exit.Load(); exit != nil {
+		return exit
+	}
+	return errors.New("dead")
+}
 
 func (c *counter) Healthy(within time.Duration) bool {
 	c.lockedForHealth.Store(c.healthLocks.Load())

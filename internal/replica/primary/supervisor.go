@@ -46,6 +46,8 @@ type run struct {
 	// writing counts the writes that may still get an answer, and wrote is broadcast when it falls to zero.
 	writing atomic.Int32
 	wrote   notify.Signal
+	// isAsleep is set from [Primary.LeaveToSnapshots] until another run is launched.
+	isAsleep atomic.Bool
 	// overdue is set once a write has missed its deadline.
 	overdue    atomic.Bool
 	unanswered unanswered
@@ -167,6 +169,9 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	}
 	endLoan := sync.OnceFunc(s.lendRoom())
 	defer endLoan()
+	if last := s.recovered.Load(); last != nil { // Sleep may have been called off.
+		last.isAsleep.Store(false)
+	}
 	s.launching.Lock()
 	started, err := s.launch()
 	if err == nil {
