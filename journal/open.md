@@ -264,6 +264,9 @@ These come from reading the code, but for the first.
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds. A poll on a write route stays in the app until its deadline, even if its client has left.
 - **One client's long write delays a move,** by up to twice `limits.request_timeout` for each try, and can have all other writes held for one.
+- **A `GET` write that sends events past its timeout no longer keeps cuts from snapshots** (`TestNoReaderIsShownHalfOfAGetThatSendsEventsPastItsTimeout`). If it did, one `EventSource` on a write route would leave backups no quiet cut.
+  Under `readers: live` a file lock hides it. Next: watch locks under `snapshot` too, which would also hide a locked job there. That first needs a way to tell a job's lock from a lasting one that a store takes late.
+- **A gRPC channel still waits past 1,000 calls, or 63 uploads that are held back.** Next: send GOAWAY near the limit, so that the client opens another connection.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
   ([streams.md](streams.md#what-it-costs)). Next: read the app's sockets from a few goroutines, so that a cut does not queue behind a thousand.

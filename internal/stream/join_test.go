@@ -198,10 +198,13 @@ func TestAnEndThatNeverReadsHearsOfTheOthersDeath(t *testing.T) {
 func TestLastWordsLeaveBeforeTheReset(t *testing.T) {
 	client, near := newProgram(t, false)
 	one, other := net.Pipe()
-	server, reply := stream.NewLink(other), testkit.Noise(200<<10)
+	server, reply := stream.NewLink(other), testkit.Noise(48<<10)
 	go func() { _ = stream.Join(t.Context(), near, stream.NewLink(one)) }()
 	testkit.Must(server.Write(reply))
 	testkit.Check(t, server.Close())
+	testkit.Await(t, "the kernel has the reply", func() bool {
+		return client.joined.Undelivered() > 32<<10 || client.joined.HasFailed()
+	})
 	if got, err := io.ReadAll(client); !bytes.Equal(got, reply) || !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the client read %d bytes of %d, and %v", len(got), len(reply), err)
 	}
