@@ -34,7 +34,7 @@ func (m *Moment) LaterKeys(ctx context.Context, at time.Time) ([]string, error) 
 	looking, ctx := errgroup.WithContext(ctx)
 	looking.SetLimit(parallelLooks)
 	for i, name := range names {
-		if _, found := slices.BinarySearch(existed, id.KeyOf(name)); found {
+		if _, found := slices.BinarySearch(existed, id.KeyOf(name)); found || spec.CheckTarget(name) != nil {
 			continue
 		}
 		looking.Go(func() error {
