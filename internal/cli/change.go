@@ -148,7 +148,9 @@ func newRecoverCommand() *cobra.Command {
 }
 
 func newDeleteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "delete NAME", Short: "Delete a service and all its data", Args: exactArgs("NAME")}
+	cmd := &cobra.Command{
+		Use: "delete NAME", Short: "Delete a service, and all its data but its archive", Args: exactArgs("NAME"),
+	}
 	confirmed := addFinalityFlag(cmd,
 		"This erases every copy of %s, with any instances, but not its archive. `driftwell backup` keeps one.")
 	// Off by default, since members that are cut off may then serve until they hear of the deletion. Use it for a service that cannot

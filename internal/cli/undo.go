@@ -187,8 +187,9 @@ func newForkCommand() *cobra.Command {
 		Use:   "fork NAME NEW",
 		Short: "Make a private copy of a service, as it is or as it was",
 		Long: "Deploy a copy of a service's image, spec and state under a new name, while it goes on serving.\n" +
-			"The copy is private, so only `exec` and `export` reach it. It has no hosts, secrets, outbound\n" +
-			"connections, queued writes, schedule or archive. A deploy gives it any of those.",
+			"The copy is private, so only `proxy`, `exec`, `export` and services that list it under `uses` reach it.\n" +
+			"It has no hosts, secrets, outbound connections, queued writes, schedule or archive.\n" +
+			"A deploy gives it any of those.",
 		Example: "  driftwell fork shop shop-before --at 2h\n  driftwell fork shop staging --public --secrets staging.env",
 		Args:    exactArgs("NAME", "NEW"),
 	}
