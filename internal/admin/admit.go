@@ -5,10 +5,8 @@ import (
 	"context"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/version"
@@ -21,9 +19,6 @@ const namesPerService = 10
 const maxVacancies = 100
 
 var digestPattern = regexp.MustCompile(`^sha256:[0-9a-f]{64}$`)
-
-// numberPattern matches a host that browsers read as an IPv4 address.
-var numberPattern = regexp.MustCompile(`\.([0-9]+|0x[0-9a-f]*)$`)
 
 // admit decides whether the caller may deploy a spec. It returns the spec as its
 // tenant's terms confine it, and that tenant, which is empty for the operator's
@@ -165,53 +160,6 @@ func (s *Server) checkVacancies(ctx context.Context, existing catalog.Service, d
 		return errorf(Unavailable, "%s has given up %d hosts, and can take no other until these nodes have heard of that: %v", declared.Name, len(existing.Vacancies), unaware)
 	}
 	return s.Catalog.SettleHosts(ctx, existing)
-}
-
-// checkHosts returns an error if a spec claims a host that is not its tenant's to claim.
-func (s *Server) checkHosts(owner tenant.Tenant, declared spec.Spec) error {
-	domain, nodes := spec.CanonicalHost(s.Domain), s.Catalog.Nodes()
-	var tenants []tenant.Tenant // only those that have reserved something
-	for t := range s.Catalog.AllTenants() {
-		if len(t.Domains) > 0 {
-			tenants = append(tenants, t)
-		}
-	}
-	// A name that is the tenant's already stays so.
-	if own := declared.Name + "." + domain; s.Catalog.Owner(declared.Name) != owner.Name &&
-		slices.ContainsFunc(tenants, func(t tenant.Tenant) bool { return t.Name != owner.Name && slices.Contains(t.Domains, own) }) {
-		return errorf(Forbidden, "the name %q is reserved for another tenant", declared.Name)
-	}
-	for _, host := range declared.Hosts {
-		isNode := func(n catalog.Node) bool {
-			return slices.Contains([]string{spec.CanonicalHost(n.Addr), spec.CanonicalHost(n.Admin), spec.CanonicalHost(n.Gateway)}, host)
-		}
-		var why string
-		switch {
-		// A deleted service holds no host, but its name is still its tenant's.
-		case !strings.Contains(strings.TrimSuffix(host, "."+domain), "."):
-			why = "is of the kind that is kept for the names of services"
-		case host == domain || strings.HasSuffix(host, "."+domain) && !ownsUnder(domain, owner, declared.Name, host):
-			why = "is in the cluster's domain, and not under this service's own name"
-		case numberPattern.MatchString(host) || slices.ContainsFunc(nodes, isNode):
-			why = "is an IP address or a node's name"
-		case slices.ContainsFunc(tenants, func(t tenant.Tenant) bool { return t.Name != owner.Name && t.Reserves(host) }):
-			why = "is in a domain that is reserved for another tenant"
-		default:
-			continue
-		}
-		return errorf(Forbidden, "the host %q %s", host, why)
-	}
-	return nil
-}
-
-// ownsUnder reports whether a host in the cluster's domain lies under the service's own
-// name, or in a part of that domain that the operator has reserved for its tenant.
-func ownsUnder(domain string, owner tenant.Tenant, service, host string) bool {
-	parts := slices.DeleteFunc(slices.Clone(owner.Domains), func(part string) bool { return !strings.HasSuffix(part, "."+domain) })
-	if service != spec.NameServersLabel {
-		parts = append(parts, service+"."+domain)
-	}
-	return tenant.Terms{Domains: parts}.Reserves(host)
 }
 
 // checkCount returns an error if the tenant has no room for the named service.

@@ -32,7 +32,7 @@ func (a instancesAPI) admit(request Deployment, declared spec.Spec, owner id.Ten
 		return errorf(Invalid, "no instance of %s would have those files; give new instances files with `seed`, "+
 			"or restore a backup as one with --name %[1]s/KEY", declared.Name)
 	}
-	return cmp.Or(a.checkHosts(owner, declared), a.checkRoom(owner, declared))
+	return cmp.Or(a.checkHosts(owner, declared, existing.Spec), a.checkRoom(owner, declared))
 }
 
 // checkInstance refuses a spec with which an instance could not run beside the others, even for a moment.
@@ -52,10 +52,14 @@ func checkInstance(key string, declared spec.Spec, parent catalog.Service) error
 	return nil
 }
 
-// checkHosts keeps the hosts of keys apart from those of other services.
-func (a instancesAPI) checkHosts(owner id.Tenant, declared spec.Spec) error {
+// checkHosts keeps the hosts of keys apart from those of other services. It refuses no keys that the serving spec has.
+func (a instancesAPI) checkHosts(owner id.Tenant, declared, serving spec.Spec) error {
 	domain := a.Catalog.Domain()
-	isKeyOf := func(s *spec.Spec, host string) bool { return s.Instances.ByHost() && s.IsAbove(host, domain) }
+	isKeyOf := func(s *spec.Spec, host string) bool {
+		_, above, _ := strings.Cut(host, ".")
+		isPublic := above != s.Name+spec.InternalSuffix // Calls between services do not go by any claim.
+		return isPublic && s.Instances.ByHost() && s.IsAbove(host, domain)
+	}
 	for _, host := range declared.Hosts {
 		_, above, _ := strings.Cut(host, ".")
 		if other, _ := a.Catalog.LookupShared(above); other.ID.Name != declared.Name && isKeyOf(&other.Spec, host) {
@@ -73,7 +77,7 @@ func (a instancesAPI) checkHosts(owner id.Tenant, declared spec.Spec) error {
 	}
 	for _, other := range a.Catalog.Select(func(b catalog.Brief) bool { return b.ID.Name != declared.Name }) {
 		for _, host := range other.Spec.Hosts {
-			if isKeyOf(&declared, host) {
+			if isKeyOf(&declared, host) && !isKeyOf(&serving, host) {
 				return errorf(Conflict, "the host %q would name an instance, but belongs to another service", host)
 			}
 		}

@@ -542,3 +542,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [After a restore of a whole service, a later instance ran an undone write again](a-later-instance-ran-an-undone-write-again.md)
 - [A restore that waited at its prompt undid `private`](a-waiting-restore-undid-private.md)
 - [A restore in place stranded a service's instances](a-restore-stranded-instances.md)
+- [`key: host` took a host that was reserved for another tenant](keys-in-the-host-took-a-reserved-host.md)
+- [Any tenant could stop the deploys of another's `key: host` service](an-internal-host-blocked-anothers-deploys.md)
