@@ -232,7 +232,7 @@ func (i *Idempotency) read(v value) {
 	var caller []string
 	given := v.mapping(fields{"keys": duration(&i.Keys), "answers": duration(&i.Answers), "caller": atMost(maxCallers, list(&caller, parseCaller))})
 	if _, ok := given["caller"]; ok {
-		i.Caller = caller
+		i.stateCaller(caller)
 	}
 	if answers, ok := given["answers"]; ok && i.Answers > i.Keys {
 		answers.failf("an answer cannot be kept for longer than its key (%v)", i.Keys)

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consistency"
@@ -289,6 +290,16 @@ func defaultCaller() []string { return []string{"Cookie", "X-Api-Key"} }
 
 // NamesCaller reports whether the spec has a list of its own, and so vouches that no other header names a caller.
 func (i Idempotency) NamesCaller() bool { return !slices.Equal(i.Caller, defaultCaller()) }
+
+// stateCaller sets a list of the spec's own. One that equals the default is stored in lower case, which tells the two
+// apart, and names the same headers to nodes of any release.
+func (i *Idempotency) stateCaller(names []string) {
+	if i.Caller = names; !i.NamesCaller() {
+		for at, name := range names {
+			i.Caller[at] = strings.ToLower(name)
+		}
+	}
+}
 
 // MayUndercut reports whether a site that still goes by s could answer, without
 // the primary, a request that next treats differently, or could serve a host that next gives up.
