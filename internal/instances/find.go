@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -24,6 +25,8 @@ var (
 	ErrNone = errors.New("that key has no instance")
 	// ErrBusy refuses a new key before it costs anything.
 	ErrBusy = errors.New("too many new keys are being tried")
+
+	errOutdated = errors.New("this node's record of the service is out of date")
 )
 
 // Known returns the record of an instance, if the mirror has it as ready.
@@ -49,7 +52,7 @@ func (s *Service) Find(ctx context.Context, name, client string, mayCreate bool)
 	var made bool
 	var err error
 	if mayCreate {
-		record, made, err = s.Create(ctx, name)
+		record, made, err = s.createForClient(ctx, parent, name)
 	} else {
 		record, err = s.lookUp(ctx, name)
 	}
@@ -57,6 +60,29 @@ func (s *Service) Find(ctx context.Context, name, client string, mayCreate bool)
 		refund()
 	}
 	return record, err
+}
+
+// createForClient is [Service.Create] for a request that was let in by this node's record of the service.
+func (s *Service) createForClient(
+	ctx context.Context, parent catalog.Service, name string,
+) (_ catalog.Service, made bool, _ error) {
+	if err := s.confirmAccess(ctx, parent); err != nil {
+		result, err := s.findWithoutFounder(ctx, name, err)
+		return result.Record, false, err
+	}
+	return s.Create(ctx, name)
+}
+
+// confirmAccess asks the directory whether a service has become private, if this node could have missed that.
+func (s *Service) confirmAccess(ctx context.Context, parent catalog.Service) error {
+	if parent.Spec.Private || s.Catalog.Current() {
+		return nil
+	}
+	current, err := ask[release.Release](ctx, s, parent.ID.Name, methodRelease, struct{}{})
+	if err == nil && current.Spec.Private {
+		return errOutdated
+	}
+	return err
 }
 
 // lookUp is not shared with a call that began earlier, since that could miss an instance which has answered since.

@@ -44,6 +44,7 @@ const (
 type Catalog interface {
 	operator.Catalog
 	Loaded() bool
+	Current() bool
 	Owner(name string) id.Tenant
 	Instances() []catalog.Brief
 	ForgetInstance(name string) bool

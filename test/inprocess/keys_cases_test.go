@@ -479,3 +479,22 @@ func TestAFounderFindsOutThatItWasGivenUp(t *testing.T) {
 		k.readEverywhere("ada")
 	})
 }
+
+func TestANodeThatMissedThatItsServiceIsPrivateMakesNoInstance(t *testing.T) {
+	onKeys(t, 4, func(t *testing.T, k *keyed) {
+		a, d := k.machines[0], k.machines[3]
+		public, _ := k.registry.Service(serviceName)
+		d.oldRecord.Store(&public)
+		k.mustWrite(d, "ada")
+		code := release.Code{Spec: specWith("3s", keyedSpec+"private: true\n"), ImageDigest: "sha256:0"}
+		next := release.Request{ID: "second", Code: &code}
+		testkit.Must(a.operator.Deploy(t.Context(), serviceName, next, func(operator.Progress) {}))
+		if k.write(d, "stranger") {
+			t.Error("a stranger's write was acknowledged")
+		}
+		record, err := a.records.FetchStored(t.Context(), id.InstanceOf(serviceName, "stranger"))
+		if err != nil || record.ID.Incarnation != 0 {
+			t.Errorf("the stranger's key has the instance %s: %v", record.ID, err)
+		}
+	})
+}
