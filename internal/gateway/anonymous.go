@@ -4,8 +4,10 @@ package gateway
 // only users who have logged in ask for would then never be kept. So the gateway asks for those again, as a stranger.
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
+	"io"
 	"sync"
 	"time"
 
@@ -53,7 +55,8 @@ func (r *anonymousReads) end(url urlDigest, appDeclined bool) {
 }
 
 // fillAnonymously repeats a static read without its credentials, on a goroutine that ends with that delivery.
-func (v *clientRequest) fillAnonymously(f filling, req exchange.Request) {
+// It keeps only the response that the user got too, since an app may show strangers a login form at any URL.
+func (v *clientRequest) fillAnonymously(f filling, req exchange.Request, forUser *exchange.Answer) {
 	reads, url := &v.state.anonymousReads, sha256.Sum256([]byte(f.key.Host+f.key.URI))
 	if !reads.begin(url, v.cfg.Clock()) {
 		return
@@ -61,9 +64,28 @@ func (v *clientRequest) fillAnonymously(f filling, req exchange.Request) {
 	req.Header = cache.Anonymous(req.Header)
 	f.Header = req.Header
 	d := newDelivery(v.cfg, v.isolation, v.svc, v.state, &req)
+	status, body := forUser.Status, forUser.Body.Retain()
 	go func() {
+		defer body.Close()
 		a, _ := d.run(context.Background()) // After a problem, the next client's read leads to another try.
 		defer a.Close()
-		reads.end(url, a != nil && !f.keep(a))
+		isKept := a != nil && a.Status == status && haveSameBytes(a.Body, body) && f.keep(a)
+		reads.end(url, a != nil && !isKept)
 	}()
+}
+
+// haveSameBytes waits for both bodies, and is false if either breaks off.
+func haveSameBytes(a, b *exchange.Body) bool {
+	digest := func(body *exchange.Body) []byte {
+		hash := sha256.New()
+		if _, err := io.Copy(hash, body.NewReader()); err != nil {
+			return nil
+		}
+		return hash.Sum(nil)
+	}
+	if a.Len() != b.Len() {
+		return false
+	}
+	sum := digest(a)
+	return sum != nil && bytes.Equal(sum, digest(b))
 }

@@ -133,7 +133,7 @@ func (v *clientRequest) fill(f filling, req *exchange.Request, a *exchange.Answe
 	switch {
 	case !cache.IsKeepable(a, f.Static):
 	case f.Static && cache.MayHaveCredentials(f.Header):
-		v.fillAnonymously(f, *req)
+		v.fillAnonymously(f, *req, a)
 	case a.Body.Len() <= copiedAtOnceBytes:
 		f.keep(a)
 	default: // It may still be arriving, and the client's first byte must not wait for the last.

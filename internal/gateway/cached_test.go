@@ -350,6 +350,52 @@ func TestAStaticFileIsKeptOnlyIfTheAppGivesItToAStranger(t *testing.T) {
 	})
 }
 
+func TestWhatTheAppShowsAStrangerDoesNotReplaceAUsersStaticFile(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		s := newShelfWorld(t, "")
+		app := s.members["a"]
+		s.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			answer, err := app(ctx, req)
+			if req.Header["Cookie"] == nil {
+				answer.Body = exchange.NewBody([]byte("log in"))
+			} else if req.Header["If-None-Match"] != nil {
+				answer.Status, answer.Body = http.StatusNotModified, nil
+			}
+			return answer, err
+		})
+		for path, more := range map[string][]string{"/static/new": nil, "/static/known": {"If-None-Match", `"1"`}} {
+			s.get(path, append(more, "Cookie", "ada")...)
+			synctest.Wait()
+			if got := bodyOf(s.get(path, "Cookie", "bob")); got != "5" {
+				t.Errorf("the next user of %s got %q", path, got)
+			}
+		}
+	})
+}
+
+func TestAStaticFileForOneAddressGoesToNoOther(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "a stranger got the office's file") {
+		return
+	}
+	const office = "203.0.113.9"
+	s := newShelfWorld(t, "")
+	app := s.members["a"]
+	s.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		answer, err := app(ctx, req)
+		if req.Header.Get("X-Real-Ip") != office {
+			answer.Status = http.StatusForbidden
+		}
+		return answer, err
+	})
+	fromOffice := request(http.MethodGet, "/static/a", "")
+	fromOffice.RemoteAddr = office + ":1"
+	expect(t, s.do(fromOffice), http.StatusOK, "")
+	if s.get("/static/a").StatusCode == http.StatusOK {
+		t.Error("a stranger got the office's file")
+	}
+}
+
 func TestEveryKindOfWriteDropsItsURL(t *testing.T) {
 	const queued = "writes: [{match: PUT /eventual, consistency: eventual, queue: fallback}]\n"
 	post := func(s *shelfWorld) { s.do(request(http.MethodPost, "/eventual", "")) }

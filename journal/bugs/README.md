@@ -522,6 +522,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`logs` showed a secret when another line landed inside it](another-line-landed-inside-a-secret.md)
 - [One client's refused writes held up everybody's queue](refused-writes-held-up-the-queue.md)
 - [Cleared cookies let a read show less than a stream had](cleared-cookies-lost-a-streams-mark.md)
+- [A login form replaced a static file in the cache](a-login-form-replaced-a-static-file.md)
+- [A stated list of callers was taken for the default](a-stated-list-of-callers-was-ignored.md)
+- [Strangers made instances of a private service](strangers-made-instances-of-a-private-service.md)
+- [A static file passes the app's check of addresses (open)](a-static-file-passed-a-check-of-addresses.md)
 - [A trusted proxy passed on a client's forged headers](a-proxy-passed-on-forged-headers.md)
 - [`node vouch` exits 0 while the service stays down](vouch-exited-0-while-the-service-was-down.md)
 - [A busy host refused requests that it could have served](a-busy-host-refused-what-it-could-serve.md)
