@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
 	"github.com/driftwell/driftwell/internal/gateway/certs"
+	"github.com/driftwell/driftwell/internal/peer/pki"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/acmeca"
 )
@@ -36,4 +37,20 @@ func TestTheWildcardIsRenewedWithoutAHandshake(t *testing.T) {
 	go func() { _ = dns.ActivateAndServe(nameServer, nil, dns.HandlerFunc(answer)) }()
 	testkit.Run(t, source.Run)
 	await(t, "it is issued and renewed", func() bool { return authority.Issued.Load() >= 2 })
+}
+
+func TestAnOwnCertificateThatIsNotYetValidDoesNotDisplaceTheWildcard(t *testing.T) {
+	t.Parallel()
+	store := catalog.Open(controltest.NewCluster(t, 1).Config(catalog.Node{Name: "a", Site: "a"}))
+	testkit.Run(t, store.Run)
+	await(t, "the catalog answers", store.Connected)
+	secure, domain, dir := listen(t), strings.ToLower(rand.Text())+".example", t.TempDir()
+	writeDated(t, dir+"/next", "*."+domain, 48, 2000)
+	current := storeCertificate(t, store, "*."+domain, testkit.Must(pki.NewKey()), 90*24*time.Hour)
+	config := certs.Config{Dir: dir, Logger: quiet, Hosts: func(string) error { return nil }, ACME: &certs.ACME{
+		Directory: unreachable, Store: store, Domain: domain,
+		HTTP: listen(t).Addr().(*net.TCPAddr), HTTPS: secure.Addr().(*net.TCPAddr),
+	}}
+	shown := serve(t, testkit.Must(certs.Open(config)), secure)
+	await(t, "the current wildcard is shown", func() bool { return current.Equal(shown("shop." + domain)) })
 }
