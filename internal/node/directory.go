@@ -98,12 +98,21 @@ func (d directory) resolve(host string) error {
 	case d.hasPublicPort(host):
 		return nil
 	case errors.Is(err, gateway.ErrUnknownService):
+		if slices.ContainsFunc(d.mirror.HostsBelow(host), d.mayBePublic) {
+			return geodns.ErrOnlyHostsBelow
+		}
 		return geodns.ErrUnknownService
 	case errors.Is(err, catalog.ErrCreating), errors.Is(err, catalog.ErrContested):
 		return nil
 	default:
 		return err
 	}
+}
+
+// mayBePublic reports whether DNS would not deny a claimed host.
+func (d directory) mayBePublic(host string) bool {
+	_, err := d.Lookup(host)
+	return !errors.Is(err, gateway.ErrUnknownService) || d.hasPublicPort(host)
 }
 
 func (d directory) gateways() (nodes []geodns.Node) {

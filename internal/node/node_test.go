@@ -66,6 +66,27 @@ func deployAt(t *testing.T, c *catalog.Catalog, name string) {
 	testkit.Must(c.Activate(t.Context(), testkit.Must(c.Create(t.Context(), "", declared, "sha256:0", "b")).ID))
 }
 
+func TestANameAboveAPublicHostExists(t *testing.T) {
+	t.Parallel()
+	c := catalog.Open(controltest.NewCluster(t, 1).Config(catalog.Node{Name: "a", Site: "london"}))
+	testkit.Run(t, c.Run)
+	for name, host := range map[string]string{"shop": "api.eu.apps.example", "hidden": "api.us.apps.example"} {
+		declared := spec.Default()
+		declared.Name, declared.Hosts, declared.Private = name, []string{host}, name == "hidden"
+		testkit.Must(c.Activate(t.Context(), testkit.Must(c.Create(t.Context(), "", declared, "sha256:0", "a")).ID))
+	}
+	for name, exists := range map[string]bool{"eu.apps.example": true, "u.apps.example": false, "us.apps.example": false} {
+		var err error
+		testkit.Await(t, "the node is sure", func() bool {
+			err = inTouchWithAll(c).resolve(name)
+			return errors.Is(err, geodns.ErrUnknownService)
+		})
+		if errors.Is(err, geodns.ErrOnlyHostsBelow) != exists {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}
+
 func TestANodeThatWasAwayDeniesNothingUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	cluster := controltest.NewCluster(t, 1)

@@ -70,6 +70,9 @@ func inLondon(t testing.TB, down ...string) *Responder {
 		if err, ok := map[string]error{"shop.apps.example": nil, "unsure.apps.example": errors.New("cut off"), "ns.apps.example": errors.New("cut off")}[host]; ok {
 			return err
 		}
+		if host == "eu.apps.example" {
+			return ErrOnlyHostsBelow
+		}
 		return ErrUnknownService
 	}})
 	r.config.Nodes = func() []Node { return world }
@@ -132,6 +135,7 @@ func TestAnswers(t *testing.T) {
 		{"nothing is healthy", shop, "", "london paris seoul tokyo", "SERVFAIL"},
 		{"another type", "MX shop.apps.example 10.1.2.0/24", "", "", "NOERROR +SOA /0"},
 		{"an unknown service", "A blog.apps.example", "", "", "NXDOMAIN +SOA"},
+		{"a name above a host", "A eu.apps.example", "", "", "NOERROR +SOA"},
 		{"a service that may exist", "A unsure.apps.example", "", "", "SERVFAIL"},
 		{"another domain", "A shop.notapps.example", "", "", "REFUSED"},
 		{"the name servers", "NS apps.example", "", "tokyo", "NOERROR london-1.ns.apps.example. tokyo-1.ns.apps.example."},

@@ -14,6 +14,7 @@ package geodns
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -41,6 +42,10 @@ const (
 
 // ErrUnknownService is [Config.Lookup]'s word that no service has the host.
 var ErrUnknownService = errors.New("no such service")
+
+// ErrOnlyHostsBelow is an [ErrUnknownService] for a name that has a service's host below it. To deny such a name
+// would deny that host too (RFC 8020).
+var ErrOnlyHostsBelow = fmt.Errorf("%w, but there is one below", ErrUnknownService)
 
 // Node is what the responder needs of a node's record.
 type Node struct {
@@ -199,7 +204,7 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 	case err != nil && !unknown:
 		reply.Rcode = dns.RcodeServerFailure
 		return ""
-	case unknown:
+	case unknown && !errors.Is(err, ErrOnlyHostsBelow):
 		reply.Rcode = dns.RcodeNameError
 	}
 	if reply.Authoritative = true; len(reply.Answer) == 0 {
