@@ -2,6 +2,7 @@ package port
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"net"
 	"os"
@@ -27,6 +28,8 @@ type proxied struct {
 	rest   *bufio.Reader
 	client net.Addr
 	err    error
+	// mayBeLate is set while a raw connection that has outlasted the wait for a header has still sent nothing.
+	mayBeLate bool
 }
 
 // begin reads the header, if there is one. The server asks for the address before it sets any deadline of its own.
@@ -38,6 +41,14 @@ func (p *proxied) begin() {
 	_ = p.conn.SetReadDeadline(time.Now().Add(wait)) // fails only if the read will
 	defer func() { _ = p.conn.SetReadDeadline(time.Time{}) }()
 	p.rest, p.client = bufio.NewReader(p.conn), p.conn.RemoteAddr()
+	if p.isRaw {
+		if _, err := p.rest.Peek(1); err != nil {
+			if p.mayBeLate = errors.Is(err, os.ErrDeadlineExceeded); !p.mayBeLate {
+				p.err = err
+			}
+			return
+		}
+	}
 	switch header, err := proxyproto.Read(p.rest); {
 	case errors.Is(err, proxyproto.ErrNoProxyProtocol), p.isRaw && errors.Is(err, os.ErrDeadlineExceeded):
 	case err != nil:
@@ -60,5 +71,26 @@ func (p *proxied) Read(b []byte) (int, error) {
 	if p.begun.Do(p.begin); p.err != nil {
 		return 0, p.err
 	}
+	if p.mayBeLate {
+		if err := p.skipLateHeader(); err != nil {
+			return 0, err
+		}
+	}
 	return p.rest.Read(b)
+}
+
+// skipLateHeader drops a header that has come too late to name the client. It judges by the first bytes that arrive
+// together, as a header's do, since to wait for more would hang a client whose short message begins like one.
+func (p *proxied) skipLateHeader() error {
+	if _, err := p.rest.Peek(1); err != nil {
+		return err
+	}
+	p.mayBeLate = false
+	first, _ := p.rest.Peek(p.rest.Buffered()) // which cannot fail
+	if bytes.HasPrefix(first, []byte("PROXY ")) || bytes.HasPrefix(first, proxyproto.SIGV2) {
+		if _, err := proxyproto.Read(p.rest); err != nil {
+			p.err = &net.OpError{Op: "read", Net: "tcp", Addr: p.client, Err: err}
+		}
+	}
+	return p.err
 }

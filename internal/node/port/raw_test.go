@@ -96,3 +96,32 @@ func TestAnInnerClientCannotTakeTheMemoryOrAnothersPlace(t *testing.T) {
 		})
 	}
 }
+
+func TestAPROXYHeaderThatComesLateDoesNotReachTheApp(t *testing.T) {
+	const version2 = "\r\n\r\n\x00\r\nQUIT\n\x21\x11\x00\x0c\xcb\x00\x71\x09\x0a\x00\x00\x01\x12\x67\x00\x50"
+	const version1 = "PROXY TCP4 203.0.113.9 10.0.0.1 4711 80\r\n"
+	for name, c := range map[string]struct{ header, data string }{
+		"version 1":           {version1, "PING\r\n"},
+		"version 2":           {version2, "PING\r\n"},
+		"the client's header": {version1, version1},
+		"none":                {"", "PING\r\n"},
+		"an empty line":       {"", "\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tcp := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+			limits := ample
+			limits.Proxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
+			listener := Beside(LimitClients(new(http.Server), tcp, limits), tcp)
+			near := testkit.Must(net.Dial("tcp", tcp.Addr().String()))
+			far := testkit.Must(listener.Accept())
+			BeginRaw(far) // which gives up waiting for a header
+			testkit.Must(io.WriteString(near, c.header+c.data))
+			got := make([]byte, len(c.data))
+			if _, err := io.ReadFull(far, got); string(got) != c.data {
+				t.Errorf("the app got %q, %v", got, err)
+			}
+			testkit.Check(t, near.Close(), far.Close(), listener.Close())
+		})
+	}
+}
