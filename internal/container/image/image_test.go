@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -158,6 +159,8 @@ func TestEverySourceGivesTheSameImage(t *testing.T) {
 	check(t, err)
 	newSave := append(oci, file("manifest.json",
 		`[{"Config":"blobs/sha256/`+id.Hex+`","Layers":["blobs/sha256/`+manifest.Layers[0].Digest.Hex+`"]}]`))
+	entryFor := `{"Config":"blobs/sha256/` + id.Hex + `","Layers":["blobs/sha256/` + manifest.Layers[0].Digest.Hex + `"]}`
+	twoCPUs := append(slices.Clone(oci), file("manifest.json", `[{"Config":"other.json"},`+entryFor+`]`))
 
 	server := httptest.NewServer(registry.New(registry.Logger(log.New(io.Discard, "", 0))))
 	defer server.Close()
@@ -168,6 +171,7 @@ func TestEverySourceGivesTheSameImage(t *testing.T) {
 	for source, ref := range map[string]string{
 		"old docker save": writeTemp(t, oldSave),
 		"new docker save": writeTemp(t, tarOf(t, newSave...)),
+		"two CPUs":        writeTemp(t, tarOf(t, twoCPUs...)),
 		"gzipped":         writeTemp(t, zipped.Bytes()),
 		"OCI archive":     writeTemp(t, tarOf(t, oci...)),
 		"OCI layout":      layoutDir,
@@ -186,6 +190,23 @@ func TestEverySourceGivesTheSameImage(t *testing.T) {
 			check(t, err)
 			wantFiles(t, got.Root, map[string]string{"app": "hello"})
 		})
+	}
+}
+
+func TestAnArchiveMayMixPlainAndCompressedLayers(t *testing.T) {
+	layers := [][]byte{tarOf(t, file("a", "1")), tarOf(t, file("b", "2"))}
+	img := imageOf(t, v1.Config{Cmd: []string{"/a"}}, layers...)
+	_, want := packOf(t, img)
+	for compressed := range layers {
+		stored := slices.Clone(layers)
+		stored[compressed] = testkit.Must(io.ReadAll(testkit.Must(testkit.Must(img.Layers())[compressed].Compressed())))
+		saved := tarOf(t, file("0.tar", string(stored[0])), file("1.tar", string(stored[1])),
+			file("c.json", string(testkit.Must(img.RawConfigFile()))),
+			file("manifest.json", `[{"Config":"c.json","Layers":["0.tar","1.tar"]}]`))
+		var pack bytes.Buffer
+		if _, err := Pack(t.Context(), writeTemp(t, saved), nil, &pack); err != nil || !bytes.Equal(pack.Bytes(), want) {
+			t.Errorf("with layer %d compressed, the pack is not the image's: %v", compressed, err)
+		}
 	}
 }
 

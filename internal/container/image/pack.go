@@ -103,7 +103,11 @@ func writeLayer(ctx context.Context, w io.Writer, layer v1.Layer, want v1.Hash) 
 		return err
 	}
 	defer func() { _ = content.Close() }()
-	got, err := writeSection(ctx, w, &budget{left: defaultMaxBytes, r: content})
+	plain, err := plainLayer(content)
+	if err != nil {
+		return err
+	}
+	got, err := writeSection(ctx, w, &budget{left: defaultMaxBytes, r: plain})
 	if err == nil && got != want {
 		return invalid("its hash is %s, not %s", got, want)
 	}

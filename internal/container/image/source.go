@@ -137,10 +137,11 @@ func fromArchive(path, scratch string, platform v1.Platform) (v1.Image, error) {
 	open := func() (io.ReadCloser, error) { return os.Open(path) }
 	// Docker's own manifest names the image for the machine that saved it. A layout beside it may have others.
 	var saved v1.Image
+	var unusable error // as when it has an entry for each CPU
 	if _, err := tarball.LoadManifest(open); err == nil {
-		if saved, err = tarball.Image(open, nil); err != nil {
-			return nil, err
-		}
+		saved, unusable = tarball.Image(open, nil)
+	}
+	if saved != nil && unusable == nil {
 		if config, err := saved.ConfigFile(); err != nil || config.Architecture == platform.Architecture {
 			return saved, err
 		}
@@ -150,6 +151,9 @@ func fromArchive(path, scratch string, platform v1.Platform) (v1.Image, error) {
 		return nil, fmt.Errorf("it is not an image archive: %w", err)
 	}
 	img, err := fromLayout(dir, platform)
+	if err != nil && unusable != nil {
+		return nil, unusable
+	}
 	if err != nil && saved != nil {
 		return saved, nil // A node that cannot run it says what it was built for.
 	}
@@ -165,7 +169,7 @@ func gunzipped(path, scratch string) (string, error) {
 	}
 	defer func() { _ = file.Close() }()
 	buffered := bufio.NewReader(file)
-	if magic, _ := buffered.Peek(2); !bytes.Equal(magic, []byte{0x1f, 0x8b}) {
+	if !isGzipped(buffered) {
 		return path, nil
 	}
 	plain, err := gzip.NewReader(buffered)
@@ -174,6 +178,20 @@ func gunzipped(path, scratch string) (string, error) {
 	}
 	path = filepath.Join(scratch, "archive.tar")
 	return path, createFile(path, &budget{left: defaultMaxBytes, r: plain})
+}
+
+func isGzipped(r *bufio.Reader) bool {
+	magic, _ := r.Peek(2) // A stream that breaks off is refused later.
+	return bytes.Equal(magic, []byte{0x1f, 0x8b})
+}
+
+// plainLayer undoes any gzip that is left, since package tarball takes all layers to be stored as the first is.
+func plainLayer(content io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReader(content)
+	if isGzipped(buffered) {
+		return gzip.NewReader(buffered)
+	}
+	return buffered, nil
 }
 
 // extractLayout copies an archive's regular files, which is all that a layout
