@@ -1,6 +1,10 @@
 package gateway
 
 import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -22,5 +26,22 @@ func TestNoCacheIsLedToTakeOneInstancesResponseForAnothers(t *testing.T) {
 		if got := w.attempts[0].req.Header.Get("If-None-Match"); got != c.want {
 			t.Errorf("%+v reached the app with the validator %q", c, got)
 		}
+	}
+}
+
+// unreachableInstances finds none, and gives a reason that is not for other origins.
+type unreachableInstances struct{ Instances }
+
+func (unreachableInstances) Find(context.Context, string, string, bool) (Service, error) {
+	return Service{}, errors.New("the app's words")
+}
+
+func TestAPageAtAnotherOriginCanReadThatNoInstanceWasReached(t *testing.T) {
+	w := newWorld(t, func(cfg *Config) { cfg.Instances = unreachableInstances{} })
+	w.redeploy("instances: {key: header X-Room}")
+	resp := w.do(request("POST", "/", "", "X-Room", "ada", "Origin", pageOrigin))
+	p := expect(t, resp, http.StatusServiceUnavailable, codeUnavailable)
+	if resp.Header.Get(allowOrigin) != pageOrigin || strings.Contains(p.Detail, "the app's words") {
+		t.Errorf("the page is told %+v, with %v", p, resp.Header)
 	}
 }

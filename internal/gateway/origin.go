@@ -33,17 +33,25 @@ func isPreflight(r *http.Request) bool {
 }
 
 // showToOtherOrigin lets such a page read one of the gateway's own answers, and reports whether there is one.
-func (v *clientRequest) showToOtherOrigin() bool {
-	if !forOtherOrigin(v.r) || isPreflight(v.r) {
+func showToOtherOrigin(w http.ResponseWriter, r *http.Request) bool {
+	if !forOtherOrigin(r) || isPreflight(r) {
 		return false
 	}
-	h := v.w.Header()
-	h.Set("Access-Control-Allow-Origin", v.r.Header.Get("Origin"))
+	h := w.Header()
+	h.Set("Access-Control-Allow-Origin", r.Header.Get("Origin"))
 	h.Set("Access-Control-Expose-Headers", exposedFields)
-	if !isLocation(v.r) { // That a ticket opens would tell a page which cookies its visitor has.
+	if !isLocation(r) { // That a ticket opens would tell a page which cookies its visitor has.
 		h.Set("Access-Control-Allow-Credentials", "true")
 	}
 	return true
+}
+
+// forOrigin returns a problem as the request's page may be told it, and lets a page at another origin read that.
+func (p *problem) forOrigin(w http.ResponseWriter, r *http.Request) *problem {
+	if told := p.forAnyPage(); told != nil && showToOtherOrigin(w, r) {
+		return told
+	}
+	return p
 }
 
 // forAnyPage returns what any page may be told of a problem, or nil. The detail goes, since it may quote the app.

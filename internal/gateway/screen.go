@@ -26,7 +26,8 @@ func (g *Gateway) noteRefusal() { g.refusingUntil.Store(int64(time.Since(g.began
 // throttle has no room. For any other it returns nil. It is a shortcut for a caller below the HTTP server.
 func (g *Gateway) Refuse(text []byte, r *http.Request) []byte {
 	svc, err := g.cfg.Directory.Lookup(r.Host)
-	if err != nil || isHealthCheck(r) || prefersPage(r) || svc.Spec.HasInstances() {
+	needsOwnAnswer := isHealthCheck(r) || prefersPage(r) || forOtherOrigin(r)
+	if err != nil || needsOwnAnswer || svc.Spec.HasInstances() {
 		return nil
 	}
 	state := g.stateOf(svc.ID)

@@ -52,6 +52,10 @@ func TestOnlyWhatAThrottleHasNoRoomForIsRefusedBelowTheServer(t *testing.T) {
 				t.Errorf("the refusal has %s: %q", name, early.Header.Get(name))
 			}
 		}
+		foreign := request(http.MethodPost, "/", "", "Origin", pageOrigin)
+		if !passes(foreign) || w.do(foreign).Header.Get(allowOrigin) != pageOrigin {
+			t.Error("a page at another origin cannot read its refusal")
+		}
 		if !passes(request(http.MethodGet, "/", "")) {
 			t.Error("a read was refused for want of room for writes")
 		}
