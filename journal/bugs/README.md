@@ -548,3 +548,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A restore in place stranded a service's instances](a-restore-stranded-instances.md)
 - [`key: host` took a host that was reserved for another tenant](keys-in-the-host-took-a-reserved-host.md)
 - [Any tenant could stop the deploys of another's `key: host` service](an-internal-host-blocked-anothers-deploys.md)
+- [A certificate that was not yet valid displaced the wildcard](a-future-certificate-displaced-the-wildcard.md)
+- [The name server denied a name above a host](dns-denied-a-name-above-a-host.md)
+- [Sound image archives were refused](sound-image-archives-were-refused.md)
+- [A late PROXY header reached the app](a-late-proxy-header-reached-the-app.md)
+- [Pages at other origins could not read most refusals](other-origins-could-not-read-a-refusal.md)
+- [A link from a scratch directory fails an import (open)](a-link-from-scratch-failed-an-import.md)
+- [Some gRPC trailers vanish (open)](some-grpc-trailers-vanished.md)

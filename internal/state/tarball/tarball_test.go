@@ -225,6 +225,20 @@ func TestImportMakesParentsAndSkipsScratch(t *testing.T) {
 	}
 }
 
+func TestAFileThatAlsoHasANameInScratchIsImported(t *testing.T) {
+	if testkit.KnownBug(t, "it is a hard link to tmp/photo") {
+		return
+	}
+	dir := t.TempDir()
+	check(os.Mkdir(dir+"/tmp", 0o755), os.Mkdir(dir+"/uploads", 0o755))
+	check(os.WriteFile(dir+"/tmp/photo", []byte("abc"), 0o644), os.Link(dir+"/tmp/photo", dir+"/uploads/photo"))
+	var packed bytes.Buffer
+	check(PackDir(t.Context(), dir, &packed))
+	if err := Import(t.Context(), newView(volume.Options{}), &packed, Options{Skip: []string{"tmp"}}); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestFailuresAreReported(t *testing.T) {
 	dir := sampleDir(t)
 	var packed bytes.Buffer
