@@ -22,7 +22,7 @@ func (r *restoration) check(ctx context.Context) error {
 		return err
 	}
 	pack := io.LimitReader(r.rest, r.ImageBytes)
-	if err := image.CheckPack(pack, r.ImageDigest); err != nil {
+	if err := image.CheckForeignPack(pack, r.ImageDigest); err != nil {
 		return fmt.Errorf("the image: %w", err)
 	}
 	if _, err := io.Copy(io.Discard, pack); err != nil {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestNoCacheIsLedToTakeOneInstancesResponseForAnothers(t *testing.T) {
@@ -43,5 +44,18 @@ func TestAPageAtAnotherOriginCanReadThatNoInstanceWasReached(t *testing.T) {
 	p := expect(t, resp, http.StatusServiceUnavailable, codeUnavailable)
 	if resp.Header.Get(allowOrigin) != pageOrigin || strings.Contains(p.Detail, "the app's words") {
 		t.Errorf("the page is told %+v, with %v", p, resp.Header)
+	}
+}
+
+func TestAnInstanceIssuesNoToken(t *testing.T) {
+	if testkit.KnownBug(t, "it issued the token") {
+		return
+	}
+	w := newWorld(t)
+	w.redeploy("instances: {key: header X-Room}")
+	w.svc.ID.Name = id.InstanceOf("shop", "ada")
+	w.set("a", primaryAt("a", 1))
+	if token := w.do(request("POST", "/", "")).Header.Get(headerSession); token != blankToken {
+		t.Errorf("it issued the token %q", token)
 	}
 }

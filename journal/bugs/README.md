@@ -555,3 +555,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Pages at other origins could not read most refusals](other-origins-could-not-read-a-refusal.md)
 - [A link from a scratch directory fails an import (open)](a-link-from-scratch-failed-an-import.md)
 - [Some gRPC trailers vanish (open)](some-grpc-trailers-vanished.md)
+- [`restore --check` refused a sound backup on another CPU](a-backup-was-invalid-on-another-cpu.md)
+- [A seed or an image loses extended attributes (open)](a-seed-lost-its-attributes.md)
+- [An instance issues tokens that are later refused (open)](an-instance-issued-tokens.md)

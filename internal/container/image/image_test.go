@@ -406,3 +406,28 @@ func TestAnImageWhosePackIsDamagedRunsAndIsMendedInPlace(t *testing.T) {
 		t.Errorf("the image was not mended beneath its containers (%v)", err)
 	}
 }
+
+func TestOnlyAMachineThatWouldRunAnImageMindsItsPlatform(t *testing.T) {
+	foreign := &v1.ConfigFile{OS: "linux", Architecture: "mips"}
+	digest, pack := packOf(t, testkit.Must(mutate.ConfigFile(empty.Image, foreign)))
+	check(t, CheckForeignPack(bytes.NewReader(pack), digest))
+	if CheckPack(bytes.NewReader(pack), digest) == nil {
+		t.Error("a node passed an image that it cannot run")
+	}
+	if CheckForeignPack(bytes.NewReader(pack[:len(pack)/2]), digest) == nil {
+		t.Error("half of a pack passed")
+	}
+}
+
+func TestAnImageKeepsItsExtendedAttributes(t *testing.T) {
+	if testkit.KnownBug(t, "the attribute is lost") {
+		return
+	}
+	photo := file("photo", "abc")
+	photo.PAXRecords = map[string]string{"SCHILY.xattr.user.owner": "ada"}
+	img, err := unpacked(t, Limits{}, imageOf(t, v1.Config{Cmd: []string{"/app"}}, tarOf(t, photo)))
+	check(t, err)
+	if _, err := syscall.Getxattr(filepath.Join(img.Root, "photo"), "user.owner", nil); err != nil {
+		t.Errorf("the attribute is lost: %v", err)
+	}
+}

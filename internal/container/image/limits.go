@@ -27,6 +27,8 @@ type Limits struct {
 	// strict adds the limits below. They apply when a tenant first sends an image, so
 	// one that a cluster already has can always be repaired and passed between nodes.
 	strict bool
+	// anyPlatform accepts an image that this machine could not run.
+	anyPlatform bool
 }
 
 // Terms are the further limits on an image that a tenant sends.

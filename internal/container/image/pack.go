@@ -220,6 +220,12 @@ func CheckPack(r io.Reader, digest string) error {
 	return err
 }
 
+// CheckForeignPack is [CheckPack] at a machine that will not run the image, whose platform may so be any.
+func CheckForeignPack(r io.Reader, digest string) error {
+	_, err := readPack(r, digest, Limits{MaxBytes: math.MaxInt64 / 2, anyPlatform: true}, checkLayer)
+	return err
+}
+
 // readPack checks the pack in r against digest, and returns each container's configuration.
 func readPack(r io.Reader, digest string, limits Limits, takeLayer layerTaker) (map[string][]byte, error) {
 	configBytes, windowBytes := int64(maxConfigBytes), uint64(maxWindowBytes)
@@ -233,7 +239,9 @@ func readPack(r io.Reader, digest string, limits Limits, takeLayer layerTaker) (
 	}
 	defer plain.Close()
 	content := &budget{left: limits.MaxBytes, r: plain}
-	pack := packReader{stream: content, configs: budget{left: configBytes}, takeLayer: takeLayer}
+	pack := packReader{
+		stream: content, configs: budget{left: configBytes}, takeLayer: takeLayer, anyPlatform: limits.anyPlatform,
+	}
 	configs, err := pack.readImages(digest)
 	if err != nil {
 		return nil, err
@@ -252,8 +260,9 @@ func readPack(r io.Reader, digest string, limits Limits, takeLayer layerTaker) (
 type packReader struct {
 	stream io.Reader
 	// configs is for all of the pack's configurations together.
-	configs   budget
-	takeLayer layerTaker
+	configs     budget
+	takeLayer   layerTaker
+	anyPlatform bool
 }
 
 func (p *packReader) readImages(digest string) (map[string][]byte, error) {
@@ -297,7 +306,7 @@ func (p *packReader) readLayers(container string, rawConfig []byte) error {
 	if err != nil {
 		return invalid("configuration: %w", err)
 	}
-	if err := checkPlatform(config); err != nil {
+	if err := checkPlatform(config); err != nil && !p.anyPlatform {
 		return err
 	}
 	for i, want := range config.RootFS.DiffIDs {
