@@ -95,27 +95,6 @@ func (p *Plan) bridge(at time.Time, next Timeline, first Snapshot) error {
 	return nil
 }
 
-// Reaches fails unless the store has every object that a restore of the timeline's end needs, through an entry.
-func (t Timeline) Reaches(ctx context.Context, through id.Index) error {
-	p, err := t.Plan(ctx, t.Service.Name, Latest)
-	switch {
-	case err != nil:
-		return err
-	case p.Timeline.Name != t.Name:
-		return fmt.Errorf("%w: a restore would take %s for the latest history", ErrNotArchived, p.Timeline.object())
-	case p.EndsAt < through && !p.Retired:
-		return t.lacks(p.EndsAt + 1)
-	}
-	r, err := t.Release(ctx, p.Release)
-	if err != nil {
-		return err
-	}
-	if has, err := t.HasImage(ctx, r.ImageDigest); err != nil || has {
-		return err
-	}
-	return t.damaged(imageObject(r.ImageDigest), errMissing)
-}
-
 // PlanEnd chooses the timeline's last cut, whether or not it is quiet.
 func (t Timeline) PlanEnd(ctx context.Context) (Plan, error) {
 	snapshots, err := t.snapshots(ctx)

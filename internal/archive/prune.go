@@ -32,11 +32,24 @@ func (a Archive) Prune(ctx context.Context, o Owner, keep time.Duration, now tim
 	if err != nil || len(lives) == 0 || lives[0][0].Service != o.Record.ID {
 		return err
 	}
-	for _, life := range slices.Backward(lives[1:]) {
+	return errors.Join(a.expireEach(ctx, lives[1:], now), prune(ctx, lives[0], keep, now))
+}
+
+// ExpireNamesakes is [Archive.Expire] for the deleted services whose name a live one has taken.
+func (a Archive) ExpireNamesakes(ctx context.Context, o Owner, now time.Time) error {
+	lives, err := a.lives(ctx, o)
+	if err != nil || len(lives) == 0 || lives[0][0].Service != o.Record.ID {
+		return err
+	}
+	return a.expireEach(ctx, lives[1:], now)
+}
+
+func (a Archive) expireEach(ctx context.Context, deleted [][]kept, now time.Time) (err error) {
+	for _, life := range slices.Backward(deleted) {
 		_, failure := a.expire(ctx, life, 0, now)
 		err = errors.Join(err, failure)
 	}
-	return errors.Join(err, prune(ctx, lives[0], keep, now))
+	return err
 }
 
 func prune(ctx context.Context, timelines []kept, keep time.Duration, now time.Time) error {

@@ -444,6 +444,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A restore undid a change of secrets that ran beside it (open)](a-restore-undid-a-change-of-secrets.md)
 - [A restore raised the level, and left weak reads at a cut-off site (open)](a-restore-left-weak-reads-at-a-cut-off-site.md)
 - [A delete erased writes that were not archived](a-delete-erased-writes-that-were-not-archived.md)
+- [A delete trusted a damaged archive](a-delete-trusted-a-damaged-archive.md)
+- [An idle namesake kept a deleted service's archive](an-idle-namesake-kept-a-deleted-archive.md)
 - [An interrupted delete erased later writes](an-interrupted-delete-erased-later-writes.md)
 - [A short segment hid a longer one](a-short-segment-hid-a-longer-one.md)
 - [Undated writes were left out of a restore](undated-writes-were-left-out-of-a-restore.md)

@@ -105,6 +105,8 @@ type Archiver struct {
 	begunAt      time.Duration
 	last         outcome
 	toldOfLag    bool
+	// reading is the last that was begun, or nil.
+	reading *reading
 }
 
 // outcome is how a round has left the archive.
@@ -247,7 +249,9 @@ func (a *Archiver) Stop() {
 		defer a.mu.Unlock()
 		return !a.owes() || a.ended > before
 	})
-	a.cancel()
+	a.mu.Lock()
+	a.cancel() // No reading begins after this.
+	a.mu.Unlock()
 	a.rounds.Stop()
 	a.uploads.Wait()
 }

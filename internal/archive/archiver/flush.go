@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
@@ -18,7 +17,7 @@ var (
 	// ErrNoImage is for [Config.WriteImage] to report an image that no node has given.
 	ErrNoImage = errors.New("the image cannot be had")
 	// ErrPending reports work that has not failed, and needs more time.
-	ErrPending = errors.New("the rest is still being uploaded")
+	ErrPending = errors.New("the rest is still being uploaded or checked")
 )
 
 // Flush returns once all that has been applied can be restored. It returns the name of the timeline, and the last entry
@@ -46,26 +45,4 @@ func (a *Archiver) Flush(ctx context.Context, newBase bool) (timeline string, th
 		return true
 	})
 	return timeline, through, cmp.Or(err, interrupted)
-}
-
-// Secure follows a [Archiver.Flush]. It looks in the store for each object that a restore of the present needs, and
-// stores a new base if one is lost.
-func (a *Archiver) Secure(ctx context.Context) error {
-	err := a.check(ctx)
-	if errors.Is(err, archive.ErrDamaged) || errors.Is(err, archive.ErrNotArchived) {
-		if _, _, err = a.Flush(ctx, true); err == nil {
-			err = a.check(ctx)
-		}
-	}
-	return err
-}
-
-func (a *Archiver) check(ctx context.Context) error {
-	a.mu.Lock()
-	timeline, through := a.last.timeline, a.shipped
-	a.mu.Unlock()
-	if timeline.Name == "" { // Another term or timeline has begun since.
-		return ErrPending
-	}
-	return timeline.Reaches(ctx, through)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
@@ -24,22 +25,34 @@ func Sweep(ctx context.Context, stores *archive.Stores, records Catalog, now tim
 	in := archive.Archive{Store: stores.Cluster, Key: stores.Key}
 	names, failures := in.Services(ctx)
 	for _, name := range names {
-		if mirrored, _ := records.Service(name); id.IsInstance(name) || !hasLeft(stores, mirrored) {
+		mirrored, _ := records.Service(name)
+		if id.IsInstance(name) || !hasLeft(stores, mirrored) && !hasNamesake(mirrored) {
 			continue
 		}
 		record, err := records.FetchStored(ctx, name)
 		if err != nil {
 			return erased, err
-		} else if !hasLeft(stores, record) {
-			continue
 		}
-		if expired, err := in.Expire(ctx, archive.OwnerOf(record), now); err != nil {
+		expired := false
+		if hasLeft(stores, record) {
+			expired, err = in.Expire(ctx, archive.OwnerOf(record), now)
+		} else if hasNamesake(record) { // Its leader prunes only while it is written to.
+			err = in.ExpireNamesakes(ctx, archive.OwnerOf(record), now)
+		}
+		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("the archive of %s: %w", name, err))
 		} else if expired {
 			erased = append(erased, name)
 		}
 	}
 	return erased, failures
+}
+
+// hasNamesake reports whether a service that was deleted has had the name before.
+func hasNamesake(record catalog.Service) bool {
+	o := archive.OwnerOf(record)
+	isAnother := func(earlier id.Incarnation) bool { return !o.Continues(record.ID.Incarnation, earlier) }
+	return !record.Contested() && slices.ContainsFunc(o.Served(), isAnother)
 }
 
 // hasLeft reports whether a record's service is no longer archived in the cluster's store.
