@@ -18,6 +18,8 @@ type lockOwners struct {
 	// gone is set if one has ended, until that has been told. The mount had counted changes at that report.
 	gone    bool
 	changes uint64
+	// isMidWork is what [run.isAtWorkUnderLock] said of the last report.
+	isMidWork bool
 }
 
 // diedAtWork takes every cut, and says whether files have changed under a lock that may have gone with its process.

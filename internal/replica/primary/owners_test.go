@@ -51,3 +51,19 @@ func TestWhatAnAppSavesAsItFallsAsleepIsShownToSnapshots(t *testing.T) {
 		})
 	}
 }
+
+func TestReadersKeepHearingThatCutsAreHiddenFromThem(t *testing.T) {
+	for name, hide := range map[string]func(*rig){
+		"a lock":   func(r *rig) { r.locked.Store(true); r.changeUnasked("half") },
+		"a stream": func(r *rig) { r.subscribe(r.post("a", "/progress")) },
+	} {
+		withLiveReaders(t, "/healthz", func(r *rig) {
+			hide(r)
+			<-time.After(11 * time.Second)
+			before := r.primary.entries.Load()
+			if <-time.After(10 * time.Second); r.primary.entries.Load() != before+1 {
+				t.Errorf("beside %s, readers got %d more reports", name, r.primary.entries.Load()-before)
+			}
+		})
+	}
+}
