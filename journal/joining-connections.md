@@ -19,11 +19,13 @@ The kernel's notes on hang-ups, which guarded HTTP responses without a length, n
 
 | The process that ended the connection | The end is |
 |---|---|
-| called `close` or `shutdown` | clean. On a port, only if the app is not being stopped. |
 | was killed, or exited with a failure | a reset |
-| exited with status 0, as a child of inetd does | clean if the app still runs 100 ms later, and on a port still listens |
+| called `close` or `shutdown`, or exited with status 0 as a child of inetd does | clean if the app still runs 100 ms later, and has not lost its server |
+| closed a call that it had made after its stop signal | clean |
 
-A kernel that takes no notes has every end judged as in the last row, and by the counts of crashes. It misses a worker that fails while its server lives on.
+A kernel that takes no notes has every end judged as in the second row, and by the counts of crashes. It misses a worker that fails while its server lives on.
+
+Wrong guess: that a `close` is always meant, and needs no wait. [Python closes its sockets as it fails](bugs/an-interpreter-closed-its-sockets-as-it-failed.md).
 
 Not chosen: connecting to the port as a probe, since some servers bar an address that keeps hanging up. Nor judging after the hold, since a move
 would then spoil a finished reply that a slow client had yet to read.

@@ -7,10 +7,13 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/container/cgroup"
 )
 
-// exitNotice is how long a script or a supervisor may take to follow its child, if that child's exit ends the app.
+// exitNotice is how long an app that is ending may take to show that, after the end of a connection.
 const exitNotice = 100 * time.Millisecond
 
 // End tells whether the app meant to end one connection. It is safe for concurrent use.
@@ -19,9 +22,11 @@ type End struct {
 	theirs, ours *net.TCPAddr
 	// isCall is set if the app made the connection.
 	isCall bool
+	// isFarewell is set for a call that it made as it was being stopped. It may exit as soon as it has closed that.
+	isFarewell bool
 	// groups is empty if the kernel takes no notes for the container.
-	groups       []uint64
-	deathsBefore uint64
+	groups                    []uint64
+	deathsBefore, exitsBefore uint64
 	// handlers stands in for those notes, or is nil.
 	handlers *Handlers
 }
@@ -29,7 +34,7 @@ type End struct {
 // WatchEnd takes a new connection from [Container.Dial]. The caller must close the result.
 func (c *Container) WatchEnd(conn net.Conn) *End {
 	e := c.newEnd(conn)
-	if len(e.groups) == 0 {
+	if e.exitsBefore, _ = c.Exits(); len(e.groups) == 0 {
 		e.handlers = c.WatchHandlers(conn, c.KilledWorkers(conn))
 	}
 	return e
@@ -39,6 +44,7 @@ func (c *Container) WatchEnd(conn net.Conn) *End {
 func (c *Container) watchCall(conn net.Conn, wanted netip.AddrPort) (died func() bool) {
 	e := c.newEnd(conn)
 	e.isCall, e.ours = true, net.TCPAddrFromAddrPort(wanted) // The app's socket knows nothing of the diversion.
+	e.isFarewell = c.fate.stopping.Load()
 	return e.Died
 }
 
@@ -53,37 +59,69 @@ func (c *Container) newEnd(conn net.Conn) *End {
 	return e
 }
 
+// noteCallsOf has the kernel take notes for a command's group too, if that has an ID of its own, until stop is called.
+func (c *Container) noteCallsOf(command cgroup.Group) (stop func()) {
+	// A command may have ended by the time that the relay takes its call.
+	const maxPastCommands = 8
+	id, hasID := command.ID()
+	if !hasID || c.relay == nil {
+		return func() {}
+	}
+	c.openOwnNotes()
+	o := &c.ownNotes
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.table == nil {
+		return func() {}
+	}
+	_ = c.hangUps.tables.Put(id, o.table) // Otherwise the shared table has to do.
+	o.commands = append(o.commands, id)
+	return func() {
+		_ = c.hangUps.tables.Delete(id) // It fails only if there is no such entry.
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.commands = slices.DeleteFunc(o.commands, func(other uint64) bool { return other == id })
+		o.pastCommands = append(o.pastCommands[max(len(o.pastCommands)+1-maxPastCommands, 0):], id)
+	}
+}
+
 // Deaths returns how many processes have crashed, or been killed for their memory.
 func (c *Container) Deaths() uint64 { return c.OutOfMemoryKills() + c.Crashes() }
 
-// Died takes a connection whose end has just been read, and reports whether a death is why. It may wait a moment.
+// Died takes a connection whose end has just been read, and reports whether a death is why.
 //
-// A process may leave its connection to be closed as it exits with status 0, provided that the app lives on. An app
-// that is being stopped may still finish its own calls, but whatever it says to its clients then is cut short.
+// It waits a moment even if the connection was closed in good order, since an interpreter does that on its way out.
 func (e *End) Died() bool {
 	c := e.c
 	if c.Killed() || !e.isCall && c.Ending() {
 		return true
 	}
-	switch c.closerOf(e.groups, e.theirs, e.ours) {
-	case closerLived:
-		return false
-	case closerExited:
-		return e.appEnds()
-	case closerUnknown:
-		return e.handlers != nil && e.handlers.Killed() || e.appEnds() || c.Deaths() > e.deathsBefore
-	default:
+	closer := c.closerOf(e.groups, e.theirs, e.ours)
+	switch {
+	case closer == closerKilled, closer == closerFailed, e.handlers != nil && e.handlers.Killed():
 		return true
+	case e.isFarewell:
+		return closer != closerLived
 	}
-}
-
-// appEnds reports whether the app, or its server for the connection, goes with a process that may just have exited.
-func (e *End) appEnds() bool {
 	select {
-	case <-e.c.Done():
+	case <-c.Done():
+		return true
 	case <-time.After(exitNotice):
 	}
-	return e.c.Ending() || !e.isCall && !e.isListening()
+	if closer == closerUnknown && c.Deaths() > e.deathsBefore {
+		return true
+	}
+	if mayFinishInGrace := e.isCall && closer == closerLived; mayFinishInGrace && c.fate.stopping.Load() {
+		return c.exiting() || c.LostSidecar()
+	}
+	return c.Ending() || !e.isCall && e.hasLostServer(closer)
+}
+
+// hasLostServer spares a server that only stops listening while it has a client.
+func (e *End) hasLostServer(closer closerFate) bool {
+	exits, counted := e.c.Exits()
+	mayHaveExited := closer != closerLived || !counted || exits > e.exitsBefore
+	return mayHaveExited && !e.isListening()
 }
 
 func (e *End) isListening() bool {

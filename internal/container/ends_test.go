@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/driftwell/driftwell/internal/container/outbound"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -66,23 +68,58 @@ func TestOnlyACallerThatMeansToEndsACallCleanly(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			config, calls := probe(c.args...), make(chan stream.Conn, 1)
-			config.Internal = outbound.Internal{
-				Hosts: []string{"sink.internal"},
-				Carry: func(_ context.Context, app stream.Conn, _ string, _ int) error { calls <- app; return nil },
-			}
-			app := start(t, config)
-			call := <-calls
-			defer func() { _ = call.Close() }()
-			_, err := call.Write([]byte{1})
-			check(t, err)
-			_, err = io.ReadFull(call, make([]byte, 1))
-			if check(t, err); c.isStopped {
+			app, takeCall := startCaller(t, c.args...)
+			call := takeCall()
+			if c.isStopped {
 				testkit.Run(t, func(ctx context.Context) { _ = app.Stop(ctx, time.Hour) })
 			}
 			if _, err := io.ReadAll(call); (err == nil) != c.whole {
 				t.Errorf("the call ended with %v", err)
 			}
 		})
+	}
+}
+
+// Python does that at sys.exit, in the middle of an upload.
+func TestACallThatIsClosedOnTheWayOutOfAStopIsNotWhole(t *testing.T) {
+	t.Parallel()
+	needHangUps(t)
+	app, takeCall := startCaller(t, "end", "call echo await-stop close exit")
+	call := takeCall()
+	app.fate.stopping.Store(true) // as while a sidecar takes its time to stop
+	check(t, app.process.Signal(unix.SIGTERM))
+	<-app.Done()
+	if _, err := io.ReadAll(call); err == nil {
+		t.Error("the call ended cleanly")
+	}
+}
+
+// Only with cgroup v2 alone does the kernel know a command by another group than its container.
+func TestACommandThatIsKilledEndsNoCallCleanly(t *testing.T) {
+	t.Parallel()
+	needHangUps(t)
+	app, takeCall := startCaller(t, "pause", "")
+	command := testkit.Must(app.Exec(Command{
+		Args: []string{"/probe", "end", "call echo die"}, Stdout: io.Discard, Stderr: io.Discard,
+	}))
+	testkit.Run(t, func(ctx context.Context) { _, _ = command.Wait(ctx) })
+	if _, err := io.ReadAll(takeCall()); err == nil {
+		t.Error("the call ended cleanly")
+	}
+}
+
+// startCaller starts an app that may call. takeCall returns a call once that has echoed a byte.
+func startCaller(t *testing.T, args ...string) (app *Container, takeCall func() stream.Conn) {
+	config, calls := probe(args...), make(chan stream.Conn, 1)
+	config.Internal = outbound.Internal{
+		Hosts: []string{"sink.internal"},
+		Carry: func(_ context.Context, app stream.Conn, _ string, _ int) error { calls <- app; return nil },
+	}
+	return start(t, config), func() stream.Conn {
+		call := <-calls
+		t.Cleanup(func() { _ = call.Close() })
+		testkit.Must(call.Write([]byte{1}))
+		testkit.Must(io.ReadFull(call, make([]byte, 1)))
+		return call
 	}
 }

@@ -54,6 +54,7 @@ type Process struct {
 	inner    *libcontainer.Process
 	report   *os.File
 	group    cgroup.Group
+	endNotes func()
 	terminal bool
 	// input is the command's stdin, and outputs are read into the Command's writers. With a terminal, all is one file.
 	input   *os.File
@@ -79,6 +80,7 @@ func (c *Container) Exec(command Command) (_ *Process, err error) {
 	if p.group, p.inner.SubCgroupPaths, err = c.runtime.cgroup.Child(in.ownGroup).MakeKillable(name); err != nil {
 		return nil, fmt.Errorf("make a control group: %w", err)
 	}
+	p.endNotes = c.noteCallsOf(p.group)
 	start := func() error {
 		defer c.keepThawed()()
 		return p.start()
@@ -272,6 +274,7 @@ func (p *Process) killAll() { _ = p.group.Kill(killTimeout) }
 func (p *Process) release() {
 	p.closeFiles()
 	_ = p.group.Destroy(abortAfter)
+	p.endNotes()
 }
 
 func (p *Process) closeFiles() {

@@ -479,6 +479,8 @@ type ownHangUps struct {
 
 	mu    sync.Mutex
 	table *ebpf.Map
+	// commands has the groups of the running ones, and pastCommands those of the last few.
+	commands, pastCommands []uint64
 }
 
 // open makes the table, once. If that fails, the shared one has to do.
@@ -520,7 +522,10 @@ func (o *ownHangUps) close(h *hangUps) {
 func (o *ownHangUps) groups() []uint64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.cgroups
+	if len(o.cgroups) == 0 {
+		return nil
+	}
+	return slices.Concat(o.cgroups, o.commands, o.pastCommands)
 }
 
 func (o *ownHangUps) lookUp(key hangUp, fate *closerFate) (found bool) {

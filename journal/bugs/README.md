@@ -32,6 +32,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A stopping node dropped its apps' last calls](a-stopping-node-dropped-its-apps-last-calls.md)
 - [One gRPC upload, or 250 open calls, blocked a channel](one-grpc-call-blocked-its-channel.md)
 - [A move dropped the event of a committed write](a-move-dropped-a-late-event.md)
+- [An interpreter closed its sockets as it failed, and that looked meant](an-interpreter-closed-its-sockets-as-it-failed.md)
+- [A killed command ended its call cleanly](a-killed-command-ended-its-call-cleanly.md)
+- [Weak reads never caught up beside a lasting lock or stream](weak-reads-never-caught-up-beside-a-lock.md)
 - [Over HTTP/2, a browser took part of a response for all of it](half-a-response-looked-whole-over-http2.md)
 - [A write took effect after `in-doubt`](a-write-took-effect-after-in-doubt.md)
 - [Every stranger reached the app as 127.0.0.1](strangers-reached-the-app-as-localhost.md)

@@ -8,6 +8,6 @@
 
 **Fix.** `container.End` judges every end that comes from a container, for ports, `uses` and `outbound`. See [the design](../joining-connections.md).
 
-**Cost.** A process that exits without closing its call delays the end by 100 ms. If the app is being stopped, that call is reset after its bytes.
+**Cost.** A clean end leaves 100 ms later. If the app exits meanwhile, the call is reset after its bytes, unless it was made after the stop signal.
 
 **Test.** `TestOnlyACallerThatMeansToEndsACallCleanly`.

@@ -8,6 +8,6 @@
 
 **Fix.** The kernel [notes whether the process that closed a connection was exiting](../joining-connections.md), and how. It does so after the client has half closed too.
 
-**Cost.** A worker that exits with a status other than 0, and leaves its connection open, resets it. With status 0 the end comes 100 ms later.
+**Cost.** A worker that exits with a status other than 0, and leaves its connection open, resets it. A clean end comes 100 ms later.
 
 **Test.** `TestOnlyAnAppThatMeansToEndsAConnectionCleanly`.

@@ -1,0 +1,13 @@
+# An interpreter closed its sockets as it failed, and that looked meant
+
+**How it showed.** A Python app died of an exception, or called `sys.exit` at a move. 4 of 4 half downloads and 4 of 4 half uploads ended cleanly.
+
+**Found by.** An independent test of the first fix, before its release.
+
+**Cause.** Any `close` was believed at once, and Python closes its sockets as it shuts down.
+
+**Fix.** Every clean end waits 100 ms, and is a reset if the app has gone by then. An app that takes longer to exit still passes.
+
+**Cost.** That wait. An app that finishes an older call and exits at once resets it, after its bytes.
+
+**Test.** `TestACallThatIsClosedOnTheWayOutOfAStopIsNotWhole`.
