@@ -29,10 +29,13 @@ func KnownBug(t *testing.T, symptom string) (ranElsewhere bool) {
 	for i, name := range names {
 		names[i] = "^" + regexp.QuoteMeta(name) + "$"
 	}
-	run := exec.CommandContext(t.Context(), os.Args[0], "-test.run", strings.Join(names, "/"), "-test.timeout", "15m")
+	run := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=15m",
+		"-test.run", strings.Join(names, "/"))
 	run.Env = append(os.Environ(), showBugsVariable+"=1")
 	output, err := run.CombinedOutput()
 	switch _, failed := errors.AsType[*exec.ExitError](err); {
+	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
+		t.Skipf("its own process could not show the bug:\n%s", output)
 	case err == nil:
 		t.Errorf("this test is expected to fail, and passed: remove its mark, and its entry in the README's known issues")
 	case !failed || !regexp.MustCompile(symptom).Match(output):
