@@ -32,12 +32,15 @@ func TestOnlyAnAppThatMeansToEndsAConnectionCleanly(t *testing.T) {
 		"a worker is killed":         {args: []string{"end", "accept fork echo drain die"}, died: true, needsNotes: true},
 	} {
 		for kernel, on := range kernels {
+			if c.needsNotes && kernel != "the kernel tells" {
+				continue
+			}
 			t.Run(name+"/"+kernel, func(t *testing.T) {
 				t.Parallel()
-				app := on(start(t, probe(c.args...)))
-				if c.needsNotes && app.hangUps == nil {
-					t.Skip("only the kernel's notes show it")
+				if c.needsNotes {
+					needHangUps(t)
 				}
+				app := on(start(t, probe(c.args...)))
 				conn := dialWorker(t, app)
 				end := app.WatchEnd(conn)
 				defer end.Close()
@@ -48,6 +51,19 @@ func TestOnlyAnAppThatMeansToEndsAConnectionCleanly(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAnAppThatIsBeingStoppedEndsNoClientsConnectionCleanly(t *testing.T) {
+	t.Parallel()
+	app := start(t, probe("end", "accept echo await-stop close live"))
+	conn := dialWorker(t, app)
+	end := app.WatchEnd(conn)
+	defer end.Close()
+	testkit.Run(t, func(ctx context.Context) { _ = app.Stop(ctx, time.Hour) })
+	_, err := io.ReadAll(conn)
+	if check(t, err); !end.Died() {
+		t.Error("the end is taken for a clean one")
 	}
 }
 
