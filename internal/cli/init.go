@@ -113,7 +113,11 @@ func newInitCommand() *cobra.Command {
 			_, err := io.WriteString(cmd.OutOrStdout(), text)
 			return err
 		}
-		if err := disk.WriteNew(*output, 0o644, []byte(text)); errors.Is(err, fs.ErrExist) {
+		mode := fs.FileMode(0o644)
+		if len(from.files) > 0 {
+			mode = 0o600 // It holds the values of variables, which may be passwords.
+		}
+		if err := disk.WriteNew(*output, mode, []byte(text)); errors.Is(err, fs.ErrExist) {
 			return fmt.Errorf("%s exists already: remove it, or name another file with --output", *output)
 		} else if err != nil {
 			return err

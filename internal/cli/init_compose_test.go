@@ -229,3 +229,14 @@ func TestInitFromComposeSeedsADirectoryWithTheHostsFiles(t *testing.T) {
 		t.Errorf("the spec is:\n%s", file.text)
 	}
 }
+
+func TestInitFromComposeKeepsPasswordsFromOtherAccounts(t *testing.T) {
+	sh := newShell(t)
+	besideShop(sh, "environment: {DB: 'postgres://shop:sesame@db/shop'}, volumes: ['./a.key:/a.key:ro']")
+	testkit.Check(t, os.WriteFile(sh.path("a.key"), []byte("key"), 0o600))
+	sh.run("init --compose $DIR/compose.yaml --name shop -o $DIR/shop.yaml", exitOK,
+		"the values of DB.", "/a.key loses its mode 0600")
+	if mode := testkit.Must(os.Stat(sh.path("shop.yaml"))).Mode(); mode != 0o600 {
+		t.Errorf("the spec has the mode %v", mode)
+	}
+}

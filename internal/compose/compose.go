@@ -30,7 +30,7 @@ type Options struct {
 	// Web names the service that becomes the app, and Port is where that speaks HTTP.
 	Web  string
 	Port int
-	// Overrides are more files to merge into the first. Without any, the override file beside that is, if there is one.
+	// Overrides are more files to merge into the first. Without any, those that Docker Compose would find are.
 	Overrides []string
 	// State holds more directories of the app's to replicate.
 	State []string
@@ -90,6 +90,9 @@ type conversion struct {
 	Draft
 	options Options
 	project *types.Project
+	lines   map[place][]string
+	// resolved remembers the real paths of the host's files.
+	resolved map[string]string
 	// services are in the order of their names.
 	services []*service
 	web      *service
@@ -101,18 +104,28 @@ func (c *conversion) notef(s *service, format string, args ...any) {
 	c.Notes = append(c.Notes, s.Name+": "+fmt.Sprintf(format, args...))
 }
 
-func (c *conversion) refusef(s *service, format string, args ...any) {
-	c.Refusals = append(c.Refusals, s.Name+": "+fmt.Sprintf(format, args...))
+// refusef names the line of the key, or that of the service if it has inherited the key.
+func (c *conversion) refusef(s *service, key, format string, args ...any) {
+	text := s.Name + ": " + fmt.Sprintf(format, args...)
+	at := func(key string) string { return strings.Join(c.lines[place{s.Name, key}], ", ") }
+	if lines := cmp.Or(at(key), at("")); lines != "" {
+		text += " (" + lines + ")"
+	}
+	c.Refusals = append(c.Refusals, text)
 }
 
 // Convert reads a Compose file, with the .env beside it. The draft names files and local images by absolute paths.
 // After an error it has only the refusals so far.
 func Convert(ctx context.Context, file string, options Options) (Draft, error) {
-	project, warnings, err := load(ctx, withOverrides(file, options.Overrides), options.Environ)
+	project, warnings, err := load(ctx, append([]string{file}, options.Overrides...), options.Environ)
 	if err != nil {
 		return Draft{}, err
 	}
 	c := &conversion{Draft: Draft{Project: project.Name, Notes: warnings}, options: options, project: project}
+	c.lines, c.resolved = findLines(project.ComposeFiles), map[string]string{}
+	for _, name := range slices.Sorted(maps.Keys(project.Jobs)) {
+		c.Notes = append(c.Notes, name+": This job is left out. Put it under `schedule`, or run it with `driftwell exec`.")
+	}
 	for _, name := range slices.Sorted(maps.Keys(project.DisabledServices)) {
 		c.Notes = append(c.Notes, name+": It is left out, because none of its profiles is in COMPOSE_PROFILES.")
 	}
@@ -135,6 +148,7 @@ func (c *conversion) convertServices() error {
 	if err := c.chooseWebPorts(); err != nil {
 		return err
 	}
+	c.judgeWebPort()
 	sidecars, listeners := c.startOrder(), map[int]*service{cmp.Or(c.web.converted.Port, cmp.Or(c.RawPorts...)): c.web}
 	if len(sidecars) > spec.MaxSidecars {
 		return fmt.Errorf("the app would have %d sidecars, and may have %d", len(sidecars), spec.MaxSidecars)
@@ -155,6 +169,7 @@ func (c *conversion) convertServices() error {
 	}
 	c.App = c.web.converted
 	for _, s := range sidecars {
+		c.judgeJob(s)
 		c.Sidecars = append(c.Sidecars, s.converted)
 	}
 	c.StartTimeout = min(c.StartTimeout+spec.Default().Limits.StartTimeout, maxStartTimeout)
@@ -195,7 +210,7 @@ func (c *conversion) convertService(s *service) {
 	}
 	for _, key := range slices.Sorted(maps.Keys(env)) {
 		if !utf8.ValidString(env[key]) {
-			c.refusef(s, "The value of %s is not UTF-8 text. Save the file that sets it as UTF-8.", key)
+			c.refusef(s, "environment", "The value of %s is not UTF-8 text. Save the file that sets it as UTF-8.", key)
 		}
 	}
 	converted := &s.converted

@@ -54,7 +54,7 @@ func (c *conversion) noteOtherKeys(s *service) {
 		err = json.Unmarshal(text, &keys)
 	}
 	if err != nil {
-		c.refusef(s, "Its keys could not be listed (%v).", err)
+		c.refusef(s, "", "Its keys could not be listed (%v).", err)
 	}
 	var dockers []string
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
@@ -63,7 +63,7 @@ func (c *conversion) noteOtherKeys(s *service) {
 		case slices.Contains(dockersKeys, key):
 			dockers = append(dockers, key)
 		case slices.Contains(essentialKeys, key):
-			c.refusef(s, "%s", strings.TrimSpace("A spec has nothing like "+key+". "+advice[key]))
+			c.refusef(s, key, "%s", strings.TrimSpace("A spec has nothing like "+key+". "+advice[key]))
 		default:
 			c.notef(s, "%s", strings.TrimSpace(key+" is not carried over. "+advice[key]))
 		}
@@ -73,7 +73,7 @@ func (c *conversion) noteOtherKeys(s *service) {
 	}
 	for _, name := range s.CapAdd {
 		if !slices.Contains(harmlessCapabilities, strings.TrimPrefix(strings.ToUpper(name), "CAP_")) {
-			c.refusef(s, "cap_add asks for %s. %s", name, noPrivileges)
+			c.refusef(s, "cap_add", "cap_add asks for %s. %s", name, noPrivileges)
 		}
 	}
 	if len(s.CapAdd) > 0 {
@@ -95,17 +95,34 @@ func (c *conversion) reachesOutside(s *service) bool {
 	return s.NetworkMode == "host" || s.NetworkMode == "bridge"
 }
 
-var secretName = regexp.MustCompile(`(?i)PASS|SECRET|TOKEN|_KEY$`)
+var (
+	secretName = regexp.MustCompile(`(?i)PASS|SECRET|TOKEN|CREDENTIAL|(_|API)KEYS?$|_(PWD?|SALT|AUTH)$`)
+	// secretText finds a password in a URL, a connection string or a flag, and a private key.
+	secretText = regexp.MustCompile(`(?i)(://|^)[^\s:/@]*:[^\s/@][^\s@]*@|(password|pwd|secret|token|key)=\S|` +
+		`--[\w-]*(pass|password|secret|token) \S|PRIVATE KEY-`)
+)
+
+// likelySecrets names what the spec has of a service that may be, or hold, a password.
+func (s *service) likelySecrets() (names []string) {
+	for name, value := range s.converted.Env {
+		if secretName.MatchString(name) || secretText.MatchString(value) {
+			names = append(names, name)
+		}
+	}
+	commands := map[string][]string{"command": s.converted.Command, "healthcheck": s.converted.HealthCheck.Command}
+	for key, command := range commands {
+		if secretText.MatchString(strings.Join(command, " ")) {
+			names = append(names, s.Name+"'s "+key)
+		}
+	}
+	return names
+}
 
 // noteCommonDifferences names those that come from no one service.
 func (c *conversion) noteCommonDifferences() {
 	var secrets []string
 	for _, s := range c.services {
-		for name := range s.converted.Env {
-			if secretName.MatchString(name) {
-				secrets = append(secrets, name)
-			}
-		}
+		secrets = append(secrets, s.likelySecrets()...)
 	}
 	if slices.Sort(secrets); len(secrets) > 0 {
 		c.Notes = append(c.Notes, "The spec now holds the values of "+strings.Join(slices.Compact(secrets), ", ")+

@@ -7,20 +7,20 @@ import (
 	"io"
 	"maps"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/compose-spec/compose-go/v2/cli"
+	"github.com/compose-spec/compose-go/v2/dotenv"
 	"github.com/compose-spec/compose-go/v2/loader"
 	"github.com/compose-spec/compose-go/v2/template"
 	"github.com/compose-spec/compose-go/v2/tree"
 	"github.com/compose-spec/compose-go/v2/types"
+	"github.com/docker/cli/pkg/kvfile"
 	"github.com/sirupsen/logrus"
 
-	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -38,29 +38,21 @@ var (
 	portRange = regexp.MustCompile(`(\d+)-\d+`)
 )
 
-// withOverrides returns the files to merge, in order.
-func withOverrides(file string, given []string) []string {
-	for _, extension := range []string{".yml", ".yaml"} {
-		beside := strings.TrimSuffix(file, filepath.Ext(file)) + ".override" + extension
-		if len(given) == 0 && disk.Exists(beside) {
-			given = []string{beside}
-		}
+// The library leaves env_file's `format: raw` to its callers. It is that of `docker run --env-file`.
+var registerRawFormat = sync.OnceFunc(func() { dotenv.RegisterFormat("raw", parseRaw) })
+
+func parseRaw(r io.Reader, file string, into map[string]string, lookUp func(string) (string, bool)) error {
+	lines, err := kvfile.ParseFromReader(r, lookUp)
+	if err != nil {
+		return fmt.Errorf("read %s: %w", file, err)
 	}
-	return append([]string{file}, given...)
+	maps.Copy(into, types.NewMapping(lines))
+	return nil
 }
 
 // load reads a project as Docker Compose would, and returns the library's warnings with it.
 func load(ctx context.Context, files, environ []string) (project *types.Project, warnings []string, err error) {
-	for _, file := range files {
-		if info, err := os.Stat(file); err != nil {
-			return nil, nil, err
-		} else if info.Size() > maxTextBytes {
-			return nil, nil, errTooLarge
-		}
-	}
-	for _, override := range files[1:] {
-		warnings = append(warnings, filepath.Base(override)+" is merged in.")
-	}
+	registerRawFormat()
 	defer func() {
 		if failure := recover(); failure != nil { // the library asserts the types of some values before it validates them
 			err = fmt.Errorf("%s is not a valid Compose file: %v", strings.Join(files, " with "), failure)
@@ -70,8 +62,20 @@ func load(ctx context.Context, files, environ []string) (project *types.Project,
 		}
 	}()
 	defer collectWarnings(&warnings)()
+	found, notes, err := findFiles(files, environ)
+	if err != nil {
+		return nil, nil, err
+	}
+	files, warnings = found, append(warnings, notes...)
+	for _, file := range files {
+		if info, err := os.Stat(file); err != nil {
+			return nil, nil, err
+		} else if info.Size() > maxTextBytes {
+			return nil, nil, errTooLarge
+		}
+	}
 	options, err := cli.NewProjectOptions(files, cli.WithEnv(environ), cli.WithEnvFiles(), cli.WithDotEnv,
-		cli.WithDefaultProfiles(), cli.WithLoadOptions(boundCost))
+		cli.WithDefaultProfiles(), cli.WithLoadOptions(func(o *loader.Options) { boundCost(o, &warnings) }))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -80,7 +84,7 @@ func load(ctx context.Context, files, environ []string) (project *types.Project,
 }
 
 // boundCost turns off what a short file could make expensive.
-func boundCost(o *loader.Options) {
+func boundCost(o *loader.Options, warnings *[]string) {
 	if o.Interpolate == nil { // the library also applies its options while it only looks for the file
 		return
 	}
@@ -98,6 +102,9 @@ func boundCost(o *loader.Options) {
 	// The library would make an entry for every port of a range. The first can stand for them all.
 	o.Interpolate.TypeCastMapping = maps.Clone(o.Interpolate.TypeCastMapping)
 	o.Interpolate.TypeCastMapping[tree.NewPath(tree.PathMatchAll, tree.PathMatchAll, "ports", tree.PathMatchList)] = func(text string) (any, error) {
+		if portRange.MatchString(text[strings.LastIndex(text, ":")+1:]) {
+			*warnings = append(*warnings, "Of the ports "+text+", all but the first are left out.")
+		}
 		return portRange.ReplaceAllString(text, "$1"), nil
 	}
 }

@@ -19,6 +19,9 @@ import (
 // A directory with more than this is data, such as a library of music, and not a part of each release.
 const maxSettingsBytes, maxSettingsEntries = 64 << 20, 10_000
 
+// startScripts begins the paths at which many images look for scripts to run as they start.
+const startScripts = "/docker-entrypoint"
+
 var (
 	// A writable directory that has only such files is taken for settings. People seldom bother to write :ro.
 	settingsExtensions = strings.Fields(".cnf .conf .sh .sql .template")
@@ -32,6 +35,16 @@ type mount struct {
 	// source is the same for all mounts of one directory. It is empty for a volume that has no name.
 	source, target string
 	readOnly       bool
+	// hostPath is the source as the file gives it, if that is on the host.
+	hostPath string
+}
+
+// resolve returns the same text for every path that leads to one of the host's files.
+func (c *conversion) resolve(hostPath string) string {
+	if c.resolved[hostPath] == "" {
+		c.resolved[hostPath] = realPath(hostPath)
+	}
+	return c.resolved[hostPath]
 }
 
 // volumes returns a service's own mounts, and those that it takes from others.
@@ -47,7 +60,8 @@ func (c *conversion) volumes(s *service) []types.ServiceVolumeConfig {
 		name, mode, _ := strings.Cut(from, ":")
 		lender, err := c.named(name)
 		if err != nil || len(lender.VolumesFrom) > 0 {
-			c.refusef(s, "volumes_from names %s, which is not a service with volumes of its own. List the volumes.", from)
+			c.refusef(s, "volumes_from",
+				"volumes_from names %s, which is not a service with volumes of its own. List the volumes.", from)
 			continue
 		}
 		for _, v := range c.volumes(lender) {
@@ -71,16 +85,20 @@ func (c *conversion) volumes(s *service) []types.ServiceVolumeConfig {
 // sortMounts makes each of a service's mounts one of its files, or a directory to keep, or says why it is neither.
 func (c *conversion) sortMounts(s *service) {
 	for _, v := range c.volumes(s) {
-		m := mount{path.Clean(v.Source), path.Clean(v.Target), v.ReadOnly}
+		m := mount{source: path.Clean(v.Source), target: path.Clean(v.Target), readOnly: v.ReadOnly}
 		bound := v.Type == types.VolumeTypeBind
+		if bound {
+			m.hostPath, m.source = m.source, c.resolve(m.source)
+		}
 		switch {
 		case v.Type == types.VolumeTypeTmpfs: // see keepLocal
 		case slices.Contains(everyContainerHas, m.target):
 			c.notef(s, "The mount at %s is left out, since the container has its own.", m.target)
 		case !bound && v.Type != types.VolumeTypeVolume:
-			c.refusef(s, "The mount at %s has the type %s.", m.target, v.Type)
-		case bound && belongsToKernel(m.source) || belongsToKernel(m.target):
-			c.refusef(s, "It mounts %s. A container cannot reach its machine's devices, sockets or processes.", m.source)
+			c.refusef(s, "volumes", "The mount at %s has the type %s.", m.target, v.Type)
+		case bound && belongsToKernel(m.hostPath) || belongsToKernel(m.target):
+			c.refusef(s, "volumes",
+				"It mounts %s. A container cannot reach its machine's devices, sockets or processes.", path.Clean(v.Source))
 		case m.target == "/etc/localtime" || m.target == "/etc/timezone":
 			c.notef(s, "The mount at %s is left out, since it belongs to the host. Set TZ in `env`.", m.target)
 		case s.mountsFile(v):
@@ -93,9 +111,11 @@ func (c *conversion) sortMounts(s *service) {
 				c.notef(s, "%s is replicated, but is no longer the volume %s that is kept elsewhere. "+
 					"Bring its data with `driftwell deploy --import`.", m.target, v.Source)
 			}
-			if v.Volume != nil {
-				m.source = path.Join(m.source, v.Volume.Subpath)
+			options := cmp.Or(v.Volume, new(types.ServiceVolumeVolume))
+			if options.NoCopy {
+				c.notef(s, "nocopy is not carried over, so %s begins with any files that the image has there.", m.target)
 			}
+			m.source = path.Join(cmp.Or(volume.Name, m.source), options.Subpath) // Two keys may name one volume.
 			s.kept = append(s.kept, m)
 		}
 	}
@@ -117,17 +137,22 @@ func (c *conversion) mountFile(s *service, m mount) {
 	switch {
 	case m.readOnly:
 	case awaitsContent || slices.Contains(dataExtensions, path.Ext(m.target)):
-		c.refusef(s, "It writes to the single file %s, and only directories are replicated. Mount its directory.", m.target)
+		c.refusef(s, "volumes",
+			"It writes to the single file %s, and only directories are replicated. Mount its directory.", m.target)
 		return
 	default:
 		c.notef(s, "The file %s is now read-only. If the app writes to it, mount its directory instead.", m.target)
 	}
-	c.addFile(s, spec.File{Path: m.target, Source: m.source})
+	c.addFile(s, spec.File{Path: m.target, Source: m.hostPath})
 }
 
 func (c *conversion) addFile(s *service, file spec.File) {
-	if file.Source != "" && !disk.Exists(file.Source) {
+	const othersRead = 0o004
+	if info, err := os.Stat(file.Source); file.Source != "" && err != nil {
 		c.notef(s, "The file for %s does not exist. Create it before you deploy.", file.Path)
+	} else if err == nil && info.Mode()&othersRead == 0 {
+		c.notef(s, "%s loses its mode %04o: it is root's, and all in the container can read it. "+
+			"If a program refuses such a key, have the command copy it first.", file.Path, info.Mode().Perm())
 	}
 	s.converted.Files = append(s.converted.Files, file)
 }
@@ -136,14 +161,14 @@ func (c *conversion) mountDirectory(s *service, m mount) {
 	small, onlySettings := survey(m.source)
 	switch {
 	case (small || !disk.Exists(m.source)) && !c.isWritten(m.source):
-	case small && (onlySettings || strings.HasPrefix(m.target, "/docker-entrypoint")):
+	case small && (onlySettings || strings.HasPrefix(m.target, startScripts)):
 		c.notef(s, "%s holds only settings or scripts, so it is now read-only. If the app writes there, "+
 			"move it from `files` to `state`.", m.target)
 	default:
 		s.kept = append(s.kept, m)
 		return
 	}
-	c.addFile(s, spec.File{Path: m.target, Source: m.source})
+	c.addFile(s, spec.File{Path: m.target, Source: m.hostPath})
 }
 
 // seed has a state directory begin with the files that the host has for it, if those are few.
@@ -153,7 +178,7 @@ func (c *conversion) seed(s *service, m mount) {
 		return
 	}
 	if small, _ := survey(m.source); small && slices.Contains(s.converted.State, m.target) {
-		s.converted.Seeds = append(s.converted.Seeds, spec.File{Path: m.target, Source: m.source})
+		s.converted.Seeds = append(s.converted.Seeds, spec.File{Path: m.target, Source: m.hostPath})
 		c.notef(s, "%s begins as a copy of the host's directory, so stop whatever writes there before you deploy. "+
 			"Remove its `seed` after the first deploy.", m.target)
 		return
@@ -166,7 +191,7 @@ func (c *conversion) seed(s *service, m mount) {
 func (c *conversion) isWritten(dir string) bool {
 	return slices.ContainsFunc(c.services, func(s *service) bool {
 		return slices.ContainsFunc(s.Volumes, func(v types.ServiceVolumeConfig) bool {
-			return v.Type == types.VolumeTypeBind && !v.ReadOnly && overlap(dir, path.Clean(v.Source))
+			return v.Type == types.VolumeTypeBind && !v.ReadOnly && overlap(dir, c.resolve(v.Source))
 		})
 	})
 }
@@ -206,7 +231,7 @@ func (c *conversion) mountObject(
 		file.Text, defined = c.project.Environment[object.Environment]
 	}
 	if !defined || bool(object.External) {
-		c.refusef(s, "Nothing gives the content of %s. Define it with `file`, or set its variable.", use.Source)
+		c.refusef(s, "", "Nothing gives the content of %s. Define it with `file`, or set its variable.", use.Source)
 		return
 	}
 	if use.UID != "" || use.GID != "" || use.Mode != nil {

@@ -2,7 +2,6 @@ package compose
 
 import (
 	"cmp"
-	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -31,6 +30,8 @@ var (
 	plainRequest = regexp.MustCompile(`^(curl( -[sSL]+| --silent)* (-[sSL]*f[sSL]*|--fail)( -[sSL]+| --silent)*|` +
 		`wget( -q| -nv| --quiet| --no-verbose| --spider| --tries=1| -q?O ?-)*) [^\s$'"]+( \|\| exit 1)?$`)
 )
+
+func isStorePort(port int) bool { return slices.Contains(storePorts, port) }
 
 func mayBeHTTP(port int) bool {
 	return !spec.IsUsuallyRaw(port) && !slices.Contains(otherPorts, port)
@@ -69,14 +70,14 @@ func (c *conversion) listeningPort(s *service) int {
 	if port := cmp.Or(ports...); port != 0 || len(s.ports()) == 0 {
 		return port
 	}
-	exposed := best(s.ports(), func(port int) bool { return slices.Contains(storePorts, port) }, mayBeHTTP)
+	exposed := best(s.ports(), isStorePort, mayBeHTTP)
 	if len(s.namedPorts()) > 0 {
 		return exposed
 	}
 	sharesImage := c.anyOther(s, func(other *service) bool { return other.Image == s.Image && !c.runsOnce(other) })
-	isStore := !s.replacesCommand() && slices.Contains(storePorts, exposed)
+	isStore := !s.replacesCommand() && isStorePort(exposed)
 	repurposed := sharesImage && !isStore || s.replacesCommand() && !c.used(s)
-	if len(s.addresses) == 0 && repurposed {
+	if len(s.addresses) == 0 && repurposed || s.seemsJob() {
 		c.notef(s, "It is taken not to listen on its image's port %d. Only one container can have each port.", exposed)
 		return 0
 	}
@@ -88,19 +89,19 @@ func (c *conversion) assignRole(s *service, listeners map[int]*service) {
 	if c.runsOnce(s) {
 		s.converted.Run = spec.RunOnce
 		c.StartTimeout += jobTime
-		c.notef(s, "It runs at every start of the service, also after a failover or sleep, so it must be safe to repeat.")
 		return
 	}
 	port := c.listeningPort(s)
 	if other, taken := listeners[port]; taken {
-		c.refusef(s, "%s listens on port %d too, and all the containers share one network. Give one of them another port.",
-			other.Name, port)
+		c.refusef(s, "ports", "%s listens on port %d too, and all the containers share one network. "+
+			"Give one of them another port.", other.Name, port)
 		return
 	} else if port != 0 {
 		listeners[port] = s
 	}
-	mayServe := port != 0 || len(s.addresses) > 0 || s.declared == nil && c.used(s)
-	if restarts := s.Restart == "always" || s.Restart == "unless-stopped"; !restarts && !mayServe {
+	mayHavePort := s.declared == nil && c.used(s) && !s.seemsJob()
+	mayServe := port != 0 || len(s.addresses) > 0 || mayHavePort
+	if !s.alwaysRestarts() && !mayServe {
 		s.converted.Run = spec.RunUntilDone
 	}
 	if !slices.Contains(otherPorts, port) { // Those are often for a feature that is turned off.
@@ -123,32 +124,6 @@ func (c *conversion) followers() map[*service]bool {
 	}
 	visit(c.web)
 	return found
-}
-
-// noteOtherPorts names the published ports that clients no longer reach.
-func (c *conversion) noteOtherPorts(s *service) {
-	var closed []string
-	for _, p := range s.Ports {
-		switch port, isTCP := int(p.Target), cmp.Or(p.Protocol, "tcp") == "tcp"; {
-		case isTCP && s == c.web && port == s.converted.Port:
-		case isTCP && slices.Contains(slices.Concat(c.RawPorts, c.SparePorts), port):
-		case isTCP && spec.IsUsuallyRaw(port) && port == s.converted.Port:
-			c.RawPorts = append(c.RawPorts, port)
-			c.notef(s, "Port %d is private. Reach it with `driftwell proxy`, or give it `expose: tcp`.", port)
-		case isTCP && spec.IsUsuallyRaw(port):
-			c.SparePorts = append(c.SparePorts, port)
-			c.notef(s, "Clients do not reach port %d. If the container opens it, list it under `ports`.", port)
-		case isTCP && mayBeHTTP(port):
-			c.OtherPorts = append(c.OtherPorts, port)
-			c.notef(s, "Clients do not reach port %d. If it speaks HTTP, give it a path or a host under `forward`.", port)
-		default:
-			closed = append(closed, fmt.Sprintf("%d/%s", port, p.Protocol))
-		}
-	}
-	if len(closed) > 0 {
-		c.notef(s, "Clients do not reach %s. Gateways pass on only TCP, and provide HTTPS themselves.",
-			strings.Join(closed, ", "))
-	}
 }
 
 // convertHealthCheck makes the start wait for a check. Compose too does nothing else with one.

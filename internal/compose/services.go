@@ -2,7 +2,6 @@ package compose
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -132,6 +131,7 @@ func (c *conversion) chooseWeb() (err error) {
 	}
 	c.web = best(c.services,
 		func(s *service) bool { return !c.runsOnce(s) },
+		func(s *service) bool { return slices.ContainsFunc(s.published(), s.opensForHTTP) },
 		func(s *service) bool { return slices.ContainsFunc(s.published(), mayBeHTTP) },
 		func(s *service) bool { return len(s.ports()) == 0 || slices.ContainsFunc(s.ports(), mayBeHTTP) },
 		func(s *service) bool { return len(s.published()) > 0 },
@@ -164,9 +164,48 @@ func (c *conversion) needed(s *service) bool {
 	})
 }
 
+// precedence holds the services that each starts after.
+type precedence map[*service][]*service
+
+// suggest has s start after another, unless that must already start after s.
+func (p precedence) suggest(s, other *service) {
+	seen := map[*service]bool{}
+	var awaits func(*service) bool
+	awaits = func(from *service) bool {
+		if seen[from] {
+			return false
+		}
+		seen[from] = true
+		return from == s || slices.ContainsFunc(p[from], awaits)
+	}
+	if !slices.Contains(p[s], other) && !awaits(other) {
+		p[s] = append(p[s], other)
+	}
+}
+
+// firmPrecedence follows depends_on, and then puts stores before their clients. Any other address is weak
+// evidence, since services that share an env_file all seem to refer to each other.
+func (c *conversion) firmPrecedence() precedence {
+	after := precedence{}
+	for _, s := range c.services {
+		after[s], _ = partition(s.needs, func(other *service) bool {
+			_, depends := s.DependsOn[other.Name]
+			return depends
+		})
+	}
+	for _, s := range c.services {
+		for _, other := range s.needs {
+			if slices.ContainsFunc(other.ports(), isStorePort) {
+				after.suggest(s, other)
+			}
+		}
+	}
+	return after
+}
+
 // startOrder returns all but the web service, each after those that it needs.
 func (c *conversion) startOrder() (order []*service) {
-	seen := map[*service]bool{}
+	seen, after := map[*service]bool{}, c.firmPrecedence()
 	var visit func(*service)
 	visit = func(s *service) {
 		if seen[s] {
@@ -174,8 +213,7 @@ func (c *conversion) startOrder() (order []*service) {
 		}
 		seen[s] = true
 		for _, other := range s.needs {
-			// Where two services refer to each other, depends_on decides.
-			if _, opposite := other.DependsOn[s.Name]; !opposite {
+			if after.suggest(s, other); slices.Contains(after[s], other) {
 				visit(other)
 			}
 		}
@@ -193,68 +231,6 @@ func (c *conversion) startOrder() (order []*service) {
 		s.converted.AfterApp = true
 	}
 	return append(early, late...)
-}
-
-// published returns the container's TCP ports that the file opens to clients.
-func (s *service) published() (ports []int) {
-	for _, port := range s.Ports {
-		if cmp.Or(port.Protocol, "tcp") == "tcp" && port.Target != 0 {
-			ports = append(ports, int(port.Target))
-		}
-	}
-	return ports
-}
-
-// ports returns the TCP ports that the file gives the container, or else those that its image does.
-func (s *service) ports() []int {
-	if ports := s.namedPorts(); len(ports) > 0 || s.declared == nil {
-		return ports
-	}
-	return s.declared.Ports
-}
-
-// namedPorts returns the TCP ports that the file gives the container.
-func (s *service) namedPorts() []int {
-	ports := s.published()
-	for _, text := range s.Expose {
-		if port, err := strconv.Atoi(strings.TrimSuffix(text, "/tcp")); err == nil {
-			ports = append(ports, port)
-		}
-	}
-	return ports
-}
-
-// chooseWebPorts gives the web service its port for HTTP, unless all that it has are for other protocols.
-func (c *conversion) chooseWebPorts() (err error) {
-	c.RawPorts = slices.Clone(c.options.RawPorts)
-	checked, _ := c.web.healthURL()
-	ports := slices.Concat(c.RawPorts, c.web.ports())
-	isUnknown := func(port int) bool { return !spec.IsUsuallyRaw(port) && !slices.Contains(c.RawPorts, port) }
-	if len(ports) == 0 || cmp.Or(c.options.Port, checked) != 0 || slices.ContainsFunc(ports, isUnknown) {
-		c.web.converted.Port, err = c.webPort()
-	} else if len(c.RawPorts) == 0 {
-		c.RawPorts = []int{ports[0]}
-	}
-	return err
-}
-
-func (c *conversion) webPort() (int, error) {
-	checked, _ := c.web.healthURL()
-	ports := c.web.ports()
-	if len(ports) == 0 && cmp.Or(c.options.Port, checked) == 0 {
-		return 0, errors.New("neither the file nor the image gives " + c.web.Name + " a TCP port: say with --port where it speaks HTTP")
-	}
-	port := c.options.Port
-	if port == 0 && len(ports) == 0 {
-		port = checked
-	} else if port == 0 {
-		const http = 80
-		port = best(ports,
-			func(p int) bool { return p == checked },
-			func(p int) bool { return p == http },
-			mayBeHTTP)
-	}
-	return port, nil
 }
 
 // healthURL returns the port and path that the service's health check requests, if it requests any.

@@ -46,9 +46,17 @@ func (c *conversion) divideState(order []*service) {
 		for _, m := range s.kept {
 			if targets = append(targets, m.target); m.source != "" && mounts[m.source] > 1 {
 				c.share(s, m, owners[m.source])
+			} else if m.source != "" && !slices.Contains(s.converted.State, m.target) {
+				c.refuseFolding(s, m, mounts)
+			}
+			if m.readOnly && slices.Contains(s.converted.State, m.target) {
+				c.notef(s, "%s is no longer read-only, since no other container writes to it.", m.target)
 			}
 			c.seed(s, m)
 			c.refusePartOfAnother(s, m)
+		}
+		for _, file := range s.converted.Files {
+			c.refuseFrozenCopy(s, file)
 		}
 		c.keepLocal(s, targets)
 	}
@@ -63,29 +71,11 @@ func partition(all []*service, is func(*service) bool) (those, others []*service
 func (c *conversion) share(s *service, m mount, owner spec.Share) {
 	switch {
 	case owner.From == "":
-		c.refusef(s, "The shared volume at %s lies inside another volume wherever it is written. Move it out.", m.target)
+		c.refusef(s, "volumes",
+			"The shared volume at %s lies inside another volume wherever it is written. Move it out.", m.target)
 	case owner.Sidecar != s.converted.Name || owner.From != m.target:
 		owner.Path, owner.ReadOnly = m.target, m.readOnly
 		s.converted.Shares = append(s.converted.Shares, owner)
-	}
-}
-
-// refusePartOfAnother refuses a mount that shows a part of another one, unless it is just where that has the part.
-// Each would get a directory of its own, so that a backup job, say, would find nothing to save.
-func (c *conversion) refusePartOfAnother(s *service, inner mount) {
-	leadsThere := func(outer mount) bool {
-		there := outer.target + strings.TrimPrefix(inner.source, outer.source)
-		return there == inner.target && slices.Contains(s.kept, outer)
-	}
-	for _, other := range c.services {
-		for _, outer := range other.kept {
-			isPart := outer.source != "" && outer.source != inner.source && within(inner.source, outer.source)
-			if isPart && (!leadsThere(outer) || !slices.Contains(other.kept, inner)) {
-				c.refusef(s, "%s shows a part of what %s has at %s, and only whole directories can be shared. "+
-					"Mount the same directory in both.", inner.target, other.Name, outer.target)
-				return
-			}
-		}
 	}
 }
 

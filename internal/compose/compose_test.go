@@ -1,0 +1,193 @@
+package compose_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"github.com/driftwell/driftwell/internal/compose"
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+const shop = "web: {image: shop, ports: ['80:8080'], volumes: ['data:/data']}\n"
+
+// example is a project, and what must become of it.
+type example struct {
+	// services has a line for each, and rest the file's other keys.
+	services, rest string
+	// files are beside compose.yaml. One that begins with an arrow is a link.
+	files   map[string]string
+	options compose.Options
+	// refusal is empty if the project must convert. Want is a part of its [summary].
+	refusal, want string
+}
+
+func inspect(_ context.Context, ref string) (image.Declared, error) {
+	ports := map[string][]int{"shop": {8080}, "postgres": {5432}, "tools": {7000}}
+	return image.Declared{Ports: ports[ref]}, nil
+}
+
+func (e example) convert(t *testing.T) (compose.Draft, error) {
+	text := "services:\n  " + strings.ReplaceAll(e.services, "\n", "\n  ") + "\n" + e.rest
+	dir, files := t.TempDir(), fstest.MapFS{"compose.yaml": {Data: []byte(text)}}
+	for name, content := range e.files {
+		if target, isLink := strings.CutPrefix(content, "-> "); isLink {
+			testkit.Check(t, os.Symlink(target, filepath.Join(dir, name)))
+		} else {
+			files[name] = &fstest.MapFile{Data: []byte(content)}
+		}
+	}
+	testkit.Check(t, os.CopyFS(dir, files))
+	e.options.Inspect = inspect
+	return compose.Convert(t.Context(), filepath.Join(dir, "compose.yaml"), e.options)
+}
+
+func summary(d compose.Draft) string {
+	text := fmt.Sprintf("port %d state %v env %v order", d.App.Port, d.App.State, d.App.Env)
+	for _, s := range d.Sidecars {
+		text += " " + s.Name
+	}
+	for _, s := range d.Sidecars {
+		text += fmt.Sprintf("\n%s runs %s at %d, %[1]s shares %[4]v", s.Name, s.Run, s.Port, s.Shares)
+	}
+	return text + "\n" + strings.Join(d.Notes, "\n")
+}
+
+func try(t *testing.T, examples map[string]example) {
+	for name, e := range examples {
+		t.Run(name, func(t *testing.T) {
+			d, err := e.convert(t)
+			testkit.Check(t, err)
+			if got := strings.Join(d.Refusals, "\n"); (got == "") != (e.refusal == "") || !strings.Contains(got, e.refusal) {
+				t.Errorf("the refusals are %q, want %q", got, e.refusal)
+			}
+			if got := summary(d); !strings.Contains(got, e.want) {
+				t.Errorf("want %q in:\n%s", e.want, got)
+			}
+		})
+	}
+}
+
+func TestAJobThatMayBeMeantToRunOnceIsRefused(t *testing.T) {
+	const (
+		once   = "only once"
+		job    = shop + "job: {image: shop, command: [/job], volumes: ['data:/data']"
+		awaits = "web: {image: shop, ports: ['80:8080'], volumes: [/data], depends_on: {job: {condition: service_%s}}}\n" +
+			"job: {image: tools, command: %s}"
+	)
+	try(t, map[string]example{
+		"never restarted":   {services: shop + "job: {image: plain, restart: 'no'}", refusal: "(compose.yaml:3)"},
+		"by default":        {services: job + "}", refusal: once},
+		"until it succeeds": {services: job + ", restart: 'on-failure:3'}", refusal: once},
+		"over the network":  {services: shop + "job: {image: plain, depends_on: [web]}", refusal: once},
+		"an awaited seed":   {services: fmt.Sprintf(awaits, "completed_successfully", "rake db:seed"), refusal: once},
+		"a plain depends_on": {
+			services: fmt.Sprintf(awaits, "started", "migrate"), refusal: once, want: "job runs until-done at 0",
+		},
+		"an awaited migration":   {services: fmt.Sprintf(awaits, "completed_successfully", "migrate"), want: "runs once"},
+		"a server that migrates": {services: fmt.Sprintf(awaits, "started", "sh -c 'migrate && puma'"), want: "at 7000"},
+		"always restarted":       {services: job + ", deploy: {restart_policy: {condition: any}}}", want: "job runs  at"},
+		"a worker": {
+			services: shop + "job: {image: shop, command: celery worker, depends_on: [web]}", want: "job: It runs at every",
+		},
+	})
+}
+
+func TestAPortThatIsNotPublicStaysSo(t *testing.T) {
+	web := func(ports string) string { return "web: {image: shop, volumes: [/data], ports: [" + ports + "]}" }
+	chosen := compose.Options{Web: "web"}
+	try(t, map[string]example{
+		"another service's": {services: shop + "console: {image: plain, ports: ['127.0.0.1:9000:9000'], depends_on: [web]}",
+			want: "port 8080 state"},
+		"the same service's": {services: web("'127.0.0.1:81:80', '80:8080'"), want: "only on 127.0.0.1, and stays closed"},
+		"the only one":       {services: web("'[::1]:80:8080'"), refusal: "--web web --port 8080"},
+		"a private network":  {services: web("{target: 8080, host_ip: 10.0.0.5}"), refusal: "only on 10.0.0.5"},
+		"beside HTTPS":       {services: web("'443:443', '127.0.0.1:81:81'"), options: chosen, refusal: "Port 81"},
+		"every address":      {services: web("'0.0.0.0:80:8080'"), want: "port 8080 is public."},
+		"chosen":             {services: web("'127.0.0.1:80:8080'"), options: chosen, want: "is public, though"},
+	})
+}
+
+func TestTheFilesThatComposeWouldMergeAreMerged(t *testing.T) {
+	const more, merged = "services: {web: {volumes: ['uploads:/uploads']}}", "state [/data, /uploads]"
+	try(t, map[string]example{
+		"by another name": {services: shop, files: map[string]string{"docker-compose.override.yml": more}, want: merged},
+		"the first of two": {services: shop, want: merged,
+			files: map[string]string{"compose.override.yml": more, "compose.override.yaml": "services: {}"}},
+		"in .env": {services: shop, want: merged,
+			files: map[string]string{".env": "\uFEFFCOMPOSE_FILE=compose.yaml:live.yaml\r\n", "live.yaml": more}},
+		"in the environment": {services: shop, files: map[string]string{"live.yaml": more}, want: merged,
+			options: compose.Options{Environ: []string{"COMPOSE_FILE=./compose.yaml,live.yaml", "COMPOSE_PATH_SEPARATOR=,"}}},
+		"but no other": {services: shop, want: "compose.override.yml is not read",
+			files: map[string]string{".env": "COMPOSE_FILE=compose.yaml", "compose.override.yml": more}},
+	})
+}
+
+func webWith(volumes string) string {
+	return "web: {image: shop, ports: ['80:8080'], volumes: [" + volumes + "]}\n"
+}
+
+func otherWith(volumes string) string {
+	return "other: {image: plain, restart: always, volumes: [" + volumes + "]}"
+}
+
+func TestANestedVolumeIsFoldedOnlyIfThatChangesNothing(t *testing.T) {
+	source := map[string]string{"src/index.js": "code"}
+	try(t, map[string]example{
+		"in a shared one": {services: webWith("'a:/data', 'b:/data/db'") + otherWith("'a:/work'"), refusal: "/data/db"},
+		"in a seeded one": {services: webWith("'./src:/app', /app/modules"), files: source, refusal: "/app/modules"},
+		"read-only":       {services: webWith("'a:/data', 'b:/data/old:ro'"), refusal: "not be read-only"},
+		"in its own":      {services: webWith("'a:/data', 'b:/data/db'"), want: "state /data env"},
+		"where it is":     {services: webWith("'./src:/app', './src/db:/app/db'"), files: source, want: "state /app env"},
+		"owned elsewhere": {services: webWith("'a:/data', 'b:/data/db'") + otherWith("'a:/a', 'b:/b'")},
+	})
+}
+
+func TestOneDirectoryIsNeverSplit(t *testing.T) {
+	files := map[string]string{"data/shop.db": "rows", "data/dumps/a.sql": "rows", "data/a.conf": "on", "link": "-> data"}
+	beside := func(volumes string) string { return webWith("'./data:/data'") + otherWith(volumes) }
+	const frozen, shared = "never changes", "other shares [{/in  /data true}]"
+	try(t, map[string]example{
+		"a file of it":   {services: beside("'./data/shop.db:/shop.db:ro'"), files: files, refusal: frozen},
+		"through a link": {services: beside("'./link/later.json:/a.json:ro'"), files: files, refusal: frozen},
+		"its dumps":      {services: beside("'./data/dumps:/in:ro'"), files: files, refusal: frozen},
+		"settings in it": {services: beside("'./data/a.conf:/a.conf:ro'"), files: files, want: "/a.conf is now a copy"},
+		"a link to it":   {services: beside("'./link:/in:ro'"), files: files, want: shared},
+		"two keys for it": {services: webWith("'a:/data'") + otherWith("'b:/in:ro'"), want: shared,
+			rest: "volumes: {a: {name: one}, b: {name: one}}"},
+	})
+}
+
+func TestASharedEnvFileDoesNotUpsetTheOrder(t *testing.T) {
+	const services = `web: {image: shop, env_file: all.env, ports: ['80:8080'], depends_on: [api]}
+api: {image: plain, env_file: all.env, depends_on: {migrate: {condition: service_completed_successfully}}}
+db: {image: postgres, env_file: all.env, volumes: [/db]}
+migrate: {image: plain, env_file: all.env, depends_on: [%s]}`
+	examples := map[string]example{}
+	for _, name := range []string{"api", "server"} { // one on each side of "db"
+		for _, needed := range []string{"db", ""} {
+			examples[name+" "+needed] = example{
+				services: strings.ReplaceAll(fmt.Sprintf(services, needed), "api", name), want: "order db migrate " + name,
+				files: map[string]string{"all.env": "DB=postgres://db/shop\nAPI=http://" + name + ":3000"},
+			}
+		}
+	}
+	try(t, examples)
+}
+
+func TestSmallDifferencesAreKeptOrNamed(t *testing.T) {
+	web := func(keys string) string { return "web: {image: shop, volumes: [/data], " + keys + "}" }
+	try(t, map[string]example{
+		"a range": {services: web("ports: ['80-82:80-82']"), want: "80-82:80-82, all but the first"},
+		"nocopy":  {services: webWith("'a:/data:nocopy'"), want: "nocopy is not carried over"},
+		"a raw env_file": {services: web("env_file: [{path: a.env, format: raw}]"), want: `map[A:"$b" # c]`,
+			files: map[string]string{"a.env": "\uFEFFA=\"$b\" # c\r\n"}},
+		"passwords": {want: "values of A, B, C, DB_PWD, web's command.", services: web("command: [--requirepass, x], " +
+			"environment: {A: 'redis://:x@a', B: 'Host=a;Password=x', C: 'u:x@tcp(a)/b', D: 'http://u@a:80/', DB_PWD: x}")},
+	})
+}

@@ -1,0 +1,97 @@
+package compose
+
+// Docker runs a job when somebody types `up`. A spec's job runs at every start, also after a failover, where a
+// seed would erase what users have saved. Nothing in a file says that a service exits, or that it is safe to repeat.
+// So one that may be such a job is refused, unless the file gives a sign that it is harmless.
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+const loaderWords = `seed(s|er)?|fixtures?|loaddata|populate|restore|reset|flush|createsuperuser`
+
+var (
+	namesLoader = anyWord(loaderWords)
+	namesJob    = anyWord(loaderWords + `|migrat(e|ions?|or)|init|setup|bootstrap`)
+	namesWorker = anyWord(`work(ers?)?|celery|sidekiq|resque|rqworker|horizon|queue|consumer?|crond?|supercronic|` +
+		`scheduler|beat|daemon|watch(er)?|listen(er)?|server?|while true|sleep infinity`)
+	commandBreak = regexp.MustCompile(`&&|;|\n`)
+	commandFlag  = regexp.MustCompile(`(^|\s)-\S*`)
+)
+
+func anyWord(words string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(^|[^a-z])(` + words + `)($|[^a-z])`)
+}
+
+// restartPolicy is empty if the file gives none.
+func (s *service) restartPolicy() string {
+	if s.Deploy != nil && s.Deploy.RestartPolicy != nil && s.Deploy.RestartPolicy.Condition != "" {
+		return s.Deploy.RestartPolicy.Condition
+	}
+	return s.Restart
+}
+
+func (s *service) alwaysRestarts() bool {
+	return slices.Contains([]string{"always", "unless-stopped", "any"}, s.restartPolicy())
+}
+
+func (s *service) neverRestarts() bool {
+	return slices.Contains([]string{"no", "none", "false"}, s.restartPolicy())
+}
+
+// commandLine leaves out flags, such as a database's --init-file.
+func (s *service) commandLine() string {
+	line := strings.Join(slices.Concat(s.Entrypoint, s.Command), " ")
+	return strings.TrimSpace(commandFlag.ReplaceAllString(line, ""))
+}
+
+// seemsJob goes by the name and by the last command of a script, since many servers begin with a migration.
+func (s *service) seemsJob() bool {
+	commands := commandBreak.Split(s.commandLine(), -1)
+	last := commands[len(commands)-1]
+	serves := s.alwaysRestarts() || s.hasHealthCheck() || len(s.addresses)+len(s.namedPorts()) > 0
+	return !serves && (namesJob.MatchString(s.Name) || namesJob.MatchString(last) && !s.passesOnlyFlags())
+}
+
+// passesOnlyFlags reports whether the command is arguments for the image's own program.
+func (s *service) passesOnlyFlags() bool {
+	return s.Entrypoint == nil && len(s.Command) > 0 && strings.HasPrefix(s.Command[0], "-")
+}
+
+func (s *service) seemsWorker() bool {
+	return !s.seemsJob() && (s.hasHealthCheck() || namesWorker.MatchString(s.Name+" "+s.commandLine()))
+}
+
+// reachesOthersData reports whether s calls another service, or can write to a directory that another has.
+func (c *conversion) reachesOthersData(s *service) bool {
+	writes := func(theirs mount) bool {
+		return slices.ContainsFunc(s.kept, func(own mount) bool {
+			return !own.readOnly && theirs.source != "" && overlap(own.source, theirs.source)
+		})
+	}
+	return len(s.needs) > 0 || c.anyOther(s, func(other *service) bool { return slices.ContainsFunc(other.kept, writes) })
+}
+
+// judgeJob needs every service's role and mounts.
+func (c *conversion) judgeJob(s *service) {
+	var isOneOff bool
+	switch s.converted.Run {
+	case spec.RunAlways:
+		return
+	case spec.RunOnce:
+		isOneOff = namesLoader.MatchString(s.Name + " " + s.commandLine())
+	case spec.RunUntilDone:
+		isOneOff = !s.seemsWorker() && (s.neverRestarts() || s.seemsJob() || c.reachesOthersData(s))
+	}
+	if !isOneOff {
+		c.notef(s, "It runs at every start of the service, also after a failover or sleep, so it must be safe to repeat.")
+		return
+	}
+	c.refusef(s, "restart", "It may be meant to run only once, and a spec would run it again at every start, also "+
+		"after a failover or sleep. Remove it, and run its command with `driftwell exec`. If it never exits, "+
+		"give it `restart: always`. If it is safe to repeat, --force keeps it.")
+}
