@@ -20,6 +20,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/container/image"
@@ -52,6 +53,10 @@ const (
 	LiveReaders     Question = "live-readers"
 	// SyncsFirst is asked only of a spec with `hold: sync`.
 	SyncsFirst Question = "syncs-before-showing"
+	// These too are asked only of a spec that has such a route or key.
+	StaticRoutes Question = "static-routes"
+	KeepsAlive   Question = "keep-alive"
+	StartsEarly  Question = "early-start"
 )
 
 // Outcome is the answer to a question. Its value is stable.
@@ -107,8 +112,15 @@ func (r *Report) Finding(q Question) *Finding {
 }
 
 func (r *Report) find(q Question, outcome Outcome, detail string) {
-	if f := r.Finding(q); outcome.worseThan(f.Outcome) {
+	r.Finding(q).record(outcome, detail)
+}
+
+// record keeps the worst outcome. A warning stops nothing, so each one is kept.
+func (f *Finding) record(outcome Outcome, detail string) {
+	if outcome.worseThan(f.Outcome) {
 		f.Outcome, f.Detail = outcome, detail
+	} else if outcome == Warned && f.Outcome == Warned && !strings.Contains(f.Detail, detail) {
+		f.Detail += " " + detail
 	}
 }
 
@@ -147,8 +159,14 @@ type trial struct {
 	first []*answer
 	// changed has what a second instance changed as it started, or in order to read.
 	changed []capture.Tampering
-	// readsChange is set if a sample read changes files each time, even one that the spec calls a write.
-	readsChange bool
+	// onceGets are the samples with `once` that are reads, or that `GET /` would make so.
+	onceGets []Sample
+	// firstChanges has what each request changed where it first met some state.
+	firstChanges map[string]*capture.Tampering
+	// unasked is a change that a fresh process made with no request, which hides those.
+	unasked *capture.Tampering
+	// readsArePure is set once each sample read has been seen to change nothing, even one that the spec calls a write.
+	readsArePure bool
 }
 
 // tryRequests tries the app with HTTP requests.
@@ -223,7 +241,8 @@ func newReport(declared spec.Spec) Report {
 // hold holds one trial with HTTP requests.
 func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
 	t := &trial{Report: newReport(cfg.Spec), needSamples: needSamples}
-	if t.reads, t.writes, err = classify(cfg.Spec, cfg.Samples); err != nil {
+	t.askAboutKeys(cfg.Spec)
+	if err := t.classify(cfg.Spec, cfg.Samples); err != nil {
 		return nil, err
 	}
 	if err := t.hold(ctx, cfg, []func(context.Context) error{
@@ -239,6 +258,7 @@ func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
 func (t *trial) hold(ctx context.Context, cfg Config, steps []func(context.Context) error) (err error) {
 	t.shown, t.excused = make([]bool, len(t.reads)), make([]bool, len(t.reads))
 	t.suspect, t.lastRound = make([]bool, len(t.writes)), rounds
+	t.firstChanges = map[string]*capture.Tampering{}
 	if t.stage, err = newStage(ctx, cfg, t.syncs); err != nil {
 		return err
 	}
@@ -266,15 +286,20 @@ func (t *trial) trySettings(ctx context.Context) error {
 		return err
 	}
 	defer now.Close()
-	if len(t.cfg.Spec.Reads) == 0 && !t.readsChange && !slices.Contains(t.cfg.Spec.Writes, "GET /") {
+	if len(t.cfg.Spec.Reads) == 0 && t.readsArePure && !slices.Contains(t.cfg.Spec.Writes, "GET /") {
 		t.Reads = []spec.Read{{Match: "GET /"}}
 	}
 	return t.withSuccessor(ctx, now, asReader, func(next *successor) error {
-		patterns, err := t.findStatic(next.App)
+		s, err := t.survey(next)
+		if err != nil {
+			return err
+		}
+		patterns, err := s.findStatic()
 		for _, pattern := range patterns {
 			t.Reads = append(t.Reads, spec.Read{Match: pattern, Consistency: consistency.Static})
 		}
-		t.KeepAlive = t.suitsKeepAlive(ctx, next.App)
+		s.tryStated()
+		t.tryKeepAlive(ctx, next.App)
 		return err
 	})
 }

@@ -85,6 +85,18 @@ func (c client) build(s Sample, n int) *exchange.Request {
 	return req
 }
 
+// withoutCredentials returns a sample for the same URL, with only the headers that say what is wanted.
+func (c client) withoutCredentials(s Sample) Sample {
+	req := c.build(s, 1)
+	s.Request, s.Headers = req.Method+" "+req.URI, map[string]string{"Host": req.Host}
+	for name := range req.Header {
+		if strings.HasPrefix(name, "Accept") || slices.Contains([]string{"Content-Type", "Origin", "Range"}, name) {
+			s.Headers[name] = req.Header.Get(name)
+		}
+	}
+	return s
+}
+
 // clone returns a client that another goroutine may use.
 func (c client) clone() client {
 	return client{cookies: maps.Clone(c.cookies), values: maps.Clone(c.values), stranger: c.stranger}

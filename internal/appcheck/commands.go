@@ -65,6 +65,14 @@ func (s Sample) run(a *app.App, n int) (*exchange.Answer, error) {
 
 // Run tries the app. An error means that the trial could not be held.
 func Run(ctx context.Context, cfg Config) (*Report, error) {
+	report, err := trySamples(ctx, cfg)
+	if err == nil {
+		report.addUntried(cfg.Spec)
+	}
+	return report, err
+}
+
+func trySamples(ctx context.Context, cfg Config) (*Report, error) {
 	all, byCommands := cfg.Samples, cfg
 	byCommands.Samples, byCommands.Dir, cfg.Samples = nil, filepath.Join(cfg.Dir, "commands"), nil
 	for _, s := range all {

@@ -2,8 +2,10 @@ package appcheck
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -14,6 +16,12 @@ const excerptWords = 6
 
 // word splits JSON, HTML and text so that a time or a random ID stays in one piece.
 var word = regexp.MustCompile(`[^\s"',;<>{}\[\]()]+|(?s:.)`)
+
+// incidentalHeader matches the names of headers that tell of one exchange, and not of the data. Their values can
+// agree a few times by chance, so they would not always be learnt as noise.
+var incidentalHeader = regexp.MustCompile(`(?i)^(age|connection|content-length|keep-alive|transfer-encoding)$|` +
+	`^(date|expires|last-modified|retry-after|set-cookie)$|^driftwell-|` +
+	`cache|duration|elapsed|latency|rate-?limit|tim(e|er|ing)(-|$)|took`)
 
 // answer is what an app said to a sample. Its status is zero if it said nothing.
 type answer struct {
@@ -64,13 +72,15 @@ func (a *answer) quote(around int) string {
 // noise is the part of an answer that changes although the data does not, such as
 // a clock, a counter or a random ID.
 type noise struct {
-	words map[int]bool
-	// shape is set if even the number of words changes, so that only the status counts.
+	words   map[int]bool
+	headers []string
+	// shape is set if even the number of words changes, so that the body does not count.
 	shape bool
 }
 
 // learn takes two answers to one read of the same data.
 func (n *noise) learn(a, b *answer) {
+	n.headers = append(n.headers, n.differingHeaders(a, b)...)
 	if len(a.words) != len(b.words) {
 		n.shape = true
 		return
@@ -89,12 +99,34 @@ func (n *noise) learn(a, b *answer) {
 type difference struct {
 	a, b *answer
 	at   int
+	// header is set if only that differs.
+	header string
 }
 
 // differ returns nil if a and b show the same data.
 func (n noise) differ(a, b *answer) *difference {
+	if d := n.differInContent(a, b); d != nil {
+		return d
+	}
+	if names := n.differingHeaders(a, b); len(names) > 0 {
+		return &difference{a: a, b: b, header: names[0]}
+	}
+	return nil
+}
+
+func (n noise) differingHeaders(a, b *answer) []string {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(a.header)), maps.Keys(b.header))
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		isNoise := slices.Contains(n.headers, name) || incidentalHeader.MatchString(name)
+		return isNoise || slices.Equal(a.header[name], b.header[name])
+	})
+}
+
+// differInContent looks only at the status and the body.
+func (n noise) differInContent(a, b *answer) *difference {
 	if a.status != b.status {
-		return &difference{a, b, excerptWords}
+		return &difference{a: a, b: b, at: excerptWords}
 	}
 	if n.shape {
 		return nil
@@ -102,15 +134,20 @@ func (n noise) differ(a, b *answer) *difference {
 	common := min(len(a.words), len(b.words))
 	for i := range common {
 		if a.words[i] != b.words[i] && !n.words[i] {
-			return &difference{a, b, i}
+			return &difference{a: a, b: b, at: i}
 		}
 	}
 	if len(a.words) != len(b.words) {
-		return &difference{a, b, common}
+		return &difference{a: a, b: b, at: common}
 	}
 	return nil
 }
 
 func (d *difference) describe(read Sample, first, second string) string {
+	if d.header != "" {
+		value := func(a *answer) string { return strings.Join(a.header[d.header], ", ") }
+		return fmt.Sprintf("%s gave the %s `%.120s` from %s, but `%.120s` from %s",
+			read.Request, d.header, value(d.a), first, value(d.b), second)
+	}
 	return fmt.Sprintf("%s gave %s from %s, but %s from %s", read.Request, d.a.quote(d.at), first, d.b.quote(d.at), second)
 }

@@ -31,7 +31,7 @@ func (t *trial) tryCrashes(ctx context.Context) error {
 		return nil
 	}
 	for i, now := range t.readAll(t.primary) {
-		if t.first[i] != nil && (noise{}).differ(now, t.first[i]) == nil { // A job has ended, and left nothing to show.
+		if t.first[i] != nil && sameContent(now, t.first[i]) { // A job has ended, and left nothing to show.
 			t.first[i] = nil
 		}
 	}
@@ -61,12 +61,15 @@ func (t *trial) tryCrashes(ctx context.Context) error {
 	return nil
 }
 
+// sameContent is for answers whose noise is unknown. It ignores their headers, which often have some.
+func sameContent(a, b *answer) bool { return noise{}.differInContent(a, b) == nil }
+
 // damage describes an answer that shows the state to be unreadable, or to have been begun afresh.
 func (t *trial) damage(read int, whole, got *answer) string {
 	switch first := t.first[read]; {
 	case got.broken() && !whole.broken():
 		return got.quote(excerptWords)
-	case t.shown[read] && first != nil && (noise{}).differ(got, first) == nil && (noise{}).differ(got, whole) != nil:
+	case t.shown[read] && first != nil && sameContent(got, first) && !sameContent(got, whole):
 		return got.quote(excerptWords) + ", as it did before any write"
 	}
 	return ""

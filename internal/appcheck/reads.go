@@ -1,6 +1,7 @@
 package appcheck
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -51,7 +52,12 @@ func (t *trial) tryReads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, read := range t.reads {
+		t.readsArePure = t.unasked == nil && slices.ContainsFunc(t.reads, func(s Sample) bool { return !s.health })
+		if t.unasked != nil {
+			t.find(PureReads, Warned, fmt.Sprintf("Soon after a start, and with no request at all, the app %s. "+
+				"That hides what a read does the first time.", t.unasked))
+		}
+		for _, read := range slices.Concat(t.reads, t.onceGets) {
 			if err := t.tryRead(next, read); err != nil {
 				return err
 			}
@@ -61,6 +67,9 @@ func (t *trial) tryReads(ctx context.Context) error {
 		}
 		if len(t.reads) == 0 {
 			t.find(PureReads, Untested, "There are no sample reads.")
+		}
+		if len(t.cfg.Spec.Reads) == 0 && !t.readsArePure {
+			t.find(PureReads, Passed, "The spec has no reads, so every request is a write.")
 		}
 		t.find(PureReads, Passed, fmt.Sprintf("None of %d reads changed a file.", len(t.reads)))
 		return nil
@@ -75,13 +84,18 @@ func (t *trial) tryRead(next *successor, read Sample) error {
 			return err
 		}
 	}
+	change := changes[1]
+	if changes[0] == nil { // So it is not that each process opens its store.
+		change = cmp.Or(change, t.firstChanges[read.Request])
+	}
+	t.readsArePure = t.readsArePure && change == nil && changes[0] == nil
 	switch {
-	case changes[1] != nil:
-		t.readsChange = true
-		t.find(SnapshotReaders, Failed, fmt.Sprintf("On %s a second instance %s, so a reader could not answer it.", read.Request, changes[1]))
+	case change != nil:
+		t.find(SnapshotReaders, Failed,
+			fmt.Sprintf("On %s a second instance %s, so a reader could not answer it.", read.Request, change))
 		if len(t.cfg.Spec.Reads) > 0 { // otherwise the spec calls it a write
 			t.find(PureReads, Failed, fmt.Sprintf("On %s the app %s, and such a change may be lost or repeated. "+
-				"List the request under `writes`. %s", read.Request, changes[1], remedy(t.cfg.Spec, changes[1])))
+				"List the request under `writes`. %s", read.Request, change, remedy(t.cfg.Spec, change)))
 		}
 	case changes[0] != nil && len(t.cfg.Spec.Reads) > 0:
 		t.find(PureReads, Warned, fmt.Sprintf("On its first %s the app %s, which costs a reader its place. "+
@@ -127,11 +141,7 @@ func remedy(s spec.Spec, change *capture.Tampering) string {
 
 // changeDuring returns a change to the files while f ran, if there was one that a reader must not make.
 func (t *trial) changeDuring(next *successor, f func()) (*capture.Tampering, error) {
-	if _, err := next.mount.Settle(); err != nil {
-		return nil, err
-	}
-	f()
-	changes, err := next.mount.Tamperings()
+	changes, err := next.changesDuring(f)
 	if len(changes) == 0 {
 		return nil, err
 	}
@@ -141,4 +151,12 @@ func (t *trial) changeDuring(next *successor, f func()) (*capture.Tampering, err
 		}
 	}
 	return &changes[0], nil
+}
+
+func (s *successor) changesDuring(f func()) ([]capture.Tampering, error) {
+	if _, err := s.mount.Settle(); err != nil {
+		return nil, err
+	}
+	f()
+	return s.mount.Tamperings()
 }

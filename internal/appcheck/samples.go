@@ -65,7 +65,12 @@ func (s Sample) parse() (*http.Request, error) {
 	if s.Form != "" && !requestLine.MatchString("GET "+s.Form) {
 		return nil, fmt.Errorf("the form %q is not a path, such as /login", s.Form)
 	}
-	req := client{}.build(s, 0)
+	return client{}.parse(s)
+}
+
+// parse returns a sample as a router takes it.
+func (c client) parse(s Sample) (*http.Request, error) {
+	req := c.build(s, 1)
 	parsed, err := http.NewRequest(req.Method, "http://localhost"+req.URI, nil)
 	if err != nil {
 		return nil, err
@@ -103,28 +108,28 @@ func guess(pattern, method string) Sample {
 }
 
 // classify counts the health path as a read, since every reader must answer it.
-func classify(s spec.Spec, samples []Sample) (reads, writes []Sample, err error) {
+func (t *trial) classify(s spec.Spec, samples []Sample) error {
 	router, err := s.Router()
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	for _, sample := range samples {
 		req, err := sample.parse()
 		if err != nil {
-			return nil, nil, err
-		}
-		if sample.Once {
-			continue
+			return err
 		}
 		// An app whose spec has no reads is still asked to show what it has stored.
-		if !router.Route(req).Write || len(s.Reads) == 0 && req.Method == http.MethodGet {
-			reads = append(reads, sample)
-		} else {
-			writes = append(writes, sample)
+		switch isRead := !router.Route(req).Write || len(s.Reads) == 0 && req.Method == http.MethodGet; {
+		case sample.Once && isRead:
+			t.onceGets = append(t.onceGets, sample)
+		case isRead:
+			t.reads = append(t.reads, sample)
+		case !sample.Once:
+			t.writes = append(t.writes, sample)
 		}
 	}
 	if s.Health != "" {
-		reads = append(reads, Sample{Request: "GET " + s.Health, health: true})
+		t.reads = append(t.reads, Sample{Request: "GET " + s.Health, health: true})
 	}
-	return reads, writes, nil
+	return nil
 }

@@ -3,10 +3,12 @@ package appcheck_test
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"testing/fstest"
 
 	"github.com/driftwell/driftwell/internal/appcheck"
+	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -30,8 +32,8 @@ func TestSamplesCarryACSRFTokenAndOnlyTheImagesPublicFilesAreOfferedAsStatic(t *
 - {request: GET /notes}`)))
 	report := testkit.Must(tryWith(t, func(s *spec.Spec) { s.Reads = nil }, notesApp, "site", "", samples))
 	findings{}.check(t, report)
-	const want = "[{GET / } {GET /built/assets/ static} {GET /fonts/ static} {GET /mixed/a.png static} " +
-		"{GET /static/ static}]"
+	const want = "[{GET / } {GET /built/assets/a.js static} {GET /fonts/a.woff static} {GET /mixed/a.png static} " +
+		"{GET /static/css/a.css static}]"
 	if got := fmt.Sprint(report.Reads); got != want || len(report.Notes) > 0 || !report.KeepAlive {
 		t.Errorf("got %+v", report)
 	}
@@ -50,4 +52,52 @@ func TestWhatTheSamplesRefuteIsNotOffered(t *testing.T) {
 			t.Errorf("%v is offered for an app whose GET writes", report.Reads)
 		}
 	})
+}
+
+func TestOnlyWhatWasShownIsPassedOrOffered(t *testing.T) {
+	t.Parallel()
+	const notes = "{request: POST /notes, body: '{n}'}, {request: GET /notes}"
+	asItIs, noReads := func(*spec.Spec) {}, func(s *spec.Spec) { s.Reads = nil }
+	static := func(pattern string) func(*spec.Spec) {
+		return func(s *spec.Spec) {
+			s.Reads = append(s.Reads, spec.Read{Match: pattern, Consistency: consistency.Static})
+		}
+	}
+	forward := func(keepAlive bool) func(*spec.Spec) {
+		return func(s *spec.Spec) { s.KeepAlive, s.Forward = keepAlive, []spec.Forward{{Path: "/api", Port: 9000}} }
+	}
+	for name, test := range map[string]struct {
+		change        func(*spec.Spec)
+		samples, want string
+	}{
+		"a careless second port": {forward(false), "{request: GET /notes}, {request: GET /api}", "keep_alive false"},
+		"keep_alive for it":      {forward(true), "{request: GET /notes}, {request: GET /api}", "keep-alive failed"},
+		"a port with no sample":  {forward(true), "{request: GET /notes}", "keep-alive untested"},
+		"a right keep_alive":     {func(s *spec.Spec) { s.KeepAlive = true }, "{request: GET /notes}", "keep-alive passed"},
+		"early_start":            {func(s *spec.Spec) { s.NoEarlyStart = new(false) }, "{request: GET /me}", "early-start untested"},
+
+		"static data":    {static("GET /notes"), notes, "static-routes failed"},
+		"a static login": {static("GET /me"), "{request: GET /me, headers: {X-User: ada}}", "static-routes failed"},
+		"static unseen":  {static("GET /assets/"), "{request: POST /voucher}", "static-routes untested"},
+		"rightly static": {static("GET /me"), "{request: POST /voucher}, {request: GET /me}", "static-routes passed"},
+
+		"a cached redirect": {asItIs, "{request: PUT /link, body: '/{n}'}, {request: GET /link}", "gave the Location"},
+		"a sign-up outside": {asItIs, "{request: POST /signup, once: true}, " + notes, "requests changed /accounts"},
+
+		"a GET that spends": {asItIs, "{request: POST /voucher}, {request: GET /redeem}", "reads-change-nothing failed"},
+		"before any round":  {noReads, "{request: POST /voucher, once: true}, {request: GET /redeem}", "reads []"},
+		"no GET at all":     {noReads, "{request: POST /voucher}", "reads []"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			samples := testkit.Must(appcheck.ParseSamples([]byte("[" + test.samples + "]")))
+			report := testkit.Must(tryWith(t, test.change, notesApp, "links", "", samples))
+			got := fmt.Sprintln("reads", report.Reads, "keep_alive", report.KeepAlive)
+			for _, f := range report.Findings {
+				got += fmt.Sprintln(f.Question, f.Outcome, f.Detail)
+			}
+			if !strings.Contains(got, test.want) {
+				t.Errorf("want %q in:\n%s", test.want, got)
+			}
+		})
+	}
 }

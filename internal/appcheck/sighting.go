@@ -58,7 +58,11 @@ func (t *trial) compare(ctx context.Context, at *volume.View, others ...func() (
 		if err != nil {
 			return err
 		}
-		for i, fresh := range t.readAll(next.App) {
+		answers, err := t.sendWatched(ctx, at, next, t.reads)
+		if err != nil {
+			return err
+		}
+		for i, fresh := range answers {
 			seen[i] = sighting{primary: first[i], fresh: fresh, recovered: recovered}
 			seen[i].noise.learn(first[i], again[i])
 			seen[i].drift.learn(first[i], again[i])

@@ -33,6 +33,8 @@ func (t *trial) excuse(i int, write Sample, s sighting) bool {
 	default:
 		return false
 	}
+	t.find(WritesFirst, Untested, fmt.Sprintf("A fresh process does not answer %s as the app does, "+
+		"and a write that is late or lost would look the same.", read.Request))
 	t.excused[i], t.first[i] = true, nil
 	return true
 }

@@ -1,7 +1,8 @@
 package appcheck
 
 // A route is offered as static only on evidence: what the app serves there, to a user and to a stranger alike, is byte
-// for byte a part of its image, from outside the state.
+// for byte a part of its image, from outside the state. Each route is one exact path, since no probe can show
+// that a prefix has no other routes.
 
 import (
 	"bytes"
@@ -13,24 +14,21 @@ import (
 	"path"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 const (
 	// maxCrawled bounds the URLs that are followed from the samples, and maxStatic the routes that are offered.
 	maxCrawled, maxStatic = 300, 40
-	// maxProbed is how many of a directory's files are requested, beside one of each kind.
-	maxProbed = 40
 	// A response shorter than minAssetBytes could be in a program by chance.
 	minAssetBytes = 100
-	missingName   = "driftwell-check-missing.css"
 )
 
-// plainPath can stand in a pattern as it is.
-var plainPath = regexp.MustCompile(`^(/[\w@~+-][\w.@~+-]*)+/?$`)
+// plainPath can stand in a pattern as it is, and matches nothing else there.
+var plainPath = regexp.MustCompile(`^(/[\w@~+-][\w.@~+-]*)+$`)
 
 // survey finds out which of an app's URLs serve its image.
 type survey struct {
@@ -44,38 +42,78 @@ type survey struct {
 	// assets has the body at each path that serves everybody alike, and dynamic the other paths that were seen.
 	assets  map[string]string
 	dynamic []string
-	// verdicts remembers what servesOnly has said.
-	verdicts map[[2]string]bool
+	// crawled has a request for each URL that was loaded.
+	crawled []Sample
+	router  *spec.Router
+	// namesInState are those of the state's files, without their directories.
+	namesInState map[string]bool
+}
+
+// survey loads the app's pages from a fresh process.
+func (t *trial) survey(next *successor) (*survey, error) {
+	router, err := t.cfg.Spec.Router()
+	if err != nil {
+		return nil, err
+	}
+	s := &survey{
+		trial: t, app: next.App, image: os.DirFS(t.cfg.Image.Root), router: router,
+		assets: map[string]string{}, namesInState: map[string]bool{},
+	}
+	s.crawl()
+	committed := t.volume.View()
+	defer committed.Close()
+	files, err := listFiles(committed)
+	for name := range files {
+		s.namesInState[path.Base(name)] = true
+	}
+	return s, err
 }
 
 // findStatic returns patterns for the routes that could be static, and are not yet.
-func (t *trial) findStatic(a *app.App) (patterns []string, err error) {
-	s := &survey{
-		trial: t, app: a, image: os.DirFS(t.cfg.Image.Root), assets: map[string]string{}, verdicts: map[[2]string]bool{},
-	}
-	if s.crawl(); len(s.assets) == 0 {
+func (s *survey) findStatic() (patterns []string, err error) {
+	if len(s.assets) == 0 {
 		return nil, nil
 	}
 	if err := s.listImage(); err != nil {
 		return nil, err
 	}
-	router, err := t.cfg.Spec.Router()
-	if err != nil {
-		return nil, err
-	}
-	for _, route := range s.routes() {
-		get := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: route}}
-		isStatic := router.Route(get).Level == consistency.Static
-		if !isStatic && !slices.Contains(t.cfg.Spec.Writes, "GET "+route) && len(patterns) < maxStatic {
-			patterns = append(patterns, "GET "+route)
+	for _, asset := range s.assetsOfImage() {
+		if len(patterns) < maxStatic && !s.isSpokenFor(asset) && s.isFixed(asset) {
+			patterns = append(patterns, "GET "+asset)
 		}
 	}
 	return patterns, nil
 }
 
+// isSpokenFor reports whether the spec already makes a path static, or a write.
+func (s *survey) isSpokenFor(asset string) bool {
+	get := &http.Request{Method: http.MethodGet, URL: &url.URL{Path: asset}}
+	covers := func(pattern string) bool { return spec.Covers(pattern, http.MethodGet, asset) }
+	return s.router.Route(get).Level == consistency.Static || slices.ContainsFunc(s.cfg.Spec.Writes, covers)
+}
+
+// isFixed looks for signs that more than the path decides what an asset is: the host, the query, a sample
+// write to it, or a copy in the state, which the app may be serving in place of the image's file.
+func (s *survey) isFixed(asset string) bool {
+	replacesIt := func(sample Sample) bool {
+		req, err := s.client.parse(sample)
+		return err == nil && req.Method != http.MethodGet && req.URL.Path == asset
+	}
+	differsAt := func(host string) bool {
+		got, alike := s.get(host, asset)
+		return !alike || got.status != http.StatusOK || got.body != s.assets[asset]
+	}
+	return !s.namesInState[path.Base(asset)] && !slices.ContainsFunc(s.cfg.Samples, replacesIt) &&
+		!slices.ContainsFunc(append([]string{s.site.Host}, s.cfg.Spec.Hosts...), differsAt)
+}
+
+func getAt(host, uri string) Sample {
+	return Sample{Request: "GET " + uri, Headers: map[string]string{"Host": host}}
+}
+
 // get returns what the samples' client is given, and whether a client without cookies is given the same.
-func (s *survey) get(uri string) (got *answer, alike bool) {
-	sample := Sample{Request: "GET " + uri, Headers: map[string]string{"Host": s.site.Host}}
+func (s *survey) get(host, uri string) (got *answer, alike bool) {
+	sample := getAt(host, uri)
 	got, strangers := s.client.send(s.app, sample, 1), newClient().send(s.app, sample, 1)
 	return got, got.status == strangers.status && (got.body == strangers.body || got.status != http.StatusOK)
 }
@@ -100,7 +138,8 @@ func (s *survey) crawl() {
 			continue
 		}
 		seen[link.RequestURI()] = true
-		got, alike := s.get(link.RequestURI())
+		got, alike := s.get(s.site.Host, link.RequestURI())
+		s.crawled = append(s.crawled, getAt(s.site.Host, link.RequestURI()))
 		queue = append(queue, linksIn(got, link)...)
 		if isAsset := got.status == http.StatusOK && alike && plainPath.MatchString(link.Path); isAsset && got.body != "" {
 			s.assets[link.Path] = got.body
@@ -111,10 +150,14 @@ func (s *survey) crawl() {
 }
 
 func (s *survey) listImage() error {
+	replicated := slices.Clone(s.cfg.Spec.State)
+	for _, share := range s.cfg.Spec.Shares {
+		replicated = append(replicated, share.Path)
+	}
 	return fs.WalkDir(s.image, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
-		} else if entry.IsDir() && slices.Contains(s.cfg.Spec.State, "/"+name) {
+		} else if entry.IsDir() && slices.Contains(replicated, "/"+name) {
 			return fs.SkipDir
 		}
 		info, err := entry.Info()
@@ -127,45 +170,26 @@ func (s *survey) listImage() error {
 	})
 }
 
-// routes returns the widest paths that serve only the image, none within another.
-func (s *survey) routes() (routes []string) {
-	sources, rest := map[string][]string{}, maps.Clone(s.assets)
+// assetsOfImage returns the paths at which the app has served a part of its image, and nothing else.
+func (s *survey) assetsOfImage() (found []string) {
+	rest := maps.Clone(s.assets)
 	for asset, body := range s.assets {
-		for _, file := range s.files {
-			if path.Base(file) == path.Base(asset) && s.holds(file, body) {
-				sources[asset] = append(sources[asset], file)
-				delete(rest, asset)
-			}
+		isSource := func(file string) bool { return path.Base(file) == path.Base(asset) && s.holds(file, body) }
+		if slices.ContainsFunc(s.files, isSource) {
+			found = append(found, asset)
+			delete(rest, asset)
 		}
 	}
-	embedded := s.takeEmbedded(rest)
-	s.dynamic = slices.AppendSeq(s.dynamic, maps.Keys(rest))
-	for asset, files := range sources {
-		for _, file := range files {
-			routes = append(routes, s.widen(asset, file))
-		}
-	}
-	for _, asset := range embedded {
-		routes = append(routes, s.widenByName(asset))
-	}
-	routes = slices.DeleteFunc(routes, func(route string) bool { return slices.Contains(s.dynamic, route) })
-	slices.Sort(routes)
-	var widest []string
-	for _, route := range routes {
-		if last := len(widest) - 1; last < 0 || !covers(widest[last], route) {
-			widest = append(widest, route)
-		}
-	}
+	found = append(found, s.takeEmbedded(rest)...)
+	slices.Sort(found)
 	inDirectory := map[string]int{}
-	for _, route := range widest {
-		inDirectory[path.Dir(route)]++
+	for _, asset := range found {
+		inDirectory[path.Dir(asset)]++
 	}
-	// A set of icons would crowd out the files that every page needs.
-	return slices.DeleteFunc(widest, func(route string) bool { return inDirectory[path.Dir(route)] > maxStatic/2 })
-}
-
-func covers(route, other string) bool {
-	return route == other || strings.HasSuffix(route, "/") && strings.HasPrefix(other, route)
+	return slices.DeleteFunc(found, func(asset string) bool {
+		// A set of icons would crowd out the files that every page needs.
+		return slices.Contains(s.dynamic, asset) || inDirectory[path.Dir(asset)] > maxStatic/2
+	})
 }
 
 func (s *survey) holds(file, body string) bool {
@@ -190,76 +214,4 @@ func (s *survey) takeEmbedded(assets map[string]string) (embedded []string) {
 		}
 	}
 	return embedded
-}
-
-// widen goes up from an asset and from its file together, for as long as the one directory serves only the other.
-func (s *survey) widen(asset, file string) (route string) {
-	for route = asset; path.Base(asset) == path.Base(file); route = asset + "/" {
-		asset, file = path.Dir(asset), path.Dir(file)
-		if asset == "/" || file == "/" || !s.servesOnly(asset+"/", file+"/") {
-			break
-		}
-	}
-	return route
-}
-
-// widenByName is for an embedded asset. Its directory cannot be listed, so only its name can show it to be static.
-func (s *survey) widenByName(asset string) string {
-	for _, name := range []string{"/static/", "/assets/"} {
-		if above, _, found := strings.Cut(asset, name); found && s.hasNothingDynamic(above+name) {
-			return above + name
-		}
-	}
-	return asset
-}
-
-func (s *survey) hasNothingDynamic(prefix string) bool {
-	missing, alike := s.get(prefix + missingName)
-	isBelow := func(other string) bool { return covers(prefix, other) }
-	isReadBelow := func(read Sample) bool { return isBelow(s.client.build(read, 1).URI) }
-	seenNone := !slices.ContainsFunc(s.dynamic, isBelow) && !slices.ContainsFunc(s.reads, isReadBelow)
-	return seenNone && alike && missing.status == http.StatusNotFound
-}
-
-func (s *survey) servesOnly(prefix, dir string) bool {
-	key := [2]string{prefix, dir}
-	if _, known := s.verdicts[key]; !known {
-		s.verdicts[key] = !s.leadsToState(dir) && s.hasNothingDynamic(prefix) && s.servesAsTheyAre(prefix, dir)
-	}
-	return s.verdicts[key]
-}
-
-// leadsToState reports whether a directory of the image holds the state, or a link that may lead there.
-func (s *survey) leadsToState(dir string) bool {
-	leads := slices.ContainsFunc(s.cfg.Spec.State, func(state string) bool { return covers(dir, state+"/") })
-	err := fs.WalkDir(s.image, strings.Trim(dir, "/"), func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.Type() != fs.ModeSymlink {
-			return err
-		}
-		target, err := fs.ReadLink(s.image, name)
-		if !path.IsAbs(target) {
-			target = path.Join("/", path.Dir(name), target)
-		}
-		leads = leads || !slices.Contains(s.files, target)
-		return err
-	})
-	return leads || err != nil
-}
-
-// servesAsTheyAre tries a directory's files of each kind, since the app may run one of them and not send it.
-func (s *survey) servesAsTheyAre(prefix, dir string) bool {
-	files := slices.DeleteFunc(slices.Clone(s.files), func(file string) bool { return !covers(dir, file) })
-	kinds := map[string]bool{}
-	for i, file := range files {
-		if kinds[path.Ext(file)] && i%(1+len(files)/maxProbed) != 0 {
-			continue
-		}
-		kinds[path.Ext(file)] = true
-		got, alike := s.get((&url.URL{Path: prefix + strings.TrimPrefix(file, dir)}).EscapedPath())
-		isWithheld := got.status == http.StatusForbidden || got.status == http.StatusNotFound
-		if isSent := got.status == http.StatusOK && s.holds(file, got.body); !alike || !isSent && !isWithheld {
-			return false
-		}
-	}
-	return true
 }

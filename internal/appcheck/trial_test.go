@@ -125,7 +125,10 @@ func TestRecoveryThatShowsRulesOutReadersAndNothingElse(t *testing.T) {
 		samples := []appcheck.Sample{{Request: "POST /job?for=" + length}, {Request: "GET /job"}, {Request: "POST /notes", Body: "{n}"}, {Request: "GET /notes"}}
 		for flaw, want := range map[string]findings{
 			"resumes-jobs": {},
-			"fails-jobs":   {inside: "warning: recovery", snapshot: "failed: `failed` from a second instance", live: "failed"},
+			"fails-jobs": {
+				inside: "warning: recovery", first: "untested: GET /job",
+				snapshot: "failed: `failed` from a second instance", live: "failed",
+			},
 		} {
 			t.Run(flaw+" "+length, func(t *testing.T) { want.check(t, testkit.Must(try(t, notesApp, flaw, "", samples))) })
 		}

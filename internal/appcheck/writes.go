@@ -32,13 +32,12 @@ func harmless(path string) bool { return statecheck.Disposable(path) || stateche
 
 // tryWrites follows each write from its answer to the files, and on to a reader.
 func (t *trial) tryWrites(ctx context.Context) error {
-	for _, sample := range t.cfg.Samples {
-		if !sample.Once {
-			continue
-		}
-		if err := t.noteReply(sample, t.client.submit(t.primary, sample, 1)); err != nil {
-			return err
-		}
+	changedOnce, err := t.sendOnce(ctx)
+	if err != nil {
+		return err
+	}
+	if err := t.watchAhead(ctx, t.reads); err != nil {
+		return err
 	}
 	t.readAll(t.primary) // an app may open its store only when it is first asked
 	before, err := t.cut(ctx, true)
@@ -56,6 +55,9 @@ func (t *trial) tryWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for path := range changedOnce {
+		delete(outside, path)
+	}
 	for t.round < t.lastRound && !t.failed(StateInside) && !t.failed(WritesFirst) {
 		t.round++
 		for w := range t.writes {
@@ -70,6 +72,30 @@ func (t *trial) tryWrites(ctx context.Context) error {
 		}
 	}
 	return t.concludeWrites(before, outside)
+}
+
+// sendOnce sends the samples that have `once`, and returns the files outside the state that they changed.
+func (t *trial) sendOnce(ctx context.Context) (map[string]container.Stamp, error) {
+	before, err := t.primary.Written(harmless)
+	if err != nil {
+		return nil, err
+	}
+	for _, sample := range t.cfg.Samples {
+		if !sample.Once {
+			continue
+		}
+		if slices.ContainsFunc(t.onceGets, func(get Sample) bool { return get.Request == sample.Request }) {
+			if err := t.watchAhead(ctx, []Sample{sample}); err != nil {
+				return nil, err
+			}
+		}
+		if err := t.noteReply(sample, t.client.submit(t.primary, sample, 1)); err != nil {
+			return nil, err
+		}
+	}
+	changed, err := t.primary.Written(harmless)
+	maps.DeleteFunc(changed, func(path string, stamp container.Stamp) bool { return stamp == before[path] })
+	return changed, err
 }
 
 func (t *trial) tryWrite(ctx context.Context, w int, before *volume.View) (after *volume.View, err error) {
@@ -101,7 +127,7 @@ func (t *trial) tryWrite(ctx context.Context, w int, before *volume.View) (after
 			continue
 		}
 		if r.drift.shape {
-			t.note(fmt.Sprintf("The answer to %s is different every time, so only its status was compared.", read.Request))
+			t.note("The answer to " + read.Request + " is different every time, so its body was not compared.")
 		}
 		if t.shown[i] && t.first[i] != nil && r.drift.differ(r.fresh, t.first[i]) == nil {
 			t.first[i] = nil

@@ -258,7 +258,7 @@ func (r *restoration) chooseSpec() (file specFile, err error) {
 	name := id.ParentOf(r.name)
 	file = specFile{path: "the backup's spec", text: r.Spec}
 	if r.specPath != "" {
-		if file, err = readSpec(r.specPath); err != nil {
+		if file, err = readSpecBy(spec.Parse, r.specPath); err != nil {
 			return file, err
 		}
 	}

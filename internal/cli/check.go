@@ -82,7 +82,7 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	report.Notes = append(report.Notes, advice...)
+	report.Notes, report.Reads = append(report.Notes, advice...), unstatedReads(file, report.Reads)
 	offered := newOffer(file, report)
 	verdict := f.conclude(cmd, file.Name, report, offered)
 	if !f.write || len(offered.Content) == 0 {

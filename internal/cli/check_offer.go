@@ -17,29 +17,50 @@ import (
 // An offer is a mapping with those of a spec's keys that a trial would change.
 type offer struct{ *yaml.Node }
 
-// newOffer leaves alone a level or a `keep_alive` that the spec states, since those are the tenant's choices.
+// newOffer leaves alone what the spec states, since that is the tenant's choice. It only takes away unfit readers.
 func newOffer(file specFile, report *appcheck.Report) offer {
 	o, stated := offer{&yaml.Node{Kind: yaml.MappingNode}}, yamlNode(file.text)
 	if report.MayLoseData() {
 		return o
 	}
-	if report.Readers != spec.ReadersNone && valueOf(stated, "consistency") == nil {
+	readers := report.Readers
+	asksForLess := file.Readers == spec.ReadersNone || readers == spec.ReadersLive
+	if asksForLess && valueOf(stated, "readers") != nil {
+		readers = file.Readers
+	}
+	if readers != spec.ReadersNone && valueOf(stated, "consistency") == nil {
 		o.add("consistency: session # each client sees its own writes at once, and those of others soon")
 	}
 	// Readers that the spec has are taken away only if they have failed, and not for want of samples.
-	if report.Readers != file.Readers && (report.Any(appcheck.Failed) || !report.Any(appcheck.Untested)) {
-		o.add("readers: " + string(report.Readers))
+	if readers != file.Readers && (report.Any(appcheck.Failed) || !report.Any(appcheck.Untested)) {
+		o.add("readers: " + string(readers))
 	}
-	if len(report.Disposable) > 0 {
+	if len(report.Disposable) > 0 && readers != spec.ReadersNone {
 		o.add("disposable: " + yamlList(report.Disposable) + " # only if these files hold no data")
 	}
 	if report.KeepAlive && valueOf(stated, "keep_alive") == nil {
 		o.add("keep_alive: true")
 	}
-	if len(report.Reads) > 0 {
-		setValue(o.Node, "reads", withReads(valueOf(stated, "reads"), file.Reads, report.Reads))
+	if reads := unstatedReads(file, report.Reads); len(reads) > 0 {
+		setValue(o.Node, "reads", withReads(valueOf(stated, "reads"), file.Reads, reads))
 	}
 	return o
+}
+
+// unstatedReads leaves out those at or below a route to which the spec gives a level of its own.
+func unstatedReads(file specFile, reads []spec.Read) []spec.Read {
+	reads = slices.Clone(reads)
+	list := spec.ExpandAliases(cmp.Or(valueOf(yamlNode(file.text), "reads"), new(yaml.Node)))
+	for i, item := range list.Content {
+		if item.Kind != yaml.MappingNode || valueOf(item, "consistency") == nil && valueOf(item, "<<") == nil {
+			continue
+		}
+		reads = slices.DeleteFunc(reads, func(read spec.Read) bool {
+			method, path, _ := strings.Cut(read.Match, " ")
+			return spec.Covers(file.Reads[i].Match, method, path)
+		})
+	}
+	return reads
 }
 
 // withReads returns the list of a spec that has the reads old, with more added or given their new level.
@@ -51,6 +72,7 @@ func withReads(list *yaml.Node, old, more []spec.Read) *yaml.Node {
 			item = yamlNode("{match: " + read.Match + ", consistency: " + string(read.Consistency) + "}")
 		}
 		if i := slices.IndexFunc(old, func(r spec.Read) bool { return r.Match == read.Match }); i >= 0 {
+			item.HeadComment, item.LineComment = list.Content[i].HeadComment, list.Content[i].LineComment
 			list.Content[i] = item
 		} else {
 			list.Content = append(list.Content, item)

@@ -25,6 +25,9 @@ func TestWhatCheckWritesIntoASpec(t *testing.T) {
 			Readers: readers, KeepAlive: true, Reads: []spec.Read{{Match: "GET /static/", Consistency: consistency.Static}},
 		}
 	}
+	levelAt := func(pattern string) string {
+		return chosen + "reads:\n  - {match: " + pattern + ", consistency: linearizable} # never static\n"
+	}
 	for name, c := range map[string]struct {
 		report      *appcheck.Report
 		lines, want string
@@ -36,8 +39,16 @@ func TestWhatCheckWritesIntoASpec(t *testing.T) {
 		},
 		"but what was chosen": {
 			report(appcheck.Passed, spec.ReadersLive), chosen + "readers: none\nreads: [GET /, GET /static/]\n",
-			chosen + "readers: live\n" + static,
+			chosen + "readers: none\n" + static,
 		},
+		"but unfit readers": {
+			report(appcheck.Passed, spec.ReadersSnapshot), chosen + "readers: live\nreads: [GET /]\n",
+			chosen + "readers: snapshot\n" + static,
+		},
+		"at a route with a level": {
+			report(appcheck.Passed, spec.ReadersNone), levelAt("GET /static/"), levelAt("GET /static/"),
+		},
+		"below such a route": {report(appcheck.Passed, spec.ReadersNone), levelAt("GET /"), levelAt("GET /")},
 		"without samples": {
 			report(appcheck.Untested, spec.ReadersNone), "readers: live\nreads: [GET /]\n",
 			"readers: live\n" + static + "keep_alive: true\n",

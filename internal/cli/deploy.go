@@ -26,7 +26,9 @@ type specFile struct {
 	path, text string
 }
 
-func readSpec(path string) (specFile, error) {
+func readSpec(path string) (specFile, error) { return readSpecBy(spec.ParseNew, path) }
+
+func readSpecBy(parse func(string, []byte) (spec.Spec, error), path string) (specFile, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return specFile{}, usageError{err}
@@ -35,7 +37,7 @@ func readSpec(path string) (specFile, error) {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return specFile{}, usageError{err}
 	}
-	declared, err := spec.Parse(path, text)
+	declared, err := parse(path, text)
 	return specFile{declared, path, string(text)}, err
 }
 

@@ -44,8 +44,13 @@ var (
 )
 
 // Parse reads a spec from YAML. Its error is a *[Mistakes] that lists all that
-// is wrong, under the given file name.
-func Parse(file string, data []byte) (Spec, error) {
+// is wrong, under the given file name. It takes any spec that has ever been deployed.
+func Parse(file string, data []byte) (Spec, error) { return parseSpec(file, data, false) }
+
+// ParseNew is [Parse] for a spec that its author can still mend. It also refuses routes that cannot be meant.
+func ParseNew(file string, data []byte) (Spec, error) { return parseSpec(file, data, true) }
+
+func parseSpec(file string, data []byte, isNew bool) (Spec, error) {
 	mistakes := &Mistakes{File: file}
 	root, mistake := parseYAML(data)
 	if root == nil {
@@ -53,7 +58,7 @@ func Parse(file string, data []byte) (Spec, error) {
 		return Spec{}, mistakes
 	}
 	s := Default()
-	s.read(value{node: root, mistakes: mistakes})
+	s.read(value{node: root, mistakes: mistakes}, isNew)
 	if len(mistakes.List) > 0 {
 		slices.SortStableFunc(mistakes.List, func(a, b Mistake) int { return cmp.Compare(a.Line, b.Line) })
 		return Spec{}, mistakes
@@ -82,7 +87,7 @@ func parseYAML(data []byte) (*yaml.Node, Mistake) {
 	return document.Content[0], Mistake{}
 }
 
-func (s *Spec) read(root value) {
+func (s *Spec) read(root value, isNew bool) {
 	later, directories := func(value) {}, 0
 	given := root.mapping(s.with(fields{
 		"name":        scalar(&s.Name, parseName),
@@ -155,12 +160,20 @@ func (s *Spec) read(root value) {
 
 	// Reads inherit the service's level, wherever in the file it stands.
 	var patterns patternSet
-	parsePattern := func(text string) (string, error) { return text, patterns.add(text) }
+	valid := map[string]value{}
+	patternIn := func(item value) func(string) (string, error) {
+		return func(text string) (_ string, err error) {
+			if err = patterns.add(text); err == nil {
+				valid[text] = item
+			}
+			return text, err
+		}
+	}
 	if reads, ok := given["reads"]; ok {
-		reads.items(func(item value) { s.readRead(item, parsePattern) })
+		reads.items(func(item value) { s.readRead(item, patternIn(item)) })
 	}
 	if writes, ok := given["writes"]; ok {
-		writes.items(func(item value) { s.readWrite(item, parsePattern) })
+		writes.items(func(item value) { s.readWrite(item, patternIn(item)) })
 	}
 
 	if _, ok := given["port"]; !ok {
@@ -168,6 +181,9 @@ func (s *Spec) read(root value) {
 	}
 	if instances, ok := given["instances"]; ok {
 		s.readInstances(instances, given)
+	}
+	if isNew {
+		s.checkIntents(valid)
 	}
 	s.checkHome(given["home"])
 	if s.Private && len(s.Queues) > 0 {

@@ -30,6 +30,8 @@ func main() {
 		return
 	case "lines":
 		serveLines(os.Getenv("FLAW"))
+	case "links":
+		serveLinks()
 	case "outside":
 		n.path = "/notes"
 	case "wrong-directory":
