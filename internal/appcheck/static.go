@@ -45,8 +45,14 @@ type survey struct {
 	// crawled has a request for each URL that was loaded.
 	crawled []Sample
 	router  *spec.Router
-	// namesInState are those of the state's files, without their directories.
-	namesInState map[string]bool
+	// inState has the state's files.
+	inState map[likeness]bool
+}
+
+// likeness is what a file has in common with a copy of it in another directory.
+type likeness struct {
+	name  string
+	bytes int64
 }
 
 // survey loads the app's pages from a fresh process.
@@ -57,14 +63,18 @@ func (t *trial) survey(next *successor) (*survey, error) {
 	}
 	s := &survey{
 		trial: t, app: next.App, image: os.DirFS(t.cfg.Image.Root), router: router,
-		assets: map[string]string{}, namesInState: map[string]bool{},
+		assets: map[string]string{}, inState: map[likeness]bool{},
 	}
 	s.crawl()
 	committed := t.volume.View()
 	defer committed.Close()
 	files, err := listFiles(committed)
-	for name := range files {
-		s.namesInState[path.Base(name)] = true
+	for name, inode := range files {
+		attr, err := committed.GetAttr(inode)
+		if err != nil {
+			return nil, err
+		}
+		s.inState[likeness{path.Base(name), attr.Size}] = true
 	}
 	return s, err
 }
@@ -103,7 +113,8 @@ func (s *survey) isFixed(asset string) bool {
 		got, alike := s.get(host, asset)
 		return !alike || got.status != http.StatusOK || got.body != s.assets[asset]
 	}
-	return !s.namesInState[path.Base(asset)] && !slices.ContainsFunc(s.cfg.Samples, replacesIt) &&
+	hasCopy := s.inState[likeness{path.Base(asset), int64(len(s.assets[asset]))}]
+	return !hasCopy && !slices.ContainsFunc(s.cfg.Samples, replacesIt) &&
 		!slices.ContainsFunc(append([]string{s.site.Host}, s.cfg.Spec.Hosts...), differsAt)
 }
 

@@ -17,12 +17,12 @@ import (
 
 // convertedValues has a value for each key that is converted, which must change a draft.
 var convertedValues = map[string]string{
-	"build": ".", "cap_add": "[NET_ADMIN]", "command": "[a]", "configs": "[a]", "container_name": "a", "cpus": "1",
+	"build": ".", "cap_add": "[NET_ADMIN]", "command": "[a]", "configs": "[a]", "container_name": "ab", "cpus": "1",
 	"depends_on": "[web]", "entrypoint": "[a]", "env_file": "a.env", "environment": "[A=b]", "expose": "[81]",
-	"extends": "web", "healthcheck": "{test: a}", "hostname": "a", "image": "other", "init": "true", "links": "['web:a']",
+	"healthcheck": "{test: a}", "hostname": "a", "image": "other", "init": "true", "links": "['web:a']",
 	"mem_limit": "1g", "networks": "[a]", "ports": "['81']", "profiles": "[a]", "restart": "always", "scale": "0",
 	"secrets": "[a]", "stop_grace_period": "20s", "stop_signal": "SIGINT", "tmpfs": "/own/tmp", "user": "a",
-	"volumes": "[/a]", "volumes_from": "[web]", "working_dir": "/a",
+	"volumes": "[/a]", "volumes_from": "[web]", "working_dir": "/a", "extends": "{file: compose.yaml, service: web}",
 }
 
 // fill gives a field some value other than its zero.

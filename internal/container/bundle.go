@@ -1,6 +1,7 @@
 package container
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -78,11 +79,26 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 	return nil
 }
 
+// addressOfNames returns what the containers' names resolve to, and so where a call by name comes from.
+// With aliases, which every converted Compose file has, that is eth0 as under Docker: many apps trust their
+// loopback, and a proxy's requests must not come from there. Other services may listen on the loopback alone.
+func (c *Container) addressOfNames() string {
+	all := cmp.Or(c.app, c).all()
+	hasAliases := func(each *Container) bool { return len(each.config.Aliases) > 0 }
+	if len(all) > 1 && slices.ContainsFunc(all, hasAliases) {
+		return outbound.Self.String()
+	}
+	return "127.0.0.1"
+}
+
 // etcFiles returns the files that cover the image's own in /etc.
 func (c *Container) etcFiles() map[string]string {
-	const hosts = "127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n127.0.0.1\t%s\n"
+	hosts := "127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n"
+	for _, name := range c.hostnames() {
+		hosts += c.addressOfNames() + "\t" + name + "\n"
+	}
 	return map[string]string{
-		"hosts":       fmt.Sprintf(hosts, strings.Join(c.hostnames(), "\n127.0.0.1\t")) + c.config.Internal.HostsFile(),
+		"hosts":       hosts + c.config.Internal.HostsFile(),
 		"hostname":    c.config.hostname() + "\n",
 		"resolv.conf": outbound.ResolvConf, // without an outbound network, each query is refused at once
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container/outbound"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -235,4 +236,20 @@ func TestASidecarThatIsStartedAgainMustBeReadyAgainAndStayUp(t *testing.T) {
 		return strings.Contains(err.Error(), "worker has not yet stayed up")
 	})
 	check(t, c.Ready())
+}
+
+func expectNoCallFromTheLoopback(t *testing.T, aliases ...string) {
+	proxy := probe("source", "shop:7001")
+	proxy.Aliases, proxy.Sidecars = aliases, []Sidecar{sidecar("shop", 7001, "echo", ":7001")}
+	if from, _ := run(t, proxy); !strings.HasPrefix(from, outbound.Self.String()+":") {
+		t.Errorf("the call came from %s", from)
+	}
+}
+
+func TestACallByNameDoesNotComeFromTheLoopback(t *testing.T) { expectNoCallFromTheLoopback(t, "proxy") }
+
+func TestWithoutAliasesACallByNameDoesNotComeFromTheLoopback(t *testing.T) {
+	if !testkit.KnownBug(t, `the call came from 127\.0\.0\.1`) {
+		expectNoCallFromTheLoopback(t)
+	}
 }

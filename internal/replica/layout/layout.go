@@ -183,6 +183,10 @@ func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Dire
 		if img, at = t.image.Files(), image.SeedPath(dir.Sidecar, dir.Path); img == nil {
 			return errors.New("the release was packed without its seed")
 		}
+	} else if !hasFiles(img, at) {
+		if sharer, there := t.sharerWithFiles(dir); sharer != nil {
+			img, at = sharer, there
+		}
 	}
 	source, err := securejoin.SecureJoin(img.Root, at)
 	if err != nil {
@@ -201,6 +205,32 @@ func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Dire
 	stream, stop := tarball.Packed(ctx, source, direct)
 	defer stop()
 	return tarball.Import(ctx, t.view, stream, tarball.Options{Into: into, Skip: t.spec.ScratchIn(dir), Now: t.now})
+}
+
+// sharerWithFiles returns the first image that has files where its container shares a directory, and that path.
+// Docker too fills a volume that is still empty from any container that mounts it.
+func (t tree) sharerWithFiles(dir spec.Directory) (*image.Image, string) {
+	for _, c := range t.spec.Containers() {
+		for _, share := range c.Shares {
+			if !share.Shows(dir) {
+				continue
+			}
+			// A container that lacks its image or its user says so as it starts.
+			if img, _, err := t.image.For(t.spec, c.Name); err == nil && hasFiles(img, share.Path) {
+				return img, share.Path
+			}
+		}
+	}
+	return nil, ""
+}
+
+func hasFiles(img *image.Image, dir string) bool {
+	source, err := securejoin.SecureJoin(img.Root, dir)
+	if err != nil {
+		return false
+	}
+	entries, _ := os.ReadDir(source) // What is missing, or is no directory, has none.
+	return len(entries) > 0
 }
 
 // makeScratch makes the mount points of the scratch directories.

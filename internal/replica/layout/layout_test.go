@@ -197,3 +197,14 @@ func TestADirectoryKeepsItsOwnAttributesWhenASecondIsAdded(t *testing.T) {
 		t.Errorf("the directory has %v and %+v", got, moved)
 	}
 }
+
+func TestASharedDirectoryBeginsAsTheFirstImageWithFilesHasIt(t *testing.T) {
+	for state, want := range map[string]string{"/data": "schema", "/var/wiki": "cache/old start"} {
+		shared := specWith("state: " + state + "\nsidecars: {db: {image: a, shares: [{path: /db, from: " + state + "}]}}")
+		view, err := populated(t, Contents{Spec: shared})
+		testkit.Check(t, err)
+		if names, _ := leaves(view); strings.Join(names, " ") != want {
+			t.Errorf("%s holds %q", state, names)
+		}
+	}
+}

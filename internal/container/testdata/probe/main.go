@@ -135,6 +135,10 @@ func run(verb, arg string) {
 	case "dial":
 		_, err := net.Dial("tcp", arg)
 		check(err)
+	case "source": // the address from which a call comes
+		conn, err := net.Dial("tcp", arg)
+		check(err)
+		fmt.Println(conn.LocalAddr())
 	case "await": // a file
 		for _, err := os.Stat(arg); err != nil; _, err = os.Stat(arg) {
 			time.Sleep(time.Millisecond)
