@@ -139,12 +139,12 @@ func otherWith(volumes string) string {
 func TestANestedVolumeIsFoldedOnlyIfThatChangesNothing(t *testing.T) {
 	source := map[string]string{"src/index.js": "code"}
 	try(t, map[string]example{
-		"in a shared one": {services: webWith("'a:/data', 'b:/data/db'") + otherWith("'a:/work'"), refusal: "/data/db"},
+		"in a shared one": {services: webWith("'one:/data', 'two:/data/db'") + otherWith("'one:/a'"), refusal: "/data/db"},
 		"in a seeded one": {services: webWith("'./src:/app', /app/modules"), files: source, refusal: "/app/modules"},
-		"read-only":       {services: webWith("'a:/data', 'b:/data/old:ro'"), refusal: "not be read-only"},
-		"in its own":      {services: webWith("'a:/data', 'b:/data/db'"), want: "state /data env"},
+		"read-only":       {services: webWith("'one:/data', 'two:/data/old:ro'"), refusal: "not be read-only"},
+		"in its own":      {services: webWith("'one:/data', 'two:/data/db'"), want: "state /data env"},
 		"where it is":     {services: webWith("'./src:/app', './src/db:/app/db'"), files: source, want: "state /app env"},
-		"owned elsewhere": {services: webWith("'a:/data', 'b:/data/db'") + otherWith("'a:/a', 'b:/b'")},
+		"owned elsewhere": {services: webWith("'one:/data', 'two:/data/db'") + otherWith("'one:/a', 'two:/b'")},
 	})
 }
 
@@ -158,8 +158,8 @@ func TestOneDirectoryIsNeverSplit(t *testing.T) {
 		"its dumps":      {services: beside("'./data/dumps:/in:ro'"), files: files, refusal: frozen},
 		"settings in it": {services: beside("'./data/a.conf:/a.conf:ro'"), files: files, want: "/a.conf is now a copy"},
 		"a link to it":   {services: beside("'./link:/in:ro'"), files: files, want: shared},
-		"two keys for it": {services: webWith("'a:/data'") + otherWith("'b:/in:ro'"), want: shared,
-			rest: "volumes: {a: {name: one}, b: {name: one}}"},
+		"two keys for it": {services: webWith("'one:/data'") + otherWith("'two:/in:ro'"), want: shared,
+			rest: "volumes: {one: {name: same}, two: {name: same}}"},
 	})
 }
 
@@ -184,7 +184,7 @@ func TestSmallDifferencesAreKeptOrNamed(t *testing.T) {
 	web := func(keys string) string { return "web: {image: shop, volumes: [/data], " + keys + "}" }
 	try(t, map[string]example{
 		"a range": {services: web("ports: ['80-82:80-82']"), want: "80-82:80-82, all but the first"},
-		"nocopy":  {services: webWith("'a:/data:nocopy'"), want: "nocopy is not carried over"},
+		"nocopy":  {services: webWith("'one:/data:nocopy'"), want: "nocopy is not carried over"},
 		"a raw env_file": {services: web("env_file: [{path: a.env, format: raw}]"), want: `map[A:"$b" # c]`,
 			files: map[string]string{"a.env": "\uFEFFA=\"$b\" # c\r\n"}},
 		"passwords": {want: "values of A, B, C, DB_PWD, web's command.", services: web("command: [--requirepass, x], " +
