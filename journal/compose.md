@@ -43,3 +43,8 @@ address, and move a clashing port with the `bind` and `connect` hooks of its con
 
 - That a service with no `restart` and no known port is a job. Some are servers behind nginx. So a job that fails counts as a lost sidecar, just as a server does.
 - That of two services with one image, the web server is the one without a `command`. Some files have an unused base service. A published port now decides first.
+
+## Refusing what would change
+
+Notes proved too weak where a difference loses data or opens a port, so those cases are now refused. Each page has the options that were weighed:
+[jobs](bugs/a-one-off-job-ran-at-every-start.md), [ports](bugs/a-local-port-became-public.md), [nested volumes](bugs/a-nested-volume-was-folded.md) and [names](bugs/a-proxy-called-from-the-loopback.md).

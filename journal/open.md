@@ -274,6 +274,8 @@ These come from reading the code, but for the first.
 
 ## Sidecars, Compose files and commands
 
+- Without `aliases`, [calls by name come from the loopback](bugs/a-proxy-called-from-the-loopback.md), and [a one-off job is told only by signs](bugs/a-one-off-job-ran-at-every-start.md). Each wants a new key in the spec: the names' address, and a job whose success is recorded.
+- `check` cannot try `early_start`, and does not look at `idempotency.caller`. A read that both opens its store and changes data once gets only a warning. Only the command refuses routes that cannot be meant; the API still takes them.
 - With sidecars, a release whose app always exits is refused only after `start_timeout`.
 - **The release that adds a second directory cannot be rolled back,** since a service cannot go back to one in place ([why](sidecars.md)).
 - Each release stores all of a service's images again. Sidecars have no `scratch`, and no secrets of their own.

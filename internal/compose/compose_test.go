@@ -191,3 +191,12 @@ func TestSmallDifferencesAreKeptOrNamed(t *testing.T) {
 			"environment: {A: 'redis://:x@a', B: 'Host=a;Password=x', C: 'u:x@tcp(a)/b', D: 'http://u@a:80/', DB_PWD: x}")},
 	})
 }
+
+func TestAnAwaitedSeedWithAPlainNameIsRefused(t *testing.T) {
+	if testkit.KnownBug(t, `the refusals are ""`) {
+		return
+	}
+	try(t, map[string]example{"prepare": {refusal: "only once", services: `web:
+  {image: shop, volumes: ['data:/data'], depends_on: {prepare: {condition: service_completed_successfully}}}
+prepare: {image: shop, volumes: ['data:/data'], command: cp /empty.db /data/shop.db}`}})
+}

@@ -563,3 +563,20 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`restore --check` refused a sound backup on another CPU](a-backup-was-invalid-on-another-cpu.md)
 - [A seed or an image loses extended attributes (open)](a-seed-lost-its-attributes.md)
 - [An instance issues tokens that are later refused (open)](an-instance-issued-tokens.md)
+- [`check` made an API and uploads static](check-made-a-prefix-static.md)
+- [A Compose file's one-off job ran at every start](a-one-off-job-ran-at-every-start.md)
+- [A port on 127.0.0.1 became the public app](a-local-port-became-public.md)
+- [Some Compose override files were not merged](override-files-were-missed.md)
+- [A volume was folded into the one around it](a-nested-volume-was-folded.md)
+- [`check` offered `keep_alive` for ports that it had not tried](keep-alive-was-tried-on-one-port.md)
+- [`check` passed a wrong `static` route or `keep_alive`](check-passed-keys-untried.md)
+- [`check` compared no headers](check-compared-no-headers.md)
+- [A Compose file's proxy called the app from its loopback](a-proxy-called-from-the-loopback.md)
+- [`check` took lost data for a lost session](check-took-lost-data-for-a-lost-session.md)
+- [`check --write` replaced a route's stated level](check-replaced-a-stated-level.md)
+- [`check` missed a `GET` that changes a file once](check-missed-a-get-that-writes-once.md)
+- [A Compose file's backup job got a frozen copy of the database](a-backup-job-got-a-frozen-copy.md)
+- [A shared directory began empty, though an image had files there](a-shared-directory-began-empty.md)
+- [A migration started before its database](a-migration-started-before-its-database.md)
+- [`validate` took routes that could not match what was meant](a-route-could-not-match.md)
+- [A converted spec showed its passwords to every account](a-converted-spec-showed-its-passwords.md)

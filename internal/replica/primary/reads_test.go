@@ -59,3 +59,17 @@ func TestLongReadsShareTheAppWithAWriteThatIsSlowInItself(t *testing.T) {
 		}
 	})
 }
+
+// `init` makes every GET a read, though one may confirm an address.
+func TestWhatAReadChangesAtThePrimaryIsSavedBeforeItsAnswerLeaves(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.expect(r.get(), "0")
+		r.holdCommits()
+		confirmation := r.getMany(1, "/confirm")[0]
+		r.expect(confirmation, "held")
+		r.releaseCommits()
+		r.expect(confirmation, "1")
+		r.failOver()
+		r.expect(r.get(), "1")
+	})
+}

@@ -1,0 +1,13 @@
+# A Compose file's one-off job ran at every start
+
+**Found by** an independent test of a new user's first steps at 60fc4d91.
+
+**Seen:** a seed erased an order after a failover.
+
+**Cause:** any service with no port and no restart became `run: until-done`, with no note.
+
+**Fix:** [a job that may be meant to run once](../../docs/compose.md#one-off-jobs) is refused, and each that is kept is named. Refusing all jobs would have turned away plain workers and migrations. Recording a job's success needs a new stored format.
+
+**Cost:** it goes by signs, so it refuses some harmless services and misses a seed with a plain name.
+
+**Test:** `TestAJobThatMayBeMeantToRunOnceIsRefused`.
