@@ -6,9 +6,9 @@
 
 - **`init` calls every `GET` a read,** as HTTP does. It keeps `linearizable` and adds no readers, since it never runs the image. A `GET` that changes data then still runs at the primary, but may be repeated.
 - **`check` offers `session` only with readers,** and only if the spec names no level. To have `init` write it would weaken a promise for no gain.
-- **A static route needs the image's own bytes.** To offer whatever does not change during a trial would take in every page that the samples happen not to write to. A directory is offered whole only if its files of each kind are sent as they are.
+- **A static route needs the image's own bytes.** To offer whatever does not change during a trial would take in every page that the samples happen not to write to. Only exact paths are offered, since [whole directories proved unsafe](bugs/check-made-a-prefix-static.md).
   That rightly kept DokuWiki's `lib/images/` out, which has three `index.php`. The first version then spent all 40 routes on its file icons, so a directory with over 20 such files is left out.
-- **Files that are compiled into a program** are found by searching the image's executables for the body. Their directory cannot be listed, so it is offered whole only if it is called `static` or `assets`.
+- **Files that are compiled into a program** are found by searching the image's executables for the body.
 - **The probe for `keep_alive` sends a body of about 30 KiB.** With one of 60 bytes gunicorn passed, though it is known to [give clients each other's responses](bugs/clients-got-each-others-answers.md). A body so short arrives with the head. The probe still says nothing of routes that no sample reads.
 
 ## Pages

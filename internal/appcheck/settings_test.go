@@ -74,7 +74,9 @@ func TestOnlyWhatWasShownIsPassedOrOffered(t *testing.T) {
 		"keep_alive for it":      {forward(true), "{request: GET /notes}, {request: GET /api}", "keep-alive failed"},
 		"a port with no sample":  {forward(true), "{request: GET /notes}", "keep-alive untested"},
 		"a right keep_alive":     {func(s *spec.Spec) { s.KeepAlive = true }, "{request: GET /notes}", "keep-alive passed"},
-		"early_start":            {func(s *spec.Spec) { s.NoEarlyStart = new(false) }, "{request: GET /me}", "early-start untested"},
+		"early_start": {
+			func(s *spec.Spec) { s.NoEarlyStart = new(false) }, "{request: GET /me}", "early-start untested",
+		},
 
 		"static data":    {static("GET /notes"), notes, "static-routes failed"},
 		"a static login": {static("GET /me"), "{request: GET /me, headers: {X-User: ada}}", "static-routes failed"},

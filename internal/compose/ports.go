@@ -145,7 +145,8 @@ func (c *conversion) webPort() (int, error) {
 	checked, _ := c.web.healthURL()
 	ports := c.web.ports()
 	if len(ports) == 0 && cmp.Or(c.options.Port, checked) == 0 {
-		return 0, errors.New("neither the file nor the image gives " + c.web.Name + " a TCP port: say with --port where it speaks HTTP")
+		return 0, errors.New("neither the file nor the image gives " + c.web.Name +
+			" a TCP port: say with --port where it speaks HTTP")
 	}
 	port := c.options.Port
 	if port == 0 && len(ports) == 0 {

@@ -65,7 +65,7 @@ func TestWhatAReadChangesAtThePrimaryIsSavedBeforeItsAnswerLeaves(t *testing.T) 
 	withRig(t, func(r *rig) {
 		r.expect(r.get(), "0")
 		r.holdCommits()
-		confirmation := r.getMany(1, "/confirm")[0]
+		confirmation := r.send(context.Background(), &exchange.Request{Method: http.MethodGet, URI: "/confirm", Key: "a"})
 		r.expect(confirmation, "held")
 		r.releaseCommits()
 		r.expect(confirmation, "1")
