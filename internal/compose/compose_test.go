@@ -91,6 +91,8 @@ func TestAJobThatMayBeMeantToRunOnceIsRefused(t *testing.T) {
 		},
 		"an awaited migration":   {services: fmt.Sprintf(awaits, "completed_successfully", "migrate"), want: "runs once"},
 		"a server that migrates": {services: fmt.Sprintf(awaits, "started", "sh -c 'migrate && puma'"), want: "at 7000"},
+		"under an init":          {services: fmt.Sprintf(awaits, "started", "dumb-init -- puma"), want: "at 7000"},
+		"with no known port":     {services: job + "}\nfront: {image: plain, restart: always, depends_on: [job]}"},
 		"always restarted":       {services: job + ", deploy: {restart_policy: {condition: any}}}", want: "job runs  at"},
 		"a worker": {
 			services: shop + "job: {image: shop, command: celery worker, depends_on: [web]}", want: "job: It runs at every",

@@ -17,10 +17,11 @@ const loaderWords = `seed(s|er)?|fixtures?|loaddata|populate|restore|reset|flush
 var (
 	namesLoader = anyWord(loaderWords)
 	namesJob    = anyWord(loaderWords + `|migrat(e|ions?|or)|init|setup|bootstrap`)
-	namesWorker = anyWord(`work(ers?)?|celery|sidekiq|resque|rqworker|horizon|queue|consumer?|crond?|supercronic|` +
-		`scheduler|beat|daemon|watch(er)?|listen(er)?|server?|while true|sleep infinity`)
+	namesWorker = anyWord(`workers?|jobs:work|celery|sidekiq|resque|rqworker|horizon|queue|consumer?|crond?|` +
+		`supercronic|scheduler|beat|daemon|watch(er)?|listen(er)?|server?|while true|sleep infinity`)
 	commandBreak = regexp.MustCompile(`&&|;|\n`)
-	commandFlag  = regexp.MustCompile(`(^|\s)-\S*`)
+	// incidental matches what says nothing of a command's purpose: flags such as --init-file, and init programs.
+	incidental = regexp.MustCompile(`(^|\s)-\S*|\S*(dumb-|docker-|my_|sbin/)init(\s|$)|^/init(\s|$)`)
 )
 
 func anyWord(words string) *regexp.Regexp {
@@ -43,10 +44,9 @@ func (s *service) neverRestarts() bool {
 	return slices.Contains([]string{"no", "none", "false"}, s.restartPolicy())
 }
 
-// commandLine leaves out flags, such as a database's --init-file.
 func (s *service) commandLine() string {
 	line := strings.Join(slices.Concat(s.Entrypoint, s.Command), " ")
-	return strings.TrimSpace(commandFlag.ReplaceAllString(line, ""))
+	return strings.TrimSpace(incidental.ReplaceAllString(line, " "))
 }
 
 // seemsJob goes by the name and by the last command of a script, since many servers begin with a migration.
@@ -85,7 +85,8 @@ func (c *conversion) judgeJob(s *service) {
 	case spec.RunOnce:
 		isOneOff = namesLoader.MatchString(s.Name + " " + s.commandLine())
 	case spec.RunUntilDone:
-		isOneOff = !s.seemsWorker() && (s.neverRestarts() || s.seemsJob() || c.reachesOthersData(s))
+		mayDoHarm := !c.used(s) && c.reachesOthersData(s) // One that others need may be a server with an unknown port.
+		isOneOff = !s.seemsWorker() && (s.neverRestarts() || s.seemsJob() || mayDoHarm)
 	}
 	if !isOneOff {
 		c.notef(s, "It runs at every start of the service, also after a failover or sleep, so it must be safe to repeat.")
