@@ -149,7 +149,8 @@ func (s *Server) changeSecrets(r *http.Request, progress func(operator.Progress)
 		return Deployed{}, errorf(Invalid, "a service has at most %d secrets to unset", release.MaxSecrets)
 	}
 	names := slices.Concat(slices.Sorted(maps.Keys(request.Secrets)), request.Unset)
-	return s.roll(r.Context(), service, request.Rollout, release.Request{Reason: "secrets: " + strings.Join(names, ", "), Unset: request.Unset}, progress)
+	change := release.Request{Reason: release.ReasonSecrets + strings.Join(names, ", "), Unset: request.Unset}
+	return s.roll(r.Context(), service, request.Rollout, change, progress)
 }
 
 // admitSuccessor returns what a deployment would have a ready service run.

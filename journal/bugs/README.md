@@ -495,6 +495,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A job ran for a time at which its service was stopped](a-job-ran-for-a-time-while-stopped.md)
 - [A job ran for a time within the first deploy](a-job-ran-during-the-first-deploy.md)
 - [A move killed a running command or job](a-move-killed-a-command.md)
+- [A forced secret forced a refused release on instances](a-forced-secret-forced-refused-code.md)
+- [The state check trusted a start that came before the data](the-state-check-trusted-an-old-start.md)
+- [Sleep erased a command's files in silence](sleep-erased-files-in-silence.md)
+- [A pin that waited for a command kept scheduled jobs from running](a-pin-starved-scheduled-jobs.md)
 - [A failed deploy's calls to another service stay done](a-failed-deploy-kept-its-calls.md) (open)
 - [An instance that was restored to the middle of a deploy never took that release](a-restored-instance-never-took-the-release.md)
 - [Two releases ran a job for one time](two-releases-ran-one-time.md)

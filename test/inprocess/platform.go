@@ -35,6 +35,8 @@ const (
 	brokenEnv = "BROKEN"
 	// astrayEnv makes it start without looking at its state.
 	astrayEnv = "ASTRAY"
+	// seekEnv names the only file that it looks for as it starts.
+	seekEnv = "SEEK"
 	// steadyEnv makes all its requests quick.
 	steadyEnv = "STEADY"
 	// startEnv is how much longer it takes to start.
@@ -101,7 +103,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck
 	}
 	started := &process{graces: &p.graces, mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
 	started.broken = started.broken || launcher.Secrets[brokenEnv] != ""
-	started.astray = launcher.Spec.Env[astrayEnv] != ""
+	started.astray, started.seeks = launcher.Spec.Env[astrayEnv] != "", launcher.Spec.Env[seekEnv]
 	started.startTime, _ = time.ParseDuration(launcher.Spec.Env[startEnv])
 	started.cutShort, started.usesGrace = &p.cutShort, launcher.Spec.StopGrace > 0
 	started.dumpKiB, _ = strconv.Atoi(launcher.Spec.Env[dumpEnv])
@@ -208,6 +210,7 @@ type process struct {
 	// numbersDumps makes each dump a new file, which has to be shipped again.
 	numbersDumps bool
 	astray       bool
+	seeks        string
 	// littered is set once it has a file outside its state.
 	littered atomic.Bool
 }
@@ -240,12 +243,20 @@ type file struct {
 	inode volume.Inode
 }
 
+// lookUp is part of a call.
+func (p *process) lookUp(v *volume.View, name string) (volume.Attr, error) {
+	attr, err := v.Lookup(volume.RootInode, name)
+	if p.mount.stats.Lookups++; err == nil {
+		p.mount.stats.Found++
+	}
+	return attr, err
+}
+
 func (p *process) open(name string) (apps.File, error) {
 	var attr volume.Attr
 	_, err := p.call(false, func(v *volume.View) (_ int, err error) {
 		p.mount.stats.Files++
-		p.mount.stats.Lookups++
-		if attr, err = v.Lookup(volume.RootInode, name); errors.Is(err, syscall.ENOENT) {
+		if attr, err = p.lookUp(v, name); errors.Is(err, syscall.ENOENT) {
 			attr, err = v.Create(volume.RootInode, name, volume.NewFile{Mode: 0o644}, 0)
 		}
 		return 0, err
@@ -285,7 +296,10 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 	if !p.work(50 * time.Millisecond) {
 		return p.Err()
 	}
-	if p.astray {
+	if p.seeks != "" {
+		_, _ = p.call(false, func(v *volume.View) (int, error) { _, _ = p.lookUp(v, p.seeks); return 0, nil })
+	}
+	if p.astray || p.seeks != "" {
 		p.handler = http.NotFoundHandler()
 		return nil
 	}

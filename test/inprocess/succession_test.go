@@ -2,9 +2,11 @@ package inprocess
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -44,6 +46,23 @@ func TestAReleaseThatIgnoresTheDataIsRefusedWhereTheAppHasNeverRun(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestAReleaseIsNotJudgedByAStartThatCameBeforeTheData(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, declared := newCluster(t, 1, 3), awakeSpec("")
+		c.create(declared)
+		at := c.awaitRedundant()
+		c.book(at, "ann")
+		first := requestFor("stored", declared, seekEnv)
+		first.Forced = true
+		testkit.Must(c.roll(first))
+		if code, answer := c.send(at, http.MethodPost, storePath+"?1", ""); code != http.StatusOK {
+			t.Fatalf("the write got %d: %v", code, answer)
+		}
+		_, err := c.roll(requestFor("elsewhere", declared, seekEnv))
+		expectFailure(t, err, "without looking at the existing data")
+	})
 }
 
 func TestASecretThatKeepsTheAppFromStartingIsRefusedWhileItIsStopped(t *testing.T) {
@@ -118,6 +137,20 @@ func TestAPlannedStopNamesAFileThatHasJustBeenWrittenOutsideTheState(t *testing.
 		c.change(at, mover.MovePrimary, c.machines[1].Site)
 		c.await("an event for each", func(status.Service) bool { return c.count("files-erased") == 2 })
 	})
+}
+
+func TestSleepNamesTheFilesThatItErases(t *testing.T) {
+	for _, grace := range []time.Duration{0, time.Second} {
+		t.Run(grace.String(), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, declared := newCluster(t, 1, 3), specWith("20s", "")
+				declared.StopGrace = grace
+				c.create(declared)
+				c.awaitRedundant().platform.litter()
+				c.await("an event", func(s status.Service) bool { return s.Asleep && c.count("files-erased") == 1 })
+			})
+		})
+	}
 }
 
 func TestARecoveryNamesTheReleasesThatItUndoesAndKeepsTheirSafeguards(t *testing.T) {

@@ -81,6 +81,7 @@ func (p *Planner) movePrimary(s *survey, present, soon *model, within map[int]ti
 	step := Step{Kind: Move, Node: s.holder[to].Name, Site: s.Network.sites[to], from: s.Network.sites[s.primary]}
 	if to != s.primary && to == s.pin {
 		step.Reason = fmt.Sprintf("the primary is pinned to %s", step.Site)
+		step.Waiting = s.whyNotFor(math.Inf(1))
 		return step
 	}
 	w, wished := p.moves[step.Site]

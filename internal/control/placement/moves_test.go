@@ -50,6 +50,16 @@ func TestAMoveWaitsForAScheduledJob(t *testing.T) {
 	w.expect(strongCrowd, placement.Move, "b1")
 }
 
+func TestAPinWaitsForAScheduledJob(t *testing.T) {
+	w := newWorld(t, "a1", "b1")
+	w.planner.Memory.Orders.Pin, w.RunsJob = "b1", true
+	if step, _ := w.run(nil, 10*time.Minute); step.Kind == placement.Move {
+		t.Fatal(step)
+	}
+	w.RunsJob = false
+	w.expect(nil, placement.Move, "b1")
+}
+
 func TestAPauseAndABacklogMakeAMoveDearer(t *testing.T) {
 	var last time.Duration
 	for _, restart := range []placement.Restart{

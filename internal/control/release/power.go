@@ -25,6 +25,9 @@ const (
 	reasonRetry   = "retry"
 )
 
+// ReasonSecrets begins the reason of a release that changes only secrets. Their names follow.
+const ReasonSecrets = "secrets: "
+
 // Power returns the change of power that made the release, if one did.
 func (r Release) Power() Power {
 	if power := Power(r.Reason); power.IsValid() {

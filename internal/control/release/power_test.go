@@ -94,3 +94,20 @@ func TestAnInstanceThatIsRestoredToTheMiddleOfAReleaseTriesItAgain(t *testing.T)
 		t.Errorf("got %+v, %v", again, err)
 	}
 }
+
+func TestAForcedSecretForcesNoOtherCodeOnAnInstance(t *testing.T) {
+	service := release.Found(deploy("2", "refused"), now)
+	for _, requestID := range []string{"first", "repeated"} {
+		next, number := begin(t, service, release.Request{
+			ID: requestID, Reason: release.ReasonSecrets + "KEY", Set: map[string][]byte{"KEY": {1}},
+			Forced: true, Incomplete: true,
+		})
+		service = next.Promote(number)
+		for image, forced := range map[string]bool{"refused": true, "earlier": false} {
+			_, got, err := release.Found(deploy("1", image), now).Begin(release.Inherit(service.Current()), now)
+			if err != nil || got.Request != requestID || got.Forced != forced {
+				t.Errorf("the %s change gives an instance with the %s image %+v, %v", requestID, image, got, err)
+			}
+		}
+	}
+}

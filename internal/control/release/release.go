@@ -341,7 +341,9 @@ func (b History) Begin(request Request, now time.Time) (History, Release, error)
 			pending.Number, pending.Reason, current.Spec.Name)
 	case needsItsOwn || !current.runsAs(next):
 	case request.Incomplete && request.Power == "":
-		next.Reason = reasonRetry
+		if !next.IsForEveryInstance() {
+			next.Reason = reasonRetry
+		}
 	case !current.ReadersWithdrawn: // a deploy ends the notice, even if it asks for no readers
 		return b, current, nil
 	}
@@ -378,7 +380,9 @@ func (r Request) after(current Release) (Release, error) {
 	if r.Power != "" {
 		next.Reason, next.Spec.Stopped = string(r.Power), r.Power == Stop
 	}
-	next.Forced = next.IsForced()
+	// Whoever forces a secret does not vouch for code that an instance has yet to run.
+	bringsCodeAlong := strings.HasPrefix(r.Reason, ReasonSecrets) && !next.Equal(current.Code)
+	next.Forced = next.IsForced() && !bringsCodeAlong
 	if r.Inherited == 0 {
 		maps.Copy(next.Secrets, current.Secrets)
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
@@ -404,13 +405,16 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	if err == nil {
 		err = awaitLastCut(p)
 	}
-	if err == nil && next != nil {
-		if warning := l.listAtRisk()(); warning != "" {
-			l.cfg.Memory.erased.Store(&erasure{next.Release.Number, warning})
-		}
+	if err != nil {
+		return err
+	}
+	noteErased := sync.OnceValue(l.listAtRisk())
+	if next != nil && noteErased() != "" {
+		l.cfg.Memory.erased.Store(&erasure{next.Release.Number, noteErased()})
 	}
 	// Sleep is called off if the member has woken, and the app must then be left running.
-	if err == nil && p.HasStopGrace() && (next != nil || !l.cfg.Awake()) {
+	if p.HasStopGrace() && (next != nil || !l.cfg.Awake()) {
+		noteErased()
 		if resume, err = l.finish(p, resume); err == nil && next == nil {
 			err = p.LeaveToSnapshots()
 		}
@@ -430,6 +434,7 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	if !stopping {
 		return ErrUndrained
 	}
+	noteErased()
 	<-p.Done()
 	return nil
 }

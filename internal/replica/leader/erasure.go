@@ -13,7 +13,7 @@ type erasure struct {
 	warning string
 }
 
-// listAtRisk takes a last look at the container that a command is about to stop. It returns
+// listAtRisk takes a last look at a container that is about to be stopped. It returns
 // what to call if that has happened, which records an event and returns its text, if any files were lost.
 func (l *Leader) listAtRisk() (noteErased func() (warning string)) {
 	atRisk := l.watcher.Load().Changed()

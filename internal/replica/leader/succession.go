@@ -23,7 +23,7 @@ func (l *Leader) noteStart(of release.Release, mount capture.Stats, onOwnData bo
 type Rehearse func(release.Release) (capture.Stats, error)
 
 // Succession returns what the start of a pending release is compared with. If this node has not seen the current
-// release start, it finds out by rehearse, unless that is nil.
+// release start on its data, it finds out by rehearse, unless that is nil.
 func (l *Leader) Succession(pending release.Release, rehearse Rehearse) statecheck.Succession {
 	current := l.cfg.Store.Releases().Current
 	if pending.IsForced() || pending.HasAppOf(current) || !l.hasData() {
@@ -35,11 +35,13 @@ func (l *Leader) Succession(pending release.Release, rehearse Rehearse) stateche
 		p.AwaitFirstRun(l.ctx)
 		mount, known = l.startOf(current)
 	}
-	if !known && rehearse != nil {
-		var err error
-		mount, err = rehearse(current)
-		if s.Assumed = err != nil && mount.Found == 0; !s.Assumed {
+	soughtInVain := mount.Found == 0 && mount.Lookups > 0 // It may have stored those files since.
+	if (!known || soughtInVain) && rehearse != nil {
+		if seen, err := rehearse(current); err == nil || seen.Found > 0 {
+			mount = seen
 			l.noteStart(current, mount, true)
+		} else {
+			s.Assumed = !known
 		}
 	}
 	s.OpensAtStart, s.FindsAtStart = mount.Files > 0 || s.Assumed, mount.Found > 0
