@@ -448,6 +448,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A restore raised the level, and left weak reads at a cut-off site (open)](a-restore-left-weak-reads-at-a-cut-off-site.md)
 - [A delete erased writes that were not archived](a-delete-erased-writes-that-were-not-archived.md)
 - [A delete trusted a damaged archive](a-delete-trusted-a-damaged-archive.md)
+- [A full disk refused a delete](a-full-disk-refused-a-delete.md)
 - [An idle namesake kept a deleted service's archive](an-idle-namesake-kept-a-deleted-archive.md)
 - [An interrupted delete erased later writes](an-interrupted-delete-erased-later-writes.md)
 - [A short segment hid a longer one](a-short-segment-hid-a-longer-one.md)

@@ -80,8 +80,8 @@ type Archiver struct {
 	roundEnded        notify.Signal
 	uploadedBytes     atomic.Int64
 	wasReady, pruning atomic.Bool
-	// cancelSnapshot ends the last upload of a snapshot.
-	cancelSnapshot atomic.Pointer[context.CancelCauseFunc]
+	// pinned is the last upload of a snapshot.
+	pinned atomic.Pointer[pin]
 	// shipment is used only by the rounds. It is nil unless this member has found the end of its timeline.
 	shipment *shipment
 
@@ -95,6 +95,8 @@ type Archiver struct {
 	dates    dates
 	// applied is the copy's last entry. owed is the last that it applied while it led, and shipped the last stored.
 	applied, owed, shipped id.Index
+	// version is that of the last cut that was applied.
+	version id.Version
 	// owedSince is when the oldest entry that is not stored was applied, if there is one.
 	owedSince time.Duration
 	// wantsRound is set if there is work besides entries, and wantsBase if somebody has asked for a base.
@@ -256,9 +258,18 @@ func (a *Archiver) Stop() {
 	a.uploads.Wait()
 }
 
-// Relieve gives up any snapshot that is being stored, since that keeps replaced blocks on the disk.
+// pin is an upload that keeps a version's blocks on the disk.
+type pin struct {
+	version id.Version
+	cancel  context.CancelCauseFunc
+}
+
+// Relieve gives up a snapshot that may keep replaced blocks on the disk. One of the present version takes no room,
+// and a deletion, which would free some, may be waiting for it.
 func (a *Archiver) Relieve() {
-	if cancel := a.cancelSnapshot.Load(); cancel != nil {
-		(*cancel)(errors.New("the node's disk is nearly full"))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if upload := a.pinned.Load(); upload != nil && upload.version < a.version {
+		upload.cancel(errors.New("the node's disk is nearly full"))
 	}
 }

@@ -44,6 +44,7 @@ type dates struct {
 func (a *Archiver) Applied(p archive.Point) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.version = max(a.version, p.Version)
 	if a.applied, a.dates.undated = p.Index, p; a.leading {
 		a.owe()
 	}

@@ -68,3 +68,29 @@ func TestABaseIsReadOnceHoweverManyCallsThatTakes(t *testing.T) {
 		t.Errorf("the base was read %d times", reads.Load())
 	}
 }
+
+func TestAFullDiskEndsOnlyASnapshotThatKeepsReplacedBlocks(t *testing.T) {
+	for writes := range 2 {
+		r := newRig(t)
+		a := r.lead()
+		r.shipped(a)
+		r.settle(a)
+		uploads := make(chan context.Context, 1)
+		r.store.fault.Store(new(func(ctx context.Context, name string) error {
+			if strings.HasSuffix(name, "base") {
+				r.store.fault.Store(nil)
+				uploads <- ctx
+				<-ctx.Done()
+			}
+			return context.Cause(ctx)
+		}))
+		gone, leave := context.WithCancel(t.Context())
+		leave()
+		_, _, _ = a.Flush(gone, true) // It only begins the base.
+		upload := <-uploads
+		r.writes(writes)
+		if a.Relieve(); (upload.Err() != nil) != (writes > 0) {
+			t.Errorf("after %d writes, the upload's end is: %v", writes, context.Cause(upload))
+		}
+	}
+}

@@ -108,7 +108,7 @@ func (s *shipment) takeSnapshot(kind archive.Kind) (archive.Point, error) {
 			s.prune(timeline, keep)
 		}, err
 	})
-	s.cancelSnapshot.Store(new(s.snapshots.cancel))
+	s.pinned.Store(&pin{snapshot.Version, s.snapshots.cancel})
 	return snapshot.Point, nil
 }
 
