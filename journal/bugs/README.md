@@ -500,6 +500,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The state check trusted a start that came before the data](the-state-check-trusted-an-old-start.md)
 - [Sleep erased a command's files in silence](sleep-erased-files-in-silence.md)
 - [A pin that waited for a command kept scheduled jobs from running](a-pin-starved-scheduled-jobs.md)
+- [In mid-upgrade, an instance that has kept its release does not start again (open)](an-old-node-does-not-start-an-instance.md)
 - [A failed deploy's calls to another service stay done](a-failed-deploy-kept-its-calls.md) (open)
 - [An instance that was restored to the middle of a deploy never took that release](a-restored-instance-never-took-the-release.md)
 - [Two releases ran a job for one time](two-releases-ran-one-time.md)
