@@ -124,6 +124,20 @@ func TestACommandThatIsKilledEndsNoCallCleanly(t *testing.T) {
 	}
 }
 
+func TestACommandThatClosesOnItsWayToAFailureIsReset(t *testing.T) {
+	t.Parallel()
+	if needHangUps(t); testkit.KnownBug(t, "the call ended cleanly") {
+		return
+	}
+	app, takeCall := startCaller(t, "pause", "")
+	wait := execProbe(t, app, io.Discard, "end", "call echo close fail")
+	call := takeCall()
+	check(t, wait())
+	if _, err := io.ReadAll(call); err == nil {
+		t.Error("the call ended cleanly")
+	}
+}
+
 // startCaller starts an app that may call. takeCall returns a call once that has echoed a byte.
 func startCaller(t *testing.T, args ...string) (app *Container, takeCall func() stream.Conn) {
 	config, calls := probe(args...), make(chan stream.Conn, 1)

@@ -7,6 +7,7 @@
 **Cause.** Any `close` was believed at once, and Python closes its sockets as it shuts down.
 
 **Fix.** Every clean end waits 100 ms, and is a reset if the app has gone by then. An app that takes longer to exit still passes.
+So does a helper or a command that fails in this way while the app lives on (`TestACommandThatClosesOnItsWayToAFailureIsReset`, an expected failure).
 
 **Cost.** That wait. An app that finishes an older call and exits at once resets it, after its bytes.
 

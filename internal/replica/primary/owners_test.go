@@ -61,8 +61,14 @@ func TestReadersKeepHearingThatCutsAreHiddenFromThem(t *testing.T) {
 			hide(r)
 			<-time.After(11 * time.Second)
 			before := r.primary.entries.Load()
-			if <-time.After(10 * time.Second); r.primary.entries.Load() != before+1 {
+			soon := map[string]uint64{"a lock": 1}[name] // Without a lock, the primary could show half of the write.
+			if <-time.After(10 * time.Second); r.primary.entries.Load() != before+soon {
 				t.Errorf("beside %s, readers got %d more reports", name, r.primary.entries.Load()-before)
+			}
+			<-time.After(6 * time.Minute)
+			before = r.primary.entries.Load()
+			if <-time.After(5 * time.Minute); r.primary.entries.Load() == before {
+				t.Errorf("beside %s, readers get no more reports", name)
 			}
 		})
 	}

@@ -6,6 +6,7 @@ package primary
 import (
 	"time"
 
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -19,6 +20,9 @@ func (p *Primary) planReminder(reported bool) {
 		p.remindAt = 0
 	} else if reported || p.remindAt == 0 {
 		p.remindAt = p.now() + remindInterval
+		if !p.owners.isMidWork { // No lock keeps a read at the primary from half of the write, so that gets its time.
+			p.remindAt = p.now() + app.LongestWrite
+		}
 	}
 	if p.remindAt != 0 {
 		p.wantCut(p.remindAt - p.now())
