@@ -28,6 +28,9 @@ const partBytes = 32 << 20
 // abortTimeout bounds the clearing up after an upload that failed.
 const abortTimeout = 30 * time.Second
 
+// partStallTimeout ends an upload that its caller does not watch. It allows a slow link to drain the kernel's buffers.
+const partStallTimeout = 2 * time.Minute
+
 // object is a key in a bucket.
 type object struct {
 	client      *minio.Client
@@ -40,7 +43,7 @@ func locateObject(path string) (Place, error) {
 		return nil, errors.New("an object is named by s3://BUCKET/KEY")
 	}
 	client, err := Server{}.client()
-	return object{client, bucket, key}, err
+	return resumable{object{client, bucket, key}, stallTimeout}, err
 }
 
 // Server is an S3-compatible store, and the way into it. Unless it has a KeyID, what it leaves out comes from the
@@ -161,11 +164,16 @@ func (u *upload) Write(p []byte) (written int, _ error) {
 func (u *upload) send() {
 	part, number, sum := u.part, len(u.sent)+1, md5.Sum(u.part)
 	f := &flight{ReadSeeker: bytes.NewReader(part), moved: make(chan struct{}, 1), done: make(chan struct{})}
-	f.advance = notify.Progress(u.ctx)
+	ctx, done := u.ctx, func() {}
+	if notify.Progress(ctx) == nil {
+		ctx, done = notify.WithStallTimeout(ctx, partStallTimeout)
+	}
+	f.advance = notify.Progress(ctx)
 	u.flight, u.part, u.spare = f, u.spare[:0], part
 	go func() {
 		defer close(f.done)
-		f.stored, f.err = u.core.PutObjectPart(u.ctx, u.bucket, u.key, u.id, number, f, int64(len(part)),
+		defer done()
+		f.stored, f.err = u.core.PutObjectPart(ctx, u.bucket, u.key, u.id, number, f, int64(len(part)),
 			minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:]), DisableContentSha256: true})
 	}()
 }
