@@ -214,11 +214,20 @@ func TestACutThatNoCopyCouldApplyIsFoundAtItsSource(t *testing.T) {
 // The disk rots under a block that is in constant use, and so never leaves the kernel's cache.
 func TestAScrubFindsRotBehindTheCache(t *testing.T) {
 	block, name := randomBytes(rand.New(rand.NewPCG(1, 1)), BlockSize), "a name that only the index has"
-	t.Run(blocksName, func(t *testing.T) { rotBehindTheCache(t, name, block, block) })
-	t.Run(indexName, func(t *testing.T) { rotBehindTheCache(t, name, block, []byte(name)) })
+	for way, find := range map[string]func(*Volume) error{
+		"scrub": func(v *Volume) error { return errorOf(v.ScrubDisk(1 << 20)) },
+		"audit": func(v *Volume) error {
+			view := v.View()
+			defer view.Close()
+			return errorOf(view.Audit(t.Context()))
+		},
+	} {
+		t.Run(way+"/"+blocksName, func(t *testing.T) { rotBehindTheCache(t, name, block, block, find) })
+		t.Run(way+"/"+indexName, func(t *testing.T) { rotBehindTheCache(t, name, block, []byte(name), find) })
+	}
 }
 
-func rotBehindTheCache(t *testing.T, name string, block, rots []byte) {
+func rotBehindTheCache(t *testing.T, name string, block, rots []byte, find func(*Volume) error) {
 	image, dir := must(os.Create(filepath.Join(t.TempDir(), "image"))), t.TempDir()
 	defer image.Close()
 	check(loop.Format(image, 32<<20))
@@ -233,11 +242,11 @@ func rotBehindTheCache(t *testing.T, name string, block, rots []byte) {
 	v = must(Open(disk.OS{}, filepath.Join(dir, "volume"), Options{}))
 	defer v.Close()
 	must(os.ReadFile(filepath.Join(dir, "volume", blocksName)))
-	must(v.ScrubDisk(1 << 20))
+	check(find(v))
 
 	must(image.WriteAt([]byte{^rots[0]}, int64(bytes.Index(must(os.ReadFile(image.Name())), rots))))
 	check(image.Sync())
-	if _, err := v.ScrubDisk(1 << 20); !errors.Is(err, ErrDamaged) {
+	if err := find(v); !errors.Is(err, ErrDamaged) {
 		t.Errorf("the scrub gives %v", err)
 	}
 	if bytes.Contains(must(os.ReadFile(filepath.Join(dir, "volume", blocksName))), rots) {

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -60,6 +61,33 @@ func (w *View) Digest(ctx context.Context) (digest [sha256.Size]byte, err error)
 	return [sha256.Size]byte(hash.Sum(nil)), nil
 }
 
+// Audit is [View.Digest], but first verifies what a restart would find: the index and the blocks, as the disk has them.
+func (w *View) Audit(ctx context.Context) (digest [sha256.Size]byte, err error) {
+	if err = w.verifyDisk(ctx); err == nil {
+		return w.Digest(ctx)
+	} else if errors.Is(err, ErrDamaged) {
+		w.volume.store.file.Uncache(0, 0) // as in ScrubDisk
+	}
+	return digest, err
+}
+
+func (w *View) verifyDisk(ctx context.Context) error {
+	base, err := w.pinBase()
+	if err != nil {
+		return err
+	}
+	defer w.volume.unpin(base.snapshot)
+	buffer := batchPool.Get().(*[batchBlocks * BlockSize]byte)
+	defer batchPool.Put(buffer)
+	f := frozen{w.volume, base.snapshot}
+	for e := range f.snapshot.extents(0, 0) {
+		if err := cmp.Or(f.verify(w.volume.store.file.ReadDiskAt, e, buffer[:]), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return w.volume.verifyIndex(true)
+}
+
 // Scrub verifies about maxBytes more of the committed state, from where the last
 // call stopped. On reaching the end it verifies the index too, and reports that
 // it has wrapped around. Damage fails the volume.
@@ -87,10 +115,7 @@ func (v *Volume) scrub(maxBytes int64, pastCache bool) (wrapped bool, err error)
 	buffer := batchPool.Get().(*[batchBlocks * BlockSize]byte)
 	defer batchPool.Put(buffer)
 	for e := range view.base.extents(v.scrubbed.Inode, v.scrubbed.First+v.scrubbed.Count) {
-		var refs [batchBlocks]ref
-		view.base.locate(e.Inode, e.First, refs[:e.Count])
-		err := v.store.readWith(read, refs[:e.Count], buffer[:])
-		if err = (frozen{v, view.base}).judge(e.Inode, e.First, err); err != nil {
+		if err := (frozen{v, view.base}).verify(read, e, buffer[:]); err != nil {
 			return false, fmt.Errorf("scrub: %w", err)
 		}
 		v.scrubbed = e
@@ -103,6 +128,12 @@ func (v *Volume) scrub(maxBytes int64, pastCache bool) (wrapped bool, err error)
 		return false, fmt.Errorf("scrub: %w", err)
 	}
 	return true, nil
+}
+
+func (f frozen) verify(read readAt, e Extent, buffer []byte) error {
+	var refs [batchBlocks]ref
+	f.snapshot.locate(e.Inode, e.First, refs[:e.Count])
+	return f.judge(e.Inode, e.First, f.volume.store.readWith(read, refs[:e.Count], buffer))
 }
 
 func (v *Volume) verifyIndex(pastCache bool) error {
