@@ -3,6 +3,7 @@ package mover
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -20,6 +21,12 @@ func (g Group) repairCopy() (Node, bool) {
 func (g Group) vacancy() (Node, bool) {
 	sites := g.sites(g.staying)
 	vacant := func(n Node) bool { return n.Down == 0 && !n.Full && !g.leaving(n) && !sites[n.Site] }
+	if len(g.Crowded) > 0 {
+		hasFreeLink := func(n Node) bool { return vacant(n) && g.wellLinked(n) && !slices.Contains(g.Crowded, n.Name) }
+		if n, found := g.first(hasFreeLink); found {
+			return n, true
+		}
+	}
 	if len(g.Broken) > 0 {
 		if n, found := g.first(func(n Node) bool { return vacant(n) && g.wellLinked(n) }); found {
 			return n, true

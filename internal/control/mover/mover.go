@@ -132,6 +132,10 @@ type Group struct {
 	CatalogDown bool
 	// Broken lists the links that are not to be counted on. A new copy or a witness is put where it needs none of them, if that can be.
 	Broken []Link
+	// IsDown says that a service that was deployed takes no writes until it has spread, as after a restore.
+	// Crowded then lists the nodes for which it was refused a permit.
+	IsDown  bool
+	Crowded []id.Node
 	// Failed lists the steps that have just failed. They are passed over, so that none can hold up a repair.
 	Failed []Step
 }
@@ -320,6 +324,9 @@ func (n Node) unsettled() bool {
 // leaving reports whether n's copy, if it has one, is not to be counted on.
 func (g Group) leaving(n Node) bool {
 	lost := n.Down >= ReplaceCopyAfter || g.LogFilling && n.Down >= ReplaceVoterAfter
+	if hasNothingYet := n.Full && !n.HasCopy && !n.Voter; g.IsDown && hasNothingYet && !n.Joining {
+		lost = n.Down >= ReplaceLearnerAfter
+	}
 	return lost || n.Draining || n.Name == g.Plan.Drop || n.NoRoom && !n.HasCopy
 }
 

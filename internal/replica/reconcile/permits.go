@@ -1,12 +1,14 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
@@ -26,6 +28,9 @@ const (
 type permits struct {
 	cfg *Config
 
+	// crowded is [mover.Group.Crowded].
+	crowded atomic.Pointer[[]id.Node]
+
 	mu   sync.Mutex
 	held map[id.Node]heldPermit
 }
@@ -38,10 +43,10 @@ type heldPermit struct {
 }
 
 // obtain returns nil if a copy may begin. Only the planner's copies
-// wait for a catalog that cannot be reached, and a service that is down waits for no other's copy.
+// wait for a catalog that cannot be reached.
 func (p *permits) obtain(ctx context.Context, permit placement.Permit) error {
 	to, urgent := permit.Node, permit.Urgent
-	if urgent && (p.cfg.IsDown() || p.small()) {
+	if urgent && p.small() {
 		return nil
 	}
 	p.mu.Lock()
@@ -62,6 +67,24 @@ func (p *permits) obtain(ctx context.Context, permit placement.Permit) error {
 	p.mu.Unlock()
 	p.cfg.Changed.Broadcast()
 	return nil
+}
+
+// waive reports whether a copy is to begin though its permit was refused. A service that is down waits for no other's
+// copy. It first tries each other node, so it comes back to one only if no link is free.
+func (p *permits) waive(to id.Node) bool {
+	isDown, crowded := p.need()
+	if !isDown || slices.Contains(crowded, to) {
+		return isDown
+	}
+	p.crowded.Store(new(append(slices.Clone(crowded), to)))
+	return false
+}
+
+func (p *permits) need() (isDown bool, crowded []id.Node) {
+	if !p.cfg.IsDown() {
+		return false, nil
+	}
+	return true, *cmp.Or(p.crowded.Load(), new([]id.Node))
 }
 
 func (p *permits) small() bool { return p.cfg.Store.Stats().StateBytes < smallCopyBytes }

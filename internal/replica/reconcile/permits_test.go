@@ -1,15 +1,17 @@
 package reconcile
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/driftwell/driftwell/internal/control/placement"
-)
-
-// The Config has no catalog, so it cannot have been asked.
-func TestAServiceThatIsDownAsksForNoPermit(t *testing.T) {
-	p := permits{cfg: &Config{IsDown: func() bool { return true }}}
-	if err := p.obtain(t.Context(), placement.Permit{Node: "b-1", To: "b", Urgent: true}); err != nil {
-		t.Error(err)
+func TestAServiceThatIsDownGoesWithoutAPermitOnceItHasTriedElsewhere(t *testing.T) {
+	isDown := true
+	p := permits{cfg: &Config{IsDown: func() bool { return isDown }}}
+	if p.waive("b") || p.waive("c") {
+		t.Error("it took a crowded link before it had tried the others")
+	}
+	if _, crowded := p.need(); len(crowded) != 2 || !p.waive("b") {
+		t.Errorf("it still waits, having tried %v", crowded)
+	}
+	if isDown = false; p.waive("b") {
+		t.Error("a service that takes writes went without a permit")
 	}
 }
