@@ -63,6 +63,8 @@ type file struct {
 	inode volume.Inode
 	size  int64
 
+	// takesOver is set, during a restore, in a table that was made for the keys of a later ledger's.
+	takesOver tableName
 	// charged holds the bytes that each account has added since the ledger was opened.
 	charged map[account]int64
 }

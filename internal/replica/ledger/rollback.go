@@ -62,14 +62,39 @@ func (l *Ledger) RollBack(r io.Reader) error {
 			l.header.foreignSalts = append(l.header.foreignSalts, s)
 		}
 	}
+	if later.salt == l.header.salt {
+		l.ageTo(later.age)
+	}
 	for _, table := range slices.Concat(later.keys, later.ownKeys) {
-		if err := l.rollBackTable(table, r); err != nil {
+		if err := l.rollBackTable(&later, table, r); err != nil {
 			return fmt.Errorf("carry over the keys that ran later: %w", err)
 		}
 	}
 	// A gateway's key that the later ledger has forgotten may have run too.
 	l.header.ownHorizon = max(l.header.ownHorizon, min(later.ownHorizon, 1))
 	return l.save()
+}
+
+// ageTo lets the time pass that this ledger has since seen, so that it can forget what has expired.
+// Otherwise it would need room for the records of both times.
+func (l *Ledger) ageTo(age time.Duration) {
+	lastWrite := l.header.age + time.Second // The age is saved only that often.
+	if age <= lastWrite {
+		return
+	}
+	for _, files := range l.header.series() {
+		if f := files.writable(); f != nil {
+			f.closed, f.closedAt = true, lastWrite
+		}
+	}
+	l.header.age = age
+}
+
+// ForgetExpired follows the last [Ledger.RollBack], which would take a key that it misses for one that was undone.
+func (l *Ledger) ForgetExpired() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.forgetExpired()
 }
 
 func readHeader(r io.Reader) (h header, found bool, _ error) {
@@ -86,7 +111,7 @@ func readHeader(r io.Reader) (h header, found bool, _ error) {
 	return h, true, h.decode(encoded)
 }
 
-func (l *Ledger) rollBackTable(table *file, r io.Reader) error {
+func (l *Ledger) rollBackTable(later *header, table *file, r io.Reader) error {
 	if err := binary.Read(r, binary.LittleEndian, &table.size); err != nil {
 		return err
 	}
@@ -107,7 +132,7 @@ func (l *Ledger) rollBackTable(table *file, r io.Reader) error {
 			if bytes.Equal(theirs[at:at+hashBytes], ours[at:at+hashBytes]) {
 				continue
 			}
-			if err := l.rollBackKey(decodeSlot(theirs[at:])); err != nil {
+			if err := l.rollBackKey(later, table, decodeSlot(theirs[at:])); err != nil {
 				return err
 			}
 		}
@@ -116,7 +141,7 @@ func (l *Ledger) rollBackTable(table *file, r io.Reader) error {
 }
 
 // rollBackKey keeps even a gateway's key among the clients', where those of an earlier incarnation are looked for.
-func (l *Ledger) rollBackKey(s slot) error {
+func (l *Ledger) rollBackKey(later *header, from *file, s slot) error {
 	for _, tables := range []series{l.header.keys, l.header.ownKeys} {
 		for _, table := range tables {
 			if _, found, err := findSlot(l.dir, table, s.hash); found || err != nil {
@@ -125,7 +150,44 @@ func (l *Ledger) rollBackKey(s slot) error {
 		}
 	}
 	s.outcome = outcomeRolledBack
+	home, err := l.homeFor(later, from)
+	if err != nil {
+		return err
+	}
+	if fits, err := l.insertInto(home, l.accountOf(""), s); fits || err != nil {
+		return err
+	}
 	return l.insert(&l.header.keys, l.accountOf(""), s)
+}
+
+// tableName names a table among those of all ledgers.
+type tableName struct {
+	salt   salt
+	number uint64
+}
+
+// homeFor returns the table that takes the keys of a later ledger's. It is as large as that one, and expires no sooner.
+// So the keys take the room that they had, for as long as they would have had it.
+func (l *Ledger) homeFor(later *header, table *file) (home *file, err error) {
+	name := tableName{later.salt, table.number}
+	if i := slices.IndexFunc(l.header.keys, func(f *file) bool {
+		return f.takesOver == name || name == tableName{l.header.salt, f.number} && f.size == table.size
+	}); i >= 0 {
+		home = l.header.keys[i]
+	} else if home, err = l.extend(&l.header.keys, min(max(table.size, minTableBytes), maxTableBytes), 0); err == nil {
+		home.takesOver, home.closed = name, true
+	} else {
+		return nil, err
+	}
+	closedAt := l.header.age
+	if table.closed {
+		closedAt -= max(later.age-table.closedAt, 0)
+	}
+	if home.closed {
+		home.closedAt = max(home.closedAt, closedAt)
+		home.openedAt = min(home.openedAt, home.closedAt)
+	}
+	return home, nil
 }
 
 // ExpireStamps makes the ledger refuse every queued write that has been accepted so far (I13). Such a write was meant

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 )
@@ -85,6 +86,49 @@ func TestARestoredLedgerTrustsNoEarlierStamp(t *testing.T) {
 		}
 		if covers, _ := r.Covers(r.dating().Reading().Stamp); !covers {
 			t.Error("a new write would not run")
+		}
+	}
+}
+
+func TestARestoredLedgerNeedsNoMoreRoomAndForgetsNothingEarly(t *testing.T) {
+	const perHour, keptHours, restoredAt = 500, 24, 70
+	key := func(hour, i int) Key { return Key{Text: fmt.Sprint(hour, "/", i)} }
+	for _, moment := range []int{35, 62} {
+		r := newRig(t, 1<<30)
+		var restore func()
+		var usualBytes int64
+		for hour := range restoredAt + 30 {
+			switch hour {
+			case moment:
+				restore = r.snapshot()
+			case restoredAt:
+				beforeStop, afterStop := r.keys(), r.keys()
+				restore()
+				r.must(errors.Join(r.RollBack(beforeStop), r.RollBack(afterStop), r.ForgetExpired(), r.ExpireStamps()))
+				if r.Bytes() > usualBytes*4/3 {
+					t.Fatalf("it is restored with %d bytes, and had never taken over %d", r.Bytes(), usualBytes)
+				}
+				r.commit()
+				r.failOver()
+			}
+			r.pass(time.Hour)
+			for i := range perHour {
+				r.must(r.Put(key(hour, i), Record{State: AnswerGone}))
+			}
+			if r.commit(); hour < restoredAt {
+				usualBytes = max(usualBytes, r.Bytes())
+				continue
+			}
+			if r.Bytes() > usualBytes*4/3 {
+				t.Fatalf("at hour %d it takes %d bytes, and it had never taken over %d", hour, r.Bytes(), usualBytes)
+			}
+			for sent := hour - keptHours + 1; sent < restoredAt; sent++ {
+				if sent < moment {
+					r.expect(key(sent, hour), AnswerGone)
+				} else {
+					r.expect(key(sent, hour), RolledBack)
+				}
+			}
 		}
 	}
 }

@@ -104,28 +104,33 @@ func findSlot(dir directory, table *file, hash keyHash) (slot, bool, error) {
 }
 
 // insert writes s into the newest of tables, starting another if need be.
-func (l *Ledger) insert(tables *series, from account, s slot) error {
-	b := buckets.Get().(*bucket)
-	defer buckets.Put(b)
-	table, at := tables.writable(), -1
-	for {
-		if table != nil {
-			if err := b.read(l.dir, table, s.hash); err != nil {
-				return err
-			}
-			at, _ = b.position(s.hash)
+func (l *Ledger) insert(tables *series, from account, s slot) (err error) {
+	for table := tables.writable(); err == nil; table, err = l.extend(tables, l.nextTableBytes(*tables), 0) {
+		if table == nil {
+			continue
 		}
-		if at >= 0 {
-			table.records++
-			table.charge(from, int64(slotBytes))
-			copy(b.data[at:], s.encode())
-			return l.dir.write(table.inode, b.data[:], b.offset)
-		}
-		var err error
-		if table, err = l.extend(tables, l.nextTableBytes(*tables), 0); err != nil {
+		if fits, err := l.insertInto(table, from, s); fits || err != nil {
 			return err
 		}
 	}
+	return err
+}
+
+// insertInto reports false if the slot's bucket is full.
+func (l *Ledger) insertInto(table *file, from account, s slot) (fits bool, _ error) {
+	b := buckets.Get().(*bucket)
+	defer buckets.Put(b)
+	if err := b.read(l.dir, table, s.hash); err != nil {
+		return false, err
+	}
+	at, _ := b.position(s.hash)
+	if at < 0 {
+		return false, nil
+	}
+	table.records++
+	table.charge(from, int64(slotBytes))
+	copy(b.data[at:], s.encode())
+	return true, l.dir.write(table.inode, b.data[:], b.offset)
 }
 
 // nextTableBytes grows the tables while they overflow, and otherwise fits the
