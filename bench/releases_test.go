@@ -32,7 +32,7 @@ func BenchmarkReleases(b *testing.B) {
 		{"a bad deploy", []string{"deploy", bad}, true},
 		{"a bad deploy with no rehearsal", []string{"deploy", bad, "--skip-rehearsal"}, true},
 		{"a backup", []string{"backup", service.Name, backup}, false},
-		{"a restore beside it", []string{"restore", backup, "--name", "twin"}, false},
+		{"a restore beside it", []string{"restore", backup, "--name", "twin", "--live"}, false},
 	} {
 		clients := service.Load(Clients(load.Config{Rate: rate}))
 		Hold(b, calm)

@@ -54,6 +54,8 @@ type Moment struct {
 	Asked time.Time `json:"asked,omitzero"`
 	// MayBeShort says that it is the archive's last cut before the service stopped or restarted.
 	MayBeShort bool `json:"may_be_short,omitempty"`
+	// MayBeOutdated says that the service may have had later secrets and safeguards than the archive has.
+	MayBeOutdated bool `json:"may_be_outdated,omitempty"`
 	// Unproven says why a moment that was chosen by force may lack writes.
 	Unproven string `json:"unproven,omitempty"`
 	// PassedOver and Undated are as in [archive.Plan].
@@ -179,6 +181,8 @@ func (a archives) moment(r *http.Request, request MomentRequest) (m *restore.Mom
 	// A catalog that was lost may have let the name pass to another tenant.
 	if err == nil && !callerOf(r.Context()).is(m.Code.Tenant) {
 		return nil, at, errorf(Forbidden, "at that time the name was another tenant's")
+	} else if err == nil {
+		m.IsStranded = a.isStranded(r.Context(), m)
 	}
 	return m, at, err
 }
@@ -196,7 +200,8 @@ func (a archives) present(r *http.Request) (*restore.Moment, error) {
 func (a archives) describe(m *restore.Moment, asked time.Time) Moment {
 	described := Moment{
 		Point: m.Point, Asked: asked, Tenant: m.Code.Tenant, Spec: m.Spec, ImageDigest: m.Code.ImageDigest,
-		Secrets: slices.Sorted(maps.Keys(m.Secrets())), Silent: m.Silence != nil,
+		Secrets: slices.Sorted(maps.Keys(m.Secrets())), Silent: m.Silence != nil && !m.IsStranded,
+		MayBeOutdated: m.MayBeOutdated && !m.IsStranded,
 	}
 	if m.Plan != nil {
 		described.MayBeShort, described.Bytes = m.MayBeShort, m.Plan.Bytes

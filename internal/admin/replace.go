@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 )
 
@@ -32,9 +33,11 @@ func (x *restoration) replace(ctx context.Context) (Deployed, error) {
 	if err := x.stopOld(steady, old.ID); err != nil {
 		return Deployed{}, err
 	}
-	x.stoppedAt = time.Now()
+	if !x.moment.IsStranded { // Otherwise it stopped at the first try.
+		x.stoppedAt = time.Now()
+	}
 	history, err := x.nextHistory()
-	if err = cmp.Or(err, x.ledger.ExpireStamps()); err == nil {
+	if err = cmp.Or(err, x.ledger.ForgetExpired(), x.ledger.ExpireStamps()); err == nil {
 		err = x.staged.Finish(history)
 	}
 	var record catalog.Service
@@ -52,7 +55,7 @@ func (x *restoration) replace(ctx context.Context) (Deployed, error) {
 		return Deployed{}, fmt.Errorf("%s is restored, but see `driftwell status %[1]s`: %w", old.ID.Name, err)
 	}
 	record, err = x.tellNodes(steady, record, history)
-	if err != nil && !x.unarchived {
+	if err != nil && !x.unarchived && !x.stoppedAt.IsZero() {
 		err = fmt.Errorf("%w. `driftwell restore %s --at %s` undoes the restore",
 			err, old.ID.Name, archive.FormatTime(x.stoppedAt))
 	}
@@ -151,9 +154,22 @@ func (x *restoration) takeLastRelease(ctx context.Context) error {
 	return err
 }
 
+// isStranded reports whether a service is what an interrupted restore has left: a group that has taken no write and
+// never will, after one whose every write is in the archive. It then has nothing to confirm, and no keys to give.
+func (a archives) isStranded(ctx context.Context, m *restore.Moment) bool {
+	if m.Silence == nil || m.Plan == nil {
+		return false
+	}
+	return status.IsStranded(ctx, a.Peers, m.Record, catalog.Names(a.Catalog.Nodes())) && m.HasPredecessorsEnd(ctx)
+}
+
 // stopOld stops the group, and carries over the last of its keys.
 func (x *restoration) stopOld(ctx context.Context, old id.Service) error {
 	const keysTimeout = 10 * time.Minute
+	x.moment.IsStranded = x.moment.IsStranded && x.isStranded(ctx, x.moment)
+	if x.moment.IsStranded {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, keysTimeout)
 	defer cancel()
 	retiring, cancel := context.WithTimeout(ctx, retireTimeout)

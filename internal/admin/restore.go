@@ -163,7 +163,7 @@ func (x *restoration) check(ctx context.Context) (err error) {
 	case hasInstances(m.Record) != toDirectory:
 		return errorf(Conflict, "%s cannot gain or lose `instances` in place, and at that time the name was of a "+
 			"service of the other kind; delete it first, or restore the data under another name", m.Name)
-	case !m.Answers() && !x.Force:
+	case !m.Answers() && !m.IsStranded && !x.Force:
 		return errNotStopped(m.Name, m.Silence)
 	}
 	return nil
@@ -266,7 +266,8 @@ func (x *restoration) create(context.Context) (Deployed, error) {
 			if x.Fork {
 				return founding.Material{Staged: x.staged}, nil
 			}
-			return founding.Material{Staged: x.staged}, x.Catalog.RecordSources(ctx, service.ID, x.moment.Code.Sources)
+			err := cmp.Or(x.ledger.ForgetExpired(), x.Catalog.RecordSources(ctx, service.ID, x.moment.Code.Sources))
+			return founding.Material{Staged: x.staged}, err
 		})
 }
 

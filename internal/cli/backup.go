@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -126,6 +127,10 @@ type restoration struct {
 	secrets                 func() (map[string]string, error)
 	checkOnly               bool
 
+	// A copy beside its original isQuiet, as a fork is, unless it is to be live.
+	keeps         forkOptions
+	live, isQuiet bool
+
 	// These are for a restore from an archive.
 	at         string
 	source     sourceOf
@@ -146,17 +151,21 @@ func newRestoreCommand() *cobra.Command {
 		Args: exactArgs("SOURCE"),
 	}
 	r := restoration{secrets: addSecretsFlag(cmd), tenant: addTenantFlag(cmd)}
-	cmd.Flags().StringVar(&r.name, "name", "", "restore under this `name`, and without the spec's hosts")
+	cmd.Flags().StringVar(&r.name, "name", "", "restore under this `name`, as a fork while the original exists")
 	cmd.Flags().StringVar(&r.specPath, "spec", "", "use the spec in this `file`; the image is still the backup's")
 	cmd.Flags().StringVar(&r.primary, "primary", "", "the `site` of the first primary")
 	cmd.Flags().BoolVar(&r.checkOnly, "check", false, "only rebuild the state, and keep nothing")
 	cmd.Flags().StringVar(&r.at, "at", "", atUsage)
-	cmd.Flags().BoolVarP(&r.yes, "yes", "y", false, "replace a running service without being asked")
+	cmd.Flags().BoolVarP(&r.yes, "yes", "y", false, "go on without being asked")
 	// Off by default, since members that are only cut off go on taking writes, whose retries could then run again. Use it
 	// for a service whose members are gone for good. See journal/archive.md.
 	cmd.Flags().BoolVar(&r.force, "force", false,
 		"go on without the service's members, its later request IDs, or proof that the state has every write")
 	cmd.Flags().BoolVar(&r.missing, "missing", false, "restore only the instances that the service had then, and lacks")
+	// Off by default, since both services would then show the data, run the jobs and call others. Use it to rename one.
+	// See journal/bugs/a-renamed-restore-acted-for-its-original.md.
+	cmd.Flags().BoolVar(&r.live, "live", false, "with --name, keep all of the spec and the secrets, unlike a fork")
+	r.keeps.addFlags(cmd)
 	r.source = addSourceFlags(cmd)
 	asJSON := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -213,6 +222,22 @@ func (r *restoration) open(ctx context.Context, location string, progress *displ
 }
 
 func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed admin.Deployed, err error) {
+	client, err := connect(cmd)
+	if err != nil {
+		return deployed, err
+	}
+	defer client.Close()
+	if r.makesCopyOf(r.Service.Name) {
+		_, err := client.Status(cmd.Context(), r.Service.Name)
+		refusal, _ := errors.AsType[*admin.Error](err)
+		if r.isQuiet = refusal == nil || refusal.Code != admin.NotFound; r.isQuiet {
+			defer func() {
+				if progress.close(); r.isQuiet {
+					r.noteQuiet(cmd, r.Service.Name)
+				}
+			}()
+		}
+	}
 	file, target, err := r.chooseTarget(r.Service.Name)
 	if err != nil {
 		return deployed, err
@@ -229,17 +254,23 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 	if missing := slices.DeleteFunc(slices.Clone(r.Secrets), func(name string) bool { return request.Secrets[name] != "" }); len(missing) > 0 {
 		return deployed, usagef("a backup holds no secrets, so give these with --secrets (as VARIABLE=value, or as VARIABLE<<END for one of several lines): %s", printable(strings.Join(missing, ", ")))
 	}
-	client, err := connect(cmd)
-	if err != nil {
-		return deployed, err
-	}
-	defer client.Close()
 	image, discard, err := setAside(func(w io.Writer) error { _, err := io.CopyN(w, r.rest, r.ImageBytes); return err })
 	if err != nil {
 		return deployed, err
 	}
 	defer discard()
 	return client.Deploy(cmd.Context(), target, request, image, r.rest, progress.show)
+}
+
+// makesCopyOf reports whether the result is another service, which was not asked to be live.
+func (r *restoration) makesCopyOf(source string) bool {
+	isRenamed := r.name != "" && r.name != source && !id.IsInstance(r.name)
+	return isRenamed && !r.live
+}
+
+func (r *restoration) noteQuiet(cmd *cobra.Command, source string) {
+	note(cmd, "%s still exists, so %s is like a fork: by default it is private, and has no schedule, `outbound`, `uses` "+
+		"or archive. A deploy gives it any of those, and --live keeps them all.", printable(source), r.name)
 }
 
 // chooseTarget returns the spec and the name of what is to be made from the data of source.
@@ -262,6 +293,12 @@ func (r *restoration) chooseSpec() (file specFile, err error) {
 			return file, err
 		}
 	}
+	// A spec that has the new name was written for the copy, and says what that may do.
+	if r.isQuiet = r.isQuiet && file.Name != name; r.isQuiet {
+		if file.text, err = r.keeps.cutTies(file.text); err != nil {
+			return file, err
+		}
+	}
 	if file.Spec, err = spec.Parse(file.path, []byte(file.text)); err == nil && name != "" && name != file.Name {
 		err = file.rename(name)
 	}
@@ -274,6 +311,10 @@ func (r *restoration) chooseSpec() (file specFile, err error) {
 				return file, usagef("the backup has its data in %s, and %s would not find it there; restore it with those directories, "+
 					"and then deploy the new spec", original.Replicated(), file.path)
 			}
+		}
+		if err := file.CheckPackedBy(original); err != nil {
+			return file, usagef("a restore brings back the images and `files` as they were, but in %s %v; restore it "+
+				"without that change, and then deploy the new spec", file.path, err)
 		}
 	}
 	return file, nil

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -60,5 +61,24 @@ func TestNoTwoBackupsGetOneName(t *testing.T) {
 	first, twin, later := backupName("shop", now), backupName("shop", now), backupName("shop", now.Add(time.Millisecond))
 	if first == twin || later <= max(first, twin) || !strings.HasPrefix(first, "shop-20270108T143000Z") {
 		t.Errorf("got %s, %s, and then %s", first, twin, later)
+	}
+}
+
+func TestARestoreRefusesWhatTheImageLacks(t *testing.T) {
+	const base, live = "name: shop\nimage: a.tar\nport: 80\nstate: /data\n", "files: {/etc/a: {text: live}}"
+	for more, want := range map[string]string{
+		live:                                "<nil>",
+		"":                                  "<nil>",
+		"files: {/etc/a: {text: sandbox}}":  "differs at /etc/a",
+		"files: {/etc/b: {text: live}}":     "differs at /etc/b",
+		"sidecars: {cache: {image: b.tar}}": "cache is new",
+	} {
+		sh := shell{t, t.TempDir()}
+		sh.write("next.yaml", base+more)
+		r := restoration{specPath: sh.path("next.yaml")}
+		r.Spec = base + live
+		if _, err := r.chooseSpec(); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("with %q, got %v", more, err)
+		}
 	}
 }

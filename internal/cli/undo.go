@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/archive/restore"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -60,6 +61,7 @@ func caveatsOf(m admin.Moment) (caveats []string) {
 	add(m.PassedOver > 0, fmt.Sprint(m.PassedOver, " later versions are passed over, since a write was running at each."))
 	add(m.Undated > 0,
 		fmt.Sprintf("The next %d versions have no time in the archive, and may be from before then too.", m.Undated))
+	add(m.MayBeOutdated, "Warning: "+restore.Outdated+".")
 	add(!m.Quiet, unquietTime)
 	return caveats
 }
@@ -90,12 +92,22 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 	if r.checkOnly {
 		return rehearse(cmd, client, name, request.Moment.ArchiveSource, chosen)
 	}
-	r.Spec = chosen.Spec
+	r.Spec, r.isQuiet = chosen.Spec, chosen.Existing != nil && r.makesCopyOf(name)
 	file, target, err := r.chooseTarget(name)
 	if err != nil {
 		return err
 	}
 	request.Deployment.Spec, request.Deployment.Key = file.text, id.KeyOf(target)
+	isInPlace := target == name && chosen.Existing != nil
+	if r.isQuiet {
+		request.Fork, request.WithSecrets = true, r.keeps.secrets
+		r.noteQuiet(cmd, name)
+		r.keeps.noteSecrets(cmd, r.name, chosen, request)
+	} else if chosen.MayBeOutdated && !isInPlace && !r.force {
+		if err := r.confirm(cmd, name); err != nil {
+			return err
+		}
+	}
 	switch isWhole := file.HasInstances() && target == name && !id.IsInstance(name); {
 	case isWhole && (chosen.Existing == nil || r.missing):
 		return r.withInstances(cmd, client, name, chosen, request)
@@ -107,11 +119,14 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 	case isWhole:
 		note(cmd, "The instances of %s keep their data. Only their list and their release go back.", name)
 	}
-	if target == name && chosen.Existing != nil {
+	if isInPlace {
 		request.Replaces = chosen.Existing.Incarnation
 		if chosen.Silent && !r.force {
 			return &admin.Error{Code: admin.Unavailable, Message: "nothing was changed: " + name + " has no primary that " +
 				"could confirm that it has stopped; bring its members back, or use --force if they are gone for good"}
+		}
+		if shown, _ := spec.Parse("", []byte(chosen.Spec)); shown.Private && !file.Private {
+			note(cmd, "Warning: %s lacks `private`, so this makes %s public.", file.path, name)
 		}
 		if err := r.confirmReplacing(cmd, name); err != nil {
 			return err
@@ -137,6 +152,10 @@ func rehearse(cmd *cobra.Command, client *admin.Client, name string, source admi
 
 func (r *restoration) confirmReplacing(cmd *cobra.Command, name string) error {
 	note(cmd, "This undoes every write and deploy of %s since then. Its present state is set aside, and not erased.", name)
+	return r.confirm(cmd, name)
+}
+
+func (r *restoration) confirm(cmd *cobra.Command, name string) error {
 	switch {
 	case r.yes:
 		return nil
@@ -182,6 +201,13 @@ func printRestored(cmd *cobra.Command, r admin.Restored) error { return printDep
 // for a staging service that is meant to be used. They cost nothing. See journal/archive.md.
 type forkOptions struct{ public, outbound, secrets, schedule bool }
 
+func (o *forkOptions) addFlags(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&o.public, "public", false, "let the gateways serve the copy, at NEW.domain")
+	cmd.Flags().BoolVar(&o.outbound, "with-outbound", false, "keep the spec's outbound connections")
+	cmd.Flags().BoolVar(&o.secrets, "with-secrets", false, "give the copy the service's secrets")
+	cmd.Flags().BoolVar(&o.schedule, "with-schedule", false, "keep the spec's scheduled jobs")
+}
+
 func newForkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fork NAME NEW",
@@ -196,10 +222,7 @@ func newForkCommand() *cobra.Command {
 	var keeps forkOptions
 	at := cmd.Flags().String("at", "", atUsage+" (default: the present, which needs no archive)")
 	primary := cmd.Flags().String("primary", "", "the `site` of the first primary")
-	cmd.Flags().BoolVar(&keeps.public, "public", false, "let the gateways serve the copy, at NEW.domain")
-	cmd.Flags().BoolVar(&keeps.outbound, "with-outbound", false, "keep the spec's outbound connections")
-	cmd.Flags().BoolVar(&keeps.secrets, "with-secrets", false, "give the copy the service's secrets")
-	cmd.Flags().BoolVar(&keeps.schedule, "with-schedule", false, "keep the spec's scheduled jobs")
+	keeps.addFlags(cmd)
 	secrets := addSecretsFlag(cmd)
 	addJSONFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, client *admin.Client, args []string) (err error) {
@@ -237,12 +260,16 @@ func (o forkOptions) fork(cmd *cobra.Command, client *admin.Client, name, newNam
 		return err
 	}
 	r.Deployment.Spec = file.text
+	o.noteSecrets(cmd, newName, chosen, r)
+	return runRestoration(cmd, client, name, chosen, r)
+}
+
+func (o forkOptions) noteSecrets(cmd *cobra.Command, newName string, chosen admin.Moment, r admin.Restoration) {
 	lacking := slices.DeleteFunc(chosen.Secrets, func(name string) bool { return r.Deployment.Secrets[name] != "" })
 	if len(lacking) > 0 && !o.secrets {
 		note(cmd, "%s does not get these secrets, unless you give --with-secrets or --secrets: %s.",
 			newName, printable(strings.Join(lacking, ", ")))
 	}
-	return runRestoration(cmd, client, name, chosen, r)
 }
 
 // cutTies turns a valid spec into that of a fork, but for its name and hosts.
@@ -258,13 +285,7 @@ func (o forkOptions) cutTies(text string) (string, error) {
 	if !o.schedule {
 		spec.DropKeys(root, "schedule")
 	}
-	for pair := range slices.Chunk(root.Content, 2) {
-		for _, write := range pair[1].Content {
-			if pair[0].Value == "writes" {
-				spec.DropKeys(write, "queue")
-			}
-		}
-	}
+	spec.DropQueues(root)
 	out, err := yaml.Marshal(root)
 	return fmt.Sprintf("%sarchive: none\nprivate: %t\n", out, !o.public), err
 }

@@ -101,6 +101,21 @@ func TestOnlyAPredecessorsKeyIsInherited(t *testing.T) {
 	}
 }
 
+// The original runs on, and passes its keys to the service that was restored from it. The record does not say at which
+// version they parted, so the ledger takes such a key for one that it may have forgotten, and refuses it.
+func TestAKeyThatASourceMadeAfterTheRestoreIsNotInherited(t *testing.T) {
+	if testkit.KnownBug(t, "a later key of the source is inherited") {
+		return
+	}
+	w := newWorld(t)
+	w.set("a", primaryAt("a", 5))
+	w.svc.Predecessors = []id.Incarnation{1}
+	w.do(request(http.MethodPost, "/", "", headerKey, exchange.OwnKey(1, 1_000_000)))
+	if exchange.InheritedKey.In(w.attempts[0].req.Header) {
+		t.Error("a later key of the source is inherited")
+	}
+}
+
 // A script on any tenant's page can set a cookie for the cluster's whole domain. The gateway's answer does not
 // expire that one, since it names no domain. A cookie with a longer path stays too.
 func TestAForeignSessionCookieDoesNotLockABrowserOut(t *testing.T) {

@@ -47,7 +47,7 @@ func TestABackupUnderLoadIsRestoredAsANewIncarnation(t *testing.T) {
 	secrets := filepath.Join(t.TempDir(), "secrets")
 	c.Must(os.WriteFile(secrets, []byte("PASSWORD="+password), 0o600))
 	expectFailure(c, []string{"restore", file, "--secrets", secrets}, "delete it first")
-	c.Run("restore", file, "--secrets", secrets, "--name", "twin")
+	c.Run("restore", file, "--secrets", secrets, "--name", "twin", "--public")
 	(&rig.Service{Cluster: c, Name: "twin"}).Expect("200", "paris-1", "GET /audit", "")
 	c.Run("delete", "twin", "--yes")
 	c.Run("delete", s.Name, "--yes")

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -92,6 +93,31 @@ func TestARestoreWithoutRoomLeavesTheServiceRunning(t *testing.T) {
 	expectFailure(c, args, "nothing was changed", "make room")
 	opsNote(s, "paris-1", "after")
 	expectNotes(s, "before", "after")
+}
+
+func TestARestoreShowsNothingAndBringsBackNoSecretUnasked(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s, file := c.Deploy(opsSpec(nil)), filepath.Join(t.TempDir(), "backup")
+	withStdin(c, "stolen", "secrets", "set", s.Name, "PASSWORD")
+	opsNote(s, "paris-1", "kept")
+	awaitArchived(s)
+	then := thisMoment()
+	c.Run("backup", s.Name, file)
+	c.Run("restore", s.Name, "--at", then, "--name", "past")
+	withStdin(c, "PASSWORD=other", "restore", file, "--name", "saved", "--secrets", "-")
+	for _, name := range []string{"past", "saved"} {
+		(&rig.Service{Cluster: c, Name: name}).Expect("404 unknown-service", "paris-1", "GET /notes", "")
+	}
+	if secrets := c.Run("secrets", "list", "past"); len(secrets) > 0 {
+		t.Errorf("the copy has the secrets %s", secrets)
+	}
+
+	c.Run(deployArgs(c, opsSpec(rig.Spec{"private": true, "archive": "none"}))...)
+	c.Run("delete", s.Name)
+	expectFailure(c, []string{"restore", s.Name, "--at", then}, "secret", "`private`", "nothing was changed")
+	withStdin(c, "PASSWORD=other", "restore", file, "--name", "renamed", "--secrets", "-")
+	expectNotes(&rig.Service{Cluster: c, Name: "renamed"}, "kept")
 }
 
 // postToAdmin makes a request that the client would not, and returns the response.

@@ -61,7 +61,7 @@ func TestARestoreUnderAnotherNameKnowsARetry(t *testing.T) {
 	for _, names := range [][2]string{{s.Name, "second"}, {"second", "third"}} {
 		path := filepath.Join(t.TempDir(), "backup")
 		c.Run("backup", names[0], path)
-		c.Run("restore", path, "--name", names[1], "--primary", "london")
+		c.Run("restore", path, "--name", names[1], "--live", "--primary", "london")
 		c.Deploy(errandSpec().With(rig.Spec{"name": names[1]}).WithEnv("RELEASE", "2"))
 		for _, host := range hosts {
 			if got := write(names[1], host, "POST /noise/1"); got.Header.Get("Idempotent-Replayed") != "true" {

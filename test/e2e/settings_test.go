@@ -26,7 +26,7 @@ func TestASecondPortAndASharedDirectorySurviveAPowerLossAndARestore(t *testing.T
 
 	file := filepath.Join(t.TempDir(), "split.backup")
 	c.Run("backup", s.Name, file)
-	c.Run("restore", file, "--name", "twin")
+	c.Run("restore", file, "--name", "twin", "--public")
 	for _, each := range []*rig.Service{s, {Cluster: c, Name: "twin"}} {
 		if got := each.Expect("200", "paris-1", "GET /4096/4", "").Body; got != "kept" {
 			t.Errorf("the sidecar of %s has %q", each.Name, got)

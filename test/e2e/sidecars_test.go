@@ -81,7 +81,7 @@ func TestASidecarIsCoveredByRestartsLogsAndBackups(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "split.backup")
 	c.Run("backup", s.Name, file)
 	expectFailure(c, []string{"restore", file, "--name", "twin", "--spec", c.WriteSpec(rig.Hostile("cached"))}, "records:/data")
-	c.Run("restore", file, "--name", "twin")
+	c.Run("restore", file, "--name", "twin", "--public")
 	imported := c.Deploy(splitApp().With(rig.Spec{"name": "imported"}), "--import", exported(s))
 	for _, copied := range []*rig.Service{{Cluster: c, Name: "twin"}, imported} {
 		copied.Expect("200", "paris-1", "GET /audit", "")

@@ -186,7 +186,7 @@ func (r *registrar) nearestProven(at time.Time) time.Time {
 func (r *registrar) checkRestore(name string, at time.Time) admin.Moment {
 	c, t := r.Cluster, r.Cluster.T
 	var restored admin.Restored
-	c.Must(c.TryJSON(&restored, "restore", r.Name, "--at", at.Format(time.RFC3339Nano), "--name", name))
+	c.Must(c.TryJSON(&restored, "restore", r.Name, "--at", at.Format(time.RFC3339Nano), "--name", name, "--live"))
 	from, s := restored.From, &rig.Service{Cluster: c, Name: name}
 	listing, rows := s.Expect("200", "paris-1", "GET /", ""), map[string]string{}
 	for line := range strings.Lines(listing.Body) {

@@ -56,8 +56,8 @@ func (o *Origin) choose(ctx context.Context, flushed operator.Flushed, at time.T
 	m := &Moment{Origin: o, Point: plan.Point, Plan: &plan}
 	m.MayBeShort = plan.EndsAt != 0 && !plan.Retired && plan.Timeline.Name != flushed.Timeline
 	if m.Unproven, _ = errors.AsType[*archive.Unproven](err); m.Unproven != nil && !force {
-		return nil, fmt.Errorf("%w; `restore --force` takes the state of %s all the same",
-			err, archive.FormatTime(plan.Time))
+		return nil, fmt.Errorf("%w; `restore --force` takes the state of %s all the same%s",
+			err, archive.FormatTime(plan.Time), m.otherRiskOfForce(ctx))
 	} else if err != nil && m.Unproven == nil {
 		return nil, err
 	}
@@ -68,6 +68,18 @@ func (o *Origin) choose(ctx context.Context, flushed operator.Flushed, at time.T
 		return nil, err
 	}
 	return m, m.keepSafeguards()
+}
+
+// otherRiskOfForce returns the end of a refusal, so that whoever then uses force has been told all that it accepts.
+func (m *Moment) otherRiskOfForce(ctx context.Context) string {
+	var err error
+	if m.Code, err = m.Plan.Timeline.Release(ctx, m.Release); err == nil {
+		_, err = m.findLatest(ctx)
+	}
+	if err != nil || !m.MayBeOutdated {
+		return ""
+	}
+	return ". Also, " + Outdated
 }
 
 // proveEnd is for a time after the last entry that a timeline has.

@@ -23,7 +23,9 @@ import (
 // OpenLedger opens the ledger of a volume that has been filled.
 func (r *Restorer) OpenLedger(head *volume.View, declared spec.Spec) (*ledger.Ledger, error) {
 	return ledger.Open(head, ledger.Options{
-		BudgetBytes: declared.Limits.LedgerBytes, Random: rand.Reader, Gate: r.Operator.Peers.Gate(),
+		KeepKeys: declared.Idempotency.Keys, KeepAnswers: declared.Idempotency.Answers,
+		QueueLifetime: declared.QueueLifetime(),
+		BudgetBytes:   declared.Limits.LedgerBytes, Random: rand.Reader, Gate: r.Operator.Peers.Gate(),
 	})
 }
 
@@ -130,4 +132,20 @@ func (m *Moment) carryKeysAt(
 	defer func() { _ = r.Close() }() // which ends the writer
 	writing.Go(func() { w.CloseWithError(ledger.WriteKeys(view, w)) })
 	return into.RollBack(r)
+}
+
+// HasPredecessorsEnd reports whether the archive has all of the incarnation that the present one replaced.
+func (o *Origin) HasPredecessorsEnd(ctx context.Context) bool {
+	timelines, err := o.Archive.Timelines(ctx, o.Name)
+	ancestors := o.Record.Ancestors
+	if err != nil || len(ancestors) == 0 {
+		return false
+	}
+	for _, t := range timelines {
+		if t.Service.Incarnation == ancestors[len(ancestors)-1] {
+			end, err := t.PlanEnd(ctx)
+			return err == nil && end.Retired
+		}
+	}
+	return false
 }

@@ -11,8 +11,14 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
+
+// Outdated explains [Moment.MayBeOutdated] to a user.
+const Outdated = "the archive may lack the service's last releases. If those replaced a secret, the old value comes " +
+	"back. If they set `private` or `sites`, give a --spec that does too"
 
 // timelinesSince returns the moment's timeline and all later ones, newest first.
 func (m *Moment) timelinesSince(ctx context.Context) ([]archive.Timeline, error) {
@@ -40,11 +46,42 @@ func (m *Moment) findLatest(ctx context.Context) (archive.Release, error) {
 		return archive.Release{}, err
 	}
 	for _, t := range timelines {
-		if r, err := t.LastRelease(ctx); err != nil || m.sharesTenant(r) {
+		if r, err := t.LastRelease(ctx); err != nil {
 			return r, err
+		} else if m.sharesTenant(r) {
+			m.MayBeOutdated = !m.isLast(ctx, t, r)
+			r.Spec = m.withRecordedSafeguards(r.Spec)
+			return r, nil
 		}
 	}
 	return m.Code, nil
+}
+
+// isLast reports whether a timeline's last release is known to be the service's. A deploy may have ended the archiving.
+func (m *Moment) isLast(ctx context.Context, t archive.Timeline, r archive.Release) bool {
+	isLater := func(other id.Incarnation) bool { return other > t.Service.Incarnation }
+	switch {
+	case !m.Owner.Remembers(t):
+		return true // Its cluster is lost, so nothing else is left of it.
+	case slices.ContainsFunc(m.Owner.Served(), isLater):
+		return false
+	case m.Record.State == catalog.Ready:
+		return m.Record.Release <= r.Number
+	}
+	end, err := t.PlanEnd(ctx)
+	return err == nil && end.Retired
+}
+
+// withRecordedSafeguards gives a spec those that the catalog has, which it keeps while a service is down.
+func (m *Moment) withRecordedSafeguards(text string) string {
+	recorded, changes := cmp.Or(m.Parent, m.Origin).Record.Spec, map[string]any{}
+	if recorded.Private {
+		changes["private"] = true
+	}
+	if len(recorded.Sites) > 0 {
+		changes["sites"] = recorded.Sites
+	}
+	return spec.WithKeys(text, changes)
 }
 
 // Refresh asks a service that has stopped for its last release, which may have taken over since the moment was chosen.
@@ -97,7 +134,9 @@ func (m *Moment) WithSafeguards(earlier string) (string, error) {
 	if err := errors.Join(intoErr, fromErr); err != nil {
 		return "", err
 	}
-	spec.DropKeys(into, kept...)
+	if spec.DropKeys(into, kept...); now.Private {
+		spec.DropQueues(into)
+	}
 	for pair := range slices.Chunk(from.Content, 2) {
 		if slices.Contains(kept, pair[0].Value) {
 			into.Content = append(into.Content, pair...)

@@ -51,6 +51,8 @@ type Origin struct {
 	// there should be one.
 	Serving release.Release
 	Silence error
+	// IsStranded is for the caller to set, if the silent group is known never to have taken a write.
+	IsStranded bool
 	// History has Serving, and the releases before it.
 	History release.History
 	// Parent is the service of an instance. Its spec and secrets are the latest, and outlast the instance.
@@ -114,6 +116,8 @@ type Moment struct {
 	Plan *archive.Plan
 	// MayBeShort is set for the last cut of a history that no primary has shown to be whole.
 	MayBeShort bool
+	// MayBeOutdated is set if the service may have had later secrets and safeguards than any that can be found.
+	MayBeOutdated bool
 	// Unproven is set for a moment that was chosen only by force.
 	Unproven *archive.Unproven
 	// Spec is that of Code, but for the service's present safeguards. Sites are those that it allows, if it lists any.

@@ -1,12 +1,9 @@
 package release
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
-
-	"go.yaml.in/yaml/v4"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -32,42 +29,13 @@ func (b History) Recover(request string, number id.Release, lost spec.Spec, now 
 	} else if len(lost.Sites) == 0 && len(next.Spec.Sites) > 0 && number != 0 {
 		next.Spec.Sites, changes["sites"] = nil, nil
 	}
-	next.Source = withKeys(next.Source, changes)
+	next.Source = spec.WithKeys(next.Source, changes)
 	b = b.Abandon("the service was recovered from a copy that had not seen it end")
 	return append(b, next).TakeOver(next.Number, now)
 }
 
 // FollowsLoss reports whether the current code and secrets are those to which a recovery has gone back.
 func (b History) FollowsLoss() bool { return b.SinceChange()[0].Reason == reasonRecover }
-
-// withKeys returns a spec's text with other values for some keys, or without those whose value is nil.
-// Restores and rollbacks go by the text.
-func withKeys(source string, changes map[string]any) string {
-	mapping, err := spec.Mapping(source)
-	if err != nil || len(changes) == 0 {
-		return source
-	}
-	if changes["private"] != nil {
-		dropQueues(mapping)
-	}
-	spec.DropKeys(mapping, slices.Collect(maps.Keys(changes))...)
-	maps.DeleteFunc(changes, func(_ string, value any) bool { return value == nil })
-	var added yaml.Node
-	_ = added.Encode(changes) // plain data
-	mapping.Content = append(mapping.Content, added.Content...)
-	text, _ := yaml.Marshal(mapping) // It has just been parsed.
-	return string(text)
-}
-
-func dropQueues(mapping *yaml.Node) {
-	for pair := range slices.Chunk(mapping.Content, 2) {
-		for _, item := range pair[1].Content {
-			if pair[0].Value == "writes" && item.Kind == yaml.MappingNode {
-				spec.DropKeys(item, "queue")
-			}
-		}
-	}
-}
 
 // Replacing returns a restored history that takes the place of another. A site that is cut off may still go by one of
 // the other's specs, or by the one that was last published, so [History.MayBeUndercut] must not forget those.

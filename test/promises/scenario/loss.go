@@ -404,7 +404,7 @@ func restoreAwkward(s *Stage) {
 			return err
 		}
 		defer s.Run("delete", name, "--yes", "--force")
-		if err := s.Operate("restore", file, "--name", name); err != nil {
+		if err := s.Operate("restore", file, "--name", name, "--live"); err != nil {
 			return err
 		}
 		if original, restored := s.askOf(serviceName, "GET", "/log", ""), s.askOf(name, "GET", "/log", ""); restored.Status != 200 || restored.Body != original.Body {

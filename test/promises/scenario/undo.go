@@ -69,7 +69,7 @@ func (u *undoing) failOver() {
 }
 
 func undoStranded(s *Stage) {
-	forced := undo(s, func(primary string) {
+	stranded := undo(s, func(primary string) {
 		machines, err := s.Look()
 		s.Must(err)
 		for deadline := time.Now().Add(failoverBound); time.Now().Before(deadline); s.Wait(5 * ms) {
@@ -82,11 +82,10 @@ func undoStranded(s *Stage) {
 			}
 		}
 	})
-	s.Meets(forced, "a restored group whose only voter had lost power")
+	s.Meets(stranded, "a restored group whose only voter had lost power")
 }
 
-// isStranded reports whether a node restored the service, and then gave no other a vote. In no other case may a
-// restore need force while all nodes are up.
+// isStranded reports whether a node restored the service, and then gave no other a vote.
 func (s *Stage) isStranded(node string) bool {
 	log, err := os.ReadFile(s.Node(node).Log)
 	s.Must(err)
@@ -94,8 +93,8 @@ func (s *Stage) isStranded(node string) bool {
 	return restored && !strings.Contains(since, "event=promoted service="+undoneService)
 }
 
-// undo cuts the primary's power once interruptAfter returns, unless that is nil. It reports whether it used force.
-func undo(s *Stage, interruptAfter func(primary string)) (forced bool) {
+// undo cuts the primary's power once interruptAfter returns, unless that is nil. It reports whether that stranded it.
+func undo(s *Stage, interruptAfter func(primary string)) (stranded bool) {
 	interrupt := interruptAfter != nil
 	s.Must(s.Run("deploy", s.specFile(map[string]any{"name": undoneService}), "--primary", "a").Err())
 	u := &undoing{stage: s, recorder: record.NewRecorder()}
@@ -127,24 +126,17 @@ func undo(s *Stage, interruptAfter func(primary string)) (forced bool) {
 		s.Meets(outlasted || err != nil, "a power loss during the restore")
 	}
 	if err != nil && interrupt {
-		err = s.Poll(recoveryBound, func() error {
-			err := s.Operate(restore...)
-			asksForForce := err != nil && strings.Contains(err.Error(), "--force")
-			if asksForForce && s.isStranded(primary) {
-				s.Logf("status: %+v", s.Run("status", undoneService))
-				forced, restore = true, append(restore, "--force")
-			}
-			return err
-		})
+		stranded = s.isStranded(primary)
+		err = s.Poll(recoveryBound, func() error { return s.Operate(restore...) })
 	}
 	if s.Claim(restoreSucceeds, err == nil, "%v", err); err != nil {
-		return forced
+		return stranded
 	}
 	u.ended = u.recorder.Now()
 	u.failOver()
 	u.Stop()
 	u.judge(u.retryAll(), u.readLog())
-	return forced
+	return stranded
 }
 
 // retryAll sends every write again until it has a final response, and returns those by write.
