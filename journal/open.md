@@ -36,7 +36,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 These come from reading the code, but for the first.
 
-- A restore in place that begins just as a site dies can send its first copy there. It takes no writes for a minute, and the command fails. A founding chooses its members in the same way.
+- A founding that begins just as a site dies can send its first copy there, and then waits for a minute.
 - A claim that reaches the directory after its node has given up stays as `creating`, and counts towards `max`, until its key is next used.
 - A census can make ready a founding that had more than f voters and has since lost its quorum for good. That key gets 503 until `delete --force`.
 - `delete NAME` counts only the silent sites that the present spec's `sites` allow. Instances that a change of `sites` has yet to reach may be at others.
@@ -46,7 +46,8 @@ These come from reading the code, but for the first.
 ### The archive
 
 - A restore in place records the new incarnation before its group has f+1 voters. If the founder loses power in between, it has no record of the group, or nobody can check its disk.
-  The service then waits for `restore --force`, though that incarnation has acknowledged nothing. The scenario `undo-stranded` gets there. If the record said that the group has never had f+1 voters, no force would be needed.
+  The service then waits for [the restore to be repeated](bugs/a-stranded-restore-needed-force.md). Nor is its room reserved, or its app tried, before the old group stops. All three need a record with two live incarnations.
+- A tombstone keeps no `private`, `sites` or release number, so [a restore can only ask](bugs/a-deleted-service-came-back-public.md). The restore of a backup does not even know to ask.
 - A recovery leaves no tombstone in its timeline, so a survey cannot tell it from a replaced incarnation that has lost its last segments: `TestASurveyFindsTheLostEndOfAReplacedIncarnation`.
   The loss of a name's oldest timelines passes for pruning. Both need [records of each timeline's ends](proving-a-restore.md#what-needs-a-new-format).
 - After all members restart, the seconds that the old timeline had yet to ship are never archived, though the log has them, and a restore to them is refused: `TestTheLogFromBeforeARestartIsArchived`. The same goes for a deploy that leaves the store.

@@ -443,9 +443,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The write log dropped a true writeback, and a cut lacked a finished write](the-write-log-dropped-a-true-writeback.md)
 - [A cut's copy of a disposable file undid its truncation](a-copy-of-a-disposable-file-undid-its-truncation.md)
 - [A restore across a deletion ran undone writes again](a-restore-across-a-deletion-forgot-keys.md)
-- [A restore overfilled the ledger, and writes were refused (open)](a-restore-overfilled-the-ledger.md)
-- [A restore undid a change of secrets that ran beside it (open)](a-restore-undid-a-change-of-secrets.md)
-- [A restore raised the level, and left weak reads at a cut-off site (open)](a-restore-left-weak-reads-at-a-cut-off-site.md)
+- [A restore overfilled the ledger, and writes were refused](a-restore-overfilled-the-ledger.md)
+- [A restore undid a change of secrets that ran beside it](a-restore-undid-a-change-of-secrets.md)
+- [A restore raised the level, and left weak reads at a cut-off site](a-restore-left-weak-reads-at-a-cut-off-site.md)
 - [A delete erased writes that were not archived](a-delete-erased-writes-that-were-not-archived.md)
 - [A delete trusted a damaged archive](a-delete-trusted-a-damaged-archive.md)
 - [A full disk refused a delete](a-full-disk-refused-a-delete.md)
@@ -586,3 +586,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A migration started before its database](a-migration-started-before-its-database.md)
 - [`validate` took routes that could not match what was meant](a-route-could-not-match.md)
 - [A converted spec showed its passwords to every account](a-converted-spec-showed-its-passwords.md)
+- [A deleted service came back public, with a replaced secret](a-deleted-service-came-back-public.md)
+- [A copy that was restored to be looked at acted for its original](a-renamed-restore-acted-for-its-original.md)
+- [`restore --spec` ignored the spec's `files`](a-restore-ignored-its-specs-files.md)
+- [A backup's download could neither resume nor time out](a-backups-download-could-not-resume.md)
+- [`verify` passed a copy whose index was damaged](verify-passed-a-damaged-index.md)
+- [A restore waited a minute for a copy at a site that had just been lost](a-restore-waited-for-a-dead-copy.md)
+- [One power cut made a restore need `--force`](a-stranded-restore-needed-force.md)

@@ -1,23 +1,16 @@
 # A restore overfilled the ledger, and writes were refused
 
-**Still open.**
+**How it showed.** A service that had never refused a write was restored to before the life of its oldest key. Ten of
+the next twelve writes got 503 `full`.
 
-**How it shows.** A service that had never refused a write was restored in place. The command exited 0 with no warning, and most writes then got 503 `full` for two thirds of `idempotency.keys`, which is a day by default.
+**Found by.** An independent test of the operator's commands at 60fc4d91.
 
-**Promise.** A restored service gives 503 only until its app has started and its state has been copied (docs/archive.md).
+**Cause.** The ledger kept all records of that moment, though they had since expired. The later keys were added as if
+they were new, so they too stayed for a whole life.
 
-**Found by.** An independent test of the operator's commands at 60fc4d91, on real processes.
+**Fix.** The restored ledger takes on the later one's age, and forgets what has expired. Each later
+table's keys go into a table of the same size and age.
 
-**Steps.**
+**Tests.** `TestARestoredLedgerNeedsNoMoreRoomAndForgetsNothingEarly`.
 
-1. Deploy with `limits: {ledger: 512KiB, saved_answer: 1KiB}` and `idempotency: {keys: 30s, answers: 1s}`.
-2. Send 300 writes a second for 80 s, each with its own key. All get 200.
-3. Restore in place to 41 s ago, and send a write every 2 s. Ten of twelve were refused.
-
-After a restore to 2 s ago, none is refused.
-
-**Cause.** `Ledger.RollBack` adds the present keys to all that the ledger had at that moment, even those that have expired since, and its age goes back too. So it can need twice its usual room, and nothing compares that with the budget.
-
-**A possible fix, not tried.** Advance the restored ledger's age to the later one's, or keep carried keys outside the budget.
-
-**Tests.** None yet.
+**Cost.** A restore no longer revives keys and saved responses that had expired.

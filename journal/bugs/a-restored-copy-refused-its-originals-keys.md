@@ -18,4 +18,6 @@ for a stale one, once the ledger has forgotten a gateway's key. This is left ove
 
 **To try.** Record the source's version at the restore. A key that was born after it cannot be among those that were taken over, and is a client's.
 
-**Tests.** None yet.
+That changes the catalog's record, so it waits for the cluster's next version. Since [a renamed restore is a fork by default](a-renamed-restore-acted-for-its-original.md), step 1 needs `--live`, or a backup.
+
+**Tests.** `TestAKeyThatASourceMadeAfterTheRestoreIsNotInherited`, which is expected to fail.
