@@ -104,6 +104,8 @@ func TestARestoreShowsNothingAndBringsBackNoSecretUnasked(t *testing.T) {
 	awaitArchived(s)
 	then := thisMoment()
 	c.Run("backup", s.Name, file)
+	opsNote(s, "paris-1", "later")
+	awaitArchived(s) // which proves that moment, whatever becomes of the archive's end
 	c.Run("restore", s.Name, "--at", then, "--name", "past")
 	withStdin(c, "PASSWORD=other", "restore", file, "--name", "saved", "--secrets", "-")
 	for _, name := range []string{"past", "saved"} {
@@ -115,7 +117,7 @@ func TestARestoreShowsNothingAndBringsBackNoSecretUnasked(t *testing.T) {
 
 	c.Run(deployArgs(c, opsSpec(rig.Spec{"private": true, "archive": "none"}))...)
 	c.Run("delete", s.Name)
-	expectFailure(c, []string{"restore", s.Name, "--at", then}, "secret", "`private`", "nothing was changed")
+	expectFailure(c, []string{"restore", s.Name, "--at", then}, "replaced a secret", "`private`")
 	withStdin(c, "PASSWORD=other", "restore", file, "--name", "renamed", "--secrets", "-")
 	expectNotes(&rig.Service{Cluster: c, Name: "renamed"}, "kept")
 }
