@@ -299,15 +299,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
 - [A challenge, or a redirect from a read route, uses a key up (open)](a-challenge-used-a-key-up.md)
 - [A service that was restored under another name refuses the keys that its original passes on (open)](a-restored-copy-refused-its-originals-keys.md)
-- [A move resets a slow WebSocket, which loses committed messages (open)](a-move-reset-a-slow-websocket.md)
 - [With `key: host`, requests pass by every rule that names a host](a-key-in-the-host-passed-by-the-rules-for-that-host.md)
-- [With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes (open)](a-replaced-primary-acknowledged-a-write-that-changed-nothing.md)
-- [Behind a proxy, a write that the app's death cuts short gets a whole 200 (open)](a-crash-behind-a-proxy-was-saved-as-a-whole-answer.md)
-- [A move cuts reads short behind a proxy, and they look whole (open)](a-move-cut-reads-short-behind-a-proxy.md)
 - [A move resets a slow WebSocket, which loses committed messages](a-move-reset-a-slow-websocket.md)
-- [With `key: host`, requests pass by every rule that names a host](a-key-in-the-host-passed-by-the-rules-for-that-host.md)
 - [With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes](a-replaced-primary-acknowledged-a-write-that-changed-nothing.md)
-- [A live reader cannot run a script in `state`, and its 500 is passed on (open)](a-live-reader-could-not-run-a-script.md)
 - [Behind a proxy, a write that the app's death cuts short gets a whole 200](a-crash-behind-a-proxy-was-saved-as-a-whole-answer.md)
 - [A move cuts reads short behind a proxy, and they look whole](a-move-cut-reads-short-behind-a-proxy.md)
 - [A browser showed one instance's data for another key](a-browser-showed-one-instance-for-another.md)
@@ -501,7 +495,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Sleep erased a command's files in silence](sleep-erased-files-in-silence.md)
 - [A pin that waited for a command kept scheduled jobs from running](a-pin-starved-scheduled-jobs.md)
 - [In mid-upgrade, an instance that has kept its release does not start again (open)](an-old-node-does-not-start-an-instance.md)
-- [A failed deploy's calls to another service stay done](a-failed-deploy-kept-its-calls.md) (open)
+- [A failed deploy's calls to another service stay done (open)](a-failed-deploy-kept-its-calls.md)
 - [An instance that was restored to the middle of a deploy never took that release](a-restored-instance-never-took-the-release.md)
 - [Two releases ran a job for one time](two-releases-ran-one-time.md)
 - [A stop without the catalog could not be undone](a-stop-without-the-catalog-could-not-be-undone.md)
@@ -548,7 +542,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [With live readers, a sleeping service's copy serves no reads when it is cut off](a-sleeping-copy-served-no-weak-reads.md)
 - [A service was called redundant before its voters knew of their repair](redundant-was-said-before-the-voters-knew.md)
 - [With short-lived keys, the gateway's own retry runs a write twice](short-keys-doubled-one-request.md)
-- [With short-lived keys, the gateway's own retry runs a write twice (open)](short-keys-doubled-one-request.md)
 - [A new account inherited a closed one's data](a-new-account-inherited-a-closed-one.md)
 - [A restore with a used request ID skipped admission](a-restore-with-a-used-id-skipped-admission.md)
 - [A restore without room stopped a healthy service](a-restore-without-room-stopped-the-service.md)
