@@ -86,6 +86,15 @@ func TestAJobThatMayBeMeantToRunOnceIsRefused(t *testing.T) {
 		"until it succeeds": {services: job + ", restart: 'on-failure:3'}", refusal: once},
 		"over the network":  {services: shop + "job: {image: plain, depends_on: [web]}", refusal: once},
 		"an awaited seed":   {services: fmt.Sprintf(awaits, "completed_successfully", "rake db:seed"), refusal: once},
+		"a seed as a flag": {
+			services: fmt.Sprintf(awaits, "completed_successfully", "artisan migrate --seed"), refusal: once,
+		},
+		"a seed in camel case": {
+			services: fmt.Sprintf(awaits, "completed_successfully", "node seedDatabase.js"), refusal: once,
+		},
+		"a seed in a server's folder": {
+			services: shop + "job: {image: plain, restart: 'no', command: sh -c 'server/seed && date'}", refusal: once,
+		},
 		"a plain depends_on": {
 			services: fmt.Sprintf(awaits, "started", "migrate"), refusal: once, want: "job runs until-done at 0",
 		},

@@ -20,6 +20,8 @@ var (
 	namesWorker = anyWord(`workers?|jobs:work|celery|sidekiq|resque|rqworker|horizon|queue|consumer?|crond?|` +
 		`supercronic|scheduler|beat|daemon|watch(er)?|listen(er)?|server?|while true|sleep infinity`)
 	commandBreak = regexp.MustCompile(`&&|;|\n`)
+	camelHump    = regexp.MustCompile(`([a-z])([A-Z])`)
+	seedFlag     = regexp.MustCompile(`\s--seed(\s|;|$)`)
 	// incidental matches what says nothing of a command's purpose: flags such as --init-file, and init programs.
 	incidental = regexp.MustCompile(`(^|\s)-\S*|\S*(dumb-|docker-|my_|sbin/)init(\s|$)|^/init(\s|$)`)
 )
@@ -47,6 +49,13 @@ func (s *service) neverRestarts() bool {
 func (s *service) commandLine() string {
 	line := strings.Join(slices.Concat(s.Entrypoint, s.Command), " ")
 	return strings.TrimSpace(incidental.ReplaceAllString(line, " "))
+}
+
+// seemsLoader reports whether s is named like something that fills or empties a store.
+func (s *service) seemsLoader() bool {
+	words := camelHump.ReplaceAllString(s.Name+" "+s.commandLine(), "$1 $2")
+	return namesLoader.MatchString(s.Name+" "+s.commandLine()+" "+words) ||
+		seedFlag.MatchString(strings.Join(slices.Concat(s.Entrypoint, s.Command), " "))
 }
 
 // seemsJob goes by the name and by the last command of a script, since many servers begin with a migration.
@@ -83,10 +92,11 @@ func (c *conversion) judgeJob(s *service) {
 	case spec.RunAlways:
 		return
 	case spec.RunOnce:
-		isOneOff = namesLoader.MatchString(s.Name + " " + s.commandLine())
+		isOneOff = s.seemsLoader()
 	case spec.RunUntilDone:
 		mayDoHarm := !c.used(s) && c.reachesOthersData(s) // One that others need may be a server with an unknown port.
-		isOneOff = !s.seemsWorker() && (s.neverRestarts() || s.seemsJob() || mayDoHarm)
+		isOneOff = !s.seemsWorker() && (s.neverRestarts() || s.seemsJob() || mayDoHarm) ||
+			s.neverRestarts() && s.seemsLoader()
 	}
 	if !isOneOff {
 		c.notef(s, "It runs at every start of the service, also after a failover or sleep, so it must be safe to repeat.")

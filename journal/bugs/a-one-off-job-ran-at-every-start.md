@@ -8,6 +8,6 @@
 
 **Fix:** [a job that may be meant to run once](../../docs/compose.md#one-off-jobs) is refused, and each that is kept is named. Refusing all jobs would have turned away plain workers and migrations. Recording a job's success needs a new stored format.
 
-**Cost:** it goes by signs, so it refuses some harmless services and misses a seed with a plain name.
+**Cost:** it goes by signs, so it refuses some harmless services and misses a seed with a plain name. An independent review added three signs: `--seed`, camel case, and a seed under `server/`.
 
 **Test:** `TestAJobThatMayBeMeantToRunOnceIsRefused`.
