@@ -93,3 +93,17 @@ go test -tags seccomp ./bench -run '^$' -bench 'Move$' -benchtime 1x -state-mib 
 
 So the copy takes about a second longer. The other ranges meet. No request failed in a move. Both commits miss some of the benchmark's aims, so it exits 1.
 In each run of either, the power loss broke the connections of one to three writes without a key. At 33547e0b one of those was due just after the fault, which that version of the benchmark counts as a miss.
+
+## The fixes after 0.3.0
+
+60fc4d91 against 00e82e37, in turn, three runs each, on an idle machine of 32 cores, with `-bench 'Peak$' -state-mib 256 -bare=false -length 20s`.
+
+| Median, and range | 60fc4d91 | 00e82e37 |
+|---|---|---|
+| At 6,000 requests/s: a write's median wait beyond the network's, in ms | 7.1 (7.1-7.4) | 7.7 (7.7-8.0) |
+| Its p99, in ms | 18.4 (18.3-18.5) | 18.8 (18.0-19.3) |
+| A read's p99 wait, in ms | 5.6 (5.4-5.7) | 5.4 (5.1-5.7) |
+| Driftwell's CPU, as a multiple of the app's | 1.38 (1.37-1.40) | 1.41 (1.39-1.42) |
+
+So a write waits about 0.6 ms longer. The other ranges meet. Both commits miss the aim for CPU, and the generator was late in two runs of the old and one of the new.
+Page loads, moves and `hold: sync` also got dearer, and were not measured.

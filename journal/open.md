@@ -297,8 +297,24 @@ These come from reading the code, but for the first.
   It takes recovery that shows, but changes no file, for lost data: an app that keeps half of a write in memory gives the same answers and the same files.
   Without samples it turns `readers: live` down if no guessed read, nor `health`, shows stored data, since an app with a cache looks the same. Its report says that it may be either.
 
+## Leads
+
+Independent tests at 60fc4d91, and of the fixes up to 00e82e37, left these. None has been repeated.
+
+- Seen once: a restore whose node was being drained waited two minutes, and then said that the app could not start, while it served.
+- Seen once: a restore whose app cannot start takes the service down, and prints no time to undo it by.
+- Seen once: one kill of a primary, after a clean restart of a node, began a new timeline. So a tail may go unarchived without a restart of all members.
+- Seen once: closed calls use up all 512 places of `uses` if the callee never closes.
+- Seen once: a `Location` from a gateway of 60fc4d91 gave 409 `in-doubt` at an upgraded one, though its write had succeeded.
+- A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
+- By reading: readers can show half of a streamed write that takes no lock, after 10 s, if other commits arrive.
+- By reading: a refused restore can offer a follower's late date as a proven one. `archive erase` refuses a service that has moved to a store of its own.
+- By reading: a recovered instance that lost only its own restart may refuse the service's release. Running instances skip the two seconds' check of sidecars, and a sidecar that needs the network may fail a rehearsal.
+- Not tried: CORS preflights with a key in a header, a TLS port's `host` as the browsers' home, a witness's disk beside a backup that is only slow, and partial copies during a deploy.
+
 ## Code and tests
 
+- **`make test-examples` fails two cases:** DokuWiki with either kind of reader, in `TestNotesSurviveAPowerLossAndAMove`. No answer is wrong, but after the move the backup's reader stops getting reads. With snapshot readers, 60fc4d91's program fails alike. It is not traced.
 - A node that is started under `nohup` leaves SIGHUP ignored in its apps, and `TestACommandGetsNothingOfItsReaper` fails there.
 - **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
   `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.
