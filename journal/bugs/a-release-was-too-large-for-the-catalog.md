@@ -6,7 +6,7 @@
 
 **Cause.** Only tenants' specs were bounded as they are stored. etcd's refusal of a large request was taken for a lost member.
 
-**Fix.** Every spec is bounded at 640 KiB as JSON before it is accepted. etcd's refusals for size are final, and end no session. A service that already runs such a release must be backed up and restored with a smaller spec.
+**Fix.** Every spec is bounded at 1,400 KiB as JSON before it is accepted. etcd's refusals for size are final, and end no session. A service that already runs such a release must be backed up and restored with a smaller spec.
 
 **Cost.** None.
 

@@ -34,7 +34,7 @@ func TestARecordThatIsTooLargeForEtcdIsRefusedAndOneThatFitsIsStored(t *testing.
 	cluster := controltest.NewCluster(t, 1)
 	a, _ := follow(t, cluster.Config(node("a")))
 	large := declare("shop")
-	large.Env = map[string]string{"TEXT": strings.Repeat("<", 100<<10)}
+	large.Env = map[string]string{"TEXT": strings.Repeat("<", 230<<10)}
 	check(t, catalog.CheckFits(large))
 	shop := deploy(t, a, large)
 
