@@ -38,3 +38,8 @@ write of 200 ms on a 20 ms network, and refused 868 attempts as overload, in a t
 
 `make test` now runs its stages in turn again. No test's limit, load or seed changed. It takes longer, and `make quick` remains for every day.
 Starved runs did find real bugs, so they are still worth making by hand: `make -j4 lint unit upgrade e2e`.
+
+## Round trips on the loopback
+
+`TestANodeThatMissedManyDeploysFollowsAgainAfterFewRoundTrips` failed in 14 of 40 runs at 60fc4d91, with sixteen at once under the race detector. Its counter took each
+interleaving of 64 parallel calls for a round trip. Its relay now delivers answers in waves, as a long link would. The limit is the same.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestARecordThatIsTooLargeForEtcdIsRefusedAndOneThatFitsIsStored`.
+
+**A first try** bounded specs at 640 KiB, to leave room for a rival. That refused 240 KB of XML which 60fc4d91 ran. A write that skips its read also carries the record twice, so that one is now tried again after a read.

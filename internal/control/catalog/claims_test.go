@@ -33,6 +33,9 @@ func TestARecordThatIsTooLargeForEtcdIsRefusedAndOneThatFitsIsStored(t *testing.
 	t.Parallel()
 	cluster := controltest.NewCluster(t, 1)
 	a, _ := follow(t, cluster.Config(node("a")))
+	half := declare("half")
+	half.Env = map[string]string{"TEXT": strings.Repeat("<", 140<<10)}
+	deploy(t, a, half)
 	large := declare("shop")
 	large.Env = map[string]string{"TEXT": strings.Repeat("<", 230<<10)}
 	check(t, catalog.CheckFits(large))

@@ -1,12 +1,14 @@
 package catalog_test
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
@@ -23,6 +25,15 @@ type tripCounter struct {
 type writerFunc func()
 
 func (f writerFunc) Write(p []byte) (int, error) { f(); return len(p), nil }
+
+// inWaves reads only at each tick, as if from afar. On the loopback, calls that would
+// share a round trip are otherwise answered one by one, and could each count as a trip.
+type inWaves struct {
+	from io.Reader
+	tick <-chan time.Time
+}
+
+func (w inWaves) Read(p []byte) (int, error) { <-w.tick; return w.from.Read(p) }
 
 // relay returns an address at which join is given each connection, and a new one to the target.
 func relay(t *testing.T, target string, join func(client, server net.Conn)) (addr string) {
@@ -47,12 +58,13 @@ func relay(t *testing.T, target string, join func(client, server net.Conn)) (add
 
 func countTrips(t *testing.T, target string) *tripCounter {
 	c := new(tripCounter)
-	pass := func(to, from net.Conn, note writerFunc) {
+	pass := func(to net.Conn, from io.Reader, note writerFunc) {
 		_, _ = io.Copy(io.MultiWriter(note, to), from)
 		_ = to.Close()
 	}
 	c.addr = relay(t, target, func(client, server net.Conn) {
-		go pass(client, server, func() { c.answered.Store(true) })
+		answers := bufio.NewReaderSize(inWaves{server, time.Tick(50 * time.Millisecond)}, 1<<20)
+		go pass(client, answers, func() { c.answered.Store(true) })
 		pass(server, client, func() {
 			if c.answered.Swap(false) {
 				c.trips.Add(1)
