@@ -6,7 +6,7 @@ TAGS := -tags seccomp
 # A cluster keeps about three cores busy, and a package under the race detector twice that.
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 # The commit of the last release.
-RELEASED := eb61d048
+RELEASED := 60fc4d91
 LINT := .cache/bin/golangci-lint
 NFPM := .cache/bin/nfpm
 GO_TEST := go test $(TAGS) -count 1
@@ -103,7 +103,7 @@ compare: can-test
 .PHONY: promises test-examples upgrade moves soak soak-archive soak-instances soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
 # The releases before the last, whose data must still open.
-OLDER := 5eba9b2 ee1446f
+OLDER := 5eba9b2 ee1446f eb61d048
 
 ## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour and a half in series; SCENARIOS chooses some)
 JOBS ?= $(AT_ONCE)
