@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // namesPerService bounds the names that a tenant can hold by having used them.
@@ -49,53 +48,11 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 	if err != nil {
 		return declared, "", err
 	}
-	if declared.ProxyAddress != "" && !s.Peers.Gate().Allows(version.ProxyAddress) {
-		return declared, "", errorf(Conflict, "the previous release cannot read `proxy_address`; "+
-			"deploy this spec after `driftwell upgrade finish`")
-	}
-	if declared.RequireFraming && !s.Peers.Gate().Allows(version.RequiredFraming) {
-		return declared, "", errorf(Conflict, "nodes of the previous release would ignore require_framing; "+
-			"deploy this spec after `driftwell upgrade finish`")
-	}
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")
 	}
-	if declared.NamesStopSignal() && !s.Peers.Gate().Allows(version.StopSignal) {
-		return declared, "", errorf(Invalid, "nodes of the previous release would ignore `stop_signal`; "+
-			"set STOPSIGNAL in the image, or deploy after `driftwell upgrade finish`")
-	}
-	newToContainers := declared.HasContainerSettings() || len(declared.Sidecars) > spec.FormerMaxSidecars
-	if newToContainers && !s.Peers.Gate().Allows(version.ContainerSettings) {
-		return declared, "", errorf(Invalid, "the previous release knows none of user, working_dir, init, files, shares, "+
-			"seed, aliases, health_check, run, after_app and forward, nor more than %d sidecars; "+
-			"deploy this spec after `driftwell upgrade finish`", spec.FormerMaxSidecars)
-	}
-	if declared.StopGrace == spec.NoStopGrace && !s.Peers.Gate().Allows(version.NoStopGrace) {
-		return declared, "", errorf(Invalid, "the previous release cannot read `stop_grace: 0s`; "+
-			"use 1ms, or deploy after `driftwell upgrade finish`")
-	}
-	if declared.HasInstances() && !s.Peers.Gate().Allows(version.Instances) {
-		return declared, "", errorf(Conflict, "the previous release cannot run `instances`; "+
-			"deploy this spec after `driftwell upgrade finish`")
-	}
-	if declared.NoEarlyStart != nil && !s.Peers.Gate().Allows(version.EarlyStart) {
-		return declared, "", errorf(Conflict, "the previous release cannot read `early_start`, and starts no app early; "+
-			"deploy this spec after `driftwell upgrade finish`")
-	}
-	if declared.HasStaticReads() && !s.Peers.Gate().Allows(version.CachedResponses) {
-		return declared, "", errorf(Conflict, "the previous release cannot read `consistency: static`; "+
-			"deploy this spec after `driftwell upgrade finish`")
-	}
-	if len(declared.Schedule) > 0 && !s.Peers.Gate().Allows(version.Schedules) {
-		return declared, "", errorf(Conflict, "nodes of the previous release would ignore `schedule`; "+
-			"deploy this spec after `driftwell upgrade finish`")
-	}
-	if err := cmp.Or(s.checkHome(declared), checkPorts(s.Peers.Gate(), declared)); err != nil {
+	if err := s.checkHome(declared); err != nil {
 		return declared, "", err
-	}
-	if (declared.Private || declared.Archive != spec.Archive{}) && !s.Peers.Gate().Allows(version.Archives) {
-		return declared, "", errorf(Invalid, "nodes of the previous release would ignore `archive` and `private`; "+
-			"deploy this spec after `driftwell upgrade finish`")
 	}
 	if request.Restore && len(request.Sources.Incarnations) == 0 {
 		return declared, "", errorf(Invalid, "this driftwell command is too old to say which service the backup is of, so a retried write could run twice; restore with the cluster's version")
@@ -139,10 +96,6 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 
 // checkHome returns an error unless this cluster can do what a spec says of browsers.
 func (s *Server) checkHome(declared spec.Spec) error {
-	if (declared.Home != "" || declared.LinearizableBrowsers) && !s.Peers.Gate().Allows(version.BrowserSessions) {
-		return errorf(Conflict, "the previous release cannot read `home` or `browsers`; "+
-			"deploy this spec after `driftwell upgrade finish`")
-	}
 	if domain := spec.CanonicalHost(s.Domain); declared.Home != "" && !declared.AnswersTo(declared.Home, domain) {
 		return errorf(Invalid, "`home: %s` is neither %s.%s nor one of the spec's `hosts`",
 			declared.Home, declared.Name, domain)

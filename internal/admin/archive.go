@@ -20,7 +20,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // clockSlack is how far in the future a time may be and still mean now, since the asker's clock may be ahead.
@@ -98,8 +97,8 @@ func (a archives) origin(r *http.Request, source ArchiveSource) (*restore.Origin
 	if err := spec.CheckTarget(name); err != nil {
 		return nil, errorf(Invalid, "%v", err)
 	}
-	if a.Restorer == nil || !a.Peers.Gate().Allows(version.Archives) {
-		return nil, errorf(Conflict, "archives and forks can be used only after `driftwell upgrade finish`")
+	if a.Restorer == nil {
+		return nil, errorf(Conflict, "this node has no archives")
 	}
 	record, err := a.Catalog.FetchOnceOpen(r.Context(), id.ParentOf(name))
 	if err != nil {
@@ -355,8 +354,7 @@ func (a archives) fate(r *http.Request) (ArchiveFate, error) {
 // fateOf also asks the primary, since either that node or this one may have been started without the store.
 func (a archives) fateOf(ctx context.Context, service catalog.Service) (fate ArchiveFate) {
 	declared := service.Spec.Archive
-	mayArchive := a.Restorer != nil && a.Peers.Gate().Allows(version.Archives)
-	if !mayArchive || declared.None || service.State != catalog.Ready {
+	if a.Restorer == nil || declared.None || service.State != catalog.Ready {
 		return fate
 	}
 	if now, _ := a.Host.Status(ctx, service.ID.Name); now.Archive != nil {

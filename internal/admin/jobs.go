@@ -6,13 +6,12 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 func listJobs(s *Server) func(*http.Request) ([]jobs.Status, error) {
 	return func(r *http.Request) ([]jobs.Status, error) {
 		service, err := s.ready(r)
-		if err != nil || !s.Peers.Gate().Allows(version.Schedules) {
+		if err != nil {
 			return []jobs.Status{}, err
 		}
 		report, err := s.Host.Jobs(r.Context(), service.ID)

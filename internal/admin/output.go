@@ -2,11 +2,9 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"github.com/driftwell/driftwell/internal/applog"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 func serveOutput(s *Server) func(*http.Request, applog.Seen) ([]applog.Batch, error) {
@@ -14,9 +12,6 @@ func serveOutput(s *Server) func(*http.Request, applog.Seen) ([]applog.Batch, er
 		service, err := s.named(r)
 		if err != nil {
 			return nil, err
-		}
-		if !s.Peers.Gate().Allows(version.KeptOutput) {
-			return nil, errorf(Conflict, "logs are kept only after `driftwell upgrade finish`")
 		}
 		if seen == nil {
 			seen = applog.Seen{}
@@ -30,10 +25,6 @@ func serveOutput(s *Server) func(*http.Request, applog.Seen) ([]applog.Batch, er
 // and may have others.
 func (c *Client) Logs(ctx context.Context, name string, seen applog.Seen) (lines []applog.Line, _ error) {
 	batches, err := ask[[]applog.Batch](ctx, c, "POST", servicePath(name)+"/output/searches", seen)
-	if refusal, ok := errors.AsType[*Error](err); ok && (refusal.noRoute || refusal.Code == Conflict) {
-		// Until an upgrade from the previous release has finished, there is only what each member has in memory.
-		return ask[[]applog.Line](ctx, c, "GET", servicePath(name)+"/logs", nil)
-	}
 	for _, batch := range batches {
 		unpacked, err := batch.Unpack()
 		if err != nil {

@@ -15,17 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/tunnel/exposed"
 	"github.com/driftwell/driftwell/internal/tunnel/targets"
-	"github.com/driftwell/driftwell/internal/version"
 )
-
-// checkPorts returns an error unless this cluster can do what a spec says of `ports` and `uses`.
-func checkPorts(gate *version.Gate, declared spec.Spec) error {
-	if len(declared.Ports)+len(declared.Uses) > 0 && !gate.Allows(version.Ports) {
-		return errorf(Conflict, "the previous release cannot read `ports` or `uses`; "+
-			"deploy this spec after `driftwell upgrade finish`")
-	}
-	return nil
-}
 
 // exposure decides which public ports a service may have, and tells its tenant how its ports are reached.
 type exposure struct{ *Config }

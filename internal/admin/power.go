@@ -8,7 +8,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // powerChange asks for a release that only stops, starts or restarts the app.
@@ -28,9 +27,6 @@ func changePower(s *Server) func(*http.Request, func(operator.Progress)) (Deploy
 			return Deployed{}, errorf(Invalid, "power must be stop, start or restart")
 		case id.IsInstance(service.ID.Name) && change.Power != release.Restart:
 			return Deployed{}, errWholeService(service.ID.Name)
-		case !s.Peers.Gate().Allows(version.StoppedServices):
-			return Deployed{}, errorf(Conflict, "nodes of the previous release cannot %s a service; "+
-				"try again after `driftwell upgrade finish`", change.Power)
 		}
 		rollout := Rollout{ID: change.ID, Unrehearsed: true} // The code is what last served.
 		request := release.Request{Reason: string(change.Power), Power: change.Power, Alone: id.IsInstance(service.ID.Name)}

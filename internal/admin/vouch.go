@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -21,10 +20,6 @@ const (
 // giveWord serves one round of `driftwell node vouch`.
 func giveWord(peers *peer.Mesh) func(*http.Request, vouch.Word) (map[id.Node]vouch.Answer, error) {
 	return func(r *http.Request, word vouch.Word) (map[id.Node]vouch.Answer, error) {
-		if !peers.Gate().Allows(version.Memos) {
-			return nil, errorf(Conflict, "the cluster's upgrade has not finished, so bring the missing nodes back, "+
-				"or use `driftwell recover`")
-		}
 		if err := word.Check(peers); err != nil {
 			return nil, errorf(Conflict, "%v", err)
 		}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -32,9 +31,6 @@ var errLongPiece = errors.New("a piece of a body is too long")
 // ReadAhead is [Spool.Read] for a request that is likely to be forwarded to that node. It sends a large body
 // there meanwhile, which [Forward] then need not send. r is read no faster than the link takes it.
 func ReadAhead(mesh *peer.Mesh, spool *Spool, to id.Node, r io.Reader, limitBytes int64) (*Body, error) {
-	if !mesh.Gate().Allows(version.BodiesAhead) {
-		return spool.Read(r, limitBytes)
-	}
 	ahead, copying := &aheadStream{mesh: mesh, to: to, service: spool.service}, *spool
 	ahead.ctx, ahead.end = context.WithCancel(context.Background())
 	copying.spilled = ahead

@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 func TestABodyIsReadWhileItArrives(t *testing.T) {
@@ -43,28 +42,24 @@ func TestABodyIsReadWhileItArrives(t *testing.T) {
 	}
 }
 
-// The member has no way to be asked a second time, unless the cluster's version still needs that.
+// The member has no way to be asked a second time.
 func TestALargeAnswerTakesOneTrip(t *testing.T) {
-	for _, v := range []version.Cluster{version.Oldest, version.Newest} {
-		c, near, far := peertest.NewAt(t, v, "a", "b"), newSpool(t, SpoolConfig{}), newSpool(t, SpoolConfig{})
-		for _, size := range []int{smallBytes + 1, 3 * wholeBytes} {
-			owed := Register(c.Mesh("b"), far, serverFunc(func(context.Context, *Request) (*Answer, error) {
-				body, err := far.Read(bytes.NewReader(noise(size)), int64(size))
-				return &Answer{Body: body}, err
-			}))
-			if v.Allows(version.OfferedBodies) {
-				c.Mesh("b").HandleStream(collectMethod, func(context.Context, id.Node, io.ReadWriter) error {
-					return errors.New("the gateway came back")
-				})
-			}
-			answer := testkit.Must(Forward(t.Context(), c.Mesh("a"), near, "b", sampleRequest()))
-			if got, err := answer.Body.Bytes(); !bytes.Equal(got, noise(size)) {
-				t.Errorf("at version %d, %d of %d bytes came: %v", v, len(got), size, err)
-			}
-			answer.Close()
-			testkit.Must(Forward(t.Context(), c.Mesh("a"), near, "b", sampleRequest())).Close() // unread
-			owed.Await(t.Context(), t.Context())
+	c, near, far := peertest.New(t, "a", "b"), newSpool(t, SpoolConfig{}), newSpool(t, SpoolConfig{})
+	for _, size := range []int{smallBytes + 1, 3 * wholeBytes} {
+		owed := Register(c.Mesh("b"), far, serverFunc(func(context.Context, *Request) (*Answer, error) {
+			body, err := far.Read(bytes.NewReader(noise(size)), int64(size))
+			return &Answer{Body: body}, err
+		}))
+		c.Mesh("b").HandleStream(collectMethod, func(context.Context, id.Node, io.ReadWriter) error {
+			return errors.New("the gateway came back")
+		})
+		answer := testkit.Must(Forward(t.Context(), c.Mesh("a"), near, "b", sampleRequest()))
+		if got, err := answer.Body.Bytes(); !bytes.Equal(got, noise(size)) {
+			t.Errorf("%d of %d bytes came: %v", len(got), size, err)
 		}
+		answer.Close()
+		testkit.Must(Forward(t.Context(), c.Mesh("a"), near, "b", sampleRequest())).Close() // unread
+		owed.Await(t.Context(), t.Context())
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -33,14 +32,9 @@ func Forward(ctx context.Context, mesh *peer.Mesh, spool *Spool, to id.Node, req
 	if !req.Body.fitsCall() {
 		send = upload
 	}
-	var self sender
-	var invitation *peer.Invitation
-	if mesh.Gate().Allows(version.OfferedBodies) {
-		invitation = mesh.Invite(to)
-		defer invitation.Withdraw()
-		self.invitation = invitation.Number
-	}
-	reply, err := send(ctx, mesh, to, req, self)
+	invitation := mesh.Invite(to)
+	defer invitation.Withdraw()
+	reply, err := send(ctx, mesh, to, req, sender{invitation: invitation.Number})
 	if errors.Is(err, peer.ErrNotSent) {
 		return nil, &Refused{Code: Unreachable, Reason: err.Error()}
 	} else if err != nil {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -166,7 +165,7 @@ func (e *endpoint) reply(ctx context.Context, to sender, req *Request, answer *A
 		w.Uint(0)
 		w.Bytes(small)
 	}
-	if answer.Pressure > 0 && e.mesh.Gate().Allows(version.PressureReports) {
+	if answer.Pressure > 0 {
 		answer.codeTagged(wire.Codec{W: &w})
 	}
 	return w

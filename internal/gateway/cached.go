@@ -11,7 +11,6 @@ import (
 	"github.com/driftwell/driftwell/internal/gateway/cache"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -86,7 +85,7 @@ type filling struct {
 // newFilling is called before a request is sent. It returns false if no response to that may be kept.
 func (v *clientRequest) newFilling(req *exchange.Request) (filling, bool) {
 	switch {
-	case req.Write, !cache.IsPlainGet(v.r), !v.cfg.Gate.Allows(version.CachedResponses):
+	case req.Write, !cache.IsPlainGet(v.r):
 	case !v.isStatic && !v.svc.Spec.AllowsSite(v.cfg.Site):
 	case v.svc.Spec.HasInstances(): // No gateway is told when an instance takes another release.
 	case v.svc.isLearned: // Until the catalog has a release, a group that is restored can use its number again.

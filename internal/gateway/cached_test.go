@@ -16,7 +16,6 @@ import (
 	"github.com/driftwell/driftwell/internal/gateway/cache"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const staticRoute = "  - {match: GET /static/, consistency: static}\n"
@@ -283,15 +282,6 @@ func TestAGatewayThatMissedADeployServesNoOldFileToAClientThatDidNot(t *testing.
 			t.Errorf("a copy of the first release could have met %+v", need)
 		}
 	})
-}
-
-func TestDuringAnUpgradeNothingIsKeptAndTokensNameNoRelease(t *testing.T) {
-	s := newShelfWorld(t, "", "Cache-Control", "max-age=60, immutable")
-	s.cfg.Gate = version.NewGate(version.Oldest)
-	s.get("/eventual")
-	if r := s.get("/eventual"); isHit(r) || r.Header.Get(headerSession) != s.token(2, 5) {
-		t.Errorf("got %v", r.Header)
-	}
 }
 
 // A node that has just restarted may have an old record of the service, and no list of the nodes.

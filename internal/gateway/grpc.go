@@ -24,7 +24,6 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/stream"
 	"github.com/driftwell/driftwell/internal/tunnel"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -117,9 +116,6 @@ func (g *Gateway) serveCall(v *clientRequest) *problem {
 func (v *clientRequest) newCall() (*exchange.Request, *problem) {
 	if p := v.begin(); p != nil {
 		return nil, p
-	}
-	if !v.cfg.Gate.Allows(version.Ports) {
-		return nil, newProblem(http.StatusNotImplemented, codeUnsupported, "gRPC works once the cluster's upgrade ends.")
 	}
 	if v.r.Header[headerKey] != nil {
 		return nil, newProblem(http.StatusBadRequest, codeBadRequest, "Driftwell cannot recognise the retry of a gRPC "+

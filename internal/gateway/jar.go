@@ -21,7 +21,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -58,7 +57,7 @@ func (j *jar) awaitsFirstProof() bool {
 // readJar turns a browser away from any host but the home, whose cookies would not learn what it saw there.
 func (v *clientRequest) readJar() *problem {
 	j := &v.session.jar
-	if *j = (jar{}); !v.session.inBrowser || v.cfg.Domain == "" || !v.cfg.Gate.Allows(version.BrowserSessions) {
+	if *j = (jar{}); !v.session.inBrowser || v.cfg.Domain == "" {
 		return nil
 	}
 	home := v.svc.Spec.HomeIn(v.cfg.Domain)

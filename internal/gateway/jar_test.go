@@ -13,7 +13,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const home = "https://shop.edge.example"
@@ -78,7 +77,6 @@ func TestWhenABrowsersCookiesStandForItsSession(t *testing.T) {
 		"turned off":             {spec: "browsers: linearizable", want: never},
 		"with two hosts":         {spec: "hosts: [a.example, b.example]", want: never},
 		"and a home":             {spec: "hosts: [a.example, b.example]\nhome: shop.edge.example", want: settles},
-		"during an upgrade":      {adjust: func(cfg *Config) { cfg.Gate = version.NewGate(version.Oldest) }, want: never},
 	} {
 		b := newVisitor(newWorld(t, withDomain, func(cfg *Config) {
 			if c.adjust != nil {

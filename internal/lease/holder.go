@@ -6,7 +6,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // patience is how long after its arrival a read waits for the neighbour. It is many times a round trip within a site.
@@ -46,7 +45,7 @@ type Pending struct {
 
 // Begin has both leases checked while a read runs. Call it once the read has arrived.
 func (h *Holder) Begin() Pending {
-	if h == nil || !h.keeper.cfg.Network.Gate().Allows(version.Leases) {
+	if h == nil {
 		return Pending{}
 	}
 	h.mu.Lock()

@@ -151,14 +151,6 @@ func TestOnlyANeighbourOnAnotherHostIsOfUse(t *testing.T) {
 	}
 }
 
-func TestNoLeaseIsAskedForDuringAnUpgrade(t *testing.T) {
-	testSite(t, oneNeighbour, func(t *testing.T, s *site) {
-		if s.gate = version.NewGate(version.Oldest); s.read(time.Second) > 0 || s.promises.Load() > 0 {
-			t.Fail()
-		}
-	})
-}
-
 func FuzzDecode(f *testing.F) {
 	f.Add(wire.Encode((&checkRequest{shop, *claim}).code))
 	f.Add(wire.Encode((&promiseRequest{shop, claim.Lead}).code))

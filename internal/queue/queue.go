@@ -94,8 +94,6 @@ type Service struct {
 	// Primary and Members are hints of whom to ask for a stamp.
 	Primary id.Node
 	Members []id.Node
-	// LedgerAge is the stamp that a primary of the previous release has told the catalog.
-	LedgerAge time.Duration
 }
 
 func (s Service) continues(old id.Service) bool {

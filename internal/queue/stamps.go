@@ -13,7 +13,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/peer"
 )
 
 // A gateway accepts a write only with a stamp that is fresh enough for the write to wait out its lifetime. It cannot
@@ -90,7 +89,7 @@ func (s *stamps) keeperOf(svc Service) *stampKeeper {
 		k = &stampKeeper{askedAt: -minAskPause}
 		s.keepers[svc.ID.Name] = k
 	}
-	if k.held == nil || k.held.release < svc.Release || k.svc.LedgerAge < svc.LedgerAge {
+	if k.held == nil || k.held.release < svc.Release {
 		k.dueAt = 0
 	}
 	k.svc = svc
@@ -215,15 +214,9 @@ func (q *Queue) beginAsking(k *stampKeeper) {
 // askForStamp asks the primary's node. If that does not answer for the ledger, it asks the other members, one of which
 // may lead by now, and the nearest nodes, which keep a node going that has restarted while its continent is cut off.
 func (q *Queue) askForStamp(ctx context.Context, svc Service) (best *heldStamp, fromLedger bool) {
-	best, fromLedger, err := q.askOne(ctx, svc.Primary, svc)
+	best, fromLedger = q.askOne(ctx, svc.Primary, svc)
 	if fromLedger {
 		return best, true
-	}
-	if errors.Is(err, peer.ErrUnhandled) && q.cfg.NodesAreCurrent() {
-		// A primary of the previous release tells its stamps only to the catalog.
-		if record := q.cfg.Service(svc.ID.Name); record.hasLedgerAgeFor(svc) {
-			return &heldStamp{exchange.JoinStamp(record.LedgerAge, 0), svc.Release, q.cfg.Clock()}, true
-		}
 	}
 	var mu sync.Mutex
 	var asks sync.WaitGroup
@@ -234,7 +227,7 @@ func (q *Queue) askForStamp(ctx context.Context, svc Service) (best *heldStamp, 
 			continue
 		}
 		asks.Go(func() {
-			got, leads, _ := q.askOne(ctx, node, svc)
+			got, leads := q.askOne(ctx, node, svc)
 			mu.Lock()
 			defer mu.Unlock()
 			if got != nil && !fromLedger && (leads || got.isBetterThan(best)) {
@@ -249,17 +242,9 @@ func (q *Queue) askForStamp(ctx context.Context, svc Service) (best *heldStamp, 
 	return best, fromLedger
 }
 
-// hasLedgerAgeFor reports whether a record's LedgerAge is a stamp for a service as a gateway knows it. After a deploy
-// that adds the first queued route, a gateway hears of the release first, then the catalog does, and only then of the
-// age. So zero is a stamp only for a ledger that began with this release.
-func (s Service) hasLedgerAgeFor(known Service) bool {
-	beganWithRelease := s.Release <= 1 && len(s.RecoveredFrom) == 0
-	return s.ID == known.ID && s.Release >= known.Release && (s.LedgerAge > 0 || beganWithRelease)
-}
-
-func (q *Queue) askOne(ctx context.Context, node id.Node, svc Service) (_ *heldStamp, fromLedger bool, _ error) {
+func (q *Queue) askOne(ctx context.Context, node id.Node, svc Service) (_ *heldStamp, fromLedger bool) {
 	if node == "" || !q.cfg.Peers.Answers(node) {
-		return nil, false, peer.ErrNotSent
+		return nil, false
 	}
 	asked := q.cfg.Clock()
 	text, err := q.call(ctx, node, stampMethod, &message{service: svc.ID})
@@ -268,13 +253,13 @@ func (q *Queue) askOne(ctx context.Context, node id.Node, svc Service) (_ *heldS
 		err = json.Unmarshal([]byte(text), &reply)
 	}
 	if err != nil {
-		return nil, false, err
+		return nil, false
 	}
 	if reply.FromLedger {
 		reply.Release = svc.Release
 	}
 	stamp := exchange.Stamp{Age: reply.Age, Name: reply.Name}
-	return &heldStamp{exchange.JoinStamp(stamp.Split()), reply.Release, asked - reply.Lag}, reply.FromLedger, nil
+	return &heldStamp{exchange.JoinStamp(stamp.Split()), reply.Release, asked - reply.Lag}, reply.FromLedger
 }
 
 // nearest returns up to count other nodes that answer.

@@ -322,49 +322,6 @@ func TestAnExpiredWriteIsNotRunWithoutThePrimary(t *testing.T) {
 	})
 }
 
-func TestAPrimaryOfThePreviousReleaseGivesStampsThroughTheCatalog(t *testing.T) {
-	inCluster(t, "abc", shortKeys, func(c *cluster) {
-		time.Sleep(time.Hour)
-		c.change(func() {
-			delete(c.machines["c"].handlers, stampMethod)
-			c.service.Primary, c.shortNames, c.milestones = "c", true, nil
-			c.service.LedgerAge, _ = c.reading().Split()
-		})
-		c.restartMachines("a", "b")
-		c.expect(202, "a", "one", "x")
-		c.heal()
-		c.expectRuns("one", 1)
-	})
-}
-
-// That primary tells gateways of a release first, then the catalog, and publishes its ledger's age only then.
-func TestNoWriteIsStampedBeforeAPrimaryOfThePreviousReleaseHasPublishedItsAge(t *testing.T) {
-	inCluster(t, "abc", shortKeys, func(c *cluster) {
-		time.Sleep(time.Hour)
-		c.change(func() {
-			delete(c.machines["c"].handlers, stampMethod)
-			c.service.Primary, c.service.Release, c.shortNames, c.milestones = "c", 1, true, nil
-			c.stampsDown = true // No other node leads.
-		})
-		c.restartMachines("a", "b")
-		a := c.machines["a"]
-		heard := a.service("shop")
-		heard.Release = 2
-		for _, recorded := range []id.Release{1, 2} {
-			c.change(func() { c.service.Release = recorded })
-			time.Sleep(2 * idleTick)
-			if stamp, ok := a.queue.Stamp(c.t.Context(), heard); ok {
-				c.t.Errorf("with release %d in the catalog a write gets the stamp %v, and expires", recorded, stamp)
-			}
-		}
-		c.change(func() { c.service.LedgerAge, _ = c.reading().Split() })
-		time.Sleep(2 * idleTick)
-		c.expect(202, "a", "one", "x")
-		c.heal()
-		c.expectRuns("one", 1)
-	})
-}
-
 // The previous release wrote these bytes, for a write that the node "a" accepted.
 const previousRecord = "010000000000000000000000000000000777616974696e67010161008eda" +
 	"db8cc6d101016107128080bc8ac9d213000007636f6e74656e74"

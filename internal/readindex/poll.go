@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/endorse"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -66,10 +65,10 @@ type Poll struct {
 }
 
 // Poll asks the voters whom they follow. It returns nil if the primary had better confirm itself: because too few
-// voters can be reached, or that is sooner, or the cluster's version has no claims.
+// voters can be reached, or that is sooner.
 func (v *Voters) Poll(group Group) *Poll {
 	c := v.confirmer
-	if c == nil || !c.network.Gate().Allows(version.GatewaysConfirm) {
+	if c == nil {
 		return nil
 	}
 	own := c.local.Endorsement(v.service)

@@ -167,7 +167,6 @@ func TestThePrimaryConfirmsWhereThatIsBetter(t *testing.T) {
 		"it is sooner":         {func(w *world) { w.rtt["near"], w.rtt["far"] = 140*ms, 140*ms }, claimLife},
 		"voters are down":      {cause: func(w *world) { w.down, w.claim.Configurations[0][2] = "near", voter("self") }},
 		"the voters disagreed": {func(w *world) { w.terms["near"], w.terms["far"] = 2, 2 }, distrustFor},
-		"in an upgrade":        {cause: func(w *world) { w.gate = version.NewGate(version.Oldest) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withWorld(t, func(t *testing.T, w *world) {

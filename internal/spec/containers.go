@@ -12,8 +12,6 @@ import (
 const (
 	// MaxSidecars bounds the containers that start beside one app.
 	MaxSidecars = 14
-	// FormerMaxSidecars is the most that the previous release can read.
-	FormerMaxSidecars = 8
 	// maxDirectories is for all of a service's containers together. Each directory is a mount.
 	maxDirectories = 32
 	maxPathBytes   = 1024

@@ -277,11 +277,6 @@ func (s Spec) HasWeakReads() bool {
 	return slices.ContainsFunc(s.Reads, func(r Read) bool { return r.Consistency != consistency.Linearizable })
 }
 
-// HasStaticReads reports whether any route has the level static.
-func (s Spec) HasStaticReads() bool {
-	return slices.ContainsFunc(s.Reads, func(r Read) bool { return r.Consistency == consistency.Static })
-}
-
 // AnswersAlone reports whether a member that is cut off may go on answering some reads. Without readers, that is a
 // primary which has yet to find out that it has been replaced. An instance may answer anything without its service.
 func (s Spec) AnswersAlone() bool { return s.HasWeakReads() || s.HasInstances() }

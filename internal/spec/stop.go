@@ -3,7 +3,6 @@ package spec
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/moby/sys/signal"
@@ -30,11 +29,6 @@ func (s Spec) Grace() time.Duration { return max(0, cmp.Or(s.StopGrace, DefaultS
 // One grace is added for the time that they take to die.
 func (s Spec) StopTime() time.Duration {
 	return min(time.Duration(2+len(s.Sidecars))*s.Grace(), maxStopTime)
-}
-
-// NamesStopSignal reports whether any container has a `stop_signal`.
-func (s Spec) NamesStopSignal() bool {
-	return s.StopSignal != "" || slices.ContainsFunc(s.Sidecars, func(c Sidecar) bool { return c.StopSignal != "" })
 }
 
 func parseStopGrace(text string) (time.Duration, error) {

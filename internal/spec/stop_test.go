@@ -25,7 +25,7 @@ func TestTheGraceIsTenSecondsUnlessASpecSaysOtherwise(t *testing.T) {
 func TestAStopSignalMustBeASignal(t *testing.T) {
 	for name, valid := range map[string]bool{"SIGINT": true, "quit": true, "3": true, "SIGNONE": false, "99": false} {
 		parsed, err := spec.Parse("", []byte("name: a\nimage: a\nport: 80\nstate: /a\nstop_signal: "+name))
-		if (err == nil) != valid || parsed.NamesStopSignal() != valid {
+		if (err == nil) != valid || (parsed.StopSignal != "") != valid {
 			t.Errorf("%s gives %q, %v", name, parsed.StopSignal, err)
 		}
 	}

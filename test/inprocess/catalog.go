@@ -119,13 +119,6 @@ func (m mirror) PublishGroup(ctx context.Context, service id.Service, primary id
 	return m.PublishMembers(ctx, service, primary, members, voting)
 }
 
-func (m mirror) PublishLedgerAge(_ context.Context, _ id.Service, age time.Duration) error {
-	return m.write(func(s *catalog.Service) bool {
-		s.LedgerAge = max(s.LedgerAge, age)
-		return true
-	})
-}
-
 func (m mirror) PublishRelease(_ context.Context, _ id.Service, p catalog.Publication) error {
 	if m.hostsTaken.Load() && len(p.ReservedHosts) > 0 {
 		return catalog.ErrConflict

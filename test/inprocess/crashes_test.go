@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // newVoters returns a cluster with a service that has saved some writes, and its voters, the primary first.
@@ -88,29 +87,6 @@ func TestAReplicaThatCrashedVotesWhileItCatchesUp(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.powerOff(primary)
 		c.expectToGoOn(replica, saved)
-	})
-}
-
-func TestASleepingServiceHasMemosOnceTheUpgradeIsFinished(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newCluster(t, 1, 3)
-		for _, m := range c.machines {
-			m.version = version.Oldest
-		}
-		c.restartProcesses(c.machines...)
-		time.Sleep(time.Second)
-		c.create(specWith("3s", ""))
-		primary := c.awaitRedundant()
-		saved := c.bookMany(primary, "before", 5)
-		time.Sleep(5 * time.Minute)
-		for _, m := range c.machines {
-			m.version = version.Newest
-			m.host.Peers.Gate().Raise(version.Newest)
-		}
-		time.Sleep(5 * time.Second)
-		c.powerOff(c.machines[2])
-		c.restartProcesses(c.machines[:2]...)
-		c.expectToGoOn(c.machines[0], saved)
 	})
 }
 

@@ -14,9 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/queue"
-	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const queuedRoute = "writes: [{match: POST /events, consistency: eventual, queue: always}]\n"
@@ -26,47 +24,6 @@ func (c *cluster) bookFor(at *machine, length, interval time.Duration) {
 	for range length / interval {
 		c.book(at, time.Now().String())
 		time.Sleep(interval)
-	}
-}
-
-// Gateways of the previous release have no other source of stamps.
-func TestTheCatalogFollowsTheLedgersAgeOnlyIfARouteHasAQueue(t *testing.T) {
-	const longKeys, shortKeys = "idempotency: {keys: 160s}\n", "idempotency: {keys: 1s}\n"
-	const s = time.Second
-	for name, test := range map[string]struct {
-		spec                          string
-		upgraded                      bool
-		lull, runFor, atLeast, atMost time.Duration
-	}{
-		"none":                 {spec: longKeys, runFor: 40 * s},
-		"after the upgrade":    {spec: longKeys + queuedRoute, upgraded: true, runFor: 40 * s},
-		"one":                  {spec: longKeys + queuedRoute, runFor: 40 * s, atLeast: 20 * s, atMost: 40 * s},
-		"forgetting in a step": {spec: shortKeys + queuedRoute, runFor: 8 * s, atLeast: s, atMost: 8 * s},
-		// The first age is told during the lull, and the next must keep its distance.
-		"soon after a lull": {spec: shortKeys + queuedRoute, lull: 2 * s, runFor: 5 * s, atLeast: s / 2, atMost: 2 * s},
-		"long after a lull": {spec: shortKeys + queuedRoute, lull: 2 * s, runFor: 11 * s, atLeast: 8 * s, atMost: 15 * s},
-	} {
-		follow := func(t *testing.T) {
-			c := newCluster(t, 1, 2)
-			if !test.upgraded {
-				for _, m := range c.machines {
-					c.powerOff(m)
-					m.version = version.Oldest
-					c.boot(m)
-				}
-			}
-			c.create(testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"f: 0\n"+test.spec))))
-			if test.lull > 0 {
-				c.bookFor(c.machines[0], 1500*time.Millisecond, s/4)
-				time.Sleep(test.lull)
-			}
-			c.bookFor(c.machines[0], test.runFor, s/4)
-			record, _ := c.registry.Service(serviceName)
-			if age := record.LedgerAge; age > test.atMost || age < test.atLeast {
-				t.Errorf("the catalog has the age %v after %v", age, test.runFor)
-			}
-		}
-		t.Run(name, func(t *testing.T) { inBubble(t, follow) })
 	}
 }
 

@@ -4,20 +4,14 @@ import (
 	"net/http"
 	"testing"
 	"time"
-
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // The clock is fake, so these count trips and do not depend on the machine.
 const trip = 100 * time.Millisecond
 
 // newOceans returns four sites that are a trip apart, and a service at a level whose primary is at the first.
-func newOceans(t *testing.T, level string, at version.Cluster) *cluster {
+func newOceans(t *testing.T, level string) *cluster {
 	c := newClusterOn(t, 1, 4, func(byte, byte) time.Duration { return trip / 2 })
-	for _, m := range c.machines {
-		m.version = at
-	}
-	c.restartProcesses(c.machines...)
 	time.Sleep(3 * time.Second)
 	declared := awakeSpec("consistency: " + level + "\n")
 	declared.Env = map[string]string{steadyEnv: "1"}
@@ -43,7 +37,7 @@ func (c *cluster) expectTrips(at *machine, want int) {
 
 func TestALinearizableReadTakesOneTripFromEverySite(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newOceans(t, "linearizable", version.Newest)
+		c := newOceans(t, "linearizable")
 		for _, m := range c.machines {
 			c.expectTrips(m, 1)
 		}
@@ -52,20 +46,8 @@ func TestALinearizableReadTakesOneTripFromEverySite(t *testing.T) {
 
 func TestAWeakReadAtThePrimaryNeedsNoQuorum(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		c := newOceans(t, "session", version.Newest)
+		c := newOceans(t, "session")
 		c.expectTrips(c.machines[0], 0)
 		c.expectTrips(c.machines[3], 1)
 	})
-}
-
-func TestThePrimaryConfirmsEveryReadUntilTheUpgradeIsFinished(t *testing.T) {
-	for _, level := range []string{"linearizable", "session"} {
-		t.Run(level, func(t *testing.T) {
-			inBubble(t, func(t *testing.T) {
-				c := newOceans(t, level, version.Oldest)
-				c.expectTrips(c.machines[0], 1)
-				c.expectTrips(c.machines[3], 2)
-			})
-		})
-	}
 }

@@ -82,10 +82,6 @@ func (r *records) PublishGroup(
 	return r.home(service.Name).PublishGroup(ctx, service, primary, members, v, p)
 }
 
-func (r *records) PublishLedgerAge(ctx context.Context, service id.Service, age time.Duration) error {
-	return r.home(service.Name).PublishLedgerAge(ctx, service, age)
-}
-
 func (r *records) PublishRelease(ctx context.Context, service id.Service, p catalog.Publication) error {
 	return r.home(service.Name).PublishRelease(ctx, service, p)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Random seeds seldom find a hole in the rules of group/memo.go and group/vouch.go. So each rule has a script here,
@@ -342,24 +341,19 @@ func TestAWordIsRefusedForALogBelowItsMinimum(t *testing.T) {
 	}
 }
 
-func TestAWordIsRefusedForAnEmptyLogAndDuringAnUpgrade(t *testing.T) {
+func TestAWordIsRefusedForAnEmptyLog(t *testing.T) {
 	t.Parallel()
-	for name, spoil := range map[string]func(*scene){
-		"empty":   func(s *scene) { _, s.backup.harmed = s.backup.disk.RemoveAll(walDir), true },
-		"upgrade": func(s *scene) { s.version = version.NewGate(version.Oldest) },
-	} {
-		s := newNearScene(t, 1)
-		for _, n := range s.nodes[:3] {
-			n.powerOff()
-		}
-		spoil(s)
-		s.backup.boot()
-		s.witness.boot()
-		s.wait(time.Second)
-		err := s.backup.vouch(s.primary)
-		if s.wait(group.WordLifetime); !errors.Is(err, group.ErrRefused) || s.backup.hasID() {
-			t.Errorf("%s: got %v, want a refusal", name, err)
-		}
+	s := newNearScene(t, 1)
+	for _, n := range s.nodes[:3] {
+		n.powerOff()
+	}
+	_, s.backup.harmed = s.backup.disk.RemoveAll(walDir), true
+	s.backup.boot()
+	s.witness.boot()
+	s.wait(time.Second)
+	err := s.backup.vouch(s.primary)
+	if s.wait(group.WordLifetime); !errors.Is(err, group.ErrRefused) || s.backup.hasID() {
+		t.Errorf("got %v, want a refusal", err)
 	}
 }
 

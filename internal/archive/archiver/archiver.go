@@ -49,8 +49,6 @@ type Config struct {
 	Stores  *archive.Stores
 	Slots   *Slots
 	Vault   *release.Vault
-	// Allowed reports whether the cluster's version allows archives. It must not block.
-	Allowed func() bool
 	// Record returns the service's record in the catalog.
 	Record func() catalog.Service
 	// Restarts returns the group's committed ones, or false if they are not known yet.
@@ -135,7 +133,7 @@ func New(cfg Config) *Archiver {
 
 // enabled needs mu.
 func (a *Archiver) enabled() bool {
-	return a.current.Number != 0 && a.cfg.Stores.Archives(a.current.Spec) && a.cfg.Allowed()
+	return a.current.Number != 0 && a.cfg.Stores.Archives(a.current.Spec)
 }
 
 // owes needs mu.

@@ -123,7 +123,6 @@ func (r *rig) member() *Archiver {
 		Service: r.record.ID, Slots: new(Slots), Vault: testkit.Must(release.NewVault(make([]byte, 32))),
 		Tenant:   r.record.Tenant,
 		Stores:   &archive.Stores{Key: r.archive.Key, Cluster: r.store, Keep: time.Hour},
-		Allowed:  func() bool { return true },
 		Record:   func() (record catalog.Service) { r.locked(func() { record = r.record }); return record },
 		Restarts: func() (now lineage.Restarts, _ bool) { r.locked(func() { now = r.restarts }); return now, true },
 		Entries: func(from, _ id.Index) (entries []group.Entry, _ error) {

@@ -10,7 +10,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Op is a kind of [Change].
@@ -64,7 +63,7 @@ func (g *Group) mayChange() bool {
 
 func (g *Group) proposeConfiguration(next *Configuration) {
 	next.At = Position{g.log.Last() + 1, g.term}
-	next.tagged = next.tagged || g.options.Version.Allows(version.ConfigurationFields)
+	next.tagged = true
 	g.dateVotes(next)
 	g.proposed(g.raft.ProposeConfChange(&pb.ConfChangeV2{Context: encode(next)}))
 }

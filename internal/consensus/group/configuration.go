@@ -89,7 +89,7 @@ type Configuration struct {
 	// They show a member that it is of another history when the log no longer can. A stored one may lack them.
 	RestartsAt []RestartPlace
 
-	// tagged is set if it was proposed at a version with [version.ConfigurationFields], and so is encoded with those.
+	// tagged says that it is encoded with tagged fields, as all are that were proposed at cluster version 3 or later.
 	tagged bool
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 func passAll(envelope) bool { return true }
@@ -78,20 +77,6 @@ func TestAConfigurationThatDoesNotSayWhereItsRestartsStandIsStillRead(t *testing
 		var again Configuration
 		if testkit.Check(t, decode(encode(&r), &again)); !reflect.DeepEqual(again, r) {
 			t.Errorf("got %+v, want %+v", again, r)
-		}
-	}
-}
-
-func TestAConfigurationHasTaggedFieldsOnlyOnceTheUpgradeHasFinished(t *testing.T) {
-	c, nodes := &cluster{t: t, version: version.NewGate(version.Oldest)}, []id.Node{"a", "b", "c"}
-	c.form(1, nodes, nil, nil)
-	for _, v := range []version.Cluster{version.Oldest, version.Newest} {
-		c.version.Raise(v)
-		c.cutPower(nodes)
-		for _, n := range c.nodes {
-			if r := n.group.configuration; (encode(r)[0] == 0) != (v == version.Newest) || r.Restarts.Count == 0 {
-				t.Errorf("at version %d, %s has %q", v, n.name, encode(r))
-			}
 		}
 	}
 }

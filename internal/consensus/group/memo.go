@@ -24,7 +24,6 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -72,9 +71,7 @@ type memory struct {
 	// resuming is set from the start of a run that has found a memo, until it has an ID or gives up.
 	resuming bool
 	// soundAt is the change to the log that makes the disk worthy of this run's ID, or zero if that is yet to come.
-	soundAt uint64
-	// kept says that the cluster's version has allowed memos.
-	kept          bool
+	soundAt       uint64
 	introductions map[id.Node]*introductions
 }
 
@@ -96,7 +93,7 @@ func (g *Group) loadMemo() {
 	m := &g.memory
 	found := memo{heard: map[id.Member]Boot{}}
 	sound := !g.damaged && !g.lost && !g.removed && !g.forked
-	if sound && g.options.Version.Allows(version.Memos) && decode(g.log.Memo(), &found) == nil {
+	if sound && decode(g.log.Memo(), &found) == nil {
 		m.heard = found.heard
 		if m.resuming = found.member != 0; m.resuming {
 			earlier := found.runs[max(len(found.runs)+1-maxMemoRuns, 0):]
@@ -110,7 +107,7 @@ func (g *Group) loadMemo() {
 // storeMemo follows each change to the memo at once, so the change precedes any message or write that rests on it.
 func (g *Group) storeMemo() {
 	var stored []byte
-	if g.memory.kept = g.options.Version.Allows(version.Memos); g.memory.kept && g.err == nil {
+	if g.err == nil {
 		g.memory.restartAfter = g.restartAfter
 		stored = encode(&g.memory.memo)
 	}
@@ -154,14 +151,14 @@ func (g *Group) forgetRun(voter *Member) {
 // advanceMemo lets the next run resume, once this one has an ID and its disk has all that goes with that.
 func (g *Group) advanceMemo() {
 	m := &g.memory
-	if g.self == 0 || g.belowMinLog() || g.configuration.F == 0 || !g.options.Version.Allows(version.Memos) {
+	if g.self == 0 || g.belowMinLog() || g.configuration.F == 0 {
 		return
 	}
 	if m.soundAt == 0 {
 		m.soundAt = g.written
 	}
 	restartedIn := g.newest().Restarts.Latest().Term
-	current := m.kept && m.member == g.self && m.restartedIn == restartedIn && m.restartAfter == g.restartAfter
+	current := m.member == g.self && m.restartedIn == restartedIn && m.restartAfter == g.restartAfter
 	if !current && g.synced >= m.soundAt {
 		m.member, m.restartedIn = g.self, restartedIn
 		g.storeMemo()

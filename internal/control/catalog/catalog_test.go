@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/controltest"
@@ -88,11 +87,8 @@ func TestLifeOfAName(t *testing.T) {
 		t.Error("a host was served under the cluster's domain")
 	}
 
-	check(t, a.PublishLedgerAge(ctx, first.ID, time.Hour))
 	second, err := b.Reincarnate(ctx, first.ID, "b")
-	if check(t, err); second.LedgerAge != 0 {
-		t.Error("a new incarnation has the age of another's ledger")
-	}
+	check(t, err)
 	if second.ShowsDeleted(first.ID) || !slices.Equal(second.RecoveredFrom(), []id.Incarnation{first.ID.Incarnation}) {
 		t.Error("a recovery counts as a deletion")
 	}

@@ -57,7 +57,10 @@ func TestAFullCatalogCanStillBeRead(t *testing.T) {
 	check(t, a.LearnRevocations(revocationsOf(cluster, "thief")))
 	await(t, "a node that cannot register again is connected", a.Connected)
 	refused := make(chan error)
-	go func() { refused <- a.PublishLedgerAge(t.Context(), shop, 1) }()
+	go func() {
+		_, err := a.Reincarnate(t.Context(), shop, "a")
+		refused <- err
+	}()
 	if record, err := a.FetchStored(t.Context(), "shop"); err != nil || record.ID != shop {
 		t.Errorf("the catalog has %v (%v)", record.ID, err)
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/standby"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // AppTimes returns how long the app last took to start and to stop under this member's leaders.
@@ -33,7 +32,7 @@ func (l *Leader) StartsEarly(declared spec.Spec, busy bool) bool {
 		return false
 	}
 	slow := l.AppTimes().Start >= standby.SlowStart
-	return slow && standby.CanStartEarly(declared) && l.cfg.Gate.Allows(version.EarlyStart)
+	return slow && standby.CanStartEarly(declared)
 }
 
 // cpuWindow is the least time over which an app's use of the processors is averaged.

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +14,6 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const lifetime = 12 * time.Hour
@@ -71,7 +72,7 @@ func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 		var restores []func()
 		var stamps []exchange.Stamp
 		var datedAt []time.Duration
-		r.options.Gate = version.NewGate(version.Oldest)
+		names := r.drawShortNames()
 		r.failOver()
 		t.Repeat(map[string]func(*rapid.T){
 			"work": func(t *rapid.T) {
@@ -96,7 +97,7 @@ func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 					rapid.SampledFrom(restores).Draw(t, "snapshot")()
 				}
 			},
-			"finish the upgrade": func(*rapid.T) { r.options.Gate.Raise(version.Newest) },
+			"finish the upgrade": func(*rapid.T) { names.long = true },
 			"fail over":          func(*rapid.T) { r.failOver() },
 			"": func(t *rapid.T) {
 				for _, last := range slices.Backward(runs) {
@@ -119,11 +120,11 @@ func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 func TestStampsLastThroughFailoversAndAnUpgrade(t *testing.T) {
 	t.Parallel()
 	r := newQueueingRig(t)
-	r.options.Gate = version.NewGate(version.Oldest)
+	names := r.drawShortNames()
 	var stamps []exchange.Stamp
 	for hour := range 200 {
 		if hour == 60 {
-			r.options.Gate.Raise(version.Newest)
+			names.long = true
 		}
 		r.failOver()
 		r.work(1)
@@ -213,7 +214,7 @@ func TestALedgerWhoseLastMilestoneIsTooOldAsksForATick(t *testing.T) {
 		},
 	} {
 		r := newQueueingRig(t)
-		r.options.Gate = version.NewGate(version.Oldest)
+		r.drawShortNames()
 		r.failOver()
 		r.work(5)
 		outlive(r)
@@ -226,4 +227,24 @@ func TestALedgerWhoseLastMilestoneIsTooOldAsksForATick(t *testing.T) {
 			t.Errorf("%s: the reading %v is covered: %v", name, reading, covers)
 		}
 	}
+}
+
+// shortNames gives milestones the names of disk format 2, until long is set.
+type shortNames struct {
+	random io.Reader
+	long   bool
+}
+
+func (s *shortNames) Read(name []byte) (int, error) {
+	n, err := io.ReadFull(s.random, name)
+	if !s.long && n == 8 {
+		binary.LittleEndian.PutUint64(name, 1+binary.LittleEndian.Uint64(name)%(exchange.ShortNames-1))
+	}
+	return n, err
+}
+
+func (r *rig) drawShortNames() *shortNames {
+	names := &shortNames{random: r.options.Random}
+	r.options.Random = names
+	return names
 }

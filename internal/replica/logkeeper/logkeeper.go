@@ -44,8 +44,6 @@ type Config struct {
 	HasRoom func() bool
 	// OfInstance keeps less.
 	OfInstance bool
-	// Allowed reports whether the cluster's version lets logs be stored and sent.
-	Allowed func() bool
 	// Send gives a batch to the other voters, as far as it can.
 	Send func(context.Context, applog.Batch)
 	// Fetch asks the other members for the batches that have unseen lines, and do not end before since.
@@ -111,7 +109,7 @@ func (k *Keeper) flush() {
 	if timer != nil {
 		timer.Stop()
 	}
-	if len(lines) == 0 || !k.cfg.Allowed() {
+	if len(lines) == 0 {
 		return
 	}
 	batch := applog.Pack(lines)

@@ -54,7 +54,7 @@ func newMember(dir string, other *member) *member {
 	m := &member{other: other}
 	m.Keeper = logkeeper.New(logkeeper.Config{
 		Disk: countingDisk{m: m}, Dir: dir, Logger: slog.New(slog.DiscardHandler),
-		HasRoom: func() bool { return !m.full }, Allowed: func() bool { return true },
+		HasRoom: func() bool { return !m.full },
 		Send: func(_ context.Context, b applog.Batch) {
 			if m.sentBytes += len(b.Packed); m.other != nil {
 				m.other.Store(b)

@@ -20,7 +20,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/store"
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 func (r *run) newArchiver() *archiver.Archiver {
@@ -28,8 +27,7 @@ func (r *run) newArchiver() *archiver.Archiver {
 	return archiver.New(archiver.Config{
 		Service: r.ID, Tenant: r.Sandbox.Tenant, Stores: n.Archives, Slots: &n.archiveSlots, Vault: n.Vault,
 		Hold: r.holdVolume, WriteImage: r.writeImage, Event: r.Record, Clock: n.Clock, Now: time.Now,
-		Allowed: func() bool { return n.Peers.Gate().Allows(version.Archives) },
-		Record:  func() catalog.Service { record, _ := n.Catalog.Service(r.ID.Name); return record },
+		Record: func() catalog.Service { record, _ := n.Catalog.Service(r.ID.Name); return record },
 		Entries: func(from, through id.Index) ([]group.Entry, error) {
 			return group.ReadEntries(r.space.Log, from, through)
 		},

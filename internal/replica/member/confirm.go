@@ -10,15 +10,12 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/lease"
 	"github.com/driftwell/driftwell/internal/readindex"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // waiver decides whether the primary may answer one read without asking its voters (I9).
 type waiver struct {
-	need consistency.Need
-	// servesAsCopy lets the primary's container answer whatever a copy with its committed version could.
-	servesAsCopy bool
-	leases       lease.Pending
+	need   consistency.Need
+	leases lease.Pending
 	// claim is set if the read's gateway has asked the voters. claimed says that the answer now rests on that.
 	claim   *endorse.Claim
 	claimed bool
@@ -26,7 +23,7 @@ type waiver struct {
 
 // newWaiver must be called before the read begins.
 func (v *view) newWaiver(req *exchange.Request) *waiver {
-	w := &waiver{need: req.Need, servesAsCopy: v.run.node.Peers.Gate().Allows(version.WeakReadsWithoutQuorum)}
+	w := &waiver{need: req.Need}
 	if !req.Write && exchange.TakesClaim.In(req.Header) {
 		w.claim = v.lead.Claim()
 	}
@@ -38,7 +35,8 @@ func (v *view) newWaiver(req *exchange.Request) *waiver {
 
 // waives is asked once the read has an answer, all of which is committed at the given version.
 func (w *waiver) waives(committed id.Version) bool {
-	if w.servesAsCopy && w.need.MetBy(committed, consistency.Unconfirmed) {
+	// The primary's container may answer whatever a copy with its committed version could.
+	if w.need.MetBy(committed, consistency.Unconfirmed) {
 		return true
 	}
 	if w.leases.Confirmed() {

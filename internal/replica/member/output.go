@@ -10,7 +10,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/logkeeper"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // MethodPrinted gives a voter a [Printed].
@@ -34,7 +33,7 @@ type Output struct {
 func (m *Member) newOutput() *Output {
 	n, o := m.node, &Output{m: m}
 	o.Keeper = logkeeper.New(logkeeper.Config{
-		Node: n.Self, Disk: n.Disk, Dir: m.files.Dir, Logger: m.logger, Allowed: o.allowed,
+		Node: n.Self, Disk: n.Disk, Dir: m.files.Dir, Logger: m.logger,
 		OfInstance: id.IsInstance(m.ID.Name),
 		HasRoom:    func() bool { return m.hasRoomForFiles(0) },
 		Send: func(ctx context.Context, batch applog.Batch) {
@@ -50,8 +49,6 @@ func (m *Member) newOutput() *Output {
 	return o
 }
 
-func (o *Output) allowed() bool { return o.m.node.Peers.Gate().Allows(version.KeptOutput) }
-
 // others returns those of nodes that are up, but for this one.
 func (o *Output) others(nodes []id.Node) []id.Node {
 	n := o.m.node
@@ -62,7 +59,7 @@ func (o *Output) others(nodes []id.Node) []id.Node {
 // tick has a new member fetch the log, and an old one fetch what it may have missed while it was away.
 // The latter waits until the service is used, so a node that starts does not read the logs of all its members.
 func (o *Output) tick(v *view) {
-	if o.hasJoined && !v.awake || v.standing.leader.Node == "" || !o.allowed() {
+	if o.hasJoined && !v.awake || v.standing.leader.Node == "" {
 		return
 	}
 	if o.hasJoined = true; v.awake {

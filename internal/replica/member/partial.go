@@ -17,7 +17,6 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/transfer"
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -51,7 +50,7 @@ func (r *run) wantsPartialCopy(p transfer.Progress) bool {
 		return false
 	}
 	hasRoom := r.FreeBytes() >= roomToFinish(p)+p.TotalBytes/4
-	return hasRoom && r.Spec().ReaderKind() != spec.ReadersNone && r.node.Peers.Gate().Allows(version.PartialCopies)
+	return hasRoom && r.Spec().ReaderKind() != spec.ReadersNone
 }
 
 // yieldDiskToFullCopy ends a partial copy once the rest of the full one would not fit beside it. Neither the blocks

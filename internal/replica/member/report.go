@@ -11,7 +11,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Report describes the member, without waking it or opening its copy.
@@ -19,7 +18,7 @@ func (m *Member) Report() (r status.Report) {
 	r.Service, r.Overload = m.ID, m.overload.Bottleneck()
 	r.Unfit, r.LacksImage = m.whyUnfit(), m.noImage.Load() != nil || m.noMount.Load() != nil
 	r.AppTimes, r.Stopped = m.leaderMemory.AppTimes(), m.Spec().Stopped
-	r.WouldArchive = m.node.Archives.Archives(*m.Spec()) && m.node.Peers.Gate().Allows(version.Archives)
+	r.WouldArchive = m.node.Archives.Archives(*m.Spec())
 	r.LacksArchiveStore = m.node.Archives == nil || m.node.Archives.Cluster == nil
 	r.App = m.node.Usage.Apps()[m.ID.Name]
 	v := m.view.Load()

@@ -496,10 +496,10 @@ func (r *rig) HeldLocks() []locks.Lock {
 
 func (r *rig) Locks() []byte {
 	if held := r.HeldLocks(); held != nil {
-		return locks.Report{Held: held}.Encode(nil)
+		return locks.Report{Held: held}.Encode()
 	}
 	if r.tookLock.Swap(false) {
-		return locks.Report{Taken: locks.Everything()}.Encode(nil)
+		return locks.Report{Taken: locks.Everything()}.Encode()
 	}
-	return locks.Report{}.Encode(nil)
+	return locks.Report{}.Encode()
 }

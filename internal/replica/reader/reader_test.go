@@ -278,7 +278,7 @@ func TestRule2ABarTurnsToSnapshotsAtOnce(t *testing.T) {
 	g := startSQL(t, spec.ReadersLive)
 	g.post("/sql", insert)
 	barred := g.commit(false)
-	g.Committed(barred, true, locks.Report{Barred: true}.Encode(nil))
+	g.Committed(barred, true, locks.Report{Barred: true}.Encode())
 	eventually(t, "it is demoted", func() bool { return !g.Live() })
 	g.wantRead(count, barred, "1")
 	if g.Stats().Advances > 0 {

@@ -133,7 +133,7 @@ func New(ctx context.Context, cfg Config, v *volume.Volume) (*Store, error) {
 	})
 	s = &Store{
 		cfg: cfg, Standby: keeper, Volume: v, follower: follower, pins: map[string]*volume.View{},
-		Encoder: patch.NewEncoder(v, patch.Options{Index: cfg.Index, Gate: cfg.Gate, Logger: box.Logger}),
+		Encoder: patch.NewEncoder(v, patch.Options{Index: cfg.Index, Logger: box.Logger}),
 		Reader: reader.New(reader.Config{
 			Volume: v, Dir: readersDir, Reads: &keeper.Reads, Logger: box.Logger, OnEvent: box.Record,
 		}),

@@ -117,7 +117,7 @@ func snapshotOf(t *testing.T, s *Store) (whole, quiet bool) {
 
 func TestASnapshotWaitsForAnUnansweredWriteAndSaysSo(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
-		s, finish := halfDone(t, locks.Report{Unanswered: 1}.Encode(nil))
+		s, finish := halfDone(t, locks.Report{Unanswered: 1}.Encode())
 		defer time.AfterFunc(29*time.Second, finish).Stop()
 		if whole, quiet := snapshotOf(t, s); !whole || quiet {
 			t.Errorf("whole is %v, and quiet %v", whole, quiet)
@@ -131,7 +131,7 @@ func TestASnapshotWaitsForAnUnansweredWriteAndSaysSo(t *testing.T) {
 
 func TestASnapshotWaitsForNoUnansweredWriteOfAnAppThatHasStartedSince(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
-		s, _ := halfDone(t, locks.Report{Unanswered: 1}.Encode(nil))
+		s, _ := halfDone(t, locks.Report{Unanswered: 1}.Encode())
 		began := time.Now()
 		time.AfterFunc(time.Second, func() {
 			s.mu.Lock()
@@ -147,7 +147,7 @@ func TestASnapshotWaitsForNoUnansweredWriteOfAnAppThatHasStartedSince(t *testing
 
 func TestASnapshotStopsWaitingForAnUnansweredWriteThatGoesOnForLongAndSaysSo(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
-		s, finish := halfDone(t, locks.Report{Unanswered: 1}.Encode(nil))
+		s, finish := halfDone(t, locks.Report{Unanswered: 1}.Encode())
 		defer time.AfterFunc(time.Minute, finish).Stop()
 		if whole, quiet := snapshotOf(t, s); whole || quiet {
 			t.Errorf("whole is %v, and quiet %v", whole, quiet)

@@ -92,7 +92,7 @@ func (m *Mount) Locks() []byte {
 	}
 	report := m.locks.report
 	m.locks.report.Taken, m.locks.reported = locks.History{}, report.Held
-	return report.Encode(nil) // The mount sets no field that depends on the cluster's version.
+	return report.Encode()
 }
 
 // LocksDue reports, inside seal, whether the report is worth sending even if no

@@ -95,15 +95,6 @@ func TestAFileKeepsItsBirth(t *testing.T) {
 	}
 }
 
-func TestNothingThatAnOlderReleaseCannotReadIsKeptBeforeTheClusterAllowsIt(t *testing.T) {
-	t.Parallel()
-	p := startPrimary(t, newVolume(t, volume.Options{AllowsExtras: func() bool { return false }}), Options{})
-	if born := p.must(call{Op: "put", Path: "file", Text: "x"}, call{Op: "born", Path: "file"}).Text; born != "" {
-		t.Errorf("it was born at %s", born)
-	}
-	p.mustFail(syscall.EOPNOTSUPP, call{Op: "setxattr", Path: "file", To: "user.a"})
-}
-
 func TestWritesDoNotEachAskForExtendedAttributes(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, newVolume(t, volume.Options{}), Options{})

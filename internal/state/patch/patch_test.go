@@ -16,8 +16,6 @@ import (
 	"github.com/driftwell/driftwell/internal/state/delta"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
-	"github.com/driftwell/driftwell/internal/wire"
 )
 
 var check = testkit.Check
@@ -304,23 +302,6 @@ func TestAWrongDeltaIsReplacedByPlainBytes(t *testing.T) {
 		if _, err := unpack(&got, result.part, &ws.source); err != nil || !bytes.Equal(got.Data, data) || e.Stats().Fallbacks != 1 {
 			t.Errorf("%s: %d fallbacks, and decoding gave %v", name, e.Stats().Fallbacks, err)
 		}
-	}
-}
-
-// A node of version 2 takes the first byte of a delta for the length of an arithmetic code, which is never zero.
-func TestTheNewerFormatWaitsForTheUpgrade(t *testing.T) {
-	gate := version.NewGate(version.Oldest)
-	primary, backup := newMember(t, Options{Gate: gate}), newMember(t, Options{})
-	for i, wantNewer := range []bool{false, true} {
-		primary.write("a", int64(i), []byte("x"))
-		parts := primary.cut()
-		_, body, compressed, err := split(parts[0])
-		r := wire.NewReader(body)
-		if r.Bytes(); err != nil || compressed || (r.Byte() == 0) != wantNewer {
-			t.Errorf("at version %d the part is %x", gate.Version(), parts[0])
-		}
-		backup.apply(parts)
-		gate.Raise(version.Newest)
 	}
 }
 

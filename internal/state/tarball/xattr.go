@@ -54,9 +54,6 @@ func (t *volumeTree) setXattrs(at place, given map[string]string) error {
 	if err == nil {
 		err = t.view.EditXattrs(attr.Inode, 0, func(all map[string]string) error { maps.Copy(all, given); return nil })
 	}
-	if errors.Is(err, errors.ErrUnsupported) {
-		return errors.New("the cluster keeps those only after `driftwell upgrade finish`")
-	}
 	return err
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 func (s *source) write(block []byte, n int64) {
@@ -65,24 +64,21 @@ func (c digestCounter) Write(message []byte) (int, error) {
 	return c.ReadWriteCloser.Write(message)
 }
 
-// A source of the older version may leave a rewritten block out of its manifest, so all that it sent is compared.
 func TestOnlyWhatWasWrittenDuringACopyIsHashed(t *testing.T) {
 	const size = 16 * mib
-	for cluster, want := range map[version.Cluster]int64{version.Oldest: size / volume.BlockSize, version.Newest: 1} {
-		plain, steered := testkit.TwinBlocks()
-		s, target := newSource(t, crashdisk.New(1), size), crashdisk.New(2)
-		s.write(steered, 0)
-		var hashed atomic.Int64
-		options := Options{Gate: version.NewGate(cluster), Stored: func(_ volume.Extent, data []byte) {
-			if bytes.HasPrefix(data, steered) {
-				s.write(plain, 0)
-			}
-		}}
-		must(Receive(t.Context(), target, dir, options, func(ctx context.Context) (io.ReadWriteCloser, error) {
-			return digestCounter{must(s.dial(ctx)), &hashed}, nil
-		}, nil))
-		if s.expectCopy(target); hashed.Load() != want {
-			t.Errorf("at version %d, %d blocks were hashed, want %d", cluster, hashed.Load(), want)
+	plain, steered := testkit.TwinBlocks()
+	s, target := newSource(t, crashdisk.New(1), size), crashdisk.New(2)
+	s.write(steered, 0)
+	var hashed atomic.Int64
+	options := Options{Stored: func(_ volume.Extent, data []byte) {
+		if bytes.HasPrefix(data, steered) {
+			s.write(plain, 0)
 		}
+	}}
+	must(Receive(t.Context(), target, dir, options, func(ctx context.Context) (io.ReadWriteCloser, error) {
+		return digestCounter{must(s.dial(ctx)), &hashed}, nil
+	}, nil))
+	if s.expectCopy(target); hashed.Load() != 1 {
+		t.Errorf("%d blocks were hashed, want 1", hashed.Load())
 	}
 }

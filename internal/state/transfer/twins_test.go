@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // swapTwins rewrites a few blocks so often that twins get each other's slots.
@@ -52,7 +51,7 @@ func TestCopiesAreExactAmidTwinsPowerCutsAndChangesOfSource(t *testing.T) {
 				s.swapTwins(random)
 			}
 		}
-		options := Options{Gate: version.NewGate(version.Newest), Stored: rewrite}
+		options := Options{Stored: rewrite}
 		_, err := Receive(ctx, target, dir, options, s.dial, func(p Progress) {
 			mu.Lock()
 			defer mu.Unlock()

@@ -120,9 +120,7 @@ func (w *View) Create(dir Inode, name string, spec NewFile, now int64) (Attr, er
 	if err := w.checkMetaQuota(dir, m.cost()+entryCost(name, dir)); err != nil {
 		return Attr{}, err
 	}
-	if w.volume.keepsExtras() {
-		m.btime = spec.Born
-	}
+	m.btime = spec.Born
 	serial := &w.privateSerial
 	if w.isWriter {
 		serial = &w.draft.lastSerial

@@ -67,9 +67,6 @@ func (w *View) EditXattrs(ino Inode, now int64, edit func(all map[string]string)
 	if err != nil {
 		return err
 	}
-	if !w.volume.keepsExtras() {
-		return syscall.EOPNOTSUPP
-	}
 	all := map[string]string{}
 	old, _ := f.xattrs.decode() // No file is given any that do not decode.
 	maps.Copy(all, old)
@@ -107,5 +104,3 @@ func checkXattrName(name string) error {
 	}
 	return nil
 }
-
-func (v *Volume) keepsExtras() bool { return v.allowsExtras == nil || v.allowsExtras() }

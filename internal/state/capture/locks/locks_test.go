@@ -11,7 +11,7 @@ func TestHistoryIsBoundedAndNeverUnderstates(t *testing.T) {
 	var sum History
 	for i := range uint64(2 * maxHistory) {
 		sum.Merge(History{ranges: []Lock{{Inode: 3, Start: 2 * i, End: 2 * i, Write: true}}})
-		report, err := ParseReport(Report{Taken: sum}.Encode(nil))
+		report, err := ParseReport(Report{Taken: sum}.Encode())
 		if err != nil || len(sum.ranges) > maxHistory {
 			t.Fatalf("%d ranges: %v", len(sum.ranges), err)
 		}
@@ -30,13 +30,13 @@ func FuzzParseReport(f *testing.F) {
 	f.Add(Report{
 		Held:  []Lock{{Inode: 3, Start: 1 << 30, End: 1<<30 + 509}, {Inode: 4, End: EndOfFile, Flock: true}},
 		Taken: History{ranges: []Lock{{Inode: 5, Start: 120, End: 120, Write: true}}},
-	}.Encode(nil))
+	}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		report, err := ParseReport(b)
 		if err != nil {
 			return
 		}
-		again, err := ParseReport(report.Encode(nil))
+		again, err := ParseReport(report.Encode())
 		if err != nil || !slices.Equal(again.Held, report.Held) {
 			t.Fatalf("%+v came back as %+v, %v", report, again, err)
 		}

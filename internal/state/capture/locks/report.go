@@ -15,7 +15,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -152,11 +151,8 @@ func Unanswered(encoded []byte) (mark uint64) {
 	return r.Unanswered
 }
 
-// Encode returns the report as it travels in the log, at the cluster's version. It is never empty.
-func (r Report) Encode(cluster *version.Gate) []byte {
-	if !cluster.Allows(version.LockReportFields) {
-		r = r.withFieldsAsLocks()
-	}
+// Encode returns the report as it travels in the log. It is never empty.
+func (r Report) Encode() []byte {
 	var w wire.Writer
 	WriteList(&w, r.Held)
 	WriteList(&w, Merge(slices.Clone(r.Taken.ranges)))
@@ -185,19 +181,7 @@ func (r *Report) codeTagged(c wire.Codec) {
 	c.EndTagged()
 }
 
-// withFieldsAsLocks returns a report as cluster version 2 has it, with write locks on no file for its tagged fields.
-func (r Report) withFieldsAsLocks() Report {
-	old := Report{Held: slices.Clone(r.Held), Taken: r.Taken}
-	if r.Barred {
-		old.Held = slices.Insert(old.Held, 0, Lock{Start: r.BarredForRelease, End: r.BarredForRelease, Write: true})
-	}
-	if r.Unanswered != 0 {
-		old.Held = append(old.Held, Lock{End: r.Unanswered, Write: true, Flock: true})
-	}
-	return old
-}
-
-// withLocksAsFields reverses [Report.withFieldsAsLocks].
+// withLocksAsFields reads a report of disk format 2, which has write locks on no file for its tagged fields.
 func (r Report) withLocksAsFields() Report {
 	if last := len(r.Held) - 1; last >= 0 && r.Held[last].Inode == 0 && r.Held[last].Flock {
 		r.Unanswered, r.Held = r.Held[last].End, r.Held[:last]
