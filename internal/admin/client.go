@@ -44,6 +44,8 @@ type Client struct {
 	trust  atomic.Pointer[trust]
 
 	burst burst
+	// upgraded says, by address, whether a node ran this release when it was last asked.
+	upgraded sync.Map
 
 	surveying sync.Mutex
 	surveyed  time.Time
@@ -71,7 +73,7 @@ func (e *lostError) Error() string { return fmt.Sprintf("lost the node at %s: %v
 
 func (e *lostError) Unwrap() []error { return []error{&Error{Code: Unavailable}, e.err} }
 
-// pick returns the first node to say that it is fit, or else the best of those
+// pick returns the first upgraded node to say that it is fit, or else the best of those
 // that answer at all. Dead, paused and isolated nodes cost almost no time.
 func (c *Client) pick(ctx context.Context, except []string) (string, error) {
 	if err := c.surveyRevocations(ctx, false); err != nil {
@@ -94,7 +96,7 @@ func (c *Client) pick(ctx context.Context, except []string) (string, error) {
 		running++
 		go func() {
 			notify.Sleep(race, delay)
-			fitness, err := call[Fitness](race, c, endpoint.Address, "GET", "/v1/fitness", nil)
+			fitness, err := c.askFitness(race, endpoint.Address)
 			entrants <- entrant{endpoint.Address, fitness, err}
 		}()
 	}
@@ -111,7 +113,7 @@ func (c *Client) pick(ctx context.Context, except []string) (string, error) {
 			refusal = cmp.Or(refusal, e.err)
 		case e.err != nil:
 			failure = cmp.Or(failure, e.err)
-		case e.fitness.InTouch && e.fitness.Catalog:
+		case e.fitness.InTouch && e.fitness.Catalog && e.fitness.isUpgraded():
 			return e.address, nil
 		case best.address == "":
 			defer time.AfterFunc(raceGrace, cancel).Stop()
@@ -138,15 +140,13 @@ func (c *Client) Arch(ctx context.Context) (string, error) {
 	return cmp.Or(fitness.Arch, runtime.GOARCH), err
 }
 
-func (f Fitness) rank() int {
-	switch {
-	case f.InTouch:
-		return 2
-	case f.Catalog:
-		return 1
-	default:
-		return 0
+func (f Fitness) rank() (rank int) {
+	for _, merit := range []bool{f.InTouch, f.Catalog, f.isUpgraded()} {
+		if rank *= 2; merit {
+			rank++
+		}
 	}
+	return rank
 }
 
 func isCode(err error, code Code) bool {
@@ -269,7 +269,6 @@ func (c *Client) send(ctx context.Context, address, method, path string, value a
 	var refusal Error
 	if json.NewDecoder(response.Body).Decode(&refusal) != nil || refusal.Code == "" {
 		refusal = *errorf(Failed, "the node at %s answered %s", address, response.Status)
-		refusal.noRoute = response.StatusCode == http.StatusNotFound
 	}
 	return nil, &refusal
 }

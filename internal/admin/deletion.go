@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -66,12 +65,6 @@ func (s *Server) confirmDeletion(ctx context.Context, service catalog.Service) e
 }
 
 func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force bool) (done Deleted, _ error) {
-	// Holders need no primary, and an incarnation from which the service was recovered may have its own.
-	if service.Spec.QueueLifetime() > 0 || len(service.RecoveredFrom()) > 0 {
-		if err := s.purges.checkNoOldNodeIsAway(service); err != nil {
-			return done, err
-		}
-	}
 	down := s.nodesOtherThan(catalog.Names(s.alive(s.Catalog.Nodes())))
 	if err := s.purges.checkNoQuorumAmong(down, service); err != nil && !force {
 		return done, fmt.Errorf("%w; try again, or use --force if they are off", err)
@@ -80,11 +73,6 @@ func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force
 	stopped, err := retire.Stop(ctx, groups{s}, request)
 	if err != nil {
 		return done, errorf(Unavailable, "%v", err)
-	}
-	if stopped.Reported == nil {
-		if err := s.purges.checkNoOldNodeIsAway(service); err != nil {
-			return done, err
-		}
 	}
 	if stopped.Unarchived != nil {
 		done.Unarchived = stopped.Unarchived.Error()
@@ -96,10 +84,7 @@ func (s *Server) eraseStopped(
 	ctx context.Context, service catalog.Service, reported *catalog.Retired, force bool,
 ) error {
 	name := service.ID.Name
-	away := slices.DeleteFunc(catalog.Names(s.Catalog.Nodes()), func(node id.Node) bool {
-		return node == s.self || s.Peers.Alive(node)
-	})
-	tombstone, err := s.Catalog.DeleteDespite(ctx, service.ID, reported, away)
+	tombstone, err := s.Catalog.DeleteDespite(ctx, service.ID, reported)
 	if errors.Is(err, catalog.ErrConflict) {
 		return err // the name has passed to another incarnation, which has not been stopped
 	} else if err != nil {

@@ -34,7 +34,7 @@ var errUnseen = errors.New("the node cannot be asked")
 type kept struct {
 	InPlace []id.Service `json:"in_place"`
 	Aside   []id.Service `json:"aside"`
-	// Late are those of Aside that were deleted. The previous release tells of no others that were.
+	// Late are those of Aside that were deleted.
 	Late []id.Service `json:"late,omitempty"`
 	// Unerased are those of which it has anything but what is set aside.
 	Unerased []id.Service `json:"unerased,omitempty"`

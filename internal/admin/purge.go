@@ -11,7 +11,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/purge"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // purgeTimeout allows for large copies on slow disks. A node goes on erasing after it.
@@ -46,24 +45,6 @@ func (p purges) erase(r *http.Request, items []purge.Item) (purge.Report, error)
 			fmt.Sprintf("%s erased the %s that %s had set aside", callerOf(ctx), item.Kind, item.Node))
 	}
 	return report, nil
-}
-
-// checkNoOldNodeIsAway comes before a deletion after which a node that is cut off could still acknowledge writes.
-// The previous release may erase those when it reads of the deletion.
-func (p purges) checkNoOldNodeIsAway(service catalog.Service) error {
-	var away []id.Node
-	for _, node := range p.Catalog.Nodes() {
-		mayTakeWrites := service.Spec.AllowsSite(node.Site) || slices.Contains(service.Members, node.Name)
-		if mayTakeWrites && node.Protocol < version.Newest && !p.Peers.Alive(node.Name) {
-			away = append(away, node.Name)
-		}
-	}
-	if len(away) == 0 {
-		return nil
-	}
-	return errorf(Unavailable, "%v cannot be reached, and may still take writes for %s, which the previous release "+
-		"would then erase. Bring those nodes back, or run `driftwell node revoke NODE` for any that is gone for good, "+
-		"and delete again", away, service.ID.Name)
 }
 
 // checkNoQuorumAmong returns an error if some nodes could go on running an instance of a service by themselves.

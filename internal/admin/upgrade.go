@@ -2,13 +2,10 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"net/http"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/upgrade"
-	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // onUpgrade serves one of the methods of an [upgrade.Keeper].
@@ -18,28 +15,10 @@ func onUpgrade(c *catalog.Catalog, work func(context.Context, *catalog.Catalog) 
 
 // Upgrade says how far an upgrade of the cluster has come.
 func (c *Client) Upgrade(ctx context.Context) (upgrade.Status, error) {
-	s, err := ask[upgrade.Status](ctx, c, "GET", "/v1/upgrade", nil)
-	if refusal, ok := errors.AsType[*Error](err); !ok || !refusal.noRoute {
-		return s, err
-	}
-	// The node that answered has yet to be upgraded, but it knows which others have been.
-	s = upgrade.Status{Version: version.Oldest, Newest: version.Newest, Older: []id.Node{}, Unaware: []id.Node{}}
-	nodes, err := c.Nodes(ctx)
-	for _, node := range nodes {
-		if node.Protocol < version.Newest {
-			s.Older = append(s.Older, node.Name)
-		}
-	}
-	return s, err
+	return ask[upgrade.Status](ctx, c, "GET", "/v1/upgrade", nil)
 }
 
 // FinishUpgrade raises the cluster's version, after which no node can go back to an older program.
 func (c *Client) FinishUpgrade(ctx context.Context) (upgrade.Status, error) {
-	s, err := ask[upgrade.Status](ctx, c, "POST", "/v1/upgrade/finish", nil)
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.noRoute {
-		if s, _ := c.Upgrade(ctx); s.Objection() != nil {
-			return s, errorf(Conflict, "%v", s.Objection())
-		}
-	}
-	return s, err
+	return ask[upgrade.Status](ctx, c, "POST", "/v1/upgrade/finish", nil)
 }

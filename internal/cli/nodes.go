@@ -42,7 +42,7 @@ func newNodesCommand() *cobra.Command {
 				return nil, err
 			}
 		}
-		// A node of the previous release does not know the question, and keeps to no seal.
+		// If this fails, so does the list.
 		seal, _ := client.CatalogSeal(ctx)
 		if seal.Unreachable {
 			note(cmd, "Warning: the node that answered cannot reach the catalog. Services go on, "+

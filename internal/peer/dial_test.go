@@ -153,7 +153,8 @@ func TestThePreviousReleaseIsRefusedOnlyOnceTheUpgradeHasFinished(t *testing.T) 
 		}
 	})
 	d.gate = version.NewGate(version.Oldest)
-	if h := d.dial(t.Context(), heartbeatProtocol, redialInterval); h.err != nil || d.heard.Load() != 2 {
+	h := d.dial(t.Context(), heartbeatProtocol, redialInterval)
+	if h.err != nil || d.heard.Load() != int64(version.Oldest) {
 		t.Errorf("during the upgrade: heard version %d, and %v", d.heard.Load(), h.err)
 	}
 	d.gate.Raise(version.Newest)

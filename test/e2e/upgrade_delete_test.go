@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/purge"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
 // A node of one release forces a deletion, while the only member, which runs the other, is cut off and takes a write.
-// That member then changes its release before it reads of the deletion. The previous one has put dates in its log.
+// That member then changes its release before it reads of the deletion.
 func TestAWriteAfterAForcedDeletionIsKeptInTheMiddleOfAnUpgrade(t *testing.T) {
 	t.Parallel()
 	for name, oldHears := range map[string]bool{"the old release hears": true, "the new one hears": false} {
@@ -34,11 +35,10 @@ func TestAWriteAfterAForcedDeletionIsKeptInTheMiddleOfAnUpgrade(t *testing.T) {
 				c.restartWith(newProgram(), "tokyo-1")
 				deleter, hearer = london, previousProgram()
 			}
-			expectFailure(london, deployArgs(london, s.Spec.With(rig.Spec{"require_framing": true})), "upgrade finish")
-			for _, keys := range []rig.Spec{{"uses": []string{"other"}}, {"ports": []rig.Spec{{"name": "a", "port": 1}}}} {
-				expectFailure(london, deployArgs(london, s.Spec.With(keys)), "`ports` or `uses`", "upgrade finish")
-			}
 			c.Must(c.Isolate(ctx, "tokyo", false))
+			if !oldHears {
+				c.install(previousProgram())
+			}
 			deleter.Run("delete", s.Name, "--yes", "--force")
 			opsNote(s, "tokyo-1", "late")
 			restart(hearer)
@@ -70,28 +70,38 @@ func TestAWriteAfterAForcedDeletionIsKeptInTheMiddleOfAnUpgrade(t *testing.T) {
 	}
 }
 
-// An old witness finds no dates in an upgraded leader's entries, and an old holder erases all its writes.
-func TestNoDeletionInTheMiddleOfAnUpgradeLeavesOldNodesToEraseLaterWrites(t *testing.T) {
+// Holders that are cut off accept writes after the deletion. Tokyo hears of it on the old program. Seoul goes back to
+// that before it hears, and Osaka once it has quarantined its writes.
+func TestQueuedWritesAfterADeletionInMidUpgradeAreKeptWhicheverProgramHearsOfIt(t *testing.T) {
 	asia := []string{"tokyo", "seoul", "osaka"}
-	c := upOn(t, previousProgram(), 20*time.Millisecond, slices.Concat(opsEurope, asia)...)
-	s := c.Deploy(opsSpec(rig.Spec{"sites": asia}), "--primary", "tokyo")
-	queued := c.Deploy(opsSpec(opsQueued).With(rig.Spec{"name": "queued", "f": 0}), "--primary", "london")
-	c.Deploy(opsSpec(rig.Spec{"name": "plain", "f": 0}), "--primary", "london")
-	c.restartWith(newProgram(), "london-1", "tokyo-1")
+	c, ctx := upOn(t, previousProgram(), 20*time.Millisecond, slices.Concat(opsEurope, asia)...), t.Context()
+	s := c.Deploy(opsSpec(opsQueued), "--primary", "london")
+	c.restartWith(newProgram(), "london-1", "seoul-1", "osaka-1")
 	opsCutOff(s, asia...)
-
-	london := c.At("london-1")
-	expectFailure(london, []string{"delete", s.Name, "--yes", "--force"}, "[osaka-1 seoul-1]", "node revoke")
-	expectFailure(london, []string{"delete", queued.Name, "--yes"}, "[osaka-1 seoul-1]", "node revoke")
-	london.Run("delete", "plain", "--yes")
-	opsNote(s, "tokyo-1", "late")
-	opsAwait(queued, "202", "seoul-1", "POST /queued", "late")
-	c.Must(c.Heal(t.Context()))
-	opsAwaitSettledQueue(queued)
-	for _, s := range []*rig.Service{s, queued} {
-		if notes := opsNotes(s, "london-1"); !slices.Equal(notes, []string{"late"}) {
-			t.Errorf("%s has %q", s.Name, notes)
-		}
-		c.Eventually("a deletion", func() error { _, err := london.Try("delete", s.Name, "--yes"); return err })
+	c.At("london-1").Run("delete", s.Name, "--yes")
+	for _, site := range asia {
+		opsAwait(s, "202", site+"-1", "POST /queued", site, "Idempotency-Key", site)
 	}
+
+	c.install(previousProgram())
+	c.Must(c.Stop(ctx, "seoul-1"))
+	c.Must(c.Start(ctx, "seoul-1"))
+	c.Must(c.Heal(ctx))
+	expectQuarantined := func() {
+		c.Eventually("two quarantined copies of each write", func() error {
+			var report purge.Report
+			err, copies := c.At("london-1").TryJSON(&report, "purge"), 0
+			for _, item := range report.Items {
+				copies += item.Writes
+			}
+			if err == nil && copies < 2*len(asia) {
+				return fmt.Errorf("there are %+v", report)
+			}
+			return err
+		})
+	}
+	expectQuarantined()
+	c.restartWith(previousProgram(), "osaka-1")
+	c.restartWith(newProgram(), "tokyo-1", "seoul-1", "osaka-1")
+	expectQuarantined()
 }

@@ -155,15 +155,31 @@ func TestTokensOutliveARestoreOfABackupFromBeforeAnUpgrade(t *testing.T) {
 	})
 }
 
+// The operator upgrades one node, and is told to stop all. Until then the others go on.
 func TestANodeThatIsTooOldForAnUpgradeNodeByNodeIsRefused(t *testing.T) {
+	t.Parallel()
 	programs := strings.Fields(*oldPrograms)
-	c := upOn(t, programs[1], 4*time.Millisecond, "london", "paris", "rome")
-	c.install(newProgram())
-	c.Must(c.Stop(t.Context(), "london-1"))
-	c.Must(c.Start(t.Context(), "london-1"))
-	testkit.Polling{Every: time.Second, For: rig.Patience}.Await(t, "the node says what to do", func() bool {
-		report, _ := c.At("london-1").Try("nodes", "--json")
-		return strings.Contains(string(report), "stop all nodes")
-	})
-	expectFailure(c.At("london-1"), []string{"upgrade", "finish"}, "paris-1, rome-1")
+	for _, program := range []string{programs[1], programs[len(programs)-1]} {
+		t.Run(filepath.Base(program), func(t *testing.T) {
+			c := upOn(t, program, 4*time.Millisecond, "london", "paris", "rome")
+			s := c.Deploy(kioskSpec("kiosk"), "--primary", "paris")
+			c.install(newProgram())
+			c.Must(c.Stop(t.Context(), "london-1"))
+			c.Must(c.Start(t.Context(), "london-1"))
+			testkit.Polling{Every: time.Second, For: rig.Patience}.Await(t, "the node says what to do", func() bool {
+				report, _ := c.At("london-1").Try("nodes", "--json")
+				return strings.Contains(string(report), "stop all nodes")
+			})
+			expectFailure(c.At("london-1"), []string{"upgrade", "finish"}, "paris-1, rome-1")
+
+			c.install(program) // An old node compares its version with the catalog's as it starts.
+			c.Must(c.Stop(t.Context(), "rome-1"))
+			c.Must(c.Start(t.Context(), "rome-1"))
+			alone := kioskSpec("alone").With(rig.Spec{"f": 0})
+			mixedCluster{c.At("rome-1"), c.installed}.Deploy(alone, "--primary", "rome")
+			c.stopAllAndUpgrade()
+			c.finishUpgrade()
+			opsAwait(s, "200", "london-1", "PUT /files/note", "saved")
+		})
+	}
 }

@@ -177,7 +177,7 @@ func (k *keyed) deleteKey(at *machine, key string) {
 			var retired catalog.Retired
 			retired, err = at.operator.Retire(ctx, record.ID)
 			if stopped = true; err == nil {
-				record, err = at.records.DeleteDespite(ctx, record.ID, &retired, nil)
+				record, err = at.records.DeleteDespite(ctx, record.ID, &retired)
 			}
 		}
 		if err == nil && stopped { // Real nodes offer each other a tombstone, even if the reply to its command was lost.
@@ -197,7 +197,7 @@ func (k *keyed) deleteAgain(at *machine) error {
 		record, err := at.records.FetchStored(k.t.Context(), instance.Name)
 		if err == nil && record.Runs(instance) {
 			k.note(at.Name, "DELETED-AGAIN", instance.String())
-			if record, err = at.records.DeleteDespite(k.t.Context(), instance, nil, nil); err == nil {
+			if record, err = at.records.DeleteDespite(k.t.Context(), instance, nil); err == nil {
 				k.announce(at, record)
 			}
 		}

@@ -181,11 +181,6 @@ func (h *Host) Exec(context.Context, string, string) (io.ReadWriteCloser, error)
 	return nil, errors.ErrUnsupported
 }
 
-// Logs returns a line that would clear a terminal.
-func (h *Host) Logs(context.Context, string, operator.LogCursor) ([]applog.Line, error) {
-	return []applog.Line{{Node: h.State().Primary, Time: time.Now(), Text: "hello\x1b[2J"}}, nil
-}
-
 // Change takes every request for a move.
 func (h *Host) Change(ctx context.Context, _ string, request mover.Request, _ func(operator.Progress)) error {
 	if err := h.admit(ctx, operator.OfPlaces); err != nil {
@@ -246,8 +241,8 @@ func (h *Host) Unerased() ([]id.Service, error) { return nil, nil }
 // Jobs implements [admin.Host].
 func (*Host) Jobs(context.Context, id.Service) (jobs.Report, error) { return jobs.Report{}, nil }
 
-// Output is [Host.Logs] in a batch.
-func (h *Host) Output(ctx context.Context, name string, _ applog.Seen) ([]applog.Batch, error) {
-	lines, err := h.Logs(ctx, name, nil)
-	return []applog.Batch{applog.Pack(lines)}, err
+// Output returns a line that would clear a terminal.
+func (h *Host) Output(context.Context, string, applog.Seen) ([]applog.Batch, error) {
+	lines := []applog.Line{{Node: h.State().Primary, Time: time.Now(), Text: "hello\x1b[2J"}}
+	return []applog.Batch{applog.Pack(lines)}, nil
 }

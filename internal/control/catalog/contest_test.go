@@ -92,7 +92,7 @@ func TestAServiceContestsTheDeletionOfASecondGroup(t *testing.T) {
 	former.Voting = catalog.Voting{Index: 5, Term: 1}
 	present, second := former, catalog.Retired{Restarts: afterRestart(former.Voting, 1).Restarts}
 	present.Voting.Index = 9
-	tombstone := testkit.Must(c.DeleteDespite(t.Context(), former.ID, &second, nil))
+	tombstone := testkit.Must(c.DeleteDespite(t.Context(), former.ID, &second))
 	wantContested(t, present, tombstone)
 	if !mirrorOf(t, former, tombstone).ShowsDeleted(former.ID) {
 		t.Error("a record that is only old has undone the deletion")

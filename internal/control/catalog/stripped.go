@@ -32,7 +32,7 @@ type olderCache struct {
 func (c *Catalog) noteCachesWriter() {
 	self, listed := c.Node(c.config.Self.Name)
 	if listed && self.Protocol < c.config.Self.Protocol && c.config.Version != nil {
-		c.olderCache.Store(&olderCache{writer: max(self.Protocol, version.Oldest), cluster: c.config.Version})
+		c.olderCache.Store(&olderCache{writer: self.Protocol, cluster: c.config.Version})
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 	"github.com/driftwell/driftwell/internal/version"
 )
 
-// versionKey holds the cluster's version, which only ever rises. A catalog without it is at [version.Oldest].
+// versionKey holds the cluster's version, which only ever rises. A catalog without it, or with a lower one,
+// counts as at [version.Oldest]. That is never stored, so one node that is upgraded too far ends none of the others.
 const versionKey = "/driftwell/version"
 
 // VersionKeeper is a node's own memory of the cluster's version, which makes up for a catalog that has gone back.
@@ -123,5 +124,5 @@ func readVersion(ctx context.Context, kv clientv3.KV) (version.Cluster, error) {
 	if err != nil {
 		return 0, fmt.Errorf("read the cluster's version: %w", err)
 	}
-	return version.Cluster(stored), nil
+	return max(version.Cluster(stored), version.Oldest), nil
 }

@@ -167,9 +167,6 @@ func (p *Purger) Erase(ctx context.Context, items []Item) Report {
 }
 
 func (r *Report) fail(node id.Node, err error) {
-	if errors.Is(err, peer.ErrUnhandled) {
-		err = errors.New("it runs the previous release")
-	}
 	r.Failures = append(r.Failures, Failure{node, err.Error()})
 }
 

@@ -84,14 +84,3 @@ func (o *Output) Answer(r operator.OutputRequest) []applog.Batch {
 	}
 	return o.Unseen(r.Seen, r.Since, o.m.Sandbox.Output.Lines())
 }
-
-// After answers [operator.MethodLogs], with the member's own last lines.
-func (o *Output) After(last operator.LogPosition) (lines []applog.Line) {
-	if last.Series != o.Series {
-		last.Number = 0
-	}
-	for _, line := range o.m.Sandbox.Output.After(last.Number) {
-		lines = append(lines, o.Label(line))
-	}
-	return lines
-}

@@ -95,7 +95,6 @@ func (r *Register) Dirs(service id.Service) (dirs []string) {
 }
 
 // MarkLate records, durably, that a volume or a log may have changed since its service was deleted.
-// The previous release erases what lacks that mark.
 func (r *Register) MarkLate(volumeDir string) error {
 	if err := r.cfg.Disk.MkdirAll(filepath.Join(volumeDir, lateMark)); err != nil {
 		return err

@@ -6,7 +6,6 @@ package staying
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -68,7 +67,7 @@ func (p *Poll) call(node id.Node) {
 	defer cancel()
 	stays, err := peer.CallJSON[bool](ctx, p.peers, node, method, struct{}{})
 	answer := Leaves
-	if stays || errors.Is(err, peer.ErrUnhandled) { // The previous release cannot say, and is upgraded one by one.
+	if stays && err == nil {
 		answer = Stays
 	}
 	p.mu.Lock()
