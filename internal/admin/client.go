@@ -237,6 +237,9 @@ func follow[T any](ctx context.Context, c *Client, address, path string, request
 
 // send returns a response whose status is 200. The body is value as JSON, unless that is nil, and then any payload.
 func (c *Client) send(ctx context.Context, address, method, path string, value any, payload ...io.Reader) (*http.Response, error) {
+	if err := c.checkProgram(ctx, address, method, path); err != nil {
+		return nil, err
+	}
 	var body io.Reader
 	if value != nil {
 		encoded, err := json.Marshal(value)
