@@ -214,6 +214,17 @@ func TestATokenStaysRevokedWhileAllWhoKnowThatAreDown(t *testing.T) {
 	}
 }
 
+// Only the node for which the catalog waits still has the revocation.
+func TestATokenStaysRevokedWhileTheCatalogIsSealed(t *testing.T) {
+	f := start(t)
+	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	f.revokeAt("d")
+	f.sealWithout("d")
+	if got, _ := f.call(1, token.Secret, "GET /v1/services"); got != http.StatusServiceUnavailable {
+		t.Errorf("a revoked token got %d", got)
+	}
+}
+
 // Most nodes have a revocation that the restored catalog lacks, and all of those lose their disks.
 func TestATokenWhoseRevocationEveryDiskHasLostWorksUntilItIsRevokedAgain(t *testing.T) {
 	f := start(t)

@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/execution"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // agreeable is a machine with a valid certificate, which knows of no revocation, and counts the calls with a body.
@@ -24,7 +26,7 @@ func (f fixture) agreeable(name string, told *atomic.Int32) string {
 		case r.URL.Path == "/v1/revocations":
 			_, _ = io.WriteString(w, "[]")
 		case r.Method == http.MethodGet:
-			_, _ = io.WriteString(w, `{"in_touch": true, "catalog": true}`)
+			_, _ = fmt.Fprintf(w, `{"in_touch": true, "catalog": true, "protocol": %d}`, version.Newest)
 		default:
 			told.Add(1)
 			w.WriteHeader(http.StatusTeapot)
