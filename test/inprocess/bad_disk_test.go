@@ -244,7 +244,10 @@ func TestADeletionErasesAServiceFromALogThatWasSetAside(t *testing.T) {
 		c.setTheOnlyLogAside()
 		d := c.machines[0].disk
 		d.SetFault(nil)
-		c.registry.update(func(r *catalog.Service) bool { r.State = catalog.Deleted; return true })
+		c.registry.update(func(r *catalog.Service) bool {
+			r.State, r.Endings = catalog.Deleted, r.EndingsWith(catalog.Retired{})
+			return true
+		})
 		time.Sleep(time.Minute)
 		for _, path := range d.Files() {
 			file := testkit.Must(d.Open(path))

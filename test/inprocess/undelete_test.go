@@ -151,3 +151,16 @@ func TestADeletionErasesAServiceThatRestartedAfterItHadStopped(t *testing.T) {
 		}
 	})
 }
+
+// 5eba9b2 has carried out both the deletion and the restart after the restore, and marks neither.
+func TestATombstoneThatNamesNoHistoryErasesNone(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(awakeSpec(""))
+		c.book(c.awaitRedundant(), "new")
+		restored := c.awaitRedundantAt(c.machines[0])
+		record, _ := c.registry.Service(serviceName)
+		c.spread(catalog.Service{ID: record.ID, State: catalog.Deleted})
+		c.expectAllKept(restored)
+	})
+}

@@ -23,7 +23,8 @@ func (n *Node) PrecedesDeletion(record catalog.Service, service id.Service) bool
 	if files.NeverServed() || record.EndingOf(service).Unready {
 		return true // It has taken no write.
 	}
-	confirmed := !record.DeletedByForce(service)
+	// A tombstone of cluster version 1 does not say which history it ended.
+	confirmed := !record.DeletedByForce(service) && record.EndingOf(service).Incarnation != 0
 	log, unread, done, err := n.Logs.furthest(service.String())
 	if err != nil {
 		return false
