@@ -18,7 +18,7 @@ import (
 var (
 	// sameAtOlderNodes mean the same to the previous release, as every GET does.
 	sameAtOlderNodes = []string{
-		"* /v1/nodes/*/drain", "POST /v1/revocations", "DELETE /v1/catalog/seal", "POST /v1/upgrade/finish",
+		"* /v1/nodes/*/drain", "POST /v1/revocations", "DELETE /v1/catalog/seal",
 		"POST /v1/tenants/*/tokens", "DELETE /v1/tenants/*/tokens/*", "PUT /v1/services/*/placement",
 		"POST /v1/services/*/output/searches", "POST /v1/services/*/executions", "POST /v1/services/*/ports/*/trunks",
 	}

@@ -117,7 +117,7 @@ type Refused struct {
 	// Release and Spec, which is JSON, come with [Outdated].
 	Release id.Release
 	Spec    string
-	// LedgerAge, which is committed, comes with [TooLate]. Only a holder of the previous release reads it.
+	// LedgerAge, which is committed, comes with [TooLate].
 	LedgerAge time.Duration
 }
 

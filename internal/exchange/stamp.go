@@ -31,7 +31,7 @@ func (s Stamp) Split() (date time.Duration, longName uint64) {
 	return max(s.Age-excess, 0), 0
 }
 
-// JoinStamp reverses [Stamp.Split]. A holder of the previous release may negate a date. That is ignored.
+// JoinStamp reverses [Stamp.Split]. Disk format 2 may have a negated date. That is ignored.
 func JoinStamp(date time.Duration, longName uint64) Stamp {
 	if longName != 0 {
 		return Stamp{Age: date.Abs(), Name: longName}

@@ -117,7 +117,7 @@ func (o *origin) codeFixed(c wire.Codec) {
 	if wire.Signed(c, &date); c.R != nil {
 		o.stamp = exchange.JoinStamp(date, 0)
 	}
-	// The previous release has a reading of a node's clock here. These values are of a clock that no node has.
+	// Disk format 2 has a reading of a node's clock here. These values are of a clock that no node has.
 	node, boot, at := "", uint64(1), time.Duration(0)
 	wire.Text(c, &node)
 	wire.Number(c, &boot)

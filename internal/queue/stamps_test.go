@@ -322,7 +322,7 @@ func TestAnExpiredWriteIsNotRunWithoutThePrimary(t *testing.T) {
 	})
 }
 
-// The previous release wrote these bytes, for a write that the node "a" accepted.
+// eb61d048 wrote these bytes, for a write that the node "a" accepted.
 const previousRecord = "010000000000000000000000000000000777616974696e67010161008eda" +
 	"db8cc6d101016107128080bc8ac9d213000007636f6e74656e74"
 

@@ -45,7 +45,7 @@ type Router struct {
 // the hosts, of which a record may rightly have fewer than its release. Nodes compare it, so its form must not change.
 func (s Spec) RoutingDigest() string {
 	sum, readers := sha256.New(), s.ReaderKind()
-	if s.Outbound { // Nodes of the previous release run no readers for such a spec.
+	if s.Outbound { // The digest has never counted the readers of such a spec.
 		readers = ReadersNone
 	}
 	fmt.Fprintf(sum, "%q %q %d", s.Consistency, readers, s.Staleness)

@@ -11,7 +11,7 @@ import (
 
 const plainShop = "name: shop\nimage: shop.tar\nport: 80\nstate: /data\n"
 
-func TestEachContainerSettingIsStoredAndNeedsTheNewVersion(t *testing.T) {
+func TestEachContainerSettingIsStored(t *testing.T) {
 	for _, text := range []string{
 		"", "user: 1:1", "working_dir: /", "init: true", "files: {/a: b, /c: {text: ''}}", "aliases: [web]",
 		"health_check: {command: [ok]}", "forward: [{path: /a, port: 81}]", "sidecars: {a: {image: a, run: once}}",

@@ -15,7 +15,6 @@ const (
 	MaxStopGrace = time.Minute
 	maxStopTime  = 2 * MaxStopGrace
 	// NoStopGrace is how `stop_grace: 0s` is stored, since stored specs have zero for a key that was left out.
-	// Nodes of the previous release keep this value, and kill the app at once too.
 	NoStopGrace time.Duration = -1
 
 	lastSignal = 64

@@ -18,7 +18,7 @@ import (
 func PackSpec(ctx context.Context, s spec.Spec, dir, arch string, w io.Writer) (digest string, err error) {
 	containers, refs, images := s.Containers(), map[string]string{}, map[string]v1.Image{}
 	for i, c := range containers {
-		// Nodes of the previous release need an image for each container, and never get a spec with settings.
+		// Without settings each container has an image of its own, so that an unchanged deploy keeps its digest.
 		if !s.HasContainerSettings() || s.FirstWithImageOf(c.Name) == c.Name {
 			refs[c.Name] = Resolve(dir, c.Image)
 		}

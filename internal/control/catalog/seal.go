@@ -55,8 +55,8 @@ func (s Seal) Error() string {
 	const sealed = "the catalog has been rebuilt or restored, and is sealed until "
 	switch {
 	case len(s.Awaited) > 0:
-		return fmt.Sprintf(sealed+"these nodes have told it what they know: %v. Start them, upgrade any that runs the "+
-			"previous release, and run `driftwell node revoke NODE` for any that is gone for good", s.Awaited)
+		return fmt.Sprintf(sealed+"these nodes have told it what they know: %v. Start them, "+
+			"and run `driftwell node revoke NODE` for any that is gone for good", s.Awaited)
 	case s.NodesUnknown:
 		return sealed + "it hears from a node that has kept its disk, since only such a node can list the others. " +
 			"Start one. If none is left, or the cluster is new, run `driftwell catalog unseal`"
@@ -199,7 +199,7 @@ func (c *Catalog) setSeal(ctx context.Context, kv clientv3.KV, revision int64, s
 }
 
 // found gives an etcd its first state, before this node stores anything else there. An empty one is open only if this
-// node was told that the cluster is new. One that lists nodes, and has no state, was filled by the previous release.
+// node was told that the cluster is new. One that lists nodes, and has no state, was filled before cluster version 3.
 func (c *Catalog) found(ctx context.Context, kv clientv3.KV) error {
 	reply, err := kv.Txn(ctx).Then(
 		clientv3.OpGet(SealKey, clientv3.WithCountOnly()),

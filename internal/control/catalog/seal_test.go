@@ -141,7 +141,7 @@ func TestAnEmptyCatalogIsOpenOnlyOnTheWordThatTheClusterIsNew(t *testing.T) {
 	<-usedUp
 }
 
-// The previous release keeps no seal. Its catalog lists nodes, and has no state.
+// Cluster version 2 keeps no seal. Its catalog lists nodes, and has no state.
 func TestACatalogOfThePreviousReleaseIsOpenThoughANodeIsDown(t *testing.T) {
 	t.Parallel()
 	for _, newDisk := range []bool{false, true} {

@@ -40,7 +40,7 @@ func newCluster(t *testing.T, names ...id.Node) *cluster {
 	return &cluster{t, controltest.NewCluster(t, 1), peertest.NewAt(t, version.Oldest, names...)}
 }
 
-// registerOld lists a node as the previous release does, which knows nothing of a cluster version.
+// registerOld lists a node as the previous release does.
 func (c *cluster) registerOld(name id.Node) {
 	old := catalog.Open(c.etcd.Config(catalog.Node{Name: name, Site: id.Site(name), Protocol: version.Oldest}))
 	stop := testkit.Run(c.t, old.Run)

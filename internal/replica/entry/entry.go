@@ -31,7 +31,7 @@ const (
 
 	kinds
 
-	// Date is in logs that the previous release wrote, as a Barrier with a payload. It has no effect, and does not even
+	// Date is in logs of disk format 2, as a Barrier with a payload. It has no effect, and does not even
 	// end a leader's fencing.
 	Date = kinds
 )

@@ -82,7 +82,7 @@ func TestNoDateOfAnyHistoryCoversAForgottenKey(t *testing.T) {
 					key := Key{Text: now.String()}
 					r.must(r.Put(key, Record{State: AnswerGone}))
 					r.commit()
-					// A node of the previous release has the date.
+					// A queue of disk format 2 has the date.
 					d := r.dating()
 					stamps = append(stamps, d.Reading().Stamp, exchange.JoinStamp(d.Date(), 0))
 					runs, datedAt = append(runs, run{key, now}), append(datedAt, now, now)
