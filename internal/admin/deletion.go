@@ -66,10 +66,11 @@ func (s *Server) confirmDeletion(ctx context.Context, service catalog.Service) e
 
 func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force bool) (done Deleted, _ error) {
 	down := s.nodesOtherThan(catalog.Names(s.alive(s.Catalog.Nodes())))
-	if err := s.purges.checkNoQuorumAmong(down, service); err != nil && !force {
+	if err := (instancesAPI{s}).checkNoQuorumAmong(ctx, down, service); err != nil && !force {
 		return done, fmt.Errorf("%w; try again, or use --force if they are off", err)
 	}
 	request := retire.Request{Service: service, Archived: archives{s}.fateOf(ctx, service).Store != "", Force: force}
+	request.Directory = instancesAPI{s}.closer()
 	stopped, err := retire.Stop(ctx, groups{s}, request)
 	if err != nil {
 		return done, errorf(Unavailable, "%v", err)
@@ -92,7 +93,10 @@ func (s *Server) eraseStopped(
 	}
 	aware := s.announceDeletion(ctx, tombstone)
 	s.purges.finishDeletion(ctx, service, aware)
-	if err := s.purges.checkNoQuorumAmong(s.nodesOtherThan(aware), service); err != nil && !force {
+	if instancesStopped := (instancesAPI{s}).closer() != nil; instancesStopped || force {
+		return nil
+	}
+	if err := (instancesAPI{s}).checkNoQuorumAmong(ctx, s.nodesOtherThan(aware), service); err != nil {
 		return fmt.Errorf("%s is deleted, but %w", name, err)
 	}
 	return nil

@@ -32,6 +32,9 @@ type Instances interface {
 	Page(ctx context.Context, service string, from int) (records []catalog.Service, next int, _ error)
 	AllReady(ctx context.Context, service string) ([]catalog.Service, error)
 	Standing(ctx context.Context, service string) (status.Standing, error)
+	AcceptLoss(ctx context.Context, service string) error
+	Close(ctx context.Context, service string) error
+	MarkEmptied(ctx context.Context, service string) error
 	Status(context.Context, catalog.Service) status.Instances
 	CreateInTurn(ctx context.Context, name string) (_ catalog.Service, made bool, _ error)
 	FoundFrom(

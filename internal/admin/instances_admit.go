@@ -117,7 +117,7 @@ func (a instancesAPI) found(
 		return Deployed{}, err
 	}
 	first.Code.Spec.Stopped = parent.Spec.Stopped
-	record, err := a.Instances.FoundFrom(r.Context(), name, first, supply, progress)
+	record, err := a.Instances.FoundFrom(catalog.Deliberately(r.Context()), name, first, supply, progress)
 	if err != nil {
 		return Deployed{}, err
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -45,19 +44,6 @@ func (p purges) erase(r *http.Request, items []purge.Item) (purge.Report, error)
 			fmt.Sprintf("%s erased the %s that %s had set aside", callerOf(ctx), item.Kind, item.Node))
 	}
 	return report, nil
-}
-
-// checkNoQuorumAmong returns an error if some nodes could go on running an instance of a service by themselves.
-// Instances commit no tombstone for their service. They stop as their nodes hear of its deletion.
-func (p purges) checkNoQuorumAmong(unaware []id.Node, service catalog.Service) error {
-	nodes := slices.DeleteFunc(p.Catalog.Nodes(), func(n catalog.Node) bool {
-		return !slices.Contains(unaware, n.Name) || !service.Spec.AllowsSite(n.Site)
-	})
-	if !hasInstances(service) || len(sitesOf(nodes)) <= service.Spec.F {
-		return nil
-	}
-	return errorf(Unavailable, "%v cannot be reached, and may go on running instances of %s until they can",
-		catalog.Names(nodes), service.ID.Name)
 }
 
 // finishDeletion has the nodes that know of a service's deletion erase all that they have of it.

@@ -105,6 +105,7 @@ func newRecoverCommand() *cobra.Command {
 		Long: "Restart a service that lost more than f members, from the best copy that survives.\n" +
 			"Saved writes may be lost. If the missing nodes can come back with their disks, wait for them instead.\n" +
 			"It is also for a service whose members have all been restored to before its last deploy.\n" +
+			"After a directory of instances has gone back, it lets the keys that cannot be shown to be unused begin empty.\n" +
 			"If the service has two histories, --from chooses one. All other copies are set aside, and none is erased.",
 		Args: exactArgs("NAME"),
 	}
@@ -121,7 +122,9 @@ func newRecoverCommand() *cobra.Command {
 		if *dryRun && *asJSON {
 			return printJSON(cmd, plan)
 		}
-		note(cmd, "%s would go on from version %d, which %s holds.", name, plan.Version, plan.From)
+		if !plan.OnlyKeys {
+			note(cmd, "%s would go on from version %d, which %s holds.", name, plan.Version, plan.From)
+		}
 		if len(plan.Lost) > 0 {
 			note(cmd, "These members are taken for lost, and their copies will be set aside if they return: %v", plan.Lost)
 		}

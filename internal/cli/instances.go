@@ -56,7 +56,7 @@ func newInstancesCommand() *cobra.Command {
 	})
 	list := func(ctx context.Context, client *admin.Client, args []string) ([]admin.Instance, error) {
 		service, _ := client.Status(ctx, args[0]) // The listing reports any error.
-		if service.Instances != nil && service.Instances.Sealed {
+		if service.Instances != nil && (service.Instances.Sealed || service.Instances.Unproven) {
 			note(cmd, "Warning: some may be missing here, because %s.", printable(service.Instances.Problem))
 		}
 		return client.Instances(ctx, args[0])

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestNoCacheIsLedToTakeOneInstancesResponseForAnothers(t *testing.T) {
@@ -48,9 +47,6 @@ func TestAPageAtAnotherOriginCanReadThatNoInstanceWasReached(t *testing.T) {
 }
 
 func TestAnInstanceIssuesNoToken(t *testing.T) {
-	if testkit.KnownBug(t, "it issued the token") {
-		return
-	}
 	w := newWorld(t)
 	w.redeploy("instances: {key: header X-Room}")
 	w.svc.ID.Name = id.InstanceOf("shop", "ada")

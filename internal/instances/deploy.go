@@ -47,7 +47,8 @@ func (s *Service) deploy(ctx context.Context, instance catalog.Service, request 
 		if err := s.Catalog.Learn(instance); err != nil {
 			return nil, err
 		}
-		return nil, s.awaitFounder(ctx, instance)
+		parent, _ := s.Catalog.Service(id.ParentOf(instance.ID.Name))
+		return nil, s.awaitFounder(ctx, instance, parent.Members...)
 	}
 	nodes := append([]id.Node{instance.Primary}, instance.Members...)
 	at := slices.IndexFunc(nodes, func(node id.Node) bool { return node == s.self || s.Peers.Alive(node) })

@@ -100,8 +100,10 @@ func (s *Service) findWithoutFounder(ctx context.Context, name string, why error
 	return founded{Record: record}, err
 }
 
-func (s *Service) callFounder(ctx context.Context, founder id.Node, method, name string) (founded, error) {
-	result, err := peer.CallJSON[founded](ctx, s.Peers, founder, method, name)
+func (s *Service) callFounder(
+	ctx context.Context, founder id.Node, method, name string, detours ...id.Node,
+) (founded, error) {
+	result, err := callAround[founded](ctx, s, founder, detours, method, name)
 	if err == nil && result.Record.ID.Incarnation != 0 {
 		err = s.Catalog.Learn(result.Record)
 	}
@@ -137,15 +139,16 @@ func (s *Service) chooseFounder(parent catalog.Service, name string) (id.Node, e
 
 // awaitFounder returns once a record is no longer being created. It abandons one whose founder has stopped. That is
 // safe even if the founder is only cut off, since the directory then refuses to make the record ready.
-func (s *Service) awaitFounder(ctx context.Context, record catalog.Service) error {
+func (s *Service) awaitFounder(ctx context.Context, record catalog.Service, detours ...id.Node) error {
 	name := record.ID.Name
-	if _, err := s.callFounder(ctx, record.Founder, methodAwait, name); err != nil && s.Peers.Alive(record.Founder) {
+	_, err := s.callFounder(ctx, record.Founder, methodAwait, name, detours...)
+	if err != nil && s.Peers.Alive(record.Founder) {
 		return err
 	}
 	if now, _ := s.Catalog.Service(name); now.ID != record.ID || now.State != catalog.Creating {
 		return nil
 	}
-	_, err := s.Catalog.Abandon(ctx, record.ID)
+	_, err = s.Catalog.Abandon(ctx, record.ID)
 	if errors.Is(err, catalog.ErrConflict) { // It has finished meanwhile.
 		return nil
 	}

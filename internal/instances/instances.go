@@ -8,6 +8,7 @@ package instances
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -32,6 +33,9 @@ const (
 	methodDoubt    = "instances.doubt"
 	methodList     = "instances.list"
 	methodStanding = "instances.standing"
+	methodAccept   = "instances.accept"
+	methodClose    = "instances.close"
+	methodEmptied  = "instances.emptied"
 )
 
 const (
@@ -46,6 +50,8 @@ type Catalog interface {
 	Loaded() bool
 	Current() bool
 	Owner(name string) id.Tenant
+	All() iter.Seq[catalog.Brief]
+	RevokedNodes() []catalog.Node
 	Instances() []catalog.Brief
 	ForgetInstance(name string) bool
 	Learn(catalog.Service) error
@@ -97,7 +103,11 @@ func New(cfg Config) *Service {
 	serve(s, methodStanding, func(d *directory.Directory, ctx context.Context, _ struct{}) (directory.Standing, error) {
 		return d.Standing(ctx)
 	})
+	serveOrder(s, methodAccept, (*directory.Directory).AcceptLoss)
+	serveOrder(s, methodClose, (*directory.Directory).Close)
+	serveOrder(s, methodEmptied, (*directory.Directory).MarkEmptied)
 	s.handleFoundings()
+	peer.HandleJSON(s.Peers, methodRelay, s.relay)
 	peer.HandleJSON(s.Peers, methodDeploy, s.deployFromHere)
 	cfg.Peers.OnChange(func(node id.Node) {
 		if cfg.Peers.Alive(node) {
@@ -126,6 +136,33 @@ func serve[Request, Reply any](
 	})
 }
 
+// serveOrder is [serve] for a call that has neither request nor reply, and [Service.order] makes one.
+func serveOrder(s *Service, method string, f func(*directory.Directory, context.Context) error) {
+	serve(s, method, func(d *directory.Directory, ctx context.Context, none struct{}) (struct{}, error) {
+		return none, f(d, ctx)
+	})
+}
+
+func (s *Service) order(ctx context.Context, parent, method string) error {
+	_, err := ask[struct{}](ctx, s, parent, method, struct{}{})
+	return err
+}
+
+// AcceptLoss is [directory.Directory.AcceptLoss] for the service of that name.
+func (s *Service) AcceptLoss(ctx context.Context, parent string) error {
+	return s.order(ctx, parent, methodAccept)
+}
+
+// Close is [directory.Directory.Close] for the service of that name.
+func (s *Service) Close(ctx context.Context, parent string) error {
+	return s.order(ctx, parent, methodClose)
+}
+
+// MarkEmptied is [directory.Directory.MarkEmptied] for the service of that name.
+func (s *Service) MarkEmptied(ctx context.Context, parent string) error {
+	return s.order(ctx, parent, methodEmptied)
+}
+
 // ask tries a directory's members until its leader has answered. The request must be safe to repeat.
 func ask[Reply, Request any](
 	ctx context.Context, s *Service, parent, method string, request Request,
@@ -146,7 +183,7 @@ func ask[Reply, Request any](
 			if slices.Index(nodes, node) < i {
 				continue
 			}
-			reply, err = peer.CallJSON[Reply](ctx, s.Peers, node, method, addressed[Request]{record.ID, request})
+			reply, err = callAround[Reply](ctx, s, node, record.Members, method, addressed[Request]{record.ID, request})
 			if err == nil {
 				s.leaders.Store(parent, node)
 				return reply, nil

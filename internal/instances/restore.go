@@ -24,7 +24,8 @@ func (s *Service) FoundFrom(
 		}
 	}
 	defer end()
-	record, err := s.Catalog.CreateInstance(s.ctx, name, s.Catalog.Owner(name), catalog.Publication{
+	steady := context.WithoutCancel(ctx) // If a change were cut short, its outcome would be unknown.
+	record, err := s.Catalog.CreateInstance(steady, name, s.Catalog.Owner(name), catalog.Publication{
 		Release: max(1, first.Inherited), Origin: first.ID, Spec: first.Code.Spec, ImageDigest: first.Code.ImageDigest,
 	})
 	if err != nil {
@@ -36,10 +37,10 @@ func (s *Service) FoundFrom(
 		group, err = s.foundGroup(ctx, record, material, progress)
 	}
 	if err != nil {
-		_, failure := s.Catalog.Withdraw(s.ctx, record.ID)
+		_, failure := s.Catalog.Withdraw(steady, record.ID)
 		return record, errors.Join(err, failure)
 	}
-	if record, err = s.Catalog.ActivateWith(s.ctx, record.ID, group); err == nil {
+	if record, err = s.Catalog.ActivateWith(steady, record.ID, group); err == nil {
 		s.tell(record.Members, record)
 	}
 	return record, err

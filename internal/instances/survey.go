@@ -23,6 +23,7 @@ func (s *Service) Status(ctx context.Context, parent catalog.Service) status.Ins
 	all := status.Instances{
 		Count: standing.Instances, Max: parent.Spec.Instances.Max, Current: standing.Current,
 		Failed: slices.Sorted(slices.Values(standing.Failed)), Halted: standing.Halted, Sealed: standing.Sealed,
+		Unproven: standing.Unproven != "",
 	}
 	ctx, cancel := context.WithTimeout(ctx, status.Timeout)
 	defer cancel()
@@ -36,6 +37,11 @@ func (s *Service) Status(ctx context.Context, parent catalog.Service) status.Ins
 	case all.Sealed:
 		all.Problem = "the directory of instances waits for the nodes to list theirs, and makes no new one; " +
 			"start the nodes that are down, or run `driftwell node revoke NODE` for any that is gone for good"
+	case standing.Closed:
+		all.Problem = fmt.Sprintf("a delete has begun to stop the instances; `driftwell delete %s` finishes it",
+			parent.ID.Name)
+	case all.Unproven:
+		all.Problem = standing.DescribeUnproven(parent.ID.Name)
 	case len(all.Troubled) > 0:
 		all.Problem = fmt.Sprintf("%d of the instances are not redundant; see `driftwell status %s`",
 			lacking, id.InstanceOf(parent.ID.Name, all.Troubled[0]))
@@ -68,11 +74,12 @@ func (s *Service) Page(ctx context.Context, parent string, from int) (records []
 	return page.Records, page.Next % directory.Buckets, err
 }
 
-// AllReady returns every instance of a service that may have taken a write, or fails.
+// AllReady returns every instance of a service that may have taken a write, or fails. It returns none once a
+// deletion has stopped them all.
 func (s *Service) AllReady(ctx context.Context, parent string) (ready []catalog.Service, _ error) {
 	for from := 0; from < directory.Buckets; {
 		page, err := s.List(ctx, parent, from)
-		if err != nil {
+		if err != nil || page.Emptied {
 			return nil, err
 		} else if !page.Complete {
 			return nil, errors.New("its instances cannot all be listed until every node is up and upgraded")

@@ -5,6 +5,7 @@ package instances
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/directory"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -71,11 +73,15 @@ func (s *Service) Run(ctx context.Context) {
 	defer s.cancel()
 	var compareAt time.Time
 	var unfinished map[id.Service]bool
+	var disks directory.Disks
 	for ; ctx.Err() == nil; notify.Sleep(ctx, comparePause) {
 		select {
 		case <-s.peersChanged:
 			compareAt = time.Time{}
 		default:
+		}
+		if now := directory.DisksOf(s.Catalog); s.Peers.Gate().Allows(version.DirectoryDisks) && !maps.Equal(now, disks) {
+			disks, compareAt = now, time.Time{} // A directory that is asked stores the new list.
 		}
 		if time.Now().After(compareAt) && s.compare(ctx) {
 			compareAt = time.Now().Add(compareInterval)
@@ -99,6 +105,11 @@ func (s *Service) compare(ctx context.Context) (complete bool) {
 		names[held.Name] = true
 	}
 	byParent := map[string][]directory.Belief{}
+	for service := range s.Catalog.All() { // These must be asked even if they have no instance.
+		if service.Primary == s.self && service.State == catalog.Ready && service.MaxInstances > 0 {
+			byParent[service.ID.Name] = nil
+		}
+	}
 	for name := range names {
 		record, _ := s.Catalog.Service(name)
 		record.ID.Name = name
@@ -109,8 +120,8 @@ func (s *Service) compare(ctx context.Context) (complete bool) {
 			complete = complete && s.Catalog.Loaded()
 			continue
 		}
-		for some := range slices.Chunk(beliefs, beliefsPerCall) {
-			if err := s.fetchDoubted(ctx, parent, some); err != nil {
+		for from := 0; from == 0 || from < len(beliefs); from += beliefsPerCall {
+			if err := s.fetchDoubted(ctx, parent, beliefs[from:min(from+beliefsPerCall, len(beliefs))]); err != nil {
 				s.Logger.Debug("comparing the records of instances", "service", parent, "error", err)
 				complete = false
 				break

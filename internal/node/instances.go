@@ -2,12 +2,16 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/instances"
@@ -61,4 +65,16 @@ func (n *node) mayOrderFirst(host string) error {
 	}
 	_, err := n.instances.Find(context.Background(), id.InstanceOf(parent.ID.Name, key), "certificates", false)
 	return err
+}
+
+// readDiskID returns the node's [catalog.Node.Disk]. One that cannot be read or saved only makes the disk seem new.
+func (n *node) readDiskID() string {
+	path, fresh := filepath.Join(n.Dir, "disk-id"), rand.Text()
+	if saved, err := disk.ReadWhole(disk.OS{}, path); err == nil && len(saved) == len(fresh) && utf8.Valid(saved) {
+		return string(saved)
+	}
+	if err := disk.WriteWhole(disk.OS{}, path, []byte(fresh)); err != nil {
+		n.Logger.Warn("saving the disk's ID", "error", err)
+	}
+	return fresh
 }

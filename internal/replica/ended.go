@@ -91,7 +91,7 @@ func (h *Host) sweep(service id.Service) (waits bool, _ error) {
 	if inUse {
 		return false, nil
 	}
-	switch record, _ := h.Catalog.Service(service.Name); fateOf(service, record, h.Files(service).NeverServed()) {
+	switch record, _ := h.recordOfHeld(service); fateOf(service, record, h.Files(service).NeverServed()) {
 	case erased:
 		return h.settleDeleted(service, record)
 	case setAside:

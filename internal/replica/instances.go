@@ -38,6 +38,7 @@ func (h *Host) handleInstances() {
 		return record, nil
 	})
 	handle(h, directory.MethodHeld, h.listHeld)
+	handle(h, directory.MethodSave, h.savePromotion)
 	handle(h, MethodTally, h.tally)
 }
 
@@ -77,7 +78,9 @@ func (h *Host) saveRecord(record catalog.Service) error {
 	saving := &h.saving[int(record.ID.Incarnation)%len(h.saving)]
 	saving.Lock()
 	defer saving.Unlock()
-	if saved, err := h.loadRecord(record.ID); err == nil && directory.BeliefOf(saved) == directory.BeliefOf(record) {
+	saved, err := h.loadRecord(record.ID)
+	isBehind := saved.State == catalog.Ready && record.State == catalog.Creating
+	if err == nil && (isBehind || directory.BeliefOf(saved) == directory.BeliefOf(record)) {
 		return nil
 	}
 	data, err := json.Marshal(record)
@@ -85,6 +88,26 @@ func (h *Host) saveRecord(record catalog.Service) error {
 		return err
 	}
 	return disk.WriteWhole(h.Disk, h.recordPath(record.ID), data)
+}
+
+// savePromotion leaves the mirror as it is, so that no gateway uses the instance before enough members have saved it.
+func (h *Host) savePromotion(_ context.Context, ready catalog.Service) (nothing, error) {
+	if disk.LacksDir(h.Disk, h.Files(ready.ID).Dir) {
+		return nothing{}, nil // It is no longer a member.
+	}
+	return nothing{}, h.saveRecord(ready)
+}
+
+// recordOfHeld returns the mirror's record of something that the node has files of. If that shows an instance as never
+// finished, the mirror is first given the saved record, which a census may have made ready.
+func (h *Host) recordOfHeld(held id.Service) (catalog.Service, bool) {
+	record, _ := h.Catalog.Service(held.Name)
+	if isReady := record.ID == held && record.State == catalog.Ready; id.IsInstance(held.Name) && !isReady {
+		if saved, err := h.loadRecord(held); err == nil && saved.State == catalog.Ready {
+			_ = h.Catalog.Learn(saved) // It came from a mirror.
+		}
+	}
+	return h.Catalog.Service(held.Name)
 }
 
 func (h *Host) loadRecord(instance id.Service) (record catalog.Service, _ error) {
@@ -122,6 +145,9 @@ func (h *Host) listHeld(_ context.Context, r directory.HeldRequest) (held direct
 	if _, err := h.Logs.Get(); err != nil {
 		return nil, err
 	}
+	if r.Disk != "" && r.Disk != h.DiskID {
+		return nil, fmt.Errorf("%s has a new disk, which the catalog does not show yet", h.Self)
+	}
 	all, _, err := h.Kept()
 	for _, brief := range h.Catalog.Instances() {
 		all = append(all, brief.ID)
@@ -131,7 +157,7 @@ func (h *Host) listHeld(_ context.Context, r directory.HeldRequest) (held direct
 	})
 	slices.SortFunc(all, func(a, b id.Service) int { return strings.Compare(a.Name, b.Name) })
 	for _, instance := range slices.CompactFunc(all, func(a, b id.Service) bool { return a.Name == b.Name }) {
-		record, known := h.Catalog.Service(instance.Name)
+		record, known := h.recordOfHeld(instance)
 		if !known && len(h.Inquiries.LastVoters(instance)) > 0 {
 			return nil, fmt.Errorf("%s has lost its record of %s", h.Self, instance)
 		}

@@ -13,4 +13,11 @@ const (
 // Oldest has reached a feature's version, delete its row, and the code that writes the old form.
 //
 // Keep the rows in alphabetical order.
-var ()
+var (
+	// ClosedDirectories lets a deletion mark a directory of instances as closed, and stop its group last.
+	ClosedDirectories = Feature{since: 4}
+	// DirectoryDisks lets a directory of instances store which disk each node has.
+	DirectoryDisks = Feature{since: 4}
+	// SavedPromotions has a census tell an instance's members that it is ready, before the directory says so.
+	SavedPromotions = Feature{since: 4}
+)

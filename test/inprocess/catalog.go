@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ type registry struct {
 	hostsTaken atomic.Bool
 
 	nodesMu sync.Mutex // once machines run, nodes is replaced and never changed
+	revoked []catalog.Node
 
 	mu     sync.Mutex
 	record catalog.Service
@@ -49,6 +51,25 @@ func (r *registry) Nodes() []catalog.Node {
 	r.nodesMu.Lock()
 	defer r.nodesMu.Unlock()
 	return r.nodes
+}
+
+func (r *registry) RevokedNodes() []catalog.Node {
+	r.nodesMu.Lock()
+	defer r.nodesMu.Unlock()
+	return slices.Clone(r.revoked)
+}
+
+// replaceNode replaces a node's record with those that edit returns.
+func (r *registry) replaceNode(name id.Node, edit func(catalog.Node) []catalog.Node) {
+	r.nodesMu.Lock()
+	defer r.nodesMu.Unlock()
+	i := slices.IndexFunc(r.nodes, func(n catalog.Node) bool { return n.Name == name })
+	r.nodes = slices.Concat(r.nodes[:i], edit(r.nodes[i]), r.nodes[i+1:])
+	r.nodesChanged.Broadcast()
+}
+
+func (r *registry) revoke(name id.Node) {
+	r.replaceNode(name, func(n catalog.Node) []catalog.Node { r.revoked = append(r.revoked, n); return nil })
 }
 
 func (m mirror) Service(name string) (catalog.Service, bool) {

@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -9,10 +10,12 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/gateway"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/instances"
 	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // courier carries a machine's proposal to the directory, by calling deliver. It may do so late, twice or never.
@@ -51,6 +54,19 @@ func (c *cluster) newRecords(ctx context.Context, m *machine, etcd mirror, keys 
 	})
 	return r
 }
+
+// registerDisk gives the registry the ID of a machine's disk, as package node does, and returns it.
+func (c *cluster) registerDisk(m *machine) string {
+	saved, err := disk.ReadWhole(m.disk, "disk-id")
+	if err != nil {
+		saved = []byte(rand.Text())
+		testkit.Check(c.t, disk.WriteWhole(m.disk, "disk-id", saved))
+	}
+	c.registry.replaceNode(m.Name, func(n catalog.Node) []catalog.Node { n.Disk = string(saved); return []catalog.Node{n} })
+	return string(saved)
+}
+
+func (r *records) RevokedNodes() []catalog.Node { return r.etcd.RevokedNodes() }
 
 func (r *records) catchUp() {
 	if record, exists := r.etcd.Service(serviceName); exists {

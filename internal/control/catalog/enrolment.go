@@ -92,6 +92,17 @@ func (m *Mirror) Revoked(name id.Node) bool {
 	return dropped
 }
 
+// RevokedNodes returns those, in no order. The mirror may know only the name of one.
+func (m *Mirror) RevokedNodes() (revoked []Node) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for name, n := range m.dropped {
+		n.Name = name
+		revoked = append(revoked, n)
+	}
+	return revoked
+}
+
 // nodeRecord is for the cache, which may come to save a node after it is dropped.
 func (m *Mirror) nodeRecord(name id.Node) Node {
 	m.mu.RLock()

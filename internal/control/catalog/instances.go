@@ -23,7 +23,20 @@ type Proposal struct {
 	Next *Service `json:",omitempty"`
 	// NeedsOpen keeps a directory that is sealed from storing Next.
 	NeedsOpen bool `json:",omitempty"`
+	// Deliberate marks a command that names the key, and that does not begin it empty. See [Deliberately].
+	Deliberate bool `json:",omitempty"`
 }
+
+type deliberateKey struct{}
+
+// Deliberately returns a context in which a key may be taken for unused, though its directory has no proof of that.
+// An operator can then restore an instance that the directory has lost, while clients are still kept from its key.
+func Deliberately(ctx context.Context) context.Context {
+	return context.WithValue(ctx, deliberateKey{}, true)
+}
+
+// DirectoryState is what may keep a directory from storing a proposal. [Outcome] has the meaning of each.
+type DirectoryState struct{ Sealed, Unproven, Full bool }
 
 // Outcome is a directory's committed answer to a [Proposal].
 type Outcome struct {
@@ -32,6 +45,8 @@ type Outcome struct {
 	Swapped, Lacked bool
 	// Sealed says that the directory may have lost records, and has yet to hear from enough nodes.
 	Sealed bool
+	// Unproven says that it is sealed only for the keys that have no ready instance, of which this is one.
+	Unproven bool `json:",omitempty"`
 	// Full says that Next was refused, because it would have been one instance too many.
 	Full bool
 }
@@ -42,12 +57,13 @@ func NoInstance(name string, parent Service) Service {
 }
 
 // Settle returns what a directory that has stored a record makes of a proposal. It is to store the outcome's record.
-func (p Proposal) Settle(stored Service, sealed, full bool) Outcome {
-	o := Outcome{Sealed: sealed}
+func (p Proposal) Settle(stored Service, directory DirectoryState) (o Outcome) {
 	o.Record, o.Lacked = stored.with(p.Known)
+	o.Unproven = directory.Unproven && !directory.Sealed && o.Record.State != Ready && !p.Deliberate
+	o.Sealed = directory.Sealed || o.Unproven
 	switch {
-	case p.Next == nil, sealed && p.NeedsOpen, !o.Record.sameRevision(p.Known):
-	case full && o.Record.State == Deleted && p.Next.State != Deleted:
+	case p.Next == nil, o.Sealed && p.NeedsOpen, !o.Record.sameRevision(p.Known):
+	case directory.Full && o.Record.State == Deleted && p.Next.State != Deleted:
 		o.Full = true
 	default:
 		o.Record, o.Swapped = *p.Next, true
@@ -62,9 +78,13 @@ func (s Service) sameRevision(other Service) bool {
 	return !news && s.ID == other.ID && s.State == other.State && s.Revision == other.Revision
 }
 
-type directorySealed struct{}
+type directorySealed struct{ unproven bool }
 
-func (directorySealed) Error() string {
+func (d directorySealed) Error() string {
+	if d.unproven {
+		return "the service's directory may have lost this key's instance, " +
+			"so it waits for a node or for the operator, as `driftwell status` says"
+	}
 	return "the service's directory of instances has restarted or been restored, " +
 		"and waits for all but f sites to say which they hold"
 }
@@ -84,6 +104,7 @@ func (c *Catalog) applyToInstance(ctx context.Context, change change) (Service, 
 			known = NoInstance(change.name, parent)
 		}
 		next, proposal := known, Proposal{Known: known, NeedsOpen: change.needsOpen}
+		proposal.Deliberate = ctx.Value(deliberateKey{}) != nil
 		switch err := change.edit(&next); {
 		case err == nil:
 			next.Revision, next.Parent = next.Revision+1, known.Parent
@@ -106,7 +127,7 @@ func (c *Catalog) applyToInstance(ctx context.Context, change change) (Service, 
 		case outcome.Full:
 			return Service{}, ErrFull
 		case change.needsOpen && (outcome.Sealed || outcome.Lacked && proposal.Next == nil):
-			return Service{}, directorySealed{}
+			return Service{}, directorySealed{outcome.Unproven}
 		}
 	}
 }

@@ -27,6 +27,8 @@ type Recovery struct {
 	Reach group.Position `json:"reach"`
 	// Chosen says that the operator has named From.
 	Chosen bool `json:"chosen,omitempty"`
+	// OnlyKeys says that the group is sound. The recovery only lets the keys that its directory may have lost begin empty.
+	OnlyKeys bool `json:"only_keys,omitempty"`
 	// Lost are the members that are unreachable, or came back without their data.
 	Lost []id.Node `json:"lost"`
 	// Warning says in a few sentences what may be lost.

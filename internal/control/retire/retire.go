@@ -39,6 +39,8 @@ type Groups interface {
 // Request asks for one service to be stopped.
 type Request struct {
 	Service catalog.Service
+	// Directory, if set, has a service's instances stop before it does, unless Force is set too.
+	Directory Directory
 	// Archived says that the service has an archive.
 	Archived bool
 	// Force goes on after any failure, and reports that in the [Result].
@@ -61,6 +63,9 @@ func Stop(ctx context.Context, groups Groups, r Request) (Result, error) {
 			return Result{}, fmt.Errorf("nothing was changed, since the archive of %s may lack acknowledged writes (%w); "+
 				"try again, or use --force to delete it and lose them", name, err)
 		}
+	}
+	if err := s.stopInstances(ctx); err != nil {
+		return Result{}, err
 	}
 	var result Result
 	retired, err := s.retire(ctx, r.Service)

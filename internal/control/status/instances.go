@@ -1,6 +1,10 @@
 package status
 
-import "github.com/driftwell/driftwell/internal/id"
+import (
+	"fmt"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
 
 // maxExamples bounds the keys that a [Tally] names.
 const maxExamples = 10
@@ -18,6 +22,8 @@ type Instances struct {
 	Halted bool `json:"halted,omitempty"`
 	// Sealed says that none can be made, and that some may be left out here, until more nodes have listed theirs.
 	Sealed bool `json:"sealed,omitempty"`
+	// Unproven says that keys without an instance are refused, because they may have had one.
+	Unproven bool `json:"unproven,omitempty"`
 	Tally
 	// Problem says why not all of them are known to be redundant.
 	Problem string `json:"problem,omitempty"`
@@ -70,4 +76,14 @@ type Standing struct {
 	Done   bool `json:"done,omitempty"`
 	// Sealed says that no instance can be made until more nodes have listed theirs.
 	Sealed bool `json:"sealed,omitempty"`
+	// Unproven, if set, says why a key without an instance may have had one.
+	Unproven string `json:"unproven,omitempty"`
+	// Closed says that a deletion has begun to stop the instances.
+	Closed bool `json:"closed,omitempty"`
+}
+
+// DescribeUnproven tells the owner of a service what that means, and how to end it.
+func (s Standing) DescribeUnproven(service string) string {
+	return fmt.Sprintf("keys without an instance are refused, since the directory may have lost theirs: %s. "+
+		"Otherwise `driftwell recover %s` lets them begin empty", s.Unproven, service)
 }

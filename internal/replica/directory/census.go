@@ -1,9 +1,14 @@
 package directory
 
 // An instance has members at 2f+1 sites before it is ready, and each of those has its record on disk. So all but any
-// f sites know of every instance that has ever answered.
+// f sites know of every instance that can still answer, and the seal lifts once they have listed theirs.
+//
+// That does not show a key to be unused, since its other members may have lost their disks, or be on old ones. So the
+// directory stays unproven, and neither denies nor makes an instance for a client, until every node has answered. If
+// disks have been lost at 2f+1 sites, no answer is proof, and it waits for an operator.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,10 +21,17 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
-// MethodHeld gives any node a [HeldRequest], and returns [Held].
-const MethodHeld = "instances.held"
+const (
+	// MethodHeld gives any node a [HeldRequest], and returns [Held].
+	MethodHeld = "instances.held"
+	// MethodSave gives a member of an instance its record, and returns once that is on its disk.
+	MethodSave = "instances.save"
+)
+
+var errNoList = errors.New("this node has no whole list of the others")
 
 const (
 	heldTimeout = 30 * time.Second
@@ -32,6 +44,8 @@ type HeldRequest struct {
 	Parent id.Service
 	// After is the last name of the previous page.
 	After string
+	// Disk, if set, is the one that the asker takes the node to have. A node with another refuses.
+	Disk string `json:",omitempty"`
 }
 
 // Held is one page of the answer, by name. An empty one is the last.
@@ -64,23 +78,34 @@ func (d *Directory) isSealed(h header) bool {
 type census struct {
 	mu       sync.Mutex
 	answered map[id.Node]bool
-	// unconfirmed are the instances that may have served, though a node has not heard that they were made ready.
-	unconfirmed map[id.Service]bool
+	// unconfirmed has the nodes that hold an instance which may have served, and have not heard that it was made ready.
+	unconfirmed map[id.Service]map[id.Node]bool
+	// gap says why the answers so far are no proof that a key is unused.
+	gap string
 }
 
-// open returns once the directory is not sealed, or its context has ended.
+// whyUnproven returns nothing if the directory has every row.
+func (d *Directory) whyUnproven(h header) string {
+	if !h.Unproven {
+		return ""
+	}
+	d.census.mu.Lock()
+	defer d.census.mu.Unlock()
+	return cmp.Or(d.census.gap, "not every node has listed its instances yet")
+}
+
+// open returns once the directory has every row, or its context has ended.
 func (d *Directory) open() {
-	c := &census{answered: map[id.Node]bool{}, unconfirmed: map[id.Service]bool{}}
 	for told := false; ; told = true {
 		var h header
 		err := d.peek(func(t table) (err error) { h, err = t.header(); return err })
-		if err == nil && !d.isSealed(h) {
+		if err == nil && !d.isSealed(h) && !h.Unproven {
 			return
 		} else if err == nil {
-			err = d.takeCensus(c)
+			err = d.takeCensus(h)
 		}
 		if err == nil {
-			d.cfg.Sandbox.Record("directory-opened", fmt.Sprintf("%d nodes have listed their instances", len(c.answered)))
+			d.cfg.Sandbox.Record("directory-opened", "every node has listed its instances")
 			return
 		}
 		if !notify.Sleep(d.ctx, retryDelay) {
@@ -91,18 +116,51 @@ func (d *Directory) open() {
 	}
 }
 
-func (d *Directory) takeCensus(c *census) error {
+// takeCensus asks the nodes that have not answered yet, and opens the directory as far as the answers allow.
+func (d *Directory) takeCensus(h header) error {
 	defer d.cfg.Engage()()
 	if !d.cfg.Catalog.ListsNodesFor(d.parent.ID) {
-		return errors.New("this node has no whole list of the others")
+		return errNoList
 	}
-	opening, nodes := d.stretch(), d.cfg.Catalog.Nodes()
-	nodes = slices.DeleteFunc(nodes, func(n catalog.Node) bool { return c.answered[n.Name] })
-	silent := map[id.Site]bool{}
+	opening, silent := d.stretch(), d.askNodes()
+	var lost []id.Site
+	if err := d.peek(func(t table) (err error) { lost, err = d.lostSites(t, h); return err }); err != nil {
+		return err
+	}
+	var gap error
+	switch declared := d.current().Spec; {
+	case len(silent) > 0:
+		gap = fmt.Errorf("the nodes at %v have not listed their instances; "+
+			"start them, or revoke any that are gone for good", silent)
+	case len(lost) >= declared.Voters():
+		gap = fmt.Errorf("nodes at %v are new, wiped or revoked since the state to which the directory has gone back, "+
+			"and may have held all the members of a later instance", lost)
+	default:
+		return d.endCensus(d.ctx, opening)
+	}
+	d.census.mu.Lock()
+	d.census.gap = gap.Error()
+	d.census.mu.Unlock()
+	if len(silent) > d.current().Spec.F || !d.isSealed(h) {
+		return gap
+	}
+	return errors.Join(gap, d.amend(d.ctx, func(t table) error {
+		if stored, err := t.disks(); err == nil && stored == nil && len(lost) > 0 {
+			if err := t.write(disksName, []byte("{}")); err != nil { // so that it is not taken for a mere restart later
+				return err
+			}
+		}
+		return t.editHeader(func(h *header) { h.OpenIn, h.Unproven = opening, true })
+	}))
+}
+
+// askNodes returns the sites at which some node has still not answered.
+func (d *Directory) askNodes() []id.Site {
+	c, silent := &d.census, map[id.Site]bool{}
 	var asking sync.WaitGroup
-	for _, node := range nodes {
+	for _, node := range slices.DeleteFunc(d.cfg.Catalog.Nodes(), func(n catalog.Node) bool { return c.answered[n.Name] }) {
 		asking.Go(func() {
-			err := d.mergeHoldings(node.Name, c)
+			err := d.mergeHoldings(node)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			if err != nil {
@@ -112,49 +170,99 @@ func (d *Directory) takeCensus(c *census) error {
 			}
 		})
 	}
-	if asking.Wait(); len(silent) > d.current().Spec.F {
-		return fmt.Errorf("the nodes at %v have not listed theirs; start them, or revoke any that are gone for good",
-			slices.Sorted(maps.Keys(silent)))
+	asking.Wait()
+	return slices.Sorted(maps.Keys(silent))
+}
+
+// AcceptLoss takes an operator's word that the keys which the census has not found may begin empty.
+func (d *Directory) AcceptLoss(ctx context.Context) error {
+	var h header
+	opening := d.stretch()
+	switch err := d.read(ctx, func(t table) (err error) { h, err = t.header(); return err }); {
+	case err != nil:
+		return err
+	case d.isSealed(h):
+		return errIncomplete
+	case !h.Unproven:
+		return nil
 	}
-	return d.amend(d.ctx, func(t table) error {
-		for instance := range c.unconfirmed {
-			if err := d.confirm(t, instance); err != nil {
+	return d.endCensus(ctx, opening)
+}
+
+// endCensus makes ready each instance that may have served, if nothing later is known of its key. Otherwise it could
+// be taken for a founding that never finished, and be abandoned. The directory then counts as having every row.
+func (d *Directory) endCensus(ctx context.Context, opening stretch) error {
+	holders := map[id.Service][]id.Node{}
+	d.census.mu.Lock()
+	for instance, nodes := range d.census.unconfirmed {
+		holders[instance] = slices.Collect(maps.Keys(nodes))
+	}
+	d.census.mu.Unlock()
+	var promotions []catalog.Proposal
+	for instance, nodes := range holders {
+		var known catalog.Service
+		if err := d.peek(func(t table) (err error) { known, err = t.get(instance.Name); return err }); err != nil {
+			return err
+		}
+		if known.ID != instance || known.State != catalog.Creating {
+			continue
+		}
+		ready := known
+		ready.State, ready.Revision = catalog.Ready, known.Revision+1
+		if err := d.saveAt(ctx, nodes, ready); err != nil {
+			return err
+		}
+		promotions = append(promotions, catalog.Proposal{Known: ready})
+	}
+	return d.amend(ctx, func(t table) error {
+		for _, promotion := range promotions {
+			if _, err := d.settle(t, promotion); err != nil {
 				return err
 			}
 		}
-		return t.editHeader(func(h *header) { h.OpenIn = opening })
+		return t.editHeader(func(h *header) { h.OpenIn, h.Unproven = opening, false })
 	})
 }
 
-// confirm makes an instance ready if nothing later is known of its key. Otherwise it could be taken for a founding
-// that never finished, and be abandoned.
-func (d *Directory) confirm(t table, instance id.Service) error {
-	known, err := t.get(instance.Name)
-	if err != nil || known.ID != instance || known.State != catalog.Creating {
-		return err
+// saveAt puts a promotion on the members' disks. The directory may have abandoned that founding in a history which it
+// has lost, and could go back to that. The instance would have answered by then, and only its members could say so.
+func (d *Directory) saveAt(ctx context.Context, holders []id.Node, ready catalog.Service) error {
+	if !d.allows(version.SavedPromotions) {
+		return nil
 	}
-	ready := known
-	ready.State, ready.Revision = catalog.Ready, known.Revision+1
-	_, err = d.settle(t, catalog.Proposal{Known: known, Next: &ready})
-	return err
+	ctx, cancel := context.WithTimeout(ctx, heldTimeout)
+	defer cancel()
+	listed := catalog.Names(d.cfg.Catalog.Nodes())
+	holders = slices.DeleteFunc(holders, func(node id.Node) bool { return !slices.Contains(listed, node) })
+	var failures []error
+	for _, reply := range peer.CallAll[struct{}](ctx, d.cfg.Sandbox.Peers, holders, MethodSave, ready) {
+		if reply.Err != nil {
+			failures = append(failures, reply.Err)
+		}
+	}
+	if len(failures) > 0 && len(holders)-len(failures) <= ready.Spec.F {
+		return fmt.Errorf("save the record of %s: %w", ready.ID.Name, errors.Join(failures...))
+	}
+	return nil
 }
 
-func (d *Directory) mergeHoldings(node id.Node, c *census) error {
-	request := HeldRequest{Parent: id.Service{Name: d.parent.ID.Name, Incarnation: d.parent.DeployedAs}}
+func (d *Directory) mergeHoldings(node catalog.Node) error {
+	request := HeldRequest{Parent: id.Service{Name: d.parent.ID.Name, Incarnation: d.parent.DeployedAs}, Disk: node.Disk}
 	for {
 		ctx, cancel := context.WithTimeout(d.ctx, heldTimeout)
-		held, err := peer.CallJSON[Held](ctx, d.cfg.Sandbox.Peers, node, MethodHeld, request)
+		held, err := peer.CallJSON[Held](ctx, d.cfg.Sandbox.Peers, node.Name, MethodHeld, request)
 		if cancel(); err != nil || len(held) == 0 {
 			return err
 		}
 		request.After = held[len(held)-1].Record.ID.Name
-		if err := d.amend(d.ctx, func(t table) error { return d.merge(t, held, c) }); err != nil {
+		if err := d.amend(d.ctx, func(t table) error { return d.merge(t, node.Name, held) }); err != nil {
 			return err
 		}
 	}
 }
 
-func (d *Directory) merge(t table, held Held, c *census) error {
+func (d *Directory) merge(t table, from id.Node, held Held) error {
+	c := &d.census
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, holding := range held {
@@ -162,7 +270,10 @@ func (d *Directory) merge(t table, held Held, c *census) error {
 			return errForeign
 		}
 		if holding.MayHaveServed && holding.Record.State == catalog.Creating {
-			c.unconfirmed[holding.Record.ID] = true
+			if c.unconfirmed[holding.Record.ID] == nil {
+				c.unconfirmed[holding.Record.ID] = map[id.Node]bool{}
+			}
+			c.unconfirmed[holding.Record.ID][from] = true
 		}
 		if _, err := d.settle(t, catalog.Proposal{Known: holding.Record}); err != nil {
 			return err

@@ -18,9 +18,11 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 var (
@@ -32,8 +34,14 @@ var (
 // Catalog is the node's mirror of the catalog.
 type Catalog interface {
 	Service(name string) (catalog.Service, bool)
-	Nodes() []catalog.Node
+	Nodes
 	ListsNodesFor(id.Service) bool
+}
+
+// Nodes is the part of a mirror that lists the cluster's nodes.
+type Nodes interface {
+	Nodes() []catalog.Node
+	RevokedNodes() []catalog.Node
 }
 
 // Config is what a Directory works with.
@@ -60,12 +68,16 @@ type Directory struct {
 	asking atomic.Int64
 	// onceDone is the origin of the last sweep to have reached every instance. It changes only between passes.
 	onceDone string
+	census   census
+	// These wake the goroutines that see to claims, and to the list of disks.
+	claimed, disksMayDiffer chan struct{}
 
 	// mu makes edits of the head one at a time, and guards the rest.
 	mu sync.Mutex
 	// live counts the rows that are not tombstones, in the head of counted.
 	live    int
 	counted *primary.Primary
+	claims  map[string]*claim
 	// stragglers counts the times that a record has been stored with another release than the last sweep's.
 	stragglers uint64
 	replies    replies
@@ -74,18 +86,29 @@ type Directory struct {
 // New returns a Directory that lasts until ctx ends.
 func New(ctx context.Context, cfg Config) *Directory {
 	parent, _ := cfg.Catalog.Service(cfg.Sandbox.Service.Name)
-	return &Directory{cfg: cfg, ctx: ctx, parent: parent}
+	return &Directory{
+		cfg: cfg, ctx: ctx, parent: parent, claims: map[string]*claim{},
+		census:  census{answered: map[id.Node]bool{}, unconfirmed: map[id.Service]map[id.Node]bool{}},
+		claimed: make(chan struct{}, 1), disksMayDiffer: make(chan struct{}, 1),
+	}
 }
 
 // Run takes any census that is due, and brings each release to the instances, until its context ends.
 func (d *Directory) Run() {
 	var parts sync.WaitGroup
-	parts.Go(d.open)
+	parts.Go(func() {
+		if d.open(); d.ctx.Err() == nil {
+			d.keepDisks()
+		}
+	})
+	parts.Go(d.watchClaims)
 	parts.Go(d.keepSweeping)
 	parts.Wait()
 }
 
 func (d *Directory) current() release.Release { return d.cfg.Store.Releases().Current }
+
+func (d *Directory) allows(f version.Feature) bool { return d.cfg.Sandbox.Peers.Gate().Allows(f) }
 
 func (d *Directory) check() error {
 	if d.cfg.Store.Retired() || !d.parent.Runs(d.cfg.Sandbox.Service) {
@@ -129,7 +152,8 @@ func (d *Directory) amend(ctx context.Context, edit func(table) error) error {
 		t := table{head, d.parent}
 		if d.counted != p { // The last primary's edits may have been dropped.
 			d.live, d.counted = 0, nil
-			if err := t.scan(func(r row) error { d.live += weight(r.state); return nil }); err != nil {
+			count := func(r row) error { d.live += weight(r.state); d.noteState(r.key, r.state); return nil }
+			if err := t.scan(count); err != nil {
 				return err
 			}
 			d.counted = p
@@ -174,7 +198,11 @@ func (d *Directory) owns(s catalog.Service) bool {
 func (d *Directory) consider(t table, p catalog.Proposal, full bool) (catalog.Service, catalog.Outcome, error) {
 	h, headerErr := t.header()
 	stored, err := t.get(p.Known.ID.Name)
-	return stored, p.Settle(stored, d.isSealed(h), full), errors.Join(headerErr, err)
+	outcome := p.Settle(stored, catalog.DirectoryState{Sealed: d.isSealed(h), Unproven: h.Unproven, Full: full})
+	if outcome.Swapped && d.isClosed(h) && addsGroup(p.Known, outcome.Record) {
+		return stored, catalog.Outcome{}, errClosed
+	}
+	return stored, outcome, errors.Join(headerErr, err)
 }
 
 // settle changes the head. The caller holds d.mu.
@@ -194,6 +222,7 @@ func (d *Directory) settle(t table, p catalog.Proposal) (catalog.Outcome, error)
 		return outcome, err
 	}
 	d.live += weight(outcome.Record.State) - weight(stored.State)
+	d.noteState(id.KeyOf(stored.ID.Name), outcome.Record.State)
 	return outcome, nil
 }
 
@@ -236,8 +265,10 @@ type Page struct {
 	Records []catalog.Service
 	// Next is where the following page begins, or [Buckets] after the last.
 	Next int
-	// Complete says that the directory is not sealed, so that it lacks no instance.
+	// Complete says that every instance of the page's keys which can take a write is listed as ready.
 	Complete bool
+	// Emptied says that a deletion has stopped them all.
+	Emptied bool `json:",omitempty"`
 }
 
 // pageRecords keeps a page well within a message between nodes.
@@ -254,13 +285,14 @@ func (d *Directory) List(ctx context.Context, from int) (page Page, err error) {
 		if err != nil {
 			return err
 		}
-		page.Complete = !d.isSealed(h)
+		page.Complete, page.Emptied = !d.isSealed(h) || d.isEmptied(h), d.isEmptied(h)
 		for page.Next = max(from, 0); page.Next < Buckets && len(page.Records) < pageRecords; page.Next++ {
 			rows, err := t.rows(page.Next)
 			for _, r := range rows {
 				if r.state != catalog.Deleted && err == nil {
 					var record catalog.Service
 					record, err = t.decode(r)
+					page.Complete = page.Complete && (r.state == catalog.Ready || !h.Unproven)
 					page.Records = append(page.Records, catalog.Service{
 						ID: record.ID, State: record.State, Primary: record.Primary, Members: record.Members,
 						Publication: catalog.Publication{Release: record.Release, Origin: record.Origin},
@@ -288,6 +320,7 @@ func BeliefOf(s catalog.Service) Belief { return Belief{s.ID, s.State, s.Release
 
 // Doubt returns the names of the instances of which the directory says otherwise.
 func (d *Directory) Doubt(ctx context.Context, beliefs []Belief) (names []string, err error) {
+	notify.Wake(d.disksMayDiffer) // Nodes ask whenever the list of nodes has changed.
 	err = d.read(ctx, func(t table) error {
 		for _, belief := range beliefs {
 			stored, err := t.get(belief.ID.Name)

@@ -96,6 +96,7 @@ func (d *Directory) survey(t table) (survey, error) {
 	}
 	g, publications := newGoal(d.cfg.Store.Releases().History, h.Sweep), map[string]catalog.Publication{}
 	s := survey{goal: g, standing: Standing{Release: g.wanted.Number, Change: g.alike[0].Number, Sealed: d.isSealed(h)}}
+	s.standing.Unproven, s.standing.Closed = d.whyUnproven(h), d.isClosed(h)
 	d.mu.Lock()
 	told, asking := d.repliesTo(g), d.asking.Load() > 0
 	powered := maps.Clone(told.powered)

@@ -29,9 +29,12 @@ const (
 
 // header is all that a directory stores besides its records.
 type header struct {
-	// OpenIn is the stretch of the group's life in which the directory is known to have every instance.
+	// OpenIn is the stretch of the group's life in which the directory is known to have every instance that can answer.
 	OpenIn stretch `json:"open_in,omitzero"`
-	Sweep  sweep   `json:"sweep,omitzero"`
+	// Unproven says that it may still lack one that has answered. The previous release drops it, and takes no such care.
+	Unproven bool    `json:"unproven,omitempty"`
+	Closing  closing `json:"closing,omitzero"`
+	Sweep    sweep   `json:"sweep,omitzero"`
 }
 
 // row is one line of a bucket. Its first fields let a scan do without the record.
