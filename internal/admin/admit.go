@@ -75,7 +75,7 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 	if err := existing.CheckOwner(owner); err != nil {
 		return declared, "", err
 	}
-	if err := (instancesAPI{s}).admit(request, declared, owner, existing); err != nil {
+	if err := (instancesAPI{s}).admit(ctx, request, declared, owner, existing); err != nil {
 		return declared, "", err
 	}
 	if err := (exposure{&s.Config}).check(owner, declared); err != nil || owner == "" {

@@ -148,8 +148,7 @@ func (s *Server) found(
 	var announcing errgroup.Group
 	announcing.Go(func() error {
 		s.announce(ctx, service)
-		owner := service.Tenant
-		refusal := cmp.Or(s.checkCount(owner, service.ID.Name), instancesAPI{s}.checkRoom(owner, service.Spec))
+		refusal := s.checkCount(service.Tenant, service.ID.Name)
 		if refusal != nil {
 			cancel(refusal)
 		}

@@ -4,9 +4,10 @@ package admin
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
@@ -24,7 +25,9 @@ func (d Deployment) target(declared spec.Spec) string {
 }
 
 // admit is the part of [Server.admit] that concerns instances. The record is that of the spec's name.
-func (a instancesAPI) admit(request Deployment, declared spec.Spec, owner id.Tenant, existing catalog.Service) error {
+func (a instancesAPI) admit(
+	ctx context.Context, request Deployment, declared spec.Spec, owner id.Tenant, existing catalog.Service,
+) error {
 	if request.Key != "" {
 		return checkInstance(request.Key, declared, existing)
 	}
@@ -32,7 +35,11 @@ func (a instancesAPI) admit(request Deployment, declared spec.Spec, owner id.Ten
 		return errorf(Invalid, "no instance of %s would have those files; give new instances files with `seed`, "+
 			"or restore a backup as one with --name %[1]s/KEY", declared.Name)
 	}
-	return cmp.Or(a.checkHosts(owner, declared, existing.Spec), a.checkRoom(owner, declared))
+	err := a.Catalog.CheckShare(ctx, owner, declared, existing)
+	if errors.Is(err, catalog.ErrNoRoom) {
+		err = errorf(Forbidden, "%v", err)
+	}
+	return cmp.Or(a.checkDomains(owner, declared), err)
 }
 
 // checkInstance refuses a spec with which an instance could not run beside the others, even for a moment.
@@ -52,53 +59,16 @@ func checkInstance(key string, declared spec.Spec, parent catalog.Service) error
 	return nil
 }
 
-// checkHosts keeps the hosts of keys apart from those of other services. It refuses no keys that the serving spec has.
-func (a instancesAPI) checkHosts(owner id.Tenant, declared, serving spec.Spec) error {
-	domain := a.Catalog.Domain()
-	isKeyOf := func(s *spec.Spec, host string) bool {
-		_, above, _ := strings.Cut(host, ".")
-		isPublic := above != s.Name+spec.InternalSuffix // Calls between services do not go by any claim.
-		return isPublic && s.Instances.ByHost() && s.IsAbove(host, domain)
-	}
-	for _, host := range declared.Hosts {
-		_, above, _ := strings.Cut(host, ".")
-		if other, _ := a.Catalog.LookupShared(above); other.ID.Name != declared.Name && isKeyOf(&other.Spec, host) {
-			return errorf(Conflict, "the host %q belongs to an instance of the service at %s", host, above)
-		}
-	}
-	if !declared.Instances.ByHost() {
+// checkDomains keeps a tenant's keys to the domains that are its own.
+func (a instancesAPI) checkDomains(owner id.Tenant, declared spec.Spec) error {
+	if owner == "" || !declared.Instances.ByHost() {
 		return nil
 	}
 	terms, _ := a.Catalog.Tenant(owner)
 	for _, host := range declared.Hosts {
-		if owner != "" && !terms.Reserves(host) && !ownsUnder(domain, terms, declared.Name, host) {
+		if !terms.Reserves(host) && !ownsUnder(a.Catalog.Domain(), terms, declared.Name, host) {
 			return errorf(Forbidden, "`key: host` takes every name under %q, so ask the operator to reserve that domain", host)
 		}
-	}
-	for _, other := range a.Catalog.Select(func(b catalog.Brief) bool { return b.ID.Name != declared.Name }) {
-		for _, host := range other.Spec.Hosts {
-			if isKeyOf(&declared, host) && !isKeyOf(&serving, host) {
-				return errorf(Conflict, "the host %q would name an instance, but belongs to another service", host)
-			}
-		}
-	}
-	return nil
-}
-
-// checkRoom holds the `instances.max` of all of a tenant's services to its terms.
-func (a instancesAPI) checkRoom(owner id.Tenant, declared spec.Spec) error {
-	terms, limited := a.Catalog.Tenant(owner)
-	if !limited || !declared.HasInstances() {
-		return nil
-	}
-	left := terms.InstanceRoom()
-	isOther := func(b catalog.Brief) bool { return b.Tenant == owner && b.ID.Name != declared.Name }
-	for _, other := range a.Catalog.Select(isOther) {
-		left -= other.Spec.Instances.Max
-	}
-	if declared.Instances.Max > left {
-		return errorf(Forbidden, "%s may have %d instances in all, so instances.max is at most %d here; "+
-			"lower it, or ask the operator for more", owner, terms.InstanceRoom(), max(left, 0))
 	}
 	return nil
 }

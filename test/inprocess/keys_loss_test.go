@@ -71,6 +71,7 @@ func TestAKeyWhoseMembersAreAllLostWaitsForAnOperator(t *testing.T) {
 		k.mustWrite(f, "ada")
 		k.powerOff(f)
 		k.registry.revoke(f.Name)
+		k.machines = k.machines[:5]
 		k.rebootOn(k.machines[3], crashdisk.New(1))
 		k.rebootOn(k.machines[4], crashdisk.New(2))
 		k.restoreDirectory(a, saved)

@@ -226,13 +226,16 @@ func (d *Directory) settle(t table, p catalog.Proposal) (catalog.Outcome, error)
 	return outcome, nil
 }
 
-// most returns how many instances there may be. A lower limit holds from when its release is pending.
+// most returns how many instances there may be. A lower limit holds from when its release is pending, and a higher one
+// only as far as the catalog has granted it.
 func (d *Directory) most() int {
 	releases := d.cfg.Store.Releases()
+	record, _ := d.cfg.Catalog.Service(d.parent.ID.Name)
+	most := min(releases.Current.Spec.Instances.Max, record.Brief().MaxInstances)
 	if pending, busy := releases.History.Pending(); busy {
-		return min(pending.Spec.Instances.Max, releases.Current.Spec.Instances.Max)
+		return min(pending.Spec.Instances.Max, most)
 	}
-	return releases.Current.Spec.Instances.Max
+	return most
 }
 
 // CheckMax refuses a release that lowers `instances.max` below the count, since tenants' limits go by the former.

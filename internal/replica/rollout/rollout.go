@@ -26,6 +26,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // MethodStage gives a member a [StageRequest].
@@ -224,6 +225,9 @@ func (r *Rollout) Publish(ctx context.Context) error {
 	// A change of secrets claims nothing, not even a host that has passed to another service.
 	if pending, _ := history.Pending(); !pending.Equal(history.Current().Code) {
 		published.ReservedHosts = pending.Spec.Claims()
+		if pending.Spec.OnlyListsInstances(service.Name) && r.cfg.Sandbox.Peers.Gate().Allows(version.ReservedInstances) {
+			published.ReservedInstances = pending.Spec.Instances
+		}
 	}
 	if record, _ := r.cfg.Catalog.Service(service.Name); record.Shows(published) {
 		return nil
