@@ -160,58 +160,15 @@ func (a instancesAPI) addStatus(ctx context.Context, parent catalog.Service, to 
 	}
 	all := a.Instances.Status(ctx, parent)
 	if to.Instances = &all; len(all.Failed) > 0 {
-		to.Warnings = append(to.Warnings, describeFailures(parent.ID.Name, status.Standing{
+		to.Warnings = append(to.Warnings, status.Standing{
 			Release: to.Release, Instances: all.Count, Current: all.Current, Failed: all.Failed, Halted: all.Halted,
-		}))
+		}.DescribeFailures(parent.ID.Name))
 	}
 }
 
-// someKeys returns the first of several keys, and a list of the first few.
-func someKeys(all []string) (first, list string) {
-	const mostKeys = 10
-	keys := slices.Sorted(slices.Values(all))
-	if len(keys) > mostKeys {
-		keys = append(keys[:mostKeys], "and more")
-	}
-	return keys[0], strings.Join(keys, ", ")
-}
-
-func describeFailures(name string, s status.Standing) string {
-	outcome, advice := "was halted", ""
-	if len(s.Failed) > 0 {
-		first, keys := someKeys(s.Failed)
-		if outcome = fmt.Sprintf("failed in %d of the instances (%s)", len(s.Failed), keys); s.Halted {
-			outcome = "was halted, because it " + outcome
-		}
-		advice = fmt.Sprintf("`driftwell releases %s` says why. ", id.InstanceOf(name, first))
-	}
-	return fmt.Sprintf("release %d %s. It runs in %d of %d, and the others keep their releases. %sDeploy a fix, "+
-		"go back with `driftwell rollback %s`, or try it in all of them by deploying it again",
-		cmp.Or(s.Change, s.Release), outcome, s.Current, s.Instances, advice, name)
-}
-
-// judgeSweep returns the outcome of a command whose sweep has ended.
-func judgeSweep(name string, s status.Standing, power release.Power) (warnings []string, _ error) {
-	var failures []string
-	if leavesSomeOut := s.Halted || len(s.Failed) > 0; leavesSomeOut && power == "" {
-		failures = append(failures, describeFailures(name, s))
-	} else if leavesSomeOut {
-		warnings = append(warnings, describeFailures(name, s)+".")
-	}
-	if len(s.Unstarted) > 0 {
-		first, keys := someKeys(s.Unstarted)
-		failures = append(failures, fmt.Sprintf("the app did not start in %d of the instances (%s). `driftwell releases %s` "+
-			"says why, and `driftwell restart %s` tries again", len(s.Unstarted), keys, id.InstanceOf(name, first), name))
-	}
-	if warnings = append(warnings, s.Warnings...); len(failures) > 0 {
-		return nil, errorf(Failed, "%s", strings.Join(append(failures, warnings...), ". Also, "))
-	}
-	return warnings, nil
-}
-
-// awaitSweep returns nil once a command has succeeded in every instance. power is that of the command, if it has one.
+// awaitSweep returns nil once a command has succeeded in every instance.
 func (a instancesAPI) awaitSweep(
-	ctx context.Context, name string, wanted release.Release, power release.Power, progress func(operator.Progress),
+	ctx context.Context, name string, wanted release.Release, command status.Command, progress func(operator.Progress),
 ) (warnings []string, _ error) {
 	const restFactor = 4 // Each question has the directory read all its rows.
 	limits := wanted.Spec.Limits
@@ -226,8 +183,10 @@ func (a instancesAPI) awaitSweep(
 		case s.Release != wanted.Number:
 			return nil, errorf(Conflict, "release %d has taken the place of release %d", s.Release, wanted.Number)
 		case s.Halted || s.Done:
-			if warnings, err = judgeSweep(name, s, power); err != nil || !s.Sealed {
-				return warnings, err
+			if warnings, err = s.Outcome(name, command); err != nil {
+				return nil, errorf(Failed, "%v", err)
+			} else if !s.Sealed {
+				return append(warnings, a.warnOfLostRoom(name, wanted)...), nil
 			}
 		default:
 			reached.Done, reached.Total = int64(cmp.Or(s.Settled, s.Current)), int64(s.Instances)
@@ -241,6 +200,16 @@ func (a instancesAPI) awaitSweep(
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+// warnOfLostRoom is for a release that a restore or a recovery has brought, and that its tenant had no room for.
+func (a instancesAPI) warnOfLostRoom(name string, serving release.Release) []string {
+	record, _ := a.Catalog.Service(name)
+	if granted := record.Spec.Instances.Max; record.Release == serving.Number && granted < serving.Spec.Instances.Max {
+		return []string{fmt.Sprintf("It may have only %d instances, since the tenant's other services have the rest. "+
+			"Deploy any change once there is room.", granted)}
+	}
+	return nil
 }
 
 // Instances returns those of a service, by key.

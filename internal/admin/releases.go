@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -255,7 +256,8 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 		}
 	}
 	if hasInstances(service) {
-		warnings, err := instancesAPI{s}.awaitSweep(ctx, name, now, request.Power, progress)
+		command := status.Command{OnlyPower: request.Power != "", Unchanged: outcome.Unchanged}
+		warnings, err := instancesAPI{s}.awaitSweep(ctx, name, now, command, progress)
 		if err != nil {
 			return Deployed{}, err
 		}

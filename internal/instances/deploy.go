@@ -56,8 +56,8 @@ func (s *Service) deploy(ctx context.Context, instance catalog.Service, request 
 		return nil, fmt.Errorf("no member of %s can be reached", instance.ID.Name)
 	}
 	ended, err := peer.CallJSON[deployed](ctx, s.Peers, nodes[at], methodDeploy, deployment{instance, request, true})
-	if ended.Failure != "" {
-		return nil, &operator.AppError{Err: errors.New(ended.Failure)}
+	if ended.Failure != "" { // It may name files that were erased, or calls that were made.
+		return []string{instance.ID.Name + ": " + ended.Failure}, &operator.AppError{Err: errors.New(ended.Failure)}
 	}
 	return ended.Warnings, err
 }
@@ -65,6 +65,9 @@ func (s *Service) deploy(ctx context.Context, instance catalog.Service, request 
 func (s *Service) deployFromHere(ctx context.Context, _ id.Node, d deployment) (failureOrWarnings any, _ error) {
 	if err := s.Catalog.Learn(d.Instance); err != nil {
 		return "", err
+	}
+	if code := d.Request.Code; code != nil && !code.Spec.Stopped && s.Host.IsAsleep(d.Instance.ID) {
+		d.Request.Unrehearsed = true // A trial that fails interrupts nothing.
 	}
 	client := operator.Client{Self: s.self, Peers: s.Peers, Catalog: s.Catalog}
 	outcome, err := client.Deploy(ctx, d.Instance.ID.Name, d.Request, func(operator.Progress) {})

@@ -54,6 +54,12 @@ func (h *Host) tally(_ context.Context, service string) (led status.Tally, _ err
 	return led, nil
 }
 
+// IsAsleep reports whether the node has a member of an instance that sleeps.
+func (h *Host) IsAsleep(instance id.Service) bool {
+	m := h.member(instance)
+	return m != nil && m.Report().Asleep
+}
+
 // WithDirectory calls f, if this node leads the service.
 func (h *Host) WithDirectory(service id.Service, f func(*directory.Directory) error) error {
 	_, err := asLeader(h, service, func(l *member.Lead) (nothing, error) {

@@ -18,6 +18,8 @@ var (
 	ClosedDirectories = Feature{since: 4}
 	// DirectoryDisks lets a directory of instances store which disk each node has.
 	DirectoryDisks = Feature{since: 4}
+	// LoneStarts lets a sweep start an instance on a release of its own, which keeps its origin.
+	LoneStarts = Feature{since: 4}
 	// ReservedInstances lets a pending release reserve its `instances.max` and its keys' hosts in the catalog.
 	ReservedInstances = Feature{since: 4}
 	// SavedPromotions has a census tell an instance's members that it is ready, before the directory says so.

@@ -35,6 +35,10 @@ const (
 	brokenEnv = "BROKEN"
 	// astrayEnv makes it start without looking at its state.
 	astrayEnv = "ASTRAY"
+	// pickyEnv makes it exit as it starts, if its state has the file "stored".
+	pickyEnv = "PICKY"
+	// litterPath has it write a file outside its state.
+	litterPath = "/litter"
 	// seekEnv names the only file that it looks for as it starts.
 	seekEnv = "SEEK"
 	// steadyEnv makes all its requests quick.
@@ -104,6 +108,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck
 	started := &process{graces: &p.graces, mount: state.(*mount), broken: launcher.Spec.Env[brokenEnv] != "", steady: launcher.Spec.Env[steadyEnv] != ""}
 	started.broken = started.broken || launcher.Secrets[brokenEnv] != ""
 	started.astray, started.seeks = launcher.Spec.Env[astrayEnv] != "", launcher.Spec.Env[seekEnv]
+	started.picky = launcher.Spec.Env[pickyEnv] != ""
 	started.startTime, _ = time.ParseDuration(launcher.Spec.Env[startEnv])
 	started.cutShort, started.usesGrace = &p.cutShort, launcher.Spec.StopGrace > 0
 	started.dumpKiB, _ = strconv.Atoi(launcher.Spec.Env[dumpEnv])
@@ -210,6 +215,7 @@ type process struct {
 	// numbersDumps makes each dump a new file, which has to be shipped again.
 	numbersDumps bool
 	astray       bool
+	picky        bool
 	seeks        string
 	// littered is set once it has a file outside its state.
 	littered atomic.Bool
@@ -279,6 +285,13 @@ func (p *process) work(most time.Duration) bool {
 
 func (p *process) WaitHealthy(ctx context.Context) (err error) {
 	defer context.AfterFunc(ctx, func() { _ = p.Close() })()
+	if p.picky {
+		_, _ = p.call(false, func(v *volume.View) (int, error) {
+			_, err := p.lookUp(v, "stored")
+			p.broken = err == nil
+			return 0, nil
+		})
+	}
 	if p.broken {
 		if last, err := p.open("last"); err == nil {
 			_, _ = last.WriteAt([]byte("garbage!"), 0)
@@ -311,6 +324,9 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	if p.alive.Err() != nil {
 		return nil, app.ErrNotSent
+	}
+	if req.URI == litterPath {
+		p.littered.Store(true)
 	}
 	if query, polls := strings.CutPrefix(req.URI, pollPath+"?"); polls {
 		if wait, _ := time.ParseDuration(query); !notify.Sleep(p.alive, wait) {

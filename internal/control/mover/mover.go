@@ -136,6 +136,8 @@ type Group struct {
 	// Crowded then lists the nodes for which it was refused a permit.
 	IsDown  bool
 	Crowded []id.Node
+	// IsNew says that the service or instance is still being made, which a client waits for.
+	IsNew bool
 	// Failed lists the steps that have just failed. They are passed over, so that none can hold up a repair.
 	Failed []Step
 }
@@ -324,7 +326,7 @@ func (n Node) unsettled() bool {
 // leaving reports whether n's copy, if it has one, is not to be counted on.
 func (g Group) leaving(n Node) bool {
 	lost := n.Down >= ReplaceCopyAfter || g.LogFilling && n.Down >= ReplaceVoterAfter
-	if hasNothingYet := n.Full && !n.HasCopy && !n.Voter; g.IsDown && hasNothingYet && !n.Joining {
+	if hasNothingYet := n.Full && !n.HasCopy && !n.Voter; (g.IsDown || g.IsNew) && hasNothingYet && !n.Joining {
 		lost = n.Down >= ReplaceLearnerAfter
 	}
 	return lost || n.Draining || n.Name == g.Plan.Drop || n.NoRoom && !n.HasCopy

@@ -39,6 +39,7 @@ type goal struct {
 func newGoal(history release.History, stored sweep) goal {
 	g := goal{sweep: stored, wanted: history.Current(), alike: history.SinceChange()}
 	g.inherit, g.followsLoss = release.Inherit(g.wanted), history.FollowsLoss()
+	g.inherit.Unrehearsed = g.wanted.Unrehearsed // The service's own rehearsal says nothing of an instance's data.
 	if !g.isAlike(stored.Origin) {
 		g.sweep = sweep{}
 	}
