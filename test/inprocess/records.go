@@ -62,7 +62,8 @@ func (c *cluster) registerDisk(m *machine) string {
 		saved = []byte(rand.Text())
 		testkit.Check(c.t, disk.WriteWhole(m.disk, "disk-id", saved))
 	}
-	c.registry.replaceNode(m.Name, func(n catalog.Node) []catalog.Node { n.Disk = string(saved); return []catalog.Node{n} })
+	withDisk := func(n catalog.Node) []catalog.Node { n.Disk = string(saved); return []catalog.Node{n} }
+	c.registry.replaceNode(m.Name, withDisk)
 	return string(saved)
 }
 

@@ -158,7 +158,8 @@ func (d *Directory) takeCensus(h header) error {
 func (d *Directory) askNodes() []id.Site {
 	c, silent := &d.census, map[id.Site]bool{}
 	var asking sync.WaitGroup
-	for _, node := range slices.DeleteFunc(d.cfg.Catalog.Nodes(), func(n catalog.Node) bool { return c.answered[n.Name] }) {
+	hasAnswered := func(n catalog.Node) bool { return c.answered[n.Name] }
+	for _, node := range slices.DeleteFunc(d.cfg.Catalog.Nodes(), hasAnswered) {
 		asking.Go(func() {
 			err := d.mergeHoldings(node)
 			c.mu.Lock()
