@@ -112,6 +112,8 @@ The reviewers and testers that these pages mention were language models that had
 | [A wrong `state`](wrong-state.md) | How is a mistake in a spec noticed before it costs the data? |
 | [Trying an app](trial.md) | What can `driftwell check` find out? |
 | [Many instances](many-instances.md) | What breaks when a node has thousands of members, and how does a small one follow its user? |
+| [Proving a key unused](unused-keys.md) | When may a directory that has gone back let a key begin empty? |
+| [Shares in the catalog](shares.md) | How do limits that span several records hold against deploys that race? |
 | [An instance for each key](instances.md) | How does each key get its own group, with no record in the catalog? |
 | [The dashboard, `init` and the schema](dashboard.md) | How does a browser get in, and a fleet fit on a page? |
 

@@ -34,14 +34,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Instances
 
-These come from reading the code, but for the first.
-
-- A founding that begins just as a site dies can send its first copy there, and then waits for a minute.
-- A claim that reaches the directory after its node has given up stays as `creating`, and counts towards `max`, until its key is next used.
 - A census can make ready a founding that had more than f voters and has since lost its quorum for good. That key gets 503 until `delete --force`.
-- `delete NAME` counts only the silent sites that the present spec's `sites` allow. Instances that a change of `sites` has yet to reach may be at others.
-- A directory that goes back twice can abandon an instance that has answered. The first census must have promoted a founding that was abandoned, and the second must hear of that abandonment, and from nobody of the promotion. The copies are set aside.
-  To try: have a census store each promotion at f+1 of the instance's sites before any gateway can learn of it.
 
 ### The archive
 

@@ -508,6 +508,15 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [No successor slept while the catalog was down](no-successor-slept-without-the-catalog.md)
 - [A lost copy kept its sleeping leader open for an hour](a-lost-copy-kept-its-leader-open.md)
 - [A key was founded twice, and four more bugs of instances](a-key-was-founded-twice.md)
+- [A used key began empty after its directory had gone back](a-used-key-began-empty.md)
+- [A delete succeeded while an instance took writes](a-delete-missed-an-instance.md)
+- [Deploys that raced passed a tenant's limit on instances](racing-deploys-passed-a-limit.md)
+- [Claims whose replies were lost filled `max`](lost-claims-filled-max.md)
+- [One cut link made a gateway refuse healthy keys](a-cut-link-hid-the-directory.md)
+- [An instance issued tokens that were later taken for forged](an-instance-issued-tokens.md)
+- [A new key waited a minute for a site that had just been lost](a-new-key-waited-for-a-lost-site.md)
+- [In mid-upgrade, `start` left an instance stopped](start-failed-in-mid-upgrade.md)
+- [A failed release erased an instance's files in silence](an-instance-erased-files-in-silence.md)
 - [Thousands of instances rejoined at once](thousands-of-instances-rejoined-at-once.md)
 - [A late check hid a reader's call to the outside](a-late-check-hid-a-readers-call-out.md)
 - [Witnesses chased the load, and a founder that handed over never finished](witnesses-chased-the-load.md)

@@ -1,11 +1,13 @@
-# An instance issues tokens that are later refused
+# An instance issued tokens that were later taken for forged
 
-**How it showed.** An instance's backup was restored as an ordinary service. A client's earlier token then got 400 `forged-token`.
+**How it showed.** Once its backup was restored as an ordinary service, a read with its token got 400.
 
 **Found by.** An independent test of instances at 60fc4d91.
 
-**Cause.** `writeSession` sets no cookie for an instance, but still signs a token for the header.
+**Cause.** The gateway left out only the cookie.
 
-**Still open.** To try: send the blank token, and run the scenario `instances` with that.
+**Fix.** It sends the blank token.
 
-**Tests.** `TestAnInstanceIssuesNoToken`, which is expected to fail.
+**Tests.** `TestAnInstanceIssuesNoToken`.
+
+**Cost.** None.

@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // family is the histories of a service and its instances, with no apps or nodes.
@@ -132,6 +133,17 @@ func TestAFailureHaltsNoSweepThatWasOnceDone(t *testing.T) {
 		p := &pass{Directory: &Directory{onceDone: onceDone}, seen: survey{goal: g}}
 		if p.note(task{key: "ada", request: g.inherit}, true, nil); p.halted.Load() != halts {
 			t.Errorf("after the %s sweep was done, halted is %t", onceDone, !halts)
+		}
+	}
+}
+
+// That release refuses to start an instance alone.
+func TestInMidUpgradeAStartIsOneThatThePreviousReleaseTakes(t *testing.T) {
+	halted := goal{sweep: sweep{Origin: "start", Halted: true}, wanted: release.Release{Request: "start"}}
+	next, _ := halted.taskFor("ada", catalog.Publication{Origin: "older", Spec: spec.Spec{Stopped: true}})
+	for v, alone := range map[version.Cluster]bool{3: false, 4: true} {
+		if request := next.requestAt(v); request.Power != release.Start || request.Alone != alone || request.Code != nil {
+			t.Errorf("at version %d, the request is %+v", v, request)
 		}
 	}
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -282,11 +281,8 @@ func (p *pass) carryOut(next task) {
 	name := id.InstanceOf(p.parent.ID.Name, next.key)
 	err := p.peek(func(t table) (err error) { record, err = t.get(name); return err })
 	isAsSurveyed := next.awaitsFounding() == (record.State == catalog.Creating)
-	if next.request.Power == release.Start && !p.allows(version.LoneStarts) {
-		next.request.Alone = false // The previous release refuses that. The instance is behind under either origin.
-	}
 	if err == nil && isAsSurveyed {
-		warnings, err = p.cfg.Deploy(p.ctx, record, next.request)
+		warnings, err = p.cfg.Deploy(p.ctx, record, next.requestAt(p.cfg.Sandbox.Peers.Gate().Version()))
 	}
 	_, failed := errors.AsType[*operator.AppError](err)
 	ended := err == nil || failed

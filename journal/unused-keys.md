@@ -1,0 +1,23 @@
+# Proving a key unused
+
+**The problem.** A directory that has gone back refills itself by a census. That ended with f sites silent, and took a wiped
+node's empty list for evidence. So [a used key could begin empty](bugs/a-used-key-began-empty.md), where a plain service would stop and ask.
+
+| Option | Why not |
+|---|---|
+| Stay sealed until every node answers | An instance whose members have all restarted needs its directory. One dead machine after a power cut would stop every key. |
+| Count wiped nodes as silent, and still allow f | A disk that was restored from a snapshot looks like any other. Two of those and one silent site hide a key. |
+| Ask the archive which keys there were | It lags, and there may be none. It can show that a key was used, but never that it was not. |
+| Compare the time of each disk's birth with that of the directory's state | No promise may rest on a wall clock. |
+
+**The choice: two stages.** The seal lifts as before. The directory is then *unproven*, which seals only the keys without a ready row.
+It is proven once every node has answered, unless 2f+1 sites have lost a disk. To know that, each data directory has a random ID in the node's record,
+and the directory keeps a list of them in its own volume, so that the list goes back with the rows.
+
+A node that is missing from the list counts as lost, since it may have joined and been wiped. So a directory must store each change at once, even if it sleeps.
+Otherwise three new sites and a power cut would need an operator. Its leader's node wakes it for that.
+
+An operator can restore a key while the directory is unproven. The other order would let a client make it empty first.
+
+**What it does not cover.** If the directory and all of a key's members go back by snapshots, nothing is left that knows. A plain service has the same limit.
+At cluster version 3 there is no list of disks, so only the wait for every node applies, and only under an upgraded leader.
