@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -57,9 +56,10 @@ type Moment struct {
 	MayBeOutdated bool `json:"may_be_outdated,omitempty"`
 	// Unproven says why a moment that was chosen by force may lack writes.
 	Unproven string `json:"unproven,omitempty"`
-	// PassedOver and Undated are as in [archive.Plan].
+	// PassedOver counts the later cuts that a node of the previous release has left out, since a write ran at each.
 	PassedOver uint64 `json:"passed_over,omitempty"`
-	Undated    uint64 `json:"undated,omitempty"`
+	// Undated is as in [archive.Plan].
+	Undated uint64 `json:"undated,omitempty"`
 	// Bytes is how much of the archive must be read.
 	Bytes       int64     `json:"bytes"`
 	Tenant      id.Tenant `json:"tenant,omitempty"`
@@ -113,10 +113,17 @@ func (a archives) origin(r *http.Request, source ArchiveSource) (*restore.Origin
 	if key, err := archive.ParseKey(source.Key); err == nil && key != a.Restorer.Stores.Key {
 		record = catalog.Service{ID: id.Service{Name: name}, State: catalog.Deleted} // This cluster's is another service.
 	}
+	var origin *restore.Origin
 	if id.IsInstance(name) {
-		return a.originUnder(r.Context(), record, name)
+		origin, err = a.originUnder(r.Context(), record, name)
+	} else {
+		origin, err = a.Restorer.Find(r.Context(), record)
 	}
-	return a.Restorer.Find(r.Context(), record)
+	if caller := callerOf(r.Context()); err == nil && !caller.Operator {
+		account, _ := a.Catalog.Tenant(caller.Tenant)
+		origin.Owner.Account = account.Account
+	}
+	return origin, err
 }
 
 // originUnder finds the history of an instance, whose service may be gone.
@@ -178,12 +185,19 @@ func (a archives) moment(r *http.Request, request MomentRequest) (m *restore.Mom
 		m, err = origin.At(r.Context(), at, request.Unproven)
 	}
 	// A catalog that was lost may have let the name pass to another tenant.
-	if err == nil && !callerOf(r.Context()).is(m.Code.Tenant) {
+	if err == nil && !mayRead(r.Context(), origin.Owner, m.Plan.Timeline, m.Code.Terms) {
 		return nil, at, errorf(Forbidden, "at that time the name was another tenant's")
 	} else if err == nil {
 		m.IsStranded = a.isStranded(r.Context(), m)
 	}
 	return m, at, err
+}
+
+// mayRead reports whether the caller may have the data of a timeline with those terms.
+func mayRead(ctx context.Context, o archive.Owner, t archive.Timeline, terms archive.Terms) bool {
+	caller := callerOf(ctx)
+	o.Record.Tenant = caller.Tenant
+	return caller.Operator || o.Owns(t, terms)
 }
 
 func (a archives) present(r *http.Request) (*restore.Moment, error) {
@@ -203,8 +217,8 @@ func (a archives) describe(m *restore.Moment, asked time.Time) Moment {
 		MayBeOutdated: m.MayBeOutdated && !m.IsStranded,
 	}
 	if m.Plan != nil {
-		described.MayBeShort, described.Bytes = m.MayBeShort, m.Plan.Bytes
-		described.PassedOver, described.Undated = m.Plan.PassedOver, m.Plan.Undated
+		described.MayBeShort = m.Unproven != nil && m.Plan.EndsAt != 0
+		described.Bytes, described.Undated = m.Plan.Bytes, m.Plan.Undated
 	}
 	if m.Unproven != nil {
 		described.Unproven = m.Unproven.Error()
@@ -278,10 +292,12 @@ func (a archives) survey(r *http.Request, source ArchiveSource) (archive.Survey,
 		} else {
 			survey, err = origin.Archive.SurveyOwned(r.Context(), origin.Owner)
 		}
-		survey.NoteLost(origin.Owner)
+		if err == nil {
+			err = survey.Judge(r.Context(), origin.Owner, time.Now())
+		}
 		return survey, err
 	}
-	if survey, err := look(); err != nil || len(survey.Damage) == 0 {
+	if survey, err := look(); err != nil || survey.IsWhole() {
 		return survey, err
 	}
 	return look() // A listing may catch a base that is stored just before its segments.
@@ -308,39 +324,6 @@ func (a archives) renew(r *http.Request) (struct{}, error) {
 		err = errors.New(flushed.Problem)
 	}
 	return struct{}{}, err
-}
-
-func (a archives) erase(r *http.Request, source ArchiveSource) (struct{}, error) {
-	origin, err := a.archived(r, source)
-	if err != nil {
-		return struct{}{}, err
-	}
-	record := origin.Record
-	if origin.Archive.Key != a.Restorer.Stores.Key || record.ID.Incarnation == 0 {
-		return struct{}{}, errorf(NotFound, "this cluster has never had a service named %q with that archive", origin.Name)
-	}
-	if record.State != catalog.Deleted && a.Restorer.Stores.Archives(record.Spec) {
-		return struct{}{}, errorf(Conflict, "%s is still archived; delete it first, or deploy it with `archive: none`",
-			origin.Name)
-	}
-	stillUnused := func(ctx context.Context) error {
-		now, err := a.Catalog.FetchStored(ctx, origin.Name)
-		if err == nil && (now.ID != record.ID || now.Release != record.Release) {
-			return errReplaced(origin.Name)
-		}
-		return err
-	}
-	if !id.IsInstance(origin.Name) {
-		err = origin.Archive.EraseInstances(r.Context(), origin.Owner, stillUnused)
-	}
-	if err == nil {
-		err = origin.Archive.Erase(r.Context(), origin.Owner)
-	}
-	if err != nil {
-		return struct{}{}, fmt.Errorf("a part of the archive may be left, so erase it again: %w", err)
-	}
-	a.Events.Record(origin.Name, "archive-erased", callerOf(r.Context()).String()+" erased the archive")
-	return struct{}{}, nil
 }
 
 func (a archives) fate(r *http.Request) (ArchiveFate, error) {

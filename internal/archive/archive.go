@@ -8,8 +8,10 @@
 //	KEY/services/NAME/TIMELINE/snapshots/...  bases, increments, and the starts after gaps
 //	KEY/services/NAME/TIMELINE/segments/...
 //	KEY/services/NAME/TIMELINE/releases/N     a spec and its secrets
+//	KEY/services/NAME/TIMELINE/records/...    its beginning, its end, and what was pruned
 //	KEY/images/DIGEST                         once, for all services
 //	KEY/uses/DIGEST/...                       one for each release that needs the image
+//	KEY/removals/DIGEST/...                   one for each pruner that may be about to remove it
 //
 // The NAME of the instance shop/ada is shop+ada.
 // KEY is a hash of the cluster's [Key], so clusters that share a store never touch each other's objects.
@@ -137,16 +139,36 @@ type Timeline struct {
 
 // Timeline returns that of a group with the given restarts.
 func (a Archive) Timeline(service id.Service, restarts lineage.Restarts) Timeline {
-	name := fmt.Sprintf("%016x-%08x-%08x", uint64(service.Incarnation), restarts.Count, restarts.Latest().Digest())
+	name := fmt.Sprintf(timelineFormat, uint64(service.Incarnation), restarts.Count, restarts.Latest().Digest())
 	return Timeline{a, service, name}
+}
+
+const timelineFormat = "%016x-%08x-%08x"
+
+// TimelineNamed returns a service's timeline of that [Timeline.Name].
+func (a Archive) TimelineNamed(service, name string) (_ Timeline, ok bool) {
+	t := Timeline{a, id.Service{Name: service}, name}
+	_, err := fmt.Sscanf(name, "%16x-", &t.Service.Incarnation)
+	return t, err == nil
+}
+
+// RestartsSince counts those of its group's restarts that came after the timeline. It returns zero for a timeline
+// of another history.
+func (t Timeline) RestartsSince(restarts lineage.Restarts) int {
+	var incarnation, count uint64
+	var digest uint32
+	_, err := fmt.Sscanf(t.Name, timelineFormat, &incarnation, &count, &digest)
+	if own, _, known := restarts.Outline(count); err != nil || !known || own != digest {
+		return 0
+	}
+	return int(restarts.Count - count)
 }
 
 // Timelines returns those of a name, newest first.
 func (a Archive) Timelines(ctx context.Context, name string) ([]Timeline, error) {
 	timelines, err := list(ctx, a, dirOf(name), func(l backup.Listed) (Timeline, bool) {
-		t := Timeline{a, id.Service{Name: name}, l.Name}
-		_, err := fmt.Sscanf(l.Name, "%16x-", &t.Service.Incarnation)
-		return t, l.IsDir && err == nil
+		t, ok := a.TimelineNamed(name, l.Name)
+		return t, l.IsDir && ok
 	})
 	if err == nil {
 		err = putAbandonedFirst(ctx, timelines)
@@ -194,7 +216,7 @@ type Point struct {
 	Index   id.Index   `json:"-"`
 	Version id.Version `json:"version"`
 	Release id.Release `json:"release"`
-	// Time is when it committed, by the clock of the node that archived it.
+	// Time is when its primary proposed it. Without a stamp, it is when the node that archived it had applied it.
 	Time time.Time `json:"time"`
 	// Quiet says that no write was running.
 	Quiet bool `json:"quiet"`

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/state/patch"
@@ -16,6 +18,8 @@ type logged struct {
 	Point
 	// byPrimary says that the entry's own primary has dated it, and so before any of its writes was acknowledged.
 	byPrimary bool
+	// isStamped says that the entry itself has that time.
+	isStamped bool
 	// endsCut says that the entry makes a new version, and isTombstone that no entry after it does.
 	endsCut, isTombstone bool
 }
@@ -70,11 +74,17 @@ func (l *storedLog) open(ctx context.Context, s Segment) error {
 	for _, stored := range c.entries {
 		e := l.entries[stored.Index]
 		e.endsCut, e.isTombstone = classify(stored.Data)
+		if p, ok := StampOf(stored); ok {
+			e.Point, e.byPrimary, e.isStamped = p, true, true
+		}
 		l.entries[stored.Index] = e
 	}
 	lastTerm := c.entries[len(c.entries)-1].Term
 	for _, p := range c.points {
 		e := l.entries[p.Index]
+		if e.isStamped {
+			continue
+		}
 		if !e.isDated() || p.Time.Before(e.Time) {
 			e.Point = p
 		}
@@ -82,6 +92,21 @@ func (l *storedLog) open(ctx context.Context, s Segment) error {
 		l.entries[p.Index] = e
 	}
 	return nil
+}
+
+// StampOf returns the point that an entry's primary has put in it, if any.
+func StampOf(stored group.Entry) (_ Point, ok bool) {
+	e, err := entry.Decode(stored.Data)
+	if err != nil || e.Stamp.UnixNano == 0 {
+		return Point{}, false
+	}
+	return Point{stored.Index, e.Stamp.Version, e.Stamp.Release, time.Unix(0, e.Stamp.UnixNano), e.Moment.Quiet}, true
+}
+
+// IsTombstone reports whether the entry ends its group.
+func IsTombstone(stored group.Entry) bool {
+	_, isTombstone := classify(stored.Data)
+	return isTombstone
 }
 
 // classify counts an entry that it cannot read as a cut, since it may be one.

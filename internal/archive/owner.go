@@ -1,7 +1,7 @@
 package archive
 
 // A name may have had several services, and after the loss of a catalog several tenants. So each timeline is listed,
-// pruned and erased by the terms that its own releases state.
+// pruned and erased by the terms that its own releases and records state.
 
 import (
 	"context"
@@ -19,24 +19,33 @@ type Owner struct {
 	Record catalog.Service
 	// Since is the first incarnation of the service that the catalog remembers, or zero if it knows of none.
 	Since id.Incarnation
+	// Account, if it is set, leaves out the timelines of other accounts that have had the tenant's name.
+	Account string
 }
 
 // OwnerOf takes the record of a service.
 func OwnerOf(record catalog.Service) Owner {
 	if len(record.Ancestors) > 0 {
-		return Owner{record, record.Ancestors[0]}
+		return Owner{Record: record, Since: record.Ancestors[0]}
 	}
-	return Owner{record, record.ID.Incarnation}
+	return Owner{Record: record, Since: record.ID.Incarnation}
 }
 
 // Instance returns the owner of one of the service's instances.
 func (o Owner) Instance(record catalog.Service) Owner {
 	record.Tenant = o.Record.Tenant
-	return Owner{record, o.Since}
+	return Owner{record, o.Since, o.Account}
 }
 
 // Remembers reports whether the timeline is of this catalog's time, and not of one that was lost.
 func (o Owner) Remembers(t Timeline) bool { return o.Since != 0 && t.Service.Incarnation >= o.Since }
+
+// Owns reports whether a timeline with those terms is the owner's. A catalog gives the name of a closed account to no
+// other, but one that was lost may have had any account of that name.
+func (o Owner) Owns(t Timeline, terms Terms) bool {
+	isSameAccount := o.Account == "" || o.Account == terms.Account || o.Remembers(t)
+	return terms.Tenant == o.Record.Tenant && isSameAccount
+}
 
 // Served returns the incarnations that are known to have been ready, oldest first.
 func (o Owner) Served() []id.Incarnation {
@@ -61,22 +70,51 @@ type kept struct {
 }
 
 // owned returns the timelines of the owner's tenant, newest first.
-func (a Archive) owned(ctx context.Context, o Owner) (owned []kept, _ error) {
+func (a Archive) owned(ctx context.Context, o Owner) ([]kept, error) {
 	timelines, err := a.Timelines(ctx, o.Record.ID.Name)
 	if err != nil {
 		return nil, err
 	}
+	return o.filter(ctx, timelines)
+}
+
+func (o Owner) filter(ctx context.Context, timelines []Timeline) (owned []kept, _ error) {
 	for _, t := range timelines {
-		switch r, err := t.lastSoundRelease(ctx); {
-		case err != nil:
+		r, err := t.lastSoundRelease(ctx)
+		var b Beginning
+		if err == nil && r.Number == 0 {
+			b, err = t.Beginning(ctx)
+			r.Terms = b.Terms
+		}
+		if err != nil {
 			return nil, err
-		case r.Number == 0 && o.Remembers(t):
-			owned = append(owned, kept{Timeline: t})
-		case r.Number != 0 && r.Tenant == o.Record.Tenant:
+		}
+		if hasTerms := r.Number != 0 || b.First != 0; hasTerms && o.Owns(t, r.Terms) || !hasTerms && o.Remembers(t) {
 			owned = append(owned, kept{t, r.Keep, r.Number})
 		}
 	}
 	return owned, nil
+}
+
+// Previous returns the owner's last timeline before this one that has begun, or else the zero Timeline.
+func (t Timeline) Previous(ctx context.Context, o Owner) (Timeline, error) {
+	timelines, err := t.Timelines(ctx, t.Service.Name)
+	if err != nil {
+		return Timeline{}, err
+	}
+	own := slices.IndexFunc(timelines, func(other Timeline) bool { return other.Name == t.Name })
+	for _, earlier := range timelines[own+1:] {
+		owned, err := o.filter(ctx, []Timeline{earlier})
+		if err != nil {
+			return Timeline{}, err
+		} else if len(owned) == 0 || earlier.Service.Incarnation > t.Service.Incarnation {
+			continue
+		}
+		if end, err := earlier.End(ctx); err != nil || end.Through != 0 && !end.IsRemoved {
+			return earlier, err
+		}
+	}
+	return Timeline{}, nil
 }
 
 // lives groups the owner's timelines, up to those of its record's incarnation, by the service that wrote them.

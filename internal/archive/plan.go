@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 )
-
-// quietReach is how far a plan goes back for the sake of a cut at which no write was running.
-const quietReach = 5 * time.Second
 
 // Latest is later than every point.
 var Latest = time.Unix(0, 1<<63-1)
@@ -29,8 +27,6 @@ type Plan struct {
 	Proven time.Time
 	// IsNewest is set if the archive has no later timeline of the name.
 	IsNewest bool
-	// PassedOver counts the cuts that had committed by that time too, and at which a write was running.
-	PassedOver uint64
 	// Undated counts the cuts that follow, and may have committed by that time too, since nothing says when they did.
 	Undated uint64
 	// Bytes is how much must be fetched.
@@ -61,15 +57,15 @@ func (a Archive) Plan(ctx context.Context, name string, at time.Time) (Plan, err
 		if err != nil {
 			return Plan{}, err
 		} else if len(snapshots) == 0 {
-			if numbers, err := t.releases(ctx); err != nil || len(numbers) > 0 {
-				return Plan{}, cmp.Or(err, t.damaged(t.object("snapshots"), ErrNoBase))
+			if err := t.checkEmpty(ctx); err != nil {
+				return Plan{}, err
 			}
-			continue // A first deploy that fails leaves an empty directory.
+			continue
 		}
 		if anchor := lastBefore(snapshots, at, func(s Snapshot) int64 { return s.Time.UnixNano() }); anchor >= 0 {
 			p, err := t.plan(ctx, snapshots, anchor, at)
 			if p.IsNewest = successor.Name == ""; err == nil && p.EndsAt != 0 && !p.IsNewest {
-				err = p.bridge(at, successor, resumed)
+				err = p.bridge(ctx, at, successor, resumed)
 			}
 			return p, err
 		}
@@ -79,23 +75,44 @@ func (a Archive) Plan(ctx context.Context, name string, at time.Time) (Plan, err
 	return Plan{}, why
 }
 
+// checkEmpty is for a timeline without snapshots. A first deploy that fails leaves one, and so does half a removal.
+func (t Timeline) checkEmpty(ctx context.Context) error {
+	records, err := t.records(ctx)
+	if err != nil || records.isRemoved() {
+		return err
+	}
+	if numbers, err := t.releases(ctx); err != nil || len(numbers) > 0 || slices.Contains(records, beginRecord) {
+		return cmp.Or(err, t.damaged(t.object("snapshots"), ErrNoBase))
+	}
+	return nil
+}
+
 // WhyLater is the [Unproven.Why] for a time of an incarnation whose archive begins later, or is gone.
 const WhyLater = "a later incarnation had the name, and its history of that time is missing"
 
 // bridge judges a time between the end of the plan's timeline and the first snapshot of the next.
-func (p *Plan) bridge(at time.Time, next Timeline, first Snapshot) error {
+func (p *Plan) bridge(ctx context.Context, at time.Time, next Timeline, first Snapshot) error {
+	began, err := next.Beginning(ctx)
+	if err != nil {
+		return err
+	}
 	switch hasRestarted := next.Service == p.Timeline.Service; {
-	case hasRestarted && first.Version == p.Version+id.Version(p.PassedOver):
+	case began.Previous != "" && began.Previous != p.Timeline.Name:
+		return &Unproven{WhyLater, p.Proven, first.Time}
+	case hasRestarted && first.Version == p.Version:
 		p.EndsAt = 0
 	case hasRestarted && !p.Retired:
-		return &Unproven{"the members restarted before they had stored every version", p.Proven, first.Time}
-	case !hasRestarted && catalog.DrawnBy(next.Service.Incarnation, at):
+		return &Unproven{whyRestarted, p.Proven, first.Time}
+	case hasRestarted:
+	case p.Retired && at.Before(began.At):
+		p.EndsAt = 0
+	case catalog.DrawnBy(next.Service.Incarnation, at):
 		return &Unproven{WhyLater, p.Proven, first.Time}
 	}
 	return nil
 }
 
-// PlanEnd chooses the timeline's last cut, whether or not it is quiet.
+// PlanEnd chooses the timeline's last cut.
 func (t Timeline) PlanEnd(ctx context.Context) (Plan, error) {
 	snapshots, err := t.snapshots(ctx)
 	if err != nil {
@@ -127,6 +144,11 @@ func (t Timeline) plan(ctx context.Context, snapshots []Snapshot, anchor int, at
 		return p, err
 	}
 	doubt, err := s.walk(ctx, &p)
+	for errors.Is(err, errReachedNext) {
+		if err = s.passNext(ctx); err == nil {
+			doubt, err = s.walk(ctx, &p)
+		}
+	}
 	if storeAnswered := err == nil || errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotArchived); storeAnswered &&
 		s.isSettled() {
 		doubt, err, p.EndsAt, p.Retired = "", nil, 0, false

@@ -35,8 +35,11 @@ func (*Unproven) Unwrap() error { return ErrNotArchived }
 const (
 	whyUndated    = "the next version has no time"
 	whySecondHand = "the primary of that time did not store the next version itself"
+	whyRestarted  = "the members restarted before they had stored every version"
 	whyClock      = "a clock was set back after that"
 )
+
+var errReachedNext = errors.New("no later version precedes the next snapshot")
 
 // search looks for the point of one time, between a snapshot and the next.
 type search struct {
@@ -54,16 +57,23 @@ func (t Timeline) newSearch(ctx context.Context, snapshots []Snapshot, anchor in
 	for anchor+1 < len(snapshots) && followsBy(snapshots[anchor].Time, snapshots[anchor+1].Time, at) {
 		anchor++
 	}
-	s := &search{asked: at, snapshots: snapshots, anchor: snapshots[anchor], next: Snapshot{Point: Point{Index: endOfLog}}}
-	if i := slices.IndexFunc(snapshots, func(later Snapshot) bool { return later.Index > s.anchor.Index }); i >= 0 {
-		s.next = snapshots[i]
-	}
-	segments, err := t.segments(ctx, s.anchor.Index, s.next.Index)
-	if err != nil {
+	s := &search{asked: at, snapshots: snapshots, anchor: snapshots[anchor], next: snapshots[anchor]}
+	s.storedLog, s.last = t.logOf(nil), logged{Point: s.anchor.Point, byPrimary: true}
+	if err := s.passNext(ctx); err != nil {
 		return nil, err
 	}
-	s.storedLog, s.last = t.logOf(segments), logged{Point: s.anchor.Point, byPrimary: true}
 	return s, s.leap(ctx)
+}
+
+// passNext widens the search to the following snapshot. The time of a snapshot is only when it was pinned, by a member
+// that may have been deposed, so a cut after it in the log may be older.
+func (s *search) passNext(ctx context.Context) (err error) {
+	i := slices.IndexFunc(s.snapshots, func(later Snapshot) bool { return later.Index > s.next.Index })
+	if s.next = (Snapshot{Point: Point{Index: endOfLog}}); i >= 0 {
+		s.next = s.snapshots[i]
+	}
+	s.segments, err = s.timeline.segments(ctx, s.anchor.Index, s.next.Index)
+	return err
 }
 
 // followsBy reports whether the later of two points in the log had also come by the time that was asked for.
@@ -139,7 +149,7 @@ func (s *search) walk(ctx context.Context, p *Plan) (doubt string, _ error) {
 			return whySecondHand, nil
 		}
 	}
-	return whyClock, nil // The next snapshot has the same version, so it settles the point if its time is later.
+	return "", errReachedNext
 }
 
 // explain refuses the last point.
@@ -162,27 +172,14 @@ func (s *search) explain(ctx context.Context, p *Plan, why string) error {
 	return &Unproven{why, p.Proven, after.Time}
 }
 
-// lookBack sets what the plan takes from the points before the last.
+// lookBack gives the plan the last point, and the time of the last that its own primary has dated.
 func (s *search) lookBack(ctx context.Context, p *Plan) error {
-	back := func(fits func(logged) bool) (Point, error) {
-		if fits(s.last) || s.last.Index == s.anchor.Index {
-			return s.last.Point, nil
-		}
-		e, err := s.seek(ctx, s.last.Index, -1, fits)
-		if e.Index <= s.anchor.Index {
-			return s.anchor.Point, err
-		}
-		return e.Point, err
+	if p.Point, p.Proven = s.last.Point, s.last.Time; s.last.byPrimary {
+		return nil
 	}
-	proven, err := back(func(e logged) bool { return e.byPrimary })
-	// No later time could reach the last writes of a retired service.
-	if p.Point, p.Proven = s.last.Point, proven.Time; err != nil || p.Retired || s.asked.Equal(Latest) {
-		return err
-	}
-	isNear := func(earlier Point) bool { return s.last.Time.Sub(earlier.Time) <= quietReach }
-	earlier, err := back(func(e logged) bool { return e.Quiet || !isNear(e.Point) })
-	if earlier.Quiet && isNear(earlier) {
-		p.Point, p.PassedOver = earlier, uint64(s.last.Version-earlier.Version)
+	e, err := s.seek(ctx, s.last.Index, -1, func(e logged) bool { return e.byPrimary })
+	if p.Proven = e.Time; e.Index <= s.anchor.Index {
+		p.Proven = s.anchor.Time
 	}
 	return err
 }

@@ -70,6 +70,9 @@ func prune(ctx context.Context, timelines []kept, keep time.Duration, now time.T
 			if err := removeAll(ctx, timelines[i+1:]); err != nil {
 				return err
 			}
+			if err := t.notePruned(ctx, s.Index); err != nil {
+				return err
+			}
 			return t.removeBefore(ctx, s.Point)
 		}
 	}
@@ -77,12 +80,20 @@ func prune(ctx context.Context, timelines []kept, keep time.Duration, now time.T
 }
 
 func removeAll(ctx context.Context, newestFirst []kept) error {
+	if len(newestFirst) == 0 {
+		return nil
+	}
+	// A full store takes no record, and only a removal makes room. Meanwhile a survey reports damage.
+	_ = unlink(ctx, newestFirst)
+	for _, t := range slices.Backward(newestFirst) {
+		_ = t.notePruned(ctx, endOfLog)
+	}
 	for _, t := range slices.Backward(newestFirst) {
 		if err := t.removeBefore(ctx, pastEverything); err != nil {
 			return err
 		}
 	}
-	return nil
+	return unlink(ctx, newestFirst) // Another timeline may have begun meanwhile.
 }
 
 // removeBefore removes what a restore of a base, or of any later point, does not need.
@@ -122,7 +133,10 @@ func (t Timeline) removeBefore(ctx context.Context, base Point) error {
 			err = t.removeRelease(ctx, number)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return t.removeRecords(ctx, base.Index)
 }
 
 // removeRelease also removes its image, if no other release uses that.
@@ -131,12 +145,8 @@ func (t Timeline) removeRelease(ctx context.Context, number id.Release) error {
 	if err == nil {
 		err = t.remove(ctx, t.useObject(r))
 	}
-	used := false
 	if err == nil {
-		err = t.visit(ctx, usesDir(r.ImageDigest), "", func(backup.Listed) bool { used = true; return false })
-	}
-	if err == nil && !used {
-		err = t.remove(ctx, imageObject(r.ImageDigest))
+		err = t.removeUnusedImage(ctx, r.ImageDigest)
 	}
 	if err != nil && !errors.Is(err, ErrDamaged) { // The image of a release that cannot be read just stays.
 		return err
@@ -226,7 +236,7 @@ func (a Archive) Expire(ctx context.Context, o Owner, now time.Time) (bool, erro
 func (a Archive) expire(ctx context.Context, life []kept, release id.Release, now time.Time) (bool, error) {
 	const clock = "clock"
 	last, keep := life[0].Service, DefaultKeep
-	if i := slices.IndexFunc(life, func(t kept) bool { return t.release != 0 }); i >= 0 {
+	if i := slices.IndexFunc(life, func(t kept) bool { return t.release != 0 || t.keep != 0 }); i >= 0 {
 		keep = life[i].keep
 	}
 	dir, ended := dirOf(last.Name), fmt.Sprintf("%s%d", endedPrefix(last), release)

@@ -3,14 +3,11 @@ package archive
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"path"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/backup"
@@ -18,10 +15,18 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 )
 
+// Terms say whose a timeline is, and how long it outlasts its service.
+type Terms struct {
+	Tenant id.Tenant `json:"tenant,omitempty"`
+	// Account tells the tenant from any other that has had its name. An older account has none.
+	Account string        `json:"account,omitempty"`
+	Keep    time.Duration `json:"keep_ns"`
+}
+
 // Release is all that a restore needs besides the volume and the image.
 type Release struct {
 	Number id.Release `json:"number"`
-	Tenant id.Tenant  `json:"tenant,omitempty"`
+	Terms
 	// Spec is the YAML that the tenant wrote.
 	Spec        string `json:"spec"`
 	ImageDigest string `json:"image_digest"`
@@ -29,19 +34,13 @@ type Release struct {
 	Secrets map[string]string `json:"secrets,omitempty"`
 	// Sources lets a restored service recognise the session tokens and keys that this one has given out.
 	Sources catalog.Sources `json:"sources"`
-	// Keep is how long the archive outlasts the service.
-	Keep time.Duration `json:"keep_ns"`
+	// Recorded says that the timeline had its [Beginning] by then, so that the loss of that shows.
+	Recorded bool `json:"recorded,omitempty"`
 }
 
 func (t Timeline) releaseObject(number id.Release) string {
 	return t.object("releases", strconv.FormatUint(uint64(number), 10))
 }
-
-func imageObject(digest string) string {
-	return path.Join("images", strings.TrimPrefix(digest, "sha256:"))
-}
-
-func usesDir(digest string) string { return path.Join("uses", strings.TrimPrefix(digest, "sha256:")) }
 
 func (t Timeline) useObject(r Release) string {
 	return path.Join(usesDir(r.ImageDigest), fmt.Sprintf("%s_%s_%d", id.FileName(t.Service.Name), t.Name, r.Number))
@@ -88,27 +87,4 @@ func (t Timeline) releases(ctx context.Context) ([]id.Release, error) {
 	})
 	slices.Sort(numbers)
 	return numbers, err
-}
-
-// HasImage does not read the image.
-func (a Archive) HasImage(ctx context.Context, digest string) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	stored, _, err := a.Store.Open(ctx, a.path(imageObject(digest)))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	return true, stored.Close()
-}
-
-// SaveImage stores the packed image that write writes. It returns the bytes that it stored.
-func (a Archive) SaveImage(ctx context.Context, digest string, write func(io.Writer) error) (int64, error) {
-	return a.save(ctx, imageObject(digest), func(_ context.Context, w io.Writer) error { return write(w) })
-}
-
-// ReadImage gives a packed image to use.
-func (a Archive) ReadImage(ctx context.Context, digest string, use func(io.Reader) error) error {
-	return a.read(ctx, imageObject(digest), nil, use)
 }

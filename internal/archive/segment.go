@@ -109,6 +109,19 @@ func decodeSegment(s Segment, data []byte) (c content, _ error) {
 	return c, r.Finish()
 }
 
+// Entry returns the stored entry of that index, or none if no segment has it.
+func (t Timeline) Entry(ctx context.Context, index id.Index) (_ group.Entry, found bool, _ error) {
+	segments, err := t.segments(ctx, index-1, index)
+	if err != nil || len(segments) == 0 {
+		return group.Entry{}, false, err
+	}
+	c, err := t.readSegment(ctx, segments[0])
+	if err != nil {
+		return group.Entry{}, false, err
+	}
+	return c.entries[index-segments[0].First], true, nil
+}
+
 // maxOverlaps is how many short segments a search passes, in case another archiver's longer one lies behind them.
 const maxOverlaps = 64
 

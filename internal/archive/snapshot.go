@@ -93,14 +93,24 @@ type End struct {
 	BaseRelease id.Release
 	// GapUntil is when the last gap ended, or zero if there has been none.
 	GapUntil time.Time
+	// First is the point of the first snapshot.
+	First Point
+	// IsRecorded says that a record states the end, and IsRemoved that the timeline's removal has begun.
+	IsRecorded, IsRemoved bool
 }
 
-// End takes two listings.
+// End takes three listings.
 func (t Timeline) End(ctx context.Context) (end End, _ error) {
 	snapshots, err := t.snapshots(ctx)
 	if err != nil || len(snapshots) == 0 {
 		return end, err
 	}
+	records, err := t.records(ctx)
+	if err != nil {
+		return end, err
+	}
+	_, end.IsRecorded = records.last(ended)
+	end.First, end.IsRemoved = snapshots[0].Point, records.isRemoved()
 	base, start := lastOf(snapshots, Base, endOfLog), lastOf(snapshots, Start, endOfLog)
 	if end.BaseRelease = base.Release; base.Index >= start.Index {
 		end.BaseAt = base.Time

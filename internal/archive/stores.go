@@ -10,10 +10,12 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/backup"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -34,6 +36,11 @@ type Stores struct {
 	AtEverySite bool
 	// Confined is the way to the stores that tenants name. See [Confine].
 	Confined http.RoundTripper
+	// AccountOf, if it is set, returns a tenant's [Terms.Account]. It must not block.
+	AccountOf func(id.Tenant) string
+
+	// IsExpected is set on a node without a Cluster while some other node has one.
+	IsExpected atomic.Bool
 
 	// bounded has each tenant's way through Confined.
 	bounded sync.Map
@@ -102,13 +109,43 @@ func (s *Stores) KeepOf(owner id.Tenant, declared spec.Archive) time.Duration {
 	return keep
 }
 
+// OwnerOf is the function of that name, for the account that now has the tenant's name.
+func (s *Stores) OwnerOf(record catalog.Service) Owner {
+	o := OwnerOf(record)
+	if s.AccountOf != nil {
+		o.Account = s.AccountOf(record.Tenant)
+	}
+	return o
+}
+
 // Archives reports whether a service with that spec is archived.
 func (s *Stores) Archives(declared spec.Spec) bool {
 	return s != nil && !declared.Archive.None && (declared.Archive.To != "" || s.Cluster != nil) && !s.Withholds(declared)
 }
 
+// ArchivesIn reports whether a service with that spec may be archived there. Two names may mean one store, so
+// only the cluster's own is ever known not to be the spec's.
+func (s *Stores) ArchivesIn(declared spec.Spec, in Archive) bool {
+	to := declared.Archive.To
+	isClusters := s.Cluster != nil && in.Store.String() == s.Cluster.String()
+	return s.Archives(declared) && (!isClusters || to == "" || to == s.Cluster.String())
+}
+
+// Lacks reports whether other nodes would archive a service with that spec, and this one cannot.
+func (s *Stores) Lacks(declared spec.Spec) bool {
+	if s == nil || s.Cluster != nil || !s.IsExpected.Load() {
+		return false
+	}
+	return !declared.Archive.None && declared.Archive.To == "" && !isConfined(declared)
+}
+
+// isConfined reports whether a spec has `sites`, and does not ask for an archive.
+func isConfined(declared spec.Spec) bool {
+	return len(declared.Sites) > 0 && declared.Archive == spec.Archive{}
+}
+
 // Withholds reports whether only its `sites` keep a service out of the cluster's store, which may be anywhere.
 func (s *Stores) Withholds(declared spec.Spec) bool {
 	isElsewhere := s != nil && s.Cluster != nil && !s.AtEverySite
-	return isElsewhere && len(declared.Sites) > 0 && declared.Archive == spec.Archive{}
+	return isElsewhere && isConfined(declared)
 }

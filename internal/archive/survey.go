@@ -33,6 +33,8 @@ type Survey struct {
 	Bytes   int64 `json:"bytes"`
 	// Damage has a line for each thing that is known to be missing or damaged.
 	Damage []string `json:"damage,omitempty"`
+	// Gaps are the times within `keep` that never reached the archive. It is set by [Survey.Judge].
+	Gaps []Gap `json:"gaps,omitempty"`
 
 	inventories []inventory
 }
@@ -41,7 +43,11 @@ type inventory struct {
 	Timeline
 	snapshots []Snapshot
 	// runs has the segments, oldest first, with those that follow each other merged into one.
-	runs []Segment
+	runs      []Segment
+	records   records
+	beginning Beginning
+	// release is the last that is sound.
+	release Release
 }
 
 // Survey lists a name's objects, whoever's they are, and reads none.
@@ -66,21 +72,6 @@ func (a Archive) SurveyOwned(ctx context.Context, o Owner) (Survey, error) {
 	return a.survey(ctx, timelines)
 }
 
-// NoteLost adds to Damage each incarnation of which nothing is left, though the one that it took over from is there.
-// Pruning removes the older one first.
-func (s *Survey) NoteLost(o Owner) {
-	has := func(i id.Incarnation) bool {
-		return slices.ContainsFunc(s.inventories, func(found inventory) bool { return found.Service.Incarnation == i })
-	}
-	served := o.Served()
-	for i := 1; i+1 < len(served); i++ {
-		isBetween := has(served[i-1]) && slices.ContainsFunc(served[i+1:], has)
-		if isBetween && o.Continues(served[i], served[i-1]) && !has(served[i]) {
-			s.Damage = append(s.Damage, fmt.Sprintf("%v: every object of incarnation %d is missing", ErrDamaged, served[i]))
-		}
-	}
-}
-
 func (a Archive) survey(ctx context.Context, timelines []Timeline) (survey Survey, err error) {
 	survey = Survey{Store: a.Store.String(), Spans: []Span{}}
 	budget := maxHeld
@@ -93,12 +84,44 @@ func (a Archive) survey(ctx context.Context, timelines []Timeline) (survey Surve
 		if found.snapshots, err = t.snapshots(ctx); err != nil {
 			return survey, err
 		}
-		if budget -= len(found.runs) + len(found.snapshots); budget < 0 {
+		if err := found.readRecords(ctx); err != nil {
+			return survey, err
+		}
+		if budget -= len(found.runs) + len(found.snapshots) + len(found.records); budget < 0 {
 			return survey, errTooMany
 		}
-		survey.add(found)
+		if !found.records.isRemoved() {
+			survey.add(found)
+		}
 	}
 	return survey, nil
+}
+
+// readRecords follows the listings, so it has the record of any pruning that those have met. It forgets what that
+// pruning has yet to remove.
+func (found *inventory) readRecords(ctx context.Context) (err error) {
+	if found.release, err = found.lastSoundRelease(ctx); err != nil {
+		return err
+	}
+	if found.beginning, err = found.Beginning(ctx); err != nil {
+		return err
+	}
+	found.records, err = found.Timeline.records(ctx)
+	from, _ := found.records.last(pruned)
+	found.snapshots = slices.DeleteFunc(found.snapshots, func(s Snapshot) bool { return s.Index < from })
+	found.runs = slices.DeleteFunc(found.runs, func(s Segment) bool { return s.Last <= from })
+	return err
+}
+
+// lastEntry returns the last that any object has.
+func (found inventory) lastEntry() (last id.Index) {
+	for _, run := range found.runs {
+		last = max(last, run.Last)
+	}
+	for _, snapshot := range found.snapshots {
+		last = max(last, snapshot.Index)
+	}
+	return last
 }
 
 // countSegments returns a timeline's runs.
@@ -123,25 +146,17 @@ func (s *Survey) countSegments(ctx context.Context, t Timeline) (runs []Segment,
 func (s *Survey) add(found inventory) {
 	s.inventories = append(s.inventories, found)
 	s.Objects += len(found.snapshots)
-	var last, reach id.Index
+	var reach id.Index
+	last := found.lastEntry()
 	s.noteLostBases(found)
-	for _, segment := range found.runs {
-		last = max(last, segment.Last)
-	}
+	s.checkRecords(found)
 	for _, snapshot := range found.snapshots {
 		if s.Bytes += snapshot.Bytes; snapshot.Kind != Base || snapshot.Index <= reach {
 			continue
 		}
-		span := Span{Incarnation: found.Service.Incarnation, From: snapshot.Time, To: snapshot.Time}
-		var linked []Segment
-		linked, reach = chain(found.runs, snapshot.Index)
-		for _, segment := range linked {
-			if segment.To > span.To.UnixNano() {
-				span.To = time.Unix(0, segment.To)
-			}
-		}
-		goesOn := max(last, found.snapshots[len(found.snapshots)-1].Index) > reach
-		if s.Spans = append(s.Spans, span); goesOn && len(s.Damage) < maxDamage && !found.startsAfter(reach) {
+		span := Span{Incarnation: found.Service.Incarnation, From: snapshot.Time}
+		span.To, reach = found.spanFrom(snapshot)
+		if s.Spans = append(s.Spans, span); last > reach && len(s.Damage) < maxDamage && !found.startsAfter(reach) {
 			s.Damage = append(s.Damage, found.lacks(reach+1).Error())
 		}
 	}

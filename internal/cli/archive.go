@@ -76,7 +76,7 @@ func newArchiveCommand() *cobra.Command {
 	check := &cobra.Command{
 		Use: "check NAME", Short: "Prove that a service's archive can be restored",
 		Long: "Have a node read every object of a service's archive, and rebuild its last moment as a restore would.\n" +
-			"It changes nothing, and exits with 1 if anything is damaged or missing.",
+			"It changes nothing, and exits with 1 if an object is damaged or missing, or there is a gap within `keep`.",
 	}
 	addJSONFlag(list)
 	addJSONFlag(check)
@@ -136,6 +136,10 @@ func printSurvey(cmd *cobra.Command, survey archive.Survey) error {
 	for _, damage := range survey.Damage {
 		note(cmd, "Warning: %s.", printable(damage))
 	}
+	for _, gap := range survey.Gaps {
+		note(cmd, "Warning: the archive has a gap from %s to %s, since %s.",
+			archive.FormatTime(gap.From), archive.FormatTime(gap.To), printable(gap.Why))
+	}
 	return tableOf([]string{"FROM", "LAST CHANGE", "INCARNATION"}, func(s archive.Span) []string {
 		return []string{archive.FormatTime(s.From), archive.FormatTime(s.To), fmt.Sprint(s.Incarnation)}
 	})(cmd, survey.Spans)
@@ -148,16 +152,23 @@ func checkArchive(cmd *cobra.Command, client *admin.Client, name string, source 
 	if err != nil {
 		return err
 	}
-	now := admin.MomentRequest{ArchiveSource: source, Ago: new(time.Duration)}
+	// Nothing can prove the end of another cluster's archive.
+	now := admin.MomentRequest{ArchiveSource: source, Ago: new(time.Duration), Unproven: source.Key != ""}
 	last, err := client.ChooseMoment(cmd.Context(), name, now)
 	if len(survey.Damage) > 0 {
 		err = fmt.Errorf("some moments cannot be restored; `driftwell archive renew %s` protects those to come", name)
 	} else if err == nil {
 		_, err = client.Rehearse(cmd.Context(), name, source, last, progress.show)
 	}
+	if err == nil && !survey.IsWhole() {
+		err = errors.New("the moments in a gap cannot be restored; every object is sound, and the last moment was rebuilt")
+	}
 	progress.close()
 	if err = errors.Join(printResult(cmd, survey, printSurvey), err); err == nil {
 		note(cmd, "The archive of %s is sound. Every object was read, and version %d was rebuilt.", name, last.Version)
+		if last.Unproven != "" {
+			note(cmd, "As for the present, %s.", printable(last.Unproven))
+		}
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container/outbound"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
 
@@ -19,14 +20,19 @@ func (n *node) archiveStores(policy *outbound.Policy) *archive.Stores {
 	return &archive.Stores{
 		Key: archive.DeriveKey(n.Credentials.SecretsKey), Cluster: n.Archive, AtEverySite: n.ArchiveAtEverySite,
 		Keep: cmp.Or(n.ArchiveKeep, archive.DefaultKeep), Confined: archive.Confine(policy.Check),
+		AccountOf: func(name id.Tenant) string { record, _ := n.catalog.Tenant(name); return record.Account },
 	}
 }
 
 // sweepArchives lets the archives of deleted services expire. The first live node does that, and two would do no harm.
 func (n *node) sweepArchives(ctx context.Context) {
 	stores := n.host.Archives
+	if stores.Cluster == nil {
+		n.watchForStore(ctx, stores)
+		return
+	}
 	comesFirst := func(other catalog.Node) bool { return other.Name < n.name && n.peers.Alive(other.Name) }
-	for stores.Cluster != nil && notify.Sleep(ctx, min(time.Hour, max(time.Second, stores.Keep/4))) {
+	for notify.Sleep(ctx, min(time.Hour, max(time.Second, stores.Keep/4))) {
 		if slices.ContainsFunc(n.catalog.Nodes(), comesFirst) {
 			continue
 		}
@@ -37,6 +43,18 @@ func (n *node) sweepArchives(ctx context.Context) {
 		}
 		for _, name := range erased {
 			n.events.Record(name, "archive-erased", "the archive was no longer in use, and its time was up")
+		}
+	}
+}
+
+// watchForStore lets the leaders on a node without the cluster's store know whether there is one.
+func (n *node) watchForStore(ctx context.Context, stores *archive.Stores) {
+	hasArchive := func(other catalog.Node) bool { return other.HasArchive && other.Name != n.name }
+	for {
+		changed := n.catalog.Changed()
+		stores.IsExpected.Store(slices.ContainsFunc(n.catalog.Nodes(), hasArchive))
+		if notify.Await(ctx, changed); !notify.Sleep(ctx, time.Second) {
+			return
 		}
 	}
 }

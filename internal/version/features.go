@@ -14,14 +14,20 @@ const (
 //
 // Keep the rows in alphabetical order.
 var (
+	// ArchiveRecords are the objects that state a timeline's beginning, its end, and what was pruned.
+	ArchiveRecords = Feature{since: 4}
 	// ClosedDirectories lets a deletion mark a directory of instances as closed, and stop its group last.
 	ClosedDirectories = Feature{since: 4}
 	// DirectoryDisks lets a directory of instances store which disk each node has.
 	DirectoryDisks = Feature{since: 4}
+	// LogStamps puts the primary's time in each entry that ends a cut.
+	LogStamps = Feature{since: 4}
 	// LoneStarts lets a sweep start an instance on a release of its own, which keeps its origin.
 	LoneStarts = Feature{since: 4}
 	// ReservedInstances lets a pending release reserve its `instances.max` and its keys' hosts in the catalog.
 	ReservedInstances = Feature{since: 4}
 	// SavedPromotions has a census tell an instance's members that it is ready, before the directory says so.
 	SavedPromotions = Feature{since: 4}
+	// TenantAccounts gives each new tenant an identity besides its name.
+	TenantAccounts = Feature{since: 4}
 )

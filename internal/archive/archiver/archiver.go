@@ -1,6 +1,6 @@
 // Package archiver ships a service's committed history to its archive.
 //
-// Every full copy notes when it applies each cut. The one that leads ships: a segment every two seconds while
+// The log has the time of each cut. The member that leads ships: a segment every two seconds while
 // entries commit, an increment whenever the log since the last would take long to replay, and now and then a base.
 // It learns from the store where the last leader stopped, so a failover or a move costs no new base.
 //
@@ -29,6 +29,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -49,10 +50,11 @@ type Config struct {
 	Stores  *archive.Stores
 	Slots   *Slots
 	Vault   *release.Vault
+	Gate    *version.Gate
 	// Record returns the service's record in the catalog.
 	Record func() catalog.Service
-	// Restarts returns the group's committed ones, or false if they are not known yet.
-	Restarts func() (lineage.Restarts, bool)
+	// Restarts returns the group's committed ones and the places of the latest, or false if they are not known yet.
+	Restarts func() (lineage.Restarts, []group.RestartPlace, bool)
 	// Entries returns some committed entries from the first index on, or none if the log no longer has that one.
 	Entries func(from, through id.Index) ([]group.Entry, error)
 	// Hold keeps the copy open until letGo is called. The volume is nil if there is no copy, or if it is suspended
@@ -75,18 +77,28 @@ type Archiver struct {
 	rounds  *notify.Worker
 	uploads sync.WaitGroup
 	// roundEnded is broadcast after each round, and after the pruning that one has begun.
-	roundEnded        notify.Signal
-	uploadedBytes     atomic.Int64
-	wasReady, pruning atomic.Bool
+	roundEnded                   notify.Signal
+	uploadedBytes                atomic.Int64
+	wasReady, pruning, departing atomic.Bool
 	// pinned is the last upload of a snapshot.
 	pinned atomic.Pointer[pin]
+	// held is a base whose upload has failed, and without which the segments after it are of no use.
+	held atomic.Pointer[pinnedVersion]
+	// awaitsName is set in a founder's first term, until its incarnation has the name.
+	awaitsName atomic.Bool
 	// shipment is used only by the rounds. It is nil unless this member has found the end of its timeline.
 	shipment *shipment
 
 	mu sync.Mutex
 	// term counts the times that the member has begun to lead.
-	term    int
-	leading bool
+	term     int
+	ledSince time.Duration
+	leading  bool
+	// namedAt is when a founder saw its incarnation take the name. isEmpty is set until anybody may have archived it.
+	namedAt time.Time
+	isEmpty bool
+	// departure is what a store that the service has left is still owed, or nil.
+	departure *departure
 	// current is the copy's release, and releases are those that wait to be stored.
 	current  release.Release
 	releases []release.Release
@@ -100,11 +112,11 @@ type Archiver struct {
 	// wantsRound is set if there is work besides entries, and wantsBase if somebody has asked for a base.
 	wantsRound, wantsBase bool
 	// hurried is set if somebody waits for the next round, which then retries what has failed without a pause.
-	hurried      bool
-	begun, ended int
-	begunAt      time.Duration
-	last         outcome
-	toldOfLag    bool
+	hurried               bool
+	begun, ended          int
+	begunAt               time.Duration
+	last                  outcome
+	toldOfLag, toldOfHalt bool
 	// reading is the last that was begun, or nil.
 	reading *reading
 }
@@ -159,16 +171,25 @@ func (a *Archiver) Released(current release.Release) {
 	} else if a.leading {
 		a.releases = append(a.releases[max(0, len(a.releases)-maxReleases):], a.current)
 	}
+	if a.leading && a.enabled() && !a.sharesStore(a.current, current) {
+		a.departure = &departure{a.releases, a.applied, a.cfg.Clock()}
+		a.releases = nil
+	}
 	a.current, a.wantsRound = current, a.leading
 }
 
 // Lead says whether the member leads. One that has ceased to still ships what committed while it did, since
 // its successor's log may begin later.
 func (a *Archiver) Lead(leading bool) {
+	if a.noteName(); !leading {
+		a.awaitsName.Store(false)
+		a.held.Swap(nil).close()
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.isEmpty = a.isEmpty && leading
 	if a.leading, a.wantsRound = leading, true; leading {
-		a.term++
+		a.term, a.ledSince = a.term+1, a.cfg.Clock()
 		a.last = outcome{incomplete: true}
 		a.owe()
 		a.takeOver()
@@ -185,21 +206,32 @@ func (a *Archiver) Tick(asleep bool) {
 		a.dates.points = nil
 	}
 	// A round that finds the archive turned off ends the uploads.
-	hasWork := a.owes() || a.wantsRound && (a.enabled() || a.last.busy)
+	hasWork := a.owes() || a.departure != nil || a.wantsRound && (a.enabled() || a.last.busy)
 	isRecheckDue := a.leading && a.last.recheckAt != 0 && a.cfg.Clock() >= a.last.recheckAt
 	if (hasWork || isRecheckDue) && a.cfg.Clock()-a.begunAt >= shipInterval {
 		a.rounds.Raise()
 	}
 	lagging, told, err := a.leading && a.lag() >= lagWarning, a.toldOfLag, a.last.err
 	caughtUp := told && !lagging && a.leading && a.enabled()
-	a.toldOfLag = lagging
+	hasHalted := a.isHalted() && !a.toldOfHalt
+	a.toldOfLag, a.toldOfHalt = lagging, a.isHalted()
 	a.mu.Unlock()
+	if hasHalted {
+		a.cfg.Event("archive-halted", "the service is not being archived, and writes go on: "+haltedProblem)
+	}
 	if lagging && !told {
 		a.cfg.Event("archive-lagging", fmt.Sprintf("the archive is over %v behind, and writes go on: %v",
 			lagWarning, cmp.Or(err, errors.New("its store is slow"))))
 	} else if caughtUp {
 		a.cfg.Event("archive-caught-up", "the archive is up to date again")
 	}
+}
+
+const haltedProblem = "its primary's node was started without --archive"
+
+// isHalted reports that the member leads a service which other nodes would archive. It needs mu.
+func (a *Archiver) isHalted() bool {
+	return a.leading && a.current.Number != 0 && a.cfg.Stores.Lacks(a.current.Spec)
 }
 
 // lag needs mu.
@@ -214,14 +246,19 @@ func (a *Archiver) lag() time.Duration {
 func (a *Archiver) NeedsLog() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.owes()
+	return a.owes() || a.departure != nil
 }
 
 // Status returns nil unless the member leads, and its service is archived.
 func (a *Archiver) Status() *status.Archive {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !a.leading || !a.enabled() {
+	if a.isHalted() {
+		lag := a.cfg.Clock() - a.ledSince
+		return &status.Archive{
+			Store: "the cluster's store", LagSeconds: lag.Seconds(), Incomplete: true, Problem: haltedProblem,
+		}
+	} else if !a.leading || !a.enabled() {
 		return nil
 	}
 	s := &status.Archive{
@@ -254,6 +291,7 @@ func (a *Archiver) Stop() {
 	a.mu.Unlock()
 	a.rounds.Stop()
 	a.uploads.Wait()
+	a.held.Swap(nil).close()
 }
 
 // pin is an upload that keeps a version's blocks on the disk.
@@ -266,8 +304,10 @@ type pin struct {
 // and a deletion, which would free some, may be waiting for it.
 func (a *Archiver) Relieve() {
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	if upload := a.pinned.Load(); upload != nil && upload.version < a.version {
+	present := a.version
+	a.mu.Unlock()
+	if upload := a.pinned.Load(); upload != nil && upload.version < present {
 		upload.cancel(errors.New("the node's disk is nearly full"))
+		a.held.Swap(nil).close()
 	}
 }

@@ -191,7 +191,7 @@ func TestANewLeaderLeavesTheOldOneTimeForTheEntriesThatItLacks(t *testing.T) {
 }
 
 func TestAPlanCountsTheCutsThatHaveNoTime(t *testing.T) {
-	r := newRig(t)
+	r := newRigAt(t, withoutStamps)
 	before := r.shipped(r.lead())[2]
 	undated := r.unshipped(4)
 	r.crash(r.members[0])
@@ -227,15 +227,15 @@ func TestAnObjectOpensOnlyUnderItsOwnName(t *testing.T) {
 	r.expectFailure(last, archive.ErrDamaged, filepath.Base(segments[0]))
 }
 
-func TestARestoreGoesBackALittleForAQuietCut(t *testing.T) {
+func TestARestoreAmidWritesHasAllThatWereAcknowledged(t *testing.T) {
 	r := newRig(t)
 	a := r.lead()
-	quiet := r.shipped(a)[2]
+	r.shipped(a)
 	soon := r.write(false)
 	r.wall.Add(int64(time.Minute))
 	late := r.write(false)
 	r.must(r.flush(a, false))
-	r.expect(moment{soon.at, quiet.text}, late)
+	r.expect(soon, late)
 	if testkit.Must(r.archive.Plan(t.Context(), "shop", late.at)).Quiet {
 		t.Error("the plan hides that a write was running")
 	}

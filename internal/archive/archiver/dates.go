@@ -1,5 +1,6 @@
 package archiver
 
+// A cut has its time in the log. This file is for those that have none, as at cluster version 3.
 // Only the member that led when a cut committed has dated it before its writes were acknowledged. Any other member's
 // date may be late by any amount, so a plan must be able to tell the two apart. See [archive.Timeline.PutSegment].
 
@@ -42,6 +43,7 @@ type dates struct {
 
 // Applied reports a committed entry. If it has ended a cut, the point has a time. Inside a cut it has only an index.
 func (a *Archiver) Applied(p archive.Point) {
+	a.noteName()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.version = max(a.version, p.Version)
@@ -123,7 +125,11 @@ type labels struct {
 func (a *Archiver) labelsOf(entries []group.Entry) (l labels) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	first, last, points := entries[0], entries[len(entries)-1], a.dates.among(entries)
+	first, last := entries[0], entries[len(entries)-1]
+	points := slices.DeleteFunc(slices.Clone(a.dates.among(entries)), func(p dated) bool {
+		_, isStamped := archive.StampOf(entries[p.Index-first.Index])
+		return isStamped
+	})
 	for _, p := range points {
 		previous := points[0].Version
 		if len(l.points) > 0 {
@@ -136,5 +142,11 @@ func (a *Archiver) labelsOf(entries []group.Entry) (l labels) {
 			l.points = append(l.points, p.Point)
 		}
 	}
+	for _, e := range entries {
+		if p, isStamped := archive.StampOf(e); isStamped {
+			l.points, l.hasCut = append(l.points, p), true
+		}
+	}
+	slices.SortFunc(l.points, func(a, b archive.Point) int { return cmp.Compare(a.Index, b.Index) })
 	return l
 }

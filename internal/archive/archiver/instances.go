@@ -64,5 +64,5 @@ func expireInstance(
 		return false, err
 	}
 	own.ID = last
-	return in.Expire(ctx, archive.OwnerOf(parent).Instance(own), now)
+	return in.Expire(ctx, stores.OwnerOf(parent).Instance(own), now)
 }

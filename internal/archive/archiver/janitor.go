@@ -35,9 +35,9 @@ func Sweep(ctx context.Context, stores *archive.Stores, records Catalog, now tim
 		}
 		expired := false
 		if hasLeft(stores, record) {
-			expired, err = in.Expire(ctx, archive.OwnerOf(record), now)
+			expired, err = in.Expire(ctx, stores.OwnerOf(record), now)
 		} else if hasNamesake(record) { // Its leader prunes only while it is written to.
-			err = in.ExpireNamesakes(ctx, archive.OwnerOf(record), now)
+			err = in.ExpireNamesakes(ctx, stores.OwnerOf(record), now)
 		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("the archive of %s: %w", name, err))
@@ -57,7 +57,6 @@ func hasNamesake(record catalog.Service) bool {
 
 // hasLeft reports whether a record's service is no longer archived in the cluster's store.
 func hasLeft(stores *archive.Stores, record catalog.Service) bool {
-	to := record.Spec.Archive.To
-	return record.ID.Incarnation != 0 && !record.Contested() &&
-		(record.State == catalog.Deleted || !stores.Archives(record.Spec) || to != "" && to != stores.Cluster.String())
+	isArchived := stores.ArchivesIn(record.Spec, archive.Archive{Store: stores.Cluster})
+	return record.ID.Incarnation != 0 && !record.Contested() && (record.State == catalog.Deleted || !isArchived)
 }

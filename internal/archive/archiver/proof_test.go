@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/archive/restore"
+	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -68,7 +69,12 @@ func (r *rig) restart() {
 	for _, a := range r.members {
 		r.crash(a)
 	}
-	r.locked(func() { r.restarts = r.restarts.With(lineage.Restart{Nonce: 1, Term: r.term}) })
+	r.beginTerm()
+	r.commit(nil)
+	r.locked(func() {
+		r.restarts = r.restarts.With(lineage.Restart{Nonce: 1, Term: r.term})
+		r.places = append(r.places, group.RestartPlace{Position: r.log[r.last].Position(), Elections: 1})
+	})
 }
 
 func TestAShortSegmentHidesNoLongerOne(t *testing.T) {
@@ -88,7 +94,7 @@ func TestAShortSegmentHidesNoLongerOne(t *testing.T) {
 }
 
 func TestUndatedCutsAtTheEndAreRestored(t *testing.T) {
-	r := newRig(t)
+	r := newRigAt(t, withoutStamps)
 	a := r.lead()
 	before, undated := r.shipped(a)[2], r.unshipped(4)
 	r.crash(a)
@@ -113,7 +119,7 @@ func TestAFollowersLateDatesProveNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
+			r := newRigAt(t, withoutStamps)
 			old, next := r.lead(), r.member()
 			before := r.shipped(old)[2]
 			r.store.fill()
@@ -140,7 +146,7 @@ func (r *rig) awaitRound(a *Archiver) {
 }
 
 func TestARestartThatDropsWritesIsAGap(t *testing.T) {
-	r := newRig(t)
+	r := newRigAt(t, withoutStamps)
 	whole := r.shipped(r.lead())[2]
 	r.restart()
 	before, dropped := r.shipped(r.lead())[2], r.unshipped(2)
@@ -151,9 +157,6 @@ func TestARestartThatDropsWritesIsAGap(t *testing.T) {
 }
 
 func TestTheLogFromBeforeARestartIsArchived(t *testing.T) {
-	if testkit.KnownBug(t, "the members restarted before") {
-		return
-	}
 	r := newRig(t)
 	r.lead()
 	dropped := r.unshipped(2)
@@ -220,7 +223,7 @@ func TestAHistoryThatTheDisksHaveAbandonedIsNotTheLatest(t *testing.T) {
 	r.restart()
 	abandoned := r.shipped(r.lead())[1]
 	r.stopAll()
-	r.restarts = lineage.Restarts{}
+	r.restarts, r.places = lineage.Restarts{}, nil
 	r.restart()
 	live := r.shipped(r.lead())[2]
 	r.expect(abandoned, live, moment{archive.Latest, live.text})

@@ -3,12 +3,12 @@ package archiver
 // Releases and their images.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/release"
@@ -18,8 +18,7 @@ import (
 // maxImageFailures is how often the cluster may fail to give an earlier release's image, which it may have dropped.
 const maxImageFailures = 3
 
-// removalTime is how long the removal of an image may take, from when its pruner saw no release use it.
-const removalTime = 90 * time.Second
+var errImageInDoubt = fmt.Errorf("%w: another service's pruning may be removing the image", ErrPending)
 
 type wantedImage struct {
 	digest string
@@ -38,23 +37,34 @@ func (s *shipment) reviewReleases(t task) error {
 	if err != nil {
 		return err
 	}
-	var lastAway id.Release
-	isAway := func(r release.Release) bool { return !s.cfg.Stores.Archives(r.Spec) || !s.isOf(s.timeline, r) }
-	for _, r := range served {
-		if isAway(r) {
-			lastAway = r.Number
+	hasLeft, err := s.hasLeftDuring(served)
+	if err != nil {
+		return err
+	} else if !hasLeft {
+		return s.storeReleases(served)
+	}
+	err = s.begin(t)
+	s.resumes = err == nil
+	return err
+}
+
+// hasLeftDuring reports whether one of the releases kept its data out of the store, and none has been stored since.
+func (s *shipment) hasLeftDuring(served []release.Release) (bool, error) {
+	for _, r := range slices.Backward(served) {
+		if !s.sharesStore(s.declared, r) {
+			hasResumed, err := s.timeline.HasReleaseAfter(s.ctx, r.Number)
+			return !hasResumed, err
 		}
 	}
-	if lastAway != 0 {
-		hasResumed, err := s.timeline.HasReleaseAfter(s.ctx, lastAway)
-		if err == nil && !hasResumed {
-			err = s.begin(t)
+	return false, nil
+}
+
+// storeReleases stores those that belong in the store.
+func (s *shipment) storeReleases(oldestFirst []release.Release) error {
+	for _, r := range oldestFirst {
+		if !s.sharesStore(s.declared, r) {
+			continue
 		}
-		if err != nil || !hasResumed {
-			return err
-		}
-	}
-	for _, r := range slices.DeleteFunc(served, isAway) {
 		if err := s.storeRelease(r); err != nil {
 			return err
 		}
@@ -88,8 +98,8 @@ func (s *shipment) storeRelease(r release.Release) error {
 		return err
 	}
 	if err := s.timeline.PutRelease(s.ctx, archive.Release{
-		Number: r.Number, Tenant: s.cfg.Tenant, Spec: r.Source, ImageDigest: r.ImageDigest, Secrets: secrets,
-		Sources: s.cfg.Record().AsSource(), Keep: s.keep,
+		Number: r.Number, Terms: s.terms(), Spec: r.Source, ImageDigest: r.ImageDigest, Secrets: secrets,
+		Sources: s.cfg.Record().AsSource(), Recorded: s.beginning.First != 0,
 	}); err != nil {
 		return err
 	}
@@ -100,6 +110,7 @@ func (s *shipment) storeRelease(r release.Release) error {
 
 // storeReleaseAgain follows a base, after which no restore may need an earlier object.
 func (s *shipment) storeReleaseAgain(withImage bool) {
+	s.knowsBeginning, s.mendsBeginning = false, true
 	if s.stored = min(s.stored, s.declared.Number-1); withImage {
 		s.wantImage(wantedImage{digest: s.declared.ImageDigest, anew: true})
 	}
@@ -111,7 +122,7 @@ func (s *shipment) wantImage(image wantedImage) {
 	}
 }
 
-// recheckImage looks again for an image that was found in the store, since its removal may have been under way.
+// recheckImage looks again for an image that was found in the store, in case a pruner has not announced its removal.
 func (s *shipment) recheckImage(hurried bool) {
 	if isDue := s.cfg.Clock() >= s.recheckAt; s.recheckAt != 0 && (isDue || hurried) {
 		if s.wantImage(wantedImage{digest: s.declared.ImageDigest}); isDue {
@@ -133,10 +144,13 @@ func (s *shipment) shipImage() {
 			return nil, err
 		}
 		defer slot.Release(1)
+		if mayLose, err := in.MayLoseImage(ctx, image.digest); err != nil || mayLose {
+			return nil, cmp.Or(err, errImageInDoubt)
+		}
 		if has, err := in.HasImage(ctx, image.digest); err != nil || has && !image.anew {
 			return func() {
 				if forget(); image.isFirstUse {
-					s.recheckAt = s.cfg.Clock() + removalTime
+					s.recheckAt = s.cfg.Clock() + archive.RemovalTime
 				}
 			}, err
 		}

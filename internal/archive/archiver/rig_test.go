@@ -25,6 +25,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // faultyStore asks its fault about each upload, once all the bytes have been sent.
@@ -70,21 +71,30 @@ type rig struct {
 	leader  *follow.Follower
 	members []*Archiver
 	written id.Index
+	account string
+	gate    *version.Gate
 	// clock and wall are in nanoseconds.
 	clock, wall atomic.Int64
 
 	mu       sync.Mutex
 	record   catalog.Service
 	restarts lineage.Restarts
+	places   []group.RestartPlace
 	log      map[id.Index]group.Entry
 	last     id.Index
 	term     id.Term
 	events   []string
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigAt(t, version.Newest) }
+
+// withoutStamps is the last cluster version whose logs have no times, and whose archives have no records.
+const withoutStamps version.Cluster = 3
+
+func newRigAt(t *testing.T, cluster version.Cluster) *rig {
 	r := &rig{t: t, dir: t.TempDir(), log: map[id.Index]group.Entry{}, last: group.Origin.Index, term: 1}
 	r.record = catalog.Service{ID: id.Service{Name: "shop", Incarnation: 1}, State: catalog.Ready}
+	r.gate = version.NewGate(cluster)
 	r.store = &faultyStore{Store: backup.Directory(r.dir)}
 	r.archive = archive.Archive{Store: r.store, Key: archive.Key{1}}
 	r.wall.Store(time.Now().UnixNano())
@@ -121,10 +131,14 @@ func (r *rig) now() time.Time { return time.Unix(0, r.wall.Add(1000)) }
 func (r *rig) member() *Archiver {
 	a := New(Config{
 		Service: r.record.ID, Slots: new(Slots), Vault: testkit.Must(release.NewVault(make([]byte, 32))),
-		Tenant:   r.record.Tenant,
-		Stores:   &archive.Stores{Key: r.archive.Key, Cluster: r.store, Keep: time.Hour},
-		Record:   func() (record catalog.Service) { r.locked(func() { record = r.record }); return record },
-		Restarts: func() (now lineage.Restarts, _ bool) { r.locked(func() { now = r.restarts }); return now, true },
+		Tenant: r.record.Tenant,
+		Stores: &archive.Stores{Key: r.archive.Key, Cluster: r.store, Keep: time.Hour},
+		Record: func() (record catalog.Service) { r.locked(func() { record = r.record }); return record },
+		Gate:   r.gate,
+		Restarts: func() (now lineage.Restarts, places []group.RestartPlace, _ bool) {
+			r.locked(func() { now, places = r.restarts, r.places })
+			return now, places, true
+		},
 		Entries: func(from, _ id.Index) (entries []group.Entry, _ error) {
 			r.locked(func() {
 				if e, kept := r.log[from]; kept {
@@ -138,6 +152,7 @@ func (r *rig) member() *Archiver {
 		Event:      func(kind, _ string) { r.locked(func() { r.events = append(r.events, kind) }) },
 		Clock:      func() time.Duration { return time.Duration(r.clock.Load()) }, Now: r.now,
 	})
+	a.cfg.Stores.AccountOf = func(id.Tenant) string { return r.account }
 	r.t.Cleanup(a.Stop)
 	a.Released(r.current())
 	a.Applied(archive.Point{Index: r.last})
@@ -150,6 +165,15 @@ func (r *rig) lead() *Archiver {
 	a := r.member()
 	r.elect(a)
 	r.must(r.flush(a, false))
+	return a
+}
+
+// found returns the leader of a new group, once it has pinned its first base.
+func (r *rig) found() *Archiver {
+	a := r.member()
+	a.Found()
+	r.elect(a)
+	r.awaitRound(a)
 	return a
 }
 
@@ -238,13 +262,18 @@ func (r *rig) write(quiet bool) moment {
 	testkit.Must(r.head.WriteAt(r.file, []byte(text), 0, 1))
 	cut := testkit.Must(r.head.Seal())
 	defer cut.Release()
+	now := r.now()
 	r.must(r.encoder.Encode(cut, func(part []byte, _ bool) error {
-		r.commit(entry.Entry{Kind: entry.Part, Moment: entry.Moment{Quiet: quiet}, Payload: part}.Encode())
+		e := entry.Entry{Kind: entry.Part, Moment: entry.Moment{Quiet: quiet}, Payload: part}
+		if r.gate.Allows(version.LogStamps) {
+			e.Stamp = entry.Stamp{UnixNano: now.UnixNano(), Version: cut.Version(), Release: r.current().Number}
+		}
+		r.commit(e.Encode())
 		return nil
 	}))
 	for _, a := range r.members {
 		a.Applied(archive.Point{
-			Index: r.last, Version: cut.Version(), Release: r.current().Number, Time: r.now(), Quiet: quiet,
+			Index: r.last, Version: cut.Version(), Release: r.current().Number, Time: now, Quiet: quiet,
 		})
 	}
 	return moment{r.now(), text}

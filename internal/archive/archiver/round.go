@@ -38,6 +38,8 @@ type task struct {
 	releases  []release.Release
 	wantsBase bool
 	hurried   bool
+	namedAt   time.Time
+	isEmpty   bool
 }
 
 // shipment is a member's work on one timeline, during one term.
@@ -56,6 +58,13 @@ type shipment struct {
 	keep     time.Duration
 	// start is set while a start waits to be stored.
 	start *archive.Point
+	// resumes says that the service's spec is the cause of the gap before that start.
+	resumes bool
+	// beginning is the timeline's record, if it has one. isNew says that this shipment has begun the timeline.
+	beginning                                                archive.Beginning
+	isNew, knowsBeginning, mendsBeginning, hasClosedPrevious bool
+	// tombstone is the entry whose record waits to be stored, or zero.
+	tombstone id.Index
 
 	// trackedCost is the part of Cost that the next increment would save.
 	trackedCost int64
@@ -76,11 +85,13 @@ type shipment struct {
 
 // round does all that is due, and takes note of how that went.
 func (a *Archiver) round() {
+	a.noteName()
 	a.mu.Lock()
 	a.begun, a.begunAt = a.begun+1, a.cfg.Clock()
-	t := task{a.term, a.leading, a.owed, a.current, a.releases, a.wantsBase, a.hurried}
+	t := task{a.term, a.leading, a.owed, a.current, a.releases, a.wantsBase, a.hurried, a.namedAt, a.isEmpty}
 	active := a.enabled() && (a.leading || a.owes())
 	a.wantsRound, a.hurried = false, false
+	a.depart(a.departure)
 	a.mu.Unlock()
 
 	var result outcome
@@ -95,19 +106,24 @@ func (a *Archiver) round() {
 	if finished := !t.leading && shipped >= t.through; !active || finished {
 		a.endShipment()
 	}
+	if held := a.held.Load(); held != nil && (!t.leading || !held.isOfUseTo(a.shipment)) {
+		a.held.Swap(nil).close()
+	}
 
+	isReady := a.ready()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	defer a.roundEnded.Broadcast()
 	a.ended, a.last = a.begun, result
 	a.wantsRound = a.wantsRound || t.leading && (result.incomplete || result.busy || result.err != nil || !active)
 	if a.shipment != nil {
+		a.isEmpty = false
 		a.wantsBase = a.wantsBase && !t.wantsBase
 		a.releases = slices.DeleteFunc(slices.Clone(a.releases), func(r release.Release) bool {
 			return r.Number <= a.shipment.stored
 		})
 	}
-	if a.shipped = max(a.shipped, shipped); shipped >= t.through || a.shipment != nil && !a.shipment.ready() {
+	if a.shipped = max(a.shipped, shipped); shipped >= t.through || !isReady {
 		a.owedSince = a.begunAt
 	}
 	a.dates.points = slices.DeleteFunc(a.dates.points, func(p dated) bool { return p.Index <= a.shipped })
@@ -123,26 +139,27 @@ func (a *Archiver) endShipment() {
 // prepare makes the shipment that of the group's present timeline, in the store that its spec names.
 func (a *Archiver) prepare(t task) error {
 	// The task was read first, so these cover all of its entries.
-	restarts, known := a.cfg.Restarts()
-	if !known {
+	restarts, _, known := a.cfg.Restarts()
+	if !known || !a.hasName() {
 		a.endShipment()
 		return nil
 	}
 	s := a.shipment
 	var in archive.Archive
+	var err error
 	if s != nil && s.declared.Number == t.current.Number {
 		in = s.timeline.Archive
-	} else if secrets, err := a.cfg.Vault.Open(a.cfg.Service.Name, t.current.Secrets); err != nil {
-		return err
-	} else if in, err = a.cfg.Stores.Open(a.cfg.Tenant, t.current.Spec.Archive, secrets); err != nil {
+	} else if in, err = a.open(t.current); err != nil {
 		return err
 	}
 	timeline := in.Timeline(a.cfg.Service, restarts)
-	if s == nil || s.term != t.term || !s.isOf(timeline, t.current) {
+	if s == nil || s.term != t.term || s.timeline.Name != timeline.Name || !a.sharesStore(s.declared, t.current) {
 		a.endShipment()
-		end, err := timeline.End(a.ctx)
-		if err != nil {
-			return err
+		var end archive.End
+		if !t.isEmpty { // A founder pins its first base even if the store is down.
+			if end, err = timeline.End(a.ctx); err != nil {
+				return err
+			}
 		}
 		s = &shipment{Archiver: a, End: end, inherited: end.BaseRelease, term: t.term, beganAt: a.cfg.Clock()}
 		s.ctx, s.cancel = context.WithCancel(a.ctx)
@@ -152,9 +169,13 @@ func (a *Archiver) prepare(t task) error {
 	return nil
 }
 
-func (s *shipment) isOf(timeline archive.Timeline, current release.Release) bool {
-	was, now := s.declared.Spec.Archive, current.Spec.Archive
-	return s.timeline.Name == timeline.Name && was.To == now.To && was.Endpoint == now.Endpoint
+// open returns the archive in the store that a release names.
+func (a *Archiver) open(r release.Release) (archive.Archive, error) {
+	secrets, err := a.cfg.Vault.Open(a.cfg.Service.Name, r.Secrets)
+	if err != nil {
+		return archive.Archive{}, err
+	}
+	return a.cfg.Stores.Open(a.cfg.Tenant, r.Spec.Archive, secrets)
 }
 
 // ready reports whether the service's first deploy has succeeded. One that fails must leave nothing in the store.
@@ -187,9 +208,10 @@ func (s *shipment) advance(t task) outcome {
 		err = nil
 	}
 	if err == nil && t.leading {
+		err = s.closePrevious()
 		s.recheckImage(t.hurried)
 		s.shipImage()
-		err = s.shipSnapshot()
+		err = cmp.Or(s.shipSnapshot(), err)
 	}
 	return outcome{
 		timeline: s.timeline, store: s.timeline.Store.String(), gapUntil: s.GapUntil, recheckAt: s.recheckAt,
@@ -208,6 +230,11 @@ func (s *shipment) ship(t task) error {
 	}
 	if !s.ready() {
 		return nil
+	}
+	if t.leading && s.start == nil {
+		if err := s.recordBeginning(t); err != nil {
+			return err
+		}
 	}
 	if t.leading && s.reviewed != t.current.Number {
 		if err := s.reviewReleases(t); err != nil {
@@ -228,7 +255,7 @@ func (s *shipment) ship(t task) error {
 			return err
 		}
 	}
-	return nil
+	return s.recordEnd()
 }
 
 // begin has the segments begin at the committed version, with a base of it.
@@ -237,15 +264,23 @@ func (s *shipment) begin(t task) error {
 		s.Through = t.through // The next leader's base will hold all of that.
 		return nil
 	}
+	s.held.Swap(nil).close()
 	at, err := s.takeSnapshot(archive.Base)
-	if err == nil {
-		s.start, s.Through, s.BaseAt = &at, at.Index, time.Time{}
+	if err != nil {
+		return err
 	}
-	return err
+	if s.Through == 0 {
+		s.First, s.isNew = at, true
+	}
+	s.start, s.Through, s.BaseAt, s.resumes = &at, at.Index, time.Time{}, false
+	return nil
 }
 
 // crossGap is for a log that lacks the next entry.
 func (s *shipment) crossGap(t task) error {
+	if s.start != nil { // It shows when the gap began.
+		return s.storeStart(t)
+	}
 	end, err := s.timeline.End(s.ctx)
 	switch {
 	case err != nil:
@@ -279,27 +314,55 @@ func (s *shipment) readEntries(through id.Index) (entries []group.Entry, _ error
 	return entries, nil
 }
 
+func (s *shipment) storeStart(t task) error {
+	if s.resumes && s.keepsRecords() {
+		if err := s.timeline.PutResumed(s.ctx, s.start.Index); err != nil {
+			return err
+		}
+	}
+	if err := s.timeline.PutStart(s.ctx, *s.start); err != nil {
+		return err
+	}
+	if err := s.recordBeginning(t); err != nil {
+		return err
+	}
+	s.start = nil
+	return nil
+}
+
 // store stores any entries, after all that a restore of them would need.
 func (s *shipment) store(t task, entries []group.Entry) error {
 	if s.start != nil {
-		if err := s.timeline.PutStart(s.ctx, *s.start); err != nil {
-			return err
-		}
-		s.start = nil
-	}
-	for _, r := range append(slices.Clip(t.releases), t.current) {
-		if err := s.storeRelease(r); err != nil {
+		if err := s.storeStart(t); err != nil {
 			return err
 		}
 	}
-	if len(entries) == 0 {
-		return nil
+	if err := s.storeReleases(append(slices.Clip(t.releases), t.current)); err != nil || len(entries) == 0 {
+		return err
 	}
 	entries = s.throughOwnTerm(entries)
 	l := s.labelsOf(entries)
 	if l.thinned && t.leading && entries[len(entries)-1].Index == t.through {
 		return errAwaitsTerm
 	}
+	return s.storeSegment(entries, l)
+}
+
+// storeLog stores the entries through that one, as far as the log has them.
+func (s *shipment) storeLog(through id.Index) error {
+	for {
+		entries, err := s.readEntries(through)
+		if err != nil || len(entries) == 0 {
+			return err
+		}
+		entries = s.throughOwnTerm(entries)
+		if err := s.storeSegment(entries, s.labelsOf(entries)); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *shipment) storeSegment(entries []group.Entry, l labels) error {
 	segment, err := s.timeline.PutSegment(s.ctx, entries, l.points, s.Cost+objectCost)
 	if err != nil {
 		return err
@@ -308,5 +371,8 @@ func (s *shipment) store(t task, entries []group.Entry) error {
 	cost := objectCost + segment.Bytes*replayCost
 	s.Through, s.Cost, s.trackedCost = segment.Last, s.Cost+cost, s.trackedCost+cost
 	s.changed = s.changed || l.hasCut
+	if i := slices.IndexFunc(entries, archive.IsTombstone); i >= 0 {
+		s.tombstone = entries[i].Index
+	}
 	return nil
 }

@@ -66,29 +66,27 @@ func (s *shipment) shipSnapshot() (err error) {
 
 // takeSnapshot begins to store the committed version, in place of any other, and returns its point.
 func (s *shipment) takeSnapshot(kind archive.Kind) (archive.Point, error) {
-	v, letGo := s.cfg.Hold(true)
-	leap, snapshot, err := s.leap(v, kind)
+	pinned, err := s.pin(kind)
 	if err != nil {
-		letGo()
 		return archive.Point{}, fmt.Errorf("take a snapshot: %w", err)
 	}
+	snapshot := pinned.Snapshot
 	saved := s.trackedCost
 	if snapshot.Kind == archive.Base {
 		saved = s.Cost
 	}
 	s.trackedCost, s.tracks = 0, true
-	timeline, keep, wanted, slot := s.timeline, s.keep, s.wantsBase, s.slot(v.Stats().StateBytes > smallBytes)
+	timeline, keep, slot := s.timeline, s.keep, s.slot(pinned.isLarge)
+	wanted, isFirst := s.wantsBase && !pinned.hasFailed, s.Through == 0 || pinned.hasFailed
 	// A survey takes a start for the sign of a lost base, unless the next base has a start of its own.
 	needsStart := snapshot.Kind == archive.Base && s.BaseAt.IsZero() && s.Through != 0
 	save := func(ctx context.Context) (int64, error) {
-		defer letGo()
-		defer leap.Close()
 		if err := slot.Acquire(ctx, 1); err != nil {
 			return 0, context.Cause(ctx)
 		}
 		release := sync.OnceFunc(func() { slot.Release(1) })
 		defer release()
-		bytes, err := timeline.SaveSnapshot(ctx, snapshot, leap, func() bool { release(); return s.ready() })
+		bytes, err := timeline.SaveSnapshot(ctx, snapshot, pinned.leap, func() bool { release(); return s.ready() })
 		if err == nil && needsStart {
 			err = timeline.PutStart(ctx, snapshot.Point)
 		}
@@ -96,6 +94,10 @@ func (s *shipment) takeSnapshot(kind archive.Kind) (archive.Point, error) {
 	}
 	s.snapshots.run(s, func(ctx context.Context) (func(), error) {
 		bytes, err := save(ctx)
+		if pinned.hasFailed = err != nil; pinned.hasFailed && isFirst && ctx.Err() == nil {
+			pinned = s.held.Swap(pinned)
+		}
+		pinned.close()
 		if s.uploadedBytes.Add(bytes); snapshot.Kind == archive.Increment {
 			return func() { s.Cost += bytes - saved }, err
 		}
@@ -120,14 +122,60 @@ func (s *shipment) prune(timeline archive.Timeline, keep time.Duration) {
 	s.uploads.Go(func() {
 		defer s.roundEnded.Broadcast()
 		defer s.pruning.Store(false)
-		owner := archive.OwnerOf(s.cfg.Record())
-		if owner.Record.Tenant = s.cfg.Tenant; owner.Record.ID != s.cfg.Service {
+		owner := s.owner()
+		if owner.Record.ID != s.cfg.Service {
 			return // Its successor prunes.
 		}
 		if err := timeline.Prune(s.ctx, owner, keep, s.cfg.Now()); err != nil && s.ctx.Err() == nil {
 			s.cfg.Event("archive-unpruned", fmt.Sprintf("old objects stay in the archive until its next base: %v", err))
 		}
 	})
+}
+
+// pinnedVersion is a version that stays on the disk until it is closed.
+type pinnedVersion struct {
+	archive.Snapshot
+	leap  *volume.Leap
+	letGo func()
+	owner *shipment
+	// at is by [Config.Clock].
+	at                 time.Duration
+	isLarge, hasFailed bool
+}
+
+// close does nothing if p is nil.
+func (p *pinnedVersion) close() {
+	if p != nil {
+		p.leap.Close()
+		p.letGo()
+	}
+}
+
+// isOfUseTo bounds how long a store that is down keeps the copy open. A node may have thousands of new instances.
+func (p *pinnedVersion) isOfUseTo(s *shipment) bool {
+	patience := 6 * time.Hour
+	if id.IsInstance(p.owner.cfg.Service.Name) {
+		patience = 10 * time.Second
+	}
+	return p.owner == s && s.cfg.Clock()-p.at < patience
+}
+
+// pin returns the committed version, unless the timeline's first base waits for another attempt.
+func (s *shipment) pin(kind archive.Kind) (*pinnedVersion, error) {
+	held := s.held.Swap(nil)
+	if held != nil && held.isOfUseTo(s) {
+		return held, nil
+	}
+	held.close()
+	v, letGo := s.cfg.Hold(true)
+	leap, snapshot, err := s.leap(v, kind)
+	if err != nil {
+		letGo()
+		return nil, err
+	}
+	return &pinnedVersion{
+		Snapshot: snapshot, leap: leap, letGo: letGo, owner: s, at: s.cfg.Clock(), isLarge: v.Stats().StateBytes > smallBytes,
+	}, nil
 }
 
 // leap pins the committed version, and describes it.
@@ -140,7 +188,7 @@ func (s *shipment) leap(v *volume.Volume, kind archive.Kind) (*volume.Leap, arch
 		return nil, archive.Snapshot{}, err
 	}
 	snapshot, err := describe(v, leap, s.cfg.Now())
-	if restarts, _ := s.cfg.Restarts(); s.timeline.Timeline(s.cfg.Service, restarts).Name != s.timeline.Name {
+	if restarts, _, _ := s.cfg.Restarts(); s.timeline.Timeline(s.cfg.Service, restarts).Name != s.timeline.Name {
 		err = errors.New("the group has just restarted")
 	}
 	if err != nil {

@@ -27,10 +27,12 @@ func (r *rig) expectRunnable(m moment) {
 	r.must(r.archive.ReadImage(r.t.Context(), code.ImageDigest, func(io.Reader) error { return nil }))
 }
 
-func (r *rig) damage() []string {
+func (r *rig) damage() []string { return r.survey().Damage }
+
+func (r *rig) survey() *archive.Survey {
 	survey := testkit.Must(r.archive.Survey(r.t.Context(), "shop"))
-	survey.NoteLost(archive.OwnerOf(r.record))
-	return survey.Damage
+	r.must(survey.Judge(r.t.Context(), archive.OwnerOf(r.record), r.now()))
+	return &survey
 }
 
 // age moves the node's clock on, and the store's.
@@ -99,14 +101,15 @@ func TestASurveyFindsWhatIsMissing(t *testing.T) {
 func restoredTwice(t *testing.T) *rig {
 	r := newRig(t)
 	for range 2 {
-		a := r.lead()
+		a := r.found()
 		r.writes(1)
 		r.retire(a)
 		r.reincarnate(true)
 	}
-	if r.settle(r.lead()); len(r.damage()) > 0 {
-		t.Fatal(r.damage())
-	}
+	a := r.found()
+	r.must(r.flush(a, false))
+	r.settle(a)
+	r.expectWhole(true)
 	return r
 }
 
@@ -118,9 +121,6 @@ func TestASurveyFindsALostIncarnation(t *testing.T) {
 }
 
 func TestASurveyFindsTheLostEndOfAReplacedIncarnation(t *testing.T) {
-	if testkit.KnownBug(t, "the loss was not seen") {
-		return
-	}
 	r := restoredTwice(t)
 	r.must(os.Remove(r.objects("segments/*")[0]))
 	if len(r.damage()) == 0 {
@@ -212,9 +212,8 @@ func TestTheLogOfATimeWithoutAnArchiveStaysOut(t *testing.T) {
 	r.deploy(spec.Archive{})
 	r.must(r.flush(a, false))
 	r.expectFailure(private, archive.ErrNotArchived, "gap from")
-	if r.expect(append(r.shipped(a), before)...); len(r.damage()) > 0 {
-		t.Error(r.damage())
-	}
+	r.expect(append(r.shipped(a), before)...)
+	r.expectWhole(true)
 }
 
 func TestLaterReleasesDoNotProlongAnArchiveThatWasLeft(t *testing.T) {

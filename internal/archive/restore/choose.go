@@ -33,9 +33,7 @@ func (o *Origin) Now(ctx context.Context, now time.Time, force bool) (*Moment, t
 	if now.Before(justAfter) {
 		now = justAfter
 	}
-	isEnd := func(m *Moment) bool {
-		return m.Plan.IsNewest && m.Version+id.Version(m.Plan.PassedOver) >= end.Version
-	}
+	isEnd := func(m *Moment) bool { return m.Plan.IsNewest && m.Version >= end.Version }
 	m, err := o.choose(ctx, flushed, now, force)
 	if err == nil && isEnd(m) || flushed.Timeline == "" {
 		return m, now, err
@@ -54,7 +52,6 @@ func (o *Origin) choose(ctx context.Context, flushed operator.Flushed, at time.T
 		err = o.proveEnd(plan, flushed, at)
 	}
 	m := &Moment{Origin: o, Point: plan.Point, Plan: &plan}
-	m.MayBeShort = plan.EndsAt != 0 && !plan.Retired && plan.Timeline.Name != flushed.Timeline
 	if m.Unproven, _ = errors.AsType[*archive.Unproven](err); m.Unproven != nil && !force {
 		return nil, fmt.Errorf("%w; `restore --force` takes the state of %s all the same%s",
 			err, archive.FormatTime(plan.Time), m.otherRiskOfForce(ctx))
@@ -92,9 +89,9 @@ func (o *Origin) proveEnd(plan archive.Plan, flushed operator.Flushed, at time.T
 	case plan.IsNewest && hasMovedOn && o.Record.State == catalog.Ready:
 		return fmt.Errorf("%w, whose last is %s: %s", archive.ErrNotArchived, last,
 			cmp.Or(flushed.Problem, "all that the service has stored since is missing"))
-	case !o.Owner.Remembers(t):
-		return nil // Its cluster is lost, so nothing else is left of it.
-	case slices.ContainsFunc(o.Owner.Served(), hadBegun):
+	case !o.Owner.Remembers(t) && !plan.Retired:
+		return &archive.Unproven{Why: "its cluster may have gone on after it last stored anything", Before: plan.Proven}
+	case o.Owner.Remembers(t) && slices.ContainsFunc(o.Owner.Served(), hadBegun):
 		return &archive.Unproven{Why: archive.WhyLater, Before: plan.Proven}
 	case plan.Retired:
 		return nil

@@ -114,8 +114,6 @@ type Moment struct {
 	Code archive.Release
 	// Plan is nil for the present.
 	Plan *archive.Plan
-	// MayBeShort is set for the last cut of a history that no primary has shown to be whole.
-	MayBeShort bool
 	// MayBeOutdated is set if the service may have had later secrets and safeguards than any that can be found.
 	MayBeOutdated bool
 	// Unproven is set for a moment that was chosen only by force.
@@ -142,8 +140,8 @@ func (o *Origin) Present() (*Moment, error) {
 
 func (o *Origin) serving() archive.Release {
 	return archive.Release{
-		Number: o.Serving.Number, Tenant: o.Record.Tenant, Spec: o.Serving.Source, ImageDigest: o.Serving.ImageDigest,
-		Secrets: o.secrets,
+		Number: o.Serving.Number, Spec: o.Serving.Source, ImageDigest: o.Serving.ImageDigest, Secrets: o.secrets,
+		Terms: archive.Terms{Tenant: o.Record.Tenant},
 	}
 }
 

@@ -38,6 +38,9 @@ const DefaultRequestTimeout = 5 * time.Minute
 // read the catalog's mirror, and must not be changed in place.
 type Tenant struct {
 	Name id.Tenant `json:"name"`
+	// Account is random, and tells the tenant from one that had its name in a catalog that was lost. Without one, it
+	// owns every archive under its name.
+	Account string `json:"account,omitempty"`
 	// Revision counts the changes under this name, deletions included.
 	Revision uint64 `json:"revision"`
 	// Exists is false in a tombstone.

@@ -5,6 +5,7 @@ package entry
 import (
 	"fmt"
 
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -45,11 +46,21 @@ type Moment struct {
 	Locks []byte
 }
 
+// Stamp is what a primary says of the state that an entry leaves, so that any member can archive it with its time.
+type Stamp struct {
+	// UnixNano is read from the primary's clock after the seal, and before the proposal. So each write in the state was
+	// sent before it, and none that is new in the state was acknowledged before it. It is zero if there is no stamp.
+	UnixNano int64
+	Version  id.Version
+	Release  id.Release
+}
+
 // Entry is the data of one log entry.
 type Entry struct {
 	Kind Kind
-	// Moment belongs to a Report, and to the last Part of a cut.
+	// Moment and Stamp belong to a Report, and to the last Part of a cut.
 	Moment Moment
+	Stamp  Stamp
 	// Payload is a Part's patch, the name of a Verify, a Plan, a Placement or a Date.
 	Payload []byte
 }
@@ -58,11 +69,13 @@ type Entry struct {
 const (
 	flagQuiet = 0x80
 	flagLocks = 0x40
+	flagStamp = 0x20
 )
 
 // Encode returns the entry's bytes, which are never empty.
 func (e Entry) Encode() []byte {
-	w := make(wire.Writer, 1, 4+len(e.Moment.Locks)+len(e.Payload))
+	const maxHeaderBytes = 32
+	w := make(wire.Writer, 1, maxHeaderBytes+len(e.Moment.Locks)+len(e.Payload))
 	if w[0] = byte(e.Kind); e.Kind == Date {
 		w[0] = byte(Barrier)
 	}
@@ -72,6 +85,12 @@ func (e Entry) Encode() []byte {
 	if len(e.Moment.Locks) > 0 {
 		w[0] |= flagLocks
 		w.Bytes(e.Moment.Locks)
+	}
+	if e.Stamp.UnixNano != 0 {
+		w[0] |= flagStamp
+		w.Fixed64(uint64(e.Stamp.UnixNano))
+		w.Uint(uint64(e.Stamp.Version))
+		w.Uint(uint64(e.Stamp.Release))
 	}
 	w.Raw(e.Payload)
 	return w
@@ -102,12 +121,15 @@ func Check(data []byte) error {
 func Decode(data []byte) (Entry, error) {
 	r := wire.NewReader(data)
 	first := r.Byte()
-	e := Entry{Kind: Kind(first &^ (flagQuiet | flagLocks)), Moment: Moment{Quiet: first&flagQuiet != 0}}
+	e := Entry{Kind: Kind(first &^ (flagQuiet | flagLocks | flagStamp)), Moment: Moment{Quiet: first&flagQuiet != 0}}
 	if e.Kind >= kinds {
 		r.Fail()
 	}
 	if first&flagLocks != 0 {
 		e.Moment.Locks = r.Bytes()
+	}
+	if first&flagStamp != 0 {
+		e.Stamp = Stamp{int64(r.Fixed64()), id.Version(r.Uint()), id.Release(r.Uint())}
 	}
 	if e.Payload = r.Raw(r.Len()); e.Kind == Barrier && len(e.Payload) > 0 {
 		e.Kind = Date

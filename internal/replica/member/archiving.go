@@ -27,17 +27,18 @@ func (r *run) newArchiver() *archiver.Archiver {
 	return archiver.New(archiver.Config{
 		Service: r.ID, Tenant: r.Sandbox.Tenant, Stores: n.Archives, Slots: &n.archiveSlots, Vault: n.Vault,
 		Hold: r.holdVolume, WriteImage: r.writeImage, Event: r.Record, Clock: n.Clock, Now: time.Now,
+		Gate:   n.Peers.Gate(),
 		Record: func() catalog.Service { record, _ := n.Catalog.Service(r.ID.Name); return record },
 		Entries: func(from, through id.Index) ([]group.Entry, error) {
 			return group.ReadEntries(r.space.Log, from, through)
 		},
-		Restarts: func() (lineage.Restarts, bool) {
+		Restarts: func() (lineage.Restarts, []group.RestartPlace, bool) {
 			if d := r.group(); d != nil {
 				if committed := d.Status().Configuration; committed != nil {
-					return committed.Restarts, true
+					return committed.Restarts, committed.RestartsAt, true
 				}
 			}
-			return lineage.Restarts{}, false
+			return lineage.Restarts{}, nil, false
 		},
 	})
 }

@@ -124,6 +124,7 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 	start := driver.Start
 	if r.imported = found; found {
 		start = driver.Found
+		r.archiver.Found()
 	}
 	r.driver, err = start(config)
 	r.observer.Raise()

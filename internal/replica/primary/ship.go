@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
@@ -25,6 +26,9 @@ type shipment struct {
 	cut    *volume.Cut
 	encode func(emit func(part []byte, last bool) error) error
 	moment entry.Moment
+	// version and release are those of the state that it leaves.
+	version id.Version
+	release id.Release
 	// Encoding begins at the seal. Proposing waits until the moment is final, which concluded signals, and until the
 	// previous shipment is done.
 	concluded, previous, done chan struct{}
@@ -34,11 +38,13 @@ type shipment struct {
 type shipping struct {
 	queue chan *shipment
 	// last is closed when all that were queued are done.
-	last chan struct{}
+	last    chan struct{}
+	release sealedRelease
 }
 
-func newShipping() *shipping {
+func newShipping(head *volume.View) *shipping {
 	s := &shipping{queue: make(chan *shipment, pipeline.MaxUnshipped), last: make(chan struct{})}
+	s.release = releaseIn(head)
 	close(s.last)
 	return s
 }
@@ -47,7 +53,9 @@ func newShipping() *shipping {
 func (p *Primary) beginShipment(s *shipment) {
 	if s.cut != nil {
 		s.encode = p.cfg.Encoder.Begin(s.cut)
+		p.shipping.release = p.shipping.release.after(s.cut, p.cfg.Head)
 	}
+	s.version, s.release = p.cfg.Head.Version(), p.shipping.release.number
 	s.concluded, s.previous, s.done = make(chan struct{}), p.shipping.last, make(chan struct{})
 	p.shipping.last = s.done
 	p.shipping.queue <- s
@@ -78,7 +86,7 @@ func (p *Primary) shipLoop() {
 func (p *Primary) ship(s *shipment) error {
 	if s.cut == nil {
 		s.awaitTurn()
-		return p.propose(entry.Entry{Kind: entry.Report, Moment: s.moment}, new(int64))
+		return p.propose(p.conclude(entry.Entry{Kind: entry.Report}, s), new(int64))
 	}
 	p.bytesWritten.Add(uint64(s.cut.StateLen()) * volume.BlockSize)
 	if s.cut.WrittenBytes() > maxOverlappedBytes {
@@ -89,7 +97,7 @@ func (p *Primary) ship(s *shipment) error {
 		s.awaitTurn()
 		e := entry.Entry{Kind: entry.Part, Payload: part}
 		if last {
-			e.Moment = s.moment
+			e = p.conclude(e, s)
 		}
 		return p.propose(e, &cutBytes)
 	})

@@ -57,6 +57,17 @@ func (c *Cut) Parent() id.Version { return c.parent.snapshot.version }
 // Version returns the version that the cut makes.
 func (c *Cut) Version() id.Version { return c.own.snapshot.version }
 
+// View returns a view of the version that the cut makes. It must be closed before the volume is rolled back.
+func (c *Cut) View() (*View, error) {
+	v := c.own.volume
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if c.own.snapshot.dropped.Load() {
+		return nil, ErrClosed
+	}
+	return v.newView(c.own.snapshot, nil), nil
+}
+
 // Sum returns the Sum of the whole state after the cut.
 func (c *Cut) Sum() Sum { return c.own.snapshot.sum() }
 

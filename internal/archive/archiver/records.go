@@ -1,0 +1,170 @@
+package archiver
+
+// The records of a timeline's two ends, and the entries that its predecessor had yet to store.
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+// Found says that the member is about to begin its group, and so to be its first leader.
+func (a *Archiver) Found() { a.awaitsName.Store(true) }
+
+// noteName is called before the response to any write can leave. It notes when a founder's incarnation has taken the
+// name, and has the first base pinned at once.
+func (a *Archiver) noteName() {
+	if !a.awaitsName.Load() || !a.hasName() || !a.awaitsName.Swap(false) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.namedAt, a.isEmpty = a.cfg.Now(), true; a.leading && a.enabled() {
+		a.rounds.Raise()
+	}
+}
+
+// hasName is false while a restore prepares the incarnation, and another still serves.
+func (a *Archiver) hasName() bool { return a.wasReady.Load() || a.cfg.Record().ID == a.cfg.Service }
+
+func (a *Archiver) keepsRecords() bool { return a.cfg.Gate.Allows(version.ArchiveRecords) }
+
+func (a *Archiver) owner() archive.Owner {
+	record := a.cfg.Record()
+	record.Tenant = a.cfg.Tenant
+	return a.cfg.Stores.OwnerOf(record)
+}
+
+func (s *shipment) terms() archive.Terms {
+	return archive.Terms{Tenant: s.cfg.Tenant, Account: s.owner().Account, Keep: s.keep}
+}
+
+// recordBeginning stores that record unless the timeline has it. One that has been lost is replaced only after a
+// base, so that a failover does not hide the loss.
+func (s *shipment) recordBeginning(t task) error {
+	if s.knowsBeginning || !s.keepsRecords() {
+		s.isNew = false
+		return nil
+	}
+	stored, err := s.timeline.Beginning(s.ctx)
+	isLost := false
+	if err == nil && stored.First == 0 && !s.isNew && !s.mendsBeginning {
+		var last archive.Release
+		if last, err = s.timeline.LastRelease(s.ctx); errors.Is(err, archive.ErrDamaged) {
+			err = nil
+		}
+		isLost = last.Recorded
+	}
+	if err == nil && stored.First == 0 && !isLost {
+		if stored, err = s.describeBeginning(t); err == nil && stored.First != 0 {
+			err = s.timeline.PutBeginning(s.ctx, stored)
+		}
+	}
+	if err == nil {
+		s.beginning, s.knowsBeginning = stored, true
+	}
+	return err
+}
+
+func (s *shipment) describeBeginning(t task) (archive.Beginning, error) {
+	if s.beginning.First != 0 {
+		return s.beginning, nil
+	}
+	owner := s.owner()
+	previous, err := s.timeline.Previous(s.ctx, owner)
+	b := archive.Beginning{Terms: s.terms(), First: s.First.Index, Previous: previous.Name}
+	served := owner.Served()
+	own := slices.Index(served, s.cfg.Service.Incarnation)
+	if skipsOne := own > 0 && served[own-1] != previous.Service.Incarnation; !s.isNew {
+		b.Adopted = s.Through
+	} else if !skipsOne && previous.Service != s.cfg.Service {
+		b.At = t.namedAt
+	}
+	return b, err
+}
+
+// recordEnd follows the segment with the group's tombstone.
+func (s *shipment) recordEnd() (err error) {
+	if s.tombstone != 0 && s.keepsRecords() {
+		if err = s.timeline.PutEnd(s.ctx, s.tombstone); err == nil {
+			s.tombstone = 0
+		}
+	}
+	return err
+}
+
+// closePrevious records the end of the timeline before this one, unless that has been done. After a restart, it first
+// gives that timeline the log up to this one's first snapshot, so that no moment lies between them.
+func (s *shipment) closePrevious() error {
+	previous, exists := s.timeline.TimelineNamed(s.cfg.Service.Name, s.beginning.Previous)
+	if !exists || s.hasClosedPrevious {
+		return nil
+	}
+	end, err := previous.End(s.ctx)
+	if err == nil && end.Through != 0 && !end.IsRecorded && !end.IsRemoved {
+		tail := &shipment{Archiver: s.Archiver, ctx: s.ctx, End: end, timeline: previous, declared: s.declared, keep: s.keep}
+		if err = s.shipTail(tail); err == nil || errors.Is(err, archive.ErrDamaged) { // A survey reports that.
+			err = previous.PutEnd(s.ctx, tail.Through)
+		}
+	}
+	s.hasClosedPrevious = err == nil
+	return err
+}
+
+func (s *shipment) shipTail(tail *shipment) (err error) {
+	if tail.timeline.Service != s.cfg.Service || tail.Through >= s.First.Index || tail.BaseAt.IsZero() {
+		return nil
+	}
+	if isOurs, err := tail.isInLog(); err != nil || !isOurs {
+		return err
+	}
+	served, err := tail.servedSinceBase(s.declared.Number)
+	if err != nil {
+		return err
+	}
+	served = slices.DeleteFunc(append(served, s.declared), func(r release.Release) bool {
+		return r.Number > s.First.Release
+	})
+	if hasLeft, err := tail.hasLeftDuring(served); err != nil {
+		return err
+	} else if hasLeft {
+		return s.timeline.PutResumed(s.ctx, s.First.Index)
+	}
+	if tail.beginning, err = tail.timeline.Beginning(s.ctx); err != nil {
+		return err
+	}
+	if err := tail.storeReleases(served); err != nil {
+		return err
+	}
+	for _, image := range tail.images {
+		s.wantImage(image)
+	}
+	return tail.storeLog(s.First.Index)
+}
+
+// isInLog reports whether the timeline is a part of this member's own history. It is not if all the disks have gone
+// back to before its last entry (I8).
+func (s *shipment) isInLog() (bool, error) {
+	restarts, places, _ := s.cfg.Restarts()
+	since := s.timeline.RestartsSince(restarts)
+	if since == 0 || since > len(places) {
+		return false, nil
+	}
+	own, err := s.cfg.Entries(s.Through, s.Through)
+	if err != nil {
+		return false, err
+	}
+	stored, isStored, err := s.timeline.Entry(s.ctx, s.Through)
+	restart := places[len(places)-since]
+	if err != nil || !isStored || len(own) == 0 {
+		return s.Through < restart.Index-restart.Elections, err
+	}
+	// Another history may have an empty entry of the same term after the restart, but none with the same stamp.
+	_, isStamped := archive.StampOf(stored)
+	isSame := own[0].Term == stored.Term && bytes.Equal(own[0].Data, stored.Data)
+	return isSame && (s.Through < restart.Index || isStamped), nil
+}
