@@ -25,6 +25,10 @@ import (
 // partBytes is held in memory twice. An object has at most 10,000 parts, so 312 GiB.
 const partBytes = 32 << 20
 
+// maxWaitingBytes is how much a backup reads ahead while a part is sent again, and partAttempts how often that is
+// tried at a store that stalls.
+const maxWaitingBytes, partAttempts = 4 * partBytes, 10
+
 // abortTimeout bounds the clearing up after an upload that failed.
 const abortTimeout = 30 * time.Second
 
@@ -116,33 +120,43 @@ type upload struct {
 
 // flight is a part on its way to the store.
 type flight struct {
-	io.ReadSeeker
 	taken       atomic.Int64
 	moved, done chan struct{}
-	// advance is the context's [notify.Progress], or nil.
-	advance func()
+	// mostWaiting bounds what the upload takes meanwhile.
+	mostWaiting int64
 	// These are set before done is closed.
 	stored minio.ObjectPart
 	err    error
 }
 
-func (f *flight) Read(p []byte) (int, error) {
+// attempt is the body of a flight's request.
+type attempt struct {
+	io.ReadSeeker
+	*flight
+	// advance is its context's [notify.Progress].
+	advance func()
+}
+
+func (f attempt) Read(p []byte) (int, error) {
 	n, err := f.ReadSeeker.Read(p)
-	if f.taken.Add(int64(n)); f.advance != nil {
-		f.advance()
-	}
+	f.advance()
+	f.makeRoom(int64(n))
+	return n, err
+}
+
+func (f *flight) makeRoom(bytes int64) {
+	f.taken.Add(bytes)
 	select {
 	case f.moved <- struct{}{}:
 	default:
 	}
-	return n, err
 }
 
 func (u *upload) Write(p []byte) (written int, _ error) {
 	for written < len(p) && u.err == nil {
 		room := partBytes
 		if u.flight != nil {
-			room = int(min(partBytes, u.flight.taken.Load()))
+			room = int(min(u.flight.mostWaiting, u.flight.taken.Load()))
 		}
 		switch n := min(len(p)-written, room-len(u.part)); {
 		case n > 0:
@@ -162,20 +176,41 @@ func (u *upload) Write(p []byte) (written int, _ error) {
 
 // send gives each part an MD5, which every store checks, in place of the signed chunks that some cannot read.
 func (u *upload) send() {
-	part, number, sum := u.part, len(u.sent)+1, md5.Sum(u.part)
-	f := &flight{ReadSeeker: bytes.NewReader(part), moved: make(chan struct{}, 1), done: make(chan struct{})}
-	ctx, done := u.ctx, func() {}
-	if notify.Progress(ctx) == nil {
-		ctx, done = notify.WithStallTimeout(ctx, partStallTimeout)
+	n := min(len(u.part), partBytes) // Some stores take only parts of one size.
+	part, number := u.part[:n], len(u.sent)+1
+	sum := md5.Sum(part)
+	f := &flight{moved: make(chan struct{}, 1), done: make(chan struct{}), mostWaiting: maxWaitingBytes}
+	put := func(ctx context.Context) {
+		body := attempt{bytes.NewReader(part), f, notify.Progress(ctx)}
+		f.stored, f.err = u.core.PutObjectPart(ctx, u.bucket, u.key, u.id, number, body, int64(n),
+			minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:]), DisableContentSha256: true})
 	}
-	f.advance = notify.Progress(ctx)
-	u.flight, u.part, u.spare = f, u.spare[:0], part
+	isWatched := notify.Progress(u.ctx) != nil
+	if isWatched { // by a node, whose memory no tenant's store may fill
+		f.mostWaiting = partBytes
+	}
+	u.flight, u.part, u.spare = f, append(u.spare[:0], u.part[n:]...), part
 	go func() {
 		defer close(f.done)
-		defer done()
-		f.stored, f.err = u.core.PutObjectPart(ctx, u.bucket, u.key, u.id, number, f, int64(len(part)),
-			minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(sum[:]), DisableContentSha256: true})
+		if isWatched {
+			put(u.ctx)
+		} else {
+			f.outlastStalls(u.ctx, put)
+		}
 	}()
+}
+
+// outlastStalls sends a part again after each stall. It also lets the backup be read on a little, as the node demands.
+func (f *flight) outlastStalls(ctx context.Context, put func(context.Context)) {
+	for range partAttempts {
+		watched, done := notify.WithStallTimeout(ctx, partStallTimeout)
+		put(watched)
+		hasStalled := f.err != nil && watched.Err() != nil && ctx.Err() == nil
+		if done(); !hasStalled {
+			return
+		}
+		f.makeRoom(partBytes / partAttempts)
+	}
 }
 
 // land waits for the part that is on its way, if one is.
@@ -189,7 +224,7 @@ func (u *upload) land() {
 }
 
 func (u *upload) complete() error {
-	if u.land(); u.err == nil {
+	for u.land(); u.err == nil && (len(u.part) > 0 || len(u.sent) == 0); {
 		u.send()
 		u.land()
 	}
