@@ -156,7 +156,8 @@ func (found inventory) gapAfter(
 	if previous.Name == "" || !continues && b.Previous != previous.Name {
 		return from, "", nil
 	}
-	if start := lastOf(previous.snapshots, Start, endOfLog); lastOf(previous.snapshots, Base, endOfLog).Index < start.Index {
+	start := lastOf(previous.snapshots, Start, endOfLog)
+	if lastOf(previous.snapshots, Base, endOfLog).Index < start.Index {
 		return start.Time, whyNoBase, nil
 	}
 	end, err := previous.PlanEnd(ctx)

@@ -106,7 +106,8 @@ func (t Timeline) PutResumed(ctx context.Context, start id.Index) error {
 
 // Beginning returns the zero Beginning if the timeline has none that is sound.
 func (t Timeline) Beginning(ctx context.Context) (b Beginning, _ error) {
-	err := t.read(ctx, t.recordObject(beginRecord), nil, func(in io.Reader) error { return json.NewDecoder(in).Decode(&b) })
+	decode := func(in io.Reader) error { return json.NewDecoder(in).Decode(&b) }
+	err := t.read(ctx, t.recordObject(beginRecord), nil, decode)
 	if errors.Is(err, ErrDamaged) {
 		return Beginning{}, nil
 	}

@@ -5,11 +5,14 @@ package e2e_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/devcluster"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/rig"
 )
 
@@ -173,4 +176,23 @@ func TestAServiceWithSitesIsArchivedElsewhereOnlyIfItAsks(t *testing.T) {
 	c.Run("archive", "check", s.Name)
 	c.Deploy(opsSpec(rig.Spec{"sites": opsEurope}))
 	c.Run("archive", "erase", s.Name)
+}
+
+func TestTheLastReleasesBackupAndArchiveAreRestored(t *testing.T) {
+	if t.Parallel(); runtime.GOARCH != "amd64" {
+		t.Skip("their image is for amd64")
+	}
+	c := rig.Up(t, threeSites())
+	old := testkit.Must(filepath.Abs("../../internal/archive/testdata/60fc4d91"))
+	c.Run("restore", testkit.Must(filepath.Abs("testdata/60fc4d91.backup")))
+	c.Run("restore", "shop", "--at", "now", "--force", "--name", "archived", "--key", old+"/key", "--from", old+"/store")
+	for _, name := range []string{"shop", "archived"} {
+		s, exported := &rig.Service{Cluster: c, Name: name}, filepath.Join(t.TempDir(), "state")
+		s.Expect("200", "paris-1", "POST /w15", "w15", "Idempotency-Key", "key-of-line-w15") // a retry
+		s.Expect("200", "paris-1", "POST /new", "")
+		c.Run("export", name, exported)
+		if lines := string(testkit.Must(os.ReadFile(filepath.Join(exported, "lines")))); lines != "w3\nw14\nw15\nnew\n" {
+			t.Errorf("%s has the lines %q", name, lines)
+		}
+	}
 }

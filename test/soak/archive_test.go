@@ -7,8 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -60,7 +58,7 @@ type registrar struct {
 	*rig.Service
 	mu      sync.Mutex
 	writes  []registration
-	crashes [][2]time.Time
+	crashes []time.Time
 }
 
 func restoreRandomMoments(t *testing.T, spec rig.Spec) {
@@ -79,10 +77,9 @@ func restoreRandomMoments(t *testing.T, spec rig.Spec) {
 	}
 	crash := func(strike func(context.Context, string) error) {
 		primary := r.Primary()
-		struck := time.Now()
+		r.crashes = append(r.crashes, time.Now())
 		c.Must(strike(t.Context(), primary))
 		r.awaitWrites(20)
-		r.crashes = append(r.crashes, [2]time.Time{struck, time.Now()})
 		c.Must(c.Start(t.Context(), primary))
 	}
 	for upset, release := 0, 1; upset < *perRound; upset++ {
@@ -103,18 +100,19 @@ func restoreRandomMoments(t *testing.T, spec rig.Spec) {
 	clients.Wait()
 	c.Run("archive", "check", r.Name)
 
-	exact, furthest := 0, time.Duration(0)
+	unquiet := 0
 	for i := range *moments {
 		at := began.Add(time.Duration(rng.Int64N(int64(length))))
-		at = r.nearestProven(at)
-		if from := r.checkRestore(fmt.Sprint("copy-", i), at); from.PassedOver == 0 {
-			exact++
-		} else {
-			furthest = max(furthest, at.Sub(from.Time))
+		if i%4 == 0 { // The primary had yet to store this moment.
+			at = r.crashes[rng.IntN(len(r.crashes))].Add(-time.Duration(rng.Int64N(int64(time.Second))))
+			at = began.Add(max(0, at.Sub(began)))
+		}
+		if !r.checkRestore(fmt.Sprint("copy-", i), at).Quiet {
+			unquiet++
 		}
 	}
-	t.Logf("%d writes and %d upsets in %v; %d of %d restores gave the last cut, and the others one up to %v earlier",
-		len(r.writes), *perRound, length.Round(time.Second), exact, *moments, furthest)
+	t.Logf("%d writes and %d upsets in %v; %d of %d restores were amid a write",
+		len(r.writes), *perRound, length.Round(time.Second), unquiet, *moments)
 }
 
 // write is one client. It repeats each write until it knows its fate, even after ctx has ended.
@@ -160,28 +158,6 @@ func (r *registrar) awaitWrites(n int) {
 	})
 }
 
-// nearestProven returns the time itself, unless that is refused for a failover. It then returns one that is offered.
-func (r *registrar) nearestProven(at time.Time) time.Time {
-	_, err := r.Cluster.Try("restore", r.Name, "--at", at.Format(time.RFC3339Nano), "--check")
-	offer := regexp.MustCompile(`can prove are (\S+) and (\S+);`).FindStringSubmatch(fmt.Sprint(err))
-	if offer == nil {
-		r.Cluster.Must(err)
-		return at
-	}
-	before := testkit.Must(time.Parse(time.RFC3339Nano, offer[1]))
-	after := testkit.Must(time.Parse(time.RFC3339Nano, offer[2]))
-	failovers := slices.Clone(r.crashes)
-	for _, e := range r.Cluster.Events(r.Name) {
-		if e.Kind == "elected" {
-			failovers = append(failovers, [2]time.Time{e.Time, e.Time})
-		}
-	}
-	if !slices.ContainsFunc(failovers, func(f [2]time.Time) bool { return f[0].Before(after) && f[1].After(before) }) {
-		r.Cluster.T.Fatalf("no failover excuses this: %v", err)
-	}
-	return before
-}
-
 // checkRestore restores a moment under another name, and compares that service with the record.
 func (r *registrar) checkRestore(name string, at time.Time) admin.Moment {
 	c, t := r.Cluster, r.Cluster.T
@@ -200,11 +176,6 @@ func (r *registrar) checkRestore(name string, at time.Time) admin.Moment {
 		t.Fatalf("the restore to %v runs release %s, and is from %+v", at, build, from)
 	}
 
-	// Every write that was acknowledged by then must be there, unless the command has said that it went further back.
-	saved := at
-	if from.PassedOver > 0 {
-		saved = from.Time
-	}
 	var lastKept, firstUndone registration
 	found := 0
 	for _, w := range r.writes {
@@ -212,9 +183,9 @@ func (r *registrar) checkRestore(name string, at time.Time) admin.Moment {
 		switch {
 		case kept && (w.sent.After(from.Time) || w.number != "" && w.number != number || releaseOf(w) > from.Release):
 			t.Fatalf("the restore to %v, from %+v, has row %s for %+v", at, from.Point, number, w)
-		case !kept && w.number != "" && w.ended.Before(saved):
+		case !kept && w.number != "" && w.ended.Before(at):
 			t.Fatalf("the restore to %v, from %+v, lacks %+v", at, from.Point, w)
-		case kept && w.number != "" && w.ended.Before(saved):
+		case kept && w.number != "" && w.ended.Before(at):
 			lastKept = w
 		case !kept && w.number != "" && firstUndone.key == "" && (from.Quiet || w.sent.After(at)):
 			firstUndone = w

@@ -40,7 +40,8 @@ func TestACutIsStampedOnlyOnceTheUpgradeHasFinished(t *testing.T) {
 		t.Errorf("the previous release cannot read %x", old)
 	}
 	p.cfg.Gate.Raise(4)
-	if stamp := testkit.Must(entry.Decode(report())).Stamp; stamp.UnixNano == 0 || stamp.Version != 7 || stamp.Release != 2 {
+	stamp := testkit.Must(entry.Decode(report())).Stamp
+	if stamp.UnixNano == 0 || stamp.Version != 7 || stamp.Release != 2 {
 		t.Errorf("the stamp is %+v", stamp)
 	}
 }
