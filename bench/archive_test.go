@@ -130,12 +130,12 @@ func loseAndRestore(b *testing.B, table *Table, s *rig.Service, options devclust
 		return time.Since(began)
 	}
 	var first, last admin.Moment
-	base, whole := timed(&first, loadBegan.Format(time.RFC3339Nano), "--check"), timed(&last, "now", "--check", "--force")
+	base, whole := timed(&first, loadBegan.Format(time.RFC3339Nano), "--check"), timed(&last, "now", "--check")
 	table.AtMost("writes lost with the cluster", "%.1f s", lostAt.Sub(last.Time).Seconds(), 5)
 	table.Notef("to rebuild the base", "%.1f s", base.Seconds())
 	table.Notef("to rebuild the rest", "%.1f s, for %d MiB and %d cuts",
 		(whole - base).Seconds(), (last.Bytes-first.Bytes)/MiB, last.Version-first.Version)
-	table.AtMost("a restore, to full redundancy", "%.0f s", timed(new(admin.Restored), "now", "--force").Seconds(), 300)
+	table.AtMost("a restore, to full redundancy", "%.0f s", timed(new(admin.Restored), "now").Seconds(), 300)
 }
 
 // s3Server is SeaweedFS, behind a proxy that counts what is uploaded.

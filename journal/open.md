@@ -41,9 +41,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - A restore in place records the new incarnation before its group has f+1 voters. If the founder loses power in between, it has no record of the group, or nobody can check its disk.
   The service then waits for [the restore to be repeated](bugs/a-stranded-restore-needed-force.md). Nor is its room reserved, or its app tried, before the old group stops. All three need a record with two live incarnations.
 - A tombstone keeps no `private`, `sites` or release number, so [a restore can only ask](bugs/a-deleted-service-came-back-public.md). The restore of a backup does not even know to ask.
-- A recovery leaves no tombstone in its timeline, so a survey cannot tell it from a replaced incarnation that has lost its last segments: `TestASurveyFindsTheLostEndOfAReplacedIncarnation`.
-  The loss of a name's oldest timelines passes for pruning. Both need [records of each timeline's ends](proving-a-restore.md#what-needs-a-new-format).
-- After all members restart, the seconds that the old timeline had yet to ship are never archived, though the log has them, and a restore to them is refused: `TestTheLogFromBeforeARestartIsArchived`. The same goes for a deploy that leaves the store.
 
 ### Queued writes
 
@@ -97,7 +94,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **An app at its quota [cannot start](bugs/mariadb-at-its-quota-never-started-again.md) if that takes over 32 MiB, or half of the quota,** or if its earlier starts have used up the overdraft. A deploy with a larger `resources.disk` mends it.
   If it deletes enough to fall below the quota, allocates its loan and writes on, its mount can fail: `TestAStartThatHasUsedUpItsLoanKeepsItsMount`.
 - A flood past the quota [still leaves a few of its neighbours in doubt](quota-floods.md#left).
-- By reading, [a backup still fails](bugs/a-backup-to-a-slow-store-always-failed.md) if its store takes nothing new for five minutes, as when a slow part must be sent again.
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 
 ## Security
@@ -296,12 +292,12 @@ Independent tests at 60fc4d91, and of the fixes up to 00e82e37, left these. None
 
 - Seen once: a restore whose node was being drained waited two minutes, and then said that the app could not start, while it served.
 - Seen once: a restore whose app cannot start takes the service down, and prints no time to undo it by.
-- Seen once: one kill of a primary, after a clean restart of a node, began a new timeline. So a tail may go unarchived without a restart of all members.
+- Seen once: one kill of a primary, after a clean restart of a node, began a new timeline. That costs a base.
 - Seen once: closed calls use up all 512 places of `uses` if the callee never closes.
 - Seen once: a `Location` from a gateway of 60fc4d91 gave 409 `in-doubt` at an upgraded one, though its write had succeeded.
 - A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
 - By reading: readers can show half of a streamed write that takes no lock, after 10 s, if other commits arrive.
-- By reading: a refused restore can offer a follower's late date as a proven one. `archive erase` refuses a service that has moved to a store of its own.
+- By reading: for a time before `upgrade finish`, a refused restore can offer a follower's late date as a proven one.
 - By reading: a recovered instance that lost only its own restart may refuse the service's release. Running instances skip the two seconds' check of sidecars, and a sidecar that needs the network may fail a rehearsal.
 - Not tried: CORS preflights with a key in a header, a TLS port's `host` as the browsers' home, a witness's disk beside a backup that is only slow, and partial copies during a deploy.
 

@@ -182,6 +182,7 @@ func (a archives) moment(r *http.Request, request MomentRequest) (m *restore.Mom
 	if request.Ago != nil && *request.Ago == 0 {
 		m, at, err = origin.Now(r.Context(), now, request.Unproven)
 	} else {
+		origin.AcceptsLastStored = request.Chosen // Only `now` can have chosen that.
 		m, err = origin.At(r.Context(), at, request.Unproven)
 	}
 	// A catalog that was lost may have let the name pass to another tenant.
@@ -217,8 +218,7 @@ func (a archives) describe(m *restore.Moment, asked time.Time) Moment {
 		MayBeOutdated: m.MayBeOutdated && !m.IsStranded,
 	}
 	if m.Plan != nil {
-		described.MayBeShort = m.Unproven != nil && m.Plan.EndsAt != 0
-		described.Bytes, described.Undated = m.Plan.Bytes, m.Plan.Undated
+		described.MayBeShort, described.Bytes, described.Undated = m.MayBeShort, m.Plan.Bytes, m.Plan.Undated
 	}
 	if m.Unproven != nil {
 		described.Unproven = m.Unproven.Error()

@@ -95,8 +95,10 @@ type End struct {
 	GapUntil time.Time
 	// First is the point of the first snapshot.
 	First Point
-	// IsRecorded says that a record states the end, and IsRemoved that the timeline's removal has begun.
-	IsRecorded, IsRemoved bool
+	// Recorded is the last entry according to the record of the end, or zero.
+	Recorded id.Index
+	// IsRemoved says that the timeline's removal has begun.
+	IsRemoved bool
 }
 
 // End takes three listings.
@@ -109,7 +111,7 @@ func (t Timeline) End(ctx context.Context) (end End, _ error) {
 	if err != nil {
 		return end, err
 	}
-	_, end.IsRecorded = records.last(ended)
+	end.Recorded, _ = records.last(ended)
 	end.First, end.IsRemoved = snapshots[0].Point, records.isRemoved()
 	base, start := lastOf(snapshots, Base, endOfLog), lastOf(snapshots, Start, endOfLog)
 	if end.BaseRelease = base.Release; base.Index >= start.Index {

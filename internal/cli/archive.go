@@ -152,8 +152,7 @@ func checkArchive(cmd *cobra.Command, client *admin.Client, name string, source 
 	if err != nil {
 		return err
 	}
-	// Nothing can prove the end of another cluster's archive.
-	now := admin.MomentRequest{ArchiveSource: source, Ago: new(time.Duration), Unproven: source.Key != ""}
+	now := admin.MomentRequest{ArchiveSource: source, Ago: new(time.Duration)}
 	last, err := client.ChooseMoment(cmd.Context(), name, now)
 	if len(survey.Damage) > 0 {
 		err = fmt.Errorf("some moments cannot be restored; `driftwell archive renew %s` protects those to come", name)
@@ -166,9 +165,6 @@ func checkArchive(cmd *cobra.Command, client *admin.Client, name string, source 
 	progress.close()
 	if err = errors.Join(printResult(cmd, survey, printSurvey), err); err == nil {
 		note(cmd, "The archive of %s is sound. Every object was read, and version %d was rebuilt.", name, last.Version)
-		if last.Unproven != "" {
-			note(cmd, "As for the present, %s.", printable(last.Unproven))
-		}
 	}
 	return err
 }

@@ -450,6 +450,18 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A follower's late dates hid writes](a-followers-late-dates-hid-writes.md)
 - [A timeline's end passed for later times](a-timelines-end-passed-for-later-times.md)
 - [An undo passed over the last writes](an-undo-passed-over-the-last-writes.md)
+- [The moments before a crash could not be restored](the-moments-before-a-crash-could-not-be-restored.md)
+- [A restart left the last writes out of the archive](a-restart-left-the-last-writes-out-of-the-archive.md)
+- [A lost end passed the check of an archive](a-lost-end-passed-the-check-of-an-archive.md)
+- [A restore went back before acknowledged writes](a-restore-went-back-before-acknowledged-writes.md)
+- [A late base hid later writes](a-late-base-hid-later-writes.md)
+- [An outage after a restore left a gap](an-outage-after-a-restore-left-a-gap.md)
+- [A store that was left lacked the last writes](a-store-that-was-left-lacked-the-last-writes.md)
+- [A new tenant got the archives of a lost one](a-new-tenant-got-the-archives-of-a-lost-one.md)
+- [A primary without the store raised no alert](a-primary-without-the-store-raised-no-alert.md)
+- [A pruned image counted as stored](a-pruned-image-counted-as-stored.md)
+- [The archive of a forgotten key could not be erased](the-archive-of-a-forgotten-key-could-not-be-erased.md)
+- [A backup failed while a part was sent again](a-backup-failed-while-a-part-was-sent-again.md)
 - [An abandoned history passed for the latest](an-abandoned-history-passed-for-the-latest.md)
 - [A narrow link stopped the archive](a-narrow-link-stopped-the-archive.md)
 - [A renewal did not mend a release](a-renewal-did-not-mend-a-release.md)

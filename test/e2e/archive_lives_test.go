@@ -185,7 +185,7 @@ func TestTheLastReleasesBackupAndArchiveAreRestored(t *testing.T) {
 	c := rig.Up(t, threeSites())
 	old := testkit.Must(filepath.Abs("../../internal/archive/testdata/60fc4d91"))
 	c.Run("restore", testkit.Must(filepath.Abs("testdata/60fc4d91.backup")))
-	c.Run("restore", "shop", "--at", "now", "--force", "--name", "archived", "--key", old+"/key", "--from", old+"/store")
+	c.Run("restore", "shop", "--at", "now", "--name", "archived", "--key", old+"/key", "--from", old+"/store")
 	for _, name := range []string{"shop", "archived"} {
 		s, exported := &rig.Service{Cluster: c, Name: name}, filepath.Join(t.TempDir(), "state")
 		s.Expect("200", "paris-1", "POST /w15", "w15", "Idempotency-Key", "key-of-line-w15") // a retry

@@ -193,13 +193,13 @@ func TestANewClusterRestoresFromTheArchiveAndItsKey(t *testing.T) {
 	c := rig.UpWith(t, options)
 	s.Cluster = c
 	expectFailure(c, []string{"restore", s.Name, "--at", "now"}, "has nothing of journal")
-	expectFailure(c, []string{"restore", s.Name, "--at", "now", "--key", key}, "nearest time that it can prove")
+	expectFailure(c, []string{"restore", s.Name, "--at", thisMoment(), "--key", key}, "nearest time that it can prove")
 	rooms.Cluster = c
-	c.Run("restore", rooms.Name, "--at", "now", "--force", "--key", key)
-	c.Run("restore", rooms.Name, "--at", "now", "--force", "--key", key, "--missing")
+	c.Run("restore", rooms.Name, "--at", "now", "--key", key)
+	c.Run("restore", rooms.Name, "--at", "now", "--key", key, "--missing")
 	expectNotes(atKey(rooms, "ada"), "kept")
 	c.Run("archive", "check", s.Name, "--key", key)
-	c.Run("restore", s.Name, "--at", "now", "--force", "--key", key, "--name", "latest")
+	c.Run("restore", s.Name, "--at", "now", "--key", key, "--name", "latest")
 	if n := countBookings(&rig.Service{Cluster: c, Name: "latest"}, "paris-1", 1); n != 2 {
 		t.Errorf("the latest state has %d bookings", n)
 	}
@@ -212,7 +212,7 @@ func TestANewClusterRestoresFromTheArchiveAndItsKey(t *testing.T) {
 	}
 	s.Expect("201", "rome-1", "POST /stalls/1/bookings", aBooking, "Idempotency-Key", "here")
 	c.Run("delete", s.Name)
-	c.Run("restore", s.Name, "--at", "now", "--force", "--key", key)
+	c.Run("restore", s.Name, "--at", "now", "--key", key)
 	s.Expect("409 rolled-back", "rome-1", "POST /stalls/1/bookings", aBooking, "Idempotency-Key", "here")
 }
 

@@ -105,7 +105,7 @@ func (s *shipment) closePrevious() error {
 		return nil
 	}
 	end, err := previous.End(s.ctx)
-	if err == nil && end.Through != 0 && !end.IsRecorded && !end.IsRemoved {
+	if err == nil && end.Through != 0 && end.Recorded == 0 && !end.IsRemoved {
 		tail := &shipment{Archiver: s.Archiver, ctx: s.ctx, End: end, timeline: previous, declared: s.declared, keep: s.keep}
 		if err = s.shipTail(tail); err == nil || errors.Is(err, archive.ErrDamaged) { // A survey reports that.
 			err = previous.PutEnd(s.ctx, tail.Through)

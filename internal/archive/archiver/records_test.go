@@ -217,7 +217,7 @@ func TestASuccessorsTimeBeginsWhenItHasTheName(t *testing.T) {
 	r.expectWhole(true)
 }
 
-func TestTheEndOfALostClusterIsRestoredOnlyByItsTimeOrByForce(t *testing.T) {
+func TestNoTimePastTheEndOfALostClusterIsRestoredUnforced(t *testing.T) {
 	r := newRig(t)
 	a := r.lead()
 	stored := r.shipped(a)[2]
@@ -236,6 +236,33 @@ func TestTheEndOfALostClusterIsRestoredOnlyByItsTimeOrByForce(t *testing.T) {
 		if text, err := restoreAt(at, force); text != stored.text {
 			t.Errorf("with force %t, got %q: %v", force, text, err)
 		}
+	}
+}
+
+func TestNowIsALostClustersLastStateUnlessARecordShowsMore(t *testing.T) {
+	r := newRig(t)
+	a := r.lead()
+	stored := r.shipped(a)[2]
+	r.store.fill()
+	r.write(true)
+	r.crash(a)
+	early := r.objects("segments/*")
+	a = r.lead()
+	r.retire(a)
+	r.record = catalog.Service{ID: id.Service{Name: "shop"}, State: catalog.Deleted}
+	restoreNow := func(o *restore.Origin) (*restore.Moment, error) {
+		m, _, err := o.Now(t.Context(), r.now(), false)
+		return m, err
+	}
+	for len(r.objects("segments/*")) > len(early) {
+		r.must(os.Remove(r.objects("segments/*")[0]))
+	}
+	if text, err := r.restoreDeleted(restoreNow); !errors.Is(err, archive.ErrNotArchived) {
+		t.Errorf("got %q: %v", text, err)
+	}
+	r.must(os.Remove(r.objects("records/*end")[0])) // as if the cluster had been lost before that segment
+	if text, err := r.restoreDeleted(restoreNow); text != stored.text {
+		t.Errorf("got %q: %v", text, err)
 	}
 }
 

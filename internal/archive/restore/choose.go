@@ -23,6 +23,7 @@ func (o *Origin) At(ctx context.Context, at time.Time, force bool) (*Moment, err
 
 // Now is [Origin.At] for the archive's last version, whatever the clocks say. It also returns a time that names it.
 func (o *Origin) Now(ctx context.Context, now time.Time, force bool) (*Moment, time.Time, error) {
+	o.AcceptsLastStored = true
 	flushed := o.Flush(ctx)
 	end, err := o.Archive.Plan(ctx, o.Name, archive.Latest)
 	if _, isUnproven := errors.AsType[*archive.Unproven](err); err != nil && (!isUnproven || !force) {
@@ -49,9 +50,10 @@ func (o *Origin) Now(ctx context.Context, now time.Time, force bool) (*Moment, t
 func (o *Origin) choose(ctx context.Context, flushed operator.Flushed, at time.Time, force bool) (*Moment, error) {
 	plan, err := o.Archive.Plan(ctx, o.Name, at)
 	if err == nil && plan.EndsAt != 0 {
-		err = o.proveEnd(plan, flushed, at)
+		err = o.proveEnd(ctx, plan, flushed, at)
 	}
 	m := &Moment{Origin: o, Point: plan.Point, Plan: &plan}
+	m.MayBeShort = plan.EndsAt != 0 && !plan.Retired && plan.Timeline.Name != flushed.Timeline
 	if m.Unproven, _ = errors.AsType[*archive.Unproven](err); m.Unproven != nil && !force {
 		return nil, fmt.Errorf("%w; `restore --force` takes the state of %s all the same%s",
 			err, archive.FormatTime(plan.Time), m.otherRiskOfForce(ctx))
@@ -80,7 +82,7 @@ func (m *Moment) otherRiskOfForce(ctx context.Context) string {
 }
 
 // proveEnd is for a time after the last entry that a timeline has.
-func (o *Origin) proveEnd(plan archive.Plan, flushed operator.Flushed, at time.Time) error {
+func (o *Origin) proveEnd(ctx context.Context, plan archive.Plan, flushed operator.Flushed, at time.Time) error {
 	t, last := plan.Timeline, archive.FormatTime(plan.Proven)
 	hasRestarted := flushed.Timeline != "" && flushed.Timeline != t.Name
 	hadBegun := func(later id.Incarnation) bool { return later > t.Service.Incarnation && catalog.DrawnBy(later, at) }
@@ -90,7 +92,7 @@ func (o *Origin) proveEnd(plan archive.Plan, flushed operator.Flushed, at time.T
 		return fmt.Errorf("%w, whose last is %s: %s", archive.ErrNotArchived, last,
 			cmp.Or(flushed.Problem, "all that the service has stored since is missing"))
 	case !o.Owner.Remembers(t) && !plan.Retired:
-		return &archive.Unproven{Why: "its cluster may have gone on after it last stored anything", Before: plan.Proven}
+		return o.judgeLostEnd(ctx, plan)
 	case o.Owner.Remembers(t) && slices.ContainsFunc(o.Owner.Served(), hadBegun):
 		return &archive.Unproven{Why: archive.WhyLater, Before: plan.Proven}
 	case plan.Retired:
@@ -101,6 +103,19 @@ func (o *Origin) proveEnd(plan archive.Plan, flushed operator.Flushed, at time.T
 		return &archive.Unproven{Why: "the end of that history is missing, and no primary speaks for it", Before: plan.Proven}
 	case plan.EndsAt < flushed.Through:
 		return fmt.Errorf("%w: the segments after %s are missing", archive.ErrDamaged, last)
+	}
+	return nil
+}
+
+// judgeLostEnd is [Origin.proveEnd] for a cluster of which nothing else is left.
+func (o *Origin) judgeLostEnd(ctx context.Context, plan archive.Plan) error {
+	switch end, err := plan.Timeline.End(ctx); {
+	case err != nil:
+		return err
+	case end.Recorded > plan.EndsAt:
+		return &archive.Unproven{Why: "the store has lost the last segments of that history", Before: plan.Proven}
+	case !o.AcceptsLastStored || !plan.IsNewest:
+		return &archive.Unproven{Why: "its cluster may have gone on after it last stored anything", Before: plan.Proven}
 	}
 	return nil
 }

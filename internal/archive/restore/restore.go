@@ -53,6 +53,8 @@ type Origin struct {
 	Silence error
 	// IsStranded is for the caller to set, if the silent group is known never to have taken a write.
 	IsStranded bool
+	// AcceptsLastStored lets the last state that a lost cluster has stored stand for any later time, as it does for `now`.
+	AcceptsLastStored bool
 	// History has Serving, and the releases before it.
 	History release.History
 	// Parent is the service of an instance. Its spec and secrets are the latest, and outlast the instance.
@@ -114,6 +116,8 @@ type Moment struct {
 	Code archive.Release
 	// Plan is nil for the present.
 	Plan *archive.Plan
+	// MayBeShort is set for the last cut of a history that no primary has shown to be whole.
+	MayBeShort bool
 	// MayBeOutdated is set if the service may have had later secrets and safeguards than any that can be found.
 	MayBeOutdated bool
 	// Unproven is set for a moment that was chosen only by force.
