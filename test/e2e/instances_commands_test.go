@@ -135,6 +135,9 @@ func TestCommandsReachInstances(t *testing.T) {
 	expectNotes(atKey(s, "cy"), "c1")
 
 	c.Run("delete", "notes")
+	c.Run("archive", "erase", "notes/bob")
+	refused(c, "has nothing", "restore", "notes/bob", "--at", "now", "--check")
+	c.Run("restore", "notes/ada", "--at", "now", "--check")
 	c.Run("archive", "erase", "notes")
 	refused(c, "archive", "restore", "notes/ada", "--at", "now", "--name", "late")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
@@ -30,6 +31,8 @@ func SweepInstances(
 			expired := false
 			if !live[names[i]] {
 				expired, err = expireInstance(ctx, stores, records, names[i], now)
+			} else if isTurnOf(names[i], stores.Keep, now) {
+				err = expireNamesakes(ctx, stores, records, parent, names[i], now)
 			}
 			if expired && err == nil {
 				erased = append(erased, names[i])
@@ -40,6 +43,28 @@ func SweepInstances(
 		}
 	}
 	return erased, failures
+}
+
+// isTurnOf spreads the live instances over the hourly sweeps, so that each is looked at four times in a keep.
+func isTurnOf(name string, keep time.Duration, now time.Time) bool {
+	turns, hour := max(1, int64(keep/4/time.Hour)), now.Unix()/int64(time.Hour.Seconds())
+	return (int64(crc32.ChecksumIEEE([]byte(name)))+hour)%turns == 0
+}
+
+// expireNamesakes is for a key that is in use, and may have had another instance before.
+func expireNamesakes(
+	ctx context.Context, stores *archive.Stores, records Catalog, parent catalog.Service, name string, now time.Time,
+) error {
+	in := archive.Archive{Store: stores.Cluster, Key: stores.Key}
+	timelines, err := in.Timelines(ctx, name)
+	if err != nil || len(timelines) == 0 || timelines[0].Service == timelines[len(timelines)-1].Service {
+		return err
+	}
+	own, err := records.FetchStored(ctx, name)
+	if err != nil || own.Contested() {
+		return err
+	}
+	return in.ExpireNamesakes(ctx, stores.OwnerOf(parent).Instance(own), now)
 }
 
 // expireInstance reads the archive before the records, so that it leaves alone an instance which is made meanwhile.

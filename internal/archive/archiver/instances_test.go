@@ -56,3 +56,31 @@ func TestOnlyADeletionLetsAnInstancesArchiveExpire(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletedKeysArchiveExpiresBesideItsNextInstance(t *testing.T) {
+	stores := &archive.Stores{Key: archive.Key{1}, Cluster: backup.Directory(t.TempDir())}
+	in, known := archive.Archive{Store: stores.Cluster, Key: stores.Key}, records{}
+	known.add("shop", catalog.Ready)
+	isRestored := map[string]bool{"shop/reused": false, "shop/restored": true}
+	for name, handedOn := range isRestored {
+		known.add(name, catalog.Ready, 1)
+		record := known[name]
+		record.Endings = []catalog.Ending{{Incarnation: 1, HandedOn: handedOn}}
+		known[name] = record
+		for _, incarnation := range []id.Incarnation{1, 2} {
+			timeline := in.Timeline(id.Service{Name: name, Incarnation: incarnation}, lineage.Restarts{})
+			testkit.Check(t, timeline.PutRelease(t.Context(), archive.Release{Number: 1, ImageDigest: "sha256:1"}))
+		}
+	}
+	list := func(context.Context, string) (map[string]bool, error) {
+		return map[string]bool{"shop/reused": true, "shop/restored": true}, nil
+	}
+	for range 2 {
+		testkit.Must(SweepInstances(t.Context(), stores, known, list, time.Now().Add(time.Hour)))
+	}
+	for name, want := range map[string]int{"shop/reused": 1, "shop/restored": 2} {
+		if left := testkit.Must(in.Timelines(t.Context(), name)); len(left) != want || left[0].Service.Incarnation != 2 {
+			t.Errorf("%s has the timelines %v", name, left)
+		}
+	}
+}
