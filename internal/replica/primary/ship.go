@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -38,13 +39,11 @@ type shipment struct {
 type shipping struct {
 	queue chan *shipment
 	// last is closed when all that were queued are done.
-	last    chan struct{}
-	release sealedRelease
+	last chan struct{}
 }
 
-func newShipping(head *volume.View) *shipping {
+func newShipping() *shipping {
 	s := &shipping{queue: make(chan *shipment, pipeline.MaxUnshipped), last: make(chan struct{})}
-	s.release = releaseIn(head)
 	close(s.last)
 	return s
 }
@@ -53,9 +52,10 @@ func newShipping(head *volume.View) *shipping {
 func (p *Primary) beginShipment(s *shipment) {
 	if s.cut != nil {
 		s.encode = p.cfg.Encoder.Begin(s.cut)
-		p.shipping.release = p.shipping.release.after(s.cut, p.cfg.Head)
 	}
-	s.version, s.release = p.cfg.Head.Version(), p.shipping.release.number
+	if p.cfg.ReleaseAfter != nil {
+		s.version, s.release = p.cfg.Head.Version(), p.cfg.ReleaseAfter(s.cut)
+	}
 	s.concluded, s.previous, s.done = make(chan struct{}), p.shipping.last, make(chan struct{})
 	p.shipping.last = s.done
 	p.shipping.queue <- s
@@ -101,6 +101,14 @@ func (p *Primary) ship(s *shipment) error {
 		}
 		return p.propose(e, &cutBytes)
 	})
+}
+
+// conclude makes an entry the last of its shipment. One without a stamp is dated by the members that apply it.
+func (p *Primary) conclude(e entry.Entry, s *shipment) entry.Entry {
+	if e.Moment = s.moment; s.release != 0 && p.cfg.Gate.Allows(version.LogStamps) {
+		e.Stamp = entry.Stamp{UnixNano: time.Now().UnixNano(), Version: s.version, Release: s.release}
+	}
+	return e
 }
 
 // propose adds the size of the entry to cutBytes.
