@@ -6,8 +6,8 @@
 
 **Cause.** It needed the key's tombstone, which had gone with the directory.
 
-**Fix.** For a key without a record, it takes the last incarnation from the archive. A store that the spec has left counts as unused.
+**Fix.** For a key without a record, it takes the last incarnation from the archive. A store that the spec has left counts as unused. The sweep also lets the archive of a deleted key expire if the key is in use again.
 
-**Test.** `TestCommandsReachInstances`.
+**Test.** `TestCommandsReachInstances`, `TestADeletedKeysArchiveExpiresBesideItsNextInstance`.
 
-**Cost.** None.
+**Cost.** Four listings for each instance in each `keep`.
