@@ -89,7 +89,15 @@ type Caller string
 
 // CallerOf errs towards taking a field for a login.
 func CallerOf(key string, header http.Header) Caller {
-	fields := callerFields(header, func(string) bool { return true })
+	return sumUp(key, callerFields(header, func(string) bool { return true }))
+}
+
+// ReaderOf is [CallerOf] for the fields that a client can be asked to send with a read too.
+func ReaderOf(key string, header http.Header) Caller {
+	return sumUp(key, callerFields(header, func(name string) bool { return !guardsForms(name) }))
+}
+
+func sumUp(key string, fields wire.Writer) Caller {
 	if len(fields) == 0 {
 		return ""
 	}
@@ -98,12 +106,12 @@ func CallerOf(key string, header http.Header) Caller {
 	return Caller(hex.EncodeToString(sum[:12]))
 }
 
+// guardsForms reports whether a field is such as X-Csrf-Token or X-Xsrf-Token, which goes with a cookie.
+func guardsForms(name string) bool { return strings.Contains(name, "srf") }
+
 // Logins encodes those fields of a [Caller] whose names suggest a login, which a client sends with its reads too.
 func Logins(header http.Header) []byte {
-	return callerFields(header, func(name string) bool {
-		guardsForms := strings.Contains(name, "srf") // as in X-Csrf-Token and X-Xsrf-Token
-		return suggestsLogin(name) && !guardsForms
-	})
+	return callerFields(header, func(name string) bool { return suggestsLogin(name) && !guardsForms(name) })
 }
 
 func callerFields(header http.Header, counts func(name string) bool) (w wire.Writer) {

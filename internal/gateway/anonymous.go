@@ -1,7 +1,7 @@
 package gateway
 
-// A static response goes to every client, so it is kept only if the app gave it to one without credentials. Files that
-// only users who have logged in ask for would then never be kept. So the gateway asks for those again, as a stranger.
+// A static response goes to every client only if the app gave it to a stranger: one with no credentials, at an address
+// that no app trusts. The gateway asks as such a one, once a user or a second address has had to go to the app.
 
 import (
 	"bytes"

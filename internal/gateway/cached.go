@@ -5,6 +5,7 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"slices"
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/exchange"
@@ -129,10 +130,16 @@ func (v *clientRequest) runThroughCache(d *delivery) (*exchange.Answer, *problem
 }
 
 func (v *clientRequest) fill(f filling, req *exchange.Request, a *exchange.Answer) {
-	switch {
-	case !cache.IsKeepable(a, f.Static):
-	case f.Static && cache.MayHaveCredentials(f.Header):
+	if !cache.IsKeepable(a, f.Static) {
+		return
+	}
+	isAnothers := func(e *cache.Entry) bool { return e.OnlyFor != "" && e.OnlyFor != f.Header.Get("X-Real-Ip") }
+	isUsers := f.Static && cache.MayHaveCredentials(f.Header)
+	if isUsers || f.Static && slices.ContainsFunc(v.state.cache.Variants(f.key), isAnothers) {
 		v.fillAnonymously(f, *req, a)
+	}
+	switch {
+	case isUsers:
 	case a.Body.Len() <= copiedAtOnceBytes:
 		f.keep(a)
 	default: // It may still be arriving, and the client's first byte must not wait for the last.

@@ -364,26 +364,35 @@ func TestWhatTheAppShowsAStrangerDoesNotReplaceAUsersStaticFile(t *testing.T) {
 }
 
 func TestAStaticFileForOneAddressGoesToNoOther(t *testing.T) {
-	t.Parallel()
-	if testkit.KnownBug(t, "a stranger got the office's file") {
-		return
-	}
-	const office = "203.0.113.9"
-	s := newShelfWorld(t, "")
-	app := s.members["a"]
-	s.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
-		answer, err := app(ctx, req)
-		if req.Header.Get("X-Real-Ip") != office {
-			answer.Status = http.StatusForbidden
+	testkit.Bubble(t, func(t *testing.T) {
+		const offices = "203.0.113."
+		s := newShelfWorld(t, "")
+		app := s.members["a"]
+		s.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			answer, err := app(ctx, req)
+			from := req.Header.Get("X-Real-Ip") + req.Header.Get("X-Forwarded-For")
+			if req.URI == "/static/plans" && !strings.Contains(from, offices) {
+				answer.Status = http.StatusForbidden
+			}
+			return answer, err
+		})
+		get := func(address, path string) *http.Response {
+			defer synctest.Wait()
+			r := request(http.MethodGet, path, "")
+			r.RemoteAddr = address + ":1"
+			return s.do(r)
 		}
-		return answer, err
+		for _, office := range []string{offices + "1", offices + "2"} {
+			expect(t, get(office, "/static/plans"), http.StatusOK, "")
+			expect(t, get(office, "/static/logo"), http.StatusOK, "")
+		}
+		if s.get("/static/plans").StatusCode == http.StatusOK {
+			t.Error("a stranger got the offices' file")
+		}
+		if !isHit(s.get("/static/logo")) || !isHit(get(offices+"2", "/static/plans")) {
+			t.Error("a file is not kept for those who may have it")
+		}
 	})
-	fromOffice := request(http.MethodGet, "/static/a", "")
-	fromOffice.RemoteAddr = office + ":1"
-	expect(t, s.do(fromOffice), http.StatusOK, "")
-	if s.get("/static/a").StatusCode == http.StatusOK {
-		t.Error("a stranger got the office's file")
-	}
 }
 
 func TestEveryKindOfWriteDropsItsURL(t *testing.T) {

@@ -73,7 +73,8 @@ func (t ticket) seal(svc Service, header http.Header, otherOrigin bool) string {
 	}
 	location := locationPrefix + seal(plain, nil)
 	if caller := exchange.CallerOf(t.key, header); caller != "" && !svc.Spec.Idempotency.NamesCaller() {
-		location += "?" + callerParameter + "=" + seal([]byte(caller), t.withLogins(header))
+		both := caller + " " + exchange.ReaderOf(t.key, header)
+		location += "?" + callerParameter + "=" + seal([]byte(both), t.withLogins(header))
 	}
 	return location
 }
@@ -103,15 +104,20 @@ func openTicket(svc Service, header http.Header, path string) (t ticket, ok bool
 	return t, ok && r.Finish() == nil
 }
 
-// callerAt returns for whom a request at the ticket's Location asks. Its query stands for the fields that only the
-// write had, such as a webhook's signature, and opens only for a request with the write's logins.
+// callerAt returns for whom a request at the ticket's Location asks. Its query opens only for a request with the
+// write's logins, and stands only for the write's guard against forged forms. Any other field may be a login too, so
+// a request without it may learn how far the write has got, but not the response.
 func (t ticket) callerAt(svc Service, header http.Header, query url.Values) (_ exchange.Caller, ok bool) {
 	if !query.Has(callerParameter) {
 		return exchange.CallerOf(t.key, header), true
 	}
 	aead, _ := callerCipher(svc, header)
 	plain, ok := unseal(aead, query.Get(callerParameter), t.withLogins(header))
-	return exchange.Caller(plain), ok
+	caller, reader, _ := strings.Cut(string(plain), " ")
+	if exchange.Caller(reader) != exchange.ReaderOf(t.key, header) {
+		return exchange.CallerOf(t.key, header), ok
+	}
+	return exchange.Caller(caller), ok
 }
 
 func isLocation(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, locationPrefix) }
@@ -134,6 +140,8 @@ func (v *clientRequest) serveLocation() *problem {
 	switch {
 	case p != nil && p.Code == exchange.KeyReused:
 		p.Status, p.Title = http.StatusConflict, http.StatusText(http.StatusConflict) // There is nothing wrong with the GET itself.
+	case p != nil && p.Code == exchange.AnswerGone:
+		p.Detail += " A response that is still saved goes only to a GET with all of the write's own headers."
 	case p != nil:
 	case answer == nil:
 		v.sayWaiting(t, req.URI)

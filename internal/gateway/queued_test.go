@@ -401,7 +401,8 @@ func TestALocationAsksForTheCallerOfItsOwnWrite(t *testing.T) {
 		}
 		return caller
 	}
-	if path, _, _ := strings.Cut(location, "?"); askedFor(location, "X-Auth-Token", "ada") != ada || askedFor(path) != "" {
+	path, _, _ := strings.Cut(location, "?")
+	if askedFor(location, "X-Auth-Token", "ada", "X-Event", "vote") != ada || askedFor(path) != "" {
 		t.Error("the primary was asked for another caller's response")
 	}
 	expect(t, w.do(request("GET", location, "", "X-Auth-Token", "bob")), http.StatusNotFound, codeUnknownRequest)
@@ -410,13 +411,16 @@ func TestALocationAsksForTheCallerOfItsOwnWrite(t *testing.T) {
 
 func TestALocationIsBoundToALoginOfAnyName(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "a stranger may use the Location") {
-		return
-	}
 	w := queueingWorld(t, &fakeQueue{state: queue.Waiting})
-	w.set("a", refusing(exchange.NoRecord))
-	location := w.do(request("POST", "/always", "x", "X-Who", "ada")).Header.Get("Location")
-	if w.do(request("GET", location, "")).StatusCode != http.StatusNotFound {
-		t.Error("a stranger may use the Location")
-	}
+	write := request("POST", "/always", "x", headerKey, "k", "X-Who", "ada", "X-Csrf-Token", "form")
+	ada, location := exchange.CallerOf("k", write.Header), w.do(write).Header.Get("Location")
+	w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		if asking, isNamed := exchange.CallerIn(req.Header); isNamed && asking != ada {
+			return nil, &exchange.Final{Code: exchange.AnswerGone}
+		}
+		return primaryAt("a", 1)(ctx, req)
+	})
+	expect(t, w.do(request("GET", location, "")), http.StatusConflict, exchange.AnswerGone)
+	expect(t, w.do(request("GET", location, "", "X-Who", "bob")), http.StatusConflict, exchange.AnswerGone)
+	expect(t, w.do(request("GET", location, "", "X-Who", "ada")), http.StatusOK, "")
 }

@@ -551,7 +551,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A login form replaced a static file in the cache](a-login-form-replaced-a-static-file.md)
 - [A stated list of callers was taken for the default](a-stated-list-of-callers-was-ignored.md)
 - [Strangers made instances of a private service](strangers-made-instances-of-a-private-service.md)
-- [A static file passes the app's check of addresses (open)](a-static-file-passed-a-check-of-addresses.md)
+- [A static file passed the app's check of addresses](a-static-file-passed-a-check-of-addresses.md)
 - [A trusted proxy passed on a client's forged headers](a-proxy-passed-on-forged-headers.md)
 - [`node vouch` exits 0 while the service stays down](vouch-exited-0-while-the-service-was-down.md)
 - [A busy host refused requests that it could have served](a-busy-host-refused-what-it-could-serve.md)
@@ -611,3 +611,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A node that went back erased the writes that it took after a deletion](going-back-erased-late-writes.md)
 - [A revoked token worked while the catalog was sealed](a-revoked-token-worked-in-a-sealed-catalog.md)
 - [A tombstone that named no history erased one](a-tombstone-without-a-history-erased-one.md)
+- [A queued write's `Location` showed its response to anybody](a-location-showed-its-response-to-anybody.md)
+- [`logs` showed both halves of a short secret](both-halves-of-a-short-secret-showed.md)

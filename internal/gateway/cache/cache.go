@@ -111,7 +111,7 @@ func (c *Cache) Put(owner id.Tenant, key Key, sentIn Generation, e *Entry) {
 	}
 	r := &resource{key: key, variants: []*Entry{e}, bytes: int64(len(key.Host)+len(key.URI)) + e.bytes()}
 	for _, old := range c.remove(key) {
-		if old.scope.Release == e.scope.Release && !old.isForSameRequests(e) && len(r.variants) < maxVariants {
+		if old.scope.Release == e.scope.Release && !e.replaces(old) && len(r.variants) < maxVariants {
 			r.variants, r.bytes = append(r.variants, old), r.bytes+old.bytes()
 		}
 	}

@@ -20,6 +20,8 @@ type Entry struct {
 	MinVersion, Version id.Version
 	// Static says that the response depends on its release alone.
 	Static bool
+	// OnlyFor is the address to which the app gave a static response, unless that was a stranger's.
+	OnlyFor string
 
 	scope    Scope
 	terms    Terms
@@ -85,8 +87,12 @@ func NewEntry(f Fetch, a *exchange.Answer) *Entry {
 		selectors[http.CanonicalHeaderKey(name)] = request.Values(name)
 	}
 	f.Scope.Host = strings.Clone(f.Scope.Host)
+	var onlyFor string
+	if address := request.Get(addressField); f.Static && address != strangersAddress {
+		onlyFor = strings.Clone(address)
+	}
 	return &Entry{
-		MinVersion: min(f.Committed, a.Version), Version: a.Version, Static: f.Static,
+		MinVersion: min(f.Committed, a.Version), Version: a.Version, Static: f.Static, OnlyFor: onlyFor,
 		scope: f.Scope, terms: terms, storedAt: f.SentAt, selectors: detach(selectors),
 		status: a.Status, header: header, body: bytes.Clone(body), primary: a.Primary, primaryNode: a.PrimaryNode,
 	}
@@ -109,13 +115,16 @@ func (e *Entry) bytes() int64 {
 	return overheadBytes + heads + int64(len(e.body))
 }
 
-func (e *Entry) isForSameRequests(other *Entry) bool {
-	return e.scope == other.scope && maps.EqualFunc(e.selectors, other.selectors, slices.Equal)
+// replaces reports whether the entry is for all the requests that an older one is for.
+func (e *Entry) replaces(old *Entry) bool {
+	return e.scope == old.scope && e.isFor(old.OnlyFor) && maps.EqualFunc(e.selectors, old.selectors, slices.Equal)
 }
+
+func (e *Entry) isFor(address string) bool { return e.OnlyFor == "" || e.OnlyFor == address }
 
 // Suits reports whether HTTP's rules let the entry answer a plain GET, which the app would get with that header.
 func (e *Entry) Suits(scope Scope, request http.Header, now time.Duration) bool {
-	if scope != e.scope {
+	if scope != e.scope || !e.isFor(request.Get(addressField)) {
 		return false
 	}
 	for name, values := range e.selectors {

@@ -108,10 +108,20 @@ func MayHaveCredentials(request http.Header) bool {
 	return false
 }
 
-// Anonymous returns a copy of a request's header that has no credentials.
+const (
+	addressField = "X-Real-Ip"
+	// strangersAddress is no client's, since RFC 7526 has retired its network. Unlike those that are kept for
+	// documents, it is not one that libraries call private.
+	strangersAddress = "192.88.99.99"
+)
+
+// Anonymous returns a copy of a request's header that has no credentials, and does not say where its client is.
 func Anonymous(request http.Header) http.Header {
 	request = request.Clone()
 	maps.DeleteFunc(request, func(name string, _ []string) bool { return !exchange.IsOrdinary(name) })
+	delete(request, "Referer")
+	request.Set(addressField, strangersAddress)
+	request.Set("X-Forwarded-For", strangersAddress)
 	return request
 }
 

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 const (
@@ -12,7 +13,12 @@ const (
 	// minEndBytes is how much of a secret's beginning or end is masked by itself. Processes that share a pipe flush
 	// their buffers in mid-line, so one's output can cut another's secret in two. Less would mask ordinary words.
 	minEndBytes = 8
-	mask        = "[secret]"
+	// minRandomEndBytes takes its place for an end that looks like no word or number.
+	minRandomEndBytes = 5
+	// After a beginning of minPieceBytes, the rest of its secret is looked out for, if that has as many. So are the
+	// last maxRests such rests.
+	minPieceBytes, maxRests = 3, 16
+	mask                    = "[secret]"
 )
 
 var (
@@ -47,7 +53,7 @@ func newMasker(secrets map[string]string) *masker {
 	slices.Sort(m.secrets)
 	m.secrets = slices.Compact(m.secrets)
 	for i, secret := range m.secrets {
-		if m.beginnings = append(m.beginnings, int32(m.longestOf(i-1, secret))); len(secret) > minEndBytes {
+		if m.beginnings = append(m.beginnings, int32(m.longestOf(i-1, secret))); len(secret) > minRandomEndBytes {
 			m.backwards = append(m.backwards, reversed(secret))
 		}
 	}
@@ -62,10 +68,11 @@ func reversed(text string) string {
 }
 
 // masked returns a line without its secrets, and cut to length. It first overwrites them with zeros, since keeping
-// their length keeps the cut-off end of the line from moving into view.
-func (m *masker) masked(line []byte) []byte {
+// their length keeps the cut-off end of the line from moving into view. rests belongs to the line's stream.
+func (m *masker) masked(line []byte, rests *[]string) []byte {
 	text := string(line)
 	blank(line, text, m.longestSecretAt)
+	*rests = m.blankRests(line, text, *rests)
 	if len(m.backwards) > 0 {
 		blank(line, text, func(rest string) int { return longestBeginning(m.secrets, rest) })
 		slices.Reverse(line)
@@ -84,11 +91,53 @@ func blank(line []byte, text string, lengthAt func(rest string) int) {
 	}
 }
 
+// blankRests overwrites the rest of each secret whose beginning has been printed without it, in this line or an
+// earlier one. It returns those that are still to come. Whole secrets have been overwritten already.
+func (m *masker) blankRests(line []byte, text string, rests []string) []string {
+	for at := 0; at < len(text); at++ {
+		if line[at] == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(rests, func(rest string) bool { return strings.HasPrefix(text[at:], rest) }); i >= 0 {
+			clear(line[at : at+len(rests[i])])
+			rests = slices.Delete(rests, i, i+1)
+			continue
+		}
+		longest := 0
+		for _, secret := range neighbours(m.secrets, text[at:]) {
+			shared := sharedBytes(secret, text[at:])
+			rest := secret[shared:]
+			needsLookout := min(shared, len(rest)) >= minPieceBytes && len(rest) < minEndBytes
+			if longest = max(longest, shared); needsLookout && !slices.Contains(rests, rest) {
+				rests = append(rests[max(0, len(rests)+1-maxRests):], rest)
+			}
+		}
+		at += max(longest-minEndBytes, 0)
+	}
+	return rests
+}
+
+// neighbours returns those of the sorted secrets that can share the longest beginning with text.
+func neighbours(sorted []string, text string) []string {
+	i, _ := slices.BinarySearch(sorted, text)
+	return sorted[max(0, i-1):min(i+1, len(sorted))]
+}
+
+// isTelling reports whether a secret's beginning, or its end backwards, is unlikely to be printed for another reason.
+func isTelling(end string) bool {
+	if len(end) < minRandomEndBytes || len(end) >= minEndBytes {
+		return len(end) >= minEndBytes
+	}
+	isMixed := strings.ContainsFunc(end, unicode.IsDigit) && strings.ContainsFunc(end, unicode.IsLetter) ||
+		strings.ContainsFunc(end[1:len(end)-1], unicode.IsUpper) && strings.ContainsFunc(end, unicode.IsLower)
+	return isMixed && !strings.ContainsAny(end, " .:/") // as in an address
+}
+
 // longestBeginning returns how much of one of the sorted secrets text begins with, or zero if that gives little away.
 func longestBeginning(sorted []string, text string) (length int) {
-	i, _ := slices.BinarySearch(sorted, text)
-	for _, neighbour := range sorted[max(0, i-1):min(i+1, len(sorted))] {
-		if shared := sharedBytes(neighbour, text); shared >= minEndBytes && shared > len(scheme.FindString(neighbour)) {
+	for _, neighbour := range neighbours(sorted, text) {
+		shared := sharedBytes(neighbour, text)
+		if isTelling(text[:shared]) && shared > len(scheme.FindString(neighbour)) {
 			length = max(length, shared)
 		}
 	}

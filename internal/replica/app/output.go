@@ -99,6 +99,7 @@ type lineWriter struct {
 
 	mu      sync.Mutex
 	partial []byte
+	rests   []string  // of secrets that may have been cut in two
 	second  time.Time // when the present one began
 	lines   int       // in that second
 }
@@ -152,7 +153,7 @@ func (w *lineWriter) endLine() {
 	case w.lines > maxLinesPerSecond:
 		line = fmt.Appendf(nil, "driftwell: the app prints more than %d lines a second, so some are dropped", maxLinesPerSecond)
 	case len(w.secrets) > 0:
-		line = w.masked(line)
+		line = w.masked(line, &w.rests)
 	}
 	_, _ = w.to.Write(append(line, '\n')) // a failed log must not stop the app
 }

@@ -67,7 +67,7 @@ func TestARecallGetsOnlyItsOwnCallersResponse(t *testing.T) {
 		write := keyedWrite("a", http.Header{"X-Who": {"ada"}})
 		r.expect(r.send(r.t.Context(), write), "1")
 		sum := testkit.Must(r.primary.sum(write))
-		for user, want := range map[string]string{"ada": "replayed 1", "bob": "caller-changed"} {
+		for user, want := range map[string]string{"ada": "replayed 1", "bob": "answer-gone"} {
 			recall := keyedWrite("a", http.Header{})
 			recall.Recall, recall.Body = true, exchange.NewBody(sum[:exchange.RecalledBytes])
 			exchange.CallerOf("a", http.Header{"X-Who": {user}}).Set(recall.Header)
