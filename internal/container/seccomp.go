@@ -88,6 +88,10 @@ func syscallFilter(config Config) *specs.LinuxSeccomp {
 	for _, request := range []uint64{unix.PTRACE_SEIZE, unix.PTRACE_SETOPTIONS, oldSetOptions} {
 		rules = append(rules, returning(unix.EPERM, []string{"ptrace"}, argumentIs(0, math.MaxUint32, request), argumentIs(3, unix.PTRACE_O_TRACEEXIT, unix.PTRACE_O_TRACEEXIT)))
 	}
+	// A listener that defers accepting lets a connection count as made that has no place in its queue, so a write on
+	// it could be left in doubt. The option only saves a server a wake-up.
+	rules = append(rules, returning(0, []string{"setsockopt"},
+		argumentIs(1, math.MaxUint32, unix.IPPROTO_TCP), argumentIs(2, math.MaxUint32, unix.TCP_DEFER_ACCEPT)))
 	// A lease can make the flusher wait for 45 s. The error is that of a file system without them.
 	const setDelegation = 1040 // F_SETDELEG, of Linux 6.19
 	rules = append(rules, returning(unix.EINVAL, []string{"fcntl"}, argumentIs(1, math.MaxUint32, setDelegation)))

@@ -30,11 +30,17 @@ func ClientAt(address string) string {
 	return netip.PrefixFrom(ip, bits).Masked().String()
 }
 
-// IsPrivateClient reports whether a client that [ClientAt] has named is on this machine or a private network.
+// InnerAddress is where the requests of a tenant's own services and tunnels seem to come from.
+// RFC 7335 keeps it for what never leaves a host.
+var InnerAddress = netip.MustParseAddr("192.0.0.3")
+
+// IsPrivateClient reports whether a client that [ClientAt] has named is on this machine or a private network, or
+// within the cluster. Such an address is likely to stand for many.
 func IsPrivateClient(client string) bool {
 	text, _, _ := strings.Cut(client, "/")
 	ip := ParseAddress(text)
-	return ip.IsPrivate() || ip.IsLoopback() || ip.IsUnspecified() // The last is the network of ::1.
+	isLocal := ip.IsLoopback() || ip.IsUnspecified() // The second is the network of ::1.
+	return isLocal || ip.IsPrivate() || ip == InnerAddress
 }
 
 // ParseAddress reads an IP address, with or without a port. If that is malformed it

@@ -8,11 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
-// innerAddress is where an [Inner]'s requests seem to come from. RFC 7335 keeps it for what never leaves a host.
-var innerAddress = &net.TCPAddr{IP: net.IPv4(192, 0, 0, 3)}
+// innerAddress is where an [Inner]'s requests seem to come from.
+var innerAddress = &net.TCPAddr{IP: exchange.InnerAddress.AsSlice()}
 
 // Inner is a listener with no socket, for connections that have reached the node in some other way.
 // Each has a handler of its own.

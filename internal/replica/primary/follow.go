@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
@@ -40,10 +41,13 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 	if untilOverdue <= 0 { // It has had extra time, and drains have waited all along.
 		untilOverdue = w.timeout
 	}
-	// A subscription is not meant to end, so its client's leaving is its only end, and it keeps nothing from readers.
+	// A subscription is not meant to end, so its client's leaving is its only end. It may also be a job that reports its
+	// progress, so it is kept from readers for as long as any write may take.
 	untilLimit, endWork := untilOverdue, func() {}
 	if !answer.IsSubscription(req.Method) {
 		untilLimit, endWork = max(untilOverdue, a.began+app.LongestWrite-p.now()), p.beginLingeringWork()
+	} else if p.cfg.Spec.ReaderKind() != spec.ReadersNone {
+		endWork = p.lingerFor(a.began + app.LongestWrite - p.now())
 	}
 	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
 	overdue := time.AfterFunc(untilOverdue, func() {
@@ -72,6 +76,17 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 		_ = p.Hold().Wait(p.ctx) // if it fails, so does the client's
 	}()
 	return &followedConn{Conn: answer.Stream, fromApp: fromApp, over: over, markPassedOn: markPassedOn}
+}
+
+// lingerFor is [Primary.beginLingeringWork] for a limited time.
+func (p *Primary) lingerFor(limit time.Duration) (end func()) {
+	endWork := sync.OnceFunc(p.beginLingeringWork())
+	timer := time.AfterFunc(limit, func() { endWork(); p.wantCut(0) })
+	return func() {
+		timer.Stop()
+		endWork()
+		p.wantCut(backgroundDelay)
+	}
 }
 
 func (w *followedWrite) readToEnd(rest *relayedBody) ledger.Record {

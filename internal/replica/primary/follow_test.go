@@ -71,13 +71,12 @@ func TestNoReaderIsShownAWriteThatWasGivenUpOnWhileTheAppStillHasIt(t *testing.T
 }
 
 func TestNoReaderIsShownHalfOfAGetThatSendsEventsPastItsTimeout(t *testing.T) {
-	if testkit.KnownBug(t, "the last cut is for snapshots") {
-		return
-	}
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		r.subscribe(r.send(r.t.Context(), &exchange.Request{Method: http.MethodGet, URI: "/stream", Write: true, Key: "a"}))
 		<-time.After(time.Minute)
 		r.changeUnasked("half")
 		r.expectShown(toNone)
+		<-time.After(5 * time.Minute)
+		r.expectShown(toSnapshots)
 	})
 }

@@ -105,26 +105,35 @@ func TestOnlyWhatAClientWouldSendNextFollowsARedirect(t *testing.T) {
 }
 
 func TestAClientThatAnswersAChallengeMayKeepItsKey(t *testing.T) {
-	if testkit.KnownBug(t, `"key-reused".*want "2"`) {
-		return
-	}
 	withRig(t, func(r *rig) {
-		const challenged = "/redirect;401;"
-		r.expect(r.sendKeyed("a", "POST", challenged), "1")
-		again := exchange.Request{Method: "POST", URI: challenged, Write: true, Key: "a", Header: http.Header{"Authorization": {"ada"}}}
-		r.expect(r.send(r.t.Context(), &again), "2")
+		as := func(user, key, uri string) *call {
+			header := http.Header{"Authorization": {user}}
+			return r.send(r.t.Context(), &exchange.Request{Method: "POST", URI: uri, Write: true, Key: key, Header: header})
+		}
+		r.expect(r.sendKeyed("a", "POST", "/guarded"), "")
+		r.expect(as("ada", "a", "/other"), "key-reused")
+		r.expect(as("ada", "a", "/guarded"), "2")
+		r.failOver()
+		r.expect(r.sendKeyed("a", "POST", "/guarded"), "replayed ")
+		r.expect(as("ada", "a", "/guarded"), "replayed 2")
+		r.expect(as("eve", "a", "/guarded"), "key-reused")
+
+		r.expect(r.sendKeyed("b", "POST", "/guarded-too-late"), "")
+		r.expect(as("ada", "b", "/guarded-too-late"), "key-reused")
 	})
 }
 
 func TestAChainOfRedirectsKeepsItsKeyThroughARead(t *testing.T) {
-	if testkit.KnownBug(t, `"key-reused".*want "2"`) {
-		return
-	}
 	withRig(t, func(r *rig) {
-		const read = "/redirect;302;/home"
-		r.expect(r.sendKeyed("a", "POST", "/redirect;303;"+read), "1")
-		r.expect(r.send(r.t.Context(), &exchange.Request{Method: "GET", URI: read, Key: "a"}), "1")
+		const write = "/redirect;303;/redirect;302;/redirect;302;/home"
+		r.expect(r.sendKeyed("a", "POST", write), "1")
+		r.expect(r.sendKeyed("a", "GET", "/home"), "key-reused") // The hops between are writes, which nobody has sent.
+
+		r.reads = []spec.Read{{Match: "GET /redirect;302;/"}}
+		r.failOver()
+		r.expect(r.sendKeyed("a", "GET", write), "key-reused")
 		r.expect(r.sendKeyed("a", "GET", "/home"), "2")
+		r.expect(r.sendKeyed("a", "GET", "/home"), "replayed 2")
 	})
 }
 

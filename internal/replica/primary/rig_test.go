@@ -110,6 +110,7 @@ type rig struct {
 	lastQuiet bool
 	// keyLife, if set, is how long the next primary keeps keys and answers.
 	keyLife time.Duration
+	reads   []spec.Read
 }
 
 func newRig(t *testing.T) *rig {
@@ -146,6 +147,7 @@ func (r *rig) failOver() {
 	if r.keyLife != 0 {
 		s.Idempotency.Keys, s.Idempotency.Answers = r.keyLife, r.keyLife
 	}
+	s.Reads = r.reads
 	if r.limits != nil {
 		r.limits(&s.Limits)
 	}
@@ -370,6 +372,14 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 	case "/redirect": // followed by ;STATUS;LOCATION
 		parts := strings.SplitN(req.URI, ";", 3)
 		return &exchange.Answer{Status: testkit.Must(strconv.Atoi(parts[1])), Header: http.Header{"Location": {testkit.Must(url.PathUnescape(parts[2]))}}, Body: exchange.NewBody([]byte(count))}, nil
+	case "/guarded", "/guarded-too-late":
+		if req.Header["Authorization"] == nil {
+			if kind == "/guarded-too-late" {
+				c.cachedChanges.Add(1)
+			}
+			challenge := http.Header{"Www-Authenticate": {"Basic"}}
+			return &exchange.Answer{Status: http.StatusUnauthorized, Header: challenge}, nil
+		}
 	case "/early-redirect":
 		near, far := net.Pipe()
 		c.appEnds <- far

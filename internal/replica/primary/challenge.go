@@ -1,0 +1,43 @@
+package primary
+
+// Some clients send credentials only once the app's 401 has asked for them, and keep their key. The second request is
+// then a [hop] of its own. An app may also send a 401 after it has had an effect, so its word alone is not enough.
+
+import (
+	"net/http"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/replica/ledger"
+)
+
+// markChallenge lets a key go on after a challenge, if no file has changed since the mount counted changesBefore.
+func (p *Primary) markChallenge(req *exchange.Request, answer *exchange.Answer, changesBefore uint64) {
+	isChallenge := answer.Status == http.StatusUnauthorized && answer.Header["Www-Authenticate"] != nil
+	if !isChallenge || req.Header["Authorization"] != nil || p.ledgerKey(req.Key, "").Own {
+		return
+	}
+	if changes, err := p.cfg.Mount.ChangesSoFar(); err == nil && changes == changesBefore {
+		leadsElsewhere.Set(answer.Header)
+	}
+}
+
+// meetsChallenge reports whether a request is the one that got a marked 401, now with credentials.
+func (p *Primary) meetsChallenge(req *exchange.Request, answer *exchange.Answer, challenged ledger.Fingerprint) bool {
+	if answer.Status != http.StatusUnauthorized || req.Header["Authorization"] == nil {
+		return false
+	}
+	first := *req
+	first.Header = req.Header.Clone()
+	delete(first.Header, "Authorization")
+	for _, first.Body = range []*exchange.Body{req.Body, nil} { // A client that expects a challenge may send no body.
+		sum, err := p.sum(&first)
+		if err != nil {
+			return false
+		}
+		// The challenge may have set a cookie.
+		if mismatch, err := p.mismatch(&first, sum, challenged); err == nil && mismatch != exchange.KeyReused {
+			return true
+		}
+	}
+	return false
+}
