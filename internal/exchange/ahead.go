@@ -87,7 +87,7 @@ func (a *aheadStream) finish(ctx context.Context, head []byte) (reply []byte, ta
 	if a.ctx.Err() != nil || ctx.Err() != nil || a.send(nil) != nil {
 		return nil, false, nil
 	}
-	reply, err = readReply(a.stream, a.send(head))
+	reply, err = readReply(ctx, a.stream, a.send(head))
 	wasDropped := err == nil && len(reply) == 0
 	return reply, !wasDropped, err
 }
@@ -103,14 +103,17 @@ func (b *Body) takeAhead(to id.Node) *aheadStream {
 // serveAhead succeeds without a reply if it has no room for the body.
 func (e *endpoint) serveAhead(ctx context.Context, node id.Node, stream io.ReadWriter) error {
 	from := sender{node: node}
-	req, err := readSentAhead(e.spool, stream, &from)
+	moving, stopReports := e.reportProgress(ctx, stream)
+	defer stopReports()
+	req, err := readSentAhead(e.spool, progressReader{stream, notify.Progress(moving)}, &from)
 	if errors.Is(err, ErrSpoolFull) || errors.Is(err, ErrTooLarge) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	defer req.Body.Close()
-	answer, err := e.serve(ctx, req)
+	answer, err := e.serve(moving, req)
+	stopReports()
 	_, err = stream.Write(e.reply(ctx, from, req, answer, err))
 	return err
 }

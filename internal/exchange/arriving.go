@@ -30,20 +30,17 @@ type arrival struct {
 
 // follow returns a body of a known size at once, and fills it from source, which it takes over.
 // It reads as fast as source gives, so a slow reader of the body holds up nothing at the other end.
-func (s *Spool) follow(source io.ReadCloser, size int64) (*Body, error) {
+// If there is no room, the body [Body.IsPassing].
+func (s *Spool) follow(source io.ReadCloser, size int64) *Body {
 	body, err := s.newFile()
-	if err == nil && !s.growOnDisk(body.content, size) {
-		err = ErrSpoolFull
-	}
-	if err != nil {
+	if err != nil || !s.growOnDisk(body.content, size) {
 		body.Close()
-		_ = source.Close() // nobody wants its bytes any more
-		return nil, err
+		return passOn(source, size)
 	}
 	a := &arrival{source: source}
 	a.changed.L, body.content.arrival = &a.mu, a
 	go a.fill(body.content.file, io.LimitReader(source, size))
-	return body, nil
+	return body
 }
 
 func (a *arrival) fill(file *os.File, from io.Reader) {

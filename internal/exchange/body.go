@@ -13,6 +13,7 @@ import (
 // Body is the whole body of a request or an answer, which any number of readers
 // may read at once. A nil *Body is empty. A large one from another node may
 // still be arriving. Its readers then wait for the rest, and fail if that never comes.
+// One for which the node has no room [Body.IsPassing].
 type Body struct {
 	content *content
 	closed  atomic.Bool
@@ -23,6 +24,7 @@ type content struct {
 	data    []byte   // if in memory
 	file    *os.File // if on disk; already unlinked
 	arrival *arrival // if the file may not be whole yet
+	passing *passing // if it is kept nowhere
 	size    int64
 	charged *fair.Pool // what size counts against, if anything
 	owner   fair.Holder
@@ -56,7 +58,7 @@ func (b *Body) Len() int64 {
 // fitsCall reports whether the body may travel between nodes inside a call, which copies it in memory.
 // One that the spool has put on disk may not, however short, or such copies would have no bound.
 func (b *Body) fitsCall() bool {
-	return b == nil || b.content.file == nil && b.content.size <= smallBytes
+	return b == nil || b.content.data != nil && b.content.size <= smallBytes
 }
 
 // NewReader returns a reader from the first byte, valid until Close.
@@ -64,6 +66,8 @@ func (b *Body) NewReader() io.Reader {
 	switch {
 	case b == nil:
 		return bytes.NewReader(nil)
+	case b.IsPassing():
+		return b.content.passing.take(b.content.size)
 	case b.content.file == nil:
 		return bytes.NewReader(b.content.data)
 	case b.content.arrival != nil:
@@ -78,6 +82,9 @@ func (b *Body) NewReader() io.Reader {
 func (b *Body) Bytes() ([]byte, error) {
 	if b == nil {
 		return nil, nil
+	}
+	if b.IsPassing() {
+		return nil, ErrSpoolFull
 	}
 	if b.content.file == nil {
 		return b.content.data, nil
@@ -113,6 +120,9 @@ func (b *Body) Close() {
 	}
 	if b.content.arrival != nil {
 		b.content.arrival.abandon()
+	}
+	if b.IsPassing() {
+		b.content.passing.abandon()
 	}
 	if b.content.file != nil {
 		_ = b.content.file.Close() // nobody wants its bytes any more

@@ -17,6 +17,7 @@ const (
 	kindUnknown
 	kindStream      // an answer whose ticket is for a stream
 	kindUnconfirmed // a claim, and then the answer that rests on it
+	kindProgress    // no outcome yet, but the request is on its way
 )
 
 // code covers all but the body.

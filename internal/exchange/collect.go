@@ -35,15 +35,29 @@ func (c collection) complete(ctx context.Context, answer *Answer, t ticket) erro
 		answer.Stream = stream.NewGrowingLink(transport, c.spool.windows, c.spool.Holder())
 	case t.stream:
 		answer.Stream = stream.NewLink(transport)
-	case t.size > wholeBytes && c.spool.diskHasRoomFor(t.size):
-		answer.Body, err = c.spool.follow(transport, t.size)
 	default:
-		hangUp := func() { _ = transport.Close() }
-		defer hangUp()
-		defer context.AfterFunc(ctx, hangUp)()
-		answer.Body, err = c.spool.readAnswer(progressReader{transport, notify.Progress(ctx)}, t.size)
+		answer.Body, err = c.receive(ctx, transport, t.size)
 	}
 	return err
+}
+
+// receive takes over the transport of a body, and keeps that on disk, or else in memory, or else not at all.
+func (c collection) receive(ctx context.Context, transport io.ReadCloser, size int64) (*Body, error) {
+	holder := c.spool.Holder()
+	fitsDisk := c.spool.diskHasRoomFor(size)
+	if fitsDisk && size > wholeBytes {
+		return c.spool.follow(transport, size), nil
+	} else if !fitsDisk && !c.spool.takeMemoryFor(holder, size) {
+		return passOn(transport, size), nil
+	}
+	hangUp := func() { _ = transport.Close() }
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+	source := progressReader{transport, notify.Progress(ctx)}
+	if fitsDisk {
+		return readExactly(c.spool, source, size)
+	}
+	return c.spool.readIntoMemory(holder, source, size)
 }
 
 func (c collection) open(ctx context.Context, t ticket, isOffered bool) (io.ReadWriteCloser, error) {

@@ -177,9 +177,6 @@ func TestAGatewayWithAFullDiskPassesLargeAnswersOn(t *testing.T) {
 }
 
 func TestAGatewayWithAFullDiskPassesOnMoreAnswersThanFitItsMemory(t *testing.T) {
-	if testkit.KnownBug(t, "no room to buffer") {
-		return
-	}
 	if _, err := collectOnAFullDisk(t, 9); err != nil {
 		t.Error(err)
 	}

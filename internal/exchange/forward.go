@@ -89,7 +89,7 @@ func upload(ctx context.Context, mesh *peer.Mesh, to id.Node, req *Request, self
 	if _, err = stream.Write(w); err == nil {
 		_, err = io.Copy(stream, req.Body.NewReader())
 	}
-	return readReply(stream, err)
+	return readReply(ctx, stream, err)
 }
 
 // encodeHead encodes all of a request but a body that travels apart.
@@ -106,12 +106,18 @@ func decodeHead(head []byte, from *sender) (*Request, error) {
 	return req, r.Finish()
 }
 
-func readReply(stream *peer.Stream, sendErr error) ([]byte, error) {
+func readReply(ctx context.Context, stream *peer.Stream, sendErr error) ([]byte, error) {
 	// A member that refuses early closes the stream, and its reply says why.
 	if sendErr != nil && !errors.Is(sendErr, io.ErrClosedPipe) {
 		return nil, sendErr
 	}
-	return io.ReadAll(io.LimitReader(stream, peer.MaxMessageBytes))
+	reply, err := skipProgress(ctx, stream)
+	if err == io.EOF { //nolint:errorlint // Only a clean end means that there is no reply.
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(reply, peer.MaxMessageBytes))
 }
 
 func decodeReply(reply []byte) (*Answer, ticket, error) {

@@ -103,7 +103,9 @@ func (e *endpoint) serveCall(ctx context.Context, from sender, data []byte, reca
 
 func (e *endpoint) serveUpload(ctx context.Context, node id.Node, stream io.ReadWriter) error {
 	from := sender{node: node}
-	req, err := readUpload(e.spool, stream, &from)
+	moving, stopReports := e.reportProgress(ctx, stream)
+	defer stopReports()
+	req, err := readUpload(e.spool, progressReader{stream, notify.Progress(moving)}, &from)
 	var answer *Answer
 	switch {
 	case errors.Is(err, ErrSpoolFull):
@@ -112,8 +114,9 @@ func (e *endpoint) serveUpload(ctx context.Context, node id.Node, stream io.Read
 		return err
 	default:
 		defer req.Body.Close()
-		answer, err = e.serve(ctx, req)
+		answer, err = e.serve(moving, req)
 	}
+	stopReports()
 	_, err = stream.Write(e.reply(ctx, from, req, answer, err))
 	return err
 }

@@ -148,16 +148,17 @@ func (s *Spool) ReadAbout(r io.Reader, expectedBytes, limitBytes int64) (*Body, 
 	}
 }
 
-// readAnswer buffers an answer of a known size. Its request has run, so if the disk is too full it may
-// use memory. It leaves a quarter of that budget to its service's small bodies, which cannot spill either.
-func (s *Spool) readAnswer(r io.Reader, size int64) (*Body, error) {
-	if size <= smallBytes || size > s.memoryBytes {
-		return readExactly(s, r, size)
+// takeMemoryFor charges for an answer that the disk is too full for, and reports whether there is room. A large one
+// leaves a quarter of the budget to its service's small bodies, which cannot spill either.
+func (s *Spool) takeMemoryFor(holder fair.Holder, size int64) bool {
+	if size <= smallBytes {
+		return s.memory.Take(holder, size)
 	}
-	holder := s.Holder()
-	if s.diskHasRoomFor(size) || !s.memory.TakeLeaving(holder, size, s.memoryBytes/4) {
-		return readExactly(s, r, size)
-	}
+	return size <= s.memoryBytes && s.memory.TakeLeaving(holder, size, s.memoryBytes/4)
+}
+
+// readIntoMemory follows [Spool.takeMemoryFor].
+func (s *Spool) readIntoMemory(holder fair.Holder, r io.Reader, size int64) (*Body, error) {
 	data := make([]byte, size)
 	if _, err := io.ReadFull(r, data); err != nil {
 		s.memory.Give(holder, size)

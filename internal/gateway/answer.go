@@ -13,7 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/fair"
 )
 
-// downloadChunkBytes is how much a client must take in each clientStallTimeout.
+// downloadChunkBytes is how much is written to a client under one deadline. See [pace].
 const downloadChunkBytes = 32 << 10
 
 // setHead prepares the head of the app's answer, with Driftwell's fields added.
@@ -81,8 +81,24 @@ func (v *clientRequest) relay(a *exchange.Answer) {
 			_ = control.Flush() // the copy below fails too
 		}
 	}
-	_, err := io.Copy(download{v.w}, a.Body.NewReader())
+	err := v.sendBody(a.Body)
 	v.isCutShort = err != nil && !errors.Is(err, http.ErrBodyNotAllowed)
+}
+
+func (v *clientRequest) sendBody(body *exchange.Body) error {
+	if body.Len() <= exchange.TinyBytes { // The server's buffer takes it.
+		_, err := io.Copy(download{v.w}, body.NewReader())
+		return err
+	}
+	control := http.NewResponseController(v.w)
+	client := pace{link: connectionOf(v.r).link, setDeadline: control.SetWriteDeadline}
+	client.begin()
+	defer client.end()
+	if _, err := io.Copy(download{v.w}, body.NewReader()); err != nil {
+		return err
+	}
+	_ = control.Flush() // If that fails, so does the server's own.
+	return nil
 }
 
 // breakOff ends an answer so that its client can tell that some is missing. Over HTTP/2 a short body is not enough,

@@ -1,15 +1,20 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/stream"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type recordedStream struct {
@@ -37,6 +42,103 @@ func TestADownloadLooksWholeOnlyIfItsStreamEndedWell(t *testing.T) {
 		var got strings.Builder
 		if err := copyBody(&got, a); got.String() != c.want || (err == nil) != (len(c.want) == 5) {
 			t.Errorf("%q and then %v gave %q and %v", c.sent, c.end, &got, err)
+		}
+	}
+}
+
+func (recordedStream) Close() error { return nil }
+
+// downloading plays a primary whose stream has those bytes of ten, and then that end.
+func downloading(sent string, end error, header ...string) memberFunc {
+	return func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+		a := &exchange.Answer{
+			Status: http.StatusOK, Header: request("GET", "/", "", append(header, "Content-Length", "10")...).Header,
+			Stream: recordedStream{source: io.MultiReader(strings.NewReader(sent), iotest.ErrReader(end))},
+		}
+		exchange.Download.Set(a.Header)
+		return a, nil
+	}
+}
+
+func TestADownloadOutlivesItsPrimaryIfItIsStillTheSame(t *testing.T) {
+	moved := errors.New("the primary has moved")
+	whole := downloading("0123456789", io.EOF)
+	for name, c := range map[string]struct {
+		method string
+		next   memberFunc
+		want   string
+	}{
+		"moved twice":   {"GET", inTurn(downloading("0123456", moved), whole), "0123456789"},
+		"other bytes":   {"GET", downloading("0x23456789", io.EOF), "0123 broken"},
+		"another head":  {"GET", downloading("0123456789", io.EOF, "Etag", `"2"`), "0123 broken"},
+		"always broken": {"GET", downloading("0123", moved), "0123 broken"},
+		"a write":       {"POST", whole, "0123 broken"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, client := newWorld(t), httptest.NewRecorder()
+			w.set("a", inTurn(downloading("0123", moved), c.next))
+			defer func() {
+				if recover() != nil {
+					client.Body.WriteString(" broken")
+				}
+				if client.Body.String() != c.want {
+					t.Errorf("got %q, want %q", client.Body, c.want)
+				}
+			}()
+			w.ServeHTTP(client, request(c.method, "/file", ""))
+		})
+	}
+}
+
+// slowClient takes a minute for each write, unless its deadline passes first.
+type slowClient struct {
+	*httptest.ResponseRecorder
+	began    time.Time
+	isMoving bool
+	deadline *time.Timer
+}
+
+func (c slowClient) Undelivered() int { return 1 }
+
+func (c slowClient) Delivered() uint64 {
+	if !c.isMoving {
+		return 1
+	}
+	return uint64(time.Since(c.began) / time.Second)
+}
+
+func (c slowClient) SetWriteDeadline(at time.Time) error {
+	c.deadline.Reset(time.Until(at))
+	return nil
+}
+
+func (c slowClient) Write(p []byte) (int, error) {
+	select {
+	case <-time.After(time.Minute):
+		return c.ResponseRecorder.Write(p)
+	case <-c.deadline.C:
+		return 0, os.ErrDeadlineExceeded
+	}
+}
+
+func TestAClientKeepsItsDownloadWhileItsLinkMoves(t *testing.T) {
+	buffered := func(context.Context, *exchange.Request) (*exchange.Answer, error) {
+		return &exchange.Answer{Status: http.StatusOK, Body: exchange.NewBody(make([]byte, 50_000))}, nil
+	}
+	for _, member := range []memberFunc{buffered, downloading("0123456789", io.EOF)} {
+		for _, isMoving := range []bool{true, false} {
+			testkit.Bubble(t, func(t *testing.T) {
+				w := newWorld(t)
+				w.set("a", member)
+				client := slowClient{httptest.NewRecorder(), time.Now(), isMoving, time.NewTimer(time.Hour)}
+				defer func() {
+					if isWhole := recover() == nil; isWhole != isMoving {
+						t.Errorf("that the link moves is %v, and that the download is whole %v", isMoving, isWhole)
+					}
+				}()
+				ctx := context.WithValue(t.Context(), connectionKey{}, &connection{link: client})
+				w.ServeHTTP(client, request("GET", "/file", "").WithContext(ctx))
+			})
 		}
 	}
 }

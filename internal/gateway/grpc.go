@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -32,16 +33,6 @@ const (
 	// idleTunnelTime is how long a tunnel is kept for its client's next call.
 	idleTunnelTime = 30 * time.Second
 )
-
-// http2Settings gives one stream a small part of its connection's window. A gRPC client has all its calls on
-// one connection, and an upload that the app is not reading keeps its window full.
-func http2Settings() *http.HTTP2Config {
-	const streamWindowBytes, heldStreams = 512 << 10, 64
-	return &http.HTTP2Config{
-		WriteByteTimeout: clientStallTimeout, MaxReceiveBufferPerStream: streamWindowBytes,
-		MaxReceiveBufferPerConnection: heldStreams * streamWindowBytes,
-	}
-}
 
 // isGRPC is false for gRPC-Web, which is ordinary HTTP.
 func isGRPC(r *http.Request) bool {
@@ -92,6 +83,13 @@ func (g *Gateway) serveCall(v *clientRequest) *problem {
 	if p != nil {
 		return p
 	}
+	calls := &connectionOf(v.r).calls
+	if calls.isFull() {
+		calls.relieve(v.w.Header())
+		return refusal(exchange.Overloaded, "The call did not reach the app, since its connection has too many.")
+	}
+	upload := calls.begin(v.r.Body)
+	defer upload.end()
 	ctx, cancel := context.WithCancel(context.WithValue(v.r.Context(), openerKey{}, v.opener(req)))
 	defer cancel()
 	defer context.AfterFunc(g.streamsOf(v.r), func() { time.AfterFunc(closeGrace, cancel) })()
@@ -101,7 +99,7 @@ func (g *Gateway) serveCall(v *clientRequest) *problem {
 	if p != nil {
 		return p
 	}
-	response, err := g.calls.RoundTrip(v.callToApp(req).WithContext(ctx))
+	response, err := g.calls.RoundTrip(v.callToApp(req, upload).WithContext(ctx))
 	admitted.leave()
 	if unopened, ok := errors.AsType[unopenedError](err); ok {
 		return refusal(codeUnavailable, fmt.Sprintf("The call did not reach the app: %v.", unopened))
@@ -144,7 +142,7 @@ func (v *clientRequest) opener(req *exchange.Request) opener {
 }
 
 // callToApp has a body that cannot be rewound, so the transport never sends again what the app may have taken.
-func (v *clientRequest) callToApp(req *exchange.Request) *http.Request {
+func (v *clientRequest) callToApp(req *exchange.Request, body io.ReadCloser) *http.Request {
 	// The transport shares tunnels by the URL's host, and sends only the request's.
 	port := v.svc.Spec.PortFor(req.Host, req.URI)
 	sharedBy := sha256.Sum224(fmt.Appendln(nil, req.Service, port, req.Client(), v.svc.forPublic))
@@ -157,7 +155,7 @@ func (v *clientRequest) callToApp(req *exchange.Request) *http.Request {
 		}
 	}
 	return &http.Request{
-		Method: req.Method, URL: &target, Host: req.Host, Header: header, Body: v.r.Body, ContentLength: -1,
+		Method: req.Method, URL: &target, Host: req.Host, Header: header, Body: body, ContentLength: -1,
 	}
 }
 
@@ -171,6 +169,7 @@ func (v *clientRequest) relayCall(response *http.Response) {
 	h, control := v.w.Header(), http.NewResponseController(v.w)
 	copyAppHeader(h, response.Header)
 	dismiss(h, v.r, v.draining)
+	connectionOf(v.r).calls.relieve(h)
 	v.session.markStream()
 	v.writeSession()
 	v.w.WriteHeader(answer.Status)
@@ -182,9 +181,11 @@ func (v *clientRequest) relayCall(response *http.Response) {
 	defer fair.PlaceOf(v.r.Context()).BeginStreaming()()
 	client := v.newStreamClient(answer)
 	defer client.release()
-	client.to, client.flush, client.setDeadline = v.w, control.Flush, control.SetWriteDeadline
+	client.to, client.flush, client.pace.setDeadline = v.w, control.Flush, control.SetWriteDeadline
 	err := client.send(nil)
-	if err == nil {
+	if hasMessages := strings.HasPrefix(h.Get("Content-Type"), grpcType); err == nil && hasMessages {
+		err = copyMessages(client, response.Body)
+	} else if err == nil {
 		err = stream.Copy(client, response.Body)
 	}
 	trailers := http.Header{}
@@ -193,9 +194,7 @@ func (v *clientRequest) relayCall(response *http.Response) {
 	} else {
 		copyAppHeader(trailers, response.Trailer)
 	}
-	for name, values := range trailers {
-		h[http.TrailerPrefix+name] = values
-	}
+	setTrailers(v.w, trailers)
 }
 
 var callCodes = map[int]codes.Code{

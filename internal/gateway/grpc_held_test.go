@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -50,4 +51,31 @@ func TestUploadsThatAreHeldBackStopNoOtherCall(t *testing.T) {
 	}
 	testkit.Await(t, "each upload fills its window", func() bool { return takenBytes.Load() >= uploads*512<<10 })
 	testkit.Check(t, call("/", strings.NewReader("small")))
+}
+
+func TestAChannelThatIsFullIsToldToUseAnotherConnection(t *testing.T) {
+	for calls, areHeld := range map[int]bool{maxCalls: false, heldStreams - 2: true} {
+		testkit.Bubble(t, func(t *testing.T) {
+			conn := new(connection)
+			var uploads []*callUpload
+			for i := range calls {
+				if uploads = append(uploads, conn.calls.begin(io.NopCloser(strings.NewReader("ab")))); areHeld {
+					testkit.Must(uploads[i].Read(make([]byte, 1)))
+				}
+			}
+			<-time.After(2 * heldAfter)
+			call := request("POST", "/go", "", "Content-Type", grpcType)
+			call.ProtoMajor = 2
+			got := newWorld(t).do(call.WithContext(context.WithValue(t.Context(), connectionKey{}, conn))).Header
+			if got.Get("Connection") != "close" || got.Get(headerGRPCStatus) != "14" {
+				t.Errorf("beside %d calls, another got %v", calls, got)
+			}
+			for _, upload := range uploads {
+				upload.end()
+			}
+			if conn.calls.open.Load() != 0 || conn.calls.held.Load() != 0 {
+				t.Error("calls that have ended still count")
+			}
+		})
+	}
 }

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"context"
 	"io"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -20,19 +18,13 @@ func (g *Gateway) Drain() { g.draining.Store(true) }
 // tries those only twice more. It does so on a new connection, which leads here again for as long as DNS says so.
 const youngFor = 3 * time.Second
 
-type openedKey struct{}
-
-func noteOpened(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, openedKey{}, time.Now())
-}
-
 // dismiss asks a client to leave its connection after this answer, if the node is stopping. DNS and TCP load
 // balancers turn only new connections away. The server makes a GOAWAY of this for HTTP/2.
 func dismiss(h http.Header, r *http.Request, draining *atomic.Bool) {
 	if !draining.Load() {
 		return
 	}
-	if opened, _ := r.Context().Value(openedKey{}).(time.Time); r.ProtoMajor < 2 || time.Since(opened) >= youngFor {
+	if r.ProtoMajor < 2 || time.Since(connectionOf(r).opened) >= youngFor {
 		h.Set("Connection", "close")
 	}
 }

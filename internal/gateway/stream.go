@@ -85,11 +85,10 @@ func (v *clientRequest) relayStream(a *exchange.Answer) {
 		return
 	}
 
-	defer context.AfterFunc(v.r.Context(), a.Close)()
 	control := http.NewResponseController(v.w)
-	client.to, client.flush, client.setDeadline = v.w, control.Flush, control.SetWriteDeadline
+	client.to, client.flush, client.pace.setDeadline = v.w, control.Flush, control.SetWriteDeadline
 	v.w.WriteHeader(a.Status)
-	if client.send(nil) != nil || copyBody(client, a) != nil {
+	if client.send(nil) != nil || v.copyResuming(client, a) != nil {
 		panic(http.ErrAbortHandler) // which withholds the end of the body, so that the client can tell
 	}
 	_ = control.SetWriteDeadline(time.Now().Add(clientStallTimeout))
@@ -107,14 +106,18 @@ func statedLength(a *exchange.Answer) int64 {
 // copyBody keeps back the last byte of a stated length until the stream has ended, since that byte tells the client
 // that all is well. The end comes only when the app is known to have survived, and a write's record has committed.
 func copyBody(client io.Writer, a *exchange.Answer) error {
-	length := statedLength(a)
+	return copyRest(client, a.Stream, statedLength(a))
+}
+
+// copyRest is copyBody for a body that has so many bytes left, or any number if that is zero.
+func copyRest(client io.Writer, body io.Reader, length int64) error {
 	if length == 0 {
-		return stream.Copy(client, a.Stream)
+		return stream.Copy(client, body)
 	}
-	if err := stream.Copy(client, io.LimitReader(a.Stream, length-1)); err != nil {
+	if err := stream.Copy(client, io.LimitReader(body, length-1)); err != nil {
 		return err
 	}
-	last, err := io.ReadAll(io.LimitReader(a.Stream, 2))
+	last, err := io.ReadAll(io.LimitReader(body, 2))
 	if err != nil || len(last) != 1 {
 		return cmp.Or(err, io.ErrUnexpectedEOF)
 	}
@@ -132,7 +135,7 @@ func (v *clientRequest) relayWebSocket(app stream.Conn, client *streamClient) {
 	}
 	defer func() { _ = conn.Close() }()
 	socket.LimitBuffers(conn, stream.SocketBytes)
-	client.to, client.flush, client.setDeadline = conn, func() error { return nil }, conn.SetWriteDeadline
+	client.to, client.flush, client.pace.setDeadline = conn, func() error { return nil }, conn.SetWriteDeadline
 	if client.send(head.Bytes()) != nil {
 		return
 	}
@@ -193,10 +196,10 @@ func (f weighedFrames) Write(p []byte) (int, error) {
 
 // streamClient writes to a client at once, for as long as it makes progress. Between writes it may be silent for ever.
 type streamClient struct {
-	to          io.Writer
-	flush       func() error
-	setDeadline func(time.Time) error
-	err         error
+	to    io.Writer
+	flush func() error
+	pace  pace
+	err   error
 	// blocked runs during each write.
 	blocked *time.Timer
 
@@ -208,7 +211,7 @@ type streamClient struct {
 }
 
 func (v *clientRequest) newStreamClient(a *exchange.Answer) *streamClient {
-	c := &streamClient{kept: transfer{all: v.transfers, r: v.r}}
+	c := &streamClient{kept: transfer{all: v.transfers, r: v.r}, pace: pace{link: connectionOf(v.r).link}}
 	c.update(func() { c.headBytes = max(0, exchange.HeadMemoryBytes(a.Header, 0)-fair.PlaceBytes) })
 	c.blocked = time.AfterFunc(blockedAfter, func() { c.update(func() { c.isBlocked = c.writing }) })
 	return c
@@ -249,15 +252,15 @@ func (c *streamClient) Write(p []byte) (int, error) {
 }
 
 func (c *streamClient) send(p []byte) error {
-	_ = c.setDeadline(time.Now().Add(clientStallTimeout)) // A writer that has no deadlines cannot stall either.
+	c.pace.begin()
 	if len(p) > 0 {
 		_, c.err = c.to.Write(p)
 	}
 	if c.err == nil {
 		c.err = c.flush()
 	}
-	if c.err == nil {
-		_ = c.setDeadline(time.Time{})
+	if c.pace.end(); c.err == nil {
+		_ = c.pace.setDeadline(time.Time{})
 	}
 	return c.err
 }

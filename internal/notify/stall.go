@@ -11,10 +11,15 @@ type stallKey struct{}
 func WithStallTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	return context.WithValue(ctx, stallKey{}, func() { timer.Reset(timeout) }), func() { cancel(nil); timer.Stop() }
+	return WithProgress(ctx, func() { timer.Reset(timeout) }), func() { cancel(nil); timer.Stop() }
 }
 
-// Progress returns what to call when the work of ctx has advanced. It is nil unless ctx is from [WithStallTimeout].
+// WithProgress returns a context whose [Progress] is that function.
+func WithProgress(ctx context.Context, progress func()) context.Context {
+	return context.WithValue(ctx, stallKey{}, progress)
+}
+
+// Progress returns what to call when the work of ctx has advanced. It is nil if nobody wants to know.
 func Progress(ctx context.Context) func() {
 	progress, _ := ctx.Value(stallKey{}).(func())
 	return progress

@@ -53,6 +53,9 @@ func (c *Conn) Undelivered() (bytes int) {
 	return bytes
 }
 
+// Delivered returns how many bytes the other end has acknowledged.
+func (c *Conn) Delivered() uint64 { return c.info().Bytes_acked }
+
 // AwaitRoom returns once a small write would not wait.
 func (c *Conn) AwaitRoom() {
 	_ = c.raw.Write(func(fd uintptr) bool { return ready(fd, unix.POLLOUT) != 0 }) // The write meets any failure again.

@@ -175,9 +175,6 @@ func TestADeliveryGoesOnWhileItsBytesMove(t *testing.T) {
 
 func TestADeliveryGoesOnWhileItsBytesMoveBeyondARelay(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "the write was not delivered") {
-		return
-	}
 	testkit.Bubble(t, func(t *testing.T) { deliverTheLargestWrite(t, true) })
 }
 

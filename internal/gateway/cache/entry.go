@@ -52,7 +52,8 @@ type Fetch struct {
 func IsKeepable(a *exchange.Answer, static bool) bool {
 	// A static 304 is kept too, or browsers that have the file would each go to the app until a new one came.
 	hasFile := a.Status == http.StatusOK || static && a.Status == http.StatusNotModified
-	return hasFile && a.Stream == nil && a.Body.Len() <= MaxBodyBytes && !TermsOf(a.Header).Private
+	isBuffered := a.Stream == nil && !a.Body.IsPassing()
+	return hasFile && isBuffered && a.Body.Len() <= MaxBodyBytes && !TermsOf(a.Header).Private
 }
 
 // NewEntry returns a copy of a response, or nil if it may not be kept.

@@ -1,0 +1,115 @@
+package gateway
+
+// A download that is a stream ends with the app that sends it. If it answers a read, the gateway repeats that, and
+// passes over what the client has. It goes on only if those bytes are the same, so the client gets exactly the body of
+// one response. That needs nothing of the app, which may not support Range.
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/exchange"
+)
+
+// maxResumes bounds how often one client's read is repeated.
+const maxResumes = 8
+
+var errOtherDownload = errors.New("the download has changed since it broke off")
+
+// sentPart passes bytes on, and sums them up.
+type sentPart struct {
+	to    io.Writer
+	bytes int64
+	hash  maphash.Hash
+}
+
+func (s *sentPart) Write(p []byte) (int, error) {
+	s.bytes += int64(len(p))
+	_, _ = s.hash.Write(p) // It never fails.
+	return s.to.Write(p)
+}
+
+// skipIn reads as much as has been sent, and fails unless that is the same.
+func (s *sentPart) skipIn(body io.Reader) error {
+	var again maphash.Hash
+	again.SetSeed(s.hash.Seed())
+	if _, err := io.CopyN(&again, body, s.bytes); err != nil {
+		return err
+	} else if again.Sum64() != s.hash.Sum64() {
+		return errOtherDownload
+	}
+	return nil
+}
+
+// copyResuming is [copyBody] for as long as the client stays.
+func (v *clientRequest) copyResuming(client *streamClient, first *exchange.Answer) error {
+	defer context.AfterFunc(v.r.Context(), first.Close)()
+	if v.seen.Write || v.r.ContentLength != 0 || !exchange.Download.In(first.Header) {
+		return copyBody(client, first)
+	}
+	sent := &sentPart{to: client}
+	err := copyBody(sent, first)
+	first.Close()
+	for resumes := 0; resumes < maxResumes && err != nil && client.err == nil; resumes++ {
+		before := sent.bytes
+		if err = v.resume(sent, first); sent.bytes == before { // The app may fail at the same place each time.
+			break
+		}
+	}
+	return err
+}
+
+func (v *clientRequest) resume(sent *sentPart, first *exchange.Answer) error {
+	again := v.readAgain()
+	defer again.Close()
+	if again == nil || !v.mayContinue(first, again) {
+		return errOtherDownload
+	}
+	defer context.AfterFunc(v.r.Context(), again.Close)()
+	body := again.Body.NewReader()
+	if again.Stream != nil {
+		body = again.Stream
+	}
+	if err := sent.skipIn(body); err != nil {
+		return err
+	}
+	return copyRest(sent, body, max(statedLength(first)-sent.bytes, 0))
+}
+
+// readAgain returns nil if the read fails, or meets a release whose spec may call it a write.
+func (v *clientRequest) readAgain() *exchange.Answer {
+	req, p := v.newRequest(v.svc.Router.Route(v.r))
+	if p != nil || req.Write || v.r.Context().Err() != nil {
+		return nil
+	}
+	admitted, p := v.admit(req)
+	if p != nil {
+		return nil
+	}
+	defer admitted.leave()
+	answer, _ := v.newDelivery(req).run(v.r.Context())
+	return answer
+}
+
+// mayContinue reports whether the head that the client has is true of a later response's body too.
+func (v *clientRequest) mayContinue(first, again *exchange.Answer) bool {
+	aboutBody := func(a *exchange.Answer) http.Header {
+		header := maps.Clone(a.Header)
+		maps.DeleteFunc(header, func(name string, _ []string) bool {
+			isValidator := name == "Etag" || name == "Last-Modified" || strings.HasSuffix(name, "Digest")
+			isPolicy := strings.HasPrefix(name, "Content-Security-") // which may have a nonce
+			return !isValidator && (isPolicy || !strings.HasPrefix(name, "Content-"))
+		})
+		return header
+	}
+	// The session's mark may have been dropped while no stream was open, so the rest must show nothing new.
+	isUnchanged := again.Version <= first.Version || first.Header["Etag"] != nil || first.Header["Last-Modified"] != nil
+	return again.Status == first.Status && maps.EqualFunc(aboutBody(first), aboutBody(again), slices.Equal) &&
+		(isUnchanged || !v.svc.Spec.HasSessionReads())
+}
