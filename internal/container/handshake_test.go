@@ -63,3 +63,8 @@ func TestNoConnectionCountsAsMadeThatAFullListenQueueHasDropped(t *testing.T) {
 		t.Errorf("a port that nobody listens on gave %v", err)
 	}
 }
+
+func TestNoListenerDefersAccepting(t *testing.T) {
+	wantOutput(t, probe("defer-accept", ""), "0 <nil>")
+	wantOutput(t, of("alice", "defer-accept", ""), "0 <nil>")
+}

@@ -155,7 +155,12 @@ func collectOnAFullDisk(t *testing.T, answers int) (*Spool, error) {
 		if err != nil {
 			return near, err
 		}
-		if t.Cleanup(answer.Body.Close); !holds(answer.Body, noise(1<<20)) {
+		if t.Cleanup(answer.Body.Close); answer.Body.IsPassing() {
+			testkit.Check(t, iotest.TestReader(answer.Body.NewReader(), noise(1<<20)))
+			if _, err := io.ReadAll(answer.Body.NewReader()); err == nil {
+				t.Error("a second reader took nothing for the whole")
+			}
+		} else if !holds(answer.Body, noise(1<<20)) {
 			t.Error("an answer has changed")
 		}
 	}

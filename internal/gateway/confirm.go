@@ -60,5 +60,7 @@ func (cfg *Config) newRoute(service id.Service) (r *route) {
 		return cfg.ReadIndex(ctx, primary, service)
 	})
 	index.Workers = cfg.Workers
-	return newRoute(cfg.Peers, index, cfg.Confirmer.VotersOf(service))
+	r = newRoute(cfg.Peers, index, cfg.Confirmer.VotersOf(service))
+	r.detour.others = cfg.otherNodes
+	return r
 }

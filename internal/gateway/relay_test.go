@@ -5,10 +5,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer/peertest"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // relayed is a gateway on a real mesh, whose link to the primary, a, is down.
@@ -71,4 +74,26 @@ func TestARelayKeepsRefusedAndUnknownApart(t *testing.T) {
 	r.beforeAnswer.Store(&loseAnswer)
 	r.expect(t, "/lost", "body", 504, codeOutcomeUnknown, 1)
 	r.expect(t, "/never-sent", "body", 503, codeUnavailable, 0)
+}
+
+func TestAMemberThatIsCutOffFromTheOthersGoesThroughAnyNode(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t, func(cfg *Config) { cfg.Deadline = time.Minute })
+		w.svc.Members, w.down = []id.Node{"self", "a", "b"}, map[id.Node]bool{"a": true, "b": true}
+		w.sites = map[id.Node]id.Site{"self": "", "a": "a", "b": "b", "cut-off": "c", "linked": "d"}
+		w.set("self", refusing(exchange.NoQuorum))
+		w.set("cut-off", refusing(exchange.Unreachable))
+		w.set("linked", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+			if req.RelayTo != "b" {
+				return nil, &exchange.Refused{Code: exchange.NotPrimary, Primary: "b"}
+			}
+			return primaryAt("b", 1)(ctx, req)
+		})
+		expect(t, w.do(request("POST", "/", "x")), 200, "")
+		synctest.Wait()
+		w.path()
+		if expect(t, w.do(request("POST", "/", "x")), 200, ""); w.path() != "linked" {
+			t.Error("the next write had to look for a way again")
+		}
+	})
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,6 +35,7 @@ func (n *node) newDialer() *tunnel.Dialer {
 	return tunnel.NewDialer(tunnel.Config{
 		Peers: n.peers, Local: n.host.Connect, Deadline: cmp.Or(n.RequestDeadline, gateway.DefaultDeadline),
 		Gateway: n.connectToGateway,
+		Nodes:   func() []id.Node { return slices.Collect(maps.Keys(n.directory().Sites())) },
 		Meter: func(target tunnel.Target) tunnel.Meter {
 			name := id.ParentOf(target.Service.Name)
 			opened.WithLabelValues(name).Inc()

@@ -165,7 +165,9 @@ func (b *backlog) hold(r record, fresh bool, svc Service, copiedTo uint64) error
 	if b.closed || b.wal.Err() != nil {
 		return errNoLog
 	}
-	b.noteTenant(svc)
+	if b.noteTenant(svc); fresh {
+		b.q.cleared.forgive(b.service.Name, r.id)
+	}
 	if e := b.entries[r.id]; e != nil {
 		e.private = false
 		if merged := merge(e.status, r.status, fresh); !merged.equal(e.status) {

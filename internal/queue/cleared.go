@@ -14,6 +14,8 @@ const maxClearings = 1 << 17
 type clearings struct {
 	mu sync.Mutex
 	at map[clearing]time.Duration
+	// owed has those that this node held, until each of their other holders has confirmed the clearing.
+	owed map[clearing]*owedClearing
 }
 
 type clearing struct {
@@ -53,7 +55,8 @@ func (c *clearings) covers(service string, r record, now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	at, ok := c.at[clearing{service, r.id}]
-	return ok && now-at < copyArrivesWithin(sizeOf(r))
+	owed := c.owed[clearing{service, r.id}]
+	return owed != nil && owed.origin == r.origin || ok && now-at < copyArrivesWithin(sizeOf(r))
 }
 
 func (c *clearings) expire(now time.Duration) {

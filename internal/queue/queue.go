@@ -180,6 +180,7 @@ func (q *Queue) Run(ctx context.Context) {
 	q.running.Store(true)
 	var upkeep sync.WaitGroup
 	upkeep.Go(func() { q.tellOfLosses(ctx) })
+	upkeep.Go(func() { q.repeatClearings(ctx) })
 	upkeep.Go(func() { q.keepStamps(ctx) })
 	upkeep.Go(func() {
 		for notify.Sleep(ctx, idleTick) {

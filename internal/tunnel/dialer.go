@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,8 @@ const (
 	memberWait = 500 * time.Millisecond
 	// roundPause follows each round in which every member was asked in vain.
 	roundPause = 20 * time.Millisecond
+	// After detourAfter, by when most failovers are over, each round ends with a [Dialer.detour].
+	detourAfter = 2 * time.Second
 )
 
 var errNoMember = errors.New("none of its members can be reached")
@@ -49,6 +52,8 @@ type Finder func() (Target, error)
 // Config joins a [Dialer] to its node.
 type Config struct {
 	Peers *peer.Mesh
+	// Nodes, if set, returns all of the cluster's.
+	Nodes func() []id.Node
 	// Local opens a connection through this node's own member.
 	Local Opener
 	// Gateway opens a connection to this node's gateway, for a target that has ThroughGateway.
@@ -93,7 +98,7 @@ func (d *Dialer) Serve(ctx context.Context, conn stream.Conn, client string, fin
 func (d *Dialer) Dial(ctx context.Context, client string, find Finder) (stream.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.cfg.Deadline)
 	defer cancel()
-	for s := (search{peers: d.cfg.Peers, obstacle: errNoMember}); ; {
+	for s := (search{peers: d.cfg.Peers, obstacle: errNoMember, began: time.Now()}); ; {
 		target, err := find()
 		if err != nil {
 			return nil, err
@@ -121,13 +126,13 @@ func (d *Dialer) attempt(ctx context.Context, s *search, target Target, client s
 	known, _ := d.primaries.Load(target.Service.Name)
 	last, _ := known.(id.Node)
 	node := s.next(last, target)
-	if node == "" {
-		notify.Sleep(ctx, roundPause)
-		return nil, errNoMember
-	}
 	request := Request{
 		Service: target.Service, Tenant: target.Tenant, Port: target.Port, Public: target.Public, Client: client,
 		MaxWait: memberWait, Unreachable: s.unreachable,
+	}
+	if node == "" {
+		notify.Sleep(ctx, roundPause)
+		return d.detour(ctx, s, slices.Concat(s.members, target.Members), request)
 	}
 	conn, err := d.openAt(ctx, node, request)
 	refused, isRefusal := errors.AsType[*exchange.Refused](err)
@@ -141,6 +146,25 @@ func (d *Dialer) attempt(ctx context.Context, s *search, target Target, client s
 		s.heed(refused)
 	}
 	return conn, err
+}
+
+// detour asks each member that this node cannot reach, through a random node that is no member.
+func (d *Dialer) detour(ctx context.Context, s *search, members []id.Node, request Request) (stream.Conn, error) {
+	if d.cfg.Nodes == nil || time.Since(s.began) < detourAfter {
+		return nil, errNoMember
+	}
+	relays := slices.DeleteFunc(d.cfg.Nodes(), func(node id.Node) bool {
+		return node == s.peers.Self() || slices.Contains(members, node) || !s.peers.Alive(node)
+	})
+	for _, request.RelayTo = range slices.Compact(slices.Sorted(slices.Values(members))) {
+		if len(relays) == 0 || s.peers.Alive(request.RelayTo) {
+			continue
+		}
+		if conn, err := d.openAt(ctx, relays[rand.IntN(len(relays))], request); err == nil || isFinal(err) {
+			return conn, err
+		}
+	}
+	return nil, errNoMember
 }
 
 func (d *Dialer) openAt(ctx context.Context, node id.Node, request Request) (stream.Conn, error) {
@@ -168,6 +192,7 @@ func isFinal(err error) bool {
 // search chooses whom to ask for one connection. In each round it asks every member once, the likeliest primary first.
 type search struct {
 	peers *peer.Mesh
+	began time.Time
 	// primary and members are what the last refusals said. unreachable is such a primary that is down from here.
 	primary, unreachable id.Node
 	members, asked       []id.Node

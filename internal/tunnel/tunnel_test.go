@@ -60,7 +60,10 @@ func newRoute(t testing.TB) *route {
 			return conn, nil
 		},
 	} {
-		r.dialers[node] = tunnel.NewDialer(tunnel.Config{Peers: r.Mesh(node), Local: local, Deadline: time.Minute})
+		r.dialers[node] = tunnel.NewDialer(tunnel.Config{
+			Peers: r.Mesh(node), Local: local, Deadline: time.Minute,
+			Nodes: func() []id.Node { return []id.Node{"gateway", "follower", "primary"} },
+		})
 	}
 	return r
 }
@@ -119,6 +122,21 @@ func TestAGatewayThatCannotReachThePrimaryGoesThroughAMember(t *testing.T) {
 	testkit.Must(io.WriteString(app, "hello"))
 	testkit.Check(t, app.Close())
 	expectAll(t, client, "hello", nil)
+}
+
+func TestAGatewayThatReachesNoMemberGoesThroughAnyNode(t *testing.T) {
+	t.Parallel()
+	r := newRoute(t)
+	r.Cut("gateway", "primary")
+	r.Await("gateway", "primary", false)
+	conn := testkit.Must(r.dialers["gateway"].Dial(t.Context(), "client", func() (tunnel.Target, error) {
+		return tunnel.Target{Service: id.Service{Name: "shop"}, Members: []id.Node{"primary"}}, nil
+	}))
+	defer conn.Close()
+	app := <-r.apps
+	testkit.Must(io.WriteString(app, "hello"))
+	testkit.Check(t, app.Close())
+	expectAll(t, conn, "hello", nil)
 }
 
 func TestAPortThatIsShutResetsItsClientWithoutAnotherTry(t *testing.T) {

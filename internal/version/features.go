@@ -30,4 +30,6 @@ var (
 	SavedPromotions = Feature{since: 4}
 	// TenantAccounts gives each new tenant an identity besides its name.
 	TenantAccounts = Feature{since: 4}
+	// ProgressReports: the receiver of a large request tells its sender that the body is still moving.
+	ProgressReports = Feature{since: 4}
 )

@@ -144,7 +144,8 @@ func (l Launcher) newClient(c *container.Container, port int, parsers *Parsers) 
 		dial: dial, ending: c.Ending, killed: c.Killed, deaths: c.Deaths,
 		watch: func(conn net.Conn, killed uint64) handlers { return c.WatchHandlers(conn, killed) }, killedWorkers: c.KilledWorkers,
 		spool: l.Spool.For(l.Spec.Name), maxBodyBytes: min(l.Spec.Limits.BodyBytes, maxBufferedBytes), heldFor: l.HeldFor,
-		keepAlive: l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},
+		stallsAtClose: parser.stallsAtClose,
+		keepAlive:     l.Spec.KeepAlive, needsProtocol: parser.needsProtocol, unread: unread{crowded: c.SocketsCrowded},
 		requireFraming: l.Spec.RequireFraming, hasSidecars: len(l.Spec.Sidecars) > 0,
 	}
 }

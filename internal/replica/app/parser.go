@@ -24,7 +24,11 @@ const (
 
 // Parsers remembers the last release whose server was not strict. It may have died of the question, so it is not asked
 // again. The zero value is ready, and safe for concurrent use.
-type Parsers struct{ lenient atomic.Pointer[id.Release] }
+type Parsers struct {
+	lenient atomic.Pointer[id.Release]
+	// These two are for [parser.stallsAtClose].
+	readsOn, hungUp atomic.Pointer[id.Release]
+}
 
 func isRelease(remembered *atomic.Pointer[id.Release], release id.Release) bool {
 	last := remembered.Load()
@@ -36,6 +40,7 @@ type parser struct {
 	dial    func(context.Context) (net.Conn, error)
 	memory  *Parsers // nil if there is none
 	release id.Release
+	stall   stallQuestion
 
 	mu            sync.Mutex
 	known, strict bool

@@ -119,8 +119,8 @@ func (cn *conn) send(req *exchange.Request) error {
 	}
 	if req.Upgrades() {
 		_, _ = cn.w.WriteString("Connection: Upgrade\r\nUpgrade: websocket\r\n")
-	} else if cn.last {
-		_, _ = cn.w.WriteString("Connection: close\r\n")
+	} else {
+		_, _ = cn.w.WriteString(cn.closeField)
 	}
 	_ = req.Header.WriteSubset(cn.w, framingHeaders)
 	_, _ = cn.w.WriteString("\r\n")

@@ -17,8 +17,8 @@ import (
 
 // followedWrite owns a write whose answer has become a stream, and reads that whether or not the client is still there.
 //
-// The write is overdue after its request timeout, which means only that no drain waits for it. It is settled in the
-// ledger when its answer ends or its limit passes. Past the limit it goes on for as long as it has a client.
+// The write is overdue after its request timeout, which means only that no other write is held for it. It is settled in
+// the ledger when its answer ends or its limit passes. Past the limit it goes on for as long as it has a client.
 // A spec that allows no long writes has it settled once it is overdue, so that no retry waits for longer.
 type followedWrite struct {
 	*attempt
@@ -28,13 +28,15 @@ type followedWrite struct {
 	settling    sync.Once
 	settled     context.Context
 	markSettled context.CancelFunc
+	// hasLeft is closed once the answer's end may go to the client.
+	hasLeft chan struct{}
 }
 
 // followWrite takes over an answer's stream, and returns the end for its client.
 func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, answer *exchange.Answer) stream.Conn {
 	w := &followedWrite{
 		attempt: a, timeout: req.Timeout(p.cfg.Spec.Limits.RequestTimeout),
-		head: exchange.Answer{Status: answer.Status, Header: answer.Header.Clone()},
+		head: exchange.Answer{Status: answer.Status, Header: answer.Header.Clone()}, hasLeft: make(chan struct{}),
 	}
 	w.settled, w.markSettled = context.WithCancel(current.streams)
 	untilOverdue := a.began + w.timeout - p.now()
@@ -44,15 +46,19 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 	// A subscription is not meant to end, so its client's leaving is its only end. It may also be a job that reports its
 	// progress, so it is kept from readers for as long as any write may take.
 	untilLimit, endWork := untilOverdue, func() {}
-	if !answer.IsSubscription(req.Method) {
+	isSubscription := answer.IsSubscription(req.Method)
+	if !isSubscription {
 		untilLimit, endWork = max(untilOverdue, a.began+app.LongestWrite-p.now()), p.beginLingeringWork()
 	} else if p.cfg.Spec.ReaderKind() != spec.ReadersNone {
 		endWork = p.lingerFor(a.began + app.LongestWrite - p.now())
 	}
 	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
+	changesBefore := p.cfg.Mount.Changes()
 	overdue := time.AfterFunc(untilOverdue, func() {
 		if !app.AllowsLongWrites(p.cfg.Spec) {
 			w.settle(ledger.Record{State: ledger.Running})
+		} else if !isSubscription {
+			p.followOverdue(w, changesBefore)
 		}
 		releaseDrain()
 	})
@@ -63,6 +69,7 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 	rest := &relayedBody{source: answer.Stream, client: toClient}
 	passedOn, markPassedOn := context.WithCancel(p.ctx)
 	go func() {
+		defer close(w.hasLeft)
 		defer limit.Stop()
 		defer overdue.Stop()
 		defer releaseDrain()
@@ -76,6 +83,26 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 		_ = p.Hold().Wait(p.ctx) // if it fails, so does the client's
 	}()
 	return &followedConn{Conn: answer.Stream, fromApp: fromApp, over: over, markPassedOn: markPassedOn}
+}
+
+// followOverdue has [Primary.AwaitLongWrites] wait for a write until it is settled, or until no file has changed for
+// a whole request timeout. Without that test, each idle subscription by POST would hold up a move for minutes.
+func (p *Primary) followOverdue(w *followedWrite, changes uint64) {
+	p.overdueAtWork.Add(1)
+	go func() {
+		defer p.progress.Broadcast()
+		defer p.overdueAtWork.Add(-1)
+		for isAtWork := true; isAtWork; {
+			before := changes
+			changes = p.cfg.Mount.Changes()
+			isAtWork = changes != before && notify.Sleep(w.settled, w.timeout)
+		}
+		if w.settled.Err() != nil {
+			brief, cancel := context.WithTimeout(p.ctx, lastCommitTimeout)
+			defer cancel()
+			notify.Await(brief, w.hasLeft)
+		}
+	}()
 }
 
 // lingerFor is [Primary.beginLingeringWork] for a limited time.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -79,4 +80,24 @@ func TestNoReaderIsShownHalfOfAGetThatSendsEventsPastItsTimeout(t *testing.T) {
 		<-time.After(5 * time.Minute)
 		r.expectShown(toSnapshots)
 	})
+}
+
+func TestAMoveWaitsForAStreamedWriteWhileFilesChange(t *testing.T) {
+	for _, isAtWork := range []bool{true, false} {
+		withRig(t, func(r *rig) {
+			s, awaited := r.subscribe(r.post("a", "/progress")), make(chan struct{})
+			go func() { r.primary.AwaitLongWrites(r.t.Context()); close(awaited) }()
+			for range 6 {
+				if <-time.After(20 * time.Second); isAtWork {
+					r.changes.Add(1)
+				}
+			}
+			if r.expect(r.post("b", "/"), "2"); notify.Closed(awaited) == isAtWork {
+				r.t.Errorf("after two minutes, that the write is at work is %v, and so is that the wait is over", isAtWork)
+			}
+			testkit.Check(r.t, s.app.Close())
+			s.expect("end")
+			<-awaited
+		})
+	}
 }

@@ -125,11 +125,11 @@ func TestAClientThatAnswersAChallengeMayKeepItsKey(t *testing.T) {
 
 func TestAChainOfRedirectsKeepsItsKeyThroughARead(t *testing.T) {
 	withRig(t, func(r *rig) {
-		const write = "/redirect;303;/redirect;302;/redirect;302;/home"
+		const write = "/redirect;303;/older"
 		r.expect(r.sendKeyed("a", "POST", write), "1")
 		r.expect(r.sendKeyed("a", "GET", "/home"), "key-reused") // The hops between are writes, which nobody has sent.
 
-		r.reads = []spec.Read{{Match: "GET /redirect;302;/"}}
+		r.reads = []spec.Read{{Match: "GET /old"}, {Match: "GET /older"}}
 		r.failOver()
 		r.expect(r.sendKeyed("a", "GET", write), "key-reused")
 		r.expect(r.sendKeyed("a", "GET", "/home"), "2")

@@ -200,6 +200,18 @@ func TestAClientWhoseWritesKeepHangingIsBarred(t *testing.T) {
 	})
 }
 
+func TestOneCallingServicesHangingWritesBarNoOther(t *testing.T) {
+	withRig(t, func(r *rig) {
+		callers := exchange.InnerAddress.String()
+		r.expect(r.sendFrom(r.t.Context(), customer, http.MethodPost, "/", "first"), "1")
+		for i, uri := range []string{"/hang;a", "/hang;a", "/hang;b"} {
+			<-r.sendFrom(r.t.Context(), callers, http.MethodPost, uri, fmt.Sprint(i)).done
+			<-time.After(10 * time.Second)
+		}
+		r.expect(r.sendFrom(r.t.Context(), callers, http.MethodPost, "/", "other"), "5")
+	})
+}
+
 func TestAWriteThatWaitsForAStrangersGetIsNotBlamed(t *testing.T) {
 	waitForAStrangersGet(t, 2*time.Second)
 }

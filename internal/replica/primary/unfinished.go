@@ -13,6 +13,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
 )
 
 var errStoppingSoon = errors.New("the app is about to be stopped, so a write that is likely to take long must wait for the next")
@@ -78,9 +79,22 @@ func (p *Primary) endLong(a *attempt) {
 	}
 }
 
-// AwaitLongWrites waits for the writes that are streaming their answers now or look like long polls, and reports whether there were
-// any. None is waited for once it is overdue. Most other writes go on meanwhile. Calls must not overlap.
+// AwaitLongWrites waits for the writes that are streaming their answers now or look like long polls, and reports
+// whether there were any. Most other writes go on meanwhile. Calls must not overlap.
+//
+// One that is overdue is waited for only if no drain is holding the others, and for [app.LongestWrite] in all.
 func (p *Primary) AwaitLongWrites(ctx context.Context) (waited bool) {
+	patience, cancel := context.WithTimeout(ctx, app.LongestWrite)
+	defer cancel()
+	isOver := func() bool { return p.overdueAtWork.Load() == 0 || p.work.drains.Load() > 0 }
+	for waited = p.awaitUntilOverdue(ctx); !isOver() && patience.Err() == nil && p.Err() == nil; waited = true {
+		_ = p.await(patience, isOver) // The loop looks again.
+		p.awaitUntilOverdue(ctx)
+	}
+	return waited && ctx.Err() == nil
+}
+
+func (p *Primary) awaitUntilOverdue(ctx context.Context) (waited bool) {
 	ctx, stop := notify.Either(ctx, p.ctx)
 	defer stop()
 	p.mu.Lock()

@@ -127,6 +127,11 @@ func run(verb, arg string) {
 		bad := ^uintptr(0)
 		_, _, errno := syscall.Syscall(uintptr(number), bad, bad, bad)
 		fmt.Println(int(errno))
+	case "defer-accept":
+		fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+		check(err)
+		check(syscall.SetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_DEFER_ACCEPT, 30))
+		fmt.Println(syscall.GetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_DEFER_ACCEPT))
 	case "lease":
 		f, err := os.Create(arg)
 		check(err)
