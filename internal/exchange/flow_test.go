@@ -24,7 +24,7 @@ func TestABodyIsReadWhileItArrives(t *testing.T) {
 		spool := newSpool(t, SpoolConfig{})
 		testkit.Bubble(t, func(t *testing.T) {
 			source, member := io.Pipe()
-			body := testkit.Must(spool.follow(source, int64(len(data))))
+			body := spool.follow(source, int64(len(data)))
 			defer body.Close()
 			testkit.Must(member.Write(data[:10]))
 			r, first := body.NewReader(), make([]byte, 100)

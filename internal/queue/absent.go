@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
@@ -28,16 +29,35 @@ type owedClearing struct {
 	at      time.Duration
 }
 
-func (c *clearings) owe(service id.Service, cleared status, self id.Node, now time.Duration) {
+func (c *clearings) owe(service id.Service, cleared status, others []id.Node, now time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.owed == nil {
 		c.owed = map[clearing]*owedClearing{}
 	}
 	if len(c.owed) < maxClearings {
-		others := slices.DeleteFunc(slices.Clone(cleared.holders), func(node id.Node) bool { return node == self })
 		c.owed[clearing{service.Name, cleared.id}] = &owedClearing{service, cleared.origin, others, now}
 	}
+}
+
+// othersThatMayHold counts every node that is away, since a holder that was away for a repair is no longer listed.
+func (q *Queue) othersThatMayHold(r status) []id.Node {
+	return slices.DeleteFunc(namesOf(q.cfg.Nodes()), func(node id.Node) bool {
+		return node == q.self || q.cfg.Peers.Answers(node) && !slices.Contains(r.holders, node)
+	})
+}
+
+// isOwed reports whether a copy comes from a holder that has missed its clearing, and perhaps its end too.
+func (c *clearings) isOwed(service string, r status) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	owed := c.owed[clearing{service, r.id}]
+	return owed != nil && owed.origin.is(r.origin)
+}
+
+// is compares two origins as they are once they have been stored or sent.
+func (o origin) is(other origin) bool {
+	return exchange.JoinStamp(o.stamp.Split()) == exchange.JoinStamp(other.stamp.Split())
 }
 
 // forgive takes a request that a client has sent again. That may have the origin of the one that was cleared.
@@ -67,7 +87,7 @@ func (c *clearings) due(now time.Duration) map[id.Node][]*message {
 func (c *clearings) confirm(m *message, holder id.Node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if owed := c.owed[clearing{m.service.Name, m.record.id}]; owed != nil && owed.origin == m.record.origin {
+	if owed := c.owed[clearing{m.service.Name, m.record.id}]; owed != nil && owed.origin.is(m.record.origin) {
 		owed.holders = slices.DeleteFunc(owed.holders, func(node id.Node) bool { return node == holder })
 	}
 }
@@ -100,7 +120,7 @@ func (q *Queue) clearAgain(_ context.Context, _ id.Node, m *message) (reply stri
 	}
 	b.mu.Lock()
 	switch e := b.entries[m.record.id]; {
-	case e == nil || e.origin != m.record.origin:
+	case e == nil || !e.origin.is(m.record.origin):
 	case e.state == Waiting || b.closed:
 		reply = stillWaits
 	default:

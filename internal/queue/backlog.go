@@ -178,7 +178,8 @@ func (b *backlog) hold(r record, fresh bool, svc Service, copiedTo uint64) error
 		}
 		return nil
 	}
-	if r.state != Waiting && b.q.cleared.covers(b.service.Name, r, b.q.cfg.Clock()) {
+	isOnItsWay := r.state != Waiting && b.q.cleared.covers(b.service.Name, r, b.q.cfg.Clock())
+	if isOnItsWay || b.q.cleared.isOwed(b.service.Name, r.status) {
 		return errCleared
 	}
 	bytes := sizeOf(r)

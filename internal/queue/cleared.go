@@ -55,8 +55,7 @@ func (c *clearings) covers(service string, r record, now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	at, ok := c.at[clearing{service, r.id}]
-	owed := c.owed[clearing{service, r.id}]
-	return owed != nil && owed.origin == r.origin || ok && now-at < copyArrivesWithin(sizeOf(r))
+	return ok && now-at < copyArrivesWithin(sizeOf(r))
 }
 
 func (c *clearings) expire(now time.Duration) {
