@@ -48,25 +48,21 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   A `Location` that named the accepting node cured only part of that, and differed for a retry.
 - The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
   ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.
-- **A write of 8 MiB cannot be delivered through a relay whose link to the primary is below about 1 Mbit/s,** since [its holder sees no progress beyond the relay](bugs/a-queued-write-was-given-up-while-its-bytes-moved.md):
-  `TestADeliveryGoesOnWhileItsBytesMoveBeyondARelay`. By reading, the same goes for the last few hundred KiB of any write below about 100 kbit/s. To try: have the receiver report progress.
 
 ### Requests
 
 - **On a kernel without BTF, an answer with neither a length nor chunks is taken for cut short if the app opens some 4,000 lasting connections while it runs:** `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.
   [The fix needs BTF](bugs/an-apps-own-connections-hid-a-killing.md), and `driftwell doctor` says if that is missing.
-- **A key does not outlast the app's 401, nor a redirect from a read route:** `TestAClientThatAnswersAChallengeMayKeepItsKey`, `TestAChainOfRedirectsKeepsItsKeyThroughARead`.
-  [Both cures that were tried ran a write twice](bugs/a-challenge-used-a-key-up.md).
+- **A key does not outlast the app's 401 beside another write, nor redirects that return to a URL:** `TestAKeyOutlastsAChallengeBesideAnotherWrite`, `TestAChainOfRedirectsMayReturnToAURL`.
+  [Any cure could run a write twice](bugs/a-challenge-used-a-key-up.md).
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). To try: give browsers a cookie of one name, now that [their session reads are linearizable anyway](bugs/a-browsers-cookies-passed-for-its-session.md).
-- A member's gateway that is cut off from both other voters answers 503, though a node that is no member could relay. A tester saw that on real processes. Only a way through a member is promised (P55).
-- A full listen queue [can still leave a write in doubt](bugs/a-full-listen-queue-left-a-write-in-doubt.md) if the app uses `TCP_DEFER_ACCEPT` or connects to its own port, or on a busy kernel before 6.5. No test shows it.
+- A full listen queue [can still leave a write in doubt](bugs/a-full-listen-queue-left-a-write-in-doubt.md) if the app connects to its own port, or on a busy kernel before 6.5. No test shows it.
 
 ### Disks
 
 - While a node keeps [`queue.unread`](bugs/nobody-was-told-of-a-log-that-was-set-aside.md), every `Location` that no node knows answers 503, for any service. Only that node's log and its drain say why.
-- **A gateway with a full disk loses large answers beyond [those that fit its memory](bugs/a-gateways-full-disk-lost-answers.md):** `TestAGatewayWithAFullDiskPassesOnMoreAnswersThanFitItsMemory`. To try: pass them on as they come.
 - **A hung disk costs 10 to 13 s where [no early verdict](hung-disks.md#an-early-verdict) applies, and a very slow one about half a minute.** One file that hangs then costs 20 s or more. It always takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **A member that has had to leave for a full disk returns only when there is room, or when its copy has been replaced.** So it cannot truncate a log that fills its own disk, or catch up with a state that has shrunk.
@@ -254,9 +250,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **A long poll by `POST` on a write route** is taken for a slow write, so it delays moves ([streams.md](streams.md)). A crowd of new polls looks like an overload for
   its first seconds. A poll on a write route stays in the app until its deadline, even if its client has left.
 - **One client's long write delays a move,** by up to twice `limits.request_timeout` for each try, and can have all other writes held for one.
-- **A `GET` write that sends events past its timeout no longer keeps cuts from snapshots** (`TestNoReaderIsShownHalfOfAGetThatSendsEventsPastItsTimeout`). If it did, one `EventSource` on a write route would leave backups no quiet cut.
+- **A `GET` write that sends events for over five minutes no longer keeps cuts from snapshots** (`TestNoReaderIsShownHalfOfAGetThatSendsEventsForLongerThanAnyWrite`). If it did, one `EventSource` on a write route would leave backups no quiet cut.
   Under `readers: live` a file lock hides it. Next: watch locks under `snapshot` too, which would also hide a locked job there. That first needs a way to tell a job's lock from a lasting one that a store takes late.
-- **A gRPC channel still waits past 1,000 calls, or 63 uploads that are held back.** Next: send GOAWAY near the limit, so that the client opens another connection.
 - **A client that has opened a stream reads at the primary's distance** until the service has no stream at all. Next: count streams for each mark.
 - **A message that all of 1,000 streams hear waits 19 ms beyond a write's floor,** against a target of 10, and so do ordinary writes meanwhile
   ([streams.md](streams.md#what-it-costs)). Next: read the app's sockets from a few goroutines, so that a cut does not queue behind a thousand.
@@ -293,11 +288,10 @@ Independent tests at 60fc4d91, and of the fixes up to 00e82e37, left these. None
 - Seen once: a restore whose node was being drained waited two minutes, and then said that the app could not start, while it served.
 - Seen once: a restore whose app cannot start takes the service down, and prints no time to undo it by.
 - Seen once: one kill of a primary, after a clean restart of a node, began a new timeline. That costs a base.
-- Seen once: closed calls use up all 512 places of `uses` if the callee never closes.
-- Seen once: a `Location` from a gateway of 60fc4d91 gave 409 `in-doubt` at an upgraded one, though its write had succeeded.
 - A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
-- By reading: readers can show half of a streamed write that takes no lock, after 10 s, if other commits arrive.
 - By reading: for a time before `upgrade finish`, a refused restore can offer a follower's late date as a proven one.
+- Seen once: closed calls use up all 512 places of `uses` if the callee never closes. By reading, the relay's keep-alive probes free each after about 75 s.
+- A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
 - By reading: a recovered instance that lost only its own restart may refuse the service's release. Running instances skip the two seconds' check of sidecars, and a sidecar that needs the network may fail a rehearsal.
 - Not tried: CORS preflights with a key in a header, a TLS port's `host` as the browsers' home, a witness's disk beside a backup that is only slow, and partial copies during a deploy.
 

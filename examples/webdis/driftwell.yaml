@@ -3,7 +3,6 @@ image: ../../build/webdis.tar # go run ./test/cmd/mkimage webdis
 port: 7379
 state: /var/lib/redis
 health: /PING
-keep_alive: true # Webdis reads every body, but stops reading at "Connection: close"
 consistency: session
 readers: snapshot
 reads: # Webdis takes any command by GET, so each that only reads is named

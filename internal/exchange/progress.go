@@ -16,8 +16,8 @@ import (
 const progressInterval = time.Second
 
 // reportProgress returns a context whose [notify.Progress] is passed on to the sender, until stop has returned.
-func (e *endpoint) reportProgress(ctx context.Context, sender io.Writer) (_ context.Context, stop func()) {
-	if !e.mesh.Gate().Allows(version.ProgressReports) {
+func reportProgress(ctx context.Context, gate *version.Gate, sender io.Writer) (_ context.Context, stop func()) {
+	if !gate.Allows(version.ProgressReports) {
 		return ctx, func() {}
 	}
 	reporting, cancel := context.WithCancel(ctx)

@@ -142,3 +142,17 @@ func TestAClientKeepsItsDownloadWhileItsLinkMoves(t *testing.T) {
 		}
 	}
 }
+
+func TestADownloadOnAWriteRouteOutlivesItsPrimary(t *testing.T) {
+	if testkit.KnownBug(t, "it broke off") {
+		return
+	}
+	w := newWorld(t)
+	w.set("a", downloading("0123", errors.New("the primary has moved")))
+	defer func() {
+		if recover() != nil {
+			t.Error("it broke off")
+		}
+	}()
+	w.do(request("POST", "/file", ""))
+}

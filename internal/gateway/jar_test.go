@@ -233,3 +233,17 @@ func TestANewJarIsNotProvedWhileAStreamIsOpen(t *testing.T) {
 		b.svc.Release++
 	}
 }
+
+func TestASessionCoversWhatItsBrowserSawWithoutCookies(t *testing.T) {
+	if testkit.KnownBug(t, "a copy may show less") {
+		return
+	}
+	b := newVisitor(newWorld(t, withDomain))
+	b.set("a", primaryAt("a", 1))
+	b.reads(3)
+	b.set("a", primaryAt("a", 2))
+	newVisitor(b.world).reads(1) // as a fetch that omits its credentials
+	if b.reads(1) == "near" && b.lastRequest().Need.MinVersion < 2 {
+		t.Error("a copy may show less than the browser has seen")
+	}
+}

@@ -297,7 +297,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A browser's cookies passed for its whole session](a-browsers-cookies-passed-for-its-session.md)
 - [A site that is cut off refused a browser's session reads](a-cut-off-site-refuses-a-browsers-session-reads.md)
 - [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
-- [A challenge, or a redirect from a read route, uses a key up (open)](a-challenge-used-a-key-up.md)
+- [A challenge, or a redirect from a read route, used a key up](a-challenge-used-a-key-up.md)
 - [A service that was restored under another name refuses the keys that its original passes on (open)](a-restored-copy-refused-its-originals-keys.md)
 - [With `key: host`, requests pass by every rule that names a host](a-key-in-the-host-passed-by-the-rules-for-that-host.md)
 - [A move resets a slow WebSocket, which loses committed messages](a-move-reset-a-slow-websocket.md)
@@ -579,7 +579,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A late PROXY header reached the app](a-late-proxy-header-reached-the-app.md)
 - [Pages at other origins could not read most refusals](other-origins-could-not-read-a-refusal.md)
 - [A link from a scratch directory fails an import (open)](a-link-from-scratch-failed-an-import.md)
-- [Some gRPC trailers vanish (open)](some-grpc-trailers-vanished.md)
+- [Some gRPC trailers vanished](some-grpc-trailers-vanished.md)
 - [`restore --check` refused a sound backup on another CPU](a-backup-was-invalid-on-another-cpu.md)
 - [A seed or an image loses extended attributes (open)](a-seed-lost-its-attributes.md)
 - [An instance issues tokens that are later refused (open)](an-instance-issued-tokens.md)
@@ -613,3 +613,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A tombstone that named no history erased one](a-tombstone-without-a-history-erased-one.md)
 - [A queued write's `Location` showed its response to anybody](a-location-showed-its-response-to-anybody.md)
 - [`logs` showed both halves of a short secret](both-halves-of-a-short-secret-showed.md)
+- [A move ended a gRPC call inside a message](a-grpc-call-ended-inside-a-message.md)
+- [One service's hanging writes got every other caller barred](one-caller-got-all-callers-barred.md)
+- [A move broke off a large download](a-move-broke-a-download.md)
+- [A client on a slow link lost its downloads](a-slow-link-lost-its-downloads.md)
+- [A gateway that was cut off from the members used no other node](a-cut-off-member-used-no-other-node.md)
+- [A reader showed half of a `GET` that wrote and sent events](a-reader-showed-half-of-a-get.md)
+- [A move stopped a streamed write that was still at work](a-move-stopped-a-streamed-write.md)

@@ -1,4 +1,4 @@
-# A challenge, or a redirect from a read route, uses a key up (open)
+# A challenge, or a redirect from a read route, used a key up
 
 **How it showed.** `curl --anyauth` sends a write without credentials, gets the app's 401, and sends it again with them and the same key. That gets 422 `key-reused`, so such a client can make no write with a key.
 `curl -L` also gets 422, after its write has run, if redirects lead it through a read route to a write route. Nothing is lost or doubled.
@@ -14,14 +14,15 @@
 | Run the request again if the first had no `Authorization` and got 401, and this one has it | An app that has had an effect before it answers 401, as one does that passes on another server's answer, had two under one key (P24). The test's own app counted to 2. |
 | Let any `GET` follow a saved 301, 302 or 303, unless that answered a `GET` | A retry that had become a `GET`, as after a load balancer's own redirect, ran again. `TestARetryThatHasBecomeAGetDoesNotRunAgain` now guards that. |
 
-The rest is reasoning. **The 401 has no fix** for apps in general: one that had an effect and one that had none can give the same answer. The effect may lie outside the volume, and a cut does not say which request changed what.
-The 422 is also what P33 gives to another caller.
+**Fix.** Each now rests on evidence.
 
-For the chain, to make a write of every read that has a key would replay or refuse the reads of clients that put one key on all their requests.
-To try: have the primary repeat the read that the saved `Location` names, and run the request only if that redirects to it.
+- A key goes on after a 401 that has `WWW-Authenticate`, if its request had no `Authorization` and no file changed while it ran. The next request must be the same but for credentials, cookies and a body that was left out.
+- If a `GET` does not follow the saved redirect, the primary repeats the reads that this leads to, and runs the request only if they redirect to it.
 
-[The documents](../../docs/http.md) now say what such a client must do.
+The 401 is saved with the mark of a redirect, so a primary of 60fc4d91 finds the second request's record too.
 
-**Cost.** None.
+**What remains.** A cut does not say which request changed what, so a challenge beside another write still uses its key up: `TestAKeyOutlastsAChallengeBesideAnotherWrite`. An effect outside the volume cannot be seen, and there the app's 401 is believed, as its 307 is.
 
-**Tests.** `TestAClientThatAnswersAChallengeMayKeepItsKey` and `TestAChainOfRedirectsKeepsItsKeyThroughARead`, which are expected to fail.
+**Cost.** Every primary's mount now counts changes. A challenge under a client's key costs a pass over the app's files, and such a chain runs its reads twice.
+
+**Tests.** `TestAClientThatAnswersAChallengeMayKeepItsKey`, `TestAChainOfRedirectsKeepsItsKeyThroughARead`.

@@ -13,6 +13,9 @@ A large copy at below about 1 Mbit/s outlasted that memory. So a holder that was
 **Cost.** A node remembers what was cleared for about 90 s, in memory. Of writes that it did not hold it remembers at most 131,072, since a tenant can name any number.
 If a write of that ID ends within some 20 s of the clearing, its repair waits for the rest of that time.
 
-**What remains.** A copy is taken as before from a holder that the clearing did not reach, which the command names. So is one that outlasts the memory or its bound, if its sender is lost before it can repeat the clearing. It does not run, and can be cleared again.
+**Later.** A holder that the clearing did not reach brought the write back. Now each holder that has cleared it refuses copies with the same stamp, and repeats the clearing to the nodes that were away, for up to a week.
+That is a new call, which a node of 60fc4d91 refuses until it is upgraded. `TestAClearingReachesAHolderThatWasAway` shows it.
+
+**What remains.** That duty is kept in memory: `TestAClearingOutlivesARestartOfTheHoldersThatHeardOfIt` is an expected failure. The write does not run, and can be cleared again.
 
 **Tests.** `TestAClearedWriteDoesNotReturnOverAVeryNarrowLink`, `TestACopyThatWasOnItsWayDoesNotBringBackAWriteThatWasCleared`, `TestAClearedWriteDoesNotAppearAtANodeThatHadYetToHoldIt`, `TestAWriteThatStillWaitedWhenItWasClearedIsKeptAndRepaired`.

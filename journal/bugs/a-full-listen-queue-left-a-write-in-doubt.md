@@ -18,6 +18,8 @@ One that is ignored is begun again within 64 ms, where the kernel would wait for
 
 **Cost.** One more lock for each write, and connections to one container are made one at a time. With 32 callers on four cores, a connection took 549, 706 and 758 µs, against 529, 608 and 593 µs before, in alternate runs. The load average was about 190, so those figures are rough. `keep_alive` avoids most of that cost.
 
-**Left.** Cause 2 remains if the app connects to its own port, or defers accepting (`TCP_DEFER_ACCEPT`), while its queue is full. Kernels before 6.5 may also put off a packet when they are busy, so that two handshakes still overlap.
+**Later.** With `TCP_DEFER_ACCEPT`, which Apache sets, a connection takes its place only with its first bytes, so cause 2 remained. Seccomp now has that option succeed and do nothing, which costs such a server a wake-up: `TestNoListenerDefersAccepting`.
+
+**Left.** Cause 2 remains if the app connects to its own port while its queue is full. Kernels before 6.5 may also put off a packet when they are busy, so that two handshakes still overlap.
 
 **Tests.** `TestAWriteThatWaitsAtAFullListenQueueIsNeverInDoubt`, `TestNoConnectionCountsAsMadeThatAFullListenQueueHasDropped`, `TestAWriteGivesUpAtAFullListenQueueWhileItStillHasTime`.

@@ -10,7 +10,7 @@
 
 **Cost.** No more memory than was already allowed. One more look at the disk's free room for each large answer from another node.
 
-**What remains.** Answers beyond that are lost as before, and so is one during which the disk fills: `TestAGatewayWithAFullDiskPassesOnMoreAnswersThanFitItsMemory` is an expected failure.
-To fail the health check would take every site out if all disks filled, as they do together when a service grows. To pass an answer on as it comes would cure it, but would let a slow client hold the member's buffer, and turn a broken link into half an answer, which is now retried.
+**Later.** Answers beyond that were still lost. They now stay in the member's spool, and pass as fast as their clients take them: `TestAGatewayWithAFullDiskPassesOnMoreAnswersThanFitItsMemory`.
+A slow client then holds room at the member, and a broken link breaks the answer off. The health check still passes, or every site would go out when all disks fill together.
 
 **Test.** `TestAGatewayWithAFullDiskPassesLargeAnswersOn`.

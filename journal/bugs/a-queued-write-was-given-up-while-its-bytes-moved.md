@@ -14,7 +14,7 @@ On real processes, with links of 0.5 Mbit/s, a write of 6 MiB got 202 after 160 
 
 **Cost.** A slow attempt holds its memory, its client, and its service's other repairs for as long as it moves. If the link to every node is that narrow, the first attempt is wasted. A node that hangs is given up as soon as before, once the request has left.
 
-**What is left.** The sender cannot see what happens beyond a relay or in buffers, so that part of the way still has the fixed time. By reading, buffers matter only below about 100 kbit/s.
+**Later.** The sender could not see what happened beyond a relay or in buffers. From cluster version 4 the receiver of a body of over 256 KiB sends a byte each second in which that has moved, to it or beyond it. That costs a goroutine for each such request.
 
 **Tests.** `TestTheLargestWriteIsCopiedOverAVeryNarrowLink`, `TestALargeWriteIsRepairedOverAVeryNarrowLink`, `TestTheLargestQueuedWriteIsDeliveredOverAVeryNarrowLink`, and with the real mesh `TestADeliveryGoesOnWhileItsBytesMove` and `TestACallGoesOnOnlyWhileItsBytesMove`.
-`TestADeliveryGoesOnWhileItsBytesMoveBeyondARelay` shows what is left, as an expected failure.
+`TestADeliveryGoesOnWhileItsBytesMoveBeyondARelay` covers the relay.

@@ -19,3 +19,8 @@ Another tester killed Webdis during the question, which was then never asked aga
 **Later: the question is gone.** It asked several connections and took their answers for one server's. With three or more workers, each with its own queue, the first and second could wait behind slow requests while the third was answered. The server then passed for one that stalls, and a body could run as a request. No number of questions rules that out.
 Now only the spec's `keep_alive: true`, which already says that a server reads every body, leaves the field out. The Webdis example declares it. A key of its own would have been more exact, but could not be deployed before the upgrade, so Webdis would have hung in between.
 The cost is that such a server hangs on long writes until its tenant declares it. `TestOnlyTheSpecKeepsAServerFromBeingToldToClose` replaces the tests above.
+
+**Later still: a question whose wrong answer does no harm.** Debian's Webdis 0.1.9 does not notice the field if a tab follows its colon. A `PUT` of 40,000 bytes hung with a space there, and got 200 with a tab.
+HTTP gives both spellings one meaning. So a server gets the tab if it has left a long `HEAD` with the space unanswered for a second, and then answered one with the tab. Every server is still told to close.
+One that stalls at both spellings needs `keep_alive`. The cost is one `HEAD` for each release at each primary, and with Webdis a second's wait for the first long write after each start.
+`TestALongWriteIsAnsweredByAServerThatStopsReadingAtClose` shows it.

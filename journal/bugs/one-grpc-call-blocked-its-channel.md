@@ -11,3 +11,6 @@
 **Cost.** A stream's window fell from 1 MiB to 512 KiB, which halves one upload's best rate over a long link. A connection may hold 32 MiB unread.
 
 **Test.** `TestUploadsThatAreHeldBackStopNoOtherCall`.
+
+**Later.** A channel still waited at the new limits. From half of either, a response now brings a GOAWAY, so that later calls take a new connection. Near the limit a call is refused, so that there is such a response.
+`TestAChannelThatIsFullIsToldToUseAnotherConnection` shows it.

@@ -1,4 +1,4 @@
-# Some gRPC trailers vanish
+# Some gRPC trailers vanished
 
 **How it showed.** A call ended `OK` without six of its trailers, among them `authorization` and `if-version`.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The HTTP/2 server of net/http drops the names that HTTP forbids in trailers.
 
-**Still open.** A fix must send the trailers' frame past that filter.
+**Fix.** The gateway adds those names to that server's private list, by reflection. The other ways were a second HTTP/2 server, or rewriting its compressed frames.
 
-**Tests.** `TestACallKeepsTrailersOfAnyName`, which is expected to fail.
+**Cost.** A new version of Go may keep the list elsewhere, which the test would show.
+
+**Tests.** `TestACallKeepsTrailersOfAnyName`.

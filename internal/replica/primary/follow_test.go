@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -100,4 +101,43 @@ func TestAMoveWaitsForAStreamedWriteWhileFilesChange(t *testing.T) {
 			<-awaited
 		})
 	}
+}
+
+func TestNoReaderIsShownHalfOfAGetThatSendsEventsForLongerThanAnyWrite(t *testing.T) {
+	if testkit.KnownBug(t, "the last cut is for snapshots") {
+		return
+	}
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.subscribe(r.sendKeyed("a", http.MethodGet, "/stream"))
+		<-time.After(6 * time.Minute)
+		r.changeUnasked("half")
+		r.expectShown(toNone)
+	})
+}
+
+// The app changes its file at once, and then works on.
+func TestAReadAtThePrimaryShowsNoHalfOfAWriteThatTakesNoLock(t *testing.T) {
+	if testkit.KnownBug(t, `outcome "1".*want "held"`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.subscribe(r.post("a", "/progress"))
+		r.expect(r.get(), "held")
+	})
+}
+
+func TestADrainWaitsForAStreamedWriteThatIsOverdue(t *testing.T) {
+	if testkit.KnownBug(t, "the drain has ended under the write") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.subscribe(r.post("a", "/progress"))
+		r.changes.Add(1)
+		ctx, cancel := context.WithTimeout(r.t.Context(), 50*time.Second)
+		defer cancel()
+		resume, err := r.primary.Drain(ctx)
+		if resume(); err == nil {
+			r.t.Error("the drain has ended under the write")
+		}
+	})
 }

@@ -177,3 +177,29 @@ func TestAKeyOutlivesItsLastHop(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeyOutlastsAChallengeBesideAnotherWrite(t *testing.T) {
+	if testkit.KnownBug(t, `"key-reused".*want "2"`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.expect(r.get(), "0")
+		r.cachedChanges.Add(1) // by the other
+		r.expect(r.sendKeyed("a", "POST", "/guarded"), "")
+		again := keyedWrite("a", http.Header{"Authorization": {"ada"}})
+		again.Method, again.URI = "POST", "/guarded"
+		r.expect(r.send(r.t.Context(), again), "2")
+	})
+}
+
+// Nothing tells the second request for /there from a retry of the first.
+func TestAChainOfRedirectsMayReturnToAURL(t *testing.T) {
+	if testkit.KnownBug(t, `"replayed .*want ""`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		for _, uri := range []string{"/there", "/back", "/there"} {
+			r.expect(r.sendKeyed("a", "GET", uri), "")
+		}
+	})
+}

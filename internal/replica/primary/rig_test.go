@@ -372,8 +372,9 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 	case "/redirect": // followed by ;STATUS;LOCATION
 		parts := strings.SplitN(req.URI, ";", 3)
 		return &exchange.Answer{Status: testkit.Must(strconv.Atoi(parts[1])), Header: http.Header{"Location": {testkit.Must(url.PathUnescape(parts[2]))}}, Body: exchange.NewBody([]byte(count))}, nil
-	case "/old", "/older":
-		next := http.Header{"Location": {map[string]string{"/older": "old", "/old": "/home"}[kind]}}
+	case "/old", "/older", "/there", "/back":
+		locations := map[string]string{"/older": "old", "/old": "/home", "/there": "/back", "/back": "/there"}
+		next := http.Header{"Location": {locations[kind]}}
 		return &exchange.Answer{Status: http.StatusFound, Header: next}, nil
 	case "/guarded", "/guarded-too-late":
 		if req.Header["Authorization"] == nil {
