@@ -156,7 +156,9 @@ func collectOnAFullDisk(t *testing.T, answers int) (*Spool, error) {
 			return near, err
 		}
 		if t.Cleanup(answer.Body.Close); answer.Body.IsPassing() {
-			testkit.Check(t, iotest.TestReader(answer.Body.NewReader(), noise(1<<20)))
+			if !bytes.Equal(testkit.Must(io.ReadAll(answer.Body.NewReader())), noise(1<<20)) {
+				t.Error("an answer that was passed on has changed")
+			}
 			if _, err := io.ReadAll(answer.Body.NewReader()); err == nil {
 				t.Error("a second reader took nothing for the whole")
 			}
