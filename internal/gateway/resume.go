@@ -17,8 +17,8 @@ import (
 	"github.com/driftwell/driftwell/internal/exchange"
 )
 
-// maxResumes bounds how often one client's read is repeated.
-const maxResumes = 8
+// These bound what is sent twice for one client: how often its read is repeated, and for how long a download.
+const maxResumes, maxResumedBytes = 8, 64 << 30
 
 var errOtherDownload = errors.New("the download has changed since it broke off")
 
@@ -58,6 +58,9 @@ func (v *clientRequest) copyResuming(client *streamClient, first *exchange.Answe
 	first.Close()
 	for resumes := 0; resumes < maxResumes && err != nil && client.err == nil; resumes++ {
 		before := sent.bytes
+		if max(before, statedLength(first)) > maxResumedBytes {
+			break
+		}
 		if err = v.resume(sent, first); sent.bytes == before { // The app may fail at the same place each time.
 			break
 		}
