@@ -10,8 +10,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Promises and availability
 
-- **Calls that a release makes to another service before it is first healthy are not held:** `TestAFailedTrialStartHasToldNoOtherServiceAnything`. So that service can act on state that a failed deploy
-  then undoes. P154 excepts them, though private calls were designed to rule that out. [The fix needs a key in the spec](bugs/a-failed-deploy-kept-its-calls.md).
 
 
 ### Former members

@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // namesPerService bounds the names that a tenant can hold by having used them.
@@ -47,6 +48,10 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 	declared, err := request.parseSpec()
 	if err != nil {
 		return declared, "", err
+	}
+	if declared.CallsAtStart && !s.Peers.Gate().Allows(version.CallsAtStart) {
+		return declared, "", errorf(Conflict, "the previous release cannot read `calls_at_start`; "+
+			"deploy this spec after `driftwell upgrade finish`, or without that key and with --force")
 	}
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")

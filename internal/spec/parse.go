@@ -129,6 +129,7 @@ func (s *Spec) read(root value, isNew bool) {
 		"limits":      s.Limits.read,
 		"idempotency": s.Idempotency.read,
 
+		"calls_at_start":  scalar(&s.CallsAtStart, parseBool),
 		"require_framing": scalar(&s.RequireFraming, parseBool),
 		"proxy_address":   scalar(&s.ProxyAddress, parseProxyAddress),
 	}), "name", "image")

@@ -92,6 +92,9 @@ type Spec struct {
 	// Off by default, since CGI and other servers of HTTP/1.0 answer only so. It costs no time. Turn it on for a server
 	// that frames every answer, or can be told to. See journal/bugs/what-was-cut-short-looked-whole.md.
 	RequireFraming bool `json:"require_framing,omitempty"`
+	// CallsAtStart lets a new release call its `uses` before it is healthy. A failed deploy then undoes neither those
+	// calls nor what it had written by then.
+	CallsAtStart bool `json:"calls_at_start,omitempty"`
 	// Outbound lets the primary, and never a reader, connect to the outside network.
 	// Off by default, so as to open no network that nobody asked for (journal/real-apps.md).
 	// Turn it on for an app that calls other services. No gain was measured.

@@ -32,4 +32,6 @@ var (
 	TenantAccounts = Feature{since: 4}
 	// ProgressReports: the receiver of a large request tells its sender that the body is still moving.
 	ProgressReports = Feature{since: 4}
+	// CallsAtStart is the spec's `calls_at_start`.
+	CallsAtStart = Feature{since: 4}
 )

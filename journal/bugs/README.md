@@ -507,7 +507,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Sleep erased a command's files in silence](sleep-erased-files-in-silence.md)
 - [A pin that waited for a command kept scheduled jobs from running](a-pin-starved-scheduled-jobs.md)
 - [In mid-upgrade, an instance that has kept its release does not start again (open)](an-old-node-does-not-start-an-instance.md)
-- [A failed deploy's calls to another service stay done (open)](a-failed-deploy-kept-its-calls.md)
+- [A failed deploy's calls to another service stay done](a-failed-deploy-kept-its-calls.md)
 - [An instance that was restored to the middle of a deploy never took that release](a-restored-instance-never-took-the-release.md)
 - [Two releases ran a job for one time](two-releases-ran-one-time.md)
 - [A stop without the catalog could not be undone](a-stop-without-the-catalog-could-not-be-undone.md)
@@ -620,3 +620,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A gateway that was cut off from the members used no other node](a-cut-off-member-used-no-other-node.md)
 - [A reader showed half of a `GET` that wrote and sent events](a-reader-showed-half-of-a-get.md)
 - [A move stopped a streamed write that was still at work](a-move-stopped-a-streamed-write.md)
+- [A release that opened the wrong store passed for want of a baseline](a-wrong-store-passed-for-want-of-a-baseline.md)
+- [A planned stop did not wait for a start that followed a crash](a-stop-did-not-wait-for-a-second-start.md)
+- [A job's time was given up during a slow start](a-job-was-given-up-during-a-slow-start.md)

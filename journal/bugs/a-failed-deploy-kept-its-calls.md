@@ -6,8 +6,11 @@
 
 **Cause:** a trial start's calls leave before anything has committed, [since it may need their replies](../ports.md#calls-between-services).
 
-**Fix:** so far, only that the failure names the services that were called. The cure is to hold those calls unless the spec allows them. Every app that reaches its database through `uses` would need that key, and nodes of 0.3.0 would drop it, so it must wait for the next cluster version.
+**Fix:** a trial start's calls wait for its first cut, like any others. A release that cannot become healthy without them fails in its rehearsal, while the old one serves.
+With `calls_at_start`, with `--force`, and in a restart of the same app, each call has the start cut. So no call ever rests on state that is undone.
 
-**Cost:** none so far.
+**Options:** letting permitted calls leave at once would keep the old release's state untouched, and would keep the double charge too. Cutting at each call for every app would break no spec, but a failed migration would then reach the old release unasked.
 
-**Test:** `TestAFailedTrialStartNamesTheServicesThatItCalled`. `TestAFailedTrialStartHasToldNoOtherServiceAnything` is expected to fail.
+**Cost:** an app that opens a database through `uses` needs the key, and a deploy that lacks it fails only after `start_timeout`. With the key, the old release can get part of a failed one's writes.
+
+**Tests:** `TestAFailedTrialStartHasToldNoOtherServiceAnything`, `TestACallThatATrialStartMayMakeWaitsForItsStateToCommit`, `TestAFailedTrialStartNamesTheServicesThatItCalled`.

@@ -239,7 +239,10 @@ func TestATenantsServicesCallEachOtherInPrivate(t *testing.T) {
 	})
 
 	// The old release needs a reply before it saves its note and exits, and the new one before it listens.
-	owner.Deploy(shopSpec.WithEnv("AT_START", call+"count"))
+	calling := shopSpec.WithEnv("AT_START", call+"count")
+	hasty := calling.With(rig.Spec{"limits": rig.Spec{"start_timeout": "10s"}})
+	expectFailure(owner, deployArgs(owner, hasty), "in its rehearsal", "calls_at_start")
+	owner.Deploy(calling.With(rig.Spec{"calls_at_start": true}))
 	if count := addNote(c, shop, "count"); count == "0" {
 		t.Error("an app that was stopping got no reply from another service")
 	}

@@ -41,6 +41,8 @@ const (
 	litterPath = "/litter"
 	// seekEnv names the only file that it looks for as it starts.
 	seekEnv = "SEEK"
+	// onlineEnv keeps it from starting anywhere but at a primary.
+	onlineEnv = "ONLINE"
 	// steadyEnv makes all its requests quick.
 	steadyEnv = "STEADY"
 	// startEnv is how much longer it takes to start.
@@ -99,7 +101,7 @@ func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Stan
 }
 
 func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
-	if p.breaksApps.Load() {
+	if p.breaksApps.Load() || launcher.Spec.Env[onlineEnv] != "" && !launcher.Primary {
 		return nil, errKilled
 	}
 	if greeting := launcher.Spec.Env[greetingEnv]; greeting != "" {

@@ -201,3 +201,28 @@ func TestARecoveryNamesTheReleasesThatItUndoesAndKeepsTheirSafeguards(t *testing
 		}
 	})
 }
+
+func TestAReleaseMustFindTheDataIfTheCurrentOneCannotBeRehearsed(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, declared := newCluster(t, 1, 3), awakeSpec("")
+		first := declared
+		first.Env = map[string]string{onlineEnv: "1"}
+		c.create(first)
+		c.book(c.awaitRedundant(), "ann")
+		c.changePower(release.Stop)
+		c.change(c.machines[0], mover.MovePrimary, c.machines[1].Site)
+		_, err := c.roll(requestFor("elsewhere", declared, seekEnv))
+		expectFailure(t, err, "could not be started to see")
+	})
+}
+
+func TestAReleaseMustFindWhatTheCurrentOneSavesOnlyAsItStops(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, declared := newCluster(t, 1, 3), awakeSpec("stop_grace: 1s\n")
+		declared.Env = map[string]string{dumpEnv: "1", seekEnv: "dump"}
+		c.create(declared)
+		c.awaitRedundant()
+		_, err := c.roll(requestFor("elsewhere", declared, seekEnv))
+		expectFailure(t, err, "without looking at the existing data")
+	})
+}

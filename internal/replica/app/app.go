@@ -190,6 +190,9 @@ func (a *App) OpenWrite(req *exchange.Request, connected func() error) (*exchang
 	return a.clientFor(req).write(req, req.Timeout(a.spec.Limits.RequestTimeout), connected)
 }
 
+// ErrNeverHealthy is wrapped by the failure of a start that has used up its time.
+var ErrNeverHealthy = errors.New("the app was not healthy")
+
 // WaitHealthy returns nil once the app is ready for requests, and an error if it
 // exits first or takes longer than its spec allows. Until then an app with sidecars is started again if it exits.
 func (a *App) WaitHealthy(ctx context.Context) error {
@@ -228,7 +231,7 @@ func (a *App) WaitHealthy(ctx context.Context) error {
 			} else if others := a.otherPorts(); len(others) > 0 {
 				err = fmt.Errorf("%w; it listens on the ports %v instead", err, others)
 			}
-			return fmt.Errorf("the app was not healthy within %v: %w", a.spec.Limits.StartTimeout, err)
+			return fmt.Errorf("%w within %v: %w", ErrNeverHealthy, a.spec.Limits.StartTimeout, err)
 		}
 		select {
 		case <-time.After(interval):

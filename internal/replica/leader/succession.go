@@ -31,8 +31,8 @@ func (l *Leader) Succession(pending release.Release, rehearse Rehearse) stateche
 	}
 	s := statecheck.Succession{State: current.Spec.Replicated()}
 	mount, known := l.startOf(current)
-	if p := l.Primary(); !known && p != nil && rehearse != nil { // The deploy may have woken it a moment ago.
-		p.AwaitFirstRun(l.ctx)
+	if p := l.Primary(); !known && p != nil && p.Release() == current.Number && rehearse != nil {
+		p.AwaitFirstRun(l.ctx) // The deploy may have woken it a moment ago.
 		mount, known = l.startOf(current)
 	}
 	soughtInVain := mount.Found == 0 && mount.Lookups > 0 // It may have stored those files since.
@@ -44,7 +44,7 @@ func (l *Leader) Succession(pending release.Release, rehearse Rehearse) stateche
 			s.Assumed = !known
 		}
 	}
-	s.OpensAtStart, s.FindsAtStart = mount.Files > 0 || s.Assumed, mount.Found > 0
+	s.OpensAtStart, s.FindsAtStart = mount.Files > 0 || s.Assumed, mount.Found > 0 || s.Assumed
 	return s
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/state/capture"
 )
 
 // An app that keeps failing may be failing only on this node. These count its
@@ -63,7 +64,7 @@ func (l *Leader) report(kind, message string) {
 
 // watchedLaunch returns how a primary starts its app: under a watcher that notices a wrong `state`.
 func (l *Leader) watchedLaunch(
-	code release.Release, launcher app.Launcher, mount sandbox.Mount, succession statecheck.Succession,
+	code release.Release, launcher app.Launcher, mount sandbox.Mount, judge func(capture.Stats) error,
 ) func() (primary.App, error) {
 	stats := func() (s primary.Stats) {
 		if p := l.Primary(); p != nil {
@@ -105,7 +106,7 @@ func (l *Leader) watchedLaunch(
 			l.cfg.Memory.startTook.Store(int64(headStart + time.Since(executed)))
 			l.cfg.Sandbox.Record("app-ready", fmt.Sprintf("the app was ready %d ms after its container, which took %d ms",
 				time.Since(executed).Milliseconds(), executed.Sub(began).Milliseconds()))
-			err := succession.Judge(launcher.Spec, mount.Stats())
+			err := judge(mount.Stats())
 			if err == nil {
 				noteStart()
 			}

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -26,12 +25,12 @@ type Departure struct {
 }
 
 // pollVoters returns the other voters that stay, and those that have not answered yet.
-func (m *Member) pollVoters() (stay, unknown []id.Node) {
+func (m *Member) pollVoters(ready time.Time) (stay, unknown []id.Node) {
 	for _, node := range m.view.Load().standing.voters.All {
 		if node == m.node.Self {
 			continue
 		}
-		switch m.node.staying.Ask(node) {
+		switch m.node.staying.Ask(node, ready) {
 		case staying.Stays:
 			stay = append(stay, node)
 		case staying.Unknown:
@@ -44,7 +43,7 @@ func (m *Member) pollVoters() (stay, unknown []id.Node) {
 
 // awaitDeparture keeps a voter in its group until the app has saved what it must, if no quorum would be left for that.
 func (r *run) awaitDeparture() {
-	ctx := r.node.Shutdown.Voting()
+	ctx, ready := r.node.Shutdown.Voting(), time.Now()
 	var refuser id.Node
 	var refusedAt time.Time
 	for r.Spec().Grace() > 0 {
@@ -54,7 +53,7 @@ func (r *run) awaitDeparture() {
 		if !ledElsewhere || !slices.Contains(votersOf(group).All, r.node.Self) {
 			return
 		}
-		stay, unknown := r.pollVoters()
+		stay, unknown := r.pollVoters(ready)
 		stays := func(node id.Node) bool { return slices.Contains(stay, node) }
 		if leader.HasQuorumOf(group.Members, stays) {
 			return
@@ -62,7 +61,7 @@ func (r *run) awaitDeparture() {
 		mayStay := func(node id.Node) bool { return stays(node) || slices.Contains(unknown, node) }
 		if !leader.HasQuorumOf(group.Members, mayStay) {
 			_, err := peer.CallJSON[struct{}](ctx, r.node.Peers, group.Leader, MethodDepart, Departure{r.ID, stay})
-			if err == nil || errors.Is(err, peer.ErrUnhandled) {
+			if err == nil {
 				return
 			}
 			if group.Leader != refuser {

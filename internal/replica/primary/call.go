@@ -23,22 +23,29 @@ func (c heldCall) Unwrap() stream.Conn        { return c.Conn }
 func (c heldCall) Read(p []byte) (int, error) { return c.output.Read(p) }
 func (c heldCall) Close() error               { return c.output.Close() }
 
-// callGate is the Primary's gate, except at the two times when an app needs replies and no cut would come.
+// callGate is the Primary's gate. It asks for cuts at the two times when an app needs replies and none would come.
 type callGate struct{ p *Primary }
 
 func (g callGate) Hold() stream.Hold {
-	if isOnTrial := g.p.cfg.Proven != nil && g.p.app.recovered.Load() == nil; isOnTrial {
-		return trialHold(g)
+	p := g.p
+	var h *sharedHold
+	onTrial := p.cfg.CallsOnTrial && !p.proven.Load()
+	p.update(func(time.Duration) {
+		h = p.joinNextHold()
+		if p.pipeline.Hurry(&h.Attempt); onTrial { // A running write may be waiting for the reply.
+			p.trialCall.Store(h)
+		}
+	})
+	if onTrial {
+		p.app.changed.Broadcast()
 	}
-	h := g.p.nextHold()
-	g.p.update(func(time.Duration) { g.p.pipeline.Hurry(&h.Attempt) }) // A running write may be waiting for the reply.
 	return callHold{h}
 }
 
-// trialHold only has the Primary confirmed. Nothing is cut until a trial start is healthy, which may take such calls.
-type trialHold struct{ p *Primary }
-
-func (h trialHold) Wait(ctx context.Context) error { return h.p.cfg.Group.Confirm(ctx) }
+// isUncut must be called within [Primary.update] or [Primary.await].
+func (h *sharedHold) isUncut() bool {
+	return !notify.Closed(h.decided) && h.p.pipeline.AwaitsNextCut(&h.Attempt)
+}
 
 // callHold has a drained Primary take one more cut, if the app is using its stop_grace.
 type callHold struct{ *sharedHold }
@@ -46,12 +53,11 @@ type callHold struct{ *sharedHold }
 func (h callHold) Wait(ctx context.Context) error {
 	p := h.p
 	if p.work.drains.Load() > 0 { // Any later drain takes a cut that covers these bytes.
-		isUncut := func() bool { return !notify.Closed(h.decided) && p.pipeline.AwaitsNextCut(&h.Attempt) }
-		if err := p.await(ctx, func() bool { return !isUncut() || p.inGrace.Load() }); err != nil {
+		if err := p.await(ctx, func() bool { return !h.isUncut() || p.inGrace.Load() }); err != nil {
 			return err
 		}
 		p.update(func(now time.Duration) {
-			if isUncut() && p.inGrace.Load() {
+			if h.isUncut() && p.inGrace.Load() {
 				p.pipeline.CutAgain(now)
 			}
 		})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
 )
 
 // lastCommitTimeout bounds the wait for each entry of what an app wrote as it stopped.
@@ -25,21 +26,28 @@ func (p *Primary) Working(due bool) bool {
 }
 
 // TooEarlyToFinish reports whether an app with a stop_grace is starting. It may have consumed what it saved as it
-// last stopped, and be unable to save that again until it is healthy. One whose last run failed may never be, and does not count.
+// last stopped, and be unable to save that again until it is healthy.
+// One whose last start hung may never be, and does not count. Nor does the pause after a failure.
 func (p *Primary) TooEarlyToFinish() bool {
 	p.app.mu.Lock()
 	defer p.app.mu.Unlock()
-	return p.HasStopGrace() && p.app.healthy == nil && p.app.lastErr == nil && !p.app.isStopped()
+	isRetrying := p.app.starting != nil && !errors.Is(p.app.lastErr, app.ErrNeverHealthy)
+	return p.HasStopGrace() && p.app.healthy == nil && (p.app.lastErr == nil || isRetrying) && !p.app.isStopped()
 }
 
-// AwaitStart returns when it is no longer [Primary.TooEarlyToFinish], or when ctx or the Primary ends.
+// AwaitStart returns when it is no longer [Primary.TooEarlyToFinish], when that start fails, or when ctx
+// or the Primary ends.
 func (p *Primary) AwaitStart(ctx context.Context) (waited bool) {
 	ctx, cancel := notify.Either(ctx, p.ctx)
 	defer cancel()
 	if ctx.Err() != nil || p.Err() != nil || !p.TooEarlyToFinish() {
 		return false
 	}
-	_ = p.app.changed.Until(ctx, func() bool { return !p.TooEarlyToFinish() }) // the caller looks again
+	_, before, _ := p.app.health()
+	_ = p.app.changed.Until(ctx, func() bool { // the caller looks again
+		_, failures, _ := p.app.health()
+		return failures > before || !p.TooEarlyToFinish()
+	})
 	return true
 }
 

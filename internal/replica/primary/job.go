@@ -30,7 +30,7 @@ func (p *Primary) PutOffJobs() (done func()) {
 func (p *Primary) RunJob(ctx context.Context, claim func() (container.Command, error)) (status int, _ error) {
 	ctx, stop := notify.Either(ctx, p.ctx)
 	defer stop()
-	if _, err := p.app.waitFirstRun(ctx); err != nil { // A start may take longer than CommandWait.
+	if _, err := p.AwaitHealthy(ctx); err != nil { // A start may take longer than CommandWait.
 		return 0, err
 	}
 	current, err := p.confirmedApp(ctx)

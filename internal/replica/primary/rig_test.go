@@ -75,7 +75,8 @@ type rig struct {
 	// startTime is how long the app takes to become healthy.
 	startTime time.Duration
 	// proven, if set, makes the next primary a trial start.
-	proven func() error
+	proven       func() error
+	callsOnTrial bool
 
 	holds           atomic.Int32 // on the mount
 	loans           atomic.Int32 // of room, for a start
@@ -154,6 +155,7 @@ func (r *rig) failOver() {
 	r.primary, err = Start(Config{
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool, Streams: stream.NewRoom(),
 		Unquiet: r.unquiet, Locks: r.lastLocks, Release: r.release, Suspects: &r.suspects, Proven: r.proven,
+		CallsOnTrial: r.callsOnTrial,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
 			return &counter{

@@ -265,13 +265,14 @@ func (s *supervisor) current() *run {
 
 // waitFirstRun returns once the app has been healthy or has failed, and in that case how.
 func (s *supervisor) waitFirstRun(ctx context.Context) (failure, err error) {
-	err = s.changed.Until(ctx, func() bool {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		failure = s.firstErr
-		return s.healthy != nil || failure != nil
-	})
+	err = s.changed.Until(ctx, func() (over bool) { over, failure = s.firstRun(); return over })
 	return failure, err
+}
+
+func (s *supervisor) firstRun() (over bool, failure error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.healthy != nil || s.firstErr != nil, s.firstErr
 }
 
 func (s *supervisor) health() (healthy bool, failures int, lastErr error) {

@@ -12,8 +12,13 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
+// CallsWait explains the failure of a release that has called another service as it started.
+const CallsWait = "but a new release's calls wait until it is healthy, so that a failure changes nothing. " +
+	"If it needs their replies to start, set `calls_at_start: true` or use --force, " +
+	"in a deploy that adds no state directory"
+
 // UnprovenError ends a trial start whose app did not become healthy.
-// Nothing that the app wrote is in any cut.
+// Nothing that the app wrote is in any cut, except by [Config.CallsOnTrial].
 type UnprovenError struct{ Err error }
 
 func (e *UnprovenError) Error() string { return e.Err.Error() }
@@ -24,7 +29,7 @@ func (p *Primary) awaitTrial() error {
 		return nil
 	}
 	if !p.cfg.Spec.Stopped {
-		failure, err := p.app.waitFirstRun(p.ctx)
+		failure, err := p.cutForCalls()
 		if err != nil {
 			return err
 		}
@@ -36,6 +41,20 @@ func (p *Primary) awaitTrial() error {
 	return p.withCalls(p.cfg.Proven())
 }
 
+// cutForCalls is [supervisor.waitFirstRun], and meanwhile takes the cuts for which the app's calls may ask.
+func (p *Primary) cutForCalls() (failure, err error) {
+	for over := false; !over && err == nil; {
+		err = p.app.changed.Until(p.ctx, func() bool {
+			over, failure = p.app.firstRun()
+			return over || p.trialCall.Load() != nil
+		})
+		if !over && err == nil {
+			err = p.doTasks(p.trialCall.Swap(nil).isUncut)
+		}
+	}
+	return failure, err
+}
+
 // NoteCall must be told of each service that the app connects to.
 func (p *Primary) NoteCall(host string) {
 	if !p.proven.Load() {
@@ -43,7 +62,7 @@ func (p *Primary) NoteCall(host string) {
 	}
 }
 
-// withCalls adds to an [UnprovenError] what a failed trial start cannot undo.
+// withCalls adds to an [UnprovenError] what has become of the app's calls.
 func (p *Primary) withCalls(err error) error {
 	var hosts []string
 	for host := range p.calledOnTrial.Range {
@@ -53,8 +72,11 @@ func (p *Primary) withCalls(err error) error {
 	if slices.Sort(hosts); !failed || len(hosts) == 0 {
 		return err
 	}
-	return &UnprovenError{fmt.Errorf("%w. It had called %s, and whatever it did there has not been undone",
-		failure.Err, strings.Join(hosts, " and "))}
+	outcome := CallsWait
+	if p.cfg.CallsOnTrial {
+		outcome = "and neither what it did there nor what it had written by its last call has been undone"
+	}
+	return &UnprovenError{fmt.Errorf("%w. It had called %s, %s", failure.Err, strings.Join(hosts, " and "), outcome)}
 }
 
 // Amend lets edit change files that the app does not see, and returns nil once

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -56,9 +58,6 @@ func TestAFailedTrialStartNamesTheServicesThatItCalled(t *testing.T) {
 }
 
 func TestAFailedTrialStartHasToldNoOtherServiceAnything(t *testing.T) {
-	if testkit.KnownBug(t, `the stream gave "charge"`) {
-		return
-	}
 	withRig(t, func(r *rig) {
 		r.failTrial()
 		ours, apps := net.Pipe()
@@ -67,5 +66,76 @@ func TestAFailedTrialStartHasToldNoOtherServiceAnything(t *testing.T) {
 		callee := r.listenTo(conn, apps, func() {})
 		callee.say("charge")
 		callee.expect("held")
+		<-r.primary.Done()
+		callee.expect("interrupted")
 	})
+}
+
+func TestATrialStartsCallLeavesOnceItIsHealthy(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.startTime, r.proven = time.Minute, func() error { return nil }
+		r.failOver()
+		ours, apps := net.Pipe()
+		conn := r.primary.HoldCall(appStream{ours})
+		defer func() { _ = conn.Close() }()
+		callee := r.listenTo(conn, apps, func() {})
+		callee.say("charge")
+		callee.expect("held")
+		r.primary.AwaitFirstRun(r.t.Context())
+		callee.expect("charge")
+	})
+}
+
+func TestACallThatATrialStartMayMakeWaitsForItsStateToCommit(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.callsOnTrial = true
+		r.failTrial()
+		ours, apps := net.Pipe()
+		conn := r.primary.HoldCall(appStream{ours})
+		defer func() { _ = conn.Close() }()
+		callee, order := r.listenTo(conn, apps, func() {}), systemfile.File("order")
+		for _, step := range []string{"reserved", "paid"} {
+			testkit.Check(r.t, order.Store(r.primary.cfg.Head, step))
+			r.holdCommits()
+			callee.say(step)
+			callee.expect("held")
+			r.releaseCommits()
+			callee.expect(step)
+		}
+		testkit.Check(r.t, order.Store(r.primary.cfg.Head, "damaged"))
+		<-r.primary.Done()
+		view, state := r.volume.View(), ""
+		defer view.Close()
+		if err := order.Load(view, &state); state != "paid" {
+			r.t.Errorf("the old release finds %q, %v", state, err)
+		}
+	})
+}
+
+func TestAJobWaitsForASlowStartAfterACrash(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.crashIntoASlowStart()
+		claimed := errors.New("its time was claimed")
+		_, err := r.primary.RunJob(r.t.Context(), func() (container.Command, error) { return container.Command{}, claimed })
+		if !errors.Is(err, claimed) {
+			r.t.Errorf("the job has ended with: %v", err)
+		}
+	})
+}
+
+func TestAPlannedStopWaitsForAStartThatFollowsACrash(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.crashIntoASlowStart()
+		if !r.primary.AwaitStart(r.t.Context()) || r.primary.app.current() == nil {
+			r.t.Error("the app would be stopped in the middle of its start")
+		}
+	})
+}
+
+func (r *rig) crashIntoASlowStart() {
+	r.startTime = CommandWait + 10*time.Second
+	r.failOver()
+	r.primary.AwaitFirstRun(r.t.Context())
+	r.primary.app.current().kill(errors.New("a crash"))
+	<-time.After(time.Second)
 }

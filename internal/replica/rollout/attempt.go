@@ -169,12 +169,27 @@ func (r *Rollout) warmUp(pending release.Release) (early bool) {
 	return need.Early && r.cfg.Store.Standby.HeadStart() > 0
 }
 
+// mayCall reports whether a release's calls may leave before it is healthy. What it has written commits with each, so
+// the current release must be able to go on with that. It cannot if the layout has changed.
+func (r *Rollout) mayCall(pending release.Release) bool {
+	current := r.history().Current()
+	agreed := pending.Spec.CallsAtStart || pending.IsForced() || pending.HasAppOf(current)
+	return agreed && !layout.Grows(current.Spec, pending.Spec)
+}
+
 // switchTo returns nil once a release's first cut has committed.
 func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succession) (err error) {
 	var output app.Output
 	running, ended := context.WithCancelCause(r.ctx)
 	defer ended(nil)
-	trial := &leader.Trial{Release: pending, Succession: succession, Output: output.From(sandbox.Primary), Ended: ended}
+	trial := &leader.Trial{Release: pending, Calls: r.mayCall(pending), Output: output.From(sandbox.Primary), Ended: ended}
+	trial.Judge = func(atStart capture.Stats) error {
+		succession := succession
+		if succession == (statecheck.Succession{}) { // The old app may have saved its first data only as it stopped.
+			succession = r.successionFor(pending, atStart)
+		}
+		return succession.Judge(pending.Spec, atStart)
+	}
 	// What the kernel still has in its cache is within the disks' reserves.
 	trial.Check = func(head *volume.View, mount capture.Stats) error { return r.checkRoom(pending, head, mount) }
 	// The last attempt to drain waits for as long as an ordinary write may take.

@@ -9,8 +9,10 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/layout"
+	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/state/capture"
@@ -32,7 +34,8 @@ func (r *Rollout) rehearse(pending release.Release) (succession statecheck.Succe
 	var output app.Output
 	var atStart capture.Stats
 	unhealthy, err := r.runPrivately(pending, &output, func(run privateRun) error {
-		if err := run.await(r.ctx, func() bool { return false }); err != nil {
+		err := run.await(r.ctx, func() bool { return false }, r.mayCall(pending))
+		if err != nil {
 			return err
 		}
 		atStart = run.mount.Stats()
@@ -47,11 +50,7 @@ func (r *Rollout) rehearse(pending release.Release) (succession statecheck.Succe
 		r.cfg.Sandbox.Record("rehearsal-skipped", fmt.Sprintf("release %d: %v", pending.Number, errCalledOut))
 		return r.cfg.Leader.Succession(pending, r.rehearseCurrent), err
 	case unhealthy == nil && err == nil:
-		learn := r.rehearseCurrent
-		if atStart.Found > 0 { // That passes, whatever the current release does.
-			learn = nil
-		}
-		succession = r.cfg.Leader.Succession(pending, learn)
+		succession = r.successionFor(pending, atStart)
 		unhealthy = succession.Judge(pending.Spec, atStart)
 	case unhealthy != nil && pending.Spec.Stopped:
 		unhealthy = fmt.Errorf("%w. %s", unhealthy, whileStopped)
@@ -62,12 +61,20 @@ func (r *Rollout) rehearse(pending release.Release) (succession statecheck.Succe
 	return succession, err
 }
 
+// successionFor returns what a start with those figures is compared with.
+func (r *Rollout) successionFor(pending release.Release, atStart capture.Stats) statecheck.Succession {
+	if atStart.Found > 0 { // That passes, whatever the current release does.
+		return r.cfg.Leader.Succession(pending, nil)
+	}
+	return r.cfg.Leader.Succession(pending, r.rehearseCurrent)
+}
+
 // rehearseCurrent is a [leader.Rehearse]. It needs to see no more of an app that has found its data.
 func (r *Rollout) rehearseCurrent(current release.Release) (atStart capture.Stats, _ error) {
 	r.phase.Store(new("seeing how the current release opens its data"))
 	unhealthy, err := r.runPrivately(current, new(app.Output), func(run privateRun) error {
 		defer func() { atStart = run.mount.Stats() }()
-		return run.await(r.ctx, func() bool { return run.mount.Stats().Found > 0 })
+		return run.await(r.ctx, func() bool { return run.mount.Stats().Found > 0 }, true)
 	})
 	return atStart, errors.Join(unhealthy, err)
 }
@@ -111,22 +118,35 @@ func (r *Rollout) runPrivately(
 	return watch(privateRun{started, mount, view}), started.Close()
 }
 
-// await is WaitHealthy, but ends once it has seen enough. It gives up on an app that has called out, and gets no reply.
-func (p privateRun) await(ctx context.Context, seenEnough func() bool) error {
+// await is WaitHealthy, but ends once it has seen enough. No call gets a reply, so it can also end at the first.
+func (p privateRun) await(ctx context.Context, seenEnough func() bool, endsAtCall bool) error {
 	var calledOut <-chan struct{}
 	if running, ok := p.app.(*app.App); ok {
 		calledOut = running.Trap().Sprung()
 	}
-	healthy := make(chan error, 1)
+	giveUp, healthy := calledOut, make(chan error, 1)
+	if !endsAtCall {
+		giveUp = nil
+	}
 	go func() { healthy <- p.app.WaitHealthy(ctx) }()
 	for ticks := time.Tick(operator.ProgressPoll); !seenEnough(); {
 		select {
 		case err := <-healthy:
+			if err != nil && notify.Closed(calledOut) {
+				return withCall(err, endsAtCall)
+			}
 			return err
-		case <-calledOut:
+		case <-giveUp:
 			return errCalledOut
 		case <-ticks:
 		}
 	}
 	return nil
+}
+
+func withCall(failure error, mayCall bool) error {
+	if mayCall {
+		return errCalledOut
+	}
+	return fmt.Errorf("%w. It had called out, %s", failure, primary.CallsWait)
 }

@@ -17,7 +17,7 @@ type Succession struct {
 	// OpensAtStart is set if that release opens or makes files there before it is
 	// healthy, and FindsAtStart if some of those were there before.
 	OpensAtStart, FindsAtStart bool
-	// Assumed says that OpensAtStart is set only because that release could not be started to find out.
+	// Assumed says that both are set only because that release could not be started to find out.
 	Assumed bool
 }
 

@@ -50,11 +50,13 @@ func New(peers *peer.Mesh, stopping func() bool) *Poll {
 }
 
 // Ask returns what is known of a node, and asks it in the background if need be. This node must be stopping.
-func (p *Poll) Ask(node id.Node) Answer {
+// A node may begin to stop at any time, so its yes counts only if it has come since the caller was ready to leave.
+func (p *Poll) Ask(node id.Node, ready time.Time) Answer {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	last, asked := p.replies[node]
-	if outdated := last.answer == Leaves && time.Since(last.at) > noLasts; asked && !outdated {
+	outdated := last.answer == Leaves && time.Since(last.at) > noLasts || last.answer == Stays && last.at.Before(ready)
+	if asked && !outdated {
 		return last.answer
 	}
 	p.replies[node] = reply{}
