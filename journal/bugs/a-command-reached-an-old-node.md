@@ -12,4 +12,4 @@ A cluster with no upgraded node still takes deploys and moves, as the release th
 
 **Tests.** `TestMidUpgradeNoCommandThatHasChangedRunsAtAnOldNode`, `TestAnUpgradeNodeByNodeFailsNoRequest`.
 
-**Cost.** In mid-upgrade, a first deploy cannot begin at an old site, and `delete` needs one upgraded node.
+**Cost.** In mid-upgrade, only a plain first deploy can begin at an old site, and `delete` needs one upgraded node.
