@@ -15,7 +15,11 @@ import (
 // MethodDepart takes a [Departure] to the leader, and returns when the caller can leave the group.
 const MethodDepart = "replica.depart"
 
-const departPoll = 10 * time.Millisecond
+const (
+	departPoll = 10 * time.Millisecond
+	// answerPatience is the wait for a voter that does not count as up, as one does not that has just restarted.
+	answerPatience = time.Second
+)
 
 // Departure comes from a voter whose node is stopping, and which may be needed for a quorum.
 type Departure struct {
@@ -59,7 +63,8 @@ func (r *run) awaitDeparture() {
 			return
 		}
 		mayStay := func(node id.Node) bool { return stays(node) || slices.Contains(unknown, node) }
-		if !leader.HasQuorumOf(group.Members, mayStay) {
+		hasHeard := len(unknown) == 0 || time.Since(ready) > answerPatience
+		if hasHeard && !leader.HasQuorumOf(group.Members, mayStay) {
 			_, err := peer.CallJSON[struct{}](ctx, r.node.Peers, group.Leader, MethodDepart, Departure{r.ID, stay})
 			if err == nil {
 				return
