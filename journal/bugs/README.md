@@ -623,3 +623,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A release that opened the wrong store passed for want of a baseline](a-wrong-store-passed-for-want-of-a-baseline.md)
 - [A planned stop did not wait for a start that followed a crash](a-stop-did-not-wait-for-a-second-start.md)
 - [A job's time was given up during a slow start](a-job-was-given-up-during-a-slow-start.md)
+- [`check` passed an app that `kill -9` empties](check-passed-an-app-that-a-kill-empties.md) (open)
+- [`check` passed what it had not compared](check-passed-what-it-had-not-compared.md) (open)
+- [A chain of redirects that came back to a URL looped for ever](a-chain-of-redirects-that-returned-looped.md) (open)

@@ -1,0 +1,19 @@
+# A chain of redirects that came back to a URL looped for ever (open)
+
+**How it showed.** `curl -L` with an `Idempotency-Key` gave up after 20 redirects, though its write had run. Without the key it got 200 after three.
+
+**Promise.** A client may keep its key through up to 20 redirects between write routes (P211). Each request here differs from the one before it, which is all that [the page](../../docs/http.md#redirects) demands.
+
+**Found by.** An independent test of clients and first steps at 0b975d79, on real processes.
+
+**Steps.** With no `reads` in the spec:
+
+1. `POST /orders` gives 303 to `/receipt`. That gives 302 to `/render` until the receipt exists. `/render` makes it, and gives 302 to `/receipt`.
+2. Run `curl -L -d order -H 'Idempotency-Key: order-17'` on `/orders`.
+
+**Cause.** `Primary.write` in `internal/replica/primary/redirect.go` replays the first hop whose fingerprint matches. So the second `GET /receipt` is taken for a retry of the first, and gets its saved 302.
+By reading, a detour that sets a cookie, as a login does, ends in 409 `caller-changed`.
+
+**To try.** The two requests cannot be told apart, so say that no request of a chain may repeat an earlier one.
+
+**Tests.** None yet.

@@ -1,0 +1,23 @@
+# `check` passed an app that `kill -9` empties (open)
+
+**How it showed.** `check` said "Does it survive kill -9? Yes", called the app safe to replicate, and exited 0. The first failover under 16 writers then erased 28 of 31 acknowledged notes, in each of two runs.
+With samples that have no login, it fails the same app.
+
+**Promise.** `check` exits 1 if anything that the spec relies on fails or is untested (P268). [Its page](../../docs/check.md) advises a login and `--import`, and says that times are ignored.
+
+**Found by.** An independent test of clients and first steps at 0b975d79, on real processes.
+
+**Steps.**
+
+1. The app keeps users and notes in `/data/db.json`. Each write truncates that file and takes 100 ms to fill it. If the file does not parse, the app starts with no data.
+2. Run `check` with the samples `POST /users` (`once: true`), `POST /notes`, and `GET /notes` as that user. An emptied app gives that read 401.
+3. Deploy, write from 16 clients, and kill the primary's node.
+
+It also passes with no login, if the read's response has the time in it, or with `--import` of a file that has one note.
+
+**Cause.** `trial.damage` in `internal/appcheck/crash.go` knows only a 5xx, and a response that is word for word the one from before the first repeated write.
+That one is taken after the `once` samples and the import, and is compared with no noise. Any other loss passes.
+
+**To try.** Hold each moment against what had been acknowledged by then. A status that no fresh process has given between requests is damage, and so is the response of an app on an empty directory.
+
+**Tests.** None yet.
