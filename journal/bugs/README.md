@@ -626,3 +626,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`check` passed an app that `kill -9` empties](check-passed-an-app-that-a-kill-empties.md) (open)
 - [`check` passed what it had not compared](check-passed-what-it-had-not-compared.md) (open)
 - [A chain of redirects that came back to a URL looped for ever](a-chain-of-redirects-that-returned-looped.md) (open)
+- [A proxy for HTTP stayed at a node that was cut off](a-proxy-for-http-stayed-at-a-cut-off-node.md) (open)
+- [`init --compose` made no directory for an inner volume or a `tmpfs`](compose-made-no-mount-points.md) (open)
