@@ -629,3 +629,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A proxy for HTTP stayed at a node that was cut off](a-proxy-for-http-stayed-at-a-cut-off-node.md) (open)
 - [`init --compose` made no directory for an inner volume or a `tmpfs`](compose-made-no-mount-points.md) (open)
 - [What an app sent to another service as it stopped was dropped at its exit](a-last-call-was-dropped-at-exit.md) (open)
+- [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md) (open)
