@@ -630,3 +630,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`init --compose` made no directory for an inner volume or a `tmpfs`](compose-made-no-mount-points.md) (open)
 - [What an app sent to another service as it stopped was dropped at its exit](a-last-call-was-dropped-at-exit.md) (open)
 - [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md) (open)
+- [A reader showed half of a gRPC call](a-reader-showed-half-of-a-grpc-call.md) (open)
