@@ -3,10 +3,11 @@
 **Open. Found by** an independent test of the operator's tools at 0b975d79.
 
 **Seen:** a `restart` never returned, and every request got 503 "the app is starting". There was no failover, and `status` said redundant. No fault is needed.
+The event `app-stuck` came after 80 s, and changed nothing. After three minutes `move --force` did not help within 30 s. A kill of the node brought the service back, with its data.
 
 1. Deploy any app.
 2. Run `exec NAME -- sh -c true` in five loops. Or give the spec 16 jobs that run each second.
-3. Run `restart` again and again. It hung at the 78th in one run, and within 80 s in another.
+3. Run `restart` again and again. With `exec` it hung at the 78th in one run, and within 80 s in another. With jobs it hung at the 65th. With neither, 100 succeeded.
 
 A crash of the app just after the jobs' time does the same: it took 18 crashes. `status` then names no problem at all.
 By reading, one job is enough, and so is any stop that a deploy or a change of secrets makes. More jobs only meet the moment sooner.
