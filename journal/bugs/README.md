@@ -631,7 +631,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [What an app sent to another service as it stopped was dropped at its exit](a-last-call-was-dropped-at-exit.md) (open)
 - [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md) (open)
 - [A reader showed half of a gRPC call](a-reader-showed-half-of-a-grpc-call.md) (open)
-- [A release that ignores the data is deployed if the current one cannot be rehearsed](the-state-check-assumes-too-little.md) (open)
 - [A job's time is skipped if a crashed primary is elected again](a-job-is-skipped-after-one-crash.md) (open)
 - [A service stays down if its app ends just as a job or a command starts](a-stop-beside-a-starting-job-wedges-the-service.md) (open)
 - [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md) (open)
