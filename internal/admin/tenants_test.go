@@ -152,6 +152,22 @@ func TestATokenEndsAtEveryNodeAndEndsItsCalls(t *testing.T) {
 	}
 }
 
+func TestARevocationReachesANodeThatOnlyOthersCanTell(t *testing.T) {
+	f := start(t)
+	_, token := f.asTenant("alice", tenant.DefaultTerms())
+	f.Nodes["d"].LoseCatalog()
+	f.Network.Cut("a", "d")
+	f.Network.Cut("d", "a")
+	f.Network.Await("a", "d", false)
+	f.Config.Endpoints = f.Config.Endpoints[:1]
+	atA := admin.NewClient(f.Config)
+	defer atA.Close()
+	check(t, atA.RevokeToken(t.Context(), "alice", token.ID))
+	if record, _ := f.Nodes["d"].Catalog.Tenant("alice"); !record.Exists || len(record.Tokens) > 0 {
+		t.Errorf("d has %+v", record)
+	}
+}
+
 // revokeBehindTheCatalog leaves the cluster as a restore does, if only the first node remembers the revocation and it cannot reach the catalog.
 func (f fixture) revokeBehindTheCatalog() (secret string) {
 	_, token := f.asTenant("alice", tenant.DefaultTerms())

@@ -633,5 +633,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A reader showed half of a gRPC call](a-reader-showed-half-of-a-grpc-call.md) (open)
 - [A job's time is skipped if a crashed primary is elected again](a-job-is-skipped-after-one-crash.md) (open)
 - [A service stays down if its app ends just as a job or a command starts](a-stop-beside-a-starting-job-wedges-the-service.md) (open)
-- [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md) (open)
+- [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md)
 - [One node's damaged image keeps a stopped service from starting](a-failed-release-repairs-no-image.md) (open)

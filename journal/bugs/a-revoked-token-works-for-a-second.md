@@ -1,6 +1,6 @@
 # A revoked token works for about a second at a node with two bad links
 
-**Open. Found by** an independent test of the operator's tools at 0b975d79.
+**Found by** an independent test of the operator's tools at 0b975d79.
 
 **Seen:** `token revoke` exited 0 with no warning. For up to a second after that, new `exec` commands with the token ran and wrote to the state, for five tokens of six. `export` worked too.
 
@@ -13,4 +13,6 @@ With only the first cut, all six were refused. [The page](../../docs/security.md
 
 **Cause:** `editTenant` tells only the nodes that it reaches itself, and succeeds with a majority. `c` learns of it from `b` a little later.
 
-**To try:** name the nodes that were not told, as `node revoke` does. There is no test yet.
+**Fix:** it has its peers pass the record on to the nodes that it could not tell.
+
+**Test:** `TestARevocationReachesANodeThatOnlyOthersCanTell`.
