@@ -635,3 +635,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A service stays down if its app ends just as a job or a command starts](a-stop-beside-a-starting-job-wedges-the-service.md) (open)
 - [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md)
 - [One node's damaged image keeps a stopped service from starting](a-failed-release-repairs-no-image.md) (open)
+- [A primary with a nearly full disk refuses all writes, and never hands over (open)](a-nearly-full-primary-never-hands-over.md)
+- [A replica's full disk stops a service's writes, though a spare node has room (open)](a-full-replica-is-not-replaced-by-a-spare-node.md)
+- [With `scratch`, `readers: live` shows half of a job that holds its lock (open)](scratch-lets-readers-show-half-of-a-locked-job.md)

@@ -1,0 +1,21 @@
+# A primary with a nearly full disk refuses all writes, and never hands over (open)
+
+**How it showed.** A service with 400 MiB of state did not grow. Its primary's node had about 320 MiB free, and its backup's over 1.8 GiB.
+All 288 writes of 8 bytes in 90 s got 503 `full`, at every gateway. The primary stayed, `status` said "Redundant: yes" with no notice, and there was no event.
+That breaks P52: a full disk is to cost its node's part, and not the service.
+
+**Found by.** An independent test of the core under faults at 0b975d79.
+
+**Steps.**
+
+1. Start three sites of 3 GiB, deploy a service with its primary at a, and write 400 MiB.
+2. Run `driftwell dev fill-disk a --leave 300MiB`. Or inject no fault: give a only 1,200 MiB, and let a second service grow there until it is refused.
+3. Send small writes to the first service. With `--leave 200MiB` the primary hands over at once, and they succeed.
+
+**Cause.** `roomForWrite` refuses below `WriteReserveBytes` plus `HeadroomBytes`, which is a quarter of the state. But `Reconciler.diskIsFull` asks `ForWrite(0)`, without that headroom.
+Between the two lines nothing calls `leaveFullDisk`. From 2 GiB of state that gap runs from 256 to 768 MiB free. A smaller neighbour that grows is stopped inside it, and so leaves the disk there.
+`seekRoom` assumes that a service in the gap has filled the disk itself.
+
+**To try.** Hand over unless the service itself has grown, as `diskspace.Growth` already tells. Have `status` say that writes are refused.
+
+**Tests.** None yet.
