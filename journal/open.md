@@ -32,7 +32,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Instances
 
-- A census can make ready a founding that had more than f voters and has since lost its quorum for good. That key gets 503 until `delete --force`.
+- A census can make ready a founding that had more than f voters and has since lost its quorum for good. That key gets 503 until `recover` or `delete --force`.
+  Its survivors cannot show that it never answered. They could if every member saved the ready record before the first request, which would cost each new key a round trip and a sync.
 
 ### The archive
 

@@ -53,7 +53,7 @@ func fateOf(service id.Service, record catalog.Service, neverServed bool) fate {
 func (h *Host) sweepEnded() (again bool, _ error) {
 	patience, cancel := context.WithTimeout(context.Background(), sweepStopTimeout)
 	defer cancel()
-	errs := []error{h.stopEnded(patience, "")}
+	errs := []error{h.stopEnded(patience, ""), h.dropTombstones()}
 	for _, service := range h.onDisk() {
 		waits, err := h.sweep(service)
 		again, errs = again || waits || err != nil, append(errs, err)
@@ -242,6 +242,7 @@ func (h *Host) KeptDespiteDeletion() []id.Service {
 
 // clear removes all that the node has of a service, but for what is set aside.
 func (h *Host) clear(service id.Service) error {
+	h.keepTombstone(service)
 	var err error
 	// The log goes last. Without it, files that a power cut had brought back could not be placed, and would be kept.
 	if dir := h.Files(service).Dir; !disk.LacksDir(h.Disk, dir) {

@@ -158,13 +158,15 @@ func (h *Host) listHeld(_ context.Context, r directory.HeldRequest) (held direct
 	for _, brief := range h.Catalog.Instances() {
 		all = append(all, brief.ID)
 	}
-	all = slices.DeleteFunc(all, func(s id.Service) bool {
+	all = slices.DeleteFunc(append(all, h.tombstoned(r.Parent)...), func(s id.Service) bool {
 		return s.Name <= r.After || !id.IsInstance(s.Name) || id.ParentOf(s.Name) != r.Parent.Name
 	})
-	slices.SortFunc(all, func(a, b id.Service) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortStableFunc(all, func(a, b id.Service) int { return strings.Compare(a.Name, b.Name) })
 	for _, instance := range slices.CompactFunc(all, func(a, b id.Service) bool { return a.Name == b.Name }) {
+		h.recallTombstone(r.Parent, instance.Name)
 		record, known := h.recordOfHeld(instance)
-		if !known && len(h.Inquiries.LastVoters(instance)) > 0 {
+		isPlaced := known && (record.State != catalog.Deleted || record.ID.Incarnation >= instance.Incarnation)
+		if !isPlaced && len(h.Inquiries.LastVoters(instance)) > 0 {
 			return nil, fmt.Errorf("%s has lost its record of %s", h.Self, instance)
 		}
 		if known && record.Parent == r.Parent.Incarnation {

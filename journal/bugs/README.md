@@ -529,6 +529,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A new key waited a minute for a site that had just been lost](a-new-key-waited-for-a-lost-site.md)
 - [In mid-upgrade, `start` left an instance stopped](start-failed-in-mid-upgrade.md)
 - [A failed release erased an instance's files in silence](an-instance-erased-files-in-silence.md)
+- [A deleted key was refused for good after its directory had gone back](a-deleted-key-was-refused-for-good.md)
 - [Thousands of instances rejoined at once](thousands-of-instances-rejoined-at-once.md)
 - [A late check hid a reader's call to the outside](a-late-check-hid-a-readers-call-out.md)
 - [Witnesses chased the load, and a founder that handed over never finished](witnesses-chased-the-load.md)

@@ -353,6 +353,7 @@ func TestAKeyWhoseDeletionIsForgottenWaitsToBeDeletedAgain(t *testing.T) {
 		k.awaitGroups(0)
 		for _, m := range k.machines { // No mirror then has the tombstone.
 			k.killProcess(m)
+			testkit.Check(t, m.disk.RemoveAll("deleted-instances"))
 			k.boot(m)
 		}
 		k.restoreDirectory(a, saved)

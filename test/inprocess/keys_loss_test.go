@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 func (k *keyed) awaitProven() {
@@ -136,5 +137,76 @@ func TestAnInstanceThatACensusMadeReadyOutlivesItsAbandonment(t *testing.T) {
 		k.awaitProven()
 		k.interfere.Store(nil)
 		k.readEverywhere("ada")
+	})
+}
+
+func TestADeletionIsRememberedThroughARestartAndARestore(t *testing.T) {
+	onKeys(t, 3, func(_ *testing.T, k *keyed) {
+		a := k.machines[0]
+		k.mustWrite(a, "ada")
+		saved := k.saveDirectory(a)
+		k.deleteKey(a, "ada")
+		k.awaitGroups(0)
+		k.blackOut()
+		k.restoreDirectory(a, saved)
+		k.mustWrite(a, "ada")
+		k.readEverywhere("ada")
+	})
+}
+
+// Its last member cannot know that the key has never answered, so the key waits as if it had.
+func TestAKeyIsFreeIfItsUnfinishedFoundingHasLostItsQuorum(t *testing.T) {
+	if testkit.KnownBug(t, "the key needed a recovery") {
+		return
+	}
+	onKeys(t, 6, func(t *testing.T, k *keyed) {
+		const name = serviceName + "/ada"
+		a, d, e, f := k.machines[0], k.machines[3], k.machines[4], k.machines[5]
+		saved := k.saveDirectory(a)
+		defer k.holdFounding(f, "ada", step{catalog.Ready, false})()
+		k.split(3, true)
+		k.restoreDirectory(a, saved)
+		k.rebootOn(d, crashdisk.New(1))
+		k.rebootOn(f, crashdisk.New(2))
+		k.split(3, false)
+		k.awaitProven()
+		if time.Sleep(10 * time.Second); k.write(a, "ada") {
+			return
+		}
+		k.insist("a recovery", func() error {
+			plan, err := e.operator.PlanRecovery(t.Context(), name)
+			if err != nil {
+				return err
+			}
+			return e.operator.Recover(t.Context(), name, plan)
+		})
+		k.mustWrite(a, "ada")
+		t.Error("the key needed a recovery")
+	})
+}
+
+func TestADirectoryFromBeforeTheUpgradeProvesNothingOnceItIsRestored(t *testing.T) {
+	onKeys(t, 3, func(_ *testing.T, k *keyed) {
+		a := k.machines[0]
+		k.registry.update(func(record *catalog.Service) bool { record.State = catalog.Deleted; return true })
+		restartAt := func(v version.Cluster) {
+			for _, m := range k.machines {
+				m.version = v
+			}
+			k.blackOut()
+			time.Sleep(5 * time.Second)
+		}
+		restartAt(3)
+		k.deployAnew("")
+		saved := k.saveDirectory(a)
+		k.restoreDirectory(a, saved)
+		k.mustWrite(a, "ada")
+		restartAt(4)
+		k.mustWrite(a, "bob")
+		k.restoreDirectory(a, saved)
+		k.mustWrite(a, "bob")
+		k.blackOut()
+		k.awaitOpen()
+		k.expectRefused(a, "new")
 	})
 }
