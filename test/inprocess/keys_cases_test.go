@@ -499,3 +499,27 @@ func TestANodeThatMissedThatItsServiceIsPrivateMakesNoInstance(t *testing.T) {
 		}
 	})
 }
+
+func TestAPendingReleaseReservesItsInstancesUntilItFails(t *testing.T) {
+	onKeys(t, 3, func(t *testing.T, k *keyed) {
+		code := release.Code{Spec: specWith("3s", keyedSpec+"env: {"+brokenEnv+": yes}\n"), ImageDigest: "sha256:0"}
+		code.Spec.Instances.Max++
+		awaitReserved := func(count int) {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			if k.registry.changed.Until(ctx, func() bool {
+				record, _ := k.registry.Service(serviceName)
+				return record.ReservedInstances.Max == count
+			}) != nil {
+				t.Errorf("the record never reserved %d instances", count)
+			}
+		}
+		var watching sync.WaitGroup
+		watching.Go(func() { awaitReserved(code.Spec.Instances.Max); awaitReserved(0) })
+		next := release.Request{ID: "second", Code: &code}
+		_, err := k.machines[0].operator.Deploy(t.Context(), serviceName, next, func(operator.Progress) {})
+		if watching.Wait(); err == nil {
+			t.Error("the release did not fail")
+		}
+	})
+}
