@@ -34,6 +34,7 @@ A stamp has the time, the version and the release: 10 to 13 bytes a cut. With th
 | `begin`: the owner, `keep`, the first entry, the timeline before, and when the incarnation took the name | After the first start, or at `upgrade finish` | The first base, or a whole earlier timeline |
 | `end` | After the tombstone's segment, or by the next timeline's leader | The last segments |
 | `pruned` | Before a removal | Whatever is missing after its entry |
+| `joined` | When the timeline before has been given the log up to this one | Nothing. That timeline then stands in for a first base whose upload was cut short. |
 | `resumed` | When a spec turns the archive on again | Nothing. It tells a wanted gap from a failure. |
 
 The store has no conditional write, so a record's name holds its entry, and writers can only make duplicates. A full store takes no record, so the removal of a whole timeline goes on without one.
@@ -43,6 +44,7 @@ Three holes would have made every check fail, and were closed instead:
 - **After a restart,** the old timeline gets the log up to the new one's first base, and not only up to the restart. Otherwise the writes between the two would have no base, and restarts during an outage of the store would each need a timeline.
   The member must show that the timeline's last entry is of its own history.
 - **A founder pins its first base before it asks the store anything,** and keeps it through an outage of up to six hours, or ten seconds for an instance. That keeps replaced blocks on the disk, until the disk runs short.
+  It finishes that upload even if the primary moves.
 - **A store that a deploy leaves** is tried for ten minutes with the writes from before that.
 
 A follower's date without a stamp still passes for a primary's in two cases: in a segment by 60fc4d91 that ends within its term, and when it is asked for to the nanosecond in such a segment of a later program.

@@ -33,6 +33,8 @@ func (a *Audit) Reaches(ctx context.Context, through id.Index) error {
 		return err
 	case p.Timeline.Name != t.Name:
 		return fmt.Errorf("%w: a restore would take %s for the latest history", ErrNotArchived, p.Timeline.object())
+	case p.steps[0].timeline.Name != t.Name:
+		return t.lacksBase()
 	case p.EndsAt < through && !p.Retired:
 		return t.lacks(p.EndsAt + 1)
 	}

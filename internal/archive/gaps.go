@@ -63,20 +63,21 @@ func (found inventory) beginsBy(entry id.Index) bool {
 // Judge finds the gaps since `keep` ago, and the incarnations that only the catalog knows to be missing.
 func (s *Survey) Judge(ctx context.Context, o Owner, now time.Time) error {
 	s.noteLostIncarnations(o)
-	var previous inventory
+	var w gapWalk
 	for _, found := range s.inventories {
-		if len(found.snapshots) == 0 {
+		if len(found.snapshots) == 0 || len(w.gaps) > maxDamage {
 			continue
 		}
-		gaps, err := found.gaps(ctx, previous, o)
-		if err != nil {
+		w.oldest = now.Add(-cmp.Or(found.release.Keep, found.beginning.Keep, DefaultKeep))
+		if err := w.enter(ctx, found, o); err != nil {
 			return err
 		}
-		oldest := now.Add(-cmp.Or(found.release.Keep, found.beginning.Keep, DefaultKeep))
-		s.Gaps = append(s.Gaps, slices.DeleteFunc(gaps, func(g Gap) bool { return g.To.Before(oldest) })...)
-		if previous = found; len(s.Gaps) > maxDamage {
-			break
+		for _, snapshot := range found.snapshots {
+			w.pass(snapshot)
 		}
+	}
+	if s.Gaps = w.gaps; lastOf(w.snapshots, Base, endOfLog).Index < lastOf(w.snapshots, Start, endOfLog).Index {
+		s.addDamage(w.damaged(w.object("snapshots"), errors.New("the last base is missing, or is still being uploaded")))
 	}
 	return nil
 }
@@ -96,47 +97,67 @@ func (s *Survey) noteLostIncarnations(o Owner) {
 	}
 }
 
-// gaps returns those that end at one of the timeline's bases.
-func (found inventory) gaps(ctx context.Context, previous inventory, o Owner) (gaps []Gap, _ error) {
-	add := func(from time.Time, until Snapshot, why string) {
-		b := found.beginning
-		gaps = append(gaps, Gap{from, until.Time, why, b.First == 0 || until.Index <= b.Adopted})
+// gapWalk goes through all of a name's snapshots, oldest first.
+type gapWalk struct {
+	// inventory is that of the timeline which it has come to.
+	inventory
+	oldest time.Time
+	gaps   []Gap
+	// reach and reachTime are those of the last entry to which the bases so far lead.
+	reach     id.Index
+	reachTime time.Time
+	// open is a gap that the next base will end, if it has a Why.
+	open Gap
+}
+
+func (w *gapWalk) beginGap(from time.Time, why string) {
+	if w.open.Why == "" {
+		w.open = Gap{From: from, Why: why}
 	}
-	isWanted := func(s Snapshot) bool { return !slices.Contains(found.records, record{s.Index, resumed}) }
-	if first := found.snapshots[0]; isWanted(first) {
-		from, why, err := found.gapAfter(ctx, previous, o)
-		if err != nil {
-			return nil, err
-		} else if why != "" {
-			add(from, first, why)
-		}
+}
+
+func (w *gapWalk) isResumedAt(s Snapshot) bool {
+	return slices.Contains(w.records, record{s.Index, resumed})
+}
+
+func (w *gapWalk) enter(ctx context.Context, next inventory, o Owner) error {
+	previous, first := w.inventory, next.snapshots[0]
+	w.inventory = next
+	if at, _ := next.records.last(joined); at == first.Index && at == w.reach && next.beginning.Previous == previous.Name {
+		w.reachTime, w.reach = next.spanFrom(first)
+		return nil
 	}
-	var last Snapshot // the last base
-	for _, s := range found.snapshots {
-		if s.Kind != Base || len(gaps) > maxDamage {
-			continue
-		}
-		isLaterStart := func(start Snapshot) bool { return start.Kind == Start && start.Index > last.Index }
-		if i := slices.IndexFunc(found.snapshots, isLaterStart); i >= 0 && found.snapshots[i].Index <= s.Index {
-			start := found.snapshots[i]
-			if to, reach := found.spanFrom(last); last.Kind != "" && reach < start.Index && isWanted(start) {
-				add(to, s, "the log had moved on before it could be stored")
-			} else if start.Version < s.Version && reach < s.Index {
-				add(start.Time, s, whyNoBase)
-			}
-		}
-		last = s
+	from, why, err := next.gapAfter(ctx, previous, o)
+	if w.reach = 0; !w.isResumedAt(first) {
+		w.beginGap(from, why)
 	}
-	return gaps, nil
+	return err
+}
+
+func (w *gapWalk) pass(s Snapshot) {
+	if s.Kind == Increment || s.Index <= w.reach {
+		return
+	}
+	if w.reach != 0 && w.startsAfter(w.reach) && !w.isResumedAt(s) { // Without a start, it is damage.
+		w.beginGap(w.reachTime, "the log had moved on before it could be stored")
+	}
+	if s.Kind == Start {
+		if lastOf(w.snapshots, Base, s.Index).Index < s.Index {
+			w.beginGap(s.Time, whyNoBase)
+		}
+		return
+	}
+	if b := w.beginning; w.open.Why != "" && !s.Time.Before(w.oldest) && len(w.gaps) <= maxDamage {
+		w.gaps = append(w.gaps, Gap{w.open.From, s.Time, w.open.Why, b.First == 0 || s.Index <= b.Adopted})
+	}
+	w.open = Gap{}
+	w.reachTime, w.reach = w.spanFrom(s)
 }
 
 const whyNoBase = "the base of that time is missing, or was never stored"
 
 // spanFrom returns the last time and the last entry to which the segments lead from a base.
 func (found inventory) spanFrom(base Snapshot) (to time.Time, reach id.Index) {
-	if base.Kind != Base {
-		return to, 0
-	}
 	linked, reach := chain(found.runs, base.Index)
 	to = base.Time
 	for _, segment := range linked {
@@ -156,15 +177,11 @@ func (found inventory) gapAfter(
 	if previous.Name == "" || !continues && b.Previous != previous.Name {
 		return from, "", nil
 	}
-	start := lastOf(previous.snapshots, Start, endOfLog)
-	if lastOf(previous.snapshots, Base, endOfLog).Index < start.Index {
-		return start.Time, whyNoBase, nil
-	}
 	end, err := previous.PlanEnd(ctx)
 	switch hasRestarted := found.Service == previous.Service; {
-	case errors.Is(err, ErrDamaged): // That is reported as damage.
-	case err != nil && !errors.Is(err, ErrNotArchived):
+	case err != nil && !errors.Is(err, ErrNotArchived) && !errors.Is(err, ErrDamaged):
 		return from, "", err
+	case end.Proven.IsZero() || errors.Is(err, ErrDamaged): // That is reported as damage.
 	case hasRestarted && !end.Retired && end.Version != first.Version:
 		why = whyRestarted
 	case hasRestarted:

@@ -35,8 +35,9 @@ type Plan struct {
 	steps []step
 }
 
-// step applies a snapshot, and then the entries that follow it.
+// step applies a snapshot, unless that is a start, and then the entries that follow it.
 type step struct {
+	timeline Timeline
 	snapshot Snapshot
 	segments []Segment
 	through  id.Index
@@ -169,30 +170,56 @@ func (t Timeline) lacks(entry id.Index) error {
 	return t.damaged(t.object("segments"), fmt.Errorf("the segment with entry %d is missing", entry))
 }
 
-// route finds the steps to the plan's point: from the last base, by each increment that leads on.
-func (p *Plan) route(ctx context.Context, snapshots []Snapshot) error {
-	base, start := lastOf(snapshots, Base, p.Index), lastOf(snapshots, Start, p.Index)
-	if base.Kind == "" || base.Index < start.Index {
-		return fmt.Errorf("%w: the base that it needs is missing, or its upload has not finished; "+
-			"`driftwell archive list %s` shows which moments can be restored", ErrNotArchived, p.Timeline.Service.Name)
-	}
-	p.steps = []step{{snapshot: base, through: p.Index}}
-	for _, s := range snapshots {
-		if last := &p.steps[len(p.steps)-1]; s.Kind == Increment && s.From >= last.snapshot.Index && s.Index <= p.Index {
-			last.through = s.From
-			p.steps = append(p.steps, step{snapshot: s, through: p.Index})
+// stepsTo goes from the last base, by each increment that leads on. Without a base, it goes through the timeline before.
+func (t Timeline) stepsTo(ctx context.Context, snapshots []Snapshot, through id.Index) (steps []step, _ error) {
+	first := lastOf(snapshots, Base, through)
+	if first.Kind == "" {
+		previous, at, err := t.joinedTo(ctx)
+		if err != nil || at == 0 || at > through {
+			return nil, cmp.Or(err, t.lacksBase())
 		}
+		earlier, err := previous.snapshots(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if steps, err = previous.stepsTo(ctx, earlier, at); err != nil {
+			return nil, err
+		}
+		first = Snapshot{Point: Point{Index: at}, Kind: Start}
+	}
+	steps = append(steps, step{timeline: t, snapshot: first, through: through})
+	for _, s := range snapshots {
+		if last := &steps[len(steps)-1]; s.Kind == Increment && s.From >= last.snapshot.Index && s.Index <= through {
+			last.through = s.From
+			steps = append(steps, step{timeline: t, snapshot: s, through: through})
+		}
+	}
+	return steps, nil
+}
+
+func (t Timeline) lacksBase() error {
+	return fmt.Errorf("%w: the base that it needs is missing, or its upload has not finished; "+
+		"`driftwell archive list %s` shows which moments can be restored", ErrNotArchived, t.Service.Name)
+}
+
+// route finds the steps to the plan's point, and their segments.
+func (p *Plan) route(ctx context.Context, snapshots []Snapshot) (err error) {
+	if p.steps, err = p.Timeline.stepsTo(ctx, snapshots, p.Index); err != nil {
+		return err
 	}
 	held := 0
 	for i := range p.steps {
 		s := &p.steps[i]
-		segments, err := p.Timeline.segments(ctx, s.snapshot.Index, s.through)
+		segments, err := s.timeline.segments(ctx, s.snapshot.Index, s.through)
 		if err != nil {
 			return err
 		}
 		var reach id.Index
 		if s.segments, reach = chain(segments, s.snapshot.Index); reach < s.through {
-			return p.Timeline.lacks(reach + 1)
+			if lastOf(snapshots, Start, p.Index).Index > reach {
+				return p.Timeline.lacksBase()
+			}
+			return s.timeline.lacks(reach + 1)
 		}
 		if held += len(s.segments); held > maxHeld {
 			return errTooMany

@@ -23,11 +23,12 @@ var ErrNoBase = errors.New("it has no base")
 func (p Plan) Rebuild(ctx context.Context, v *volume.Volume, fetched func(bytes int)) error {
 	t := p.Timeline
 	for _, s := range p.steps {
-		err := t.read(ctx, t.snapshotObject(s.snapshot), fetched, func(r io.Reader) error { return ApplyLeap(r, v) })
-		if err != nil {
-			return t.blame(t.snapshotObject(s.snapshot), err)
+		if name := s.timeline.snapshotObject(s.snapshot); s.snapshot.Kind != Start {
+			if err := t.read(ctx, name, fetched, func(r io.Reader) error { return ApplyLeap(r, v) }); err != nil {
+				return t.blame(name, err)
+			}
 		}
-		if err := t.replay(ctx, v, s, fetched); err != nil {
+		if err := s.timeline.replay(ctx, v, s, fetched); err != nil {
 			return err
 		}
 	}

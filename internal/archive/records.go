@@ -40,6 +40,8 @@ const (
 	// pruned is stored before anything that precedes the entry is removed. With the entry 0, that is only
 	// [Beginning.Previous].
 	pruned recordKind = "pruned"
+	// joined says that [Beginning.Previous] has this history's log through the entry, and so can stand in for a base.
+	joined recordKind = "joined"
 	// resumed says that the service's spec kept the time before the entry out of this store.
 	resumed recordKind = "resumed"
 )
@@ -97,6 +99,26 @@ func (t Timeline) PutBeginning(ctx context.Context, b Beginning) error {
 // PutEnd records that the timeline has all its entries through that one, and needs no more.
 func (t Timeline) PutEnd(ctx context.Context, last id.Index) error {
 	return t.putRecord(ctx, record{last, ended}, nil)
+}
+
+// PutJoined records that the previous timeline leads to the first snapshot of this one, which is at that entry.
+func (t Timeline) PutJoined(ctx context.Context, first id.Index) error {
+	return t.putRecord(ctx, record{first, joined}, nil)
+}
+
+// joinedTo returns the timeline that leads into this one, and at which entry. That is zero if there is none.
+func (t Timeline) joinedTo(ctx context.Context) (Timeline, id.Index, error) {
+	all, err := t.records(ctx)
+	at, isJoined := all.last(joined)
+	if err != nil || !isJoined {
+		return Timeline{}, 0, err
+	}
+	b, err := t.Beginning(ctx)
+	previous, exists := t.TimelineNamed(t.Service.Name, b.Previous)
+	if !exists || previous.Name >= t.Name {
+		return Timeline{}, 0, err
+	}
+	return previous, at, nil
 }
 
 // PutResumed records that the service's spec is the cause of the gap before a start.

@@ -8,6 +8,6 @@
 
 **Fix.** The new timeline's leader stores the rest of the old one's log, if that is of its own history.
 
-**Test.** `TestTheLogFromBeforeARestartIsArchived`, `TestAnotherHistoryIsNotAddedToATimeline`.
+**Test.** `TestTheLogFromBeforeARestartIsArchived`, `TestACrashDuringTheBaseAfterARestartLeavesNoGap`, `TestAnotherHistoryIsNotAddedToATimeline`.
 
 **Cost.** A few more requests to the store for each new leader.

@@ -6,8 +6,8 @@
 
 **Cause.** The first base was pinned only after a listing, and dropped when its upload failed.
 
-**Fix.** A founder pins it at once, and keeps it for the next attempt.
+**Fix.** A founder pins it at once, and keeps it for the next attempt. A former leader finishes it.
 
-**Test.** `TestEveryTimeGivesItsWritesOrIsRefused`.
+**Test.** `TestEveryTimeGivesItsWritesOrIsRefused`, `TestAMoveDuringTheFirstBaseLeavesNoGap`.
 
 **Cost.** Replaced blocks stay on the disk for up to six hours of an outage, unless it runs short.

@@ -116,7 +116,7 @@ func (s *shipment) closePrevious() error {
 }
 
 func (s *shipment) shipTail(tail *shipment) (err error) {
-	if tail.timeline.Service != s.cfg.Service || tail.Through >= s.First.Index || tail.BaseAt.IsZero() {
+	if tail.timeline.Service != s.cfg.Service || tail.Through > s.First.Index {
 		return nil
 	}
 	if isOurs, err := tail.isInLog(); err != nil || !isOurs {
@@ -143,7 +143,10 @@ func (s *shipment) shipTail(tail *shipment) (err error) {
 	for _, image := range tail.images {
 		s.wantImage(image)
 	}
-	return tail.storeLog(s.First.Index)
+	if err := tail.storeLog(s.First.Index); err != nil || tail.Through < s.First.Index {
+		return err
+	}
+	return s.timeline.PutJoined(s.ctx, s.First.Index)
 }
 
 // isInLog reports whether the timeline is a part of this member's own history. It is not if all the disks have gone

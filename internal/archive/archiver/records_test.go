@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/backup"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -328,5 +329,53 @@ func TestAnImageThatIsBeingRemovedDoesNotCountAsStored(t *testing.T) {
 	r.must(pruner.Erase(t.Context(), deleted))
 	r.crash(a)
 	r.expectRunnable(r.shipped(r.lead())[0])
+	r.expectWhole(true)
+}
+
+// holdBases has each upload of a base wait until letGo is called. The channel is closed when the first does.
+func (r *rig) holdBases() (uploading <-chan struct{}, letGo func()) {
+	begun, begin := context.WithCancel(r.t.Context())
+	held, letGo := context.WithCancel(r.t.Context())
+	r.store.fault.Store(new(func(ctx context.Context, name string) error {
+		if strings.HasSuffix(name, "base") {
+			begin()
+			notify.Await(ctx, held.Done())
+		}
+		return ctx.Err()
+	}))
+	return begun.Done(), letGo
+}
+
+func TestAMoveDuringTheFirstBaseLeavesNoGap(t *testing.T) {
+	r := newRig(t)
+	uploading, letGo := r.holdBases()
+	old := r.found()
+	<-uploading
+	early := r.writes(2)
+	old.Lead(false)
+	r.awaitRound(old)
+	r.store.fault.Store(nil)
+	r.lead()
+	letGo()
+	r.settle(old)
+	r.expect(early...)
+	r.expectWhole(true)
+}
+
+func TestACrashDuringTheBaseAfterARestartLeavesNoGap(t *testing.T) {
+	r := newRig(t)
+	moments := r.shipped(r.lead())
+	for range 2 {
+		r.restart()
+		uploading, _ := r.holdBases()
+		a := r.member()
+		r.elect(a)
+		<-uploading
+		moments = append(moments, r.writes(2)...)
+		r.awaitRound(a)
+		moments = append(moments, r.unshipped(1)...)
+		r.crash(a)
+	}
+	r.expect(append(r.shipped(r.lead()), moments...)...)
 	r.expectWhole(true)
 }

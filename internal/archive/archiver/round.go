@@ -86,10 +86,11 @@ type shipment struct {
 // round does all that is due, and takes note of how that went.
 func (a *Archiver) round() {
 	a.noteName()
+	owesBase := a.shipment.isUploadingFirstBase()
 	a.mu.Lock()
 	a.begun, a.begunAt = a.begun+1, a.cfg.Clock()
 	t := task{a.term, a.leading, a.owed, a.current, a.releases, a.wantsBase, a.hurried, a.namedAt, a.isEmpty}
-	active := a.enabled() && (a.leading || a.owes())
+	active := a.enabled() && (a.leading || a.owes() || owesBase)
 	a.wantsRound, a.hurried = false, false
 	a.depart(a.departure)
 	a.mu.Unlock()
@@ -103,7 +104,7 @@ func (a *Archiver) round() {
 		result = s.advance(t)
 		shipped = s.shipped()
 	}
-	if finished := !t.leading && shipped >= t.through; !active || finished {
+	if finished := !t.leading && shipped >= t.through && !a.shipment.isUploadingFirstBase(); !active || finished {
 		a.endShipment()
 	}
 	if held := a.held.Load(); held != nil && (!t.leading || !held.isOfUseTo(a.shipment)) {
@@ -127,6 +128,12 @@ func (a *Archiver) round() {
 		a.owedSince = a.begunAt
 	}
 	a.dates.points = slices.DeleteFunc(a.dates.points, func(p dated) bool { return p.Index <= a.shipped })
+}
+
+// isUploadingFirstBase keeps the shipment of a former leader, since its successor's base would leave a gap.
+// s may be nil.
+func (s *shipment) isUploadingFirstBase() bool {
+	return s != nil && s.BaseAt.IsZero() && s.snapshots.running() && s.ready()
 }
 
 func (a *Archiver) endShipment() {
