@@ -186,7 +186,7 @@ func (found inventory) gapAfter(
 		why = whyRestarted
 	case hasRestarted:
 	case !end.Retired:
-		why = "the service was recovered, replaced or deleted without its members' word that they had stopped"
+		why = "the service was lost, recovered or ended by force, and may have taken later writes"
 	case continues && b.First != 0 && b.Adopted == 0 && b.At.IsZero():
 		why = whyNoBase
 	}

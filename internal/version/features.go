@@ -28,8 +28,6 @@ var (
 	ReservedInstances = Feature{since: 4}
 	// SavedPromotions has a census tell an instance's members that it is ready, before the directory says so.
 	SavedPromotions = Feature{since: 4}
-	// TenantAccounts gives each new tenant an identity besides its name.
-	TenantAccounts = Feature{since: 4}
 	// ProgressReports: the receiver of a large request tells its sender that the body is still moving.
 	ProgressReports = Feature{since: 4}
 	// CallsAtStart is the spec's `calls_at_start`.

@@ -10,4 +10,4 @@
 
 **Test.** `TestANewAccountDoesNotOwnTheArchivesOfALostOneOfItsName`.
 
-**Cost.** A field in a tenant's record. An account made before `upgrade finish` has no identity.
+**Cost.** A field in a tenant's record. An account that 60fc4d91 has made or changed has no identity.

@@ -39,7 +39,8 @@ const DefaultRequestTimeout = 5 * time.Minute
 type Tenant struct {
 	Name id.Tenant `json:"name"`
 	// Account is random, and tells the tenant from one that had its name in a catalog that was lost. Without one, it
-	// owns every archive under its name.
+	// owns every archive under its name. It has no gate, since a rebuilt cluster begins at the oldest version, and the
+	// previous release only drops it.
 	Account string `json:"account,omitempty"`
 	// Revision counts the changes under this name, deletions included.
 	Revision uint64 `json:"revision"`
