@@ -170,7 +170,7 @@ func (t Timeline) lacks(entry id.Index) error {
 	return t.damaged(t.object("segments"), fmt.Errorf("the segment with entry %d is missing", entry))
 }
 
-// stepsTo goes from the last base, by each increment that leads on. Without a base, it goes through the timeline before.
+// stepsTo goes from the last base, by each increment that leads on. With no base, it uses the timeline before.
 func (t Timeline) stepsTo(ctx context.Context, snapshots []Snapshot, through id.Index) (steps []step, _ error) {
 	first := lastOf(snapshots, Base, through)
 	if first.Kind == "" {
