@@ -177,7 +177,7 @@ func (s *Server) runsWithout(ctx context.Context, node id.Node, service id.Servi
 func (s *Server) undeleted(incarnations []id.Service) (services []catalog.Service) {
 	for _, service := range incarnations {
 		record, _ := s.Catalog.Service(service.Name)
-		if record.DeletedByForce(service) || !record.ShowsDeleted(service) {
+		if !record.HasDropped(service) && (record.DeletedByForce(service) || !record.ShowsDeleted(service)) {
 			services = append(services, catalog.Service{ID: service})
 		}
 	}

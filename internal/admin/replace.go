@@ -11,55 +11,95 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
-	"github.com/driftwell/driftwell/internal/archive/restore"
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
-	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/founding"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
-// replace stops the service, and has it go on from the volume. The old group commits a tombstone first, so its ledger
-// then has every key that it will ever acknowledge. No step erases anything, and the command can be repeated after any.
+// replace has the service go on from the volume.
 func (x *restoration) replace(ctx context.Context) (Deployed, error) {
 	old := x.moment.Record
-	if err := x.checkReplacing(ctx); err != nil {
+	err := x.checkReplacing(ctx)
+	if err == nil {
+		err = settle(ctx, errTooFewUp, func() error { return x.checkDisks(ctx) })
+	}
+	if err != nil {
 		return Deployed{}, fmt.Errorf("nothing was changed: %w", err)
 	}
-
-	// Half a restore would leave the service stopped, so the rest goes on if the client does not.
-	x.progress(operator.Progress{Phase: "stopping the service"})
-	steady := context.WithoutCancel(ctx)
-	if err := x.stopOld(steady, old.ID); err != nil {
+	replace := x.succeed
+	if !x.Peers.Gate().Allows(version.Successors) {
+		replace = x.stopAndReplace
+	}
+	record, history, err := replace(ctx)
+	if record.ID.Incarnation == 0 {
 		return Deployed{}, err
 	}
-	if !x.moment.IsStranded { // Otherwise it stopped at the first try.
-		x.stoppedAt = time.Now()
+	x.Events.Record(old.ID.Name, "restored", fmt.Sprintf("%s restored the service to version %d, of %s",
+		callerOf(ctx), x.moment.Version, archive.FormatTime(x.moment.Time)))
+	if err != nil {
+		err = fmt.Errorf("%s is restored, but see `driftwell status %[1]s`: %w", old.ID.Name, err)
+	} else {
+		record, err = x.tellNodes(context.WithoutCancel(ctx), record, history)
 	}
-	history, err := x.nextHistory()
-	if err = cmp.Or(err, x.ledger.ForgetExpired(), x.ledger.ExpireStamps()); err == nil {
-		err = x.staged.Finish(history)
-	}
-	var record catalog.Service
-	if err == nil {
-		err = x.Restorer.Replace(ctx, old.ID, x.staged, func(replaced catalog.Service) {
-			record = replaced
-			x.Events.Record(old.ID.Name, "restored", fmt.Sprintf("%s restored the service to version %d, of %s",
-				callerOf(ctx), x.moment.Version, archive.FormatTime(x.moment.Time)))
-			x.announce(steady, record)
-		}, x.progress)
-	}
-	if err != nil && record.ID.Incarnation == 0 {
-		return Deployed{}, errStopped(old.ID.Name, err)
-	} else if err != nil {
-		return Deployed{}, fmt.Errorf("%s is restored, but see `driftwell status %[1]s`: %w", old.ID.Name, err)
-	}
-	record, err = x.tellNodes(steady, record, history)
 	if err != nil && !x.unarchived && !x.stoppedAt.IsZero() {
 		err = fmt.Errorf("%w. `driftwell restore %s --at %s` undoes the restore",
 			err, old.ID.Name, archive.FormatTime(x.stoppedAt))
 	}
 	return Deployed{Summary: x.summarize(record)}, err
+}
+
+// succeed returns a record if the service has been replaced, even with an error.
+func (x *restoration) succeed(ctx context.Context) (catalog.Service, release.History, error) {
+	old, isForced := x.moment.Record.ID, x.Force || x.moment.IsStranded
+	history, err := x.nextHistory()
+	if err != nil {
+		return catalog.Service{}, nil, err
+	}
+	record, err := x.Restorer.Succeed(ctx, founding.Succession{
+		Old: old, Staged: x.staged, History: history, Replaces: x.moment.Serving.Number, Force: isForced,
+		Unrehearsed: x.Deployment.Unrehearsed || x.history.Current().Unrehearsed && !id.IsInstance(old.Name),
+		Confirm: func(ctx context.Context) error {
+			if err := x.checkReplacing(ctx); err != nil || x.Force {
+				return err
+			}
+			return x.checkStoppable(ctx)
+		},
+	}, x.progress)
+	switch ending := record.EndingOf(old); {
+	case record.ID.Incarnation != 0:
+		if !x.moment.IsStranded { // Otherwise it stopped at the first try.
+			x.stoppedAt, x.unarchived = ending.StoppedBy(), !ending.Archived
+		}
+		if !ending.Confirmed && !x.moment.IsStranded {
+			x.warn(unconfirmedStop)
+		}
+	case errors.Is(err, founding.ErrOvertaken):
+		err = errReplaced(old.Name)
+	case errors.Is(err, founding.ErrUnfinished):
+		err = errorf(Unavailable, "%v, and nothing is lost. It may yet finish by itself, once the catalog and the members "+
+			"of %s answer; `driftwell events %[2]s` says when", err, old.Name)
+	default:
+		err = fmt.Errorf("nothing was changed: %w", err)
+	}
+	return record, history, err
+}
+
+const unconfirmedStop = "The old members did not confirm that they have stopped. " +
+	"A retry of a write that they took, and that never reached the archive, may run again."
+
+// checkStoppable spares a group that cannot stop now a restore that would take effect whenever it could.
+func (x *restoration) checkStoppable(ctx context.Context) error {
+	m := x.moment
+	if m.IsStranded && x.isStranded(ctx, m) {
+		return nil
+	}
+	if _, err := x.Host.Releases(ctx, m.Name); err != nil {
+		return errorf(Unavailable, "%s has no primary that could confirm that it has stopped (%v); "+
+			"bring its members back, or use --force if they are gone for good", m.Name, err)
+	}
+	return nil
 }
 
 // checkReplacing is the last look before the service is stopped. Building the volume may have taken hours.
@@ -72,9 +112,6 @@ func (x *restoration) checkReplacing(ctx context.Context) (err error) {
 		return err
 	}
 	if err := cmp.Or(x.chargeCatalog(ctx, x.declared), x.reserveDisk(ctx, x.owner, old, x.declared)); err != nil {
-		return err
-	}
-	if err := settle(ctx, errTooFewUp, func() error { return x.checkDisks(ctx) }); err != nil {
 		return err
 	}
 	now, err := x.Catalog.FetchOnceOpen(ctx, old.Name)
@@ -115,13 +152,6 @@ func (x *restoration) tellNodes(
 	return record, x.confirmHosts(ctx, record, record.Spec.Claims(), unaware)
 }
 
-func errStopped(name string, why error) error {
-	if errors.Is(why, catalog.ErrConflict) { // Another command has overtaken this one.
-		return errReplaced(name)
-	}
-	return fmt.Errorf("%s has stopped, and has lost nothing, but is not restored yet, so restore it again: %w", name, why)
-}
-
 // nextHistory returns the moment's release history, with one more release if the spec or the secrets are to differ.
 func (x *restoration) nextHistory() (release.History, error) {
 	request := release.Request{Reason: x.reason(), Code: x.Deployment.code(x.declared)}
@@ -136,69 +166,4 @@ func (x *restoration) nextHistory() (release.History, error) {
 		return nil, err
 	}
 	return history.Promote(next.Number).Replacing(x.moment.History, x.moment.Record.Spec), nil
-}
-
-// takeLastRelease gives the deployment the secrets and safeguards of a release that took over just before the stop.
-func (x *restoration) takeLastRelease(ctx context.Context) error {
-	m, shown := x.moment, x.moment.Spec
-	err := m.Refresh(ctx)
-	if err != nil {
-		return err
-	}
-	if x.Deployment.Secrets = restore.Overlay(m.Secrets(), x.givenSecrets); m.Spec == shown {
-		return nil
-	}
-	if x.Deployment.Spec, err = m.WithSafeguards(x.Deployment.Spec); err == nil {
-		x.declared, _, err = x.admit(ctx, x.Deployment)
-	}
-	return err
-}
-
-// isStranded reports whether a service is what an interrupted restore has left: a group that has taken no write and
-// never will, after one whose every write is in the archive. It then has nothing to confirm, and no keys to give.
-func (a archives) isStranded(ctx context.Context, m *restore.Moment) bool {
-	if m.Silence == nil || m.Plan == nil {
-		return false
-	}
-	return status.IsStranded(ctx, a.Peers, m.Record, catalog.Names(a.Catalog.Nodes())) && m.HasPredecessorsEnd(ctx)
-}
-
-// stopOld stops the group, and carries over the last of its keys.
-func (x *restoration) stopOld(ctx context.Context, old id.Service) error {
-	const keysTimeout = 10 * time.Minute
-	x.moment.IsStranded = x.moment.IsStranded && x.isStranded(ctx, x.moment)
-	if x.moment.IsStranded {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, keysTimeout)
-	defer cancel()
-	retiring, cancel := context.WithTimeout(ctx, retireTimeout)
-	defer cancel()
-	if _, err := x.Host.Retire(retiring, old); err != nil && !x.Force {
-		return errNotStopped(old.Name, err)
-	} else if err != nil {
-		x.unarchived = true
-		x.warn("The old members did not confirm that they have stopped. " +
-			"A retry of a write that they took, and that never reached the archive, may run again.")
-		return nil
-	}
-	err := x.moment.CarryLiveKeys(ctx, x.ledger)
-	if err == nil {
-		err = x.carryJobs(ctx, old)
-	}
-	if err == nil {
-		err = x.takeLastRelease(ctx)
-	}
-	if err != nil {
-		if now, _ := x.Catalog.Service(old.Name); !now.Runs(old) {
-			return errReplaced(old.Name)
-		}
-		return errStopped(old.Name, err)
-	}
-	// With its last cuts in the archive, the restore itself can be undone. The copies have them in any case.
-	flushing, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	flushed := x.moment.Flush(flushing)
-	x.unarchived = flushed.Timeline == "" || flushed.Problem != ""
-	return nil
 }

@@ -132,10 +132,10 @@ type restoration struct {
 	live, isQuiet bool
 
 	// These are for a restore from an archive.
-	at         string
-	source     sourceOf
-	yes, force bool
-	missing    bool
+	at                   string
+	source               sourceOf
+	yes, force           bool
+	missing, unrehearsed bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -162,6 +162,8 @@ func newRestoreCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&r.force, "force", false,
 		"go on without the service's members, its later request IDs, or proof that the state has every write")
 	cmd.Flags().BoolVar(&r.missing, "missing", false, "restore only the instances that the service had then, and lacks")
+	cmd.Flags().BoolVar(&r.unrehearsed, "skip-rehearsal", false,
+		"stop the service without first starting the restored app on a private copy, where it has no network")
 	// Off by default, since both services would then show the data, run the jobs and call others. Use it to rename one.
 	// See journal/bugs/a-renamed-restore-acted-for-its-original.md.
 	cmd.Flags().BoolVar(&r.live, "live", false, "with --name, keep all of the spec and the secrets, unlike a fork")

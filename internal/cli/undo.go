@@ -71,6 +71,7 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 	name := args[0]
 	request := admin.Restoration{Force: r.force}
 	request.Deployment = admin.Deployment{Primary: id.Site(r.primary), Tenant: *r.tenant}
+	request.Deployment.Unrehearsed = r.unrehearsed
 	if err := spec.CheckTarget(name); err != nil {
 		return usagef("with --at, give the name of a service, and not a backup: %v", err)
 	}

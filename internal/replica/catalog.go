@@ -43,6 +43,7 @@ func (h *Host) followServices(ctx context.Context) {
 		}
 		for _, record := range records {
 			h.followRecord(record)
+			h.followSuccessor(record)
 		}
 		select {
 		case <-changed:
@@ -65,7 +66,7 @@ func (h *Host) followRecord(record catalog.Service) {
 	if m := h.peek(record.ID); m != nil && record.State != catalog.Deleted {
 		m.RecordChanged(record)
 		if id.IsInstance(record.ID.Name) { // An earlier record is on disk, and will do.
-			go func() { _ = h.saveRecord(record) }()
+			go func() { _ = h.saveRecord(record.ID) }()
 		}
 	} else if record.State == catalog.Ready && slices.Contains(record.Members, h.Self) || disk.HasDir(h.Disk, h.Files(record.ID).Dir) {
 		h.join(record.ID, id.IsInstance(record.ID.Name))

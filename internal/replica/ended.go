@@ -31,14 +31,14 @@ const (
 )
 
 // fateOf is the one place that decides that an incarnation's copies may be erased. It takes an operator's
-// deletion, or the founder's knowledge that the deploy never finished. Every guess only sets them aside.
+// deletion, or the knowledge that a deploy or a restore never finished. Every guess only sets them aside.
 // Even after a deletion, [Host.settleDeleted] sets aside what may have gone on without it.
 // A group that works may also drop a copy of its own, but only once f+1 others have all that it has (I7).
 func fateOf(service id.Service, record catalog.Service, neverServed bool) fate {
 	switch {
-	case record.ShowsDeleted(service):
+	case record.ShowsDeleted(service), record.HasDropped(service):
 		return erased
-	case record.Runs(service), slices.Contains(record.Sources(), service), record.ID.Incarnation == 0:
+	case record.Of(service).Runs(service), slices.Contains(record.Sources(), service), record.ID.Incarnation == 0:
 		return leftAlone
 	case neverServed:
 		return erased
@@ -68,7 +68,7 @@ func (h *Host) stopEnded(ctx context.Context, name string) (err error) {
 		if name != "" && name != m.ID.Name && name != id.ParentOf(m.ID.Name) {
 			continue
 		}
-		if record, ok := h.Catalog.Service(m.ID.Name); ok && !record.Runs(m.ID) {
+		if record, ok := h.Catalog.Service(m.ID.Name); ok && !record.Of(m.ID).Runs(m.ID) {
 			m.Stop(false)
 			ended = append(ended, m)
 		}
@@ -107,7 +107,7 @@ func (h *Host) sweep(service id.Service) (waits bool, _ error) {
 // settleDeleted erases what is known to precede a deletion, and sets the rest aside. Only [Host.Purge] erases that,
 // and what was set aside before, which is of other histories. The caller holds h.erasing.
 func (h *Host) settleDeleted(service id.Service, record catalog.Service) (waits bool, _ error) {
-	if record.EndingOf(service).Unready {
+	if record.EndingOf(service).Unready || record.HasDropped(service) {
 		return false, h.erase(service)
 	}
 	if !disk.LacksDir(h.Disk, h.Files(service).Dir) && !h.PrecedesDeletion(record, service) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -44,11 +45,16 @@ func (h *Host) Create(
 	if err := h.awaitRedundant(ctx, m, false, progress); err != nil {
 		return founded, err
 	}
+	return h.groupOf(m), h.Files(record.ID).MayServe()
+}
+
+// groupOf describes the group that a member leads. It is empty for any other member.
+func (h *Host) groupOf(m *member.Member) (led catalog.Group) {
 	if report := m.Report(); report.Role == status.RolePrimary {
-		founded.Primary = h.Self
-		founded.Members, founded.Voting = reconcile.Hints(report.Group)
+		led.Primary = h.Self
+		led.Members, led.Voting = reconcile.Hints(report.Group)
 	}
-	return founded, h.Files(record.ID).MayServe()
+	return led
 }
 
 // found starts a new group on the volume that prepare leaves on disk.
@@ -59,8 +65,8 @@ func (h *Host) found(name string, prepare func() (*member.Member, error)) (*memb
 	}
 	defer release()
 	m, err := prepare()
-	if record, _ := h.Catalog.Service(name); err == nil && record.ID == m.ID {
-		err = h.saveRecord(record)
+	if err == nil {
+		err = h.saveRecord(m.ID)
 	}
 
 	h.mu.Lock()
@@ -103,7 +109,7 @@ func (h *Host) awaitRedundant(
 	var pause notify.Backoff
 	for stall := operator.NewStall(stallTimeout); ; {
 		m.AwaitVoters(ctx, operator.ProgressPoll)
-		reports, err := status.Collect(ctx, h.Peers, h.Catalog, h.Self, m.ID.Name)
+		reports, err := m.Collect(ctx)
 		if err != nil {
 			return err
 		}
@@ -123,11 +129,19 @@ func (h *Host) awaitRedundant(
 				progress(now)
 			}
 		}
+		if reports.Reports[reports.Best].AwaitsPermit {
+			queued := operator.Progress{Phase: "waiting for other services' copies"}
+			if stall.Excuse(); stall.Advances(queued) {
+				progress(queued)
+			}
+		}
 		if stall.Over() && !slices.ContainsFunc(service.Members, func(o status.MemberStatus) bool { return o.Role == status.RoleCopying }) {
 			stall.Patience = stallTimeout + stallGrace
 		}
 		if stall.Over() {
-			if !serving {
+			if m.IsSuccessor() { // The advice to recover would be taken for the group that serves.
+				service.Problem, _, _ = strings.Cut(service.Problem, "; if ")
+			} else if !serving {
 				return m.AppError(errors.New(service.Problem))
 			}
 			return fmt.Errorf("the service did not reach full redundancy (are %d sites up, with disk to spare?): %s", m.Spec().Voters(), service.Problem)

@@ -6,7 +6,7 @@
 //
 // The catalog says which services exist, and hints at their members. Who is a
 // member is decided by each group's log alone, and a group is founded only by
-// [Host.Create] or [operator.Client.Recover], so no loss of a disk can found it twice.
+// [Host.Create], a restore or [operator.Client.Recover], so no loss of a disk can found it twice.
 package replica
 
 import (
@@ -48,6 +48,9 @@ type Host struct {
 	erasing chan struct{}
 	// awaitsCommand says since when a deleted incarnation has waited for [commandPatience].
 	awaitsCommand map[id.Service]time.Time
+
+	// preparing has the names for which [Host.Succeed] is running.
+	preparing sync.Map
 
 	// askingFor has the instances whose record is being asked for, and saving keeps two saves of one apart.
 	askingFor sync.Map
@@ -97,6 +100,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 	})
 	h.handlePeers()
 	h.handleInstances()
+	h.handleSuccessors()
 	return h, nil
 }
 
@@ -282,7 +286,8 @@ func (h *Host) deliver(from id.Node, service id.Service, msg []byte) {
 // since an operator may have been told that it is empty, and the primary that asks may not have heard of the drain.
 func (h *Host) drainedOf(service id.Service) bool {
 	record, _ := h.Catalog.Service(service.Name)
-	return h.Draining() && !slices.Contains(record.Members, h.Self) && !disk.HasDir(h.Disk, h.Files(service).Dir)
+	isMember := slices.Contains(record.Of(service).Members, h.Self)
+	return h.Draining() && !isMember && !disk.HasDir(h.Disk, h.Files(service).Dir)
 }
 
 // join returns the node's member of a service that exists, and starts one if need be.
@@ -290,7 +295,7 @@ func (h *Host) drainedOf(service id.Service) bool {
 // inTurn is [member.Member.RejoinInTurn].
 func (h *Host) join(service id.Service, inTurn bool) *member.Member {
 	record, ok := h.Catalog.Service(service.Name)
-	if ok && record.ID == service && h.declines(service) {
+	if record = record.Of(service); ok && record.ID == service && h.declines(service) {
 		return nil
 	}
 	// The deploy of such a copy has its own member, or has ended. If it is ready all the same, the disk is an old one.
@@ -301,7 +306,7 @@ func (h *Host) join(service id.Service, inTurn bool) *member.Member {
 		if h.isReserved(service.Name) { // A recovery is about to move a copy to that directory.
 			return h.member(service)
 		}
-		if err := errors.Join(h.Files(service).Make(), h.saveRecord(record)); err != nil {
+		if err := errors.Join(h.Files(service).Make(), h.saveRecord(service)); err != nil {
 			h.Logger.Warn("saving an instance's record", "service", service, "error", err)
 			return nil
 		}
@@ -338,6 +343,9 @@ func (h *Host) start(m *member.Member, found bool) {
 		defer h.mu.Unlock()
 		delete(h.members, m.ID)
 	})
+	if m.IsSuccessor() {
+		go h.tend(m)
+	}
 }
 
 // stop returns once the node's member of a service, if it has one, has ended.

@@ -77,14 +77,22 @@ func (h *Host) recordPath(instance id.Service) string {
 
 // saveRecord keeps an instance's record beside its files. That must come before its member acknowledges anything,
 // so that a directory which has lost the record can find it (I14).
-func (h *Host) saveRecord(record catalog.Service) error {
-	if !id.IsInstance(record.ID.Name) {
+func (h *Host) saveRecord(instance id.Service) error {
+	if !id.IsInstance(instance.Name) {
 		return nil
 	}
-	saving := &h.saving[int(record.ID.Incarnation)%len(h.saving)]
+	record, _ := h.Catalog.Service(instance.Name)
+	if record.Of(instance).ID != instance {
+		return fmt.Errorf("%s has been replaced", instance)
+	}
+	return h.saveRecordAs(instance, record)
+}
+
+func (h *Host) saveRecordAs(instance id.Service, record catalog.Service) error {
+	saving := &h.saving[int(instance.Incarnation)%len(h.saving)]
 	saving.Lock()
 	defer saving.Unlock()
-	saved, err := h.loadRecord(record.ID)
+	saved, err := h.loadRecord(instance)
 	isBehind := saved.State == catalog.Ready && record.State == catalog.Creating
 	if err == nil && (isBehind || directory.BeliefOf(saved) == directory.BeliefOf(record)) {
 		return nil
@@ -93,7 +101,7 @@ func (h *Host) saveRecord(record catalog.Service) error {
 	if err != nil {
 		return err
 	}
-	return disk.WriteWhole(h.Disk, h.recordPath(record.ID), data)
+	return disk.WriteWhole(h.Disk, h.recordPath(instance), data)
 }
 
 // savePromotion leaves the mirror as it is, so that no gateway uses the instance before enough members have saved it.
@@ -101,7 +109,7 @@ func (h *Host) savePromotion(_ context.Context, ready catalog.Service) (nothing,
 	if disk.LacksDir(h.Disk, h.Files(ready.ID).Dir) {
 		return nothing{}, nil // It is no longer a member.
 	}
-	return nothing{}, h.saveRecord(ready)
+	return nothing{}, h.saveRecordAs(ready.ID, ready)
 }
 
 // recordOfHeld returns the mirror's record of something that the node has files of. If that shows an instance as never

@@ -32,4 +32,6 @@ var (
 	ProgressReports = Feature{since: 4}
 	// CallsAtStart is the spec's `calls_at_start`.
 	CallsAtStart = Feature{since: 4}
+	// Successors lets a restore in place found its group beside the one that serves: catalog.Service.Successor.
+	Successors = Feature{since: 4}
 )

@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -125,9 +126,11 @@ func (m mirror) FetchStored(_ context.Context, name string) (catalog.Service, er
 	return record, nil
 }
 
-func (m mirror) PublishMembers(_ context.Context, _ id.Service, primary id.Node, members []id.Node, voting catalog.Voting) error {
+func (m mirror) PublishMembers(
+	_ context.Context, service id.Service, primary id.Node, members []id.Node, voting catalog.Voting,
+) error {
 	return m.write(func(s *catalog.Service) bool {
-		current := s.Voting.Admits(voting)
+		current := s.ID == service && s.Voting.Admits(voting)
 		if current {
 			s.Primary, s.Members, s.Voting = primary, members, voting
 		}
@@ -140,12 +143,12 @@ func (m mirror) PublishGroup(ctx context.Context, service id.Service, primary id
 	return m.PublishMembers(ctx, service, primary, members, voting)
 }
 
-func (m mirror) PublishRelease(_ context.Context, _ id.Service, p catalog.Publication) error {
+func (m mirror) PublishRelease(_ context.Context, service id.Service, p catalog.Publication) error {
 	if m.hostsTaken.Load() && len(p.ReservedHosts) > 0 {
 		return catalog.ErrConflict
 	}
 	return m.write(func(s *catalog.Service) bool {
-		current := p.Release >= s.Release
+		current := s.ID == service && p.Release >= s.Release
 		if current {
 			s.Publication = p
 		}
@@ -178,6 +181,15 @@ func (m mirror) Reincarnate(_ context.Context, old id.Service, founder id.Node) 
 	})
 	record, _ = m.Service(old.Name)
 	return record, err
+}
+
+func (m mirror) EditSuccessor(_ context.Context, _ string, edit catalog.Edit) (record catalog.Service, refusal error) {
+	err := m.write(func(s *catalog.Service) (changed bool) {
+		changed, refusal = edit.Apply(s)
+		record = *s
+		return changed
+	})
+	return record, cmp.Or(err, refusal)
 }
 
 // directory is what one machine's gateway sees of the registry.

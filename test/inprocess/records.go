@@ -111,6 +111,11 @@ func (r *records) Reincarnate(ctx context.Context, old id.Service, founder id.No
 	return record, r.Learn(record)
 }
 
+func (r *records) EditSuccessor(ctx context.Context, name string, edit catalog.Edit) (catalog.Service, error) {
+	defer r.catchUp()
+	return r.home(name).EditSuccessor(ctx, name, edit)
+}
+
 func (r *records) Nodes() []catalog.Node                         { return slices.Clone(r.etcd.Nodes()) }
 func (r *records) UpFor() time.Duration                          { return r.etcd.UpFor() }
 func (r *records) Connected() bool                               { return r.etcd.Connected() }

@@ -5,7 +5,6 @@ package restore
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -22,11 +22,7 @@ import (
 
 // OpenLedger opens the ledger of a volume that has been filled.
 func (r *Restorer) OpenLedger(head *volume.View, declared spec.Spec) (*ledger.Ledger, error) {
-	return ledger.Open(head, ledger.Options{
-		KeepKeys: declared.Idempotency.Keys, KeepAnswers: declared.Idempotency.Answers,
-		QueueLifetime: declared.QueueLifetime(),
-		BudgetBytes:   declared.Limits.LedgerBytes, Random: rand.Reader, Gate: r.Operator.Peers.Gate(),
-	})
+	return founding.OpenLedger(head, declared, r.Operator.Peers.Gate())
 }
 
 // CarryLiveKeys takes them from the service's primary.

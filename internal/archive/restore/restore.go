@@ -34,7 +34,9 @@ type Restorer struct {
 	Stage    func(id.Tenant) (*founding.Staged, error)
 	// Directory sees to the list of instances in a rebuilt volume. It is Restore of package directory.
 	Directory func(head *volume.View, present catalog.Service) (keys, files []string, _ error)
-	// Replace has a service go on from a finished volume, and calls replaced once the catalog says so.
+	// Succeed has a service go on from a staged volume.
+	Succeed func(context.Context, founding.Succession, func(operator.Progress)) (catalog.Service, error)
+	// Replace stands in for that in mid-upgrade, for a stopped service. It calls replaced once the catalog says so.
 	Replace func(ctx context.Context, old id.Service, with *founding.Staged,
 		replaced func(catalog.Service), progress func(operator.Progress)) error
 }

@@ -203,7 +203,10 @@ func (m *Mirror) underParent(s Service) Service {
 	if parent, _ := m.Service(name); parent.ShowsDeleted(id.Service{Name: name, Incarnation: s.Parent}) {
 		// Its own group has not confirmed that, and may have gone on taking writes while it was cut off.
 		forced := []ForcedDeletion{{Incarnation: s.ID.Incarnation}}
-		return Service{ID: s.ID, Ancestors: s.Ancestors, State: Deleted, Tenant: s.Tenant, Parent: s.Parent, Forced: forced}
+		return Service{
+			ID: s.ID, Ancestors: s.Ancestors, State: Deleted, Tenant: s.Tenant, Parent: s.Parent, Forced: forced,
+			Dropped: s.dropping(),
+		}
 	}
 	return s
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -12,7 +13,8 @@ import (
 
 // What a restore or a fork asks of a primary.
 const (
-	MethodFlush = "replica.flush" // FlushRequest, Flushed
+	MethodFlush    = "replica.flush"     // FlushRequest, Flushed
+	MethodRetireAt = "replica.retire-at" // RetireRequest, *catalog.Retired
 	// These are streams, whose subject is an id.Service.
 	MethodVolume = "replica.volume"
 	MethodKeys   = "replica.keys"
@@ -52,6 +54,18 @@ func (cl *Client) SecureArchive(ctx context.Context, service id.Service) error {
 			return errors.New(flushed.Problem)
 		}
 	}
+}
+
+// RetireRequest asks a group to stop, unless it has gone on to a later release.
+type RetireRequest struct {
+	Service id.Service
+	Release id.Release
+}
+
+// RetireAt is [Client.Retire], but returns nil for a group that has gone on to a later release, and leaves it running.
+func (cl *Client) RetireAt(ctx context.Context, service id.Service, release id.Release) (*catalog.Retired, error) {
+	request := func(id.Service) any { return RetireRequest{service, release} }
+	return askPrimary[*catalog.Retired](ctx, cl, service.Name, MethodRetireAt, request)
 }
 
 // ReadFromPrimary opens a stream at a service's primary, and gives it to read.

@@ -29,6 +29,9 @@ func (s *Stall) Advances(p Progress) bool {
 	return true
 }
 
+// Excuse counts the time so far as a wait in a queue, which is no stall.
+func (s *Stall) Excuse() { s.since = time.Now() }
+
 // Over reports whether the patience has run out.
 func (s *Stall) Over() bool { return time.Since(s.since) > s.Patience }
 

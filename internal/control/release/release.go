@@ -103,6 +103,8 @@ type Release struct {
 	FollowsLaxer bool `json:"follows_laxer,omitempty"`
 	// JobsBegin, in a release with a schedule, is when it took over. Its predecessor ran the jobs until then.
 	JobsBegin time.Time `json:"jobs_begin,omitzero"`
+	// AwaitsInheritance marks the current release of a restored volume, while the service that it replaces may run.
+	AwaitsInheritance bool `json:"awaits_inheritance,omitempty"`
 	// Attempts counts the times that a primary has taken it up.
 	Attempts int `json:"attempts,omitempty"`
 	// Failure is why it failed, and Output the last that its app printed.

@@ -1,4 +1,5 @@
 // Package retire stops a service for its deletion, with all its instances, and sees their last writes into the archive.
+// A restore in place stops the group that it replaces in the same way.
 //
 // The order is flush, retire, flush. The first flush finds a store that is down while the service still runs. The
 // second comes after the last write that a group will ever acknowledge. No step erases anything, and all can be
@@ -7,6 +8,7 @@ package retire
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -26,6 +28,9 @@ const (
 	forcedFlushTimeout = 20 * time.Second
 )
 
+// ErrRefused is how [Groups.Retire] says that a group has answered, and will not stop. No force overrides it.
+var ErrRefused = errors.New("the service has gone on to another release")
+
 // Groups reaches the groups of services and of instances.
 type Groups interface {
 	// Retire commits a group's tombstone.
@@ -43,6 +48,8 @@ type Request struct {
 	Directory Directory
 	// Archived says that the service has an archive.
 	Archived bool
+	// SetsAside says that the copies will be kept. A flush that fails is then only reported in the [Result].
+	SetsAside bool
 	// Force goes on after any failure, and reports that in the [Result].
 	Force bool
 }
@@ -59,7 +66,7 @@ type Result struct {
 func Stop(ctx context.Context, groups Groups, r Request) (Result, error) {
 	s, name := stopper{groups, r}, r.Service.ID.Name
 	if r.Archived && !r.Force {
-		if err := s.eachGroup(ctx, s.flush, s.flush); err != nil {
+		if err := s.eachGroup(ctx, s.flush, s.flush); err != nil && !r.SetsAside {
 			return Result{}, fmt.Errorf("nothing was changed, since the archive of %s may lack acknowledged writes (%w); "+
 				"try again, or use --force to delete it and lose them", name, err)
 		}
@@ -70,6 +77,8 @@ func Stop(ctx context.Context, groups Groups, r Request) (Result, error) {
 	var result Result
 	retired, err := s.retire(ctx, r.Service)
 	switch {
+	case errors.Is(err, ErrRefused):
+		return result, err
 	case err != nil && (!r.Force || ctx.Err() != nil):
 		return result, fmt.Errorf("the members of %s did not confirm that they have stopped, though they may yet (%w); "+
 			"try again, or use --force if they are gone for good", name, err)
@@ -81,7 +90,7 @@ func Stop(ctx context.Context, groups Groups, r Request) (Result, error) {
 			result.Unarchived = s.eachGroup(context.WithoutCancel(ctx), s.flush, s.retireAndFlush)
 		}
 	}
-	if result.Unarchived != nil && !r.Force {
+	if result.Unarchived != nil && !r.Force && !r.SetsAside {
 		return result, fmt.Errorf("%s has stopped, but nothing is erased, since its archive may lack acknowledged "+
 			"writes (%w); delete it again, with --force to lose them", name, result.Unarchived)
 	}

@@ -144,7 +144,12 @@ func (l *Ledger) rollBackTable(later *header, table *file, r io.Reader) error {
 func (l *Ledger) rollBackKey(later *header, from *file, s slot) error {
 	for _, tables := range []series{l.header.keys, l.header.ownKeys} {
 		for _, table := range tables {
-			if _, found, err := findSlot(l.dir, table, s.hash); found || err != nil {
+			if own, found, err := findSlot(l.dir, table, s.hash); found || err != nil {
+				// An earlier call made that table, and the ledger has been opened again since.
+				if found && own.outcome == outcomeRolledBack && table.closed && table.takesOver == (tableName{}) &&
+					s.outcome != outcomeRolledBack {
+					table.takesOver = tableName{later.salt, from.number}
+				}
 				return err
 			}
 		}

@@ -23,7 +23,7 @@ func (m *Member) mayStartBelowFloor() bool {
 
 // copyIsUnwanted asks the primary. The answer is only a reason to start: the group's log decides what is erased.
 func (m *Member) copyIsUnwanted() bool {
-	record, _ := m.node.Catalog.Service(m.ID.Name)
+	record := m.record()
 	said, err := status.Ask(m.ctx, m.node.Peers, record.Primary, m.ID)
 	isOurs := func(each driver.MemberStatus) bool { return each.Node == m.node.Self && each.Kind == driver.Full }
 	return err == nil && said.Role == status.RolePrimary && !slices.ContainsFunc(said.Group.Members, isOurs)

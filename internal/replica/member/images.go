@@ -31,7 +31,7 @@ func (r *run) fetchKeptImages() {
 	if r.node.Clock() < time.Duration(k.due.Load()) {
 		return
 	}
-	record, _ := r.node.Catalog.Service(r.ID.Name)
+	record := r.record()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.stopped || k.cancel != nil || record.ID != r.ID {
@@ -75,7 +75,7 @@ func (r *run) awaitsKeptImages() bool {
 	if tried {
 		return false
 	}
-	record, _ := r.node.Catalog.Service(r.ID.Name)
+	record := r.record()
 	return record.ID == r.ID && len(r.missingImages(record)) > 0
 }
 

@@ -103,6 +103,8 @@ type Member struct {
 	setbacks setbacks
 	// noImage is set while the copy cannot run the current release, and noRoom while the node's disk is below its floor.
 	noImage, noRoom atomic.Pointer[lack]
+	// wasSuccessor spares all other members a look at the catalog for each request.
+	wasSuccessor atomic.Bool
 	// hasRun is set once a run has joined the group.
 	hasRun atomic.Bool
 	// noMount is set from when a primary's mount has failed until any succeeds.
@@ -152,11 +154,12 @@ func New(node *Node, record catalog.Service) *Member {
 		Vault: node.Vault, Peers: node.Peers, ImageSources: m.imageSources, Record: m.Record, Logger: m.logger,
 		Carrier:       m.carrier,
 		ImageHeadroom: func() int64 { return node.FileHeadroomOf(record.Tenant) },
-		Creating:      func() bool { record, _ := node.Catalog.Service(m.ID.Name); return record.State == catalog.Creating },
+		Creating:      func() bool { return m.record().State == catalog.Creating },
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Output, m.jobs = m.newOutput(), m.newJobRunner()
 	m.stepped.L = &m.mu
+	m.wasSuccessor.Store(m.catalog().isAwaited())
 	m.view.Store(new(m.next))
 	m.publishedSpec.Store(new(record.Spec))
 	m.publishedRelease.Store(uint64(record.Release))
@@ -372,7 +375,7 @@ func (m *Member) Record(kind, message string) { m.node.Events.Record(m.ID.Name, 
 // contacts returns the nodes that may be members.
 func (m *Member) contacts() []id.Node {
 	nodes := slices.Clone(m.view.Load().standing.nodes)
-	if record, ok := m.node.Catalog.Service(m.ID.Name); ok && record.ID == m.ID {
+	if record := m.record(); record.ID == m.ID {
 		nodes = append(nodes, record.Members...)
 	}
 	slices.Sort(nodes)

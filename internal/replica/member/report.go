@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/driftwell/driftwell/internal/consensus/driver"
@@ -83,7 +84,7 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 		r.Warnings = append(r.Warnings, release.ReadersNotice)
 	}
 	if v.lead != nil {
-		r.Plan = v.store.Plan()
+		r.Plan, r.AwaitsPermit = v.store.Plan(), v.lead.Reconciler.AwaitsPermit()
 		if outside := v.lead.OutsideState(); outside.Found() {
 			r.Redundant, r.UnreplicatedFiles, r.Warnings = false, outside.Files, append(r.Warnings, outside.Warning())
 		} else if doubt := v.lead.Doubt(leader.DoubtAge); doubt.Found() {
@@ -96,6 +97,16 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	}
 	if v.store != nil && v.store.Retired() {
 		r.Problem = "a delete or a restore has stopped the service, and has not finished; give that command again"
+		if next := m.record().Successor; next != nil && next.Decided {
+			r.Problem = "a restore has stopped the service, and is about to take its place"
+		}
+		return
+	}
+	if v.lead != nil && v.lead.AwaitsInheritance() { // It has no app, and is as ready as it can be once it has spread.
+		r.Serving, r.Problem = true, ""
+		if err := cmp.Or(v.run.space.ForWrite(0), v.run.checkSpread()); err != nil {
+			r.Redundant, r.Problem = false, err.Error()
+		}
 		return
 	}
 	p := v.primary()

@@ -31,6 +31,9 @@ type permits struct {
 	// crowded is [mover.Group.Crowded].
 	crowded atomic.Pointer[[]id.Node]
 
+	// refusedAt is when a copy last had to wait.
+	refusedAt atomic.Pointer[time.Time]
+
 	mu   sync.Mutex
 	held map[id.Node]heldPermit
 }
@@ -60,13 +63,21 @@ func (p *permits) obtain(ctx context.Context, permit placement.Permit) error {
 	permit = p.describe(ctx, permit)
 	err := p.grant(ctx, permit)
 	if err != nil && (!urgent || errors.Is(err, catalog.ErrConflict)) {
+		p.refusedAt.Store(new(time.Now()))
 		return fmt.Errorf("no permit for a copy at %s: %w", to, err)
 	}
+	p.refusedAt.Store(nil)
 	p.mu.Lock()
 	p.held[to] = heldPermit{Permit: permit, at: time.Now()}
 	p.mu.Unlock()
 	p.cfg.Changed.Broadcast()
 	return nil
+}
+
+// AwaitsPermit reports whether a copy is waiting for other services' copies to end.
+func (r *Reconciler) AwaitsPermit() bool {
+	refusedAt := r.permits.refusedAt.Load()
+	return refusedAt != nil && time.Since(*refusedAt) < catalog.PermitTTL
 }
 
 // waive reports whether a copy is to begin though its permit was refused. A service that is down waits for no other's
