@@ -58,6 +58,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Queued writes](queued-writes.md) | How can a site that is cut off take a write, with no consensus and no wall clock? |
 | [Stamps](stamps.md) | What dates a queued write, if no node's clock may? |
 | [The archive](archive.md) | How is any moment restored, without running a write twice? |
+| [A restore's successor](a-restores-successor.md) | How can a restore in place fail at any step, and leave a service that runs? |
 | [Proving a restore](proving-a-restore.md) | How does a restore know that it has every write of its time? |
 | [Readers](readers.md) | How can an unmodified app answer from a copy? |
 | [Tampering](tampering.md) | How is a reader kept from answering with data that it changed itself? |

@@ -37,8 +37,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### The archive
 
-- A restore in place records the new incarnation before its group has f+1 voters. If the founder loses power in between, it has no record of the group, or nobody can check its disk.
-  The service then waits for [the restore to be repeated](bugs/a-stranded-restore-needed-force.md). Nor is its room reserved, or its app tried, before the old group stops. All three need a record with two live incarnations.
 - A tombstone keeps no `private`, `sites` or release number, so [a restore can only ask](bugs/a-deleted-service-came-back-public.md). The restore of a backup does not even know to ask.
 
 ### Queued writes
@@ -285,7 +283,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 Independent tests at 60fc4d91, and of the fixes up to 00e82e37, left these. None has been repeated.
 
 - Seen once: a restore whose node was being drained waited two minutes, and then said that the app could not start, while it served.
-- Seen once: a restore whose app cannot start takes the service down, and prints no time to undo it by.
 - Seen once: one kill of a primary, after a clean restart of a node, began a new timeline. That costs a base.
 - A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
 - By reading: for a time before `upgrade finish`, a refused restore can offer a follower's late date as a proven one.

@@ -129,11 +129,9 @@ func (h *Host) awaitRedundant(
 				progress(now)
 			}
 		}
-		if reports.Reports[reports.Best].AwaitsPermit {
-			queued := operator.Progress{Phase: "waiting for other services' copies"}
-			if stall.Excuse(); stall.Advances(queued) {
-				progress(queued)
-			}
+		queued := operator.Progress{Phase: "waiting for other services' copies"}
+		if stall.Heed(reports) && stall.Advances(queued) {
+			progress(queued)
 		}
 		if stall.Over() && !slices.ContainsFunc(service.Members, func(o status.MemberStatus) bool { return o.Role == status.RoleCopying }) {
 			stall.Patience = stallTimeout + stallGrace

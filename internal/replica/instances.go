@@ -83,7 +83,7 @@ func (h *Host) saveRecord(instance id.Service) error {
 	}
 	record, _ := h.Catalog.Service(instance.Name)
 	if record.Of(instance).ID != instance {
-		return fmt.Errorf("%s has been replaced", instance)
+		return nil // It has been replaced, and its member is about to be stopped.
 	}
 	return h.saveRecordAs(instance, record)
 }

@@ -87,6 +87,7 @@ func (h *Host) Succeed(
 			return catalog.Service{}, err
 		}
 	}
+	m.Record("restore-decided", "the restored state has spread, so the service will now be stopped for it")
 	if record, err = h.awaitTakeOver(ctx, next); err != nil {
 		return catalog.Service{}, err
 	}
@@ -121,6 +122,7 @@ func (h *Host) prepareSuccessor(
 		return nil, catalog.Group{}, err
 	}
 	defer m.Engage()()
+	m.Record("restore-begun", "a restored state is being copied to other sites, while the service goes on")
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {

@@ -130,10 +130,10 @@ func (t *tending) takeOver(ctx context.Context, l *member.Lead, old catalog.Serv
 	stop := catalog.Stop{Reported: stopped.Reported, Archived: stopped.Unarchived == nil}
 	record, err := t.editSuccessor(ctx, old.ID.Name, catalog.TakeOver(t.m.ID, stop))
 	if ending := record.EndingOf(old.ID); err == nil && ending.Archived {
-		t.m.Record("replaced", fmt.Sprintf("a restore has taken over; `driftwell restore %s --at %s` undoes it",
+		t.m.Record("restore-finished", fmt.Sprintf("a restore has taken over; `driftwell restore %s --at %s` undoes it",
 			old.ID.Name, archive.FormatTime(ending.StoppedBy())))
 	} else if err == nil {
-		t.m.Record("replaced", "a restore has taken over; the archive may lack the end of the replaced state")
+		t.m.Record("restore-finished", "a restore has taken over; the archive may lack the end of the replaced state")
 	}
 	return err
 }

@@ -608,6 +608,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`verify` passed a copy whose index was damaged](verify-passed-a-damaged-index.md)
 - [A restore waited a minute for a copy at a site that had just been lost](a-restore-waited-for-a-dead-copy.md)
 - [One power cut made a restore need `--force`](a-stranded-restore-needed-force.md)
+- [A restore that failed left its service down](a-failed-restore-left-the-service-down.md)
+- [A restore gave up on a copy that was only slow, or waiting its turn](a-restore-gave-up-on-a-slow-copy.md)
 - [A command that reached an old node skipped the new checks](a-command-reached-an-old-node.md)
 - [A node that went back erased the writes that it took after a deletion](going-back-erased-late-writes.md)
 - [A revoked token worked while the catalog was sealed](a-revoked-token-worked-in-a-sealed-catalog.md)

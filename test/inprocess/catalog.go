@@ -23,6 +23,8 @@ type registry struct {
 	writeTime time.Duration
 	// hostsTaken says that other services now have all of this one's hosts.
 	hostsTaken atomic.Bool
+	// permitsTaken says that their copies have all the permits.
+	permitsTaken atomic.Bool
 
 	nodesMu sync.Mutex // once machines run, nodes is replaced and never changed
 	revoked []catalog.Node
@@ -170,8 +172,14 @@ func (r *registry) NodesChanged() <-chan struct{}                 { return r.nod
 func (*registry) Revoked(id.Node) bool                            { return false }
 func (*registry) ListsNodesFor(id.Service) bool                   { return true }
 func (*registry) Draining() bool                                  { return false }
-func (*registry) Grant(context.Context, placement.Permit) error   { return nil }
 func (*registry) Release(context.Context, placement.Permit) error { return nil }
+
+func (r *registry) Grant(context.Context, placement.Permit) error {
+	if r.permitsTaken.Load() {
+		return catalog.ErrConflict
+	}
+	return nil
+}
 
 func (m mirror) Reincarnate(_ context.Context, old id.Service, founder id.Node) (record catalog.Service, err error) {
 	err = m.write(func(s *catalog.Service) bool {

@@ -1,9 +1,12 @@
 package inprocess
 
 import (
+	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,6 +25,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	listing "github.com/driftwell/driftwell/internal/replica/directory"
 	"github.com/driftwell/driftwell/internal/replica/founding"
+	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -252,4 +256,47 @@ func TestARestoreGivesWayToALastMomentsDeploy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (u *undoing) addFile(name string, data []byte) {
+	file := testkit.Must(u.Staged.Head.Create(volume.RootInode, name, volume.NewFile{Mode: 0o644}, 0))
+	testkit.Must(u.Staged.Head.WriteAt(file.Inode, data, 0, 0))
+}
+
+// checkOutlasts expects a restore to be still waiting after two minutes, with the service up, and to succeed after then.
+func (u *undoing) checkOutlasts(then func()) {
+	outcome := u.begin(u.t.Context())
+	time.Sleep(2 * time.Minute)
+	if len(outcome) > 0 {
+		u.t.Fatalf("the command has ended with %v", <-outcome)
+	} else if code := u.bookOnce(u.machines[0], "meanwhile"); code != http.StatusCreated {
+		u.t.Errorf("a write got %d while the restore waited", code)
+	}
+	then()
+	testkit.Check(u.t, <-outcome)
+	u.checkRestored(u.machines[0])
+}
+
+func TestARestoreWaitsForOtherServicesCopies(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUndoing(t, 3)
+		u.addFile("needs-a-permit", bytes.Repeat([]byte{1}, 17<<20))
+		u.registry.permitsTaken.Store(true)
+		u.checkOutlasts(func() { u.registry.permitsTaken.Store(false) })
+	})
+}
+
+func TestARestoreWaitsForALongListOfFiles(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUndoing(t, 3)
+		random, name := rand.NewChaCha8([32]byte{}), make([]byte, 189)
+		for range 25_000 {
+			testkit.Must(random.Read(name))
+			u.addFile(base64.URLEncoding.EncodeToString(name), nil)
+		}
+		u.net.update(func() {
+			u.net.bulkBytesPerSecond[[2]string{"a", "b"}], u.net.bulkBytesPerSecond[[2]string{"a", "c"}] = 32e3, 32e3
+		})
+		u.checkOutlasts(func() { u.net.update(func() { clear(u.net.bulkBytesPerSecond) }) })
+	})
 }

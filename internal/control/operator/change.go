@@ -55,6 +55,7 @@ func (cl *Client) Change(ctx context.Context, name string, request mover.Request
 			return errors.Join(carriedOut(request, reply.Plan, status), fmt.Errorf("the primary is at %s, but the app does not start there: %s; "+
 				"`driftwell logs %s` shows what it printed. It is tried again and again, and a deploy can replace it", status.Primary.Node, status.Problem, name))
 		}
+		stall.Heed(c)
 		now := planProgress(reply.Plan, status, c)
 		if progress(now); !stall.Advances(now) && stall.Over() {
 			return fmt.Errorf("there has been no progress for %v (%s); the group goes on trying, and `driftwell status %s` and `driftwell events %[3]s` show how it stands",

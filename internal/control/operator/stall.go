@@ -3,6 +3,7 @@ package operator
 import (
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -29,8 +30,19 @@ func (s *Stall) Advances(p Progress) bool {
 	return true
 }
 
-// Excuse counts the time so far as a wait in a queue, which is no stall.
-func (s *Stall) Excuse() { s.since = time.Now() }
+// Heed takes in what no [Progress] shows: that a copy's bytes arrive, or that it waits for those of other services.
+// It reports whether one does wait.
+func (s *Stall) Heed(reports *status.Reports) (isQueued bool) {
+	for node, r := range reports.Reports {
+		if isQueued = isQueued || r.AwaitsPermit; r.ReceivedBytes > 0 {
+			s.Advances(Progress{Phase: "receiving", Node: node, Done: r.ReceivedBytes})
+		}
+	}
+	if isQueued {
+		s.since = time.Now()
+	}
+	return isQueued
+}
 
 // Over reports whether the patience has run out.
 func (s *Stall) Over() bool { return time.Since(s.since) > s.Patience }

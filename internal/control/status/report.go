@@ -116,7 +116,9 @@ type Report struct {
 	MissesImage bool `json:",omitempty"`
 	// Declines is set if the node is at its limit of open files or memory, or has a slow disk, and so takes no new members.
 	Declines bool
-	// AwaitsPermit, from a primary, says that its next copy waits for those of other services.
+	// ReceivedBytes counts all that has arrived of the member's copy, from the list of its files on.
+	ReceivedBytes int64 `json:",omitempty"`
+	// AwaitsPermit says that this copy, or a primary's next one, waits for those of other services.
 	AwaitsPermit bool `json:",omitempty"`
 	// CopyNeedsBytes, from a full copy, is the room that another node needs for one.
 	CopyNeedsBytes int64

@@ -34,6 +34,7 @@ func (m *Member) Report() (r status.Report) {
 	r.Role = status.RoleOf(r.Group.Kind, r.Group.HasCopy)
 	r.Indexing, r.ImageBytes = r.Role == status.RoleCopying, m.Sandbox.FetchedBytes()
 	r.AwaitsImages = v.run.awaitsKeptImages()
+	r.ReceivedBytes, r.AwaitsPermit = v.run.receivedBytes.Load(), v.run.awaitsFetch.Load()
 	if s := v.suspended; s != nil {
 		r.Version, r.StateBytes, r.DiskBytes = s.stats.Version, s.stats.StateBytes, s.stats.DiskBytes
 		if releases := m.releases.Load(); releases != nil {

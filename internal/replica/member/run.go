@@ -58,6 +58,10 @@ type run struct {
 	offer      atomic.Pointer[offer]
 	copying    atomic.Pointer[fetchProgress]
 	keptImages keptImages
+	// awaitsFetch is set while a fetch waits for the node's others. Only the one that runs uses fetchAttempts.
+	awaitsFetch   atomic.Bool
+	receivedBytes atomic.Int64
+	fetchAttempts int
 	// partial is the last fetch's partial copy, if any. refusedRead is set when a read is refused during a fetch.
 	partial     atomic.Pointer[partial.Copy]
 	refusedRead atomic.Bool

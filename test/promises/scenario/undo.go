@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -21,6 +22,8 @@ var (
 	laterAreUndone  = Promise{"a write that was saved after the chosen time is undone, and its retry is told so", 122}
 	undoneIsTrue    = Promise{"a write that is told rolled-back is not in the log", 122}
 	undoneRunsOnce  = Promise{"no write runs twice across a restore, or vanishes without rolled-back", 122}
+	needsNoOperator = Promise{"after a power cut in a restore, the service takes writes without any command", 228}
+	decidedFinishes = Promise{"a restore that has been decided finishes without its node", 228}
 	forkIsPrivate   = Promise{"no gateway serves a fork", 123}
 )
 
@@ -34,6 +37,8 @@ func undoScenarios() []Scenario {
 			Play: func(s *Stage) { undo(s, func(string) { s.Wait(s.Between(100*ms, 1500*ms)) }) }},
 		{Name: "undo-stranded", About: "it does so before the restored group has a second voter", Nodes: 3, Service: service,
 			Topology: map[string]any{"rtt_ms": farApart}, Play: undoStranded},
+		{Name: "undo-orphaned", About: "it does so as the old group is being stopped", Nodes: 3, Service: service,
+			Topology: map[string]any{"rtt_ms": farApart}, Play: undoOrphaned},
 		{Name: "private-fork", About: "a fork under load, and restarts", Nodes: 3, Service: service, Play: privateFork},
 	}
 }
@@ -69,32 +74,69 @@ func (u *undoing) failOver() {
 }
 
 func undoStranded(s *Stage) {
-	stranded := undo(s, func(primary string) {
-		machines, err := s.Look()
-		s.Must(err)
-		for deadline := time.Now().Add(failoverBound); time.Now().Before(deadline); s.Wait(5 * ms) {
-			if s.isStranded(primary) {
-				// A command may take longer to cut the power than the group takes to find its voters.
-				node, err := os.FindProcess(machines.Node(primary).Pid)
-				s.Must(err)
-				s.Must(node.Signal(syscall.SIGSTOP))
-				return
-			}
-		}
+	var stranded bool
+	undo(s, func(primary string) {
+		stranded = !strings.Contains(s.freezeAt(primary, "restore-begun"), "event=promoted service="+undoneService)
 	})
 	s.Meets(stranded, "a restored group whose only voter had lost power")
 }
 
-// isStranded reports whether a node restored the service, and then gave no other a vote.
-func (s *Stage) isStranded(node string) bool {
-	log, err := os.ReadFile(s.Node(node).Log)
-	s.Must(err)
-	_, since, restored := strings.Cut(string(log), "event=restored")
-	return restored && !strings.Contains(since, "event=promoted service="+undoneService)
+func undoOrphaned(s *Stage) {
+	var orphaned bool
+	repeated := undo(s, func(primary string) {
+		orphaned = !strings.Contains(s.freezeAt(primary, "restore-decided"), "event=restore-finished")
+	})
+	s.Meets(orphaned, "a restore whose node had lost power between its decision and its end")
+	s.Claim(decidedFinishes, !repeated, "the command had to be given again")
 }
 
-// undo cuts the primary's power once interruptAfter returns, unless that is nil. It reports whether that stranded it.
-func undo(s *Stage, interruptAfter func(primary string)) (stranded bool) {
+// freezeAt stops a node's process once it has logged an event, and returns what it has logged since.
+// A command may take longer to cut the power than the node takes for its next step.
+func (s *Stage) freezeAt(name, event string) (since string) {
+	machines, err := s.Look()
+	s.Must(err)
+	node, err := os.FindProcess(machines.Node(name).Pid)
+	s.Must(err)
+	hasLogged := func() (found bool) {
+		log, err := os.ReadFile(s.Node(name).Log)
+		s.Must(err)
+		_, since, found = strings.Cut(string(log), "event="+event)
+		return found
+	}
+	for deadline := time.Now().Add(failoverBound); !hasLogged(); s.Wait(5 * ms) {
+		if time.Now().After(deadline) {
+			s.Must(fmt.Errorf("%s has logged no %s", name, event))
+		}
+	}
+	s.Must(node.Signal(syscall.SIGSTOP))
+	hasLogged()
+	return since
+}
+
+// awaitWrite returns once a new write has been saved.
+func (u *undoing) awaitWrite() bool {
+	c := u.NewClient()
+	return u.stage.Await(needsNoOperator, recoveryBound, func() error {
+		if a := c.Send(c.NewRequest(chain.Order{})); !a.Saved() {
+			return fmt.Errorf("(%v)", a)
+		}
+		return nil
+	})
+}
+
+// isRestored reports whether a restore has taken over within the time of a failover.
+func (s *Stage) isRestored() bool {
+	return s.Poll(failoverBound, func() error {
+		if !strings.Contains(s.Run("events", undoneService).Stdout, "restore-finished") {
+			return errors.New("no restore has finished")
+		}
+		return nil
+	}) == nil
+}
+
+// undo cuts the primary's power once interruptAfter returns, unless that is nil. The service must then come back by
+// itself, restored or as it was. undo reports whether the restore had to be repeated.
+func undo(s *Stage, interruptAfter func(primary string)) (repeated bool) {
 	interrupt := interruptAfter != nil
 	s.Must(s.Run("deploy", s.specFile(map[string]any{"name": undoneService}), "--primary", "a").Err())
 	u := &undoing{stage: s, recorder: record.NewRecorder()}
@@ -126,17 +168,21 @@ func undo(s *Stage, interruptAfter func(primary string)) (stranded bool) {
 		s.Meets(outlasted || err != nil, "a power loss during the restore")
 	}
 	if err != nil && interrupt {
-		stranded = s.isStranded(primary)
-		err = s.Poll(recoveryBound, func() error { return s.Operate(restore...) })
+		if !u.awaitWrite() {
+			return false
+		}
+		if err, repeated = nil, !s.isRestored(); repeated {
+			err = s.Poll(recoveryBound, func() error { return s.Operate(restore...) })
+		}
 	}
 	if s.Claim(restoreSucceeds, err == nil, "%v", err); err != nil {
-		return stranded
+		return repeated
 	}
 	u.ended = u.recorder.Now()
 	u.failOver()
 	u.Stop()
 	u.judge(u.retryAll(), u.readLog())
-	return stranded
+	return repeated
 }
 
 // retryAll sends every write again until it has a final response, and returns those by write.
