@@ -419,12 +419,10 @@ func TestARestoreWhoseNodeLosesPowerCanBeRepeated(t *testing.T) {
 		c.Must(errors.Join(syscall.Kill(pid, syscall.SIGSTOP), c.PowerOff(t.Context(), node), cmd.Process.Kill()))
 		_ = cmd.Wait() // it reports the kill
 		c.Must(c.Start(t.Context(), node))
-		if _, err := c.Try("restore", s.Name, "--at", then, "--yes"); err != nil {
-			if t.Log(phase, err); !strings.Contains(err.Error(), "--force") {
-				t.FailNow()
-			}
-			c.Run("restore", s.Name, "--at", then, "--yes", "--force")
-		}
+		c.Eventually("a restore without force, once the last has finished or been dropped", func() error {
+			_, err := c.Try("restore", s.Name, "--at", then, "--yes")
+			return err
+		})
 		s.Expect("409 rolled-back", "paris-1", "POST /notes", phase, "Idempotency-Key", phase)
 		expectNotes(s, "kept")
 	}
