@@ -37,7 +37,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### The archive
 
-- A tombstone keeps no `private`, `sites` or release number, so [a restore can only ask](bugs/a-deleted-service-came-back-public.md). The restore of a backup does not even know to ask.
+- By reading, a copy under another name can still refuse a key that its original passes on, [if the gateway that made it had seen no response since before the restore](bugs/a-restored-copy-refused-its-originals-keys.md).
 
 ### Queued writes
 

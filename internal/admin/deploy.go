@@ -46,6 +46,9 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	first := release.Request{Reason: "deploy", Code: request.code(declared)}
 	if request.Restore {
 		first.Reason, first.EarlierCallers, first.FormerHosts = "restore", request.Callers, request.Hosts
+		if err := s.checkSafeguards(r.Context(), request, declared); err != nil {
+			return Deployed{}, err
+		}
 		for _, caller := range request.Callers {
 			if err := spec.CheckCaller(caller); err != nil {
 				return Deployed{}, release.Refusef("the backup's idempotency.caller: %v", err)
@@ -175,6 +178,9 @@ func (s *Server) receive(
 	ctx context.Context, service catalog.Service, request Deployment, payload io.Reader,
 ) (material founding.Material, _ error) {
 	if request.Restore {
+		if err := s.checkFiles(request, service.Spec); err != nil {
+			return material, err
+		}
 		if err := s.Catalog.RecordSources(ctx, service.ID, request.Sources); err != nil {
 			return material, err
 		}

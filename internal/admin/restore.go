@@ -206,7 +206,10 @@ func (x *restoration) prepare(ctx context.Context) (err error) {
 	if err := x.moment.ReadImage(ctx, func(pack io.Reader) error {
 		meter := &operator.Meter{Report: func(p operator.Progress) { x.imageBytes = p.Done }}
 		return x.receiveImage(ctx, catalog.Service{Tenant: x.owner}, x.Deployment, io.TeeReader(pack, meter))
-	}); err != nil || x.Fork {
+	}); err != nil {
+		return err
+	}
+	if err := x.checkFiles(x.Deployment, x.declared); err != nil || x.Fork {
 		return err
 	}
 	if x.ledger, err = x.Restorer.OpenLedger(x.staged.Head, x.declared); err != nil {
@@ -266,7 +269,7 @@ func (x *restoration) create(context.Context) (Deployed, error) {
 			if x.Fork {
 				return founding.Material{Staged: x.staged}, nil
 			}
-			err := cmp.Or(x.ledger.ForgetExpired(), x.Catalog.RecordSources(ctx, service.ID, x.moment.Code.Sources))
+			err := cmp.Or(x.ledger.ForgetExpired(), x.Catalog.RecordSources(ctx, service.ID, x.moment.Sources()))
 			return founding.Material{Staged: x.staged}, err
 		})
 }

@@ -212,7 +212,10 @@ func (r *restoration) open(ctx context.Context, location string, progress *displ
 		return nil, err
 	}
 	r.Location, r.Bytes = location, size
-	snapshot, err := backup.NewReader(io.TeeReader(source, progress.meter("reading the backup", size)))
+	meter := &operator.Meter{Progress: operator.Progress{Phase: "reading the backup", Total: size}}
+	meter.Report = func(operator.Progress) {} // No bar may be drawn over a question.
+	defer func() { meter.Report = progress.show }()
+	snapshot, err := backup.NewReader(io.TeeReader(source, meter))
 	if err == nil {
 		r.Manifest, r.rest, err = readManifest(snapshot)
 	}
@@ -240,12 +243,16 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 			}()
 		}
 	}
-	file, target, err := r.chooseTarget(r.Service.Name)
+	request := admin.Deployment{
+		ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true, Sources: r.RestoredFrom(),
+	}
+	_, target, err := r.chooseGuarded(cmd, client, r.Service.Name, &request)
 	if err != nil {
 		return deployed, err
 	}
-	request := admin.Deployment{Spec: file.text, ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true, Sources: r.RestoredFrom()}
-	request.Key = id.KeyOf(target)
+	if target != r.Service.Name {
+		request.Sources = request.Sources.Parting(r.Service.Incarnation, r.Version)
+	}
 	if original, err := spec.Parse("", []byte(r.Spec)); err == nil {
 		request.Callers = append([][]string{original.Idempotency.Caller}, r.Callers...)
 		request.Hosts = slices.Concat([]string{original.Name}, original.Hosts, r.FormerHosts)

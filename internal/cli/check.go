@@ -124,7 +124,7 @@ func (f *checkFlags) try(ctx context.Context, file specFile, samples []appcheck.
 		return nil, file.unusableImage(err)
 	}
 	if f.importDir != "" {
-		config.State = func() (io.Reader, func()) { return tarball.Packed(ctx, f.importDir, false) }
+		config.State = func() (io.Reader, func()) { return tarball.Packed(ctx, f.importDir, false, file.Scratch...) }
 	}
 	return appcheck.Run(ctx, config)
 }

@@ -176,11 +176,11 @@ func deploy(ctx context.Context, client *admin.Client, file specFile, request ad
 
 	var state io.Reader
 	if importDir != "" {
-		total, err := tarball.DirBytes(importDir)
+		total, err := tarball.DirBytes(importDir, file.Scratch...)
 		if err != nil {
 			return admin.Deployed{}, fmt.Errorf("read %s: %w", importDir, err)
 		}
-		tar, stop := tarball.Packed(ctx, importDir, false)
+		tar, stop := tarball.Packed(ctx, importDir, false, file.Scratch...)
 		defer stop()
 		state = io.TeeReader(tar, progress.meter("sending the state", total))
 	}

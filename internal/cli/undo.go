@@ -94,11 +94,10 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 		return rehearse(cmd, client, name, request.Moment.ArchiveSource, chosen)
 	}
 	r.Spec, r.isQuiet = chosen.Spec, chosen.Existing != nil && r.makesCopyOf(name)
-	file, target, err := r.chooseTarget(name)
+	file, target, err := r.chooseGuarded(cmd, client, name, &request.Deployment)
 	if err != nil {
 		return err
 	}
-	request.Deployment.Spec, request.Deployment.Key = file.text, id.KeyOf(target)
 	isInPlace := target == name && chosen.Existing != nil
 	if r.isQuiet {
 		request.Fork, request.WithSecrets = true, r.keeps.secrets
@@ -125,9 +124,6 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 		if chosen.Silent && !r.force {
 			return &admin.Error{Code: admin.Unavailable, Message: "nothing was changed: " + name + " has no primary that " +
 				"could confirm that it has stopped; bring its members back, or use --force if they are gone for good"}
-		}
-		if shown, _ := spec.Parse("", []byte(chosen.Spec)); shown.Private && !file.Private {
-			note(cmd, "Warning: %s lacks `private`, so this makes %s public.", file.path, name)
 		}
 		if err := r.confirmReplacing(cmd, name); err != nil {
 			return err

@@ -101,18 +101,16 @@ func TestOnlyAPredecessorsKeyIsInherited(t *testing.T) {
 	}
 }
 
-// The original runs on, and passes its keys to the service that was restored from it. The record does not say at which
-// version they parted, so the ledger takes such a key for one that it may have forgotten, and refuses it.
+// The original runs on, and passes its keys to the service that was restored from it.
 func TestAKeyThatASourceMadeAfterTheRestoreIsNotInherited(t *testing.T) {
-	if testkit.KnownBug(t, "a later key of the source is inherited") {
-		return
-	}
-	w := newWorld(t)
-	w.set("a", primaryAt("a", 5))
-	w.svc.Predecessors = []id.Incarnation{1}
-	w.do(request(http.MethodPost, "/", "", headerKey, exchange.OwnKey(1, 1_000_000)))
-	if exchange.InheritedKey.In(w.attempts[0].req.Header) {
-		t.Error("a later key of the source is inherited")
+	for born, want := range map[id.Version]bool{99: true, 100: false, 1_000_000: false} {
+		w := newWorld(t)
+		w.set("a", primaryAt("a", 5))
+		w.svc.Predecessors, w.svc.PartedAt = []id.Incarnation{1}, map[id.Incarnation]id.Version{1: 100}
+		w.do(request(http.MethodPost, "/", "", headerKey, exchange.OwnKey(1, born)))
+		if got := exchange.InheritedKey.In(w.attempts[0].req.Header); got != want {
+			t.Errorf("a key of version %d is inherited: %t", born, got)
+		}
 	}
 }
 

@@ -47,7 +47,7 @@ func (d directory) describe(record *catalog.Service) gateway.Service {
 	svc := gateway.Service{
 		ID: record.ID, Tenant: record.Tenant, Release: record.Release, Spec: &record.Spec, Router: record.Router, TokenKey: record.TokenKey,
 		SourceKeys: record.RestoredFrom.TokenKeys, KeylessSources: record.RestoredFrom.Keyless(), Predecessors: record.Predecessors(),
-		Members: record.Members, Primary: record.Primary,
+		Members: record.Members, Primary: record.Primary, PartedAt: record.RestoredFrom.PartedAt,
 	}
 	if before := record.RestoredFrom.UnlistedBefore; before != 0 { // A service that runs here may pass its keys on, and those must run.
 		svc.MayPrecede = func(incarnation id.Incarnation) bool { return incarnation < before && !d.mirror.InUse(incarnation) }

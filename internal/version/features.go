@@ -32,6 +32,10 @@ var (
 	ProgressReports = Feature{since: 4}
 	// CallsAtStart is the spec's `calls_at_start`.
 	CallsAtStart = Feature{since: 4}
+	// LastInTombstone keeps a deleted service's last version, release and safeguards: catalog.Ending.Last.
+	LastInTombstone = Feature{since: 4}
+	// PartedSources records the version at which a restored copy left its original: catalog.Sources.PartedAt.
+	PartedSources = Feature{since: 4}
 	// Successors lets a restore in place found its group beside the one that serves: catalog.Service.Successor.
 	Successors = Feature{since: 4}
 )

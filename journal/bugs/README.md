@@ -298,7 +298,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A site that is cut off refused a browser's session reads](a-cut-off-site-refuses-a-browsers-session-reads.md)
 - [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
 - [A challenge, or a redirect from a read route, used a key up](a-challenge-used-a-key-up.md)
-- [A service that was restored under another name refuses the keys that its original passes on (open)](a-restored-copy-refused-its-originals-keys.md)
+- [A service that was restored under another name refused the keys that its original passed on](a-restored-copy-refused-its-originals-keys.md)
 - [With `key: host`, requests pass by every rule that names a host](a-key-in-the-host-passed-by-the-rules-for-that-host.md)
 - [A move resets a slow WebSocket, which loses committed messages](a-move-reset-a-slow-websocket.md)
 - [With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes](a-replaced-primary-acknowledged-a-write-that-changed-nothing.md)
@@ -579,10 +579,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Sound image archives were refused](sound-image-archives-were-refused.md)
 - [A late PROXY header reached the app](a-late-proxy-header-reached-the-app.md)
 - [Pages at other origins could not read most refusals](other-origins-could-not-read-a-refusal.md)
-- [A link from a scratch directory fails an import (open)](a-link-from-scratch-failed-an-import.md)
 - [Some gRPC trailers vanished](some-grpc-trailers-vanished.md)
+- [A link from a scratch directory failed an import](a-link-from-scratch-failed-an-import.md)
 - [`restore --check` refused a sound backup on another CPU](a-backup-was-invalid-on-another-cpu.md)
-- [A seed or an image loses extended attributes (open)](a-seed-lost-its-attributes.md)
+- [A seed or an image lost extended attributes](a-seed-lost-its-attributes.md)
 - [An instance issues tokens that are later refused (open)](an-instance-issued-tokens.md)
 - [`check` made an API and uploads static](check-made-a-prefix-static.md)
 - [A Compose file's one-off job ran at every start](a-one-off-job-ran-at-every-start.md)

@@ -7,10 +7,11 @@ A restore exited 0 with no warning, and brought back a public service with the o
 
 **Cause.** The archive's last release was taken for the service's last.
 
-**Fix.** It counts as the last only if its timeline ends in the group's tombstone, or the catalog's record agrees.
-Otherwise the command says what may be lost, and needs a confirmation. A service that is only down keeps the catalog's
-`private` and `sites`. Keeping those in the tombstone would be better, but changes the record's format.
+**Fix.** The tombstone keeps the group's last version, release, `private`, `sites` and `archive: none`. A restore from
+the archive or from a backup keeps those three. It needs a confirmation if a `--spec` lacks one, or if the archive lacks
+the last release, and so perhaps a secret. A node refuses a backup whose client has not asked.
 
-**Tests.** `TestARestoreShowsNothingAndBringsBackNoSecretUnasked`.
+**Tests.** `TestARestoreShowsNothingAndBringsBackNoSecretUnasked`, `TestWhatARestoreNeedsIsRecordedOnceTheClusterIsUpgraded`.
 
-**Cost.** The restore of a service whose deletion was forced, or not archived, needs `--yes`.
+**Cost.** A field in the tombstone, at cluster version 4. The restore of a service whose deletion was forced, or not
+archived, needs `--yes`.

@@ -1,11 +1,13 @@
-# A link from a scratch directory fails an import
+# A link from a scratch directory failed an import
 
-**How it showed.** With `scratch: [tmp]`, a deploy failed because `uploads/photo` was also `tmp/photo`.
+**How it showed.** With `scratch: [tmp]`, and `uploads/photo` a hard link to `tmp/photo`, `deploy --import` failed.
 
-**Found by.** An independent test of imports at 60fc4d91.
+**Found by.** An independent test of backups at 60fc4d91.
 
-**Cause.** A file's bytes travel under its first name, and the node drops those that are in scratch.
+**Cause.** A file's bytes travel under its first name, and the node skipped that one.
 
-**Still open.** To try: leave out scratch directories as the files are packed.
+**Fix.** Whoever packs a directory leaves out what is in its scratch directories, also for an image and a seed.
 
-**Tests.** `TestAFileThatAlsoHasANameInScratchIsImported`, which is expected to fail.
+**Tests.** `TestAFileThatAlsoHasANameInScratchIsImported`.
+
+**Cost.** None.

@@ -7,9 +7,9 @@
 
 **Cause.** `files` travel in the image's pack, and only the state directories were compared.
 
-**Fix.** A restore, and its `--check`, refuse a spec that needs a file, a seed or a sidecar that the pack lacks. A file
-that has changed under the same source path is not noticed.
+**Fix.** A restore, and its `--check`, refuse a spec that needs a file, a seed or a sidecar that the pack lacks. The
+command also sends a hash of each source that it finds on its machine, and the node compares that with the image.
 
-**Tests.** `TestARestoreRefusesWhatTheImageLacks`.
+**Tests.** `TestARestoreRefusesWhatTheImageLacks`, `TestFilesThatHaveChangedSinceTheyWerePackedAreFound`.
 
 **Cost.** Such a change takes a deploy after the restore.

@@ -1,11 +1,17 @@
-# A seed or an image loses extended attributes
+# A seed or an image lost extended attributes
 
-**How it showed.** After a deploy, files had no `user.*` attributes. A seed's hard link had become a second file, and its `.wh.notes` was gone.
+**How it showed.** A deploy succeeded, and a file's `user.*` attribute was gone. In a seed, two names of one file also
+became two files, and `.wh.notes` was missing.
 
-**Found by.** An independent test of imports at 60fc4d91.
+**Found by.** An independent test of backups at 60fc4d91.
 
-**Cause.** A seed travels as a layer, which is written without attributes or links. Unpacking drops a layer's attributes, and takes `.wh.` for a deletion.
+**Cause.** A seed travelled as a layer of an image, with neither attributes nor links, and nodes dropped all attributes
+of layers.
 
-**Still open.** To try: carry a seed as an import is carried, and keep an image's `user.*` attributes other than the overlay's.
+**Fix.** A seed that has any of those travels as one tar inside the layer, and is imported from that. A node of the
+previous release refuses it. Nodes keep an image's `user.*` attributes, but for the overlay's own.
 
-**Tests.** `TestAnImageKeepsItsExtendedAttributes`, which is expected to fail. None covers a seed.
+**Tests.** `TestASeedKeepsItsAttributesLinksAndNames`, `TestAnImageKeepsItsExtendedAttributes`.
+
+**Cost.** Such a seed has a new digest. An image is refused if a node's disk cannot hold its attributes. One that a node
+unpacked before its upgrade stays without them there.

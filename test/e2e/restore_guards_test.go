@@ -119,7 +119,15 @@ func TestARestoreShowsNothingAndBringsBackNoSecretUnasked(t *testing.T) {
 	c.Run("delete", s.Name)
 	expectFailure(c, []string{"restore", s.Name, "--at", then}, "replaced a secret", "`private`")
 	withStdin(c, "PASSWORD=other", "restore", file, "--name", "renamed", "--secrets", "-")
-	expectNotes(&rig.Service{Cluster: c, Name: "renamed"}, "kept")
+	(&rig.Service{Cluster: c, Name: "renamed"}).Expect("404 unknown-service", "paris-1", "GET /notes", "")
+	c.Run("restore", s.Name, "--at", then, "--yes")
+	s.Expect("404 unknown-service", "paris-1", "GET /notes", "")
+
+	c.Run("delete", s.Name)
+	public := []string{"restore", file, "--spec", c.WriteSpec(s.Spec)}
+	expectFailure(c, public, "`private: true`", "--yes")
+	withStdin(c, "PASSWORD=other", append(public, "--yes", "--secrets", "-")...)
+	expectNotes(s, "kept")
 }
 
 // postToAdmin makes a request that the client would not, and returns the response.

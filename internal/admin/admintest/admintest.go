@@ -188,3 +188,6 @@ func (i *Images) Has(digest string) bool {
 	_, ok := i.digests.Load(digest)
 	return ok
 }
+
+// Get returns an image that has no files.
+func (*Images) Get(string) (*image.Image, error) { return &image.Image{}, nil }

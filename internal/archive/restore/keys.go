@@ -48,8 +48,18 @@ func (m *Moment) CarryKeys(
 	}
 	if m.Answers() {
 		note(m.CarryLiveKeys(ctx, into))
+		// Without an answer, all of the original's keys count as inherited.
+		m.keysThrough, _ = m.Operator.CommittedVersion(ctx, m.Record.ID)
 	}
 	return failures
+}
+
+// Sources returns those of a new service that begins at the moment, once [Moment.CarryKeys] has been called.
+func (m *Moment) Sources() catalog.Sources {
+	if m.keysThrough == 0 {
+		return m.Code.Sources
+	}
+	return m.Code.Sources.Parting(m.Record.ID.Incarnation, m.keysThrough)
 }
 
 // ContinuedBy returns another cluster's moment as the past of a service that this cluster has deleted. The result

@@ -18,7 +18,8 @@ import (
 
 // Outdated explains [Moment.MayBeOutdated] to a user.
 const Outdated = "the archive may lack the service's last releases. If those replaced a secret, the old value comes " +
-	"back. If they set `private` or `sites`, give a --spec that does too"
+	"back. If they set `private` or `sites`, and it was deleted before the upgrade to 0.4.0, " +
+	"give a --spec that does too"
 
 // timelinesSince returns the moment's timeline and all later ones, newest first.
 func (m *Moment) timelinesSince(ctx context.Context) ([]archive.Timeline, error) {
@@ -50,7 +51,7 @@ func (m *Moment) findLatest(ctx context.Context) (archive.Release, error) {
 			return r, err
 		} else if m.sharesTenant(r) {
 			m.MayBeOutdated = !m.isLast(ctx, t, r)
-			r.Spec = m.withRecordedSafeguards(r.Spec)
+			r.Spec = m.Safeguards.AddTo(r.Spec)
 			return r, nil
 		}
 	}
@@ -60,28 +61,18 @@ func (m *Moment) findLatest(ctx context.Context) (archive.Release, error) {
 // isLast reports whether a timeline's last release is known to be the service's. A deploy may have ended the archiving.
 func (m *Moment) isLast(ctx context.Context, t archive.Timeline, r archive.Release) bool {
 	isLater := func(other id.Incarnation) bool { return other > t.Service.Incarnation }
-	switch {
+	switch last := m.Record.EndingOf(t.Service).Last; {
 	case !m.Owner.Remembers(t):
 		return true // Its cluster is lost, so nothing else is left of it.
 	case slices.ContainsFunc(m.Owner.Served(), isLater):
 		return false
 	case m.Record.State == catalog.Ready:
 		return m.Record.Release <= r.Number
+	case last.Version != 0 || last.Release > r.Number:
+		return last.Release <= r.Number
 	}
 	end, err := t.PlanEnd(ctx)
 	return err == nil && end.Retired
-}
-
-// withRecordedSafeguards gives a spec those that the catalog has, which it keeps while a service is down.
-func (m *Moment) withRecordedSafeguards(text string) string {
-	recorded, changes := cmp.Or(m.Parent, m.Origin).Record.Spec, map[string]any{}
-	if recorded.Private {
-		changes["private"] = true
-	}
-	if len(recorded.Sites) > 0 {
-		changes["sites"] = recorded.Sites
-	}
-	return spec.WithKeys(text, changes)
 }
 
 // Refresh asks a service that has stopped for its last release, which may have taken over since the moment was chosen.

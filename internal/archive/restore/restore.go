@@ -49,6 +49,8 @@ type Origin struct {
 	Record catalog.Service
 	// Owner says which of the name's timelines are those of Record's tenant.
 	Owner archive.Owner
+	// Safeguards are the latest that the catalog has for the name, which it keeps for a deleted service too.
+	Safeguards spec.Safeguards
 	// Serving is the release that the service runs. Its number is zero if there is none, and Silence says why if
 	// there should be one.
 	Serving release.Release
@@ -71,7 +73,7 @@ type Origin struct {
 // Find asks the service that has a record's name, if there is one, what it runs.
 func (r *Restorer) Find(ctx context.Context, record catalog.Service) (o *Origin, err error) {
 	o = &Origin{Restorer: r, Name: record.ID.Name, Record: record, Owner: archive.OwnerOf(record)}
-	if record.State != catalog.Ready {
+	if o.Safeguards = record.Safeguards(); record.State != catalog.Ready {
 		return o, nil
 	}
 	return o, o.askPrimary(ctx)
@@ -132,6 +134,8 @@ type Moment struct {
 
 	// latest is the last release that the name's service is known to have run.
 	latest archive.Release
+	// keysThrough is no earlier than the version of the running service whose keys were carried.
+	keysThrough id.Version
 }
 
 // Present is the moment at which [Moment.Fill] is called. Until then its point has only a release.

@@ -27,17 +27,23 @@ const filesName = "_files"
 // Files returns the image that has each of a spec's `files` at its [spec.NestedPath], or nil.
 func (i *Image) Files() *Image { return i.Sidecars[filesName] }
 
-// SeedPath returns where [Image.Files] has the seed of a container's state directory.
+// SeedPath returns where [Image.Files] has the seed of a container's state directory: a directory, or a tar of one.
 func SeedPath(container, dir string) string {
 	return filepath.Join("seeds", spec.NestedPath(container, dir))
 }
 
 // filesImage writes the layer to a file, which must outlive the result.
-func filesImage(containers []spec.Sidecar, layerFile *os.File) (v1.Image, error) {
+func filesImage(s spec.Spec, containers []spec.Sidecar, layerFile *os.File) (v1.Image, error) {
 	archive := tar.NewWriter(layerFile)
 	for _, c := range containers {
 		for _, seed := range c.Seeds {
-			if err := addTree(archive, SeedPath(c.Name, seed.Path), seed.Source, func(*tar.Header) {}); err != nil {
+			var scratch []string
+			for _, dir := range s.Directories() {
+				if dir.Sidecar == c.Name && dir.Path == seed.Path {
+					scratch = s.ScratchIn(dir)
+				}
+			}
+			if err := addSeed(archive, SeedPath(c.Name, seed.Path), seed.Source, scratch); err != nil {
 				return nil, ofContainer(c.Name, fmt.Errorf("seed: %s: %w", seed.Path, err))
 			}
 		}
@@ -71,13 +77,26 @@ func addFile(archive *tar.Writer, name string, file spec.File) error {
 		header := &tar.Header{Name: name, Mode: publicMode(strings.HasPrefix(file.Text, "#!")), Size: int64(len(file.Text))}
 		return addContent(archive, header, strings.NewReader(file.Text))
 	}
-	return addTree(archive, name, file.Source, func(header *tar.Header) {
+	return addTree(archive, name, file.Source, func(header *tar.Header, source string, _ fs.FileInfo) error {
+		if strings.HasPrefix(filepath.Base(header.Name), whiteoutPrefix) {
+			return fmt.Errorf("%s cannot be mounted, since its name begins with %q; rename it", source, whiteoutPrefix)
+		}
 		header.Uid, header.Gid, header.Mode = 0, 0, publicMode(header.Mode&0o111 != 0)
+		return nil
 	})
 }
 
-// addTree follows a link only at the top, as a bind mount does.
-func addTree(archive *tar.Writer, name, from string, adjust func(*tar.Header)) error {
+// adjuster completes the header of a file on disk.
+type adjuster func(header *tar.Header, source string, info fs.FileInfo) error
+
+func addTree(archive *tar.Writer, name, from string, adjust adjuster) error {
+	return walkTree(from, func(below, source string, info fs.FileInfo) error {
+		return addEntry(archive, filepath.Join(name, below), source, info, adjust)
+	})
+}
+
+// walkTree follows a link only at the top, as a bind mount does.
+func walkTree(from string, visit func(below, source string, info fs.FileInfo) error) error {
 	top, err := filepath.EvalSymlinks(from)
 	if err != nil {
 		return err
@@ -87,18 +106,21 @@ func addTree(archive *tar.Writer, name, from string, adjust func(*tar.Header)) e
 			return err
 		}
 		below, _ := filepath.Rel(top, source) // Walk has joined them
-		return addEntry(archive, filepath.Join(name, below), source, info, adjust)
+		return visit(below, source, info)
 	})
 }
 
 // addEntry leaves out what would change the digest for nothing.
-func addEntry(archive *tar.Writer, name, source string, info fs.FileInfo, adjust func(*tar.Header)) error {
+func addEntry(archive *tar.Writer, name, source string, info fs.FileInfo, adjust adjuster) error {
 	full, err := tar.FileInfoHeader(info, "")
 	if err != nil || info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 		return fmt.Errorf("%s is neither a file, a directory nor a link", source)
 	}
 	header := &tar.Header{Name: name, Typeflag: full.Typeflag, Mode: full.Mode, Uid: full.Uid, Gid: full.Gid}
-	switch adjust(header); header.Typeflag {
+	if err := adjust(header, source, info); err != nil {
+		return err
+	}
+	switch header.Typeflag {
 	case tar.TypeSymlink:
 		if header.Linkname, err = os.Readlink(source); err != nil {
 			return err

@@ -420,9 +420,6 @@ func TestOnlyAMachineThatWouldRunAnImageMindsItsPlatform(t *testing.T) {
 }
 
 func TestAnImageKeepsItsExtendedAttributes(t *testing.T) {
-	if testkit.KnownBug(t, "the attribute is lost") {
-		return
-	}
 	photo := file("photo", "abc")
 	photo.PAXRecords = map[string]string{"SCHILY.xattr.user.owner": "ada"}
 	img, err := unpacked(t, Limits{}, imageOf(t, v1.Config{Cmd: []string{"/app"}}, tarOf(t, photo)))

@@ -67,3 +67,28 @@ func TestTheImageForTheClustersPlainestCPUIsChosen(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesThatHaveChangedSinceTheyWerePackedAreFound(t *testing.T) {
+	dir := t.TempDir()
+	check(t, errors.Join(tarball.WriteToFile(dir+"/app.tar", testkit.Must(name.NewTag("app:1")), imageOf(t, v1.Config{})),
+		os.Mkdir(dir+"/conf", 0o700), os.WriteFile(dir+"/conf/a", nil, 0o600), os.WriteFile(dir+"/b", nil, 0o600)))
+	s := testkit.Must(spec.Parse("", []byte(
+		"{name: a, image: app.tar, port: 80, state: /etc/d/data, files: {/etc/d: conf, /b: b, /c: {text: c}}}")))
+	var pack bytes.Buffer
+	digest, store := testkit.Must(PackSpec(t.Context(), s, dir, runtime.GOARCH, &pack)), openStore(t, t.TempDir(), Limits{})
+	check(t, store.Put(digest, &pack))
+	compare := func(dir string) error {
+		return testkit.Must(store.Get(digest)).CheckFiles(s, testkit.Must(SumFiles(s, dir)))
+	}
+	check(t, errors.Join(compare(dir), compare(t.TempDir())))
+	for _, changed := range []string{"/conf/a", "/b"} {
+		if check(t, os.WriteFile(dir+changed, []byte("sandbox"), 0o600)); compare(dir) == nil {
+			t.Errorf("the change to %s went unseen", changed)
+		}
+		check(t, errors.Join(os.WriteFile(dir+changed, nil, 0o600), compare(dir)))
+	}
+	check(t, os.WriteFile(dir+"/conf/.wh.a", nil, 0o600))
+	if _, err := PackSpec(t.Context(), s, dir, runtime.GOARCH, &pack); err == nil {
+		t.Error("a name that a layer takes for a deletion was packed")
+	}
+}

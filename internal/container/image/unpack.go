@@ -16,6 +16,8 @@ import (
 	securejoin "github.com/cyphar/filepath-securejoin"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/xattr"
 )
 
 const (
@@ -27,8 +29,8 @@ const (
 //
 // Links among an entry's parents are resolved as they would be from inside the
 // container, and a link in last place is never followed. So nothing outside
-// root is touched. Devices and extended attributes are dropped: either could
-// give orders to the overlay that is mounted on top.
+// root is touched. Devices are dropped, and so are all extended attributes but an app's own:
+// either could give orders to the overlay that is mounted on top.
 type unpacker struct {
 	root      string
 	left      Limits
@@ -109,7 +111,7 @@ func (u *unpacker) charge(name string, bytes int64) error {
 }
 
 func (u *unpacker) add(header *tar.Header, content io.Reader) error {
-	if err := u.charge(header.Name, header.Size); err != nil {
+	if err := u.charge(header.Name, max(header.Size, header.Size+attributeBytes(header))); err != nil {
 		return err
 	}
 	if header.Typeflag == tar.TypeXGlobalHeader {
@@ -227,7 +229,24 @@ func (u *unpacker) create(path string, header *tar.Header, content io.Reader) er
 	return setAttributes(path, header)
 }
 
+// attributeBytes allows a block of the disk for a file's extended attributes, if it has any.
+func attributeBytes(header *tar.Header) (total int64) {
+	const blockBytes = 4096
+	for name, value := range xattr.FromRecords(header.PAXRecords) {
+		total = max(total, blockBytes) + int64(len(name)+len(value))
+	}
+	return total
+}
+
 func setAttributes(path string, header *tar.Header) error {
+	for name, value := range xattr.FromRecords(header.PAXRecords) {
+		if header.Typeflag == tar.TypeSymlink || header.Typeflag == tar.TypeFifo || strings.HasPrefix(name, "user.overlay.") {
+			continue
+		}
+		if err := unix.Lsetxattr(path, name, []byte(value), 0); err != nil {
+			return invalid("this node's disk cannot keep the extended attribute %.100q: %v", name, err)
+		}
+	}
 	if err := os.Lchown(path, header.Uid, header.Gid); err != nil {
 		return err
 	}

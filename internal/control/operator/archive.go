@@ -56,6 +56,11 @@ func (cl *Client) SecureArchive(ctx context.Context, service id.Service) error {
 	}
 }
 
+// CommittedVersion returns a version that has every write which was acknowledged before the call.
+func (cl *Client) CommittedVersion(ctx context.Context, service id.Service) (id.Version, error) {
+	return askPrimary[id.Version](ctx, cl, service.Name, MethodCommitted, func(id.Service) any { return service })
+}
+
 // RetireRequest asks a group to stop, unless it has gone on to a later release.
 type RetireRequest struct {
 	Service id.Service

@@ -9,6 +9,7 @@
 package layout
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -178,8 +179,9 @@ func (t tree) provide(ctx context.Context, dir spec.Directory, empty bool) error
 }
 
 func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Directory, into volume.Inode) error {
-	at := dir.Path
-	if slices.ContainsFunc(t.spec.Container(dir.Sidecar).Seeds, func(seed spec.File) bool { return seed.Path == at }) {
+	at, options := dir.Path, tarball.Options{Into: into, Skip: t.spec.ScratchIn(dir), Now: t.now}
+	isSeed := slices.ContainsFunc(t.spec.Container(dir.Sidecar).Seeds, func(s spec.File) bool { return s.Path == at })
+	if isSeed {
 		if img, at = t.image.Files(), image.SeedPath(dir.Sidecar, dir.Path); img == nil {
 			return errors.New("the release was packed without its seed")
 		}
@@ -197,14 +199,20 @@ func (t tree) copyFromImage(ctx context.Context, img *image.Image, dir spec.Dire
 		return nil
 	case err != nil:
 		return err
+	case isSeed && info.Mode().IsRegular():
+		packed, err := os.Open(source)
+		if err != nil {
+			return err
+		}
+		return errors.Join(tarball.Import(ctx, t.view, bufio.NewReader(packed), options), packed.Close())
 	case !info.IsDir():
 		return syscall.ENOTDIR
 	}
 	direct, done := img.Reading()
 	defer done()
-	stream, stop := tarball.Packed(ctx, source, direct)
+	stream, stop := tarball.Packed(ctx, source, direct, options.Skip...)
 	defer stop()
-	return tarball.Import(ctx, t.view, stream, tarball.Options{Into: into, Skip: t.spec.ScratchIn(dir), Now: t.now})
+	return tarball.Import(ctx, t.view, stream, options)
 }
 
 // sharerWithFiles returns the first image that has files where its container shares a directory, and that path.

@@ -19,17 +19,20 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/portable"
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/xattr"
 )
 
 // PackDir writes a directory as a stream. It follows no symbolic link inside it.
-// Nothing may write to the directory meanwhile.
-func PackDir(ctx context.Context, dir string, w io.Writer) error { return packDir(ctx, dir, w, false) }
+// Nothing may write to the directory meanwhile. skip is the [Options.Skip] with which it will be imported.
+func PackDir(ctx context.Context, dir string, w io.Writer, skip ...string) error {
+	return packDir(ctx, dir, w, false, skip)
+}
 
-func packDir(ctx context.Context, dir string, w io.Writer, direct bool) error {
+func packDir(ctx context.Context, dir string, w io.Writer, direct bool, skip []string) error {
 	p := newPacker(w)
 	var uncached disk.DirectReader
-	xattrs := new(xattrReader)
-	err := walkDir(dir, func(c *cursor, e entry) error {
+	xattrs := new(xattr.Reader)
+	err := walkDir(dir, skip, func(c *cursor, e entry) error {
 		if !e.mayHaveXattrs() {
 			return p.add(ctx, e, nil)
 		}
@@ -37,7 +40,7 @@ func packDir(ctx context.Context, dir string, w io.Writer, direct bool) error {
 		if err != nil {
 			return err
 		}
-		if e.xattrs, err = xattrs.of(file); err != nil {
+		if e.xattrs, err = xattrs.Of(file); err != nil {
 			return errors.Join(err, file.Close())
 		} else if e.is(syscall.S_IFDIR) {
 			return errors.Join(p.add(ctx, e, nil), file.Close())
@@ -62,12 +65,12 @@ func packDir(ctx context.Context, dir string, w io.Writer, direct bool) error {
 
 // Packed returns the stream that [PackDir] would write, which is made as it is read. The caller must call stop.
 // direct keeps the files out of the page cache.
-func Packed(ctx context.Context, dir string, direct bool) (stream io.Reader, stop func()) {
+func Packed(ctx context.Context, dir string, direct bool, skip ...string) (stream io.Reader, stop func()) {
 	r, w := io.Pipe()
 	var packing sync.WaitGroup
 	packing.Go(func() {
 		buffered := bufio.NewWriterSize(w, pipeBytes)
-		w.CloseWithError(cmp.Or(packDir(ctx, dir, buffered, direct), buffered.Flush()))
+		w.CloseWithError(cmp.Or(packDir(ctx, dir, buffered, direct, skip), buffered.Flush()))
 	})
 	return r, func() {
 		r.CloseWithError(context.Canceled)
@@ -76,10 +79,10 @@ func Packed(ctx context.Context, dir string, direct bool) (stream io.Reader, sto
 }
 
 // DirBytes estimates the length of the stream that [PackDir] would write.
-func DirBytes(dir string) (total int64, err error) {
+func DirBytes(dir string, skip ...string) (total int64, err error) {
 	const entryBytes = 3 * 512 // a header, and the PAX header with the exact time
 	seen := map[[2]uint64]bool{}
-	err = walkDir(dir, func(_ *cursor, e entry) error {
+	err = walkDir(dir, skip, func(_ *cursor, e entry) error {
 		total += entryBytes
 		switch {
 		case !e.is(syscall.S_IFREG) || seen[e.identity]:
@@ -94,12 +97,25 @@ func DirBytes(dir string) (total int64, err error) {
 	return total + endMarkerBytes, err
 }
 
-func walkDir(dir string, visit func(*cursor, entry) error) error {
+// skipping shows some directories as empty. A file in one would take the bytes of its other names with it.
+type skipping struct {
+	source
+	skip []string
+}
+
+func (s skipping) list(d *directory) ([]string, error) {
+	if d.isAmong(s.skip) {
+		return nil, nil
+	}
+	return s.source.list(d)
+}
+
+func walkDir(dir string, skip []string, visit func(*cursor, entry) error) error {
 	c, err := newCursor(dir)
 	if err != nil {
 		return err
 	}
-	return errors.Join(walk(c, func(e entry) error { return visit(c, e) }), c.close())
+	return errors.Join(walk(skipping{c, skip}, func(e entry) error { return visit(c, e) }), c.close())
 }
 
 func (c *cursor) list(d *directory) ([]string, error) {

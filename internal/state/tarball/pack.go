@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/xattr"
 )
 
 // Smaller holes travel as zeros, which keeps most streams plain tar.
@@ -98,7 +99,7 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 	}
 	h := &tar.Header{
 		Format: tar.FormatPAX, Name: e.String(), Mode: int64(e.mode & 0o7777),
-		Uid: int(e.uid), Gid: int(e.gid), ModTime: time.Unix(0, e.mtime), PAXRecords: xattrRecords(e.xattrs),
+		Uid: int(e.uid), Gid: int(e.gid), ModTime: time.Unix(0, e.mtime), PAXRecords: xattr.Records(e.xattrs),
 	}
 	first, seen := p.firstName[e.identity]
 	if !seen && e.identity != [2]uint64{} {

@@ -226,16 +226,16 @@ func TestImportMakesParentsAndSkipsScratch(t *testing.T) {
 }
 
 func TestAFileThatAlsoHasANameInScratchIsImported(t *testing.T) {
-	if testkit.KnownBug(t, "it is a hard link to tmp/photo") {
-		return
-	}
 	dir := t.TempDir()
 	check(os.Mkdir(dir+"/tmp", 0o755), os.Mkdir(dir+"/uploads", 0o755))
 	check(os.WriteFile(dir+"/tmp/photo", []byte("abc"), 0o644), os.Link(dir+"/tmp/photo", dir+"/uploads/photo"))
 	var packed bytes.Buffer
-	check(PackDir(t.Context(), dir, &packed))
-	if err := Import(t.Context(), newView(volume.Options{}), &packed, Options{Skip: []string{"tmp"}}); err != nil {
-		t.Fatal(err)
+	check(PackDir(t.Context(), dir, &packed, "tmp"))
+	view := newView(volume.Options{})
+	check(Import(t.Context(), view, &packed, Options{Skip: []string{"tmp"}}))
+	uploads := testkit.Must(view.Lookup(volume.RootInode, "uploads"))
+	if photo, err := view.Lookup(uploads.Inode, "photo"); err != nil || photo.Size != 3 {
+		t.Fatalf("the file has %d bytes (%v)", photo.Size, err)
 	}
 }
 

@@ -251,13 +251,17 @@ func (u *unpacker) makeDir(at place) (int, error) {
 		if err := u.tree.makeDir(dir.directory); err != nil {
 			return 0, fmt.Errorf("make directory %s: %w", at, err)
 		}
-		dir.skips = slices.ContainsFunc(u.skip, func(skip string) bool {
-			skip = path.Clean(skip)
-			return len(skip) == dir.pathBytes && skip == at.String()
-		})
+		dir.skips = dir.isAmong(u.skip)
 	}
 	u.numbers[at], u.dirs = dir.number, append(u.dirs, dir)
 	return dir.number, nil
+}
+
+func (d *directory) isAmong(paths []string) bool {
+	return d.place != rootPlace && slices.ContainsFunc(paths, func(other string) bool {
+		other = path.Clean(other)
+		return len(other) == d.pathBytes && other == d.String()
+	})
 }
 
 func (u *unpacker) addLink(target string, at place) error {

@@ -1,0 +1,64 @@
+package admin
+
+// What the restores from a backup and from an archive both check, and record.
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// safeguards returns those of a name's service, or of its last if that is deleted.
+func (s *Server) safeguards(r *http.Request) (spec.Safeguards, error) {
+	if err := spec.CheckTarget(r.PathValue("name")); err != nil {
+		return spec.Safeguards{}, errorf(Invalid, "%v", err)
+	}
+	record, err := s.Catalog.FetchOnceOpen(r.Context(), id.ParentOf(r.PathValue("name")))
+	return record.Safeguards(), err
+}
+
+// Safeguards returns what the last service of a name has said of where its data may go. It returns none for a name
+// that was never used, or is another's, and if the node is too old to know.
+func (c *Client) Safeguards(ctx context.Context, name string) (spec.Safeguards, error) {
+	known, err := atAnyNode(ctx, c, func(address string) (spec.Safeguards, error) {
+		if fitness, err := c.askFitness(ctx, address); err != nil || !fitness.isUpgraded() {
+			return spec.Safeguards{}, err
+		}
+		return call[spec.Safeguards](ctx, c, address, "GET", servicePath(name)+"/safeguards", nil)
+	})
+	if isCode(err, NotFound) {
+		return spec.Safeguards{}, nil
+	}
+	return known, err
+}
+
+// checkSafeguards refuses a backup whose client has not seen the name's safeguards, or is too old to ask.
+func (s *Server) checkSafeguards(ctx context.Context, request Deployment, declared spec.Spec) error {
+	if request.Loosens || request.Key != "" { // An instance goes by its service's spec.
+		return nil
+	}
+	record, err := s.Catalog.FetchOnceOpen(ctx, declared.Name)
+	if lacks := record.Safeguards().MissingIn(declared); lacks != "" && callerOf(ctx).is(record.Tenant) {
+		return errorf(Conflict, "nothing was changed: %s last had %s, and this spec does not; "+
+			"give the command again, with the latest driftwell", declared.Name, lacks)
+	}
+	return err
+}
+
+// checkFiles refuses a restore whose spec means other `files` than its image has.
+func (s *Server) checkFiles(request Deployment, declared spec.Spec) error {
+	if len(request.FileSums) == 0 {
+		return nil
+	}
+	img, err := s.Images.Get(request.ImageDigest)
+	if err != nil {
+		return err
+	}
+	if err := img.CheckFiles(declared, request.FileSums); err != nil {
+		return errorf(Invalid, "a restore brings back `files` as they were, but %v; "+
+			"restore it without that change, and then deploy the new spec", err)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package cli
+
+// What a restore keeps of the present, whether it is from a backup or from an archive.
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/container/image"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+)
+
+// chooseGuarded is [restoration.chooseTarget] with the safeguards that the source and the target last had. It adds
+// them to the restored spec, and asks before it uses a --spec that lacks them. It gives request its spec.
+func (r *restoration) chooseGuarded(
+	cmd *cobra.Command, client *admin.Client, source string, request *admin.Deployment,
+) (file specFile, target string, err error) {
+	names := slices.Compact([]string{id.ParentOf(cmp.Or(r.name, source)), id.ParentOf(source)})
+	for _, name := range names {
+		latest, err := client.Safeguards(cmd.Context(), name)
+		if err != nil {
+			return file, "", err
+		}
+		then, _ := spec.Parse("", []byte(r.Spec)) // chooseTarget says what is wrong with it.
+		if missing := latest.MissingIn(then); missing != "" && r.specPath == "" {
+			note(cmd, "%s last had %s, so the restored spec does too.", printable(name), printable(missing))
+			r.Spec = latest.AddTo(r.Spec)
+		}
+	}
+	if file, target, err = r.chooseTarget(source); err != nil {
+		return file, "", err
+	}
+	if request.Spec, request.Key = file.text, id.KeyOf(target); r.specPath == "" {
+		request.Loosens = r.isQuiet && r.keeps.public
+		return file, target, nil
+	}
+	if request.FileSums, err = image.SumFiles(file.Spec, filepath.Dir(r.specPath)); err != nil {
+		return file, "", err
+	}
+	if names = []string{file.Name, id.ParentOf(source)}; r.isQuiet { // Its flags say what it keeps of the source's.
+		names = names[:1]
+	}
+	for _, name := range slices.Compact(names) {
+		latest, err := client.Safeguards(cmd.Context(), name)
+		if err != nil {
+			return file, "", err
+		}
+		if missing := latest.MissingIn(file.Spec); missing != "" {
+			note(cmd, "Warning: %s last had %s, and %s does not.", printable(name), printable(missing), file.path)
+			request.Loosens = true
+		}
+	}
+	if request.Loosens {
+		err = r.confirm(cmd, target)
+	}
+	return file, target, err
+}

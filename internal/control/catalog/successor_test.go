@@ -1,0 +1,69 @@
+package catalog_test
+
+import (
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/controltest"
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+func TestASuccessorEitherTakesOverOrIsDropped(t *testing.T) {
+	t.Parallel()
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
+	old := deploy(t, c, declare("shop")).ID
+	try := func(edit catalog.Edit) error { _, err := c.EditSuccessor(t.Context(), "shop", edit); return err }
+	do := func(edit catalog.Edit) catalog.Service { return testkit.Must(c.EditSuccessor(t.Context(), "shop", edit)) }
+	nominate := catalog.Nominate(old, catalog.Successor{Founder: "a"})
+
+	first, second := do(nominate).Next(), do(nominate).Next()
+	wantConflict(t, "deciding for one that was displaced", try(catalog.Decide(first, catalog.Group{})))
+	wantConflict(t, "taking over undecided", try(catalog.TakeOver(second, catalog.Stop{})))
+	do(catalog.Decide(second, catalog.Group{}))
+	wantConflict(t, "displacing one that is decided", try(nominate))
+	if record := do(catalog.Drop(second, false)); !record.Awaits(second) || !record.Runs(old) {
+		t.Fatalf("one that was decided is gone: %+v", record)
+	}
+	do(catalog.TakeOver(second, catalog.Stop{}))
+	record := do(catalog.TakeOver(second, catalog.Stop{}))
+	if !record.Runs(second) || !record.Ends(old) || record.Ends(first) || !record.HasDropped(first) {
+		t.Errorf("after the restore: %+v", record)
+	}
+
+	third := do(catalog.Nominate(second, catalog.Successor{Founder: "a"})).Next()
+	do(catalog.Decide(third, catalog.Group{}))
+	recovered := testkit.Must(c.Reincarnate(t.Context(), second, "a")).ID
+	wantConflict(t, "taking over after a recovery", try(catalog.TakeOver(third, catalog.Stop{})))
+	fourth := do(catalog.Nominate(recovered, catalog.Successor{Founder: "a"})).Next()
+	if record = testkit.Must(c.Delete(t.Context(), recovered)); !record.HasDropped(third) || !record.HasDropped(fourth) {
+		t.Errorf("the tombstone has dropped only %v", record.Dropped)
+	}
+}
+
+func TestWhatARestoreNeedsIsRecordedOnceTheClusterIsUpgraded(t *testing.T) {
+	t.Parallel()
+	gate, config := version.NewGate(version.Oldest), controltest.NewCluster(t, 1).Config(node("a"))
+	config.Self.Protocol, config.Version = version.Newest, keeper{gate}
+	c, _ := follow(t, config)
+	last := catalog.Last{Version: 9, Release: 2, Safeguards: spec.Safeguards{Private: true}}
+	sources := catalog.Sources{Incarnations: []id.Incarnation{7}}.Parting(7, 100)
+	for _, isUpgraded := range []bool{false, true} {
+		service := deploy(t, c, declare("shop")).ID
+		testkit.Check(t, c.RecordSources(t.Context(), service, sources))
+		if record, _ := c.Service("shop"); (record.AsSource().PartedAt[7] == 100) != isUpgraded {
+			t.Errorf("at version %d the sources are %+v", gate.Version(), record.AsSource())
+		}
+		record := testkit.Must(c.DeleteDespite(t.Context(), service, &catalog.Retired{Last: last}, nil))
+		for range 40 {
+			failed := testkit.Must(c.Create(t.Context(), "", declare("shop"), "sha256:0", "a"))
+			record = testkit.Must(c.Withdraw(t.Context(), failed.ID))
+		}
+		if record.Safeguards().Private != isUpgraded {
+			t.Errorf("at version %d the tombstone has %+v", gate.Version(), record.LastServed())
+		}
+		gate.Raise(version.Newest)
+	}
+}

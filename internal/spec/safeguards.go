@@ -1,0 +1,51 @@
+package spec
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+// Safeguards is what a spec says of who may reach the data, and where it may be. No restore takes them back unasked.
+type Safeguards struct {
+	Private   bool      `json:"private,omitempty"`
+	Sites     []id.Site `json:"sites,omitempty"`
+	NoArchive bool      `json:"no_archive,omitempty"`
+}
+
+// Safeguards returns the spec's own.
+func (s Spec) Safeguards() Safeguards { return Safeguards{s.Private, s.Sites, s.Archive.None} }
+
+// beyond returns the keys that s must be given to be as strict as g.
+func (g Safeguards) beyond(s Spec) map[string]any {
+	keys := map[string]any{}
+	if g.Private && !s.Private {
+		keys["private"] = true
+	}
+	isOutside := func(site id.Site) bool { return !slices.Contains(g.Sites, site) }
+	if len(g.Sites) > 0 && (len(s.Sites) == 0 || slices.ContainsFunc(s.Sites, isOutside)) {
+		keys["sites"] = g.Sites
+	}
+	if g.NoArchive && !s.Archive.None {
+		keys["archive"] = "none"
+	}
+	return keys
+}
+
+// MissingIn names those that a spec lacks. It is empty if there are none.
+func (g Safeguards) MissingIn(s Spec) string {
+	var missing []string
+	for key, value := range g.beyond(s) {
+		missing = append(missing, fmt.Sprintf("`%s: %v`", key, value))
+	}
+	slices.Sort(missing)
+	return strings.Join(missing, " and ")
+}
+
+// AddTo returns a spec's text with those that it lacks.
+func (g Safeguards) AddTo(text string) string {
+	parsed, _ := Parse("", []byte(text)) // One that is invalid stays so.
+	return WithKeys(text, g.beyond(parsed))
+}
