@@ -300,3 +300,31 @@ func TestARestoreWaitsForALongListOfFiles(t *testing.T) {
 		u.checkOutlasts(func() { u.net.update(func() { clear(u.net.bulkBytesPerSecond) }) })
 	})
 }
+
+func TestARestoreSucceedsThoughItsNodeIsDrained(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUndoing(t, 4)
+		u.Confirm = func(context.Context) error {
+			u.registry.editNode(0, func(n *catalog.Node) { n.Draining = true })
+			time.Sleep(time.Minute)
+			return nil
+		}
+		testkit.Check(t, <-u.begin(t.Context()))
+		u.checkRestored(u.machines[1])
+	})
+}
+
+func TestARestoreCopiesElsewhereOnceASiteIsLost(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUndoing(t, 3)
+		noise := make([]byte, 1<<20)
+		testkit.Must(rand.NewChaCha8([32]byte{}).Read(noise))
+		u.addFile("slow", noise)
+		u.net.update(func() { u.net.bulkBytesPerSecond[[2]string{"a", "b"}] = 64e3 })
+		outcome := u.begin(t.Context())
+		time.Sleep(2 * time.Second)
+		u.powerOff(u.machines[1])
+		testkit.Check(t, <-outcome)
+		u.checkRestored(u.machines[0])
+	})
+}

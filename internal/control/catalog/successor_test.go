@@ -43,10 +43,15 @@ func TestASuccessorEitherTakesOverOrIsDropped(t *testing.T) {
 	}
 }
 
+// heldBack is a node's version that a new etcd does not raise.
+type heldBack struct{ *version.Gate }
+
+func (heldBack) Learn(version.Cluster) error { return nil }
+
 func TestWhatARestoreNeedsIsRecordedOnceTheClusterIsUpgraded(t *testing.T) {
 	t.Parallel()
 	gate, config := version.NewGate(version.Oldest), controltest.NewCluster(t, 1).Config(node("a"))
-	config.Self.Protocol, config.Version = version.Newest, keeper{gate}
+	config.Self.Protocol, config.Version = version.Newest, heldBack{gate}
 	c, _ := follow(t, config)
 	last := catalog.Last{Version: 9, Release: 2, Safeguards: spec.Safeguards{Private: true}}
 	sources := catalog.Sources{Incarnations: []id.Incarnation{7}}.Parting(7, 100)
@@ -56,7 +61,7 @@ func TestWhatARestoreNeedsIsRecordedOnceTheClusterIsUpgraded(t *testing.T) {
 		if record, _ := c.Service("shop"); (record.AsSource().PartedAt[7] == 100) != isUpgraded {
 			t.Errorf("at version %d the sources are %+v", gate.Version(), record.AsSource())
 		}
-		record := testkit.Must(c.DeleteDespite(t.Context(), service, &catalog.Retired{Last: last}, nil))
+		record := testkit.Must(c.DeleteDespite(t.Context(), service, &catalog.Retired{Last: last}))
 		for range 40 {
 			failed := testkit.Must(c.Create(t.Context(), "", declare("shop"), "sha256:0", "a"))
 			record = testkit.Must(c.Withdraw(t.Context(), failed.ID))

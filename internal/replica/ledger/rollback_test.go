@@ -132,3 +132,26 @@ func TestARestoredLedgerNeedsNoMoreRoomAndForgetsNothingEarly(t *testing.T) {
 		}
 	}
 }
+
+// A restore adds the last keys at another node, or at least after the volume has been closed.
+func TestTheLastKeysOfARestoreNeedNoTableOfTheirOwn(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.commit()
+	restore := r.snapshot()
+	run := func(from, to int) *bytes.Buffer {
+		for i := from; i < to; i++ {
+			r.must(r.Put(Key{Text: fmt.Sprint(i)}, Record{State: AnswerGone}))
+		}
+		return r.keys()
+	}
+	beforeStop, afterStop := run(0, 50), run(50, 55)
+	restore()
+	r.must(r.RollBack(beforeStop))
+	r.commit()
+	r.failOver()
+	before := r.Bytes()
+	if r.must(r.RollBack(afterStop)); r.Bytes() != before {
+		t.Errorf("it has grown from %d bytes to %d", before, r.Bytes())
+	}
+	r.expect(Key{Text: "54"}, RolledBack)
+}

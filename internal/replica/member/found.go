@@ -13,7 +13,6 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
-	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/follow"
@@ -142,11 +141,11 @@ func (m *Member) AwaitVoters(ctx context.Context, timeout time.Duration) {
 }
 
 func (m *Member) servesElsewhere(ctx context.Context) bool {
-	n := m.node
-	if leader := m.Report().Group.Leader; leader == "" || leader == n.Self {
+	hasLeft := notify.Closed(m.done) // as it does if its node is drained
+	if leader := m.Report().Group.Leader; !hasLeft && (leader == "" || leader == m.node.Self) {
 		return false
 	}
-	reports, err := status.Collect(ctx, n.Peers, n.Catalog, n.Self, m.ID.Name)
+	reports, err := m.Collect(ctx)
 	return err == nil && reports.Record.ID == m.ID && reports.Reports[reports.Best].Serving
 }
 
