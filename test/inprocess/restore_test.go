@@ -263,7 +263,7 @@ func (u *undoing) addFile(name string, data []byte) {
 	testkit.Must(u.Staged.Head.WriteAt(file.Inode, data, 0, 0))
 }
 
-// checkOutlasts expects a restore to be still waiting after two minutes, with the service up, and to succeed after then.
+// checkOutlasts expects a restore to be still waiting after two minutes, with the service up. then lets it succeed.
 func (u *undoing) checkOutlasts(then func()) {
 	outcome := u.begin(u.t.Context())
 	time.Sleep(2 * time.Minute)

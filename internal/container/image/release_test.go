@@ -75,7 +75,8 @@ func TestFilesThatHaveChangedSinceTheyWerePackedAreFound(t *testing.T) {
 	s := testkit.Must(spec.Parse("", []byte(
 		"{name: a, image: app.tar, port: 80, state: /etc/d/data, files: {/etc/d: conf, /b: b, /c: {text: c}}}")))
 	var pack bytes.Buffer
-	digest, store := testkit.Must(PackSpec(t.Context(), s, dir, runtime.GOARCH, &pack)), openStore(t, t.TempDir(), Limits{})
+	digest := testkit.Must(PackSpec(t.Context(), s, dir, runtime.GOARCH, &pack))
+	store := openStore(t, t.TempDir(), Limits{})
 	check(t, store.Put(digest, &pack))
 	compare := func(dir string) error {
 		return testkit.Must(store.Get(digest)).CheckFiles(s, testkit.Must(SumFiles(s, dir)))

@@ -16,7 +16,9 @@ func TestASuccessorEitherTakesOverOrIsDropped(t *testing.T) {
 	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
 	old := deploy(t, c, declare("shop")).ID
 	try := func(edit catalog.Edit) error { _, err := c.EditSuccessor(t.Context(), "shop", edit); return err }
-	do := func(edit catalog.Edit) catalog.Service { return testkit.Must(c.EditSuccessor(t.Context(), "shop", edit)) }
+	do := func(edit catalog.Edit) catalog.Service {
+		return testkit.Must(c.EditSuccessor(t.Context(), "shop", edit))
+	}
 	nominate := catalog.Nominate(old, catalog.Successor{Founder: "a"})
 
 	first, second := do(nominate).Next(), do(nominate).Next()
