@@ -22,6 +22,8 @@ Steps 3 to 5 can be repeated by any later leader.
   spreading, restarting and reporting did not have to learn of two incarnations.
 - **The old group stops only at the release that the user was shown.** If a deploy has come between, the successor is
   dropped. The restored release has that one's secrets and `private`, and a leader has no command to admit another.
+- **A decision lasts ten minutes.** After that the successor takes over only from a group that has already stopped.
+  A test had left one without its quorum just as it was decided, and it would have undone the service whenever its site returned.
 
 **Rejected, and not built.**
 

@@ -282,7 +282,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 Independent tests at 60fc4d91, and of the fixes up to 00e82e37, left these. None has been repeated.
 
-- Seen once: a restore whose node was being drained waited two minutes, and then said that the app could not start, while it served.
 - Seen once: one kill of a primary, after a clean restart of a node, began a new timeline. That costs a base.
 - A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
 - By reading: for a time before `upgrade finish`, a refused restore can offer a follower's late date as a proven one.

@@ -78,8 +78,8 @@ func (x *restoration) succeed(ctx context.Context) (catalog.Service, release.His
 	case errors.Is(err, founding.ErrOvertaken):
 		err = errReplaced(old.Name)
 	case errors.Is(err, founding.ErrUnfinished):
-		err = errorf(Unavailable, "%v, and nothing is lost. It may yet finish by itself, once the catalog and the members "+
-			"of %s answer; `driftwell events %[2]s` says when", err, old.Name)
+		err = errorf(Unavailable, "%v, and nothing is lost. It may yet finish by itself, if the catalog and the members "+
+			"of %s answer within ten minutes; `driftwell events %[2]s` says when", err, old.Name)
 	default:
 		err = fmt.Errorf("nothing was changed: %w", err)
 	}

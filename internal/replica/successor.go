@@ -42,7 +42,7 @@ func (h *Host) handleSuccessors() {
 	})
 	handle(h, operator.MethodRetireAt, func(ctx context.Context, r operator.RetireRequest) (*catalog.Retired, error) {
 		return asLeader(h, r.Service, func(l *member.Lead) (*catalog.Retired, error) {
-			return l.Rollout.RetireAt(ctx, r.Release)
+			return l.Rollout.RetireAt(ctx, r)
 		})
 	})
 }
@@ -144,6 +144,13 @@ func (h *Host) prepareSuccessor(
 	})
 	if err = work.Wait(); err == nil {
 		err = s.Confirm(ctx)
+	}
+	if err == nil { // A leader's report does not show that it has just lost its quorum.
+		client := operator.Client{Self: h.Self, Peers: h.Peers, Catalog: h.Catalog}
+		now, _ := h.Catalog.Service(next.Name)
+		if _, err = client.For(now.Of(next)).CommittedVersion(ctx, next); err != nil {
+			err = errors.New("a site was lost while the restored state was being copied; give the command again")
+		}
 	}
 	return m, h.groupOf(m), cmp.Or(context.Cause(ctx), err)
 }

@@ -30,6 +30,8 @@ const (
 	tendInterval = time.Second
 	// founderPatience is how long the founder of an undecided successor may be silent.
 	founderPatience = 15 * time.Second
+	// decisionLife keeps a successor that was stuck from undoing, days later, a service that has gone on meanwhile.
+	decisionLife = 10 * time.Minute
 	// lastFlushTimeout is short, since the service is down meanwhile, and its copies are kept in any case.
 	lastFlushTimeout = 5 * time.Second
 )
@@ -120,7 +122,7 @@ func (t *tending) takeOver(ctx context.Context, l *member.Lead, old catalog.Serv
 		Service: old, Archived: true, SetsAside: true, Force: needsNothing,
 	})
 	if errors.Is(err, retire.ErrRefused) {
-		return t.drop(ctx, true, "another release was deployed meanwhile")
+		return t.drop(ctx, true, "the service has gone on to another release, or for too long")
 	} else if err != nil {
 		return err
 	}
@@ -193,10 +195,9 @@ func fetchKeys(ctx context.Context, from *operator.Client, old id.Service, to io
 type replaced struct{ client *operator.Client }
 
 func (r replaced) Retire(ctx context.Context, old catalog.Service) (catalog.Retired, error) {
-	if old.Successor.Replaces == 0 {
-		return r.client.Retire(ctx, old.ID)
-	}
-	retired, err := r.client.RetireAt(ctx, old.ID, old.Successor.Replaces)
+	retired, err := r.client.RetireAt(ctx, operator.RetireRequest{
+		Service: old.ID, Release: old.Successor.Replaces, IsLate: time.Since(old.Successor.DecidedAt) > decisionLife,
+	})
 	if err != nil {
 		return catalog.Retired{}, err
 	} else if retired == nil {

@@ -100,7 +100,9 @@ func TestGoingBackKeepsTheLatestSecretsSitesAndPrivacy(t *testing.T) {
 
 	c.Run("delete", s.Name)
 	expectFailure(c, []string{"restore", s.Name, "--at", then, "--primary", "london"}, "paris")
-	c.Run("restore", s.Name, "--at", then, "--spec", c.WriteSpec(open))
+	opening := []string{"restore", s.Name, "--at", then, "--spec", c.WriteSpec(open)}
+	expectFailure(c, opening, "`private: true`", "`sites: [paris]`", "--yes")
+	c.Run(append(opening, "--yes")...)
 	if password := runningRelease(s, "paris-1").Password; password != "fresh" {
 		t.Errorf("the password is %q", password)
 	}
@@ -130,7 +132,7 @@ func TestADeletionErasesNoWriteThatTheArchiveLacks(t *testing.T) {
 	for _, dir := range dirs {
 		c.Must(errors.Join(os.Symlink(dir+".away", dir+".link"), os.Rename(dir+".link", dir)))
 	}
-	expectFailure(c, []string{"restore", s.Name, "--at", "now"}, "may lack writes", "--force")
+	expectFailure(c, []string{"restore", s.Name, "--at", "now"}, "may lack writes", "deleted at version", "--force")
 	opsNote(atKey(rooms, "ada"), "paris-1", "last")
 	c.Run("delete", rooms.Name)
 	c.Run("restore", rooms.Name, "--at", "now")

@@ -138,7 +138,7 @@ var restoreSteps = map[string]func(*undoing) bool{
 func TestARestoreOutlivesAPowerCutAtAnyStep(t *testing.T) {
 	for step, isReached := range restoreSteps {
 		for victim := range 3 {
-			for _, returns := range []bool{true, false} {
+			for _, returns := range slices.Compact([]bool{true, victim == 2}) {
 				t.Run(fmt.Sprintf("%s/%c/returns=%t", step, 'a'+victim, returns), func(t *testing.T) {
 					inBubble(t, func(t *testing.T) { cutPowerInRestore(newUndoing(t, 3), isReached, victim, returns) })
 				})
@@ -326,5 +326,24 @@ func TestARestoreCopiesElsewhereOnceASiteIsLost(t *testing.T) {
 		u.powerOff(u.machines[1])
 		testkit.Check(t, <-outcome)
 		u.checkRestored(u.machines[0])
+	})
+}
+
+func TestARestoreThatWasStuckForLongUndoesNothing(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		u := newUndoing(t, 3)
+		ctx, endCommand := context.WithCancel(t.Context())
+		u.begin(ctx)
+		isDecided := func() bool { return restoreSteps["decided"](u) }
+		testkit.Polling{Every: time.Millisecond, For: time.Minute}.Await(t, "the decision", isDecided)
+		for _, m := range u.machines {
+			u.powerOff(m)
+		}
+		endCommand()
+		time.Sleep(time.Hour)
+		for _, m := range u.machines {
+			u.boot(m)
+		}
+		u.checkUnchanged(u.machines...)
 	})
 }

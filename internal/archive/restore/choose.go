@@ -87,7 +87,7 @@ func (o *Origin) proveEnd(ctx context.Context, plan archive.Plan, flushed operat
 	hasRestarted := flushed.Timeline != "" && flushed.Timeline != t.Name
 	hadBegun := func(later id.Incarnation) bool { return later > t.Service.Incarnation && catalog.DrawnBy(later, at) }
 	hasMovedOn := t.Service != o.Record.ID || hasRestarted
-	switch {
+	switch ended := o.Record.EndingOf(t.Service).Last; {
 	case plan.IsNewest && hasMovedOn && o.Record.State == catalog.Ready:
 		return fmt.Errorf("%w, whose last is %s: %s", archive.ErrNotArchived, last,
 			cmp.Or(flushed.Problem, "all that the service has stored since is missing"))
@@ -99,6 +99,9 @@ func (o *Origin) proveEnd(ctx context.Context, plan archive.Plan, flushed operat
 		return nil
 	case t.Service == o.Record.ID && flushed.Problem != "":
 		return fmt.Errorf("%w, whose last is %s: %s", archive.ErrNotArchived, last, flushed.Problem)
+	case ended.Version > plan.Version:
+		why := fmt.Sprintf("it ends at version %d, and the service was deleted at version %d", plan.Version, ended.Version)
+		return &archive.Unproven{Why: why, Before: plan.Proven}
 	case t.Name != flushed.Timeline:
 		return &archive.Unproven{Why: "the end of that history is missing, and no primary speaks for it", Before: plan.Proven}
 	case plan.EndsAt < flushed.Through:

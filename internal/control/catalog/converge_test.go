@@ -21,7 +21,8 @@ func nextRecord(s Service, next id.Incarnation, random *rand.Rand) Service {
 	case s.State == Creating && random.IntN(4) > 0:
 		s.State = Ready
 	case s.State == Creating || random.IntN(5) == 0:
-		s.Endings, s.Abandoned = s.EndingsWith(Retired{Restarts: s.Voting.Restarts}), s.State == Creating && random.IntN(2) == 0
+		s.Endings = s.EndingsWith(Retired{Restarts: s.Voting.Restarts})
+		s.Abandoned = s.State == Creating && random.IntN(2) == 0
 		s.State, s.Voting, s.Release = Deleted, Voting{}, 0
 	case random.IntN(5) == 0:
 		s.Endings = s.EndingsWith(Retired{})

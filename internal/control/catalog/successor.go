@@ -27,7 +27,8 @@ type Successor struct {
 	// Forced lets it take over from a group that does not confirm that it has stopped.
 	Forced bool `json:"forced,omitempty"`
 	// Decided is set once its app has started, and its group has spread.
-	Decided bool `json:"decided,omitempty"`
+	Decided   bool      `json:"decided,omitempty"`
+	DecidedAt time.Time `json:"decided_at,omitzero"`
 }
 
 // Needs is what a member must know of a release before it has a copy. Two whole specs may not fit in one record.
@@ -134,7 +135,8 @@ func Nominate(old id.Service, next Successor) Edit {
 // Decide commits the service to its successor, and records the group by which that can restart.
 func Decide(successor id.Service, founded Group) Edit {
 	return whileAwaited(successor, func(next *Successor) error {
-		if next.Decided = true; founded.Voting.Index > next.Group.Voting.Index && next.Group.Voting.Admits(founded.Voting) {
+		next.Decided, next.DecidedAt = true, time.Now().UTC()
+		if founded.Voting.Index > next.Group.Voting.Index && next.Group.Voting.Admits(founded.Voting) {
 			next.Group = founded
 		}
 		return nil

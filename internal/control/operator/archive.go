@@ -64,13 +64,15 @@ func (cl *Client) CommittedVersion(ctx context.Context, service id.Service) (id.
 // RetireRequest asks a group to stop, unless it has gone on to a later release.
 type RetireRequest struct {
 	Service id.Service
+	// Release is zero for any.
 	Release id.Release
+	// IsLate leaves the group running unless it has stopped already.
+	IsLate bool
 }
 
-// RetireAt is [Client.Retire], but returns nil for a group that has gone on to a later release, and leaves it running.
-func (cl *Client) RetireAt(ctx context.Context, service id.Service, release id.Release) (*catalog.Retired, error) {
-	request := func(id.Service) any { return RetireRequest{service, release} }
-	return askPrimary[*catalog.Retired](ctx, cl, service.Name, MethodRetireAt, request)
+// RetireAt is [Client.Retire], but returns nil for a group that the request leaves running.
+func (cl *Client) RetireAt(ctx context.Context, r RetireRequest) (*catalog.Retired, error) {
+	return askPrimary[*catalog.Retired](ctx, cl, r.Service.Name, MethodRetireAt, func(id.Service) any { return r })
 }
 
 // ReadFromPrimary opens a stream at a service's primary, and gives it to read.

@@ -29,7 +29,7 @@ const (
 )
 
 // ErrRefused is how [Groups.Retire] says that a group has answered, and will not stop. No force overrides it.
-var ErrRefused = errors.New("the service has gone on to another release")
+var ErrRefused = errors.New("the service has gone on")
 
 // Groups reaches the groups of services and of instances.
 type Groups interface {

@@ -144,6 +144,7 @@ func TestTheLastKeysOfARestoreNeedNoTableOfTheirOwn(t *testing.T) {
 		}
 		return r.keys()
 	}
+	r.must(r.Put(Key{Text: "a gateway's", Own: true, Born: 1}, answered("201")))
 	beforeStop, afterStop := run(0, 50), run(50, 55)
 	restore()
 	r.must(r.RollBack(beforeStop))

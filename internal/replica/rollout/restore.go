@@ -9,7 +9,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
-	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
@@ -21,7 +20,7 @@ func (r *Rollout) RehearseRestored(ctx context.Context) error {
 	defer stop()
 	var output app.Output
 	unhealthy, err := r.runPrivately(r.history().Current(), &output, func(run privateRun) error {
-		return run.await(ctx, func() bool { return false })
+		return run.await(ctx, func() bool { return false }, true)
 	})
 	switch {
 	case ctx.Err() != nil:
@@ -35,9 +34,9 @@ func (r *Rollout) RehearseRestored(ctx context.Context) error {
 	return err
 }
 
-// RetireAt commits the group's tombstone, once no release is pending. If another than the given one is then current,
-// it does nothing and returns nil. No later call can succeed either, since release numbers only grow.
-func (r *Rollout) RetireAt(ctx context.Context, current id.Release) (*catalog.Retired, error) {
+// RetireAt commits the group's tombstone, once no release is pending. If the request then rules that out,
+// it does nothing and returns nil. No later call can succeed either, since release numbers and lateness only grow.
+func (r *Rollout) RetireAt(ctx context.Context, asked operator.RetireRequest) (*catalog.Retired, error) {
 	ctx, stop := notify.Either(ctx, r.ctx)
 	defer stop()
 	select {
@@ -52,7 +51,11 @@ func (r *Rollout) RetireAt(ctx context.Context, current id.Release) (*catalog.Re
 	}); err != nil {
 		return nil, fmt.Errorf("a release is still being deployed: %w", err)
 	}
-	if r.history().Current().Number > current {
+	if _, err := r.cfg.Leader.CommittedVersion(ctx); err != nil { // A deposed leader may have missed the tombstone.
+		return nil, err
+	}
+	hasMovedOn := asked.Release != 0 && r.history().Current().Number > asked.Release
+	if hasMovedOn || asked.IsLate && !r.cfg.Store.Retired() {
 		return nil, nil
 	}
 	// No request may be accepted while the tombstone is in doubt, so this outlasts the caller.
