@@ -159,7 +159,6 @@ func New(node *Node, record catalog.Service) *Member {
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.Output, m.jobs = m.newOutput(), m.newJobRunner()
 	m.stepped.L = &m.mu
-	m.wasSuccessor.Store(m.catalog().isAwaited())
 	m.view.Store(new(m.next))
 	m.publishedSpec.Store(new(record.Spec))
 	m.publishedRelease.Store(uint64(record.Release))
@@ -173,6 +172,7 @@ func New(node *Node, record catalog.Service) *Member {
 // No other method that reports an event may be called before it. onExit is called at the member's end.
 func (m *Member) Start(found bool, onExit func()) {
 	m.onExit = onExit
+	m.wasSuccessor.Store(m.catalog().isAwaited())
 	m.step(func() {
 		if m.life.Found = found; found {
 			m.life.Use(1)
