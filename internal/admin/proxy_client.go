@@ -21,6 +21,8 @@ const (
 	proxyDeadline = 30 * time.Second
 	// proxyDoubt is how often a connection that is waiting has its node checked.
 	proxyDoubt = 500 * time.Millisecond
+	// proxyCheck is how often the node is checked anyway. One that is cut off still takes connections for HTTP at once.
+	proxyCheck = 2 * time.Second
 	// The pause between a connection's attempts grows from the first of these to the second.
 	leastProxyPause, mostProxyPause = 10 * time.Millisecond, time.Second
 )
@@ -54,8 +56,22 @@ func (c *Client) Proxy(ctx context.Context, name, port string) (*Proxy, error) {
 	return atAnyNode(ctx, c, func(address string) (*Proxy, error) {
 		p.address.Store(&address)
 		_, err := p.trunks.To(ctx, address)
+		if err == nil {
+			go p.watch()
+		}
 		return p, err
 	})
+}
+
+// watch leaves a node that is no longer fit, until the proxy ends.
+func (p *Proxy) watch() {
+	for notify.Sleep(p.ctx, proxyCheck) {
+		ctx, cancel := context.WithTimeout(p.ctx, proxyCheck)
+		fitness, err := p.client.askFitness(ctx, *p.address.Load())
+		if cancel(); err != nil || !fitness.InTouch {
+			p.reconsider()
+		}
+	}
 }
 
 // Open returns a new connection to the port.

@@ -449,6 +449,8 @@ func (c *Container) Close() error {
 }
 
 func (c *Container) release() (err error) {
+	c.fate.inStop.Lock() // The relay may still be passing calls on.
+	defer c.fate.inStop.Unlock()
 	defer c.runtime.forget(c)
 	defer c.releaseImage()
 	c.tidying.Wait() // The start may still be using any of the containers.

@@ -93,7 +93,8 @@ func (c *Container) Deaths() uint64 { return c.OutOfMemoryKills() + c.Crashes() 
 // It waits a moment even if the connection was closed in good order, since an interpreter does that on its way out.
 func (e *End) Died() bool {
 	c := e.c
-	if c.Killed() || !e.isCall && c.Ending() {
+	hasSaidFarewell := e.isFarewell && c.fate.obeys.Load()
+	if c.Killed() && !hasSaidFarewell || !e.isCall && c.Ending() {
 		return true
 	}
 	closer := c.closerOf(e.groups, e.theirs, e.ours)

@@ -2,6 +2,7 @@ package container
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -107,6 +108,29 @@ func TestACallThatIsClosedOnTheWayOutOfAStopIsNotWhole(t *testing.T) {
 	<-app.Done()
 	if _, err := io.ReadAll(call); err == nil {
 		t.Error("the call ended cleanly")
+	}
+}
+
+func TestWhatAnAppSendsAsItStopsIsPassedOnAfterItsExit(t *testing.T) {
+	t.Parallel()
+	needHangUps(t)
+	config, heard := probe("end", "accept echo await-stop call say close exit"), make(chan string, 1)
+	started := make(chan *Container, 1)
+	config.Internal = outbound.Internal{
+		Hosts: []string{"sink.internal"},
+		Carry: func(ctx context.Context, call stream.Conn, _ string, _ int) error {
+			<-(<-started).Done()
+			said, err := io.ReadAll(call)
+			heard <- fmt.Sprintf("%s %v %v", said, err, ctx.Err())
+			return call.Close()
+		},
+	}
+	app := start(t, config)
+	started <- app
+	dialWorker(t, app)
+	check(t, app.Stop(t.Context(), time.Hour))
+	if got := <-heard; got != "farewell <nil> <nil>" {
+		t.Errorf("the call gave %s", got)
 	}
 }
 

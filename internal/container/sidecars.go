@@ -41,6 +41,10 @@ type Role struct {
 
 // fate is what an app's container shares with its sidecars: they end together.
 type fate struct {
+	// inStop is shared by each [Container.Stop], and obeys is set from its start unless it has to kill.
+	inStop sync.RWMutex
+	obeys  atomic.Bool
+
 	done chan struct{}
 	// stopping is set once they are being stopped or killed on purpose.
 	stopping atomic.Bool

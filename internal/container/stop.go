@@ -40,10 +40,15 @@ var (
 // Stop sends the app its stop signal, and then each sidecar its own, last first. Each has grace to exit, and is
 // then killed. One that cannot receive the signal is killed at once. Stop returns nil once all are dead.
 // If ctx ends first, those that are left are killed at once. So are any whose turn to start has not come.
+// What they have sent to other services is then given a moment to leave.
 func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
+	c.fate.inStop.RLock()
+	defer c.fate.inStop.RUnlock()
+	c.fate.obeys.Store(!c.Killed())
 	c.fate.stopping.Store(true)
 	for _, each := range c.all() {
 		if ctx.Err() != nil {
+			c.fate.obeys.Store(false)
 			break
 		}
 		each.executing.Lock() // From here on it is not started, nor started again.
@@ -52,12 +57,19 @@ func (c *Container) Stop(ctx context.Context, grace time.Duration) error {
 		if !begun {
 			continue
 		}
-		if each.askToExit(ctx, grace); ctx.Err() == nil {
+		if each.askToExit(ctx, grace); !notify.Closed(each.exited) {
+			c.fate.obeys.Store(false)
+		}
+		if ctx.Err() == nil {
 			_ = each.process.Signal(unix.SIGKILL) // a signal fails only for a process that is dead
 			each.exitsWithin(ctx, abortAfter)
 		}
 	}
-	return c.Kill()
+	err := c.Kill()
+	if err == nil && c.relay != nil {
+		c.relay.Finish(ctx)
+	}
+	return err
 }
 
 // stopSignal takes a name that is no signal's for none, as Docker does. An image that has one must still run.

@@ -4,6 +4,7 @@ package socket
 
 import (
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,8 @@ type breakage struct {
 	// mu is held from the beginning of a system call that writes until its failure is in errno.
 	mu    sync.Mutex
 	errno syscall.Errno
+	// isLate is set once a failure is known to have come after the other end had finished.
+	isLate atomic.Bool
 }
 
 func (b *breakage) write(fd uintptr, p []byte) (int, syscall.Errno) {
@@ -42,7 +45,24 @@ func (c *Conn) HasReadEnd() bool { return c.hasReadEnd.Load() }
 // HasFailed reports whether the connection is closed, or has a failure that no read has been told of.
 func (c *Conn) HasFailed() bool {
 	events, err := c.poll(0)
-	return err != nil || events&unix.POLLERR != 0 || c.broken.cause() != 0
+	return err != nil || events&unix.POLLERR != 0 || c.broken.cause() != 0 || c.broken.isLate.Load()
+}
+
+// FailedAfterItsEnd reports whether the other end had finished before it failed, so that all it sent can still be read.
+func (c *Conn) FailedAfterItsEnd() bool {
+	b := &c.broken
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	err := c.raw.Control(func(fd uintptr) {
+		switch errno, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_ERROR); syscall.Errno(errno) {
+		case 0:
+		case unix.EPIPE:
+			b.isLate.Store(true)
+		default:
+			b.errno = syscall.Errno(errno)
+		}
+	})
+	return err == nil && b.isLate.Load()
 }
 
 // Undelivered returns how many written bytes the other end has yet to acknowledge, or zero if it never will.

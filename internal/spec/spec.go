@@ -267,6 +267,9 @@ func (s Spec) ReaderKind() Readers {
 	return s.Readers
 }
 
+// WatchesLocks reports whether the app's file locks hide its work from readers, even if snapshots stand in for those.
+func (s Spec) WatchesLocks() bool { return s.Readers == ReadersLive && !s.Stopped }
+
 // ReadersNotice says why ReaderKind is not what the spec asks for, or is empty.
 func (s Spec) ReadersNotice() string {
 	if s.ReaderKind() == s.Readers || s.Stopped {

@@ -132,9 +132,16 @@ func (d *direction) noteBroken() {
 // isUnread reports whether no read is waiting to hear of an interruption.
 func (d *direction) isUnread() bool { return d.isWriting || d.stopped }
 
+// hasWholeUpload reports whether a client that has gone had finished first, and the server has yet to take the rest.
+// A kernel forgets a closed socket after a minute, and then answers a keep-alive probe with a reset.
+func (d *direction) hasWholeUpload() bool {
+	end, ok := innermost(d.from).(interface{ hadFinished() bool })
+	return d == &d.up && !d.stopped && ok && end.hadFinished()
+}
+
 // isSpent reports whether from has been interrupted, and its last words have left or had their time.
 func (d *direction) isSpent() bool {
-	if !d.broken && d.isUnread() && interrupted(d.from) {
+	if !d.broken && d.isUnread() && interrupted(d.from) && !d.hasWholeUpload() {
 		d.noteBroken()
 	}
 	if !d.broken {

@@ -247,3 +247,39 @@ func TestATLSClientMayPauseJustBeforeTheEnd(t *testing.T) {
 		testkit.Check(t, err, <-ended)
 	})
 }
+
+func TestAFinishedUploadWaitsForItsServerThoughItsClientHasGone(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		linked := func() (*stream.Link, *stream.Link) {
+			one, other := net.Pipe()
+			return stream.NewLink(one), stream.NewLink(other)
+		}
+		client, near := linked()
+		far, server := linked()
+		defer server.Close()
+		go func() { _ = stream.Join(t.Context(), near, far) }()
+		upload := testkit.Noise(stream.WindowBytes * 3 / 2)
+		testkit.Must(client.Write(upload))
+		testkit.Check(t, client.CloseWrite(), client.Close())
+		<-time.After(time.Hour)
+		if got, err := io.ReadAll(server); err != nil || !bytes.Equal(got, upload) {
+			t.Errorf("the server got %d of %d bytes, and %v", len(got), len(upload), err)
+		}
+	})
+}
+
+func TestASocketKnowsWhetherItsResetFollowedACleanEnd(t *testing.T) {
+	for _, finishes := range []bool{true, false} {
+		client, _ := newProgram(t, false)
+		if finishes {
+			testkit.Check(t, client.closeWrite())
+			testkit.Await(t, "the end", func() bool { return !client.joined.Silent() })
+		}
+		client.tcp.Reset()
+		testkit.Await(t, "the reset", client.joined.HasFailed)
+		isLate := client.joined.FailedAfterItsEnd()
+		if _, err := io.ReadAll(client.joined); isLate != finishes || (err == nil) != finishes {
+			t.Errorf("that the client had finished is %v, and taken to be %v: %v", finishes, isLate, err)
+		}
+	}
+}

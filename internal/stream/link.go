@@ -235,6 +235,12 @@ func (l *Link) isComplete() bool {
 	return l.finished && l.hasFinished
 }
 
+func (l *Link) hadFinished() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.finished
+}
+
 func (l *Link) interrupted() bool {
 	l.mu.Lock()
 	hasFailed := l.err != nil

@@ -20,6 +20,7 @@ type tcpConn interface {
 	AwaitRoom()
 	HasReadEnd() bool
 	HasFailed() bool
+	FailedAfterItsEnd() bool
 	Undelivered() int
 }
 
@@ -82,3 +83,4 @@ func (s *socketEnd) CloseWrite() error {
 func (s *socketEnd) Close() error      { return s.tcp.Close() }
 func (s *socketEnd) interrupted() bool { return s.readFailed.Load() || s.tcp.HasFailed() }
 func (s *socketEnd) undelivered() int  { return s.tcp.Undelivered() }
+func (s *socketEnd) hadFinished() bool { return !s.readFailed.Load() && s.tcp.FailedAfterItsEnd() }

@@ -124,6 +124,26 @@ func TestAProxiedPortShowsNothingThatIsLaterLost(t *testing.T) {
 	service.Await("open connections", func(s status.Service) bool { return s.Connections > 0 })
 }
 
+func TestAProxyForHTTPLeavesANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(2*time.Millisecond, "london", "paris", "tokyo"))
+	c.Deploy(jotterSpec("notes").With(rig.Spec{"port": 8080}), "--primary", "paris").AwaitRedundant()
+	address := c.Proxy("notes", "http")
+	c.Must(c.Isolate(t.Context(), c.Nodes()[0].Name, false)) // which the proxy prefers
+	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
+	c.Eventually("a write through another node", func() error {
+		response, err := client.Post("http://"+address, "text/plain", nil)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return fmt.Errorf("got %s", response.Status)
+		}
+		return nil
+	})
+}
+
 func TestPublicPortsAreClaimedServedAndShut(t *testing.T) {
 	t.Parallel()
 	const host = "secure.notes.localhost"

@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
-	"sync/atomic"
 
-	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
@@ -48,24 +46,8 @@ func (in Internal) hostAt(address netip.Addr) (host string, found bool) {
 	return "", false
 }
 
-func (r *Relay) carryInternal(app *socket.Conn, died func() bool, host string, port int) {
+func (r *Relay) carryInternal(app *call, died func() bool, host string, port int) {
 	if err := r.internal.Carry(r.ctx, r.appEnd(app, died, app.Reset), host, port); err != nil {
 		r.refuse(app, fmt.Errorf("%s:%d: %w", host, port, err))
 	}
-}
-
-type countedConn struct {
-	*socket.Conn
-	total *atomic.Int64
-}
-
-func (c countedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	c.total.Add(int64(n))
-	return n, err
-}
-
-func (c countedConn) Write(p []byte) (int, error) {
-	c.total.Add(int64(len(p)))
-	return c.Conn.Write(p)
 }

@@ -16,6 +16,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -92,6 +93,9 @@ type Relay struct {
 	used         atomic.Bool
 	// Nothing leaves until released is closed.
 	released chan struct{}
+	// drained is closed once no more connections will be taken, and open has a *call for each that has been.
+	drained chan struct{}
+	open    sync.Map
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -121,7 +125,7 @@ func Open(policy *Policy, internal Internal, owner Owner) (*Relay, error) {
 // OpenHeld is like Open, but connections and queries wait for [Relay.Release].
 func OpenHeld(policy *Policy, internal Internal, owner Owner) (_ *Relay, err error) {
 	r := &Relay{
-		policy: policy, internal: internal, released: make(chan struct{}),
+		policy: policy, internal: internal, released: make(chan struct{}), drained: make(chan struct{}),
 		tenant: owner.Tenant, report: owner.Report, watch: owner.Watch,
 	}
 	if r.ports, err = openPorts(policy != nil); err != nil {
@@ -157,21 +161,27 @@ func (r *Relay) Close() error {
 }
 
 func (r *Relay) acceptStreams() {
+	defer close(r.drained)
 	places := make(chan struct{}, maxConnections)
-	for r.ctx.Err() == nil {
+	for isFinishing := false; r.ctx.Err() == nil && (!isFinishing || r.hasWaiting()); {
 		accepted, err := r.streams.AcceptTCP()
-		if err != nil {
+		if errors.Is(err, os.ErrDeadlineExceeded) { // See [Relay.Finish].
+			isFinishing, _ = true, r.streams.SetDeadline(time.Time{})
+			continue
+		} else if err != nil {
 			r.pause(err)
 			continue
 		}
+		app := newCall(socket.New(accepted), &r.carriedBytes)
 		select {
 		case places <- struct{}{}:
+			r.open.Store(app, nil)
 			r.running.Go(func() {
-				defer func() { <-places }()
-				r.carry(accepted)
+				defer func() { r.open.Delete(app); <-places }()
+				r.carry(accepted, app)
 			})
 		default:
-			r.refuse(socket.New(accepted), fmt.Errorf("%d are open already", maxConnections))
+			r.refuse(app, fmt.Errorf("%d are open already", maxConnections))
 		}
 	}
 }
@@ -183,15 +193,14 @@ func (r *Relay) pause(err error) {
 	}
 }
 
-func (r *Relay) refuse(app *socket.Conn, why error) {
+func (r *Relay) refuse(app *call, why error) {
 	if r.ctx.Err() == nil {
 		_, _ = fmt.Fprintf(r.report, "driftwell: an outbound connection failed: %v\n", why)
 	}
 	app.Reset()
 }
 
-func (r *Relay) carry(accepted *net.TCPConn) {
-	app := socket.New(accepted)
+func (r *Relay) carry(accepted *net.TCPConn, app *call) {
 	wanted, err := r.awaitDestination(accepted)
 	if err != nil {
 		r.refuse(app, err)
@@ -214,14 +223,14 @@ func (r *Relay) carry(accepted *net.TCPConn) {
 func (r *Relay) CarriedBytes() int64 { return r.carriedBytes.Load() }
 
 // appEnd takes over a connection that the app has made. shed is as in [socket.Conn.Charge].
-func (r *Relay) appEnd(app *socket.Conn, died func() bool, shed func()) stream.Conn {
+func (r *Relay) appEnd(app *call, died func() bool, shed func()) stream.Conn {
 	app.LimitUnsent(maxUnsentBytes)
 	app.Charge(r.holder(), shed)
-	return stream.AppSocket(countedConn{app, &r.carriedBytes}, died)
+	return stream.AppSocket(app, died)
 }
 
 // join carries a connection to the outside, and closes both its ends.
-func (r *Relay) join(app, far *socket.Conn, died func() bool) {
+func (r *Relay) join(app *call, far *socket.Conn, died func() bool) {
 	var wasShed atomic.Bool
 	shed := func() { wasShed.Store(true); app.Reset(); far.Reset() }
 	far.LimitUnsent(maxUnsentBytes)

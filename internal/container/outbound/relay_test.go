@@ -23,7 +23,7 @@ func relayed(t *testing.T, r *Relay) (app, far net.Conn) {
 	}
 	app, toApp := connect()
 	far, toFar := connect()
-	r.running.Go(func() { r.join(toApp, toFar, func() bool { return false }) })
+	r.running.Go(func() { r.join(newCall(toApp, &r.carriedBytes), toFar, func() bool { return false }) })
 	return app, far
 }
 

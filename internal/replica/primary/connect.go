@@ -36,7 +36,7 @@ func (p *Primary) Connect(ctx context.Context, request tunnel.Request) (stream.C
 	p.sockets.Add(1)
 	current.doubts.webSocket.Store(true)
 	if isForCalls { // Like a WebSocket, it keeps the service awake, and its session's reads at the primary.
-		return &drainedConn{p.streams.Add(current.streams, app, request.Client, true), p}, nil
+		return &drainedConn{p.streams.Add(current.streams, p.watchCalls(app), request.Client, true), p}, nil
 	}
 	gate := stream.Gate(p)
 	if port.Hold == spec.HoldSync {

@@ -47,7 +47,7 @@ func (r *run) isAtWorkUnderLock(report locks.Report) bool {
 
 // endStart takes a run that has just become healthy, and has been given no request.
 func (p *Primary) endStart(started *run) {
-	if p.hasLiveReaders() {
+	if p.cfg.Spec.WatchesLocks() {
 		started.lifelong.Held = p.cfg.Mount.HeldLocks()
 		p.forgetTheDead(started)
 	}

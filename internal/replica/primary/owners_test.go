@@ -73,3 +73,22 @@ func TestReadersKeepHearingThatCutsAreHiddenFromThem(t *testing.T) {
 		})
 	}
 }
+
+func TestLocksHideWorkFromTheSnapshotsOfASpecWithScratch(t *testing.T) {
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.scratch = []string{"cache"}
+		r.locked.Store(true)
+		if r.failOver(); !r.primary.cfg.Spec.WatchesLocks() {
+			r.t.Error("the mount would report no lock")
+		}
+		<-time.After(2 * slowStart)
+		r.changeUnasked("under a lock that is kept for life")
+		r.expectShown(toSnapshots)
+		r.locked.Store(false)
+		r.changeUnasked("whole")
+		<-time.After(2 * slowStart)
+		r.locked.Store(true)
+		r.changeUnasked("half")
+		r.expectShown(toNone)
+	})
+}

@@ -112,6 +112,7 @@ type rig struct {
 	// keyLife, if set, is how long the next primary keeps keys and answers.
 	keyLife time.Duration
 	reads   []spec.Read
+	scratch []string
 }
 
 func newRig(t *testing.T) *rig {
@@ -148,7 +149,7 @@ func (r *rig) failOver() {
 	if r.keyLife != 0 {
 		s.Idempotency.Keys, s.Idempotency.Answers = r.keyLife, r.keyLife
 	}
-	s.Reads = r.reads
+	s.Reads, s.Scratch = r.reads, r.scratch
 	if r.limits != nil {
 		r.limits(&s.Limits)
 	}

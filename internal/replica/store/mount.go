@@ -52,7 +52,7 @@ func (s *Store) StandByFor(ctx context.Context, pending release.Release, need st
 
 func (s *Store) mountOptions(declared spec.Spec) capture.Options {
 	return capture.Options{
-		Locks: declared.ReaderKind() == spec.ReadersLive, Disposable: declared.Disposable, OverdraftBytes: capture.UsualOverdraftBytes,
+		Locks: declared.WatchesLocks(), Disposable: declared.Disposable, OverdraftBytes: capture.UsualOverdraftBytes,
 		Crowded: s.cfg.Crowded, Reads: &s.Standby.Reads, Logger: s.cfg.Sandbox.Logger,
 	}
 }

@@ -46,6 +46,8 @@ func end(steps string) {
 			time.Sleep(time.Hour)
 		case "echo":
 			_, err = io.CopyN(struct{ io.Writer }{conn}, struct{ io.Reader }{conn}, 1)
+		case "say":
+			_, err = io.WriteString(conn, "farewell")
 		case "drain":
 			_, err = io.Copy(io.Discard, conn)
 		case "await-stop":

@@ -1,0 +1,31 @@
+package outbound
+
+import (
+	"io"
+	"net"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/socket"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func TestAStopWaitsOnlyForCallsWhoseLastBytesWereTheApps(t *testing.T) {
+	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	for _, hadReply := range []bool{true, false} {
+		r := &Relay{ports: ports{streams: listener}}
+		app := testkit.Must(net.Dial("tcp", listener.Addr().String()))
+		testkit.Await(t, "the call to wait", r.hasWaiting)
+		c := newCall(socket.New(testkit.Must(listener.AcceptTCP())), &r.carriedBytes)
+		defer c.Close()
+		r.open.Store(c, nil)
+		testkit.Must(io.WriteString(app, "x"))
+		if testkit.Must(c.Read(make([]byte, 1))); hadReply {
+			testkit.Must(io.WriteString(c, "y"))
+		}
+		testkit.Check(t, app.Close())
+		if _, _ = io.ReadAll(c); r.mayHaveUnsent() == hadReply || r.hasWaiting() {
+			t.Errorf("that it had a reply is %v, and that it is waited for %v", hadReply, r.mayHaveUnsent())
+		}
+	}
+}
