@@ -42,4 +42,3 @@ func (*Conn) OutOfOrder() uint64         { return 0 }
 func (*Conn) AwaitRoom()                 {}
 func (*Conn) HasReadEnd() bool           { return false }
 func (*Conn) HasFailed() bool            { return false }
-func (*Conn) FailedAfterItsEnd() bool    { return false }

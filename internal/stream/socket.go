@@ -20,7 +20,6 @@ type tcpConn interface {
 	AwaitRoom()
 	HasReadEnd() bool
 	HasFailed() bool
-	FailedAfterItsEnd() bool
 	Undelivered() int
 }
 
@@ -83,4 +82,8 @@ func (s *socketEnd) CloseWrite() error {
 func (s *socketEnd) Close() error      { return s.tcp.Close() }
 func (s *socketEnd) interrupted() bool { return s.readFailed.Load() || s.tcp.HasFailed() }
 func (s *socketEnd) undelivered() int  { return s.tcp.Undelivered() }
-func (s *socketEnd) hadFinished() bool { return !s.readFailed.Load() && s.tcp.FailedAfterItsEnd() }
+
+func (s *socketEnd) hadFinished() bool {
+	tcp, canTell := s.tcp.(interface{ FailedAfterItsEnd() bool })
+	return canTell && !s.readFailed.Load() && tcp.FailedAfterItsEnd()
+}

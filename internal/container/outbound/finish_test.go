@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -28,4 +29,19 @@ func TestAStopWaitsOnlyForCallsWhoseLastBytesWereTheApps(t *testing.T) {
 			t.Errorf("that it had a reply is %v, and that it is waited for %v", hadReply, r.mayHaveUnsent())
 		}
 	}
+}
+
+func TestAStopWaitsUntilALastCallHasEnded(t *testing.T) {
+	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	testkit.Bubble(t, func(t *testing.T) {
+		done, last := make(chan struct{}), new(call)
+		r := &Relay{ports: ports{streams: listener}, released: done, drained: done}
+		r.Release()
+		r.open.Store(last, nil)
+		time.AfterFunc(finishTimeout/2, func() { r.open.Delete(last) })
+		if r.Finish(t.Context()); r.mayHaveUnsent() {
+			t.Error("the call would be dropped")
+		}
+	})
 }
