@@ -630,17 +630,17 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`check` passed an app that `kill -9` empties](check-passed-an-app-that-a-kill-empties.md) (open)
 - [`check` passed what it had not compared](check-passed-what-it-had-not-compared.md) (open)
 - [A chain of redirects that came back to a URL looped for ever](a-chain-of-redirects-that-returned-looped.md) (open)
-- [A proxy for HTTP stayed at a node that was cut off](a-proxy-for-http-stayed-at-a-cut-off-node.md) (open)
+- [A proxy for HTTP stayed at a node that was cut off](a-proxy-for-http-stayed-at-a-cut-off-node.md)
 - [`init --compose` made no directory for an inner volume or a `tmpfs`](compose-made-no-mount-points.md) (open)
-- [What an app sent to another service as it stopped was dropped at its exit](a-last-call-was-dropped-at-exit.md) (open)
-- [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md) (open)
-- [A reader showed half of a gRPC call](a-reader-showed-half-of-a-grpc-call.md) (open)
+- [What an app sent to another service as it stopped was dropped at its exit](a-last-call-was-dropped-at-exit.md)
+- [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md)
+- [A reader showed half of a gRPC call](a-reader-showed-half-of-a-grpc-call.md)
 - [A job's time is skipped if a crashed primary is elected again](a-job-is-skipped-after-one-crash.md) (open)
 - [A service stays down if its app ends just as a job or a command starts](a-stop-beside-a-starting-job-wedges-the-service.md) (open)
 - [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md)
 - [One node's damaged image keeps a stopped service from starting](a-failed-release-repairs-no-image.md) (open)
 - [A primary with a nearly full disk refuses all writes, and never hands over (open)](a-nearly-full-primary-never-hands-over.md)
 - [A replica's full disk stops a service's writes, though a spare node has room (open)](a-full-replica-is-not-replaced-by-a-spare-node.md)
-- [With `scratch`, `readers: live` shows half of a job that holds its lock (open)](scratch-lets-readers-show-half-of-a-locked-job.md)
+- [With `scratch`, `readers: live` shows half of a job that holds its lock](scratch-lets-readers-show-half-of-a-locked-job.md)
 - [After all members restart, a copy on an old disk answers before it has caught up (open)](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log keeps ending its member (open)](a-damaged-log-keeps-ending-its-member.md)

@@ -14,6 +14,6 @@
 **Cause.** `Primary.write` in `internal/replica/primary/redirect.go` replays the first hop whose fingerprint matches. So the second `GET /receipt` is taken for a retry of the first, and gets its saved 302.
 By reading, a detour that sets a cookie, as a login does, ends in 409 `caller-changed`.
 
-**To try.** The two requests cannot be told apart, so say that no request of a chain may repeat an earlier one.
+**Why it is open.** A client that retries the whole chain sends the same request at the same point, so to run it could run a write twice.
 
-**Tests.** None yet.
+**Test.** `TestAChainOfRedirectsMayReturnToAURL`, which is expected to fail.

@@ -1,4 +1,4 @@
-# What an app sent to another service as it stopped was dropped at its exit (open)
+# What an app sent to another service as it stopped was dropped at its exit
 
 **How it showed.** At SIGTERM an app sent 100 bytes to another service's port, closed the connection and exited 0. The other app got no byte, in two moves, a restart, a deploy and a stop.
 The sender's own note that it had sent them was saved each time. With sites 2 ms apart, two of five were lost. If the app waits a second before it exits, all arrive.
@@ -16,6 +16,8 @@ The sender's own note that it had sent them was saved each time. With sites 2 ms
 **Cause.** The bytes wait for a cut in `Primary.HoldCall`. Nothing in `Primary.Finish` waits for held calls, and closing the container closes its relay (`internal/container/container.go`). That ends the context of each `stream.Join`, which drops them.
 By reading, a connection through `outbound` that is still being dialled is dropped in the same way.
 
-**To try.** After an orderly stop, keep the relay and the primary until the calls that were closed have been passed on, for a bounded time.
+**Fix.** After an orderly stop the relay takes the connections that still wait, and goes on for up to 3 s with each whose last bytes were the app's. That covers `outbound` too. The kill that tidies up after an exit no longer makes such a call end with a reset.
 
-**Tests.** None yet.
+**Cost.** A move waits for those calls to end, and for all 3 s if the other end never closes. What takes longer is still dropped, with a reset.
+
+**Tests.** `TestWhatAnAppSendsAsItStopsIsPassedOnAfterItsExit`, `TestAStopWaitsUntilALastCallHasEnded`, `TestAStopWaitsOnlyForCallsWhoseLastBytesWereTheApps`.

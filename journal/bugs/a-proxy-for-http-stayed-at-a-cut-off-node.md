@@ -1,4 +1,4 @@
-# A proxy for HTTP stayed at a node that was cut off (open)
+# A proxy for HTTP stayed at a node that was cut off
 
 **How it showed.** After its node's site was isolated, `driftwell proxy app http` gave every new connection a 503 after 20 s, for the whole minute that was tried. The service had failed over, and other gateways served it.
 A proxy that was started after the fault worked at once, and one for a TCP port changed its node in 0.6 s.
@@ -15,6 +15,8 @@ A proxy that was started after the fault worked at once, and one for a TCP port 
 
 **Cause.** `Proxy.openAt` in `internal/admin/proxy_client.go` looks for a better node only while an opening waits, or after it fails. For the HTTP port, `Dialer.Dial` returns the node's own gateway at once.
 
-**To try.** Have an isolated node refuse such an opening, or ask for the node's fitness while connections are open.
+**Fix.** The proxy asks its node every two seconds whether it is in touch, and chooses anew if not.
 
-**Tests.** None yet.
+**Cost.** One small call in that time.
+
+**Tests.** `TestAProxyForHTTPLeavesANodeThatIsCutOff`.

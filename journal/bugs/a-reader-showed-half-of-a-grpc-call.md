@@ -1,4 +1,4 @@
-# A reader showed half of a gRPC call (open)
+# A reader showed half of a gRPC call
 
 **How it showed.** Two balances always add up to 100 for a direct client. While unary gRPC calls moved money between them, a snapshot reader gave 99 for 318 of 984 reads, and for 323 of 982 in a second run.
 With the same transfers sent by `POST`, none of 955 did.
@@ -15,6 +15,10 @@ With the same transfers sent by `POST`, none of 955 did.
 **Cause.** The primary sees only the bytes of the calls' tunnel (`Primary.Connect`), and counts no call as a running write. So a cut in the middle of one passes for quiet (`watchCut` in `internal/replica/primary/live.go`).
 By reading, it is the same for a message on a TCP port.
 
-**To try.** Have gateways tell the primary when a call begins and ends, or name calls and ports beside WebSockets in the pages.
+**Fix.** If the service has readers, the primary follows the tunnel's frames. No cut is quiet from a call's request until its next message or its end, for up to five minutes, or for a request timeout after its client cancels it.
 
-**Tests.** None yet.
+A TCP port or a WebSocket does not show which messages get a reply, so one-way traffic would hide every cut. That stays open: `TestNoReaderIsShownHalfOfWhatAPortsMessageBegan`.
+
+**Cost.** Calls that only read hide cuts too. While calls overlap, readers lag by up to ten seconds, and new calls wait for up to one.
+
+**Tests.** `TestNoReaderIsShownHalfOfACall`.

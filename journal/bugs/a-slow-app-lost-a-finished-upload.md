@@ -1,4 +1,4 @@
-# A slow app lost an upload that its client had finished (open)
+# A slow app lost an upload that its client had finished
 
 **How it showed.** A client sent 400 kB to a public port, saw every byte acknowledged, and closed. The app began to read 110 s later, and got 130 kB and a reset, for each of three uploads.
 If the client only half-closes and keeps its socket, the app gets it all, with a clean end. It also does if it reads after 15 s.
@@ -15,6 +15,8 @@ If the client only half-closes and keeps its socket, the app gets it all, with a
 **Cause.** By reading: the client's kernel forgets the closed socket after a minute, and answers the gateway's next keep-alive probe with a reset. `direction.isSpent` in `internal/stream/join.go` then takes the client for interrupted,
 though its clean end has arrived, and gives the rest ten seconds.
 
-**To try.** Take no failure for an interruption if it comes after the sender's end, and nothing has been written to that sender.
+**Fix.** A client's failure counts for nothing while its server has yet to take an upload whose clean end has arrived. The kernel's error tells a reset after a FIN from any other.
 
-**Tests.** None yet.
+**Cost.** Such a connection keeps its place until the app reads or writes.
+
+**Tests.** `TestAFinishedUploadWaitsForItsServerThoughItsClientHasGone`, `TestASocketKnowsWhetherItsResetFollowedACleanEnd`.

@@ -1,4 +1,4 @@
-# With `scratch`, `readers: live` shows half of a job that holds its lock (open)
+# With `scratch`, `readers: live` shows half of a job that holds its lock
 
 **How it showed.** In two runs, 77 and 83 `session` reads showed a mixed price list, which no direct client can see. That breaks P4.
 The known issues give "file locks with `readers: live`" as the remedy. The notice that snapshots stand in does not say that locks then hide nothing.
@@ -13,6 +13,8 @@ The known issues give "file locks with `readers: live`" as the remedy. The notic
 
 **Cause.** `Spec.ReaderKind` turns `live` into `snapshot` if there is `scratch`. The primary then watches no locks, so [the earlier fix](a-locked-job-was-shown-half-done.md) does not apply.
 
-**To try.** Watch locks whenever the spec says `live`, as for the other snapshots that stand in.
+**Fix.** The primary watches locks whenever the spec says `live`.
 
-**Tests.** None yet.
+**Cost.** Such a primary does the work of one with live readers for each lock.
+
+**Tests.** `TestLocksHideWorkFromTheSnapshotsOfASpecWithScratch`.

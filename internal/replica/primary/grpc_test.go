@@ -45,3 +45,19 @@ func TestNoReaderIsShownHalfOfACall(t *testing.T) {
 		r.expectShown(toNone)
 	})
 }
+
+func TestNoReaderIsShownHalfOfWhatAPortsMessageBegan(t *testing.T) {
+	if testkit.KnownBug(t, "the last cut is for") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.readers = spec.ReadersSnapshot
+		r.failOver()
+		conn := testkit.Must(r.primary.Connect(r.t.Context(), tunnel.Request{Port: rigPort, MaxWait: time.Second}))
+		defer conn.Close()
+		go func() { _, _ = io.Copy(io.Discard, <-r.appEnds) }()
+		testkit.Must(io.WriteString(conn, "transfer"))
+		r.changeUnasked("half")
+		r.expectShown(toNone)
+	})
+}
