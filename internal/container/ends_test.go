@@ -119,7 +119,9 @@ func TestWhatAnAppSendsAsItStopsIsPassedOnAfterItsExit(t *testing.T) {
 	config.Internal = outbound.Internal{
 		Hosts: []string{"sink.internal"},
 		Carry: func(ctx context.Context, call stream.Conn, _ string, _ int) error {
-			<-(<-started).Done()
+			app := <-started
+			<-app.Done()
+			app.fate.killed.Store(true) // as when the stop tidies up before the exit has been noted
 			said, err := io.ReadAll(call)
 			heard <- fmt.Sprintf("%s %v %v", said, err, ctx.Err())
 			return call.Close()
