@@ -157,6 +157,7 @@ soak-deploys: can-run
 soak-archive: can-run
 	@scripts/setup --examples
 	$(STORMS) -run TestRandomMomentsAreRestored -postgres -moments 200 -faults 18
+	$(STORMS) -run TestRandomMomentsAreRestored -slow-writes -moments 50 -faults 6
 
 ## soak-disks: storms in which disks also hang or are very slow
 soak-disks: can-run

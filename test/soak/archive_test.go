@@ -24,8 +24,12 @@ import (
 
 var (
 	moments      = flag.Int("moments", 4, "how many random moments of each run to restore")
+	withSlow     = flag.Bool("slow-writes", false, "add a client whose writes outlast others, so that cuts fall amid them")
 	withPostgres = flag.Bool("postgres", false, "also restore a service with PostgreSQL, whose image is slow to build")
 )
+
+// quickClients are numbered from zero. Any other is slow.
+const quickClients = 4
 
 // Clients write through failovers, moves and deploys. Each restore must then match their record.
 func TestRandomMomentsAreRestored(t *testing.T) {
@@ -71,7 +75,11 @@ func restoreRandomMoments(t *testing.T, spec rig.Spec) {
 	ctx, stop := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	defer func() { stop(); clients.Wait() }()
-	for client := range 4 {
+	writers := quickClients
+	if *withSlow {
+		writers++
+	}
+	for client := range writers {
 		gateways, random := c.Gateways(), rand.New(rand.NewPCG(rng.Uint64(), 0))
 		clients.Go(func() { r.write(ctx, client, gateways, random) })
 	}
@@ -126,6 +134,9 @@ func (r *registrar) write(ctx context.Context, client int, gateways []load.Gatew
 			}
 			request := testkit.Must(http.NewRequest("POST", gateways[rng.IntN(len(gateways))].URL, strings.NewReader(w.key)))
 			request.Host, request.Header = r.Name, http.Header{"Idempotency-Key": {w.key}}
+			if client >= quickClients {
+				request.Header.Set("Linger", "1500ms")
+			}
 			response, err := sender.Do(request)
 			if err != nil {
 				continue

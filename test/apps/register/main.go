@@ -1,5 +1,6 @@
 // Command register keeps the bodies of its POSTs as numbered rows, and lists them for any other request.
 // It uses the PostgreSQL at $DATABASE_URL, or else SQLite in /data.
+// A POST with the header Linger goes on for that long after its row has been stored.
 package main
 
 import (
@@ -9,6 +10,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"time"
 
 	_ "github.com/lib/pq"
 	_ "github.com/mattn/go-sqlite3"
@@ -35,6 +37,9 @@ func main() {
 		body := string(must(io.ReadAll(r.Body)))
 		if r.Method == http.MethodPost {
 			must(0, db.QueryRow(`INSERT INTO entries (body) VALUES ($1) RETURNING number`, body).Scan(&number))
+			if linger, err := time.ParseDuration(r.Header.Get("Linger")); err == nil {
+				time.Sleep(linger)
+			}
 			fmt.Fprint(w, number)
 			return
 		}
