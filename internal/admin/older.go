@@ -24,10 +24,10 @@ var (
 		"POST /v1/tenants/*/tokens", "DELETE /v1/tenants/*/tokens/*", "PUT /v1/services/*/placement",
 		"POST /v1/services/*/output/searches", "POST /v1/services/*/executions", "POST /v1/services/*/ports/*/trunks",
 	}
-	// neverAtOlderNodes erase or replace data, or say that it is safe.
+	// neverAtOlderNodes erase or replace data, or say that it is safe or upgraded.
 	neverAtOlderNodes = []string{
 		"DELETE /v1/services/*", "POST /v1/services/*/recovery", "POST /v1/services/*/archive/*",
-		"POST /v1/services/*/restorations", "POST /v1/services/*/restorations/*",
+		"POST /v1/services/*/restorations", "POST /v1/services/*/restorations/*", "POST /v1/upgrade/finish",
 	}
 )
 
