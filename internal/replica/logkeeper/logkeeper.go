@@ -27,8 +27,9 @@ import (
 const (
 	flushDelay = 500 * time.Millisecond
 	// maxWaitingBytes is how much is kept of what an app prints between two flushes. The oldest lines go first.
-	maxWaitingBytes   = 1 << 20
-	lineOverheadBytes = 128
+	maxWaitingBytes = 2 << 20
+	// lineOverheadBytes is about what a line takes in a batch beside its source and text.
+	lineOverheadBytes = 8
 	// A member sends each voter at most this much, so that logs take little of a link that commits need.
 	sentBytesPerSecond, sentBurstBytes = 16 << 10, 256 << 10
 	// patience bounds a wait for another node, or for a disk that may hang.
@@ -92,14 +93,16 @@ func (k *Keeper) Label(l app.Line) applog.Line {
 func (k *Keeper) Hear(line app.Line) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.waiting, k.waitingBytes = append(k.waiting, k.Label(line)), k.waitingBytes+len(line.Text)+lineOverheadBytes
+	k.waiting, k.waitingBytes = append(k.waiting, k.Label(line)), k.waitingBytes+size(k.Label(line))
 	for k.waitingBytes > maxWaitingBytes {
-		k.waiting, k.waitingBytes = k.waiting[1:], k.waitingBytes-len(k.waiting[0].Text)-lineOverheadBytes
+		k.waiting, k.waitingBytes = k.waiting[1:], k.waitingBytes-size(k.waiting[0])
 	}
 	if k.timer == nil {
 		k.timer = time.AfterFunc(flushDelay, k.flush)
 	}
 }
+
+func size(l applog.Line) int { return len(l.Source) + len(l.Text) + lineOverheadBytes }
 
 func (k *Keeper) flush() {
 	k.mu.Lock()

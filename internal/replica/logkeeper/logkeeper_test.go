@@ -182,3 +182,13 @@ func TestFollowersGetEachLineOnceAndReadLittleOfTheFile(t *testing.T) {
 		}
 	})
 }
+
+func TestABurstOfShortLinesIsKeptWhole(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
+		dir, lines := t.TempDir(), slices.Repeat([]string{"one more row of the report has been written"}, 20_000)
+		newMember(dir, nil).print(lines...)
+		if kept := len(newMember(dir, nil).texts(applog.Seen{})); kept != len(lines) {
+			t.Errorf("%d of %d lines are kept", kept, len(lines))
+		}
+	})
+}
