@@ -51,7 +51,7 @@ func (r *Rollout) conclude(pending release.Release, last error) error {
 	defer r.cfg.Engage()()
 	var err error
 	if pending.Attempts < maxAttempts {
-		err = r.attempt(pending)
+		err = r.unlessImageIsAtFault(pending, r.attempt(pending))
 	} else {
 		err = &operator.AppError{Err: errors.Join(fmt.Errorf("it was interrupted %d times", pending.Attempts), last)}
 	}
@@ -68,6 +68,16 @@ func (r *Rollout) conclude(pending release.Release, last error) error {
 		r.cfg.Sandbox.Record("release-failed", fmt.Sprintf("release %d failed, so release %d goes on: %v", pending.Number, r.history().Current().Number, failure))
 	}
 	return nil
+}
+
+// unlessImageIsAtFault returns how an attempt ended. But a release is not failed for damage to this node's copy of its
+// image, which it repairs.
+func (r *Rollout) unlessImageIsAtFault(pending release.Release, err error) error {
+	_, failed := errors.AsType[*operator.AppError](err)
+	if failed && r.ctx.Err() == nil && r.cfg.Sandbox.CheckImage(r.ctx, pending.ImageDigest) {
+		return errors.New("with a damaged image: " + err.Error())
+	}
+	return err
 }
 
 // attempt returns an [*operator.AppError] if the release itself is at fault.

@@ -242,12 +242,13 @@ func (c *countingReader) Read(p []byte) (int, error) {
 }
 
 // CheckImage reads an image again, and restores it if it has changed on the disk.
-func (s *Sandbox) CheckImage(ctx context.Context, digest string) {
+func (s *Sandbox) CheckImage(ctx context.Context, digest string) (wasDamaged bool) {
 	if !s.Images.Doubt(digest) {
-		return
+		return false
 	}
 	s.Record("image-damaged", "the app's image has changed on this node's disk, and is being restored")
 	if _, err := s.Image(ctx, digest); err != nil {
 		s.Logger.Warn("restoring the image", "error", err)
 	}
+	return true
 }
