@@ -60,6 +60,8 @@ type Container struct {
 	executing  sync.Mutex
 	hadItsTurn atomic.Bool
 	lives      lives
+	// reapers has the IDs of the node's further children in the container, for each of which somebody waits.
+	reapers sync.Map
 
 	// Only a sidecar has these.
 	app  *Container

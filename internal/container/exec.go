@@ -43,6 +43,8 @@ type Command struct {
 	// Terminal gives it a terminal with so many Rows and Columns, whose output all goes to Stdout.
 	Terminal      bool
 	Rows, Columns uint16
+	// Lease, unless it is zero, is when it is killed even if the node is paused, by [reaper.Now]. See [Process.Renew].
+	Lease time.Duration
 	// While Stdout or Stderr blocks, so may the command. They may be written to at the same time.
 	Stdout, Stderr io.Writer
 }
@@ -83,7 +85,7 @@ func (c *Container) Exec(command Command) (_ *Process, err error) {
 	p.endNotes = c.noteCallsOf(p.group)
 	start := func() error {
 		defer c.keepThawed()()
-		return p.start()
+		return p.start(command.Lease)
 	}
 	if command.Terminal {
 		err = p.startOnTerminal(command, start)
@@ -97,7 +99,7 @@ func (c *Container) Exec(command Command) (_ *Process, err error) {
 	return p, nil
 }
 
-func (p *Process) start() (err error) {
+func (p *Process) start(lease time.Duration) (err error) {
 	if p.in.fate.ending() {
 		return errEnded
 	}
@@ -105,7 +107,13 @@ func (p *Process) start() (err error) {
 		return fmt.Errorf("%s has finished its job", p.in.title())
 	}
 	watchdog := time.AfterFunc(enterTimeout, p.killAll)
-	p.report, err = p.in.startUnderReaper(p.inner)
+	p.report, err = p.in.startUnderReaper(p.inner, lease)
+	if err == nil {
+		pid, _ := p.inner.Pid() // it fails only for a process that was never started
+		p.in.reapers.Store(pid, true)
+	} else {
+		p.in.reapStrays()
+	}
 	if fired := !watchdog.Stop(); fired && err != nil {
 		return fmt.Errorf("it did not start within %v, so the container may be short of CPU: %w", enterTimeout, err)
 	}
@@ -191,6 +199,11 @@ func receiveFile(socket int, name string) (*os.File, error) {
 // Write writes to the command's stdin.
 func (p *Process) Write(data []byte) (int, error) { return p.input.Write(data) }
 
+// Renew extends the command's lease.
+func (p *Process) Renew(until time.Duration) {
+	_ = reaper.Renew(p.report, until) // it fails only once the command has ended
+}
+
 // CloseInput ends the command's stdin, unless that is a terminal.
 func (p *Process) CloseInput() {
 	if !p.terminal {
@@ -231,6 +244,8 @@ func (p *Process) Wait(ctx context.Context) (status int, err error) {
 		end = reapersEnd.Sys().(syscall.WaitStatus)
 	}
 	switch {
+	case errors.Is(unreported, reaper.ErrUnstarted), errors.Is(unreported, reaper.ErrLapsed):
+		return 0, unreported
 	case ctx.Err() != nil:
 		return 0, context.Cause(ctx)
 	case interrupted:
@@ -263,6 +278,7 @@ func (p *Process) end() (*os.ProcessState, error) {
 		}
 		p.killAll()
 	})
+	defer p.in.reapers.Delete(spared)
 	defer killing.Wait()
 	defer done()
 	return p.inner.Wait()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/opencontainers/runc/libcontainer"
 	"golang.org/x/sys/unix"
@@ -17,8 +18,8 @@ import (
 
 // startUnderReaper is startProcess for a process that is to run its command as a child. It returns the reaper's
 // report, which the caller must close even after an error.
-func (c *Container) startUnderReaper(process *libcontainer.Process) (report *os.File, err error) {
-	if report, err = reaper.Prepare(process); err != nil {
+func (c *Container) startUnderReaper(process *libcontainer.Process, lease time.Duration) (report *os.File, err error) {
+	if report, err = reaper.Prepare(process, lease); err != nil {
 		return nil, err
 	}
 	for _, theirs := range process.ExtraFiles {
@@ -33,7 +34,7 @@ func (c *Container) startFirst(process *libcontainer.Process) (err error) {
 		return c.startProcess(process)
 	}
 	_ = c.initReport.Close() // an earlier process may have left one
-	c.initReport, err = c.startUnderReaper(process)
+	c.initReport, err = c.startUnderReaper(process, 0)
 	return err
 }
 

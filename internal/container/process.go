@@ -122,3 +122,13 @@ func runIsolated() (status int, err error) {
 		}
 	}
 }
+
+// catchIgnoredSignals drops the signals that nohup or a shell has had this program ignore. Apps would inherit an
+// ignored signal, and a shell among them could not even trap it.
+func catchIgnoredSignals() {
+	for _, sig := range []os.Signal{unix.SIGHUP, unix.SIGINT} { // Go catches the others in any case.
+		if signal.Ignored(sig) {
+			signal.Notify(make(chan os.Signal, 1), sig)
+		}
+	}
+}

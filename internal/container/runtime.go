@@ -100,6 +100,7 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 		return nil, errors.New("running containers needs root")
 	}
 	primeCgroups()
+	catchIgnoredSignals()
 	dir, err := realDir(dir)
 	if err != nil {
 		return nil, err

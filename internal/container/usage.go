@@ -1,6 +1,7 @@
 package container
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -22,15 +23,27 @@ func (c *Container) Usage() Usage {
 	return used
 }
 
+// Program is a process that has executed one.
+type Program struct {
+	Pid, Parent int
+	// Name is the kernel's short one.
+	Name string
+}
+
+// HasUnfinishedJob reports whether any sidecar that is meant to exit has yet to.
+func (c *Container) HasUnfinishedJob() bool {
+	return slices.ContainsFunc(c.sidecars, func(s *Container) bool { return s.role.Job && !s.succeeded.Load() })
+}
+
 // Programs lists the processes of the app and its sidecars that have executed a program.
 // That leaves out the workers that a server makes by forking itself.
-func (c *Container) Programs() (programs []int) {
+func (c *Container) Programs() (programs []Program) {
 	const onlyForked = 0x40 // the kernel's PF_FORKNOEXEC
 	pids, _ := c.Pids()     // there are none if the group is gone
 	for _, pid := range pids {
 		if process, err := procfs.NewProc(pid); err == nil {
 			if stat, err := process.Stat(); err == nil && stat.Flags&onlyForked == 0 {
-				programs = append(programs, pid)
+				programs = append(programs, Program{pid, stat.PPID, stat.Comm})
 			}
 		}
 	}

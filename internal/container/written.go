@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"os"
 	"path"
+	"regexp"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +23,10 @@ const (
 	maxSummedFileHead  = 4 << 20
 )
 
+const maxPidFileBytes = 256
+
+var pidLine = regexp.MustCompile(`^ *\d{1,7}(\n|$)`)
+
 // Unlisted stands in a listing for the files that it had no room for.
 const Unlisted = "more-files-than-can-be-listed"
 
@@ -29,6 +35,8 @@ type Stamp struct {
 	Size, ModifiedNanos int64
 	// Checksum covers the start of the file, because stores through mmap change neither its size nor its time.
 	Checksum uint32
+	// NamesProcess says that the file is short, and begins with a line that could be a process ID.
+	NamesProcess bool
 }
 
 // Written returns the files that the app has made or changed in its throw-away
@@ -36,6 +44,13 @@ type Stamp struct {
 // and directories that skip names. A very large tree is listed only in part, with [Unlisted].
 // A sidecar's files are listed as NAME:PATH.
 func (c *Container) Written(skip func(path string) bool) (map[string]Stamp, error) {
+	files, err := c.Touched(skip)
+	maps.DeleteFunc(files, func(_ string, stamp Stamp) bool { return stamp.Size == 0 })
+	return files, err
+}
+
+// Touched is Written with the empty files. Some of those are the runtime's own mount points.
+func (c *Container) Touched(skip func(path string) bool) (map[string]Stamp, error) {
 	l := listing{skip: skip, files: map[string]Stamp{}}
 	for _, each := range c.all() {
 		l.entriesLeft, l.pathBytesLeft, l.bytesLeft = maxListedEntries, maxListedPathBytes, maxSummedBytes
@@ -85,11 +100,11 @@ func (l *listing) visit(name string) {
 	defer func() { _ = file.Close() }()
 	switch info, err := file.Stat(); {
 	case err != nil:
-	case info.Mode().IsRegular() && info.Size() > 0:
+	case info.Mode().IsRegular():
 		sum := crc32.NewIEEE()
 		n, _ := io.CopyN(sum, file, min(info.Size(), maxSummedFileHead, l.bytesLeft))
 		l.bytesLeft -= n
-		l.files[l.prefix+name] = Stamp{info.Size(), info.ModTime().UnixNano(), sum.Sum32()}
+		l.files[l.prefix+name] = Stamp{info.Size(), info.ModTime().UnixNano(), sum.Sum32(), namesProcess(file)}
 	case info.IsDir() && l.entriesLeft > 0 && strings.Count(name, "/") < maxListedDepth:
 		entries, _ := file.ReadDir(l.entriesLeft)
 		l.entriesLeft -= len(entries)
@@ -103,4 +118,10 @@ func (l *listing) visit(name string) {
 			}
 		}
 	}
+}
+
+func namesProcess(file *os.File) bool {
+	var head [maxPidFileBytes]byte
+	n, err := file.ReadAt(head[:], 0)
+	return errors.Is(err, io.EOF) && pidLine.Match(head[:n])
 }

@@ -66,3 +66,16 @@ func TestAListingSaysThatItIsPartialAndHidesNoSidecar(t *testing.T) {
 		t.Errorf("the sidecar's file is %v, and the mark %v", files["db:/rows"], files[Unlisted])
 	}
 }
+
+func TestAListingCanHaveEmptyFilesAndTellsAProcessID(t *testing.T) {
+	dir := t.TempDir()
+	c := &Container{upper: testkit.Must(os.Open(dir))}
+	defer c.upper.Close()
+	for name, text := range map[string]string{"paid": "", "pid": "71\n", "note": "71 pence\n"} {
+		check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	files := testkit.Must(c.Touched(func(string) bool { return false }))
+	if len(files) != 3 || !files["/pid"].NamesProcess || files["/note"].NamesProcess {
+		t.Errorf("the listing is %v", files)
+	}
+}

@@ -15,6 +15,7 @@ type Process interface {
 	CloseInput()
 	Resize(rows, columns uint16)
 	// Wait returns the exit status once all output has been written. The command is killed if ctx ends first.
+	// An error that is a *[Failure] is passed on as it is.
 	Wait(ctx context.Context) (status int, err error)
 }
 
@@ -81,7 +82,9 @@ func (runner Runner) run(ctx context.Context, request Request, records io.Writer
 	}
 	go started(process)
 	status, err := process.Wait(ctx)
-	if err != nil {
+	if failure, ok := errors.AsType[*Failure](err); ok {
+		return jsonRecord(kindFailure, failure)
+	} else if err != nil {
 		return jsonRecord(kindFailure, Failure{Reason: err.Error(), MayHaveRun: true})
 	}
 	return jsonRecord(kindExit, status)

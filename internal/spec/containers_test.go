@@ -104,3 +104,12 @@ func TestAReleaseMayNotHideDataUnlessItIsForced(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReleaseThatAddsASecondDirectoryCanBeRolledBack(t *testing.T) {
+	if testkit.KnownBug(t, "cannot go back to a single directory") {
+		return
+	}
+	one, two := spec.Default(), spec.Default()
+	one.State, two.State = spec.Paths{"/data"}, spec.Paths{"/data", "/uploads"}
+	testkit.Check(t, two.CheckSuccessor(one, true))
+}

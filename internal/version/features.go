@@ -20,10 +20,16 @@ var (
 	ClosedDirectories = Feature{since: 4}
 	// DirectoryDisks lets a directory of instances store which disk each node has.
 	DirectoryDisks = Feature{since: 4}
+	// HistoryPages lets a node ask for a release history in pages.
+	HistoryPages = Feature{since: 4}
+	// KeptAlarms lets a primary commit what it has seen its app write outside `state`.
+	KeptAlarms = Feature{since: 4}
 	// LogStamps puts the primary's time in each entry that ends a cut.
 	LogStamps = Feature{since: 4}
 	// LoneStarts lets a sweep start an instance on a release of its own, which keeps its origin.
 	LoneStarts = Feature{since: 4}
+	// LosslessRestarts lets a configuration say that its latest restarts have undone no commit.
+	LosslessRestarts = Feature{since: 4}
 	// ReservedInstances lets a pending release reserve its `instances.max` and its keys' hosts in the catalog.
 	ReservedInstances = Feature{since: 4}
 	// SavedPromotions has a census tell an instance's members that it is ready, before the directory says so.

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/creack/pty"
 
@@ -216,21 +217,23 @@ func TestADumpThatAMoveCutsShortDoesNotSucceed(t *testing.T) {
 
 func TestAMoveWaitsForACommand(t *testing.T) {
 	t.Parallel()
-	c := rig.Up(t, threeSites())
+	c := rig.Up(t, rig.Sites(4*time.Millisecond, "london", "paris", "rome", "dublin"))
 	s := c.Deploy(rig.Hostile("journal"), "--primary", "london")
-	sh := openShell(c, s.Name)
-	sh.ask("write /data/note saved")
-	move := c.Command(t.Context(), "move", s.Name, "--primary", "paris")
-	c.Must(move.Start())
-	c.Eventually("the move to wait", func() error {
-		events, err := c.Try("events", s.Name)
-		if !bytes.Contains(events, []byte("handover-")) {
-			return fmt.Errorf("the events are (%w):\n%s", err, events)
-		}
-		return nil
-	})
-	sh.expect("read /data/note", "saved")
-	sh.send("exit-after-writing /data/note done")
-	sh.ends(0, "")
-	c.Must(move.Wait())
+	for earlier, args := range [][]string{{"move", s.Name, "--primary", "paris"}, {"node", "drain", "paris-1"}} {
+		sh := openShell(c, s.Name)
+		sh.ask("write /data/note saved")
+		move := c.Command(t.Context(), args...)
+		c.Must(move.Start())
+		c.Eventually("the move to wait", func() error {
+			events, err := c.Try("events", s.Name)
+			if bytes.Count(events, []byte("handover-waiting")) <= earlier {
+				return fmt.Errorf("the events are (%w):\n%s", err, events)
+			}
+			return nil
+		})
+		sh.expect("read /data/note", "saved")
+		sh.send("exit-after-writing /data/note done")
+		sh.ends(0, "")
+		c.Must(move.Wait())
+	}
 }

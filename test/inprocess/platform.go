@@ -73,6 +73,8 @@ type platform struct {
 	cutShort atomic.Int32
 	// breaksApps keeps every app from starting.
 	breaksApps atomic.Bool
+	// hasDamagedImage does that until the image is checked.
+	hasDamagedImage atomic.Bool
 }
 
 func (p *platform) Get(digest string) (*image.Image, error) {
@@ -85,7 +87,7 @@ func (*platform) PutLeaving(string, io.Reader, int64) error { return errors.ErrU
 func (*platform) TakesSpace(string) bool                    { return true }
 func (*platform) Open(string) (*os.File, error)             { return nil, errors.ErrUnsupported }
 func (*platform) Unpacked(string) *image.Image              { return nil }
-func (*platform) Doubt(string) bool                         { return false }
+func (p *platform) Doubt(string) bool                       { return p.hasDamagedImage.Swap(false) }
 
 func (p *platform) Mount(_ string, view *volume.View, _ capture.Options) (sandbox.Mount, error) {
 	p.mu.Lock()
@@ -101,7 +103,7 @@ func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Stan
 }
 
 func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
-	if p.breaksApps.Load() || launcher.Spec.Env[onlineEnv] != "" && !launcher.Primary {
+	if p.breaksApps.Load() || p.hasDamagedImage.Load() || launcher.Spec.Env[onlineEnv] != "" && !launcher.Primary {
 		return nil, errKilled
 	}
 	if greeting := launcher.Spec.Env[greetingEnv]; greeting != "" {
@@ -421,7 +423,7 @@ func (*process) Ending() bool               { return false }
 func (*process) Freeze() error              { return nil }
 func (*process) Thaw() error                { return nil }
 
-func (p *process) Written(func(string) bool) (map[string]container.Stamp, error) {
+func (p *process) Touched(func(string) bool) (map[string]container.Stamp, error) {
 	if p.littered.Load() && p.alive.Err() == nil {
 		return map[string]container.Stamp{"/srv/upload": {Size: 1}}, nil
 	}

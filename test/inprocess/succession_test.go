@@ -226,3 +226,18 @@ func TestAReleaseMustFindWhatTheCurrentOneSavesOnlyAsItStops(t *testing.T) {
 		expectFailure(t, err, "without looking at the existing data")
 	})
 }
+
+func TestAReleaseIsNotFailedForDamageToItsImage(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, declared := newCluster(t, 1, 3), awakeSpec("")
+		c.create(declared)
+		at := c.awaitRedundant()
+		at.platform.hasDamagedImage.Store(true)
+		_, err := c.roll(requestFor("next", declared, "NAME"))
+		testkit.Check(t, err)
+		c.changePower(release.Stop)
+		at.platform.hasDamagedImage.Store(true)
+		c.changePower(release.Start)
+		c.book(at, "ann")
+	})
+}

@@ -39,7 +39,7 @@ func (r *reaper) runAsInit() error {
 			}
 		}
 	}()
-	reap(command, func(status unix.WaitStatus) {
+	reap(command, 0, func(status unix.WaitStatus) {
 		if status.Signaled() {
 			os.Exit(signalStatus + int(status.Signal()))
 		}

@@ -5,7 +5,8 @@
 //
 // The reaper is the copy of this program that libcontainer sends into the container, so it needs nothing of the image.
 // Libcontainer confines that copy as it would the command. Then, in place of becoming the command, the copy starts the
-// command as its child and waits for every descendant. It exits when it has none left, and kills none itself.
+// command as its child and waits for every descendant. It exits when it has none left, and kills them only if a
+// lease runs out. See lease.go.
 //
 // A reaper can also be a container's first process, as the one of `docker run --init` is. See init.go.
 //
@@ -13,6 +14,7 @@
 package reaper
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -24,6 +26,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/opencontainers/runc/libcontainer"
@@ -41,24 +44,30 @@ const (
 	reportFD = 3
 	// failedStatus is the one with which libcontainer exits if it cannot execute a program.
 	failedStatus = 255
+	// A report is the command's wait status, which has 16 bits, or else one of these. The first has an errno added.
+	reportUnstarted, reportLapsed = 1 << 30, 1 << 31
 )
+
+// ErrUnstarted is wrapped by the end of a command whose program could not be executed.
+var ErrUnstarted = errors.New("the program, or the interpreter that it names, cannot be executed")
 
 // order says what a reaper is to run.
 type order struct {
 	Args, Env []string
 	Terminal  bool
+	Lease     time.Duration
 }
 
 // Prepare makes process, which must be complete, run under a reaper. It gives it two extra files, which the caller
-// closes after the start, and returns the report for [ReadStatus].
-func Prepare(process *libcontainer.Process) (report *os.File, err error) {
+// closes after the start, and returns the report for [ReadStatus]. Unless lease is zero, it is as for [Renew].
+func Prepare(process *libcontainer.Process, lease time.Duration) (report *os.File, err error) {
 	fd, err := unix.MemfdCreate("command", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	orders := os.NewFile(uintptr(fd), "command")
 	env := (&exec.Cmd{Env: process.Env}).Environ() // keeps the last of a repeated name
-	if err := gob.NewEncoder(orders).Encode(order{process.Args, env, process.ConsoleSocket != nil}); err != nil {
+	if err := gob.NewEncoder(orders).Encode(order{process.Args, env, process.ConsoleSocket != nil, lease}); err != nil {
 		return nil, errors.Join(err, orders.Close())
 	}
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
@@ -69,9 +78,15 @@ func Prepare(process *libcontainer.Process) (report *os.File, err error) {
 	return os.NewFile(uintptr(sockets[0]), "report"), nil
 }
 
-// ReadStatus waits for the command's own end. It fails if the reaper dies first.
+// ReadStatus waits for the command's own end. It fails with [ErrUnstarted] or [ErrLapsed], or otherwise if the
+// reaper dies first.
 func ReadStatus(report io.Reader) (status syscall.WaitStatus, err error) {
-	err = binary.Read(report, binary.NativeEndian, &status)
+	switch err = binary.Read(report, binary.NativeEndian, &status); {
+	case status&reportLapsed != 0:
+		return 0, ErrLapsed
+	case status&reportUnstarted != 0:
+		return 0, fmt.Errorf("%w: %w", ErrUnstarted, syscall.Errno(status&^reportUnstarted))
+	}
 	return status, err
 }
 
@@ -135,18 +150,27 @@ func (r *reaper) runCommand() error {
 	if err != nil {
 		return err
 	}
-	command, err := r.fork(&syscall.SysProcAttr{Setsid: true, Setctty: r.Terminal})
+	var handle int
+	command, err := r.fork(&syscall.SysProcAttr{Setsid: true, Setctty: r.Terminal, PidFD: &handle})
 	if err != nil {
-		return err
+		errno, _ := errors.AsType[syscall.Errno](err)
+		sendReport(reportUnstarted | unix.WaitStatus(cmp.Or(errno, unix.ENOENT)))
+		return nil
 	}
 	for fd := range reportFD {
 		_ = unix.Close(fd) // Those who read the command's output wait for its end.
 	}
-	reap(command, func(status unix.WaitStatus) {
-		// If nobody is listening, the others must still be waited for.
-		_, _ = unix.Write(reportFD, binary.NativeEndian.AppendUint32(nil, uint32(status)))
-	})
+	if r.Lease != 0 && r.outlastsLease(command, handle, sendReport) {
+		sendReport(reportLapsed)
+		killDescendants(command)
+	}
+	reap(command, 0, sendReport)
 	return nil
+}
+
+func sendReport(status unix.WaitStatus) {
+	// If nobody is listening, the others must still be waited for.
+	_, _ = unix.Write(reportFD, binary.NativeEndian.AppendUint32(nil, uint32(status)))
 }
 
 // confine names the process for ps, and closes its files. Those that are kept, in rising order, are numbered from
@@ -175,12 +199,12 @@ func (r *reaper) fork(attributes *syscall.SysProcAttr) (pid int, err error) {
 	return syscall.ForkExec(path, r.Args, &syscall.ProcAttr{Env: r.Env, Files: []uintptr{0, 1, 2}, Sys: attributes})
 }
 
-// reap waits for every descendant, and tells onEnd how the command ended.
-func reap(command int, onEnd func(unix.WaitStatus)) {
+// reap waits for every descendant, and tells onEnd how the command ended. With WNOHANG it takes only the dead.
+func reap(command, options int, onEnd func(unix.WaitStatus)) {
 	var status unix.WaitStatus
 	for {
-		switch ended, err := unix.Wait4(-1, &status, unix.WALL, nil); {
-		case errors.Is(err, unix.ECHILD):
+		switch ended, err := unix.Wait4(-1, &status, unix.WALL|options, nil); {
+		case ended == 0 || errors.Is(err, unix.ECHILD):
 			return
 		case ended == command:
 			onEnd(status)

@@ -24,8 +24,8 @@ const (
 	file = systemfile.File("jobs")
 	// maxRecords leaves room for jobs that a deploy has removed, and a rollback may bring back.
 	maxRecords = 2 * spec.MaxJobs
-	// clockSlack is how far a clock may be set back after a restore without repeating a time whose claim was undone.
-	clockSlack = time.Hour
+	// ClockSlack is how far a clock may be set back after a restore without repeating a time whose claim was undone.
+	ClockSlack = time.Hour
 )
 
 // State says how a run stands.
@@ -70,7 +70,7 @@ type Book struct {
 }
 
 // Epoch is a stretch of a service's life in which no commit can have been undone. A restore or a recovery begins
-// another. So does a restart of all members at once, since their disks may be old.
+// another. So does a restart of members that cannot prove that their disks are not old.
 type Epoch struct {
 	Name string
 	// Noticed is when this member first knew of it. Earlier epochs had ended by then.
@@ -109,7 +109,7 @@ func (b *Book) Enter(epoch Epoch, schedule []Job) {
 	b.Epoch = epoch.Name
 	for _, job := range schedule {
 		r := b.Record(job.Name)
-		r.Claimed = r.Claimed.with(Span{job.Times.Latest(epoch.Noticed.Add(-clockSlack)), epoch.Noticed}, job.Times)
+		r.Claimed = r.Claimed.with(Span{job.Times.Latest(epoch.Noticed.Add(-ClockSlack)), epoch.Noticed}, job.Times)
 	}
 }
 

@@ -63,7 +63,7 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 	if request.Code != nil {
 		progress(Progress{Phase: phaseStaging})
 	}
-	var recordedIn, asked id.Service
+	var recordedIn id.Service
 	var accepted ReleaseReply
 	ticket, _ := TicketOf(ctx)
 	_, err := cl.atPrimary(ctx, name, func(c *status.Reports, primary id.Node) error {
@@ -82,7 +82,7 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 		return Deployed{}, accepted.Refusal
 	}
 	for stall := NewStall(0); ; {
-		now, err := askPrimary[HistoryReply](ctx, cl, name, MethodHistory, func(s id.Service) any { asked = s; return s })
+		now, asked, err := cl.history(ctx, name)
 		if err != nil {
 			return Deployed{}, fmt.Errorf("%w: %w; release %d is recorded, and `driftwell releases %s` will show how it ends", ErrUnsettled, err, accepted.Number, name)
 		}
@@ -143,10 +143,4 @@ func (cl *Client) MarkHeard(ctx context.Context, name string, number id.Release)
 		_, err = peer.CallJSON[struct{}](ctx, cl.Peers, primary, MethodHeard, HeardRequest{c.Record.ID, number})
 	}
 	return err
-}
-
-// Releases returns a service's committed history.
-func (cl *Client) Releases(ctx context.Context, name string) (release.History, error) {
-	reply, err := askPrimary[HistoryReply](ctx, cl, name, MethodHistory, func(s id.Service) any { return s })
-	return reply.History, err
 }

@@ -135,7 +135,7 @@ func (cl *Client) wentBackTo(ctx context.Context, c *status.Reports, primary id.
 	if c.Reports[primary].Release >= c.Record.Release {
 		return 0, nil
 	}
-	reply, err := peer.CallJSON[HistoryReply](ctx, cl.Peers, primary, MethodHistory, c.Record.ID)
+	reply, err := cl.historyAt(ctx, primary, c.Record.ID)
 	if current := reply.History.Current().Number; err == nil && current < c.Record.Release {
 		return current, nil
 	}

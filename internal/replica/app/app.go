@@ -61,6 +61,8 @@ type Launcher struct {
 	Carry outbound.Carrier
 	// Untried says that the release has never served, so that its `port` may be wrong.
 	Untried bool
+	// Replaces says that this is the rehearsal of code or secrets that would take the place of others.
+	Replaces bool
 	// ChecksProtocol has a start fail if `port` does not speak HTTP. It slows the start, so no client should be waiting.
 	ChecksProtocol bool
 	// HeldFor, if set, returns how long the app's writes have been held back in all.
@@ -86,6 +88,7 @@ type App struct {
 	untried bool
 	// rehearses is set if no client waits for the start.
 	rehearses bool
+	replaces  bool
 	protocol  protocolCheck
 	exits     *EarlyExits
 	// healthy is set from the end of WaitHealthy until Close.
@@ -112,7 +115,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 	if err != nil {
 		return nil, err
 	}
-	a := &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits}
+	a := &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits, replaces: l.Replaces}
 	a.client, a.rehearses = l.newClient(c, l.Spec.Port, l.Parsers), l.Untried && !l.Primary
 	isShownByHealth := l.Spec.Health != ""
 	a.protocol.parser.dial, a.protocol.spec = a.client.dial, &a.spec
@@ -196,6 +199,14 @@ var ErrNeverHealthy = errors.New("the app was not healthy")
 // WaitHealthy returns nil once the app is ready for requests, and an error if it
 // exits first or takes longer than its spec allows. Until then an app with sidecars is started again if it exits.
 func (a *App) WaitHealthy(ctx context.Context) error {
+	err := a.waitHealthy(ctx)
+	if err != nil && ctx.Err() == nil {
+		a.exits.noteFailedStart()
+	}
+	return err
+}
+
+func (a *App) waitHealthy(ctx context.Context) error {
 	deadline := time.Now().Add(a.spec.Limits.StartTimeout)
 	// Close would interrupt a probe, but the caller is still waiting here.
 	defer context.AfterFunc(ctx, func() { _ = a.Kill() })()

@@ -15,6 +15,8 @@ const (
 	maxLineBytes = 2048
 	// maxLinesPerSecond bounds what one stream of output costs its node.
 	maxLinesPerSecond = 20_000
+	// keptOfFlood is how many of the last lines beyond that are passed on after all. A program gives its error last.
+	keptOfFlood = 100
 )
 
 // Line is one line that an app printed.
@@ -102,6 +104,8 @@ type lineWriter struct {
 	rests   []string  // of secrets that may have been cut in two
 	second  time.Time // when the present one began
 	lines   int       // in that second
+	// flood is a ring of the last lines that were too many for that second.
+	flood [][]byte
 }
 
 // MaskedLines returns a writer that passes a command's output on as a container's is: in lines, with secrets masked.
@@ -122,9 +126,7 @@ func (m *masker) linesTo(to io.Writer) *lineWriter {
 func (w *lineWriter) Write(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if now := time.Now(); now.Sub(w.second) >= time.Second {
-		w.second, w.lines = now, 0
-	}
+	w.beginSecondIfDue()
 	for piece := range bytes.Lines(p) {
 		text, ended := bytes.CutSuffix(piece, []byte("\n"))
 		w.partial = append(w.partial, text[:min(len(text), w.keepBytes-len(w.partial))]...)
@@ -142,17 +144,51 @@ func (w *lineWriter) flush() {
 	if len(w.partial) > 0 {
 		w.endLine()
 	}
+	w.endFlood()
 }
 
 func (w *lineWriter) endLine() {
 	line := w.partial
 	w.partial = w.partial[:0]
-	switch w.lines++; {
-	case w.lines > maxLinesPerSecond+1:
+	excess := w.lines - maxLinesPerSecond
+	if w.lines++; excess < 0 {
+		w.passOn(line)
 		return
-	case w.lines > maxLinesPerSecond:
-		line = fmt.Appendf(nil, "driftwell: the app prints more than %d lines a second, so some are dropped", maxLinesPerSecond)
-	case len(w.secrets) > 0:
+	}
+	if excess == 0 {
+		w.flood = make([][]byte, keptOfFlood)
+		time.AfterFunc(time.Until(w.second.Add(time.Second)), func() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.beginSecondIfDue()
+		})
+	}
+	kept := &w.flood[excess%keptOfFlood]
+	*kept = append((*kept)[:0], line...)
+}
+
+func (w *lineWriter) beginSecondIfDue() {
+	if now := time.Now(); now.Sub(w.second) >= time.Second {
+		w.endFlood()
+		w.second = now
+	}
+}
+
+// endFlood passes on the last of the lines that were too many, and begins the count afresh.
+func (w *lineWriter) endFlood() {
+	excess := w.lines - maxLinesPerSecond
+	if excess > keptOfFlood {
+		_, _ = fmt.Fprintf(w.to, "driftwell: the app prints more than %d lines a second, so some are dropped\n",
+			maxLinesPerSecond)
+	}
+	for i := max(excess-keptOfFlood, 0); i < excess; i++ {
+		w.passOn(w.flood[i%keptOfFlood])
+	}
+	w.lines, w.flood = 0, nil
+}
+
+func (w *lineWriter) passOn(line []byte) {
+	if len(w.secrets) > 0 {
 		line = w.masked(line, &w.rests)
 	}
 	_, _ = w.to.Write(append(line, '\n')) // a failed log must not stop the app

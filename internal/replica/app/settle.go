@@ -6,10 +6,12 @@ package app
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 const (
@@ -20,6 +22,10 @@ const (
 	settleMargin  = time.Second
 	// rehearsalSettling is how long sidecars must stay up in a rehearsal. A quick app is healthy before any has crashed.
 	rehearsalSettling = 2 * time.Second
+	// probation takes its place for new code or secrets.
+	probation = 10 * time.Second
+	// unsettledRuns is how many early exits cause no wait, after a start has waited in vain.
+	unsettledRuns = 20
 )
 
 // EarlyExits remembers the runs in a row that a container has ended soon after its start. The zero value has none, and nil remembers none.
@@ -44,6 +50,17 @@ func (e *EarlyExits) note(end error, lasted, most time.Duration) {
 	}
 }
 
+// noteFailedStart stops the waiting for a while. A sidecar that always crashes never outlasts it, and the app can
+// at least serve between the crashes.
+func (e *EarlyExits) noteFailedStart() {
+	if e.settleTime() == 0 {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.count = -unsettledRuns
+}
+
 // settleTime returns how long all containers must have run before they count as ready.
 func (e *EarlyExits) settleTime() time.Duration {
 	if e == nil {
@@ -65,6 +82,9 @@ func (a *App) proof(longest time.Duration) (needed time.Duration) {
 	}
 	if a.rehearses && len(a.spec.Sidecars) > 0 {
 		needed = max(needed, rehearsalSettling)
+	}
+	if a.replaces && slices.ContainsFunc(a.spec.Sidecars, func(s spec.Sidecar) bool { return s.Run != spec.RunOnce }) {
+		needed = max(needed, probation)
 	}
 	return min(needed, a.longestSettling())
 }

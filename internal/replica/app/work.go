@@ -17,7 +17,17 @@ const (
 	workingBytesPerSecond = 1 << 10
 	// maxQuietJob bounds the wait for a program that shows no sign of work. It may be a helper that never exits.
 	maxQuietJob = time.Hour
+	// betweenJobs is how long an app has to start its next program.
+	betweenJobs = 3 * time.Second
+	// pauseProgram is the one with which a script waits.
+	pauseProgram = "sleep"
 )
+
+// programs is a *[container.Container].
+type programs interface {
+	Programs() []container.Program
+	HasUnfinishedJob() bool
+}
 
 // work decides whether an app is working. It has no I/O or clock.
 type work struct {
@@ -25,21 +35,29 @@ type work struct {
 	cpus float64
 	// servers are the processes that were there when the app became healthy.
 	servers []int
+	// loops are those of them that were running pauseProgram.
+	loops []int
 
 	sampledAt time.Time
 	used      container.Usage
 	// workingUntil is when the use so far would have been spent at the rates that count as work.
 	workingUntil time.Time
 
-	// jobs are the programs that were running at dueAt, when sleep fell due. That is zero until then.
-	jobs  []int
-	dueAt time.Time
+	// whenDue has the programs that were running at dueAt, when sleep fell due. That is zero until then.
+	whenDue  []container.Program
+	dueAt    time.Time
+	sawJobAt time.Time
 }
 
 // beginWork takes note of an app that has just become healthy.
 func (a *App) beginWork() {
 	a.work = work{cpus: workingCPUs, sampledAt: time.Now(), used: a.Usage()}
 	a.work.servers, _ = a.Pids() // Without them, sleep comes later.
+	for _, p := range a.Programs() {
+		if p.Name == pauseProgram {
+			a.work.loops = append(a.work.loops, p.Parent)
+		}
+	}
 	if limit := a.spec.Resources.CPUs; limit > 0 {
 		a.work.cpus = min(workingCPUs, limit/2)
 	}
@@ -50,7 +68,7 @@ func (a *App) beginWork() {
 func (a *App) Working(due bool) bool {
 	now := time.Now()
 	a.work.sample(now, a.Usage(), a.spec.Sleep)
-	return a.work.goesOn(now, due, a.Programs)
+	return a.work.goesOn(now, due, a.Container)
 }
 
 // sample gives credit for what has been used, so that a job may pause between bursts, though for no more than sleep.
@@ -63,18 +81,23 @@ func (w *work) sample(now time.Time, used container.Usage, sleep time.Duration) 
 	w.sampledAt, w.used = now, used
 }
 
-// goesOn waits only for the programs that are running as sleep falls due. A loop in a script always has a next one.
-func (w *work) goesOn(now time.Time, due bool, programs func() []int) bool {
+// goesOn waits for programs, and for those that follow them. But a loop in a script always has a next pause, so of
+// those it waits only for the one in which sleep falls due.
+func (w *work) goesOn(now time.Time, due bool, app programs) bool {
 	if busy := now.Before(w.workingUntil); busy || !due {
 		w.dueAt = time.Time{}
 		return busy
 	}
-	running := programs()
+	running := app.Programs()
 	if w.dueAt.IsZero() {
-		w.dueAt, w.jobs = now, slices.Clone(running)
+		w.dueAt, w.whenDue = now, running
 	}
-	w.jobs = slices.DeleteFunc(w.jobs, func(pid int) bool {
-		return slices.Contains(w.servers, pid) || !slices.Contains(running, pid)
-	})
-	return len(w.jobs) > 0 && now.Sub(w.dueAt) < maxQuietJob
+	isJob := func(p container.Program) bool {
+		isNextPause := p.Name == pauseProgram && slices.Contains(w.loops, p.Parent) && !slices.Contains(w.whenDue, p)
+		return !isNextPause && !slices.Contains(w.servers, p.Pid)
+	}
+	if slices.ContainsFunc(running, isJob) || app.HasUnfinishedJob() {
+		w.sawJobAt = now
+	}
+	return now.Sub(w.sawJobAt) < betweenJobs && now.Sub(w.dueAt) < maxQuietJob
 }

@@ -130,9 +130,11 @@ func (l *Leader) HandOver(ctx, patience context.Context, to id.Node, swap driver
 	defer stop()
 	p, sparesJobs := l.Primary(), l.SparesJobs(to)
 	if p != nil && sparesJobs && p.RunsJob() { // Out of turn, so that deploys and backups go on meanwhile.
-		defer p.PutOffJobs()()
+		if l.mayPutOffJobs(to) {
+			defer p.PutOffJobs()()
+		}
 		l.cfg.Sandbox.Record("handover-waiting", fmt.Sprintf("the move to %s waits for a command or a scheduled job", to))
-		if err := awaitJobs(patience, p); err != nil {
+		if err := l.awaitJobs(patience, p); err != nil {
 			return err
 		}
 		ctx = l.ctx // the caller's deadline does not allow for that
@@ -146,19 +148,26 @@ func (l *Leader) HandOver(ctx, patience context.Context, to id.Node, swap driver
 func (l *Leader) StepDown(ctx, patience context.Context, why error, fits func(id.Node) bool) error {
 	patience, stop := notify.Either(patience, l.cfg.Shutdown.begun)
 	defer stop()
-	return l.stepDown(ctx, patience, why, fits)
+	return l.stepDown(ctx, patience, handover{why: why.Error()}, fits)
 }
 
-func (l *Leader) stepDown(ctx, patience context.Context, why error, fits func(id.Node) bool) error {
-	to, err := l.nearestCopy(fits)
-	if err != nil {
+// Retreat is StepDown for a primary that can still serve. It gives way to a command or a scheduled job.
+func (l *Leader) Retreat(ctx, patience context.Context, why error, fits func(id.Node) bool) error {
+	patience, stop := notify.Either(patience, l.cfg.Shutdown.begun)
+	defer stop()
+	return l.stepDown(ctx, patience, handover{why: why.Error(), sparesJobs: true}, fits)
+}
+
+func (l *Leader) stepDown(ctx, patience context.Context, h handover, fits func(id.Node) bool) (err error) {
+	h.drainTimeout = longestDrain
+	if h.to, err = l.nearestCopy(fits); err != nil {
 		return err
 	}
 	return l.inTurn(ctx, lifecycle.HandOver, func() error {
 		if l.woundDown.Load() {
 			return errors.New("the app has been stopped for good, since its quorum is leaving")
 		}
-		return l.handOver(ctx, patience, handover{to: to, why: why.Error(), drainTimeout: longestDrain})
+		return l.handOver(ctx, patience, h)
 	})
 }
 

@@ -55,7 +55,7 @@ func (l *Leader) Leave(ctx context.Context, why error) error {
 	if l.finishedInShutdown.Load() {
 		return errors.New("an earlier handover has failed, after the app had been stopped for it")
 	}
-	return l.stepDown(ctx, l.cfg.Shutdown.overdue, why, nil)
+	return l.stepDown(ctx, l.cfg.Shutdown.overdue, handover{why: why.Error()}, nil)
 }
 
 // drainBacklog takes the outcome of a drain on a node that is stopping, and returns it anew once the cuts so far have committed.

@@ -4,15 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/schedule"
 )
+
+// MethodClock asks a node for the time on its wall clock. One that does not know the method is left out.
+const MethodClock = "replica.clock"
+
+const clockTimeout = time.Second
 
 func (m *Member) newJobRunner() *schedule.Runner {
 	return &schedule.Runner{
@@ -73,6 +80,22 @@ func (m *Member) Jobs(ctx context.Context) (report jobs.Report, _ error) {
 type scheduled struct{ *Member }
 
 func (m scheduled) Awake() bool { return m.awake() }
+
+func (m scheduled) ClockLag(ctx context.Context) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	others := m.others(m.view.Load().standing.nodes)
+	var lags []time.Duration
+	for _, reply := range peer.CallAll[time.Time](ctx, m.node.Peers, others, MethodClock, struct{}{}) {
+		if reply.Err == nil {
+			lags = append(lags, max(time.Until(reply.Value), 0))
+		}
+	}
+	if len(lags) == 0 {
+		return 0
+	}
+	return slices.Min(lags)
+}
 
 func (m scheduled) Book() (book jobs.Book, _ error) {
 	err := m.WithLead(func(l *Lead) (err error) {

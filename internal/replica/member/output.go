@@ -37,12 +37,12 @@ func (m *Member) newOutput() *Output {
 		OfInstance: id.IsInstance(m.ID.Name),
 		HasRoom:    func() bool { return m.hasRoomForFiles(0) },
 		Send: func(ctx context.Context, batch applog.Batch) {
-			voters := o.others(m.view.Load().standing.voters.All)
+			voters := m.others(m.view.Load().standing.voters.All)
 			peer.CallAll[struct{}](ctx, n.Peers, voters, MethodPrinted, Printed{m.ID, batch})
 		},
 		Fetch: func(ctx context.Context, seen applog.Seen, since time.Time) []applog.Batch {
 			request := operator.OutputRequest{Service: m.ID, Seen: seen, Since: since}
-			return operator.GatherOutput(ctx, n.Peers, o.others(m.view.Load().standing.nodes), request)
+			return operator.GatherOutput(ctx, n.Peers, m.others(m.view.Load().standing.nodes), request)
 		},
 	})
 	m.Sandbox.Output.OnLine = o.Hear
@@ -50,8 +50,8 @@ func (m *Member) newOutput() *Output {
 }
 
 // others returns those of nodes that are up, but for this one.
-func (o *Output) others(nodes []id.Node) []id.Node {
-	n := o.m.node
+func (m *Member) others(nodes []id.Node) []id.Node {
+	n := m.node
 	leftOut := func(node id.Node) bool { return node == n.Self || !n.Peers.Alive(node) }
 	return slices.DeleteFunc(slices.Clone(nodes), leftOut)
 }

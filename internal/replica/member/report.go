@@ -90,6 +90,8 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 			r.Redundant, r.UnreplicatedFiles, r.Warnings = false, outside.Files, append(r.Warnings, outside.Warning())
 		} else if doubt := v.lead.Doubt(leader.DoubtAge); doubt.Found() {
 			r.Warnings = append(r.Warnings, doubt.Warning())
+		} else if alarm := v.lead.Alarm(); alarm.Seen != "" {
+			r.Warnings = append(r.Warnings, alarm.Warning())
 		}
 	}
 	if problem := m.wentBack(v); problem != "" {

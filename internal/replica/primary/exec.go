@@ -2,11 +2,13 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/reaper"
 	"github.com/driftwell/driftwell/internal/execution"
 	"github.com/driftwell/driftwell/internal/notify"
 )
@@ -63,7 +65,10 @@ type watchedCommand struct {
 }
 
 func (c watchedCommand) Wait(ctx context.Context) (status int, err error) {
-	if status, err = c.Process.Wait(ctx); err != nil || status > container.SignalStatus {
+	status, err = c.Process.Wait(ctx)
+	if errors.Is(err, reaper.ErrUnstarted) {
+		return 0, &execution.Failure{Reason: err.Error()}
+	} else if err != nil || status > container.SignalStatus {
 		c.in.doubts.lasting.CompareAndSwap(nil, &errKilled)
 	}
 	return status, err

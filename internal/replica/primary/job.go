@@ -4,11 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/container/reaper"
+	"github.com/driftwell/driftwell/internal/execution"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
+
+// JobLease is how long a scheduled job can outlive its primary's term, even if that node is paused or cut off.
+const JobLease = 10 * time.Second
+
+const renewalInterval = time.Second
 
 // ErrNotStarted is wrapped by the failure of a job whose app keeps failing, or whose command cannot be executed.
 var ErrNotStarted = errors.New("the command was not started")
@@ -48,6 +57,11 @@ func (p *Primary) RunJob(ctx context.Context, claim func() (container.Command, e
 	if err != nil {
 		return 0, err
 	}
+	if p.cfg.Spec.F > 0 { // Otherwise no other member can take over.
+		if command.Lease, err = p.jobLease(ctx); err != nil {
+			return 0, err
+		}
+	}
 	p.beginWork(1)
 	defer p.endCommand()
 	process, err := current.Exec(command)
@@ -55,5 +69,30 @@ func (p *Primary) RunJob(ctx context.Context, claim func() (container.Command, e
 		return 0, fmt.Errorf("%w: %w", ErrNotStarted, err)
 	}
 	process.CloseInput()
-	return watchedCommand{process, current}.Wait(ctx)
+	if command.Lease != 0 {
+		var renewing sync.WaitGroup
+		defer func() { stop(); renewing.Wait() }()
+		renewing.Go(func() { p.keepRenewing(ctx, process.Renew) })
+	}
+	status, err = watchedCommand{process, current}.Wait(ctx)
+	if failure, ok := errors.AsType[*execution.Failure](err); ok && !failure.MayHaveRun {
+		err = fmt.Errorf("%w: %s", ErrNotStarted, failure.Reason)
+	}
+	return status, err
+}
+
+// jobLease returns a time that is at most JobLease after any other member can have become the primary.
+func (p *Primary) jobLease(ctx context.Context) (until time.Duration, _ error) {
+	until = reaper.Now() + JobLease
+	return until, p.cfg.Group.Confirm(ctx)
+}
+
+func (p *Primary) keepRenewing(ctx context.Context, renew func(until time.Duration)) {
+	for notify.Sleep(ctx, renewalInterval) {
+		asking, cancel := context.WithTimeout(ctx, JobLease/2)
+		if until, err := p.jobLease(asking); err == nil {
+			renew(until)
+		}
+		cancel()
+	}
 }

@@ -293,6 +293,7 @@ type counter struct {
 	startTime   time.Duration
 	lostSidecar atomic.Bool
 	unhealthy   atomic.Bool
+	undying     atomic.Bool
 	turn        chan struct{}
 	mu          sync.Mutex
 	stopping    chan struct{}
@@ -471,6 +472,9 @@ func (c *counter) Healthy(within time.Duration) bool {
 }
 
 func (c *counter) Close() error {
+	if c.undying.Load() {
+		return errors.New("some processes did not stop")
+	}
 	c.closing.Do(func() { close(c.dead) })
 	return nil
 }

@@ -31,11 +31,14 @@ const (
 // errStoppedInOrder ends a run that has not failed.
 var errStoppedInOrder = errors.New("the app was asked to stop")
 
+// errUndying ends a Primary whose container outlives its kill.
+var errUndying = errors.New("the app's container does not die")
+
 // run is one life of the app.
 type run struct {
 	App
 	restart chan error
-	// dead is closed once no process of this run is left.
+	// dead is closed once no process of this run is left, or the Primary has failed because one is.
 	dead chan struct{}
 	// streams ends when the app is to be hung up on by them all.
 	streams    context.Context
@@ -106,6 +109,8 @@ func (r *run) answersPromptly() bool {
 type supervisor struct {
 	launch func() (App, error)
 	report func(kind, message string)
+	// fail ends the Primary.
+	fail func(error)
 	// lendRoom is [capture.Mount.Starting].
 	lendRoom func() (done func())
 	// As each run becomes healthy, endStart is called before any cut can know that, and started after.
@@ -236,6 +241,11 @@ func (s *supervisor) cleanUp(dying *run) {
 	s.setHealthy(nil)
 	if err := dying.Close(); err != nil {
 		s.report("app-stuck", fmt.Sprintf("cleaning up after the app: %v", err))
+		if !notify.Closed(dying.Done()) { // It could still write, so no cut may follow. The next primary has a new mount.
+			s.fail(fmt.Errorf("%w: %w", errUndying, err))
+			close(dying.dead)
+			return
+		}
 	}
 	<-dying.Done()
 	s.launching.Lock()

@@ -40,6 +40,10 @@ func (r *Reconciler) leaveLimpingNode(ctx context.Context) error {
 	if mayLeave := g.DataAtRisk == "" && !g.Undrainable; !mayLeave || !r.cfg.Awake() {
 		return nil
 	}
+	if p := r.cfg.Leader.Primary(); p != nil && p.RunsJob() { // Nothing would run it again.
+		time.AfterFunc(2*awakePoll, p.PutOffJobs()) // No other may begin before the next look.
+		return leader.ErrRunsJob
+	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	reason := errors.New(g.WhyFlee())
@@ -58,7 +62,7 @@ func (r *Reconciler) leaveLimpingNode(ctx context.Context) error {
 		}
 	}
 	err := r.handOver("", func(patience context.Context) error {
-		return r.cfg.Leader.StepDown(ctx, patience, reason, func(node id.Node) bool { return fit[node] })
+		return r.cfg.Leader.Retreat(ctx, patience, reason, func(node id.Node) bool { return fit[node] })
 	})
 	if errors.Is(err, leader.ErrUndrained) {
 		r.undrained, r.undrainedAt = len(leader.DrainTimeouts), time.Now() // It has had the longest of them.

@@ -96,6 +96,7 @@ func (r *Rollout) runPrivately(
 		return nil, err
 	}
 	launcher.Reader = len(code.Spec.Uses) > 0
+	launcher.Replaces = !code.HasAppOf(r.history().Current())
 	launcher.Output = io.MultiWriter(launcher.Output, output.From(sandbox.Rehearsal))
 	view := r.cfg.Store.Volume.View()
 	defer view.Close()

@@ -37,6 +37,8 @@ type Member interface {
 	// WithPrimary wakes the service, and calls f with a primary of that release, and with the release's secrets.
 	// If briefly is set, a service that was asleep goes back to sleep soon afterwards.
 	WithPrimary(ctx context.Context, of id.Release, briefly bool, f func(Primary, map[string]string) error) error
+	// ClockLag returns by how much this node's wall clock is behind those of all the other members that answer.
+	ClockLag(ctx context.Context) time.Duration
 	// Record adds an event.
 	Record(kind, message string)
 }
@@ -58,6 +60,12 @@ type Runner struct {
 	// foreseen was noticed when the count of its causes last changed.
 	foreseen jobs.Epoch
 	causes   uint64
+	// corrected is the last epoch that has allowed for a slow clock.
+	corrected jobs.Epoch
+	// recorded names the epoch that is in the book, or on its way there.
+	recorded string
+	// unfinished has, by job, the last run that another primary has left without an outcome.
+	unfinished map[string]sighting
 	// attended has the names of the jobs that have a goroutine, and the time that each is running for, if any.
 	attended map[string]time.Time
 	// editing is held while the book in a primary's head is changed.
@@ -81,6 +89,10 @@ func (r *Runner) Tick(ctx context.Context, epoch string, history release.History
 	defer r.mu.Unlock()
 	if r.observe(epoch, history, now); !leads {
 		return
+	}
+	if r.recorded != epoch && r.Member.Awake() {
+		r.recorded = epoch
+		go r.recordEpoch(ctx, r.plan, epoch)
 	}
 	for i, job := range r.plan.jobs {
 		_, attended := r.attended[job.Name]
@@ -121,7 +133,7 @@ func (r *Runner) observe(epoch string, history release.History, now time.Time) {
 	}
 	current := history.Current()
 	if r.plan == nil {
-		r.attended = map[string]time.Time{}
+		r.attended, r.unfinished = map[string]time.Time{}, map[string]sighting{}
 	} else if r.plan.release == current.Number {
 		return
 	}
@@ -156,11 +168,15 @@ func (r *Runner) runIfDue(ctx context.Context, p *plan, job jobs.Job) (time.Time
 	if err != nil {
 		return time.Time{}, err
 	}
+	writtenIn := book.Epoch
 	r.enter(&book, p)
-	now := r.now()
+	now, mayStillRun := r.now(), r.mayRunElsewhere(book.Record(job.Name))
 	if latest, due := book.Due(job, now); !due {
 		return latest, nil
+	} else if mayStillRun {
+		return latest, errMayStillRun
 	}
+	r.allowForSlowClock(ctx, writtenIn)
 	// An app that will soon be needed again is not worth stopping early.
 	briefly := job.Times.After(now).Sub(now) > p.sleepAfter
 	a := &attempt{Runner: r, plan: p, job: job}

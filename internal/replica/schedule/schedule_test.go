@@ -36,6 +36,9 @@ type service struct {
 	turns   *schedule.Turns
 	runner  *schedule.Runner
 	skew    atomic.Int64
+	// lag is how far the other members' clocks are ahead.
+	lag   time.Duration
+	awake bool
 
 	// commit decides the fate of each amendment: whether it commits, and what the primary is told.
 	commit  func() (committed bool, err error)
@@ -106,7 +109,9 @@ func (s *service) status() jobs.Status {
 	return testkit.Must(s.runner.Report(s.epoch, s.history)).Jobs[0]
 }
 
-func (*service) Awake() bool                { return false }
+func (s *service) ClockLag(context.Context) time.Duration { return s.lag }
+
+func (s *service) Awake() bool              { return s.awake }
 func (*service) Record(_, _ string)         {}
 func (s *service) Book() (jobs.Book, error) { return jobs.Load(s.head) }
 

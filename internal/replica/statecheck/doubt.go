@@ -56,7 +56,7 @@ type doubting struct {
 
 func (w *Watcher) beginDoubting(written lister) {
 	writes, sockets := w.cfg.Writes(), w.cfg.Sockets()
-	atStart, _ := written(transient.MatchString) // it fails only once the container is gone
+	atStart, _ := written(compiled.MatchString) // it fails only once the container is gone
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(atStart, container.Unlisted) // so those files always seem to have changed
@@ -77,12 +77,29 @@ func (w *Watcher) Doubt(maxAge time.Duration) Doubt {
 	if time.Since(d.listedAt) < maxAge {
 		return d.last
 	}
-	d.last, d.listedAt = d.list(), time.Now()
+	var listed bool
+	d.last, listed = d.list()
+	if d.listedAt = time.Now(); listed && !d.last.Found() && d.reported { // The app has removed them itself.
+		w.firstDoubt = Doubt{}
+	} else if !w.firstDoubt.Found() {
+		w.firstDoubt = d.last
+	}
 	if d.last.Found() && !d.reported {
 		d.reported = true
 		w.cfg.Report(EventDoubt, d.last.Warning())
 	}
 	return d.last
+}
+
+// Seen returns the text for an [Alarm]. Of doubts it keeps to the first, so that temporary files cause no more commits.
+func (w *Watcher) Seen(maxAge time.Duration) string {
+	if finding := w.Check(); finding.Found() {
+		return finding.String()
+	}
+	w.Doubt(maxAge)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.firstDoubt.String()
 }
 
 // Changed lists afresh what stopping the container would erase, whether a request, a job or a command has written it.
@@ -92,16 +109,26 @@ func (w *Watcher) Changed() Doubt {
 	if w.doubting.written == nil {
 		return Doubt{}
 	}
-	return w.doubting.list()
+	found, _ := w.doubting.list()
+	return found
 }
 
-func (d *doubting) list() (found Doubt) {
+// list fails only once the container is gone.
+func (d *doubting) list() (found Doubt, listed bool) {
 	// A listing is bounded, so the first leaves out the caches that could crowd out the rest.
-	for _, skip := range []func(string) bool{Disposable, transient.MatchString} {
-		now, _ := d.written(skip)
-		if found = (Doubt{changed(d.atStart, now, func(string) bool { return false })}); found.Found() {
+	for _, skip := range []func(string) bool{Disposable, compiled.MatchString} {
+		now, err := d.written(skip)
+		if err != nil {
+			return Doubt{}, false
+		}
+		isMereLock := func(path string) bool {
+			stamp, before := now[path], d.atStart[path]
+			before.ModifiedNanos = stamp.ModifiedNanos
+			return namedLikeLock.MatchString(path) && (stamp.Size == 0 || stamp.NamesProcess || stamp == before)
+		}
+		if found = (Doubt{changed(d.atStart, now, isMereLock)}); found.Found() {
 			break
 		}
 	}
-	return found
+	return found, true
 }

@@ -3,9 +3,11 @@ package statecheck
 import "regexp"
 
 var (
-	disposable   = regexp.MustCompile(`(?i)^/(var/)?(run|lock)(/|$)|/[._]*(te?mp|logs?|(py)?caches?)_*(/|$)|\.(pid|lock|pyc|te?mp)$`)
-	transient    = regexp.MustCompile(`(?i)^/(var/)?(run|lock)(/|$)|/__pycache__(/|$)|\.(pid|lock|pyc)$`)
-	namedLikeLog = regexp.MustCompile(`(?i)[._-]log(\.[0-9]+)?$`)
+	disposable = regexp.MustCompile(`(?i)^/(var/)?(run|lock)(/|$)|/[._]*(te?mp|logs?|(py)?caches?)_*(/|$)|` +
+		`\.(pid|lock|pyc|te?mp)$`)
+	compiled      = regexp.MustCompile(`/__pycache__(/|$)|\.pyc$`)
+	namedLikeLock = regexp.MustCompile(`(?i)^([^/]*:)?/(var|run|var/run)/lock(/|$)|[./](pid|lock)$`)
+	namedLikeLog  = regexp.MustCompile(`(?i)[._-]log(\.[0-9]+)?$`)
 )
 
 // Disposable reports whether, by the common conventions, an app may lose the file or

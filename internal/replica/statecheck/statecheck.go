@@ -33,6 +33,7 @@ const (
 	EventInside  = "data-inside-state"
 	EventDoubt   = "files-outside-state"
 	EventErased  = "files-erased"
+	EventLost    = "files-lost"
 )
 
 const (
@@ -94,6 +95,8 @@ type Watcher struct {
 	trusted  bool
 	finding  Finding
 	doubting doubting
+	// firstDoubt is the first that any of its containers has given cause for.
+	firstDoubt Doubt
 }
 
 // New returns a Watcher that has no app yet.
@@ -102,7 +105,7 @@ func New(cfg Config) *Watcher { return &Watcher{cfg: cfg} }
 // App is a running container. See package app.
 type App interface {
 	primary.App
-	Written(skip func(path string) bool) (map[string]container.Stamp, error)
+	Touched(skip func(path string) bool) (map[string]container.Stamp, error)
 }
 
 // Watched is an app that is watched from the moment that it is healthy.
@@ -128,8 +131,8 @@ func (a Watched) WaitHealthy(ctx context.Context) error {
 		return err
 	}
 	a.started.Store(true)
-	a.watcher.beginDoubting(a.Written)
-	if a.watcher.begin(func() (map[string]container.Stamp, error) { return a.Written(Disposable) }) {
+	a.watcher.beginDoubting(a.Touched)
+	if a.watcher.begin(func() (map[string]container.Stamp, error) { return a.Touched(Disposable) }) {
 		go a.watcher.run(a.Done())
 	}
 	return nil
@@ -220,7 +223,8 @@ func (w *Watcher) changedOutside() (files []string) {
 // changed names the first few files that differ, and are not excused.
 func changed(before, now map[string]container.Stamp, excused func(path string) bool) (files []string) {
 	for _, path := range slices.Sorted(maps.Keys(now)) {
-		if now[path] != before[path] && !excused(path) && len(files) < maxNamedFiles {
+		stamp, existed := before[path]
+		if differs := !existed || stamp != now[path]; differs && !excused(path) && len(files) < maxNamedFiles {
 			files = append(files, strings.ToValidUTF8(path[:min(len(path), maxPathBytes)], "?"))
 		}
 	}

@@ -35,6 +35,7 @@ func (f *fake) list(skip func(string) bool) (map[string]container.Stamp, error) 
 
 // play follows a script. A path changes that file outside `state`, "state" changes something
 // in it, "write" ends a write request, "socket" opens a WebSocket, and "tick" lets a second pass.
+// A path may end in =empty or =pid, which says what the file holds.
 func play(script string, hasData bool) (f *fake, found Finding, events []string) {
 	f = &fake{files: map[string]container.Stamp{"/etc/generated.conf": {Size: 1}}}
 	w := New(Config{
@@ -55,7 +56,11 @@ func play(script string, hasData bool) (f *fake, found Finding, events []string)
 		case "tick":
 			w.tick()
 		default:
-			f.files[step] = container.Stamp{Size: f.files[step].Size + 1}
+			path, content, _ := strings.Cut(step, "=")
+			f.files[path] = container.Stamp{Size: f.files[path].Size + 1, NamesProcess: content == "pid"}
+			if content == "empty" {
+				f.files[path] = container.Stamp{}
+			}
 		}
 	}
 	found = w.Check()
@@ -102,7 +107,7 @@ type healthyApp struct {
 
 func (healthyApp) WaitHealthy(context.Context) error { return nil }
 func (a healthyApp) Done() <-chan struct{}           { return a.ended }
-func (a healthyApp) Written(skip func(string) bool) (map[string]container.Stamp, error) {
+func (a healthyApp) Touched(skip func(string) bool) (map[string]container.Stamp, error) {
 	return a.list(skip)
 }
 
@@ -138,8 +143,13 @@ func TestWhichFilesAreInDoubt(t *testing.T) {
 		{"/db tick", false},
 		{"socket tick /db", true},
 		{"socket tick state", false},
-		{"/run/lock /app.pid write", false},
-		{"tick state /run/lock /app.pid write", false},
+		{"/run/lock=empty /app.pid=pid write", false},
+		{"tick state /run/lock=empty /app.pid=pid write", false},
+		{"tick state /srv/paid/7=empty write", true},
+		{"tick state /run/app/orders write", true},
+		{"tick state /run/app/counter=pid write", true},
+		{"tick state /srv/Cargo.lock write", true},
+		{"tick state /srv/oven.pid write", true},
 		{"tick state /var/log/segment write", true},
 		{"tick state /000003.log write", true},
 		{"/tmp/upload write tick state write", true},

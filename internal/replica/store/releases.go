@@ -22,8 +22,9 @@ type Releases struct {
 	// SpecJSON is the current spec, as a gateway is told it.
 	SpecJSON string
 	// Routing is its [spec.Spec.RoutingDigest].
-	Routing  string
-	revision volume.Inode
+	Routing string
+	// Revision is [release.Revision].
+	Revision volume.Inode
 }
 
 // isOver reports whether a release has failed or been superseded. One that is newer than the history has not.
@@ -41,7 +42,7 @@ func (s *Store) loadReleases() error {
 	view, old := s.Volume.View(), s.Releases()
 	defer view.Close()
 	revision, err := release.Revision(view)
-	if err != nil || old != nil && old.revision == revision {
+	if err != nil || old != nil && old.Revision == revision {
 		return err
 	}
 	history, err := release.Load(view)
@@ -60,7 +61,10 @@ func (s *Store) loadReleases() error {
 	if switched {
 		s.Reader.Switch(s.cfg.Sandbox.BareLauncher(current, sandbox.Reader))
 	}
-	s.releases.Store(&Releases{History: history, Current: current, SpecJSON: string(specJSON), Routing: current.Spec.RoutingDigest(), revision: revision})
+	s.releases.Store(&Releases{
+		History: history, Current: current, SpecJSON: string(specJSON),
+		Routing: current.Spec.RoutingDigest(), Revision: revision,
+	})
 	s.released.Broadcast()
 	s.cfg.OnReleases(s.Releases())
 	return nil

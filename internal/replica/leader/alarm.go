@@ -1,0 +1,46 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/statecheck"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+// alarmPoll is how often a primary looks whether it has an alarm to commit.
+const alarmPoll = time.Second
+
+// Alarm returns the committed one of the current release.
+func (l *Leader) Alarm() statecheck.Alarm { return l.alarmOf(l.cfg.Store.Releases().Current.Number) }
+
+func (l *Leader) alarmOf(release id.Release) statecheck.Alarm {
+	view := l.cfg.Store.Volume.View()
+	defer view.Close()
+	return statecheck.LoadAlarm(view, l.cfg.Sandbox.Service, release)
+}
+
+// keepAlarm commits what a primary's app is seen to write outside `state`, until that primary ends.
+func (l *Leader) keepAlarm(p *primary.Primary, watcher *statecheck.Watcher) {
+	committed := l.alarmOf(p.Release())
+	inherited := committed
+	if inherited.Node != "" && inherited.Node != l.cfg.Self {
+		l.cfg.Sandbox.Record(statecheck.EventLost, inherited.Warning())
+		inherited.Node = ""
+	}
+	for ticks := time.Tick(alarmPoll); ; {
+		select {
+		case <-p.Done():
+			return
+		case <-ticks:
+		}
+		alarm := inherited
+		if seen := watcher.Seen(DoubtAge); seen != "" {
+			alarm.Node, alarm.Seen = l.cfg.Self, seen
+		}
+		if alarm != committed && l.cfg.Gate.Allows(version.KeptAlarms) && p.Amend(l.ctx, alarm.Store) == nil {
+			committed = alarm
+		}
+	}
+}
