@@ -82,7 +82,10 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   By reading, such a witness may also record a wrong site for another member, which then waits for its vote.
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
-- The alarm about a wrong `state` is the running primary's, so after a failover, which has lost those files, it returns with the next write, and before any sleep. It passes over empty files, `/run`, locks and pid files.
+- **The release that adds a second directory cannot be rolled back:** `TestTheReleaseThatAddsASecondDirectoryCanBeRolledBack`. The layout follows from the spec's text, which restores and forks parse again.
+  To try: record the layout in the release and in a backup's manifest, and let one directory stay nested. A reader that missed that record would show the app the wrong tree.
+- **A reaper that the app kills leaves its command to process 1:** `TestNothingOfACommandWhoseReaperIsKilledPassesToTheFirstProcess`. The kernel gives orphans only to a process of their own pid namespace,
+  and root in the container can kill any of those. A namespace for each command would hide the app's processes from it.
 - **Zeros that were written before the upgrade from 5eba9b2 are not charged** (`TestRoomThatWasMadeBeforeTheUpgradeCanBeFilled`). At its quota an app can fill only 64 MiB of them, so such a PostgreSQL may not start
   until a deploy raises `resources.disk`. Nothing is lost. They were stored as holes, so [no fix can tell them from a sparse file's](bugs/imported-zeros-were-not-room.md).
 - **A file lease that its app does not give up can still hold up answers for 45 s,** [if the app's stores race its zeroing of part of a block](bugs/a-lease-held-up-every-answer.md): `TestACutDoesNotWaitForALeaseAfterAStoreThatRacedAZeroing`.
@@ -265,8 +268,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **The release that adds a second directory cannot be rolled back,** since a service cannot go back to one in place ([why](sidecars.md)).
 - Each release stores all of a service's images again. Sidecars have no `scratch`, and no secrets of their own.
 - Two containers of a service cannot listen on one port, so `init --compose` [refuses such a file](compose.md#what-is-left). The converter was never run against a registry.
-- **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. A drain, or a move off an ailing node, does not
-  wait for a running command or job. It was tested only on the hybrid of cgroup v1 and v2.
+- **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. It was tested only on the hybrid of cgroup v1 and v2.
 
 ## Apps that get little from readers
 
@@ -296,7 +298,6 @@ Independent tests at 60fc4d91, and of the fixes up to 00e82e37, left these. None
 ## Code and tests
 
 - **`make test-examples` fails two cases:** DokuWiki with either kind of reader, in `TestNotesSurviveAPowerLossAndAMove`. No answer is wrong, but after the move the backup's reader stops getting reads. With snapshot readers, 60fc4d91's program fails alike. It is not traced.
-- A node that is started under `nohup` leaves SIGHUP ignored in its apps, and `TestACommandGetsNothingOfItsReaper` fails there.
 - **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
   `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.
 - **`TestThePrimaryFollowsACrowdAndSaysWhy/session` once left 6 requests unanswered,** with three clusters and other tests on three cores. The checker passed, and the planner's steps were the usual ones. The clients' record was not kept, so the cause is unknown.

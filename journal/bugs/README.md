@@ -502,6 +502,15 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A job ran for a time at which its service was stopped](a-job-ran-for-a-time-while-stopped.md)
 - [A job ran for a time within the first deploy](a-job-ran-during-the-first-deploy.md)
 - [A move killed a running command or job](a-move-killed-a-command.md)
+- [The alarm about a wrong `state` passed over some files, and a failover silenced it](a-failover-silenced-the-state-alarm.md)
+- [A job could overlap itself across a failover, or repeat a time after a restore](a-job-overlapped-itself-across-a-failover.md)
+- [A sidecar that first crashed after two seconds was deployed, and took its service down](a-sidecar-that-crashed-late-took-its-service-down.md)
+- [A drain, or a move off an ailing node, killed a running command or job](a-drain-killed-a-command.md)
+- [A release history outgrew a message between nodes](a-history-outgrew-a-message.md)
+- [Sleep killed the second of two programs, and a sidecar that was not done](sleep-killed-a-second-program.md)
+- [A script without its interpreter seemed to have run](an-unstartable-script-exited-255.md)
+- [The last output of a job or a release was from its middle](the-last-output-was-not-the-last.md)
+- [Apps inherited an ignored SIGHUP](apps-inherited-an-ignored-hangup.md)
 - [A forced secret forced a refused release on instances](a-forced-secret-forced-refused-code.md)
 - [The state check trusted a start that came before the data](the-state-check-trusted-an-old-start.md)
 - [Sleep erased a command's files in silence](sleep-erased-files-in-silence.md)
@@ -636,9 +645,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md)
 - [A reader showed half of a gRPC call](a-reader-showed-half-of-a-grpc-call.md)
 - [A job's time is skipped if a crashed primary is elected again](a-job-is-skipped-after-one-crash.md) (open)
-- [A service stays down if its app ends just as a job or a command starts](a-stop-beside-a-starting-job-wedges-the-service.md) (open)
+- [A service stayed down if its app ended just as a job or a command started](a-stop-beside-a-starting-job-wedges-the-service.md)
 - [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md)
-- [One node's damaged image keeps a stopped service from starting](a-failed-release-repairs-no-image.md) (open)
+- [One node's damaged image kept a stopped service from starting](a-failed-release-repairs-no-image.md)
 - [A primary with a nearly full disk refuses all writes, and never hands over (open)](a-nearly-full-primary-never-hands-over.md)
 - [A replica's full disk stops a service's writes, though a spare node has room (open)](a-full-replica-is-not-replaced-by-a-spare-node.md)
 - [With `scratch`, `readers: live` shows half of a job that holds its lock](scratch-lets-readers-show-half-of-a-locked-job.md)
