@@ -53,3 +53,13 @@ func TestAnInterruptedCallEndsAfterAWholeMessage(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInterruptedCallEndsBeforeAHugeMessage(t *testing.T) {
+	if testkit.KnownBug(t, "it ended inside the message") {
+		return
+	}
+	beginning := strings.NewReader("\x00\x02\x00\x00\x00abc")
+	if got, _ := relayedCall(t, io.MultiReader(beginning, iotest.ErrReader(io.ErrUnexpectedEOF)), nil); got != "" {
+		t.Error("it ended inside the message")
+	}
+}

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"maps"
 	"net"
 	"net/http"
-	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -35,7 +33,7 @@ func (n *node) newDialer() *tunnel.Dialer {
 	return tunnel.NewDialer(tunnel.Config{
 		Peers: n.peers, Local: n.host.Connect, Deadline: cmp.Or(n.RequestDeadline, gateway.DefaultDeadline),
 		Gateway: n.connectToGateway,
-		Nodes:   func() []id.Node { return slices.Collect(maps.Keys(n.directory().Sites())) },
+		Nodes:   n.nodesWithinSitesOf,
 		Meter: func(target tunnel.Target) tunnel.Meter {
 			name := id.ParentOf(target.Service.Name)
 			opened.WithLabelValues(name).Inc()
@@ -56,6 +54,17 @@ func (m *portMeter) Received(bytes int) { m.received.Add(float64(bytes)) }
 // Turn counts as a write, since only the primary can serve it, and it may wait for a quorum.
 func (m *portMeter) Turn() {
 	m.demand.Count(telemetry.Attempt{Service: m.service, Write: true, Answered: true})
+}
+
+// nodesWithinSitesOf returns the nodes at the sites that a service's spec allows.
+func (n *node) nodesWithinSitesOf(service string) (nodes []id.Node) {
+	record, isKnown := n.catalog.Service(id.ParentOf(service))
+	for node, site := range n.directory().Sites() {
+		if isKnown && record.Spec.AllowsSite(site) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // connectToGateway returns a connection whose HTTP requests all go to the target, whatever their host.

@@ -52,8 +52,8 @@ type Finder func() (Target, error)
 // Config joins a [Dialer] to its node.
 type Config struct {
 	Peers *peer.Mesh
-	// Nodes, if set, returns all of the cluster's.
-	Nodes func() []id.Node
+	// Nodes, if set, returns those that a service's data may pass through.
+	Nodes func(service string) []id.Node
 	// Local opens a connection through this node's own member.
 	Local Opener
 	// Gateway opens a connection to this node's gateway, for a target that has ThroughGateway.
@@ -153,7 +153,7 @@ func (d *Dialer) detour(ctx context.Context, s *search, members []id.Node, reque
 	if d.cfg.Nodes == nil || time.Since(s.began) < detourAfter {
 		return nil, errNoMember
 	}
-	relays := slices.DeleteFunc(d.cfg.Nodes(), func(node id.Node) bool {
+	relays := slices.DeleteFunc(d.cfg.Nodes(request.Service.Name), func(node id.Node) bool {
 		return node == s.peers.Self() || slices.Contains(members, node) || !s.peers.Alive(node)
 	})
 	for _, request.RelayTo = range slices.Compact(slices.Sorted(slices.Values(members))) {

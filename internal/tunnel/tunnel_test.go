@@ -62,7 +62,7 @@ func newRoute(t testing.TB) *route {
 	} {
 		r.dialers[node] = tunnel.NewDialer(tunnel.Config{
 			Peers: r.Mesh(node), Local: local, Deadline: time.Minute,
-			Nodes: func() []id.Node { return []id.Node{"gateway", "follower", "primary"} },
+			Nodes: func(string) []id.Node { return []id.Node{"gateway", "follower", "primary"} },
 		})
 	}
 	return r

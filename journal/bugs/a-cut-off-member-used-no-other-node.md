@@ -6,7 +6,7 @@
 
 **Cause.** Only a member was asked to relay.
 
-**Fix.** After two seconds without a way to the primary, a gateway also probes the members that it cannot reach, through random other nodes. Every node could already relay, so no message has changed.
+**Fix.** After two seconds without a way to the primary, a gateway also probes the members that it cannot reach, through random other nodes within the spec's `sites`. Every node could already relay, so no message has changed.
 
 **Cost.** Up to five more probes a second for each service in an outage. Each new TCP connection waits those two seconds.
 

@@ -141,3 +141,15 @@ func TestADrainWaitsForAStreamedWriteThatIsOverdue(t *testing.T) {
 		}
 	})
 }
+
+func TestReadersMoveOnBesideASubscriptionOnAWriteRoute(t *testing.T) {
+	if testkit.KnownBug(t, "the last cut is for") {
+		return
+	}
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.subscribe(r.post("a", "/stream"))
+		<-time.After(time.Minute)
+		r.expect(r.post("b", "/"), "2")
+		r.expectShown(toAll)
+	})
+}
