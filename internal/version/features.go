@@ -44,4 +44,7 @@ var (
 	PartedSources = Feature{since: 4}
 	// Successors lets a restore in place found its group beside the one that serves: catalog.Service.Successor.
 	Successors = Feature{since: 4}
+	// SupersededGroups lets a configuration list where its log's terms begin, and lets members test whether they are a
+	// quorum that their group has left behind.
+	SupersededGroups = Feature{since: 4}
 )

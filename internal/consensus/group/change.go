@@ -65,6 +65,7 @@ func (g *Group) proposeConfiguration(next *Configuration) {
 	next.At = Position{g.log.Last() + 1, g.term}
 	next.tagged = true
 	g.dateVotes(next)
+	g.placeTerms(next)
 	g.proposed(g.raft.ProposeConfChange(&pb.ConfChangeV2{Context: encode(next)}))
 }
 

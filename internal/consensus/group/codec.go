@@ -103,6 +103,9 @@ func (r *Configuration) codeTagged(c wire.Codec) {
 	})
 	c.TaggedRecord(1, r.Restarts.Count > 0, func(c wire.Codec) { codeRestarts(c, &r.Restarts) })
 	c.TaggedRecord(2, len(r.RestartsAt) > 0, r.codeRestartsAt)
+	c.TaggedRecord(3, len(r.TermsAt) > 0, func(c wire.Codec) {
+		wire.List(c, &r.TermsAt, func(at *Position) { at.code(c) })
+	})
 	c.EndTagged()
 }
 

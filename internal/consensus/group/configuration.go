@@ -25,6 +25,15 @@ func (p Position) compare(q Position) int {
 
 func (p Position) before(q Position) bool { return p.compare(q) < 0 }
 
+// clashes reports whether no log can hold both positions, because terms never fall along one.
+// The zero Position fits any.
+func (p Position) clashes(q Position) bool {
+	if p.Index == 0 || q.Index == 0 {
+		return false
+	}
+	return p.Index <= q.Index && p.Term > q.Term || p.Index >= q.Index && p.Term < q.Term
+}
+
 // Kind says what a member keeps.
 type Kind uint8
 
@@ -88,6 +97,9 @@ type Configuration struct {
 	// RestartsAt is where the latest of them stand, oldest first.
 	// They show a member that it is of another history when the log no longer can. A stored one may lack them.
 	RestartsAt []RestartPlace
+	// TermsAt gives the terms of the log's latest entries, oldest first: each lasts from its index until the next one's.
+	// It may be empty.
+	TermsAt []Position
 
 	// tagged says that it is encoded with tagged fields, as all are that were proposed at cluster version 3 or later.
 	tagged bool
@@ -135,6 +147,14 @@ func (r *Configuration) member(member id.Member) *Member {
 		}
 	}
 	return nil
+}
+
+func (r *Configuration) nodes() []id.Node {
+	nodes := make([]id.Node, len(r.Members))
+	for i, m := range r.Members {
+		nodes[i] = m.Node
+	}
+	return nodes
 }
 
 // retired reports whether an ID was in the group and has left it.

@@ -1,12 +1,14 @@
 package group
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // newTrio always makes the same group, so a second one is a snapshot of the first, memory and all.
@@ -165,16 +167,97 @@ func TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop(t *testi
 	second.expectStoppedWith(later)
 }
 
-// This is outside the fault model too. They have not restarted, so they pass for the group's past, and give way.
-func TestFormerMembersWhoseMemoryIsRestoredUnannouncedServeUntilTheyHearOfTheGroup(t *testing.T) {
-	c, written := restoreAFormerQuorumsMemory(t, false)
+// A revival is two former members that come back with their memory, unannounced, and commit writes of their own.
+type revival struct {
+	nodes    []id.Node // With a, which led, they go on in their old term.
+	writes   int
+	restarts bool // before they hear of the group
+	byNotice bool // they hear of it from a member, and not from the catalog
+	version  *version.Gate
+}
+
+// expectQuarantine checks that they end with their copies as they were, and that the group goes on.
+func (v revival) expectQuarantine(t *testing.T) {
+	c := newTrio(t)
+	for range 3 {
+		c.commitAt(c.node("a"), passAll)
+	}
+	d := c.moveAway()
+	written := c.commitAt(d, passAll)
+	recorded := d.group.configuration
+	c.restoreMemory(v.nodes, false)
+	apart := c.split(v.nodes)
+	c.runWithCatalog(10*time.Second, recorded, apart)
 	second := c.expectASecondHistory(written)
-	c.commitAt(second, c.split([]id.Node{"b", "c"}))
-	second.hearOf(c.node("d").group.configuration)
+	var own Position
+	for range v.writes {
+		own = c.commitAt(second, apart)
+	}
+	if v.restarts {
+		c.crash(v.nodes)
+		c.start(v.nodes, "")
+	}
+	if !v.version.Allows(version.SupersededGroups) {
+		recorded = recorded.clone()
+		recorded.TermsAt = nil
+	}
+	for _, name := range v.nodes {
+		n := c.node(name)
+		if n.mayFail, n.group.options.Version = true, v.version; v.byNotice || v.restarts {
+			c.deliver([]envelope{{"d", d.group.packet(contact{node: name}, &configurationNotice{recorded})}})
+		} else {
+			n.hearOf(recorded)
+		}
+	}
 	c.meet()
-	c.expectNoLeaderWithout(written)
-	if c.commitAt(c.node("d"), passAll); !c.node("d").group.holds(written) {
-		t.Errorf("the group has lost its own entry: %s", c.node("d").describe())
+	for _, name := range v.nodes {
+		if g := c.node(name).group; !errors.Is(g.Err(), ErrTooOld) || g.copy.applied != own || !g.holds(own) {
+			t.Errorf("%+v: a copy with a write that the group lacks is not kept: %s", v, c.node(name).describe())
+		}
+	}
+	if c.commitAt(d, passAll); !d.group.holds(written) {
+		t.Errorf("%+v: the group has lost its own entry: %s", v, d.describe())
+	}
+}
+
+func TestFormerMembersWhoseMemoryIsRestoredUnannouncedKeepTheirWrites(t *testing.T) {
+	inNewTerm, inOldTerm := []id.Node{"b", "c"}, []id.Node{"a", "b"}
+	for _, v := range []revival{
+		{nodes: inNewTerm, writes: 1},
+		{nodes: inNewTerm, writes: 1, byNotice: true},
+		{nodes: inNewTerm, writes: 1, restarts: true},
+		{nodes: inOldTerm, writes: 1},
+		{nodes: inOldTerm, writes: 1, byNotice: true},
+		{nodes: inOldTerm, writes: 10, restarts: true},
+		{nodes: inOldTerm, writes: 40, restarts: true},
+		{nodes: inNewTerm, writes: 10, restarts: true, version: version.NewGate(version.Oldest)},
+	} {
+		v.expectQuarantine(t)
+	}
+}
+
+// Their entries have the indexes and the term of others that the group has since compacted, so their disks look like
+// any old ones.
+func TestFormerMembersThatGoOnInTheirOldTermAndThenRestartKeepTheirWrites(t *testing.T) {
+	if !testkit.KnownBug(t, "a copy with a write that the group lacks is not kept") {
+		revival{nodes: []id.Node{"a", "b"}, writes: 1, restarts: true}.expectQuarantine(t)
+	}
+}
+
+// It still believes in its leader when it hears that all its voters have been replaced.
+func TestAVoterThatWasOnlyPausedWhileItsGroupMovedAwayIsRemoved(t *testing.T) {
+	for _, name := range []id.Node{"a", "b"} {
+		c := newTrio(t)
+		d := c.moveAway()
+		c.commitAt(d, passAll)
+		paused := newTrio(t).node(name)
+		paused.cluster = c
+		paused.group.options.Contacts = func() []id.Node { return []id.Node{"d"} }
+		c.nodes[slices.Index(c.nodes, c.node(name))] = paused
+		paused.hearOf(d.group.configuration)
+		if c.runWithCatalog(10*time.Second, d.group.configuration, passAll); !paused.group.removed {
+			t.Error(paused.describe())
+		}
 	}
 }
 

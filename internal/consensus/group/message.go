@@ -59,6 +59,7 @@ const (
 	tagForkNotice
 	tagDoubtNotice
 	tagIntroduction
+	tagSupersededNotice
 )
 
 var bodies = [...]func() body{
@@ -83,6 +84,7 @@ var bodies = [...]func() body{
 	tagForkNotice:          func() body { return new(forkNotice) },
 	tagDoubtNotice:         func() body { return new(doubtNotice) },
 	tagIntroduction:        func() body { return new(introduction) },
+	tagSupersededNotice:    func() body { return new(supersededNotice) },
 }
 
 // tags is the reverse of bodies.
@@ -402,6 +404,22 @@ func (b *doubtNotice) code(c wire.Codec) {
 	wire.Number(c, &b.of.Index)
 	wire.Number(c, &b.of.Term)
 	if codeRestarts(c, &b.of.Restarts); c.R != nil && !b.of.Restarts.Valid() {
+		c.R.Fail()
+	}
+}
+
+// supersededNotice is a doubtNotice for a [doubt] with successors. A leader that has proved one names none.
+type supersededNotice struct {
+	by         lineage.Lineage
+	successors []id.Node
+}
+
+func (b *supersededNotice) code(c wire.Codec) {
+	wire.Number(c, &b.by.Index)
+	wire.Number(c, &b.by.Term)
+	c.TaggedRecord(1, b.by.Restarts.Count > 0, func(c wire.Codec) { codeRestarts(c, &b.by.Restarts) })
+	codeTaggedNodes(c, 2, &b.successors)
+	if c.EndTagged(); c.R != nil && !b.by.Restarts.Valid() {
 		c.R.Fail()
 	}
 }
