@@ -44,6 +44,8 @@ var (
 	PartedSources = Feature{since: 4}
 	// Successors lets a restore in place found its group beside the one that serves: catalog.Service.Successor.
 	Successors = Feature{since: 4}
+	// Stopovers lets a handover within a site go by way of a voter at another site.
+	Stopovers = Feature{since: 4}
 	// SupersededGroups lets a configuration list where its log's terms begin, and lets members test whether they are a
 	// quorum that their group has left behind.
 	SupersededGroups = Feature{since: 4}

@@ -44,6 +44,10 @@ func (w *world) operate() {
 		w.migrate(leader, configuration)
 		return
 	}
+	if w.PassesVotes && w.storm && w.oneIn(2) {
+		w.passVote(leader, configuration)
+		return
+	}
 	n := w.anyNode()
 	c := group.Change{Node: n.name, Site: n.site, Kind: []group.Kind{group.Full, group.Witness}[w.rng.IntN(2)]}
 	switch {

@@ -5,15 +5,11 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // b's vote is passing to d, at the same site, and the site is lost between the two changes.
 func TestAGroupOutlivesASiteWithinWhichAVoteIsPassing(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "two of three sites commit nothing") {
-		return
-	}
 	c := &cluster{t: t}
 	c.form(1, []id.Node{"a", "b", "c"}, nil, []id.Node{"d"})
 	a := c.node("a")

@@ -16,6 +16,13 @@ var ErrHandoverFailed = errors.New("the handover failed")
 // Swap replaces one voter with a member that has caught up. The zero Swap does nothing.
 type Swap struct{ In, Out id.Node }
 
+func (s Swap) changes() []Change {
+	if s == (Swap{}) {
+		return nil
+	}
+	return []Change{{Op: Promote, Node: s.In}, {Op: Demote, Node: s.Out}}
+}
+
 // Handover begins to pass the lead to the full voter on a node, and returns the
 // term that is to end. Proposals are refused from now on. [Group.HandedOver] tells the outcome.
 //
@@ -38,10 +45,9 @@ func (g *Group) Handover(now time.Duration, node id.Node, swap Swap) (id.Term, e
 		return 0, fmt.Errorf("%w: %s cannot be reached", ErrRefused, node)
 	}
 	g.run(now, func() {
-		g.lead.transferee, g.lead.swap = m.ID, nil
-		if swap != (Swap{}) {
-			g.lead.swap = []Change{{Op: Promote, Node: swap.In}, {Op: Demote, Node: swap.Out}}
-		}
+		l := g.lead
+		l.transferee, l.swap, l.onward = m.ID, swap.changes(), Swap{}
+		g.planStopover(m, swap)
 	})
 	return term, nil
 }
@@ -52,6 +58,8 @@ func (g *Group) HandedOver(term id.Term, node id.Node) (bool, error) {
 	case g.leader.node == node:
 		return true, nil
 	case g.lead != nil && g.term == term && g.lead.transferee != 0, g.leader.id == 0 && g.term == term+1:
+		return false, nil
+	case g.stopover.term == term+1:
 		return false, nil
 	}
 	return false, ErrHandoverFailed
@@ -69,7 +77,7 @@ func (g *Group) AbandonHandover(now time.Duration) {
 func (g *Group) advanceHandover() {
 	l := g.lead
 	if l.transferee == 0 && !g.copy.present {
-		l.transferee = g.chooseTransferee()
+		l.transferee, l.onward = g.chooseTransferee(), Swap{}
 	}
 	g.advanceSwap()
 	switch to := g.configuration.member(l.transferee); {
@@ -89,6 +97,9 @@ func (g *Group) advanceHandover() {
 func (g *Group) advanceSwap() {
 	for l := g.lead; l.transferee != 0 && len(l.swap) > 0 && g.established() && len(g.pending) == 0; {
 		next, err := g.plan(l.swap[0])
+		if errors.Is(err, errNotYet) && g.stopover.term == g.term {
+			return // A new leader has yet to hear how far its followers are.
+		}
 		if l.swap = l.swap[1:]; err != nil || next != nil && next.voters() < min(g.configuration.voters(), 2*next.F+1) {
 			l.swap = nil
 		} else if next != nil {
@@ -102,20 +113,26 @@ func (g *Group) advanceSwap() {
 // disregard what they promised it (I9). If the offer is lost, an ordinary election follows.
 func (g *Group) offer(to *Member) {
 	g.event("handover", "%s hands over to %s", g.options.Self, to.Node)
-	offer := g.packet(to.contact(), &ping{commit: g.last(), configuration: g.configuration, offer: true})
+	p := &ping{commit: g.last(), configuration: g.configuration, offer: true}
+	if swap := g.lead.onward; swap != (Swap{}) {
+		p.onward = itinerary{swap, g.recorded}
+		g.expectStopover(swap)
+	}
+	offer := g.packet(to.contact(), p)
 	g.voteUnasked(to)
 	g.hold(held{after: g.written, packet: offer})
 }
 
 // acceptedOffer waits for the transferee's own disk, on which its last entry's commit may rest.
 type acceptedOffer struct {
-	last  Position
-	after uint64 // changes to the log
+	last   Position
+	after  uint64 // changes to the log
+	onward itinerary
 }
 
-func (g *Group) onOffer(last Position) {
+func (g *Group) onOffer(last Position, onward itinerary) {
 	if g.leader == g.sender && g.holds(last) && !g.belowMinLog() && g.configuration.isVoter(g.self) {
-		g.election.accepted = &acceptedOffer{last, g.written}
+		g.election.accepted = &acceptedOffer{last, g.written, onward}
 	}
 }
 
@@ -127,6 +144,10 @@ func (g *Group) advanceOffer() {
 		return
 	}
 	g.election.accepted, g.sender = nil, g.leader
+	if offer.onward.swap != (Swap{}) {
+		g.noteRecorded(offer.onward.recorded)
+		g.expectStopover(offer.onward.swap)
+	}
 	if g.learnCommit(offer.last); g.self != 0 {
 		g.stepFrom(pb.MsgTimeoutNow, Position{}, &pb.Message{})
 		g.stepFrom(pb.MsgVoteResp, Position{}, &pb.Message{})
@@ -152,6 +173,9 @@ func (g *Group) readyToLead(m *Member) bool {
 // sooner. This would be safe for any entry. But the old leader would never learn of the
 // commit, and its clients' answers wait for the commits of its cuts.
 func (g *Group) needsOnlyAckOf(transferee *Member) bool {
+	if r := g.configuration; r.sharingSites() > 0 && !r.sharesSite(r.member(g.self)) {
+		return false // If that site were lost now, nobody could be elected.
+	}
 	last := g.log.Last()
 	return g.commit == last-1 && len(g.pending) == 1 && g.pending[0].At == Position{last, g.term} &&
 		g.pending[0].isVoter(transferee.ID) && g.configuration.hasQuorum(func(m *Member) bool {

@@ -27,6 +27,8 @@ type leadership struct {
 	granted     Ask       // the latest that a quorum has answered
 	transferee  id.Member // nonzero while a handover holds up proposals
 	swap        []Change  // what is left to propose of that handover's
+	onward      Swap      // what the transferee is to make, if it is only a stopover
+	stopsOver   bool      // this member has taken on such a handover
 }
 
 // follower is the leader's view of a member, itself included.
@@ -146,7 +148,7 @@ func (g *Group) proposed(err error) {
 }
 
 func (g *Group) checkQuorum() {
-	if g.lead != nil && !g.configuration.hasQuorum(g.live) {
+	if g.lead != nil && !g.configuration.hasQuorum(g.live) && g.rescue() == nil {
 		g.resign("it cannot reach a quorum")
 	}
 }
@@ -157,6 +159,9 @@ func (g *Group) advanceLeadership() {
 	}
 	g.advanceRestart()
 	g.observeFollowers()
+	if g.advanceRescue(); g.lead == nil {
+		return
+	}
 	if g.advanceHandover(); g.lead == nil {
 		return
 	}

@@ -194,13 +194,18 @@ type ping struct {
 	configuration *Configuration // nil if the follower is known to have it
 	restart       bool           // the leader's log no longer reaches yours: go on from the floor
 	// offer says: take over, with my vote. All up to commit is committed once it is on your disk.
-	offer bool
+	offer  bool
+	onward itinerary
 }
 
 func (b *ping) code(c wire.Codec) {
 	b.commit.code(c)
 	codeConfiguration(c, &b.configuration)
-	c.Flags(&b.restart, &b.offer)
+	goesOn := b.onward.swap != Swap{}
+	c.Flags(&b.restart, &b.offer, &goesOn)
+	if goesOn {
+		b.onward.code(c)
+	}
 }
 
 // progress is what a follower tells its leader about itself.

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+// addNeighbour returns a new copy without a vote, at a voter's site.
+func (s *scene) addNeighbour(voter *node) *node {
+	n := s.nodes[len(s.nodes)-1]
+	n.site = voter.site
+	s.change(group.Change{Op: group.Add, Node: n.name, Site: n.site, Kind: group.Full})
+	s.wait(4 * time.Second)
+	return n
+}
+
+// Each case loses the site at every stage of the vote's passing. Nobody asks for any change after that.
+func TestWritesGoOnWheneverASiteIsLostAsAVotePassesWithinIt(t *testing.T) {
+	t.Parallel()
+	for name, pass := range map[string]func(*scene) (from, to *node){
+		"a backup is drained": func(s *scene) (_, to *node) {
+			to = s.addNeighbour(s.backup)
+			s.world.change(s.primary, group.Change{Op: group.Promote, Node: to.name})
+			s.every(5*time.Millisecond, func() {
+				if to.up {
+					s.world.change(s.primary, group.Change{Op: group.Demote, Node: s.backup.name})
+				}
+			})
+			return s.backup, to
+		},
+		"the primary moves beside a backup": func(s *scene) (_, to *node) {
+			to = s.addNeighbour(s.backup)
+			s.handOver(s.primary, to.name, group.Swap{In: to.name, Out: s.backup.name})
+			return s.backup, to
+		},
+		"the primary moves within its site": func(s *scene) (_, to *node) {
+			to = s.addNeighbour(s.primary)
+			s.handOver(s.primary, to.name, group.Swap{In: to.name, Out: s.primary.name})
+			return s.primary, to
+		},
+	} {
+		for after := time.Duration(0); after < 100*time.Millisecond; after += 7 * time.Millisecond {
+			t.Run(fmt.Sprint(name, " after ", after), func(t *testing.T) {
+				t.Parallel()
+				s := newNearScene(t, 1)
+				from, to := pass(s)
+				s.wait(after)
+				from.powerOff()
+				to.powerOff()
+				s.wait(time.Second)
+				s.expectWritesAgain()
+			})
+		}
+	}
+}
+
+func TestAHandoverWithinASiteStartsNoPrimaryElsewhere(t *testing.T) {
+	t.Parallel()
+	for at, handovers := range map[version.Cluster]int{version.Oldest: 1, version.Newest: 2} {
+		s := newNearScene(t, 1)
+		s.version = version.NewGate(at)
+		s.bounce(s.primary) // for its gate
+		s.until("lead", s.staffed)
+		s.handOver(s.leader(), s.primary.name, group.Swap{})
+		s.until("lead again", func() bool { return s.primary.leading != 0 })
+		to := s.addNeighbour(s.primary)
+		clear(s.Counts)
+		term := s.primary.leading
+		s.handOver(s.primary, to.name, group.Swap{In: to.name, Out: s.primary.name})
+		for done := false; !done; s.wait(time.Millisecond) {
+			var err error
+			if done, err = s.primary.group.HandedOver(term, to.name); err != nil || s.backup.leading != 0 {
+				t.Fatalf("at version %d the error is %v, and the backup leads in term %d", at, err, s.backup.leading)
+			}
+		}
+		s.expect("handover", handovers)
+		s.expectWritesAgain()
+	}
+}
+
+func TestAStopoverBecomesThePrimaryIfTheHandoverCannotGoOn(t *testing.T) {
+	t.Parallel()
+	s := newNearScene(t, 1)
+	to := s.addNeighbour(s.primary)
+	s.stall(s.backup, to, time.Minute)
+	s.handOver(s.primary, to.name, group.Swap{In: to.name, Out: s.primary.name})
+	s.until("lead", func() bool { return s.backup.leading != 0 })
+	s.expectWritesAgain()
+}
+
+func TestGroupKeepsItsPromisesWhileVotesPassWithinASite(t *testing.T) {
+	t.Parallel()
+	sample(t, Config{GroupOnly: true, PassesVotes: true, GatewaysConfirm: true}, "vote-taken-back")
+}
