@@ -44,6 +44,14 @@ var (
 	PartedSources = Feature{since: 4}
 	// Successors lets a restore in place found its group beside the one that serves: catalog.Service.Successor.
 	Successors = Feature{since: 4}
+	// LastingProofs lets a proof of a clean stop be left amid a change of voters, and pass over runs that had no ID.
+	LastingProofs = Feature{since: 4}
+	// MachineIDs lets a member's disk say on which machine it last held an ID.
+	MachineIDs = Feature{since: 4}
+	// NamedSites lets a follower tell its leader at which site it is.
+	NamedSites = Feature{since: 4}
+	// SharedComparisons lets a voter recover by the logs that another has compared.
+	SharedComparisons = Feature{since: 4}
 	// Stopovers lets a handover within a site go by way of a voter at another site.
 	Stopovers = Feature{since: 4}
 	// SupersededGroups lets a configuration list where its log's terms begin, and lets members test whether they are a

@@ -561,13 +561,8 @@ func crashAmidAChangeOfVoters(t *testing.T) *scene {
 	return s
 }
 
-// A voter forgets the others' runs as soon as its log has a change of the voters, and they introduce themselves again
-// only once that has committed.
 func TestACrashAmidAChangeOfVotersNeedsNoOperator(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "the group did not take writes") {
-		return
-	}
 	s := crashAmidAChangeOfVoters(t)
 	before := s.checker.commit()
 	s.until("take writes", func() bool { return s.checker.commit() > before+10 })

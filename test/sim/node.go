@@ -57,6 +57,7 @@ type node struct {
 	// memory is the machine's tmpfs, and original the machine whose disk was copied into this one, if any.
 	memory   *crashdisk.Disk
 	original *idleMachine
+	serial   uint64        // of its machine, or zero if the firmware does not say
 	offUntil time.Duration // it does not start before then
 	// harmed is set from when its disk loses data until the group has made that
 	// good. At most f nodes are harmed at once.
@@ -227,7 +228,7 @@ func (n *node) drop() {
 func (n *node) config() group.Options {
 	w := n.w
 	return group.Options{
-		Self: n.name, Boot: group.Boot(w.rng.Uint64() | 1), Log: n.log(), Peers: n, Mark: n.mark,
+		Self: n.name, Boot: group.Boot(w.rng.Uint64() | 1), Log: n.log(), Peers: n, Mark: n.mark, Machine: n.serial,
 		Contacts: func() []id.Node { return w.hints }, RetainBytes: w.retain, Version: w.version,
 		// Entries here are tiny, so only a tiny window is ever shut.
 		BurstBytes: []int64{4 << 20, 16 << 10, 1 << 10}[w.Seed%3],

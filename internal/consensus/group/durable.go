@@ -34,6 +34,7 @@ type durable struct {
 	forked        bool // the group has two histories
 	claim         claim
 	proofs        []proof
+	machine       uint64 // the [Options.Machine] of the last run that held an ID
 }
 
 func (d *durable) code(c wire.Codec) {
@@ -60,6 +61,8 @@ func (d *durable) code(c wire.Codec) {
 		wire.Number(c, &p.usedBy)
 	})
 	c.TaggedFlag(1, &d.behind)
+	c.TaggedRecord(2, len(d.claim.idle) > 0, func(c wire.Codec) { codeRuns(c, &d.claim.idle) })
+	wire.TaggedNumber(c, 3, &d.machine)
 	c.EndTagged()
 }
 
@@ -146,7 +149,7 @@ func (g *Group) append(entries []wal.Entry) {
 		}
 		g.history.add(r)
 		if r.At.Index > g.configuration.At.Index {
-			g.dropProofs(r)
+			g.endTenures(r)
 			g.pending = append(g.pending, r)
 			g.save()
 		}

@@ -389,9 +389,6 @@ func TestOneDiskThatTheGroupHasForgottenStopsNothing(t *testing.T) {
 
 // With f = 0, a former member's one disk is all of its voters, so it looks like a group that was down.
 func TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing(t *testing.T) {
-	if testkit.KnownBug(t, "it declares a fork") {
-		return
-	}
 	c := &cluster{t: t}
 	c.form(0, []id.Node{"a"}, nil, []id.Node{"b"})
 	c.crash([]id.Node{"a"})
@@ -405,6 +402,9 @@ func TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing(t *testing.T) {
 	testkit.Check(t, a.group.Receive(c.now, "b", encode(&message{body: &configurationNotice{far}})))
 	if a.group.forked {
 		t.Error("it declares a fork, though the configuration has come from its own")
+	}
+	if g := a.group; !errors.Is(g.Err(), ErrTooOld) || !g.copy.present {
+		t.Errorf("its copy is not kept: %s", a.describe())
 	}
 }
 

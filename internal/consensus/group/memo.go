@@ -8,11 +8,11 @@ package group
 //
 // No other machine has run as this member since, on a copy of the disk. Such a run gets the ID only by a recovery,
 // in which every voter hears from it, or by proof of a clean stop, in which the holders do. It gets a new
-// ID only by a change of the voters. So each voter keeps, in its own memo, the last run that it has heard of every
-// other voter, and forgets them all when the voters change. The member resumes once f other voters say that its memo
+// ID only by a change of the members. So each voter keeps, in its own memo, the last run that it has heard of every
+// other member, for as long as tenure.go allows. The member resumes once f other voters say that its memo
 // lists that run. For an old disk to pass, those f would have to be old too. A voter that has forgotten says no.
 //
-// After a clean stop, the f must be the holders of its proof. Only they would have heard from a copy that had used
+// After a clean stop, the f must be holders of its proof. Only they would have heard from a copy that had used
 // the proof. And by answering they use it up, so that no copy can use it later.
 //
 // A copy that never had the ID may still have answered another member, and the original would not know of that. So a
@@ -30,6 +30,8 @@ import (
 const (
 	// maxMemoRuns is how many runs in a row a voter may miss, and still recognise the next.
 	maxMemoRuns = 16
+	// maxLearnersHeard keeps a memo within the size that the log allows.
+	maxLearnersHeard = 8
 	// maxIntroductions is about ten seconds' worth. They begin again when the other voter restarts or reconnects.
 	maxIntroductions = 8
 )
@@ -166,45 +168,50 @@ func (g *Group) advanceMemo() {
 	g.advanceIntroductions()
 }
 
-// advanceIntroductions makes this run known to the other voters, and theirs to it. Hellos do not suffice, since a
-// voter may have been away for them, or have forgotten them at a change of the voters.
+// advanceIntroductions makes this run known to the voters, and every member's known to a voter. Hellos do not
+// suffice, since a voter may have been away for them, or have had no vote.
 func (g *Group) advanceIntroductions() {
-	if !g.configuration.isVoter(g.self) || !g.votersSettled() {
+	if g.voteIsChanging(g.options.Self) {
 		return
 	}
+	votes := g.configuration.isVoter(g.self)
 	for i := range g.configuration.Members {
-		voter := &g.configuration.Members[i]
-		if !voter.Voter || voter.ID == g.self {
+		m := &g.configuration.Members[i]
+		if matters := (votes || m.Voter) && m.Boot != 0; !matters || m.ID == g.self || !g.keepsID(m.ID) {
 			continue
 		}
-		sent := g.memory.introductions[voter.Node]
+		sent := g.memory.introductions[m.Node]
 		if sent == nil {
 			sent = &introductions{left: maxIntroductions}
-			g.memory.introductions[voter.Node] = sent
+			g.memory.introductions[m.Node] = sent
 		}
-		if sent.left > 0 && g.alive(voter.Node) && g.retryDue(&sent.resend, g.options.Peers.RTT(voter.Node)) {
+		if sent.left > 0 && g.alive(m.Node) && g.retryDue(&sent.resend, g.options.Peers.RTT(m.Node)) {
 			sent.left--
-			g.send(voter.contact(), &introduction{boot: g.options.Boot})
+			g.send(m.contact(), &introduction{boot: g.options.Boot})
 		}
 	}
 }
 
 func (g *Group) onIntroduction(b *introduction) {
-	voter := g.configuration.On(g.sender.node)
-	if g.self == 0 || voter == nil || !voter.Voter || voter.ID != g.sender.id || !g.votersSettled() {
+	m := g.configuration.On(g.sender.node)
+	if g.self == 0 || m == nil || m.ID != g.sender.id {
 		return
 	}
-	g.noteRun(voter, b.boot)
+	if g.speaksFor(m) {
+		g.noteRun(m, b.boot)
+	}
 	if b.answers == 0 {
 		g.send(g.sender, &introduction{boot: g.options.Boot, answers: b.boot})
-	} else if sent := g.memory.introductions[voter.Node]; sent != nil && b.answers == g.options.Boot {
+	} else if sent := g.memory.introductions[m.Node]; sent != nil && b.answers == g.options.Boot {
 		sent.left = 0
 	}
 }
 
-func (g *Group) noteRun(voter *Member, run Boot) {
-	if g.memory.heard[voter.ID] != run {
-		g.memory.heard[voter.ID] = run
+func (g *Group) noteRun(m *Member, run Boot) {
+	last, heard := g.memory.heard[m.ID]
+	fits := heard || m.Voter || len(g.memory.heard) < maxLearnersHeard
+	if fits && last != run {
+		g.memory.heard[m.ID] = run
 		g.storeMemo()
 	}
 }
@@ -212,14 +219,14 @@ func (g *Group) noteRun(voter *Member, run Boot) {
 // recognises reports whether the last run that this member has heard of the sender's node is in the sender's memo.
 // It does not note a run that it refuses, or that run's next hello would pass.
 func (g *Group) recognises(h *hello) bool {
-	voter := g.configuration.On(g.sender.node)
-	if voter == nil || !voter.Voter {
+	m := g.configuration.On(g.sender.node)
+	if !g.speaksFor(m) {
 		return false
 	}
-	last, heard := g.memory.heard[voter.ID]
+	last, heard := g.memory.heard[m.ID]
 	listed := heard && slices.Contains(h.runs, last)
 	if listed || len(h.runs) == 0 {
-		g.noteRun(voter, h.boot)
+		g.noteRun(m, h.boot)
 	}
 	return listed
 }
@@ -242,6 +249,9 @@ func (g *Group) heedReporters(reporters []reporter) {
 		if voter == nil || r.node == g.sender.node {
 			continue
 		}
+		if g.configuration.F > 1 { // That run may then recover unheard: see comparison.go.
+			g.useUpProof(r.node, r.boot, nil)
+		}
 		if last, heard := g.memory.heard[voter.ID]; heard && last != r.boot {
 			g.forgetRun(voter)
 		}
@@ -252,41 +262,58 @@ func (g *Group) heedReporters(reporters []reporter) {
 // may be in force. It gives up if they do not, and there is another way to an ID.
 func (g *Group) advanceResuming() {
 	s, r := &g.rejoin, g.configuration
-	own := r.On(g.options.Self)
-	if own == nil || own.ID != g.memory.member || !own.Voter || g.hasMoved() {
+	own, hasLeader := r.On(g.options.Self), s.leader != "" && g.alive(s.leader)
+	switch {
+	case own == nil || own.ID != g.memory.member || g.hasMoved(), !own.Voter && hasLeader:
 		g.endMemo()
 		return
+	case !own.Voter:
+		return // It may yet learn that it has been promoted.
 	}
-	others := func(in *Configuration, matches func(*report) bool) int {
-		return in.countVoters(func(m *Member) bool {
-			return m.ID != own.ID && s.reports[m.Node] != nil && matches(s.reports[m.Node])
-		})
-	}
-	// A pending change may have committed, and a recovery would then not have asked the voter that it removes.
-	enough := func(matches func(*report) bool) bool {
-		tooFew := func(in *Configuration) bool { return others(in, matches) < r.F }
-		return !slices.ContainsFunc(g.knownConfigurations(), tooFew)
-	}
-	holdersRecognise := !slices.ContainsFunc(g.memory.holders, func(holder id.Node) bool {
-		return s.reports[holder] == nil || !s.reports[holder].recognises
-	})
-	recognised := holdersRecognise && enough(func(r *report) bool { return r.recognises })
+	recognised := g.isRecognised(r.F, func(*report) bool { return true })
 	// Voters that have restarted too may be former members, or have been off while this one ran elsewhere on an
 	// operator's word. An inquiry shows the first, and a restart that this member has missed may mean the second.
-	besideRunning := recognised && enough(func(r *report) bool { return r.recognises && r.votes }) && !g.foundLater()
-	mayInquire := recognised && !g.hasRestartedSince(g.memory.restartedIn)
-	allReported := others(r, func(*report) bool { return true }) == r.voters()-1
-	hasLeader := s.leader != "" && g.alive(s.leader)
+	// But no voter that has had an ID since that restart would then recognise this run.
+	besideRunning := g.isRecognised(r.F, func(r *report) bool { return r.votes }) && !g.foundLater()
+	mayInquire := recognised && (!g.hasRestartedSince(g.memory.restartedIn) || g.isRecognised(1, g.ranSinceRestart))
+	allReported := r.countVoters(func(m *Member) bool { return s.reports[m.Node] != nil }) == r.voters()
 	switch {
 	case g.synced < g.written:
 	case besideRunning || mayInquire && g.confirmCurrent(r.F):
-		g.oweRestart()
-		g.dropUnusedProofs()
-		g.takeID(own.ID)
-		g.event("continued", "%s has shown that its disk is as it left it, and stays member %d", g.options.Self, own.ID)
+		g.resume(own.ID)
 	case allReported && !recognised:
 		g.endMemo()
 	case (hasLeader || allReported && (!mayInquire || g.foundLater())) && g.due(s.began+claimTimeout):
 		g.endMemo()
+	}
+}
+
+// isRecognised reports whether so many voters recognise this run, and have reports that match. They must be voters in
+// each pending change too, since that may have committed, and a recovery would then not have asked one that it removes.
+func (g *Group) isRecognised(by int, matches func(*report) bool) bool {
+	holders := g.memory.holders
+	return !slices.ContainsFunc(g.knownConfigurations(), func(in *Configuration) bool {
+		return by > in.countVoters(func(m *Member) bool {
+			r := g.steadyReport(m.Node, in)
+			counts := len(holders) == 0 || slices.Contains(holders, m.Node)
+			return counts && r != nil && r.recognises && matches(r)
+		})
+	})
+}
+
+// ranSinceRestart reports whether a report's sender holds an ID, and knows of the latest restart.
+func (g *Group) ranSinceRestart(r *report) bool {
+	return r != nil && r.votes && !g.hasRestartedSince(r.configuration.Restarts.Latest().Term)
+}
+
+// resume takes back an ID that a proof or a memo has shown to be this disk's.
+func (g *Group) resume(member id.Member) {
+	stoppedCleanly := g.rejoin.claim.boot != 0
+	g.oweRestart()
+	g.dropUnusedProofs()
+	if g.takeID(member); stoppedCleanly {
+		g.event("resumed", "%s has proved that it stopped cleanly, and resumes as member %d", g.options.Self, member)
+	} else {
+		g.event("continued", "%s has shown that its disk is as it left it, and stays member %d", g.options.Self, member)
 	}
 }

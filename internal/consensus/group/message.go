@@ -212,6 +212,7 @@ func (b *ping) code(c wire.Codec) {
 type progress struct {
 	commit, applied, configuration id.Index
 	readiness
+	site id.Site // where its node is now; it may be empty
 }
 
 // readiness is the part of progress that the leader acts on. A follower sends it
@@ -229,6 +230,8 @@ func (b *progress) code(c wire.Codec) {
 	wire.Number(c, &b.configuration)
 	wire.Number(c, &b.checkpoint)
 	c.Flags(&b.hasCopy, &b.caughtUp, &b.electable)
+	wire.TaggedText(c, 1, &b.site)
+	c.EndTagged()
 }
 
 // confirmAsk carries a number, which confirmGrant returns unread.
@@ -300,6 +303,7 @@ type hello struct {
 	off  []id.Node // the voters without which it is about to go on, on an operator's word
 	// reporters answered its last round, so it may recover once they have answered this one.
 	reporters []reporter
+	idle      []Boot // of its claim
 }
 
 // reporter is a run that has answered a hello.
@@ -318,6 +322,7 @@ func (b *hello) code(c wire.Codec) {
 			wire.Number(c, &r.boot)
 		})
 	})
+	c.TaggedRecord(4, len(b.idle) > 0, func(c wire.Codec) { codeRuns(c, &b.idle) })
 	c.EndTagged()
 }
 
@@ -355,6 +360,8 @@ type report struct {
 	recognises    bool // the hello's runs include the last that it has heard of that node
 	// forgot repeats the hello's voters that are off, once it has given up its proofs and runs of them.
 	forgot []id.Node
+	// compared is the comparison by which it has recovered, if the hello's run was part of that.
+	compared comparison
 }
 
 func (b *report) code(c wire.Codec) {
@@ -367,6 +374,7 @@ func (b *report) code(c wire.Codec) {
 	c.Flags(&b.lost, &b.votes, &b.leads, &b.vouches)
 	c.TaggedFlag(1, &b.recognises)
 	codeTaggedNodes(c, 2, &b.forgot)
+	c.TaggedRecord(3, b.compared != comparison{}, b.compared.code)
 	c.EndTagged()
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const noLeaderAfterCleanStops = "there is no leader after clean stops"
@@ -87,9 +86,6 @@ func TestAStopThatNobodyHearsEnds(t *testing.T) {
 }
 
 func TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer(t *testing.T) {
-	if testkit.KnownBug(t, noLeaderAfterCleanStops) {
-		return
-	}
 	c, expectLeader := twoOfThree(t)
 	onlyB := []id.Node{"b"}
 	c.stop(onlyB)
@@ -118,9 +114,6 @@ func TestARunThatHasResumedDoesNotPutItsClaimBack(t *testing.T) {
 func TestACleanStopOutlivesAPendingChangeOfVoters(t *testing.T) {
 	for name, arrives := range map[string]bool{"that it knows of": true, "that is on its way": false} {
 		t.Run(name, func(t *testing.T) {
-			if testkit.KnownBug(t, noLeaderAfterCleanStops) {
-				return
-			}
 			c, expectLeader := twoOfThree(t)
 			a, b, onlyB := c.node("a"), c.node("b"), []id.Node{"b"}
 			if a.change(Change{Op: Demote, Node: "c"}); arrives {
@@ -135,5 +128,33 @@ func TestACleanStopOutlivesAPendingChangeOfVoters(t *testing.T) {
 			c.start(onlyB, "")
 			expectLeader()
 		})
+	}
+}
+
+// b's first run after the stop uses the proof and stays idle. The next is on an earlier copy, and recovers.
+func TestAProofIsNotPassedOnOnceAnotherRunHasBeenHeard(t *testing.T) {
+	c := &cluster{t: t}
+	c.form(1, []id.Node{"a", "b", "c"}, nil, nil)
+	a, b, onlyB := c.node("a"), c.node("b"), []id.Node{"b"}
+	recorded, member := a.group.configuration, b.group.self
+	a.believe([]id.Node{"c"}, false) // so that no leader gives b a new ID
+	c.node("c").believe([]id.Node{"a"}, false)
+	c.stop(onlyB)
+	first := b.disk.clone()
+	c.start(onlyB, "")
+	c.settleWith(func(e envelope) bool { return e.To != "b" })
+	c.take(passAll)
+	c.stop(onlyB)
+	second := b.disk.clone()
+	b.disk = first
+	c.start(onlyB, "")
+	if c.runWithCatalog(time.Minute, recorded, passAll); b.group.self != member {
+		t.Fatalf("the test shows nothing: %s", b.describe())
+	}
+	c.crash([]id.Node{"b", "c"})
+	b.disk = second
+	c.start(onlyB, "")
+	if c.runWithCatalog(time.Minute, recorded, passAll); b.group.self != 0 {
+		t.Errorf("an old disk has an ID: %s", b.describe())
 	}
 }

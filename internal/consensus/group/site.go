@@ -60,6 +60,11 @@ func (g *Group) listedSite(m *Member) id.Site {
 	return cmp.Or(g.options.ListedSite(m.Node), m.Site)
 }
 
+// presentSite is for a leader. It believes the member, since its own mirror of the catalog may be old.
+func (g *Group) presentSite(m *Member) id.Site {
+	return cmp.Or(g.lead.followers[m.ID].progress.site, g.listedSite(m))
+}
+
 // planRelocation has a leader without a copy record the new site of a member that waits for that, since there may be no copy
 // to become the primary and do it. A wrong site gives no vote: the member still checks it against its own.
 func (g *Group) planRelocation() *Configuration {
@@ -72,9 +77,9 @@ func (g *Group) planRelocation() *Configuration {
 		if m.Voter || !g.live(&m) || !f.heard || f.progress.caughtUp || f.progress.checkpoint != 0 || !f.progress.hasCopy && !m.Returning {
 			continue
 		}
-		site := g.listedSite(&m)
+		site := g.presentSite(&m)
 		if site == m.Site || slices.ContainsFunc(g.configuration.Members, func(o Member) bool {
-			return o.ID != m.ID && g.listedSite(&o) == site && (o.Voter || g.live(&o))
+			return o.ID != m.ID && g.presentSite(&o) == site && (o.Voter || g.live(&o))
 		}) {
 			continue
 		}

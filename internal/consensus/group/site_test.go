@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const noVoteAtANewSite = "a node that has moved has no vote"
@@ -154,9 +153,6 @@ func TestACleanStopKeepsAVoteAtTheSiteOfAVoterThatIsNoLongerListed(t *testing.T)
 }
 
 func TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite(t *testing.T) {
-	if testkit.KnownBug(t, noVoteAtANewSite) {
-		return
-	}
 	c, recorded := afterTheOnlyCopyHasCrashed(t)
 	c.node("a").site = "x"
 	c.start([]id.Node{"a"}, "")

@@ -16,6 +16,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/machine"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
@@ -122,6 +123,8 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 		Inquire:  func(done func(driver.Findings)) { r.node.Inquiries.Inquire(r.ID, done) },
 		Contacts: r.contacts, ListedSite: r.node.listedSite, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
 	}
+	config.MachineID = machine.ID()
+	config.ShuttingDown = func() bool { return r.node.Shutdown.Begun() && machine.IsShuttingDown() }
 	if s != nil {
 		config.Mark = s.Mark()
 	}
