@@ -19,7 +19,8 @@ import (
 //
 // The file must be in the machine's memory, where no snapshot of a disk includes it. After each sync, and before
 // anybody is told of that sync, the WAL writes into the file which frame it has made durable. Open discards all memos
-// unless the stream ends with that frame, or with the one that was being written after it.
+// unless the stream ends with that frame, or with the one that was being written after it. A frame is known by all of
+// its segment so far. Disks that have parted before that segment differ in its salt.
 type MemoFile struct {
 	FS   disk.FS
 	Path string
@@ -31,7 +32,8 @@ type MemoFile struct {
 //
 //	slot   sum:8 length:2 content
 //
-// The first slot has the [frameID] of the latest frame. Each other slot is empty, or has a log's name and its memo.
+// The first slot has the [frameID] of the latest frame twice, one after the other: in the short form, which is all that
+// the previous release reads and writes, and in full. Each other slot is empty, or has a log's name and its memo.
 const (
 	slotBytes       = 512
 	slotHeaderBytes = 10
@@ -41,9 +43,20 @@ const (
 type frameID struct {
 	at  position
 	sum uint64
+	// chain sums up the frames from the start of its segment.
+	segment position
+	chain   uint64
 }
 
-func identify(frame []byte, at position) frameID { return frameID{at, xxh3.Hash(frame)} }
+// next identifies the frame that follows this one.
+func (f frameID) next(frame []byte, at, segment position) frameID {
+	if segment != f.segment {
+		f.chain = 0
+	}
+	next := frameID{at: at, sum: xxh3.Hash(frame), segment: segment}
+	next.chain = xxh3.HashSeed(next.short(), f.chain)
+	return next
+}
 
 // memos is an open [MemoFile]. A nil one keeps nothing.
 type memos struct {
@@ -51,6 +64,7 @@ type memos struct {
 
 	mu    sync.Mutex
 	file  disk.File // nil once it is closed or given up
+	last  frameID
 	byLog map[string]memo
 	slots int64   // in the file
 	free  []int64 // slots that are empty
@@ -76,8 +90,7 @@ func openMemos(in *MemoFile, last [2]frameID) (*memos, error) {
 	}
 	m := &memos{life: in.Life, file: file, byLog: map[string]memo{}, slots: 1}
 	content, holes, err := readFile(file, nil)
-	named := m.unpack(content)
-	if err == nil && holes == nil && (bytes.Equal(named, last[0].encode()) || bytes.Equal(named, last[1].encode())) {
+	if err == nil && holes == nil && (m.names(content, last[0]) || m.names(content, last[1])) {
 		m.load(content)
 	} else if err := file.Truncate(0); err != nil {
 		return nil, errors.Join(fmt.Errorf("erase the memos: %w", err), file.Close())
@@ -88,7 +101,18 @@ func openMemos(in *MemoFile, last [2]frameID) (*memos, error) {
 	return m, nil
 }
 
-func (f frameID) encode() []byte { return le.AppendUint64(le.AppendUint64(nil, uint64(f.at)), f.sum) }
+func (f frameID) short() []byte { return le.AppendUint64(le.AppendUint64(nil, uint64(f.at)), f.sum) }
+func (f frameID) full() []byte  { return le.AppendUint64(f.short(), f.chain) }
+
+// names reports whether the first slot names a frame. A full form of another frame is from before a downgrade.
+func (m *memos) names(content []byte, f frameID) bool {
+	short := f.short()
+	if !bytes.Equal(m.unpack(content), short) {
+		return false
+	}
+	full := m.unpack(content[slotHeaderBytes+len(short):])
+	return !bytes.HasPrefix(full, short) || bytes.Equal(full, f.full())
+}
 
 func (m *memos) load(content []byte) {
 	for ; m.slots*slotBytes < int64(len(content)); m.slots++ {
@@ -113,14 +137,18 @@ func (m *memos) unpack(b []byte) []byte {
 	return b[slotHeaderBytes:end]
 }
 
+func (m *memos) pack(content []byte) []byte {
+	b := append(le.AppendUint16(make([]byte, 8, slotHeaderBytes+len(content)), uint16(len(content))), content...)
+	le.PutUint64(b, xxh3.HashSeed(b[8:], m.life))
+	return b
+}
+
 // write fills a slot. If memory is full it gives up all memos, since the ones in the file would no longer be true.
-func (m *memos) write(slot int64, content []byte) error {
+func (m *memos) write(slot int64, packed []byte) error {
 	if m.file == nil {
 		return nil
 	}
-	b := append(le.AppendUint16(make([]byte, 8, slotHeaderBytes+len(content)), uint16(len(content))), content...)
-	le.PutUint64(b, xxh3.HashSeed(b[8:], m.life))
-	if _, err := m.file.WriteAt(b, slot*slotBytes); err == nil {
+	if _, err := m.file.WriteAt(packed, slot*slotBytes); err == nil {
 		return nil
 	}
 	if err := m.file.Truncate(0); err != nil {
@@ -135,15 +163,16 @@ func (m *memos) write(slot int64, content []byte) error {
 func (m *memos) noteFrame(frame frameID) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.write(0, frame.encode())
+	m.last = frame
+	return m.write(0, append(m.pack(frame.short()), m.pack(frame.full())...))
 }
 
-// noteSynced records a frame that has just become durable.
-func (m *memos) noteSynced(frame []byte, at position) error {
+// noteSynced records a frame that has just become durable. Only one is written at a time.
+func (m *memos) noteSynced(frame []byte, at, segment position) error {
 	if m == nil || len(frame) == frameHeaderBytes {
 		return nil
 	}
-	return m.noteFrame(identify(frame, at))
+	return m.noteFrame(m.last.next(frame, at, segment))
 }
 
 func (m *memos) get(name string) []byte {
@@ -174,12 +203,12 @@ func (m *memos) set(name string, value []byte) error {
 	case erase:
 		delete(m.byLog, name)
 		m.free = append(m.free, kept.slot)
-		return m.write(kept.slot, nil)
+		return m.write(kept.slot, m.pack(nil))
 	case !known:
 		kept.slot = m.takeSlot()
 	}
 	m.byLog[name] = memo{kept.slot, bytes.Clone(value)}
-	return m.write(kept.slot, content)
+	return m.write(kept.slot, m.pack(content))
 }
 
 // closedErr refuses a change after close, since the file may be another WAL's by then.

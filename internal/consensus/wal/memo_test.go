@@ -127,3 +127,29 @@ func TestEachLogKeepsItsOwnMemo(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemoIsRefusedForADiskThatOnlyEndsAlike(t *testing.T) {
+	m := newMachine(t)
+	other := m.disk.Clone()
+	m.write(m.open(), "third", "fourth", "fifth")
+	m.disk = other
+	if m.writeUnseen("THIRD", "fourth", "fifth"); m.open().Log("a").Memo() != nil {
+		t.Error("another history has the memo")
+	}
+}
+
+// The previous release writes only the start of the first slot, and leaves the rest empty or as it was.
+func TestAMemoOutlivesAnUpgrade(t *testing.T) {
+	const written, slot = 26, 512
+	for _, wentBack := range []bool{false, true} {
+		m, rest := newMachine(t), make([]byte, slot-written)
+		file := testkit.Must(m.memory.Open("memos"))
+		if wentBack {
+			testkit.Must(file.ReadAt(rest, written))
+		}
+		m.write(m.open(), "third")
+		if testkit.Must(file.WriteAt(rest, written)); m.open().Log("a").Memo() == nil {
+			t.Errorf("the memo is gone; it is %t that this release ran first", wentBack)
+		}
+	}
+}

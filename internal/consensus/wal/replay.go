@@ -95,9 +95,10 @@ func (r *replay) frames(s *segment, content []byte, frames []span, end position)
 		}
 	}
 	r.skip(next, end)
-	frames = slices.DeleteFunc(slices.Clone(frames), func(f span) bool { return f.end-f.start <= frameHeaderBytes })
-	for _, f := range frames[max(len(frames)-len(r.lastFrames), 0):] {
-		r.lastFrames = [2]frameID{r.lastFrames[1], identify(content[f.start:f.end], s.start+position(f.start))}
+	for _, f := range frames {
+		if last := r.lastFrames[1]; f.end-f.start > frameHeaderBytes {
+			r.lastFrames = [2]frameID{last, last.next(content[f.start:f.end], s.start+position(f.start), s.start)}
+		}
 	}
 }
 

@@ -209,7 +209,7 @@ func (w *WAL) flush() {
 	w.mu.Unlock()
 	err := w.writeFrame(target, frame, at)
 	if err == nil {
-		err = w.memos.noteSynced(frame, at)
+		err = w.memos.noteSynced(frame, at, target.start)
 	}
 	w.mu.Lock()
 
