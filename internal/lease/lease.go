@@ -6,11 +6,14 @@
 // member. Leases are renewed only by such checks, so a service without linearizable reads sends nothing.
 // If either lease is missing, the read is confirmed as it would be without this package.
 //
+// A Keeper also reads its neighbours' clocks, for staleness bounds. That needs no declared hosts.
+//
 // There is a goroutine for each question to a voter or a neighbour, and none lasts longer than a lease.
 package lease
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,6 +51,7 @@ type Config struct {
 type Keeper struct {
 	cfg     Config
 	promise Promiser
+	process uint64 // see [Clock]
 	// Confirmed and Missed count the reads that this node's leaders have confirmed by leases, and those they could not.
 	Confirmed, Missed atomic.Uint64
 
@@ -56,6 +60,8 @@ type Keeper struct {
 	recent, older map[id.Service]*endorse.Lease
 	forgotAt      time.Duration
 	neighbours    neighbours
+	// unsentGlances has a key for each neighbour whose clock is being read.
+	unsentGlances map[id.Node]*glance
 }
 
 // Promiser has a node's member promise to stay with a leader. It returns the zero value if that member will not.
@@ -64,6 +70,8 @@ type Promiser func(id.Service, endorse.Lead) endorse.Endorsement
 // NewKeeper returns a Keeper that answers other nodes.
 func NewKeeper(cfg Config, promise Promiser) *Keeper {
 	k := &Keeper{cfg: cfg, promise: promise, recent: map[id.Service]*endorse.Lease{}}
+	k.process, k.unsentGlances = rand.Uint64(), map[id.Node]*glance{}
+	cfg.Network.Handle(methodClock, k.serveClock)
 	cfg.Network.Handle(methodPromise, k.servePromise)
 	cfg.Network.Handle(methodCheck, k.serveCheck)
 	return k

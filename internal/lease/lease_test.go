@@ -162,3 +162,25 @@ func FuzzDecode(f *testing.F) {
 		})
 	})
 }
+
+func TestAClockIsReadAfterEachCallerHasAsked(t *testing.T) {
+	testSite(t, map[id.Node]string{"second": "", "third": ""}, func(t *testing.T, s *site) {
+		k, began := s.holder.keeper, time.Now()
+		first := k.ReadClock("second")
+		var callers sync.WaitGroup
+		for i := range 20 {
+			callers.Go(func() {
+				time.Sleep(time.Duration(i) * inSite / 4)
+				asked := time.Since(began)
+				if got := k.ReadClock("second"); got.Clock != first.Clock || got.Time-first.Time+inSite < asked {
+					t.Errorf("asked after %v, and got %+v after %+v", asked, got, first)
+				}
+			})
+		}
+		callers.Wait()
+		s.silent.Store(id.Node("second"), true)
+		if got := k.ReadAnyClock(); got.Clock.Node != "third" || k.ReadClock("second") != (Reading{}) {
+			t.Errorf("with one neighbour silent, got %+v", got)
+		}
+	})
+}

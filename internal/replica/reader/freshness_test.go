@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/bootclock"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/lease"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -51,7 +52,42 @@ func TestFreshnessRunsFromTheAskAndNoLonger(t *testing.T) {
 	})
 }
 
-// The copy is cut off, and its machine is paused for an hour. It is given the time as a member gives it.
+// neighbour is the one other node at a site.
+type neighbour struct{ lease.Reading }
+
+func (n *neighbour) ReadAnyClock() lease.Reading     { return n.Reading }
+func (n *neighbour) ReadClock(id.Node) lease.Reading { return n.Reading }
+
+func TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*neighbour){
+		"its neighbour runs on":   func(n *neighbour) { n.Time += time.Hour },
+		"its neighbour goes down": func(n *neighbour) { n.Reading = lease.Reading{} },
+		"its neighbour restarts":  func(n *neighbour) { n.Clock.Process++ },
+	} {
+		testkit.Bubble(t, func(t *testing.T) {
+			n := &neighbour{lease.Reading{Clock: lease.Clock{Node: "next-door", Process: 1}}}
+			f := Freshness{Neighbours: n}
+			read := func(latest id.Version, err error) id.Version {
+				defer synctest.Wait()
+				version, _ := f.Within(0, time.Minute, func() (id.Version, error) { return latest, err })
+				return version
+			}
+			if read(1, nil); read(0, errors.New("cut off")) != 1 {
+				t.Fatal("a copy that has just been cut off does not answer")
+			}
+			if meanwhile(n); read(2, nil) != 0 {
+				t.Errorf("%s, and the copy answers beyond its bound", name)
+			}
+			if got := read(2, nil); got != 2 {
+				t.Errorf("%s, and after a new confirmation the copy answers with version %d", name, got)
+			}
+		})
+	}
+}
+
+// The copy is alone at its site and cut off, so nothing that it can reach has seen its machine's pause of an hour. It
+// must answer as it would without that pause. It is given the time as a member gives it.
 func TestAStalenessBoundCountsOnlyTimeThatSomeClockOfTheMachineHasSeen(t *testing.T) {
 	t.Parallel()
 	testkit.Bubble(t, func(t *testing.T) {
