@@ -75,8 +75,6 @@ type MemberStatus struct {
 	Recorded bool
 	// Uninformed says that it may still go by earlier voters, and so wait for those if the leader is lost.
 	Uninformed bool
-	// NamedSite, unless it is empty, is where the member says that its node is.
-	NamedSite id.Site `json:"-"`
 }
 
 // Summary is cheap enough to call after every input.
@@ -165,7 +163,6 @@ func (g *Group) Status() Status {
 			f := g.lead.followers[m.ID]
 			member.Match, member.Recorded = f.match, g.surelyRecorded(m.Node)
 			member.HasCopy, member.CaughtUp, member.Behind = f.progress.hasCopy, f.progress.caughtUp, f.behind(g.now)
-			member.NamedSite = f.progress.site
 			member.Uninformed = m.ID != g.self && f.progress.configuration < g.lead.votersSince
 		}
 		s.Members = append(s.Members, member)

@@ -309,9 +309,6 @@ func (s *Surveyor) passOverUnfit(now time.Time, g mover.Group) {
 
 // PresentSite returns where a member's node is now. The group goes by where it was when it joined, until it is told.
 func PresentSite(nodes []catalog.Node, m driver.MemberStatus) id.Site {
-	if m.NamedSite != "" {
-		return m.NamedSite // The mirror may be old.
-	}
 	if i := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == m.Node }); i >= 0 {
 		return nodes[i].Site
 	}
