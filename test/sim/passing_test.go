@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -95,4 +96,21 @@ func TestAStopoverBecomesThePrimaryIfTheHandoverCannotGoOn(t *testing.T) {
 func TestGroupKeepsItsPromisesWhileVotesPassWithinASite(t *testing.T) {
 	t.Parallel()
 	sample(t, Config{GroupOnly: true, PassesVotes: true, GatewaysConfirm: true}, "vote-taken-back")
+}
+
+// Only a voter can be elected, and nothing sends the lead on from the far copy before its app has started.
+func TestAFailoverGoesToTheNearCopyThoughItHasLentItsVote(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the far copy is the primary") {
+		return
+	}
+	s := newNearScene(t, 1)
+	near := s.addNeighbour(s.witness)
+	for _, n := range s.nodes {
+		s.network.link(n, s.backup).delay, s.network.link(s.backup, n).delay = ocean, ocean
+	}
+	s.primary.powerOff()
+	if s.until("fail over", func() bool { return near.leading != 0 || s.backup.leading != 0 }); near.leading == 0 {
+		t.Error("the far copy is the primary")
+	}
 }

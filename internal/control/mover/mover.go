@@ -83,6 +83,8 @@ type Node struct {
 	BarelyFits bool
 	// RefusesWrites marks a node whose disk is so full that a primary there would take none.
 	RefusesWrites bool
+	// LacksImage marks a copy that has long been without the current release's image.
+	LacksImage bool
 	// OutOfDisk marks a member that cannot run for want of room.
 	OutOfDisk bool
 	Health    limp.Health
@@ -256,6 +258,9 @@ func (g Group) Transferee() (Node, bool) {
 	transferee, _ := g.node(g.Plan.Primary)
 	if (g.Plan.Primary == "" || g.Plan.Primary == g.Primary) && (self.Draining || self.Name == g.Plan.Drop) {
 		g.Nodes = g.nearestFirst(fromPrimary)
+		mustWait := func(n Node) bool { return n.LacksImage || g.CatalogDown && g.wouldCrowd(n) }
+		lastChoices := slices.DeleteFunc(slices.Clone(g.Nodes), not(mustWait))
+		g.Nodes = append(slices.DeleteFunc(slices.Clone(g.Nodes), mustWait), lastChoices...)
 		// A copy that would refuse writes is chosen only if this one is no better, and the group needs no further copy, which might be.
 		var found bool
 		if transferee, found = g.first(func(n Node) bool { return g.reliable(n) && !n.RefusesWrites }); !found && g.noBetter(self) && g.sparable(self, g.reliable) {

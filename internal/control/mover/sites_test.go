@@ -96,3 +96,13 @@ func TestAMoveToASitePrefersTheCopyThatVotes(t *testing.T) {
 		t.Errorf("got %+v, %v", plan, err)
 	}
 }
+
+// The nearest copy is beside the primary, whose vote cannot pass until the catalog is back.
+func TestAnUnfitPrimaryHandsOverWithoutTheCatalog(t *testing.T) {
+	w := withoutTheCatalog(t)
+	*w.at("a2") = Node{Name: "a2", Site: "a", Member: true, Full: true, HasCopy: true, CaughtUp: true, Unrecorded: true}
+	w.at("a1").Draining, w.at("a1").Unfit = true, "it cannot run the app"
+	if w.settle(); w.Primary != "b1" {
+		t.Errorf("the group is %q, after %q", w.shape(), w.steps)
+	}
+}

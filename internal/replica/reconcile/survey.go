@@ -26,6 +26,8 @@ const (
 	handoverReportTTL = 500 * time.Millisecond
 	// nearVoterPatience bounds a handover's wait for a copy that may never arrive.
 	nearVoterPatience = 5 * time.Minute
+	// awaitImageFor is how long a drain waits for the nearest copy to get the image, if another has it.
+	awaitImageFor = 30 * time.Second
 	// avoidFor is how long a node that is up, but declines members or whose member would not run, is passed over.
 	avoidFor = time.Minute
 	// avoidUnfitFor replaces that for one whose member was unfit, which took longer to find out.
@@ -188,6 +190,8 @@ type datedReport struct {
 	// due is [recentCommits.due] as the node was asked.
 	due          id.Index
 	ofTransferee bool
+	// hadImageAt is the last time that the node was not known to lack the image.
+	hadImageAt time.Time
 }
 
 func (r datedReport) overdue(now time.Time) bool {
@@ -212,6 +216,7 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		if r := s.reports[n.Name]; r.answered && now.Sub(r.askedAt) < reportMemory {
 			n.NoRoom = !r.Group.HasCopy && r.RoomBytes < diskspace.ForCopy(f.StateBytes)
 			n.RefusesWrites = r.Running && r.FreeBytes < diskspace.WriteReserveBytes
+			n.LacksImage = r.askedAt.Sub(r.hadImageAt) >= awaitImageFor
 			n.BarelyFits = n.Voter && diskspace.BarelyFits(f.StateBytes, r.RoomBytes, r.LogBytes)
 		}
 	}
@@ -296,6 +301,7 @@ func (s *Surveyor) markUnfit(now time.Time, f Facts, nodes []mover.Node) {
 		n.Draining = n.Draining || n.Unfit != ""
 	}
 }
+
 
 // passOverUnfit keeps a new member from a node that says it would be unfit, unless the group is short of members.
 func (s *Surveyor) passOverUnfit(now time.Time, g mover.Group) {
@@ -395,7 +401,11 @@ func (s *Surveyor) Heard(now time.Time, node id.Node, report status.Report, answ
 	if s.reports == nil {
 		s.reports = map[id.Node]datedReport{}
 	}
-	s.reports[node] = datedReport{report, now, answered, s.commits.due(), node == s.transferee}
+	hadImageAt := now
+	if last := s.reports[node]; report.LacksImage && last.LacksImage && now.Sub(last.askedAt) < 2*reportMemory {
+		hadImageAt = last.hadImageAt
+	}
+	s.reports[node] = datedReport{report, now, answered, s.commits.due(), node == s.transferee, hadImageAt}
 	if report.Declines {
 		s.avoid(node, now.Add(avoidFor))
 	}

@@ -127,3 +127,22 @@ func TestNoMoveGoesToACopyThatCouldNotRunTheApp(t *testing.T) {
 		}
 	}
 }
+
+// b does not call itself unfit.
+func TestADrainGivesUpOnACopyThatGoesOnLackingItsImage(t *testing.T) {
+	f := Facts{Self: "a", Spec: &spec.Spec{F: 1, Copies: 5}, Peers: allAlive{}}
+	f.Revoked = func(id.Node) bool { return false }
+	for _, node := range []id.Node{"a", "b", "c"} {
+		m := group.Member{Node: node, Site: id.Site(node), Kind: driver.Full, Voter: true}
+		f.Nodes = append(f.Nodes, catalog.Node{Name: node, Site: m.Site, Draining: node == "a"})
+		f.Members = append(f.Members, driver.MemberStatus{Member: m, Up: true, HasCopy: true, CaughtUp: true})
+	}
+	s, began := Surveyor{DownSince: map[id.Node]time.Time{}}, time.Now()
+	for waited := time.Duration(0); waited <= awaitImageFor; waited += time.Second {
+		s.Heard(began.Add(waited), "b", status.Report{LacksImage: true, RoomBytes: 1 << 40}, true)
+		step := mover.Next(s.Survey(began.Add(waited), f))
+		if goesOn := step.Action == mover.HandOver && step.Node.Name == "c"; goesOn != (waited == awaitImageFor) {
+			t.Fatalf("after %v the step is %+v", waited, step)
+		}
+	}
+}

@@ -235,3 +235,18 @@ func TestAWaitForTheWindowEndsWithItsContext(t *testing.T) {
 		}
 	})
 }
+
+// The link drops a probe each second, however little it carries.
+func TestLossesAtRandomDoNotStarveATransfer(t *testing.T) {
+	if testkit.KnownBug(t, "want half of the link") {
+		return
+	}
+	l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond}
+	used := l.transfer(t, func(at time.Duration) time.Duration {
+		l.lostProbes.Store(uint64(at / time.Second))
+		return 0
+	})
+	if used < 0.5 {
+		t.Errorf("want half of the link, and got %.0f%%", 100*used)
+	}
+}
