@@ -102,14 +102,16 @@ func newNodeCommand() *cobra.Command {
 			// As after a mistake in the flags, systemd leaves it down. It would otherwise take over at the other's next restart.
 			f.Doubled = func(why error) { crash(cmd.ErrOrStderr(), exitUsage, why.Error()) }
 			f.Misplaced, f.Outdated = f.Doubled, f.Doubled
-			if generation, stop, err := rewind.Watch(rewind.KernelLog, f.Rewound); err != nil {
+			f.TrustMemory = f.TrustMemory || rewind.IsImpossible(os.DirFS("/"))
+			announced := rewind.IsAnnounced(os.DirFS("/"))
+			bookmark := rewind.Bookmark{Path: f.BookmarkPath(), Wary: announced && !f.TrustMemory}
+			if generation, stop, err := rewind.Watch(rewind.KernelLog, bookmark, f.Rewound); err != nil {
 				f.Logger.Info("the node will learn only from its peers if this machine is restored with its memory", "error", err)
 			} else {
 				defer stop()
 				f.Generation = generation
-				f.TrustMemory = f.TrustMemory || rewind.IsAnnounced(os.DirFS("/"))
+				f.TrustMemory = f.TrustMemory || announced
 			}
-			f.TrustMemory = f.TrustMemory || rewind.IsImpossible(os.DirFS("/"))
 			return node.Run(cmd.Context(), f.Config)
 		},
 	}

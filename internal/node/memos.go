@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -18,6 +19,11 @@ import (
 func (c *Config) memoPath() string {
 	name := fmt.Sprintf("%s-%016x.memos", c.Credentials.Identity().Name, xxh3.HashString(c.Dir))
 	return filepath.Join(c.RuntimeDir, name)
+}
+
+// BookmarkPath is where the node notes how far it has read the kernel's log.
+func (c *Config) BookmarkPath() string {
+	return strings.TrimSuffix(c.memoPath(), "memos") + "kernel-log"
 }
 
 // EraseMemos is for a node that finds that its machine was restored with its memory. The memos have gone back with

@@ -21,7 +21,7 @@ func watch(t *testing.T, restored func()) (log *os.File, stop func()) {
 	t.Cleanup(func() { _ = log.Close() })
 	_, err = log.WriteString(announced)
 	testkit.Check(t, err)
-	_, stop, err = Watch(path, restored)
+	_, stop, err = Watch(path, Bookmark{}, restored)
 	testkit.Check(t, err)
 	return log, stop
 }
@@ -61,7 +61,7 @@ func TestEachRestoreBeginsAGeneration(t *testing.T) {
 	generation := func(records string) uint64 {
 		path := filepath.Join(t.TempDir(), "kmsg")
 		testkit.Check(t, os.WriteFile(path, []byte(records), 0o600))
-		generation, stop, err := Watch(path, func() {})
+		generation, stop, err := Watch(path, Bookmark{}, func() {})
 		testkit.Check(t, err)
 		stop()
 		return generation
@@ -69,5 +69,25 @@ func TestEachRestoreBeginsAGeneration(t *testing.T) {
 	none, first, again, second := generation("6,1,5,-;other\n"), generation(announced), generation(announced), generation(strings.Replace(announced, "812", "900", 1))
 	if none != 0 || first == 0 || again != first || second == first {
 		t.Errorf("got %d without a restore, %d and %d after one, and %d after another", none, first, again, second)
+	}
+}
+
+func TestAGenerationOutlastsItsAnnouncementButNoUnreadRecords(t *testing.T) {
+	for _, wary := range []bool{false, true} {
+		log, bookmark := filepath.Join(t.TempDir(), "kmsg"), Bookmark{filepath.Join(t.TempDir(), "run", "place"), wary}
+		generation := func(onlyRecord string) uint64 {
+			testkit.Check(t, os.WriteFile(log, []byte(onlyRecord), 0o600))
+			generation, stop, err := Watch(log, bookmark, func() {})
+			testkit.Check(t, err)
+			stop()
+			return generation
+		}
+		first := generation(announced)
+		if generation(announced) != first || generation("6,813,5200312,-;other\n") != first {
+			t.Error("a crash loses the memos once the kernel has overwritten an old announcement")
+		}
+		if changed := generation("6,815,5200313,-;other\n") != first; changed != wary {
+			t.Errorf("a record was overwritten unread; wary is %t, and changed is %t", wary, changed)
+		}
 	}
 }
