@@ -77,6 +77,7 @@ The reviewers and testers that these pages mention were language models that had
 |---|---|
 | [Placement](placement.md) | When is a move or a copy worth its price? |
 | [A member's life](lifecycle.md) | Who decides when a member joins, leads, sleeps and stops, and how is that tested? |
+| [A vote that passes within a site](passing-votes.md) | How does a group outlive a site that has two of its voters? |
 | [The handover](handover.md) | How short can the pause be? |
 | [Starting slow apps early](early-start.md) | How can an app start before it has its state? |
 | [A new primary](new-primary.md) | What must a handover wait for, and what does a restart cost? |

@@ -25,4 +25,8 @@ stated what Driftwell does *not* do, they stopped at the first wrong response, a
 | A crash-consistent backup will do | [a long write](bugs/a-backup-held-part-of-a-write.md), [unseen work](bugs/a-backup-held-half-of-an-unanswered-write.md) | The command says so wherever it can know. |
 
 **A wrong guess.** We expected former members with restored memory to stop beside the present group, as restored disks do.
-They have not restarted, so they pass for its past, and their writes are erased when they hear of it. The present group loses nothing.
+They have not restarted, so they pass for its past, and their writes [were erased](bugs/restored-members-writes-were-erased.md) when they heard of it.
+
+**A second look, at the tests of restores, cut-off members and clocks.** A test may assert a harm only if two histories leave the nodes in one state, and a promise makes them serve in one of those.
+That holds for a second group, a machine and its copy, one restored memory, a [restored memo](bugs/a-restored-memo-let-an-old-disk-vote.md) under `--trust-memory`, a cut-off quorum, and a lone copy that is cut off.
+Two proofs had covered too much. Former members must serve, but need not be erased. And a copy that can reach another machine can [read its clock](bugs/a-staleness-bound-stopped-with-its-machine.md). Those now demand the right result, and what remains of each is an expected failure.

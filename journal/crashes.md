@@ -31,9 +31,9 @@ Random seeds seldom find these holes. Each rule has a script in `test/sim/crashe
 | A damaged log has no memo | Rot before the last frame goes unheeded. |
 | f other voters must recognise the run | A copy of the disk runs elsewhere, and then the original machine resumes. |
 | A voter that has forgotten says no, and does not note a run that it refuses | The same, after a reboot of that voter, or at the second hello. |
-| A voter forgets all runs when the voters change | The original takes back an ID that its copy has retired. |
+| A voter forgets a run when its ID is retired, and all runs when its own vote changes | The original takes back an ID that its copy has retired. |
 | Those f must be voters in each pending configuration too | A voter that is being removed, and so never heard the copy, [lets the original in](bugs/a-leaving-voter-let-an-original-in.md). |
-| After a clean stop, the holders of its proof must recognise the run | The copy resumes by the proof, and the original by the memo, in either order. |
+| After a clean stop, f holders of its proof must recognise the run | The copy resumes by the proof, and the original by the memo, in either order. |
 | A run that may recover tells the voters which runs have answered it | A copy answers, and its original [later recognises an old disk](bugs/an-original-did-not-know-what-its-copy-had-answered.md). |
 | A run that resumes drops its unused proofs | The same, with a proof that the copy has used. |
 | It also forgets the runs that left those proofs | The member's own original still has that run's memo, and resumes by it. A review found this by reading, and a script then showed it. |
@@ -80,25 +80,11 @@ That was safe, and can now lose a write (`TestAnUnannouncedRestoreOfMemoryCanBri
 before a peer has exposed it. No rule closes either. We accept it because
 the same restore to any moment when the node was running could already lose one.
 
-By reasoning, one more case is open. A copy of a disk is vouched for on another machine while the original stands idle with its memo, and so does the
-voter that was called off. If both start again, reach no other voter, and the catalog has missed the restart, they form a second history. So a word for a copy counts as false.
-
-The memo names only the last frame. Two disks with a common past that end in the same bytes at the same place both pass. Simulations saw that twice in 6,800 seeds, when two runs had
-recovered alike, and so had left the same log. A sum over the whole last segment would rule out disks that differ only earlier, and was not built.
-
 A member that has kept its ID owes a restart, so its next term as leader begins with one more commit.
 
 ## What still needs an operator
 
-A voter forgets the others' runs once its log has a change of the voters, and learns them again a round trip after that has committed.
-A crash in between, with f sites down, leaves the member unrecognised (`TestACrashAmidAChangeOfVotersNeedsNoOperator`). A word ends that wait.
-
-Not built, and only reasoned: a voter could keep the runs of the voters that stay, and forget all only when it gains or loses its own vote. The member would then need f
-voters in *every* configuration that the reports name, pending ones too. No later change can have committed without one of those, so a copy that recovered has been heard by them.
-That needs scripts of its own at f = 2, since random seeds would not find its holes.
-
-With f = 2, two killed members may both have missed a restart that the other three committed. If two of those three are then lost, each of the killed members has
-only one running voter to recognise it. That ended 2 of 200 simulated storms of kills in which two voters were lost at a random moment. A word ends that wait too.
+[A crash amid a change of voters](bugs/a-restart-amid-a-change-of-voters-stopped-a-service.md) and [a missed restart](bugs/killed-voters-that-missed-a-restart-stayed-out.md) no longer do.
 
 A machine that reboots has no memo, so a rolling reset that takes more than f voters at once still stops a service until all are back.
 

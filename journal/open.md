@@ -14,10 +14,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Former members
 
-- With f of 2 or more, [a recovery in the middle of a removal](bugs/a-recovery-amid-a-removal-waits-for-one-voter.md) may wait for one voter: `TestARecoveryInTheMiddleOfARemovalOutlivesOneVoter`.
-- With f = 0, a former member's disk that has missed over 1,032 restarts stops its service until `recover --from`: `TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing`. [No bounded list can tell it from a group that was down](bugs/a-group-that-kept-restarting-displaced-another.md).
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so.
-- By reading, and untested: without the catalog an unfit primary may stay, because the mover picks a transferee whose site already has a voter.
 
 ### Recoveries and the catalog
 
@@ -28,7 +25,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   The name then gets 503 until it is deleted again. To let such a tombstone win would stop a service that a restore has brought back.
 - A service that 5eba9b2 restored has no recorded sources, and [no upgrade supplies them](bugs/a-restored-service-forgot-its-source.md).
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
-- By reading, and untested: a drain may wait for over ten minutes for a member that cannot fetch an image.
 
 ### Instances
 
@@ -73,13 +69,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Nodes and apps
 
-- **While f sites are down, a crash amid a change of voters needs an operator's word:** `TestACrashAmidAChangeOfVotersNeedsNoOperator`. [Why](crashes.md#what-still-needs-an-operator).
-- **While f sites are down, a clean restart can leave no proof, and so stop the service:** `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`,
-  `TestACleanStopOutlivesAPendingChangeOfVoters`.
-  [The cures that we know of could let an old disk vote](bugs/a-clean-restart-left-no-proof.md#what-remains).
-- **A node that has moved and crashed waits for its vote under a witness whose mirror is stale:** `TestTheOnlyCopyGetsItsVoteBackThoughNoMirrorHasItsNewSite`.
-  [To vote unchecked could lose writes](bugs/a-node-took-its-vote-to-another-voters-site.md). To try, for the first: let a member name its site in its progress, which changes a message.
-  By reading, such a witness may also record a wrong site for another member, which then waits for its vote.
+- **A reboot needs every holder of its proof:** `TestARebootOutlivesTheLossOfItsProofsHolder`. [Any cure lets an old disk vote](bugs/a-clean-restart-needed-its-one-holder.md), as does one for [a node that is cut off as it stops](bugs/a-clean-restart-left-no-proof.md#what-remains).
+- **Some writes of former members that were restored with their memory [are still erased](bugs/restored-members-writes-were-erased.md).**
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
 - **The release that adds a second directory cannot be rolled back:** `TestTheReleaseThatAddsASecondDirectoryCanBeRolledBack`. The layout follows from the spec's text, which restores and forks parse again.
@@ -184,7 +175,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - An app that was started early keeps its memory after its service has gone to sleep, until the standby's lease of 150 s ends.
 - An app with sidecars, `scratch` or several state directories is [not started early](early-start.md).
 - **A clean stop fails clients (P54) if what the app saves as it stops takes longer than they wait to reach the next primary:** `TestACleanStopFailsNoClientThoughADumpCrossesNarrowLinks`. [No primary may start without it](bugs/a-stop-sent-a-dump-many-times.md).
-- **A site that is lost just as a vote passes between two of its nodes stops the service:** `TestAGroupOutlivesASiteWithinWhichAVoteIsPassing`. [No order of single changes avoids that](bugs/two-voters-stayed-at-one-site.md). To try: joint consensus.
+- **Losing the leader too, as a vote passes within a lost site, stops the service:** `TestWritesGoOnIfTheLeaderIsLostTooAsAVotePasses`. To try: [let the other sites elect](passing-votes.md).
   The two votes can also stay until the catalog returns, if a new primary knows of too old a record to take either away, or the one that could go is a primary that cannot hand over. `status` then says that the service is not redundant.
 - **A [standby](standby.md) cannot learn of reads that hit the primary's cache.** A first primary caches the imported files that its app opens, so with no readers its successor is
   warmed only with what is written. A standby also pins at most 1,024 files, moves the ctime of those that change, and has no container for a service with `scratch` or several directories, whose failover must also create the containers.

@@ -208,7 +208,17 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A primary was passed to and from a full disk](a-primary-was-passed-to-and-from-a-full-disk.md)
 - [A queued retry ran again after keys were shortened](a-retry-ran-again-after-keys-were-shortened.md)
 - [A handover took away a vote, and gave none](a-handover-took-away-a-vote-and-gave-none.md)
-- [A recovery amid a removal waits for one voter (open)](a-recovery-amid-a-removal-waits-for-one-voter.md)
+- [A recovery amid a removal waited for one voter](a-recovery-amid-a-removal-waits-for-one-voter.md)
+- [Losing a site stopped a service whose vote was passing within it](a-lost-site-had-a-passing-vote.md)
+- [The writes of former members that were restored with their memory were erased](restored-members-writes-were-erased.md)
+- [With f sites down, a restart amid a change of voters stopped the service](a-restart-amid-a-change-of-voters-stopped-a-service.md)
+- [With f = 2, two killed voters that had missed a restart stayed out](killed-voters-that-missed-a-restart-stayed-out.md)
+- [A clean restart needed the one holder of its proof, where a kill needed any voter](a-clean-restart-needed-its-one-holder.md)
+- [A node lost its memos when the kernel overwrote an old announcement](an-overwritten-announcement-voided-the-memos.md)
+- [A memo passed any disk that ended in the same frame](a-memo-named-only-the-last-frame.md)
+- [`node vouch` accepted a disk that had been copied to another machine](a-word-counted-for-a-copied-disk.md)
+- [A staleness bound stood still with its machine's clocks](a-staleness-bound-stopped-with-its-machine.md)
+- [A drained or unfit primary waited for the nearest copy, though another was ready](a-drain-waited-for-the-nearest-copy.md)
 - [A signal stopped a mount](a-signal-stopped-a-mount.md)
 - [Filled room could not be restored](filled-room-could-not-be-restored.md)
 - [A machine was restored with its memory](a-machine-was-restored-with-its-memory.md)

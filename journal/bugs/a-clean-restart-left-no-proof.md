@@ -60,4 +60,5 @@ passed seeds 1 to 1,500, in which 1,547 members resumed after two stops and 230 
 
 [The memo](../crashes.md) has since covered the broken link, if the machine runs on: `TestACleanStopOutlivesABrokenLinkWhileOneSiteIsDown`. After a reboot, `driftwell node vouch` ends the wait.
 
-Expected to fail: `TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer` and `TestACleanStopOutlivesAPendingChangeOfVoters`.
+**Later.** The last two are fixed. A proof [outlives a change of other voters](a-restart-amid-a-change-of-voters-stopped-a-service.md). And a claim lists the runs that have stopped with it unused, from which a holder passes the proof on
+(`TestTwoCleanRestartsSurviveTheLossOfTheHoldersAnswer`). Our first version of that would have let an old disk in after a third run had recovered, so a holder stops once it has heard any other run (`TestAProofIsNotPassedOnOnceAnotherRunHasBeenHeard`).

@@ -16,3 +16,6 @@ Inquiries and news go in calls of 500 services.
 **Tests.** `TestASecondGroupThatKeepsRestartingDoesNotDisplaceOneThatIsDown`, `TestAVoterNeverGivesWayToAHistoryThatHasForgottenIt`, `TestTwoHistoriesAreNeverInOrder`, and the simulation's forks.
 
 **Review.** An independent review found that the first fix let one such disk stop a sound service, at any f: `TestOneDiskThatTheGroupHasForgottenStopsNothing`. It read the limits on entries, messages and calls, which 12 KB is far below.
+
+**Later.** With f = 0, one such disk still stopped its former service. No bounded list can tell it from a group that was down, but one old disk is within the fault model, and a second group is not. So its copy is now quarantined, and the service goes on:
+`TestALoneFormerMemberThatTheGroupHasForgottenStopsNothing`. The cost is that a true group of one, down for over 1,032 restarts of a second, is quarantined where both used to stop.

@@ -38,4 +38,4 @@ It found that [the queue still trusted the boot clock](a-write-ran-again-after-a
 A node that lies can end every peer that dials it, until it is revoked. Nodes are [trusted](../../docs/security.md) until then. The review also made a voter [stop its group](a-copy-kept-answering-from-a-history-that-its-voters-had-lost.md) when the leader contradicts what it has committed.
 
 **Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
-Plain tests show what Driftwell does then: `TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop`, `TestFormerMembersWhoseMemoryIsRestoredUnannouncedServeUntilTheyHearOfTheGroup`.
+Plain tests show what Driftwell does then: `TestAnUnannouncedRestoreOfOneMemoryStartsASecondHistoryAndBothStop`, `TestFormerMembersWhoseMemoryIsRestoredUnannouncedKeepTheirWrites`.

@@ -50,3 +50,5 @@ For the second fix: `TestAGroupGivesNoVoteBackToANodeAtAnotherVotersSite` and `T
 
 **Review.** On real processes, a node with a new disk still started at another's site if that one had not reconnected to the rebuilt catalog, though the mirrors had noted both sites.
 It now looks there for the other node too: `TestANodeWithANewDiskDoesNotJoinOneThatIsDownAfterARebuild`. A sound node that only a stale mirror spoke for exited, and started once the others were back.
+
+**Later.** From cluster version 4 a member names its site in its progress, so a witness that leads needs no mirror. That costs a few bytes in each such message, and ends the first of the two waits.

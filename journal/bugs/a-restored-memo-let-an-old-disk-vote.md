@@ -11,6 +11,7 @@ An arm64 processor does not say whether it is a guest's, so it is taken for one.
 
 **Cost.** On those machines P93 needs the flag. Without it a crash counts as a power cut, so a crash while f sites are down waits for `node vouch`.
 
-**Left.** The announcement is a line in the kernel's log. A node that starts only after that line has been overwritten misses it.
+**Left.** With `--trust-memory`, no fix is possible. Let C be cut off and B killed. In one history A dies, and B starts and meets C. In the other, B's machine is saved, B commits a write with A, A dies, and B is put back and meets C.
+B and C have the same state in both, and the flag asks that they go on in the first.
 
 **Tests.** `TestOnlySomeMachinesRuleOutASilentRestore`, `TestNoMemoCountsOnAMachineWhoseMemoryCanGoBackUnannounced`. No real machine was restored.

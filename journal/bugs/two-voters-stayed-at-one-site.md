@@ -26,4 +26,6 @@ where a mistake loses writes, and this bug loses none. Nor was passing the vote 
 A move within a site holds writes for one more commit.
 
 **Tests.** `TestASiteGetsNoSecondVoterWhileTheCatalogIsDown`, `TestNoVoteGoesBesideOneThatMustStay`, `TestASecondVoterAtASiteGivesWayToOneThatMustStay`, `TestAVotePassesWithinASiteOnlyWithTheHandover`,
-`TestAServiceIsRedundantOnlyIfAQuorumOutlivesAnySite`. `TestAGroupOutlivesASiteWithinWhichAVoteIsPassing` is an expected failure.
+`TestAServiceIsRedundantOnlyIfAQuorumOutlivesAnySite`.
+
+**Later.** A group now [outlives that site](../passing-votes.md).

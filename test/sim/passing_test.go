@@ -114,3 +114,17 @@ func TestAFailoverGoesToTheNearCopyThoughItHasLentItsVote(t *testing.T) {
 		t.Error("the far copy is the primary")
 	}
 }
+
+func TestWritesGoOnIfTheLeaderIsLostTooAsAVotePasses(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the group did not take writes") {
+		return
+	}
+	s := newNearScene(t, 2)
+	to := s.addNeighbour(s.backup)
+	s.change(group.Change{Op: group.Promote, Node: to.name})
+	for _, n := range []*node{s.primary, s.backup, to} {
+		n.powerOff()
+	}
+	s.expectWritesAgain()
+}

@@ -114,3 +114,23 @@ func TestAStalenessBoundCountsOnlyTimeThatSomeClockOfTheMachineHasSeen(t *testin
 		}
 	})
 }
+
+// It could find out by waiting for the primary, but then every read would.
+func TestAStalenessBoundRunsOutAtALoneNodeThatReachesItsPrimary(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "beyond its bound") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		var f Freshness
+		read := func(latest id.Version) id.Version {
+			defer synctest.Wait()
+			version, _ := f.Within(0, time.Minute, func() (id.Version, error) { return latest, nil })
+			return version
+		}
+		read(1)
+		if time.Sleep(time.Hour); read(2) == 1 {
+			t.Error("the copy answers beyond its bound")
+		}
+	})
+}
