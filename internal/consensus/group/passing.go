@@ -1,7 +1,7 @@
 package group
 
-// A vote passes between two nodes of a site in two changes, a promotion and a demotion. Between them the site has two of
-// 2f+2 voters, so its loss can leave no majority. Two rules keep the group going then.
+// A vote passes between two nodes of a site in two changes, a promotion and a demotion. Between them the site has two
+// of 2f+2 voters, so its loss can leave no majority. Two rules keep the group going then.
 //
 // The leader ends that state with the voters at the other sites. There are 2f of those, and every quorum, from before
 // the promotion until after the demotion, has f of them. So an entry that f+1 of them hold is in the log of every

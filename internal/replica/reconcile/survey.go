@@ -302,7 +302,6 @@ func (s *Surveyor) markUnfit(now time.Time, f Facts, nodes []mover.Node) {
 	}
 }
 
-
 // passOverUnfit keeps a new member from a node that says it would be unfit, unless the group is short of members.
 func (s *Surveyor) passOverUnfit(now time.Time, g mover.Group) {
 	for i, n := range g.Nodes {
