@@ -215,6 +215,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [With f = 2, two killed voters that had missed a restart stayed out](killed-voters-that-missed-a-restart-stayed-out.md)
 - [A clean restart needed the one holder of its proof, where a kill needed any voter](a-clean-restart-needed-its-one-holder.md)
 - [A node lost its memos when the kernel overwrote an old announcement](an-overwritten-announcement-voided-the-memos.md)
+- [After all members had restarted, an old copy answered before it had caught up](an-old-copy-answered-after-a-restart.md)
+- [Followers that had missed their leader's restart followed it for ever](followers-missed-their-leaders-restart.md)
 - [A memo passed any disk that ended in the same frame](a-memo-named-only-the-last-frame.md)
 - [`node vouch` accepted a disk that had been copied to another machine](a-word-counted-for-a-copied-disk.md)
 - [A staleness bound stood still with its machine's clocks](a-staleness-bound-stopped-with-its-machine.md)

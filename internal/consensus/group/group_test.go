@@ -44,9 +44,10 @@ func followerB(t *testing.T) *Group {
 	if err == nil {
 		err = g.Receive(0, "a", fromA(2, &ping{commit: Origin, configuration: threeVoters}))
 	}
-	if s := g.Summary(); err != nil || s.Leader != "a" || !s.Admitted {
+	if s := g.Summary(); err != nil || s.Leader != "a" {
 		t.Fatalf("%+v: %v", s, err)
 	}
+	g.catchUp.admitted = true // as if under an earlier leader, since this one has committed nothing
 	g.Outbox()
 	return g
 }

@@ -95,3 +95,40 @@ func TestALeaderWithTwoRestartsInItsLogIsHeeded(t *testing.T) {
 		t.Errorf("there is no primary:\n%s\n%s", a.describe(), b.describe())
 	}
 }
+
+// The commit on a leader's disk lags, so its first pings after a restart name one that an old copy has reached.
+func TestAnOldCopyIsAdmittedAfterARestartOnlyOnceItHasCaughtUp(t *testing.T) {
+	c, voters := newTrio(t), []id.Node{"a", "b", "c"}
+	b, recorded := c.node("b"), c.node("a").group.configuration
+	old := b.disk.clone()
+	written := c.commitAt(c.node("a"), passAll)
+	c.crash(voters)
+	b.disk = old
+	c.start(voters, "")
+	c.runWithCatalog(10*time.Second, recorded, func(e envelope) bool { return e.To != "b" || !Appends(e.Data) })
+	if s := b.group.Summary(); s.Leader == "" || s.Admitted {
+		t.Errorf("admitted is %t, with a copy at entry %d: %s", s.Admitted, b.group.copy.applied.Index, b.describe())
+	}
+	c.runWithCatalog(10*time.Second, recorded, passAll)
+	if !b.group.Summary().Admitted || b.group.copy.applied.Index < written.Index {
+		t.Errorf("it has not caught up: %s", b.describe())
+	}
+}
+
+// Its process runs on, so nothing tells c and d that it has restarted.
+func TestFollowersThatMissedTheirLeadersRestartElectAnother(t *testing.T) {
+	c := &cluster{t: t}
+	c.form(1, []id.Node{"a", "b", "c", "d"}, nil, nil)
+	a := c.node("a")
+	recorded := a.group.configuration
+	onlyWithB := func(e envelope) bool { return e.To == "b" || e.from == "b" }
+	a.step(func(g *Group) { g.Leave(c.now) })
+	c.runWithCatalog(0, recorded, onlyWithB)
+	a.run(func(options Options) (*Group, error) { return Start(options, c.now) })
+	if c.runWithCatalog(time.Second, recorded, onlyWithB); a.group.self == 0 || c.node("c").group.leader.node != "a" {
+		t.Fatalf("the test shows nothing: %s; %s", a.describe(), c.node("c").describe())
+	}
+	if c.runWithCatalog(time.Minute, recorded, passAll); a.group.leader.id == 0 {
+		t.Errorf("there is no leader: %s; %s", a.describe(), c.node("c").describe())
+	}
+}
