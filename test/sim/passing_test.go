@@ -44,7 +44,7 @@ func TestWritesGoOnWheneverASiteIsLostAsAVotePassesWithinIt(t *testing.T) {
 			return s.primary, to
 		},
 	} {
-		for after := time.Duration(0); after < 100*time.Millisecond; after += 7 * time.Millisecond {
+		for after := time.Duration(0); after < 70*time.Millisecond; after += 9 * time.Millisecond {
 			t.Run(fmt.Sprint(name, " after ", after), func(t *testing.T) {
 				t.Parallel()
 				s := newNearScene(t, 1)

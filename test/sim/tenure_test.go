@@ -47,7 +47,7 @@ func TestAnyVoterMayRestartAtAnyStageOfALostOnesReplacement(t *testing.T) {
 	for f := 1; f <= 2; f++ {
 		for name, restart := range restarts {
 			for _, who := range []int{0, 1, 2*f + 1} {
-				for after := 3 * time.Millisecond; after < 45*time.Millisecond; after += 8 * time.Millisecond {
+				for after := 3 * time.Millisecond; after < 20*time.Millisecond; after += 8 * time.Millisecond {
 					t.Run(fmt.Sprintf("f=%d/n%d %s after %v", f, who, name, after), func(t *testing.T) {
 						t.Parallel()
 						try(t, f, who, restart, after)

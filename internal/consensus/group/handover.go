@@ -113,26 +113,24 @@ func (g *Group) advanceSwap() {
 // disregard what they promised it (I9). If the offer is lost, an ordinary election follows.
 func (g *Group) offer(to *Member) {
 	g.event("handover", "%s hands over to %s", g.options.Self, to.Node)
-	p := &ping{commit: g.last(), configuration: g.configuration, offer: true}
 	if swap := g.lead.onward; swap != (Swap{}) {
-		p.onward = itinerary{swap, g.recorded}
+		g.send(to.contact(), &itinerary{swap, g.recorded})
 		g.expectStopover(swap)
 	}
-	offer := g.packet(to.contact(), p)
+	offer := g.packet(to.contact(), &ping{commit: g.last(), configuration: g.configuration, offer: true})
 	g.voteUnasked(to)
 	g.hold(held{after: g.written, packet: offer})
 }
 
 // acceptedOffer waits for the transferee's own disk, on which its last entry's commit may rest.
 type acceptedOffer struct {
-	last   Position
-	after  uint64 // changes to the log
-	onward itinerary
+	last  Position
+	after uint64 // changes to the log
 }
 
-func (g *Group) onOffer(last Position, onward itinerary) {
+func (g *Group) onOffer(last Position) {
 	if g.leader == g.sender && g.holds(last) && !g.belowMinLog() && g.configuration.isVoter(g.self) {
-		g.election.accepted = &acceptedOffer{last, g.written, onward}
+		g.election.accepted = &acceptedOffer{last, g.written}
 	}
 }
 
@@ -144,9 +142,9 @@ func (g *Group) advanceOffer() {
 		return
 	}
 	g.election.accepted, g.sender = nil, g.leader
-	if offer.onward.swap != (Swap{}) {
-		g.noteRecorded(offer.onward.recorded)
-		g.expectStopover(offer.onward.swap)
+	if onward := g.election.onward; onward.swap != (Swap{}) {
+		g.noteRecorded(onward.recorded)
+		g.expectStopover(onward.swap)
 	}
 	if g.learnCommit(offer.last); g.self != 0 {
 		g.stepFrom(pb.MsgTimeoutNow, Position{}, &pb.Message{})

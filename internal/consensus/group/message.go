@@ -60,6 +60,7 @@ const (
 	tagDoubtNotice
 	tagIntroduction
 	tagSupersededNotice
+	tagItinerary
 )
 
 var bodies = [...]func() body{
@@ -85,6 +86,7 @@ var bodies = [...]func() body{
 	tagDoubtNotice:         func() body { return new(doubtNotice) },
 	tagIntroduction:        func() body { return new(introduction) },
 	tagSupersededNotice:    func() body { return new(supersededNotice) },
+	tagItinerary:           func() body { return new(itinerary) },
 }
 
 // tags is the reverse of bodies.
@@ -194,18 +196,13 @@ type ping struct {
 	configuration *Configuration // nil if the follower is known to have it
 	restart       bool           // the leader's log no longer reaches yours: go on from the floor
 	// offer says: take over, with my vote. All up to commit is committed once it is on your disk.
-	offer  bool
-	onward itinerary
+	offer bool
 }
 
 func (b *ping) code(c wire.Codec) {
 	b.commit.code(c)
 	codeConfiguration(c, &b.configuration)
-	goesOn := b.onward.swap != Swap{}
-	c.Flags(&b.restart, &b.offer, &goesOn)
-	if goesOn {
-		b.onward.code(c)
-	}
+	c.Flags(&b.restart, &b.offer)
 }
 
 // progress is what a follower tells its leader about itself.

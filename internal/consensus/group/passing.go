@@ -75,7 +75,7 @@ const (
 	stopoverSlack = 2 * time.Second
 )
 
-// An itinerary comes with an offer, and has its receiver hand over again.
+// An itinerary comes just before an offer, and has its receiver hand over again. If it is lost, that member stays.
 type itinerary struct {
 	swap Swap // whose In is to lead
 	// recorded is what the sender knows of the catalog's record. Only a primary reads that.
