@@ -529,3 +529,24 @@ func TestARollbackThatLosesItsPrimaryWarnsAgainstARepeat(t *testing.T) {
 	_, err = f.client.RollBack(t.Context(), "shop", admin.Rollback{}, func(operator.Progress) {})
 	wantError(t, err, admin.Unavailable, "without --to it could undo itself")
 }
+
+func TestOnlyANewSpecIsRefusedForARouteThatCannotBeMeant(t *testing.T) {
+	const mistaken = shop + "writes: ['GET /confirm/*']"
+	f := start(t)
+	_, err := f.deploy(t.Context(), mistaken, "", nil)
+	wantError(t, err, admin.Invalid, "very text")
+	f.mustDeploy("")
+	_, err = f.deploy(t.Context(), mistaken, "", nil)
+	wantError(t, err, admin.Invalid, "very text")
+
+	_, err = f.deploy(t.Context(), shop+"env: {A: b}", "", nil)
+	check(t, err)
+	f.Host.Edit(func(s *admintest.State) { // as the previous release could have stored it
+		s.History = slices.Clone(s.History)
+		s.History[0].Source = mistaken
+	})
+	_, err = f.client.RollBack(t.Context(), "shop", admin.Rollback{To: 1}, func(operator.Progress) {})
+	if check(t, err); f.Host.State().History.Current().Source != mistaken {
+		t.Error("it was not rolled back")
+	}
+}

@@ -53,6 +53,13 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 		return declared, "", errorf(Conflict, "the previous release cannot read `calls_at_start`; "+
 			"deploy this spec after `driftwell upgrade finish`, or without that key and with --force")
 	}
+	if declared.MakesDirectories() && !s.Peers.Gate().Allows(version.MadeDirectories) {
+		return declared, "", errorf(Conflict, "the previous release cannot read `directories`; "+
+			"deploy this spec after `driftwell upgrade finish`, or have the image make them")
+	}
+	if s.Peers.Gate().Allows(version.NamesAtEth0) {
+		declared = declared.WithNamesAtEth0()
+	}
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")
 	}

@@ -40,8 +40,8 @@ func (s *Server) deploy(r *http.Request, progress func(operator.Progress)) (Depl
 	if request.Key != "" && !request.Restore {
 		return Deployed{}, errWholeService(request.target(declared))
 	}
-	if err := declared.CheckJobDays(); err != nil && !request.Restore {
-		return Deployed{}, errorf(Invalid, "%v", err)
+	if err := request.checkAsNew(); err != nil && !request.Restore {
+		return Deployed{}, err
 	}
 	first := release.Request{Reason: "deploy", Code: request.code(declared)}
 	if request.Restore {

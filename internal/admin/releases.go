@@ -88,8 +88,8 @@ func (s *Server) redeploy(r *http.Request, progress func(operator.Progress)) (De
 	if err != nil {
 		return Deployed{}, err
 	}
-	if err := code.Spec.CheckJobDays(); err != nil {
-		return Deployed{}, errorf(Invalid, "%v", err)
+	if err := request.checkAsNew(); err != nil {
+		return Deployed{}, err
 	}
 	defer s.holdImage(request.ImageDigest)()
 	if request.ImageBytes > 0 {

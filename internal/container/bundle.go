@@ -1,7 +1,6 @@
 package container
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	securejoin "github.com/cyphar/filepath-securejoin"
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
@@ -76,29 +76,34 @@ func (b bundle) create(config Config, etcFiles map[string]string, u users) error
 	if err := unix.Mount("overlay", b.root(), "overlay", unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
 		return fmt.Errorf("mount an overlay on %s: %w", config.Image.Root, err)
 	}
+	for _, dir := range config.MadeDirs {
+		// No process can change the root yet, so the links that are followed here stay inside it.
+		at, err := securejoin.SecureJoin(b.root(), dir)
+		if err == nil {
+			err = makeMissing(at, 0o777|fs.ModeSticky, u)
+		}
+		if err != nil {
+			return fmt.Errorf("make the directory %s: %w", dir, err)
+		}
+	}
 	return nil
 }
 
-// addressOfNames returns what the containers' names resolve to, and so where a call by name comes from.
-// With aliases, which every converted Compose file has, that is eth0 as under Docker: many apps trust their
-// loopback, and a proxy's requests must not come from there. Other services may listen on the loopback alone.
-func (c *Container) addressOfNames() string {
-	all := cmp.Or(c.app, c).all()
-	hasAliases := func(each *Container) bool { return len(each.config.Aliases) > 0 }
-	if len(all) > 1 && slices.ContainsFunc(all, hasAliases) {
-		return outbound.Self.String()
+// makeMissing makes a directory and its parents for the container's root, as far as they do not exist.
+func makeMissing(dir string, mode fs.FileMode, u users) error {
+	if _, err := os.Lstat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return "127.0.0.1"
+	if err := makeMissing(filepath.Dir(dir), 0o755, u); err != nil {
+		return err
+	}
+	return errors.Join(makeDir(dir, mode), u.give(dir, 0, 0))
 }
 
 // etcFiles returns the files that cover the image's own in /etc.
 func (c *Container) etcFiles() map[string]string {
-	hosts := "127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n"
-	for _, name := range c.hostnames() {
-		hosts += c.addressOfNames() + "\t" + name + "\n"
-	}
 	return map[string]string{
-		"hosts":       hosts + c.config.Internal.HostsFile(),
+		"hosts":       c.hostsFile(),
 		"hostname":    c.config.hostname() + "\n",
 		"resolv.conf": outbound.ResolvConf, // without an outbound network, each query is refused at once
 	}

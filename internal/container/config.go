@@ -61,6 +61,8 @@ type Config struct {
 	Init bool
 	// Aliases are more names for it in /etc/hosts, its own and that of the containers in its network.
 	Aliases []string
+	// NamedAtEth0 has its name lead to eth0, so that calls by that name do not come from the loopback.
+	NamedAtEth0 bool
 	// HealthCheck, if it has a command, must pass before the next container starts.
 	HealthCheck HealthCheck
 	// Files are files and directories of FileSource that the container sees read-only.
@@ -73,6 +75,8 @@ type Config struct {
 	// Scratch lists absolute paths that are covered by empty directories on a disk
 	// of their own. Missing mount points are created.
 	Scratch []string
+	// MadeDirs lists absolute paths in the container's own root. Those that the image lacks are made, open to all.
+	MadeDirs []string
 	// Sidecars start in this order.
 	Sidecars []Sidecar
 	// RetryUntilReady starts an app that has sidecars, or any sidecar but the first, again if it exits, and leaves the others running, until [Container.Ready] is called.

@@ -149,3 +149,9 @@ func TestAJobThatFailsEndsTheOthers(t *testing.T) {
 		t.Errorf("the app said %q, and %v", said, &exit)
 	}
 }
+
+func TestAnyUserCanWriteInADirectoryThatIsMade(t *testing.T) {
+	config := probe("write", "/var/shop/cache/a", "read", "/var/shop/cache/a")
+	config.User, config.MadeDirs = &image.User{UID: 1000, GID: 100}, []string{"/var/shop/cache", "/tmp"}
+	wantOutput(t, config, "written true")
+}

@@ -106,17 +106,6 @@ func pathOf(namespace *os.File) string {
 	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), namespace.Fd())
 }
 
-// hostnames returns the names by which a container, its app and that app's sidecars are reached.
-func (c *Container) hostnames() (names []string) {
-	if c.app != nil {
-		return c.app.hostnames()
-	}
-	for _, each := range c.all() {
-		names = append(append(names, each.config.hostname()), each.config.Aliases...)
-	}
-	return names
-}
-
 // Awaited returns an error that names the sidecar for which the app's start is waiting, or nil.
 func (c *Container) Awaited() error {
 	c.fate.mu.Lock()

@@ -3,6 +3,7 @@ package container
 import (
 	"bytes"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -238,18 +239,24 @@ func TestASidecarThatIsStartedAgainMustBeReadyAgainAndStayUp(t *testing.T) {
 	check(t, c.Ready())
 }
 
-func expectNoCallFromTheLoopback(t *testing.T, aliases ...string) {
+// expectCallFrom has the app call a sidecar by name.
+func expectCallFrom(t *testing.T, want netip.Addr, listens string, change func(*Config)) {
 	proxy := probe("source", "shop:7001")
-	proxy.Aliases, proxy.Sidecars = aliases, []Sidecar{sidecar("shop", 7001, "echo", ":7001")}
-	if from, _ := run(t, proxy); !strings.HasPrefix(from, outbound.Self.String()+":") {
-		t.Errorf("the call came from %s", from)
+	proxy.Sidecars = []Sidecar{sidecar("shop", 7001, "tell-source", listens)}
+	change(&proxy)
+	if from, _ := run(t, proxy); !strings.HasPrefix(from, want.String()+":") {
+		t.Errorf("the call to %s came from %s", listens, from)
 	}
 }
 
-func TestACallByNameDoesNotComeFromTheLoopback(t *testing.T) { expectNoCallFromTheLoopback(t, "proxy") }
+func TestACallByNameDoesNotComeFromTheLoopback(t *testing.T) {
+	expectCallFrom(t, outbound.Self, ":7001", func(c *Config) { c.Aliases = []string{"proxy"} })
+}
 
 func TestWithoutAliasesACallByNameDoesNotComeFromTheLoopback(t *testing.T) {
-	if !testkit.KnownBug(t, `the call came from 127\.0\.0\.1`) {
-		expectNoCallFromTheLoopback(t)
-	}
+	expectCallFrom(t, outbound.Self, ":7001", func(c *Config) { c.Sidecars[0].NamedAtEth0 = true })
+}
+
+func TestAnyOtherNameReachesAServerOnTheLoopbackAlone(t *testing.T) {
+	expectCallFrom(t, netip.MustParseAddr("127.0.0.1"), "127.0.0.1:7001", func(*Config) {})
 }

@@ -36,6 +36,21 @@ type Sidecar struct {
 	AfterApp bool `json:"after_app,omitempty"`
 }
 
+// WithNamesAtEth0 returns the spec as a fully upgraded cluster deploys it.
+func (s Spec) WithNamesAtEth0() Spec {
+	s.NamesAtEth0 = len(s.Sidecars) > 0
+	return s
+}
+
+// IsNamedAtEth0 reports whether calls by a container's name must not come from the loopback. Many apps trust that,
+// and the caller may be a proxy. A database is left out, since many are installed to let in nothing else.
+func (s Spec) IsNamedAtEth0(c Sidecar) bool {
+	if c.Name == "" {
+		c.Port = s.AppPort()
+	}
+	return s.NamesAtEth0 && !IsUsuallyRaw(c.Port)
+}
+
 // Paths holds clean, absolute paths in one container, none inside another.
 type Paths []string
 

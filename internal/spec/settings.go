@@ -41,6 +41,8 @@ type Settings struct {
 	Shares []Share `json:"shares,omitempty"`
 	// Seeds are directories of the deploying machine, with which new state directories begin.
 	Seeds []File `json:"seeds,omitempty"`
+	// MadeDirs are the spec's `directories`, which are made if they are missing.
+	MadeDirs []string `json:"directories,omitempty"`
 	// Aliases are more host names by which the service's containers reach this one.
 	Aliases     []string    `json:"aliases,omitempty"`
 	HealthCheck HealthCheck `json:"health_check,omitzero"`
@@ -145,6 +147,7 @@ func (s *Settings) with(others fields) fields {
 		"files":        s.readFiles,
 		"seed":         s.readSeeds,
 		"shares":       func(value) {},
+		"directories":  atMost(maxMounts, set(&s.MadeDirs, parseState)),
 		"aliases":      atMost(maxAliases, set(&s.Aliases, matching(aliasPattern, "a host name"))),
 		"health_check": s.HealthCheck.read,
 	})

@@ -39,6 +39,9 @@ type Spec struct {
 	Forward []Forward `json:"forward,omitempty"`
 	// Sidecars are in the order in which they start.
 	Sidecars []Sidecar `json:"sidecars,omitempty"`
+	// NamesAtEth0 is set for a spec with sidecars as it is deployed. No spec's text has it. A release that is older
+	// goes on with names that lead to the loopback, where its servers may listen alone.
+	NamesAtEth0 bool `json:"names_at_eth0,omitempty"`
 	// Schedule has the jobs that run at set times.
 	Schedule []Job `json:"schedule,omitempty"`
 	// StopGrace is as the spec gives it: zero if it gives none, and [NoStopGrace] for `0s`. See [Spec.Grace].

@@ -5,7 +5,7 @@ import (
 	"strconv"
 )
 
-// usualPorts names the protocols other than HTTP that usually have these numbers. It serves only drafts and advice.
+// usualPorts names the protocols other than HTTP that usually have these numbers.
 var usualPorts = map[int]string{
 	21: "ftp", 22: "ssh", 25: "smtp", 53: "dns", 110: "pop3", 143: "imap", 389: "ldap", 465: "smtps", 587: "submission",
 	993: "imaps", 995: "pop3s", 1433: "mssql", 1883: "mqtt", 1935: "rtmp", 2222: "ssh-alt", 3306: "mysql", 4222: "nats",

@@ -30,6 +30,10 @@ var (
 	LoneStarts = Feature{since: 4}
 	// LosslessRestarts lets a configuration say that its latest restarts have undone no commit.
 	LosslessRestarts = Feature{since: 4}
+	// MadeDirectories lets a spec have `directories`.
+	MadeDirectories = Feature{since: 4}
+	// NamesAtEth0 lets a release say that its containers' names do not lead to the loopback.
+	NamesAtEth0 = Feature{since: 4}
 	// ReservedInstances lets a pending release reserve its `instances.max` and its keys' hosts in the catalog.
 	ReservedInstances = Feature{since: 4}
 	// SavedPromotions has a census tell an instance's members that it is ready, before the directory says so.

@@ -64,8 +64,11 @@ type Node struct {
 }
 
 // New returns once every node knows the others.
-func New(t testing.TB, names ...id.Node) *Cluster {
-	network := peertest.New(t, names...)
+func New(t testing.TB, names ...id.Node) *Cluster { return NewAt(t, version.Newest, names...) }
+
+// NewAt is [New] for a cluster at a given version.
+func NewAt(t testing.TB, v version.Cluster, names ...id.Node) *Cluster {
+	network := peertest.NewAt(t, v, names...)
 	return newOn(t, network, network.Isolate, names)
 }
 

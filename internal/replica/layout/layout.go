@@ -70,6 +70,9 @@ func Populate(ctx context.Context, head *volume.View, c Contents) error {
 			return err
 		}
 	}
+	if err := t.makeListed(); err != nil {
+		return err
+	}
 	return t.makeScratch()
 }
 
@@ -105,7 +108,11 @@ func (t *tree) restore(ctx context.Context, stream io.Reader) error {
 }
 
 // Grows reports whether the volume of a release with the spec old lacks something that next needs.
-func Grows(old, next spec.Spec) bool { return len(added(old, next)) > 0 }
+func Grows(old, next spec.Spec) bool {
+	had := old.MadeInState()
+	isNew := func(dir spec.MadeDirectory) bool { return !slices.Contains(had, dir) }
+	return len(added(old, next)) > 0 || slices.ContainsFunc(next.MadeInState(), isNew)
+}
 
 func added(old, next spec.Spec) []spec.Directory {
 	return slices.DeleteFunc(next.Directories(), func(dir spec.Directory) bool {
@@ -127,7 +134,7 @@ func Grow(ctx context.Context, view *volume.View, old, next spec.Spec, img *imag
 			return err
 		}
 	}
-	return nil
+	return t.makeListed()
 }
 
 type tree struct {
@@ -239,6 +246,20 @@ func hasFiles(img *image.Image, dir string) bool {
 	}
 	entries, _ := os.ReadDir(source) // What is missing, or is no directory, has none.
 	return len(entries) > 0
+}
+
+// makeListed makes the spec's `directories`. If the app has put a file or a link in the way of one, that stays.
+func (t tree) makeListed() error {
+	for _, dir := range t.spec.MadeInState() {
+		_, user, err := t.image.For(t.spec, dir.Sidecar)
+		if err == nil {
+			_, _, err = t.makeAll(dir.InVolume, user)
+		}
+		if err != nil && !errors.Is(err, syscall.ENOTDIR) {
+			return fmt.Errorf("make the directory %s: %w", dir.InVolume, err)
+		}
+	}
+	return nil
 }
 
 // makeScratch makes the mount points of the scratch directories.

@@ -3,6 +3,7 @@ package layout
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -206,5 +207,20 @@ func TestASharedDirectoryBeginsAsTheFirstImageWithFilesHasIt(t *testing.T) {
 		if names, _ := leaves(view); strings.Join(names, " ") != want {
 			t.Errorf("%s holds %q", state, names)
 		}
+	}
+}
+
+func TestListedDirectoriesAreMadeWithTheStateOrByALaterRelease(t *testing.T) {
+	const text = "state: /data\ndirectories: [/cache, /data/a/b%s]\n" +
+		"sidecars: {db: {image: a, shares: [{path: /web, from: /data}], directories: [/web/own]}}"
+	first, next := specWith(fmt.Sprintf(text, "")), specWith(fmt.Sprintf(text, ", /data/later, /data/mine/inside"))
+	view, err := populated(t, Contents{Spec: first, Stream: streamOf(t, "mine")})
+	testkit.Check(t, err)
+	if Grows(first, first) || !Grows(first, next) {
+		t.Error("Grows does not tell which release adds one")
+	}
+	testkit.Check(t, Grow(t.Context(), view, first, next, sampleImage(t)))
+	if names, attrs := leaves(view); fmt.Sprint(names) != "[a/b later mine own]" || attrs["a/b"].UID != 1000 {
+		t.Errorf("the state holds %q, and a/b belongs to %d", names, attrs["a/b"].UID)
 	}
 }

@@ -140,10 +140,20 @@ func run(verb, arg string) {
 	case "dial":
 		_, err := net.Dial("tcp", arg)
 		check(err)
-	case "source": // the address from which a call comes
+	case "source": // the address from which a call comes, as "tell-source" sees it
 		conn, err := net.Dial("tcp", arg)
 		check(err)
-		fmt.Println(conn.LocalAddr())
+		_, err = io.Copy(os.Stdout, struct{ io.Reader }{conn})
+		check(err)
+	case "tell-source":
+		listener, err := net.Listen("tcp", arg)
+		check(err)
+		for {
+			conn, err := listener.Accept()
+			check(err)
+			_, _ = fmt.Fprintln(conn, conn.RemoteAddr())
+			_ = conn.Close()
+		}
 	case "await": // a file
 		for _, err := os.Stat(arg); err != nil; _, err = os.Stat(arg) {
 			time.Sleep(time.Millisecond)

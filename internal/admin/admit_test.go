@@ -1,0 +1,35 @@
+package admin_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/admin/admintest"
+	"github.com/driftwell/driftwell/internal/version"
+)
+
+func TestDirectoriesAndNamesAtEth0WaitForTheUpgrade(t *testing.T) {
+	t.Parallel()
+	const sidecars = shop + "sidecars: {api: {image: x, port: 9000}, db: {image: x, port: 5432}}\n"
+	f := fixtureOf(t, admintest.NewAt(t, version.Oldest, "a", "b", "c"))
+	deploy := func(text string, namedAtEth0 ...string) {
+		t.Helper()
+		_, err := f.deploy(t.Context(), text, "", nil)
+		check(t, err)
+		stored := f.Host.State().History.Current().Spec
+		for _, c := range stored.Containers() {
+			if got := stored.IsNamedAtEth0(c); got != slices.Contains(namedAtEth0, c.Name) {
+				t.Errorf("for the container %q got %v", c.Name, got)
+			}
+		}
+	}
+	_, err := f.deploy(t.Context(), sidecars+"directories: [/cache]", "", nil)
+	wantError(t, err, admin.Conflict, "`directories`")
+	deploy(sidecars)
+	for name := range f.Nodes {
+		f.Network.Mesh(name).Gate().Raise(version.Newest)
+	}
+	deploy(sidecars, "", "api")
+	deploy(sidecars+"directories: [/cache]", "", "api")
+}
