@@ -161,6 +161,7 @@ func settingLines(c compose.Container, dir string) (lines []string) {
 	lineIf(c.User != "", "user: %s", yamlText(c.User))
 	lineIf(c.WorkingDir != "", "working_dir: %s", yamlText(c.WorkingDir))
 	lineIf(c.Init, "init: true")
+	lineIf(len(c.MadeDirs) > 0, "directories: %s", yamlList(c.MadeDirs))
 	lineIf(len(c.Aliases) > 0, "aliases: %s", yamlList(c.Aliases))
 	lineIf(len(check.Command) > 0, "health_check: {command: %s, timeout: %v}", yamlList(check.Command), check.Timeout)
 	lineIf(len(c.Shares) > 0, "shares:")

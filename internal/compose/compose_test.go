@@ -55,6 +55,9 @@ func summary(d compose.Draft) string {
 	for _, s := range d.Sidecars {
 		text += fmt.Sprintf("\n%s runs %s at %d, %[1]s shares %[4]v", s.Name, s.Run, s.Port, s.Shares)
 	}
+	for _, s := range append(d.Sidecars, d.App) {
+		text += fmt.Sprintf("\n%s makes %v", s.Name, s.MadeDirs)
+	}
 	return text + "\n" + strings.Join(d.Notes, "\n")
 }
 
@@ -101,8 +104,10 @@ func TestAJobThatMayBeMeantToRunOnceIsRefused(t *testing.T) {
 		"an awaited migration":   {services: fmt.Sprintf(awaits, "completed_successfully", "migrate"), want: "runs once"},
 		"a server that migrates": {services: fmt.Sprintf(awaits, "started", "sh -c 'migrate && puma'"), want: "at 7000"},
 		"under an init":          {services: fmt.Sprintf(awaits, "started", "dumb-init -- puma"), want: "at 7000"},
-		"with no known port":     {services: job + "}\nfront: {image: plain, restart: always, depends_on: [job]}"},
-		"always restarted":       {services: job + ", deploy: {restart_policy: {condition: any}}}", want: "job runs  at"},
+		"needed, with no known port": {
+			services: job + "}\nfront: {image: plain, restart: always, depends_on: [job]}", refusal: once,
+		},
+		"always restarted": {services: job + ", deploy: {restart_policy: {condition: any}}}", want: "job runs  at"},
 		"a worker": {
 			services: shop + "job: {image: shop, command: celery worker, depends_on: [web]}", want: "job: It runs at every",
 		},
@@ -204,10 +209,62 @@ func TestSmallDifferencesAreKeptOrNamed(t *testing.T) {
 }
 
 func TestAnAwaitedSeedWithAPlainNameIsRefused(t *testing.T) {
+	try(t, map[string]example{"prepare": {refusal: "only once", services: `web:
+  {image: shop, volumes: ['data:/data'], depends_on: {prepare: {condition: service_completed_successfully}}}
+prepare: {image: shop, volumes: ['data:/data'], command: cp /empty.db /data/shop.db}`}})
+}
+
+func TestAnAwaitedJobIsKeptOnlyIfEachOfItsStepsMayBeRepeated(t *testing.T) {
+	const awaits = "web: {image: shop, volumes: [/data], depends_on: {job: {condition: service_completed_successfully}}}\n"
+	examples := map[string]example{}
+	for refusal, jobs := range map[string][]string{
+		"only once": {
+			"image: plain",
+			"image: plain, command: psql -f /demo.sql",
+			"image: plain, command: 'artisan migrate:fresh'",
+			"image: plain, command: sh -c 'manage.py migrate && manage.py demo'",
+			"image: plain, command: sh -c 'echo > /data/shop.db'",
+			"image: plain, command: sh -c 'echo truncate orders | psql'",
+			"image: flyway, command: clean",
+			"image: plain, command: psql -f /migrations/001.sql",
+			"image: plain, command: wait-for-it.sh db:5432 -- node demo.js",
+		},
+		"": {
+			"image: shop-migrations",
+			"image: liquibase, command: update",
+			"image: plain, command: node runMigrations.js",
+			"image: plain, command: chown -R 1000 /data",
+			"image: plain, command: sh -c 'until nc -z db 5432; do sleep 1; done; alembic upgrade head'",
+		},
+	} {
+		for _, job := range jobs {
+			examples[job] = example{services: awaits + "job: {" + job + "}", refusal: refusal}
+		}
+	}
+	try(t, examples)
+}
+
+func TestEveryMountHasItsDirectory(t *testing.T) {
+	const web = "web: {image: shop, ports: ['80:8080'], "
+	try(t, map[string]example{
+		"a volume in another": {
+			services: web + "volumes: ['data:/data', 'uploads:/data/uploads']}", want: " makes [/data/uploads]",
+		},
+		"a tmpfs": {services: web + "volumes: [/data], tmpfs: [/cache, /tmp, /data/run]}", want: " makes [/cache]"},
+		"a sidecar's": {
+			services: shop + "db: {image: postgres, volumes: [/db], tmpfs: [/db/run]}", want: "db makes [/db/run]",
+		},
+		"in a read-only share": {
+			services: shop + "db: {image: postgres, volumes: ['data:/web:ro', /web/own]}", want: "db makes [/web/own]",
+		},
+	})
+}
+
+func TestASeedThatIsNamedLikeAMigrationIsRefused(t *testing.T) {
 	if testkit.KnownBug(t, `the refusals are ""`) {
 		return
 	}
 	try(t, map[string]example{"prepare": {refusal: "only once", services: `web:
   {image: shop, volumes: ['data:/data'], depends_on: {prepare: {condition: service_completed_successfully}}}
-prepare: {image: shop, volumes: ['data:/data'], command: cp /empty.db /data/shop.db}`}})
+prepare: {image: shop, volumes: ['data:/data'], command: /migrate-from-scratch.sh}`}})
 }

@@ -5,6 +5,7 @@ package compose
 // So one that may be such a job is refused, unless the file gives a sign that it is harmless.
 
 import (
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,6 +20,19 @@ var (
 	namesJob    = anyWord(loaderWords + `|migrat(e|ions?|or)|init|setup|bootstrap`)
 	namesWorker = anyWord(`workers?|jobs:work|celery|sidekiq|resque|rqworker|horizon|queue|consumer?|crond?|` +
 		`supercronic|scheduler|beat|daemon|watch(er)?|listen(er)?|server?|while true|sleep infinity`)
+	// namesRepeatable matches migrations, which keep a record of what they have done, and steps that touch no data.
+	namesRepeatable = anyWord(`migrat(e|ions?|or)|db:prepare|db[ _-]?(upgrade|sync)|alembic|flyway|liquibase|goose|` +
+		`dbmate|sqitch|collectstatic|assets:precompile|wait(-for(-it)?)?|pg_isready`)
+	// undoes matches what turns a migration into the opposite.
+	undoes = anyWord(`fresh|refresh|rollback|redo|down|downgrade|drop|clean|wipe|zero|undo|revert`)
+	// harmlessCommand changes no file's content, unless its output is sent to one.
+	harmlessCommand = regexp.MustCompile(`^(\S*/)?(chown|chgrp|chmod|mkdir|touch|sleep|echo|cd|set|true|exit|test|\[|` +
+		`nc|done|fi)(\s[^>]*)?$`)
+	// commandPrefix matches what stands before a command in a script.
+	commandPrefix = regexp.MustCompile(`^(\s*((\S*/)?(ba|a|da)?sh|exec|until|while|if|then|else|do|!)(\s+|$))*\s*`)
+	// dataPath matches folders and SQL files. A client that is given migrations/001.sql runs it every time.
+	dataPath     = regexp.MustCompile(`\S*\.sql\b|\S*/`)
+	stepBreak    = regexp.MustCompile(`&&| -- |[;|\n]`)
 	commandBreak = regexp.MustCompile(`&&|;|\n`)
 	camelHump    = regexp.MustCompile(`([a-z])([A-Z])`)
 	seedFlag     = regexp.MustCompile(`\s--seed(\s|;|$)`)
@@ -75,6 +89,24 @@ func (s *service) seemsWorker() bool {
 	return !s.seemsJob() && (s.hasHealthCheck() || namesWorker.MatchString(s.Name+" "+s.commandLine()))
 }
 
+// seemsRepeatable reports whether each step of its command is of a kind that does no harm twice. An image's own
+// command is known only by the names of the service and of the image.
+func (s *service) seemsRepeatable() bool {
+	names := s.Name + " " + path.Base(s.Image)
+	steps := stepBreak.Split(strings.Join(slices.Concat(s.Entrypoint, s.Command), " "), -1)
+	if s.commandLine() == "" {
+		steps = []string{names}
+	} else if s.Entrypoint == nil && len(steps) == 1 { // It may be arguments for a tool such as Flyway.
+		steps[0] += " " + path.Base(s.Image)
+	}
+	return !slices.ContainsFunc(steps, func(step string) bool {
+		step = strings.TrimSpace(commandPrefix.ReplaceAllString(incidental.ReplaceAllString(step, " "), ""))
+		words := camelHump.ReplaceAllString(dataPath.ReplaceAllString(step, " "), "$1 $2")
+		migrates := namesRepeatable.MatchString(words) && !undoes.MatchString(words)
+		return step != "" && !migrates && !harmlessCommand.MatchString(step)
+	})
+}
+
 // reachesOthersData reports whether s calls another service, or can write to a directory that another has.
 func (c *conversion) reachesOthersData(s *service) bool {
 	writes := func(theirs mount) bool {
@@ -92,9 +124,10 @@ func (c *conversion) judgeJob(s *service) {
 	case spec.RunAlways:
 		return
 	case spec.RunOnce:
-		isOneOff = s.seemsLoader()
+		// Any container can reach the others' ports, and its image may well hold their names.
+		isOneOff = s.seemsLoader() || !s.seemsRepeatable()
 	case spec.RunUntilDone:
-		mayDoHarm := !c.used(s) && c.reachesOthersData(s) // One that others need may be a server with an unknown port.
+		mayDoHarm := c.reachesOthersData(s)
 		isOneOff = !s.seemsWorker() && (s.neverRestarts() || s.seemsJob() || mayDoHarm) ||
 			s.neverRestarts() && s.seemsLoader()
 	}

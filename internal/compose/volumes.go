@@ -59,6 +59,7 @@ func (c *conversion) divideState(order []*service) {
 			c.refuseFrozenCopy(s, file)
 		}
 		c.keepLocal(s, targets)
+		c.listMountPoints(s, targets)
 	}
 }
 
@@ -105,6 +106,26 @@ func (c *conversion) keepLocal(s *service, kept []string) {
 		case !slices.ContainsFunc(c.Scratch, func(outer string) bool { return within(dir, outer) }):
 			c.Scratch = append(c.Scratch, dir)
 			c.notef(s, "The tmpfs at %s has become `scratch`, which also starts empty and stays local, but is on a disk.", dir)
+		}
+	}
+}
+
+// listMountPoints has the spec make each directory that Docker makes for a mount, unless a mount of its own does.
+func (c *conversion) listMountPoints(s *service, kept []string) {
+	for _, dir := range slices.Concat(kept, s.tmpfs()) {
+		isMount := slices.Contains(s.converted.Mounted(), dir) || s == c.web && slices.Contains(c.Scratch, dir)
+		inReadOnly := slices.ContainsFunc(s.converted.Shares, func(share spec.Share) bool {
+			return share.ReadOnly && within(path.Dir(dir), share.Path)
+		})
+		covers := func(outer string) bool { return within(path.Dir(dir), outer) }
+		isCovered := s == c.web && slices.ContainsFunc(c.Scratch, covers) ||
+			slices.ContainsFunc(s.converted.Files, func(file spec.File) bool { return covers(file.Path) })
+		switch {
+		case isMount && !inReadOnly, dir == "/tmp", slices.Contains(everyContainerHas, dir):
+		case isCovered, belongsToKernel(dir):
+			c.notef(s, "No directory is made for the mount at %s. If it is missing, have the command make it.", dir)
+		case !slices.Contains(s.converted.MadeDirs, dir):
+			s.converted.MadeDirs = append(s.converted.MadeDirs, dir)
 		}
 	}
 }

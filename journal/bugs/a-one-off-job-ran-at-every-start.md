@@ -8,6 +8,8 @@
 
 **Fix:** [a job that may be meant to run once](../../docs/compose.md#one-off-jobs) is refused, and each that is kept is named. Refusing all jobs would have turned away plain workers and migrations. Recording a job's success needs a new stored format.
 
-**Cost:** it goes by signs, so it refuses some harmless services and misses a seed with a plain name. An independent review added three signs: `--seed`, camel case, and a seed under `server/`.
+At first an awaited job was refused only for words such as `seed`, which missed `cp /empty.db /data/shop.db`. Now it is refused unless each step is known to be harmless.
 
-**Test:** `TestAJobThatMayBeMeantToRunOnceIsRefused`.
+**Cost:** some harmless services need `--force` or `restart: always`. A seed that is named like a migration is still kept.
+
+**Tests:** `TestAJobThatMayBeMeantToRunOnceIsRefused`, `TestAnAwaitedSeedWithAPlainNameIsRefused`, `TestAnAwaitedJobIsKeptOnlyIfEachOfItsStepsMayBeRepeated`.

@@ -1,4 +1,4 @@
-# `init --compose` made no directory for an inner volume or a `tmpfs` (open)
+# `init --compose` made no directory for an inner volume or a `tmpfs`
 
 **How it showed.** A converted app deployed, and then got `ENOENT` for each upload. The list of differences named neither path. Docker makes the directory of every mount.
 
@@ -17,6 +17,9 @@ Both succeed if the image has the directories.
 
 A volume inside a read-only share is converted too, and its deploy then fails with "create mountpoint … read-only file system".
 
-**To try.** Have the spec make such directories, or name each one in the list.
+**Fix.** The spec has a new key, `directories`, and the converter lists each such mount there. One in the state is made with the release's other directories, so that no reader has to make it.
+Any other is made in the container's root at each start. An empty file under `files` would have needed no key, but would leave the directory to root, and not empty.
 
-**Tests.** None yet.
+**Cost.** The previous release cannot read the key, so it is refused until the cluster is at version 4. An app can remove such a directory, which it could not do to a mount.
+
+**Tests.** `TestEveryMountHasItsDirectory`, `TestListedDirectoriesAreMadeWithTheStateOrByALaterRelease`, `TestAnyUserCanWriteInADirectoryThatIsMade`, `TestDirectoriesAndNamesAtEth0WaitForTheUpgrade`.
