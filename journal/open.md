@@ -253,8 +253,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Sidecars, Compose files and commands
 
-- Without `aliases`, [calls by name come from the loopback](bugs/a-proxy-called-from-the-loopback.md), and [a one-off job is told only by signs](bugs/a-one-off-job-ran-at-every-start.md). Each wants a new key in the spec: the names' address, and a job whose success is recorded.
-- `check` cannot try `early_start`, and does not look at `idempotency.caller`. A read that both opens its store and changes data once gets only a warning. Only the command refuses routes that cannot be meant; the API still takes them.
+- [A job is known to be safe to repeat only by signs](bugs/a-one-off-job-ran-at-every-start.md), and a database [only by its port](bugs/a-proxy-called-from-the-loopback.md).
+- `check` tries `early_start` for a bounded time. If an app writes by itself, a read's change of data is seen only in its response. Telling them apart needs the thread behind each change.
 - With sidecars, a release whose app always exits is refused only after `start_timeout`.
 - **The release that adds a second directory cannot be rolled back,** since a service cannot go back to one in place ([why](sidecars.md)).
 - Each release stores all of a service's images again. Sidecars have no `scratch`, and no secrets of their own.

@@ -21,6 +21,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/consistency"
 	"github.com/driftwell/driftwell/internal/container/image"
@@ -36,6 +37,8 @@ type Config struct {
 	Samples []Sample
 	// State, if set, opens an archive of the files to start from.
 	State func() (archive io.Reader, done func())
+	// EarlyWait is for how long an app with `early_start` must wait for its state.
+	EarlyWait time.Duration
 	// Dir is an empty directory for the trial alone, on a local filesystem.
 	Dir string
 }
@@ -56,6 +59,7 @@ const (
 	// These too are asked only of a spec that has such a route or key.
 	StaticRoutes Question = "static-routes"
 	KeepsAlive   Question = "keep-alive"
+	Callers      Question = "idempotency-caller"
 	StartsEarly  Question = "early-start"
 )
 
@@ -70,9 +74,10 @@ const (
 	Failed   Outcome = "failed"
 )
 
-// worseThan lets a failure stand, whatever else is seen before or after it.
+// worseThan lets a failure stand, whatever else is seen before or after it. Nor can a warning, which stops
+// nothing, hide that something is untested.
 func (o Outcome) worseThan(other Outcome) bool {
-	order := []Outcome{Passed, Untested, Warned, Failed}
+	order := []Outcome{Passed, Warned, Untested, Failed}
 	return slices.Index(order, o) > slices.Index(order, other)
 }
 
@@ -115,12 +120,17 @@ func (r *Report) find(q Question, outcome Outcome, detail string) {
 	r.Finding(q).record(outcome, detail)
 }
 
-// record keeps the worst outcome. A warning stops nothing, so each one is kept.
+// record keeps the worst outcome. Short of a failure, it also keeps the text of each warning.
 func (f *Finding) record(outcome Outcome, detail string) {
-	if outcome.worseThan(f.Outcome) {
-		f.Outcome, f.Detail = outcome, detail
-	} else if outcome == Warned && f.Outcome == Warned && !strings.Contains(f.Detail, detail) {
+	isDoubt := func(o Outcome) bool { return o == Warned || o == Untested }
+	keepsBoth := isDoubt(outcome) && isDoubt(f.Outcome) && slices.Contains([]Outcome{outcome, f.Outcome}, Warned)
+	if keepsBoth && !strings.Contains(f.Detail, detail) {
 		f.Detail += " " + detail
+	}
+	if outcome.worseThan(f.Outcome) {
+		if f.Outcome = outcome; !keepsBoth {
+			f.Detail = detail
+		}
 	}
 }
 
@@ -150,12 +160,14 @@ type trial struct {
 	round, lastRound int
 	// suspect is set for each write that has once seemed to be late.
 	suspect []bool
-	// shown is set for each read that some write is known to have changed.
-	shown []bool
+	// covered has an entry for each read, and writeShown is set for each write that some read has shown.
+	covered    []coverage
+	writeShown []bool
+	// filesLackData is set once the app has shown what its files did not hold.
+	filesLackData bool
 	// excused is set for each read that a fresh process is known to answer differently, with no data lost.
 	excused []bool
-	// first is what the reads showed before any write. A read is left out once a
-	// write has brought it back to that.
+	// first is what the reads showed before any write.
 	first []*answer
 	// changed has what a second instance changed as it started, or in order to read.
 	changed []capture.Tampering
@@ -165,6 +177,8 @@ type trial struct {
 	firstChanges map[string]*capture.Tampering
 	// unasked is a change that a fresh process made with no request, which hides those.
 	unasked *capture.Tampering
+	// hasSpentRead is set once some read's answers have shown that it changes data.
+	hasSpentRead bool
 	// readsArePure is set once each sample read has been seen to change nothing, even one that the spec calls a write.
 	readsArePure bool
 }
@@ -200,7 +214,7 @@ func tryRequests(ctx context.Context, cfg Config) (*Report, error) {
 // mayBeDisposable names the files that kept the app from having readers, if a second trial could show them to hold no data.
 func (t *trial) mayBeDisposable() (names []string) {
 	const most = 8
-	if !slices.Contains(t.shown, true) || slices.Contains(t.excused, true) || t.MayLoseData() {
+	if t.gap() != "" || slices.Contains(t.excused, true) || t.MayLoseData() {
 		return nil
 	}
 	mapped := slices.Clone(t.cfg.Spec.Disposable)
@@ -256,7 +270,8 @@ func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
 
 // hold starts the app, and takes the steps.
 func (t *trial) hold(ctx context.Context, cfg Config, steps []func(context.Context) error) (err error) {
-	t.shown, t.excused = make([]bool, len(t.reads)), make([]bool, len(t.reads))
+	t.covered, t.excused = make([]coverage, len(t.reads)), make([]bool, len(t.reads))
+	t.writeShown = make([]bool, len(t.writes))
 	t.suspect, t.lastRound = make([]bool, len(t.writes)), rounds
 	t.firstChanges = map[string]*capture.Tampering{}
 	if t.stage, err = newStage(ctx, cfg, t.syncs); err != nil {
@@ -300,6 +315,7 @@ func (t *trial) trySettings(ctx context.Context) error {
 		}
 		s.tryStated()
 		t.tryKeepAlive(ctx, next.App)
+		t.tryCallers(next.App)
 		return err
 	})
 }

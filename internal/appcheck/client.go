@@ -34,6 +34,8 @@ type client struct {
 	values map[string]string
 	// stranger replaces whatever could be a credential: cookies, and the values in headers and queries.
 	stranger bool
+	// withheld names headers and cookies that it leaves out.
+	withheld []string
 }
 
 func newClient() client { return client{cookies: map[string]string{}, values: map[string]string{}} }
@@ -82,7 +84,14 @@ func (c client) build(s Sample, n int) *exchange.Request {
 	if len(cookies) > 0 {
 		req.Header.Set("Cookie", strings.Join(cookies, "; "))
 	}
+	withhold(req.Header, c.withheld)
 	return req
+}
+
+// asksAlike reports whether another client makes the same request of a read.
+func (c client) asksAlike(other client, read Sample) bool {
+	own, theirs := c.build(read, 1), other.build(read, 1)
+	return own.URI == theirs.URI && maps.EqualFunc(own.Header, theirs.Header, slices.Equal)
 }
 
 // withoutCredentials returns a sample for the same URL, with only the headers that say what is wanted.

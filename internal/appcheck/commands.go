@@ -65,9 +65,18 @@ func (s Sample) run(a *app.App, n int) (*exchange.Answer, error) {
 
 // Run tries the app. An error means that the trial could not be held.
 func Run(ctx context.Context, cfg Config) (*Report, error) {
+	cfg.Samples = slices.Clone(cfg.Samples)
+	for i, s := range cfg.Samples {
+		if s.isCommand() {
+			cfg.Samples[i].Request = "`" + strings.Join(s.command(), " ") + "`"
+		}
+	}
 	report, err := trySamples(ctx, cfg)
-	if err == nil {
-		report.addUntried(cfg.Spec)
+	if err != nil {
+		return nil, err
+	}
+	if report.addUntried(cfg.Spec); cfg.Spec.WantsEarlyStart() {
+		err = report.tryEarlyStart(ctx, cfg)
 	}
 	return report, err
 }
@@ -77,7 +86,6 @@ func trySamples(ctx context.Context, cfg Config) (*Report, error) {
 	byCommands.Samples, byCommands.Dir, cfg.Samples = nil, filepath.Join(cfg.Dir, "commands"), nil
 	for _, s := range all {
 		if s.isCommand() {
-			s.Request = "`" + strings.Join(s.command(), " ") + "`"
 			byCommands.Samples = append(byCommands.Samples, s)
 		} else {
 			cfg.Samples = append(cfg.Samples, s)
@@ -117,14 +125,18 @@ func (r *Report) add(byCommands *Report) {
 	}
 }
 
+func (t *trial) classifyCommand(s Sample) {
+	if len(s.Read) > 0 {
+		t.reads = append(t.reads, s)
+	} else if !s.Once {
+		t.writes = append(t.writes, s)
+	}
+}
+
 func tryCommands(ctx context.Context, cfg Config) (*Report, error) {
 	t := &trial{Report: newReport(cfg.Spec), needSamples: needCommands}
 	for _, s := range cfg.Samples {
-		if len(s.Read) > 0 {
-			t.reads = append(t.reads, s)
-		} else if !s.Once {
-			t.writes = append(t.writes, s)
-		}
+		t.classifyCommand(s)
 	}
 	steps := []func(context.Context) error{t.tryWrites, t.tryCrashes}
 	if cfg.Spec.HoldsSyncs() {

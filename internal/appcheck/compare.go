@@ -14,9 +14,6 @@ import (
 // excerptWords is how much of an answer is quoted on each side of a difference.
 const excerptWords = 6
 
-// word splits JSON, HTML and text so that a time or a random ID stays in one piece.
-var word = regexp.MustCompile(`[^\s"',;<>{}\[\]()]+|(?s:.)`)
-
 // incidentalHeader matches the names of headers that tell of one exchange, and not of the data. Their values can
 // agree a few times by chance, so they would not always be learnt as noise.
 var incidentalHeader = regexp.MustCompile(`(?i)^(age|connection|content-length|keep-alive|transfer-encoding)$|` +
@@ -45,7 +42,7 @@ func newAnswer(s Sample, a *exchange.Answer, err error) *answer {
 	case s.health:
 		return &answer{status: a.Status}
 	}
-	words := word.FindAllString(string(body), -1)
+	words := partPatterns[byWord].FindAllString(string(body), -1)
 	return &answer{status: a.Status, words: words, header: a.Header, body: string(body), ofCommand: s.isCommand()}
 }
 
@@ -67,32 +64,6 @@ func (a *answer) quote(around int) string {
 		return fmt.Sprint(a.status)
 	}
 	return fmt.Sprintf("%d `%.120s`", a.status, text)
-}
-
-// noise is the part of an answer that changes although the data does not, such as
-// a clock, a counter or a random ID.
-type noise struct {
-	words   map[int]bool
-	headers []string
-	// shape is set if even the number of words changes, so that the body does not count.
-	shape bool
-}
-
-// learn takes two answers to one read of the same data.
-func (n *noise) learn(a, b *answer) {
-	n.headers = append(n.headers, n.differingHeaders(a, b)...)
-	if len(a.words) != len(b.words) {
-		n.shape = true
-		return
-	}
-	if n.words == nil {
-		n.words = map[int]bool{}
-	}
-	for i := range a.words {
-		if a.words[i] != b.words[i] {
-			n.words[i] = true
-		}
-	}
 }
 
 // difference is the first word at which two answers differ, other than by noise.
@@ -128,19 +99,16 @@ func (n noise) differInContent(a, b *answer) *difference {
 	if a.status != b.status {
 		return &difference{a: a, b: b, at: excerptWords}
 	}
-	if n.shape {
+	these, those := a.parts(n.grain), b.parts(n.grain)
+	at, common := 0, min(len(these), len(those))
+	for at < common && (these[at] == those[at] || n.covers(at, len(these))) {
+		at++
+	}
+	if at == len(these) && at == len(those) {
 		return nil
 	}
-	common := min(len(a.words), len(b.words))
-	for i := range common {
-		if a.words[i] != b.words[i] && !n.words[i] {
-			return &difference{a: a, b: b, at: i}
-		}
-	}
-	if len(a.words) != len(b.words) {
-		return &difference{a: a, b: b, at: common}
-	}
-	return nil
+	wordsBefore := partPatterns[byWord].FindAllString(strings.Join(these[:at], ""), -1)
+	return &difference{a: a, b: b, at: len(wordsBefore)}
 }
 
 func (d *difference) describe(read Sample, first, second string) string {

@@ -82,14 +82,8 @@ func (t *trial) compareLiveAmidWrites(ctx context.Context, next *successor, fres
 	if t.failed(LiveReaders) || describe() == "" {
 		return nil
 	}
-	notify.Sleep(ctx, clockPatience) // the restart sees the end of ctx
-	later := t.readAll(next.App)
-	if err := t.restart(ctx, next, midWrite); err != nil {
+	if err := t.learnAllNoise(ctx, next, midWrite, fresh, noises); err != nil {
 		return err
-	}
-	for i, restarted := range t.readAll(next.App) {
-		noises[i].learn(fresh[i], later[i])
-		noises[i].learn(fresh[i], restarted)
 	}
 	if seen := describe(); seen != "" {
 		t.find(LiveReaders, Failed, "In the middle of a write, "+seen+". The app keeps others out by a lock in its memory, "+
@@ -139,8 +133,10 @@ func (t *trial) compareLive(write, read Sample, d *difference) {
 func (t *trial) concludeLive(ctx context.Context) error {
 	switch {
 	case t.Finding(LiveReaders).Outcome != "":
-	case !slices.Contains(t.shown, true):
+	case !t.anyShown():
 		return t.tryBlanking(ctx)
+	case t.gap() != "":
+		t.find(LiveReaders, Untested, t.gap())
 	case t.live.Stats().Restarts > 0:
 		t.find(LiveReaders, Warned, "Its answers were right, but it may be no faster than a snapshot: "+t.whyLiveEnded(reader.EventRestarted)+".")
 	default:

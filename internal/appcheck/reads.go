@@ -52,7 +52,8 @@ func (t *trial) tryReads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		t.readsArePure = t.unasked == nil && slices.ContainsFunc(t.reads, func(s Sample) bool { return !s.health })
+		hasReads := slices.ContainsFunc(t.reads, func(s Sample) bool { return !s.health })
+		t.readsArePure = hasReads && t.unasked == nil && !t.hasSpentRead
 		if t.unasked != nil {
 			t.find(PureReads, Warned, fmt.Sprintf("Soon after a start, and with no request at all, the app %s. "+
 				"That hides what a read does the first time.", t.unasked))
@@ -68,6 +69,7 @@ func (t *trial) tryReads(ctx context.Context) error {
 		if len(t.reads) == 0 {
 			t.find(PureReads, Untested, "There are no sample reads.")
 		}
+		t.reportUnserved()
 		if len(t.cfg.Spec.Reads) == 0 && !t.readsArePure {
 			t.find(PureReads, Passed, "The spec has no reads, so every request is a write.")
 		}
@@ -98,10 +100,39 @@ func (t *trial) tryRead(next *successor, read Sample) error {
 				"List the request under `writes`. %s", read.Request, change, remedy(t.cfg.Spec, change)))
 		}
 	case changes[0] != nil && len(t.cfg.Spec.Reads) > 0:
-		t.find(PureReads, Warned, fmt.Sprintf("On its first %s the app %s, which costs a reader its place. "+
-			"If it was opening its store, make `health` a path that does so.", read.Request, changes[0]))
+		t.find(PureReads, Untested, fmt.Sprintf("On its first %s each process %s, which hides whether that read also "+
+			"changes data. If it was opening its store, make `health` a path that does so.", read.Request, changes[0]))
 	}
 	return nil
+}
+
+func (t *trial) reportSpent(read Sample, s sighting) {
+	seen := noise{}.differ(s.primary, s.repeats[0]).describe(read, "its first run", "every later one")
+	t.hasSpentRead = true
+	t.find(SnapshotReaders, Failed, seen+". So it changes data, and a reader could not answer it.")
+	if len(t.cfg.Spec.Reads) > 0 { // otherwise the spec calls it a write
+		t.find(PureReads, Failed, seen+". So it changes data. List the request under `writes`.")
+	}
+}
+
+// reportUnserved keeps a read from passing for pure if the app has never run it.
+func (t *trial) reportUnserved() {
+	anyServed := false
+	for i, read := range t.reads {
+		anyServed = anyServed || t.covered[i].served && !read.health
+	}
+	for i, read := range t.reads {
+		if t.covered[i].served || read.health {
+			continue
+		} else if t.covered[i].missing && anyServed {
+			t.note("The app answered the sample read " + read.Request + " with 404 every time.")
+			continue
+		}
+		if t.readsArePure = false; len(t.cfg.Spec.Reads) > 0 {
+			t.find(PureReads, Untested,
+				fmt.Sprintf("The app turned down %s every time. List a read that it serves in its place.", read.Request))
+		}
+	}
 }
 
 // findFileCache looks for what the reads have left outside `state`, given what was there before them.

@@ -20,3 +20,15 @@ func TestScratchIsSuggestedOnlyAsASpecCanTakeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAWarningDoesNotHideThatSomethingIsUntested(t *testing.T) {
+	for _, order := range [][]Outcome{{Warned, Untested}, {Untested, Warned}} {
+		var f Finding
+		for _, outcome := range order {
+			f.record(outcome, string(outcome))
+		}
+		if f.Outcome != Untested || f.Detail != string(order[0]+" "+order[1]) {
+			t.Errorf("after %v got %+v", order, f)
+		}
+	}
+}

@@ -114,6 +114,10 @@ func (t *trial) classify(s spec.Spec, samples []Sample) error {
 		return err
 	}
 	for _, sample := range samples {
+		if sample.isCommand() {
+			t.classifyCommand(sample)
+			continue
+		}
 		req, err := sample.parse()
 		if err != nil {
 			return err

@@ -66,6 +66,8 @@ func TestOnlyWhatWasShownIsPassedOrOffered(t *testing.T) {
 	forward := func(keepAlive bool) func(*spec.Spec) {
 		return func(s *spec.Spec) { s.KeepAlive, s.Forward = keepAlive, []spec.Forward{{Path: "/api", Port: 9000}} }
 	}
+	const order = "{request: POST /order, headers: {Cookie: 'theme=dark; session=ada', X-CSRF-Token: '1'}}"
+	callers := func(names ...string) func(*spec.Spec) { return func(s *spec.Spec) { s.Idempotency.Caller = names } }
 	for name, test := range map[string]struct {
 		change        func(*spec.Spec)
 		samples, want string
@@ -74,9 +76,11 @@ func TestOnlyWhatWasShownIsPassedOrOffered(t *testing.T) {
 		"keep_alive for it":      {forward(true), "{request: GET /notes}, {request: GET /api}", "keep-alive failed"},
 		"a port with no sample":  {forward(true), "{request: GET /notes}", "keep-alive untested"},
 		"a right keep_alive":     {func(s *spec.Spec) { s.KeepAlive = true }, "{request: GET /notes}", "keep-alive passed"},
-		"early_start": {
-			func(s *spec.Spec) { s.NoEarlyStart = new(false) }, "{request: GET /me}", "early-start untested",
-		},
+
+		"a header that is not listed": {callers("Cookie"), "{request: GET /me, headers: {X-User: ada}}", "caller failed"},
+		"a cookie that is not listed": {callers("cookie:theme"), order, "with cookie:session"},
+		"the right callers":           {callers("cookie:session"), order, "caller passed"},
+		"no caller at all":            {callers("X-User"), "{request: GET /me}", "caller untested"},
 
 		"static data":    {static("GET /notes"), notes, "static-routes failed"},
 		"a static login": {static("GET /me"), "{request: GET /me, headers: {X-User: ada}}", "static-routes failed"},
@@ -87,8 +91,14 @@ func TestOnlyWhatWasShownIsPassedOrOffered(t *testing.T) {
 		"a sign-up outside": {asItIs, "{request: POST /signup, once: true}, " + notes, "requests changed /accounts"},
 
 		"a GET that spends": {asItIs, "{request: POST /voucher}, {request: GET /redeem}", "reads-change-nothing failed"},
-		"before any round":  {noReads, "{request: POST /voucher, once: true}, {request: GET /redeem}", "reads []"},
-		"no GET at all":     {noReads, "{request: POST /voucher}", "reads []"},
+		"and opens its store": {
+			asItIs, "{request: POST /voucher}, {request: 'GET /redeem?opens=1&code=7'}", "reads-change-nothing failed",
+		},
+		"and shows nothing": {
+			asItIs, "{request: POST /voucher}, {request: 'GET /redeem?opens=1'}", "reads-change-nothing untested",
+		},
+		"before any round": {noReads, "{request: POST /voucher, once: true}, {request: GET /redeem}", "reads []"},
+		"no GET at all":    {noReads, "{request: POST /voucher}", "reads []"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			samples := testkit.Must(appcheck.ParseSamples([]byte("[" + test.samples + "]")))
@@ -99,6 +109,20 @@ func TestOnlyWhatWasShownIsPassedOrOffered(t *testing.T) {
 			}
 			if !strings.Contains(got, test.want) {
 				t.Errorf("want %q in:\n%s", test.want, got)
+			}
+		})
+	}
+}
+
+func TestAnEarlyStartIsTried(t *testing.T) {
+	t.Parallel()
+	samples := []appcheck.Sample{{Request: "POST /notes", Body: "{n}"}, {Request: "GET /notes"}}
+	early := func(s *spec.Spec) { s.NoEarlyStart = new(false) }
+	for flaw, want := range map[string]appcheck.Outcome{"loads-at-start": appcheck.Warned, "impatient": appcheck.Failed} {
+		t.Run(flaw, func(t *testing.T) {
+			report := testkit.Must(tryWith(t, early, notesApp, flaw, "", samples))
+			if f := report.Finding(appcheck.StartsEarly); f.Outcome != want {
+				t.Errorf("got %+v, want %s", f, want)
 			}
 		})
 	}

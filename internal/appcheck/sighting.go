@@ -19,6 +19,8 @@ type sighting struct {
 	// others were asked in between, and later is the running app's answer after that.
 	others []*answer
 	later  *answer
+	// repeats are the running app's second answer, and all but the first of the fresh process and of its restart.
+	repeats []*answer
 	// noise is what changes by itself. drift adds what changed in the primary's answer while the
 	// others were asked, which may be noise too, or the work of a background job.
 	noise, drift noise
@@ -30,6 +32,15 @@ type sighting struct {
 
 // lost returns what the running app shows and its files do not hold.
 func (s sighting) lost() *difference { return s.drift.differ(s.primary, s.fresh) }
+
+// isSpent reports whether the read had one answer the first time, and another ever after, in both processes alike.
+// That shows a change of data even where other changes to the files would hide it.
+func (s sighting) isSpent() bool {
+	differs := func(a, b *answer) bool { return noise{}.differInContent(a, b) != nil }
+	second := s.repeats[0]
+	isSteady := !slices.ContainsFunc(s.repeats, func(a *answer) bool { return differs(second, a) })
+	return isSteady && !differs(s.primary, s.fresh) && differs(s.primary, second)
+}
 
 // contradicts returns how an answer differs from the running app's, if it does both before and after.
 func (s sighting) contradicts(other *answer) *difference {
@@ -63,7 +74,7 @@ func (t *trial) compare(ctx context.Context, at *volume.View, others ...func() (
 			return err
 		}
 		for i, fresh := range answers {
-			seen[i] = sighting{primary: first[i], fresh: fresh, recovered: recovered}
+			seen[i] = sighting{primary: first[i], fresh: fresh, recovered: recovered, repeats: []*answer{again[i]}}
 			seen[i].noise.learn(first[i], again[i])
 			seen[i].drift.learn(first[i], again[i])
 		}
@@ -95,10 +106,25 @@ func (t *trial) compare(ctx context.Context, at *volume.View, others ...func() (
 	return seen, err
 }
 
+// learnAllNoise adds what changes by request, by the clock or by start in the answers that next has given.
+func (t *trial) learnAllNoise(ctx context.Context, next *successor, when string, given []*answer, to []noise) error {
+	notify.Sleep(ctx, clockPatience) // the restart sees the end of ctx
+	later := t.readAll(next.App)
+	if err := t.restart(ctx, next, when); err != nil {
+		return err
+	}
+	for i, restarted := range t.readAll(next.App) {
+		to[i].learn(given[i], later[i])
+		to[i].learn(given[i], restarted)
+	}
+	return nil
+}
+
 func (t *trial) learnNoise(ctx context.Context, next *successor, seen []sighting) error {
 	ask := func() (unexplained bool) {
 		for i, again := range t.readAll(next.App) {
 			s := &seen[i]
+			s.repeats = append(s.repeats, again)
 			s.noise.learn(s.fresh, again)
 			s.drift.learn(s.fresh, again)
 			unexplained = unexplained || !t.excused[i] && s.noise.differ(s.primary, s.fresh) != nil

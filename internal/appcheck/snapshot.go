@@ -3,8 +3,6 @@ package appcheck
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -35,14 +33,13 @@ func (t *trial) excuse(i int, write Sample, s sighting) bool {
 	}
 	t.find(WritesFirst, Untested, fmt.Sprintf("A fresh process does not answer %s as the app does, "+
 		"and a write that is late or lost would look the same.", read.Request))
-	t.excused[i], t.first[i] = true, nil
+	t.excused[i] = true
 	return true
 }
 
 // treatedAsStranger reports whether the fresh process answered as the primary does to forged credentials.
 func (t *trial) treatedAsStranger(read Sample, s sighting) bool {
-	own, forged := t.client.build(read, 1), t.client.asStranger().build(read, 1)
-	if own.URI == forged.URI && maps.EqualFunc(own.Header, forged.Header, slices.Equal) {
+	if t.client.asksAlike(t.client.asStranger(), read) {
 		return false // The read has no credentials.
 	}
 	stranger := t.client.asStranger().send(t.primary, read, 1)
@@ -94,11 +91,8 @@ func (t *trial) tryRestart(ctx context.Context) error {
 
 // concludeSnapshots also passes what it finds on to live readers, which must meet the same conditions.
 func (t *trial) concludeSnapshots(context.Context) error {
-	if !slices.Contains(t.shown, true) {
-		t.find(SnapshotReaders, Untested, needSamples)
-	}
-	t.find(SnapshotReaders, Passed, "A second instance answered as the app did after each write, and left its files alone.")
-	if outcome := t.Finding(SnapshotReaders).Outcome; outcome.worseThan(Untested) {
+	t.pass(SnapshotReaders, "A second instance answered as the app did after each write, and left its files alone.")
+	if outcome := t.Finding(SnapshotReaders).Outcome; outcome == Warned || outcome == Failed {
 		t.find(LiveReaders, outcome, "A live reader must meet all the conditions of a snapshot reader.")
 	}
 	return nil
@@ -106,7 +100,7 @@ func (t *trial) concludeSnapshots(context.Context) error {
 
 // recommend returns the freshest kind of reader that has passed.
 func (r *Report) recommend() spec.Readers {
-	unsafe := r.MayLoseData() || r.failed(PureReads)
+	unsafe := r.MayLoseData() || r.Finding(PureReads).Outcome.worseThan(Warned)
 	switch {
 	case unsafe || r.Finding(SnapshotReaders).Outcome != Passed:
 		return spec.ReadersNone

@@ -70,7 +70,7 @@ func (s *stage) openRuntime(context.Context) error {
 		return err
 	}
 	s.closers = append(s.closers, runtime.Close)
-	s.launcher = app.Launcher{Runtime: runtime, Image: s.cfg.Image, Spec: s.cfg.Spec, Spool: spool}
+	s.launcher = app.Launcher{Runtime: runtime, Image: s.cfg.Image, Spec: s.cfg.Spec.WithNamesAtEth0(), Spool: spool}
 	s.launcher.Spec.Readers = spec.ReadersLive
 	if s.cfg.Spec.HasInstances() {
 		s.launcher.Secrets = map[string]string{spec.InstanceVariable: spec.TrialKey}

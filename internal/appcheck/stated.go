@@ -19,6 +19,9 @@ func (r *Report) askAboutKeys(declared spec.Spec) {
 	if declared.KeepAlive {
 		r.ask(KeepsAlive, "Is it fit for `keep_alive`?")
 	}
+	if declared.Idempotency.NamesCaller() && declared.ServesHTTP() {
+		r.ask(Callers, "Does `idempotency.caller` list all that names a caller?")
+	}
 }
 
 // ask adds a required question, unless the report has it.
@@ -35,10 +38,6 @@ func (r *Report) addUntried(declared spec.Spec) {
 		if f.Outcome == "" {
 			r.find(f.Question, Untested, "The samples have no HTTP requests.")
 		}
-	}
-	if declared.NoEarlyStart != nil && !*declared.NoEarlyStart {
-		r.ask(StartsEarly, "Is it fit for `early_start`?")
-		r.find(StartsEarly, Untested, "No trial can show that the app writes nothing, however long it waits for its state.")
 	}
 }
 
@@ -66,7 +65,7 @@ func (s *survey) tryStated() {
 		if err != nil || s.router.Route(req).Level != consistency.Static {
 			continue
 		}
-		if i < len(s.reads) && s.shown[i] {
+		if i < len(s.reads) && s.covered[i].shown() {
 			fail("The answer to " + sample.Request + " changed with the sample writes")
 		}
 		p := staticProbe{Sample: sample, req: req, got: s.client.send(s.app, sample, 1)}
@@ -87,7 +86,7 @@ func (s *survey) tryStated() {
 	}
 	for _, read := range s.cfg.Spec.Reads {
 		reaches := func(p staticProbe) bool {
-			isComparable := !p.got.broken() && p.got.status < http.StatusBadRequest && !p.noise.shape
+			isComparable := !p.got.turnedDown() && p.noise.grain == byWord && !p.noise.drowns(p.got)
 			return isComparable && spec.Covers(read.Match, p.req.Method, p.req.URL.EscapedPath())
 		}
 		if isStatic(read) && (len(s.writes) == 0 || !slices.ContainsFunc(probes, reaches)) {

@@ -67,7 +67,7 @@ type heldWrite struct {
 // trySyncs tests the tenant's word that the app shows a change only once it has synced it.
 func (t *trial) trySyncs(ctx context.Context) error {
 	if t.MayLoseData() {
-		t.find(SyncsFirst, Untested, "This needs an app whose files hold all that it has answered.")
+		t.find(SyncsFirst, Untested, needWholeFiles)
 		return nil
 	}
 	t.round++
@@ -83,7 +83,7 @@ func (t *trial) trySyncs(ctx context.Context) error {
 	if shown == 0 {
 		t.find(SyncsFirst, Untested, needCommands+" Use {n}, so that a write changes something each time.")
 	}
-	t.find(SyncsFirst, Passed, fmt.Sprintf("It synced each of %d writes before it showed that to any client.", shown))
+	t.pass(SyncsFirst, fmt.Sprintf("It synced each of %d writes before it showed that to any client.", shown))
 	return nil
 }
 
@@ -103,7 +103,7 @@ func (t *trial) trySync(ctx context.Context, write Sample) (changed bool, err er
 	}
 	for i, read := range t.reads {
 		var ticking noise
-		if ticking.learn(earlier[i], before[i]); !t.shown[i] || ticking.differ(before[i], seen[i].primary) == nil {
+		if ticking.learn(earlier[i], before[i]); !t.covered[i].shown() || ticking.differ(before[i], seen[i].primary) == nil {
 			continue
 		}
 		changed = true

@@ -98,7 +98,6 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 		"noisy":                {},
 		"shows-uptime":         {},
 		"counts-starts":        {snapshot: "failed: As it started", live: "failed: could not stay up"},
-		"half-in-memory":       {inside: "failed: only in memory", first: "untested", snapshot: "untested", live: "untested"},
 		"logs-reads":           {pure: `failed: directory "logs"`, snapshot: "failed: could not answer it", live: "failed: could not stay up"},
 		"outside":              {inside: "failed: /notes", first: "untested", recovers: "untested", snapshot: "untested", live: "untested"},
 		"memory":               {inside: "failed: only in memory", first: "untested", recovers: "untested", snapshot: "untested", live: "untested"},
@@ -114,6 +113,10 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 		// A live reader's move may undo the temporary file, so the reason can also be that the app exited.
 		"ticks-by-renaming":    {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
 		"ticks-from-the-start": {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
+
+		"half-in-memory": {
+			inside: "failed: only in memory", first: "untested", recovers: "untested", snapshot: "untested", live: "untested",
+		},
 	} {
 		t.Run(flaw, func(t *testing.T) { want.check(t, testkit.Must(try(t, notesApp, flaw, "", samples))) })
 	}
@@ -149,7 +152,10 @@ func TestAJobThatEndsBetweenTwoLooksIsNoFlaw(t *testing.T) {
 
 func TestSessionsOutsideTheStateRuleOutReaders(t *testing.T) {
 	t.Parallel()
-	lost := findings{inside: "warning: logs users out", first: "untested", recovers: "untested", snapshot: "failed: sessions outside", live: "failed"}
+	lost := findings{
+		inside: "untested: logs users out", first: "untested", recovers: "untested",
+		snapshot: "failed: sessions outside", live: "failed",
+	}
 	for by, headers := range map[string]map[string]string{"cookie": nil, "token": {"Authorization": "Bearer {token}"}} {
 		samples := []appcheck.Sample{
 			{Request: "POST /login?by=" + by}, {Request: "POST /notes", Headers: headers, Body: "{n}"}, {Request: "GET /notes", Headers: headers},
@@ -255,6 +261,9 @@ func TestASpecAloneProvesLittleButCanRefute(t *testing.T) {
 		{notesApp, "wrong-directory", "", "failed: /notes.db", "any"},
 	} {
 		want := findings{appcheck.StateInside: test.inside, appcheck.WritesFirst: "untested", appcheck.Recovers: "untested", snapshot: "untested", appcheck.LiveReaders: test.live}
+		if test.app.Name != images.Quaystall.Name { // which alone has a front page
+			want[pure] = "untested: turned down GET /"
+		}
 		t.Run(test.argument, func(t *testing.T) { want.check(t, testkit.Must(try(t, test.app, test.argument, test.health, nil))) })
 	}
 }

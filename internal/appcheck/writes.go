@@ -23,8 +23,9 @@ const (
 	latePatience = 6 * time.Second
 	latePoll     = 500 * time.Millisecond
 
-	afterAnswer = "between requests"
-	needSamples = "No sample read showed what a sample write had changed. List some that do in the requests file."
+	afterAnswer    = "between requests"
+	needWholeFiles = "This needs an app whose files hold all that it has answered."
+	needSamples    = "No sample read showed what a sample write had changed. List some that do in the requests file."
 )
 
 // harmless reports whether a file's path shows it to be one that any app may lose, such as a log.
@@ -39,12 +40,14 @@ func (t *trial) tryWrites(ctx context.Context) error {
 	if err := t.watchAhead(ctx, t.reads); err != nil {
 		return err
 	}
-	t.readAll(t.primary) // an app may open its store only when it is first asked
+	for i, got := range t.readAll(t.primary) { // an app may open its store only when it is first asked
+		t.covered[i].noteStatus(got)
+	}
 	before, err := t.cut(ctx, true)
 	if err != nil {
 		return err
 	}
-	defer func() { before.Close() }()
+	defer before.Close()
 	if t.first, err = t.readFresh(ctx, before, afterAnswer); err != nil {
 		return err
 	}
@@ -61,17 +64,12 @@ func (t *trial) tryWrites(ctx context.Context) error {
 	for t.round < t.lastRound && !t.failed(StateInside) && !t.failed(WritesFirst) {
 		t.round++
 		for w := range t.writes {
-			after, err := t.tryWrite(ctx, w, before)
-			if after != nil {
-				before.Close()
-				before = after
-			}
-			if err != nil {
+			if err := t.tryWrite(ctx, w); err != nil {
 				return err
 			}
 		}
 	}
-	return t.concludeWrites(before, outside)
+	return t.concludeWrites(ctx, outside)
 }
 
 // sendOnce sends the samples that have `once`, and returns the files outside the state that they changed.
@@ -98,25 +96,38 @@ func (t *trial) sendOnce(ctx context.Context) (map[string]container.Stamp, error
 	return changed, err
 }
 
-func (t *trial) tryWrite(ctx context.Context, w int, before *volume.View) (after *volume.View, err error) {
+func (t *trial) tryWrite(ctx context.Context, w int) error {
 	write, suspect := t.writes[w], t.suspect[w]
 	if suspect { // so that a job does not end at just that moment again
 		notify.Sleep(ctx, clockPatience) // the cut sees the end of ctx
 	}
-	reply := t.client.submit(t.primary, write, t.round)
-	if after, err = t.cut(ctx, true); err != nil {
-		return nil, err
+	// What an earlier write has done since its answer must not count for this one.
+	before, err := t.cut(ctx, true)
+	if err != nil {
+		return err
 	}
+	defer before.Close()
+	clientBefore := t.client.clone()
+	reply := t.client.submit(t.primary, write, t.round)
+	after, err := t.cut(ctx, true)
+	if err != nil {
+		return err
+	}
+	defer after.Close()
 	if err := t.noteReply(write, reply); err != nil {
-		return after, err
+		return err
 	}
 	earlier := func() ([]*answer, error) { return t.readFresh(ctx, before, afterAnswer) }
 	seen, err := t.compare(ctx, after, earlier, func() ([]*answer, error) { return t.readLive(ctx) })
 	if err != nil {
-		return after, err
+		return err
 	}
 	for i, read := range t.reads {
 		r := seen[i]
+		t.covered[i].noteStatus(r.primary)
+		if r.isSpent() {
+			t.reportSpent(read, r)
+		}
 		// A job that ends just after the answer looks like a write that is late. Only the second happens again.
 		if r.overtaken && !suspect && after.Version() != before.Version() {
 			t.suspect[w], t.lastRound = true, t.round+rounds
@@ -126,20 +137,17 @@ func (t *trial) tryWrite(ctx context.Context, w int, before *volume.View) (after
 		if t.excused[i] || t.excuse(i, write, r) {
 			continue
 		}
-		if r.drift.shape {
-			t.note("The answer to " + read.Request + " is different every time, so its body was not compared.")
+		if t.covered[i].add(r, write.marks(t.round)) {
+			t.writeShown[w] = true
 		}
-		if t.shown[i] && t.first[i] != nil && r.drift.differ(r.fresh, t.first[i]) == nil {
-			t.first[i] = nil
-		}
-		t.shown[i] = t.shown[i] || r.drift.differ(r.fresh, r.others[0]) != nil
 		if d := r.lost(); d != nil {
-			return after, t.explainLoss(ctx, i, fmt.Sprintf("Straight after %s, %s",
+			return t.explainLoss(ctx, i, fmt.Sprintf("Straight after %s, %s",
 				write.Request, d.describe(read, "the app", "a fresh process on its files")))
 		}
 		t.compareLive(write, read, r.contradicts(r.others[1]))
 	}
-	return after, nil
+	t.writeShown[w] = t.writeShown[w] || t.readsRelyOn(clientBefore, seen)
+	return nil
 }
 
 // noteReply returns an error if a write got no answer.
@@ -157,8 +165,9 @@ func (t *trial) noteReply(write Sample, reply *answer) error {
 // explainLoss tells data that reaches the files late from data that never does.
 func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
 	for _, readers := range []Question{SnapshotReaders, LiveReaders} {
-		t.find(readers, Untested, "This needs an app whose files hold all that it has answered.")
+		t.find(readers, Untested, needWholeFiles)
 	}
+	t.filesLackData = true
 	for deadline := time.Now().Add(latePatience); time.Now().Before(deadline); {
 		if !notify.Sleep(ctx, latePoll) {
 			return ctx.Err()
@@ -194,7 +203,12 @@ func (t *trial) explainLoss(ctx context.Context, read int, seen string) error {
 }
 
 // concludeWrites also looks for data that no sample read shows.
-func (t *trial) concludeWrites(state *volume.View, outsideAtStart map[string]container.Stamp) error {
+func (t *trial) concludeWrites(ctx context.Context, outsideAtStart map[string]container.Stamp) error {
+	state, err := t.cut(ctx, true)
+	if err != nil {
+		return err
+	}
+	defer state.Close()
 	outside, err := t.primary.Written(harmless)
 	if err != nil {
 		return err
@@ -213,12 +227,11 @@ func (t *trial) concludeWrites(state *volume.View, outsideAtStart map[string]con
 	case len(all) > 0:
 		t.find(StateInside, Warned, fmt.Sprintf("At start-up the app wrote %s, which every new container must make again.", listPaths(all)))
 	}
-	if !slices.Contains(t.shown, true) && !t.failed(WritesFirst) {
-		t.find(StateInside, Untested, t.needSamples)
-		t.find(WritesFirst, Untested, t.needSamples)
+	if !t.filesLackData {
+		t.pass(StateInside, "A fresh process on its files answered as the app did.")
+		t.pass(WritesFirst,
+			fmt.Sprintf("The files held each of %d writes at the moment of its answer.", t.round*len(t.writes)))
 	}
-	t.find(StateInside, Passed, "A fresh process on its files answered as the app did.")
-	t.find(WritesFirst, Passed, fmt.Sprintf("The files held each of %d writes at the moment of its answer.", t.round*len(t.writes)))
 	return nil
 }
 

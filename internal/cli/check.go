@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +27,7 @@ const reportColumns = 100
 type checkFlags struct {
 	requests, importDir   string
 	strict, write, asJSON bool
+	earlyWait             time.Duration
 }
 
 func newCheckCommand() *cobra.Command {
@@ -53,6 +55,8 @@ func newCheckCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&f.requests, "requests", "", "the `file` of sample requests (default: NAME.requests.yaml beside NAME.yaml)")
 	cmd.Flags().StringVar(&f.importDir, "import", "", "start from a copy of the files in this `directory`")
+	cmd.Flags().DurationVar(&f.earlyWait, "early-wait", appcheck.DefaultEarlyWait,
+		"with early_start, how long the app must wait for its state")
 	cmd.Flags().BoolVar(&f.strict, "strict", false, "also fail if anything that the spec relies on has a warning")
 	cmd.Flags().BoolVar(&f.write, "write", false, "put what is recommended into the spec's file")
 	cmd.Flags().BoolVar(&f.asJSON, "json", false, "print JSON")
@@ -67,6 +71,9 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) error {
 	samples, advice, err := f.samples(file)
 	if err != nil {
 		return usageError{err}
+	}
+	if f.earlyWait <= 0 {
+		return usagef("--early-wait must be more than zero")
 	}
 	if err := checkImportDir(f.importDir); err != nil {
 		return err
@@ -119,7 +126,7 @@ func (f *checkFlags) try(ctx context.Context, file specFile, samples []appcheck.
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	config := appcheck.Config{Spec: file.Spec, Samples: samples, Dir: filepath.Join(dir, "trial")}
+	config := appcheck.Config{Spec: file.Spec, Samples: samples, EarlyWait: f.earlyWait, Dir: filepath.Join(dir, "trial")}
 	if config.Image, err = unpackImage(ctx, file, dir); err != nil {
 		return nil, file.unusableImage(err)
 	}

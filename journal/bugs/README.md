@@ -648,14 +648,16 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A release that opened the wrong store passed for want of a baseline](a-wrong-store-passed-for-want-of-a-baseline.md)
 - [A planned stop did not wait for a start that followed a crash](a-stop-did-not-wait-for-a-second-start.md)
 - [A job's time was given up during a slow start](a-job-was-given-up-during-a-slow-start.md)
-- [`check` passed an app that `kill -9` empties](check-passed-an-app-that-a-kill-empties.md) (open)
-- [`check` passed what it had not compared](check-passed-what-it-had-not-compared.md) (open)
+- [`check` passed an app that `kill -9` empties](check-passed-an-app-that-a-kill-empties.md)
+- [`check` passed what it had not compared](check-passed-what-it-had-not-compared.md)
+- [`check` did not try three things that a spec vouches for](check-did-not-try-all-that-was-vouched-for.md)
+- [The API took routes that cannot match](the-api-took-routes-that-cannot-match.md)
 - [A chain of redirects that came back to a URL looped for ever](a-chain-of-redirects-that-returned-looped.md) (open)
 - [A proxy for HTTP stayed at a node that was cut off](a-proxy-for-http-stayed-at-a-cut-off-node.md)
-- [`init --compose` made no directory for an inner volume or a `tmpfs`](compose-made-no-mount-points.md) (open)
 - [What an app sent to another service as it stopped was dropped at its exit](a-last-call-was-dropped-at-exit.md)
 - [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md)
 - [A reader showed half of a gRPC call](a-reader-showed-half-of-a-grpc-call.md)
+- [`init --compose` made no directory for an inner volume or a `tmpfs`](compose-made-no-mount-points.md)
 - [A job's time is skipped if a crashed primary is elected again](a-job-is-skipped-after-one-crash.md) (open)
 - [A service stayed down if its app ended just as a job or a command started](a-stop-beside-a-starting-job-wedges-the-service.md)
 - [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md)

@@ -1,4 +1,4 @@
-# `check` passed an app that `kill -9` empties (open)
+# `check` passed an app that `kill -9` empties
 
 **How it showed.** `check` said "Does it survive kill -9? Yes", called the app safe to replicate, and exited 0. The first failover under 16 writers then erased 28 of 31 acknowledged notes, in each of two runs.
 With samples that have no login, it fails the same app.
@@ -18,6 +18,10 @@ It also passes with no login, if the read's response has the time in it, or with
 **Cause.** `trial.damage` in `internal/appcheck/crash.go` knows only a 5xx, and a response that is word for word the one from before the first repeated write.
 That one is taken after the `once` samples and the import, and is compared with no noise. Any other loss passes.
 
-**To try.** Hold each moment against what had been acknowledged by then. A status that no fresh process has given between requests is damage, and so is the response of an app on an empty directory.
+**Fix.** The reads are sent after every write of the stream, so each moment lies between two known responses. The process that starts on it must give one of them, or a mixture.
+A refusal or a shorter response fails. Any other is untested, since a lost value and half-done work look alike. The primary's response after three idle seconds counts too, for a job that has ended.
+Comparing with an app on an empty directory was not enough: it misses a store that loses only its end.
 
-**Tests.** None yet.
+**Cost.** One more round of reads for each write. An app whose half-done write shows a state of its own is untested.
+
+**Tests.** `TestAStoreThatAKillEmptiesIsNeverPassed`.

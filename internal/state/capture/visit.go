@@ -23,7 +23,7 @@ type Visit struct {
 	decided chan struct{}
 	// refused may be read once decided is closed.
 	refused bool
-	reached atomic.Bool
+	calls   atomic.Int64
 }
 
 // Expect begins the visit of an app that has yet to run. isApp tells its threads from all others,
@@ -35,7 +35,10 @@ func (s *Standby) Expect(isApp func(thread int) bool) *Visit {
 }
 
 // Reached reports whether the app has tried to look at its state.
-func (v *Visit) Reached() bool { return v.reached.Load() }
+func (v *Visit) Reached() bool { return v.Calls() > 0 }
+
+// Calls counts those of the app's that have had to wait.
+func (v *Visit) Calls() int64 { return v.calls.Load() }
 
 // Refuse fails the app's calls, those that are waiting included. Until then it cannot be killed.
 func (v *Visit) Refuse() { v.decide.Do(func() { v.refused = true; close(v.decided) }) }
@@ -66,7 +69,7 @@ func (fs *fileSystem) admitsVisitor(in *fuse.InHeader) bool {
 	if ownThread := unix.Tgkill(os.Getpid(), int(in.Pid), 0) == nil; ownThread || !v.isApp(int(in.Pid)) {
 		return true
 	}
-	v.reached.Store(true)
+	v.calls.Add(1)
 	select {
 	case <-v.decided:
 		return !v.refused

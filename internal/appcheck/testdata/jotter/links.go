@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 )
 
@@ -29,14 +30,24 @@ func serveLinks() {
 		w.WriteHeader(http.StatusFound)
 	})
 	http.HandleFunc("POST /voucher", func(http.ResponseWriter, *http.Request) { replace("/data/voucher", []byte("new")) })
-	http.HandleFunc("GET /redeem", func(http.ResponseWriter, *http.Request) {
+	openStore := sync.OnceFunc(func() { replace("/data/opened", []byte(rand.Text())) })
+	http.HandleFunc("GET /redeem", func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("opens") != "" {
+			openStore()
+		}
 		if text, _ := os.ReadFile("/data/voucher"); string(text) == "new" {
 			replace("/data/voucher", []byte("spent"))
+			_, _ = fmt.Fprint(w, r.FormValue("code"))
 		}
 	})
 	http.HandleFunc("POST /signup", func(http.ResponseWriter, *http.Request) { replace("/accounts", []byte("ada")) })
 	http.HandleFunc("GET /me", func(w http.ResponseWriter, r *http.Request) {
 		_, _ = fmt.Fprint(w, r.Header.Get("X-User"))
+	})
+	http.HandleFunc("POST /order", func(w http.ResponseWriter, r *http.Request) {
+		if _, err := r.Cookie("session"); err != nil || r.Header.Get("X-Csrf-Token") == "" {
+			w.WriteHeader(http.StatusForbidden)
+		}
 	})
 	second, err := net.Listen("tcp", ":9000")
 	must(err)

@@ -8,6 +8,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -32,6 +33,9 @@ func main() {
 		serveLines(os.Getenv("FLAW"))
 	case "links":
 		serveLinks()
+	case "pages":
+		servePages()
+		serveFragileStore()
 	case "outside":
 		n.path = "/notes"
 	case "wrong-directory":
@@ -55,7 +59,9 @@ func main() {
 		}
 		http.HandleFunc("POST /job", startJob)
 		http.HandleFunc("GET /job", showJob)
-	case "late":
+	case "impatient":
+		n.memory = loadImpatiently(n.path)
+	case "late", "loads-at-start":
 		n.memory, _ = os.ReadFile(n.path)
 	case "ticks-from-the-start":
 		replace("/data/tick", []byte(rand.Text()))
@@ -66,7 +72,7 @@ func main() {
 				replace("/data/tick", []byte(rand.Text()))
 			}
 		}()
-	case "ticks":
+	case "ticks", "ticks-and-counts":
 		file, err := os.OpenFile("/data/tick", os.O_CREATE|os.O_WRONLY, 0o644)
 		must(err)
 		go func() {
@@ -83,7 +89,7 @@ func main() {
 }
 
 func (n *notes) load() []byte {
-	if n.flaw == "memory" || n.flaw == "late" {
+	if slices.Contains([]string{"memory", "late", "impatient", "loads-at-start"}, n.flaw) {
 		return n.memory
 	}
 	text, _ := os.ReadFile(n.path)
@@ -109,7 +115,7 @@ func (n *notes) list(w http.ResponseWriter, _ *http.Request) {
 		_, _ = w.Write(n.memory)
 	case "logs-reads":
 		must(os.WriteFile("/data/logs/access", fmt.Append(nil, n.requests), 0o644))
-	case "counts-reads":
+	case "counts-reads", "ticks-and-counts":
 		must(os.WriteFile("/data/hits", fmt.Append(nil, n.requests), 0o644))
 	case "makes-sessions":
 		must(os.WriteFile("/data/session-"+rand.Text(), []byte("guest"), 0o644))
