@@ -98,6 +98,9 @@ func TestAJobThatMayBeMeantToRunOnceIsRefused(t *testing.T) {
 		"a seed in a server's folder": {
 			services: shop + "job: {image: plain, restart: 'no', command: sh -c 'server/seed && date'}", refusal: once,
 		},
+		"a plain name there": {
+			services: shop + "job: {image: plain, restart: 'no', command: node server/demo.js}", refusal: once,
+		},
 		"a plain depends_on": {
 			services: fmt.Sprintf(awaits, "started", "migrate"), refusal: once, want: "job runs until-done at 0",
 		},

@@ -86,7 +86,8 @@ func (s *service) passesOnlyFlags() bool {
 }
 
 func (s *service) seemsWorker() bool {
-	return !s.seemsJob() && (s.hasHealthCheck() || namesWorker.MatchString(s.Name+" "+s.commandLine()))
+	words := s.Name + " " + dataPath.ReplaceAllString(s.commandLine(), " ")
+	return !s.seemsJob() && (s.hasHealthCheck() || namesWorker.MatchString(words))
 }
 
 // seemsRepeatable reports whether each step of its command is of a kind that does no harm twice. An image's own
