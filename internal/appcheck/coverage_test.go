@@ -22,7 +22,10 @@ func TestAStoreThatAKillEmptiesIsNeverPassed(t *testing.T) {
 		"beside noise":    {add + "{request: 'GET /store?noise=id'}", appcheck.Failed},
 		"with older data": {signUp + add + "{request: GET /store}", appcheck.Failed},
 		"at the same size": {
-			signUp + "{request: 'POST /store?only=1', body: '{n}'}, {request: GET /store}", appcheck.Untested,
+			signUp + "{request: 'POST /store?only=1', body: '{n}'}, {request: GET /store}", appcheck.Failed,
+		},
+		"or so that it looks half done": {
+			add + "{request: PUT /page, body: '{n}'}, {request: 'GET /store?noise=sum'}", appcheck.Warned,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -53,14 +53,11 @@ func (t *trial) tryCrashes(ctx context.Context) error {
 		return err
 	}
 	ended, tried, noises := time.Now(), 0, make([]noise, len(t.reads))
-	settled := sync.OnceValue(func() []*answer {
-		notify.Sleep(ctx, idleWatch-time.Since(ended)) // Run sees the end of ctx
-		return t.readAll(t.primary)
-	})
+	marks := t.newLandmarks(ctx, ended)
 	for ; tried < len(moments) && (tried < minCrashes || time.Since(ended) < crashBudget); tried++ {
 		if err := t.withSuccessor(ctx, moments[tried].View, midWrite, func(next *successor) error {
 			answers := t.readAll(next.App)
-			if err := t.judgeMoment(ctx, next, moments[tried], answers, settled); err != nil {
+			if err := t.judgeMoment(ctx, next, moments[tried], answers, marks); err != nil {
 				return err
 			}
 			return t.compareLiveAmidWrites(ctx, next, answers, live[tried], noises)

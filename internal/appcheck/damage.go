@@ -1,15 +1,55 @@
 package appcheck
 
 // After a crash in mid-write, a read may show the data as before that write, as after it, or a mixture of the two.
-// Anything less is a loss, and anything else cannot be told from one.
+// Anything less is a loss. So is what the app shows with no data. Anything new is taken for work that was half done.
 
 import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
 )
+
+// allEmptied is the moment of a successor that finds nothing in its files.
+const allEmptied = "with its files emptied"
+
+// landmarks are further answers to the reads. Each is got only if it is needed.
+type landmarks struct {
+	// settled are the primary's, once its background work has had time to end.
+	settled func() []*answer
+	// emptied are those of a process with no data, or nil if that does not start.
+	emptied func() []*answer
+	// past are the primary's before each moment that has been tried.
+	past [][]*answer
+}
+
+func (t *trial) newLandmarks(ctx context.Context, writesEnded time.Time) *landmarks {
+	return &landmarks{
+		settled: sync.OnceValue(func() []*answer {
+			notify.Sleep(ctx, idleWatch-time.Since(writesEnded)) // Run sees the end of ctx
+			return t.readAll(t.primary)
+		}),
+		emptied: sync.OnceValue(func() []*answer {
+			now := t.volume.View()
+			defer now.Close()
+			answers, _ := t.readFresh(ctx, now, allEmptied) // an app may well refuse such files
+			return answers
+		}),
+	}
+}
+
+// answersTo picks those to one read.
+func answersTo(read int, all ...[]*answer) (picked []*answer) {
+	for _, answers := range all {
+		if answers != nil {
+			picked = append(picked, answers[read])
+		}
+	}
+	return picked
+}
 
 // fit is how an answer after a crash stands to those that the app gave with none.
 type fit int
@@ -59,20 +99,14 @@ func (n noise) fit(got *answer, sound []*answer) fit {
 }
 
 // judgeMoment holds the answers of next, which has started on a moment's files, against what was acknowledged by then.
-// Settled gives the primary's answers once its background work has had time to end.
-func (t *trial) judgeMoment(
-	ctx context.Context, next *successor, m moment, got []*answer, settled func() []*answer,
-) error {
+func (t *trial) judgeMoment(ctx context.Context, next *successor, m moment, got []*answer, marks *landmarks) error {
+	marks.past = append(marks.past, m.before)
 	sound := [][]*answer{m.before, m.after}
 	worst := func() (read int, found fit) {
 		for i := range t.reads {
-			var answers []*answer
-			for _, all := range sound {
-				answers = append(answers, all[i])
-			}
 			known := t.covered[i].noise
 			known.fromEitherEnd = true
-			if f := known.fit(got[i], answers); f > found && (!t.excused[i] || got[i].broken()) {
+			if f := known.fit(got[i], answersTo(i, sound...)); f > found && (!t.excused[i] || got[i].broken()) {
 				read, found = i, f
 			}
 		}
@@ -86,7 +120,7 @@ func (t *trial) judgeMoment(
 		func() error { notify.Sleep(ctx, clockPatience); return learn() },
 		func() error { return t.restart(ctx, next, midWrite) },
 		learn,
-		func() error { sound = append(sound, settled()); return nil },
+		func() error { sound = append(sound, marks.settled()); return nil },
 	} {
 		if _, found := worst(); found == fits {
 			return nil
@@ -98,7 +132,7 @@ func (t *trial) judgeMoment(
 	if found == fits {
 		return nil
 	}
-	return t.reportMisfit(i, found, got[i], m.before[i])
+	return t.reportMisfit(i, found, got[i], answersTo(i, sound...), marks)
 }
 
 // relearnNoise replaces what is known of each read's noise. The grain stays, since a coarser one could cover a loss.
@@ -113,21 +147,26 @@ func (t *trial) relearnNoise(learnt []noise, got, again []*answer) {
 }
 
 // reportMisfit returns an error for a loss.
-func (t *trial) reportMisfit(i int, found fit, got, before *answer) error {
+func (t *trial) reportMisfit(i int, found fit, got *answer, sound []*answer, marks *landmarks) error {
 	read, known := t.reads[i], t.covered[i].noise
 	seen := fmt.Sprintf("%s gave %s", read.Request, got.quote(excerptWords))
-	if d := known.differ(got, before); d != nil {
+	if d := known.differ(got, sound[0]); d != nil {
 		seen = d.describe(read, "the next process", "the app before that write")
 	}
+	isShown := func(a *answer) bool { return known.differInContent(got, a) == nil }
 	switch {
 	case t.covered[i].mayHideData() && !got.turnedDown():
 		t.find(Recovers, Untested, t.gap())
-	case t.covered[i].shown() && known.differInContent(got, t.first[i]) == nil:
+	case t.covered[i].shown() && isShown(t.first[i]):
 		return &recoveryError{midWrite, fmt.Errorf("%s. So it answered as it did before any write", seen)}
-	case found == showsLess:
+	case found == showsLess || slices.ContainsFunc(answersTo(i, marks.emptied()), isShown):
 		return &recoveryError{midWrite, fmt.Errorf("%s. So it had lost what it had acknowledged", seen)}
+	case known.fit(got, slices.Concat(sound, answersTo(i, t.first, marks.emptied()), answersTo(i, marks.past...))) == fits:
+		t.find(Recovers, Untested, fmt.Sprintf("After kill -9 %s, %s. A part of that is as it was earlier, or with no "+
+			"data. It may be harmless work that was half done, but lost data would look the same.", midWrite, seen))
+	case t.Finding(Recovers).Outcome == "":
+		t.find(Recovers, Warned, fmt.Sprintf("After kill -9 %s, %s. The finished write did not show that either, "+
+			"so a failover can leave work that is half done.", midWrite, seen))
 	}
-	t.find(Recovers, Untested, fmt.Sprintf("After kill -9 %s, %s. The finished write did not show that either. "+
-		"It may be harmless work that was half done, but lost data would look the same.", midWrite, seen))
 	return nil
 }

@@ -213,7 +213,7 @@ func (s *stage) withSuccessor(ctx context.Context, at *volume.View, when string,
 	}
 	defer next.view.Close()
 	if when != asReader {
-		if err := s.emptyDisposable(next.view); err != nil {
+		if err := s.emptyFiles(next.view, when == allEmptied); err != nil {
 			return err
 		}
 	}
@@ -253,11 +253,11 @@ func (s *successor) recovered() (bool, error) {
 	return len(changes) > 0, err
 }
 
-// emptyDisposable tests the spec's word: if such a file held data, the fresh process will lack it.
-func (s *stage) emptyDisposable(view *volume.View) error {
+// emptyFiles empties all, or else the disposable ones. If such a file held data, the fresh process will lack it.
+func (s *stage) emptyFiles(view *volume.View, all bool) error {
 	files, err := listFiles(view)
 	for name, inode := range files {
-		if slices.Contains(s.cfg.Spec.Disposable, path.Base(name)) {
+		if all || slices.Contains(s.cfg.Spec.Disposable, path.Base(name)) {
 			err = cmp.Or(err, view.Truncate(inode, 0, 0))
 		}
 	}

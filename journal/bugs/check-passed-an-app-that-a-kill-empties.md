@@ -19,9 +19,10 @@ It also passes with no login, if the read's response has the time in it, or with
 That one is taken after the `once` samples and the import, and is compared with no noise. Any other loss passes.
 
 **Fix.** The reads are sent after every write of the stream, so each moment lies between two known responses. The process that starts on it must give one of them, or a mixture.
-A refusal or a shorter response fails. Any other is untested, since a lost value and half-done work look alike. The primary's response after three idle seconds counts too, for a job that has ended.
-Comparing with an app on an empty directory was not enough: it misses a store that loses only its end.
+A refusal fails, as does a shorter response, or that of an app whose files are emptied. One with a part from an earlier state is untested. Anything new gets a warning: calling that untested turned away an app that shows a checksum of several files.
+The primary's response after three idle seconds counts too, for a job that has ended.
+Comparing with an app with no data would not be enough alone: it misses a store that loses only its end.
 
-**Cost.** One more round of reads for each write. An app whose half-done write shows a state of its own is untested.
+**Cost.** One more round of reads for each write. An app whose half-done write shows a state of its own gets a warning.
 
 **Tests.** `TestAStoreThatAKillEmptiesIsNeverPassed`.

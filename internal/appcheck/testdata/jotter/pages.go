@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,6 +27,9 @@ func decorate(w http.ResponseWriter, r *http.Request, text string) {
 		_, _ = fmt.Fprintf(w, "<h1>Page</h1><p>%s %s</p>", text, tip)
 	case "joined":
 		_, _ = fmt.Fprintf(w, `{"page": "%x.%s"}`, text, rand.Text())
+	case "sum":
+		page, _ := os.ReadFile(pagePath)
+		_, _ = fmt.Fprintf(w, "%x", sha256.Sum256(append(page, text...)))
 	case "id":
 		_, _ = fmt.Fprintln(w, text, rand.Text())
 	default:
