@@ -666,4 +666,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A replica's full disk stops a service's writes, though a spare node has room (open)](a-full-replica-is-not-replaced-by-a-spare-node.md)
 - [With `scratch`, `readers: live` shows half of a job that holds its lock](scratch-lets-readers-show-half-of-a-locked-job.md)
 - [After all members restart, a copy on an old disk answers before it has caught up (open)](an-old-disk-answers-before-it-has-caught-up.md)
-- [A damaged entry in a running backup's log keeps ending its member (open)](a-damaged-log-keeps-ending-its-member.md)
+- [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)

@@ -124,7 +124,8 @@ func (g *Group) sources() []id.Node {
 // they commit. There are none, and from is past through, while committed ones come first.
 func (g *Group) Uncommitted(taken id.Index) (from, through id.Index) {
 	c := &g.copy
-	if taken = max(taken, c.applied.Index); g.err != nil || g.lead != nil || c.led != 0 || !c.present || taken < g.commit {
+	readable, follows := g.err == nil && !g.damaged, g.lead == nil && c.led == 0 && c.present
+	if taken = max(taken, c.applied.Index); !readable || !follows || taken < g.commit {
 		return 1, 0
 	}
 	return taken + 1, g.log.Last()
