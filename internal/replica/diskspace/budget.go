@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -75,6 +76,8 @@ type Budget struct {
 	Growth Growth
 
 	overdrawnBytes atomic.Int64
+	// refusedBytes is the body of the last write for which the disk had no room, until it has.
+	refusedBytes atomic.Int64
 	// roomyBytes is the size of the state when there was last room for its writes.
 	roomyBytes atomic.Int64
 	// largeCutBytes is the size of a cut that was too large for the log's limit, until the log is within that again.
@@ -87,24 +90,31 @@ type Budget struct {
 	refusingSince atomic.Pointer[time.Time]
 }
 
-// pinnedLog has the sizes of a primary's log at which another member's disk is half used up by its own, and wholly.
+// pinnedLog has two sizes of a primary's log. At the first, some other member's disk is half used up by its own log.
+// At the second, the disk of a voter that the quorum needs is wholly used up.
 type pinnedLog struct{ fillingBytes, fullBytes int64 }
 
 // Heard takes what the other members that are running have told a primary. While fewer than f of them have a copy,
-// no log is truncated (I7), and the smallest of their disks may fill before the log reaches its limit.
+// no log is truncated (I7), and their disks may fill before the log reaches its limit.
 func (r *Budget) Heard(f int, others []Disk) {
 	r.Growth.hear(others)
 	copies, ownBytes, pinned := 0, r.LogBytes(), &pinnedLog{math.MaxInt64, math.MaxInt64}
+	var votersFullBytes []int64
 	for _, d := range others {
 		if d.HasCopy {
 			copies++
 		}
 		capacity := max(LogCapacity(d.LogBytes, d.FreeBytes), culpritBytes)
 		pinned.fillingBytes = min(pinned.fillingBytes, ownBytes+capacity/2-d.LogBytes)
-		pinned.fullBytes = min(pinned.fullBytes, ownBytes+capacity-d.LogBytes)
+		if d.Votes {
+			votersFullBytes = append(votersFullBytes, ownBytes+capacity-d.LogBytes)
+		}
 	}
 	if copies >= f {
 		pinned = nil
+	} else if voters := len(votersFullBytes); voters > 0 {
+		slices.Sort(votersFullBytes)
+		pinned.fullBytes = votersFullBytes[max(0, voters-f)]
 	}
 	r.pinned.Store(pinned)
 }
@@ -147,29 +157,29 @@ func (r *Budget) RetainBytes(freeBytes int64) int64 {
 	return min(r.LimitBytes(), max(0, freeBytes+r.LogBytes()-2*WriteReserveBytes)/4)
 }
 
-// ForWrite returns why a write that needs so much room should be refused, or nil.
-func (r *Budget) ForWrite(neededBytes int64) error {
+// ForWrite returns why a request should be refused, or nil.
+func (r *Budget) ForWrite(d Demand) error {
 	switch pinned := r.pinned.Load(); {
-	case r.FreeBytes() < WriteReserveBytes+neededBytes:
+	case !d.Fits(r.FreeBytes()):
+		if d.BodyBytes > 0 && d.BodyBytes <= usualBodyBytes {
+			r.refusedBytes.Store(d.BodyBytes)
+		}
 		return ErrDiskFull
+	case d.Class == Delete && Room(Write, r.FreeBytes(), 0) < 0: // The disk's need comes before the log's limit.
 	case r.LogBytes() > r.fullLogBytes(), pinned != nil && r.LogBytes() > pinned.fullBytes:
 		return errLogFull
 	}
 	return nil
 }
 
-// HeadroomBytes is how much earlier than a small service one with such a state gives way.
-func HeadroomBytes(stateBytes int64) int64 { return min(stateBytes/4, maxHeadroomBytes) }
-
-// NeededForWrite returns the room that a write needs beyond the reserve. A queued one must fit into
-// what the queue leaves, since only its delivery gives the queue's room back.
-func NeededForWrite(bodyBytes, stateBytes int64, queued bool) int64 {
-	const copies = 2 // in the state and in the log
-	headroomBytes := HeadroomBytes(stateBytes)
-	if queued {
-		headroomBytes = min(headroomBytes, (QueueReserveBytes-WriteReserveBytes)/4)
+// Wanted returns the write that a primary's disk must fit, or else the primary should leave it: the last that was
+// refused, for as long as that would be refused again, and otherwise the smallest.
+func (r *Budget) Wanted(stateBytes int64) Demand {
+	d := Demand{Write, stateBytes, r.refusedBytes.Load()}
+	if d.Fits(r.FreeBytes()) {
+		r.refusedBytes.CompareAndSwap(d.BodyBytes, 0)
 	}
-	return copies*bodyBytes + headroomBytes
+	return d
 }
 
 // TenantHeadroomBytes is how much earlier again every step comes for a tenant that has so much of the disk.
@@ -181,19 +191,11 @@ func TenantHeadroomBytes(heldBytes int64) int64 {
 // being refused, and still it has gone on filling the disk. No other app is told,
 // since its error would be saved as a request's answer, where another node has room.
 func (r *Budget) Crowded(stateBytes int64) bool {
-	free := r.FreeBytes() - HeadroomBytes(stateBytes)
-	if free >= WriteReserveBytes || r.roomyBytes.Load() == 0 {
+	roomBytes := Room(Write, r.FreeBytes(), stateBytes)
+	if roomBytes >= 0 || r.roomyBytes.Load() == 0 {
 		r.roomyBytes.Store(stateBytes)
 	}
-	return free < FloorBytes && stateBytes-r.roomyBytes.Load() >= culpritBytes
-}
-
-// ForDelete is ForWrite for a request that is likely to free space, and so may dip into the reserve.
-func (r *Budget) ForDelete() error {
-	if err := r.ForWrite(0); !errors.Is(err, ErrDiskFull) || r.FreeBytes() < FloorBytes+overdraftBytes {
-		return err
-	}
-	return nil
+	return roomBytes < -runningBytes && stateBytes-r.roomyBytes.Load() >= culpritBytes
 }
 
 // ForProposal is ForEntry at a primary, which alone can stop a log from growing. cutBytes is
@@ -213,7 +215,7 @@ func (r *Budget) ForProposal(entryBytes int, cutBytes int64) error {
 
 // ForEntry returns why the log cannot take so many more bytes, or nil.
 func (r *Budget) ForEntry(bytes int) error {
-	if r.FreeBytes() >= FloorBytes {
+	if Room(Entry, r.FreeBytes(), 0) >= 0 {
 		r.overdrawnBytes.Store(0)
 		r.refusingSince.Store(nil)
 		return nil
@@ -228,7 +230,7 @@ func (r *Budget) ForEntry(bytes int) error {
 // Exhausted reports whether entries have been refused for too long to hope for a checkpoint's help.
 func (r *Budget) Exhausted() bool {
 	since := r.refusingSince.Load()
-	return since != nil && time.Since(*since) >= floorPatience && r.FreeBytes() < FloorBytes
+	return since != nil && time.Since(*since) >= floorPatience && Room(Entry, r.FreeBytes(), 0) < 0
 }
 
 // ForCopy returns the free disk that a node needs to be given a copy of a state.

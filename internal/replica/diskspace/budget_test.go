@@ -18,6 +18,7 @@ func TestAMemberGivesWayInStepsAsItsDiskFills(t *testing.T) {
 		}
 		var free int64
 		r := &Budget{FreeBytes: func() int64 { return free }, Log: logs.Log("s"), LimitBytes: func() int64 { return 1 << 30 }}
+		takes := func(class Class, bodyBytes int64) bool { return r.ForWrite(Demand{class, 0, bodyBytes}) == nil }
 		const entryBytes = overdraftBytes/2 + 1
 		for _, step := range []struct {
 			freeMiB, retainMiB                   int64
@@ -34,7 +35,7 @@ func TestAMemberGivesWayInStepsAsItsDiskFills(t *testing.T) {
 			free = step.freeMiB << 20
 			got := step
 			got.retainMiB, got.entry = r.RetainBytes(free)>>20, r.ForEntry(entryBytes) == nil
-			got.upload, got.write, got.remove = r.ForWrite(1<<30) == nil, r.ForWrite(0) == nil, r.ForDelete() == nil
+			got.upload, got.write, got.remove = takes(Write, 512<<20), takes(Write, 0), takes(Delete, 0)
 			if r.Exhausted() {
 				t.Errorf("at %d MiB it leaves without waiting", step.freeMiB)
 			}
@@ -42,7 +43,7 @@ func TestAMemberGivesWayInStepsAsItsDiskFills(t *testing.T) {
 			if got.leaves = r.Exhausted(); got != step {
 				t.Errorf("got %+v, want %+v", got, step)
 			}
-			if err := r.ForWrite(0); err != nil && !errors.Is(err, ErrDiskFull) {
+			if err := r.ForWrite(Demand{Class: Write}); err != nil && !errors.Is(err, ErrDiskFull) {
 				t.Errorf("at %d MiB the reason is %v", step.freeMiB, err)
 			}
 		}
@@ -82,15 +83,15 @@ func TestOnlyALargeCutOrAnExtensionRaisesTheLimitOfTheLog(t *testing.T) {
 			t.Fatalf("a cut was stopped at %d MiB, where no checkpoint can help it", cutBytes>>20)
 		}
 	}
-	if r.ForProposal(partBytes, partBytes) != nil || r.ForWrite(0) != nil {
+	if r.ForProposal(partBytes, partBytes) != nil || r.ForWrite(Demand{Class: Write}) != nil {
 		t.Error("the writes after a large cut are refused")
 	}
-	for r.ForWrite(0) == nil {
+	for r.ForWrite(Demand{Class: Write}) == nil {
 		if !propose(partBytes) || r.LogBytes() > largeBytes+minLogSlackBytes+2*partBytes {
 			t.Fatalf("writes are still taken with %d MiB of log", r.LogBytes()>>20)
 		}
 	}
-	if r.LimitLogTo(2 * r.LogBytes()); r.ForWrite(0) != nil || !r.PastUsualLimit() {
+	if r.LimitLogTo(2 * r.LogBytes()); r.ForWrite(Demand{Class: Write}) != nil || !r.PastUsualLimit() {
 		t.Error("an extension has no effect")
 	}
 }

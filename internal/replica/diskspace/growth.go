@@ -3,6 +3,8 @@ package diskspace
 import (
 	"errors"
 	"sync"
+
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 // ErrReplicaFull refuses the writes of a service that is filling a replica's disk.
@@ -10,10 +12,11 @@ var ErrReplicaFull = errors.New("a replica's disk is full, and no other member h
 
 // Disk is what another member of a primary's group has said of its node's disk.
 type Disk struct {
+	Node id.Node
 	// RoomBytes is what a copy could have of it, including what it has.
 	RoomBytes           int64
 	FreeBytes, LogBytes int64
-	HasCopy             bool
+	HasCopy, Votes      bool
 }
 
 // Growth stops a service before it fills the disks of copies that could not be replaced. Their nodes' other
@@ -24,9 +27,10 @@ type Disk struct {
 type Growth struct {
 	mu     sync.Mutex
 	others []Disk
-	// roomyBytes is the size of the state when the others last had room, and askedBytes at the last ask.
-	roomyBytes, askedBytes int64
-	begun                  bool
+	last   Demand
+	// These are sizes of the state: when every copy last had room, when enough members last had, and at the last ask.
+	fittedBytes, roomyBytes, askedBytes int64
+	begun                               bool
 }
 
 func (g *Growth) hear(others []Disk) {
@@ -35,34 +39,52 @@ func (g *Growth) hear(others []Disk) {
 	g.others = others
 }
 
-// ForWrite returns why a write that needs so much room should be refused, given that the group needs f other copies.
+// ForWrite returns why a request should be refused, given that the group needs f other copies.
 // With ask, the state has grown so much that the members should be asked again.
-func (g *Growth) ForWrite(f int, stateBytes, neededBytes int64) (ask bool, err error) {
+func (g *Growth) ForWrite(f int, d Demand) (ask bool, err error) {
+	if d.Class == Delete {
+		return false, nil
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.begun {
-		g.roomyBytes, g.askedBytes, g.begun = stateBytes, stateBytes, true
+	if g.last = d; !g.begun {
+		g.fittedBytes, g.roomyBytes, g.askedBytes, g.begun = d.StateBytes, d.StateBytes, d.StateBytes, true
 	}
-	if ask = stateBytes-g.askedBytes >= culpritBytes; ask || stateBytes < g.askedBytes {
-		g.askedBytes = stateBytes
+	if ask = d.StateBytes-g.askedBytes >= culpritBytes; ask || d.StateBytes < g.askedBytes {
+		g.askedBytes = d.StateBytes
 	}
-	if !g.endangersCopies(f, stateBytes, neededBytes) {
-		g.roomyBytes = stateBytes
-	} else if stateBytes-g.roomyBytes >= culpritBytes {
+	short, roomy := g.judge(d)
+	if len(short) == 0 {
+		g.fittedBytes = d.StateBytes
+	}
+	if len(short) == 0 || roomy >= f {
+		g.roomyBytes, g.fittedBytes = d.StateBytes, min(g.fittedBytes, d.StateBytes)
+	} else if d.StateBytes-g.roomyBytes >= culpritBytes {
 		err = ErrReplicaFull
 	}
 	return ask, err
 }
 
-func (g *Growth) endangersCopies(f int, stateBytes, neededBytes int64) bool {
-	short, roomy := 0, 0
-	for _, d := range g.others {
+// Outgrown returns the copies whose disks the state is filling. They include all for which writes are being refused.
+func (g *Growth) Outgrown(stateBytes int64) []id.Node {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.begun || stateBytes-g.fittedBytes < culpritBytes {
+		return nil
+	}
+	short, _ := g.judge(Demand{Write, stateBytes, min(g.last.BodyBytes, usualBodyBytes)})
+	return short
+}
+
+// judge returns the copies that have no room for a request, and how many members have room, or could take a copy.
+func (g *Growth) judge(d Demand) (short []id.Node, roomy int) {
+	for _, disk := range g.others {
 		switch {
-		case d.HasCopy && d.RoomBytes-stateBytes < WriteReserveBytes+neededBytes:
-			short++
-		case d.HasCopy || d.RoomBytes >= ForCopy(stateBytes):
+		case disk.HasCopy && !d.Fits(disk.RoomBytes-d.StateBytes):
+			short = append(short, disk.Node)
+		case disk.HasCopy || disk.RoomBytes >= ForCopy(d.StateBytes):
 			roomy++
 		}
 	}
-	return short > 0 && roomy < f
+	return short, roomy
 }

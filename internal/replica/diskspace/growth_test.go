@@ -11,21 +11,22 @@ func TestAServiceStopsGrowingBeforeItFillsACopyThatItNeeds(t *testing.T) {
 		others   []Disk
 		stopsMiB int64
 	}{
-		"no room elsewhere":        {1, []Disk{copyWith(400), witnessWith(200)}, 176},
+		"no room elsewhere":        {1, []Disk{copyWith(400), witnessWith(200)}, 147},
 		"some room at the witness": {1, []Disk{copyWith(400), witnessWith(800)}, 416},
 		"another copy with room":   {1, []Disk{copyWith(400), copyWith(9000)}, lastMiB},
-		"one of two that it needs": {2, []Disk{copyWith(400), copyWith(9000)}, 176},
+		"one of two that it needs": {2, []Disk{copyWith(400), copyWith(9000)}, 147},
 		"no copy left to fill":     {1, []Disk{witnessWith(400)}, lastMiB},
 	} {
 		var g Growth
 		g.hear(group.others)
 		stateMiB := int64(0)
 		for ; stateMiB < lastMiB; stateMiB++ {
-			if _, err := g.ForWrite(group.f, stateMiB*mib, 0); err != nil {
+			if _, err := g.ForWrite(group.f, Demand{Write, stateMiB * mib, 0}); err != nil {
 				break
 			}
 		}
-		if _, afterDelete := g.ForWrite(group.f, 0, 0); stateMiB != group.stopsMiB || afterDelete != nil {
+		_, afterDelete := g.ForWrite(group.f, Demand{Class: Write})
+		if stateMiB != group.stopsMiB || afterDelete != nil {
 			t.Errorf("%s: it stops at %d MiB, and once it is empty gets %v", name, stateMiB, afterDelete)
 		}
 	}
@@ -36,14 +37,14 @@ func TestAServiceThatDoesNotGrowOutlivesAReplicasFullDisk(t *testing.T) {
 	var g Growth
 	g.hear([]Disk{{RoomBytes: stateBytes + FloorBytes, HasCopy: true}})
 	for range 3 {
-		if _, err := g.ForWrite(1, stateBytes, HeadroomBytes(stateBytes)); err != nil {
+		if _, err := g.ForWrite(1, Demand{Write, stateBytes, 0}); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 func TestAQueueThatHasFilledTheDiskCanStillDeliver(t *testing.T) {
-	if needed := NeededForWrite(16<<20, 1<<40, true); WriteReserveBytes+needed > QueueReserveBytes {
-		t.Errorf("a delivery needs %d MiB beyond the reserve, which the queue does not leave", needed>>20)
+	if !(Demand{Delivery, 1 << 40, 16 << 20}).Fits(QueueReserveBytes) {
+		t.Error("a delivery needs more than the queue leaves")
 	}
 }

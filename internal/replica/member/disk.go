@@ -87,7 +87,7 @@ func (n *Node) FileHeadroomOf(tenant id.Tenant) int64 {
 
 // FileRoomOf returns how much a tenant's scratch files may still grow. It may be negative.
 func (n *Node) FileRoomOf(tenant id.Tenant) int64 {
-	return n.FreeBytes() - diskspace.ImageReserveBytes - n.FileHeadroomOf(tenant)
+	return diskspace.Room(diskspace.Stock, n.FreeBytes(), 0) - n.FileHeadroomOf(tenant)
 }
 
 // BeginUpload returns how much of [Node.FileRoomOf] an image or an import that a tenant sends must leave for others', and what to call once it has ended.

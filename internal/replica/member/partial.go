@@ -35,7 +35,7 @@ func (m *Member) FeedPartialCopy(ctx context.Context, stream io.ReadWriteCloser)
 		switch {
 		case !m.view.Load().standing.mayAnswer:
 			return errMayNotAnswer
-		case freeBytes() < diskspace.ImageReserveBytes:
+		case diskspace.Room(diskspace.Stock, freeBytes(), 0) < 0:
 			return diskspace.ErrDiskFull
 		}
 		return nil

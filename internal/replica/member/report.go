@@ -84,8 +84,10 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	if releases := m.releases.Load(); releases != nil && releases.Current.ReadersWithdrawn {
 		r.Warnings = append(r.Warnings, release.ReadersNotice)
 	}
+	var noRoom error
 	if v.lead != nil {
 		r.Plan, r.AwaitsPermit = v.store.Plan(), v.lead.Reconciler.AwaitsPermit()
+		r.Warnings, noRoom = append(r.Warnings, v.lead.Reconciler.RoomWarnings()...), v.lead.Reconciler.OwnRoom()
 		if outside := v.lead.OutsideState(); outside.Found() {
 			r.Redundant, r.UnreplicatedFiles, r.Warnings = false, outside.Files, append(r.Warnings, outside.Warning())
 		} else if doubt := v.lead.Doubt(leader.DoubtAge); doubt.Found() {
@@ -129,8 +131,8 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	}
 	r.BytesWritten, r.BytesShipped, r.LedgerBytes = stats.BytesWritten, stats.BytesShipped, stats.LedgerBytes
 	r.Cuts, r.UnquietCuts, r.Queued, r.Serving = stats.Cuts, stats.UnquietCuts, stats.Queued, stats.Healthy
-	if err := v.run.space.ForWrite(0); err != nil {
-		r.Problem = "writes are refused: " + err.Error()
+	if noRoom != nil {
+		r.Problem = "writes are refused: " + noRoom.Error()
 	} else if stats.AppError != nil {
 		r.Problem = stats.AppError.Error()
 	} else if err := v.run.checkSpread(); err != nil && stats.Healthy && !m.Sandbox.Creating() {

@@ -34,17 +34,16 @@ const (
 	restPerSleepingScrub = 9
 )
 
-// roomForWrite is [diskspace.Budget.ForWrite] for the primary. A full disk wakes the
+// roomForWrite returns why the primary must refuse a request for want of disk. A full disk wakes the
 // reconciler, which may find a member with more space.
-func (r *run) roomForWrite(l *Lead, req *exchange.Request, stateBytes int64) error {
+func (r *run) roomForWrite(l *Lead, req *exchange.Request) error {
+	class := diskspace.Write
 	if req.Method == http.MethodDelete {
-		return r.space.ForDelete()
+		class = diskspace.Delete
+	} else if req.Queued {
+		class = diskspace.Delivery
 	}
-	neededBytes := diskspace.NeededForWrite(req.Body.Len(), stateBytes, req.Queued)
-	err := r.space.ForWrite(neededBytes)
-	if err == nil {
-		return l.Reconciler.RoomAtReplicas(neededBytes)
-	}
+	err := l.Reconciler.RoomForWrite(class, req.Body.Len())
 	if errors.Is(err, diskspace.ErrDiskFull) && r.node.Clock()-time.Duration(r.diskFullAt.Load()) >= diskFullInterval {
 		r.diskFullAt.Store(int64(r.node.Clock()))
 		r.changed.Broadcast()

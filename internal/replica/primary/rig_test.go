@@ -165,7 +165,7 @@ func (r *rig) failOver() {
 				cachedChanges: &r.cachedChanges, unsavable: &r.unsavable, sidecars: len(s.Sidecars),
 			}, nil
 		},
-		RoomForWrite: func(*exchange.Request, int64) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
+		RoomForWrite: func(*exchange.Request) error { return nil }, RoomForEntry: func(int, int64) error { return nil },
 		Report: func(string, string) {},
 	})
 	if err != nil {

@@ -28,7 +28,7 @@ func (r *Reconciler) leaveFullDisk() error {
 	for _, n := range g.Nodes {
 		stays := !n.Draining && n.Name != g.Plan.Drop || n.Unfit == ""
 		if n.Name != r.cfg.Self && n.Voter && n.Down == 0 && n.HasCopy && stays {
-			hasSpace[n.Name] = canTakeOver(r.ask(ctx, n.Name))
+			hasSpace[n.Name] = r.canTakeOver(r.ask(ctx, n.Name))
 		}
 	}
 	return r.handOver("", func(patience context.Context) error {
@@ -52,7 +52,8 @@ func (r *Reconciler) leaveIfCutOff(ctx context.Context, g mover.Group) (left boo
 		if other.Name != g.Primary && other.Voter && other.HasCopy && other.Down == 0 &&
 			!other.Draining && other.Name != g.Plan.Drop {
 			report := r.ask(ctx, other.Name)
-			reachesEnough[other.Name] = !report.LacksImage && report.FreeBytes >= diskspace.WriteReserveBytes &&
+			takesWrites := diskspace.Room(diskspace.Write, report.FreeBytes, r.stateBytes()) >= 0
+			reachesEnough[other.Name] = !report.LacksImage && takesWrites &&
 				r.reachesEnough(g, other.Name, func(node id.Node) bool { return slices.Contains(report.Alive, node) })
 		}
 	}

@@ -58,7 +58,7 @@ func (r *Reconciler) leaveLimpingNode(ctx context.Context) error {
 	for _, n := range g.Nodes {
 		if n.Voter && n.HasCopy && r.isRefuge(ctx, g, n) {
 			r.cfg.Health.Fled.Store(true)
-			fit[n.Name] = canTakeOver(r.ask(ctx, n.Name)) && !r.cutOff(g, n.Name)
+			fit[n.Name] = r.canTakeOver(r.ask(ctx, n.Name)) && !r.cutOff(g, n.Name)
 		}
 	}
 	err := r.handOver("", func(patience context.Context) error {

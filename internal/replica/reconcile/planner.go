@@ -225,7 +225,7 @@ func (r *Reconciler) restart() placement.Restart {
 // ForPlanner turns what the mover knows of a node into what the planner needs to.
 func ForPlanner(n mover.Node, topology telemetry.Topology, stateBytes int64) placement.Node {
 	free, known := topology.Free[n.Name]
-	full := known && free.DiskBytes < 2*diskspace.WriteReserveBytes
+	full := known && !diskspace.CanLead(free.DiskBytes, stateBytes)
 	if n.NoRoom { // The node has said so of this service, whose tenant may not have all that is free.
 		free.DiskBytes = 0
 	}

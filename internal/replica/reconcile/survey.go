@@ -215,7 +215,7 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 		}
 		if r := s.reports[n.Name]; r.answered && now.Sub(r.askedAt) < reportMemory {
 			n.NoRoom = !r.Group.HasCopy && r.RoomBytes < diskspace.ForCopy(f.StateBytes)
-			n.RefusesWrites = r.Running && r.FreeBytes < diskspace.WriteReserveBytes
+			n.RefusesWrites = r.Running && diskspace.Room(diskspace.Write, r.FreeBytes, f.StateBytes) < 0
 			n.LacksImage = r.askedAt.Sub(r.hadImageAt) >= awaitImageFor
 			n.BarelyFits = n.Voter && diskspace.BarelyFits(f.StateBytes, r.RoomBytes, r.LogBytes)
 		}
