@@ -7,6 +7,7 @@ The reviewers and testers that these pages mention were language models that had
 | State | |
 |---|---|
 | [Capture](capture.md) | How do you take a cut that `kill -9` could have left, `mmap` included? |
+| [One account of the disk](disk-account.md) | Who gives way as a disk fills, and who then looks for room? |
 | [Round trips to the mount](round-trips.md) | Why are apps that open many files slow, and where should the server wait for them? |
 | [The volume](volume.md) | How are versions kept, so that sealing one copies nothing? |
 | [Deltas](deltas.md) | How does 50 KB of changed pages become 1 KB, knowing no file format? |

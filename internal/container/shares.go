@@ -29,12 +29,17 @@ type Shares struct {
 // shareOf gives a tenant a quarter of something, and all of them half.
 func shareOf(whole int64) fair.Share { return fair.Share{Each: whole / 4, All: whole / 2} }
 
+// NodeMemoryBytes returns the machine's memory, or the present limit of the caller's control group if that is less.
+func NodeMemoryBytes() int64 {
+	if own, err := cgroup.ForContainers("."); err == nil {
+		return min(MachineBytes(), own.MemoryLimit())
+	}
+	return MachineBytes()
+}
+
 // MachineShares returns the shares of a node that is started from the caller's control group.
 func MachineShares() Shares {
-	memoryBytes := MachineBytes()
-	if own, err := cgroup.ForContainers("."); err == nil {
-		memoryBytes = min(memoryBytes, own.MemoryLimit())
-	}
+	memoryBytes := NodeMemoryBytes()
 	// From the second number of tcp_mem on, the kernel shrinks every socket's buffers. A network
 	// namespace hides it, and by default it is a sixteenth of the memory.
 	poolBytes := cmp.Or(sysctl("net/ipv4/tcp_mem", 1)*int64(os.Getpagesize()), MachineBytes()/16)

@@ -139,6 +139,7 @@ func (h *Host) keepTime(ctx context.Context) {
 			m.Tick(freeBytes)
 		}
 		h.ShareHeap(members)
+		h.CountNames(members)
 		h.ShareDisk(members)
 		h.Flaps.Look(time.Now(), h.Catalog.Nodes(), h.Peers.Alive)
 		if err := h.Logs.Reclaim(h.Unwanted()); err != nil {

@@ -662,8 +662,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A service stayed down if its app ended just as a job or a command started](a-stop-beside-a-starting-job-wedges-the-service.md)
 - [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md)
 - [One node's damaged image kept a stopped service from starting](a-failed-release-repairs-no-image.md)
-- [A primary with a nearly full disk refuses all writes, and never hands over (open)](a-nearly-full-primary-never-hands-over.md)
-- [A replica's full disk stops a service's writes, though a spare node has room (open)](a-full-replica-is-not-replaced-by-a-spare-node.md)
 - [With `scratch`, `readers: live` shows half of a job that holds its lock](scratch-lets-readers-show-half-of-a-locked-job.md)
+- [A primary with a nearly full disk refused all writes, and never handed over](a-nearly-full-primary-never-hands-over.md)
+- [A replica's full disk stopped a service's writes, though a spare node had room](a-full-replica-is-not-replaced-by-a-spare-node.md)
+- [A full witness stopped writes that had a quorum without it](a-full-witness-stopped-a-quorum.md)
+- [One service's files ended small nodes](one-services-files-ended-small-nodes.md)
 - [After all members restart, a copy on an old disk answers before it has caught up (open)](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)

@@ -1,4 +1,4 @@
-# A replica's full disk stops a service's writes, though a spare node has room (open)
+# A replica's full disk stopped a service's writes, though a spare node had room
 
 **How it showed.** A growing service stopped at 424 MiB, and every write then got 503 `full` for the 100 s that were watched. Its primary had 3 GiB free, and a fourth site 3.9 GiB.
 No copy was begun there. `status` said "Redundant: yes" with no notice, and there was no event.
@@ -11,9 +11,11 @@ No copy was begun there. `status` said "Redundant: yes" with no notice, and ther
 1. Start four sites. Give the primary's and the farthest 4 GiB, and the backup's and the witness's 900 MiB.
 2. Append 4 MiB in each write. If the witness has 4 GiB too, the state reaches 900 MiB.
 
-**Cause.** [`diskspace.Growth`](a-growing-service-filled-its-replicas-disks.md) looks for room only among the members. It stops writes while the backup still has over 256 MiB free.
-So the backup never reaches the floor or leaves, and the mover, which replaces only a copy that is down or unfit, sees a sound group.
+**Cause.** [`diskspace.Growth`](a-growing-service-filled-its-replicas-disks.md) stopped writes while the backup still had over 256 MiB free.
+So the backup never reached the floor or left, and the mover saw a sound group.
 
-**To try.** Count a copy for which `Growth` refuses writes as unfit. Have `status` name its node.
+**Fix.** `Growth` names the copies that the state is outgrowing. The reconciler [plans to drop one](../disk-account.md) if f+1 other sites have a copy or room for one, and `status` names its node.
 
-**Tests.** None yet.
+**Cost.** If no member has room, writes are refused until the new copy has begun. A copy that an operator added is dropped in the same way.
+
+**Tests.** `TestACopyThatTheStateOutgrowsIsReplacedAtASpareNode`, `TestRandomConsumersOfUnequalDisksStopNothingForGood`.

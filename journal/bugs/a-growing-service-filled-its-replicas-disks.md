@@ -11,6 +11,6 @@ A neighbour of 1 MiB lost its quorum, and the service could not take a `DELETE`.
 It goes by the reports that it collects every 5 s, and after each 32 MiB of growth. Only a service that has grown by 32 MiB since there was room is refused,
 so a disk that something else fills still costs only its node's part. Having large replicas leave earlier was not built: the service would still lose its quorum.
 
-**Cost.** Earlier refusals. A replica that another member can replace may still fill, and its node's other members then wait until [it is erased](a-full-disk-never-healed.md).
+**Cost.** Earlier refusals. They [lasted though a spare node had room](a-full-replica-is-not-replaced-by-a-spare-node.md).
 
 **Tests.** `TestAServiceThatIsFillingItsOnlyReplicasDiskIsRefused`, `TestAServiceStopsGrowingBeforeItFillsACopyThatItNeeds`.

@@ -1,4 +1,4 @@
-# A primary with a nearly full disk refuses all writes, and never hands over (open)
+# A primary with a nearly full disk refused all writes, and never handed over
 
 **How it showed.** A service with 400 MiB of state did not grow. Its primary's node had about 320 MiB free, and its backup's over 1.8 GiB.
 All 288 writes of 8 bytes in 90 s got 503 `full`, at every gateway. The primary stayed, `status` said "Redundant: yes" with no notice, and there was no event.
@@ -12,10 +12,10 @@ That breaks P52: a full disk is to cost its node's part, and not the service.
 2. Run `driftwell dev fill-disk a --leave 300MiB`. Or inject no fault: give a only 1,200 MiB, and let a second service grow there until it is refused.
 3. Send small writes to the first service. With `--leave 200MiB` the primary hands over at once, and they succeed.
 
-**Cause.** `roomForWrite` refuses below `WriteReserveBytes` plus `HeadroomBytes`, which is a quarter of the state. But `Reconciler.diskIsFull` asks `ForWrite(0)`, without that headroom.
-Between the two lines nothing calls `leaveFullDisk`. From 2 GiB of state that gap runs from 256 to 768 MiB free. A smaller neighbour that grows is stopped inside it, and so leaves the disk there.
-`seekRoom` assumes that a service in the gap has filled the disk itself.
+**Cause.** Writes were refused below the reserve, plus a quarter of the state, plus twice the body. The reconciler looked for another node only below the reserve. Between the two lines nothing acted.
 
-**To try.** Hand over unless the service itself has grown, as `diskspace.Growth` already tells. Have `status` say that writes are refused.
+**Fix.** Both now ask [one account](../disk-account.md), as do the choice of the next primary, the planner and `status`.
 
-**Tests.** None yet.
+**Cost.** A service that itself fills its primary's disk now moves too, where it used to stay and be refused.
+
+**Tests.** `TestAPrimaryLeavesADiskThatIsAboveTheReserveAndRefusesItsWrites`, `TestRandomConsumersOfUnequalDisksStopNothingForGood`.

@@ -52,6 +52,8 @@ const (
 	// storePath takes a second, and then puts as many KiB as its query says in the file "stored".
 	// sizePath answers with the KiB in the file that its query names.
 	storePath, sizePath = "/store", "/size"
+	// linksPath makes as many long symbolic links as it may, up to 16 MiB, and answers with the MiB that it made.
+	linksPath = "/links"
 	// dumpEnv is how many KiB the app saves in the file "dump" in its stop_grace, unless its mount is held.
 	dumpEnv = "DUMP_KIB"
 	// numberDumpsEnv gives each dump a name of its own.
@@ -343,6 +345,11 @@ func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answ
 		kib, _ := strconv.Atoi(query)
 		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Body: exchange.NewBody(nil)}, p.store("stored", kib)
 	}
+	if req.URI == linksPath {
+		bytes, err := p.call(true, makeLinks)
+		body := exchange.NewBody([]byte(strconv.Itoa(bytes >> 20)))
+		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Body: body}, err
+	}
 	if name, asks := strings.CutPrefix(req.URI, sizePath+"?"); asks {
 		var attr volume.Attr
 		_, err := p.call(false, func(v *volume.View) (int, error) { attr, _ = v.Lookup(volume.RootInode, name); return 0, nil })
@@ -413,6 +420,16 @@ func (p *process) store(name string, kib int) error {
 		_, err = f.WriteAt(data, 0)
 	}
 	return err
+}
+
+func makeLinks(v *volume.View) (bytes int, err error) {
+	link := volume.NewFile{Mode: syscall.S_IFLNK | 0o777, Target: strings.Repeat("x", 4000)}
+	for ; err == nil && bytes < 16<<20; bytes += len(link.Target) {
+		if _, err = v.Create(volume.RootInode, strconv.Itoa(bytes), link, 0); errors.Is(err, syscall.ENOSPC) {
+			return bytes, nil
+		}
+	}
+	return bytes, err
 }
 
 func (*process) Working(bool) bool          { return false }

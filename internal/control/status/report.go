@@ -106,6 +106,8 @@ type Report struct {
 	Alive []id.Node `json:",omitempty"`
 	// FreeBytes is free on the node's disk, and RoomBytes what a copy of the service could have of it.
 	FreeBytes, RoomBytes int64
+	// NameLimitBytes is how much memory the names of the service's files could have there. Zero sets no limit.
+	NameLimitBytes int64 `json:",omitempty"`
 	// Site is where the node is now, which need not be where it joined the group.
 	Site id.Site
 	// Unfit says why the member should be replaced though it may be up, and LacksImage that its copy could not run the app, for want of that or of a mount.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/namememory"
 )
 
 // ShareHeap stops as many of tenants' members as must be for the rest to be within [Config.Heap], and lets those
@@ -51,3 +52,22 @@ func (m *Member) measureHeap() int64 {
 	}
 	return m.heapBytes
 }
+
+// CountNames brings the account of the copies' names up to date. It is called as [Node.ShareHeap] is.
+func (n *Node) CountNames(members []*Member) {
+	if n.MemoryBytes == nil {
+		return
+	}
+	held := make(map[*namememory.Share]int64, len(members))
+	for _, m := range members {
+		held[m.names] = 0
+		if s := m.view.Load().store; s != nil {
+			held[m.names] = s.Stats().NameBytes
+		}
+	}
+	n.names.SetMemory(n.MemoryBytes())
+	n.names.Recount(held)
+}
+
+// NameLimitBytes is [namememory.Share.LimitBytes] for a service that has no member here.
+func (n *Node) NameLimitBytes() int64 { return n.names.NewShare().LimitBytes() }

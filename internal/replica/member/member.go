@@ -35,6 +35,7 @@ import (
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/namememory"
 	"github.com/driftwell/driftwell/internal/replica/overload"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
@@ -112,6 +113,7 @@ type Member struct {
 	// noHeap is why no run may begin, if so. It and heapBytes are set by [Node.ShareHeap].
 	noHeap    atomic.Pointer[error]
 	heapBytes int64
+	names     *namememory.Share
 	// These are set by [Node.ShareDisk].
 	volumeBytes    int64
 	volumeMeasured bool
@@ -146,6 +148,7 @@ func New(node *Node, record catalog.Service) *Member {
 		ID: record.ID, node: node, files: node.Files(record.ID), logger: node.Logger.With("service", record.ID.String()),
 		flood: fair.FloodLimit{Node: &node.activity}, done: make(chan struct{}),
 		next: view{state: lifecycle.Stopped, standing: &standing{}}, timerAt: lifecycle.Never,
+		names: node.names.NewShare(),
 	}
 	m.overload.Usage, m.overload.Report, m.Gateways.Report = m.usage, m.Record, m.Record
 	m.Sandbox = &sandbox.Sandbox{

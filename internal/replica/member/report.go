@@ -21,7 +21,7 @@ func (m *Member) Report() (r status.Report) {
 	r.AppTimes, r.Stopped = m.leaderMemory.AppTimes(), m.Spec().Stopped
 	r.WouldArchive = m.node.Archives.Archives(*m.Spec())
 	r.LacksArchiveStore = m.node.Archives == nil || m.node.Archives.Cluster == nil
-	r.App = m.node.Usage.Apps()[m.ID.Name]
+	r.App, r.NameLimitBytes = m.node.Usage.Apps()[m.ID.Name], m.names.LimitBytes()
 	v := m.view.Load()
 	if v.run == nil {
 		if failure := m.failure.Load(); failure != nil {

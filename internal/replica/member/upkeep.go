@@ -40,6 +40,7 @@ func (r *run) roomForWrite(l *Lead, req *exchange.Request) error {
 	class := diskspace.Write
 	if req.Method == http.MethodDelete {
 		class = diskspace.Delete
+		r.names.Relieve()
 	} else if req.Queued {
 		class = diskspace.Delivery
 	}

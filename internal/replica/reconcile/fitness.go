@@ -64,6 +64,7 @@ func (r *Reconciler) AskMembers() {
 		}
 	}
 	r.outlooks.Store(&outlooks)
+	r.noteMemories(reports)
 	filled := r.noteDisks(reports)
 	moved := !slices.EqualFunc(nodes, r.nodes(), func(a, b catalog.Node) bool { return a.Site == b.Site })
 	relinked := r.cfg.Links.look(time.Now(), reports, r.cfg.Peers.Alive)

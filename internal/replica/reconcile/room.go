@@ -7,11 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/namememory"
 )
 
 // seekRoomAfter is how long a disk must be full to be worth a copy elsewhere, and the time between searches for a node.
@@ -115,7 +117,9 @@ func (r *Reconciler) hasCopiesWithout(ctx context.Context, g mover.Group, node i
 
 // fitsCopy reports whether a node would take a copy, and have spareBytes more than that needs.
 func (r *Reconciler) fitsCopy(report status.Report, spareBytes int64) bool {
-	return report.RoomBytes >= diskspace.ForCopy(r.stateBytes())+spareBytes && !report.Declines && report.Unfit == ""
+	hasDisk := report.RoomBytes >= diskspace.ForCopy(r.stateBytes())+spareBytes
+	hasMemory := namememory.FitsCopy(r.cfg.Store.Stats().NameBytes, report.NameLimitBytes)
+	return hasDisk && hasMemory && !report.Declines && report.Unfit == ""
 }
 
 // isChanging reports whether there is a plan, or a copy is on its way.
@@ -172,4 +176,15 @@ func (r *Reconciler) noteDisks(reports map[id.Node]status.Report) (look bool) {
 	r.cfg.Space.Heard(r.cfg.Spec().F, disks)
 	slices.Sort(out)
 	return !slices.Equal(*r.outOfDisk.Swap(&out), out) || len(r.cfg.Space.Growth.Outgrown(r.stateBytes())) > 0
+}
+
+// noteMemories takes the other members' reports.
+func (r *Reconciler) noteMemories(reports map[id.Node]status.Report) {
+	var limits []int64
+	for _, said := range reports {
+		if said.Running && said.Group.Kind == driver.Full {
+			limits = append(limits, said.NameLimitBytes)
+		}
+	}
+	r.cfg.Names.HeardOfReplicas(limits)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/replica/namememory"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -44,6 +45,7 @@ type Facts struct {
 	Spec       *spec.Spec
 	Plan       mover.Plan
 	StateBytes int64
+	NameBytes  int64
 	LogFilling bool
 	Members    []driver.MemberStatus
 	// Key is set for an instance, whose spec has the same name as all the others'.
@@ -214,10 +216,11 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 			n.Health = f.Health(n.Name)
 		}
 		if r := s.reports[n.Name]; r.answered && now.Sub(r.askedAt) < reportMemory {
-			n.NoRoom = !r.Group.HasCopy && r.RoomBytes < diskspace.ForCopy(f.StateBytes)
+			hasMemory := namememory.FitsCopy(f.NameBytes, r.NameLimitBytes)
+			n.NoRoom = !r.Group.HasCopy && (r.RoomBytes < diskspace.ForCopy(f.StateBytes) || !hasMemory)
 			n.RefusesWrites = r.Running && diskspace.Room(diskspace.Write, r.FreeBytes, f.StateBytes) < 0
+			n.BarelyFits = n.Voter && hasMemory && diskspace.BarelyFits(f.StateBytes, r.RoomBytes, r.LogBytes)
 			n.LacksImage = r.askedAt.Sub(r.hadImageAt) >= awaitImageFor
-			n.BarelyFits = n.Voter && diskspace.BarelyFits(f.StateBytes, r.RoomBytes, r.LogBytes)
 		}
 	}
 	s.failures = slices.DeleteFunc(s.failures, func(f failure) bool { return !now.Before(f.until) })

@@ -112,7 +112,14 @@ func (w *View) checkMetaQuota(dir Inode, bytes int64) error {
 	if dir.UnderRoot() && w.draft.metaBytes[dir.tree()]+bytes > w.metaLimit(w.quota()) {
 		return syscall.ENOSPC
 	}
-	return w.checkQuota(dir, bytes)
+	if err := w.checkQuota(dir, bytes); err != nil {
+		return err
+	}
+	asks := w.isWriter && dir.UnderRoot() && w.volume.mayGrowNames != nil
+	if asks && !w.volume.mayGrowNames(w.draft.metaBytes[dir.tree()], bytes) {
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 // checkLongerNames is lenient, because an app that is short of room must still be able to rename its files.

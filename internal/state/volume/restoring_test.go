@@ -19,3 +19,12 @@ func TestARestoreBoundsTheMemoryOfScatteredBlocks(t *testing.T) {
 	}
 	expectError(t, "scattered blocks", err, syscall.ENOSPC)
 }
+
+func TestANodesWantOfMemoryRefusesNoNamesThatAreRestored(t *testing.T) {
+	_, head := newHead(t, crashdisk.New(1), Options{MayGrowNames: func(int64, int64) bool { return false }})
+	done := head.Restoring()
+	writeFile(head, RootInode, "stored", nil)
+	done()
+	writeFile(head, SystemInode, "ledger", nil)
+	expectError(t, "a new file", errorOf(head.Create(RootInode, "new", NewFile{}, 1)), syscall.ENOSPC)
+}
