@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/reconcile"
@@ -109,7 +110,8 @@ func (m *Member) describeLead(v *view, r *status.Report) {
 	}
 	if v.lead != nil && v.lead.AwaitsInheritance() { // It has no app, and is as ready as it can be once it has spread.
 		r.Serving, r.Problem = true, ""
-		if err := cmp.Or(v.run.space.ForWrite(0), v.run.checkSpread()); err != nil {
+		least := diskspace.Demand{Class: diskspace.Write} // The copy that it replaces has yet to free its room.
+		if err := cmp.Or(v.run.space.ForWrite(least), v.run.checkSpread()); err != nil {
 			r.Redundant, r.Problem = false, err.Error()
 		}
 		return
