@@ -84,7 +84,7 @@ lint: setup $(LINT)
 ## unit: every package but the cluster tests, under the race detector
 # The slowest packages go first. A few tests take minutes each under that detector, and are left to e2e, which runs
 # them without it, and to soak.
-SLOW_UNDER_RACE := TestASecondGroupThatKeepsRestarting|TestACopyThatIsTooOldToPlace|TestAnInstanceFaresAs
+SLOW_UNDER_RACE := TestASecondGroupThatKeepsRestarting|TestACopyThatIsTooOldToPlace|TestAnInstanceFaresAs|ThatTheStateOutgrows
 unit: can-test
 	all=$$(go list ./...) && \
 		go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m -skip '$(SLOW_UNDER_RACE)' \
