@@ -658,7 +658,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md)
 - [A reader showed half of a gRPC call](a-reader-showed-half-of-a-grpc-call.md)
 - [`init --compose` made no directory for an inner volume or a `tmpfs`](compose-made-no-mount-points.md)
-- [A job's time is skipped if a crashed primary is elected again](a-job-is-skipped-after-one-crash.md) (open)
+- [A job's time was skipped if a crashed primary was elected again](a-job-is-skipped-after-one-crash.md)
 - [A service stayed down if its app ended just as a job or a command started](a-stop-beside-a-starting-job-wedges-the-service.md)
 - [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md)
 - [One node's damaged image kept a stopped service from starting](a-failed-release-repairs-no-image.md)

@@ -1,17 +1,15 @@
-# A job's time is skipped if a crashed primary is elected again
+# A job's time was skipped if a crashed primary was elected again
 
-**Open. Found by** an independent test of the operator's tools at 0b975d79.
+**Found by** an independent test of the operator's tools at 0b975d79.
 
-**Seen:** a daily job did not run. `jobs` showed no run, and tomorrow as its next time, and there was no `job-failed` event.
+**Seen:** with its replica down, the primary's node was killed just before a daily job's time, and started a second after it. The job did not run, and nothing said so.
 
-1. Start three sites, and deploy a service with a daily job.
-2. Run `dev stop` for its replica's node.
-3. Run `dev kill` for the primary's node half a second before the job's time, and `dev start` a second after it.
+**Cause:** there were two. Each restart that a group committed began a new epoch, as if it might have lost claims. And only a claim wrote the epoch into the book, so before a job's first run each process took its own start for the epoch's.
 
-The service comes back by itself, and the witness runs throughout. The same happens if the primary and the replica crash together. If the replica stays up, the job runs late.
-[The page](../../docs/schedule.md#what-is-promised) promises that, unless all of the members restart at once.
+**Fix:** the configuration records which restarts rest only on memos and proofs, and those begin no epoch. A primary that is awake commits a new epoch at once.
 
-**Cause:** by reading, a restarted member that is elected commits a restart, which begins a new `jobs.Epoch`, though the witness has never stopped.
-Its `Noticed` is no earlier than the start of that process, so `Book.Enter` counts each time in the outage as claimed.
+**Cost:** a field in the group's configuration and one in the memo, from cluster version 4, and one commit in each epoch.
+If most voters lose power, a missed time is still skipped, though one has stayed up: their disks may be old, and to repeat a time is worse.
+By reading, a member that recovers, and then reboots cleanly before its restart commits, forgets its doubt.
 
-**To try:** begin an epoch only where a claim can have been lost. There is no test yet.
+**Test:** `TestATimeThatACrashMissesRunsLateUnlessADiskMayBeOld`, `TestAFirstTimeThatFallsInARestartRunsLate`, `TestOnlyARestartOnTrustIsDoubtful`.

@@ -100,3 +100,35 @@ func TestATimeDuringTheFirstDeployDoesNotCount(t *testing.T) {
 		}
 	})
 }
+
+func TestATimeThatACrashMissesRunsLateUnlessADiskMayBeOld(t *testing.T) {
+	for name, tc := range map[string]struct {
+		replicaReturns, losesPower bool
+	}{"the primary": {}, "both copies": {replicaReturns: true}, "a power cut": {replicaReturns: true, losesPower: true}} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c := newCluster(t, 1, 3)
+				c.create(specWith("1h", "schedule: [{cron: '1 * * * *', command: [tidy]}]\n"))
+				first, due := c.awaitRedundant(), time.Now().Truncate(time.Hour).Add(time.Minute)
+				time.Sleep(time.Until(due) - 100*time.Millisecond)
+				victims, strike := c.machines[:2], c.killProcess
+				if tc.losesPower {
+					victims, strike = c.machines, c.powerOff
+				}
+				for _, m := range victims {
+					strike(m)
+				}
+				time.Sleep(time.Second)
+				for _, m := range victims {
+					if m == first || tc.replicaReturns {
+						c.boot(m)
+					}
+				}
+				time.Sleep(time.Minute)
+				if last := c.lastRun(first); (last == nil) != tc.losesPower {
+					t.Errorf("the last run is %+v", last)
+				}
+			})
+		})
+	}
+}

@@ -106,6 +106,7 @@ func (r *Configuration) codeTagged(c wire.Codec) {
 	c.TaggedRecord(3, len(r.TermsAt) > 0, func(c wire.Codec) {
 		wire.List(c, &r.TermsAt, func(at *Position) { at.code(c) })
 	})
+	c.TaggedRecord(4, r.Lossless.Through > 0, r.Lossless.code)
 	c.EndTagged()
 }
 

@@ -100,6 +100,8 @@ type Configuration struct {
 	// TermsAt gives the terms of the log's latest entries, oldest first: each lasts from its index until the next one's.
 	// It may be empty.
 	TermsAt []Position
+	// Lossless tells which of the Restarts have undone no commit.
+	Lossless Lossless `json:",omitzero"`
 
 	// tagged says that it is encoded with tagged fields, as all are that were proposed at cluster version 3 or later.
 	tagged bool

@@ -38,12 +38,13 @@ const (
 
 // memo is what a run leaves for the next one on the same machine.
 type memo struct {
-	member       id.Member // zero unless the next run may resume
-	restartedIn  id.Term   // the term of the last restart that a run knew of while it held that ID
-	restartAfter id.Term
-	runs         []Boot // that have had this memo, oldest first
-	heard        map[id.Member]Boot
-	holders      []id.Node // of the proof that the last run with the ID left, if it did
+	member        id.Member // zero unless the next run may resume
+	restartedIn   id.Term   // the term of the last restart that a run knew of while it held that ID
+	restartAfter  id.Term
+	losslessAfter id.Term // the same, if that restart has undone nothing
+	runs          []Boot  // that have had this memo, oldest first
+	heard         map[id.Member]Boot
+	holders       []id.Node // of the proof that the last run with the ID left, if it did
 }
 
 func (m *memo) code(c wire.Codec) {
@@ -60,6 +61,7 @@ func (m *memo) code(c wire.Codec) {
 		}
 	})
 	codeTaggedNodes(c, 1, &m.holders)
+	wire.TaggedNumber(c, 2, &m.losslessAfter)
 	c.EndTagged()
 }
 
@@ -101,6 +103,9 @@ func (g *Group) loadMemo() {
 			earlier := found.runs[max(len(found.runs)+1-maxMemoRuns, 0):]
 			m.member, m.restartedIn, m.runs = found.member, found.restartedIn, append(earlier, g.options.Boot)
 			m.holders, g.restartAfter = found.holders, found.restartAfter
+			if m.losslessAfter = found.losslessAfter; found.losslessAfter != found.restartAfter {
+				g.doubtfulAfter = found.restartAfter
+			}
 		}
 	}
 	g.storeMemo()
@@ -161,8 +166,12 @@ func (g *Group) advanceMemo() {
 	}
 	restartedIn := g.newest().Restarts.Latest().Term
 	current := m.member == g.self && m.restartedIn == restartedIn && m.restartAfter == g.restartAfter
-	if !current && g.synced >= m.soundAt {
-		m.member, m.restartedIn = g.self, restartedIn
+	var losslessAfter id.Term
+	if g.mayCallLossless() {
+		losslessAfter = g.restartAfter
+	}
+	if current = current && m.losslessAfter == losslessAfter; !current && g.synced >= m.soundAt {
+		m.member, m.restartedIn, m.losslessAfter = g.self, restartedIn, losslessAfter
 		g.storeMemo()
 	}
 	g.advanceIntroductions()

@@ -40,7 +40,7 @@ func (m *Member) epoch() (_ string, known bool) {
 	}
 	after := func(restartNonce uint64) string { return fmt.Sprint(m.ID, " ", restartNonce) }
 	m.jobs.Foresee(after(group.NextRestart.Nonce), group.NextRestart.Causes)
-	return after(group.Configuration.Restarts.Latest().Nonce), true
+	return after(group.Configuration.LastDoubtfulRestart()), true
 }
 
 func (m *Member) tickJobs(v *view) {
