@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/version"
@@ -21,6 +22,12 @@ func (l *Leader) alarmOf(release id.Release) statecheck.Alarm {
 	return statecheck.LoadAlarm(view, l.cfg.Sandbox.Service, release)
 }
 
+// reportAlarm records an event of the watcher's.
+func (l *Leader) reportAlarm(kind, message string) {
+	l.cfg.Sandbox.Record(kind, message)
+	notify.Wake(l.alarmed)
+}
+
 // keepAlarm commits what a primary's app is seen to write outside `state`, until that primary ends.
 func (l *Leader) keepAlarm(p *primary.Primary, watcher *statecheck.Watcher) {
 	committed := l.alarmOf(p.Release())
@@ -34,6 +41,7 @@ func (l *Leader) keepAlarm(p *primary.Primary, watcher *statecheck.Watcher) {
 		case <-p.Done():
 			return
 		case <-ticks:
+		case <-l.alarmed:
 		}
 		alarm := inherited
 		if seen := watcher.Seen(DoubtAge); seen != "" {

@@ -73,7 +73,7 @@ func (l *Leader) watchedLaunch(
 		return s
 	}
 	watcher := statecheck.New(statecheck.Config{
-		Spec: launcher.Spec, Mount: mount, HasData: l.hasData, Report: l.cfg.Sandbox.Record,
+		Spec: launcher.Spec, Mount: mount, HasData: l.hasData, Report: l.reportAlarm,
 		Writes:  func() uint64 { return stats().Writes },
 		Sockets: func() uint64 { return stats().Sockets },
 	})

@@ -53,3 +53,20 @@ func TestASlowClockRepeatsNoTimeWhoseClaimWasLost(t *testing.T) {
 		s.expect("02:00")
 	})
 }
+
+func TestAFastClockAtALostPrimaryRepeatsNoTime(t *testing.T) {
+	if testkit.KnownBug(t, `it ran for .*T01:00:00Z\], want \[\]`) {
+		return
+	}
+	hourly(t, func(s *service) {
+		s.skew.Store(int64(5 * time.Minute))
+		s.live(56 * time.Minute)
+		s.expect("01:00")
+		testkit.Check(s.t, jobs.Remove(s.head))
+		s.epoch = "restored"
+		s.skew.Store(0)
+		s.failOver()
+		s.live(10 * time.Minute)
+		s.expect()
+	})
+}

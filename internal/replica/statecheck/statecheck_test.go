@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // fake is a primary's app and mount.
@@ -213,5 +215,18 @@ func TestFilesThatAreTooManyToListAreInDoubt(t *testing.T) {
 	f.writes++
 	if !f.watcher.Doubt(0).Found() {
 		t.Error("a write may have changed any of them")
+	}
+}
+
+func TestTheAlarmKnowsOfTheLatestWrite(t *testing.T) {
+	const missed = "a crash now would erase the file in silence"
+	if testkit.KnownBug(t, missed) {
+		return
+	}
+	f, _, _ := play("tick state write", true)
+	f.watcher.Seen(time.Hour)
+	f.files["/srv/upload"] = container.Stamp{Size: 1}
+	if f.writes++; f.watcher.Seen(time.Hour) == "" {
+		t.Error(missed)
 	}
 }
