@@ -48,7 +48,7 @@ func isFiltered() bool {
 // coversAll reports whether the rings can have had every lock since the last call. If the CPUs
 // have changed, it opens new rings for the next.
 func (w *Watch) coversAll() bool {
-	if cpus, err := onlineCPUs(); err == nil && cpus == w.cpus {
+	if cpus, err := onlineCPUs(); err == nil && cpus == w.cpus && w.plugs.count() == w.plugged {
 		return !isFiltered()
 	}
 	if renewed, err := newWatch(w.major, w.minor); err == nil { // Otherwise the next call tries again.

@@ -31,6 +31,8 @@ type Watch struct {
 	major, minor uint32
 	cpus         string // that were online before the rings were opened
 	rings        []ring // one for each CPU
+	plugs        *hotplugs
+	plugged      uint64 // their count before the rings were opened
 }
 
 type ring struct {
@@ -55,7 +57,8 @@ func newWatch(major, minor uint32) (*Watch, error) {
 	}
 	const minorBits = 20 // in the kernel's own dev_t
 	filter := fmt.Sprintf("s_dev == %d && %s == %d && ret == 0", major<<minorBits|minor, tracepoint.typeField, unix.F_WRLCK)
-	w := &Watch{tracepoint: tracepoint, major: major, minor: minor}
+	w := &Watch{tracepoint: tracepoint, major: major, minor: minor, plugs: machinePlugs()}
+	w.plugged = w.plugs.count()
 	if w.cpus, err = onlineCPUs(); err != nil {
 		return nil, err
 	}
