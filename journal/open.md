@@ -62,8 +62,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **A hung disk costs 10 to 13 s where [no early verdict](hung-disks.md#an-early-verdict) applies, and a very slow one about half a minute.** One file that hangs then costs 20 s or more. It always takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **A member that has had to leave for a full disk returns only when there is room, or when its copy has been replaced.** So it cannot truncate a log that fills its own disk, or catch up with a state that has shrunk.
-  A replica that another member could replace may still fill its disk first, which costs its neighbours their members there for a while. Images, spool and queue still have reserves of their own.
-- **The capture can still miss** [stray bytes that the kernel drops before the next cut](bugs/a-failed-write-stayed-in-the-cache.md), by reading. A reader's write that a kill withdraws is not noticed as tampering either.
+  A fast writer may still fill a replica's disk while its replacement is being copied. Images, spool and queue [still have fixed reserves](disk-account.md).
+- **The capture can still miss** [stray bytes that the kernel drops before the next cut](bugs/a-failed-write-stayed-in-the-cache.md): `TestWhatARefusedWriteLeftPastItsFilesEndOutlastsTheCache`. A reader's write that a kill withdraws is not noticed as tampering either.
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`
   warns beforehand. A copy that barely fits leaves its node too little room for new images, and perhaps to take writes as the primary.
 
@@ -81,8 +81,9 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   until a deploy raises `resources.disk`. Nothing is lost. They were stored as holes, so [no fix can tell them from a sparse file's](bugs/imported-zeros-were-not-room.md).
 - **A file lease that its app does not give up can still hold up answers for 45 s,** [if the app's stores race its zeroing of part of a block](bugs/a-lease-held-up-every-answer.md): `TestACutDoesNotWaitForALeaseAfterAStoreThatRacedAZeroing`.
 - **Each write at an offset of 16 TiB or more still restarts the primary once,** and the writes beside it are refused. [A limit on the size of files would keep some apps from starting](bugs/one-write-at-16-tib-kept-ending-the-primary.md).
+  By reading, seccomp cannot refuse such offsets either, since directories and `/proc/PID/mem` use them. That leaves a format with larger files: `TestAWritePastTheLargestFileFailsOnlyItself`.
 - **An app at its quota [cannot start](bugs/mariadb-at-its-quota-never-started-again.md) if that takes over 32 MiB, or half of the quota,** or if its earlier starts have used up the overdraft. A deploy with a larger `resources.disk` mends it.
-  If it deletes enough to fall below the quota, allocates its loan and writes on, its mount can fail: `TestAStartThatHasUsedUpItsLoanKeepsItsMount`.
+  `TestAStartCanMakeAgainALargeFileThatTheLastStopDeleted` shows the first. To count the loan from the quota would pass that test, but would let any migration end past the quota.
 - A flood past the quota [still leaves a few of its neighbours in doubt](quota-floods.md#left).
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 

@@ -21,7 +21,10 @@ each set-ID or directly written file suspect. The cut compares the cached pages 
 **Cost.** While such a file is open for writing, each cut makes one more request of the mount. After a kill that withdraws any request, one cut reads all that is cached of those files.
 A refused write can put 128 KiB into the overdraft.
 
-**Left, by reading.** The pages are clean, so the kernel can drop them before the next cut, as at a truncation. The app then sees its failed write undone, as every copy does.
-Older kernels mark the pages as unread instead, which may undo an earlier cached write to the same page that no cut has covered yet.
+**Dropped pages.** The pages are clean, so the kernel can drop them before the next cut, as at a truncation. The app then sees its failed write undone, as every copy does.
+So a write to a set-ID file that has no room now falls short at the file's end, and the mount keeps the part within it (`TestWhatARefusedWriteLeftWithinItsFileOutlastsTheCache`).
+
+**Left.** Bytes past the end can still vanish once the file has grown over them, and so can those of a killed or a direct write. The mount never gets a withdrawn request's bytes, and hears of no dropped page.
+By reading, older kernels mark the pages as unread instead, which may undo an earlier cached write to the same page that no cut has covered yet.
 
 **Tests.** `TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused`, which is seeded, and `TestACopyHasWhatARefusedWriteLeavesInTheCache`. Each runs with the write log off, on and in `compare` mode.

@@ -7,8 +7,9 @@
 **Cause.** A watch opened one ring for each CPU that was online at the mount. Also, a BPF program that anybody attaches to the same tracepoint can drop events before any ring gets them.
 
 **Fix.** Each reading of the rings first compares the list of online CPUs with the watch's, and asks whether the tracepoint has a program. If either shows a gap, every range counts as locked, and new CPUs get rings.
-A CPU or a program that comes and goes between two readings is still missed.
+A CPU that leaves and returns between two readings does not show in that list, so the node also listens to the kernel's announcements of such changes.
+A program that comes and goes is still missed. By reading, so is a suspension of the machine, which takes CPUs offline unannounced.
 
-**Cost.** Three more system calls at each reading, for services with live readers.
+**Cost.** Four more system calls at each reading, for services with live readers.
 
-**Test.** `TestAWatchVouchesForNothingAcrossAChangeOfCPUs`. It takes no real CPU offline. No test attaches a program, which would disturb all others on the machine.
+**Tests.** `TestAWatchVouchesForNothingAcrossAChangeOfCPUs`, `TestAWatchVouchesForNothingIfACPULeftAndCameBack`. They take no real CPU offline. No test attaches a program, which would disturb all others on the machine.

@@ -13,10 +13,10 @@ A start that needs more than the loan still needs a larger `resources.disk`.
 
 **Tests.** `TestAStartCanMakeAgainTheFileThatTheAppDeleted`, `TestNoNumberOfStartsPassesTheOverdraft`, `TestRoomIsLentToEachStartUntilItIsHealthy`.
 
-**Review.** On real nodes with a quota of 100 MiB, apps that took all the room at each start stayed within the overdraft through moves and crashes, and no loan outlived its start. The loan has three more costs:
+**Review.** On real nodes with a quota of 100 MiB, apps that took all the room at each start stayed within the overdraft through moves and crashes, and no loan outlived its start. It found two faults, which are fixed, and one more cost:
 
-- A start that deletes enough to fall below the quota is no longer known to be full, and `fallocate` does not make it known. If that uses the loan up to the end of the overdraft, cached writes fail the mount, where the app got `ENOSPC` before.
-  Such an app was away for up to half a minute after a move (`TestAStartThatHasUsedUpItsLoanKeepsItsMount`, an expected failure).
-  Keeping the state full through the start cured that, and was withdrawn: by the next point, an app that made its 45 MiB file again could then create no other.
-- While a state is full, `fallocate` counts twice until the next cut. So such a start can get as little as half of its loan.
+- A start that deleted enough to fall below the quota was no longer known to be full, and `fallocate` did not make it known. If that used up the overdraft, cached writes failed the mount, and the app was away for up to half a minute.
+  Keeping the state full through the start was tried and withdrawn, since by the next point the app could then create no other file.
+  The mount now looks at its room after each `fallocate`, and has the kernel ask before the next write to any open file (`TestAStartThatHasUsedUpItsLoanKeepsItsMount`).
+- While a state was full, `fallocate` counted twice until the next cut, so a start could get as little as half of its loan (`TestAFullStartCanAllocateAllOfItsLoan`).
 - An allocation at the start that the app could do without now succeeds. One of 30 MiB took a state from 75 MiB past its quota, and writes were then refused as `full`.

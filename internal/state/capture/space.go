@@ -44,6 +44,8 @@ type room struct {
 	startBytes int64
 	// grantedBytes counts the writes that have been let in, and flushedBytes those of them that the view is sure to have had.
 	grantedBytes, flushedBytes atomic.Int64
+	// allocatingBytes is what running calls of fallocate have been promised.
+	allocatingBytes atomic.Int64
 }
 
 // MakeRoom gives the app a little room if its state is full, for the sake of a start, a stop, or a request that may free some.
@@ -116,6 +118,28 @@ func (fs *fileSystem) watchRoom(inode volume.Inode, bytes, totalBytes uint64) {
 	}
 }
 
+// watchAllocation follows a call that can fill the state with no writeback, and leave none of the overdraft.
+// So every open file's next write must then be asked about.
+func (fs *fileSystem) watchAllocation() {
+	if fs.opts.Follow || fs.full.Load() || !fs.checkRoom() {
+		return
+	}
+	for _, inode := range fs.nodes.listWritable() {
+		fs.server.InodeNotify(uint64(inode), attributesOnly, 0) // it fails only if the kernel has forgotten the file
+	}
+}
+
+func (t *nodeTable) listWritable() (files []volume.Inode) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for inode, writable := range t.tracked {
+		if writable {
+			files = append(files, inode)
+		}
+	}
+	return files
+}
+
 // flushed is told that the view has had the writes that had been granted when a pass began.
 func (fs *fileSystem) flushed(grantedBytes int64) {
 	fs.room.flushedBytes.Store(grantedBytes)
@@ -127,9 +151,14 @@ func (fs *fileSystem) flushed(grantedBytes int64) {
 // grant reports whether a full state has room for a write. One into a file's holes may use all of the
 // overdraft, since an app that has made a file takes its room for granted. Zero bytes ask whether there is any room.
 func (fs *fileSystem) grant(bytes int64, intoHoles bool) bool {
+	return fs.promise(&fs.room.grantedBytes, bytes, intoHoles)
+}
+
+// promise adds bytes to one of the room's counts, if they fit.
+func (fs *fileSystem) promise(count *atomic.Int64, bytes int64, intoHoles bool) bool {
 	fs.room.mu.Lock()
 	defer fs.room.mu.Unlock()
-	pending := fs.room.grantedBytes.Load() - fs.room.flushedBytes.Load()
+	pending := fs.room.grantedBytes.Load() - fs.room.flushedBytes.Load() + fs.room.allocatingBytes.Load()
 	used, quota, _ := fs.view.Usage()
 	limit := fs.room.limit()
 	switch {
@@ -143,7 +172,7 @@ func (fs *fileSystem) grant(bytes int64, intoHoles bool) bool {
 	if max(bytes, 1) > limit-used-pending {
 		return false
 	}
-	fs.room.grantedBytes.Add(bytes)
+	count.Add(bytes)
 	return true
 }
 

@@ -154,12 +154,9 @@ func TestAStartCanMakeAgainTheFileThatTheAppDeleted(t *testing.T) {
 	}
 }
 
-// Once the file is deleted the state is not full, and fallocate does not make it known to be so again.
+// Once the file is deleted the state is not full, and no writeback shows that fallocate has filled it again.
 func TestAStartThatHasUsedUpItsLoanKeepsItsMount(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "a write was let in that cannot be kept") {
-		return
-	}
 	const quotaBytes, overdraftBytes, tempBytes = 8 << 20, 8 << 20, 14 << 20
 	v, opts := newVolume(t, volume.Options{QuotaBytes: 1 << 30}), Options{OverdraftBytes: overdraftBytes}
 	p := startPrimary(t, v, opts)
@@ -175,13 +172,49 @@ func TestAStartThatHasUsedUpItsLoanKeepsItsMount(t *testing.T) {
 	for used := int64(tempBytes); used >= tempBytes; used, _, _ = p.head.Usage() { // the kernel lets go of it a moment later
 		p.commit()
 	}
+	p.must(create(2, "log"), call{Op: "write", Slot: 2, Text: "the kernel now keeps this file's attributes"})
 	p.must(makeTemp...)
+	p.try(call{Op: "write", Slot: 2, Len: 4 << 20, Seed: 2})
 	p.try(create(1, "more")) // any of these may be refused
 	p.try(call{Op: "write", Slot: 1, Text: "a file's first write is always asked about"})
 	p.try(call{Op: "write", Slot: 1, Len: 4 << 20, Seed: 1})
 	if err := p.Cut(t.Context(), p, func() error { return sealAndCommit(v, p.head) }); err != nil {
 		t.Fatalf("a write was let in that cannot be kept: %v", err)
 	}
+}
+
+func TestAFullStartCanAllocateAllOfItsLoan(t *testing.T) {
+	t.Parallel()
+	const quotaBytes = 16 << 20
+	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: quotaBytes}), Options{OverdraftBytes: quotaBytes})
+	p.must(create(0, "data"), call{Op: "write", Len: quotaBytes, Seed: 1})
+	p.commit()
+	defer p.Starting()()
+	for _, name := range []string{"first", "second"} {
+		p.must(create(1, name), call{Op: "fallocate", Slot: 1, Len: 3 << 20}, call{Op: "close", Slot: 1})
+	}
+	p.must(create(1, "third"))
+	p.mustFail(syscall.ENOSPC, call{Op: "fallocate", Slot: 1, Len: 3 << 20})
+}
+
+func TestAStartCanMakeAgainALargeFileThatTheLastStopDeleted(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "fallocate.*no space left") {
+		return
+	}
+	const quotaBytes = 8 << 20
+	v, opts := newVolume(t, volume.Options{QuotaBytes: 1 << 30}), Options{OverdraftBytes: quotaBytes}
+	p := startPrimary(t, v, opts)
+	p.must(create(0, "data"), call{Op: "write", Len: 3 << 20})
+	p.must(create(1, "temp"), call{Op: "write", Slot: 1, Len: 6 << 20})
+	p.commit()
+	v.SetQuota(quotaBytes)
+	p.must(call{Op: "ftruncate", Slot: 1}, call{Op: "unlink", Path: "temp"})
+	p.commit()
+	p.stop()
+	p = startPrimary(t, v, opts)
+	defer p.Starting()()
+	p.must(create(0, "temp"), call{Op: "fallocate", Len: 6 << 20})
 }
 
 func TestNoNumberOfStartsPassesTheOverdraft(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/driftwell/driftwell/internal/state/capture/flusher"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -38,6 +40,18 @@ func (fs *fileSystem) expectWriteThrough(inode volume.Inode) {
 	if !fs.opts.Follow {
 		fs.nodes.withNode(inode, func(*node) { fs.nodes.writtenThrough[inode] = true })
 	}
+}
+
+// partWithinFile returns how much to take of a write to a set-ID file that has no room as a whole. The app can
+// read that part already, and the kernel might drop it before a cut. So the write falls short, as on a full disk.
+func (fs *fileSystem) partWithinFile(in *fuse.WriteIn) int64 {
+	inode, start := volume.Inode(in.NodeId), int64(in.Offset)
+	attr, _ := fs.view.GetAttr(inode) // A file that is gone has no bytes.
+	end := min(attr.Size, start+int64(in.Size))
+	if in.Flags&syscall.O_DIRECT != 0 || end <= start || !fs.hasRoomFor(inode, start, end) {
+		return 0
+	}
+	return end - start
 }
 
 // noteRefusedWrite counts as a change, so that a pass which has not seen it is not the last.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // withAndWithoutLog runs a test in each mode of the write log.
@@ -97,7 +98,10 @@ func TestACopyHasWhatARefusedWriteLeavesInTheCache(t *testing.T) {
 		p.must(call{Op: "chmod", Path: ".", Mode: 0o777}, call{Op: "become", Flags: 1000})
 		p.must(create(0, "set-id"), call{Op: "write", Len: 5000}, call{Op: "chmod", Path: "set-id", Mode: 0o4644})
 		p.commitAndCompare()
-		p.mustFail(syscall.ENOSPC, call{Op: "write", Len: 4 * quotaBytes, Seed: 1})
+		p.must(call{Op: "write", Len: 4 * quotaBytes, Seed: 3}) // It falls short, at the file's end.
+		p.must(call{Op: "chmod", Path: "set-id", Mode: 0o4644})
+		p.commitAndCompare()
+		p.mustFail(syscall.ENOSPC, call{Op: "write", Offset: 5000, Len: 4 * quotaBytes, Seed: 1})
 		p.commitAndCompare()
 		p.must(call{Op: "write", Offset: 100 << 10, Text: "and what it left past the end"})
 		p.commitAndCompare()
@@ -106,6 +110,39 @@ func TestACopyHasWhatARefusedWriteLeavesInTheCache(t *testing.T) {
 		p.try(call{Op: "writeMany", Len: quotaBytes / 4, Flags: 9, Seed: 2})
 		p.commitAndCompare()
 	})
+}
+
+// expectToKeepWhatWasRead has a write to a set-ID file of 8 KiB refused. It then gives the file a size, and reads
+// it before and after the kernel drops its clean pages, as any truncation makes it.
+func expectToKeepWhatWasRead(t *testing.T, opts Options, sizeBytes int64) {
+	const quotaBytes = 1 << 20
+	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: quotaBytes}), opts)
+	p.must(call{Op: "chmod", Path: ".", Mode: 0o777}, call{Op: "become", Flags: 1000})
+	p.must(create(0, "set-id"), call{Op: "write", Len: 8 << 10}, call{Op: "chmod", Path: "set-id", Mode: 0o4644})
+	p.commit()
+	p.try(call{Op: "write", Len: 4 * quotaBytes, Seed: 1})
+	p.must(call{Op: "write", Offset: sizeBytes - 1, Text: "x"})
+	read := call{Op: "read", Len: sizeBytes}
+	seen := p.must(read).Text
+	if p.must(call{Op: "ftruncate", Len: sizeBytes + 1}); p.must(read).Text != seen {
+		t.Fatal("bytes that the app has read have vanished")
+	}
+	p.commitAndCompare()
+}
+
+func TestWhatARefusedWriteLeftWithinItsFileOutlastsTheCache(t *testing.T) {
+	t.Parallel()
+	withAndWithoutLog(t, Options{OverdraftBytes: 2 << 20}, func(t *testing.T, opts Options) {
+		expectToKeepWhatWasRead(t, opts, 8<<10)
+	})
+}
+
+func TestWhatARefusedWriteLeftPastItsFilesEndOutlastsTheCache(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "bytes that the app has read have vanished") {
+		return
+	}
+	expectToKeepWhatWasRead(t, withLog(t, Options{OverdraftBytes: 2 << 20}), 64<<10) // Older kernels keep no strays.
 }
 
 func TestACopyHasTheTimesOfADirectWriteThatSentNothing(t *testing.T) {
