@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/procfs"
 
@@ -29,9 +30,11 @@ type Shares struct {
 // shareOf gives a tenant a quarter of something, and all of them half.
 func shareOf(whole int64) fair.Share { return fair.Share{Each: whole / 4, All: whole / 2} }
 
+var nodeGroup = sync.OnceValues(func() (cgroup.Group, error) { return cgroup.ForContainers(".") })
+
 // NodeMemoryBytes returns the machine's memory, or the present limit of the caller's control group if that is less.
 func NodeMemoryBytes() int64 {
-	if own, err := cgroup.ForContainers("."); err == nil {
+	if own, err := nodeGroup(); err == nil {
 		return min(MachineBytes(), own.MemoryLimit())
 	}
 	return MachineBytes()
