@@ -11,7 +11,7 @@ These count as evidence:
 | The next cut has a later stamp | The primary stamps a cut after the seal and before the proposal, so no write in it was sent later, or acknowledged earlier. |
 | Without stamps, the next cut has a later time, from its own primary | A primary dates a cut before it acknowledges it. A date counts as the primary's if no later term follows in its segment, and the archiver cuts and thins segments to keep that true. |
 | A later snapshot has the same version | Nothing committed in between, unless the log says so: a deposed leader may pin an old version late. That also bridges a restart. |
-| The group's tombstone follows in the log | `delete` and a restore in place ship it. |
+| The group's tombstone follows in the log | `delete` and a restore in place ship it, and nothing after it. |
 | The live primary has just flushed through that entry | |
 
 An incarnation's number is the time at which it was drawn. A plan uses that only to refuse: from then on, the previous incarnation's end is not the name's state, unless the `begin` record gives a later start.

@@ -187,7 +187,7 @@ func (found inventory) gapAfter(
 	case hasRestarted:
 	case !end.Retired:
 		why = "the service was lost, recovered or ended by force, and may have taken later writes"
-	case continues && b.First != 0 && b.Adopted == 0 && b.At.IsZero():
+	case continues && b.First != 0 && b.Adopted == 0 && (b.At.IsZero() || b.IsLate):
 		why = whyNoBase
 	}
 	return end.Proven, why, nil

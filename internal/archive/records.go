@@ -25,9 +25,11 @@ type Beginning struct {
 	Adopted id.Index `json:"adopted,omitempty"`
 	// Previous names its owner's last timeline before it, if the store had one.
 	Previous string `json:"previous,omitempty"`
-	// At is when its incarnation took the name over from that of Previous. It had acknowledged no write by then.
-	// It is zero unless the group's founder has begun the timeline.
+	// At is when its incarnation took the name over from that of Previous. It had answered no request by then.
+	// It is zero if nothing says when that was.
 	At time.Time `json:"at,omitzero"`
+	// IsLate says that a later leader than the one of that time has begun the timeline, which may lack the first writes.
+	IsLate bool `json:"is_late,omitempty"`
 }
 
 type recordKind string

@@ -129,6 +129,7 @@ func (t *tending) takeOver(ctx context.Context, l *member.Lead, old catalog.Serv
 	if err := t.inherit(ctx, l, client, old.ID, stopped.Reported != nil); err != nil {
 		return fmt.Errorf("take over the request IDs of %s: %w", old.ID, err)
 	}
+	t.m.ExpectName()
 	stop := catalog.Stop{Reported: stopped.Reported, Archived: stopped.Unarchived == nil}
 	record, err := t.editSuccessor(ctx, old.ID.Name, catalog.TakeOver(t.m.ID, stop))
 	if ending := record.EndingOf(old.ID); err == nil && ending.Archived {

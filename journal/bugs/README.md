@@ -632,6 +632,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A restore that failed left its service down](a-failed-restore-left-the-service-down.md)
 - [A restore gave up on a copy that was only slow, or waiting its turn](a-restore-gave-up-on-a-slow-copy.md)
 - [A restore whose node was drained blamed an app that served](a-drained-restore-blamed-its-app.md)
+- [A service that was deleted amid writes could not be restored](a-cut-after-the-tombstone-spoiled-the-archive.md)
+- [A time just after a restore gave the state that it had undone](a-time-after-a-restore-gave-the-undone-state.md)
+- [A restore that finished without its node could not be undone by its printed time](a-restore-without-its-node-could-not-be-undone.md)
 - [A command that reached an old node skipped the new checks](a-command-reached-an-old-node.md)
 - [A node that went back erased the writes that it took after a deletion](going-back-erased-late-writes.md)
 - [A revoked token worked while the catalog was sealed](a-revoked-token-worked-in-a-sealed-catalog.md)

@@ -91,6 +91,11 @@ func TestAServiceIsRestoredInPlaceAcrossADeploy(t *testing.T) {
 	if restored.Primary.Site != "rome" || restored.From.Release != 1 || countBookings(s, "paris-1", 1) != 1 {
 		t.Errorf("the restore has given %+v", restored)
 	}
+	var justAfter admin.Moment // It is refused until the first base has been pinned.
+	err := c.TryJSON(&justAfter, "restore", s.Name, "--at", thisMoment(), "--check")
+	if err == nil && justAfter.Time.Before(restored.StoppedAt) {
+		t.Error("a time after the restore gives the state that it has undone")
+	}
 	if expectSchema(s, "1"); runningRelease(s, "paris-1").Password != stem+"2" {
 		t.Error("a secret that had been replaced has come back")
 	}

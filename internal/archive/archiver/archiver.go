@@ -84,7 +84,9 @@ type Archiver struct {
 	pinned atomic.Pointer[pin]
 	// held is a base whose upload has failed, and without which the segments after it are of no use.
 	held atomic.Pointer[pinnedVersion]
-	// awaitsName is set in a founder's first term, until its incarnation has the name.
+	// retiredAt is the entry of the group's first tombstone, or zero.
+	retiredAt atomic.Uint64
+	// awaitsName is set from [Archiver.Found] until the incarnation has the name, or the term ends.
 	awaitsName atomic.Bool
 	// shipment is used only by the rounds. It is nil unless this member has found the end of its timeline.
 	shipment *shipment
@@ -181,7 +183,7 @@ func (a *Archiver) Released(current release.Release) {
 // Lead says whether the member leads. One that has ceased to still ships what committed while it did, since
 // its successor's log may begin later.
 func (a *Archiver) Lead(leading bool) {
-	if a.noteName(); !leading {
+	if a.NoteName(); !leading {
 		a.awaitsName.Store(false)
 		a.held.Swap(nil).close()
 	}

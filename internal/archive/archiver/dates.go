@@ -43,7 +43,7 @@ type dates struct {
 
 // Applied reports a committed entry. If it has ended a cut, the point has a time. Inside a cut it has only an index.
 func (a *Archiver) Applied(p archive.Point) {
-	a.noteName()
+	a.NoteName()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.version = max(a.version, p.Version)
@@ -57,6 +57,14 @@ func (a *Archiver) Applied(p archive.Point) {
 		a.addPoint(dated{p, whileFollowing})
 	case a.leading && a.dates.owesTakeover:
 		a.takeOver()
+	}
+}
+
+// Retired stands in for [Archiver.Applied] from the group's tombstone on. No later entry is shipped: a cut that was
+// on its way has a stamp, but takes no effect.
+func (a *Archiver) Retired(index id.Index) {
+	if a.retiredAt.CompareAndSwap(0, uint64(index)); a.retiredAt.Load() == uint64(index) {
+		a.Applied(archive.Point{Index: index})
 	}
 }
 

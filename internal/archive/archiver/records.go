@@ -4,6 +4,7 @@ package archiver
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -12,18 +13,22 @@ import (
 	"github.com/driftwell/driftwell/internal/version"
 )
 
-// Found says that the member is about to begin its group, and so to be its first leader.
+// Found says that the member leads, or is about to, a group that has yet to acknowledge its first write.
 func (a *Archiver) Found() { a.awaitsName.Store(true) }
 
-// noteName is called before the response to any write can leave. It notes when a founder's incarnation has taken the
+// NoteName must be called before the member answers any request. It notes when a founder's incarnation has taken the
 // name, and has the first base pinned at once.
-func (a *Archiver) noteName() {
-	if !a.awaitsName.Load() || !a.hasName() || !a.awaitsName.Swap(false) {
+func (a *Archiver) NoteName() {
+	if !a.awaitsName.Load() || !a.hasName() {
 		return
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.namedAt, a.isEmpty = a.cfg.Now(), true; a.leading && a.enabled() {
+	now := a.cfg.Now() // before any other caller can go on
+	if !a.awaitsName.Swap(false) {
+		return
+	}
+	if a.namedAt, a.isEmpty = now, true; a.leading && a.enabled() {
 		a.rounds.Raise()
 	}
 }
@@ -82,7 +87,7 @@ func (s *shipment) describeBeginning(t task) (archive.Beginning, error) {
 	if skipsOne := own > 0 && served[own-1] != previous.Service.Incarnation; !s.isNew {
 		b.Adopted = s.Through
 	} else if !skipsOne && previous.Service != s.cfg.Service {
-		b.At = t.namedAt
+		b.At, b.IsLate = cmp.Or(t.namedAt, owner.Record.EndingOf(previous.Service).At), t.namedAt.IsZero()
 	}
 	return b, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -392,4 +393,36 @@ func TestACrashDuringAnIncarnationsFirstBaseLeavesNoGap(t *testing.T) {
 	r.crash(founder)
 	r.lead()
 	r.expect(early...)
+}
+
+func TestACutThatFollowsTheTombstoneIsNotArchived(t *testing.T) {
+	r := newRig(t)
+	a := r.lead()
+	last := r.write(true)
+	version, _, _ := r.volume.Committed()
+	stamp := entry.Stamp{UnixNano: r.now().UnixNano(), Version: version + 1, Release: 1}
+	r.retire(a, entry.Entry{Kind: entry.Report, Stamp: stamp})
+	stopped := moment{r.now(), last.text}
+	if len(r.restorable([]moment{stopped})) == 0 {
+		t.Error("the deleted service's last state is refused")
+	}
+	r.reincarnate(true)
+	r.must(r.flush(r.found(), false))
+	r.expect(stopped)
+	r.expectWhole(true)
+}
+
+func TestARestoreCanBeUndoneThoughItsLeaderStoredNothing(t *testing.T) {
+	r := newRig(t)
+	a := r.lead()
+	last := r.write(true)
+	r.retire(a)
+	r.reincarnate(true)
+	tookOver := r.now()
+	r.locked(func() { r.record.Endings[0].At = tookOver })
+	early := r.write(true)
+	r.lead()
+	r.expect(moment{r.record.Endings[0].StoppedBy(), last.text})
+	r.expectFailure(early, archive.ErrNotArchived, archive.WhyLater)
+	r.expectWhole(false)
 }

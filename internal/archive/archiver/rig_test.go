@@ -199,11 +199,13 @@ func (r *rig) elect(a *Archiver) {
 	a.Lead(true)
 }
 
-// retire commits the tombstone, and has a leader store that.
-func (r *rig) retire(a *Archiver) {
-	e := group.Entry{Index: r.last + 1, Term: r.term, Data: entry.Entry{Kind: entry.Tombstone}.Encode()}
-	r.locked(func() { r.log[e.Index], r.last = e, e.Index }) // The next incarnation goes on with the same volume.
-	a.Applied(archive.Point{Index: r.last})
+// retire commits the tombstone, and any entries that were on their way. It has a leader store that.
+func (r *rig) retire(a *Archiver, late ...entry.Entry) {
+	for _, proposed := range append([]entry.Entry{{Kind: entry.Tombstone}}, late...) {
+		e := group.Entry{Index: r.last + 1, Term: r.term, Data: proposed.Encode()}
+		r.locked(func() { r.log[e.Index], r.last = e, e.Index }) // The next incarnation goes on with the same volume.
+		a.Retired(r.last)
+	}
 	r.must(r.flush(a, false))
 	r.settle(a)
 	r.locked(func() { r.record.State = catalog.Deleted })

@@ -85,7 +85,7 @@ type shipment struct {
 
 // round does all that is due, and takes note of how that went.
 func (a *Archiver) round() {
-	a.noteName()
+	a.NoteName()
 	owesBase := a.shipment.isUploadingFirstBase()
 	a.mu.Lock()
 	a.begun, a.begunAt = a.begun+1, a.cfg.Clock()

@@ -74,8 +74,11 @@ func (r *run) applyAndDate(s *store.Store, committed driver.Entry) (entry.Kind, 
 	kind, err := s.Apply(committed)
 	if err != nil {
 		return kind, err
+	} else if kind == entry.Tombstone {
+		r.archiver.Retired(committed.Index)
+		return kind, nil
 	}
-	if quiet, midCut := s.Moment(); !midCut && kind != entry.Tombstone {
+	if quiet, midCut := s.Moment(); !midCut {
 		point.Version, point.Release, point.Quiet = s.Version(), s.Releases().Current.Number, quiet
 		if kind == entry.Part || kind == entry.Report {
 			point.Time = now

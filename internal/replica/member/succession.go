@@ -26,9 +26,21 @@ func (m *Member) IsSuccessor() bool {
 	if !m.wasSuccessor.Load() {
 		return false
 	}
-	record, _ := m.node.Catalog.Service(m.ID.Name)
-	m.wasSuccessor.CompareAndSwap(true, record.ID != m.ID)
-	return record.ID != m.ID
+	if record, _ := m.node.Catalog.Service(m.ID.Name); record.ID != m.ID {
+		return true
+	}
+	if r := m.view.Load().run; r != nil { // before the caller can answer a request
+		r.archiver.NoteName()
+	}
+	m.wasSuccessor.Store(false)
+	return false
+}
+
+// ExpectName is for a successor's leader that is about to take over. It need not be the founder.
+func (m *Member) ExpectName() {
+	if v := m.view.Load(); v.run != nil && v.lead != nil && m.IsSuccessor() {
+		v.run.archiver.Found()
+	}
 }
 
 // afterTakeOver calls run once the incarnation has its name, unless ctx ends first.
