@@ -73,6 +73,7 @@ func (c *polled) beginDeploy() {
 }
 
 func TestAShutdownWaitsForAnAnsweredWriteWhileEntriesCommit(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		spec         string
 		kib, dumpKiB int
@@ -108,6 +109,7 @@ func TestAShutdownEndsIfEntriesStopCommitting(t *testing.T) {
 }
 
 func TestAShutdownWaitsForWhatAnAppSavedInAnEarlierGrace(t *testing.T) {
+	t.Parallel()
 	const dumpKiB = 10 << 10
 	for _, cause := range []string{"sleep", "a move", "a deploy"} {
 		t.Run(cause, func(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 // A segment of the node's log has a sector that cannot be read until it is written again. After a restart the
 // member must be rebuilt from the others. With f = 0 its copy is sound, so `recover` must be able to use that.
 func TestAMemberReturnsThoughItsLogHasABadSector(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		spec string
 		bad  bool
@@ -63,6 +64,7 @@ func TestAMemberReturnsThoughItsLogHasABadSector(t *testing.T) {
 // A copy that reuses a retained one is marked as damaged until it is whole. The sync that follows the mark's
 // removal fails, with the rest of the disk, for 3 s. The copy serves, and a later power cut must not bring the mark back.
 func TestARebuiltCopyStaysTrusted(t *testing.T) {
+	t.Parallel()
 	for _, fails := range []bool{false, true} {
 		t.Run(fmt.Sprint("fails=", fails), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -116,6 +118,7 @@ func TestACopyThatLeftItsGroupStaysErasedAfterAPowerCut(t *testing.T) {
 
 // A disk reports a bad sector as an error, and not as wrong bytes. The scrub must not pass over that in silence.
 func TestTheScrubReportsALogThatCannotBeRead(t *testing.T) {
+	t.Parallel()
 	for name, unreadable := range map[string]bool{"reads fail": true, "control, a bit flips": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -149,6 +152,7 @@ func TestTheScrubReportsALogThatCannotBeRead(t *testing.T) {
 
 // Every read fails for some minutes, though writes succeed. No sector is bad, so the only log must not be given up.
 func TestTheOnlyLogOutlivesADiskThatCannotBeReadForAWhile(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -350,6 +354,7 @@ func TestAnOldCopyThatWasSetAsideKeepsNoLaterLog(t *testing.T) {
 }
 
 func TestTheUnfitMemberOfASleepingServiceIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, role := range []status.Role{status.RolePrimary, status.RoleBackup, status.RoleWitness} {
 		t.Run(string(role), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

@@ -52,6 +52,7 @@ func TestAVoterIsReplacedIfTheBackupCannotReachTheWitness(t *testing.T) {
 }
 
 func TestAFirstDeployAvoidsBrokenLinks(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		f, machines int
 		apartFromB  string
@@ -76,6 +77,7 @@ func TestAFirstDeployAvoidsBrokenLinks(t *testing.T) {
 }
 
 func TestBrokenLinksKeepNoVoteMoving(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		apartFromB   string
 		comesAndGoes bool

@@ -133,6 +133,7 @@ func TestACleanStopWaitsForABrokenLinkWhileOneSiteIsDown(t *testing.T) {
 }
 
 func TestTheLastNodesOfAClusterStopAtOnce(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ oneIsLost, together bool }{
 		"in turn": {}, "together": {together: true}, "in turn, after a loss": {oneIsLost: true}, "together, after a loss": {true, true},
 	} {

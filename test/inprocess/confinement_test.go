@@ -9,6 +9,7 @@ import (
 )
 
 func TestOnlyATenantsServiceAvoidsANodeThatRefusesTenants(t *testing.T) {
+	t.Parallel()
 	for name, owner := range map[string]id.Tenant{"the operator's": "", "a tenant's": "acme"} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

@@ -52,6 +52,7 @@ func (c *cluster) restartProcesses(machines ...*machine) {
 }
 
 func TestAServiceOutlivesCrashesWhileFSitesAreDown(t *testing.T) {
+	t.Parallel()
 	for name, s := range map[string]struct {
 		f, sites, killed int
 		between          time.Duration
@@ -113,6 +114,7 @@ func (c *cluster) vouch(sound, off []*machine) (waiting []string, _ error) {
 }
 
 func TestAWordBringsAServiceBackInItsOwnHistory(t *testing.T) {
+	t.Parallel()
 	for f := 1; f <= 2; f++ {
 		for _, clean := range []bool{false, true} {
 			t.Run(fmt.Sprintf("f = %d, clean: %t", f, clean), func(t *testing.T) {

@@ -97,6 +97,7 @@ func deleteBehindAQuorum(t *testing.T, losesPower bool) (left []string) {
 }
 
 func TestAQuorumThatIsCutOffLosesNoWriteThatItTakesAfterAForcedDeletion(t *testing.T) {
+	t.Parallel()
 	for name, losesPower := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

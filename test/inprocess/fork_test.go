@@ -21,6 +21,7 @@ import (
 // The former members are restored with the catalog and all the nodes that they know, and so form a second group. That cannot be
 // prevented, and neither group can be shown to be the real one. Then one link is mended.
 func TestTwoGroupsBothStopAndKeepTheirWrites(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		longerLog, powerLosses int
 		choosesSecond          bool

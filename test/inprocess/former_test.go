@@ -69,6 +69,7 @@ func moveAwayAndBack(t *testing.T, bothMirrorsOld bool) {
 // The service leaves a, b and c for d, e and f. The former members return on old disks, without
 // the catalog. Only d is out of their reach, as far as they can tell, and d knows better.
 func TestOneSilentNodeKeepsFormerMembersWaiting(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(c *cluster){
 		"e and f joined after the disks were copied": func(c *cluster) {
 			for _, former := range c.machines[:3] {
@@ -168,6 +169,7 @@ func (c *cluster) separate(m *machine, others ...*machine) {
 // The former member still holds the proof of the voter's clean stop, so the voter takes its old ID without
 // having compared logs, and elects a member that lacks an acknowledged write.
 func TestAFormerMembersProofDoesNotLetAnOldDiskVote(t *testing.T) {
+	t.Parallel()
 	for name, holderReturns := range map[string]bool{"the former member returns": true, "control, it returns empty": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -234,6 +236,7 @@ func TestAFormerMembersProofDoesNotLetAnOldDiskVote(t *testing.T) {
 // The catalog and the present group are never harmed. The former members are restored with the old list of nodes,
 // and lose power a few times before they are connected again. The present group must be the one that goes on.
 func TestASecondGroupDoesNotDisplaceThePresentOne(t *testing.T) {
+	t.Parallel()
 	for name, powerLosses := range map[string]int{"after eight power losses": 8, "control, after none": 0} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

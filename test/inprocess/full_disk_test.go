@@ -14,6 +14,7 @@ import (
 
 // A primary whose disk is full hands over at once, and must not be sent straight back.
 func TestAPrimaryIsNotPassedToAndFromAFullDisk(t *testing.T) {
+	t.Parallel()
 	for _, cause := range []string{"a move", "a drain"} {
 		t.Run(cause, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -41,6 +42,7 @@ func TestAPrimaryIsNotPassedToAndFromAFullDisk(t *testing.T) {
 
 // The backup's disk is too full for it to take writes, and the witness has no room for a copy. The primary has room.
 func TestAPrimaryThatWorksIsNotHandedToAFullDisk(t *testing.T) {
+	t.Parallel()
 	for _, cause := range []string{"a move", "a drain", "a lost link"} {
 		t.Run(cause, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -138,6 +140,7 @@ func TestAPrimaryThatFillsUpAfterADrainGoesToANodeWithRoom(t *testing.T) {
 }
 
 func TestAFullPrimarySeeksRoomOnceAndWithinItsSpec(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		spec                  string
 		pinned                bool
@@ -202,6 +205,7 @@ func TestAFullPrimarySeeksRoomOnceAndWithinItsSpec(t *testing.T) {
 }
 
 func TestAFullPrimaryThatSleepsBetweenWritesSeeksRoom(t *testing.T) {
+	t.Parallel()
 	for _, gap := range []time.Duration{5 * time.Second, time.Minute} { // the second lets its copy be suspended
 		t.Run(gap.String(), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

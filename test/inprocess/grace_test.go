@@ -44,6 +44,7 @@ func (m *machine) expectStop(t *testing.T, cutShort int32) {
 }
 
 func TestAPlannedStopLetsAnAppWithAGraceFinishStarting(t *testing.T) {
+	t.Parallel()
 	for name, stop := range map[string]func(*polled){
 		"a move":     (*polled).moveToBackup,
 		"a deploy":   func(c *polled) { c.spec.Env = nil; c.deploy("quick") },

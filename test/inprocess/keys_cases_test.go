@@ -150,6 +150,7 @@ func TestOneOfTheClaimsOfTheSameMicrosecondWins(t *testing.T) {
 }
 
 func TestAFounderIsKilledAtEachStep(t *testing.T) {
+	t.Parallel()
 	for _, state := range []catalog.State{catalog.Creating, catalog.Ready} {
 		for _, at := range []step{{state, false}, {state, true}} {
 			t.Run(fmt.Sprintf("%+v", at), func(t *testing.T) {
@@ -170,6 +171,7 @@ func TestAFounderIsKilledAtEachStep(t *testing.T) {
 }
 
 func TestAKeyCanBeUsedAfterAPowerCutDuringItsFounding(t *testing.T) {
+	t.Parallel()
 	for _, event := range []string{"elected", "joined", "copied", "promoted"} {
 		t.Run(event, func(t *testing.T) {
 			onKeys(t, 3, func(_ *testing.T, k *keyed) {
@@ -240,6 +242,7 @@ func TestADirectoryThatIsRestoredWithASiteDownFindsEveryInstance(t *testing.T) {
 }
 
 func TestADirectoryOnOldDisksFindsEveryInstance(t *testing.T) {
+	t.Parallel()
 	for name, wiped := range map[string]int{"restarted": 0, "recovered": 2} {
 		t.Run(name, func(t *testing.T) {
 			onKeys(t, 6, func(_ *testing.T, k *keyed) {

@@ -48,6 +48,7 @@ func TestAGatewayGoesAroundACutLinkToTheDirectory(t *testing.T) {
 }
 
 func TestAKeyThatIsMadeAsASiteIsLostDoesNotWaitForThatSite(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []int{2, 3} {
 		t.Run(fmt.Sprint(lost), func(t *testing.T) {
 			onKeys(t, 5, func(t *testing.T, k *keyed) {

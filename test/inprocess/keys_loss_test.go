@@ -37,6 +37,7 @@ func (k *keyed) rebootOn(m *machine, other *crashdisk.Disk) {
 }
 
 func TestAKeyIsNotTakenForUnusedWhileANodeIsSilent(t *testing.T) {
+	t.Parallel()
 	for _, others := range []string{"wiped", "on old disks"} {
 		t.Run(others, func(t *testing.T) {
 			onKeys(t, 6, func(t *testing.T, k *keyed) {

@@ -46,6 +46,7 @@ func (c *cluster) expectSaveAfterBooting(nodes []*machine) {
 }
 
 func TestWhatAnAppSavesOutlivesAStopOfAllNodes(t *testing.T) {
+	t.Parallel()
 	drains := map[string]func(int) time.Duration{
 		"no drain":         noDrain,
 		"the default":      func(int) time.Duration { return time.Second },
@@ -70,6 +71,7 @@ func TestWhatAnAppSavesOutlivesAStopOfAllNodes(t *testing.T) {
 
 // The primary's node is not stopping, so nothing but its voters can tell it to stop the app.
 func TestWhatAnAppSavesOutlivesAStopOfItsQuorum(t *testing.T) {
+	t.Parallel()
 	for _, together := range []bool{true, false} {
 		for f := 1; f <= 2; f++ {
 			t.Run(fmt.Sprintf("together=%v, f=%d", together, f), func(t *testing.T) {

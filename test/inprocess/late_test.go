@@ -164,6 +164,7 @@ func TestAWitnessKeepsAWriteAfterAForcedDeletionThoughThePrimaryIsLost(t *testin
 }
 
 func TestAWriteAfterAForcedDeletionIsKeptIfOnlyADamagedCopyHasIt(t *testing.T) {
+	t.Parallel()
 	for name, path := range map[string]string{"it has lost its blocks": "services/market@1/volume/blocks", "it has lost its log": "log"} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -183,6 +184,7 @@ func TestAWriteAfterAForcedDeletionIsKeptIfOnlyADamagedCopyHasIt(t *testing.T) {
 
 // The quorum hears of the recovery first, and so has set all that it has aside when it hears of the deletion.
 func TestAWriteAfterTheDeletionOfARecoveredServiceIsKept(t *testing.T) {
+	t.Parallel()
 	for name, writes := range map[string]bool{"it took one": true, "it took none": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -206,6 +208,7 @@ func TestAWriteAfterTheDeletionOfARecoveredServiceIsKept(t *testing.T) {
 }
 
 func TestAWriteAfterAForcedDeletionIsKeptWhoeverRestarts(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(unheard){
 		"all keep running":     func(unheard) {},
 		"the primary restarts": func(u unheard) { u.restart(u.primary, func() {}) },
@@ -311,6 +314,7 @@ func TestAWriteAfterAForcedDeletionIsKeptThoughTheLogHasDroppedItsBeginning(t *t
 
 // With so little room a member takes writes, but keeps no log for others. After a restart it decides that anew.
 func TestAWriteAfterAForcedDeletionIsKeptThoughTheDiskIsNearlyFull(t *testing.T) {
+	t.Parallel()
 	for name, writes := range map[string]bool{"it took one": true, "it took none": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

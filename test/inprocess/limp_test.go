@@ -38,6 +38,7 @@ func TestALimpingPrimaryHandsOverAtOnceAndIsThenReplaced(t *testing.T) {
 }
 
 func TestALimpingPrimaryGoesToItsNeighbourIfThatIsSound(t *testing.T) {
+	t.Parallel()
 	for name, sound := range map[string]bool{"sound": true, "limping too": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

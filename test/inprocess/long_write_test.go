@@ -138,6 +138,7 @@ func TestADeployThatWaitsForASlowWriteRefusesNoOther(t *testing.T) {
 }
 
 func TestAShutdownGivesAnAppItsGraceThoughALongWriteGoesOn(t *testing.T) {
+	t.Parallel()
 	for _, during := range []string{"nothing", "a move", "a deploy"} {
 		t.Run(during, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

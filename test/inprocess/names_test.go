@@ -7,6 +7,7 @@ import (
 )
 
 func TestAnAppsNamesStopAtTheMemoryOfItsSmallestCopy(t *testing.T) {
+	t.Parallel()
 	for small, tc := range []struct{ role, wantMiB string }{{"primary", "2"}, {"backup", "2"}, {"witness", "16"}} {
 		t.Run(tc.role, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

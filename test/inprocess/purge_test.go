@@ -14,6 +14,7 @@ import (
 
 // Nothing on their disks tells a machine that was off from one that went on serving.
 func TestAForcedDeletionErasesOnlyWhereItIsHeardAndAPurgeErasesTheRest(t *testing.T) {
+	t.Parallel()
 	for name, off := range map[string]bool{"the quorum was cut off": false, "it was off": true} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -59,6 +60,7 @@ func TestAForcedDeletionFreesDisksThatAreFull(t *testing.T) {
 }
 
 func TestAnOrdinaryDeletionErasesTheCopyOfAMachineThatWasOff(t *testing.T) {
+	t.Parallel()
 	for off := range 3 {
 		t.Run(strconv.Itoa(off), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

@@ -29,6 +29,7 @@ import (
 // The surviving backup has five writes in its log and not yet in its checkpoint. One read fails, once.
 // The recovery may fail and be repeated, but it must not succeed without them.
 func TestRecoverKeepsTheLogsTailDespiteOneFailedRead(t *testing.T) {
+	t.Parallel()
 	for _, fails := range []bool{false, true} {
 		t.Run(fmt.Sprint("fails=", fails), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -63,6 +64,7 @@ func TestRecoverKeepsTheLogsTailDespiteOneFailedRead(t *testing.T) {
 
 // All nodes lose power, and one never returns. The two sound disks hold every acknowledged write between them (I7).
 func TestRecoverKeepsTheWritesThatOnlyAWitnessHas(t *testing.T) {
+	t.Parallel()
 	for name, backupLags := range map[string]bool{"the backup was behind": true, "control, it was not": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -90,6 +92,7 @@ func TestRecoverKeepsTheWritesThatOnlyAWitnessHas(t *testing.T) {
 
 // With f = 0, one bit of the primary's log rots, and its copy is sound. Another copy has been off for a while.
 func TestRecoverPrefersTheNewerCopyToTheSounderLog(t *testing.T) {
+	t.Parallel()
 	for name, staleCopyIsUp := range map[string]bool{"a stale copy is up": true, "control, it stays off": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -124,6 +127,7 @@ func TestRecoverPrefersTheNewerCopyToTheSounderLog(t *testing.T) {
 
 // After a recovery, the other old copy must stay until the new incarnation has a second one.
 func TestRecoverSparesTheOldCopiesUntilThereIsANewOne(t *testing.T) {
+	t.Parallel()
 	for name, sites := range map[string]int{"there is a spare site": 4, "control, there is none": 3} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -158,6 +162,7 @@ func TestRecoverSparesTheOldCopiesUntilThereIsANewOne(t *testing.T) {
 
 // A copy that is set aside must have all that its log held, even if some operations on the disk fail for a while.
 func TestACopyThatIsSetAsideKeepsTheLogsTail(t *testing.T) {
+	t.Parallel()
 	faults := map[string]crashdisk.Fault{
 		"nothing fails":              nil,
 		"many reads of the log fail": failSome(crashdisk.Read, ".wal", 0, 30),
@@ -186,6 +191,7 @@ func TestACopyThatIsSetAsideKeepsTheLogsTail(t *testing.T) {
 
 // A directory that cannot be listed, as when the node is out of descriptors, is not one that is absent.
 func TestACopyIsNotErasedBecauseItsDirectoryCouldNotBeListed(t *testing.T) {
+	t.Parallel()
 	for name, dir := range map[string]string{"the service's": "", "the volume's": "/volume"} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -289,6 +295,7 @@ func failSome(kind crashdisk.Op, suffix string, pass, fail int) crashdisk.Fault 
 
 // The last primary's disk is lost, and the other copy lacks writes that the witness has. Then the service loses its name.
 func TestWritesThatOnlyAWitnessHadCanBeSalvaged(t *testing.T) {
+	t.Parallel()
 	for name, deposed := range map[string]bool{"the copy was behind": false, "its log ends in a write that never committed": true} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -336,6 +343,7 @@ func TestWritesThatOnlyAWitnessHadCanBeSalvaged(t *testing.T) {
 
 // One copy differs from what its place in the log says, so the next cut does not fit it.
 func TestRecoverSaysBeforehandThatAnEntryDoesNotFit(t *testing.T) {
+	t.Parallel()
 	for name, soundCopyIsUp := range map[string]bool{"another copy is sound": true, "it is the only copy": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -394,6 +402,7 @@ func failOneLogRead() crashdisk.Fault {
 
 // All nodes lose power while copies lag by different amounts, and f of them never return.
 func TestRecoverKeepsEveryWriteThatFLossesLeave(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -483,6 +492,7 @@ func TestANodeListsTheCopyThatARecoveryMayStillNeed(t *testing.T) {
 
 // Only the founder can know that its deploy never finished.
 func TestAnAbandonedDeployIsErasedOnlyIfItNeverServed(t *testing.T) {
+	t.Parallel()
 	for name, finished := range map[string]bool{"it finished": true, "it did not": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

@@ -39,6 +39,7 @@ func (c watchedCatalog) Service(name string) (catalog.Service, bool) {
 
 // While a deploy's node looks away, the service is deleted and its name deployed again. The release never served.
 func TestADeployDoesNotSucceedByTheHistoryOfAnotherIncarnation(t *testing.T) {
+	t.Parallel()
 	for _, numberTaken := range []bool{false, true} {
 		t.Run(fmt.Sprint("number taken=", numberTaken), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -119,6 +120,7 @@ func TestSecretsCanBeChangedThoughAHostHasPassedToAnotherService(t *testing.T) {
 
 // All members are restored to before a deploy, and the catalog is not. The next deploy would have the lost one's number.
 func TestAGroupThatHasGoneBackToBeforeADeployWaitsForRecovery(t *testing.T) {
+	t.Parallel()
 	for _, f := range []int{0, 1} {
 		for _, sleep := range []string{"never", "10s"} {
 			t.Run(fmt.Sprintf("f=%d,sleep=%s", f, sleep), func(t *testing.T) {

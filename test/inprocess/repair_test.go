@@ -24,6 +24,7 @@ import (
 // docs/guarantees.md says that a primary without the catalog "still adds copies and voters, but takes no vote away".
 // The backup has restarted since the catalog's last record, so it may remove no voter when the primary is lost.
 func TestALostCopyIsReplacedWhileARemovalWaitsForTheCatalog(t *testing.T) {
+	t.Parallel()
 	for name, catalogDown := range map[string]bool{"without the catalog": true, "control, with it": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -57,6 +58,7 @@ func TestALostCopyIsReplacedWhileARemovalWaitsForTheCatalog(t *testing.T) {
 // The witness restarts, and is lost for good before it has its vote back. That is one failure. Meanwhile the backup's
 // node is drained to its neighbour, whose promotion the group refuses. That must not keep the witness from being replaced.
 func TestARefusedStepDoesNotHoldUpARepair(t *testing.T) {
+	t.Parallel()
 	for name, restartsFirst := range map[string]bool{"the witness restarts first": true, "control, it is lost at once": false} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -335,6 +337,7 @@ func TestAPinToASiteThatIsCutOffWaitsUntilItIsNot(t *testing.T) {
 
 // A member that leaves keeps its log's last configuration, so the log is emptied and not removed.
 func TestADrainedNodeKeepsNoneOfAServicesData(t *testing.T) {
+	t.Parallel()
 	for name, afterwards := range map[string]func(*cluster, *machine){
 		"it runs on": func(*cluster, *machine) {},
 		"it loses power once it has left": func(c *cluster, m *machine) {

@@ -12,6 +12,7 @@ import (
 // One of three sites is lost for good. Another node is then restarted cleanly, and its network
 // comes up a few seconds after it does. The proof of its clean stop is still with the third.
 func TestACleanRestartSurvivesASlowNetworkWhileOneSiteIsDown(t *testing.T) {
+	t.Parallel()
 	for name, late := range map[string]time.Duration{"the network is 3 s late": 3 * time.Second, "control, it is on time": 0} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -40,6 +41,7 @@ func TestACleanRestartSurvivesASlowNetworkWhileOneSiteIsDown(t *testing.T) {
 // With f = 0, the end of the log is lost at rest, and the copy's checkpoint is sound and holds every write.
 // The service must go on from that copy, by itself or through `driftwell recover`.
 func TestACopyThatIsAheadOfItsOnlyLogCanBeRecovered(t *testing.T) {
+	t.Parallel()
 	for name, lostBytes := range map[string]int64{"4 KiB of the log are lost": 4096, "control, none are": 0} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

@@ -136,6 +136,7 @@ var restoreSteps = map[string]func(*undoing) bool{
 }
 
 func TestARestoreOutlivesAPowerCutAtAnyStep(t *testing.T) {
+	t.Parallel()
 	for step, isReached := range restoreSteps {
 		for victim := range 3 {
 			for _, returns := range slices.Compact([]bool{true, victim == 2}) {
@@ -186,6 +187,7 @@ func cutPowerInRestore(u *undoing, isReached func(*undoing) bool, victim int, re
 }
 
 func TestADecidedRestoreOutlivesAPowerCutOfAllNodes(t *testing.T) {
+	t.Parallel()
 	for _, step := range []string{"decided", "retired", "inherited", "replaced"} {
 		t.Run(step, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -240,6 +242,7 @@ func TestARestoreThatFindsNoRoomChangesNothing(t *testing.T) {
 
 // The restored release has the secrets and safeguards of the one that served when the command was given.
 func TestARestoreGivesWayToALastMomentsDeploy(t *testing.T) {
+	t.Parallel()
 	for _, force := range []bool{false, true} {
 		t.Run(fmt.Sprint("force=", force), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

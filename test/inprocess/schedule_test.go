@@ -102,6 +102,7 @@ func TestATimeDuringTheFirstDeployDoesNotCount(t *testing.T) {
 }
 
 func TestATimeThatACrashMissesRunsLateUnlessADiskMayBeOld(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		replicaReturns, losesPower bool
 	}{"the primary": {}, "both copies": {replicaReturns: true}, "a power cut": {replicaReturns: true, losesPower: true}} {

@@ -24,6 +24,7 @@ func (c *cluster) awaitStore(at *machine, kib, body string) {
 }
 
 func TestAPrimaryLeavesADiskThatIsAboveTheReserveAndRefusesItsWrites(t *testing.T) {
+	t.Parallel()
 	for name, tc := range map[string]struct {
 		stateKiB, body string
 		backupIsShort  bool

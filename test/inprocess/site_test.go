@@ -25,6 +25,7 @@ func (c *cluster) bootAt(m *machine, site id.Site) {
 }
 
 func TestAGroupGivesNoVoteBackToANodeAtAnotherVotersSite(t *testing.T) {
+	t.Parallel()
 	for name, allCrash := range map[string]bool{"through a leader": false, "in a recovery": true} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -72,6 +73,7 @@ func TestANodeWithANewDiskGetsItsVoteBackAtASiteOfItsOwn(t *testing.T) {
 }
 
 func TestStatusTellsOfNoElectionWhileAPrimaryIsOnlyOutOfReach(t *testing.T) {
+	t.Parallel()
 	for name, asked := range map[string]int{"through a member": 1, "through another node": 3} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

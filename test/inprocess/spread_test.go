@@ -16,6 +16,7 @@ import (
 
 // After a recovery the other members can fetch an image, but are slow to make a copy.
 func TestARecoveredServiceAcknowledgesNoCommandOnOneCopy(t *testing.T) {
+	t.Parallel()
 	declared := awakeSpec("")
 	declared.Placement = spec.PlacementAuto
 	sealed := testkit.Must(testkit.Must(release.NewVault(make([]byte, 32))).Seal(serviceName, map[string]string{"TOKEN": "a new one"}))
@@ -91,6 +92,7 @@ func TestADeployGivesARecoveredServiceTheSitesThatItNeeds(t *testing.T) {
 
 // Only a release that allows another site can help the group to grow.
 func TestARecoveredServiceRunsNoNewReleaseOnOneCopy(t *testing.T) {
+	t.Parallel()
 	vault := testkit.Must(release.NewVault(make([]byte, 32)))
 	sealed := testkit.Must(vault.Seal(serviceName, map[string]string{"TOKEN": "a new one"}))
 	for name, test := range map[string]struct {

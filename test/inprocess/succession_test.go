@@ -29,6 +29,7 @@ func expectFailure(t *testing.T, err error, says string) {
 }
 
 func TestAReleaseThatIgnoresTheDataIsRefusedWhereTheAppHasNeverRun(t *testing.T) {
+	t.Parallel()
 	for _, unrehearsed := range []bool{false, true} {
 		t.Run(fmt.Sprint("unrehearsed=", unrehearsed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
@@ -140,6 +141,7 @@ func TestAPlannedStopNamesAFileThatHasJustBeenWrittenOutsideTheState(t *testing.
 }
 
 func TestSleepNamesTheFilesThatItErases(t *testing.T) {
+	t.Parallel()
 	for _, grace := range []time.Duration{0, time.Second} {
 		t.Run(grace.String(), func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {

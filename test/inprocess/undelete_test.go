@@ -83,6 +83,7 @@ func (c *cluster) expectAllKept(restored status.Service) {
 }
 
 func TestAnOldTombstoneDoesNotEraseAServiceThatWasRestored(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]int{"it had never restarted": 0, "it had restarted more often": 2} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T) {
