@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"sync"
 	"testing"
 	"time"
@@ -117,7 +117,9 @@ func TestNoAppInheritsAnIgnoredHangup(t *testing.T) {
 	}
 	signal.Ignore(unix.SIGHUP)
 	c := start(t, probe("wait", ""))
-	if facts := confinementOf(int(c.pid.Load())); !strings.Contains(facts, "SigIgn:\t0000000000000000") {
+	// Under make, the C library's own signals, from 32 on, are ignored too.
+	ignoresNone := regexp.MustCompile(`SigIgn:\t0000000[01][08]0000000`)
+	if facts := confinementOf(int(c.pid.Load())); !ignoresNone.MatchString(facts) {
 		t.Error(facts)
 	}
 }

@@ -56,6 +56,7 @@ func TestNothingElseErasesACopy(t *testing.T) {
 		"member/remains.go":     1, // half of a duplicate
 		"member/unread.go":      3, // half of a duplicate, or of a log that is still where it was
 		"diskspace/retained.go": 2, // copies that their group has dropped
+		"tombstones.go":         1, // records of deleted instances, once their service is deleted too
 		"store/files.go":        1, // a marker
 	}
 	testkit.Check(t, filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {

@@ -80,7 +80,8 @@ func (r *router) route(s segment) {
 	if from := r.byListener[s.source()]; from != nil {
 		s.readdress(from.alias, to.IP)
 		r.send(from.paths[to.Name], s)
-	} else if from := r.byIP[s.source().Addr()]; from != nil {
+	} else if from := r.byIP[s.source().Addr()]; from != nil && to.listener.IsValid() {
+		// A socket of an earlier network may still send to an alias that now has no listener.
 		s.readdress(from.alias, to.listener.Addr())
 		r.send(from.paths[to.Name], s)
 	}
