@@ -251,7 +251,7 @@ cuts. This is one run, on three shared cores, and nothing starts writeback early
 
 ## What is left
 
-1. In `compare` mode the present design has passed two rounds of the soak and twelve short ones, of which CI now plays four, and Redis, SQLite, PostgreSQL and MariaDB through a power loss
+1. In `compare` mode the present design has passed two rounds of the soak and twenty short ones, of which CI now plays four, and Redis, SQLite, PostgreSQL and MariaDB through a power loss
    and a move. Run **all of `make soak` and `make promises`** with `DRIFTWELL_WRITE_LOG=compare` and then `always`. The rig fails on a difference.
    It has run on one kernel only, a 7.3 without preemption. arm64 has no log.
 2. **Count the writes that a failover leaves in doubt.** Prompt cuts list running writes, so there will be more. Give
