@@ -36,6 +36,7 @@ Steps 3 to 5 can be repeated by any later leader.
 **What went wrong first.** The keys were streamed while the store's lock was held, which hung the tests in virtual time.
 They now go to a file. And a successor waited a minute for a copy at a lost site, since only a service that was down
 gave one up sooner. A group that is being made now does too.
+Only a founder recorded when its timeline began, so `archive check` reported a gap after a later leader had finished the restore.
 
 **What is left.** A release that passes its rehearsal can still fail as the primary. The command then prints the time
 that undoes the restore. An undecided successor whose only member is lost for good stays in the record until the next restore.

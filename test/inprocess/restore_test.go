@@ -350,3 +350,22 @@ func TestARestoreThatWasStuckForLongUndoesNothing(t *testing.T) {
 		u.checkUnchanged(u.machines...)
 	})
 }
+
+// The old group's tombstone is final, and the real app may start only after it.
+func TestARestoreWhoseAppFailsOnlyAsThePrimaryChangesNothing(t *testing.T) {
+	if testkit.KnownBug(t, "the service has been replaced") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		u := newUndoing(t, 3)
+		u.Confirm = func(context.Context) error {
+			for _, m := range u.machines {
+				m.platform.breaksApps.Store(true)
+			}
+			return nil
+		}
+		if err := <-u.begin(t.Context()); u.record().ID != u.Old {
+			t.Errorf("the service has been replaced: %v", err)
+		}
+	})
+}
