@@ -146,7 +146,7 @@ soak: can-run build
 	$(STORMS) -run TestStormsWithImpatientClients -rounds 16 -faults 15
 	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$|TestFormerMembers' -seeds 100000
 	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestNoOldOrCopiedDisk' -seeds 20000
-	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestASecondGroupNeeds|TestTwoGroups|LostForGood|WhileReadsFail' -seeds 10000
+	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestASecondGroupNeeds|TestTwoGroups|LostForGood|WhileReadsFail|WhileVotesPass' -seeds 10000
 	$(GO_TEST) -race -timeout 0 ./test/inprocess -run '$(SLOW_UNDER_RACE)'
 
 ## soak-deploys: the same storms with deploys, good and ruinous, among them (about 5 minutes on 8 cores)
