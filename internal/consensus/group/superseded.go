@@ -51,6 +51,9 @@ func (r *Configuration) rulesOut(p Position) bool {
 
 // lacksOwnCommits reports whether a later configuration shows that its log lacks what this member has committed.
 func (g *Group) lacksOwnCommits(r *Configuration) bool {
+	if m := r.On(g.options.Self); m != nil && m.Kind == Full && g.isPending(r.At) {
+		return false // It keeps its copy, and its log has the entries by which advanceCopy will judge that.
+	}
 	// Each of these dates is the index of a configuration.
 	missedAVote := slices.ContainsFunc(r.Members, func(m Member) bool { return g.hasCommittedDataAt(m.VotesSince) })
 	isRuledOut := func(p Position) bool {
