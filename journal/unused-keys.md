@@ -17,6 +17,8 @@ and the directory keeps a list of them in its own volume, so that the list goes 
 A node that is missing from the list counts as lost, since it may have joined and been wiped. So a directory must store each change at once, even if it sleeps.
 Otherwise three new sites and a power cut would need an operator. Its leader's node wakes it for that.
 
+A restart in which every voter has proved its disk [skips the second stage](bugs/a-failover-stopped-new-keys.md).
+
 An operator can restore a key while the directory is unproven. The other order would let a client make it empty first.
 
 **What it does not cover.** If the directory and all of a key's members go back by snapshots, nothing is left that knows. A plain service has the same limit.

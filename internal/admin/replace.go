@@ -13,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/version"
@@ -42,6 +43,9 @@ func (x *restoration) replace(ctx context.Context) (Deployed, error) {
 		err = fmt.Errorf("%s is restored, but see `driftwell status %[1]s`: %w", old.ID.Name, err)
 	} else {
 		record, err = x.tellNodes(context.WithoutCancel(ctx), record, history)
+	}
+	if err == nil {
+		err = x.awaitInstances(ctx, history.Current())
 	}
 	if err != nil && !x.unarchived && !x.stoppedAt.IsZero() {
 		err = fmt.Errorf("%w. `driftwell restore %s --at %s` undoes the restore",
@@ -152,9 +156,32 @@ func (x *restoration) tellNodes(
 	return record, x.confirmHosts(ctx, record, record.Spec.Claims(), unaware)
 }
 
+// changesInstances reports whether a restored release is another than the one that the service's instances were given.
+func (x *restoration) changesInstances(restored release.Release) bool {
+	return hasInstances(x.moment.Record) && restored.Origin() != x.moment.Record.Origin
+}
+
+// awaitInstances returns nil once they all run the restored release.
+func (x *restoration) awaitInstances(ctx context.Context, restored release.Release) error {
+	if !x.changesInstances(restored) {
+		return nil
+	}
+	name := x.moment.Record.ID.Name
+	warnings, err := instancesAPI{x.Server}.awaitSweep(ctx, name, restored, status.Command{}, x.progress)
+	if err != nil {
+		return fmt.Errorf("%s is restored, but %w", name, err)
+	}
+	x.warnings = append(x.warnings, warnings...)
+	return nil
+}
+
 // nextHistory returns the moment's release history, with one more release if the spec or the secrets are to differ.
 func (x *restoration) nextHistory() (release.History, error) {
 	request := release.Request{Reason: x.reason(), Code: x.Deployment.code(x.declared)}
+	if hasInstances(x.moment.Record) {
+		request.Code = new(request.Code.WithRoomOf(x.moment.Record.Spec))
+	}
+	request.Incomplete = x.changesInstances(x.history.Current()) // No instance goes back to a release that it has left.
 	request, err := x.seal(x.declared.Name, x.Deployment.Rollout, request)
 	if err != nil {
 		return nil, err

@@ -29,6 +29,18 @@ func WithKeys(source string, changes map[string]any) string {
 	return string(text)
 }
 
+// WithMaxInstances returns a spec's text with another `instances.max`, if it has `instances`.
+func WithMaxInstances(source string, most int) string {
+	var declared struct {
+		Instances map[string]any `yaml:"instances"`
+	}
+	if mapping, err := Mapping(source); err != nil || mapping.Decode(&declared) != nil || declared.Instances == nil {
+		return source
+	}
+	declared.Instances["max"] = most
+	return WithKeys(source, map[string]any{"instances": declared.Instances})
+}
+
 // DropQueues makes the queued writes of a spec ordinary ones.
 func DropQueues(mapping *yaml.Node) {
 	for pair := range slices.Chunk(mapping.Content, 2) {

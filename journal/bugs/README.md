@@ -542,6 +542,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A lost copy kept its sleeping leader open for an hour](a-lost-copy-kept-its-leader-open.md)
 - [A key was founded twice, and four more bugs of instances](a-key-was-founded-twice.md)
 - [A used key began empty after its directory had gone back](a-used-key-began-empty.md)
+- [A failover of a directory stopped all new keys](a-failover-stopped-new-keys.md)
+- [After a power cut, one node that stays down stops all new keys (open)](a-power-cut-and-a-lost-node-stop-new-keys.md)
+- [Instances kept the release that a restore had undone](instances-kept-an-undone-release.md)
+- [A restore passed a tenant's limit on instances](a-restore-passed-a-limit-on-instances.md)
 - [A delete succeeded while an instance took writes](a-delete-missed-an-instance.md)
 - [Deploys that raced passed a tenant's limit on instances](racing-deploys-passed-a-limit.md)
 - [Claims whose replies were lost filled `max`](lost-claims-filled-max.md)

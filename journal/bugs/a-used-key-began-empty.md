@@ -15,5 +15,5 @@ each promotion on the members' disks first.
 **Tests.** `TestAKeyIsNotTakenForUnusedWhileANodeIsSilent`, `TestAKeyWhoseMembersAreAllLostWaitsForAnOperator`,
 `TestAnInstanceThatACensusMadeReadyOutlivesItsAbandonment`.
 
-**Cost.** After all of a directory's members have restarted, one node that stays down keeps new keys from being made
+**Cost.** After a directory's members have lost power, one node that stays down keeps new keys from being made
 until it is revoked. Each new disk wakes every directory once.

@@ -114,7 +114,16 @@ func TestCommandsReachInstances(t *testing.T) {
 	c.Run("restore", dir+"/ada", "--name", "notes/twin")
 	c.Run("fork", "notes/bob", "plain", "--public")
 	expectNotes(&rig.Service{Cluster: c, Name: "plain"}, "b1")
+	const raisedMax = 20_000
+	c.Run("deploy", c.WriteSpec(instancesSpec(rig.Spec{"max": raisedMax})))
 	c.Run("restore", "notes", "--at", then, "--force", "--yes") // The directory then knows nothing of twin.
+	s.Await("a count of the instances", func(reported status.Service) bool {
+		all := reported.Instances
+		if !all.Uncounted && (all.Current != 4 || all.Max != raisedMax) {
+			t.Fatalf("the restore has ended with %+v", *all)
+		}
+		return !all.Uncounted
+	})
 	awaitInstances(s, 4)
 	c.Run("delete", "notes/cy")
 	awaitInstances(s, 3)

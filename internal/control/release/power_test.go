@@ -85,6 +85,18 @@ func TestARecoveryPutsWhatItKeepsInTheSpecsText(t *testing.T) {
 	}
 }
 
+func TestARecoveryKeepsTheRoomThatItsInstancesMayHaveTaken(t *testing.T) {
+	history := release.Found(deployText("1", "instances: {key: header X-Room, max: 3}"), now)
+	for last, want := range map[string]int{"1": 3, "6": 6} {
+		lost := deployText("2", "instances: {key: host, max: "+last+"}").Code.Spec
+		got := history.Recover("again", 5, lost, now).Current()
+		written, err := spec.Parse("", []byte(got.Source))
+		if err != nil || !written.Equal(got.Spec) || written.Instances.Max != want || written.Instances.ByHost() {
+			t.Errorf("after a max of %s, it has %+v, from this text (%v):\n%s", last, got.Spec.Instances, err, got.Source)
+		}
+	}
+}
+
 func TestAnInstanceThatIsRestoredToTheMiddleOfAReleaseTriesItAgain(t *testing.T) {
 	const instances = "instances: {key: host}\n"
 	second := deployText("2", instances+"env: {CODE: new}")

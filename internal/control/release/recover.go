@@ -16,7 +16,7 @@ func (b History) Recover(request string, number id.Release, lost spec.Spec, now 
 	current := b.Current()
 	next := Release{
 		Number: max(b[len(b)-1].Number, number) + 1, Request: request, State: Pending, Time: now, Reason: reasonRecover,
-		Code: current.Code, Secrets: current.Secrets,
+		Code: current.WithRoomOf(lost), Secrets: current.Secrets,
 	}
 	next.Spec.Stopped = lost.Stopped || number == 0 && current.Spec.Stopped
 	changes := map[string]any{}
@@ -32,6 +32,15 @@ func (b History) Recover(request string, number id.Release, lost spec.Spec, now 
 	next.Source = spec.WithKeys(next.Source, changes)
 	b = b.Abandon("the service was recovered from a copy that had not seen it end")
 	return append(b, next).TakeOver(next.Number, now)
+}
+
+// WithRoomOf returns the code with the `instances.max` of a spec that it replaces, if that is higher. Instances outlive
+// a restore or a recovery of their directory, and their tenant is charged by `max`.
+func (c Code) WithRoomOf(replaced spec.Spec) Code {
+	if most := replaced.Instances.Max; c.Spec.HasInstances() && most > c.Spec.Instances.Max {
+		c.Spec.Instances.Max, c.Source = most, spec.WithMaxInstances(c.Source, most)
+	}
+	return c
 }
 
 // FollowsLoss reports whether the current code and secrets are those to which a recovery has gone back.

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
@@ -74,6 +75,23 @@ func (d *Directory) isSealed(h header) bool {
 	return now != h.OpenIn && now != stretch{Incarnation: d.parent.DeployedAs}
 }
 
+// isIntact reports whether a sealed directory had every row, and no restart since can have undone a commit. Even a
+// failover commits a restart, if the new leader's process has had one.
+func (d *Directory) isIntact(h header) bool {
+	group := d.cfg.Group.Status().Configuration
+	known, since := group.Restarts.Last, group.Restarts.Count-h.OpenIn.Restarts
+	if h.Unproven || !d.hasOnlyRestarted(h) || since > uint64(len(known)) {
+		return false
+	}
+	isDoubtful := func(r lineage.Restart) bool { return r.Nonce == group.LastDoubtfulRestart() }
+	return !slices.ContainsFunc(known[len(known)-int(since):], isDoubtful)
+}
+
+// hasOnlyRestarted reports whether the directory was last open in this incarnation.
+func (d *Directory) hasOnlyRestarted(h header) bool {
+	return cmp.Or(h.OpenIn.Incarnation, d.parent.DeployedAs) == d.parent.ID.Incarnation
+}
+
 // census is what the nodes have said so far.
 type census struct {
 	mu       sync.Mutex
@@ -105,7 +123,7 @@ func (d *Directory) open() {
 			err = d.takeCensus(h)
 		}
 		if err == nil {
-			d.cfg.Sandbox.Record("directory-opened", "every node has listed its instances")
+			d.cfg.Sandbox.Record("directory-opened", "it lists every instance")
 			return
 		}
 		if !notify.Sleep(d.ctx, retryDelay) {
@@ -129,6 +147,8 @@ func (d *Directory) takeCensus(h header) error {
 	}
 	var gap error
 	switch declared := d.current().Spec; {
+	case len(silent) <= declared.F && d.isIntact(h):
+		return d.endCensus(d.ctx, opening)
 	case len(silent) > 0:
 		gap = fmt.Errorf("the nodes at %v have not listed their instances; "+
 			"start them, or revoke any that are gone for good", silent)

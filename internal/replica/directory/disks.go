@@ -67,8 +67,7 @@ func (t table) disks() (stored Disks, _ error) {
 func (d *Directory) lostSites(t table, h header) ([]id.Site, error) {
 	stored, err := t.disks()
 	// Every directory lacks the list just after an upgrade. A mere restart must not then need an operator.
-	onlyRestarted := cmp.Or(h.OpenIn.Incarnation, d.parent.DeployedAs) == d.parent.ID.Incarnation
-	if err != nil || stored == nil && (onlyRestarted || !d.allows(version.DirectoryDisks)) {
+	if err != nil || stored == nil && (d.hasOnlyRestarted(h) || !d.allows(version.DirectoryDisks)) {
 		return nil, err
 	}
 	return DisksOf(d.cfg.Catalog).lostSince(stored), nil

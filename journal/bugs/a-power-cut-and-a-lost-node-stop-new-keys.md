@@ -1,0 +1,14 @@
+# After a power cut, one node that stays down stops all new keys (open)
+
+**How it showed.** Five sites lost power, and one that had never held anything stayed down. Existing keys served, and
+new ones got 503.
+
+**Found by.** An independent review of the fixes to instances at 35d13c0d.
+
+**Cause.** The directory's members cannot show that their disks have not gone back, and nor can any key's. The silent node
+could then have the only trace of a key.
+
+**Fix.** None yet. Opening sooner would let [a used key begin empty](a-used-key-began-empty.md) after snapshots are restored.
+A mark in the catalog would be proof only if it came before each new key, which would then need the catalog.
+
+**Tests.** `TestNewKeysAreMadeAfterAPowerCutThatAnotherNodeDoesNotSurvive`, an expected failure.

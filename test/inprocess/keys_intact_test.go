@@ -1,0 +1,93 @@
+package inprocess
+
+// A directory whose group restarts while a node is down.
+
+import (
+	"testing"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/testkit"
+)
+
+func (k *keyed) crashTogether(machines ...*machine) {
+	for _, m := range machines {
+		k.killProcess(m)
+	}
+	for _, m := range machines {
+		k.boot(m)
+	}
+}
+
+func TestNewKeysAreMadeAfterRestartsThatLoseNothing(t *testing.T) {
+	for name, faults := range map[string]func(*keyed){
+		"a failover after a rolling restart": func(k *keyed) {
+			for _, m := range k.machines[:3] {
+				k.stopTogether([]*machine{m}, func(int) time.Duration { return 0 })
+				k.boot(m)
+				k.awaitRedundant()
+			}
+			k.powerOff(k.awaitRedundant())
+		},
+		"a crash while a member is down": func(k *keyed) {
+			k.powerOff(k.machines[2])
+			k.crashTogether(k.machines[0])
+		},
+		"all members crash while another node is down": func(k *keyed) {
+			k.powerOff(k.machines[4])
+			k.crashTogether(k.machines[:3]...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onKeys(t, 5, func(_ *testing.T, k *keyed) {
+				k.mustWrite(k.machines[0], "ada")
+				faults(k)
+				k.mustWrite(k.machines[3], "new")
+				k.mustWrite(k.machines[3], "ada")
+			})
+		})
+	}
+}
+
+func TestADirectoryOnOldDisksIsNotTakenForIntact(t *testing.T) {
+	onKeys(t, 6, func(_ *testing.T, k *keyed) {
+		restored, a, f := k.machines[:5], k.machines[0], k.machines[5]
+		k.mustWrite(a, "bob")
+		var old []*crashdisk.Disk
+		for _, m := range restored {
+			old = append(old, m.disk.Clone())
+		}
+		k.mustWrite(f, "ada")
+		for _, m := range k.machines {
+			k.powerOff(m)
+		}
+		for i, m := range restored {
+			m.disk = old[i]
+			k.boot(m)
+		}
+		for range 2 { // A later restart that loses nothing proves nothing.
+			k.awaitOpen()
+			k.expectRefused(a, "ada")
+			k.crashTogether(restored...)
+		}
+	})
+}
+
+// The members cannot show that their disks have not gone back while the power was off.
+func TestNewKeysAreMadeAfterAPowerCutThatAnotherNodeDoesNotSurvive(t *testing.T) {
+	if testkit.KnownBug(t, "the new key was refused") {
+		return
+	}
+	onKeys(t, 5, func(t *testing.T, k *keyed) {
+		for _, m := range k.machines {
+			k.powerOff(m)
+		}
+		for _, m := range k.machines[:4] {
+			k.boot(m)
+		}
+		k.awaitOpen()
+		if time.Sleep(time.Minute); !k.write(k.machines[0], "new") {
+			t.Error("the new key was refused")
+		}
+	})
+}
