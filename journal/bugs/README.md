@@ -639,6 +639,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A service that was deleted amid writes could not be restored](a-cut-after-the-tombstone-spoiled-the-archive.md)
 - [A time just after a restore gave the state that it had undone](a-time-after-a-restore-gave-the-undone-state.md)
 - [A restore that finished without its node could not be undone by its printed time](a-restore-without-its-node-could-not-be-undone.md)
+- [An outage of the store during a restore in place leaves a gap](an-outage-in-mid-restore-leaves-a-gap.md) (open)
 - [A command that reached an old node skipped the new checks](a-command-reached-an-old-node.md)
 - [A node that went back erased the writes that it took after a deletion](going-back-erased-late-writes.md)
 - [A revoked token worked while the catalog was sealed](a-revoked-token-worked-in-a-sealed-catalog.md)
