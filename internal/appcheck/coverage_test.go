@@ -64,8 +64,7 @@ func TestWhatWasNotComparedIsNeverPassed(t *testing.T) {
 }
 
 func TestAWriteThatIsDoneOnlyAfterItsAnswerIsNeverPassed(t *testing.T) {
-	report := tryPages(t, "{request: PUT /page, body: none, once: true}, "+
-		"{request: 'PUT /page?late=1', body: '{n}'}, {request: GET /page}")
+	report := tryPages(t, "{request: 'PUT /page?late=1', body: '{n}'}, {request: GET /page}")
 	if f := report.Finding(first); f.Outcome != appcheck.Untested {
 		t.Errorf("got %+v", f)
 	}
