@@ -325,7 +325,7 @@ func (t *trial) abandon(crash *recoveryError) {
 	t.find(Recovers, Failed, crash.Error()+". It must start from whatever kill -9 leaves, such as a lock file or half of a write.")
 	for _, f := range t.Findings {
 		if f.Outcome == "" {
-			t.find(f.Question, Untested, "This needs an app that starts again after kill -9.")
+			t.find(f.Question, Untested, "This needs an app that survives kill -9.")
 		}
 	}
 }

@@ -24,5 +24,6 @@ The primary's response after three idle seconds counts too, for a job that has e
 Comparing with an app with no data would not be enough alone: it misses a store that loses only its end.
 
 **Cost.** One more round of reads for each write. An app whose half-done write shows a state of its own gets a warning.
+DokuWiki, which overwrites a page in place, used to pass. It now fails, rightly: a kill left its page blank. Django, PocketBase and Redis pass as before.
 
 **Tests.** `TestAStoreThatAKillEmptiesIsNeverPassed`.

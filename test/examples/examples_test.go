@@ -7,6 +7,7 @@ package examples_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -20,6 +21,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"github.com/driftwell/driftwell/internal/appcheck"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/reader"
@@ -65,6 +67,8 @@ type example struct {
 	notes int
 	// env is added to the spec's in tests.
 	env map[string]any
+	// overwritesInPlace marks an app that loses data if `check` happens to kill it in the middle of a save.
+	overwritesInPlace bool
 	// inspect, if set, looks at the exported state.
 	inspect func(dir string) error
 }
@@ -74,7 +78,10 @@ var examples = []example{
 		name: "webdis", new: func() app { return webdis{} }, trials: []trial{primaryOnly, snapshots}, notes: 600,
 		env: map[string]any{"REWRITE_MIN_SIZE": "32kb"}, inspect: wasRewritten,
 	},
-	{name: "dokuwiki", new: func() app { return dokuwiki{} }, trials: []trial{primaryOnly, snapshots, live}, notes: 60},
+	{
+		name: "dokuwiki", new: func() app { return dokuwiki{} }, trials: []trial{primaryOnly, snapshots, live},
+		notes: 60, overwritesInPlace: true,
+	},
 	{name: "miniflux", new: func() app { return &miniflux{} }, trials: []trial{primaryOnly, uselessSnapshots}, notes: 200},
 	{name: "node-red", new: func() app { return nodeRED{} }, trials: []trial{primaryOnly}, notes: 40},
 	{name: "wordpress", new: func() app { return wordpress{} }, trials: []trial{primaryOnly}, notes: 40},
@@ -188,15 +195,18 @@ func (e example) recommendedReaders(c *rig.Cluster) string {
 	if samples := filepath.Join("..", "..", "examples", e.name, "driftwell.requests.yaml"); disk.Exists(samples) {
 		args = append(args, "--requests", samples)
 	}
-	var report struct {
-		Readers string `json:"recommended_readers"`
-	}
+	var report appcheck.Report
 	out, err := c.Try(args...)
-	if err != nil && !strings.Contains(err.Error(), "has not passed all") { // as without samples
-		c.Must(err)
+	if unreadable := json.Unmarshal(out, &report); unreadable != nil {
+		c.Must(errors.Join(err, unreadable))
 	}
-	c.Must(json.Unmarshal(out, &report))
-	return report.Readers
+	for _, f := range report.Findings { // Without samples, some are untested.
+		isKnown := e.overwritesInPlace && f.Question == appcheck.Recovers
+		if f.Required && f.Outcome == appcheck.Failed && !isKnown {
+			c.T.Fatalf("%s %s", f.Title, f.Detail)
+		}
+	}
+	return string(report.Readers)
 }
 
 func (e example) try(t *testing.T, tr trial) {
