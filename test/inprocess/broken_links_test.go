@@ -139,8 +139,7 @@ func TestASleepingServiceAvoidsABrokenLinkForAsLongAsItLasts(t *testing.T) {
 }
 
 func TestABackupIsReplacedIfItReachesOnlyThePrimary(t *testing.T) {
-	t.Parallel()
-	testkit.Bubble(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		c := newClusterOn(t, 1, 4, byAlphabet)
 		c.create(awakeSpec(""))
 		primary := c.awaitRedundant()

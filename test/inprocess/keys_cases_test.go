@@ -22,7 +22,7 @@ import (
 
 // onKeys runs a case on a cluster whose directory is at the first three sites.
 func onKeys(t *testing.T, sites int, run func(*testing.T, *keyed)) {
-	testkit.Bubble(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		k := newKeyed(t, 1, sites, "")
 		run(t, k)
 		k.judge()

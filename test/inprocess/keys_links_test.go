@@ -11,11 +11,10 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/retire"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAClaimWhoseReplyWasLostGivesItsRoomBack(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		k := newKeyed(t, 1, 4, "")
 		k.carryBy(func(ctx context.Context, from *machine, _ catalog.Proposal, deliver delivery) (catalog.Outcome, error) {
 			if outcome, err := deliver(ctx); from != k.machines[3] {
@@ -35,7 +34,7 @@ func TestAClaimWhoseReplyWasLostGivesItsRoomBack(t *testing.T) {
 }
 
 func TestAGatewayGoesAroundACutLinkToTheDirectory(t *testing.T) {
-	testkit.Bubble(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		k := newKeyed(t, 1, 6, "env: {"+startEnv+": 6s}\n") // The directory asks after so slow a founder.
 		leader, f := k.awaitRedundant(), k.machines[5]
 		k.mustWrite(k.machines[2], "ada")

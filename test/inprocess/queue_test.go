@@ -174,8 +174,7 @@ func TestADeliveryGoesOnWhileItsBytesMove(t *testing.T) {
 }
 
 func TestADeliveryGoesOnWhileItsBytesMoveBeyondARelay(t *testing.T) {
-	t.Parallel()
-	testkit.Bubble(t, func(t *testing.T) { deliverTheLargestWrite(t, true) })
+	inBubble(t, func(t *testing.T) { deliverTheLargestWrite(t, true) })
 }
 
 // Each call waits behind the earlier ones. The later ones do not keep one alive that has been sent.

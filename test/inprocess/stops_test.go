@@ -4,10 +4,12 @@ package inprocess
 // computing takes no time on it, so the figures are sums of round trips and timeouts.
 
 import (
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,7 +56,13 @@ type world struct {
 func inBubble(t *testing.T, test func(*testing.T)) {
 	if !*alone {
 		t.Parallel()
-		output, err := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$", "-test.v", "-test.timeout", "5m", "-alone").CombinedOutput()
+		args := []string{"-test.run", "^" + t.Name() + "$", "-test.v", "-test.timeout", "5m", "-alone"}
+		flag.Visit(func(f *flag.Flag) {
+			if !strings.HasPrefix(f.Name, "test.") {
+				args = append(args, "-"+f.Name+"="+f.Value.String())
+			}
+		})
+		output, err := exec.Command(os.Args[0], args...).CombinedOutput()
 		t.Logf("%s", output)
 		testkit.Check(t, err)
 		return
