@@ -6,6 +6,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/admin/admintest"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -32,4 +34,11 @@ func TestDirectoriesAndNamesAtEth0WaitForTheUpgrade(t *testing.T) {
 	}
 	deploy(sidecars, "", "api")
 	deploy(sidecars+"directories: [/cache]", "", "api")
+
+	for to, want := range map[id.Release]bool{1: false, 2: true} {
+		_, err = f.client.RollBack(t.Context(), "shop", admin.Rollback{To: to}, func(operator.Progress) {})
+		if check(t, err); f.Host.State().History.Current().Spec.NamesAtEth0 != want {
+			t.Errorf("after a rollback, the names do not lead where they did in release %d", to)
+		}
+	}
 }

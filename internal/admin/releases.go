@@ -130,6 +130,7 @@ func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (De
 	if err != nil {
 		return Deployed{}, err
 	}
+	code.Spec.NamesAtEth0 = target.Spec.NamesAtEth0 // No spec's text can ask for the names that the target had.
 	deployed, err := s.roll(r.Context(), service, request.Rollout, release.Request{Reason: fmt.Sprintf("rollback to %d", target.Number), Code: code}, progress)
 	if err == nil && request.To == 0 && deployed.Release == cmp.Or(request.From, history.Current().Number) {
 		return Deployed{}, errorf(Conflict, "nothing was rolled back, since release %d would now run just as release %d "+
@@ -148,6 +149,9 @@ func (s *Server) changeSecrets(r *http.Request, progress func(operator.Progress)
 	}
 	if len(request.Unset) > release.MaxSecrets {
 		return Deployed{}, errorf(Invalid, "a service has at most %d secrets to unset", release.MaxSecrets)
+	}
+	if err := s.checkPrimaryTriesSecrets(service, request.Rollout); err != nil {
+		return Deployed{}, err
 	}
 	names := slices.Concat(slices.Sorted(maps.Keys(request.Secrets)), request.Unset)
 	change := release.Request{Reason: release.ReasonSecrets + strings.Join(names, ", "), Unset: request.Unset}

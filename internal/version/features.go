@@ -32,6 +32,8 @@ var (
 	LosslessRestarts = Feature{since: 4}
 	// MadeDirectories lets a spec have `directories`.
 	MadeDirectories = Feature{since: 4}
+	// MarkedLeftovers lets a volume record which files a failed trial start has made.
+	MarkedLeftovers = Feature{since: 4}
 	// NamesAtEth0 lets a release say that its containers' names do not lead to the loopback.
 	NamesAtEth0 = Feature{since: 4}
 	// ReservedInstances lets a pending release reserve its `instances.max` and its keys' hosts in the catalog.

@@ -677,3 +677,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One service's files ended small nodes](one-services-files-ended-small-nodes.md)
 - [After all members restart, a copy on an old disk answers before it has caught up (open)](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)
+- [A refused release passed when its deploy was repeated](a-refused-release-passed-when-repeated.md)
+- [A rollback across the upgrade kept the new release's names](a-rollback-kept-the-new-names.md)
+- [An old primary tried no secret of a stopped service](an-old-primary-tried-no-secret.md)

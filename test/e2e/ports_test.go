@@ -266,6 +266,12 @@ func TestATenantsServicesCallEachOtherInPrivate(t *testing.T) {
 	if count := addNote(c, shop, "count"); count == "0" {
 		t.Error("an app that was stopping got no reply from another service")
 	}
+
+	// The empty file that the first attempt makes commits with its call, and the second must not pass by finding that.
+	astray := calling.With(rig.Spec{"calls_at_start": true}).WithEnv("NOTES", "/data/other")
+	for range 2 {
+		expectFailure(owner, deployArgs(owner, astray), "without looking at the existing data")
+	}
 }
 
 func TestAnAppCanStillCallAsItsNodeStops(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/volume"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // start is what a release's app did with its state until it was healthy.
@@ -53,4 +55,23 @@ func (l *Leader) startOf(r release.Release) (_ capture.Stats, known bool) {
 		return last.mount, true
 	}
 	return capture.Stats{}, false
+}
+
+func (l *Leader) leftovers(view *volume.View) statecheck.Leftovers {
+	return statecheck.LoadLeftovers(view, l.cfg.Sandbox.Service)
+}
+
+// markLeftovers must precede each primary's start.
+func (l *Leader) markLeftovers(head *volume.View) {
+	mayLeaveSome := l.onTrial != nil && l.onTrial.Calls && !l.onTrial.Release.HasAppOf(l.cfg.Store.Releases().Current)
+	if err := l.leftovers(head).Mark(head, mayLeaveSome && l.cfg.Gate.Allows(version.MarkedLeftovers)); err != nil {
+		l.cfg.Sandbox.Logger.Warn("the files of a failed release cannot be told from the data", "error", err)
+	}
+}
+
+// WithoutLeftovers returns a new release's figures as they are judged. See [statecheck.Leftovers].
+func (l *Leader) WithoutLeftovers(atStart capture.Stats) capture.Stats {
+	view := l.cfg.Store.Volume.View()
+	defer view.Close()
+	return l.leftovers(view).Discount(atStart)
 }

@@ -195,6 +195,7 @@ func (r *Rollout) switchTo(pending release.Release, succession statecheck.Succes
 	trial := &leader.Trial{Release: pending, Calls: r.mayCall(pending), Output: output.From(sandbox.Primary), Ended: ended}
 	trial.Judge = func(atStart capture.Stats) error {
 		succession := succession
+		atStart = r.cfg.Leader.WithoutLeftovers(atStart)
 		if succession == (statecheck.Succession{}) { // The old app may have saved its first data only as it stopped.
 			succession = r.successionFor(pending, atStart)
 		}

@@ -38,7 +38,7 @@ func (r *Rollout) rehearse(pending release.Release) (succession statecheck.Succe
 		if err != nil {
 			return err
 		}
-		atStart = run.mount.Stats()
+		atStart = r.cfg.Leader.WithoutLeftovers(run.mount.Stats())
 		// Only a flush shows whether what it has written would fit.
 		if err := run.mount.Cut(r.ctx, run.app, func() error { return nil }); err != nil {
 			return err

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"errors"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -57,7 +58,15 @@ func (fs *fileSystem) answerLookup(in *fuse.InHeader, attr volume.Attr, name str
 // noteFound counts a file that is older than the mount. A view numbers its new files upwards from above all others.
 func (fs *fileSystem) noteFound(inode volume.Inode) {
 	if first := fs.firstMade.Load(); first == 0 || uint64(inode) < first {
+		keepExtreme(&fs.oldestFound, inode, func(known volume.Inode) bool { return known == 0 || inode < known })
+		keepExtreme(&fs.newestFound, inode, func(known volume.Inode) bool { return inode > known })
 		fs.found.Add(1)
+	}
+}
+
+func keepExtreme(extreme *atomic.Uint64, inode volume.Inode, passes func(known volume.Inode) bool) {
+	for known := extreme.Load(); passes(volume.Inode(known)); known = extreme.Load() {
+		extreme.CompareAndSwap(known, uint64(inode))
 	}
 }
 

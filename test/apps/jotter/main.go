@@ -10,7 +10,7 @@
 //	post URL KEY     makes that request, and replies with its status and body
 //
 // AT_START and AT_STOP in its environment are lines that must succeed before it listens and before it exits.
-// SYNC is how it syncs each note, if at all: fsync, o-dsync or rwf-dsync.
+// SYNC is how it syncs each note, if at all: fsync, o-dsync or rwf-dsync. NOTES names another file for them.
 package main
 
 import (
@@ -42,7 +42,7 @@ func main() {
 	if os.Getenv("SYNC") == "o-dsync" {
 		flags |= syscall.O_DSYNC
 	}
-	notes, err := os.OpenFile("/data/notes", flags, 0o644)
+	notes, err := os.OpenFile(cmp.Or(os.Getenv("NOTES"), "/data/notes"), flags, 0o644)
 	must(err)
 	j, stopping := &jotter{notes: notes}, make(chan os.Signal, 1)
 	signal.Notify(stopping, syscall.SIGTERM)

@@ -1,0 +1,77 @@
+package statecheck
+
+// A trial start that calls another service commits its files, even if it then fails. A later start that finds only
+// those has not found the data. A volume numbers its files upwards, so they lie between two marks.
+
+import (
+	"slices"
+
+	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
+	"github.com/driftwell/driftwell/internal/state/volume"
+)
+
+const (
+	leftoversFile = systemfile.File("leftovers")
+	maxMarks      = 256
+)
+
+// Leftovers tells which files were made by trial starts that have not taken over.
+type Leftovers struct {
+	// Service is the incarnation for which the numbers hold.
+	Service id.Service `json:"service"`
+	// Marks are the beginnings and ends of those starts, in turn.
+	Marks []volume.Inode `json:"marks,omitempty"`
+	// IsMark says that the stored file's own number is one more.
+	IsMark bool `json:"is_mark,omitempty"`
+}
+
+// LoadLeftovers returns those of a view, if any.
+func LoadLeftovers(view *volume.View, service id.Service) (l Leftovers) {
+	own, err := view.Lookup(volume.SystemInode, string(leftoversFile))
+	if err != nil || leftoversFile.Load(view, &l) != nil || l.Service != service {
+		return Leftovers{Service: service}
+	}
+	if l.IsMark {
+		l.Marks, l.IsMark = append(l.Marks, own.Inode), false
+	}
+	return l
+}
+
+func (l Leftovers) isOpen() bool { return len(l.Marks)%2 == 1 }
+
+// Mark records whether the files that are made in head from now on are leftovers.
+func (l Leftovers) Mark(head *volume.View, areLeftovers bool) error {
+	if l.isOpen() == areLeftovers {
+		return nil
+	}
+	if l.IsMark = true; len(l.Marks) >= maxMarks {
+		l.Marks = l.Marks[2:]
+	}
+	return leftoversFile.Store(head, l)
+}
+
+// TakeOver records that a trial start has succeeded. New code may have adopted the files of earlier ones too.
+func (l Leftovers) TakeOver(head *volume.View, isNewCode bool) error {
+	switch {
+	case isNewCode && len(l.Marks) > 0:
+		return leftoversFile.Remove(head)
+	case l.isOpen():
+		l.Marks = l.Marks[:len(l.Marks)-1]
+		return leftoversFile.Store(head, l)
+	}
+	return nil
+}
+
+// Discount returns a start's figures, with nothing found if the oldest and the newest that it found are leftovers.
+func (l Leftovers) Discount(mount capture.Stats) capture.Stats {
+	isLeftover := func(inode volume.Inode) bool {
+		marksBelow, _ := slices.BinarySearch(l.Marks, inode)
+		return marksBelow%2 == 1
+	}
+	if isLeftover(mount.OldestFound) && isLeftover(mount.NewestFound) {
+		mount.Found = 0
+	}
+	return mount
+}
