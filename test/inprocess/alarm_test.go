@@ -30,3 +30,19 @@ func TestAFailoverDoesNotSilenceTheAlarmAboutFilesOutsideTheState(t *testing.T) 
 		c.await("the end of the warning", func(s status.Service) bool { return s.Primary.Node != "" && !warns(s) })
 	})
 }
+
+func TestAFileThatItsAppRemovedJustBeforeSleepIsNotCalledLost(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(specWith("3s", ""))
+		at := c.awaitRedundant()
+		c.book(at, "ann")
+		at.platform.litter()
+		time.Sleep(time.Minute)
+		at.platform.setLittered(false)
+		c.await("sleep", func(s status.Service) bool { return s.Asleep })
+		time.Sleep(time.Minute)
+		c.book(at, "bob")
+		c.await("a status with no warning", func(s status.Service) bool { return !s.Asleep && len(s.Warnings) == 0 })
+	})
+}

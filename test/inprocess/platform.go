@@ -134,10 +134,12 @@ func (p *platform) failMounts(fail bool) {
 	p.mountsFail = fail
 }
 
-func (p *platform) litter() {
+func (p *platform) litter() { p.setLittered(true) }
+
+func (p *platform) setLittered(littered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.lastPrimary.littered.Store(true)
+	p.lastPrimary.littered.Store(littered)
 }
 
 func (p *platform) killApp() {

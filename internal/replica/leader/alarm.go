@@ -48,7 +48,17 @@ func (l *Leader) keepAlarm(p *primary.Primary, watcher *statecheck.Watcher) {
 			alarm.Node, alarm.Seen = l.cfg.Self, seen
 		}
 		if alarm != committed && l.cfg.Gate.Allows(version.KeptAlarms) && p.Amend(l.ctx, alarm.Store) == nil {
-			committed = alarm
+			if committed = alarm; alarm == inherited {
+				l.alarmedBy.CompareAndSwap(watcher, nil)
+			} else {
+				l.alarmedBy.Store(watcher)
+			}
 		}
 	}
+}
+
+// hasOutdatedAlarm reports whether the app has removed the files of an alarm that has yet to be withdrawn.
+func (l *Leader) hasOutdatedAlarm() bool {
+	watcher := l.alarmedBy.Load()
+	return watcher != nil && watcher == l.watcher.Load() && watcher.Seen(DoubtAge) == ""
 }

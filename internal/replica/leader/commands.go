@@ -368,6 +368,8 @@ func (l *Leader) sleep() error {
 	return l.drainAndStop(l.ctx, longestDrain, nil, func(*primary.Primary) error {
 		if l.OutsideState().Found() || l.Doubt(0).Found() {
 			l.cfg.KeepAwake() // stopping the app would erase that data
+		} else if l.hasOutdatedAlarm() {
+			l.cfg.KeepAwake() // the next primary would call those files lost
 		}
 		ctx, cancel := context.WithTimeout(l.ctx, longestDrain)
 		defer cancel()
