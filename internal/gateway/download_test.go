@@ -90,6 +90,28 @@ func TestADownloadOutlivesItsPrimaryIfItIsStillTheSame(t *testing.T) {
 	}
 }
 
+func TestAFeedThatBeginsLikeADownloadEndsWithItsPrimary(t *testing.T) {
+	for field, isFile := range map[string]bool{"Content-Type": false, "Content-Disposition": true, "Etag": true} {
+		unsized := func(sent string, end error) memberFunc {
+			return func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+				a, err := downloading(sent, end, field, "x")(ctx, req)
+				a.Header.Del("Content-Length")
+				return a, err
+			}
+		}
+		t.Run(field, func(t *testing.T) {
+			w := newWorld(t)
+			w.set("a", inTurn(unsized("0123", errors.New("the primary has moved")), unsized("012345", io.EOF)))
+			defer func() {
+				if wentOn := recover() == nil; wentOn != isFile {
+					t.Errorf("that the stream went on is %v", wentOn)
+				}
+			}()
+			w.do(request("GET", "/feed", ""))
+		})
+	}
+}
+
 // slowClient takes a minute for each write, unless its deadline passes first.
 type slowClient struct {
 	*httptest.ResponseRecorder
@@ -155,4 +177,23 @@ func TestADownloadOnAWriteRouteOutlivesItsPrimary(t *testing.T) {
 		}
 	}()
 	w.do(request("POST", "/file", ""))
+}
+
+func TestASessionsDownloadOutlivesItsPrimaryBesideWrites(t *testing.T) {
+	if testkit.KnownBug(t, "it broke off") {
+		return
+	}
+	w := newWorld(t) // Its spec has a route at the session level.
+	afterAWrite := func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
+		a, err := downloading("0123456789", io.EOF)(ctx, req)
+		a.Version++
+		return a, err
+	}
+	w.set("a", inTurn(downloading("0123", errors.New("the primary has moved")), afterAWrite))
+	defer func() {
+		if recover() != nil {
+			t.Error("it broke off")
+		}
+	}()
+	w.do(request("GET", "/file", ""))
 }

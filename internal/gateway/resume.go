@@ -47,10 +47,17 @@ func (s *sentPart) skipIn(body io.Reader) error {
 	return nil
 }
 
+// isFile reports whether a download is known to have an end. Any other may be a live feed that began with a large
+// snapshot. If that were repeated, its new events would be passed over, and its client would not know to reconnect.
+func isFile(a *exchange.Answer) bool {
+	return exchange.Download.In(a.Header) &&
+		(statedLength(a) > 0 || a.Header["Content-Disposition"] != nil || a.Header["Etag"] != nil)
+}
+
 // copyResuming is [copyBody] for as long as the client stays.
 func (v *clientRequest) copyResuming(client *streamClient, first *exchange.Answer) error {
 	defer context.AfterFunc(v.r.Context(), first.Close)()
-	if v.seen.Write || v.r.ContentLength != 0 || !exchange.Download.In(first.Header) {
+	if v.seen.Write || v.r.ContentLength != 0 || !isFile(first) {
 		return copyBody(client, first)
 	}
 	sent := &sentPart{to: client}

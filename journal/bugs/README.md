@@ -649,6 +649,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A move ended a gRPC call inside a message](a-grpc-call-ended-inside-a-message.md)
 - [One service's hanging writes got every other caller barred](one-caller-got-all-callers-barred.md)
 - [A move broke off a large download](a-move-broke-a-download.md)
+- [A live feed stayed open and silent after a move](a-live-feed-went-silent-after-a-move.md)
+- [A move breaks off a download if the service has session reads (open)](a-move-breaks-a-sessions-download.md)
 - [A client on a slow link lost its downloads](a-slow-link-lost-its-downloads.md)
 - [A gateway that was cut off from the members used no other node](a-cut-off-member-used-no-other-node.md)
 - [A reader showed half of a `GET` that wrote and sent events](a-reader-showed-half-of-a-get.md)
