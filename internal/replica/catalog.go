@@ -45,6 +45,7 @@ func (h *Host) followServices(ctx context.Context) {
 			h.followRecord(record)
 			h.followSuccessor(record)
 		}
+		h.hasMembers.Store(true)
 		select {
 		case <-changed:
 		case <-founded:

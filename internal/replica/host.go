@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -68,6 +69,8 @@ type Host struct {
 	founded     notify.Signal
 	stopped     bool
 	declined    rate.Sometimes
+	// hasMembers is set once it has all those that its cached records name.
+	hasMembers atomic.Bool
 }
 
 // NewHost returns a Host that answers its peers. It must then be run.

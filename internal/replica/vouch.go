@@ -8,6 +8,9 @@ import (
 
 // vouch gives an operator's word to every member, and returns why some have yet to rejoin their groups.
 func (h *Host) vouch(off []id.Node) (waiting []string) {
+	if !h.hasMembers.Load() {
+		return []string{"the node has yet to start its members"}
+	}
 	for _, m := range h.allMembers() {
 		if err := m.Vouch(off); err != nil {
 			waiting = append(waiting, fmt.Sprintf("%s: %v", m.ID.Name, err))

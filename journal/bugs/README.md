@@ -683,3 +683,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A rollback across the upgrade kept the new release's names](a-rollback-kept-the-new-names.md)
 - [An old primary tried no secret of a stopped service](an-old-primary-tried-no-secret.md)
 - [A file that its app had removed was called lost](a-removed-file-was-called-lost.md)
+- [`node vouch` succeeded before its nodes had any members](a-word-came-before-the-members.md)
