@@ -16,11 +16,15 @@ type Usage struct {
 
 // Usage may be called once [Container.Run] has returned.
 func (c *Container) Usage() Usage {
-	used := Usage{CPU: c.cgroup.CPUTime()}
-	if c.relay != nil {
-		used.OutboundBytes = c.relay.CarriedBytes()
+	return Usage{CPU: c.cgroup.CPUTime(), OutboundBytes: c.OutboundBytes()}
+}
+
+// OutboundBytes is that part of [Container.Usage], and costs no system call.
+func (c *Container) OutboundBytes() int64 {
+	if c.relay == nil {
+		return 0
 	}
-	return used
+	return c.relay.CarriedBytes()
 }
 
 // Program is a process that has executed one.

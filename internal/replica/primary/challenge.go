@@ -10,13 +10,20 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 )
 
-// markChallenge lets a key go on after a challenge, if no file has changed since the mount counted changesBefore.
-func (p *Primary) markChallenge(req *exchange.Request, answer *exchange.Answer, changesBefore uint64) {
+// effects counts what an app has done that can last.
+type effects struct {
+	fileChanges   uint64
+	outboundBytes int64
+}
+
+// markChallenge lets a key go on after a challenge, if the app has had no effect since before the request.
+func (p *Primary) markChallenge(current *run, req *exchange.Request, answer *exchange.Answer, before effects) {
 	isChallenge := answer.Status == http.StatusUnauthorized && answer.Header["Www-Authenticate"] != nil
 	if !isChallenge || req.Header["Authorization"] != nil || p.ledgerKey(req.Key, "").Own {
 		return
 	}
-	if changes, err := p.cfg.Mount.ChangesSoFar(); err == nil && changes == changesBefore {
+	changes, err := p.cfg.Mount.ChangesSoFar()
+	if err == nil && before == (effects{changes, current.OutboundBytes()}) {
 		leadsElsewhere.Set(answer.Header)
 	}
 }
