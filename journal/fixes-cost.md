@@ -107,3 +107,16 @@ In each run of either, the power loss broke the connections of one to three writ
 
 So a write waits about 0.6 ms longer. The other ranges meet. Both commits miss the aim for CPU, and the generator was late in two runs of the old and one of the new.
 Page loads, moves and `hold: sync` also got dearer, and were not measured.
+
+### With the formats of version 4
+
+The same benchmark, of 60fc4d91 against 450990a5, in turn, three runs each.
+
+| Median, and range | 60fc4d91 | 450990a5 |
+|---|---|---|
+| A write's median wait beyond the network's, in ms | 7.1 (6.6-8.4) | 7.6 (7.3-7.9) |
+| Its p99, in ms | 17.6 (16.8-21.7) | 18.6 (18.3-18.7) |
+| A read's p99 wait, in ms | 5.1 (4.9-6.2) | 5.1 (5.0-5.2) |
+| Driftwell's CPU, as a multiple of the app's | 1.37 (1.34-1.41) | 1.40 (1.38-1.41) |
+
+These are about 00e82e37's figures, so the times in the log and the other new fields show no cost of their own.
