@@ -10,8 +10,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Promises and availability
 
-
-
 ### Former members
 
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so.
@@ -259,7 +257,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - [A job is known to be safe to repeat only by signs](bugs/a-one-off-job-ran-at-every-start.md), and a database [only by its port](bugs/a-proxy-called-from-the-loopback.md).
 - `check` tries `early_start` for a bounded time. If an app writes by itself, a read's change of data is seen only in its response. Telling them apart needs the thread behind each change.
 - With sidecars, a release whose app always exits is refused only after `start_timeout`.
-- **The release that adds a second directory cannot be rolled back,** since a service cannot go back to one in place ([why](sidecars.md)).
 - Each release stores all of a service's images again. Sidecars have no `scratch`, and no secrets of their own.
 - Two containers of a service cannot listen on one port, so `init --compose` [refuses such a file](compose.md#what-is-left). The converter was never run against a registry.
 - **[`exec`](exec.md) needs a healthy app,** so it cannot repair one that will not start. It was tested only on the hybrid of cgroup v1 and v2.
@@ -279,14 +276,26 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Leads
 
-Independent tests at 60fc4d91, and of the fixes up to 00e82e37, left these. None has been repeated.
+Independent tests and reviews at 60fc4d91, and of the fixes since, left these. None has a test.
 
 - Seen once: one kill of a primary, after a clean restart of a node, began a new timeline. That costs a base.
-- A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
 - By reading: for a time before `upgrade finish`, a refused restore can offer a follower's late date as a proven one.
 - Seen once: closed calls use up all 512 places of `uses` if the callee never closes. By reading, the relay's keep-alive probes free each after about 75 s.
 - A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
-- By reading: a recovered instance that lost only its own restart may refuse the service's release. Running instances skip the two seconds' check of sidecars, and a sidecar that needs the network may fail a rehearsal.
+- By reading: a recovered instance that lost only its own restart may refuse the service's release. A sidecar that needs the network may fail a rehearsal.
+- By reading: `rollback --to` can exit 0 and change nothing, if only the default of `proxy_address` differs.
+- By reading: `tenant create --reopen` may lose its option before any node is upgraded.
+- By reading: a restore or a recovery drops [the marks of a failed trial start's files](bugs/a-refused-release-passed-when-repeated.md).
+- By reading: more than f dead sites still seal a directory after a lossless restart.
+- By reading: proofs of clean stops that come from consistent snapshots may count as lossless.
+- By reading: a restore after a half-finished `delete` may leave instances retired.
+- By reading: a slow store may leave [the end of a replaced state unarchived](bugs/an-outage-in-mid-restore-leaves-a-gap.md), since the last flush gets 5 s.
+- Seen once: `restore-finished` vanished from `events` after a power cut.
+- Seen twice: restoring the catalog just after `recover` delayed redundancy by a minute.
+- By reading: a `backup` that repairs an image may kill other apps without their grace.
+- Seen: an app's idle GOAWAY gave `outcome-unknown` for 2 of 30 gRPC calls, and a gRPC client that pauses for 36 s gets `INTERNAL`.
+- By reading: an open `exec` may keep `eventual` reads stale.
+- By reading: a job that holds its lock as the app becomes healthy counts as lifelong.
 - Not tried: CORS preflights with a key in a header, a TLS port's `host` as the browsers' home, a witness's disk beside a backup that is only slow, and partial copies during a deploy.
 
 ## Code and tests

@@ -528,7 +528,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The state check trusted a start that came before the data](the-state-check-trusted-an-old-start.md)
 - [Sleep erased a command's files in silence](sleep-erased-files-in-silence.md)
 - [A pin that waited for a command kept scheduled jobs from running](a-pin-starved-scheduled-jobs.md)
-- [In mid-upgrade, an instance that has kept its release does not start again (open)](an-old-node-does-not-start-an-instance.md)
+- [In mid-upgrade, an instance that has kept its release does not start again](an-old-node-does-not-start-an-instance.md)
 - [A failed deploy's calls to another service stay done](a-failed-deploy-kept-its-calls.md)
 - [An instance that was restored to the middle of a deploy never took that release](a-restored-instance-never-took-the-release.md)
 - [Two releases ran a job for one time](two-releases-ran-one-time.md)
@@ -609,7 +609,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A link from a scratch directory failed an import](a-link-from-scratch-failed-an-import.md)
 - [`restore --check` refused a sound backup on another CPU](a-backup-was-invalid-on-another-cpu.md)
 - [A seed or an image lost extended attributes](a-seed-lost-its-attributes.md)
-- [An instance issues tokens that are later refused (open)](an-instance-issued-tokens.md)
 - [`check` made an API and uploads static](check-made-a-prefix-static.md)
 - [A Compose file's one-off job ran at every start](a-one-off-job-ran-at-every-start.md)
 - [A port on 127.0.0.1 became the public app](a-local-port-became-public.md)
@@ -640,7 +639,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A service that was deleted amid writes could not be restored](a-cut-after-the-tombstone-spoiled-the-archive.md)
 - [A time just after a restore gave the state that it had undone](a-time-after-a-restore-gave-the-undone-state.md)
 - [A restore that finished without its node could not be undone by its printed time](a-restore-without-its-node-could-not-be-undone.md)
-- [An outage of the store during a restore in place leaves a gap](an-outage-in-mid-restore-leaves-a-gap.md) (open)
+- [An outage of the store during a restore in place leaves a gap (open)](an-outage-in-mid-restore-leaves-a-gap.md)
 - [A command that reached an old node skipped the new checks](a-command-reached-an-old-node.md)
 - [A node that went back erased the writes that it took after a deletion](going-back-erased-late-writes.md)
 - [A revoked token worked while the catalog was sealed](a-revoked-token-worked-in-a-sealed-catalog.md)
@@ -663,7 +662,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`check` passed what it had not compared](check-passed-what-it-had-not-compared.md)
 - [`check` did not try three things that a spec vouches for](check-did-not-try-all-that-was-vouched-for.md)
 - [The API took routes that cannot match](the-api-took-routes-that-cannot-match.md)
-- [A chain of redirects that came back to a URL looped for ever](a-chain-of-redirects-that-returned-looped.md) (open)
+- [A chain of redirects that came back to a URL looped for ever (open)](a-chain-of-redirects-that-returned-looped.md)
 - [A proxy for HTTP stayed at a node that was cut off](a-proxy-for-http-stayed-at-a-cut-off-node.md)
 - [What an app sent to another service as it stopped was dropped at its exit](a-last-call-was-dropped-at-exit.md)
 - [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md)
@@ -678,7 +677,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A replica's full disk stopped a service's writes, though a spare node had room](a-full-replica-is-not-replaced-by-a-spare-node.md)
 - [A full witness stopped writes that had a quorum without it](a-full-witness-stopped-a-quorum.md)
 - [One service's files ended small nodes](one-services-files-ended-small-nodes.md)
-- [After all members restart, a copy on an old disk answers before it has caught up (open)](an-old-disk-answers-before-it-has-caught-up.md)
+- [After all members restart, a copy on an old disk answers before it has caught up](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)
 - [A refused release passed when its deploy was repeated](a-refused-release-passed-when-repeated.md)
 - [A rollback across the upgrade kept the new release's names](a-rollback-kept-the-new-names.md)

@@ -1,4 +1,4 @@
-# A live reader answered from a transaction that it had left open
+# A live reader answered from a transaction that it had left open (open)
 
 **How it showed.** A Python app on SQLite in WAL mode has one connection, and its start-up calls `fetchone` on a cursor that it keeps. The primary sees its own writes. A live reader that had started before the first write stayed in that read transaction, and showed the old rows under each new version.
 `check` turns the app down for `live`, as it should.

@@ -1,4 +1,4 @@
-# A revocation that every disk has forgotten
+# A revocation that every disk has forgotten (open)
 
 **How it showed.** A token was revoked at three nodes of four, the catalog lacked that as if it had been restored, and those three were started with empty disks. The token worked again.
 

@@ -1,7 +1,7 @@
-# After all members restart, a copy on an old disk answers before it has caught up (open)
+# After all members restart, a copy on an old disk answers before it has caught up
 
 **How it showed.** In three power cuts of three, the backup's reader served its old disk's state, which lacked all 12 writes that had been acknowledged since. It answered from behind for 3 s, 633 reads in all.
-That breaks P200 and the brief: such a member is to serve no read, at any level, until it has caught up. The reads were at `session` with no token, so their level allowed it.
+That breaks P200: such a member is to serve no read, at any level, until it has caught up. The reads were at `session` with no token, so their level allowed it.
 
 **Found by.** An independent test of the core under faults at 0b975d79.
 
@@ -17,6 +17,6 @@ It also shows with no old disk: kill the backup before the writes and the others
 **Cause,** by reading. `onPing` takes the first ping's commit for the goal that admits a member. But a new leader pings before it has committed in its term.
 After a restart its commit is the one on its disk, which lags, and is saved only with other changes. So an old copy reaches the goal at once, and `catchUp.admitted` stays set.
 
-**To try.** Take a goal only from a commit of the leader's own term.
+**Fix.** [Only a commit of the leader's own term is a goal](an-old-copy-answered-after-a-restart.md).
 
-**Tests.** None yet.
+**Tests.** `TestAnOldCopyIsAdmittedAfterARestartOnlyOnceItHasCaughtUp`.

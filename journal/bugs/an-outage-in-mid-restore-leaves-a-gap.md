@@ -1,4 +1,4 @@
-# An outage of the store during a restore in place leaves a gap
+# An outage of the store during a restore in place leaves a gap (open)
 
 **How it showed.** The store failed during the rehearsal, for a few seconds. The restore succeeded, and said that only the quarantined copies have the end of the replaced state.
 `archive check` then failed for a gap.
