@@ -300,6 +300,9 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 
 ## Code and tests
 
+- **Both tests of rolling restarts failed once, at the same instant, at 450990a5.** The load generator and both clusters' writes stood still for about 1.3 s, for an unknown reason. Some 500 attempts in each were cancelled or refused a connection.
+  Not counting the generator's own stall against its health probe did not help: with the test's process stopped for 1.3 s at a time, the old code passed, and the new failed 11 and 19 attempts.
+- **Four tests are weaker than at 0b975d79.** The examples' `pages_test.go` and `stale_page_test.go` excuse failures of `check`. The group's `followerB` sets `admitted`, which it used to assert. `TestAFileThatAlsoHasANameInScratchIsImported` no longer tries the tar that first failed.
 - **`make test-examples` fails two cases:** DokuWiki with either kind of reader, in `TestNotesSurviveAPowerLossAndAMove`. No answer is wrong, but after the move the backup's reader stops getting reads. With snapshot readers, 60fc4d91's program fails alike. It is not traced.
 - **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
   `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.
