@@ -64,6 +64,9 @@ func TestQueuedWritesCrossAnUpgradeInEachDirection(t *testing.T) {
 	restart(asia...)
 	c.Must(c.Heal(t.Context()))
 	expectDelivered()
+	// Both have restarted, and can take no write while cut off until they have a stamp again. A 202 shows that they do.
+	queueAt(asia...)
+	expectDelivered()
 
 	// The queue goes on through the end of the upgrade.
 	opsCutOff(s, asia...)

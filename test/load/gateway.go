@@ -22,6 +22,8 @@ type gateway struct {
 
 	mu      sync.Mutex
 	healthy bool
+	// probed is when the probe began that healthy rests on.
+	probed time.Time
 	// reachable ends when a probe gets no answer at all, so that clients stop
 	// waiting on a machine that has been paused or has lost power. It ends with the run too.
 	reachable context.Context
@@ -45,15 +47,26 @@ func (g *gateway) isHealthy() bool {
 	return healthy
 }
 
-func (g *gateway) watch(ctx context.Context, host string) {
+func (g *gateway) probedBefore(t time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.probed.Before(t)
+}
+
+func (g *gateway) watch(ctx context.Context, host string, own *pulse) {
 	probe := message{method: http.MethodGet, path: healthPath, host: host}
 	for {
-		resp, _, err := g.pool.exchange(ctx, probe, time.Now().Add(probeTimeout))
+		own.beat()
+		began := time.Now()
+		resp, _, err := g.pool.exchange(ctx, probe, began.Add(probeTimeout))
 		if ctx.Err() != nil {
 			return
 		}
+		if began.Before(own.beat()) {
+			continue
+		}
 		g.mu.Lock()
-		g.healthy = err == nil && resp.StatusCode == http.StatusOK
+		g.healthy, g.probed = err == nil && resp.StatusCode == http.StatusOK, began
 		if err != nil {
 			g.lose()
 			g.reachable, g.lose = context.WithCancel(ctx)

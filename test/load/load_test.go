@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"math"
 	"net/http"
@@ -135,6 +136,25 @@ func TestClientsPreferHealthyGatewaysAtHome(t *testing.T) {
 				t.Fatalf("chose gateway %d, want %d", got.index, want.index)
 			}
 		}
+	}
+}
+
+func TestAGeneratorThatHasStoodStillProbesAgainBeforeItRoutes(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	r := &Run{ctx: ctx}
+	r.pulse.last = time.Now().Add(-minStandstill)
+	for i, status := range []int{http.StatusServiceUnavailable, http.StatusOK} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			time.Sleep(pulseInterval)
+			w.WriteHeader(status)
+		}))
+		defer server.Close()
+		r.addGateway(newGateway(ctx, i, Gateway{Site: http.StatusText(status), URL: server.URL}))
+	}
+	defer r.probes.Wait()
+	defer cancel()
+	if got := r.route(r.sites[0]); got != r.gateways[1] {
+		t.Error("a request went to the gateway that began to stop while the generator stood still")
 	}
 }
 

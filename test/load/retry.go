@@ -83,7 +83,20 @@ func mayRetry(q *request, o *outcome) bool {
 }
 
 // route prefers a healthy gateway at home, and then a healthy one anywhere.
+// If the generator has stood still, it waits until that gateway has been probed again. The wait counts as the request's.
 func (r *Run) route(home *site) *gateway {
+	for {
+		g := r.choose(home)
+		if r.config.Bare || !g.probedBefore(r.pulse.beat()) && (g.isHealthy() || anyHealthy(r.gateways) == nil) {
+			return g
+		}
+		if !pause(r.ctx, pulseInterval) {
+			return g
+		}
+	}
+}
+
+func (r *Run) choose(home *site) *gateway {
 	if g := anyHealthy(home.gateways); g != nil {
 		return g
 	}

@@ -34,6 +34,7 @@ type Run struct {
 	started  time.Time
 	sites    []*site
 	gateways []*gateway
+	pulse    pulse
 	recorder *recorder
 	opening  int64 // the first write's ticket
 
@@ -75,6 +76,7 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 		return nil, err
 	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
+	r.probes.Go(func() { r.pulse.run(r.ctx) })
 	for i, g := range config.Gateways {
 		r.addGateway(newGateway(r.ctx, i, g))
 	}
@@ -101,7 +103,7 @@ func (r *Run) addGateway(g *gateway) {
 	}
 	r.sites[i].gateways, r.gateways = append(r.sites[i].gateways, g), append(r.gateways, g)
 	if !r.config.Bare {
-		r.probes.Go(func() { g.watch(r.ctx, r.config.Host) })
+		r.probes.Go(func() { g.watch(r.ctx, r.config.Host, &r.pulse) })
 	}
 }
 
