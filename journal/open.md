@@ -300,8 +300,6 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 
 ## Code and tests
 
-- **Both tests of rolling restarts failed once, at the same instant, at 450990a5.** The load generator and both clusters' writes stood still for about 1.3 s, for an unknown reason. Some 500 attempts in each were cancelled or refused a connection.
-  Not counting the generator's own stall against its health probe did not help: with the test's process stopped for 1.3 s at a time, the old code passed, and the new failed 11 and 19 attempts.
 - **Four tests are weaker than at 0b975d79.** The examples' `pages_test.go` and `stale_page_test.go` excuse failures of `check`. The group's `followerB` sets `admitted`, which it used to assert. `TestAFileThatAlsoHasANameInScratchIsImported` no longer tries the tar that first failed.
 - **`make test-examples` fails two cases:** DokuWiki with either kind of reader, in `TestNotesSurviveAPowerLossAndAMove`. No answer is wrong, but after the move the backup's reader stops getting reads. With snapshot readers, 60fc4d91's program fails alike. It is not traced.
 - **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
@@ -311,7 +309,6 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - **The seeds in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs,** since [reads send other messages now](bugs/a-lease-outlasted-a-stopped-clock.md). Scripted tests cover each of those fixes.
 - No test shows that a leader has a quorum confirm [a `move` that has nothing to do](bugs/a-move-succeeded-with-the-primary-elsewhere.md).
 - A machine has room for the kernel's programs of at most 64 nodes. Beyond that, as beside other clusters, some tests of killed workers are skipped, and `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF` can fail.
-- `TestHandoversInARowFailNoRequest` has failed once with several times more work than cores. Everything stood still for 1.8 s, and the load generator gave up a gateway and cancelled its own dial.
 - **Separating the commit pipeline made `primary` longer,** 2,460 lines against 1,937, and admission with the throttle has about as many constants as the rules that it replaced.
 - **The product has about 83,600 lines, against 64,500 at ee1446f.** The redesign of `replica` added 902, and simplifications, most of them elsewhere, removed 974 ([the figures](lifecycle.md#what-it-cost)).
   To try: streams without gRPC, which `peer` uses for nothing else. That needs a new version of the peer protocol, and has not been timed.

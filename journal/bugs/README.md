@@ -684,3 +684,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [An old primary tried no secret of a stopped service](an-old-primary-tried-no-secret.md)
 - [A file that its app had removed was called lost](a-removed-file-was-called-lost.md)
 - [`node vouch` succeeded before its nodes had any members](a-word-came-before-the-members.md)
+- [A stalled load generator failed the rolling restarts](a-stalled-generator-failed-rolling-restarts.md)
+- [A test of the upgrade cut off sites that had no stamp yet](an-upgrade-test-cut-off-sites-without-a-stamp.md)
