@@ -123,6 +123,10 @@ func (s *store) serveWrite(w http.ResponseWriter, r *http.Request) {
 	pause := func() { time.Sleep(time.Duration(order.PauseMillis) * time.Millisecond) }
 	w.Header().Set(chain.HeaderRanAs, attempt)
 	w.Header().Set(chain.HeaderRelease, strconv.Itoa(s.release))
+	for _, name := range []string{"second", "first"} { // A replay must keep a repeated field, in its order.
+		w.Header().Add("X-Repeated", name+", "+attempt)
+		http.SetCookie(w, &http.Cookie{Name: name, Value: attempt, Path: "/never-asked"})
+	}
 	if order.Padding != "" { // in one of a few files, which only `verify` compares
 		check(os.WriteFile(s.path("padding-"+order.Padding[:1]), []byte(order.Padding), 0o644))
 	}

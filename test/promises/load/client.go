@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/http/cookiejar"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 
@@ -230,12 +231,25 @@ func (c *Client) noteHead(a *record.Attempt, resp *http.Response) {
 	a.Replayed, a.Queued = h.Get("Idempotent-Replayed") == "true", h.Get("Driftwell-Queued") == "true"
 	a.ServedBy, a.Primary, a.RanAs = h.Get("Driftwell-Served-By"), h.Get("Driftwell-Primary"), h.Get(chain.HeaderRanAs)
 	a.Answers = h.Get(chain.HeaderAnswers)
+	if a.Write != "" && a.FromApp() {
+		a.Head = appsHead(h)
+	}
 	if a.Token != "" {
 		c.token = a.Token
 	}
 	if c.Heard != nil {
 		c.Heard(a, h)
 	}
+}
+
+// notTheApps matches the lines of a head that Driftwell adds, or that only frame the body.
+var notTheApps = regexp.MustCompile(
+	`(?m)^(Driftwell-|Set-Cookie: (__\w+-)?Driftwell-|Idempoten|Connection:|Content-Length:).*\n`)
+
+func appsHead(h http.Header) string {
+	var head strings.Builder
+	_ = h.Write(&head)
+	return notTheApps.ReplaceAllString(head.String(), "")
 }
 
 // lastView returns the view on the last line of a body or an event, if there is one.

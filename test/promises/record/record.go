@@ -71,6 +71,9 @@ type Attempt struct {
 	// CallStatus is that with which a gRPC call ended, in place of the reply or after it.
 	CallStatus string `json:",omitempty"`
 
+	// Head has the fields of the app's answer to a write, without those that Driftwell adds.
+	Head string `json:",omitempty"`
+
 	Status     int         `json:",omitempty"`
 	Code       string      `json:",omitempty"` // Driftwell-Error
 	Token      string      `json:",omitempty"`

@@ -84,6 +84,11 @@ func groupBy(attempts []*attempt, key func(*attempt) string) map[string][]*attem
 	return groups
 }
 
+func (h *History) answersByWrite() map[string][]*attempt {
+	answered := h.where(func(a *attempt) bool { return (isWrite(a) || a.Kind == record.Lookup) && a.FromApp() })
+	return groupBy(answered, func(a *attempt) string { return a.Write })
+}
+
 // statuses are those that each of Driftwell's codes may come with.
 var statuses = map[string][]int{
 	"unavailable": {503}, "overloaded": {503}, "full": {503}, "app-failed": {503}, "client-left": {503},
@@ -208,8 +213,7 @@ var requestRules = []Rule{{
 }, {
 	Name: "all answers to one key are the same, and all but one are replays", Promise: 25,
 	Check: func(h *History, v *Verdict) {
-		answered := h.where(func(a *attempt) bool { return (isWrite(a) || a.Kind == record.Lookup) && a.FromApp() })
-		for _, answers := range groupBy(answered, func(a *attempt) string { return a.Write }) {
+		for _, answers := range h.answersByWrite() {
 			first, ran := answers[0], !answers[0].Replayed
 			for _, a := range answers[1:] {
 				v.Judge(a.Status == first.Status && a.Body == first.Body && a.RanAs == first.RanAs && (a.Replayed || !ran), "(%v) after (%v)", a, first)
@@ -221,6 +225,22 @@ var requestRules = []Rule{{
 		return h.spoil(isFirstAnswer, func(a *attempt) {
 			again := *a
 			again.Replayed, again.Body = true, "another"
+			h.Attempts = append(h.Attempts, &again)
+		})
+	},
+}, {
+	Name: "a replay has the fields of the first answer", Promise: 25,
+	Check: func(h *History, v *Verdict) {
+		for _, answers := range h.answersByWrite() {
+			for _, a := range answers[1:] {
+				v.Judge(a.Head == answers[0].Head, "(%v) has %q, and (%v) had %q", a, a.Head, answers[0], answers[0].Head)
+			}
+		}
+	},
+	Plant: func(h *History) bool {
+		return h.spoil(isFirstAnswer, func(a *attempt) {
+			again := *a
+			again.Replayed, again.Head = true, a.Head+"Another: field"
 			h.Attempts = append(h.Attempts, &again)
 		})
 	},
@@ -442,6 +462,19 @@ var requestRules = []Rule{{
 		return h.spoil(isQueued, func(a *attempt) { h.lose(a.Write); delete(h.Listed, a.Key) })
 	},
 }, {
+	Name: "a queued write is listed as ended only if something explains that end", Promise: 43, NeedsLog: true,
+	Check: func(h *History, v *Verdict) {
+		first := h.firstSent()
+		for _, a := range h.where(isQueued) {
+			if state := h.Listed[a.Key]; state != "" {
+				v.Judge(h.explains(state, a, first[a.Write]), "(%v) is %s, and at %d in the log", a, state, h.place[a.Write])
+			}
+		}
+	},
+	Plant: func(h *History) bool {
+		return h.spoil(isQueued, func(a *attempt) { h.Listed = map[string]string{a.Key: "key-reused"} })
+	},
+}, {
 	Name: "a queued write expires only after half of its key's life", Promise: 45,
 	Check: func(h *History, v *Verdict) {
 		first := h.firstSent()
@@ -520,6 +553,32 @@ var requestRules = []Rule{{
 	},
 	Plant: func(h *History) bool { return h.spoil(isReadAt(record.Linearizable), tell("unknown-instance")) },
 }}
+
+// explains reports whether a queued write, which was first sent at some time, can rightly have ended in a state.
+func (h *History) explains(state string, a *attempt, sent time.Duration) bool {
+	commanded := func(verbs ...string) bool {
+		return slices.ContainsFunc(h.Operations, func(op record.Operation) bool {
+			return len(op.Args) > 0 && slices.Contains(verbs, op.Args[0])
+		})
+	}
+	struck := slices.ContainsFunc(h.Faults, func(f *record.Fault) bool { return f.End == 0 || f.End >= sent })
+	switch state {
+	case "app-failed":
+		return a.Shape != chain.Plain
+	case "in-doubt", "no-answer":
+		return struck
+	case "answer-gone":
+		return h.place[a.Write] > 0
+	case "expired":
+		waited := h.Attempts[len(h.Attempts)-1].End - sent
+		return waited >= h.KeyLife/2 || commanded("recover", "restore")
+	case "orphaned":
+		return commanded("delete")
+	case "rolled-back":
+		return commanded("restore")
+	}
+	return false
+}
 
 // stoppedDuring reports whether an attempt lay wholly between a `stop` that succeeded and the next `start`, and
 // whether it touched such a time, counting the commands themselves and those that failed.

@@ -137,3 +137,33 @@ func TestARunThatWasRolledBackCountsForItsTime(t *testing.T) {
 		t.Errorf("it breaks %v", got)
 	}
 }
+
+func TestAQueuedWriteEndsOnlyForACause(t *testing.T) {
+	fault := func(end time.Duration) func(*record.Record) {
+		return func(r *record.Record) { r.Faults = []*record.Fault{{End: end}} }
+	}
+	command := func(verb string) func(*record.Record) {
+		return func(r *record.Record) { r.Operations = []record.Operation{{Args: []string{verb}}} }
+	}
+	for state, cause := range map[string]func(*record.Record){
+		"in-doubt":    fault(time.Hour + 1),
+		"no-answer":   fault(0),
+		"orphaned":    command("delete"),
+		"rolled-back": command("restore"),
+		"expired":     func(r *record.Record) { r.KeyLife = time.Second },
+		"app-failed":  func(r *record.Record) { r.Attempts[len(r.Attempts)-1].Shape = chain.Busy },
+	} {
+		r := soundRecord()
+		r.Attempts = append(r.Attempts, &attempt{Kind: record.Write, Write: "lost", Key: "lost", Token: "token",
+			Status: 202, Queued: true, Location: "/there", Start: time.Hour, End: time.Hour + time.Second})
+		r.Listed = map[string]string{"lost": state}
+		fault(time.Second)(r)
+		if got := brokenPromises(r); !slices.Equal(got, []int{43}) {
+			t.Errorf("%s, long after the only fault, breaks %v", state, got)
+		}
+		cause(r)
+		if got := brokenPromises(r); got != nil {
+			t.Errorf("%s, with its cause, breaks %v", state, got)
+		}
+	}
+}
