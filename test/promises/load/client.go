@@ -243,8 +243,8 @@ func (c *Client) noteHead(a *record.Attempt, resp *http.Response) {
 }
 
 // notTheApps matches the lines of a head that Driftwell adds, or that only frame the body.
-var notTheApps = regexp.MustCompile(
-	`(?m)^(Driftwell-|Set-Cookie: (__\w+-)?Driftwell-|Idempoten|Connection:|Content-Length:).*\n`)
+var notTheApps = regexp.MustCompile(`(?m)^((Set-Cookie: |Vary: )?(__\w+-)?Driftwell-|Idempoten|Server-Timing:|` +
+	`Connection:|Content-Length:).*\n`)
 
 func appsHead(h http.Header) string {
 	var head strings.Builder

@@ -34,6 +34,7 @@ var (
 	isRedundant     = Promise{"after healing, the service is redundant again", 48}
 	everythingEnds  = Promise{"after healing, every open or queued write ends", 48}
 	nodesLive       = Promise{"no node ends or panics", 49}
+	writeLogIsTrue  = Promise{"no node finds that its write log was wrong", 259}
 	commandsEnd     = Promise{"every command ends", 48}
 	deploysAreTrue  = Promise{"deploy tells the truth", 59}
 	movesAreTrue    = Promise{"a move without a fault succeeds", 60}
@@ -177,12 +178,17 @@ func (s *Stage) checkNodes() {
 
 var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*|.*(http: panic serving|runtime error: ).*`)
 
+// wrongCut is all that shows of a mistake under `--write-log compare`, which restarts the app before it commits.
+var wrongCut = regexp.MustCompile(`the write log differs.*`)
+
 func (s *Stage) checkLogs() {
 	for _, machine := range slices.Concat(s.Nodes, s.Catalog) {
 		log, err := os.ReadFile(machine.Log)
 		s.Must(err)
 		found := crash.Find(log)
 		s.Claim(nodesLive, found == nil, "%s logged %.300q", machine.Name, found)
+		found = wrongCut.Find(log)
+		s.Claim(writeLogIsTrue, found == nil, "%s logged %.300q", machine.Name, found)
 	}
 }
 
