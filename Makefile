@@ -57,7 +57,7 @@ help:
 	@sed -n 's/^### \(.*\)/\n\1/p; s/^## /  /p' Makefile
 
 ### Tests
-.PHONY: quick quick-unit quick-e2e test lint unit e2e compare
+.PHONY: quick quick-unit quick-e2e test lint unit e2e compare promises-short
 
 ## quick: lint, the unit tests but for the slowest packages, and one cluster under faults (3 minutes on 32 cores)
 quick: can-test $(LINT)
@@ -69,10 +69,10 @@ quick-unit:
 quick-e2e:
 	go test $(TAGS) ./test/e2e -run BookingsSurvive
 
-## test: all that CI runs: lint, unit, upgrade, e2e and compare (about 45 minutes on 32 cores)
+## test: all that CI runs: lint, unit, upgrade, e2e, compare and promises-short (about 45 minutes on 32 cores)
 # They take turns, because each is sized for the whole machine, and a starved cluster rightly refuses requests.
 test: can-test $(LINT)
-	@$(MAKE) --no-print-directory --keep-going --jobs 1 lint unit upgrade e2e compare
+	@$(MAKE) --no-print-directory --keep-going --jobs 1 lint unit upgrade e2e compare promises-short
 
 ## lint: formatting and static checks, and at most 120 columns in the lines that are new since the last release
 lint: setup $(LINT)
@@ -98,6 +98,12 @@ e2e: can-test
 ## compare: short storms in which every cut checks the write log against the kernel's cache (about a minute)
 compare: can-test
 	DRIFTWELL_WRITE_LOG=compare $(GO_TEST) -parallel $(AT_ONCE) ./test/soak -run TestSoak -rounds 4
+
+## promises-short: twelve scenarios of the black-box check, for losses and wrong answers (about two minutes on 32 cores)
+# A scenario belongs here only if a slow machine cannot change its verdict. The longest go first.
+promises-short: can-test build
+	test/promises/run -jobs $$((($(AT_ONCE) + 1) / 2)) bin/driftwell crashes-old-disk directories event-writes crashing-app \
+		recover recover-witness restore new-route spellings sloppy-server broken-answers cookies
 
 ### Longer trials
 .PHONY: promises test-examples upgrade moves soak soak-archive soak-instances soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
