@@ -12,7 +12,7 @@ import (
 var powerHelp = map[release.Power]string{
 	release.Stop:    "Stop a service's app until `start`, and keep its data",
 	release.Start:   "Start a service that was stopped",
-	release.Restart: "Start a service's containers afresh, without failing a request",
+	release.Restart: "Start a service's containers afresh, while requests wait",
 }
 
 func newPowerCommand(power release.Power) *cobra.Command {
