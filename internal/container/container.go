@@ -51,6 +51,8 @@ type Container struct {
 	faults   counter
 	exits    exitCount
 
+	terminals terminals // counted only for a tenant
+
 	// pid is that of process, for those who may look while it is being replaced.
 	pid atomic.Int64
 	// commandPid is the same, until an init process has started the command and said so in initReport.
@@ -220,6 +222,9 @@ func (c *Container) spawn() error {
 	c.pid.Store(int64(pid))
 	c.commandPid.Store(int64(pid))
 	c.faults.follow(pid, faultPoint)
+	if c.config.Tenant != "" {
+		c.terminals.follow(pid)
+	}
 	c.exits.follow(c.runtime.cgroup.Child(c.ownGroup))
 	// Libcontainer begins each later process in this directory of the node's, and the bundle will be gone by then.
 	isolation.Rootfs = "/"
@@ -253,7 +258,7 @@ func (c *Container) Run() error {
 				c.trap, err = outbound.OpenTrap()
 				return err
 			}
-			owner := outbound.Owner{Tenant: c.config.Tenant, Report: c.config.notices(), Watch: c.watchCall}
+			owner := outbound.Owner{Tenant: c.config.Tenant, Report: c.config.notices(), Watch: c.watchCall, Admit: c.admitCall}
 			c.relay, err = open(policy, c.config.Internal, owner)
 			return err
 		})
@@ -473,6 +478,7 @@ func (c *Container) releaseOwn() error {
 	c.workers.close()
 	c.faults.close()
 	c.exits.close()
+	c.terminals.close()
 	_ = c.owner.Close()
 	_ = c.abort.Close()
 	_ = c.upper.Close()

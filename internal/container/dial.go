@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -15,6 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/driftwell/driftwell/internal/container/outbound"
+	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
 // nodeAddresses returns those from which the node's connections come.
@@ -66,7 +69,7 @@ func routeToNode(nodeAddress4, nodeAddress6 net.IP) error {
 }
 
 // Dial connects to a TCP port on the container's loopback, over IPv4 or else IPv6, or else on its own address.
-// While the listener's queue is full it waits, until ctx ends.
+// It waits, until ctx ends, while the listener's queue is full or the service has all its share of descriptors.
 func (c *Container) Dial(ctx context.Context, port int) (net.Conn, error) {
 	from4, from6 := c.nodeAddresses()
 	return c.dialFrom(ctx, from4, from6, port)
@@ -79,10 +82,9 @@ func (c *Container) DialAsStranger(ctx context.Context, port int) (net.Conn, err
 
 func (c *Container) dialFrom(ctx context.Context, nodeAddress4, nodeAddress6 net.IP, port int) (net.Conn, error) {
 	c.openOwnNotes() // Any answer may come without a length, even the first.
-	within := func(work func() error) error { return inNetwork(c.network, work) }
 	dial := func(from net.IP, to netip.Addr) (net.Conn, error) {
 		source, _ := netip.AddrFromSlice(from)
-		return c.handshakes.dial(ctx, within, source, netip.AddrPortFrom(to, uint16(port)))
+		return c.dialAddress(ctx, source, netip.AddrPortFrom(to, uint16(port)))
 	}
 	conn, err := dial(nodeAddress4, netip.AddrFrom4([4]byte{127, 0, 0, 1}))
 	if errors.Is(err, unix.ECONNREFUSED) {
@@ -95,10 +97,48 @@ func (c *Container) dialFrom(ctx context.Context, nodeAddress4, nodeAddress6 net
 	if errors.Is(err, unix.ECONNREFUSED) {
 		conn, err = dial(nodeAddress4, outbound.Self)
 	}
-	if tcp, ok := conn.(*net.TCPConn); ok && c.tenant != nil {
-		c.uncharged.addDialed(tcp)
+	return conn, err
+}
+
+// dialAddress makes one connection, within the shares of the container's service and tenant.
+func (c *Container) dialAddress(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error) {
+	hasDescriptor := false
+	conn, err := c.handshakes.dial(ctx, func(work func() error) error {
+		hasDescriptor = hasDescriptor || c.runtime.descriptors.Take(c.holder(), 1)
+		hasRoom := hasDescriptor && (c.tenant == nil || c.tenant.backlog.admit(c, to.Port()))
+		if !hasRoom && c.hasListener(to.Port()) { // Callers take a wait to show that the app still listens.
+			return errNoRoom
+		}
+		return inNetwork(c.network, work)
+	}, from, to)
+	var dialed *socket.Conn
+	if err == nil {
+		if dialed = socket.New(conn.(*net.TCPConn)); c.tenant != nil {
+			c.uncharged.addDialed(dialed)
+		}
+	}
+	if hasDescriptor {
+		c.runtime.descriptors.Assign(c.holder(), 1, dialed)
 	}
 	return conn, err
+}
+
+func (c *Container) hasListener(port uint16) bool {
+	_, found := c.unaccepted(math.MaxInt64).atPort[port]
+	return found
+}
+
+// admitCall reports whether the node has descriptors for both ends of a connection that the app has made.
+func (c *Container) admitCall(call *socket.Conn) bool {
+	admitted := c.runtime.descriptors.Take(c.holder(), 2)
+	if admitted {
+		c.runtime.descriptors.Assign(c.holder(), 2, call)
+	}
+	return admitted
+}
+
+func (c *Container) holder() fair.Holder {
+	return fair.Holder{Tenant: c.config.Tenant, Service: c.config.Name}
 }
 
 // inNetwork runs work with the caller's thread in the given network namespace. Calls must not nest.

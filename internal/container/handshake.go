@@ -14,12 +14,17 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/driftwell/driftwell/internal/notify"
 )
 
 // A handshake over loopback takes microseconds. One that gets no reply in this time, which doubles, is begun again.
 const firstHandshakeWait, maxHandshakeWait = time.Millisecond, 64 * time.Millisecond
 
-var errIgnored = errors.New("the listener has ignored a connection")
+var (
+	errIgnored = errors.New("the listener has ignored a connection")
+	errNoRoom  = errors.New("the container may have no more connections for now")
+)
 
 // handshakes makes connections over loopback one at a time, in the order of the calls. The zero value is ready.
 type handshakes struct {
@@ -27,7 +32,8 @@ type handshakes struct {
 	turn chan struct{}
 }
 
-// dial returns a connection that has a place in the listener's queue. It makes its socket in a call of within.
+// dial returns a connection that has a place in the listener's queue. It makes its socket in a call of within,
+// and tries again later if that returns errNoRoom.
 func (h *handshakes) dial(
 	ctx context.Context, within func(func() error) error, from netip.Addr, to netip.AddrPort,
 ) (conn net.Conn, err error) {
@@ -48,7 +54,11 @@ func (h *handshakes) dial(
 			conn, err = dialer.DialContext(ctx, "tcp", to.String())
 			return err
 		})
-		if !errors.Is(err, errIgnored) {
+		if errors.Is(err, errNoRoom) {
+			if !notify.Sleep(ctx, wait) {
+				return nil, ctx.Err()
+			}
+		} else if !errors.Is(err, errIgnored) {
 			return conn, err
 		}
 	}

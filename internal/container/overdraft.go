@@ -39,6 +39,7 @@ func (ts *tenants) watch() {
 		ts.checkThrashing()
 		ts.checkSockets()
 		ts.checkScratch()
+		ts.checkTerminals()
 		pause = max(watchInterval, 3*time.Since(began)) // at most a quarter of a core
 	}
 }
@@ -119,7 +120,7 @@ func (ts *tenants) checkSockets() {
 	}
 	unchargedBytes := map[*tenant]int64{}
 	found := ts.measure(func(c *Container) int64 {
-		bytes := c.unacceptedBytes(burstFactor*share.Each) + c.uncharged.netlinkBytes()
+		bytes := c.unaccepted(burstFactor*share.Each).bytes() + c.uncharged.netlinkBytes()
 		unchargedBytes[c.tenant] += bytes
 		return bytes + c.cgroup.SocketBytes()
 	})

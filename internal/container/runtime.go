@@ -45,6 +45,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/container/outbound"
+	"github.com/driftwell/driftwell/internal/socket"
 )
 
 // ErrClosed is returned by a runtime that has been closed.
@@ -64,16 +65,17 @@ type Runtime struct {
 	// TrustTenants lets tenants' containers start though [CheckTenants] fails. It may be set likewise.
 	TrustTenants bool
 
-	logger     *slog.Logger
-	tenants    *tenants
-	meter      meter
-	dir        string // for libcontainer's records and the scratch disks
-	scratch    scratchDisks
-	namespaced bool   // whether containers can have user namespaces
-	cgroupPath string // relative to the node's own
-	cgroup     cgroup.Group
-	limits     bool  // whether the kernel lets us set any
-	unconfined error // why a tenant's container would not be kept from the machine and its neighbours
+	logger      *slog.Logger
+	tenants     *tenants
+	meter       meter
+	descriptors *socket.Descriptors // for the node's ends of containers' connections
+	dir         string              // for libcontainer's records and the scratch disks
+	scratch     scratchDisks
+	namespaced  bool   // whether containers can have user namespaces
+	cgroupPath  string // relative to the node's own
+	cgroup      cgroup.Group
+	limits      bool  // whether the kernel lets us set any
+	unconfined  error // why a tenant's container would not be kept from the machine and its neighbours
 
 	starting, releasing sync.WaitGroup
 	mu                  sync.Mutex
@@ -118,6 +120,7 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 		return nil, err
 	}
 	rt.Shares, rt.logger, rt.tenants = MachineShares(), logger, newTenants(rt)
+	rt.descriptors = socket.NewDescriptors(socket.AppDescriptors())
 	var stat unix.Statfs_t
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return nil, &os.PathError{Op: "statfs", Path: dir, Err: err}

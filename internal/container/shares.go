@@ -23,6 +23,8 @@ type Shares struct {
 	Sockets fair.Share
 	// Processes includes threads. The kernel refuses more.
 	Processes fair.Share
+	// Terminals is a count. A container is stopped past either bound.
+	Terminals fair.Share
 	// ScratchBytes is for all of their scratch directories. Past it, a container of the tenant with the most is stopped.
 	ScratchBytes int64
 }
@@ -48,7 +50,10 @@ func MachineShares() Shares {
 	poolBytes := cmp.Or(sysctl("net/ipv4/tcp_mem", 1)*int64(os.Getpagesize()), MachineBytes()/16)
 	const usualProcesses = 1 << 15
 	processes := min(cmp.Or(sysctl("kernel/pid_max", 0), usualProcesses), cmp.Or(sysctl("kernel/threads-max", 0), usualProcesses))
-	return Shares{Memory: shareOf(memoryBytes), Sockets: shareOf(poolBytes), Processes: shareOf(processes)}
+	return Shares{
+		Memory: shareOf(memoryBytes), Sockets: shareOf(poolBytes), Processes: shareOf(processes),
+		Terminals: shareOf(sysctl("kernel/pty/max", 0) - sysctl("kernel/pty/reserve", 0)),
+	}
 }
 
 // sysctl returns one of a setting's numbers, or zero if there is no such thing.

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"net"
 	"os"
 	"runtime"
 	"slices"
@@ -81,14 +80,14 @@ func countNetlinks(protocols *os.File) (count int64) {
 	return count
 }
 
-func (u *uncharged) addDialed(conn *net.TCPConn) {
+func (u *uncharged) addDialed(conn *socket.Conn) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if len(u.dialed) > 2*u.kept {
 		u.dialed = slices.DeleteFunc(u.dialed, (*socket.Conn).IsClosed)
 		u.kept = len(u.dialed)
 	}
-	u.dialed = append(u.dialed, socket.New(conn))
+	u.dialed = append(u.dialed, conn)
 }
 
 // weighDialed records what each of the node's ends holds, which is mostly what the app has not let it send.
@@ -130,14 +129,22 @@ func (c *Container) SocketsCrowded() bool {
 	return c.tenant != nil && c.tenant.cgroup.SocketBytes() > c.runtime.Shares.Sockets.Each/4
 }
 
-// unacceptedBytes returns the most that the container's listeners can hold, and stops counting once that is over enough.
-func (c *Container) unacceptedBytes(enough int64) int64 {
-	var waiting int64
+// listenQueues counts TCP listeners, and the connections that they have not accepted.
+type listenQueues struct {
+	sockets int64            // of both kinds
+	atPort  map[uint16]int64 // connections only
+}
+
+// bytes returns the most that they can hold.
+func (q listenQueues) bytes() int64 { return q.sockets * BufferBytes }
+
+// unaccepted returns the container's queues, and stops counting once they can hold over enoughBytes.
+func (c *Container) unaccepted(enoughBytes int64) (queues listenQueues) {
 	_ = inNetwork(c.network, func() (err error) { // it may have been closed
-		waiting, err = countUnaccepted(enough / BufferBytes)
+		queues, err = countUnaccepted(enoughBytes)
 		return err
 	})
-	return waiting * BufferBytes
+	return queues
 }
 
 // CheckListeners returns an error if the kernel cannot say how many connections wait to be accepted.
@@ -159,17 +166,18 @@ type diagRequest struct {
 	Cookie                uint64
 }
 
-// These are where an inet_diag_msg has the length of a listener's queue, and a socket's inode.
-const diagQueueOffset, diagInodeOffset = 56, 68
+// These are where an inet_diag_msg has a socket's port, the length of a listener's queue, and a socket's inode.
+const diagPortOffset, diagQueueOffset, diagInodeOffset = 4, 56, 68
 
 // countUnaccepted counts the TCP listeners of the thread's network, and the connections in their queues.
-func countUnaccepted(enough int64) (count int64, err error) {
+func countUnaccepted(enoughBytes int64) (count listenQueues, err error) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return 0, os.NewSyscallError("socket", err)
+		return count, os.NewSyscallError("socket", err)
 	}
 	defer func() { _ = unix.Close(fd) }()
 	buffer := make([]byte, 8<<10)
+	count.atPort = map[uint16]int64{}
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
 		request := diagRequest{Family: family, Protocol: unix.IPPROTO_TCP, States: 1 << tcpListening}
 		request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
@@ -187,12 +195,14 @@ func countUnaccepted(enough int64) (count int64, err error) {
 			}
 			for _, message := range messages {
 				if done = message.Header.Type != unix.SOCK_DIAG_BY_FAMILY; !done {
-					count += 1 + int64(binary.NativeEndian.Uint32(message.Data[diagQueueOffset:]))
+					waiting := int64(binary.NativeEndian.Uint32(message.Data[diagQueueOffset:]))
+					count.sockets += 1 + waiting
+					count.atPort[binary.BigEndian.Uint16(message.Data[diagPortOffset:])] += waiting
 				} else if status := int32(binary.NativeEndian.Uint32(message.Data)); status < 0 {
 					return count, os.NewSyscallError("sock_diag", unix.Errno(-status))
 				}
 			}
-			if count > enough {
+			if count.bytes() > enoughBytes {
 				return count, nil
 			}
 		}

@@ -52,11 +52,12 @@ type tenants struct {
 	byName map[string]*tenant
 }
 
-// tenant is guarded by the lock of [tenants], but for its first three fields, which never change.
+// tenant is guarded by the lock of [tenants], but for its first four fields.
 type tenant struct {
-	name   string
-	path   string // within the runtime's group
-	cgroup cgroup.Group
+	name    string
+	path    string // within the runtime's group
+	cgroup  cgroup.Group
+	backlog backlog
 
 	// containers are true from when they have been set up until they are being stopped.
 	containers map[*Container]bool
@@ -156,6 +157,7 @@ func (ts *tenants) leave(c *Container) {
 	if c.tenant == nil {
 		return
 	}
+	c.tenant.backlog.forget(c)
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	delete(c.tenant.containers, c)

@@ -480,7 +480,7 @@ func BenchmarkCountingNetlinkSockets(b *testing.B) {
 func BenchmarkMeasuringSockets(b *testing.B) {
 	c := start(b, holder("alice", 0))
 	for b.Loop() {
-		_ = c.unacceptedBytes(1<<30) + c.cgroup.SocketBytes()
+		_ = c.unaccepted(1<<30).bytes() + c.cgroup.SocketBytes()
 	}
 }
 

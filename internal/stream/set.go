@@ -22,10 +22,19 @@ const (
 )
 
 // Room is what the streams of all the primaries on one node share, fairly between tenants and their services.
-type Room struct{ streams, memory *fair.Pool }
+type Room struct {
+	streams, memory *fair.Pool
+	descriptors     int64
+}
 
-// NewRoom returns a Room that is all free.
-func NewRoom() *Room { return &Room{fair.NewPool(MaxNodeStreams), fair.NewPool(maxNodeHeldBytes)} }
+// NewRoom returns a Room that is all free, at a node that has so many file descriptors for its apps' connections.
+// Streams leave an eighth of those for requests.
+func NewRoom(descriptors int64) *Room {
+	return &Room{fair.NewPool(min(MaxNodeStreams, descriptors/8*7)), fair.NewPool(maxNodeHeldBytes), descriptors}
+}
+
+// MaxStreamsAndPolls returns how many of those one service may have, and still have descriptors for other requests.
+func (r *Room) MaxStreamsAndPolls() int64 { return r.descriptors / 4 * 3 }
 
 // Set is the open streams of one primary. When it is full, a new stream takes the place of one from
 // the address that has the most. So a client that opens thousands loses its own. It is safe for concurrent use.

@@ -116,8 +116,9 @@ func TestOnlyItsOwnSlownessCostsAClientItsStream(t *testing.T) {
 
 func TestAClientWithTenThousandIdleStreamsLosesOnlyItsOwn(t *testing.T) {
 	for name, set := range map[string]*Set{
-		"the service's limit": {Room: NewRoom(), Limit: 500},
-		"the node's room":     {Room: &Room{fair.NewPool(500), fair.NewPool(1 << 20)}, Limit: MaxNodeStreams},
+		"the service's limit": {Room: NewRoom(1 << 20), Limit: 500},
+		"the node's room":     {Room: &Room{streams: fair.NewPool(500), memory: fair.NewPool(1 << 20)}, Limit: MaxNodeStreams},
+		"its descriptors":     {Room: NewRoom(576), Limit: MaxNodeStreams},
 	} {
 		testkit.Bubble(t, func(t *testing.T) {
 			set.Gate, set.Holder = slowGate(0), func() fair.Holder { return fair.Holder{Service: "shop"} }
@@ -152,7 +153,7 @@ func TestAClientWithTenThousandIdleStreamsLosesOnlyItsOwn(t *testing.T) {
 func TestStreamsThatTheAppDoesNotReadKeepWithinTheirMemory(t *testing.T) {
 	testkit.Bubble(t, func(t *testing.T) {
 		const fitting = 10
-		room := &Room{fair.NewPool(MaxNodeStreams), fair.NewPool(fitting * backlogBytes)}
+		room := &Room{streams: fair.NewPool(MaxNodeStreams), memory: fair.NewPool(fitting * backlogBytes)}
 		set := &Set{Gate: slowGate(0), Room: room, Limit: MaxNodeStreams, Holder: func() fair.Holder { return fair.Holder{Service: "shop"} }}
 		open := func() (app net.Conn, client Conn) {
 			app, near := net.Pipe()

@@ -45,6 +45,8 @@ const (
 // tenantName cannot be taken for another kind of holder in [socket.Conn.Charge].
 type tenantName string
 
+var errNoDescriptors = errors.New("the service has all its share of the node's file descriptors")
+
 var errUnread = errors.New("the app's connections hold too many unread bytes, and the node is short of memory for them")
 
 // ports are where a container's connections and DNS queries arrive.
@@ -87,6 +89,7 @@ type Relay struct {
 	tenant   string
 	report   io.Writer
 	watch    func(net.Conn, netip.AddrPort) (died func() bool)
+	admit    func(*socket.Conn) bool
 	ports
 
 	carriedBytes atomic.Int64
@@ -110,6 +113,8 @@ type Owner struct {
 	Report io.Writer
 	// Watch takes each connection that the app makes, and where it was meant to go. See [stream.AppSocket].
 	Watch func(app net.Conn, wanted netip.AddrPort) (died func() bool)
+	// Admit, if set, reports whether the node has room for a connection that the app has made.
+	Admit func(app *socket.Conn) bool
 }
 
 // Open makes a relay for the network namespace that the calling thread is in.
@@ -126,7 +131,7 @@ func Open(policy *Policy, internal Internal, owner Owner) (*Relay, error) {
 func OpenHeld(policy *Policy, internal Internal, owner Owner) (_ *Relay, err error) {
 	r := &Relay{
 		policy: policy, internal: internal, released: make(chan struct{}), drained: make(chan struct{}),
-		tenant: owner.Tenant, report: owner.Report, watch: owner.Watch,
+		tenant: owner.Tenant, report: owner.Report, watch: owner.Watch, admit: owner.Admit,
 	}
 	if r.ports, err = openPorts(policy != nil); err != nil {
 		return nil, err
@@ -172,7 +177,12 @@ func (r *Relay) acceptStreams() {
 			r.pause(err)
 			continue
 		}
-		app := newCall(socket.New(accepted), &r.carriedBytes)
+		conn := socket.New(accepted)
+		app := newCall(conn, &r.carriedBytes)
+		if r.admit != nil && !r.admit(conn) {
+			r.refuse(app, errNoDescriptors)
+			continue
+		}
 		select {
 		case places <- struct{}{}:
 			r.open.Store(app, nil)

@@ -109,7 +109,8 @@ func (p *Primary) attemptAt(req *exchange.Request) *attempt {
 	a.Write, a.Unsent, a.Key.Client = req.Write, req.Write, req.Client()
 	a.Path, _, _ = strings.Cut(req.URI, "?")
 	a.MayPoll = !req.Write || req.Method == http.MethodGet
-	a.SpareFiles = maxStreamsAndPolls(p.cfg.Spec) - int64(p.streams.Len()+p.streams.Connections())
+	files := min(maxStreamsAndPolls(p.cfg.Spec), p.cfg.Streams.MaxStreamsAndPolls())
+	a.SpareFiles = files - int64(p.streams.Len()+p.streams.Connections())
 	return a
 }
 

@@ -201,6 +201,12 @@ func run(verb, arg string) {
 	case "recover": // from a SIGSEGV
 		defer func() { _ = recover() }()
 		memory = *(*[]byte)(nil)
+	case "terminals":
+		for range number {
+			terminal, err := os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0)
+			check(err)
+			kept = append(kept, terminal)
+		}
 	case "deaf":
 		signal.Ignore(syscall.SIGTERM)
 	case "stubborn":
@@ -246,6 +252,10 @@ func run(verb, arg string) {
 		check(err)
 		_, _, errno := syscall.Syscall(syscall.SYS_SOCKET, family, kind, protocol)
 		fmt.Println(int(errno))
+	case "listen": // and accept nothing
+		listener, err := net.Listen("tcp", arg)
+		check(err)
+		kept = append(kept, listener)
 	case "ignore": // all connections, with so small a window that their bytes stay with the sender
 		config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
 			return raw.Control(func(fd uintptr) {
