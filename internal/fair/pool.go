@@ -21,6 +21,11 @@ func Allows(held, free int64) bool { return free >= 0 && held <= shareFactor*fre
 // Spare returns how much must stay free for [Allows] to let a holder have held.
 func Spare(held int64) int64 { return (held + shareFactor - 1) / shareFactor }
 
+// SpareAmong is [Spare] for what strangers take and keep for long, where all hold so much together. By that rule
+// alone, eight in a row would leave a few millionths. So of about the last sixteenth, a holder gets only 1/64 of
+// what is free, and it takes hundreds to use that up.
+func SpareAmong(held, all int64) int64 { return max(Spare(held), min(64*held, all/16)) }
+
 // poolFactor takes the place of shareFactor in a [Pool], which applies the rule twice. A tenant
 // takes at most 8/9 of a pool, and a service 8/9 of what its tenant could: about 4/5 in all.
 const poolFactor = 2 * shareFactor

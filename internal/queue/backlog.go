@@ -205,7 +205,7 @@ func (b *backlog) hold(r record, fresh bool, svc Service, copiedTo uint64) error
 func (b *backlog) takeRoom(r record, fresh bool, svc Service) bool {
 	bytes, spare, limit := sizeOf(r), int64(0), int64(maxServiceBytes)
 	if fresh {
-		spare = fair.Spare(b.clientBytes[r.client] + bytes)
+		spare = fair.SpareAmong(b.clientBytes[r.client]+bytes, b.bytes+bytes)
 	}
 	if quota := svc.Spec.Resources.DiskBytes; quota > 0 {
 		limit = min(limit, quota)

@@ -72,7 +72,8 @@ func (l *Ledger) Admits(client string) bool {
 	for _, files := range l.header.series() {
 		held += files.chargedTo(a)
 	}
-	return free > 0 && fair.Allows(held, free)
+	// A table of keys counts in full from when it is begun, so it does not show how much has been taken.
+	return free > 0 && free >= fair.SpareAmong(held, l.header.answers.bytes()+l.header.overflow.bytes())
 }
 
 // RoomForAnswers returns how many writes may be running at once. If all their answers

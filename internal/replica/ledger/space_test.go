@@ -154,3 +154,35 @@ func wasteTables(t *testing.T, budget int64, count int) {
 		put("neighbour")
 	}
 }
+
+// crowdOut has each client in turn save all the answers that it can, and demands room for a customer's writes.
+func crowdOut(t *testing.T, turns int, next func(r *rig, turn int) (client string)) {
+	const budget, answerBytes = 16 << 20, 4 << 10
+	r, large, keys := newRig(t, budget), Record{State: Answered, Answer: testkit.Noise(answerBytes)}, 0
+	for turn := range turns {
+		for client := next(r, turn); r.Admits(client); keys++ {
+			r.must(r.Put(Key{Text: fmt.Sprint(keys), Client: client}, large))
+		}
+	}
+	if free := budget - r.Bytes(); free < 16*answerBytes {
+		t.Errorf("customers are left %d bytes", free)
+	}
+}
+
+func TestADozenAddressesCannotFillTheLedger(t *testing.T) {
+	crowdOut(t, 12, func(_ *rig, turn int) string { return fmt.Sprint(turn) })
+}
+
+func TestADozenFailoversDoNotLetOneClientFillTheLedger(t *testing.T) {
+	crowdOut(t, 12, func(r *rig, _ int) string {
+		r.commit()
+		r.failOver()
+		return "stranger"
+	})
+}
+
+func TestManyAddressesCannotFillTheLedger(t *testing.T) {
+	if !testkit.KnownBug(t, "customers are left") {
+		crowdOut(t, 1000, func(_ *rig, turn int) string { return fmt.Sprint(turn) })
+	}
+}
