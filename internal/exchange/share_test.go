@@ -94,3 +94,13 @@ func TestRepliesThatWaitForALinkKeepWithinTheSpoolsMemory(t *testing.T) {
 	endCalls()
 	testkit.Await(t, "their room is given back", func() bool { return spool.Stats() == SpoolStats{} })
 }
+
+// Stalled bodies are cut off by this figure.
+func TestASpoolHasNoMoreRoomThanItsDisk(t *testing.T) {
+	const budget = 1 << 58
+	spool := testkit.Must(NewSpool(SpoolConfig{Dir: t.TempDir(), DiskBytes: budget}))
+	defer testkit.Must(spool.Read(bytes.NewReader(make([]byte, 1<<20)), 1<<20)).Close()
+	if free := spool.FreeBytes(); free <= 0 || free > budget/2 {
+		t.Errorf("the spool claims to have room for %d GiB", free>>30)
+	}
+}

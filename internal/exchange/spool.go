@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/fair"
@@ -56,6 +57,8 @@ type Spool struct {
 	memoryBytes  int64
 	diskBytes    int64
 	memory, disk *fair.Pool
+	// capacityBytes is how many bytes of bodies the disk had room for when one last grew there.
+	capacityBytes *atomic.Int64
 	// windows is for the streams that come from other nodes.
 	windows *fair.Pool
 	owner   func(service string) id.Tenant
@@ -78,7 +81,7 @@ func NewSpool(cfg SpoolConfig) (*Spool, error) {
 	s.memory = fair.NewPool(s.memoryBytes)
 	s.windows = fair.NewPool(2 * s.memoryBytes)
 	s.diskBytes, s.spilled = cmp.Or(cfg.DiskBytes, DefaultDiskBytes), io.Discard
-	s.disk = fair.NewPool(s.diskBytes)
+	s.disk, s.capacityBytes = fair.NewPool(s.diskBytes), new(atomic.Int64)
 	return s, nil
 }
 
@@ -102,8 +105,15 @@ func (s *Spool) Stats() SpoolStats {
 	return SpoolStats{MemoryBytes: s.memory.Used(), DiskBytes: s.disk.Used()}
 }
 
-// FreeBytes returns what is left of the budget for bodies on disk.
-func (s *Spool) FreeBytes() int64 { return s.disk.Free() }
+// FreeBytes returns the room for bodies on disk: what is left of their budget, or of the disk if that is less.
+// It does not ask the disk, which may hang.
+func (s *Spool) FreeBytes() int64 {
+	used := s.disk.Used()
+	if used == 0 {
+		return s.diskBytes
+	}
+	return max(0, min(s.diskBytes, s.capacityBytes.Load())-used)
+}
 
 // MaxBodyBytes returns the size of the largest body to accept, which leaves its service room for others.
 func (s *Spool) MaxBodyBytes() int64 { return s.diskBytes * 5 / 8 }
@@ -177,7 +187,9 @@ func (s *Spool) freeDiskBytes() int64 {
 
 // growOnDisk charges for n more bytes of a body in a file, and reports whether there is room for them.
 func (s *Spool) growOnDisk(c *content, n int64) bool {
-	hasRoom := s.disk.TakeFrom(c.owner, n, s.freeDiskBytes())
+	free := s.freeDiskBytes()
+	s.capacityBytes.Store(free + s.disk.Used())
+	hasRoom := s.disk.TakeFrom(c.owner, n, free)
 	if hasRoom {
 		c.size += n
 	}

@@ -118,9 +118,10 @@ type transfers struct {
 	leastBytes int64
 }
 
-func (t *transfers) shed() {
+// shed leaves room for the transfer that has grown to grownBytes. If that alone is too much, the spool refuses it.
+func (t *transfers) shed(grownBytes int64) {
 	// Without a floor, a full disk budget would end the transfers that are in memory too.
-	roomBytes := max(waitingPerFree*t.spool.FreeBytes(), t.maxBytes/32)
+	roomBytes := max(waitingPerFree*t.spool.FreeBytes(), t.maxBytes/32, grownBytes)
 	t.crowd.ShedOver(min(t.maxBytes, roomBytes))
 	t.spooled.ShedOver(roomBytes)
 }
@@ -153,7 +154,7 @@ func (t *transfer) grow(n int64) {
 		}
 		t.spooled.Weigh(t.bytes)
 	}
-	t.all.shed()
+	t.all.shed(t.bytes)
 }
 
 func (t *transfer) finish() {

@@ -97,3 +97,33 @@ func TestAnInstancesLevelIsJudgedByTheSpecThatRoutesTheRead(t *testing.T) {
 		}
 	})
 }
+
+func TestACutOffSiteServesNothingOfAServiceThatHasBecomePrivate(t *testing.T) {
+	if testkit.KnownBug(t, "the public was served") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		s := newShelfWorld(t, "", "Cache-Control", "public, max-age=60")
+		s.get("/eventual")
+		s.set("a", atRelease(2, madePrivate(*s.svc.Spec)))
+		s.locked(func() { s.down = map[id.Node]bool{"a": true, "b": true, "c": true} })
+		if s.get("/eventual").StatusCode == http.StatusOK {
+			t.Error("the public was served")
+		}
+	})
+}
+
+func TestAGatewayOutsideAServicesSitesTakesNoneOfItsRequests(t *testing.T) {
+	if testkit.KnownBug(t, "passed through a gateway abroad") {
+		return
+	}
+	testkit.Bubble(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.redeploy("sites: [a, b, c]\n")
+		w.sites = map[id.Node]id.Site{"self": "abroad", "a": "a", "b": "b", "c": "c"}
+		w.set("a", primaryAt("a", 1))
+		if w.do(request("POST", "/", "personal data")).StatusCode == http.StatusOK {
+			t.Error("a body passed through a gateway abroad")
+		}
+	})
+}

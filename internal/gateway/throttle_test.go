@@ -198,6 +198,51 @@ func TestAWindowThatOneClientsPollsHaveFilledKeepsNobodyElseOut(t *testing.T) {
 }
 
 func TestOneClientsFloodOfASmallAppKeepsNobodyElseOut(t *testing.T) {
+	besideAFlood(t, func(t *testing.T, w *world) {
+		const sent = 10
+		answered := 0
+		for range sent {
+			if <-time.After(ms / 3); w.do(postFrom("192.0.2.1", "/")).StatusCode == http.StatusOK {
+				answered++
+			}
+		}
+		if answered < sent*4/5 {
+			t.Errorf("%d of the other client's %d writes were answered", answered, sent)
+		}
+	})
+}
+
+func TestOneClientsFloodGetsNoneOfAnothersRequestsRefused(t *testing.T) {
+	if !testkit.KnownBug(t, "writes were refused") {
+		writeSteadilyBesideAFlood(t, 0)
+	}
+}
+
+func TestOneClientsFloodLeavesABusyClientMostOfItsRequests(t *testing.T) {
+	writeSteadilyBesideAFlood(t, 1.0/3)
+}
+
+func writeSteadilyBesideAFlood(t *testing.T, mostRefused float64) {
+	besideAFlood(t, func(t *testing.T, w *world) {
+		const sent = 256 // at two fifths of the app's pace
+		var writes sync.WaitGroup
+		var refused atomic.Int32
+		for range sent {
+			<-time.After(time.Second / 64)
+			writes.Go(func() {
+				if w.do(postFrom("192.0.2.1", "/")).StatusCode != http.StatusOK {
+					refused.Add(1)
+				}
+			})
+		}
+		if writes.Wait(); float64(refused.Load()) > mostRefused*sent {
+			t.Errorf("%d of the other client's %d writes were refused", refused.Load(), sent)
+		}
+	})
+}
+
+// besideAFlood runs a test while one client sends 1,000 writes a second to an app that answers 160.
+func besideAFlood(t *testing.T, test func(*testing.T, *world)) {
 	testkit.Bubble(t, func(t *testing.T) {
 		w, room := newWorld(t), make(chan struct{}, manyRequests/4)
 		w.set("a", func(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
@@ -218,16 +263,7 @@ func TestOneClientsFloodOfASmallAppKeepsNobodyElseOut(t *testing.T) {
 			}
 		})
 		<-time.After(3 * time.Second)
-		const sent = 10
-		answered := 0
-		for range sent {
-			if <-time.After(ms / 3); w.do(postFrom("192.0.2.1", "/")).StatusCode == http.StatusOK {
-				answered++
-			}
-		}
-		if answered < sent*4/5 {
-			t.Errorf("%d of the other client's %d writes were answered", answered, sent)
-		}
+		test(t, w)
 	})
 }
 
