@@ -75,6 +75,12 @@ func (c *Client) checkVouched(ctx context.Context) error {
 	return c.surveyRevocations(ctx, len(c.config.Trusted) == 0)
 }
 
+// Revoked asks the nodes which machines have been revoked. With an error, it returns those that it already knew.
+func (c *Client) Revoked(ctx context.Context) ([]id.Node, error) {
+	err := c.surveyRevocations(ctx, false)
+	return c.trust.Load().revoked, err
+}
+
 // surveyRevocations brings the client's list of revoked nodes up to date.
 func (c *Client) surveyRevocations(ctx context.Context, needsMost bool) error {
 	c.surveying.Lock()

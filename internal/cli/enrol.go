@@ -83,6 +83,14 @@ func newInviteCommand() *cobra.Command {
 	asJSON := addJSONFlag(cmd)
 	requireFlags(cmd, "site")
 	asIssuer(cmd, func(cmd *cobra.Command, o issuer, node id.Node) error {
+		client, err := connect(cmd)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		if o.config.Revoked, err = client.Revoked(cmd.Context()); err != nil {
+			note(cmd, "No node answers, so this invitation avoids only the revoked machines that %s lists.", o.path)
+		}
 		if err := checkUnrevoked(o.config, node); err != nil {
 			return err
 		}

@@ -104,7 +104,11 @@ func TestAnInvitationIsNotShownToARevokedMachine(t *testing.T) {
 	var shown atomic.Bool
 	thief := &http.Server{
 		TLSConfig: testkit.Must(credentials.LoadNode(filepath.Join(dir, "stolen"))).OpenTLS(), ErrorLog: log.New(io.Discard, "", 0),
-		Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { shown.Store(true) }),
+		Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/v1/revocations" {
+				shown.Store(true)
+			}
+		}),
 	}
 	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer thief.Close()
