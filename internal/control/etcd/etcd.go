@@ -34,6 +34,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/enrol"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer/pki"
+	"github.com/driftwell/driftwell/internal/socket"
 	"github.com/driftwell/driftwell/internal/zaplog"
 )
 
@@ -65,9 +66,12 @@ type Config struct {
 	// lists or that had its name. If none of them runs one, it founds one with them.
 	EnterThrough []string
 	// QuotaBytes bounds etcd's file. Zero means etcd's own 2 GiB.
-	QuotaBytes  int64
-	Credentials *credentials.Node
-	Logger      *slog.Logger
+	QuotaBytes int64
+	// MaxConnections is for each of the two ports. Zero means an eighth of the limit on descriptors,
+	// since a connection takes three.
+	MaxConnections int64
+	Credentials    *credentials.Node
+	Logger         *slog.Logger
 }
 
 // errReconfigure means that etcd must start again, with a shorter list of members.
@@ -123,11 +127,24 @@ func (c Config) serve(ctx context.Context, g *guard, token string) error {
 	var least slog.LevelVar
 	least.Set(slog.LevelError)
 	settings.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zaplog.New(c.Logger.With("part", "etcd"), &least).WithOptions(zap.WithPanicHook(explainer{c})))
+	limit := cmp.Or(c.MaxConnections, socket.MaxDescriptors()/8)
+	nodes, err := openFront(c.Listen, limit)
+	if err != nil {
+		return fmt.Errorf("start etcd: %w", err)
+	}
+	defer nodes.close()
+	peers, err := openFront(c.Peer, limit)
+	if err != nil {
+		return fmt.Errorf("start etcd: %w", err)
+	}
+	defer peers.close()
 	member, err := embed.StartEtcd(settings)
 	if err != nil {
 		return fmt.Errorf("start etcd: %w", err)
 	}
 	defer stop(member)
+	nodes.passTo(member.Clients[0].Addr())
+	peers.passTo(member.Peers[0].Addr())
 	defer least.Set(slog.LevelError + 1) // etcd reports each listener that it closes as an error
 	store := v3client.New(member.Server)
 	defer func() { _ = store.Close() }()
@@ -208,8 +225,8 @@ func (c Config) settings(trusted []string, token string) *embed.Config {
 
 	s := embed.NewConfig()
 	s.Name, s.Dir = c.Name, c.Dir
-	s.ListenClientUrls, s.AdvertiseClientUrls = https(c.Listen), https(c.Listen)
-	s.ListenPeerUrls, s.AdvertisePeerUrls = https(c.Peer), https(c.Cluster[c.Name])
+	s.ListenClientUrls, s.AdvertiseClientUrls = https(behindFront), https(c.Listen)
+	s.ListenPeerUrls, s.AdvertisePeerUrls = https(behindFront), https(c.Cluster[c.Name])
 	s.InitialCluster, s.InitialClusterToken = c.initialCluster(), token
 	if token == "" {
 		s.ClusterState = embed.ClusterStateFlagExisting
