@@ -29,7 +29,8 @@ var (
 func securityScenarios() []Scenario {
 	plain := Service{F: 1, Level: record.Linearizable}
 	large := Service{F: 1, Level: record.Linearizable, BallastMiB: 256}
-	hosted := Service{F: 1, Level: record.Linearizable, More: map[string]any{"hosts": []string{"chain.example"}}}
+	hosted := Service{F: 1, Level: record.Linearizable, Tenant: victim,
+		More: map[string]any{"hosts": []string{"chain.example"}}}
 	return []Scenario{
 		{Name: "hostile-client", About: "another service's clients send garbage, and thousands of requests that never end", Nodes: 3, Service: plain, Play: hostileClient},
 		{Name: "hostile-tenant", About: "a tenant tries each command on another's service, and its token is revoked before the catalog is restored", Nodes: 3, Service: hosted, Play: hostileTenant},
@@ -77,19 +78,7 @@ func hostileClient(s *Stage) {
 func hostileTenant(s *Stage) {
 	as := s.tenant("evil")
 	s.Murmur()
-	for _, args := range [][]string{
-		{"status", serviceName}, {"logs", serviceName}, {"releases", serviceName}, {"queue", serviceName}, {"verify", serviceName}, {"plan", serviceName},
-		{"secrets", "list", serviceName}, {"export", serviceName, s.path("stolen")}, {"backup", serviceName, s.path("stolen.backup")},
-		{"exec", serviceName, "--", "/app", "nothing"}, {"move", serviceName, "--primary", "b"}, {"copy", "add", serviceName, "--site", "c"},
-		{"rollback", serviceName}, {"recover", serviceName, "--yes"}, {"delete", serviceName, "--yes", "--force"},
-		{"node", "drain", "a-1"}, {"tenant", "create", "more"}, {"tenant", "set", "evil", "--services", "1000"}, {"token", "create", "evil"},
-	} {
-		s.Claim(tenantsAreApart, s.Run(append([]string{as}, args...)...).Exit != 0, "%v succeeded", args)
-	}
-	for _, listing := range []string{"list", "events"} {
-		result := s.Run(as, listing, "--json")
-		s.Claim(tenantsAreApart, result.Exit == 0 && !strings.Contains(result.Stdout, serviceName), "%s: %s%s", listing, result.Stdout, result.Stderr)
-	}
+	s.tryEveryCommand(as)
 	claimNames := func() {
 		for _, name := range []string{serviceName, "evil"} { // The spec has the other's host.
 			s.Claim(namesStay, s.Run(as, "deploy", s.specFile(map[string]any{"name": name})).Exit != 0, "the tenant deployed %s, with the other's host", name)
