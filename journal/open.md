@@ -89,12 +89,14 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ## Security
 
-- **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. Each address takes four fifths of what is left, so eight of them, one after
-  another, leave 3 KiB of a holder's 1 GiB. Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
+[Floods that remain](bugs/floods-that-remain.md) and [leaks that remain](bugs/leaks-that-remain.md) say what was tried for those that have a test.
+
+- **Strangers with many addresses can still fill a service's queue of writes,** since the app checks credentials only at delivery. It takes [some hundreds](bugs/a-few-addresses-filled-a-queue-or-a-ledger.md): `TestManyAddressesCannotFillTheQueue`.
+  Writes that reuse a key keep their room until the owner clears them. To try: keep only the head of those, beyond the first few.
 - **With readers, long polls at ever new paths can still fill a reader and restart it,** once in five minutes from each public address and without limit from a private one ([more](bugs/one-clients-long-polls-kept-a-reader-restarting.md)). Other reads there then wait for about a second and go to the primary, or are refused: `TestABurstOfLongPollsLeavesAReaderRoomForOthers`.
 - Clients with 32 long polls or more share one queue, so a stranger can get an office's reads refused. Their overload is refused as `full`, which no gateway throttles, and that includes all reads from an unnamed load balancer.
   Streams that are opened by `POST` after long polls can still use up the app's descriptors, if they come from a private address, or from another than the polls.
-- **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second, and more if that client has many in progress.
+- **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second ([why](bugs/a-flood-took-every-place-that-came-free.md)).
 - A public address that many share is barred for the hanging writes of any of them. Private addresses and queued writes are never barred, so they can have the app restarted once in each `request_timeout`.
   A write that waits for a lock which a stranger's `GET` holds [is still blamed for the restart](bugs/a-write-is-blamed-for-a-strangers-lock.md) if that `GET` was under a second old or its client had left, and is barred beside any long poll: `TestAWriteThatWaitsForAStrangersNewGetIsNotBlamed`.
 - An idle stream whose last burst exactly filled a read buffer keeps 32 KiB for it, uncharged. An app that echoes lets its client arrange that, for up to three buffers at the primary.
@@ -109,8 +111,8 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   Any client's WebSockets count even after they have closed, so one that has sent 256 KiB on each of 16 has its bodies refused until the crowding ends.
 - By reading, a write with `O_DIRECT` from a mapped file still pins those pages for as long as it takes, which is long only while the app's own mount is slow. They may be [a neighbour's](bugs/a-tenant-pinned-its-neighbours-pages.md), if both run one image. To try: an unpacked image for each tenant.
 - The process that answers a tenant's `sendfile` has not run on a kernel that [can lose an answer](bugs/a-signal-could-make-sendfile-send-bytes-twice.md). That its remedy works there is known from the kernel's source alone.
-- **Connections that wait to be accepted count as full,** so about a thousand empty ones, at an app that is slow to accept, get it stopped on a node of 16 GiB, and twice as many bar its tenant for a minute.
-  Names that the kernel has cached for an app count as its memory, though they could be dropped. Tenants share the machine's limit on terminals, and about fifty containers can use it up.
+- Clients may have half of a node's descriptors and apps three eighths. The spool's files and strangers at the admin and peer ports come out of the last eighth, so by calculation several floods at once can still use up a limit of 65,536.
+- Names that the kernel has cached for an app count as its memory, though they could be dropped.
 - **A tenant can still fill a disk until it is short.** [Each tenant may then add only 32 MiB](../docs/security.md#fair-shares), its logs included. A tenant that has nothing on the node yet may find only 72 MiB for its image.
   A tenant that is [held at its floor](bugs/a-tenants-burst-took-a-neighbours-room.md) still gains 8 MiB every 20 s. What its apps have written and no cut has logged is not limited by that floor.
   All this needs a disk about as small as the tenant's terms, or one that others have nearly filled. The node looks only now and then, and forgets at a restart what each has added.
@@ -135,11 +137,11 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - Images that were sent before `--all-images` existed are not counted against it.
 - A tenant's share of a node's heap leaves out copies that are being fetched, old versions that readers hold, and what each service under a flood has [on its way](bounds.md#not-solved).
   Placement does not know of the shares, so a repair may choose a node at which the copy then stops. A release that takes over an hour outlasts its reservation as a large service ([why](abuse.md#the-heap-of-all-of-a-tenants-services)).
-- The catalog's ports do not limit strangers' handshakes.
-- Stalled bodies are cut off by the spool's budget, and not by its disk's free space. If the disk has less than 2 GiB of room, they can get other bodies and answers of over 4 KiB refused for as long as they trickle.
-- A named proxy is believed about `Forwarded`, `X-Real-IP` and most of `X-Forwarded-*` even if it only passed them on, which a gateway cannot tell. An app may also take a field that [no list of ours](bugs/a-client-could-choose-its-address.md) has for its client's address.
+- Strangers at thousands of addresses can get nodes' connections to the catalog closed, since its ports tell clients apart only by address.
+- Stalled bodies may always keep 64 MiB of the spool, so on a disk with little more room they can get other large bodies refused.
+- An app may take a field that [no list of ours](bugs/a-client-could-choose-its-address.md) has for its client's address.
 - Clients at some dozens of addresses can together fill a service's ledger with keys.
-- The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again.
+- The ledger's charges to clients are in the primary's memory, so after a failover a client can take its share of what is left again. Of the last sixteenth that is 1/64 in saved responses, and still four fifths in keys.
 
 ## Overload
 

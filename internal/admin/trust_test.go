@@ -125,3 +125,20 @@ func TestARecoveryNeedsOnlyOneNodeToAnswer(t *testing.T) {
 		t.Errorf("it was not sent: %v", err)
 	}
 }
+
+func TestARevokedMachineIsNotBelievedThoughNoOtherAnswers(t *testing.T) {
+	if testkit.KnownBug(t, "its answer was believed") {
+		return
+	}
+	f := start(t)
+	config := f.Config
+	config.Endpoints = []credentials.Endpoint{
+		{Node: "x", Address: f.agreeable("x", new(atomic.Int32))}, {Node: "y", Address: hangsUp(t)},
+	}
+	testkit.Must(f.Etcd.Authority.Issuer.Revoke("x"))
+	client := admin.NewClient(config)
+	defer client.Close()
+	if _, err := client.Status(t.Context(), "shop"); err == nil {
+		t.Error("its answer was believed")
+	}
+}

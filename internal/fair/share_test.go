@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestTheTenantWithTheMostGivesUpItsLargestAndNoMoreThanItMust(t *testing.T) {
@@ -17,5 +19,15 @@ func TestTheTenantWithTheMostGivesUpItsLargestAndNoMoreThanItMust(t *testing.T) 
 		if got := strings.Join(slices.Sorted(maps.Keys(Overdrawn(held, Share{Each: 10, All: 20}))), " "); got != want {
 			t.Errorf("%q must go, and not %q", want, got)
 		}
+	}
+}
+
+func TestATenantWithinItsShareIsNotStoppedForOthers(t *testing.T) {
+	if testkit.KnownBug(t, "was within its share") {
+		return
+	}
+	held := map[string]map[string]int64{"alice": {"shop": 90}, "mallory": {"hog": 89}, "others": {"rest": 30}}
+	if _, stopped := Overdrawn(held, Share{Each: 100, All: 200})["shop"]; stopped {
+		t.Error("the shop is stopped, though its tenant was within its share")
 	}
 }

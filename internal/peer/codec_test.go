@@ -3,6 +3,8 @@ package peer
 import (
 	"fmt"
 	"testing"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestTopicsTakeTurns(t *testing.T) {
@@ -99,4 +101,21 @@ func FuzzDecodeCallFrame(f *testing.F) {
 			t.Errorf("%v came back as %v: %v", frame, again, err)
 		}
 	})
+}
+
+func TestOneTenantsServicesLeaveRoomInTheQueueToAPeer(t *testing.T) {
+	if testkit.KnownBug(t, "another's message is dropped") {
+		return
+	}
+	o, big := newOutbox(), make([]byte, 1<<20)
+	for service := range 10 {
+		for range 100 {
+			o.put(fmt.Sprint("mallory-", service), big)
+		}
+	}
+	queued, _ := o.stats()
+	o.put("alice", big)
+	if after, _ := o.stats(); after == queued {
+		t.Error("ten services have filled the queue, and another's message is dropped")
+	}
 }

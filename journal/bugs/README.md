@@ -686,3 +686,12 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`node vouch` succeeded before its nodes had any members](a-word-came-before-the-members.md)
 - [A stalled load generator failed the rolling restarts](a-stalled-generator-failed-rolling-restarts.md)
 - [A test of the upgrade cut off sites that had no stamp yet](an-upgrade-test-cut-off-sites-without-a-stamp.md)
+- [One service used up a node's descriptors](one-service-used-up-a-nodes-descriptors.md)
+- [Empty connections got an app stopped](empty-connections-got-an-app-stopped.md)
+- [One tenant used up the terminals](one-tenant-used-up-the-terminals.md)
+- [A few addresses filled a queue or a ledger](a-few-addresses-filled-a-queue-or-a-ledger.md)
+- [Stalled bodies kept a short disk](stalled-bodies-kept-a-short-disk.md)
+- [A flood took every place that came free](a-flood-took-every-place-that-came-free.md)
+- [A stranger used up the catalog's connections](a-stranger-used-up-the-catalogs-connections.md)
+- [Floods that remain](floods-that-remain.md) (open)
+- [Leaks that remain](leaks-that-remain.md) (open)

@@ -9,7 +9,9 @@ The operator's configuration knew of the revocation.
 
 **Fix.** The token names the machines that the inviter's configuration lists as revoked, and `join` ends a handshake with any of them.
 
-**What remains.** `node invite` asks no node, so it knows only what that file does. Any other command brings the file up to date. A `join` of 5eba9b2 takes the names for addresses, which it tries last.
+**A second fix.** `node invite` asked no node, so it knew only what that file did. It now asks, as other commands do (`TestAnInvitationAvoidsARevokedMachineThatItsConfigurationDoesNotKnow`).
+
+**What remains.** If no honest node answers, it goes by the file, since the authority may be kept on a machine that reaches none. A `join` of 5eba9b2 takes the names for addresses, which it tries last.
 
 **Cost.** A token grows by each revoked name.
 

@@ -74,3 +74,17 @@ func TestWhatARestoreNeedsIsRecordedOnceTheClusterIsUpgraded(t *testing.T) {
 		gate.Raise(version.Newest)
 	}
 }
+
+func TestADeletionInMidUpgradeRecordsThatTheServiceWasPrivate(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "a backup would come back public") {
+		return
+	}
+	config := controltest.NewCluster(t, 1).Config(node("a"))
+	config.Self.Protocol, config.Version = version.Newest, heldBack{version.NewGate(version.Oldest)}
+	c, _ := follow(t, config)
+	retired := &catalog.Retired{Last: catalog.Last{Safeguards: spec.Safeguards{Private: true}}}
+	if !testkit.Must(c.DeleteDespite(t.Context(), deploy(t, c, declare("shop")).ID, retired)).Safeguards().Private {
+		t.Error("a backup would come back public")
+	}
+}

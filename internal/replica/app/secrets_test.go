@@ -1,6 +1,7 @@
 package app
 
 import (
+	"encoding/hex"
 	"fmt"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"io"
@@ -168,5 +169,18 @@ func TestTheFirstBytesOfASecretThatIsCutInTwoAreMasked(t *testing.T) {
 	t.Parallel()
 	if !testkit.KnownBug(t, "its beginning shows") && strings.Contains(logOfCut("correct", "horse"), "correct") {
 		t.Error("its beginning shows")
+	}
+}
+
+func TestASecretThatTheAppEncodesIsMasked(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the log has") {
+		return
+	}
+	var log strings.Builder
+	encoded := hex.EncodeToString([]byte("t0Yc9QwLm4Hn"))
+	testkit.Must(io.WriteString(newLineWriter(&log, map[string]string{"KEY": "t0Yc9QwLm4Hn"}), encoded+"\n"))
+	if strings.Contains(log.String(), encoded) {
+		t.Errorf("the log has %q", &log)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type diskWith struct {
@@ -207,5 +208,18 @@ func TestATenantThatHasStoppedWritingIsNotPutBelowTheFloorByOthers(t *testing.T)
 	d.freeBytes = 200 * mib
 	if d.grow(); d.greedy[0].FreeBytes() < 190*mib {
 		t.Errorf("it sees %d MiB", d.greedy[0].FreeBytes()/mib)
+	}
+}
+
+func TestARestartGivesATenantNoMoreOfAShortDisk(t *testing.T) {
+	if testkit.KnownBug(t, "it may write again") {
+		return
+	}
+	d := fillUntilRefused(500<<20, 0, 1)
+	restarted := &Node{Config: d.node.Config}
+	m := New(restarted, catalog.Service{Tenant: "mallory"})
+	m.volumeBytes, m.volumeMeasured = d.greedy[0].volumeBytes, true
+	if restarted.ShareDisk([]*Member{m}); takesWrites(m) {
+		t.Error("a tenant had used up its ration, and after a restart it may write again")
 	}
 }

@@ -348,3 +348,18 @@ func TestLongWritesCannotTakeALedgerPastTwiceItsDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestAPrivateAddressCannotHaveTheAppRestartedForEver(t *testing.T) {
+	if testkit.KnownBug(t, "one client had the app started") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.expectService(time.Second)
+		for i := range 6 {
+			<-r.sendFrom(r.t.Context(), "10.0.0.66", http.MethodPost, "/hang", fmt.Sprint("hang ", i)).done
+		}
+		if starts := r.launches.Load(); starts > 4 {
+			t.Errorf("one client had the app started %d times", starts)
+		}
+	})
+}
