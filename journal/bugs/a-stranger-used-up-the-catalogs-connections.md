@@ -1,10 +1,10 @@
 # A stranger used up the catalog's connections
 
-**How it showed.** One address could open silent connections until no node could connect. By reading, etcd's port for peers then stops accepting for good.
+**How it showed.** By reading, some 6,500 silent connections a second left a member no descriptors. etcd's port for peers then stops accepting for good.
 
 **Found by.** A review of the bounds on input, by reading. It was a known limit at 60fc4d91.
 
-**Cause.** etcd waits for a client's first byte without a deadline, and its listener for peers ends at its first error.
+**Cause.** etcd gives each handshake ten seconds, however many there are, and its listener for peers ends at its first error.
 
 **Fix.** The member holds both ports itself, and passes connections on to etcd over the loopback. At an eighth of its descriptors, a new one closes one from the address with the most.
 etcd takes no listener from its caller.

@@ -21,7 +21,7 @@ const (
 )
 
 // front holds one of a member's ports, and passes its connections on to etcd, which does their TLS.
-// etcd takes no listener of ours. Left to itself it keeps a silent stranger's connection for ever,
+// etcd takes no listener of ours. Left to itself it keeps any number of silent connections for ten seconds,
 // and stops accepting its peers once it has run out of descriptors.
 type front struct {
 	listener net.Listener
