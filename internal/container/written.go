@@ -25,7 +25,7 @@ const (
 
 const maxPidFileBytes = 256
 
-var pidLine = regexp.MustCompile(`^ *\d{1,7}(\n|$)`)
+var pidLine = regexp.MustCompile(`^ *\d{1,7}\n?$`)
 
 // Unlisted stands in a listing for the files that it had no room for.
 const Unlisted = "more-files-than-can-be-listed"
@@ -35,7 +35,7 @@ type Stamp struct {
 	Size, ModifiedNanos int64
 	// Checksum covers the start of the file, because stores through mmap change neither its size nor its time.
 	Checksum uint32
-	// NamesProcess says that the file is short, and begins with a line that could be a process ID.
+	// NamesProcess says that the file holds nothing but a number that could be a process ID.
 	NamesProcess bool
 }
 

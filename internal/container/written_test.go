@@ -71,11 +71,12 @@ func TestAListingCanHaveEmptyFilesAndTellsAProcessID(t *testing.T) {
 	dir := t.TempDir()
 	c := &Container{upper: testkit.Must(os.Open(dir))}
 	defer c.upper.Close()
-	for name, text := range map[string]string{"paid": "", "pid": "71\n", "note": "71 pence\n"} {
+	texts := map[string]string{"paid": "", "pid": "71\n", "note": "71 pence\n", "order": "71\nloaves\n"}
+	for name, text := range texts {
 		check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
 	files := testkit.Must(c.Touched(func(string) bool { return false }))
-	if len(files) != 3 || !files["/pid"].NamesProcess || files["/note"].NamesProcess {
+	if len(files) != 4 || !files["/pid"].NamesProcess || files["/note"].NamesProcess || files["/order"].NamesProcess {
 		t.Errorf("the listing is %v", files)
 	}
 }

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAFileThatItsAppRemovedJustBeforeSleepIsNotCalledLost`.
 
-**Cost.** Such a service sleeps one period later. A move or a crash within ten seconds of the removal still leaves the warning.
+**Cost.** Such a service sleeps one period later. Moves and crashes [came later](the-alarm-was-ten-seconds-old.md).

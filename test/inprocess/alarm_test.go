@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -9,25 +10,91 @@ import (
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
+// litteredFor returns a primary whose app has had a file outside its state for so long. A write made it, just
+// after a listing.
+func litteredFor(t *testing.T, age time.Duration) (*cluster, *machine) {
+	c := newCluster(t, 1, 3)
+	c.create(awakeSpec(""))
+	first := c.machines[1]
+	c.change(c.awaitRedundant(), mover.MovePrimary, first.Site)
+	c.awaitRedundantAt(first)
+	time.Sleep(5 * time.Second)
+	c.book(first, "ann")
+	time.Sleep(2 * time.Second)
+	c.send(first, http.MethodPost, litterPath, "")
+	time.Sleep(age)
+	return c, first
+}
+
+func warnsOfLitter(s status.Service) bool {
+	return strings.Contains(fmt.Sprint(s.Warnings), "/srv/upload")
+}
+
 func TestAFailoverDoesNotSilenceTheAlarmAboutFilesOutsideTheState(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		c := newCluster(t, 1, 3)
-		c.create(awakeSpec(""))
-		first := c.machines[1]
-		c.change(c.awaitRedundant(), mover.MovePrimary, first.Site)
-		c.awaitRedundantAt(first)
-		c.book(first, "ann")
-		first.platform.litter()
-		time.Sleep(time.Minute)
-		c.powerOff(first)
-		warns := func(s status.Service) bool { return strings.Contains(fmt.Sprint(s.Warnings), "/srv/upload") }
-		c.await("the next primary's warning", func(s status.Service) bool {
-			return s.Primary.Node != first.Name && warns(s) && c.count("files-lost") == 1
+	for _, age := range []time.Duration{2 * time.Second, time.Minute} {
+		t.Run(age.String(), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, first := litteredFor(t, age)
+				c.powerOff(first)
+				c.await("the next primary's warning", func(s status.Service) bool {
+					return s.Primary.Node != first.Name && warnsOfLitter(s) && c.count("files-lost") == 1
+				})
+				c.changePower(release.Restart)
+				c.await("the end of the warning", func(s status.Service) bool {
+					return s.Primary.Node != "" && !warnsOfLitter(s)
+				})
+			})
 		})
-		c.changePower(release.Restart)
-		c.await("the end of the warning", func(s status.Service) bool { return s.Primary.Node != "" && !warns(s) })
+	}
+}
+
+func TestTheAlarmCommitsWithTheWriteThatRaisedIt(t *testing.T) {
+	const missed = "the file was erased in silence"
+	if testkit.KnownBug(t, missed) {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c, first := litteredFor(t, 0)
+		c.powerOff(first)
+		if time.Sleep(time.Minute); c.count("files-lost") == 0 {
+			t.Error(missed)
+		}
+	})
+}
+
+func TestAFileThatItsAppRemovedIsNotCalledLostByTheNextPrimary(t *testing.T) {
+	for name, leave := range map[string]func(c *cluster, first *machine){
+		"a move at once": func(c *cluster, first *machine) { c.change(first, mover.MovePrimary, c.machines[0].Site) },
+		"a crash":        func(c *cluster, first *machine) { time.Sleep(2 * time.Second); c.powerOff(first) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, first := litteredFor(t, 11*time.Second)
+				first.platform.setLittered(false)
+				leave(c, first)
+				time.Sleep(time.Minute)
+				c.await("the next primary, with no warning", func(s status.Service) bool {
+					return s.Primary.Node != first.Name && s.Primary.Node != "" && !warnsOfLitter(s)
+				})
+			})
+		})
+	}
+}
+
+func TestAFileThatWasRemovedJustBeforeACrashIsNotCalledLost(t *testing.T) {
+	if testkit.KnownBug(t, "it is called lost") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c, first := litteredFor(t, 11*time.Second)
+		first.platform.setLittered(false)
+		c.powerOff(first)
+		if time.Sleep(time.Minute); c.count("files-lost") > 0 {
+			t.Error("it is called lost")
+		}
 	})
 }
 

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"context"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
@@ -61,4 +62,17 @@ func (l *Leader) keepAlarm(p *primary.Primary, watcher *statecheck.Watcher) {
 func (l *Leader) hasOutdatedAlarm() bool {
 	watcher := l.alarmedBy.Load()
 	return watcher != nil && watcher == l.watcher.Load() && watcher.Seen(DoubtAge) == ""
+}
+
+// withdrawOutdatedAlarm is for an app that is about to be stopped, or the next primary would call its removed
+// files lost. It soon gives up, since the quorum may have gone.
+func (l *Leader) withdrawOutdatedAlarm() {
+	watcher := l.watcher.Load()
+	if l.alarmedBy.Load() != watcher || watcher.Seen(0) != "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, alarmPoll)
+	defer cancel()
+	for notify.Wake(l.alarmed); l.hasOutdatedAlarm() && notify.Sleep(ctx, lastCutPoll); {
+	}
 }

@@ -17,6 +17,9 @@ type erasure struct {
 // what to call if that has happened, which records an event and returns its text, if any files were lost.
 func (l *Leader) listAtRisk() (noteErased func() (warning string)) {
 	atRisk := l.watcher.Load().Changed()
+	if !atRisk.Found() {
+		l.withdrawOutdatedAlarm()
+	}
 	return func() string {
 		if !atRisk.Found() {
 			return ""

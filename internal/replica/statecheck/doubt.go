@@ -49,10 +49,16 @@ type doubting struct {
 	// writesAtStart counts the write requests before that listing.
 	writesAtStart  uint64
 	socketsAtStart uint64
-	listedAt       time.Time
-	last           Doubt
-	reported       bool
+	// The last listing ended at listedAt, took listingTime, and covers writesListed requests.
+	listedAt     time.Time
+	listingTime  time.Duration
+	writesListed uint64
+	last         Doubt
+	reported     bool
 }
+
+// restPerListing keeps early listings to a hundredth of a core.
+const restPerListing = 100
 
 func (w *Watcher) beginDoubting(written lister) {
 	writes, sockets := w.cfg.Writes(), w.cfg.Sockets()
@@ -78,8 +84,10 @@ func (w *Watcher) Doubt(maxAge time.Duration) Doubt {
 		return d.last
 	}
 	var listed bool
+	began := time.Now()
 	d.last, listed = d.list()
-	if d.listedAt = time.Now(); listed && !d.last.Found() && d.reported { // The app has removed them itself.
+	d.listedAt, d.listingTime, d.writesListed = time.Now(), time.Since(began), writes
+	if listed && !d.last.Found() && d.reported { // The app has removed them itself.
 		w.firstDoubt = Doubt{}
 	} else if !w.firstDoubt.Found() {
 		w.firstDoubt = d.last
@@ -92,14 +100,25 @@ func (w *Watcher) Doubt(maxAge time.Duration) Doubt {
 }
 
 // Seen returns the text for an [Alarm]. Of doubts it keeps to the first, so that temporary files cause no more commits.
+// It lists before maxAge has passed, as far as that is cheap, if the alarm may need raising or withdrawing.
 func (w *Watcher) Seen(maxAge time.Duration) string {
 	if finding := w.Check(); finding.Found() {
 		return finding.String()
 	}
-	w.Doubt(maxAge)
+	w.Doubt(w.ageForAlarm(maxAge))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.firstDoubt.String()
+}
+
+func (w *Watcher) ageForAlarm(maxAge time.Duration) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	d := &w.doubting
+	if w.firstDoubt.Found() || w.cfg.Writes() != d.writesListed || w.cfg.Sockets() != d.socketsAtStart {
+		return min(maxAge, restPerListing*d.listingTime)
+	}
+	return maxAge
 }
 
 // Changed lists afresh what stopping the container would erase, whether a request, a job or a command has written it.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // fake is a primary's app and mount.
@@ -219,14 +219,32 @@ func TestFilesThatAreTooManyToListAreInDoubt(t *testing.T) {
 }
 
 func TestTheAlarmKnowsOfTheLatestWrite(t *testing.T) {
-	const missed = "a crash now would erase the file in silence"
-	if testkit.KnownBug(t, missed) {
-		return
-	}
-	f, _, _ := play("tick state write", true)
-	f.watcher.Seen(time.Hour)
-	f.files["/srv/upload"] = container.Stamp{Size: 1}
-	if f.writes++; f.watcher.Seen(time.Hour) == "" {
-		t.Error(missed)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _ := play("tick state write", true)
+		f.watcher.Seen(time.Hour)
+		f.files["/srv/upload"] = container.Stamp{Size: 1}
+		if f.writes++; f.watcher.Seen(time.Hour) == "" {
+			t.Error("a crash now would erase the file in silence")
+		}
+	})
+}
+
+func TestSlowListingsTakeLittleOfABusyPrimarysTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _ := play("tick state write", true)
+		var spent time.Duration
+		f.watcher.beginDoubting(func(skip func(string) bool) (map[string]container.Stamp, error) {
+			time.Sleep(30 * time.Millisecond)
+			spent += 30 * time.Millisecond
+			return f.list(skip)
+		})
+		for range 1000 {
+			f.writes++
+			f.watcher.Seen(time.Hour)
+			time.Sleep(time.Second)
+		}
+		if spent > 11*time.Second {
+			t.Errorf("listings took %v of 1,000 s", spent)
+		}
+	})
 }
