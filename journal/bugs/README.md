@@ -516,6 +516,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A job ran for a time within the first deploy](a-job-ran-during-the-first-deploy.md)
 - [A move killed a running command or job](a-move-killed-a-command.md)
 - [The alarm about a wrong `state` passed over some files, and a failover silenced it](a-failover-silenced-the-state-alarm.md)
+- [The alarm about a wrong `state` was ten seconds old](the-alarm-was-ten-seconds-old.md)
 - [A job could overlap itself across a failover, or repeat a time after a restore](a-job-overlapped-itself-across-a-failover.md)
 - [A sidecar that first crashed after two seconds was deployed, and took its service down](a-sidecar-that-crashed-late-took-its-service-down.md)
 - [A drain, or a move off an ailing node, killed a running command or job](a-drain-killed-a-command.md)
@@ -677,6 +678,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A replica's full disk stopped a service's writes, though a spare node had room](a-full-replica-is-not-replaced-by-a-spare-node.md)
 - [A full witness stopped writes that had a quorum without it](a-full-witness-stopped-a-quorum.md)
 - [One service's files ended small nodes](one-services-files-ended-small-nodes.md)
+- [Files that were already stored could exhaust a node's memory](stored-files-could-end-a-node.md)
 - [After all members restart, a copy on an old disk answers before it has caught up](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)
 - [A refused release passed when its deploy was repeated](a-refused-release-passed-when-repeated.md)

@@ -14,6 +14,6 @@ To stop the largest copy, as is done to tenants, was not chosen: every copy is a
 
 **Cost.** On nodes of under 5 GiB an app gets `ENOSPC` sooner: at 205 MiB of names for each GiB.
 
-**Left.** Imports, restores, readers' private files and block lists are outside the account, and a closed copy counts only once it wakes.
+**Left.** Readers' private files and block lists are outside the account. Stored names [got a bound later](stored-files-could-end-a-node.md).
 
 **Tests.** `TestAnAppsNamesStopAtTheMemoryOfItsSmallestCopy`, `TestANodesWantOfMemoryRefusesNoNamesThatAreRestored`, and those of `replica/namememory`.

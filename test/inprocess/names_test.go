@@ -1,9 +1,18 @@
 package inprocess
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/archive/restore"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/status"
+	"github.com/driftwell/driftwell/internal/replica/namememory"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAnAppsNamesStopAtTheMemoryOfItsSmallestCopy(t *testing.T) {
@@ -23,4 +32,35 @@ func TestAnAppsNamesStopAtTheMemoryOfItsSmallestCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANodeRefusesByNameAStateThatWouldExhaustItsMemory(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary, backup := c.awaitRedundant(), c.machines[1]
+		c.send(primary, http.MethodPost, linksPath, "")
+		time.Sleep(2 * time.Minute) // for a checkpoint
+		c.powerOff(backup)
+		backup.memoryBytes.Store(16 << 20)
+		c.boot(backup)
+		c.await("a status that says why", func(s status.Service) bool {
+			return strings.Contains(fmt.Sprint(s), namememory.ErrNoMemory.Error())
+		})
+		c.book(primary, "meanwhile")
+
+		restorer := &restore.Restorer{Operator: backup.operator, Vault: backup.host.Vault}
+		record, _ := c.registry.Service(serviceName)
+		moment := testkit.Must(testkit.Must(restorer.Find(t.Context(), record)).Present())
+		staged := testkit.Must(backup.host.Stage(""))
+		_, err := moment.Fill(t.Context(), staged, func(operator.Progress) {})
+		if staged.Discard(); !errors.Is(err, namememory.ErrNoMemory) {
+			t.Errorf("a fork gave %v", err)
+		}
+
+		backup.memoryBytes.Store(1 << 30)
+		if c.awaitRedundant(); c.count("copy-damaged") > 0 {
+			t.Error("the copy was taken for damaged")
+		}
+	})
 }

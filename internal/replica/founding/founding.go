@@ -44,6 +44,8 @@ type Staged struct {
 
 	// Dir holds the volume's files.
 	Dir string
+	// Closed, if set, is told when the volume no longer takes memory.
+	Closed func()
 }
 
 // Finish gives the volume its release history, and makes it the start of a new log, durably.
@@ -58,6 +60,9 @@ func (s *Staged) Finish(history release.History) error {
 	cut.Release()
 	if err := follow.Found(s.Volume, driver.FoundingMark()); err != nil {
 		return err
+	}
+	if s.Closed != nil {
+		defer s.Closed()
 	}
 	return s.Volume.Close()
 }

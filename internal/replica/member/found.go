@@ -50,6 +50,9 @@ func (m *Member) CreateVolume(ctx context.Context, with founding.Material) error
 	othersBytes, end := m.node.BeginUpload(m.Sandbox.Tenant)
 	defer end()
 	options.MaySpill = func() bool { return m.hasRoomForFiles(othersBytes) }
+	load := m.node.names.BeginImport()
+	defer load.End(0)
+	options.AdmitNames = load.Admit
 	v, err := volume.Create(m.node.Disk, m.files.VolumeDir(), options)
 	if err == nil {
 		err = errors.Join(m.fill(ctx, v, with, othersBytes), v.Close())

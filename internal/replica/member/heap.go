@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/fair"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/namememory"
+	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 // ShareHeap stops as many of tenants' members as must be for the rest to be within [Config.Heap], and lets those
@@ -71,3 +72,16 @@ func (n *Node) CountNames(members []*Member) {
 
 // NameLimitBytes is [namememory.Share.LimitBytes] for a service that has no member here.
 func (n *Node) NameLimitBytes() int64 { return n.names.NewShare().LimitBytes() }
+
+// openVolume opens the member's copy, unless its names would end the node. Call end once [Node.CountNames] is about to
+// see it.
+func (m *Member) openVolume() (_ *volume.Volume, end func(), _ error) {
+	options, load := m.volumeOptions(), m.names.BeginOpening()
+	options.AdmitNames = load.Admit
+	v, err := m.files.Open(options)
+	var openBytes int64
+	if err == nil {
+		openBytes = v.Stats().NameBytes
+	}
+	return v, func() { load.End(openBytes) }, err
+}

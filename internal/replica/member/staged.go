@@ -19,16 +19,19 @@ func (n *Node) Stage(owner id.Tenant) (*founding.Staged, error) {
 	othersBytes, end := n.BeginUpload(owner)
 	dir := filepath.Join(n.stagingDir(), rand.Text())
 	hasRoom := func() bool { return n.FileRoomOf(owner) > othersBytes }
+	load := n.names.BeginImport()
+	closed := func() { load.End(0) }
 	var v *volume.Volume
 	err := diskspace.ErrDiskFull
 	if hasRoom() {
-		v, err = volume.Create(n.Disk, dir, volume.Options{MaySpill: hasRoom})
+		v, err = volume.Create(n.Disk, dir, volume.Options{MaySpill: hasRoom, AdmitNames: load.Admit})
 	}
 	if err != nil {
 		end()
 		return nil, errors.Join(err, n.Disk.RemoveAll(dir))
 	}
-	return &founding.Staged{Volume: v, Dir: dir, Discard: sync.OnceFunc(func() {
+	return &founding.Staged{Volume: v, Dir: dir, Closed: closed, Discard: sync.OnceFunc(func() {
+		defer closed()
 		defer end()
 		_ = v.Close() // It may have been closed already, and nothing in it matters now.
 		if err := n.Disk.RemoveAll(dir); err != nil {

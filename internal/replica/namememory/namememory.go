@@ -2,7 +2,8 @@
 //
 // All copies together get a quarter of the node's memory, since garbage can double what they hold. Each must leave
 // a quarter of its own size free, so a large one is stopped while small ones still have room. Only an app's growth
-// is refused: a copy always takes what has been committed or stored. So a primary also heeds its replicas' limits.
+// is refused: an open copy always takes what has been committed. So a primary also heeds its replicas' limits.
+// What is stored already may pass that budget, and is refused only where it would end the node: see [Load].
 //
 // The package starts no goroutines.
 package namememory
@@ -25,6 +26,8 @@ const (
 type Account struct {
 	mu                     sync.Mutex
 	budgetBytes, heldBytes int64
+	// loadingBytes is what the running Loads have taken.
+	loadingBytes int64
 }
 
 // SetMemory says how much memory the node has.
@@ -52,6 +55,8 @@ type Share struct {
 	heldBytes, replicasBytes int64
 	// levelBytes is what the copy may have whatever its limit, and reliefBytes how much of that was relief.
 	levelBytes, reliefBytes int64
+	// refusedBytes is where the last opening was refused, if it was.
+	refusedBytes int64
 }
 
 // NewShare returns an empty share.

@@ -1,6 +1,9 @@
 package namememory
 
-import "testing"
+import (
+	"errors"
+	"testing"
+)
 
 const mib, fileBytes = 1 << 20, 16 << 10
 
@@ -58,5 +61,29 @@ func TestAStoredStateThatIsPastItsLimitCanStillStartAndDelete(t *testing.T) {
 	}
 	if bytes > storedBytes+graceBytes+maxReliefBytes {
 		t.Errorf("relief has added %d MiB", (bytes-storedBytes)/mib)
+	}
+}
+
+func TestCopiesThatOpenAtOnceShareHalfOfTheMemory(t *testing.T) {
+	a := nodeWith(1024 * mib)
+	shares := []*Share{a.NewShare(), a.NewShare(), a.NewShare()}
+	first, second, third := shares[0].BeginOpening(), shares[1].BeginOpening(), shares[2].BeginOpening()
+	if err := errors.Join(first.Admit(250*mib), second.Admit(250*mib), third.Admit(10*mib)); err != nil {
+		t.Fatal(err)
+	}
+	first.End(250 * mib)
+	if third.Admit(20*mib) == nil || first.Admit(900*mib) != nil {
+		t.Fatal("a copy opens past the limit, or an open one is refused what has committed")
+	}
+	third.End(0)
+	if again := shares[2].BeginOpening(); again.Admit(1) == nil {
+		t.Error("a copy that cannot fit is read again")
+	}
+	if err := errors.Join(second.Admit(261*mib), a.BeginImport().Admit(tinyBytes)); err != nil {
+		t.Errorf("a small service is kept shut: %v", err)
+	}
+	second.End(0)
+	if a.BeginImport().Admit(200*mib) == nil || shares[2].BeginOpening().Admit(200*mib) != nil {
+		t.Error("an import leaves no slack, or a copy that now fits is refused")
 	}
 }

@@ -267,6 +267,9 @@ func (b *Builder) finish(meta []byte, sum Sum) error {
 	if err := w.draft.finish(meta, sum); err != nil {
 		return err
 	}
+	if err := w.volume.admitNames(&w.draft.state); err != nil {
+		return err
+	}
 	built, err := w.volume.extend(&w.draft)
 	if err != nil {
 		return err

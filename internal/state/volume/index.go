@@ -198,7 +198,7 @@ func readFrames(file disk.File, visit func(frame []byte, end int64) error) error
 }
 
 // load returns the first and last checkpoints, and readies the index for more.
-func (x *index) load() (first, last checkpoint, err error) {
+func (x *index) load(o Options) (first, last checkpoint, err error) {
 	file, err := x.fs.Open(x.path(indexName))
 	if err != nil {
 		return first, last, err
@@ -220,7 +220,7 @@ func (x *index) load() (first, last checkpoint, err error) {
 				first = last
 			}
 		}
-		return nil
+		return o.admitNames(&d.state)
 	})
 	if err != nil {
 		return first, last, err

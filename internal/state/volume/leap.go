@@ -228,8 +228,10 @@ func (b *Builder) putRun(r *wire.Reader) error {
 func (b *Builder) applyMeta(operations []byte) error {
 	b.view.lock()
 	defer b.view.unlock()
-	_, err := b.view.draft.apply(operations, holesOnly)
-	return err
+	if _, err := b.view.draft.apply(operations, holesOnly); err != nil {
+		return err
+	}
+	return b.view.volume.admitNames(&b.view.draft.state)
 }
 
 // land ends a leap.

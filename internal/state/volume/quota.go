@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"syscall"
@@ -107,7 +108,7 @@ func (w *View) metaLimit(quotaBytes int64) int64 {
 // checkMetaQuota is checkQuota for new files and names, which take memory too.
 func (w *View) checkMetaQuota(dir Inode, bytes int64) error {
 	if w.room.restoring.Load() {
-		return w.checkLongerNames(dir, bytes)
+		return cmp.Or(w.volume.admitNames(&w.draft.state), w.checkLongerNames(dir, bytes))
 	}
 	if dir.UnderRoot() && w.draft.metaBytes[dir.tree()]+bytes > w.metaLimit(w.quota()) {
 		return syscall.ENOSPC

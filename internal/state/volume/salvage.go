@@ -22,7 +22,7 @@ type salvage struct {
 // checkpointedSlots returns the slots that are known to have been synced: those
 // of the last checkpoint, if there is one that can be read.
 func checkpointedSlots(x *index, file disk.File) *slotSet {
-	if _, last, err := x.load(); err == nil {
+	if _, last, err := x.load(Options{}); err == nil {
 		if used, _, err := slotsOf(last.state, file); err == nil {
 			return used
 		}
