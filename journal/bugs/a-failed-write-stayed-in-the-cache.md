@@ -22,9 +22,11 @@ each set-ID or directly written file suspect. The cut compares the cached pages 
 A refused write can put 128 KiB into the overdraft.
 
 **Dropped pages.** The pages are clean, so the kernel can drop them before the next cut, as at a truncation. The app then sees its failed write undone, as every copy does.
-So a write to a set-ID file that has no room now falls short at the file's end, and the mount keeps the part within it (`TestWhatARefusedWriteLeftWithinItsFileOutlastsTheCache`).
+So a write to a set-ID file that has no room now falls short at the file's end, and the mount keeps the part within it.
+Before the mount answers, it also has the kernel drop all that it has refused, which costs one notification (`TestNothingThatTheAppReadsAfterARefusedWriteVanishes`).
 
-**Left.** Bytes past the end can still vanish once the file has grown over them, and so can those of a killed or a direct write. The mount never gets a withdrawn request's bytes, and hears of no dropped page.
+**Left.** A killed write's bytes can still vanish: `TestNothingThatTheAppReadsAfterAKilledWriteVanishes`. The mount never gets a withdrawn request, and hears neither of a read from the cache nor of a dropped page,
+so it has no moment at which to act. Nor can it drop a last page that the writer may have locked.
 By reading, older kernels mark the pages as unread instead, which may undo an earlier cached write to the same page that no cut has covered yet.
 
 **Tests.** `TestACopyHasWhatTheAppReadsWhateverCallIsKilledOrRefused`, which is seeded, and `TestACopyHasWhatARefusedWriteLeavesInTheCache`. Each runs with the write log off, on and in `compare` mode.

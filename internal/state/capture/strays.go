@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -22,12 +24,18 @@ import (
 // withdraws it because its thread is killed, and the mount sees only that some request is missing. Then all of
 // each file that can be written through is suspect.
 //
+// The mount has the kernel drop what it refuses, before the call returns. That leaves out a last page that is
+// written in part, and a withdrawn request.
+//
 // A cut compares the cached pages of a suspect range with the view, and puts those that differ in doubt (see
 // overtaking.go). It takes them rather than drop them, since the app may have read them. A range past the end of its
 // file stays suspect, because strays there come into sight when the file grows.
 
 // spansAtOnce bounds what the flusher reads in one call.
 const spansAtOnce = 64
+
+// dropPatience is how long a refusal waits for the kernel to drop its pages.
+const dropPatience = 2 * time.Second
 
 type byteRange struct{ from, to int64 }
 
@@ -61,6 +69,27 @@ func (fs *fileSystem) noteRefusedWrite(inode volume.Inode, refused byteRange) {
 		fs.nodes.suspectStrays(inode, refused)
 		return nil
 	})
+}
+
+// dropStrays keeps the app from reading bytes that the kernel could take back before the next cut.
+//
+// The writer keeps a last page locked that it fills only in part, so that is left out. A kernel with larger pages could
+// have locked more. The wait is therefore bounded, and they are then dropped after the answer.
+func (fs *fileSystem) dropStrays(inode volume.Inode, refused byteRange) {
+	pageBytes := int64(os.Getpagesize())
+	bytes := refused.to/pageBytes*pageBytes - refused.from
+	if bytes <= 0 {
+		return
+	}
+	dropped := make(chan struct{})
+	go func() {
+		defer close(dropped)
+		fs.server.InodeNotify(uint64(inode), refused.from, bytes) // If it fails, the cut still finds them.
+	}()
+	select {
+	case <-dropped:
+	case <-time.After(dropPatience):
+	}
 }
 
 func (t *nodeTable) suspectStrays(inode volume.Inode, r byteRange) {

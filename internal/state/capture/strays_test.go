@@ -112,37 +112,58 @@ func TestACopyHasWhatARefusedWriteLeavesInTheCache(t *testing.T) {
 	})
 }
 
-// expectToKeepWhatWasRead has a write to a set-ID file of 8 KiB refused. It then gives the file a size, and reads
-// it before and after the kernel drops its clean pages, as any truncation makes it.
-func expectToKeepWhatWasRead(t *testing.T, opts Options, sizeBytes int64) {
-	const quotaBytes = 1 << 20
-	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: quotaBytes}), opts)
-	p.must(call{Op: "chmod", Path: ".", Mode: 0o777}, call{Op: "become", Flags: 1000})
-	p.must(create(0, "set-id"), call{Op: "write", Len: 8 << 10}, call{Op: "chmod", Path: "set-id", Mode: 0o4644})
-	p.commit()
-	p.try(call{Op: "write", Len: 4 * quotaBytes, Seed: 1})
-	p.must(call{Op: "write", Offset: sizeBytes - 1, Text: "x"})
+// expectToKeepWhatWasRead reads a file before and after the kernel drops its clean pages, as any truncation makes it.
+func (p *primary) expectToKeepWhatWasRead(sizeBytes int64) {
+	p.t.Helper()
 	read := call{Op: "read", Len: sizeBytes}
 	seen := p.must(read).Text
 	if p.must(call{Op: "ftruncate", Len: sizeBytes + 1}); p.must(read).Text != seen {
-		t.Fatal("bytes that the app has read have vanished")
+		p.t.Fatal("bytes that the app has read have vanished")
 	}
+	p.must(call{Op: "ftruncate", Len: sizeBytes})
 	p.commitAndCompare()
 }
 
-func TestWhatARefusedWriteLeftWithinItsFileOutlastsTheCache(t *testing.T) {
+// startWithSetIDFile returns a primary with a quota of 1 MiB, whose app is no root and has such a file open.
+func startWithSetIDFile(t *testing.T, opts Options, mode uint32, sizeBytes int64) *primary {
+	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: 1 << 20}), opts)
+	p.must(call{Op: "chmod", Path: ".", Mode: 0o777}, call{Op: "become", Flags: 999})
+	p.must(create(0, "f"), call{Op: "write", Len: sizeBytes}, call{Op: "chmod", Path: "f", Mode: mode})
+	p.commit()
+	return p
+}
+
+func TestNothingThatTheAppReadsAfterARefusedWriteVanishes(t *testing.T) {
 	t.Parallel()
 	withAndWithoutLog(t, Options{OverdraftBytes: 2 << 20}, func(t *testing.T, opts Options) {
-		expectToKeepWhatWasRead(t, opts, 8<<10)
+		for _, size := range []struct{ before, after int64 }{{8 << 10, 8 << 10}, {8 << 10, 64 << 10}, {5000, 64 << 10}} {
+			t.Run(fmt.Sprint(size), func(t *testing.T) {
+				p := startWithSetIDFile(t, opts, 0o4644, size.before)
+				p.try(call{Op: "write", Len: 4 << 20, Seed: 1})
+				p.must(call{Op: "write", Offset: size.after - 1, Text: "x"})
+				p.expectToKeepWhatWasRead(size.after)
+			})
+		}
+		t.Run("direct", func(t *testing.T) {
+			p := startWithSetIDFile(t, opts, 0o644, 1)
+			p.must(call{Op: "ftruncate", Len: 5 << 20}, call{Op: "open", Slot: 1, Path: "f", Flags: os.O_RDWR | unix.O_DIRECT})
+			p.try(call{Op: "writeMany", Slot: 1, Len: 256 << 10, Flags: 16, Seed: 2})
+			p.expectToKeepWhatWasRead(5 << 20)
+		})
 	})
 }
 
-func TestWhatARefusedWriteLeftPastItsFilesEndOutlastsTheCache(t *testing.T) {
+func TestNothingThatTheAppReadsAfterAKilledWriteVanishes(t *testing.T) {
 	t.Parallel()
 	if testkit.KnownBug(t, "bytes that the app has read have vanished") {
 		return
 	}
-	expectToKeepWhatWasRead(t, withLog(t, Options{OverdraftBytes: 2 << 20}), 64<<10) // Older kernels keep no strays.
+	p := startWithSetIDFile(t, withLog(t, Options{}), 0o2666, 8<<10) // Older kernels keep no strays.
+	r := newRand(t)
+	for range 3000 { // About one kill in ten finds the request in the kernel's queue.
+		p.killAmid(r, call{Op: "open", Path: "f", Flags: os.O_RDWR}, call{Op: "write", Len: 8 << 10, Seed: r.Uint64()})
+		p.expectToKeepWhatWasRead(8 << 10)
+	}
 }
 
 func TestACopyHasTheTimesOfADirectWriteThatSentNothing(t *testing.T) {
