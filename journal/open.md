@@ -83,7 +83,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **Each write at an offset of 16 TiB or more still restarts the primary once,** and the writes beside it are refused. [A limit on the size of files would keep some apps from starting](bugs/one-write-at-16-tib-kept-ending-the-primary.md).
   By reading, seccomp cannot refuse such offsets either, since directories and `/proc/PID/mem` use them. That leaves a format with larger files: `TestAWritePastTheLargestFileFailsOnlyItself`.
 - **An app at its quota [cannot start](bugs/mariadb-at-its-quota-never-started-again.md) if that takes over 32 MiB, or half of the quota,** or if its earlier starts have used up the overdraft. A deploy with a larger `resources.disk` mends it.
-  `TestAStartCanMakeAgainALargeFileThatTheLastStopDeleted` shows the first. To count the loan from the quota would pass that test, but would let any migration end past the quota.
+  `TestAStartHasRoomWhateverEarlierStartsHaveTaken` shows the second. To lend without a bound would void the quota.
 - A flood past the quota [still leaves a few of its neighbours in doubt](quota-floods.md#left).
 - `export` fails if the target's filesystem cannot hold a file, such as a sparse one of 16 TiB on ext4. It says so once it comes to that file, and removes what it had written. `backup` has no such limit.
 

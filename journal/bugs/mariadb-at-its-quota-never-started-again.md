@@ -20,3 +20,6 @@ A start that needs more than the loan still needs a larger `resources.disk`.
   The mount now looks at its room after each `fallocate`, and has the kernel ask before the next write to any open file (`TestAStartThatHasUsedUpItsLoanKeepsItsMount`).
 - While a state was full, `fallocate` counted twice until the next cut, so a start could get as little as half of its loan (`TestAFullStartCanAllocateAllOfItsLoan`).
 - An allocation at the start that the app could do without now succeeds. One of 30 MiB took a state from 75 MiB past its quota, and writes were then refused as `full`.
+
+**Larger files.** An app that deleted more than its loan as it stopped fell below the quota, and could not make that file again if it had been past the quota. Its loan is now counted from the quota, unless its code is new to the state
+(`TestAStartCanMakeAgainALargeFileThatTheLastStopDeleted`). Starts that each keep what they take still use up the overdraft, which is all that bounds them: `TestAStartHasRoomWhateverEarlierStartsHaveTaken` is an expected failure.

@@ -187,7 +187,7 @@ func (m *mount) Stats() capture.Stats {
 
 func (m *mount) Activity() <-chan struct{} { return m.activity }
 func (*mount) MakeRoom()                   {}
-func (*mount) Starting() (done func())     { return func() {} }
+func (*mount) Starting(bool) (done func()) { return func() {} }
 func (*mount) WriteBackEarly()             {}
 func (m *mount) Hold() func()              { m.holds.Add(1); return func() { m.holds.Add(-1) } }
 func (*mount) HeldFor() time.Duration      { return 0 }

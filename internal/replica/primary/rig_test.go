@@ -177,11 +177,11 @@ func (r *rig) CutPromptly(ctx context.Context, freezer capture.Freezer, seal fun
 	return r.Cut(ctx, freezer, seal)
 }
 
-func (r *rig) CanCutPromptly() bool    { return r.prompt.Load() }
-func (r *rig) MakeRoom()               {}
-func (r *rig) Starting() (done func()) { r.loans.Add(1); return func() { r.loans.Add(-1) } }
-func (r *rig) WriteBackEarly()         {}
-func (r *rig) Hold() (release func())  { r.holds.Add(1); return func() { r.holds.Add(-1) } }
+func (r *rig) CanCutPromptly() bool        { return r.prompt.Load() }
+func (r *rig) MakeRoom()                   {}
+func (r *rig) Starting(bool) (done func()) { r.loans.Add(1); return func() { r.loans.Add(-1) } }
+func (r *rig) WriteBackEarly()             {}
+func (r *rig) Hold() (release func())      { r.holds.Add(1); return func() { r.holds.Add(-1) } }
 
 func (r *rig) OnSyncedWrite(report func()) { r.syncedWrite = report }
 func (r *rig) ExpectSyncedWrite(uint64)    {}

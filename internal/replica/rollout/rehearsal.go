@@ -111,7 +111,7 @@ func (r *Rollout) runPrivately(
 	}
 	defer func() { err = errors.Join(err, mount.Close()) }()
 
-	defer mount.Starting()()
+	defer mount.Starting(!code.Equal(r.history().Current().Code))()
 	started, unhealthy := box.Platform.Start(launcher, mount)
 	if unhealthy != nil {
 		return unhealthy, nil

@@ -63,7 +63,10 @@ func (m *Mount) MakeRoom() {
 // Starting lets the state grow by half of the overdraft, or of a smaller quota, until done is called, which calls [Mount.MakeRoom].
 // Many apps make again at each start what they deleted as they stopped, or a moment ago, and no level remembers that room.
 // The other half is for what the kernel may cache before the state is known to be full. No number of starts passes the ceiling.
-func (m *Mount) Starting() (done func()) {
+//
+// An app that has run on this state counts that from the quota, however much it has deleted. For new code that would
+// let any migration end past the quota.
+func (m *Mount) Starting(isNewCode bool) (done func()) {
 	fs := m.fs
 	lend := func(bytes int64) {
 		fs.room.mu.Lock()
@@ -72,6 +75,9 @@ func (m *Mount) Starting() (done func()) {
 		fs.view.AllowUpTo(fs.room.limit())
 	}
 	if used, quota, _ := fs.view.Usage(); quota > 0 {
+		if !isNewCode {
+			used = max(used, quota)
+		}
 		lend(min(used+min(quota, fs.opts.OverdraftBytes)/2, fs.ceiling(quota)))
 	}
 	return func() {

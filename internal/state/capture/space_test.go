@@ -140,7 +140,7 @@ func TestAStartCanMakeAgainTheFileThatTheAppDeleted(t *testing.T) {
 				}
 				p.stop()
 				p = startPrimary(t, v, opts)
-				done := p.Starting()
+				done := p.Starting(true)
 				if !test.asItStops {
 					deleteTemp()
 				}
@@ -167,7 +167,7 @@ func TestAStartThatHasUsedUpItsLoanKeepsItsMount(t *testing.T) {
 	v.SetQuota(quotaBytes)
 	p = startPrimary(t, v, opts)
 	p.cacheInFull()
-	defer p.Starting()()
+	defer p.Starting(true)()
 	p.must(call{Op: "unlink", Path: "temp"})
 	for used := int64(tempBytes); used >= tempBytes; used, _, _ = p.head.Usage() { // the kernel lets go of it a moment later
 		p.commit()
@@ -189,7 +189,7 @@ func TestAFullStartCanAllocateAllOfItsLoan(t *testing.T) {
 	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: quotaBytes}), Options{OverdraftBytes: quotaBytes})
 	p.must(create(0, "data"), call{Op: "write", Len: quotaBytes, Seed: 1})
 	p.commit()
-	defer p.Starting()()
+	defer p.Starting(true)()
 	for _, name := range []string{"first", "second"} {
 		p.must(create(1, name), call{Op: "fallocate", Slot: 1, Len: 3 << 20}, call{Op: "close", Slot: 1})
 	}
@@ -199,9 +199,6 @@ func TestAFullStartCanAllocateAllOfItsLoan(t *testing.T) {
 
 func TestAStartCanMakeAgainALargeFileThatTheLastStopDeleted(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "fallocate.*no space left") {
-		return
-	}
 	const quotaBytes = 8 << 20
 	v, opts := newVolume(t, volume.Options{QuotaBytes: 1 << 30}), Options{OverdraftBytes: quotaBytes}
 	p := startPrimary(t, v, opts)
@@ -213,8 +210,30 @@ func TestAStartCanMakeAgainALargeFileThatTheLastStopDeleted(t *testing.T) {
 	p.commit()
 	p.stop()
 	p = startPrimary(t, v, opts)
-	defer p.Starting()()
-	p.must(create(0, "temp"), call{Op: "fallocate", Len: 6 << 20})
+	migrated := p.Starting(true)
+	p.must(create(0, "temp"))
+	p.mustFail(syscall.ENOSPC, call{Op: "fallocate", Len: 6 << 20})
+	migrated()
+	defer p.Starting(false)()
+	p.must(call{Op: "fallocate", Len: 6 << 20})
+}
+
+func TestAStartHasRoomWhateverEarlierStartsHaveTaken(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "start 2 has no room") {
+		return
+	}
+	const quotaBytes, eachBytes = 8 << 20, 3 << 20
+	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: quotaBytes}), Options{OverdraftBytes: quotaBytes})
+	p.must(create(0, "log"), call{Op: "write", Len: quotaBytes, Seed: 1})
+	for start := range int64(3) {
+		p.commit()
+		done := p.Starting(false)
+		if p.try(call{Op: "fallocate", Offset: quotaBytes + start*eachBytes, Len: eachBytes}).Errno != 0 {
+			t.Fatalf("start %d has no room", start)
+		}
+		done()
+	}
 }
 
 func TestNoNumberOfStartsPassesTheOverdraft(t *testing.T) {
@@ -228,8 +247,8 @@ func TestNoNumberOfStartsPassesTheOverdraft(t *testing.T) {
 			p.commit()
 		}
 		p.must(call{Op: "open", Slot: 1, Path: "job", Flags: os.O_WRONLY | os.O_APPEND})
-		for range 2 {
-			done := p.Starting()
+		for run := range 2 {
+			done := p.Starting(run == 0)
 			for p.try(call{Op: "write", Slot: 1, Len: 256 << 10, Seed: 1}).Errno == 0 {
 				p.commit()
 			}
