@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
@@ -18,6 +17,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/member"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/store"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -70,7 +70,7 @@ func (h *Host) sendSnapshot(ctx context.Context, subject string, stream io.ReadW
 			return err
 		}
 		// The view's layer is private, so this hides the release history and its secrets from the snapshot alone.
-		if err := errors.Join(release.Remove(view), jobs.Remove(view), ledger.RemoveMilestones(view)); err != nil {
+		if err := errors.Join(systemfile.RemoveAll(view), ledger.RemoveMilestones(view)); err != nil {
 			return err
 		}
 		if err := tarball.Export(ctx, view, volume.RootInode, w); err != nil {

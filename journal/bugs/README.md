@@ -44,6 +44,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A stopped service kept the app that had been started early](a-stopped-service-kept-its-waiting-app.md)
 - [The repair of an image removed it from under its apps](an-image-was-removed-under-its-apps.md)
 - [A killed or refused write stayed in the cache, and reached no copy](a-failed-write-stayed-in-the-cache.md)
+- [One file outside `state` made every backup unrestorable](an-alarm-made-backups-unrestorable.md)
 - [A killed or failed call moved times that no copy got](a-killed-call-moved-times-that-no-copy-got.md)
 - [One `writev` deadlocked a mount](one-writev-deadlocked-a-mount.md)
 - [A flusher that a debugger held stopped its services](a-held-flusher-stopped-its-services.md)

@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/archive/restore"
 	"github.com/driftwell/driftwell/internal/control/mover"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
+	listing "github.com/driftwell/driftwell/internal/replica/directory"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -112,4 +115,22 @@ func TestAFileThatItsAppRemovedJustBeforeSleepIsNotCalledLost(t *testing.T) {
 		c.book(at, "bob")
 		c.await("a status with no warning", func(s status.Service) bool { return !s.Asleep && len(s.Warnings) == 0 })
 	})
+}
+
+func TestAServiceWithAnAlarmCanBeRestored(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, first := litteredFor(t, 2*time.Second)
+		testkit.Check(t, c.stageFork(first))
+	})
+}
+
+// stageFork goes as far as filling the volume of a fork.
+func (c *cluster) stageFork(at *machine) error {
+	restorer := &restore.Restorer{Operator: at.operator, Vault: at.host.Vault, Directory: listing.Restore}
+	record, _ := c.registry.Service(serviceName)
+	moment := testkit.Must(testkit.Must(restorer.Find(c.t.Context(), record)).Present())
+	staged := testkit.Must(at.host.Stage(""))
+	defer staged.Discard()
+	_, err := moment.Fill(c.t.Context(), staged, func(operator.Progress) {})
+	return err
 }

@@ -8,11 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/archive/restore"
-	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/replica/namememory"
-	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestAnAppsNamesStopAtTheMemoryOfItsSmallestCopy(t *testing.T) {
@@ -49,12 +46,7 @@ func TestANodeRefusesByNameAStateThatWouldExhaustItsMemory(t *testing.T) {
 		})
 		c.book(primary, "meanwhile")
 
-		restorer := &restore.Restorer{Operator: backup.operator, Vault: backup.host.Vault}
-		record, _ := c.registry.Service(serviceName)
-		moment := testkit.Must(testkit.Must(restorer.Find(t.Context(), record)).Present())
-		staged := testkit.Must(backup.host.Stage(""))
-		_, err := moment.Fill(t.Context(), staged, func(operator.Progress) {})
-		if staged.Discard(); !errors.Is(err, namememory.ErrNoMemory) {
+		if err := c.stageFork(backup); !errors.Is(err, namememory.ErrNoMemory) {
 			t.Errorf("a fork gave %v", err)
 		}
 

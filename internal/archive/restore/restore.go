@@ -15,7 +15,6 @@ import (
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
@@ -23,6 +22,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -203,7 +203,7 @@ func (m *Moment) Fill(
 	if current := history.Current(); current.Number != m.Code.Number || current.ImageDigest != m.Code.ImageDigest {
 		return nil, errors.New("another release was deployed meanwhile; give the command again") // I12
 	}
-	if err := errors.Join(release.Remove(s.Head), jobs.Remove(s.Head)); err != nil {
+	if err := systemfile.RemoveAll(s.Head); err != nil {
 		return nil, err
 	}
 	var others []string

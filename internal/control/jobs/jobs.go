@@ -20,8 +20,9 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
+var file = systemfile.Jobs
+
 const (
-	file = systemfile.File("jobs")
 	// maxRecords leaves room for jobs that a deploy has removed, and a rollback may bring back.
 	maxRecords = 2 * spec.MaxJobs
 	// ClockSlack is how far a clock may be set back after a restore without repeating a time whose claim was undone.
@@ -87,9 +88,6 @@ func Load(view *volume.View) (book Book, _ error) {
 
 // Store replaces the book in a view. It must not run twice at once.
 func (b *Book) Store(head *volume.View) error { return file.Store(head, b) }
-
-// Remove takes the book out of a view.
-func Remove(view *volume.View) error { return file.Remove(view) }
 
 // Record returns that of a job, and adds it if there is none.
 func (b *Book) Record(name string) *Record {

@@ -7,12 +7,12 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-const file = systemfile.File("releases")
+var file = systemfile.Releases
 
 // Revision returns a number that differs between any two committed histories of a
 // volume. It costs one lookup in memory.
 func Revision(view *volume.View) (volume.Inode, error) {
-	attr, err := view.Lookup(volume.SystemInode, string(file))
+	attr, err := file.Stat(view)
 	if err != nil {
 		return 0, fmt.Errorf("find the release history: %w", err)
 	}
@@ -36,9 +36,6 @@ func (b History) Store(head *volume.View) error {
 	}
 	return nil
 }
-
-// Remove takes every trace of the history out of a view.
-func Remove(view *volume.View) error { return file.Remove(view) }
 
 // Edit replaces the history in a view with what change makes of it.
 func Edit(head *volume.View, change func(History) (History, error)) error {

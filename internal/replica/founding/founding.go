@@ -4,6 +4,7 @@ package founding
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/replica/follow"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/tarball"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -73,7 +75,7 @@ func RestoreLedger(ctx context.Context, head *volume.View, tar io.Reader, budget
 	const slackBytes = 256 << 10 // a ledger is a little over its budget when it is full
 	err := tarball.ImportSystem(ctx, head, tar, 2*min(budgetBytes, math.MaxInt64/4)+slackBytes)
 	if err == nil {
-		err = ledger.Rebase(head)
+		err = errors.Join(systemfile.RemoveAll(head), ledger.Rebase(head))
 	}
 	if err != nil {
 		return fmt.Errorf("restore the request IDs, which must fit the disk, and any tenant's terms: %w", err)

@@ -93,7 +93,7 @@ func TestACallThatATrialStartMayMakeWaitsForItsStateToCommit(t *testing.T) {
 		ours, apps := net.Pipe()
 		conn := r.primary.HoldCall(appStream{ours})
 		defer func() { _ = conn.Close() }()
-		callee, order := r.listenTo(conn, apps, func() {}), systemfile.File("order")
+		callee, order := r.listenTo(conn, apps, func() {}), systemfile.Jobs
 		for _, step := range []string{"reserved", "paid"} {
 			testkit.Check(r.t, order.Store(r.primary.cfg.Head, step))
 			r.holdCommits()

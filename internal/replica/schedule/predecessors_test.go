@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
-	"github.com/driftwell/driftwell/internal/control/jobs"
 	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -45,7 +45,7 @@ func TestASlowClockRepeatsNoTimeWhoseClaimWasLost(t *testing.T) {
 	hourly(t, func(s *service) {
 		s.live(61 * time.Minute)
 		s.expect("01:00")
-		testkit.Check(s.t, jobs.Remove(s.head))
+		testkit.Check(s.t, systemfile.Jobs.Remove(s.head))
 		s.epoch, s.lag = "restored", 5*time.Minute
 		s.skew.Store(int64(-s.lag))
 		s.failOver()
@@ -62,7 +62,7 @@ func TestAFastClockAtALostPrimaryRepeatsNoTime(t *testing.T) {
 		s.skew.Store(int64(5 * time.Minute))
 		s.live(56 * time.Minute)
 		s.expect("01:00")
-		testkit.Check(s.t, jobs.Remove(s.head))
+		testkit.Check(s.t, systemfile.Jobs.Remove(s.head))
 		s.epoch = "restored"
 		s.skew.Store(0)
 		s.failOver()

@@ -23,6 +23,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/schedule"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -211,7 +212,7 @@ func TestAClockThatWasFastDoesNotStopTheSchedule(t *testing.T) {
 func TestARestoreThatUndoesAClaimDoesNotRepeatItsTime(t *testing.T) {
 	hourly(t, func(s *service) {
 		s.live(61 * time.Minute)
-		testkit.Must(0, jobs.Remove(s.head))
+		testkit.Must(0, systemfile.Jobs.Remove(s.head))
 		s.epoch = "restored"
 		s.failOver()
 		s.live(time.Hour)

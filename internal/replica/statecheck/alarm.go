@@ -8,8 +8,6 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-const alarmFile = systemfile.File("alarm")
-
 // Alarm is a [Finding] or a [Doubt] as it commits with the state. So it outlasts the container that had those files.
 type Alarm struct {
 	// It holds for one release of one incarnation.
@@ -23,14 +21,14 @@ type Alarm struct {
 
 // LoadAlarm returns the one that a view holds for a release, if any.
 func LoadAlarm(view *volume.View, service id.Service, release id.Release) (a Alarm) {
-	if err := alarmFile.Load(view, &a); err != nil || a.Service != service || a.Release != release {
+	if err := systemfile.Alarm.Load(view, &a); err != nil || a.Service != service || a.Release != release {
 		return Alarm{Service: service, Release: release}
 	}
 	return a
 }
 
 // Store replaces the alarm in a view. It must not run twice at once.
-func (a Alarm) Store(head *volume.View) error { return alarmFile.Store(head, a) }
+func (a Alarm) Store(head *volume.View) error { return systemfile.Alarm.Store(head, a) }
 
 // Warning is for an alarm whose container has gone.
 func (a Alarm) Warning() string {

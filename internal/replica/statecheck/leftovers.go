@@ -12,10 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-const (
-	leftoversFile = systemfile.File("leftovers")
-	maxMarks      = 256
-)
+const maxMarks = 256
 
 // Leftovers tells which files were made by trial starts that have not taken over.
 type Leftovers struct {
@@ -29,8 +26,8 @@ type Leftovers struct {
 
 // LoadLeftovers returns those of a view, if any.
 func LoadLeftovers(view *volume.View, service id.Service) (l Leftovers) {
-	own, err := view.Lookup(volume.SystemInode, string(leftoversFile))
-	if err != nil || leftoversFile.Load(view, &l) != nil || l.Service != service {
+	own, err := systemfile.Leftovers.Stat(view)
+	if err != nil || systemfile.Leftovers.Load(view, &l) != nil || l.Service != service {
 		return Leftovers{Service: service}
 	}
 	if l.IsMark {
@@ -49,17 +46,17 @@ func (l Leftovers) Mark(head *volume.View, areLeftovers bool) error {
 	if l.IsMark = true; len(l.Marks) >= maxMarks {
 		l.Marks = l.Marks[2:]
 	}
-	return leftoversFile.Store(head, l)
+	return systemfile.Leftovers.Store(head, l)
 }
 
 // TakeOver records that a trial start has succeeded. New code may have adopted the files of earlier ones too.
 func (l Leftovers) TakeOver(head *volume.View, isNewCode bool) error {
 	switch {
 	case isNewCode && len(l.Marks) > 0:
-		return leftoversFile.Remove(head)
+		return systemfile.Leftovers.Remove(head)
 	case l.isOpen():
 		l.Marks = l.Marks[:len(l.Marks)-1]
-		return leftoversFile.Store(head, l)
+		return systemfile.Leftovers.Store(head, l)
 	}
 	return nil
 }

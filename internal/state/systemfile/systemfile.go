@@ -10,14 +10,42 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// File is a name under [volume.SystemInode].
-type File string
+// File is a name under [volume.SystemInode]. Each belongs to one incarnation, and a restore drops it.
+type File struct{ name string }
 
-func (f File) draft() string { return string(f) + ".draft" }
+// All are declared here, so that [RemoveAll] can miss none. A restore refuses a file that it does not know.
+var (
+	Releases  = declare("releases")
+	Jobs      = declare("jobs")
+	Alarm     = declare("alarm")
+	Leftovers = declare("leftovers")
+
+	all []File
+)
+
+func declare(name string) File {
+	all = append(all, File{name})
+	return File{name}
+}
+
+// RemoveAll takes every File out of a view.
+func RemoveAll(view *volume.View) (err error) {
+	for _, f := range all {
+		err = errors.Join(err, f.Remove(view))
+	}
+	return err
+}
+
+// Stat fails with [syscall.ENOENT] if there is no such file.
+func (f File) Stat(view *volume.View) (volume.Attr, error) {
+	return view.Lookup(volume.SystemInode, f.name)
+}
+
+func (f File) draft() string { return f.name + ".draft" }
 
 // Load reads the file into value. The error is [syscall.ENOENT] if there is no such file.
 func (f File) Load(view *volume.View, value any) error {
-	attr, err := view.Lookup(volume.SystemInode, string(f))
+	attr, err := f.Stat(view)
 	if err != nil {
 		return err
 	}
@@ -45,12 +73,12 @@ func (f File) Store(head *volume.View, value any) error {
 	if _, err := head.WriteAt(draft.Inode, data, 0, 0); err != nil {
 		return err
 	}
-	return head.Rename(volume.SystemInode, f.draft(), volume.SystemInode, string(f), 0, 0)
+	return head.Rename(volume.SystemInode, f.draft(), volume.SystemInode, f.name, 0, 0)
 }
 
 // Remove takes every trace of the file out of a view.
 func (f File) Remove(view *volume.View) error {
-	return errors.Join(unlink(view, string(f)), unlink(view, f.draft()))
+	return errors.Join(unlink(view, f.name), unlink(view, f.draft()))
 }
 
 func unlink(view *volume.View, name string) error {
