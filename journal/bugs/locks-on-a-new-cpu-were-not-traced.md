@@ -8,8 +8,9 @@
 
 **Fix.** Each reading of the rings first compares the list of online CPUs with the watch's, and asks whether the tracepoint has a program. If either shows a gap, every range counts as locked, and new CPUs get rings.
 A CPU that leaves and returns between two readings does not show in that list, so the node also listens to the kernel's announcements of such changes.
-A program that comes and goes is still missed. By reading, so is a suspension of the machine, which takes CPUs offline unannounced.
+A suspension takes CPUs offline unannounced, and shows as a gain of the boot clock on the monotonic one.
+A program that comes and goes is still missed: by our reading of Linux, an event that it drops is not even counted.
 
-**Cost.** Four more system calls at each reading, for services with live readers.
+**Cost.** Six more system calls at each reading, for services with live readers.
 
-**Tests.** `TestAWatchVouchesForNothingAcrossAChangeOfCPUs`, `TestAWatchVouchesForNothingIfACPULeftAndCameBack`. They take no real CPU offline. No test attaches a program, which would disturb all others on the machine.
+**Tests.** `TestAWatchVouchesForNothingAcrossAChangeOfCPUs`, `TestAWatchVouchesForNothingIfACPULeftAndCameBack`, `TestAWatchVouchesForNothingAcrossASuspension`. They take no real CPU offline, and suspend nothing. No test attaches a program, which would disturb all others on the machine.

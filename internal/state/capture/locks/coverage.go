@@ -45,10 +45,19 @@ func isFiltered() bool {
 	return query.programs > 0
 }
 
+// clockLead returns a lower bound on how far one clock is ahead of another, in nanoseconds.
+func clockLead(one, other int32) int64 {
+	var first, second unix.Timespec
+	_ = errors.Join(unix.ClockGettime(one, &first), unix.ClockGettime(other, &second)) // Every kernel has both.
+	return first.Nano() - second.Nano()
+}
+
 // coversAll reports whether the rings can have had every lock since the last call. If the CPUs
 // have changed, it opens new rings for the next.
 func (w *Watch) coversAll() bool {
-	if cpus, err := onlineCPUs(); err == nil && cpus == w.cpus && w.plugs.count() == w.plugged {
+	// A suspension takes CPUs offline unannounced.
+	stayedUp := clockLead(unix.CLOCK_BOOTTIME, unix.CLOCK_MONOTONIC) <= w.suspended
+	if cpus, err := onlineCPUs(); err == nil && cpus == w.cpus && w.plugs.count() == w.plugged && stayedUp {
 		return !isFiltered()
 	}
 	if renewed, err := newWatch(w.major, w.minor); err == nil { // Otherwise the next call tries again.

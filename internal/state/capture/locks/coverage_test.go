@@ -2,6 +2,7 @@ package locks
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -54,6 +55,19 @@ func TestAWatchVouchesForNothingIfACPULeftAndCameBack(t *testing.T) {
 		t.Error("it says that no lock was taken, though a CPU has lost its ring")
 	}
 	if !vouchesAfter() {
+		t.Error("it has not opened new rings")
+	}
+}
+
+func TestAWatchVouchesForNothingAcrossASuspension(t *testing.T) {
+	const unusedDevice = 4000
+	w := testkit.Must(NewWatch(unusedDevice, 0))
+	defer w.Close()
+	w.suspended -= int64(time.Minute)
+	if taken, _ := w.Taken(); taken.Empty() {
+		t.Error("it says that no lock was taken, though CPUs have lost their rings")
+	}
+	if taken, _ := w.Taken(); !taken.Empty() {
 		t.Error("it has not opened new rings")
 	}
 }

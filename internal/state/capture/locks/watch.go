@@ -33,6 +33,7 @@ type Watch struct {
 	rings        []ring // one for each CPU
 	plugs        *hotplugs
 	plugged      uint64 // their count before the rings were opened
+	suspended    int64  // at most for how many nanoseconds the machine had been by then
 }
 
 type ring struct {
@@ -59,6 +60,7 @@ func newWatch(major, minor uint32) (*Watch, error) {
 	filter := fmt.Sprintf("s_dev == %d && %s == %d && ret == 0", major<<minorBits|minor, tracepoint.typeField, unix.F_WRLCK)
 	w := &Watch{tracepoint: tracepoint, major: major, minor: minor, plugs: machinePlugs()}
 	w.plugged = w.plugs.count()
+	w.suspended = -clockLead(unix.CLOCK_MONOTONIC, unix.CLOCK_BOOTTIME)
 	if w.cpus, err = onlineCPUs(); err != nil {
 		return nil, err
 	}
