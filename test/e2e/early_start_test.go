@@ -28,7 +28,7 @@ func deploySlowStarter(t *testing.T, changes rig.Spec) slowStarter {
 	// This app reads its files only as it starts, so one that had seen an early state would lose writes.
 	spec := rig.Hostile("cached").With(rig.Spec{"readers": "none", "placement": "manual"}).WithEnv(apps.EnvStartTime, "1s")
 	s := c.Deploy(spec.With(changes), "--primary", "london")
-	return slowStarter{s, s.Load(load.Config{Rate: 12, Mix: load.Mix{Writes: 0.5}}), nodeWithRole(s, status.RoleBackup)}
+	return slowStarter{s, s.Load(load.Config{Rate: 12, Mix: load.Mix{Writes: 0.8}}), nodeWithRole(s, status.RoleBackup)}
 }
 
 // awaitEarlyApp returns the processes of the app that waits at a node, once they differ from some earlier ones.
@@ -54,11 +54,14 @@ func (s slowStarter) expectEarlyStarts(want int) {
 	}
 }
 
-// check asks for less evidence than usual, since more requests would make the service a busy one.
+// check first waits for the usual evidence, since a higher rate would make the service a busy one.
 func (s slowStarter) check() {
 	s.Cluster.T.Helper()
 	s.clients.Writes(30)
-	s.clients.Check(check.Options{MinWrites: 30, MinReads: 5})
+	for i := 0; i < 200 && min(s.clients.Run.Writes(), s.clients.Run.Reads()) < 110; i++ {
+		s.clients.Writes(5)
+	}
+	s.clients.Check(check.Options{})
 }
 
 func TestASlowAppIsStartedEarlyForAMoveANewSecretAndAFailover(t *testing.T) {
@@ -107,7 +110,7 @@ func TestAnEarlyAppWaitsForLongerThanAnyStartMayTake(t *testing.T) {
 	limits := map[string]any{"start_timeout": "5s"}
 	s := deploySlowStarter(t, rig.Spec{"early_start": true, "limits": limits, "sleep": "3s"})
 	waiting := s.awaitEarlyApp(s.backup, nil)
-	s.clients.Writes(50)
+	s.clients.Writes(80)
 	s.Cluster.Run("move", s.Name, "--primary", strings.TrimSuffix(s.backup, "-1"))
 	s.expectEarlyStarts(1)
 	if running := containerPids(s.Cluster, s.backup); !slices.Equal(running, waiting) {

@@ -11,6 +11,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -190,23 +191,51 @@ func TestCheckRecommendsAKindOfReaderThatIsTried(t *testing.T) {
 	}
 }
 
+func exampleNamed(name string) example {
+	if i := slices.IndexFunc(examples, func(e example) bool { return e.name == name }); i >= 0 {
+		return examples[i]
+	}
+	return example{name: name}
+}
+
 func (e example) recommendedReaders(c *rig.Cluster) string {
-	args := []string{"check", c.WriteSpec(e.spec(c)), "--json"}
-	if samples := filepath.Join("..", "..", "examples", e.name, "driftwell.requests.yaml"); disk.Exists(samples) {
+	return string(e.check(c, c.WriteSpec(e.spec(c))).Readers)
+}
+
+var lostToAKill = regexp.MustCompile(`it answered as it did before any write|it had lost what it had acknowledged`)
+
+// check runs `driftwell check`, which must exit 0. It must exit 1 instead in two cases: there were no samples to
+// test something with, or one of its random kills has shown that an app which overwrites in place loses data.
+func (e example) check(c *rig.Cluster, specFile string, flags ...string) (report appcheck.Report) {
+	c.T.Helper()
+	args := append([]string{"check", specFile, "--json"}, flags...)
+	samples := filepath.Join("..", "..", "examples", e.name, "driftwell.requests.yaml")
+	if disk.Exists(samples) {
 		args = append(args, "--requests", samples)
 	}
-	var report appcheck.Report
 	out, err := c.Try(args...)
 	if unreadable := json.Unmarshal(out, &report); unreadable != nil {
 		c.Must(errors.Join(err, unreadable))
 	}
-	for _, f := range report.Findings { // Without samples, some are untested.
-		isKnown := e.overwritesInPlace && f.Question == appcheck.Recovers
-		if f.Required && f.Outcome == appcheck.Failed && !isKnown {
-			c.T.Fatalf("%s %s", f.Title, f.Detail)
+	mustFail := false
+	for _, f := range report.Findings {
+		isKnown := e.overwritesInPlace && f.Question == appcheck.Recovers && lostToAKill.MatchString(f.Detail)
+		switch {
+		case !f.Required || f.Outcome == appcheck.Passed || f.Outcome == appcheck.Warned:
+		case f.Outcome == appcheck.Failed && isKnown:
+			mustFail = true
+		case f.Outcome == appcheck.Untested && (mustFail || !disk.Exists(samples)): // That loss ends the trial.
+			mustFail = true
+		default:
+			c.T.Fatalf("%s %s: %s", f.Title, f.Outcome, f.Detail)
 		}
 	}
-	return string(report.Readers)
+	if exit, _ := errors.AsType[*exec.ExitError](err); !mustFail {
+		c.Must(err)
+	} else if exit == nil || exit.ExitCode() != 1 {
+		c.T.Fatalf("the check should exit 1, and gave %v", err)
+	}
+	return report
 }
 
 func (e example) try(t *testing.T, tr trial) {

@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -128,12 +127,9 @@ func (p page) checkedSpec(c *rig.Cluster) rig.Spec {
 		spec = example{name: p.example}.spec(c)
 	}
 	file := c.WriteSpec(spec.With(rig.Spec{"outbound": true, "placement": "manual"}))
-	samples := filepath.Join("../../examples", p.example, "driftwell.requests.yaml")
-	// DokuWiki may fail the trial of kill -9, which comes after those of its routes, and lowers its readers.
-	if _, err := c.Try("check", file, "--write", "--requests", samples); err != nil && p.example == "dokuwiki" {
+	// The trial of kill -9 comes after those of the routes, so a loss there changes only the readers.
+	if report := exampleNamed(p.example).check(c, file, "--write"); report.MayLoseData() {
 		return rig.Spec(parse(testkit.Must(os.ReadFile(file)))).With(rig.Spec{"readers": spec["readers"]})
-	} else if err != nil {
-		c.Must(err)
 	}
 	return parse(testkit.Must(os.ReadFile(file)))
 }
