@@ -30,3 +30,12 @@ They have not restarted, so they pass for its past, and their writes [were erase
 **A second look, at the tests of restores, cut-off members and clocks.** A test may assert a harm only if two histories leave the nodes in one state, and a promise makes them serve in one of those.
 That holds for a second group, a machine and its copy, one restored memory, a [restored memo](bugs/a-restored-memo-let-an-old-disk-vote.md) under `--trust-memory`, a cut-off quorum, and a lone copy that is cut off.
 Two proofs had covered too much. Former members must serve, but need not be erased. And a copy that can reach another machine can [read its clock](bugs/a-staleness-bound-stopped-with-its-machine.md). Those now demand the right result, and what remains of each is an expected failure.
+
+**The same look, at what the app hides.** It read the arguments and their tests.
+
+| Assumption | Verdict |
+|---|---|
+| `readers: live` is true of the app | It holds. A sound app makes the same calls as the misleading one, and must get its live reader. Both tests demand the right answer of a snapshot. |
+| A crash-consistent backup will do | It holds. Unseen work looks like finished work, and every version with a later write has the half of one that never ends. That case could be refused, but any long poll would then prevent all backups, so the test demands the warning. |
+| Under `hold: sync`, the app syncs before it shows | It holds. A reply beside unsynced bytes may be an acknowledgement, or a read beside another client's open transaction. To hold both is `hold: output`. Its test is the control that shows that the record can find a loss. |
+| Under `hold: sync`, a read can be stale | It does not hold. The app has kept its word, and a quorum's confirmation of each reply would cure it. That costs the round trip for each statement which this mode exists to save, so it is a trade and no proof. `TestADeposedPrimaryShowsNothingUnderHoldSync` demands the right result, as an expected failure. To try: confirm by [a lease](../docs/leases.md), where those are on. |

@@ -680,6 +680,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A full witness stopped writes that had a quorum without it](a-full-witness-stopped-a-quorum.md)
 - [One service's files ended small nodes](one-services-files-ended-small-nodes.md)
 - [Files that were already stored could exhaust a node's memory](stored-files-could-end-a-node.md)
+- [A member never truncated the log that had filled its disk](a-member-never-truncated-the-log-that-filled-its-disk.md)
 - [After all members restart, a copy on an old disk answers before it has caught up](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)
 - [A refused release passed when its deploy was repeated](a-refused-release-passed-when-repeated.md)

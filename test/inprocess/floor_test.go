@@ -34,6 +34,61 @@ func TestACopyThatHasBeenReplacedIsErasedFromAFullDisk(t *testing.T) {
 	})
 }
 
+// expectWitnessBack has a witness leave for a disk that its log has filled while the backup was away.
+func expectWitnessBack(t *testing.T, setAway func(c *cluster, backup *machine, away bool)) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
+		witness.disk.SetCapacity(witness.disk.Used() + 310<<20) // too little for a copy
+		setAway(c, backup, true)
+		c.mustStore(primary, "34000")
+		time.AfterFunc(100*time.Millisecond, func() { // once the next write has been admitted
+			witness.disk.SetCapacity(witness.disk.Used() + diskspace.FloorBytes - 1<<20)
+		})
+		c.send(primary, http.MethodPost, storePath+"?42000", "") // more than its overdraft
+		setAway(c, backup, false)
+		time.Sleep(2 * time.Minute)
+		if free := witness.host.FreeBytes(); c.count("member-failed") == 0 || free < diskspace.FloorBytes {
+			t.Fatalf("members have left %d times, and the witness has %d MiB free", c.count("member-failed"), free>>20)
+		}
+		c.book(c.awaitRedundant(), "afterwards")
+	})
+}
+
+func TestAWitnessWhoseLogHasFilledItsDiskReturnsOnceThatLogIsNotNeeded(t *testing.T) {
+	expectWitnessBack(t, (*cluster).isolate)
+}
+
+func TestAWitnessWhoseLogHasFilledItsDiskReturnsToAGroupWithNoPrimary(t *testing.T) {
+	if testkit.KnownBug(t, "members have left 1 times, and the witness has") {
+		return
+	}
+	expectWitnessBack(t, func(c *cluster, backup *machine, away bool) {
+		if away {
+			c.powerOff(backup)
+		} else {
+			c.boot(backup)
+		}
+	})
+}
+
+func TestWritesGoOnThoughNoNodeCanHoldASecondCopy(t *testing.T) {
+	if testkit.KnownBug(t, "the write gives 503.*the log is full") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary, witness := c.awaitRedundant(), c.machines[2]
+		witness.disk.SetCapacity(witness.disk.Used() + 250<<20)
+		c.powerOff(c.machines[1])
+		c.mustStore(primary, "34000")
+		time.Sleep(time.Minute)
+		c.mustStore(primary, "1")
+	})
+}
+
 func TestAWordCountsForAVoterWhoseDiskIsFull(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newClusterOn(t, 1, 3, byAlphabet)

@@ -75,6 +75,17 @@ func TestAShutdownWaitsOnlyAMinuteForAStart(t *testing.T) {
 	})
 }
 
+func TestAShutdownCutsNoStartShort(t *testing.T) {
+	if testkit.KnownBug(t, "1 of its starts were cut short") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newStarting(t, 3*time.Minute)
+		c.shutDown()
+		c.primary.expectStop(t, 0)
+	})
+}
+
 func TestSleepLetsAnAppWithAGraceFinishStarting(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := &polled{cluster: newCluster(t, 1, 3), spec: testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"stop_grace: 5s\nreaders: none\n")))}

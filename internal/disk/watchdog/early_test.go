@@ -81,6 +81,22 @@ func TestAHangIsFoundEarlyWhileARequestWaits(t *testing.T) {
 	}
 }
 
+func TestAHangIsFoundEarlyThoughTheDiskHasStalledBefore(t *testing.T) {
+	if testkit.KnownBug(t, "hang 2 is not found early") {
+		return
+	}
+	withEarly(t, func(t *testing.T, s *earlyScene) {
+		for i, stall := range []time.Duration{5 * time.Second, 30 * time.Second} {
+			s.probes.delay.Store(int64(stall))
+			if time.Sleep(5 * time.Second); s.withdrawals.Load() <= int64(i) {
+				t.Errorf("hang %d is not found early", i+1)
+			}
+			s.probes.delay.Store(0)
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
 func TestNoEarlyVerdictOnADiskThatMayOnlyBeSlowOrWhereItWouldNotHelp(t *testing.T) {
 	const stall = 3 * time.Second
 	for name, test := range map[string]struct {

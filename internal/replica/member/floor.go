@@ -11,20 +11,38 @@ import (
 
 // mayStartBelowFloor reports whether a run may begin on a full disk. Each run has an overdraft, so one that has had to
 // leave must not keep coming back. But a restart of the node is to cost no vote that the member could have kept,
-// and only a running member erases a copy that its group has replaced.
+// and only a running member truncates its log, or erases a copy that its group has replaced.
 func (m *Member) mayStartBelowFloor() bool {
 	freeBytes := m.node.FreeBytes()
 	resumes := !m.hasRun.Load() && disk.HasDir(m.node.Disk, m.files.Dir)
-	if resumes && freeBytes >= diskspace.ResumeBytes {
+	if freeBytes >= diskspace.ResumeBytes && (resumes || m.takeTryAtTruncating(freeBytes)) {
 		return true
 	}
 	return freeBytes >= diskspace.EraseBytes && disk.HasDir(m.node.Disk, m.files.VolumeDir()) && m.copyIsUnwanted()
 }
 
+// takeTryAtTruncating reports whether the member's own log has the room that it lacks, and the group has the copies
+// with which to do without that log (I7). It says so once, until the disk has had room again.
+func (m *Member) takeTryAtTruncating(freeBytes int64) bool {
+	if m.triedTruncating.Load() || freeBytes+m.leftLogBytes.Load() < diskspace.FloorBytes {
+		return false
+	}
+	members, _ := m.askForMembers()
+	lacksCopy := func(each driver.MemberStatus) bool { return !each.Up || !each.HasCopy || !each.CaughtUp }
+	return len(slices.DeleteFunc(members, lacksCopy)) > m.Spec().F && !m.triedTruncating.Swap(true)
+}
+
 // copyIsUnwanted asks the primary. The answer is only a reason to start: the group's log decides what is erased.
 func (m *Member) copyIsUnwanted() bool {
-	record := m.record()
-	said, err := status.Ask(m.ctx, m.node.Peers, record.Primary, m.ID)
+	members, known := m.askForMembers()
 	isOurs := func(each driver.MemberStatus) bool { return each.Node == m.node.Self && each.Kind == driver.Full }
-	return err == nil && said.Role == status.RolePrimary && !slices.ContainsFunc(said.Group.Members, isOurs)
+	return known && !slices.ContainsFunc(members, isOurs)
+}
+
+func (m *Member) askForMembers() (_ []driver.MemberStatus, known bool) {
+	said, err := status.Ask(m.ctx, m.node.Peers, m.record().Primary, m.ID)
+	if err != nil || said.Role != status.RolePrimary {
+		return nil, false
+	}
+	return said.Group.Members, true
 }

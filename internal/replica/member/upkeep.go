@@ -70,7 +70,10 @@ func (r *run) fitLogTo(freeBytes int64) {
 		r.driver.Retain(wanted)
 	}
 	if r.space.Exhausted() {
+		r.leftLogBytes.Store(r.space.LogBytes())
 		r.fail(diskspace.ErrDiskFull)
+	} else if freeBytes >= diskspace.FloorBytes {
+		r.triedTruncating.Store(false)
 	}
 }
 

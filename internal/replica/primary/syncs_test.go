@@ -112,6 +112,18 @@ func TestASyncWithNothingToSaveWaitsForAQuorum(t *testing.T) {
 	})
 }
 
+func TestADeposedPrimaryShowsNothingUnderHoldSync(t *testing.T) {
+	if testkit.KnownBug(t, `it passed, want "held"`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		db := r.startDatabase()
+		r.deposed.Store(true)
+		defer r.deposed.Store(false)
+		db.expect(db.show(), "held")
+	})
+}
+
 func TestSyncsShareCutsAndCutsDoNotWaitForCommits(t *testing.T) {
 	withRig(t, func(r *rig) {
 		db := r.startDatabase()
