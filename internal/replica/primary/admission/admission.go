@@ -156,12 +156,17 @@ func (c *Controller[T]) refusalAt() time.Duration {
 }
 
 func (c *Controller[T]) judge(now time.Duration) {
-	c.trend.update(now, len(c.waiting), c.limit.doubling, c.slowdown.explains(now, len(c.waiting)))
+	length, doubling, hasRefused := len(c.waiting), c.limit.doubling, now < c.slowdown.distrustedUntil
+	c.trend.update(now, length, doubling && !hasRefused, c.slowdown.explains(now, length), doubling && hasRefused)
 }
 
 // Finished notes that the app has answered a request.
 func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) {
 	c.limit.finished(now, t, c.bearableTime(now))
+	isFarBehind := len(c.waiting) > 0 && now-c.waiting[0].Arrived > slowdownTimeInApp
+	if isFarBehind && !c.trend.overloaded && c.slowdown.explains(now, len(c.waiting)) {
+		c.limit.makeRoomFor(c.slowdown.proven)
+	}
 }
 
 // bearableTime is how long requests may take in the app, before it is given fewer than the usual number.
@@ -171,7 +176,7 @@ func (c *Controller[T]) bearableTime(now time.Duration) time.Duration {
 	case c.trend.overloaded:
 		return 0
 	case c.slowdown.explains(now, len(c.waiting)):
-		return time.Second
+		return slowdownTimeInApp
 	}
 	return OverloadWait
 }

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 var seed = flag.Uint64("seed", 1, "of the model's arrivals and times")
@@ -129,17 +131,62 @@ func TestRequestsThatAreTurnedBackEarnTheAppNoRoom(t *testing.T) {
 	}
 }
 
-func TestAVerySlowAppIsSoonGivenTheRightNumber(t *testing.T) {
+func TestAVerySlowAppIsSoonGivenTheRightNumber(t *testing.T) { overloadVerySlowApps(t, *seed) }
+
+func TestVerySlowAppsSettleWithTheSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{3, 4, 5, 6, 8, 10, 12, 13, 16, 18, 19, 20, 21, 23} {
+		overloadVerySlowApps(t, seed)
+	}
+}
+
+func TestVerySlowAppsSettleWithEverySeed(t *testing.T) {
+	if testkit.KnownBug(t, "calls out has not settled") {
+		return
+	}
+	for seed := range uint64(24) {
+		overloadVerySlowApps(t, seed)
+	}
+}
+
+// The queue inside the app and the one outside it both fill before an overload is found.
+func TestASlowLockStaysQuickInItsFirstOverloadWithEverySeed(t *testing.T) {
+	if testkit.KnownBug(t, `p99 1\.\d+s`) {
+		return
+	}
+	for seed := range uint64(24) {
+		m := newModel(apps["one slow lock"], deadline, seed)
+		m.offer(40, time.Minute)
+		if got := m.offer(75, time.Minute); got.p99() > time.Second {
+			t.Errorf("seed %d: %v", seed, got)
+		}
+	}
+}
+
+func TestAFailoversBacklogIsServedThoughItsRetriesTakeTheAppsProcessor(t *testing.T) {
+	if testkit.KnownBug(t, "the backlog became an overload") {
+		return
+	}
+	m := newModel(apps["one lock"], deadline, *seed)
+	m.patience, m.retries, m.stalled = impatient, 1, true
+	m.offer(0.8*m.capacity(), 2*time.Second)
+	m.leaving, m.stalled = 300*time.Microsecond, false
+	m.c.ExpectBacklog(m.now)
+	if got := m.offer(0.8*m.capacity(), 10*time.Second); got.refused > 0 {
+		t.Errorf("the backlog became an overload: %v", got)
+	}
+}
+
+func overloadVerySlowApps(t *testing.T, seed uint64) {
 	for name, a := range map[string]app{
 		"a lock":    {workers: 1, time: fixed(100 * ms)},
 		"calls out": {workers: 100, time: fixed(time.Second), quick: 0.05},
 	} {
-		m, capacity := newModel(a, deadline, *seed), a.capacity()
+		m, capacity := newModel(a, deadline, seed), a.capacity()
 		m.offer(0.2*capacity, time.Minute)
 		m.offer(2*capacity, 15*time.Second)
 		got := m.offer(2*capacity, 15*time.Second)
-		if t.Logf("%s: %v", name, got); float64(len(got.waits)) < 0.8*15*capacity || got.p99() > 2*time.Second {
-			t.Fail()
+		if float64(len(got.waits)) < 0.8*15*capacity || got.p99() > 2*time.Second {
+			t.Errorf("seed %d: %s has not settled: %v", seed, name, got)
 		}
 	}
 }

@@ -26,19 +26,26 @@ func paced(perSecond *float64) app {
 // Requests wait side by side for a processor, for a time that keeps changing, and they come in bursts.
 // The first limit has room for this load throughout.
 func TestAnAppOnACrowdedMachineIsRefusedNothingThatItCouldServe(t *testing.T) {
-	forEachSeed(t, func(seed uint64) (refused int) {
-		const rate = 160
-		var lag time.Duration
-		crowded := app{workers: MaxRunning, time: func(rng *rand.Rand) time.Duration { return exponential(lag)(rng) }}
-		m := newModel(crowded, deadline, seed)
-		for range 100 {
-			lag, m.stalled = time.Duration(10+m.rng.IntN(140))*ms, true
-			refused += m.offer(rate, time.Duration(m.rng.IntN(300))*ms).refused
-			m.stalled = false
-			refused += m.offer(rate, 2*time.Second).refused
-		}
-		return refused
-	})
+	forEachSeed(t, func(seed uint64) int { return refusedOnACrowdedMachine(seed, 150) })
+}
+
+// The load needs up to twice the first limit.
+func TestAnAppOnAStarvedMachineIsRefusedNothingThatItCouldServe(t *testing.T) {
+	forEachSeed(t, func(seed uint64) int { return refusedOnACrowdedMachine(seed, 410) })
+}
+
+func refusedOnACrowdedMachine(seed uint64, worstLagMillis int) (refused int) {
+	const rate = 160
+	var lag time.Duration
+	crowded := app{workers: MaxRunning, time: func(rng *rand.Rand) time.Duration { return exponential(lag)(rng) }}
+	m := newModel(crowded, deadline, seed)
+	for range 100 {
+		lag, m.stalled = time.Duration(10+m.rng.IntN(worstLagMillis-10))*ms, true
+		refused += m.offer(rate, time.Duration(m.rng.IntN(300))*ms).refused
+		m.stalled = false
+		refused += m.offer(rate, 2*time.Second).refused
+	}
+	return refused
 }
 
 func TestAnAppThatIsSlowForAWhileIsRefusedNothing(t *testing.T) {

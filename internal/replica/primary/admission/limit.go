@@ -166,7 +166,7 @@ func (l *limit[T]) adjust(bearableTime time.Duration) {
 	case gains && fell:
 		next, l.fellTooFar, l.bestTime = step*next, true, min(meanTime, 2*l.bestTime)
 	case !gains || meanTime > 2*l.bestTime: // The second keeps chance gains from adding up.
-		if next /= step; !gains && fell && !l.parallel {
+		if next /= step; !gains && (fell || meanTime > 2*l.bestTime) && !l.parallel {
 			next = max(next/step/step, min(next, r.throughput()*OverloadWait.Seconds()))
 		}
 		if next <= least || l.fellTooFar {
@@ -181,6 +181,14 @@ func (l *limit[T]) adjust(bearableTime time.Duration) {
 		least = max(least, float64(min(l.allowed, usualLimit)))
 	}
 	l.allowed = int(math.Round(min(max(next, least), MaxRunning)))
+}
+
+// makeRoomFor raises the limit to what a rate needs while requests take as long as they now do. Experiments cannot find
+// that on a starved host, whose speed changes by more than theirs. The app gets no more than it can soon finish.
+func (l *limit[T]) makeRoomFor(rate float64) {
+	needed := int(step * rate * l.usualTime.Seconds())
+	finishedSoon := int(min(slowdownTimeInApp, l.deadline/10) / max(l.usualGap, 1))
+	l.allowed = max(l.allowed, min(needed, finishedSoon, 4*usualLimit))
 }
 
 // gainOver estimates how throughput depends on the number of requests in the app, where one

@@ -55,6 +55,8 @@ type model struct {
 	patience func(*rand.Rand) time.Duration
 	// retries is the chance that it then sends its request anew.
 	retries float64
+	// leaving is what that takes from a worker, which shares its processor with the gateway. owed has yet to be taken.
+	leaving, owed time.Duration
 
 	stalled bool
 	busy    int
@@ -122,6 +124,7 @@ func (m *model) abandon(r *request) {
 	if r.index >= len(m.c.waiting) || m.c.waiting[r.index] != &r.Ticket {
 		return
 	}
+	m.owed += m.leaving
 	if m.c.Dequeue(&r.Ticket); m.rng.Float64() < m.retries {
 		m.arrive()
 	}
@@ -168,7 +171,8 @@ func (m *model) work() {
 		i = len(m.inside) - 1
 	}
 	r := m.inside[i]
-	m.busy, m.inside, r.own = m.busy+1, slices.Delete(m.inside, i, i+1), m.time(m.rng)
+	m.busy, m.inside, r.own = m.busy+1, slices.Delete(m.inside, i, i+1), m.time(m.rng)+m.owed
+	m.owed = 0
 	m.at(m.now+r.own, func() {
 		m.busy--
 		m.finish(r)

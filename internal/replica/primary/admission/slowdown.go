@@ -15,6 +15,8 @@ const (
 	// A slowdown is an overload once it has queued this much work, or has lasted this long.
 	slowdownWork = MaxWait / 2
 	slowdownTime = 3 * MaxWait
+	// slowdownTimeInApp is how long requests may take in the app meanwhile.
+	slowdownTimeInApp = time.Second
 	// For distrustTime after a refusal, gateways may be holding back the excess, so keeping up proves nothing.
 	distrustTime = 20 * time.Second
 )
