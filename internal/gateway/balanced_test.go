@@ -63,6 +63,20 @@ func (r readings) share(m *modelReader) float64 {
 	return float64(r.servedBy[string(m.node)]) / float64(len(r.waits))
 }
 
+// isWellShared reports whether the near reader has that share of the reads. If a read there must first get the
+// primary's index, the other is as near, so the share saves nothing. The whole fault must then cost less time
+// than the way to the other reader alone may cost otherwise.
+func (r readings) isWellShared(near *modelReader, share float64, least time.Duration) bool {
+	var all time.Duration
+	for _, wait := range r.waits {
+		all += wait
+	}
+	if least >= toNext {
+		return all/time.Duration(len(r.waits)) < least+time.Duration((1-share)*float64(toNext))
+	}
+	return r.share(near) >= share
+}
+
 // toNext is how much further the other reader is than the nearest.
 const toNext = 30 * ms
 
@@ -149,8 +163,7 @@ func TestASlowReaderKeepsOnlyTheShareThatItCanServe(t *testing.T) {
 		near.takes = taking(10 * ms) // room for a fifth of the reads
 		r := offer(1000, 3*time.Second)
 		t.Logf("served by %v, with a p99 of %v", r.servedBy, r.p99())
-		isUnderused := least < toNext && r.share(near) < 0.15 // Otherwise the other is as near, and quicker.
-		if r.servedBy[""] > 0 || r.p99() > least+toNext+50*ms || isUnderused {
+		if r.servedBy[""] > 0 || r.p99() > least+toNext+50*ms || !r.isWellShared(near, 0.15, least) {
 			t.Fail()
 		}
 	})
@@ -178,7 +191,8 @@ func TestNoReadWaitsForAReaderThatKeepsStopping(t *testing.T) {
 		for _, perSecond := range []float64{600, 20} {
 			r := offer(perSecond, 4*time.Second)
 			t.Logf("served by %v, with a p99 of %v", r.servedBy, r.p99())
-			if r.servedBy[""] > 0 || r.p99() > least+toNext+50*ms || r.share(near) < 0.5 {
+			if r.servedBy[""] > 0 || r.p99() > least+toNext+50*ms || r.share(near) < 0.5 ||
+				!r.isWellShared(near, 0.7, least) {
 				t.Fail()
 			}
 		}

@@ -63,6 +63,11 @@ func (m *metrics) observeDNS(code string, site id.Site) {
 	m.dnsAnswers.WithLabelValues(code, string(site)).Inc()
 }
 
+func reportOverload(service scope, bottleneck string) {
+	service.with("bottleneck", bottleneck).report("overloaded", 1,
+		"1 while this node refuses requests for want of capacity, by what it has run out of.")
+}
+
 // Describe lists nothing, which tells Prometheus that the set changes.
 func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 
@@ -71,6 +76,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	node.report("cpu_pressure", float64(m.node.members.Pressure())/100,
 		"Goroutines that wait to run, for each processor. Above 1, reads begin to go to other copies.")
 
+	for name := range m.node.gateway.Overloaded() {
+		reportOverload(node.with("service", name), "gateway")
+	}
 	members := m.node.host.Stats()
 	collectInstances(node, members)
 	for _, member := range members {
@@ -99,8 +107,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		service.report("ledger_bytes", float64(member.LedgerBytes), "The size of request IDs and saved answers, at a primary.")
 		service.report("queued_requests", float64(member.Queued), "Requests that wait for their turn in this primary's app.")
 		if member.Overload != "" {
-			service.with("bottleneck", string(member.Overload)).report("overloaded", 1,
-				"1 while this node's member refuses requests for want of capacity, by what it has run out of.")
+			reportOverload(service, string(member.Overload))
 		}
 		service.report("cuts_total", float64(member.Cuts), "Cuts that this primary took.")
 		service.report("streams", float64(member.Streams), "Streams that are open at the primary.")
