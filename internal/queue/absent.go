@@ -27,6 +27,7 @@ type owedClearing struct {
 	origin  origin
 	holders []id.Node
 	at      time.Duration
+	index   id.Index // of its record, if it has one
 }
 
 func (c *clearings) owe(service id.Service, cleared status, others []id.Node, now time.Duration) {
@@ -36,7 +37,9 @@ func (c *clearings) owe(service id.Service, cleared status, others []id.Node, no
 		c.owed = map[clearing]*owedClearing{}
 	}
 	if len(c.owed) < maxClearings {
-		c.owed[clearing{service.Name, cleared.id}] = &owedClearing{service, cleared.origin, others, now}
+		owed := &owedClearing{service: service, origin: cleared.origin, holders: others, at: now}
+		c.owed[clearing{service.Name, cleared.id}] = owed
+		c.store(cleared.id, owed)
 	}
 }
 
@@ -64,7 +67,7 @@ func (o origin) is(other origin) bool {
 func (c *clearings) forgive(service string, request ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	delete(c.owed, clearing{service, request})
+	c.settle(clearing{service, request})
 }
 
 // due returns the messages that each holder is owed.
@@ -74,13 +77,14 @@ func (c *clearings) due(now time.Duration) map[id.Node][]*message {
 	due := map[id.Node][]*message{}
 	for cleared, owed := range c.owed {
 		if len(owed.holders) == 0 || now-owed.at > repeatFor {
-			delete(c.owed, cleared)
+			c.settle(cleared)
 		}
 		m := &message{service: owed.service, record: record{status: status{id: cleared.request, origin: owed.origin}}}
 		for _, node := range owed.holders {
 			due[node] = append(due[node], m)
 		}
 	}
+	c.compact()
 	return due
 }
 

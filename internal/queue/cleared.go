@@ -4,6 +4,8 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/wal"
 )
 
 // maxClearings bounds a node's memory of requests that it did not hold, of which a tenant can name any number.
@@ -16,6 +18,9 @@ type clearings struct {
 	at map[clearing]time.Duration
 	// owed has those that this node held, until each of their other holders has confirmed the clearing.
 	owed map[clearing]*owedClearing
+	// log keeps those, from when the node has one.
+	log *wal.Log
+	cfg *Config
 }
 
 type clearing struct {

@@ -43,6 +43,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -128,6 +129,7 @@ type Config struct {
 	// Clock is the boot clock, and Boot tells its readings from those of the machine's other boots. Boot is not zero.
 	Clock  func() time.Duration
 	Boot   uint64
+	Gate   *version.Gate
 	Logger *slog.Logger
 }
 
@@ -306,6 +308,7 @@ func (q *Queue) open() error {
 			}
 		}
 	}
+	q.cleared.keepIn(log, &q.cfg)
 	return nil
 }
 

@@ -12,6 +12,9 @@ const (
 	takeOverAfter = 3 * time.Second
 	// The wait at the primary that counts as long lies between these. The upper is below that at which gateways hold back live requests.
 	minLongWait, maxLongWait = 10 * time.Millisecond, 100 * time.Millisecond
+	// Requests yield for one part in yieldingShare of their lifetime. Then they put up with any wait that a primary
+	// allows, since they have been accepted, and a live request can still be refused.
+	yieldingShare, urgentLongWait = 8, 10 * time.Second
 	// Each delivery changes the window by one of these, so it is steady when a third of them wait for long.
 	perAnswer, perLongWait = 0.25, -0.5
 	// maxWindow is enough for 5,000 requests a second from the far side of the world.
@@ -148,7 +151,7 @@ func (s *schedule) finished(e *entry, began, now, waited time.Duration, failed b
 	}
 	if !failed {
 		s.backoff.Reset()
-		s.noteLag(now-e.since, now)
+		s.noteLag(now-e.since, e.origin.lifetime, now)
 	}
 }
 
@@ -181,13 +184,16 @@ func (s *schedule) waitsForApp(now time.Duration) bool {
 }
 
 // noteLag adjusts longWait once a second, by whether requests are older at delivery than they were.
-func (s *schedule) noteLag(lag, now time.Duration) {
+func (s *schedule) noteLag(lag, lifetime, now time.Duration) {
 	if now-s.laggedAt < time.Second {
 		return
 	}
-	if lag > max(s.lag, time.Second) {
+	switch {
+	case lag > max(s.lag, time.Second, lifetime/yieldingShare):
+		s.longWait = min(s.longWait*3/2, urgentLongWait)
+	case lag > max(s.lag, time.Second):
 		s.longWait = min(s.longWait*3/2, maxLongWait)
-	} else {
+	default:
 		s.longWait = max(s.longWait*2/3, minLongWait)
 	}
 	s.lag, s.laggedAt = lag, now

@@ -36,6 +36,8 @@ var (
 	MarkedLeftovers = Feature{since: 4}
 	// NamesAtEth0 lets a release say that its containers' names do not lead to the loopback.
 	NamesAtEth0 = Feature{since: 4}
+	// OwedClearings lets a holder of queued writes store the clearings that it has yet to pass on.
+	OwedClearings = Feature{since: 4}
 	// ReservedInstances lets a pending release reserve its `instances.max` and its keys' hosts in the catalog.
 	ReservedInstances = Feature{since: 4}
 	// SavedPromotions has a census tell an instance's members that it is ready, before the directory says so.
