@@ -3,6 +3,7 @@ package inprocess
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -29,7 +30,11 @@ type polled struct {
 }
 
 func newPolled(t *testing.T, more string) *polled {
-	text := strings.NewReplacer("sleep: 3s", "sleep: never", `"GET /"`, `"GET /stalls"`).Replace(marketSpec) + "limits: {request_timeout: 1h}\n" + more
+	return newPolledWith(t, "limits: {request_timeout: 1h}\n"+more)
+}
+
+func newPolledWith(t *testing.T, more string) *polled {
+	text := strings.NewReplacer("sleep: 3s", "sleep: never", `"GET /"`, `"GET /stalls"`).Replace(marketSpec) + more
 	c := &polled{cluster: newCluster(t, 1, 4), spec: testkit.Must(spec.Parse("market.yaml", []byte(text)))}
 	c.create(c.spec)
 	c.findRoles()
@@ -52,7 +57,12 @@ func (c *polled) findRoles() {
 func (c *polled) poll(length time.Duration) { c.beginWrite(http.MethodGet, length) }
 
 func (c *polled) beginWrite(method string, length time.Duration) {
-	url := fmt.Sprintf("http://%s%s?%v", c.backup.Gateway, pollPath, length)
+	c.begin(method, pollPath, length)
+}
+
+// begin returns a channel that tells whether the response has arrived whole.
+func (c *polled) begin(method, path string, length time.Duration) <-chan bool {
+	url, whole := fmt.Sprintf("http://%s%s?%v", c.backup.Gateway, path, length), make(chan bool, 1)
 	request := testkit.Must(http.NewRequestWithContext(c.t.Context(), method, url, nil))
 	request.Host = serviceName
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -60,11 +70,15 @@ func (c *polled) beginWrite(method string, length time.Duration) {
 	}
 	client := &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
 	c.processes.Go(func() {
-		if answer, err := client.Do(request); err == nil {
+		answer, err := client.Do(request)
+		if err == nil {
+			_, err = io.Copy(io.Discard, answer.Body)
 			_ = answer.Body.Close()
 		}
+		whole <- err == nil && answer.StatusCode == http.StatusOK
 	})
 	time.Sleep(3 * time.Second)
+	return whole
 }
 
 func (c *polled) beginMove() {
@@ -207,5 +221,18 @@ func TestAShutdownDoesNotStartAnAppAgainAfterItsGrace(t *testing.T) {
 		}
 		c.boot(c.primary)
 		c.awaitRedundant()
+	})
+}
+
+// The move waits for the first write with the gate open, and the import begins meanwhile.
+func TestAMoveWaitsForAStreamedWriteThatFallsOverdueInItsDrain(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newPolledWith(t, "")
+		c.poll(20 * time.Second)
+		c.beginMove()
+		if !<-c.begin(http.MethodPost, importPath, 45*time.Second) {
+			t.Error("the import was stopped half way")
+		}
+		c.await("the move", func(s status.Service) bool { return s.Primary.Node == c.backup.Name })
 	})
 }

@@ -49,6 +49,8 @@ const (
 	startEnv = "START"
 	// pollPath is answered after as long as its query says.
 	pollPath = "/poll"
+	// importPath streams its response for as long as its query says, and changes a file every second meanwhile.
+	importPath = "/import"
 	// storePath takes a second, and then puts as many KiB as its query says in the file "stored".
 	// sizePath answers with the KiB in the file that its query names.
 	storePath, sizePath = "/store", "/size"
@@ -155,6 +157,7 @@ type mount struct {
 	view     *volume.View
 	activity chan struct{}
 	holds    atomic.Int32
+	imported atomic.Uint64 // the steps of all imports
 
 	mu    sync.Mutex
 	stats capture.Stats
@@ -193,7 +196,7 @@ func (m *mount) Hold() func()              { m.holds.Add(1); return func() { m.h
 func (*mount) HeldFor() time.Duration      { return 0 }
 func (*mount) Locks() []byte               { return nil }
 func (*mount) LocksDue() bool              { return false }
-func (*mount) Changes() uint64             { return 0 }
+func (m *mount) Changes() uint64           { return m.imported.Load() }
 func (*mount) LastChanged() string         { return "" }
 func (*mount) Dir() string                 { return "" }
 func (*mount) Close() error                { return nil }
@@ -342,6 +345,11 @@ func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answ
 		}
 		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Body: exchange.NewBody(nil)}, nil
 	}
+	if query, imports := strings.CutPrefix(req.URI, importPath+"?"); imports {
+		length, _ := time.ParseDuration(query)
+		progress := &importStream{process: p, ends: time.Now().Add(length)}
+		return &exchange.Answer{Status: http.StatusOK, Header: http.Header{}, Stream: progress}, nil
+	}
 	if query, stores := strings.CutPrefix(req.URI, storePath+"?"); stores {
 		notify.Sleep(p.alive, time.Second)
 		kib, _ := strconv.Atoi(query)
@@ -370,6 +378,25 @@ func (p *process) Open(_ context.Context, req *exchange.Request) (*exchange.Answ
 	}
 	return &exchange.Answer{Status: w.Code, Header: w.Header(), Body: exchange.NewBody(w.Body.Bytes())}, nil
 }
+
+// importStream does a step of an import for each byte that is read.
+type importStream struct {
+	process *process
+	ends    time.Time
+}
+
+func (s *importStream) Read(progress []byte) (int, error) {
+	if time.Now().After(s.ends) {
+		return 0, io.EOF
+	}
+	notify.Sleep(s.process.alive, time.Second)
+	s.process.mount.imported.Add(1)
+	return copy(progress, "."), s.process.store("imported", 1)
+}
+
+func (*importStream) Write(p []byte) (int, error) { return len(p), nil }
+func (*importStream) CloseWrite() error           { return nil }
+func (*importStream) Close() error                { return nil }
 
 func (p *process) Connect(context.Context, int, string) (stream.Conn, error) {
 	return nil, errors.ErrUnsupported

@@ -14,6 +14,7 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/primary/admission"
@@ -90,19 +91,25 @@ func (l *Leader) drainStreamed(ctx, patience context.Context, p *primary.Primary
 		return waited
 	}
 	gaveWay := func() bool { return patience.Err() != nil && (p.Stats().LongWrites > 0 || p.TooEarlyToFinish()) }
-	if awaitLongWrites(); gaveWay() {
-		return ctx, func() {}, errGaveWay
-	}
-	resume, err = drain(ctx, p, timeout)
-	for err != nil && awaitLongWrites() { // The gate stays shut, so they run out.
-		earlier := resume
+	// A write that has fallen overdue in the drain is waited for with the gate open again.
+	for began := time.Now(); ; resume() {
+		if awaitLongWrites(); gaveWay() {
+			return ctx, func() {}, errGaveWay
+		}
 		resume, err = drain(ctx, p, timeout)
-		earlier()
+		for err != nil && awaitLongWrites() { // The gate stays shut, so they run out.
+			earlier := resume
+			resume, err = drain(ctx, p, timeout)
+			earlier()
+		}
+		if err != nil && gaveWay() {
+			err = errGaveWay
+		}
+		mustEnd := cmp.Or(err, patience.Err(), l.ctx.Err(), p.Err()) != nil || time.Since(began) > app.LongestWrite
+		if mustEnd || !p.HasOverdueWrite() {
+			return ctx, resume, err
+		}
 	}
-	if err != nil && gaveWay() {
-		err = errGaveWay
-	}
-	return ctx, resume, err
 }
 
 // finish has the app of a drained primary stop in order. The caller must call the resume

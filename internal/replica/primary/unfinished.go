@@ -86,13 +86,16 @@ func (p *Primary) endLong(a *attempt) {
 func (p *Primary) AwaitLongWrites(ctx context.Context) (waited bool) {
 	patience, cancel := context.WithTimeout(ctx, app.LongestWrite)
 	defer cancel()
-	isOver := func() bool { return p.overdueAtWork.Load() == 0 || p.work.drains.Load() > 0 }
+	isOver := func() bool { return !p.HasOverdueWrite() || p.work.drains.Load() > 0 }
 	for waited = p.awaitUntilOverdue(ctx); !isOver() && patience.Err() == nil && p.Err() == nil; waited = true {
 		_ = p.await(patience, isOver) // The loop looks again.
 		p.awaitUntilOverdue(ctx)
 	}
 	return waited && ctx.Err() == nil
 }
+
+// HasOverdueWrite reports whether a write that no drain waits for any longer seems to be still at work.
+func (p *Primary) HasOverdueWrite() bool { return p.overdueAtWork.Load() > 0 }
 
 func (p *Primary) awaitUntilOverdue(ctx context.Context) (waited bool) {
 	ctx, stop := notify.Either(ctx, p.ctx)
