@@ -156,6 +156,8 @@ type Queue struct {
 
 	// asideTicks counts the calls of readSetAside since no log was set aside, and asideDue is the one that will next try to read them.
 	asideTicks, asideDue int
+	// savedStamps is what the file of stamps has.
+	savedStamps []byte
 	// hasAside is set while there is such a log, which may have requests that the node does not know of.
 	hasAside atomic.Bool
 
@@ -172,6 +174,7 @@ func New(cfg Config) *Queue {
 	q.stamps.keepers = map[string]*stampKeeper{}
 	q.room, q.memory, q.listing = fair.NewPool(maxNodeBytes), fair.NewPool(maxMemoryBytes), semaphore.NewWeighted(maxListings)
 	q.ctx, q.stop = context.WithCancel(context.Background())
+	q.inheritStamps()
 	q.reopen()
 	q.handlePeers()
 	return q
@@ -187,6 +190,7 @@ func (q *Queue) Run(ctx context.Context) {
 	upkeep.Go(func() {
 		for notify.Sleep(ctx, idleTick) {
 			q.maintainLog()
+			q.saveStamps()
 			q.cleared.expire(q.cfg.Clock())
 		}
 	})

@@ -78,6 +78,8 @@ type stampKeeper struct {
 type stamps struct {
 	mu      sync.Mutex
 	keepers map[string]*stampKeeper
+	// inherited has an earlier process's stamps. Each counts as a reply to the first question about its service.
+	inherited map[id.Service]*heldStamp
 	// stopped is set once no more questions may begin.
 	stopped bool
 }
@@ -198,6 +200,8 @@ func (q *Queue) beginAsking(k *stampKeeper) {
 		got, fromLedger := q.askForStamp(q.ctx, svc)
 		q.stamps.mu.Lock()
 		defer q.stamps.mu.Unlock()
+		k.held = cmp.Or(k.held, q.stamps.inherited[svc.ID])
+		delete(q.stamps.inherited, svc.ID)
 		if got != nil && (fromLedger || got.isBetterThan(k.held)) {
 			k.held = got
 		}

@@ -90,6 +90,70 @@ func TestSitesThatAllRestartWhileCutOffTakeNoWrite(t *testing.T) {
 	})
 }
 
+func TestSitesWhoseProcessesAllRestartWhileCutOffKeepTheirStamps(t *testing.T) {
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(time.Hour + 2*time.Second)
+		c.loseThePrimary()
+		for range 2 {
+			c.crash("a")
+			c.crash("b")
+			c.start("a")
+			c.start("b")
+			time.Sleep(10 * time.Second)
+		}
+		c.expect(202, "a", "one", "x")
+		time.Sleep(35 * time.Second) // To be saved makes a stamp no younger.
+		c.expect(503, "a", "two", "x")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+func TestSitesWhoseMachinesAllRestartWhileCutOffTakeWrites(t *testing.T) {
+	if testkit.KnownBug(t, "got 503, want 202") {
+		return
+	}
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		c.settle()
+		c.loseThePrimary()
+		c.restartMachines("a", "b")
+		c.expect(202, "a", "one", "x")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+// The ledger forgets keys during the cut. The write then waits for a moment, and one of its two holders is lost.
+func TestSitesThatAreLongCutOffTakeAndDeliverAFreshWrite(t *testing.T) {
+	if testkit.KnownBug(t, "got 503, want 202") {
+		return
+	}
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		c.settle()
+		c.loseThePrimary()
+		time.Sleep(c.service.Spec.Idempotency.Keys * 7 / 3)
+		c.expect(202, "a", "one", "x")
+		c.destroy("a")
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
+// The recovery loses only the last milestone, and the write has waited for no time at all.
+func TestAFreshWriteOutlivesARecoveryThatLosesItsStamp(t *testing.T) {
+	if testkit.KnownBug(t, "ran 0 times, want 1") {
+		return
+	}
+	inCluster(t, "ab", shortKeys, func(c *cluster) {
+		time.Sleep(10 * time.Minute)
+		stamp := c.machines["a"].queue.stamps.heldOf(c.service.ID)
+		c.expect(202, "a", "one", "x")
+		c.recoverTo(stamp.Age - time.Second)
+		c.heal()
+		c.expectRuns("one", 1)
+	})
+}
+
 // Under the earlier release the ledger may have forgotten keys far sooner.
 func TestAStampFromBeforeADeployIsNotUsedAfterIt(t *testing.T) {
 	inCluster(t, "ab", nil, func(c *cluster) {
