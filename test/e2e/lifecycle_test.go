@@ -51,11 +51,14 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 
 func TestARollingRestartOnBusyHostsFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	topology := rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo")
+	restartInTurn(t, onBusyHosts(rig.Sites(20*time.Millisecond, "london", "newyork", "tokyo")))
+}
+
+func onBusyHosts(topology devcluster.Topology) devcluster.Topology {
 	for i := range topology.Sites {
 		topology.Sites[i].NoisePercent = 35
 	}
-	restartInTurn(t, topology)
+	return topology
 }
 
 func restartInTurn(t *testing.T, topology devcluster.Topology) {

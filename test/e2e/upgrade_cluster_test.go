@@ -39,10 +39,14 @@ func mixedUp(t *testing.T) mixedCluster {
 }
 
 func upOn(t *testing.T, program string, rtt time.Duration, sites ...string) mixedCluster {
+	return upAt(t, program, rig.Sites(rtt, sites...))
+}
+
+func upAt(t *testing.T, program string, topology devcluster.Topology) mixedCluster {
 	t.Parallel()
 	installed := filepath.Join(t.TempDir(), "driftwell")
 	testkit.Check(t, os.Symlink(program, installed))
-	c := rig.UpWith(t, devcluster.Options{Binary: installed, Topology: rig.Sites(rtt, sites...)})
+	c := rig.UpWith(t, devcluster.Options{Binary: installed, Topology: topology})
 	return mixedCluster{c, installed}
 }
 
