@@ -456,10 +456,13 @@ func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCounts(t *testing.T) {
 	expectKillingCounts(t, c, dialWorker(t, c), 0)
 }
 
-func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceGoesUnnoticedWithoutBPF(t *testing.T) {
+func TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF(t *testing.T) {
+	if testkit.KnownBug(t, "its death has gone unnoticed") {
+		return
+	}
 	c := withoutHangUps(start(t, probe("worker", ":8080", "pause", "")))
-	if counts, _ := signalCounts(t, c, dialWorker(t, c), 0, unix.SIGKILL); counts {
-		t.Error("its death counts, so docs/fault-model.md is out of date")
+	if counts, _ := signalCounts(t, c, dialWorker(t, c), 0, unix.SIGKILL); !counts {
+		t.Error("its death has gone unnoticed")
 	}
 }
 
