@@ -171,6 +171,15 @@ var errNoSocket = errors.New("the kernel knows of no such socket")
 
 // socketInode looks up one socket of the calling thread's network. It is zero if no process holds that.
 func socketInode(local, remote *net.TCPAddr) (uint32, error) {
+	found, err := lookUpSocket(local, remote)
+	if err != nil {
+		return 0, err
+	}
+	return binary.NativeEndian.Uint32(found[diagInodeOffset:]), nil
+}
+
+// lookUpSocket returns its inet_diag_msg.
+func lookUpSocket(local, remote *net.TCPAddr) ([]byte, error) {
 	request, from, to := diagRequest{Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP, Cookie: math.MaxUint64}, local.IP.To4(), remote.IP.To4()
 	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	if from == nil {
@@ -183,16 +192,16 @@ func socketInode(local, remote *net.TCPAddr) (uint32, error) {
 
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer func() { _ = unix.Close(fd) }()
 	if err := binary.Write(fdWriter(fd), binary.NativeEndian, request); err != nil {
-		return 0, err
+		return nil, err
 	}
 	reply := make([]byte, 1024)
 	n, err := unix.Read(fd, reply) // The kernel answers as it is asked.
 	if err != nil || n < unix.NLMSG_HDRLEN+diagInodeOffset+4 || binary.NativeEndian.Uint16(reply[4:]) != unix.SOCK_DIAG_BY_FAMILY {
-		return 0, errors.Join(err, errNoSocket)
+		return nil, errors.Join(err, errNoSocket)
 	}
-	return binary.NativeEndian.Uint32(reply[unix.NLMSG_HDRLEN+diagInodeOffset:]), nil
+	return reply[unix.NLMSG_HDRLEN:n], nil
 }

@@ -3,6 +3,7 @@ package container
 // A listener whose queue is full ignores a new connection, and the kernel tries again only after seconds. Worse, two
 // handshakes that overlap can both be offered the queue's last place. The loser then counts as connected at our end,
 // though the app cannot see it, and nothing shows whether the app has what is sent on it. So handshakes take turns.
+// The app's own connections take none. So once a queue has been full, the kernel is also asked about the far end.
 
 import (
 	"context"
@@ -21,6 +22,9 @@ import (
 // A handshake over loopback takes microseconds. One that gets no reply in this time, which doubles, is begun again.
 const firstHandshakeWait, maxHandshakeWait = time.Millisecond, 64 * time.Millisecond
 
+// maxUnplaced spares a listener that gives a connection its place only with its first bytes.
+const maxUnplaced = 8
+
 var (
 	errIgnored = errors.New("the listener has ignored a connection")
 	errNoRoom  = errors.New("the container may have no more connections for now")
@@ -30,6 +34,8 @@ var (
 type handshakes struct {
 	once sync.Once
 	turn chan struct{}
+	// hasBeenFull belongs to whoever has the turn.
+	hasBeenFull bool
 }
 
 // dial returns a connection that has a place in the listener's queue. It makes its socket in a call of within,
@@ -44,6 +50,7 @@ func (h *handshakes) dial(
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	unplaced := 0
 	for wait := firstHandshakeWait; ; wait = min(2*wait, maxHandshakeWait) {
 		// The dialer's own connect then only reports how the handshake has ended. Loopback needs no keep-alive probes.
 		dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) (err error) {
@@ -52,6 +59,10 @@ func (h *handshakes) dial(
 		}}
 		err = within(func() (err error) {
 			conn, err = dialer.DialContext(ctx, "tcp", to.String())
+			if err == nil && h.hasBeenFull && unplaced < maxUnplaced && lacksPlace(conn) {
+				unplaced++
+				return errors.Join(errIgnored, conn.Close())
+			}
 			return err
 		})
 		if errors.Is(err, errNoRoom) {
@@ -61,7 +72,14 @@ func (h *handshakes) dial(
 		} else if !errors.Is(err, errIgnored) {
 			return conn, err
 		}
+		h.hasBeenFull = h.hasBeenFull || errors.Is(err, errIgnored)
 	}
+}
+
+// lacksPlace reports whether the far end, in the calling thread's network, still awaits the handshake's last packet.
+func lacksPlace(conn net.Conn) bool {
+	far, err := lookUpSocket(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
+	return err == nil && far[diagStateOffset] == unix.BPF_TCP_SYN_RECV
 }
 
 // shakeHands returns nil once the listener has accepted or refused.

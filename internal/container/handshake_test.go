@@ -68,3 +68,33 @@ func TestNoListenerDefersAccepting(t *testing.T) {
 	wantOutput(t, probe("defer-accept", ""), "0 <nil>")
 	wantOutput(t, of("alice", "defer-accept", ""), "0 <nil>")
 }
+
+func TestAHandshakeWhoseLastPacketIsDroppedIsBegunAgain(t *testing.T) {
+	dialPastDroppedPackets(t, &handshakes{hasBeenFull: true})
+}
+
+func TestAHandshakeThatLosesAQueuesFirstOverflowIsBegunAgain(t *testing.T) {
+	if !testkit.KnownBug(t, "has no place") {
+		dialPastDroppedPackets(t, new(handshakes))
+	}
+}
+
+// A listener that defers accepting drops a handshake's last packet, as one does whose last place has just been taken.
+func dialPastDroppedPackets(t *testing.T, h *handshakes) {
+	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	raw, to := testkit.Must(listener.SyscallConn()), netip.MustParseAddrPort(listener.Addr().String())
+	toDrop := maxUnplaced - 1
+	dropping := func(work func() error) error {
+		testkit.Check(t, raw.Control(func(fd uintptr) {
+			testkit.Check(t, unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_DEFER_ACCEPT, 600*max(toDrop, 0)))
+		}))
+		toDrop--
+		return work()
+	}
+	conn := testkit.Must(h.dial(t.Context(), dropping, to.Addr(), to))
+	defer conn.Close()
+	if toDrop >= 0 {
+		t.Error("a connection that counts as made has no place in the queue")
+	}
+}

@@ -166,8 +166,8 @@ type diagRequest struct {
 	Cookie                uint64
 }
 
-// These are where an inet_diag_msg has a socket's port, the length of a listener's queue, and a socket's inode.
-const diagPortOffset, diagQueueOffset, diagInodeOffset = 4, 56, 68
+// These are where an inet_diag_msg has a socket's state and port, the length of a listener's queue, and the inode.
+const diagStateOffset, diagPortOffset, diagQueueOffset, diagInodeOffset = 1, 4, 56, 68
 
 // countUnaccepted counts the TCP listeners of the thread's network, and the connections in their queues.
 func countUnaccepted(enoughBytes int64) (count listenQueues, err error) {
