@@ -213,24 +213,32 @@ func TestOneCallingServicesHangingWritesBarNoOther(t *testing.T) {
 }
 
 func TestAWriteThatWaitsForAStrangersGetIsNotBlamed(t *testing.T) {
-	waitForAStrangersGet(t, 2*time.Second)
+	waitForAStrangersGet(t, 2*time.Second, func(*rig) {})
 }
 
 // Most writes of a busy service begin beside so young a read.
 func TestAWriteThatWaitsForAStrangersNewGetIsNotBlamed(t *testing.T) {
+	waitForAStrangersGet(t, time.Second/10, func(*rig) {})
+}
+
+func TestAWriteThatHasWaitedForAStrangersGetRunsBesideALongPoll(t *testing.T) {
 	if testkit.KnownBug(t, `outcome "refused full"`) {
 		return
 	}
-	waitForAStrangersGet(t, time.Second/10)
+	waitForAStrangersGet(t, 2*time.Second, func(r *rig) {
+		r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/slow", "")
+		<-time.After(2 * time.Second)
+	})
 }
 
-func waitForAStrangersGet(t *testing.T, headStart time.Duration) {
+func waitForAStrangersGet(t *testing.T, headStart time.Duration, afterwards func(*rig)) {
 	withRig(t, func(r *rig) {
 		for i := range 2 {
 			r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/hang", "")
 			<-time.After(headStart)
 			<-r.sendFrom(r.t.Context(), customer, http.MethodPost, "/hang", fmt.Sprint(i)).done
 		}
+		afterwards(r)
 		again := r.sendFrom(r.t.Context(), customer, http.MethodPost, "/hang", "again")
 		defer func() { <-again.done }()
 		r.expect(again, "held")
@@ -239,6 +247,11 @@ func waitForAStrangersGet(t *testing.T, headStart time.Duration) {
 
 // The primary sees just the same if the GET is a long poll, and the write hangs by itself.
 func TestALongPollGainsHangingWritesOnlyOneRestart(t *testing.T) {
+	hangBesideAPoll(t, 2*time.Second)
+	hangBesideAPoll(t, time.Second/10)
+}
+
+func hangBesideAPoll(t *testing.T, headStart time.Duration) {
 	withRig(t, func(r *rig) {
 		keys := 0
 		hang := func(besidePoll bool, want string) {
@@ -247,7 +260,7 @@ func TestALongPollGainsHangingWritesOnlyOneRestart(t *testing.T) {
 			if besidePoll {
 				r.sendFrom(ctx, customer, http.MethodGet, "/slow", "")
 			}
-			<-time.After(2 * time.Second)
+			<-time.After(headStart)
 			keys++
 			c := r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/hang", fmt.Sprint(keys))
 			<-c.done

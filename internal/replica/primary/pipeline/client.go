@@ -50,6 +50,8 @@ type hang struct {
 	repeated, evasive bool
 	// unaided is set once one has hung that began beside no other client's long request.
 	unaided bool
+	// afterNewRead is set once one has hung that began beside a read which only then turned out to be long.
+	afterNewRead bool
 }
 
 func (c *clients) noteClient(a *Attempt) {
@@ -129,13 +131,35 @@ func (c *clients) blame(now time.Duration, a *Attempt) {
 	last, repeated := c.hangs[a.Key.Client]
 	c.hangs[a.Key.Client] = hang{
 		at: now, path: a.Path, repeated: repeated, evasive: last.evasive || last.repeated && last.path != a.Path,
-		unaided: last.unaided || !a.besidePoll,
+		unaided: last.unaided || !a.besidePoll && !a.afterNewRead, afterNewRead: last.afterNewRead || a.afterNewRead,
 	}
 }
 
 func (p *Pipeline) barred(now time.Duration, a *Attempt) bool {
 	h := p.hangs[a.Key.Client]
-	return a.Write && !a.Unbarrable && h.repeated && now-h.at < barredFor && (h.evasive || h.path == a.Path) && (h.unaided || p.othersPoll(a))
+	return a.Write && !a.Unbarrable && h.repeated && now-h.at < barredFor && (h.evasive || h.path == a.Path) &&
+		(h.unaided || p.othersPoll(a) || h.afterNewRead && p.othersRead(a))
+}
+
+// excuseWritesAfter notes that a read has turned out to be long, so that the writes since may be waiting for its lock.
+func (p *Pipeline) excuseWritesAfter(read *Attempt) {
+	for _, t := range p.writes.Running() {
+		if a := t.Request; !a.besidePoll && a.Key.Client != read.Key.Client && t.AdmittedAt > read.ticket.AdmittedAt {
+			a.afterNewRead = true
+		}
+	}
+}
+
+// othersRead reports whether another client than an attempt's has a read in the app, which may yet prove long.
+func (p *Pipeline) othersRead(a *Attempt) bool {
+	for _, lane := range [...]*lane{p.reads, p.readsApart} {
+		for _, t := range lane.Running() {
+			if t.Request.Key.Client != a.Key.Client {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // othersPoll reports whether another client than an attempt's has a request set aside.

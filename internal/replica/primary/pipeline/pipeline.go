@@ -118,6 +118,8 @@ type Attempt struct {
 	apart bool
 	// besidePoll is set for a write that was admitted while another client's request was set aside.
 	besidePoll bool
+	// afterNewRead is set instead if another client's earlier read was set aside while the write ran.
+	afterNewRead bool
 }
 
 type stage int

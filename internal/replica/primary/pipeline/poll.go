@@ -118,6 +118,8 @@ func (p *Pipeline) setAside(now time.Duration, a *Attempt) *pollPath {
 	p.lane(a).Withdraw(&a.ticket)
 	if p.stopAwaiting(a); a.Write {
 		p.asideWrites++
+	} else {
+		p.excuseWritesAfter(a)
 	}
 	p.listInNextCut(a)
 	path := p.pollPaths[a.Path]
