@@ -528,8 +528,9 @@ func TestEveryAcceptedWriteRunsOnceUnderCrashes(t *testing.T) {
 
 func TestDeliveriesMakeWayForLiveRequests(t *testing.T) {
 	s, now := newSchedule("a"), time.Duration(0)
+	waiting := status{state: Waiting, holders: []id.Node{"a"}, origin: origin{lifetime: 12 * time.Hour}}
 	for range 100_000 {
-		s.add(&entry{status: status{state: Waiting, holders: []id.Node{"a"}}, released: true})
+		s.add(&entry{status: waiting, released: true})
 	}
 	roundTrips := func(count int, waited time.Duration, failed bool) (sent int) {
 		for range count {

@@ -85,7 +85,8 @@ func TestThePrimaryFollowsACrowdAndSaysWhy(t *testing.T) {
 			report := f.clients.Check(check.Options{})
 			for _, waits := range report.Waits {
 				if waits.Unanswered > 0 {
-					t.Errorf("%d of the requests from %s got no answer", waits.Unanswered, waits.Site)
+					t.Errorf("%d of the requests from %s got no answer:\n%v",
+						waits.Unanswered, waits.Site, report.Summary)
 				}
 			}
 			copies, moves := f.events("planned-add-copy"), f.events("planned-move")
