@@ -20,7 +20,7 @@ stated what Driftwell does *not* do, they stopped at the first wrong response, a
 | A deleted service's log can be read | [the sector has no known owner](bugs/nobody-was-told-of-a-log-that-was-set-aside.md) | The write is in that log only, and never runs. |
 | Missing members are off | [they see an outage of the rest](bugs/members-never-heard-of-a-recovery-from-their-peers.md) | Their late write can be salvaged, and every gateway ends on the recovered history. |
 | Clocks run | [a cut-off copy cannot tell](bugs/a-lease-outlasted-a-stopped-clock.md) | The bound runs out once they run again. |
-| A response shows where it ends | [given up](bugs/what-was-cut-short-looked-whole.md), [relayed](bugs/a-killed-cgi-programs-answer-looked-whole.md), [closed by a child](bugs/a-killed-shells-answer-looked-whole.md), [without BPF](bugs/a-killed-workers-answer-looked-whole.md), [without tracepoints](bugs/a-workers-crash-was-missed.md), [before Linux 6.3](bugs/a-terminated-workers-answer-looked-whole.md) | `require_framing` refuses it. |
+| A response shows where it ends | [given up](bugs/what-was-cut-short-looked-whole.md), [relayed](bugs/a-killed-cgi-programs-answer-looked-whole.md), [closed by a child](bugs/a-killed-shells-answer-looked-whole.md), [without tracepoints](bugs/a-workers-crash-was-missed.md), [before Linux 6.3](bugs/a-terminated-workers-answer-looked-whole.md) | `require_framing` refuses it. |
 | `readers: live` is true of the app | [a job](bugs/a-live-reader-showed-half-of-a-job.md), [an open transaction](bugs/a-live-reader-answered-from-an-open-transaction.md) | `readers: snapshot` is right for the same app. |
 | A crash-consistent backup will do | [a long write](bugs/a-backup-held-part-of-a-write.md), [unseen work](bugs/a-backup-held-half-of-an-unanswered-write.md) | The command says so wherever it can know. |
 
@@ -39,3 +39,16 @@ Two proofs had covered too much. Former members must serve, but need not be eras
 | A crash-consistent backup will do | It holds. Unseen work looks like finished work, and every version with a later write has the half of one that never ends. That case could be refused, but any long poll would then prevent all backups, so the test demands the warning. |
 | Under `hold: sync`, the app syncs before it shows | It holds. A reply beside unsynced bytes may be an acknowledgement, or a read beside another client's open transaction. To hold both is `hold: output`. Its test is the control that shows that the record can find a loss. |
 | Under `hold: sync`, a read can be stale | It does not hold. The app has kept its word, and a quorum's confirmation of each reply would cure it. That costs the round trip for each statement which this mode exists to save, so it is a trade and no proof. `TestADeposedPrimaryShowsNothingUnderHoldSync` demands the right result, as an expected failure. To try: confirm by [a lease](../docs/leases.md), where those are on. |
+
+**A third look, at responses without a length and at the queue,** by reading and by the same rule.
+
+| The argument | Verdict | The test that demands the right result |
+|---|---|---|
+| A response that was given up, relayed, or closed by a living child | It holds. A whole response has the same calls and bytes, and apps such as `php -S` must be served. | |
+| A killed worker without BPF | It does not hold. The kernel knows of the death, and three costly attempts are no proof. | `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF` |
+| A write expires early after a stopped clock | It holds for a gateway that is cut off. That sees just what it would after a short cut, in which it must take writes. | |
+| It does after a recovery or a restore | It holds only because a write carries one stamp. One that also named an earlier milestone could be worth that, if the recovered ledger has it. That changes three formats, and was not built. | `TestAFreshWriteOutlivesARecoveryThatLosesItsStamp` |
+| A bad sector keeps a deleted service's writes | It holds only for that sector. Readable records beside it have a known owner. They could be overwritten, but one in the last frame would make a neighbour's records there look torn, and the disk is failing. That was not built. | `TestADeletionErasesQueuedWritesBesideASectorThatStillFails` |
+| It makes every unknown `Location` get 503 | It holds only for services that are older than the damage. Nothing records which those are, and a wrong guess would say that a write will never run. | `TestALogThatWasSetAsideCastsNoDoubtOnALaterService` |
+
+Those four are expected failures. So is `TestSitesThatAreLongCutOffTakeAndDeliverAFreshWrite`, which makes the demand that `queue-expiry` made before [stamps](stamps.md).

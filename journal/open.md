@@ -40,10 +40,9 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Queued writes
 
-- Sites that all restart while they are cut off from the primary take no queued writes until they reach it, since [none knows its stamp's age](stamps.md).
+- Sites that all reboot while they are cut off from the primary take no queued writes until they reach it, since [none knows its stamp's age](stamps.md).
   A `Location` that named the accepting node cured only part of that, and differed for a retry.
-- The queue of a primary that has nothing to spare grows until it is full. In one storm on shared cores it reached 2,900 writes, at 50 a second
-  ([queued-writes.md](queued-writes.md#yielding-to-live-requests)). Deliveries have since been made to yield less, which has not been measured there.
+- A recovery that loses only the last milestone expires every waiting write: `TestAFreshWriteOutlivesARecoveryThatLosesItsStamp`. To try: [let a stamp name an earlier milestone too](assumptions.md).
 
 ### Requests
 
@@ -54,11 +53,11 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **A long poll that is run again late gets 503 at [the bound on a request's wait](bugs/an-old-long-poll-was-not-run-again.md):** `TestALongPollThatIsMovedLateHasTimeToRunAgain`.
 - **A browser can still lose the app's cookies** if some 180 overlapping answers, of as many versions, reach it from ten or more gateways and each gateway's in reverse order:
   `TestAnswersFromManyGatewaysInReverseLeaveFewCookies`. [The only cure would send a busy service's reads to its primary](bugs/sessions-logged-browsers-out.md). To try: give browsers a cookie of one name, now that [their session reads are linearizable anyway](bugs/a-browsers-cookies-passed-for-its-session.md).
-- A full listen queue [can still leave a write in doubt](bugs/a-full-listen-queue-left-a-write-in-doubt.md) if the app connects to its own port, or on a busy kernel before 6.5. No test shows it.
+- A listen queue's first overflow [can still leave a write in doubt](bugs/a-full-listen-queue-left-a-write-in-doubt.md): `TestAHandshakeThatLosesAQueuesFirstOverflowIsBegunAgain`.
 
 ### Disks
 
-- While a node keeps [`queue.unread`](bugs/nobody-was-told-of-a-log-that-was-set-aside.md), every `Location` that no node knows answers 503, for any service. Only that node's log and its drain say why.
+- While a node keeps [`queue.unread`](bugs/nobody-was-told-of-a-log-that-was-set-aside.md), every `Location` that no node knows answers 503, for any service. Only that node's log and its drain say why. A deleted service's writes stay in it, [even those that can be read](assumptions.md).
 - **A hung disk costs 10 to 13 s where [no early verdict](hung-disks.md#an-early-verdict) applies, and a very slow one about half a minute.** One file that hangs then costs 20 s or more. It always takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **A member that has had to leave for a full disk [needs a primary's word to return](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** Nor can it catch up with a state that has shrunk.
@@ -98,7 +97,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   Streams that are opened by `POST` after long polls can still use up the app's descriptors, if they come from a private address, or from another than the polls.
 - **One client's flood still gets about a fifth of another's requests refused** at an app that answers 160 a second ([why](bugs/a-flood-took-every-place-that-came-free.md)).
 - A public address that many share is barred for the hanging writes of any of them. Private addresses and queued writes are never barred, so they can have the app restarted once in each `request_timeout`.
-  A write that waits for a lock which a stranger's `GET` holds [is still blamed for the restart](bugs/a-write-is-blamed-for-a-strangers-lock.md) if that `GET` was under a second old or its client had left, and is barred beside any long poll: `TestAWriteThatWaitsForAStrangersNewGetIsNotBlamed`.
+  A write that waits for a lock which a stranger's `GET` holds [is still blamed for the restart](bugs/a-write-is-blamed-for-a-strangers-lock.md) if that `GET`'s client had left, and is barred beside any long poll: `TestAWriteThatHasWaitedForAStrangersGetRunsBesideALongPoll`.
 - An idle stream whose last burst exactly filled a read buffer keeps 32 KiB for it, uncharged. An app that echoes lets its client arrange that, for up to three buffers at the primary.
 - A streamed answer to a write is never ended for the room that it takes, since the app may still be working. So stalled clients of a large `POST` download without a length can use up their service's share of the spool.
 - **Tenants' shares of memory can be outrun.** Two or more tenants that allocate gigabytes within a tenth of a second, or one on a machine that is nearly full, make the kernel choose
@@ -149,7 +148,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   and 81–108% for the others. At twice the load three cases of eight miss 90%, with 67–89%. The two quick apps' p99 is then up to 2.4 s ([the table](overload.md#where-it-stands)).
   A node that serves HTTPS lacks the cheaper refusals. **With two cores, five cases of eight miss 90% at four times capacity, and three at twice** ([the table](overload.md#with-two-cores)).
   The clients were short of CPU in the heaviest of those, and nodes of more cores have not been measured. Neither table has been measured again with [the balancer](balancer.md).
-- A gateway that refuses for want of its own CPU is reported by the primary, so not while there is none, and it does not set `driftwell_overloaded`. Many services with under 64 requests in progress each can still saturate a node unrefused.
+- [Refusals of many small services](bugs/many-small-services-saturated-a-node.md) are tested only in virtual time. Whether they end the fleet's overload after the loss of a site is not known.
 - Live readers may still restart in an overload of a one-core node. Since they were given longer to drain, **one was started in 6 overloads** on one core, and none in 27 on two. That is too few to show a gain.
 - **On one-core nodes, five failovers of eight at 80% had refusals, and two were normal within 5 s.** The abandoned attempts of a backlog take the spare CPU
   ([why](overload.md#why-a-failover-at-80-becomes-an-overload)). Waits were also not normal within 5 s after 6 of 24 overloads, 3 of 8 moves and 2 of 8 stalls. Those were not traced.
@@ -160,7 +159,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/overload.md#demand-in-an-overload). Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests of overloads use seed 1.
-  Of 48 seeds, the slow lock's p99 just misses its bound in 6, and the very slow apps miss theirs in 32. Behind a lock of uneven times near 50 ms, chance gains take the limit to 90, and the p99 to 5 s.
+  The slow lock's p99 just misses its bound with one seed in six, and the very slow apps miss theirs with [one in four](bugs/an-overload-seemed-over-while-the-limit-doubled.md). Behind a lock of uneven times near 50 ms, chance gains take the limit to 90, and the p99 to 5 s.
 - A node that has handed over as it stops often logs `stopping without a handover`, because success ends the context first.
 - The bottlenecks `disk` and `link` are tested only with made-up counters. A slow disk at another member is reported as `link`.
 
@@ -224,8 +223,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 - **With every host withholding 10%, writes' p99 excess is 108 to 127 ms,** against a target of 100 ([the runs](starved-machines.md#what-it-gains)). A primary whose writes alone fill its machine still forwards its own clients' reads.
 - **The reference day misses its score and its means** ([the figures](../docs/performance.md#a-whole-day), and [their causes](main-job.md#after-the-rule-for-fleeing)).
-- **A starved primary refuses reads that it could have answered.** Its admission lowers the limit in rounds where demand sets the throughput, and the gateways' window then stays small for seconds.
-  In one run the primary refused 173 reads, and the gateways 958. A rule against the first broke two tests of slow apps. The merge "admission: keep an attempt at a steadier limit" has it.
+- **A very starved primary still refuses requests that it could have answered,** [in admission's model](bugs/a-starved-app-was-given-too-few-requests.md): `TestAnAppOnAVeryStarvedMachineIsRefusedNothingThatItCouldServe`. `make bench-starved` has not been run since that fix.
 - A `.env` file whose lines end in CR alone is read as one value. A spec refuses `TRUE`. A malformed `--requests` file gives an error that names a Go type.
 - **On a 70 s day the mean at `session` is still 18% worse than at ee1446f,** and the run takes 8% more CPU ([the runs](earlier-figures.md#against-earlier-versions)).
   The second fault takes America's only copy ([why](main-job.md#a-short-day-that-seemed-slower)). The CPU has not been split between the extra moves, the copy and the rest.

@@ -235,6 +235,11 @@ and raised patient clients' p99 from 1 s to 3.
 On one core it gave 0.31 and 0.19 against 0.43, 1.2 and 3.5 for the mapped app, 4.8 against 1.6 and 11 for Quaystall, and 0.23 and 0.71 against 0.53 and 1.2 for the reopening app.
 In two of its three best runs it refused nothing, so that gain was chance. It can only add refusals, but it is the one to try again with more runs.
 
+**In the model,** an attempt that is abandoned takes 300 µs from an app that serves 2,000 requests a second and is offered 1,600. The backlog of a 0.7 s outage drains in 4 to 5 s.
+After 1 s it grows instead, and after 2 s next to nothing is answered until the refusals begin, in the fifth second. To refuse after one second in which clients leave, even in a warm-up, ended that at once.
+But it refused 1,200 to 3,000 requests in stalls whose backlog could have been served, which `TestABacklogIsServedThoughItsClientsKeepRetrying` forbids. A member cannot see what a retry costs its gateway.
+`TestAFailoversBacklogIsServedThoughItsRetriesTakeTheAppsProcessor` is the expected failure.
+
 ## Reads that starved the writes
 
 The reopening app left 72 to 137 requests unanswered at a steady 80%, with no fault. `-overload-trace` showed a cycle of three seconds. Its capacity is reached

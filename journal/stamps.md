@@ -47,7 +47,7 @@ takes at its next write. A stamp may be an eighth old when it is read, and is re
 Without a fresh stamp a write goes to the primary like any other, and gets 503 only if that fails. That write also makes the
 ledger pass a milestone, so a ledger whose last one is too old cures itself.
 
-## Why a stamp is not kept on disk
+## Why a stamp does not outlast a reboot
 
 After a blackout no node queues until it reaches a leader. A stamp on disk would close that gap, and could not make a write run
 twice, since the ledger judges every stamp. What a node lacks after a power cut is the stamp's *age*. These are from reading.
@@ -56,7 +56,7 @@ twice, since the ledger judges every stamp. What a node lacks after a power cut 
 |---|---|
 | Nothing: the time off counts as none | Right only if the primary was off too, and a node cannot tell that from its own continent's blackout. After two days off it would give 202 for writes that have already expired. |
 | The wall clock | A machine that boots without a working clock does the same, and the fault model allows clocks to jump. |
-| The boot clock, within one boot | Safe, but no help after a power cut. Neighbours already cover a process that restarts. |
+| The boot clock, within one boot | Safe, but no help after a power cut. It [covers processes that restart](bugs/a-restart-lost-a-cut-off-sites-stamps.md). |
 | Most voters, who say that their logs have not grown | Safe, but it needs the nodes that elect a leader seconds later. |
 
 ## The name

@@ -76,10 +76,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	node.report("cpu_pressure", float64(m.node.members.Pressure())/100,
 		"Goroutines that wait to run, for each processor. Above 1, reads begin to go to other copies.")
 
-	for name := range m.node.gateway.Overloaded() {
-		reportOverload(node.with("service", name), "gateway")
-	}
-	members := m.node.host.Stats()
+	members, overloadedAtGateway := m.node.host.Stats(), m.node.gateway.Overloaded()
 	collectInstances(node, members)
 	for _, member := range members {
 		if id.IsInstance(member.Service.Name) {
@@ -108,6 +105,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		service.report("queued_requests", float64(member.Queued), "Requests that wait for their turn in this primary's app.")
 		if member.Overload != "" {
 			reportOverload(service, string(member.Overload))
+			delete(overloadedAtGateway, member.Service.Name) // A service has one series at most.
 		}
 		service.report("cuts_total", float64(member.Cuts), "Cuts that this primary took.")
 		service.report("streams", float64(member.Streams), "Streams that are open at the primary.")
@@ -151,6 +149,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for outcome, count := range map[string]uint64{"confirmed": leases.Confirmed.Load(), "missed": leases.Missed.Load()} {
 		node.with("outcome", outcome).report("lease_reads_total", float64(count),
 			"Reads and read indexes that this node's primaries tried to confirm by leases. A missed one waits for a voter.")
+	}
+	for name := range overloadedAtGateway {
+		reportOverload(node.with("service", name), "gateway")
 	}
 	m.collectQueue(node)
 	m.collectApps(node)

@@ -389,6 +389,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A first deploy failed on a broken link, and nothing repaired one](a-first-deploy-failed-on-a-broken-link.md)
 - [`status` said redundant while the backup was far behind](redundant-with-a-backup-far-behind.md)
 - [A queued write that had been cleared came back](a-cleared-write-came-back.md)
+- [A restart lost a cut-off site's stamps](a-restart-lost-a-cut-off-sites-stamps.md)
+- [Queued writes yielded to live requests until they expired](queued-writes-yielded-until-they-expired.md)
 - [A move stopped its app again and again, and never ended](a-move-stopped-its-app-again-and-again.md)
 - [A clean stop sent an app's last writes several times over a narrow link](a-stop-sent-a-dump-many-times.md)
 - [A backup did not hear that its primary had stopped](a-backup-did-not-hear-that-its-primary-had-stopped.md)
@@ -584,6 +586,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A trusted proxy passed on a client's forged headers](a-proxy-passed-on-forged-headers.md)
 - [`node vouch` exits 0 while the service stays down](vouch-exited-0-while-the-service-was-down.md)
 - [A busy host refused requests that it could have served](a-busy-host-refused-what-it-could-serve.md)
+- [Many small services saturated a node, and nothing was refused](many-small-services-saturated-a-node.md)
+- [An overload seemed to be over while the limit doubled](an-overload-seemed-over-while-the-limit-doubled.md)
+- [A starved app was given too few requests](a-starved-app-was-given-too-few-requests.md)
 - [A node that had run an older program kept records without their newer fields](an-old-program-stripped-the-catalogs-records.md)
 - [A restored catalog kept a host that had been given up](a-restored-catalog-kept-a-freed-host.md)
 - [A release that was too large for the catalog could never be replaced](a-release-was-too-large-for-the-catalog.md)

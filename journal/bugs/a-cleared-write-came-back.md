@@ -16,6 +16,7 @@ If a write of that ID ends within some 20 s of the clearing, its repair waits fo
 **Later.** A holder that the clearing did not reach brought the write back. Now each holder that has cleared it refuses copies with the same stamp, and repeats the clearing to the nodes that were away, for up to a week.
 That is a new call, which a node of 60fc4d91 refuses until it is upgraded. `TestAClearingReachesAHolderThatWasAway` shows it.
 
-**What remains.** That duty is kept in memory: `TestAClearingOutlivesARestartOfTheHoldersThatHeardOfIt` is an expected failure. The write does not run, and can be cleared again.
+That duty was at first lost in a restart. After `upgrade finish` it has a log of its own beside the requests, at the cost of two small records for each clearing. A file would not do: the sync that takes the write anew must also end the duty.
+A damaged log is ignored whole. The tests are `TestAClearingOutlivesARestartOfTheHoldersThatHeardOfIt` and `TestAStoredClearingSparesAWriteThatWasSentAgain`.
 
 **Tests.** `TestAClearedWriteDoesNotReturnOverAVeryNarrowLink`, `TestACopyThatWasOnItsWayDoesNotBringBackAWriteThatWasCleared`, `TestAClearedWriteDoesNotAppearAtANodeThatHadYetToHoldIt`, `TestAWriteThatStillWaitedWhenItWasClearedIsKeptAndRepaired`.

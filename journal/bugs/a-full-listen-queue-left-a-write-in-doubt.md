@@ -20,6 +20,10 @@ One that is ignored is begun again within 64 ms, where the kernel would wait for
 
 **Later.** With `TCP_DEFER_ACCEPT`, which Apache sets, a connection takes its place only with its first bytes, so cause 2 remained. Seccomp now has that option succeed and do nothing, which costs such a server a wake-up: `TestNoListenerDefersAccepting`.
 
-**Left.** Cause 2 remains if the app connects to its own port while its queue is full. Kernels before 6.5 may also put off a packet when they are busy, so that two handshakes still overlap.
+Cause 2 also remained if the app connected to its own port, or a busy kernel before 6.5 put off a packet. So once a container has ignored a connection, the kernel is asked about the far end of each new one.
+If that still awaits the last packet, the handshake is begun again before a byte has been sent: `TestAHandshakeWhoseLastPacketIsDroppedIsBegunAgain`.
+
+**Left.** The first overflow is not covered: `TestAHandshakeThatLosesAQueuesFirstOverflowIsBegunAgain` is an expected failure. To ask always would cost every connection of every app 24 µs in its turn, measured on a busy machine.
+By reading, a handshake by SYN cookie leaves no far end to ask about.
 
 **Tests.** `TestAWriteThatWaitsAtAFullListenQueueIsNeverInDoubt`, `TestNoConnectionCountsAsMadeThatAFullListenQueueHasDropped`, `TestAWriteGivesUpAtAFullListenQueueWhileItStillHasTime`.

@@ -68,5 +68,4 @@ That costs 4 MiB of the kernel's memory for a node, and 350 KiB and about a mill
 
 **Since then,** [other signals, a child that answers for its parent, and a container's first answer](a-terminated-workers-answer-looked-whole.md) count too. `CHANGELOG.md` has the programs' present cost.
 
-**Later.** What remains is an assumption of [the fault model](../../docs/fault-model.md), and no longer an expected failure.
-Plain tests show what Driftwell does then: `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceGoesUnnoticedWithoutBPF`.
+**Later.** The case without BPF passed for an assumption of the fault model for a time. [It has no proof](../assumptions.md), and is an expected failure again.

@@ -7,8 +7,10 @@
 **Cause.** Nothing told it from a subscription by `POST`, which never ends.
 
 **Fix.** A move, a deploy or a stop goes on waiting while files change in each such period, for up to five minutes. Other writes run meanwhile.
-Once they are being held, it does not wait, since they would be refused: `TestADrainWaitsForAStreamedWriteThatIsOverdue` is an expected failure.
+If the write falls overdue while they are being held, they are let in again, and the move waits likewise.
+
+**What remains.** Until then they are held, and refused after ten seconds: `TestAMoveThatOverlappingWritesDelayRefusesNoOther` is an expected failure. With the gate always open, long writes that keep overlapping would hold off a move for ever.
 
 **Cost.** In a service with other writes, a subscription by `POST` can delay a move until it is five minutes old.
 
-**Tests.** `TestAMoveWaitsForAStreamedWriteWhileFilesChange`.
+**Tests.** `TestAMoveWaitsForAStreamedWriteWhileFilesChange`, `TestAMoveWaitsForAStreamedWriteThatFallsOverdueInItsDrain`.

@@ -8,11 +8,13 @@
 
 **Fix.** The bar covers only the circumstances in which the writes hung. If each began beside another client's request that had been set aside, the client is refused only while there is such a request. Once one hangs by itself, the bar is whole.
 
-**What remains.** The customer is still refused beside an innocent long poll, and altogether if the `GET` was under a second old as the write began, or its client had left. The lock may be in the app's memory, where nobody can see whose it is.
+**Later.** A `GET` that was under a second old as the write began had not been set aside, and so excused nothing. It now does if it is set aside while the write runs. Such a client is refused while any other has a read in the app, so its next hang is its own.
 
-**Cost.** A client with two addresses can have the app restarted once more.
+**What remains.** The customer is still refused beside an innocent long poll, and altogether if the `GET`'s client had left. The lock may be in the app's memory, where nobody can see whose it is.
 
-**Tests.** `TestAWriteThatWaitsForAStrangersGetIsNotBlamed`, `TestALongPollGainsHangingWritesOnlyOneRestart`.
-Expected to fail: `TestAWriteThatWaitsForAStrangersNewGetIsNotBlamed`.
+**Cost.** A client with two addresses can have the app restarted up to twice more.
+
+**Tests.** `TestAWriteThatWaitsForAStrangersGetIsNotBlamed`, `TestALongPollGainsHangingWritesOnlyOneRestart`,
+`TestAWriteThatWaitsForAStrangersNewGetIsNotBlamed`. Expected to fail: `TestAWriteThatHasWaitedForAStrangersGetRunsBesideALongPoll`.
 
 **Review.** An independent review looked, by reading, for a way to have the app restarted without limit, such as a long poll that is set aside while the write waits. There is none, since the bar is checked again as a write is admitted.

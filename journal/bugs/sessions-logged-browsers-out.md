@@ -19,6 +19,7 @@ and a second names the mark that was last dropped (`TestABrowserKeepsAMarkForAsL
 
 **What remains.** A browser still gets a cookie for each of many overlapping answers if so many gateways give them that none sees a burst, and each one's arrive in reverse (`TestAnswersFromManyGatewaysInReverseLeaveFewCookies`).
 A gateway cannot tell such a request from the only one of a browser that has been idle for a moment. So it could only give every answer a ceiling, and then nearly all reads of a busy service would go to its primary.
+We tried that, with a ceiling at every 256th version. That test passed, but only 3 reads were near in `TestABrowserNeverReadsLessThanItHasSeen`, and a site that was cut off refused a browser's.
 Requests without any session cookie are counted anew every 2 s.
 
 **Cost.** After a burst, that browser's reads go to the primary for as many versions as the burst spanned, at most. A backup holds one more key, and a service's record one more field.

@@ -236,3 +236,20 @@ func TestAMoveWaitsForAStreamedWriteThatFallsOverdueInItsDrain(t *testing.T) {
 		c.await("the move", func(s status.Service) bool { return s.Primary.Node == c.backup.Name })
 	})
 }
+
+func TestAMoveThatOverlappingWritesDelayRefusesNoOther(t *testing.T) {
+	if testkit.KnownBug(t, "a write was refused") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newPolledWith(t, "")
+		c.poll(25 * time.Second)
+		c.beginMove()
+		time.Sleep(15 * time.Second)
+		c.begin(http.MethodPost, importPath, 45*time.Second)
+		time.Sleep(5 * time.Second)
+		if !c.tryToBook(c.backup, "meanwhile") {
+			t.Error("a write was refused")
+		}
+	})
+}

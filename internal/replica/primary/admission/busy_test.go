@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // forEachSeed runs a test with the seeds that follow -seed.
@@ -32,6 +34,17 @@ func TestAnAppOnACrowdedMachineIsRefusedNothingThatItCouldServe(t *testing.T) {
 // The load needs up to twice the first limit.
 func TestAnAppOnAStarvedMachineIsRefusedNothingThatItCouldServe(t *testing.T) {
 	forEachSeed(t, func(seed uint64) int { return refusedOnACrowdedMachine(seed, 410) })
+}
+
+func TestAnAppOnAVeryStarvedMachineIsRefusedNothingThatItCouldServe(t *testing.T) {
+	if testkit.KnownBug(t, "requests were refused") {
+		return
+	}
+	for seed := range uint64(24) {
+		if refused := refusedOnACrowdedMachine(seed, 810); refused > 0 {
+			t.Fatalf("seed %d: %d requests were refused", seed, refused)
+		}
+	}
 }
 
 func refusedOnACrowdedMachine(seed uint64, worstLagMillis int) (refused int) {
