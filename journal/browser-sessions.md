@@ -31,6 +31,8 @@ No cookie can mend the last row, since the browser drops that response's token. 
 
 A stream that stays open while the cookies are cleared loses its marker. So [a new jar gets no proof while the service has any stream open](bugs/cleared-cookies-lost-a-streams-mark.md), though one user's WebSocket then keeps every new visitor from the copies.
 
+A site that is cut off refuses a browser's session read that has no proof: `TestASiteThatIsCutOffAnswersABrowsersSessionRead` is an expected failure. We tried taking such cookies at their word, and a browser that had seen version 17 was shown 15.
+
 ## Tests
 
 `TestRealBrowsersReadNearbyAndMissNothing` runs Chromium 156 and Firefox 153, at `.localhost` over HTTP and behind a proxy that ends TLS. In the prototype, Chromium with over 180 cookies once evicted a token and kept the proof.

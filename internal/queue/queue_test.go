@@ -34,7 +34,7 @@ func TestAWriteTakesOneRoundTripAndOneDelivery(t *testing.T) {
 		if c.deliveries != 1 {
 			c.t.Errorf("it was delivered %d times", c.deliveries)
 		}
-		if files := c.machines["c"].disk.Files(); len(files) > 0 {
+		if files := c.machines["c"].disk.Files(); len(files) != 1 || files[0] != "/queue"+stampsSuffix {
 			c.t.Errorf("a node that held nothing has the files %v", files)
 		}
 	})
