@@ -234,6 +234,7 @@ func TestAWriteThatHasWaitedForAStrangersGetRunsBesideALongPoll(t *testing.T) {
 func waitForAStrangersGet(t *testing.T, headStart time.Duration, afterwards func(*rig)) {
 	withRig(t, func(r *rig) {
 		for i := range 2 {
+			r.awaitRestart()
 			r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/hang", "")
 			<-time.After(headStart)
 			<-r.sendFrom(r.t.Context(), customer, http.MethodPost, "/hang", fmt.Sprint(i)).done
@@ -251,11 +252,19 @@ func TestALongPollGainsHangingWritesOnlyOneRestart(t *testing.T) {
 	hangBesideAPoll(t, time.Second/10)
 }
 
+// awaitRestart keeps a request's head start. Those that wait for the app together enter it together.
+func (r *rig) awaitRestart() {
+	for <-time.After(time.Millisecond); !r.primary.Stats().Healthy; {
+		<-time.After(time.Millisecond)
+	}
+}
+
 func hangBesideAPoll(t *testing.T, headStart time.Duration) {
 	withRig(t, func(r *rig) {
 		keys := 0
 		hang := func(besidePoll bool, want string) {
 			t.Helper()
+			r.awaitRestart()
 			ctx, hangUp := context.WithCancel(r.t.Context())
 			if besidePoll {
 				r.sendFrom(ctx, customer, http.MethodGet, "/slow", "")
