@@ -29,7 +29,11 @@ type example struct {
 
 func inspect(_ context.Context, ref string) (image.Declared, error) {
 	ports := map[string][]int{"shop": {8080}, "postgres": {5432}, "tools": {7000}}
-	return image.Declared{Ports: ports[ref]}, nil
+	commands := map[string][]string{
+		"shop-migrations": {"rails", "db:migrate"}, "old-migrations": {"/load"}, "loader": {"/load"},
+	}
+	entrypoints := map[string][]string{"loader": {"/load"}}
+	return image.Declared{Ports: ports[ref], Entrypoint: entrypoints[ref], Command: commands[ref]}, nil
 }
 
 func (e example) convert(t *testing.T) (compose.Draft, error) {
@@ -102,7 +106,7 @@ func TestAJobThatMayBeMeantToRunOnceIsRefused(t *testing.T) {
 			services: shop + "job: {image: plain, restart: 'no', command: node server/demo.js}", refusal: once,
 		},
 		"a plain depends_on": {
-			services: fmt.Sprintf(awaits, "started", "migrate"), refusal: once, want: "job runs until-done at 0",
+			services: fmt.Sprintf(awaits, "started", "setup"), refusal: once, want: "job runs until-done at 0",
 		},
 		"an awaited migration":   {services: fmt.Sprintf(awaits, "completed_successfully", "migrate"), want: "runs once"},
 		"a server that migrates": {services: fmt.Sprintf(awaits, "started", "sh -c 'migrate && puma'"), want: "at 7000"},
@@ -186,7 +190,7 @@ func TestASharedEnvFileDoesNotUpsetTheOrder(t *testing.T) {
 	const services = `web: {image: shop, env_file: all.env, ports: ['80:8080'], depends_on: [api]}
 api: {image: plain, env_file: all.env, depends_on: {migrate: {condition: service_completed_successfully}}}
 db: {image: postgres, env_file: all.env, volumes: [/db]}
-migrate: {image: plain, env_file: all.env, depends_on: [%s]}`
+migrate: {image: shop-migrations, env_file: all.env, depends_on: [%s]}`
 	examples := map[string]example{}
 	for _, name := range []string{"api", "server"} { // one on each side of "db"
 		for _, needed := range []string{"db", ""} {
@@ -204,10 +208,11 @@ func TestSmallDifferencesAreKeptOrNamed(t *testing.T) {
 	try(t, map[string]example{
 		"a range": {services: web("ports: ['80-82:80-82']"), want: "80-82:80-82, all but the first"},
 		"nocopy":  {services: webWith("'one:/data:nocopy'"), want: "nocopy is not carried over"},
-		"a raw env_file": {services: web("env_file: [{path: a.env, format: raw}]"), want: `map[A:"$b" # c]`,
+		"a raw env_file": {services: web("ports: [80], env_file: [{path: a.env, format: raw}]"), want: `map[A:"$b" # c]`,
 			files: map[string]string{"a.env": "\uFEFFA=\"$b\" # c\r\n"}},
-		"passwords": {want: "values of A, B, C, DB_PWD, web's command.", services: web("command: [--requirepass, x], " +
-			"environment: {A: 'redis://:x@a', B: 'Host=a;Password=x', C: 'u:x@tcp(a)/b', D: 'http://u@a:80/', DB_PWD: x}")},
+		"passwords": {want: "values of A, B, C, DB_PWD, web's command.",
+			services: web("ports: [80], command: [--requirepass, x], " +
+				"environment: {A: 'redis://:x@a', B: 'Host=a;Password=x', C: 'u:x@tcp(a)/b', D: 'http://u@a:80/', DB_PWD: x}")},
 	})
 }
 
@@ -218,7 +223,8 @@ prepare: {image: shop, volumes: ['data:/data'], command: cp /empty.db /data/shop
 }
 
 func TestAnAwaitedJobIsKeptOnlyIfEachOfItsStepsMayBeRepeated(t *testing.T) {
-	const awaits = "web: {image: shop, volumes: [/data], depends_on: {job: {condition: service_completed_successfully}}}\n"
+	const awaits = "web: {image: shop, ports: [80], volumes: [/data], " +
+		"depends_on: {job: {condition: service_completed_successfully}}}\n"
 	examples := map[string]example{}
 	for refusal, jobs := range map[string][]string{
 		"only once": {
@@ -264,10 +270,52 @@ func TestEveryMountHasItsDirectory(t *testing.T) {
 }
 
 func TestASeedThatIsNamedLikeAMigrationIsRefused(t *testing.T) {
-	if testkit.KnownBug(t, `the refusals are ""`) {
-		return
-	}
 	try(t, map[string]example{"prepare": {refusal: "only once", services: `web:
   {image: shop, volumes: ['data:/data'], depends_on: {prepare: {condition: service_completed_successfully}}}
 prepare: {image: shop, volumes: ['data:/data'], command: /migrate-from-scratch.sh}`}})
+}
+
+func TestAServiceThatIsNotPublishedIsOpenedOnlyByName(t *testing.T) {
+	const closed = "console: {image: tools, volumes: [/data]}\n"
+	const refusal = "Port 7000 is not published"
+	try(t, map[string]example{
+		"alone":          {services: closed, refusal: refusal},
+		"behind a proxy": {services: closed + "proxy: {image: plain, ports: ['443:443']}", refusal: refusal},
+		"beside another": {services: closed + "web: {image: shop}", refusal: "(compose.yaml:2)"},
+		"by a port alone": {
+			services: closed + "web: {image: shop}", options: compose.Options{Port: 7000}, refusal: refusal,
+		},
+		"by name":     {services: closed, options: compose.Options{Web: "console"}, want: "does not publish"},
+		"beside 80":   {services: closed + "web: {image: plain, ports: ['80:443'], expose: [81]}", want: "port 443 state"},
+		"beside 8443": {services: closed + "web: {image: plain, ports: ['8443:8443']}", want: "port 8443 state"},
+		"on the host": {services: "web: {image: shop, volumes: [/data], network_mode: host}", want: "8080 is public."},
+	})
+}
+
+func TestVariablesComeFromTheFilesThatTheEnvironmentNames(t *testing.T) {
+	try(t, map[string]example{"an address": {
+		services: "web: {image: shop, volumes: [/data], ports: ['${AT:-0.0.0.0}:80:8080']}",
+		files:    map[string]string{"a.env": "AT=10.0.0.1", "b.env": "AT=127.0.0.1"},
+		options:  compose.Options{Environ: []string{"COMPOSE_ENV_FILES=a.env,b.env"}}, refusal: "only on 127.0.0.1",
+	}})
+}
+
+func TestAMountIsJudgedByWhoCanWriteItsSource(t *testing.T) {
+	files := map[string]string{"data/a.json": "{}", "data/themes/a.css": "p", "pg/.gitkeep": ""}
+	protected := webWith("'./data:/data', './data/a.json:/data/a.json:ro'")
+	const bound = "volumes: {one: {driver_opts: {type: none, o: 'rw,bind', device: ./data}}}"
+	try(t, map[string]example{
+		"a file over itself":      {services: protected, files: files},
+		"that another can write":  {services: protected + otherWith("'./data:/in'"), files: files, refusal: "never changes"},
+		"a directory over itself": {services: webWith("'./data:/data', './data/themes:/data/themes:ro'"), files: files},
+		"a bound volume": {services: webWith("'one:/data'") + otherWith("'./data:/in:ro'"), files: files, rest: bound,
+			want: "other shares [{/in  /data true}]"},
+		"an empty directory in Git": {services: webWith("'./pg:/pg', /pg/data"), files: files, want: "state /pg env"},
+	})
+}
+
+func TestATmpfsOutsideTheStateIsNamed(t *testing.T) {
+	try(t, map[string]example{"with options": {
+		services: "web: {image: shop, ports: [80], volumes: [/data], tmpfs: ['/spool:uid=7']}", want: "tmpfs at /spool",
+	}})
 }

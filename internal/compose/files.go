@@ -10,6 +10,7 @@ import (
 
 	"github.com/compose-spec/compose-go/v2/cli"
 	"github.com/compose-spec/compose-go/v2/consts"
+	"github.com/compose-spec/compose-go/v2/types"
 	"go.yaml.in/yaml/v4"
 
 	"github.com/driftwell/driftwell/internal/disk"
@@ -23,7 +24,7 @@ func findFiles(given, environ []string) (files, notes []string, err error) {
 		return nil, nil, err
 	}
 	usual, err := cli.NewProjectOptions(nil, cli.WithWorkingDirectory(dir), cli.WithEnv(environ),
-		cli.WithEnvFiles(), cli.WithDotEnv, cli.WithDefaultConfigPath)
+		cli.WithEnvFiles(envFiles(dir, environ)...), cli.WithDotEnv, cli.WithDefaultConfigPath)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -51,9 +52,18 @@ func findFiles(given, environ []string) (files, notes []string, err error) {
 }
 
 // listedFiles returns those in COMPOSE_FILE. The library would look for them in this process's directory.
-func listedFiles(dir string, variables map[string]string) (files []string) {
+func listedFiles(dir string, variables map[string]string) []string {
 	separator := cmp.Or(variables[consts.ComposePathSeparator], string(os.PathListSeparator))
-	for name := range strings.SplitSeq(variables[consts.ComposeFilePath], separator) {
+	return splitPaths(dir, variables[consts.ComposeFilePath], separator)
+}
+
+// envFiles returns those that take the place of .env. The library leaves that variable to its callers.
+func envFiles(dir string, environ []string) []string {
+	return splitPaths(dir, types.NewMapping(environ)["COMPOSE_ENV_FILES"], ",")
+}
+
+func splitPaths(dir, list, separator string) (files []string) {
+	for name := range strings.SplitSeq(list, separator) {
 		if filepath.IsAbs(name) {
 			files = append(files, name)
 		} else if name != "" {

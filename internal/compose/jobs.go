@@ -2,7 +2,7 @@ package compose
 
 // Docker runs a job when somebody types `up`. A spec's job runs at every start, also after a failover, where a
 // seed would erase what users have saved. Nothing in a file says that a service exits, or that it is safe to repeat.
-// So one that may be such a job is refused, unless the file gives a sign that it is harmless.
+// So one that may be such a job is refused, unless all that it runs is known. A service's name never vouches for it.
 
 import (
 	"path"
@@ -13,36 +13,14 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-const loaderWords = `seed(s|er)?|fixtures?|loaddata|populate|restore|reset|flush|createsuperuser`
-
 var (
-	namesLoader = anyWord(loaderWords)
-	namesJob    = anyWord(loaderWords + `|migrat(e|ions?|or)|init|setup|bootstrap`)
-	namesWorker = anyWord(`workers?|jobs:work|celery|sidekiq|resque|rqworker|horizon|queue|consumer?|crond?|` +
-		`supercronic|scheduler|beat|daemon|watch(er)?|listen(er)?|server?|while true|sleep infinity`)
-	// namesRepeatable matches migrations, which keep a record of what they have done, and steps that touch no data.
-	namesRepeatable = anyWord(`migrat(e|ions?|or)|db:prepare|db[ _-]?(upgrade|sync)|alembic|flyway|liquibase|goose|` +
-		`dbmate|sqitch|collectstatic|assets:precompile|wait(-for(-it)?)?|pg_isready`)
-	// undoes matches what turns a migration into the opposite.
-	undoes = anyWord(`fresh|refresh|rollback|redo|down|downgrade|drop|clean|wipe|zero|undo|revert`)
-	// harmlessCommand changes no file's content, unless its output is sent to one.
-	harmlessCommand = regexp.MustCompile(`^(\S*/)?(chown|chgrp|chmod|mkdir|touch|sleep|echo|cd|set|true|exit|test|\[|` +
-		`nc|done|fi)(\s[^>]*)?$`)
-	// commandPrefix matches what stands before a command in a script.
-	commandPrefix = regexp.MustCompile(`^(\s*((\S*/)?(ba|a|da)?sh|exec|until|while|if|then|else|do|!)(\s+|$))*\s*`)
-	// dataPath matches folders and SQL files. A client that is given migrations/001.sql runs it every time.
-	dataPath     = regexp.MustCompile(`\S*\.sql\b|\S*/`)
-	stepBreak    = regexp.MustCompile(`&&| -- |[;|\n]`)
+	namesJob = regexp.MustCompile(`(?i)(^|[^a-z])(seed(s|er)?|fixtures?|loaddata|populate|restore|reset|flush|` +
+		`createsuperuser|migrat(e|ions?|or)|init|setup|bootstrap)($|[^a-z])`)
 	commandBreak = regexp.MustCompile(`&&|;|\n`)
-	camelHump    = regexp.MustCompile(`([a-z])([A-Z])`)
-	seedFlag     = regexp.MustCompile(`\s--seed(\s|;|$)`)
 	// incidental matches what says nothing of a command's purpose: flags such as --init-file, and init programs.
 	incidental = regexp.MustCompile(`(^|\s)-\S*|\S*(dumb-|docker-|my_|sbin/)init(\s|$)|^/init(\s|$)`)
+	hostLike   = regexp.MustCompile(`[\w.-]+`)
 )
-
-func anyWord(words string) *regexp.Regexp {
-	return regexp.MustCompile(`(?i)(^|[^a-z])(` + words + `)($|[^a-z])`)
-}
 
 // restartPolicy is empty if the file gives none.
 func (s *service) restartPolicy() string {
@@ -65,13 +43,6 @@ func (s *service) commandLine() string {
 	return strings.TrimSpace(incidental.ReplaceAllString(line, " "))
 }
 
-// seemsLoader reports whether s is named like something that fills or empties a store.
-func (s *service) seemsLoader() bool {
-	words := camelHump.ReplaceAllString(s.Name+" "+s.commandLine(), "$1 $2")
-	return namesLoader.MatchString(s.Name+" "+s.commandLine()+" "+words) ||
-		seedFlag.MatchString(strings.Join(slices.Concat(s.Entrypoint, s.Command), " "))
-}
-
 // seemsJob goes by the name and by the last command of a script, since many servers begin with a migration.
 func (s *service) seemsJob() bool {
 	commands := commandBreak.Split(s.commandLine(), -1)
@@ -85,27 +56,43 @@ func (s *service) passesOnlyFlags() bool {
 	return s.Entrypoint == nil && len(s.Command) > 0 && strings.HasPrefix(s.Command[0], "-")
 }
 
-func (s *service) seemsWorker() bool {
-	words := s.Name + " " + dataPath.ReplaceAllString(s.commandLine(), " ")
-	return !s.seemsJob() && (s.hasHealthCheck() || namesWorker.MatchString(words))
+// program returns what the container runs, as far as the file and the image tell.
+func (s *service) program() []string {
+	switch {
+	case s.Entrypoint != nil || s.declared == nil:
+		return slices.Concat(s.Entrypoint, s.Command)
+	case s.Command == nil:
+		return s.declared.Command
+	}
+	return slices.Concat(s.declared.Entrypoint, s.Command)
 }
 
-// seemsRepeatable reports whether each step of its command is of a kind that does no harm twice. An image's own
-// command is known only by the names of the service and of the image.
-func (s *service) seemsRepeatable() bool {
-	names := s.Name + " " + path.Base(s.Image)
-	steps := stepBreak.Split(strings.Join(slices.Concat(s.Entrypoint, s.Command), " "), -1)
-	if s.commandLine() == "" {
-		steps = []string{names}
-	} else if s.Entrypoint == nil && len(steps) == 1 { // It may be arguments for a tool such as Flyway.
-		steps[0] += " " + path.Base(s.Image)
-	}
-	return !slices.ContainsFunc(steps, func(step string) bool {
-		step = strings.TrimSpace(commandPrefix.ReplaceAllString(incidental.ReplaceAllString(step, " "), ""))
-		words := camelHump.ReplaceAllString(dataPath.ReplaceAllString(step, " "), "$1 $2")
-		migrates := namesRepeatable.MatchString(words) && !undoes.MatchString(words)
-		return step != "" && !migrates && !harmlessCommand.MatchString(step)
+// runsOnlyWhatIsKnown allows for an image such as Liquibase's, whose entrypoint gives the command to its tool.
+func (s *service) runsOnlyWhatIsKnown() bool {
+	tool, _, _ := strings.Cut(path.Base(s.Image), ":")
+	isTool := slices.Contains([]string{"flyway", "liquibase", "migrate", "dbmate", "sqitch"}, tool)
+	return isRepeatable(s.program()) ||
+		isTool && s.Entrypoint == nil && len(s.Command) > 0 && isRepeatable(append([]string{tool}, s.Command...))
+}
+
+// staysUp reports whether the file checks the health of the one program that s runs. A check that another service
+// has too may only have come with an anchor.
+func (c *conversion) staysUp(s *service) bool {
+	return s.hasHealthCheck() && len(steps(s.program())) <= 1 && !c.anyOther(s, func(other *service) bool {
+		return other.hasHealthCheck() && slices.Equal(other.HealthCheck.Test, s.HealthCheck.Test)
 	})
+}
+
+// standsApart reports whether the file only runs an image of its own as it is, with no sign that it exits and
+// nothing that leads it to another service.
+func (c *conversion) standsApart(s *service) bool {
+	words := hostLike.FindAllString(s.settingsText()+" "+strings.Join(s.program(), " "), -1)
+	isRelated := func(other *service) bool {
+		return other.Image == s.Image || slices.ContainsFunc(append(c.aliases(other), other.Name),
+			func(name string) bool { return slices.Contains(words, name) })
+	}
+	mayExit := s.restartPolicy() != "" || len(s.Profiles) > 0 || s.seemsJob()
+	return !mayExit && !s.replacesCommand() && !c.anyOther(s, isRelated) && !c.reachesOthersData(s)
 }
 
 // reachesOthersData reports whether s calls another service, or can write to a directory that another has.
@@ -120,19 +107,12 @@ func (c *conversion) reachesOthersData(s *service) bool {
 
 // judgeJob needs every service's role and mounts.
 func (c *conversion) judgeJob(s *service) {
-	var isOneOff bool
-	switch s.converted.Run {
-	case spec.RunAlways:
+	// A service whose image is unread is taken for a server if another depends on it, but that is only a guess.
+	hasPort := s.converted.Port != 0 || len(s.addresses)+len(s.ports()) > 0
+	if s.converted.Run == spec.RunAlways && (hasPort || !s.neverRestarts()) {
 		return
-	case spec.RunOnce:
-		// Any container can reach the others' ports, and its image may well hold their names.
-		isOneOff = s.seemsLoader() || !s.seemsRepeatable()
-	case spec.RunUntilDone:
-		mayDoHarm := c.reachesOthersData(s)
-		isOneOff = !s.seemsWorker() && (s.neverRestarts() || s.seemsJob() || mayDoHarm) ||
-			s.neverRestarts() && s.seemsLoader()
 	}
-	if !isOneOff {
+	if s.runsOnlyWhatIsKnown() || s.converted.Run != spec.RunOnce && (c.staysUp(s) || c.standsApart(s)) {
 		c.notef(s, "It runs at every start of the service, also after a failover or sleep, so it must be safe to repeat.")
 		return
 	}

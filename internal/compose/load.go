@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -62,6 +63,7 @@ func load(ctx context.Context, files, environ []string) (project *types.Project,
 		}
 	}()
 	defer collectWarnings(&warnings)()
+	dir := filepath.Dir(files[0])
 	found, notes, err := findFiles(files, environ)
 	if err != nil {
 		return nil, nil, err
@@ -74,7 +76,8 @@ func load(ctx context.Context, files, environ []string) (project *types.Project,
 			return nil, nil, errTooLarge
 		}
 	}
-	options, err := cli.NewProjectOptions(files, cli.WithEnv(environ), cli.WithEnvFiles(), cli.WithDotEnv,
+	options, err := cli.NewProjectOptions(files, cli.WithEnv(environ),
+		cli.WithEnvFiles(envFiles(dir, environ)...), cli.WithDotEnv,
 		cli.WithDefaultProfiles(), cli.WithLoadOptions(func(o *loader.Options) { boundCost(o, &warnings) }))
 	if err != nil {
 		return nil, nil, err

@@ -47,6 +47,24 @@ func (c *conversion) resolve(hostPath string) string {
 	return c.resolved[hostPath]
 }
 
+// unwrapBinds replaces each volume that is only a name for a directory of the host's with a mount of that directory.
+func (c *conversion) unwrapBinds(s *service) {
+	s.Volumes = slices.Clone(s.Volumes)
+	for i, v := range s.Volumes {
+		options := c.project.Volumes[v.Source].DriverOpts
+		flags, dir := strings.Split(options["o"], ","), options["device"]
+		binds := slices.Contains(flags, "bind") || slices.Contains(flags, "rbind")
+		if v.Type != types.VolumeTypeVolume || !binds || dir == "" {
+			continue
+		}
+		if !filepath.IsAbs(dir) {
+			dir = filepath.Join(c.project.WorkingDir, dir)
+		}
+		s.Volumes[i].Type = types.VolumeTypeBind
+		s.Volumes[i].Source = filepath.Join(dir, cmp.Or(v.Volume, new(types.ServiceVolumeVolume)).Subpath)
+	}
+}
+
 // volumes returns a service's own mounts, and those that it takes from others.
 func (c *conversion) volumes(s *service) []types.ServiceVolumeConfig {
 	all := slices.Clone(s.Volumes)
@@ -177,7 +195,7 @@ func (c *conversion) seed(s *service, m mount) {
 	if isVolume := !path.IsAbs(m.source); isVolume || isShare {
 		return
 	}
-	if small, _ := survey(m.source); small && slices.Contains(s.converted.State, m.target) {
+	if small, _ := survey(m.source); small && !isPlaceholder(m.source) && slices.Contains(s.converted.State, m.target) {
 		s.converted.Seeds = append(s.converted.Seeds, spec.File{Path: m.target, Source: m.hostPath})
 		c.notef(s, "%s begins as a copy of the host's directory, so stop whatever writes there before you deploy. "+
 			"Remove its `seed` after the first deploy.", m.target)
@@ -187,11 +205,19 @@ func (c *conversion) seed(s *service, m mount) {
 		"Bring data with `driftwell deploy --import`, and list code and settings under `files`.", m.target)
 }
 
+// isPlaceholder reports whether a directory has only the files by which Git is made to keep an empty one.
+func isPlaceholder(dir string) bool {
+	entries, err := os.ReadDir(dir)
+	return err == nil && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		return !slices.Contains([]string{".gitignore", ".gitkeep", ".keep"}, entry.Name())
+	})
+}
+
 // isWritten reports whether any service can write to a directory of the host's, or to a part of it.
 func (c *conversion) isWritten(dir string) bool {
 	return slices.ContainsFunc(c.services, func(s *service) bool {
 		return slices.ContainsFunc(s.Volumes, func(v types.ServiceVolumeConfig) bool {
-			return v.Type == types.VolumeTypeBind && !v.ReadOnly && overlap(dir, c.resolve(v.Source))
+			return v.Type == types.VolumeTypeBind && c.canWrite(s, c.bound(v), dir)
 		})
 	})
 }

@@ -24,6 +24,18 @@ func (m mount) leadsTo(inner mount) bool {
 	return m.source != "" && isPart && path.Join(m.target, below) == inner.target
 }
 
+func (c *conversion) bound(v types.ServiceVolumeConfig) mount {
+	return mount{source: c.resolve(v.Source), target: path.Clean(v.Target), readOnly: v.ReadOnly}
+}
+
+// canWrite reports whether s can change some of source through m. It cannot if it has that read-only over itself.
+func (c *conversion) canWrite(s *service, m mount, source string) bool {
+	protects := func(v types.ServiceVolumeConfig) bool {
+		return v.Type == types.VolumeTypeBind && v.ReadOnly && m.leadsTo(c.bound(v)) && within(source, c.resolve(v.Source))
+	}
+	return !m.readOnly && m.source != "" && overlap(source, m.source) && !slices.ContainsFunc(s.Volumes, protects)
+}
+
 // refuseFolding is for a mount that is to become a plain directory of the state around it.
 // Mounts counts those of each source.
 func (c *conversion) refuseFolding(s *service, inner mount, mounts map[string]int) {
@@ -77,7 +89,7 @@ func (c *conversion) refuseFrozenCopy(s *service, file spec.File) {
 	for _, other := range c.services {
 		for _, m := range other.kept {
 			coversCopy := other == s && copied.leadsTo(m)
-			if m.readOnly || m.source == "" || !overlap(copied.source, m.source) || coversCopy {
+			if !c.canWrite(other, m, copied.source) || coversCopy {
 				continue
 			}
 			if s.isHandWritten(file) {

@@ -14,6 +14,9 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
+// otherHTTPSPort is one at which some apps speak plain HTTP.
+const otherHTTPSPort = 8443
+
 // sharedAddresses are those of RFC 6598, which private overlay networks use.
 var sharedAddresses = netip.MustParsePrefix("100.64.0.0/10")
 
@@ -35,7 +38,10 @@ func (s *service) opens(port int) bool {
 	})
 }
 
-func (s *service) opensForHTTP(port int) bool { return mayBeHTTP(port) && s.opens(port) }
+func (s *service) opensForHTTP(port int) bool {
+	isAt80 := func(p types.ServicePortConfig) bool { return int(p.Target) == port && p.Published == "80" }
+	return (mayBeHTTP(port) || slices.ContainsFunc(s.Ports, isAt80)) && s.opens(port)
+}
 
 // confinedTo returns the host's address for a TCP port that is published, but not to everybody.
 func (s *service) confinedTo(port int) string {
@@ -46,17 +52,24 @@ func (s *service) confinedTo(port int) string {
 	return s.Ports[i].HostIP
 }
 
-// judgeWebPort names the port that everybody will reach. Only the user may choose one that the file confines.
+// judgeWebPort names the port that everybody will reach. Only the user may choose one that the file does not open.
 func (c *conversion) judgeWebPort() {
 	s, port := c.web, c.web.converted.Port
 	hasOthers := slices.ContainsFunc(s.published(), func(other int) bool {
 		return other != port && !spec.IsUsuallyRaw(other) && !slices.Contains(c.RawPorts, other)
 	})
 	isChosen := c.options.Port != 0 || c.options.Web != "" && !hasOthers
+	// A port alone does not say which of several closed services is to be opened.
+	isMeant := c.options.Web != "" || len(c.services) == 1 || slices.ContainsFunc(s.published(), s.opens)
 	switch host := s.confinedTo(port); {
 	case port == 0:
-	case host == "":
+	case s.opens(port), host == "" && s.NetworkMode == "host":
 		c.notef(s, "It is the app, and its port %d is public.", port)
+	case host == "" && isChosen && isMeant:
+		c.notef(s, "It is the app, and its port %d is public, though the file does not publish that.", port)
+	case host == "":
+		c.refusef(s, "ports", "Port %d is not published, and a spec would open it to everybody. "+
+			"If you want that, say so with --web %s --port %[1]d. Or else name another service.", port, s.Name)
 	case isChosen:
 		c.notef(s, "It is the app, and its port %d is public, though the file publishes that only on %s.", port, host)
 	default:

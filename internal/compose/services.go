@@ -48,6 +48,7 @@ func (c *conversion) findServices() error {
 			c.notef(s, "It is left out, because it is scaled to no containers.")
 			continue
 		}
+		c.unwrapBinds(s)
 		c.services = append(c.services, s)
 		mounts += len(s.Volumes) + len(s.VolumesFrom) + len(s.Tmpfs)
 		for _, alias := range c.aliases(s) {
@@ -106,14 +107,19 @@ func (c *conversion) aliases(s *service) []string {
 	return names
 }
 
-func (s *service) findAddresses() (found []address) {
+// settingsText joins the command and the variables that the file gives s.
+func (s *service) settingsText() string {
 	texts := slices.Concat(s.Entrypoint, s.Command)
 	for _, key := range slices.Sorted(maps.Keys(s.Environment)) {
 		if value := s.Environment[key]; value != nil {
 			texts = append(texts, key+"="+*value)
 		}
 	}
-	text := strings.Join(texts, " ")
+	return strings.Join(texts, " ")
+}
+
+func (s *service) findAddresses() (found []address) {
+	text := s.settingsText()
 	for _, pattern := range addressPatterns {
 		for _, match := range pattern.FindAllStringSubmatch(text, -1) {
 			port, _ := strconv.Atoi(match[2]) // zero if there is none
@@ -132,6 +138,7 @@ func (c *conversion) chooseWeb() (err error) {
 	c.web = best(c.services,
 		func(s *service) bool { return !c.runsOnce(s) },
 		func(s *service) bool { return slices.ContainsFunc(s.published(), s.opensForHTTP) },
+		func(s *service) bool { return s.opens(otherHTTPSPort) },
 		func(s *service) bool { return slices.ContainsFunc(s.published(), mayBeHTTP) },
 		func(s *service) bool { return len(s.ports()) == 0 || slices.ContainsFunc(s.ports(), mayBeHTTP) },
 		func(s *service) bool { return len(s.published()) > 0 },

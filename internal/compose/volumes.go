@@ -126,6 +126,11 @@ func (c *conversion) listMountPoints(s *service, kept []string) {
 			c.notef(s, "No directory is made for the mount at %s. If it is missing, have the command make it.", dir)
 		case !slices.Contains(s.converted.MadeDirs, dir):
 			s.converted.MadeDirs = append(s.converted.MadeDirs, dir)
+			isKept := slices.ContainsFunc(kept, func(outer string) bool { return within(dir, outer) })
+			if !isKept {
+				c.notef(s, "The tmpfs at %s loses its options, and is empty and open to all only if the image lacks that "+
+					"directory. Otherwise it has the image's files, owner and mode.", dir)
+			}
 		}
 	}
 }

@@ -675,6 +675,14 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A slow app lost an upload that its client had finished](a-slow-app-lost-a-finished-upload.md)
 - [A reader showed half of a gRPC call](a-reader-showed-half-of-a-grpc-call.md)
 - [`init --compose` made no directory for an inner volume or a `tmpfs`](compose-made-no-mount-points.md)
+- [`check --write` makes a read `static` that it has seen change](check-makes-a-read-static-that-it-saw-change.md)
+- [`init --compose` drops a `tmpfs` over a directory of the image, and does not say so](init-drops-a-tmpfs-over-an-images-directory.md)
+- [`init --compose` keeps a loader because of how it names its database](init-keeps-a-loader-that-waits-for-its-database.md)
+- [`init --compose` makes a service public that the file publishes nowhere](init-makes-an-unpublished-service-public.md)
+- [`init --compose` refuses a file that is mounted read-only over itself](init-refuses-a-file-that-is-mounted-over-itself.md)
+- [`init --compose` gives a backup a frozen copy of a volume that is bound to a directory](init-splits-a-bound-volume-from-its-directory.md)
+- [`init --compose` ignored `COMPOSE_ENV_FILES`](init-ignored-compose-env-files.md)
+- [`init --compose` took a `.gitkeep` for data](init-took-a-gitkeep-for-data.md)
 - [A job's time was skipped if a crashed primary was elected again](a-job-is-skipped-after-one-crash.md)
 - [A service stayed down if its app ended just as a job or a command started](a-stop-beside-a-starting-job-wedges-the-service.md)
 - [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md)

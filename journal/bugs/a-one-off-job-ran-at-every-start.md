@@ -10,6 +10,6 @@
 
 At first an awaited job was refused only for words such as `seed`, which missed `cp /empty.db /data/shop.db`. Now it is refused unless each step is known to be harmless.
 
-**Cost:** some harmless services need `--force` or `restart: always`. A seed that is named like a migration is still kept.
+**Cost:** some harmless services need `--force` or `restart: always`. Words failed again, and [whole commands replaced them](init-keeps-a-loader-that-waits-for-its-database.md).
 
 **Tests:** `TestAJobThatMayBeMeantToRunOnceIsRefused`, `TestAnAwaitedSeedWithAPlainNameIsRefused`, `TestAnAwaitedJobIsKeptOnlyIfEachOfItsStepsMayBeRepeated`.

@@ -7,4 +7,6 @@ After the deploy the app got "Permission denied" there, and saw the image's file
 
 **Cause.** `tmpfs` (internal/compose/volumes.go) cuts the options off, and `listMountPoints` (volumes.go) lists the path under `directories`, which makes only what is missing.
 
-**Fix.** Not fixed yet.
+**Fix.** The list names each such `tmpfs`, and says how it differs. A spec has no key that covers a directory of the image, and the converter reads no layers, so it cannot tell whether the image has one. Refusing them all would turn away every `tmpfs: /run`, for a difference that loses no data.
+
+**Test.** `TestATmpfsOutsideTheStateIsNamed`.

@@ -11,4 +11,8 @@ With `127.0.0.1:8081:8081`, which is less private, such a choice is refused. Two
 
 **Cause.** `chooseWeb` (internal/compose/services.go) prefers any port that may speak HTTP to one that is published, and 443 and 8443 do not count as such. `judgeWebPort` (internal/compose/ports.go) cannot tell an unpublished port from a public one, since `confinedTo` is empty for both.
 
-**Fix.** Not fixed yet.
+**Fix.** The app's port must be one that the file opens to everybody, or that the user names. Any other is refused. A port that is published at 80 counts as HTTP, and a public 8443 comes before any closed port.
+
+**Cost.** A file that publishes nothing, as behind Traefik, needs `--web`.
+
+**Test.** `TestAServiceThatIsNotPublishedIsOpenedOnlyByName`.

@@ -7,4 +7,6 @@ No container can write that file. 60fc4d91 converts it, and its spec works.
 
 **Cause.** `refuseFrozenCopy` (internal/compose/overlaps.go) excuses state that is mounted inside a copy, by `copied.leadsTo(m)`, but not a copy that covers its own original. `.json` is not among `handWrittenEndings`.
 
-**Fix.** Not fixed yet.
+**Fix.** One function, `canWrite`, says whether a container can change a source, and allows for a read-only mount over it. That also converts a directory that is protected so.
+
+**Test.** `TestAMountIsJudgedByWhoCanWriteItsSource`.

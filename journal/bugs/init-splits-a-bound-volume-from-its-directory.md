@@ -7,4 +7,6 @@ That became one of `files`. The list says to import the app's volume, and nothin
 
 **Cause.** `sortMounts` (internal/compose/mounts.go) knows such a volume by its name and not by its `device`, and `isWritten` (mounts.go) looks only at mounts of the type `bind`.
 
-**Fix.** Not fixed yet.
+**Fix.** Such a volume becomes a mount of its directory as the services are listed, so every later rule sees one source.
+
+**Test.** `TestAMountIsJudgedByWhoCanWriteItsSource`.
