@@ -309,11 +309,11 @@ func (t *trial) trySettings(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		patterns, err := s.findStatic()
-		for _, pattern := range patterns {
-			t.Reads = append(t.Reads, spec.Read{Match: pattern, Consistency: consistency.Static})
-		}
+		err = s.findStatic()
 		s.tryStated()
+		for _, asset := range s.offered {
+			t.Reads = append(t.Reads, spec.Read{Match: "GET " + asset, Consistency: consistency.Static})
+		}
 		t.tryKeepAlive(ctx, next.App)
 		t.tryCallers(next.App)
 		return err

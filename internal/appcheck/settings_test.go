@@ -17,7 +17,7 @@ import (
 func addSite(t *testing.T, root string) {
 	files := fstest.MapFS{"static/css/a.css": {Data: []byte(`@font-face { src: url("../../fonts/a.woff") }`)}}
 	others := []string{"static/a.js", "fonts/a.woff", "mixed/a.png", "mixed/b.php", "members/a.png", "data/a.png"}
-	for _, name := range others {
+	for _, name := range append(others, "settings.js") {
 		files[name] = &fstest.MapFile{Data: []byte(name)}
 	}
 	testkit.Check(t, os.CopyFS(root, files))
@@ -36,6 +36,23 @@ func TestSamplesCarryACSRFTokenAndOnlyTheImagesPublicFilesAreOfferedAsStatic(t *
 		"{GET /static/css/a.css static}]"
 	if got := fmt.Sprint(report.Reads); got != want || len(report.Notes) > 0 || !report.KeepAlive {
 		t.Errorf("got %+v", report)
+	}
+}
+
+func TestAFileThatAUserCanReplaceIsNotOfferedAsStatic(t *testing.T) {
+	t.Parallel()
+	const ada = ", headers: {Authorization: ada}}"
+	for name, list := range map[string]string{
+		"with a token": "{request: POST /save" + ada + ", {request: GET /settings.js" + ada,
+		"and put back": "{request: POST /save}, {request: POST /reset}, {request: GET /profile}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			samples := testkit.Must(appcheck.ParseSamples([]byte("[" + list + "]")))
+			got := fmt.Sprint(testkit.Must(try(t, notesApp, "site", "", samples)).Reads)
+			if strings.Contains(got, "/settings.js") || !strings.Contains(got, "/fonts/a.woff") {
+				t.Errorf("the offer is %s", got)
+			}
+		})
 	}
 }
 

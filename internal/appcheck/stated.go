@@ -53,6 +53,9 @@ type staticProbe struct {
 // It sends the sample writes, so it comes after all else that the survey asks.
 func (s *survey) tryStated() {
 	if !slices.ContainsFunc(s.cfg.Spec.Reads, isStatic) {
+		if len(s.offered) > 0 {
+			s.sendWrites(func() {})
+		}
 		return
 	}
 	fail := func(seen string) {
@@ -75,15 +78,13 @@ func (s *survey) tryStated() {
 		}
 		probes = append(probes, p)
 	}
-	writer := s.client.clone()
-	for _, write := range s.writes {
-		writer.submit(s.app, write, s.round+1)
-	}
-	for _, p := range probes {
-		if d := p.noise.differ(p.got, s.client.send(s.app, p.Sample, 1)); d != nil {
-			fail(d.describe(p.Sample, "before the sample writes", "after them"))
+	s.sendWrites(func() {
+		for _, p := range probes {
+			if d := p.noise.differ(p.got, s.client.send(s.app, p.Sample, 1)); d != nil {
+				fail(d.describe(p.Sample, "before the sample writes", "after one of them"))
+			}
 		}
-	}
+	})
 	for _, read := range s.cfg.Spec.Reads {
 		reaches := func(p staticProbe) bool {
 			isComparable := !p.got.turnedDown() && p.noise.grain == byWord && !p.noise.drowns(p.got)

@@ -47,6 +47,8 @@ type survey struct {
 	router  *spec.Router
 	// inState has the state's files.
 	inState map[likeness]bool
+	// offered has the assets that could be static, and are not yet.
+	offered []string
 }
 
 // likeness is what a file has in common with a copy of it in another directory.
@@ -79,20 +81,47 @@ func (t *trial) survey(next *successor) (*survey, error) {
 	return s, err
 }
 
-// findStatic returns patterns for the routes that could be static, and are not yet.
-func (s *survey) findStatic() (patterns []string, err error) {
+// findStatic makes the offers, which sendWrites may yet withdraw.
+func (s *survey) findStatic() error {
 	if len(s.assets) == 0 {
-		return nil, nil
+		return nil
 	}
 	if err := s.listImage(); err != nil {
-		return nil, err
+		return err
 	}
 	for _, asset := range s.assetsOfImage() {
-		if len(patterns) < maxStatic && !s.isSpokenFor(asset) && s.isFixed(asset) {
-			patterns = append(patterns, "GET "+asset)
+		if len(s.offered) < maxStatic && !s.isSpokenFor(asset) && s.isFixed(asset) {
+			s.offered = append(s.offered, asset)
 		}
 	}
-	return patterns, nil
+	return nil
+}
+
+// sendWrites looks again after each sample write, since a later one may undo it.
+func (s *survey) sendWrites(look func()) {
+	writer := s.client.clone()
+	for _, write := range s.writes {
+		writer.submit(s.app, write, s.round+1)
+		s.offered = slices.DeleteFunc(s.offered, func(asset string) bool { return s.differsFor(writer, asset) })
+		look()
+	}
+}
+
+// differsFor reports whether a client is given something else for an asset, with the headers of any sample.
+func (s *survey) differsFor(c client, asset string) bool {
+	var tried []map[string]string
+	return slices.ContainsFunc(s.cfg.Samples, func(sample Sample) bool {
+		if slices.ContainsFunc(tried, func(headers map[string]string) bool { return maps.Equal(headers, sample.Headers) }) {
+			return false
+		}
+		tried = append(tried, sample.Headers)
+		request := getAt(s.site.Host, asset)
+		for name, value := range sample.Headers {
+			request.Headers[http.CanonicalHeaderKey(name)] = value
+		}
+		got := c.send(s.app, request, 1)
+		return got.status != http.StatusOK || got.body != s.assets[asset]
+	})
 }
 
 // isSpokenFor reports whether the spec already makes a path static, or a write.
@@ -102,9 +131,14 @@ func (s *survey) isSpokenFor(asset string) bool {
 	return s.router.Route(get).Level == consistency.Static || slices.ContainsFunc(s.cfg.Spec.Writes, covers)
 }
 
-// isFixed looks for signs that more than the path decides what an asset is: the host, the query, a sample
-// write to it, or a copy in the state, which the app may be serving in place of the image's file.
+// isFixed looks for signs that more than the path decides what an asset is: the host, the query, a sample's headers,
+// a sample write to it, a change that a sample read saw, or a copy in the state, which the app may be serving.
 func (s *survey) isFixed(asset string) bool {
+	for i, read := range s.reads {
+		if req, err := s.client.parse(read); err == nil && req.URL.Path == asset && s.covered[i].shown() {
+			return false
+		}
+	}
 	replacesIt := func(sample Sample) bool {
 		req, err := s.client.parse(sample)
 		return err == nil && req.Method != http.MethodGet && req.URL.Path == asset
@@ -114,7 +148,7 @@ func (s *survey) isFixed(asset string) bool {
 		return !alike || got.status != http.StatusOK || got.body != s.assets[asset]
 	}
 	hasCopy := s.inState[likeness{path.Base(asset), int64(len(s.assets[asset]))}]
-	return !hasCopy && !slices.ContainsFunc(s.cfg.Samples, replacesIt) &&
+	return !hasCopy && !slices.ContainsFunc(s.cfg.Samples, replacesIt) && !s.differsFor(s.client, asset) &&
 		!slices.ContainsFunc(append([]string{s.site.Host}, s.cfg.Spec.Hosts...), differsAt)
 }
 

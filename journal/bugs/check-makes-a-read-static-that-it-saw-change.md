@@ -8,4 +8,8 @@ After the deploy, Ada saved her settings and was served the image's. The same ha
 
 **Cause.** `get` (internal/appcheck/static.go) drops a sample's headers, so a user with a token is compared as a second stranger. `isFixed` (static.go) does not ask `covered` whether a sample read of that path changed, as `tryStated` does.
 
-**Fix.** Not fixed yet.
+**Fix.** A path is not offered if a sample read of it ever changed. It is asked for with each sample's headers, before the writes and after each. A route that the spec already calls static is now compared after each write too.
+
+**Cost.** More requests in each trial. A file that some sample's header changes, as `Accept-Encoding` may, is no longer offered.
+
+**Test.** `TestAFileThatAUserCanReplaceIsNotOfferedAsStatic`.

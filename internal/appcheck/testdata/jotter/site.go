@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 )
 
@@ -28,6 +29,7 @@ func serveSite(flaw string) func(http.HandlerFunc) http.HandlerFunc {
 			<form><input type=hidden name=token value=wrong><input name=search></form>
 			<form><input type=hidden name=token value="%[1]s"><textarea name=note></textarea></form>`, token)
 	})
+	serveSettings()
 	files := http.FileServer(http.Dir("/"))
 	for _, dir := range []string{"/static/", "/fonts/", "/mixed/", "/data/"} {
 		http.Handle("GET "+dir, files)
@@ -53,6 +55,24 @@ func serveSite(flaw string) func(http.HandlerFunc) http.HandlerFunc {
 			next(w, r)
 		}
 	}
+}
+
+// serveSettings gives each user the image's settings, until they save their own.
+func serveSettings() {
+	own := func(r *http.Request) string { return "/data/of-" + r.Header.Get("Authorization") }
+	http.HandleFunc("POST /save", func(_ http.ResponseWriter, r *http.Request) { replace(own(r), []byte("mine")) })
+	http.HandleFunc("POST /reset", func(_ http.ResponseWriter, r *http.Request) { must(os.RemoveAll(own(r))) })
+	http.HandleFunc("GET /profile", func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprint(w, "<!DOCTYPE html><script src=/settings.js></script>")
+	})
+	http.HandleFunc("GET /settings.js", func(w http.ResponseWriter, r *http.Request) {
+		text, err := os.ReadFile(own(r))
+		if err != nil {
+			text, err = os.ReadFile("/settings.js")
+		}
+		must(err)
+		_, _ = w.Write(text)
+	})
 }
 
 // answerEveryHead takes a body for the next request, as a server does whose handlers must read it.
