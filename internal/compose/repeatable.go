@@ -98,9 +98,10 @@ func isKnown(step string) bool {
 	for range maxLaunchers {
 		step = beforeProgram.ReplaceAllString(step, "")
 		prefix := launcher.FindString(step)
-		if prefix == "" {
+		switch prefix {
+		case "":
 			return knownCommand.MatchString(step)
-		} else if prefix == step { // Alone, a shell runs its input, and an entrypoint whatever it likes.
+		case step: // Alone, a shell runs its input, and an entrypoint whatever it likes.
 			return waitsOnly.MatchString(step) || strings.HasSuffix(step, "sh -c")
 		}
 		step = step[len(prefix):]
