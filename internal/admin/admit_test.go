@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -40,5 +41,21 @@ func TestDirectoriesAndNamesAtEth0WaitForTheUpgrade(t *testing.T) {
 		if check(t, err); f.Host.State().History.Current().Spec.NamesAtEth0 != want {
 			t.Errorf("after a rollback, the names do not lead where they did in release %d", to)
 		}
+	}
+}
+
+func TestAnOlderReleasesNamesLeaveTheLoopbackAtTheUpgrade(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "still leads to the loopback") {
+		return
+	}
+	f := fixtureOf(t, admintest.NewAt(t, version.Oldest, "a", "b", "c"))
+	_, err := f.deploy(t.Context(), shop+"sidecars: {proxy: {image: x, port: 9000}}", "", nil)
+	check(t, err)
+	for name := range f.Nodes {
+		f.Network.Mesh(name).Gate().Raise(version.Newest)
+	}
+	if !f.Host.State().History.Current().Spec.NamesAtEth0 {
+		t.Error("the app's name still leads to the loopback")
 	}
 }

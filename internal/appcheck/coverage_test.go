@@ -79,3 +79,17 @@ func TestAReadThatWritesIsFoundBesideATimer(t *testing.T) {
 		t.Errorf("it got only a %s: %s", f.Outcome, f.Detail)
 	}
 }
+
+func TestAMomentOfLossThatNoRandomKillMeetsIsFound(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, `the moment was missed`) {
+		return
+	}
+	t.Run("in a write that runs once", func(t *testing.T) {
+		const once = "{request: POST /store, body: ada, once: true}, {request: POST /store, body: bob, once: true}, "
+		report := tryPages(t, once+"{request: GET /store}, {request: POST /notes, body: '{n}'}, {request: GET /notes}")
+		if f := report.Finding(recovers); f.Outcome != appcheck.Failed {
+			t.Errorf("the moment was missed: %+v", f)
+		}
+	})
+}

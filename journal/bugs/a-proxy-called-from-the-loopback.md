@@ -14,4 +14,4 @@ So for other specs the release records it, as `names_at_eth0`, from cluster vers
 
 **Cost:** a server that listens only on the loopback must be called as `127.0.0.1`. An older release without aliases keeps the bug until it is deployed again.
 
-**Tests:** `TestACallByNameDoesNotComeFromTheLoopback`, `TestWithoutAliasesACallByNameDoesNotComeFromTheLoopback`, `TestDirectoriesAndNamesAtEth0WaitForTheUpgrade`.
+**Tests:** `TestACallByNameDoesNotComeFromTheLoopback`, `TestWithoutAliasesACallByNameDoesNotComeFromTheLoopback`, `TestDirectoriesAndNamesAtEth0WaitForTheUpgrade`. `TestAnOlderReleasesNamesLeaveTheLoopbackAtTheUpgrade` is expected to fail.
