@@ -104,7 +104,7 @@ func (s *Stage) deployVictims() (as string) {
 	s.Must(os.WriteFile(secrets, []byte("SECRET=for-nobody-else\n"), 0o600))
 	as = "--config=" + config
 	deploy := func(spec map[string]any) {
-		spec["hosts"], spec["placement"] = []string{}, nil
+		spec["hosts"], spec["placement"] = []string{}, "auto"
 		s.Must(s.Run(as, "deploy", s.specFile(spec), "--secrets", secrets).Err())
 	}
 	deploy(map[string]any{"name": spareService})
