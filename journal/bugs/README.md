@@ -693,6 +693,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A full witness stopped writes that had a quorum without it](a-full-witness-stopped-a-quorum.md)
 - [One service's files ended small nodes](one-services-files-ended-small-nodes.md)
 - [Files that were already stored could exhaust a node's memory](stored-files-could-end-a-node.md)
+- [One upload, or a job, filled the replicas' disks](one-upload-filled-the-replicas.md)
+- [A witness with a full disk counted towards redundancy](a-full-witness-counted-as-redundancy.md)
 - [A member never truncated the log that had filled its disk](a-member-never-truncated-the-log-that-filled-its-disk.md)
 - [After all members restart, a copy on an old disk answers before it has caught up](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -86,6 +87,20 @@ func TestWritesGoOnThoughNoNodeCanHoldASecondCopy(t *testing.T) {
 		c.mustStore(primary, "34000")
 		time.Sleep(time.Minute)
 		c.mustStore(primary, "1")
+	})
+}
+
+func TestAServiceIsNotRedundantWhileItsWitnessHasAFullDisk(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		c.awaitRedundant()
+		witness := c.machines[2]
+		witness.disk.SetCapacity(witness.disk.Used() + 20<<20)
+		time.Sleep(2 * time.Minute)
+		c.await("a status with no redundancy", func(s status.Service) bool { return !s.Redundant })
+		witness.disk.SetCapacity(100 << 30)
+		c.awaitRedundant()
 	})
 }
 

@@ -197,7 +197,9 @@ func (c *Reports) Status() Service {
 		// A witness that is being given a copy keeps the log as before, and so still counts as a voter.
 		keepsLog := m.CaughtUp && !m.Behind || member.Role == RoleCopying
 		votes := m.Voter && !m.Uninformed && c.Reports[m.Node].Group.Admitted
-		if member.Up && votes && keepsLog {
+		// One whose disk is full, or that keeps failing, would leave just when it was needed.
+		isSound := c.Reports[m.Node].Unfit == "" || c.Reports[m.Node].LacksImage
+		if member.Up && votes && keepsLog && isSound {
 			voterSites[member.Site]++
 			if (member.Role == RolePrimary || member.Role == RoleBackup) && !c.Reports[m.Node].LacksImage {
 				copySites[member.Site] = true

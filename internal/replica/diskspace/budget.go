@@ -97,7 +97,7 @@ type pinnedLog struct{ fillingBytes, fullBytes int64 }
 // Heard takes what the other members that are running have told a primary. While fewer than f of them have a copy,
 // no log is truncated (I7), and their disks may fill before the log reaches its limit.
 func (r *Budget) Heard(f int, others []Disk) {
-	r.Growth.hear(others)
+	r.Growth.hear(f, others)
 	copies, ownBytes, pinned := 0, r.LogBytes(), &pinnedLog{math.MaxInt64, math.MaxInt64}
 	var votersFullBytes []int64
 	for _, d := range others {
@@ -195,7 +195,7 @@ func (r *Budget) Crowded(stateBytes int64) bool {
 	if roomBytes >= 0 || r.roomyBytes.Load() == 0 {
 		r.roomyBytes.Store(stateBytes)
 	}
-	return roomBytes < -runningBytes && stateBytes-r.roomyBytes.Load() >= culpritBytes
+	return r.Growth.crowded(stateBytes) || roomBytes < -runningBytes && stateBytes-r.roomyBytes.Load() >= culpritBytes
 }
 
 // ForProposal is ForEntry at a primary, which alone can stop a log from growing. cutBytes is

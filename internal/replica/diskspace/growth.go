@@ -31,17 +31,20 @@ type Growth struct {
 	// These are sizes of the state: when every copy last had room, when enough members last had, and at the last ask.
 	fittedBytes, roomyBytes, askedBytes int64
 	begun                               bool
+	// f is how many other copies the group needs, and uncrowdedBytes the app's files when enough last had room.
+	f              int
+	uncrowdedBytes int64
 }
 
-func (g *Growth) hear(others []Disk) {
+func (g *Growth) hear(f int, others []Disk) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.others = others
+	g.f, g.others = f, others
 }
 
-// ForWrite returns why a request should be refused, given that the group needs f other copies.
+// ForWrite returns why a request should be refused.
 // With ask, the state has grown so much that the members should be asked again.
-func (g *Growth) ForWrite(f int, d Demand) (ask bool, err error) {
+func (g *Growth) ForWrite(d Demand) (ask bool, err error) {
 	if d.Class == Delete {
 		return false, nil
 	}
@@ -57,12 +60,30 @@ func (g *Growth) ForWrite(f int, d Demand) (ask bool, err error) {
 	if len(short) == 0 {
 		g.fittedBytes = d.StateBytes
 	}
-	if len(short) == 0 || roomy >= f {
+	if len(short) == 0 || roomy >= g.f {
 		g.roomyBytes, g.fittedBytes = d.StateBytes, min(g.fittedBytes, d.StateBytes)
 	} else if d.StateBytes-g.roomyBytes >= culpritBytes {
 		err = ErrReplicaFull
 	}
+	if d.BodyBytes > culpritBytes && g.lacksRoom(d) { // It would be too late to refuse the next.
+		err = ErrReplicaFull
+	}
 	return ask, err
+}
+
+// crowded is [Budget.Crowded] for the replicas' disks. It stops the growth that no request announces, as a job's.
+func (g *Growth) crowded(stateBytes int64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.uncrowdedBytes == 0 || !g.lacksRoom(Demand{Class: Write, StateBytes: stateBytes}) {
+		g.uncrowdedBytes = stateBytes
+	}
+	return stateBytes-g.uncrowdedBytes >= 3*culpritBytes // Requests are refused at the first, and may take a second.
+}
+
+func (g *Growth) lacksRoom(d Demand) bool {
+	short, roomy := g.judge(d)
+	return len(short) > 0 && roomy < g.f
 }
 
 // Outgrown returns the copies whose disks the state is filling. They include all for which writes are being refused.
@@ -82,7 +103,7 @@ func (g *Growth) judge(d Demand) (short []id.Node, roomy int) {
 		switch {
 		case disk.HasCopy && !d.Fits(disk.RoomBytes-d.StateBytes):
 			short = append(short, disk.Node)
-		case disk.HasCopy || disk.RoomBytes >= ForCopy(d.StateBytes):
+		case disk.HasCopy || disk.RoomBytes >= ForCopy(d.StateBytes+max(0, d.BodyBytes-usualBodyBytes)):
 			roomy++
 		}
 	}

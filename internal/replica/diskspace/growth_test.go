@@ -18,14 +18,14 @@ func TestAServiceStopsGrowingBeforeItFillsACopyThatItNeeds(t *testing.T) {
 		"no copy left to fill":     {1, []Disk{witnessWith(400)}, lastMiB},
 	} {
 		var g Growth
-		g.hear(group.others)
+		g.hear(group.f, group.others)
 		stateMiB := int64(0)
 		for ; stateMiB < lastMiB; stateMiB++ {
-			if _, err := g.ForWrite(group.f, Demand{Write, stateMiB * mib, 0}); err != nil {
+			if _, err := g.ForWrite(Demand{Write, stateMiB * mib, 0}); err != nil {
 				break
 			}
 		}
-		_, afterDelete := g.ForWrite(group.f, Demand{Class: Write})
+		_, afterDelete := g.ForWrite(Demand{Class: Write})
 		if stateMiB != group.stopsMiB || afterDelete != nil {
 			t.Errorf("%s: it stops at %d MiB, and once it is empty gets %v", name, stateMiB, afterDelete)
 		}
@@ -35,9 +35,9 @@ func TestAServiceStopsGrowingBeforeItFillsACopyThatItNeeds(t *testing.T) {
 func TestAServiceThatDoesNotGrowOutlivesAReplicasFullDisk(t *testing.T) {
 	const stateBytes = 1 << 30
 	var g Growth
-	g.hear([]Disk{{RoomBytes: stateBytes + FloorBytes, HasCopy: true}})
+	g.hear(1, []Disk{{RoomBytes: stateBytes + FloorBytes, HasCopy: true}})
 	for range 3 {
-		if _, err := g.ForWrite(1, Demand{Write, stateBytes, 0}); err != nil {
+		if _, err := g.ForWrite(Demand{Write, stateBytes, 0}); err != nil {
 			t.Error(err)
 		}
 	}
@@ -46,5 +46,35 @@ func TestAServiceThatDoesNotGrowOutlivesAReplicasFullDisk(t *testing.T) {
 func TestAQueueThatHasFilledTheDiskCanStillDeliver(t *testing.T) {
 	if !(Demand{Delivery, 1 << 40, 16 << 20}).Fits(QueueReserveBytes) {
 		t.Error("a delivery needs more than the queue leaves")
+	}
+}
+
+func TestAnUploadThatFitsNoReplicaIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		bodyMiB, witnessMiB int64
+		refused             bool
+	}{{100, 700, false}, {900, 700, true}, {900, 9000, false}} {
+		var g Growth
+		g.hear(1, []Disk{{RoomBytes: 700 << 20, HasCopy: true}, {RoomBytes: c.witnessMiB << 20}})
+		_, err := g.ForWrite(Demand{Write, 1, c.bodyMiB << 20})
+		if _, next := g.ForWrite(Demand{Write, 1, 1}); (err != nil) != c.refused || next != nil {
+			t.Errorf("%+v: it gets %v, and the next write %v", c, err, next)
+		}
+	}
+}
+
+func TestAJobIsStoppedBeforeItFillsTheReplicasDisk(t *testing.T) {
+	const roomBytes = 700 << 20
+	budget := budgetOn(new(int64(8 << 30)))
+	budget.Heard(1, []Disk{{RoomBytes: roomBytes, HasCopy: true}, {RoomBytes: roomBytes}})
+	stateBytes := int64(1)
+	for stateBytes < roomBytes && !budget.Crowded(stateBytes) {
+		stateBytes += 1 << 20
+	}
+	if freeBytes := roomBytes - stateBytes; Room(Delete, freeBytes, 0) < 0 || Room(Write, freeBytes, stateBytes) >= 0 {
+		t.Errorf("it is stopped when the replica has %d MiB free", freeBytes>>20)
+	}
+	if budget.Crowded(stateBytes / 2) {
+		t.Error("it is still stopped once it has shrunk")
 	}
 }

@@ -48,7 +48,7 @@ func (w *threeDisks) send(class Class, bodyBytes, growthBytes int64) bool {
 	demand, ask := Demand{class, w.stateBytes, bodyBytes}, false
 	err := w.budget.ForWrite(demand)
 	if err == nil {
-		ask, err = w.budget.Growth.ForWrite(1, demand)
+		ask, err = w.budget.Growth.ForWrite(demand)
 	}
 	w.refusals[err]++
 	outgrown := len(w.budget.Growth.Outgrown(w.stateBytes)) > 0

@@ -134,7 +134,7 @@ func (r *Reconciler) RoomForWrite(class diskspace.Class, bodyBytes int64) error 
 	if err := r.cfg.Space.ForWrite(demand); err != nil {
 		return err
 	}
-	ask, err := r.cfg.Space.Growth.ForWrite(r.cfg.Spec().F, demand)
+	ask, err := r.cfg.Space.Growth.ForWrite(demand)
 	if ask {
 		notify.Wake(r.grown)
 	}
