@@ -58,6 +58,9 @@ Three sites, on four cores of a machine with a load average of about 100. The pr
 Under 200 requests a second, no node withdrew when all three disks froze together for 3 s, four times. Nor did one when the primary's froze for 1 s fifteen times, or for 3 s six times, since no request waited for it.
 The time for one file that hangs was checked only on a fake clock. No throttled cloud volume or spinning disk was tried.
 
+**Without the ten minutes' rest,** a second hang is found early too (`TestAHangIsFoundEarlyThoughTheDiskHasStalledBefore`). But in virtual time a disk that kept stalling for 5 s then withdrew its node 94 times in 500 s,
+and three kinds of disk that were only slow counted as hung. That attempt was undone.
+
 ## Not solved
 
 See [the open list](open.md#promises-and-availability).

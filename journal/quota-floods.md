@@ -35,5 +35,5 @@ Of the 42 that were left, 19 were streams. The runs shared their cores with othe
 
 - A write whose response is a stream is listed as soon as it has its head, so one that is running when the mount fails is in doubt.
 - So is a write that was listed before the flood showed, and that could not finish before its end. A flood shows only at its first writeback.
-- One oversized call to a file that is not empty still fails the mount.
+- One oversized call to a file that is not empty still fails the mount. [To ask before every write](bugs/one-write-at-16-tib-kept-ending-the-primary.md) cured that, and cost too much.
 - A write that ends within the last of the overdraft, or a background job, can still leave too little room for the app to start. Only a deploy with a larger quota mends that.

@@ -22,3 +22,7 @@ A second review repeated that load with three answers in four streamed. None of 
 
 **Tests.** `TestAWritePastTheLargestFileIsUndoneOnce`, `TestACutSaysWhetherTheAppIsWhyItFailed`, `TestAWriteThatCannotBeSavedIsNotSentAgainAndAgain`, `TestAQueuedWriteThatCannotBeSavedIsGivenUp`,
 `TestAWriteThatWasUndoneIsNotSentAgainThoughAnEarlierAttemptIsInDoubt`, `TestAFlusherWithoutDescriptorsIsNotTheAppsFault`.
+
+**An attempt that was undone.** The mount let the kernel keep no file's attributes, so that it was asked before every write, and could refuse one for its offset or its length.
+`TestAWritePastTheLargestFileFailsOnlyItself` and `TestAWritePastTheOverdraftFailsOnlyItself` then passed. But a small write by the tests' app went from 22 to 32 µs to 214 to 263 µs,
+in three runs of 20,000 each at a load average of 140. Every app would pay that round trip, and `mmap` would remain.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // fake is a primary's app and mount.
@@ -219,7 +219,7 @@ func TestFilesThatAreTooManyToListAreInDoubt(t *testing.T) {
 }
 
 func TestTheAlarmKnowsOfTheLatestWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		f, _, _ := play("tick state write", true)
 		f.watcher.Seen(time.Hour)
 		f.files["/srv/upload"] = container.Stamp{Size: 1}
@@ -230,7 +230,7 @@ func TestTheAlarmKnowsOfTheLatestWrite(t *testing.T) {
 }
 
 func TestSlowListingsTakeLittleOfABusyPrimarysTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testkit.Bubble(t, func(t *testing.T) {
 		f, _, _ := play("tick state write", true)
 		var spent time.Duration
 		f.watcher.beginDoubting(func(skip func(string) bool) (map[string]container.Stamp, error) {
