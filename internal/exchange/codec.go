@@ -61,7 +61,9 @@ func (req *Request) codeKind(c wire.Codec) {
 	}
 	date, longName := req.Stamp.Split()
 	if wire.Signed(c, &date); kind == kindQueuedWriteWithLongName {
-		wire.Number(c, &longName)
+		if wire.Number(c, &longName); c.R != nil && longName < ShortNames {
+			c.R.Fail()
+		}
 	}
 	if c.R != nil {
 		req.Stamp = JoinStamp(date, longName)

@@ -237,6 +237,8 @@ func FuzzDecodeRequest(f *testing.F) {
 	var seed wire.Writer
 	sampleRequest().code(wire.Codec{W: &seed})
 	f.Add([]byte(seed))
+	// Its stamp has a short name in the field for a long one.
+	f.Add([]byte("\x060000000\x010\x010\n0000000000\x000\x0300\x01000\x01\x010\x010\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := wire.NewReader(data)
 		req := decodeRequest(r)
