@@ -293,7 +293,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - Seen once: `restore-finished` vanished from `events` after a power cut.
 - Seen twice: restoring the catalog just after `recover` delayed redundancy by a minute.
 - By reading: a `backup` that repairs an image may kill other apps without their grace.
-- Seen: an app's idle GOAWAY gave `outcome-unknown` for 2 of 30 gRPC calls, and a gRPC client that pauses for 36 s gets `INTERNAL`.
+- Seen: a gRPC client that pauses for 36 s gets `INTERNAL`.
 - By reading: an open `exec` may keep `eventual` reads stale.
 - By reading: a job that holds its lock as the app becomes healthy counts as lifelong.
 - Not tried: CORS preflights with a key in a header, a TLS port's `host` as the browsers' home, a witness's disk beside a backup that is only slow, and partial copies during a deploy.

@@ -2,7 +2,7 @@ package gateway
 
 // A gRPC call may stream in both directions, so it cannot be buffered and tried again as other requests are. The
 // gateway speaks HTTP/2 to the app itself, through a tunnel to the primary, which holds every byte of the app's (I2).
-// Each client has tunnels of its own, which count against it there. Only the opening of one is ever tried again.
+// Each client has tunnels of its own, which count against it there. Only what no app has taken is tried again.
 
 import (
 	"cmp"
@@ -99,7 +99,7 @@ func (g *Gateway) serveCall(v *clientRequest) *problem {
 	if p != nil {
 		return p
 	}
-	response, err := g.calls.RoundTrip(v.callToApp(req, upload).WithContext(ctx))
+	response, err := g.sendCall(v.callToApp(req, upload).WithContext(ctx))
 	admitted.leave()
 	if unopened, ok := errors.AsType[unopenedError](err); ok {
 		return refusal(codeUnavailable, fmt.Sprintf("The call did not reach the app: %v.", unopened))

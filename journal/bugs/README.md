@@ -389,6 +389,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A first deploy failed on a broken link, and nothing repaired one](a-first-deploy-failed-on-a-broken-link.md)
 - [`status` said redundant while the backup was far behind](redundant-with-a-backup-far-behind.md)
 - [A queued write that had been cleared came back](a-cleared-write-came-back.md)
+- [A malformed stamp was decoded](a-malformed-stamp-was-decoded.md)
 - [A restart lost a cut-off site's stamps](a-restart-lost-a-cut-off-sites-stamps.md)
 - [Queued writes yielded to live requests until they expired](queued-writes-yielded-until-they-expired.md)
 - [A move stopped its app again and again, and never ended](a-move-stopped-its-app-again-and-again.md)
@@ -613,6 +614,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A late PROXY header reached the app](a-late-proxy-header-reached-the-app.md)
 - [Pages at other origins could not read most refusals](other-origins-could-not-read-a-refusal.md)
 - [Some gRPC trailers vanished](some-grpc-trailers-vanished.md)
+- [A gRPC call that its server had turned away was in doubt](a-call-that-its-server-turned-away-was-in-doubt.md)
 - [A link from a scratch directory failed an import](a-link-from-scratch-failed-an-import.md)
 - [`restore --check` refused a sound backup on another CPU](a-backup-was-invalid-on-another-cpu.md)
 - [A seed or an image lost extended attributes](a-seed-lost-its-attributes.md)
