@@ -15,3 +15,5 @@
 **What is left, and why.** What an app saves in its grace is part of the state (P10), so the next primary cannot start without it, and it does not exist until the app has stopped. If it takes longer to send than a gateway's 20 seconds,
 clients get 503 or 504, which breaks P54. `TestACleanStopFailsNoClientThoughADumpCrossesNarrowLinks` is an expected failure, and `TestACleanStopOfAnAppWithADumpFailsNoClient` is the same on wide links.
 In that test the stopping node is also elected again, after its offer to the backup, and starts the app once more. So an app may still save twice.
+
+**Tried.** With requests held for 50 s, that test's client timed out in place of getting its 503. A larger dump outlasts any such time, and to hold requests for as long as the save moves would break the bound on a request's wait.
