@@ -27,3 +27,6 @@ Comparing with an app with no data would not be enough alone: it misses a store 
 DokuWiki, which overwrites a page in place, used to pass. It now fails, rightly: a kill left its page blank. Django, PocketBase and Redis pass as before.
 
 **Tests.** `TestAStoreThatAKillEmptiesIsNeverPassed`.
+
+**What is left.** Random kills can miss a moment, and none falls in a sample with `once: true`. Trying 160 moments in place of 40 showed no gain: both found a plain truncate and write in three runs of three, and neither reaches such a sample.
+A sure answer needs a version after each of the app's file operations, which was not built. `TestAMomentOfLossThatNoRandomKillMeetsIsFound` is expected to fail.
