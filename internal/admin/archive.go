@@ -69,6 +69,8 @@ type Moment struct {
 	Secrets []string `json:"secrets,omitempty"`
 	// Keys, in the result of a rehearsal, are those that had an instance.
 	Keys []string `json:"keys,omitempty"`
+	// OwedKeys are those of them that an earlier restore had yet to bring back, with its time.
+	OwedKeys map[string]time.Time `json:"owed_keys,omitempty"`
 	// LaterKeys had none then, but have had one since.
 	LaterKeys []string `json:"later_keys,omitempty"`
 	// Node is one at which the moment's spec allows its data, for a rehearsal.
@@ -273,10 +275,12 @@ func (a archives) rehearse(r *http.Request, progress func(operator.Progress)) (M
 		return Moment{}, err
 	}
 	rebuilt := a.describe(m, asked)
-	rebuilt.Keys = m.Keys
-	if rebuilt.LaterKeys, err = m.LaterKeys(r.Context(), asked); err != nil {
+	unlisted, later, err := m.OtherKeys(r.Context())
+	if err != nil {
 		return Moment{}, err
 	}
+	rebuilt.Keys = slices.Concat(m.Keys, unlisted, slices.Sorted(maps.Keys(m.Owed)))
+	rebuilt.OwedKeys, rebuilt.LaterKeys = m.Owed, later
 	err = m.ReadImage(r.Context(), func(pack io.Reader) error { return image.CheckPack(pack, m.Code.ImageDigest) })
 	return rebuilt, err
 }

@@ -177,7 +177,10 @@ func restoreMissing(
 	for i, key := range keys {
 		restoring.Go(func() (err error) {
 			var caveats []string
-			if i < count {
+			if request := request; i < count {
+				if at, isOwed := rebuilt.OwedKeys[key]; isOwed {
+					request.Moment.At, request.Moment.Ago = at, nil
+				}
 				caveats, err = restoreInstance(ctx, client, id.InstanceOf(name, key), request)
 			} else {
 				caveats, err = makeBlank(ctx, client, id.InstanceOf(name, key), then, request)

@@ -52,7 +52,7 @@ func (o *Origin) choose(ctx context.Context, flushed operator.Flushed, at time.T
 	if err == nil && plan.EndsAt != 0 {
 		err = o.proveEnd(ctx, plan, flushed, at)
 	}
-	m := &Moment{Origin: o, Point: plan.Point, Plan: &plan}
+	m := &Moment{Origin: o, Point: plan.Point, Plan: &plan, asked: at}
 	m.MayBeShort = plan.EndsAt != 0 && !plan.Retired && plan.Timeline.Name != flushed.Timeline
 	if m.Unproven, _ = errors.AsType[*archive.Unproven](err); m.Unproven != nil && !force {
 		return nil, fmt.Errorf("%w; `restore --force` takes the state of %s all the same%s",

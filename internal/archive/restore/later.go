@@ -5,6 +5,7 @@ package restore
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,35 +21,67 @@ import (
 // parallelLooks is how many instances' archives are looked into at once.
 const parallelLooks = 16
 
-// LaterKeys returns those that had no instance at a moment that has been filled, and whose archives go on after at.
-func (m *Moment) LaterKeys(ctx context.Context, at time.Time) ([]string, error) {
+// OtherKeys looks in the archive for those that the directory of a filled moment does not list. The unlisted had an
+// instance all the same, which a census had yet to find. The later had none, and their archives go on after the moment.
+func (m *Moment) OtherKeys(ctx context.Context) (unlisted, later []string, _ error) {
 	if then, err := spec.Parse("", []byte(m.Spec)); err != nil || m.Plan == nil || !then.OnlyListsInstances(m.Name) {
-		return nil, err
+		return nil, nil, err
 	}
 	byService, err := m.Archive.Instances(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	names, existed := byService[m.Name], slices.Sorted(slices.Values(m.Keys))
-	keys := make([]string, len(names))
+	names, existed := slices.Sorted(slices.Values(byService[m.Name])), slices.Sorted(slices.Values(m.Keys))
+	maps.DeleteFunc(m.Owed, func(key string, _ time.Time) bool { // An erased one must not fail every later restore.
+		_, isArchived := slices.BinarySearch(names, id.InstanceOf(m.Name, key))
+		return !isArchived
+	})
+	unlisted, later = make([]string, len(names)), make([]string, len(names))
 	looking, ctx := errgroup.WithContext(ctx)
 	looking.SetLimit(parallelLooks)
 	for i, name := range names {
-		if _, found := slices.BinarySearch(existed, id.KeyOf(name)); found || spec.CheckTarget(name) != nil {
+		key := id.KeyOf(name)
+		if _, found := slices.BinarySearch(existed, key); found || !m.Owed[key].IsZero() || spec.CheckTarget(name) != nil {
 			continue
 		}
 		looking.Go(func() error {
+			if missed, err := m.hasMissed(ctx, name); missed || err != nil {
+				unlisted[i] = key
+				return err
+			}
 			instance := &Origin{Name: name, Archive: m.Archive}
-			first, err := instance.firstAfter(ctx, at, func(t id.Tenant) bool { return t == m.Code.Tenant })
+			first, err := instance.firstAfter(ctx, m.asked, func(t id.Tenant) bool { return t == m.Code.Tenant })
 			if first == nil && !errors.Is(err, archive.ErrDamaged) { // Damage is reported when the keys are carried.
 				return err
 			}
-			keys[i] = id.KeyOf(name)
+			later[i] = key
 			return nil
 		})
 	}
 	err = looking.Wait()
-	return slices.DeleteFunc(keys, func(key string) bool { return key == "" }), err
+	isNone := func(key string) bool { return key == "" }
+	return slices.DeleteFunc(unlisted, isNone), slices.DeleteFunc(later, isNone), err
+}
+
+// hasMissed reports whether the moment's directory may lack rows, and an instance of its service had begun and not
+// ended. If that state cannot be proved, the instance's own restore says so.
+func (m *Moment) hasMissed(ctx context.Context, instance string) (bool, error) {
+	if m.WholeIn == m.Plan.Timeline.Service.Incarnation {
+		return false, nil
+	}
+	plan, err := m.Archive.Plan(ctx, instance, m.asked)
+	switch _, isUnproven := errors.AsType[*archive.Unproven](err); {
+	case isUnproven:
+	case errors.Is(err, archive.ErrNotArchived) || errors.Is(err, archive.ErrDamaged):
+		return false, nil
+	case err != nil:
+		return false, err
+	}
+	if isOwn := m.Since != 0 && plan.Timeline.Service.Incarnation > m.Since; plan.EndsAt != 0 && (plan.Retired || !isOwn) {
+		return false, nil
+	}
+	code, err := plan.Timeline.Release(ctx, plan.Release)
+	return code.Tenant == m.Code.Tenant, err
 }
 
 // CarryKeysAfter is [Moment.CarryKeys] for a name that had no state at the time.

@@ -33,7 +33,7 @@ type Restorer struct {
 	Vault    *release.Vault
 	Stage    func(id.Tenant) (*founding.Staged, error)
 	// Directory sees to the list of instances in a rebuilt volume. It is Restore of package directory.
-	Directory func(head *volume.View, present catalog.Service) (keys, files []string, _ error)
+	Directory func(head *volume.View, present catalog.Service, at time.Time) (founding.Listing, error)
 	// Succeed has a service go on from a staged volume.
 	Succeed func(context.Context, founding.Succession, func(operator.Progress)) (catalog.Service, error)
 	// Replace stands in for that in mid-upgrade, for a stopped service. It calls replaced once the catalog says so.
@@ -129,9 +129,11 @@ type Moment struct {
 	// Spec is that of Code, but for the service's present safeguards. Sites are those that it allows, if it lists any.
 	Spec  string
 	Sites []id.Site
-	// Keys are those that had an instance. [Moment.Fill] sets them.
-	Keys []string
+	// Listing is set by [Moment.Fill].
+	founding.Listing
 
+	// asked is the time by which the moment was chosen.
+	asked time.Time
 	// latest is the last release that the name's service is known to have run.
 	latest archive.Release
 	// keysThrough is no earlier than the version of the running service whose keys were carried.
@@ -206,11 +208,10 @@ func (m *Moment) Fill(
 	if err := systemfile.RemoveAll(s.Head); err != nil {
 		return nil, err
 	}
-	var others []string
-	if m.Keys, others, err = m.Directory(s.Head, m.Record); err != nil {
+	if m.Listing, err = m.Directory(s.Head, m.Record, m.asked); err != nil {
 		return nil, err
 	}
-	return history, ledger.Rebase(s.Head, others...)
+	return history, ledger.Rebase(s.Head, m.Files...)
 }
 
 // Meter returns a function that counts bytes as the progress of a phase.

@@ -1,35 +1,89 @@
 package directory
 
-import (
-	"fmt"
+// A service that was gone comes back with an empty directory, and its instances follow one by one. That state is
+// archived like any other. So the volume says which keys are to come, for a later restore to a time in between.
 
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// Restore returns the keys that have a ready instance in a rebuilt volume's directory. It then removes the directory,
-// unless it is that of the name's present service: one that is deployed anew has none of those instances.
-// files names what it leaves in the volume's hidden root.
-func Restore(head *volume.View, present catalog.Service) (keys, files []string, _ error) {
+// owedName is in the folder of no incarnation, which version 3 takes for an empty directory.
+const owedName = "owed"
+
+// Restore reads the directory in a volume that has been rebuilt for a time. It then removes the directory, unless it is
+// that of the name's present service: one that is deployed anew has none of those instances.
+func Restore(head *volume.View, present catalog.Service, at time.Time) (founding.Listing, error) {
+	debts, l := table{view: head}, founding.Listing{Owed: map[string]time.Time{}}
+	stored, err := debts.read(owedName)
+	if err == nil && stored != nil {
+		err = json.Unmarshal(stored, &l.Owed)
+	}
+	if err != nil {
+		return l, err
+	}
+	var folders []volume.Entry
 	entries, err := head.ReadDir(volume.SystemInode, "", 0)
 	for _, entry := range entries {
 		t := table{view: head}
 		if _, other := fmt.Sscanf(entry.Name, folderPrefix+"%d", &t.parent.DeployedAs); other != nil || err != nil {
 			continue
 		}
-		err = t.scan(func(found row) error {
-			if found.state == catalog.Ready {
-				keys = append(keys, found.key)
-			}
-			return nil
-		})
-		if t.parent.DeployedAs == present.DeployedAs {
-			files = append(files, entry.Name)
-		} else if err == nil {
-			err = removeFolder(head, entry)
+		if folders = append(folders, entry); entry.Name != debts.folder() {
+			err = t.addTo(&l)
 		}
 	}
-	return keys, files, err
+	for _, folder := range folders {
+		if l.Since == 0 || l.Since == present.DeployedAs {
+			l.Files = append(l.Files, folder.Name)
+		} else if err == nil {
+			err = removeFolder(head, folder)
+		}
+	}
+	if err != nil || present.State == catalog.Ready || len(l.Keys)+len(l.Owed) == 0 {
+		return l, err
+	}
+	all := maps.Clone(l.Owed)
+	for _, key := range l.Keys {
+		all[key] = at
+	}
+	if stored, err = json.Marshal(all); err != nil {
+		return l, err
+	}
+	l.Files = append(l.Files, debts.folder())
+	return l, debts.write(owedName, stored)
+}
+
+// addTo also takes the keys that have had an instance here off those that are owed.
+func (t table) addTo(l *founding.Listing) error {
+	h, err := t.header()
+	if err != nil {
+		return err
+	}
+	if l.Since = t.parent.DeployedAs; !h.Unproven {
+		l.WholeIn = cmp.Or(h.OpenIn.Incarnation, l.Since)
+	}
+	return t.scan(func(found row) error {
+		if found.state == catalog.Ready {
+			l.Keys = append(l.Keys, found.key)
+		}
+		if _, isOwed := l.Owed[found.key]; !isOwed {
+			return nil
+		}
+		record, err := t.decode(found)
+		if len(archive.OwnerOf(record).Served()) > 0 {
+			delete(l.Owed, found.key)
+		}
+		return err
+	})
 }
 
 func removeFolder(head *volume.View, folder volume.Entry) error {
