@@ -72,8 +72,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **Some writes of former members that were restored with their memory [are still erased](bugs/restored-members-writes-were-erased.md).**
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.
-- **The release that adds a second directory cannot be rolled back:** `TestTheReleaseThatAddsASecondDirectoryCanBeRolledBack`. The layout follows from the spec's text, which restores and forks parse again.
-  To try: record the layout in the release and in a backup's manifest, and let one directory stay nested. A reader that missed that record would show the app the wrong tree.
 - **A reaper that the app kills leaves its command to process 1:** `TestNothingOfACommandWhoseReaperIsKilledPassesToTheFirstProcess`. The kernel gives orphans only to a process of their own pid namespace,
   and root in the container can kill any of those. A namespace for each command would hide the app's processes from it.
 - **Zeros that were written before the upgrade from 5eba9b2 are not charged** (`TestRoomThatWasMadeBeforeTheUpgradeCanBeFilled`). At its quota an app can fill only 64 MiB of them, so such a PostgreSQL may not start

@@ -14,8 +14,8 @@ one, and so could a release that owns `/a` before the next one mounts `/a/b`. Th
 path in the volume, when the directory is first named.
 
 A single directory is still the volume's root, so existing volumes and older nodes are unaffected. Adding a second one renames the root's entries
-into a subdirectory, in the trial start's first cut (I12). Going back would leave the other directories no place, so it is refused. Keeping the
-nested layout for a spec with one directory was rejected: the layout would then depend on a service's history, which an import and a restore do not have.
+into a subdirectory, in the trial start's first cut (I12). Going back would leave the other directories no place, so the volume stays nested.
+An import and a restore do not have a service's history, so [the spec's text says so](bugs/a-second-directory-could-not-be-rolled-back.md).
 
 ## One digest
 

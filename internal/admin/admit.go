@@ -53,6 +53,10 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 		return declared, "", errorf(Conflict, "the previous release cannot read `calls_at_start`; "+
 			"deploy this spec after `driftwell upgrade finish`, or without that key and with --force")
 	}
+	if declared.NestedState && !s.Peers.Gate().Allows(version.NestedState) {
+		return declared, "", errorf(Conflict, "the previous release cannot read `nested_state`; "+
+			"deploy this spec after `driftwell upgrade finish`")
+	}
 	if declared.MakesDirectories() && !s.Peers.Gate().Allows(version.MadeDirectories) {
 		return declared, "", errorf(Conflict, "the previous release cannot read `directories`; "+
 			"deploy this spec after `driftwell upgrade finish`, or have the image make them")

@@ -315,6 +315,9 @@ func (r *restoration) chooseSpec() (file specFile, err error) {
 		return file, err
 	}
 	if original, err := spec.Parse("", []byte(r.Spec)); err == nil {
+		if original.NestedState {
+			file.Spec, file.text = file.InVolumeOf(original, file.text)
+		}
 		for _, dir := range original.Directories() {
 			if !slices.Contains(file.Directories(), dir) {
 				return file, usagef("the backup has its data in %s, and %s would not find it there; restore it with those directories, "+

@@ -100,9 +100,23 @@ func (d Directory) String() string {
 	return d.Sidecar + ":" + d.Path
 }
 
-// SingleDirectory reports whether the service's only directory is the app's. That is then the root of its volume.
+// SingleDirectory reports whether the service's only directory is the app's, and is the root of its volume.
 func (s Spec) SingleDirectory() bool {
-	return len(s.State) == 1 && !slices.ContainsFunc(s.Sidecars, func(c Sidecar) bool { return len(c.State) > 0 })
+	hasState := func(c Sidecar) bool { return len(c.State) > 0 }
+	return len(s.State) == 1 && !s.NestedState && !slices.ContainsFunc(s.Sidecars, hasState)
+}
+
+// InVolumeOf returns a spec and its text as they run on the volume of another. A volume that has had several
+// directories stays nested, since it would have no place for the others if one were its root.
+func (s Spec) InVolumeOf(other Spec, text string) (Spec, string) {
+	if !s.SingleDirectory() || other.SingleDirectory() || len(other.Directories()) == 0 {
+		return s, text
+	}
+	s.NestedState, s.Scratch = true, slices.Clone(s.Scratch)
+	for i, below := range s.Scratch {
+		s.Scratch[i] = path.Join(NestedPath("", s.State[0]), below)
+	}
+	return s, WithKeys(text, map[string]any{"nested_state": true})
 }
 
 // Directories returns what is replicated, the app's first.
@@ -151,16 +165,12 @@ func (s Spec) ScratchIn(dir Directory) (inside []string) {
 }
 
 // checkDirectoriesOf returns an error if next would hide data of s from its containers. A single directory
-// may change its path, and keeps its data. A volume with several has no place for the others once one is its root.
+// may change its path, and keeps its data.
 func (s Spec) checkDirectoriesOf(next Spec, forced bool) error {
 	dropped := slices.DeleteFunc(s.Directories(), func(dir Directory) bool {
 		return slices.ContainsFunc(next.Directories(), func(kept Directory) bool { return kept.Sidecar == dir.Sidecar && kept.Path == dir.Path })
 	})
-	switch {
-	case next.SingleDirectory() && !s.SingleDirectory():
-		return fmt.Errorf("%s keeps data in %s, and cannot go back to a single directory in place; keep them in the spec, "+
-			"or export the service, delete it, and deploy it with --import", s.Name, s.Replicated())
-	case len(dropped) > 0 && !next.SingleDirectory() && !forced:
+	if next, _ = next.InVolumeOf(s, ""); len(dropped) > 0 && !next.SingleDirectory() && !forced {
 		return fmt.Errorf("%s keeps data in %s, which no container of the new spec would see; keep that in the spec, or use --force, "+
 			"which leaves the data in the volume for `driftwell export` or a later release", s.Name, describeDirectories(dropped))
 	}

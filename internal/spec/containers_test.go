@@ -96,20 +96,11 @@ func TestAReleaseMayNotHideDataUnlessItIsForced(t *testing.T) {
 		{"state: /a", "state: [/b, /c]", false, true},
 		{"state: /a" + db, db, false, true},
 		{db, strings.Replace(db, "db:", "sql:", 1), false, true},
-		{"state: /a" + db, "state: /a", false, false},
+		{"state: /a" + db, "state: /a", false, true},
 	} {
 		old, next := parse(t, stateless+tc.old), parse(t, stateless+tc.next)
 		if plain, forced := old.CheckSuccessor(next, false), old.CheckSuccessor(next, true); (plain == nil) != tc.plain || (forced == nil) != tc.forced {
 			t.Errorf("from %q to %q: got %v, and with force %v", tc.old, tc.next, plain, forced)
 		}
 	}
-}
-
-func TestTheReleaseThatAddsASecondDirectoryCanBeRolledBack(t *testing.T) {
-	if testkit.KnownBug(t, "cannot go back to a single directory") {
-		return
-	}
-	one, two := spec.Default(), spec.Default()
-	one.State, two.State = spec.Paths{"/data"}, spec.Paths{"/data", "/uploads"}
-	testkit.Check(t, two.CheckSuccessor(one, true))
 }

@@ -130,6 +130,7 @@ func (s *Spec) read(root value, isNew bool) {
 		"idempotency": s.Idempotency.read,
 
 		"calls_at_start":  scalar(&s.CallsAtStart, parseBool),
+		"nested_state":    scalar(&s.NestedState, parseBool),
 		"require_framing": scalar(&s.RequireFraming, parseBool),
 		"proxy_address":   scalar(&s.ProxyAddress, parseProxyAddress),
 	}), "name", "image")

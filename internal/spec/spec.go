@@ -39,6 +39,8 @@ type Spec struct {
 	Forward []Forward `json:"forward,omitempty"`
 	// Sidecars are in the order in which they start.
 	Sidecars []Sidecar `json:"sidecars,omitempty"`
+	// NestedState keeps a lone directory where a volume with several has it. See [Spec.InVolumeOf].
+	NestedState bool `json:"nested_state,omitempty"`
 	// NamesAtEth0 is set for a spec with sidecars as it is deployed. No spec's text has it. A release that is older
 	// goes on with names that lead to the loopback, where its servers may listen alone.
 	NamesAtEth0 bool `json:"names_at_eth0,omitempty"`

@@ -38,6 +38,8 @@ var (
 	NamesAtEth0 = Feature{since: 4}
 	// OwedClearings lets a holder of queued writes store the clearings that it has yet to pass on.
 	OwedClearings = Feature{since: 4}
+	// NestedState is the spec's `nested_state`.
+	NestedState = Feature{since: 4}
 	// ReservedInstances lets a pending release reserve its `instances.max` and its keys' hosts in the catalog.
 	ReservedInstances = Feature{since: 4}
 	// SavedPromotions has a census tell an instance's members that it is ready, before the directory says so.

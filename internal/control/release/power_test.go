@@ -123,3 +123,25 @@ func TestAForcedSecretForcesNoOtherCodeOnAnInstance(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReleaseThatAddsASecondDirectoryCanBeRolledBack(t *testing.T) {
+	const scratch = "scratch: [cache]\n"
+	b, number := begin(t, release.Found(deployText("1", scratch), now),
+		deployText("2", scratch+"sidecars: {db: {image: a, state: /db}}"))
+	b, back := b.Promote(number), deployText("3", scratch)
+	_, _, err := b.Begin(back, now)
+	expectRefusal(t, err, "use --force")
+	back.Forced = true
+	where := b.Current().Spec.Directories()[0]
+	b, number = begin(t, b, back)
+	b = b.Promote(number)
+	if got := b.Current().Spec.Directories(); len(got) != 1 || got[0] != where {
+		t.Errorf("the app is given %#v, and its data is in %#v", got, where)
+	}
+	if restored := testkit.Must(spec.Parse("", []byte(b.Current().Source))); !restored.Equal(b.Current().Spec) {
+		t.Errorf("a restore would run %+v, want %+v", restored, b.Current().Spec)
+	}
+	if _, again := begin(t, b, deployText("4", scratch)); again != number {
+		t.Errorf("the same spec made release %d", again)
+	}
+}

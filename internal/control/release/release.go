@@ -374,6 +374,7 @@ func (r Request) after(current Release) (Release, error) {
 		Request: r.ID, State: Pending, Reason: r.Reason, Code: *cmp.Or(r.Code, &current.Code),
 		Secrets: map[string][]byte{}, Unrehearsed: r.Unrehearsed, Forced: r.Forced,
 	}
+	next.Spec, next.Source = next.Spec.InVolumeOf(current.Spec, next.Source)
 	if r.Alone && r.Power == Restart && current.Spec.Stopped {
 		return next, Refusef("%s is stopped; `driftwell start %[1]s` starts all its instances", current.Spec.Name)
 	} else if r.Alone {

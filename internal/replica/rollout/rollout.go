@@ -135,6 +135,10 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 	if err != nil || len(intended) == len(history) {
 		return next, err
 	}
+	if next.Spec.NestedState && !r.cfg.Sandbox.Peers.Gate().Allows(version.NestedState) {
+		return next, release.Refusef("%s cannot go back to a single directory before `driftwell upgrade finish`; "+
+			"keep %s in the spec", next.Spec.Name, history.Current().Spec.Replicated())
+	}
 	// A release that allows other sites may be just what the group needs in order to grow. Any other waits for that.
 	addsSites := history.Current().Spec.IsWidenedBy(next.Spec)
 	if thin := r.cfg.CheckSpread(); thin != nil && !addsSites {
