@@ -280,7 +280,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - By reading: for a time before `upgrade finish`, a refused restore can offer a follower's late date as a proven one.
 - Seen once: closed calls use up all 512 places of `uses` if the callee never closes. By reading, the relay's keep-alive probes free each after about 75 s.
 - A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
-- By reading: a recovered instance that lost only its own restart may refuse the service's release. A sidecar that needs the network may fail a rehearsal.
+- By reading: a sidecar that needs the network may fail a rehearsal.
 - By reading: `rollback --to` can exit 0 and change nothing, if only the default of `proxy_address` differs.
 - By reading: `tenant create --reopen` may lose its option before any node is upgraded.
 - By reading: a restore or a recovery drops [the marks of a failed trial start's files](bugs/a-refused-release-passed-when-repeated.md).

@@ -145,3 +145,16 @@ func TestTheReleaseThatAddsASecondDirectoryCanBeRolledBack(t *testing.T) {
 		t.Errorf("the same spec made release %d", again)
 	}
 }
+
+func TestARecoveredInstanceThatLostOnlyItsRestartIsOnItsServicesRelease(t *testing.T) {
+	b := release.Found(deploy("1", "a"), now)
+	service := b.Current()
+	recovered := b.Recover("recover", 2, service.Spec, now).KeepingOrigin(b)
+	if _, _, err := recovered.Begin(release.Inherit(service), now); err != nil || recovered.Current().Origin() != "1" {
+		t.Errorf("its origin is %q, and the service's release gets %v", recovered.Current().Origin(), err)
+	}
+	service.Spec.Stopped = true
+	if b.Recover("recover", 2, service.Spec, now).KeepingOrigin(b).Current().Origin() == "1" {
+		t.Error("a stopped instance passes for one on a release that runs")
+	}
+}

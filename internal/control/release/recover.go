@@ -59,3 +59,13 @@ func (b History) Replacing(other History, published spec.Spec) History {
 	}
 	return b
 }
+
+// KeepingOrigin is for an instance's history that [History.Recover] has just made of another. If the instance runs just
+// what it ran then, it is still on that release of its service, which would otherwise ask for it again in vain.
+func (b History) KeepingOrigin(before History) History {
+	b = slices.Clone(b)
+	if recovered, old := &b[len(b)-1], before.Current(); recovered.runsAs(old) {
+		recovered.Repeats = old.Origin()
+	}
+	return b
+}

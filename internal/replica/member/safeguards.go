@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -28,7 +29,11 @@ func (m *Member) keepSafeguards(v *volume.Volume, recorded catalog.Publication) 
 		return err
 	}
 	request := fmt.Sprint("recover-", m.ID.Incarnation)
-	if err := history.Recover(request, recorded.Release, recorded.Spec, time.Now()).Store(head); err != nil {
+	recovered := history.Recover(request, recorded.Release, recorded.Spec, time.Now())
+	if id.IsInstance(m.ID.Name) {
+		recovered = recovered.KeepingOrigin(history)
+	}
+	if err := recovered.Store(head); err != nil {
 		return err
 	}
 	cut, err := head.Seal()
