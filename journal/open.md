@@ -283,7 +283,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - By reading: a sidecar that needs the network may fail a rehearsal.
 - By reading: `rollback --to` can exit 0 and change nothing, if only the default of `proxy_address` differs.
 - By reading: `tenant create --reopen` may lose its option before any node is upgraded.
-- By reading: a restore or a recovery drops [the marks of a failed trial start's files](bugs/a-refused-release-passed-when-repeated.md).
+- By reading: a restore of a backup, which numbers its files anew, drops [the marks of a failed trial start's files](bugs/a-refused-release-passed-when-repeated.md).
 - By reading: more than f dead sites still seal a directory after a lossless restart.
 - By reading: proofs of clean stops that come from consistent snapshots may count as lossless.
 - By reading: a restore after a half-finished `delete` may leave instances retired.

@@ -8,6 +8,6 @@
 
 **Fix.** A system file marks the numbers of the files that such a start makes, and the check does not count them. New code that takes over clears the marks.
 
-**Tests.** `TestOnlyTheFilesOfFailedTrialStartsAreLeftovers`, and the end of `TestATenantsServicesCallEachOtherInPrivate`.
+**Tests.** `TestOnlyTheFilesOfFailedTrialStartsAreLeftovers`, `TestARestoredVolumeStillKnowsTheFilesOfAFailedTrialStart`, and the end of `TestATenantsServicesCallEachOtherInPrivate`.
 
-**Cost.** If a failed release has replaced all the data's files, a right one needs `--force`. Marks begin at `upgrade finish`, and a restore or a recovery drops them.
+**Cost.** If a failed release has replaced all the data's files, a right one needs `--force`. Marks begin at `upgrade finish`, and a restore of a backup drops them, since it numbers the files anew. At first a recovery and a restore from the archive did too.

@@ -205,13 +205,14 @@ func (m *Moment) Fill(
 	if current := history.Current(); current.Number != m.Code.Number || current.ImageDigest != m.Code.ImageDigest {
 		return nil, errors.New("another release was deployed meanwhile; give the command again") // I12
 	}
-	if err := systemfile.RemoveAll(s.Head); err != nil {
+	kept := systemfile.Leftovers // It goes by the numbers of files, which only a backup changes.
+	if err := systemfile.RemoveAll(s.Head, kept); err != nil {
 		return nil, err
 	}
 	if m.Listing, err = m.Directory(s.Head, m.Record, m.asked); err != nil {
 		return nil, err
 	}
-	return history, ledger.Rebase(s.Head, m.Files...)
+	return history, ledger.Rebase(s.Head, append(m.Files, kept.Name())...)
 }
 
 // Meter returns a function that counts bytes as the progress of a phase.

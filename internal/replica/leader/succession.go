@@ -57,14 +57,10 @@ func (l *Leader) startOf(r release.Release) (_ capture.Stats, known bool) {
 	return capture.Stats{}, false
 }
 
-func (l *Leader) leftovers(view *volume.View) statecheck.Leftovers {
-	return statecheck.LoadLeftovers(view, l.cfg.Sandbox.Service)
-}
-
 // markLeftovers must precede each primary's start.
 func (l *Leader) markLeftovers(head *volume.View) {
 	mayLeaveSome := l.onTrial != nil && l.onTrial.Calls && !l.onTrial.Release.HasAppOf(l.cfg.Store.Releases().Current)
-	if err := l.leftovers(head).Mark(head, mayLeaveSome && l.cfg.Gate.Allows(version.MarkedLeftovers)); err != nil {
+	if err := statecheck.LoadLeftovers(head).Mark(head, mayLeaveSome && l.cfg.Gate.Allows(version.MarkedLeftovers)); err != nil {
 		l.cfg.Sandbox.Logger.Warn("the files of a failed release cannot be told from the data", "error", err)
 	}
 }
@@ -73,5 +69,5 @@ func (l *Leader) markLeftovers(head *volume.View) {
 func (l *Leader) WithoutLeftovers(atStart capture.Stats) capture.Stats {
 	view := l.cfg.Store.Volume.View()
 	defer view.Close()
-	return l.leftovers(view).Discount(atStart)
+	return statecheck.LoadLeftovers(view).Discount(atStart)
 }

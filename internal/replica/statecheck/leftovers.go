@@ -6,7 +6,6 @@ package statecheck
 import (
 	"slices"
 
-	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/systemfile"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -16,8 +15,6 @@ const maxMarks = 256
 
 // Leftovers tells which files were made by trial starts that have not taken over.
 type Leftovers struct {
-	// Service is the incarnation for which the numbers hold.
-	Service id.Service `json:"service"`
 	// Marks are the beginnings and ends of those starts, in turn.
 	Marks []volume.Inode `json:"marks,omitempty"`
 	// IsMark says that the stored file's own number is one more.
@@ -25,10 +22,10 @@ type Leftovers struct {
 }
 
 // LoadLeftovers returns those of a view, if any.
-func LoadLeftovers(view *volume.View, service id.Service) (l Leftovers) {
+func LoadLeftovers(view *volume.View) (l Leftovers) {
 	own, err := systemfile.Leftovers.Stat(view)
-	if err != nil || systemfile.Leftovers.Load(view, &l) != nil || l.Service != service {
-		return Leftovers{Service: service}
+	if err != nil || systemfile.Leftovers.Load(view, &l) != nil {
+		return Leftovers{}
 	}
 	if l.IsMark {
 		l.Marks, l.IsMark = append(l.Marks, own.Inode), false

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
-	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
@@ -15,7 +14,7 @@ func TestOnlyTheFilesOfFailedTrialStartsAreLeftovers(t *testing.T) {
 	defer func() { testkit.Check(t, v.Close()) }()
 	head := testkit.Must(v.Head())
 	defer head.Close()
-	load := func() Leftovers { return LoadLeftovers(head, id.Service{Name: "shop"}) }
+	load := func() Leftovers { return LoadLeftovers(head) }
 	start := func(name string, onTrial bool) volume.Inode {
 		testkit.Check(t, load().Mark(head, onTrial))
 		return testkit.Must(head.Create(volume.RootInode, name, volume.NewFile{Mode: 0o600}, 0)).Inode

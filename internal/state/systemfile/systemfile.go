@@ -5,12 +5,13 @@ package systemfile
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
-// File is a name under [volume.SystemInode]. Each belongs to one incarnation, and a restore drops it.
+// File is a name under [volume.SystemInode]. A restore of a backup drops each.
 type File struct{ name string }
 
 // All are declared here, so that [RemoveAll] can miss none. A restore refuses a file that it does not know.
@@ -28,13 +29,18 @@ func declare(name string) File {
 	return File{name}
 }
 
-// RemoveAll takes every File out of a view.
-func RemoveAll(view *volume.View) (err error) {
+// RemoveAll takes every File out of a view, except those that are kept.
+func RemoveAll(view *volume.View, kept ...File) (err error) {
 	for _, f := range all {
-		err = errors.Join(err, f.Remove(view))
+		if err = errors.Join(err, unlink(view, f.draft())); !slices.Contains(kept, f) {
+			err = errors.Join(err, unlink(view, f.name))
+		}
 	}
 	return err
 }
+
+// Name returns the one that it has in the hidden root.
+func (f File) Name() string { return f.name }
 
 // Stat fails with [syscall.ENOENT] if there is no such file.
 func (f File) Stat(view *volume.View) (volume.Attr, error) {
