@@ -701,6 +701,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [After all members restart, a copy on an old disk answers before it has caught up](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)
 - [A refused release passed when its deploy was repeated](a-refused-release-passed-when-repeated.md)
+- [A looping script held off sleep for an hour](a-looping-script-held-off-sleep.md)
 - [A recovered instance refused the release that it ran](a-recovered-instance-refused-its-own-release.md)
 - [The release that added a second directory could not be rolled back](a-second-directory-could-not-be-rolled-back.md)
 - [A restore that was begun afresh left out all instances](a-repeated-restore-left-out-all-instances.md)

@@ -4,6 +4,9 @@ package app
 // timers is that it keeps up a rate of use, or that it is a program of its own. See journal/stopping.md.
 
 import (
+	"fmt"
+	"os"
+	"path"
 	"slices"
 	"time"
 
@@ -35,7 +38,7 @@ type work struct {
 	cpus float64
 	// servers are the processes that were there when the app became healthy.
 	servers []int
-	// loops are those of them that were running pauseProgram.
+	// loops are those of them that are shells, or were running pauseProgram.
 	loops []int
 
 	sampledAt time.Time
@@ -53,14 +56,25 @@ type work struct {
 func (a *App) beginWork() {
 	a.work = work{cpus: workingCPUs, sampledAt: time.Now(), used: a.Usage()}
 	a.work.servers, _ = a.Pids() // Without them, sleep comes later.
-	for _, p := range a.Programs() {
-		if p.Name == pauseProgram {
-			a.work.loops = append(a.work.loops, p.Parent)
-		}
-	}
+	a.work.loops = loopsAmong(a.work.servers, a.Programs())
 	if limit := a.spec.Resources.CPUs; limit > 0 {
 		a.work.cpus = min(workingCPUs, limit/2)
 	}
+}
+
+func loopsAmong(servers []int, running []container.Program) (loops []int) {
+	for _, pid := range servers {
+		program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)) // It may have ended.
+		if slices.Contains([]string{"sh", "ash", "dash", "bash", "busybox"}, path.Base(program)) {
+			loops = append(loops, pid)
+		}
+	}
+	for _, p := range running {
+		if p.Name == pauseProgram {
+			loops = append(loops, p.Parent)
+		}
+	}
+	return loops
 }
 
 // Working reports whether sleep would cut a job short. One goroutine must call it about once a second while the app

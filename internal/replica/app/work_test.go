@@ -1,10 +1,14 @@
 package app
 
 import (
+	"os"
+	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/container"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 type listed struct {
@@ -65,5 +69,16 @@ func TestSleepWaitsForJobsAndNotForTimers(t *testing.T) {
 				break
 			}
 		}
+	}
+}
+
+func TestAScriptCountsAsALoopThoughItIsBetweenTwoPauses(t *testing.T) {
+	script := exec.CommandContext(t.Context(), "sh", "-c", "echo; while read -r line; do sleep 1; done")
+	input, output := testkit.Must(script.StdinPipe()), testkit.Must(script.StdoutPipe())
+	testkit.Check(t, script.Start())
+	defer func() { _, _ = input.Close(), script.Wait() }()
+	testkit.Must(output.Read(make([]byte, 1)))
+	if got := loopsAmong([]int{os.Getpid(), script.Process.Pid}, nil); !slices.Equal(got, []int{script.Process.Pid}) {
+		t.Errorf("the loops are %v, want only the shell, %d", got, script.Process.Pid)
 	}
 }
