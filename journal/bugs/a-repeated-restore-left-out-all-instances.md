@@ -12,4 +12,4 @@ have had no instance since. If the moment's directory was waiting for a census, 
 
 **Cost.** About 50 bytes a key in the directory's volume, in a folder that version 3 takes for an empty directory.
 
-**Tests.** `TestAnUnfinishedRestoreOwesItsKeysToTheNext`.
+**Tests.** `TestAnUnfinishedRestoreOwesItsKeysToTheNext`, `TestTheArchiveTellsOfAnInstanceThatACensusHadYetToFind`.
