@@ -59,3 +59,20 @@ func TestAnOlderReleasesNamesLeaveTheLoopbackAtTheUpgrade(t *testing.T) {
 		t.Error("the app's name still leads to the loopback")
 	}
 }
+
+func TestARollbackThatCannotBringBackAnOldDefaultSaysSo(t *testing.T) {
+	t.Parallel()
+	f := fixtureOf(t, admintest.NewAt(t, version.Newest, "a", "b", "c"))
+	rollBack := func() error {
+		_, err := f.client.RollBack(t.Context(), "shop", admin.Rollback{To: 1}, func(operator.Progress) {})
+		return err
+	}
+	deploy := func(text string) { _, err := f.deploy(t.Context(), text, "", nil); check(t, err) }
+	deploy(shop + "proxy_address: private\n")
+	deploy(shop)
+	f.Host.Edit(func(s *admintest.State) { s.History[0].Source = shop }) // as if that had been the default
+	wantError(t, rollBack(), admin.Conflict, "nothing was rolled back")
+	deploy(shop + "env: {CODE: bad}\n")
+	check(t, rollBack())
+	check(t, rollBack())
+}

@@ -34,6 +34,7 @@ type Instances interface {
 	Standing(ctx context.Context, service string) (status.Standing, error)
 	AcceptLoss(ctx context.Context, service string) error
 	Close(ctx context.Context, service string) error
+	IsClosed(ctx context.Context, service string) bool
 	MarkEmptied(ctx context.Context, service string) error
 	Status(context.Context, catalog.Service) status.Instances
 	CreateInTurn(ctx context.Context, name string) (_ catalog.Service, made bool, _ error)

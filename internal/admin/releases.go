@@ -131,8 +131,11 @@ func (s *Server) rollBack(r *http.Request, progress func(operator.Progress)) (De
 		return Deployed{}, err
 	}
 	code.Spec.NamesAtEth0 = target.Spec.NamesAtEth0 // No spec's text can ask for the names that the target had.
-	deployed, err := s.roll(r.Context(), service, request.Rollout, release.Request{Reason: fmt.Sprintf("rollback to %d", target.Number), Code: code}, progress)
-	if err == nil && request.To == 0 && deployed.Release == cmp.Or(request.From, history.Current().Number) {
+	reason := fmt.Sprintf("rollback to %d", target.Number)
+	deployed, err := s.roll(r.Context(), service, request.Rollout, release.Request{Reason: reason, Code: code}, progress)
+	// A default may have changed since the target ran. A repeat of a rollback that has succeeded is no such case.
+	isOtherCode := request.To == 0 || !target.Equal(history.Current().Code) && history.SinceChange()[0].Reason != reason
+	if err == nil && isOtherCode && deployed.Release == cmp.Or(request.From, history.Current().Number) {
 		return Deployed{}, errorf(Conflict, "nothing was rolled back, since release %d would now run just as release %d "+
 			"does; choose another from `driftwell releases %s` with --to", target.Number, deployed.Release, service.ID.Name)
 	}

@@ -163,6 +163,9 @@ func (x *restoration) check(ctx context.Context) (err error) {
 	case hasInstances(m.Record) != toDirectory:
 		return errorf(Conflict, "%s cannot gain or lose `instances` in place, and at that time the name was of a "+
 			"service of the other kind; delete it first, or restore the data under another name", m.Name)
+	case toDirectory && m.Answers() && x.Instances.IsClosed(ctx, m.Name):
+		return errorf(Conflict, "a delete has begun to stop the instances of %s, and this would not start them; finish "+
+			"it with `driftwell delete %[1]s`, and a restore then brings them all back", m.Name)
 	case !m.Answers() && !m.IsStranded && !x.Force:
 		return errNotStopped(m.Name, m.Silence)
 	}

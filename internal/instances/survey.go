@@ -74,6 +74,12 @@ func (s *Service) Page(ctx context.Context, parent string, from int) (records []
 	return page.Records, page.Next % directory.Buckets, err
 }
 
+// IsClosed reports whether a service's directory answers that a deletion has begun to stop its instances.
+func (s *Service) IsClosed(ctx context.Context, parent string) bool {
+	page, err := s.List(ctx, parent, directory.Buckets)
+	return err == nil && page.Closed
+}
+
 // AllReady returns every instance of a service that may have taken a write, or fails. It returns none once a
 // deletion has stopped them all.
 func (s *Service) AllReady(ctx context.Context, parent string) (ready []catalog.Service, _ error) {

@@ -129,3 +129,22 @@ func TestADeletionThatIsInterruptedMissesNoKeyAndCanBeFinished(t *testing.T) {
 		}
 	})
 }
+
+func TestADirectoryTellsOfADeletionThatHasNotFinished(t *testing.T) {
+	onKeys(t, 3, func(t *testing.T, k *keyed) {
+		b := k.machines[1]
+		expect := func(want bool) {
+			if t.Helper(); b.instances.IsClosed(t.Context(), serviceName) != want {
+				t.Errorf("closed is not %v", want)
+			}
+		}
+		k.mustWrite(b, "ada")
+		expect(false)
+		if k.stopForDeletion(b, func(catalog.Service) error { return errors.New("its node has stopped") }) == nil {
+			t.Fatal("the deletion went on")
+		}
+		expect(true)
+		k.insist("the deletion", func() error { return k.stopForDeletion(b, unhindered) })
+		expect(true)
+	})
+}

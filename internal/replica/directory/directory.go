@@ -270,7 +270,8 @@ type Page struct {
 	Next int
 	// Complete says that every instance of the page's keys which can take a write is listed as ready.
 	Complete bool
-	// Emptied says that a deletion has stopped them all.
+	// Closed says that a deletion has begun to stop them, and Emptied that it has stopped them all.
+	Closed  bool `json:",omitempty"`
 	Emptied bool `json:",omitempty"`
 }
 
@@ -288,7 +289,7 @@ func (d *Directory) List(ctx context.Context, from int) (page Page, err error) {
 		if err != nil {
 			return err
 		}
-		page.Complete, page.Emptied = !d.isSealed(h) || d.isEmptied(h), d.isEmptied(h)
+		page.Complete, page.Closed, page.Emptied = !d.isSealed(h) || d.isEmptied(h), d.isClosed(h), d.isEmptied(h)
 		for page.Next = max(from, 0); page.Next < Buckets && len(page.Records) < pageRecords; page.Next++ {
 			rows, err := t.rows(page.Next)
 			for _, r := range rows {
