@@ -281,19 +281,15 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - Seen once: closed calls use up all 512 places of `uses` if the callee never closes. By reading, the relay's keep-alive probes free each after about 75 s.
 - A response that 60fc4d91 saved still goes to a caller with another `X-Auth-Token` after the upgrade, until it expires.
 - By reading: a sidecar that needs the network may fail a rehearsal.
-- By reading: `rollback --to` can exit 0 and change nothing, if only the default of `proxy_address` differs.
 - By reading: `tenant create --reopen` may lose its option before any node is upgraded.
 - By reading: a restore of a backup, which numbers its files anew, drops [the marks of a failed trial start's files](bugs/a-refused-release-passed-when-repeated.md).
 - By reading: more than f dead sites still seal a directory after a lossless restart.
 - By reading: proofs of clean stops that come from consistent snapshots may count as lossless.
-- By reading: a restore after a half-finished `delete` may leave instances retired.
 - By reading: a slow store may leave [the end of a replaced state unarchived](bugs/an-outage-in-mid-restore-leaves-a-gap.md), since the last flush gets 5 s.
 - Seen once: `restore-finished` vanished from `events` after a power cut.
 - Seen twice: restoring the catalog just after `recover` delayed redundancy by a minute.
 - By reading: a `backup` that repairs an image may kill other apps without their grace.
 - Seen: a gRPC client that pauses for 36 s gets `INTERNAL`.
-- By reading: an open `exec` may keep `eventual` reads stale.
-- By reading: a job that holds its lock as the app becomes healthy counts as lifelong.
 - Not tried: CORS preflights with a key in a header, a TLS port's `host` as the browsers' home, a witness's disk beside a backup that is only slow, and partial copies during a deploy.
 
 ## Code and tests

@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/member"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // running counts the members of each instance that have begun a run.
@@ -61,5 +62,27 @@ func TestInstancesRejoinInTurnAfterAllNodesRestart(t *testing.T) {
 			return nil
 		})
 		k.readEverywhere(wanted)
+	})
+}
+
+func TestInstancesRejoinInTurnAfterOneNodeRestarts(t *testing.T) {
+	if testkit.KnownBug(t, "members began to rejoin at once") {
+		return
+	}
+	const keys = 5 * member.MostRejoining
+	onKeys(t, 3, func(t *testing.T, k *keyed) {
+		for i := range keys {
+			k.mustWrite(k.machines[0], fmt.Sprint("k", i))
+		}
+		lone := k.machines[2]
+		k.crashTogether(lone)
+		for running, began := 0, time.Now(); running < keys; time.Sleep(time.Millisecond) {
+			before := running
+			if running = len(lone.host.Stats()); running-before > member.MostRejoining+1 { // and the directory
+				t.Fatalf("%d members began to rejoin at once", running-before)
+			} else if time.Since(began) > time.Minute {
+				t.Fatalf("only %d members have rejoined", running)
+			}
+		}
 	})
 }

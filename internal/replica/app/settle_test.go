@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestNewSidecarsAreOnProbationAndNoFailoverWaitsForThat(t *testing.T) {
@@ -32,5 +33,16 @@ func TestAnAppServesBetweenTheCrashesOfASidecarThatNeverSettles(t *testing.T) {
 	}
 	if exits.noteFailedStart(); crashTwice() != 0 {
 		t.Error("starts go on waiting for longer than the sidecar ever lasts")
+	}
+}
+
+func TestASidecarThatFirstCrashesAfterAMinuteIsNotDeployed(t *testing.T) {
+	if testkit.KnownBug(t, "it is deployed after") {
+		return
+	}
+	a := &App{spec: spec.Default(), untried: true, rehearses: true, replaces: true}
+	a.spec.Sidecars = []spec.Sidecar{{Name: "worker", Run: spec.RunAlways}}
+	if watched := a.proof(0); watched < time.Minute {
+		t.Errorf("it is deployed after %v", watched)
 	}
 }

@@ -92,3 +92,16 @@ func TestLocksHideWorkFromTheSnapshotsOfASpecWithScratch(t *testing.T) {
 		r.expectShown(toNone)
 	})
 }
+
+func TestNoReaderIsShownHalfOfAJobThatHasHeldItsLockSinceTheStart(t *testing.T) {
+	if testkit.KnownBug(t, "the last cut is for snapshots") {
+		return
+	}
+	withLiveReaders(t, "/healthz", func(r *rig) {
+		r.locked.Store(true)
+		r.failOver()
+		<-time.After(2 * slowStart)
+		r.changeUnasked("half")
+		r.expectShown(toNone)
+	})
+}

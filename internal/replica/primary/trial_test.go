@@ -139,3 +139,24 @@ func (r *rig) crashIntoASlowStart() {
 	r.primary.app.current().kill(errors.New("a crash"))
 	<-time.After(time.Second)
 }
+
+func TestAFailedTrialStartThatHasCalledOutLeavesNoWrite(t *testing.T) {
+	if testkit.KnownBug(t, "the old release finds") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.callsOnTrial = true
+		r.failTrial()
+		testkit.Check(r.t, systemfile.Jobs.Store(r.primary.cfg.Head, "half migrated"))
+		ours, apps := net.Pipe()
+		conn := r.primary.HoldCall(appStream{ours})
+		defer func() { _ = conn.Close() }()
+		r.listenTo(conn, apps, func() {}).say("hello")
+		<-r.primary.Done()
+		view, state := r.volume.View(), ""
+		defer view.Close()
+		if systemfile.Jobs.Load(view, &state) == nil {
+			r.t.Errorf("the old release finds %q", state)
+		}
+	})
+}

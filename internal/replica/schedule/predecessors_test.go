@@ -70,3 +70,17 @@ func TestAFastClockAtALostPrimaryRepeatsNoTime(t *testing.T) {
 		s.expect()
 	})
 }
+
+func TestATimeThatFallsInAPowerCutRunsLate(t *testing.T) {
+	if testkit.KnownBug(t, `it ran for \[\], want \[01:00\]`) {
+		return
+	}
+	hourly(t, func(s *service) {
+		s.live(59 * time.Minute)
+		time.Sleep(2 * time.Minute)
+		s.epoch = "on disks that may be old"
+		s.failOver()
+		s.live(time.Minute)
+		s.expect("01:00")
+	})
+}
