@@ -12,5 +12,6 @@ With `calls_at_start`, with `--force`, and in a restart of the same app, each ca
 **Options:** letting permitted calls leave at once would keep the old release's state untouched, and would keep the double charge too. Cutting at each call for every app would break no spec, but a failed migration would then reach the old release unasked.
 
 **Cost:** an app that opens a database through `uses` needs the key, and a deploy that lacks it fails only after `start_timeout`. With the key, the old release can get part of a failed one's writes.
+Nothing tells the writes on which a call rests from the others, so dropping any could bring the double charge back. `TestAFailedTrialStartThatHasCalledOutLeavesNoWrite` is an expected failure.
 
 **Tests:** `TestAFailedTrialStartHasToldNoOtherServiceAnything`, `TestACallThatATrialStartMayMakeWaitsForItsStateToCommit`, `TestAFailedTrialStartNamesTheServicesThatItCalled`.

@@ -11,4 +11,7 @@ could then have the only trace of a key.
 **Fix.** None yet. Opening sooner would let [a used key begin empty](a-used-key-began-empty.md) after snapshots are restored.
 A mark in the catalog would be proof only if it came before each new key, which would then need the catalog.
 
+**Tried.** Opening after any mere restart, if at most f sites are silent and no disk is known to be lost. The test below passed, and in
+`TestADirectoryOnOldDisksIsNotTakenForIntact` a used key answered empty. The running nodes have the same disks in both cases, so no rule of theirs can pass both.
+
 **Tests.** `TestNewKeysAreMadeAfterAPowerCutThatAnotherNodeDoesNotSurvive`, an expected failure.

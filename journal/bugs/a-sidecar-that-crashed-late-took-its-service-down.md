@@ -8,6 +8,6 @@
 
 **Fix:** new code or secrets must stay up for ten seconds in the rehearsal. After a start has waited in vain, the next twenty do not wait, so the app serves between crashes. An automatic rollback was rejected, since the new release may have migrated the data.
 
-**Cost:** such a deploy takes eight seconds longer, while the old release serves. No wait can catch every later crash.
+**Cost:** such a deploy takes eight seconds longer, while the old release serves. No wait can catch every later crash: `TestASidecarThatFirstCrashesAfterAMinuteIsNotDeployed` is an expected failure.
 
 **Test:** `TestNewSidecarsAreOnProbationAndNoFailoverWaitsForThat`, `TestAnAppServesBetweenTheCrashesOfASidecarThatNeverSettles`.

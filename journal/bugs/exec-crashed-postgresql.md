@@ -21,4 +21,7 @@ The image holds no program of ours, so the reaper has to be the process that lib
 
 **Cost.** One more process for each command, with 6 to 8 threads and 7 MB of its own, which count against the container's limits. It has the command's user, and cannot be traced or read. It drops every signal that can be caught. If the container sends it SIGKILL, orphans go to process 1 as before.
 
+**Tried for a killed reaper.** Having the kernel kill the command with its parent (`PR_SET_PDEATHSIG`). Process 1 still got it, as a child that had died of a signal.
+A second reaper would be as easy to kill as the first. `TestNothingOfACommandWhoseReaperIsKilledPassesToTheFirstProcess` is an expected failure.
+
 **Tests.** `TestNothingOfACommandPassesToTheFirstProcess`, `TestACommandGetsNothingOfItsReaper`.

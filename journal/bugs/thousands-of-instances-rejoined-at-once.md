@@ -23,4 +23,8 @@ Which limit was missed most was not traced. On three cores, leaders still added 
 
 **What remains:** turns do nothing for a node that restarts alone, since the leaders elsewhere ask for all its members at once. Nor would they if clients asked for thousands of keys at once.
 
-**Test:** `TestInstancesRejoinInTurnAfterAllNodesRestart`.
+**Tried:** of a group's messages, only a hello started a waiting member. A lone node then took turns. But when a second voter was lost meanwhile,
+the slowest of 79 keys' writes took 1.12 s against 0.24 s, in virtual time. And with thousands, most members would wait past the 10 s after which
+a leader replaces them, which is the churn that turns were made to end. That was not run at such a size, so the change was left out.
+
+**Tests:** `TestInstancesRejoinInTurnAfterAllNodesRestart`, and `TestInstancesRejoinInTurnAfterOneNodeRestarts`, an expected failure.
