@@ -52,7 +52,7 @@ A guest's jobs run in a unit that is not delegated and holds a shell, so every t
 Its first run found [three more bugs](bugs/three-differences-of-older-kernels-and-cgroup-v2.md), and two tests that depended on a large machine. One passed only because the count of socket memory has 1 MiB of slack for each CPU.
 The other needed just over its 30 s to see 100 torn flushes, so guests wait ten times as long for any condition.
 
-The tests under memory pressure are slow on one CPU, where the loop that reclaims competes with the app: up to 460 s each. The slowest made 150 of its 4,000 steps in 53 s, so guests run 1,000.
+The tests under memory pressure are slow on one CPU, where the loop that reclaims competes with the app: up to 460 s each. The slowest made 150 of its 4,000 steps in 53 s. Guests once ran only 1,000, and now run all.
 A wrong guess: that a thread of low priority was holding Go's only processor. With four processors it was still unfinished after 8 minutes.
 
 A dev cluster of three sites passed once on each kernel, and then failed on both when the host was busier: three nodes and three members of the catalog on one emulated CPU lost touch. The guests' tutorial now has two sites, and so one member.

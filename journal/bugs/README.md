@@ -44,7 +44,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A stopped service kept the app that had been started early](a-stopped-service-kept-its-waiting-app.md)
 - [The repair of an image removed it from under its apps](an-image-was-removed-under-its-apps.md)
 - [A killed or refused write stayed in the cache, and reached no copy](a-failed-write-stayed-in-the-cache.md)
-- [One file outside `state` made every backup unrestorable](an-alarm-made-backups-unrestorable.md)
+- [One file outside `state` made every backup unrestorable](a-file-outside-state-made-backups-unrestorable.md)
 - [A killed or failed call moved times that no copy got](a-killed-call-moved-times-that-no-copy-got.md)
 - [One `writev` deadlocked a mount](one-writev-deadlocked-a-mount.md)
 - [A flusher that a debugger held stopped its services](a-held-flusher-stopped-its-services.md)
@@ -695,7 +695,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A full witness stopped writes that had a quorum without it](a-full-witness-stopped-a-quorum.md)
 - [One service's files ended small nodes](one-services-files-ended-small-nodes.md)
 - [Files that were already stored could exhaust a node's memory](stored-files-could-end-a-node.md)
-- [One upload, or a job, filled the replicas' disks](one-upload-filled-the-replicas.md)
+- [One upload, or a job, filled the replicas' disks](one-upload-filled-the-replicas-disks.md)
 - [A witness with a full disk counted towards redundancy](a-full-witness-counted-as-redundancy.md)
 - [A member never truncated the log that had filled its disk](a-member-never-truncated-the-log-that-filled-its-disk.md)
 - [After all members restart, a copy on an old disk answers before it has caught up](an-old-disk-answers-before-it-has-caught-up.md)

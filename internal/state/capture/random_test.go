@@ -284,11 +284,7 @@ func TestRareCallsMatchAPlainDirectoryAtEveryCopy(t *testing.T) {
 				w.restartApp()
 			}
 			var reader *follower
-			steps := 4000
-			if squeezed && testing.Short() { // All would take half an hour on one emulated CPU.
-				steps = 1000
-			}
-			for step := range steps {
+			for step := range 4000 {
 				switch n := r.IntN(1000); {
 				case step%1000 == 0:
 					w.failOver()
