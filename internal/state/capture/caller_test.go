@@ -6,7 +6,6 @@ import (
 	"os"
 	"runtime"
 	"testing"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -40,6 +39,13 @@ func runEvicter() error {
 func TestALookAtTheAppsMemoryCanWaitForTheMount(t *testing.T) {
 	t.Parallel()
 	p := startPrimary(t, newVolume(t, volume.Options{QuotaBytes: 1 << 30}), Options{})
-	defer time.AfterFunc(patience, func() { _ = p.Close() }).Stop() // Nothing else ends a deadlock.
-	check(t, child("evicter", p.Dir()).Run())
+	ended := make(chan error, 1)
+	go func() { ended <- child("evicter", p.Dir()).Run() }()
+	defer func() {
+		if t.Failed() {
+			_ = p.Close() // Nothing else ends a deadlock.
+		}
+	}()
+	eventually(t, "the app has saved its files", func() bool { return len(ended) > 0 })
+	check(t, <-ended)
 }

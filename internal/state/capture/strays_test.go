@@ -147,7 +147,7 @@ func TestNothingThatTheAppReadsAfterARefusedWriteVanishes(t *testing.T) {
 		t.Run("direct", func(t *testing.T) {
 			p := startWithSetIDFile(t, opts, 0o644, 1)
 			p.must(call{Op: "ftruncate", Len: 5 << 20}, call{Op: "open", Slot: 1, Path: "f", Flags: os.O_RDWR | unix.O_DIRECT})
-			p.try(call{Op: "writeMany", Slot: 1, Len: 256 << 10, Flags: 16, Seed: 2})
+			p.try(call{Op: "writeMany", Slot: 1, Len: 256 << 10, Flags: 9, Seed: 2})
 			p.expectToKeepWhatWasRead(5 << 20)
 		})
 	})
