@@ -22,6 +22,7 @@
 // LINES=PORT also serves [store.serveLines] there.
 // SYNC lists some of [chain.SyncMeans], which take turns before a change is shown.
 // ATTRIBUTE=1 keeps the count in an extended attribute.
+// KEEP_OPEN=1 opens the log only once, as a database does. No other write passes through the write log.
 package main
 
 import (
@@ -38,6 +39,7 @@ import (
 	"os/signal"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -88,6 +90,10 @@ func serve(port string) error {
 	s := &store{dir: "/data", release: release, locks: os.Getenv("LOCKS") != "", split: os.Getenv("SPLIT") != "", means: means[:1]}
 	if os.Getenv("MEANS") != "" {
 		s.means = means
+	}
+	if os.Getenv("KEEP_OPEN") != "" {
+		open := sync.OnceValue(func() *os.File { return must(os.OpenFile(s.path("log"), os.O_WRONLY, 0)) })
+		s.means = []func(string, int64, []byte){func(_ string, end int64, entry []byte) { must(open().WriteAt(entry, end)) }}
 	}
 	s.syncs, s.countsInAttribute = strings.Fields(os.Getenv("SYNC")), os.Getenv("ATTRIBUTE") != ""
 	if os.Getenv("SLOW_START") != "" {

@@ -144,6 +144,7 @@ type Claim struct {
 
 // Record is a whole run.
 type Record struct {
+	Began              time.Time
 	Staleness, KeyLife time.Duration // as in the spec
 	// CookiesIgnored is set if the spec says that the clients' cookies do not tell callers apart.
 	CookiesIgnored bool
@@ -166,7 +167,7 @@ type Record struct {
 	JobsSaved, JobsPrinted []chain.JobMark `json:",omitempty"`
 	// JobsSucceeded has the times of the runs of which `driftwell jobs` said so.
 	JobsSucceeded []time.Time `json:",omitempty"`
-	// Instances has a record for each key of a second service. The rules judge each by itself.
+	// Instances has a record for each key of a second service, or for that service. The rules judge each by itself.
 	Instances map[string]*Record `json:",omitempty"`
 }
 
@@ -186,12 +187,16 @@ type Recorder struct {
 
 // NewRecorder starts the run's clock.
 func NewRecorder() *Recorder {
-	return &Recorder{began: time.Now(), record: Record{Instances: map[string]*Record{}}}
+	now := time.Now()
+	return &Recorder{began: now, record: Record{Began: now, Instances: map[string]*Record{}}}
 }
+
+// Beside returns another recorder on the same clock.
+func (r *Recorder) Beside() *Recorder { return &Recorder{began: r.began} }
 
 // Instance returns the recorder of a new key, on the same clock.
 func (r *Recorder) Instance(key string) *Recorder {
-	instance := &Recorder{began: r.began}
+	instance := r.Beside()
 	r.With(func(whole *Record) {
 		instance.record = Record{Staleness: whole.Staleness, KeyLife: whole.KeyLife, OfInstance: true}
 		whole.Instances[key] = &instance.record

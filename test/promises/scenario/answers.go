@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
-	"github.com/driftwell/driftwell/test/promises/cluster"
 	"github.com/driftwell/driftwell/test/promises/load"
 	"github.com/driftwell/driftwell/test/promises/record"
 	"github.com/driftwell/driftwell/test/promises/wallclock"
@@ -25,7 +24,6 @@ var (
 	ownAnswer     = Promise{"with no fault, each request gets the status that the app gave it", 74}
 	looksCut      = Promise{"a stream that a move cuts short does not look whole", 75}
 	slowIsAlone   = Promise{"a slow client loses its own stream, and holds up no other", 41}
-	levelBinds    = Promise{"a raised level is served once its deploy has succeeded", 22}
 	clocksAreMoot = Promise{"the service goes on while wall clocks are wrong", 23}
 	ownChange     = Promise{"a reader that has changed a file does not answer", 20}
 	asSent        = Promise{"the app gets the request's headers, its key and the client's true address", 81}
@@ -105,18 +103,19 @@ func raisedLevel(s *Stage) {
 	s.Murmur()
 	s.Wait(2 * time.Second)
 	backup := s.Members().Voters("backup")[:1]
-	s.Cut(backup, append(s.Others(backup...), cluster.Catalog))
 	s.Service.Level = record.Linearizable
-	for range 2 {
-		if s.Deploy() != nil {
-			continue
-		}
+	read := func() {
 		for range 5 {
 			s.NewClient(backup...).ReadPath(record.Linearizable, "/read/default")
 		}
 	}
+	s.bind(func() { s.cutOff(backup...) }, backup, func() error {
+		if s.Deploy() == nil {
+			read()
+		}
+		return s.Deploy()
+	}, read)
 	s.Recover()
-	s.Await(levelBinds, recoveryBound, s.Deploy)
 	s.Play(4, 20*ms, func(_ context.Context, c *load.Client) { c.ReadPath(record.Linearizable, "/read/default") })
 	s.Wait(2 * time.Second)
 	s.Isolate(s.Members().Voters("backup")[:1])

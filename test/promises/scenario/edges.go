@@ -190,15 +190,21 @@ func hostMoved(s *Stage) {
 	const host = "shop.example"
 	s.rest()
 	backup := s.Members().Voters("backup")[:1]
-	s.Cut([]string{"d-1"}, []string{cluster.Catalog})
-	s.Cut(backup, append(s.Others(backup...), cluster.Catalog))
 	s.Service.More = map[string]any{"hosts": []string{"old.example"}}
-	if s.Deploy() == nil && s.Operate("deploy", s.specFile(map[string]any{"name": "heir", "hosts": []string{host}}), "--primary", "a") == nil {
+	s.bind(func() {
+		s.Cut([]string{"d-1"}, []string{cluster.Catalog})
+		s.cutOff(backup...)
+	}, backup, func() error {
+		if err := s.Deploy(); err != nil {
+			return err
+		}
+		return s.Operate("deploy", s.specFile(map[string]any{"name": "heir", "hosts": []string{host}}), "--primary", "a")
+	}, func() {
 		for _, node := range append(backup, "d-1") {
 			a := s.askOf(host, "GET", "/read/eventual", "", node)
 			s.Claim(hostMoves, !a.FromApp() || strings.Contains(a.Body, chain.Origin), "(%v) is from the service that gave the host up", a)
 		}
-	}
+	})
 	s.Heal()
 	s.resume()
 }

@@ -89,6 +89,9 @@ func (s *Stage) Cut(nodes, from []string, flags ...string) {
 	}
 }
 
+// cutOff leaves nodes in touch only with each other.
+func (s *Stage) cutOff(nodes ...string) { s.Cut(nodes, append(s.Others(nodes...), cluster.Catalog)) }
+
 func (s *Stage) mendLinks() { s.Must(s.Dev("heal")) }
 
 // Heal undoes every fault, the latest first.

@@ -35,3 +35,14 @@ func (s *Stage) metric(node, name string) (sum float64) {
 	}
 	return sum
 }
+
+// countEvents counts a service's events of one kind in the nodes' logs, which outlast their restarts.
+func (s *Stage) countEvents(kind, service string) (count int) {
+	event := regexp.MustCompile("event=" + kind + " service=" + service + `\b`)
+	for _, node := range s.Nodes {
+		log, err := os.ReadFile(node.Log)
+		s.Must(err)
+		count += len(event.FindAll(log, -1))
+	}
+	return count
+}

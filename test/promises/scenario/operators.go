@@ -247,11 +247,14 @@ func nameReused(s *Stage) {
 		}
 		return nil
 	}))
-	s.Cut(backup, append(s.Others(backup...), cluster.Catalog))
-	if s.Operate("delete", name, "--yes", "--force") == nil && s.Operate("deploy", s.specFile(map[string]any{"name": name}), "--primary", "a") == nil {
+	s.cutOff(backup...)
+	s.Must(s.Operate("delete", name, "--yes", "--force"))
+	s.bind(func() { s.cutOff(backup...) }, backup, func() error {
+		return s.Operate("deploy", s.specFile(map[string]any{"name": name}), "--primary", "a")
+	}, func() {
 		a := s.askOf(name, "GET", "/read/eventual", "", backup...)
 		s.Claim(deletedIsSilent, !a.FromApp() || strings.Contains(a.Body, chain.Origin), "(%v) %s", a, a.Body)
-	}
+	})
 	s.Recover()
 	s.Await(deletedIsSilent, recoveryBound, func() error {
 		if a := s.askOf(name, "GET", "/read/eventual", "", backup...); !strings.Contains(a.Body, chain.Origin) {

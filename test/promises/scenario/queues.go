@@ -214,7 +214,7 @@ func queueClocks(s *Stage) {
 }
 
 func (s *Stage) cutOffHolders() {
-	s.Cut(holders, append(s.Others(holders...), cluster.Catalog))
+	s.cutOff(holders...)
 	s.Await(holdersAccept, failoverBound, func() error {
 		if a := s.sendQueued(holders...); !a.Queued {
 			return fmt.Errorf("%v", a)

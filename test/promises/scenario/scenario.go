@@ -24,6 +24,8 @@ type Scenario struct {
 	NodesAtSite int
 	// Topology is added to that of the cluster.
 	Topology map[string]any
+	// NodeEnv is added to the nodes' environment.
+	NodeEnv []string
 	// Play starts the clients and strikes the faults. The service has been deployed, with its
 	// primary at a. Afterwards every fault is healed, and the service must recover.
 	Play func(*Stage)
@@ -118,7 +120,8 @@ func Run(ctx context.Context, scenario Scenario, setting Setting) (result *recor
 			return result, err
 		}
 	}
-	s.Cluster, err = cluster.Up(program, setting.Dir, scenario.Nodes, max(1, scenario.NodesAtSite), scenario.Topology)
+	s.Cluster, err = cluster.Up(program, setting.Dir, scenario.Nodes, max(1, scenario.NodesAtSite),
+		scenario.Topology, scenario.NodeEnv)
 	defer func() { err = errors.Join(err, s.Down()) }()
 	if err != nil {
 		return result, err

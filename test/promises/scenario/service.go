@@ -118,6 +118,11 @@ func (s *Stage) operate(release int, args ...string) error {
 	return result.Err()
 }
 
+func (s *Stage) lastOperation() (op record.Operation) {
+	s.recorder.With(func(r *record.Record) { op = r.Operations[len(r.Operations)-1] })
+	return op
+}
+
 func (s *Stage) deploy(bad bool, flags ...string) error {
 	s.release++
 	spec := s.path(fmt.Sprintf("release-%d.yaml", s.release))

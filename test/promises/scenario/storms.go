@@ -50,6 +50,19 @@ func storms() []Scenario {
 	attributes := storm("attributes", 4, Service{F: 1, Level: record.Session, Readers: "live",
 		Env: map[string]string{"ATTRIBUTE": "1"}})
 	attributes.About += ", with a part of each write in an extended attribute"
+	logging := func(mode string) Scenario {
+		sc := storm("log-"+mode, 4, Service{F: 1, Level: record.Session, Readers: "live",
+			Env: map[string]string{"KEEP_OPEN": "1"}})
+		sc.About += ", with a file that stays open, and --write-log " + mode
+		sc.NodeEnv = []string{"DRIFTWELL_WRITE_LOG=" + mode}
+		sc.Play = func(s *Stage) {
+			s.Bustle()
+			var logged float64
+			s.Storm(func() { logged += s.metric(s.Primary(), "driftwell_logged_writes_total") })
+			s.Meets((logged == 0) == (mode == "off"), fmt.Sprintf("its way of capture: %v calls were logged", logged))
+		}
+		return sc
+	}
 	return []Scenario{
 		storm("lin-f0", 3, Service{F: 0, Level: record.Linearizable, Readers: "none"}),
 		storm("lin-f1", 5, Service{F: 1, Level: record.Linearizable, Readers: "live", More: auto}),
@@ -57,7 +70,7 @@ func storms() []Scenario {
 		storm("session-f0", 3, Service{F: 0, Level: record.Session, Readers: "live"}),
 		storm("session-f1", 5, Service{F: 1, Level: record.Session, Readers: "live", More: auto}),
 		storm("session-f2", 6, Service{F: 2, Level: record.Session, Readers: "snapshot"}),
-		sleepy, sidecar, large, attributes,
+		sleepy, sidecar, large, attributes, logging("always"), logging("compare"), logging("off"),
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 )
 
 var (
-	leasesAreUsed   = Promise{"a primary with a second node at its site serves reads on leases", 126}
 	startsEarly     = Promise{"a slow app is started early at some successor", 124}
 	limperGivesWay  = Promise{"a primary that loses packets gives way", 52}
 	slowWriteGoesOn = Promise{"a write that outlasts request_timeout ends, and its retry gets the response", 127}
@@ -25,12 +24,17 @@ func successorScenarios() []Scenario {
 	slowStart, large, patient := live, live, plain
 	large.BallastMiB, large.More = 320, map[string]any{"copies": 3}
 	slowStart.Env, slowStart.More = map[string]string{"SLOW_START": "1"}, map[string]any{"early_start": true}
+	caching := slowStart
+	caching.Readers, caching.Level = "none", record.Linearizable
+	caching.Env = map[string]string{"SLOW_START": "1", "CACHE": "1"}
 	patient.More = map[string]any{"limits": nil}
 	return []Scenario{
 		{Name: "leases", About: "a site whose primary holds leases is cut off or paused, under linearizable reads",
 			Nodes: 6, NodesAtSite: 2, Topology: map[string]any{"leases": true}, Service: plain, Play: leases},
 		{Name: "early-start", About: "an app that was started beforehand takes over, at failovers and deploys",
 			Nodes: 4, Service: slowStart, Play: earlyStart},
+		{Name: "early-start-cached", About: "the same, with an app that answers from what it saw as it started",
+			Nodes: 4, Service: caching, Play: earlyStartWithCache},
 		{Name: "limping", About: "the primary's node loses a tenth of its packets",
 			Nodes: 5, Topology: map[string]any{"loss_percent": 0}, Service: live, Play: limping},
 		{Name: "slow-write", About: "a write takes 40 s, and is retried everywhere while a backup loses power",
@@ -40,38 +44,31 @@ func successorScenarios() []Scenario {
 	}
 }
 
-// leases leaves the link within the site whole, so that only the clocks can end the leases.
-func leases(s *Stage) {
-	s.Murmur()
-	for round := range 4 {
-		primary := s.Primary()
-		leased := func() float64 { return s.metric(primary, "driftwell_lease_reads_total") }
-		before := leased()
-		s.Await(leasesAreUsed, recoveryBound, func() error {
-			if reads := leased() - before; reads < 20 {
-				return fmt.Errorf("%s has served %v reads on leases", primary, reads)
-			}
-			return nil
-		})
-		site, pauses := s.atSitesOf(primary), round%2 == 1
-		if pauses {
-			s.Strike("pause", site...)
-		}
-		s.Cut(site, s.Others(site...))
-		s.GoesOn(site...)
-		if pauses {
-			s.Do("resume", site...)
-		}
-		s.Wait(time.Second)
-		s.Recover()
-	}
-}
-
 func earlyStart(s *Stage) {
 	s.Murmur()
 	s.failovers()
 	events := s.Run("events", serviceName).Stdout
 	s.Claim(startsEarly, strings.Contains(events, "started-early"), "the events are %s", events)
+}
+
+// earlyStartWithCache makes no write between a failover and the next read, since that would refresh the cache.
+func earlyStartWithCache(s *Stage) {
+	s.Play(6, 20*ms, load.Reader(record.Linearizable))
+	for range 3 {
+		stop := s.Play(4, 50*ms, load.Patiently(load.Writer(record.Linearizable, chain.Order{})))
+		s.Wait(8 * time.Second) // for the backup's app to get as far as its state
+		stop()
+		primary, before := s.Primary(), s.countEvents("started-early", serviceName)
+		s.Strike("power-off", primary)
+		s.Await(goesOn, failoverBound, func() error {
+			if a := s.NewClient(s.Others(primary)...).Read(record.Linearizable); a.View == nil {
+				return fmt.Errorf("(%v)", a)
+			}
+			return nil
+		})
+		s.Recover()
+		s.Claim(startsEarly, s.countEvents("started-early", serviceName) > before, "%s's successor was not", primary)
+	}
 }
 
 func limping(s *Stage) {

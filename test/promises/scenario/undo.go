@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -24,14 +25,17 @@ var (
 	undoneRunsOnce  = Promise{"no write runs twice across a restore, or vanishes without rolled-back", 122}
 	needsNoOperator = Promise{"after a power cut in a restore, the service takes writes without any command", 228}
 	decidedFinishes = Promise{"a restore that has been decided finishes without its node", 228}
+	releaseGoesBack = Promise{"a restore brings back the release of its time", 121}
+	restoreIsUndone = Promise{"a restore prints a time that undoes it", 229}
 	forkIsPrivate   = Promise{"no gateway serves a fork", 123}
 )
 
 func undoScenarios() []Scenario {
 	service := Service{F: 1, Level: record.Linearizable}
+	read := Service{F: 1, Level: record.Session, Readers: "live", Locks: true}
 	farApart := map[string]map[string]int{"a": {"b": 100, "c": 100}, "b": {"c": 100}}
 	return []Scenario{
-		{Name: "undo", About: "a restore amid writes, between two failovers", Nodes: 3, Service: service,
+		{Name: "undo", About: "a restore to a time amid writes, just before a failover, is undone", Nodes: 3, Service: read,
 			Play: func(s *Stage) { undo(s, nil) }},
 		{Name: "undo-interrupted", About: "the primary also loses power during the restore", Nodes: 3, Service: service,
 			Play: func(s *Stage) { undo(s, func(string) { s.Wait(s.Between(100*ms, 1500*ms)) }) }},
@@ -51,8 +55,10 @@ type undoing struct {
 	*load.Crowd
 	stage    *Stage
 	recorder *record.Recorder
-	// The time to which it is restored, and when the restore began and ended.
-	chosen, began, ended time.Duration
+	// The time to which it is restored lies between these.
+	choosing, chosen time.Duration
+	// When the restore began and ended.
+	began, ended time.Duration
 
 	mu       sync.Mutex
 	requests []*load.Request
@@ -66,9 +72,8 @@ func (u *undoing) write(_ context.Context, c *load.Client) {
 	c.Write(r)
 }
 
-func (u *undoing) failOver() {
-	u.stage.Wait(2 * time.Second)
-	u.stage.Strike("power-off", u.stage.redundantPrimary(undoneService))
+func (u *undoing) failOver(primary string) {
+	u.stage.Strike("power-off", primary)
 	u.stage.Wait(3 * time.Second)
 	u.stage.Recover()
 }
@@ -139,20 +144,24 @@ func (s *Stage) isRestored() bool {
 func undo(s *Stage, interruptAfter func(primary string)) (repeated bool) {
 	interrupt := interruptAfter != nil
 	s.Must(s.Run("deploy", s.specFile(map[string]any{"name": undoneService}), "--primary", "a").Err())
-	u := &undoing{stage: s, recorder: record.NewRecorder()}
+	u := &undoing{stage: s, recorder: s.recorder.Beside()}
 	u.Crowd = load.NewCrowd(undoneService, s.gateways(), u.recorder)
 	defer u.Stop()
 	s.Murmur()
-	stop := u.Play(6, 100*ms, load.Patiently(u.write))
+	u.Play(6, 100*ms, u.write)
+	u.Play(6, 50*ms, load.Reader(record.Linearizable, record.Session, record.Bounded, record.Eventual))
 	s.Wait(6 * time.Second)
-	stop() // With no write running, the time names exactly one state.
-	s.Wait(time.Second)
+	first := s.redundantPrimary(undoneService)
+	u.choosing = u.recorder.Now()
 	restore := []string{"restore", undoneService, "--yes", "--at", time.Now().UTC().Format(time.RFC3339Nano)}
 	u.chosen = u.recorder.Now()
-	s.Wait(time.Second)
+	s.Wait(s.Between(0, 500*ms)) // It seldom has the time to archive its last writes.
+	u.failOver(first)
+	s.redundantPrimary(undoneService)
+	later := s.Service.spec(s.release+1, false)
+	later["name"] = undoneService
+	s.Must(s.Run("deploy", s.specFile(later)).Err())
 
-	u.Play(6, 100*ms, u.write)
-	u.failOver()
 	primary, done := s.redundantPrimary(undoneService), make(chan error, 1)
 	u.began = u.recorder.Now()
 	go func() { done <- s.Operate(restore...) }()
@@ -179,10 +188,63 @@ func undo(s *Stage, interruptAfter func(primary string)) (repeated bool) {
 		return repeated
 	}
 	u.ended = u.recorder.Now()
-	u.failOver()
+	said := s.lastOperation().Said
+	s.Wait(2 * time.Second)
+	u.failOver(s.redundantPrimary(undoneService))
 	u.Stop()
-	u.judge(u.retryAll(), u.readLog())
+	retries, log := u.retryAll(), u.readLog()
+	u.judge(retries, log)
+	u.submit(log)
+	if !interrupt {
+		u.undoRestore(said)
+	}
 	return repeated
+}
+
+// submit gives the rules all of the record but what the restore may have undone.
+func (u *undoing) submit(log []chain.Entry) {
+	kept := &record.Record{Staleness: staleness, KeyLife: u.stage.Service.keyLife(), Log: log, HasLog: true}
+	ran := map[string]bool{}
+	for _, e := range log {
+		ran[e.Write] = true
+	}
+	u.recorder.With(func(r *record.Record) {
+		for _, a := range r.Attempts {
+			if a.End < u.choosing || ran[a.Write] || a.Kind == record.Read && a.Start > u.ended {
+				kept.Attempts = append(kept.Attempts, a)
+			}
+		}
+	})
+	u.stage.recorder.With(func(r *record.Record) { r.Instances[undoneService] = kept })
+}
+
+var undoingTime = regexp.MustCompile("--at (\\S+)` undoes this")
+
+// undoRestore goes to the time that the restore has printed.
+func (u *undoing) undoRestore(said string) {
+	s, at := u.stage, undoingTime.FindStringSubmatch(said)
+	if s.Claim(restoreIsUndone, at != nil, "it said %s", said); at == nil {
+		return
+	}
+	s.redundantPrimary(undoneService)
+	err := s.Operate("restore", undoneService, "--yes", "--at", at[1])
+	if s.Claim(restoreIsUndone, err == nil, "%v", err); err != nil {
+		return
+	}
+	log := u.readLog()
+	u.recorder.With(func(r *record.Record) {
+		for _, a := range r.Attempts {
+			if !a.Saved() {
+				continue
+			}
+			isThere := a.View.Length <= len(log) && log[a.View.Length-1].Hash == a.View.Hash
+			if a.End < u.began {
+				s.Claim(restoreIsUndone, isThere, "(%v) is still missing", a)
+			} else if a.Start > u.ended && !a.Replayed {
+				s.Claim(restoreIsUndone, !isThere, "(%v) is still there", a)
+			}
+		}
+	})
 }
 
 // retryAll sends every write again until it has a final response, and returns those by write.
@@ -217,6 +279,7 @@ func (u *undoing) judge(retries map[string]*record.Attempt, log []chain.Entry) {
 	s, ranAs, attempts := u.stage, map[string]string{}, map[string][]*record.Attempt{}
 	for _, e := range log {
 		s.Claim(undoneRunsOnce, ranAs[e.Write] == "", "%s is in the log twice", e.Write)
+		s.Claim(releaseGoesBack, e.Release == s.release, "the log has %+v", e)
 		ranAs[e.Write] = e.Attempt
 	}
 	u.recorder.With(func(r *record.Record) {
@@ -239,9 +302,9 @@ func (u *undoing) judge(retries map[string]*record.Attempt, log []chain.Entry) {
 		isUndone := ranAs[write] == "" && retry.Code == "rolled-back"
 		promise, held := undoneRunsOnce, stays || isUndone
 		switch {
-		case saved.End < u.chosen, attempts[write][0].Start > u.ended:
+		case saved.End < u.choosing, attempts[write][0].Start > u.ended:
 			promise, held = earlierStay, stays
-		case saved.End < u.began:
+		case attempts[write][0].Start > u.chosen && saved.End < u.began:
 			promise, held = laterAreUndone, isUndone
 		}
 		s.Claim(promise, held, "(%v), then (%v), and the log has %q", saved, retry, ranAs[write])
