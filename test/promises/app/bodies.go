@@ -35,6 +35,7 @@ func serveDownload(w http.ResponseWriter, r *http.Request) {
 func (s *store) serveUpload(w http.ResponseWriter, r *http.Request) {
 	var order chain.Order
 	if json.NewDecoder(r.Body).Decode(&order) != nil {
+		s.add("partial-upload", r.Header.Get(chain.HeaderAttempt), func() {}) // which no rule allows
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}

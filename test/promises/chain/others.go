@@ -30,6 +30,12 @@ const JobsFile = "jobs"
 // JobPeriod is the time from each of the job's times to the next.
 const JobPeriod = time.Second
 
+// IsLongRun reports whether the run for a time takes [LongRun].
+func IsLongRun(due time.Time) bool { return due.Unix()%20 == 0 }
+
+// LongRun is long enough for a fault to be aimed at it.
+const LongRun = 6 * JobPeriod
+
 // JobMark is what a run of the scheduled job leaves as it begins, and again as it ends.
 type JobMark struct {
 	Due, At time.Time

@@ -74,9 +74,12 @@ func (c *Client) Browse(host string) {
 		return
 	}
 	c.home = host
-	c.http.Jar, _ = cookiejar.New(nil)
+	c.ClearCookies()
 	c.Header = http.Header{"Sec-Fetch-Site": {"same-origin"}, "Sec-Fetch-Mode": {"cors"}, "Sec-Fetch-Dest": {"empty"}}
 }
+
+// ClearCookies gives a browser an empty jar. Its user still expects the same session.
+func (c *Client) ClearCookies() { c.http.Jar, _ = cookiejar.New(nil) }
 
 // Begin starts an attempt at one of the client's gateways.
 func (c *Client) Begin(kind record.Kind) *record.Attempt {

@@ -5,7 +5,11 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/record"
 )
+
+// latestStart is less than the ten seconds for which a new primary runs no job.
+const latestStart = 7 * time.Second
 
 // plantRun adds the beginning of a run to the saved marks. Both of its times count from the last mark's.
 func (h *History) plantRun(due, at time.Duration) bool {
@@ -59,6 +63,23 @@ var jobRules = []Rule{{
 	},
 	Plant: func(h *History) bool {
 		return h.plantRun(chain.JobPeriod, time.Hour) && h.plantRun(chain.JobPeriod, time.Second)
+	},
+}, {
+	Name: "the first run after an outage is for the latest time", Promise: 131,
+	Check: func(h *History, v *Verdict) {
+		for _, mark := range h.JobsSaved {
+			due, at := mark.Due.Sub(h.Began), mark.At.Sub(h.Began)
+			heldUp := slices.ContainsFunc(h.Faults, func(f *record.Fault) bool { // between its claim and its start
+				return f.What == "pause" && f.Start < at && due < f.End
+			})
+			if !mark.Ends && !heldUp {
+				v.Judge(mark.At.Sub(mark.Due) < latestStart, "the run for %v began at %v", mark.Due, mark.At)
+			}
+		}
+	},
+	Plant: func(h *History) bool {
+		h.Faults = nil
+		return h.plantRun(chain.JobPeriod, time.Minute)
 	},
 }, {
 	Name: "all that a run wrote is saved, if it is said to have succeeded", Promise: 129,

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"testing/iotest"
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
@@ -31,7 +32,8 @@ var (
 
 func gatewayScenarios() []Scenario {
 	live := Service{F: 1, Level: record.Session, Readers: "live", Locks: true, KeepAlive: true}
-	cached, hosted := live, live
+	cached, hosted, unlimited := live, live, live
+	unlimited.More = map[string]any{"limits": map[string]string{"request_timeout": "10s"}}
 	cached.Routes = map[string]string{"GET /cacheable": record.Session, "GET /release": "static"}
 	hosted.More = map[string]any{"hosts": []string{home}}
 	return []Scenario{
@@ -40,7 +42,7 @@ func gatewayScenarios() []Scenario {
 		{Name: "browser-sessions", About: "browsers that have only cookies change site, through failovers and deploys",
 			Nodes: 4, Service: hosted, Play: browserSessions},
 		{Name: "large-bodies", About: "uploads and downloads of megabytes, through failovers and deploys",
-			Nodes: 4, Service: live, Play: largeBodies},
+			Nodes: 4, Service: unlimited, Play: largeBodies},
 	}
 }
 
@@ -102,6 +104,14 @@ func browserSessions(s *Stage) {
 		if rand.N(3) == 0 {
 			c.Write(c.NewRequest(chain.Order{}))
 		}
+		if rand.N(20) == 0 {
+			c.ClearCookies()
+		}
+		if rand.N(10) == 0 {
+			defer func(script http.Header) { c.Header = script }(c.Header)
+			c.Header = http.Header{"Sec-Fetch-Site": {[]string{"none", "same-origin", "cross-site"}[rand.N(3)]},
+				"Sec-Fetch-Mode": {"navigate"}, "Sec-Fetch-Dest": {"document"}}
+		}
 		if a := c.Read(record.Session); a.View != nil && a.ServedBy != a.Primary {
 			near.Add(1)
 		}
@@ -161,12 +171,20 @@ func largeBodies(s *Stage) {
 		var sum string
 		c.Heard = func(_ *record.Attempt, h http.Header) { sum = h.Get(chain.HeaderSum) }
 		r := c.NewRequest(chain.Order{})
-		r.Path, r.Padding = "/upload", hex.EncodeToString(noiseOf(r.Write, 3<<20))
+		r.Path, r.Padding = "/upload", hex.EncodeToString(noiseOf(r.Write, []int{3 << 20, 3 << 20, 20 << 20}[rand.N(3)]))
 		if a := c.Write(r); a.FromApp() {
 			uploads.Add(1)
 			s.Claim(uploadIsWhole, sum == chain.Sum(r.Padding), "(%v) has the sum %q", a, sum)
 		}
 	}))
+	s.Play(1, 500*ms, func(_ context.Context, c *load.Client) {
+		a := c.Begin(record.Other)
+		body := []byte(`{"Write": "broken", "Padding": "` + strings.Repeat("x", 1+rand.N(12<<20)))
+		req := c.Request(a, "POST", "/upload", nil)
+		req.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), iotest.ErrReader(io.ErrUnexpectedEOF)))
+		req.ContentLength = []int64{-1, int64(len(body)) + 2}[rand.N(2)]
+		c.Fetch(a, req)
+	})
 	s.failovers()
 	s.breakDownload(true)
 	s.breakDownload(false)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
+	"github.com/driftwell/driftwell/test/promises/cluster"
 	"github.com/driftwell/driftwell/test/promises/load"
 	"github.com/driftwell/driftwell/test/promises/record"
 )
@@ -91,6 +92,7 @@ func instances(s *Stage) {
 		s.Recover()
 	}
 	deal(plainly("power-off"), k.directory())
+	s.Do("save-disk", s.Names()...)
 	deal(isolate, k.directory())
 	deal(wakeAlone, another())
 
@@ -104,6 +106,13 @@ func instances(s *Stage) {
 	}
 	deal(everywhere("power-off", ""), "")
 	deal(isolate, another())
+	for _, verb := range []string{"restore-disk", "wipe"} {
+		for _, in := range k.all {
+			s.redundantPrimary(keyedService + "/" + in.key)
+		}
+		_ = s.Operate("move", keyedService+"/"+k.all[0].key, "--primary", cluster.Site(another()))
+		deal(plainly(verb), k.directory())
+	}
 
 	k.stop()
 	s.Logf("settling %d keys", len(k.all))

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +13,9 @@ import (
 )
 
 var (
-	refusesPromptly = Promise{"most of an overload's refusals come within two seconds", 57}
+	refusesPromptly = Promise{"once an overload is established, 99% of its refusals come within two seconds", 57}
+	servesItsShare  = Promise{"an overloaded service serves half of what its app can", 57}
+	followsDemand   = Promise{"the primary follows demand that stays in one place", 250}
 	outlivesFlood   = Promise{"the service answers again after an overload", 57}
 	noChurn         = Promise{"swinging demand does not make replicas churn", 58}
 	fewCopies       = Promise{"there are never more full copies than the spec allows", 58}
@@ -23,6 +26,8 @@ func loadScenarios() []Scenario {
 	return []Scenario{
 		{Name: "overload", About: "four times the writes that the app can take, whatever it answers", Nodes: 3, Service: Service{F: 1, Level: record.Linearizable}, Play: overload},
 		{Name: "swing", About: "all demand crosses an ocean every five seconds, and an operator asks for too many copies", Nodes: 6, Service: auto, Play: swing},
+		{Name: "swing-slow", About: "two services' demand crosses it every two minutes, in turn, and a primary fails",
+			Nodes: 6, Service: auto, Play: slowSwing},
 	}
 }
 
@@ -43,49 +48,115 @@ func overload(s *Stage) {
 		s.Wait(5 * ms)
 	}
 	wg.Wait()
-	var refused, prompt int
+	var refused, prompt, served int
+	began, ended := attempts[0].Start, attempts[len(attempts)-1].Start
 	for _, a := range attempts {
-		if a.Code == "overloaded" {
+		if a.Saved() && a.End < ended {
+			served++
+		}
+		if a.Code == "overloaded" && a.Start > began+5*time.Second {
 			if refused++; a.End-a.Start < 2*time.Second {
 				prompt++
 			}
 		}
 	}
-	s.Claim(refusesPromptly, prompt > refused/2, "%d of %d did", prompt, refused)
+	s.Claim(refusesPromptly, 100*prompt > 99*refused, "%d of %d did", prompt, refused)
+	capacity := int((ended - began) / (20 * ms))
+	s.Logf("%d of %d refusals were prompt, and %d writes of a possible %d were served", prompt, refused, served, capacity)
+	s.Claim(servesItsShare, served > capacity/2, "it served %d of %d", served, capacity)
 	s.Await(outlivesFlood, failoverBound, func() error { return s.Probe() })
+}
+
+// shores are two nodes with an ocean between them.
+var shores = []string{"f-1", "a-1"}
+
+// follows claims that a service's primary comes to the three sites among which a node is.
+func (s *Stage) follows(service, node string, bound time.Duration) {
+	region := func(node string) int { return slices.Index(s.Names(), node) / 3 }
+	if !s.Await(followsDemand, bound, func() error {
+		status, err := s.Status(service)
+		if err == nil && (status.Primary.Node == "" || region(status.Primary.Node) != region(node)) {
+			err = fmt.Errorf("the demand is at %s: %s", node, s.Run("plan", service).Stdout)
+		}
+		return err
+	}) {
+		panic(ended{})
+	}
+}
+
+func (s *Stage) claimFewCopies(service string) {
+	status, _ := s.Status(service)
+	copies := 0
+	for _, m := range status.Members {
+		if m.Role != "witness" {
+			copies++
+		}
+	}
+	s.Claim(fewCopies, copies <= 3, "status: %+v", status)
+}
+
+// steps counts the moves that the planner has begun, and the copies that it has added or dropped.
+func (s *Stage) steps(service string) (moves, copies int) {
+	return s.countEvents("planned-move", service), s.countEvents("planned-(add|drop)-copy", service)
 }
 
 func swing(s *Stage) {
 	const swings = 16
-	var before []string
-	changes := 0
-	look := func() {
-		status := s.Members()
-		var copies []string
-		for _, m := range status.Members {
-			if m.Role != "witness" {
-				copies = append(copies, m.Node)
-			}
-		}
-		s.Claim(fewCopies, len(copies) <= 3, "status: %+v", status)
-		now := append(copies, "the primary at "+status.Primary.Node)
-		if before != nil && slices.ContainsFunc(now, func(part string) bool { return !slices.Contains(before, part) }) {
-			changes++
-			s.Logf("now %v", now)
-		}
-		before = now
-	}
+	demand := func(node string) func() { return s.Play(16, 20*ms, load.Writer(record.Session, chain.Order{}), node) }
 	for i := range swings {
-		stop := s.Play(16, 20*ms, load.Writer(record.Session, chain.Order{}), []string{"f-1", "a-1"}[i%2])
+		stop := demand(shores[i%2])
 		for range 10 {
 			s.Wait(500 * ms)
-			look()
+			s.claimFewCopies(serviceName)
 		}
 		stop()
 	}
-	s.Claim(noChurn, changes <= swings/4, "%d moves and new copies in %d swings", changes, swings)
+	moves, copies := s.steps(serviceName)
+	s.Logf("%d moves and %d copies", moves, copies)
+	s.Claim(noChurn, moves+copies <= swings/4, "%d moves and %d copies in %d swings", moves, copies, swings)
+
+	far := shores[slices.Index(s.Names(), s.Primary())/3]
+	stop := demand(far)
+	s.follows(serviceName, far, 5*time.Minute) // It may have to forget a regret first.
+	stop()
 	for _, node := range s.Names() {
 		_ = s.Operate("copy", "add", serviceName, "--site", cluster.Site(node))
-		look()
+		s.claimFewCopies(serviceName)
+	}
+}
+
+func slowSwing(s *Stage) {
+	const other, swings, period = "other", 3, 2 * time.Minute
+	services := []string{serviceName, other}
+	s.Must(s.Operate("deploy", s.specFile(map[string]any{"name": other}), "--primary", "f"))
+	crowds := []*load.Crowd{s.Crowd, load.NewCrowd(other, s.gateways(), s.recorder.Beside())}
+	defer crowds[1].Stop()
+	settled := map[string]int{}
+	for i := range swings {
+		end := time.Now().Add(period)
+		var stops []func()
+		for j, crowd := range crowds {
+			stops = append(stops, crowd.Play(8, 100*ms, load.Writer(record.Session, chain.Order{}), shores[(i+j)%2]))
+		}
+		for j, service := range services {
+			s.follows(service, shores[(i+j)%2], time.Until(end))
+		}
+		if i == 1 {
+			s.Bounce("power-off", s.Primary())
+		}
+		for ; time.Now().Before(end); s.Wait(time.Second) {
+			s.claimFewCopies(serviceName)
+			s.claimFewCopies(other)
+		}
+		for j, service := range services {
+			if stops[j](); i == 0 {
+				settled[service] = s.countEvents("planned-add-copy", service)
+			}
+		}
+	}
+	for _, service := range services {
+		moves, copies := s.countEvents("planned-move", service), s.countEvents("planned-add-copy", service)-settled[service]
+		s.Logf("%s made %d moves, and %d copies after the first swing", service, moves, copies)
+		s.Claim(noChurn, moves <= 2*swings && copies <= 1, "%s made %d moves and %d copies", service, moves, copies)
 	}
 }

@@ -20,7 +20,7 @@ var (
 	relays           = Promise{"a gateway that has lost only the primary goes round", 55}
 	catalogMends     = Promise{"a catalog that has lost its data is rebuilt", 51}
 	repairs          = Promise{"a member that is lost for good is replaced", 48}
-	stopIsUnseen     = Promise{"a clean stop fails no request at the other nodes", 54}
+	stopIsUnseen     = Promise{"a clean stop fails no client that follows the health check", 54}
 	waitsForOperator = Promise{"with more than f disks lost, the service refuses", 11}
 	recovers         = Promise{"recover succeeds", 64}
 	refusesBadly     = Promise{"bad requests get their documented errors", 34}
@@ -88,8 +88,22 @@ func rollingRestart(s *Stage) {
 				s.Claim(stopIsUnseen, a.View != nil, "(%v) %s", a, a.Body)
 			}
 		}, s.Others(node)...)
+		stopNear := s.Play(4, 20*ms, func(_ context.Context, c *load.Client) {
+			asked := s.recorder.Now()
+			if s.expect(c.Nodes, "GET", "/.driftwell/health", 200, "", nil) != nil {
+				return
+			}
+			c.Patience = load.Patient
+			r := c.NewRequest(chain.Order{PauseMillis: 2})
+			r.Keyless = true
+			// A client that is slower than half of the node's --drain has not followed the health check.
+			if a := c.Send(r); a.Start-asked < 500*ms {
+				s.Claim(stopIsUnseen, a.View != nil, "(%v) %s", a, a.Body)
+			}
+		}, node)
 		s.Wait(500 * ms)
 		s.Strike("stop", node)
+		stopNear()
 		s.Heal()
 		err := s.Operate("nodes", "--wait")
 		s.Claim(isRedundant, err == nil, "%v", err)

@@ -19,11 +19,12 @@ var (
 	logLasts = Promise{"what a job printed before a storm is in the log after it", 132}
 )
 
+var markingJob = map[string]any{"name": "mark", "cron": "* * * * * *", "command": []string{"/app", "job"}}
+
 func scheduleScenarios() []Scenario {
-	job := map[string]any{"name": "mark", "cron": "* * * * * *", "command": []string{"/app", "job"}}
 	return []Scenario{{Name: "storm-schedule", Nodes: 4, Play: stormOfJobs,
 		About:   "every fault, with a job for each second that sometimes takes longer",
-		Service: Service{F: 1, Level: record.Linearizable, More: map[string]any{"schedule": []any{job}}}}}
+		Service: Service{F: 1, Level: record.Linearizable, More: map[string]any{"schedule": []any{markingJob}}}}}
 }
 
 func stormOfJobs(s *Stage) {
@@ -41,6 +42,7 @@ func stormOfJobs(s *Stage) {
 	s.awaitRun()
 	s.awaitRun() // by when the first has printed
 	early := marksIn(s.Run("logs", serviceName).Stdout)
+	s.interruptRun()
 	s.Storm(s.awaitRun)
 	s.Recover()
 	s.awaitRun()
@@ -61,6 +63,21 @@ func stormOfJobs(s *Stage) {
 		begun, finished, len(succeeded), len(printed))
 	s.Meets(len(early) > 0 && len(succeeded) > 0, "a run that printed, and one that was said to have succeeded")
 	s.Meets(finished < begun, "a run that was interrupted")
+}
+
+// interruptRun cuts the primary's power in a long run, once its first mark has had the time to commit.
+func (s *Stage) interruptRun() {
+	primary := s.Primary()
+	s.Must(s.Poll(redundancyBound, func() error {
+		run, err := s.lastRun()
+		if age := time.Since(run.Time); run.State != "running" || !chain.IsLongRun(run.Time) || age < 2*time.Second {
+			return errors.Join(errors.New("no long run was seen"), err)
+		}
+		return nil
+	}))
+	s.Strike("power-off", primary)
+	s.Recover()
+	s.awaitRun()
 }
 
 var jobMark = regexp.MustCompile(`\{"Due".*?\}`)

@@ -161,6 +161,8 @@ func secrets(s *Stage) {
 	secret, file, backup := rand.Text(), s.path("secrets.env"), s.path("secret.backup")
 	s.Must(os.WriteFile(file, []byte("SECRET="+secret+"\n"), 0o600))
 	s.Murmur()
+	planted := strings.Repeat(rand.Text(), 4) // so that it compresses
+	s.Service.Env = map[string]string{"PLANTED": planted}
 	s.Must(s.deploy(false, "--secrets", file))
 	s.Strike("power-off", s.Primary())
 	s.Recover()
@@ -180,12 +182,20 @@ func secrets(s *Stage) {
 	if !strings.Contains(printed, "the secret is ") {
 		s.Must(fmt.Errorf("no command showed the app's output: %.300s", printed))
 	}
-	places := []string{backup, s.path("exported")}
+	holding := func(place, text string) []string {
+		return slices.DeleteFunc(cluster.Files(place), func(path string) bool {
+			return cluster.Holding(path, text) == nil && !strings.Contains(string(cluster.Unpacked(path)), text)
+		})
+	}
+	archive := s.path("cluster/archive")
+	s.Meets(len(holding(backup, planted)) > 0, "a value of the spec in the backup")
+	s.Meets(len(cluster.Files(archive)) > 0, "an archive")
+	places := []string{backup, s.path("exported"), archive}
 	for _, machine := range slices.Concat(s.Nodes, s.Catalog) {
 		places = append(places, machine.Dir, machine.Log)
 	}
 	for _, place := range places {
-		found := cluster.Holding(place, secret)
+		found := holding(place, secret)
 		s.Claim(secretIsKept, len(found) == 0, "it is in %v", found)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"regexp"
 	"slices"
@@ -27,6 +28,7 @@ var (
 	decidedFinishes = Promise{"a restore that has been decided finishes without its node", 228}
 	releaseGoesBack = Promise{"a restore brings back the release of its time", 121}
 	restoreIsUndone = Promise{"a restore prints a time that undoes it", 229}
+	forkIsIdle      = Promise{"a fork has no secrets and no schedule", 232}
 	forkIsPrivate   = Promise{"no gateway serves a fork", 123}
 )
 
@@ -314,7 +316,11 @@ func (u *undoing) judge(retries map[string]*record.Attempt, log []chain.Entry) {
 func privateFork(s *Stage) {
 	const fork = "forked"
 	s.Murmur()
-	s.Wait(3 * time.Second)
+	secrets := s.path("secrets.env")
+	s.Must(os.WriteFile(secrets, []byte("SECRET=of-the-original\n"), 0o600))
+	s.Service.More = map[string]any{"schedule": []any{markingJob}}
+	s.Must(s.deploy(false, "--secrets", secrets))
+	s.awaitRun()
 	copied := s.NewClient().Begin(record.Backup)
 	err := s.Operate("fork", serviceName, fork)
 	if s.Claim(restoreSucceeds, err == nil, "%v", err); err != nil {
@@ -329,6 +335,15 @@ func privateFork(s *Stage) {
 	for _, node := range s.Names() {
 		s.Bounce("power-off", node)
 		s.Recover()
+		s.Await(forkIsPrivate, recoveryBound, func() error {
+			return s.expect([]string{node}, "GET", "/read/eventual", 404, "unknown-service",
+				func(r *http.Request) { r.Host = fork })
+		})
+	}
+	for _, sign := range []string{"the secret is ", `{"Due"`} {
+		s.Meets(strings.Contains(s.Run("logs", serviceName).Stdout, sign), "an original that printed "+sign)
+		logs := s.Run("logs", fork)
+		s.Claim(forkIsIdle, logs.Exit == 0 && !strings.Contains(logs.Stdout, sign), "%+v", logs)
 	}
 	s.Await(stateCanBeTaken, recoveryBound, func() error { return s.export(fork, copied) })
 }
