@@ -33,6 +33,8 @@ func fleetScenarios() []Scenario {
 	twoLost.F = 2
 	return []Scenario{
 		{Name: "storm-sites", About: "every fault at a whole site of two nodes, often while one of them is drained", Nodes: 8, NodesAtSite: 2, Service: live, Play: stormOfSites},
+		{Name: "vote-passes", About: "a site is lost at the moment when a drain has given it two voters",
+			Nodes: 6, NodesAtSite: 2, Topology: map[string]any{"rtt_ms": farApart}, Service: plain, Play: votePasses},
 		{Name: "queue-sites", About: "a holder is lost or drained beside another node at its site, and then a whole site loses its disks", Nodes: 10, NodesAtSite: 2, Service: plain, Play: queueSites},
 		{Name: "recover-site", About: "as recover-alone, with two nodes at the site that is left", Nodes: 6, NodesAtSite: 2, Service: plain, Play: recoverAlone},
 		{Name: "extra-voter", About: "without the catalog two voters in turn are lost, and then a third if status says redundant", Nodes: 5, Service: plain, Play: extraVoter},
@@ -73,6 +75,35 @@ func stormOfSites(s *Stage) {
 		return func() error { return s.Operate("node", "drain", node) }
 	}
 	s.Storm(func() {})
+}
+
+func votePasses(s *Stage) {
+	const unvoted = "(demoted|removed)"
+	s.Murmur()
+	met := false
+	for _, role := range []string{"witness", "backup", "primary"} {
+		node := s.Members().Voters(role)[0]
+		site := s.atSitesOf(node)
+		machines, err := s.Look()
+		s.Must(err)
+		promoted, demoted := s.countEvents("promoted", serviceName), s.countEvents(unvoted, serviceName)
+		drained := make(chan bool, 1)
+		go func() { drained <- s.Operate("node", "drain", node) == nil }()
+		for len(drained) == 0 && s.countEvents("promoted", serviceName) == promoted {
+			s.Wait(5 * ms)
+		}
+		for _, name := range site { // A command would be too late.
+			s.Must(machines.Node(name).Freeze())
+		}
+		met = met || len(drained) == 0 && s.countEvents(unvoted, serviceName) == demoted
+		s.Strike("power-off", site...)
+		s.GoesOn(site...)
+		s.Heal()
+		<-drained
+		s.Must(s.Poll(recoveryBound, func() error { return s.Operate("node", "drain", "--undo", node) }))
+		s.Recover()
+	}
+	s.Meets(met, "a site that had two voters")
 }
 
 func queueSites(s *Stage) {

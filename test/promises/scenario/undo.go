@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/test/promises/chain"
@@ -32,10 +31,11 @@ var (
 	forkIsPrivate   = Promise{"no gateway serves a fork", 123}
 )
 
+var farApart = map[string]map[string]int{"a": {"b": 100, "c": 100}, "b": {"c": 100}}
+
 func undoScenarios() []Scenario {
 	service := Service{F: 1, Level: record.Linearizable}
 	read := Service{F: 1, Level: record.Session, Readers: "live", Locks: true}
-	farApart := map[string]map[string]int{"a": {"b": 100, "c": 100}, "b": {"c": 100}}
 	return []Scenario{
 		{Name: "undo", About: "a restore to a time amid writes, just before a failover, is undone", Nodes: 3, Service: read,
 			Play: func(s *Stage) { undo(s, nil) }},
@@ -102,8 +102,6 @@ func undoOrphaned(s *Stage) {
 func (s *Stage) freezeAt(name, event string) (since string) {
 	machines, err := s.Look()
 	s.Must(err)
-	node, err := os.FindProcess(machines.Node(name).Pid)
-	s.Must(err)
 	hasLogged := func() (found bool) {
 		log, err := os.ReadFile(s.Node(name).Log)
 		s.Must(err)
@@ -115,7 +113,7 @@ func (s *Stage) freezeAt(name, event string) (since string) {
 			s.Must(fmt.Errorf("%s has logged no %s", name, event))
 		}
 	}
-	s.Must(node.Signal(syscall.SIGSTOP))
+	s.Must(machines.Node(name).Freeze())
 	hasLogged()
 	return since
 }
