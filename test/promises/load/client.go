@@ -119,6 +119,7 @@ func (c *Client) prepare(kind record.Kind, r *Request, caller string) (*record.A
 	body, _ := json.Marshal(r.Order)
 	req := c.Request(a, r.Method, r.Path, body)
 	req.Host = r.host
+	maps.Copy(req.Header, c.crowd.WriteHeader)
 	req.Header.Set("Authorization", "Bearer "+caller)
 	if !r.Keyless {
 		req.Header.Set("Idempotency-Key", cmp.Or(r.Key, r.Write))
@@ -247,7 +248,7 @@ func (c *Client) noteHead(a *record.Attempt, resp *http.Response) {
 
 // notTheApps matches the lines of a head that Driftwell adds, or that only frame the body.
 var notTheApps = regexp.MustCompile(`(?m)^((Set-Cookie: |Vary: )?(__\w+-)?Driftwell-|Idempoten|Server-Timing:|` +
-	`Connection:|Content-Length:).*\n`)
+	`Cache-Control: no-store|Connection:|Content-Length:).*\n`)
 
 func appsHead(h http.Header) string {
 	var head strings.Builder

@@ -23,6 +23,8 @@ type Crowd struct {
 	gateways map[string]string // by node
 	recorder *record.Recorder
 
+	// WriteHeader is added to every write, whoever sends it again.
+	WriteHeader http.Header
 	// Resting keeps roles from beginning a turn.
 	Resting atomic.Bool
 	names   atomic.Int64

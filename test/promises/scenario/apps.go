@@ -70,6 +70,7 @@ func pose(s *Stage) {
 	for _, name := range []string{"Consistency", "Replication", "Asks-Streams", "No-Streams", "Inherited-Key", "Opens-Websocket", "Outcome", "Proposal", "Queued", "Runs-Alone", "Skips-Reader", "Takes-Stream"} {
 		header["Driftwell-"+name] = []string{"1", "eventual", "off"}
 	}
+	s.WriteHeader = header // A retry without them would be another caller's.
 	heard := func(a *record.Attempt, h http.Header) {
 		s.Claim(cannotPose, !strings.Contains(fmt.Sprint(h), chain.Posed), "(%v) has %v", a, h)
 	}

@@ -169,7 +169,7 @@ func newRoute(s *Stage) {
 	deaf := s.Others(s.Primary())
 	s.Cut(deaf, []string{cluster.Catalog})
 	s.Service.More = nil
-	_ = s.Deploy() // It may say that some have not heard.
+	_ = s.deploy(false, "--trust", s.Others(deaf...)[0]) // It may say that some have not heard.
 	if status := s.Members(); status.Release != 2 {
 		s.Must(fmt.Errorf("status: %+v", status))
 	}
