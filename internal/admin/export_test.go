@@ -14,3 +14,5 @@ func RoutesFor() (operator, owner, tenant, all []string) {
 	}
 	return operator, owner, tenant, all
 }
+
+var RollWith = (*Client).rollWith

@@ -241,15 +241,17 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 	for _, host := range now.Spec.Claims() {
 		switch lacks := request.Code != nil && !slices.Contains(service.Spec.Claims(), host); {
 		case lacks && service.Release < now.Number: // The host is only reserved, and so leads nowhere.
-			return Deployed{}, errorf(Unavailable, "release %d is serving, but not at %s until the catalog has recorded it. Deploy again to see whether it has", now.Number, host)
+			return Deployed{}, servingBut("release %d is serving, but not at %s until the catalog has recorded it. "+
+				"Deploy again to see whether it has", now.Number, host)
 		case lacks && service.Release == now.Number:
 			return Deployed{}, errorf(Conflict, "release %d is serving, but not at %s, which had passed to another service; deploy a spec without that host, or any change once it is free", now.Number, host)
 		}
 	}
 	matters := outcome.History.MayBeUndercut(now.Number)
 	if matters && len(unaware) > 0 {
-		return Deployed{}, errorf(Unavailable, "release %d is serving, but these nodes have not heard of it: %v. One that is cut off may answer requests "+
-			"by the old spec until it has. Deploy again to see whether all have heard", now.Number, unaware)
+		return Deployed{}, servingBut("release %d is serving, but these nodes have not heard of it: %v. "+
+			"One that is cut off may answer requests by the old spec until it has. "+
+			"Deploy again to see whether all have heard", now.Number, unaware)
 	}
 	// A change of secrets takes no host, and needs no catalog.
 	if request.Code != nil || len(unaware) == 0 {
@@ -307,7 +309,8 @@ func (s *Server) confirmHosts(ctx context.Context, record catalog.Service, hosts
 	if err != nil {
 		return fmt.Errorf("%s is serving, but it is not known whether all nodes lead its hosts to it; deploy again: %w", name, err)
 	} else if host != "" {
-		return errorf(Unavailable, "%s is serving, but these nodes have not heard of it: %v. One that is cut off may lead %s to the service that had it before. "+
+		return servingBut("%s is serving, but these nodes have not heard of it: %v. "+
+			"One that is cut off may lead %s to the service that had it before. "+
 			"Deploy again to see whether all have heard", name, unaware, host)
 	}
 	return nil

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -64,5 +65,15 @@ func (c *Client) rollWith(
 	give := ticketed(ctx, c, servicePath(name), func(address string, ticket *operator.Ticket) (Deployed, error) {
 		return send(address, showing(servicePath(name)+route, ticket))
 	})
-	return atEachNode(ctx, c, func(err error) bool { return isCode(err, Unavailable) }, give)
+	var serving error // A later node that is cut off knows less.
+	deployed, err := atEachNode(ctx, c, func(err error) bool {
+		if described, ok := errors.AsType[*Error](err); ok && described.Serving && serving == nil {
+			serving = err
+		}
+		return isCode(err, Unavailable)
+	}, give)
+	if serving != nil && isCode(err, Unavailable) {
+		err = serving
+	}
+	return deployed, err
 }

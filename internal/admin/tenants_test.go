@@ -552,10 +552,18 @@ func TestAChangeOfSecretsNeedsNoCatalog(t *testing.T) {
 func TestADeployDoesNotSucceedWhileItsNewHostLeadsNowhere(t *testing.T) {
 	f := start(t)
 	f.mustDeploy("a")
+	ofAllNodes := f.client
 	f.Config.Endpoints = f.Config.Endpoints[:1] // or the client would wait at each node in turn
 	f.client = admin.NewClient(f.Config)
 	_, err := f.deploy(t.Context(), shop+"hosts: [shop.example]", "", nil)
 	wantError(t, err, admin.Unavailable, "not at shop.example until the catalog has recorded it")
+
+	// The next nodes that the client tries may be cut off, and must not have the last word.
+	_, err = admin.RollWith(ofAllNodes, t.Context(), "shop", "", func(string, string) (admin.Deployed, error) {
+		defer func() { err = &admin.Error{Code: admin.Unavailable, Message: "the catalog is unreachable"} }()
+		return admin.Deployed{}, err
+	})
+	wantError(t, err, admin.Unavailable, "is serving")
 }
 
 // It may restart while it is cut off, and go by what its disk has.

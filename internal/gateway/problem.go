@@ -71,7 +71,8 @@ func settled(code exchange.Code, key string) *problem {
 				"If this is a retry whose body or credentials have changed, or it follows a redirect, the first request may have run: send it as it first was, or read the state.")
 	case exchange.CallerChanged:
 		p = newProblem(http.StatusConflict, code,
-			"The same request has come before with this key and other cookies, and may have run. This attempt did not. Send it with the first cookies, or read the state to see whether it took effect.")
+			"The same request has come before with this key and other cookies or headers, and may have run. "+
+				"This attempt did not. Send it as it first was, or read the state to see whether it took effect.")
 	case exchange.AnswerGone:
 		p = newProblem(http.StatusConflict, code,
 			"The write ran once, but its answer cannot be replayed. Read the state to see what it did.")

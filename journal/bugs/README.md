@@ -722,5 +722,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Stalled bodies kept a short disk](stalled-bodies-kept-a-short-disk.md)
 - [A flood took every place that came free](a-flood-took-every-place-that-came-free.md)
 - [A stranger used up the catalog's connections](a-stranger-used-up-the-catalogs-connections.md)
+- [A cut-off node had the last word on a deploy](a-cut-off-node-had-the-last-word-on-a-deploy.md)
 - [Floods that remain](floods-that-remain.md) (open)
 - [Leaks that remain](leaks-that-remain.md) (open)
