@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -72,8 +73,8 @@ func (s Service) spec(release int, bad bool) map[string]any {
 	for _, level := range append([]string{record.Linearizable, record.Session, record.Bounded, record.Eventual}, s.Levels...) {
 		reads = append(reads, map[string]string{"match": "GET /read/" + level, "consistency": level})
 	}
-	for match, level := range s.Routes {
-		reads = append(reads, map[string]string{"match": match, "consistency": level})
+	for _, match := range slices.Sorted(maps.Keys(s.Routes)) { // Another order would be a change of routes.
+		reads = append(reads, map[string]string{"match": match, "consistency": s.Routes[match]})
 	}
 	writes := []any{"GET /socket", "GET /order"}
 	for _, when := range []string{"always", "fallback"} {
