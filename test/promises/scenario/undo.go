@@ -40,7 +40,7 @@ func undoScenarios() []Scenario {
 		{Name: "undo", About: "a restore to a time amid writes, just before a failover, is undone", Nodes: 3, Service: read,
 			Play: func(s *Stage) { undo(s, nil) }},
 		{Name: "undo-interrupted", About: "the primary also loses power during the restore", Nodes: 3, Service: service,
-			Play: func(s *Stage) { undo(s, func(string) { s.Wait(s.Between(100*ms, 1500*ms)) }) }},
+			Play: undoInterrupted},
 		{Name: "undo-stranded", About: "it does so before the restored group has a second voter", Nodes: 3, Service: service,
 			Topology: map[string]any{"rtt_ms": farApart}, Play: undoStranded},
 		{Name: "undo-orphaned", About: "it does so as the old group is being stopped", Nodes: 3, Service: service,
@@ -78,6 +78,19 @@ func (u *undoing) failOver(primary string) {
 	u.stage.Strike("power-off", primary)
 	u.stage.Wait(3 * time.Second)
 	u.stage.Recover()
+}
+
+// undoInterrupted strikes at a drawn moment, or at the decision if the restore is quicker than that.
+func undoInterrupted(s *Stage) {
+	undo(s, func(primary string) {
+		drawn := time.Now().Add(s.Between(100*ms, 1500*ms))
+		machines, err := s.Look()
+		s.Must(err)
+		for time.Now().Before(drawn) && s.countEvents("restore-decided", undoneService) == 0 {
+			s.Wait(5 * ms)
+		}
+		s.Must(machines.Node(primary).Freeze())
+	})
 }
 
 func undoStranded(s *Stage) {
