@@ -58,7 +58,7 @@ func (s slowStarter) expectEarlyStarts(want int) {
 func (s slowStarter) check() {
 	s.Cluster.T.Helper()
 	s.clients.Writes(30)
-	for i := 0; i < 200 && min(s.clients.Run.Writes(), s.clients.Run.Reads()) < 110; i++ {
+	for i := 0; i < 200 && min(s.clients.Run.Writes(), s.clients.Reads()) < 110; i++ {
 		s.clients.Writes(5)
 	}
 	s.clients.Check(check.Options{})

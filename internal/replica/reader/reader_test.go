@@ -90,9 +90,9 @@ func TestARefusalSaysThatAReaderIsOnItsWay(t *testing.T) {
 		t.Errorf("before the first: got %v", err)
 	}
 	eventually(t, "the reader runs", func() bool { return g.Stats().Running })
-	g.Reader.mu.Lock()
+	g.mu.Lock()
 	g.schedule.restUntil = time.Time{} // After a slow start the next one would rightly not come soon.
-	g.Reader.mu.Unlock()
+	g.mu.Unlock()
 	_, _, err = g.read(sneakyWrite, 0, patience)
 	if refused, ok := errors.AsType[*exchange.Refused](err); !ok || refused.Code != exchange.Starting {
 		t.Errorf("as it is replaced: got %v", err)
