@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -19,16 +20,18 @@ func (k *keyed) crashTogether(machines ...*machine) {
 	}
 }
 
+func (k *keyed) restartInTurnAndFailOver() {
+	for _, m := range k.machines[:3] {
+		k.stopTogether([]*machine{m}, func(int) time.Duration { return 0 })
+		k.boot(m)
+		k.awaitRedundant()
+	}
+	k.powerOff(k.awaitRedundant())
+}
+
 func TestNewKeysAreMadeAfterRestartsThatLoseNothing(t *testing.T) {
 	for name, faults := range map[string]func(*keyed){
-		"a failover after a rolling restart": func(k *keyed) {
-			for _, m := range k.machines[:3] {
-				k.stopTogether([]*machine{m}, func(int) time.Duration { return 0 })
-				k.boot(m)
-				k.awaitRedundant()
-			}
-			k.powerOff(k.awaitRedundant())
-		},
+		"a failover after a rolling restart": (*keyed).restartInTurnAndFailOver,
 		"a crash while a member is down": func(k *keyed) {
 			k.powerOff(k.machines[2])
 			k.crashTogether(k.machines[0])
@@ -87,6 +90,26 @@ func TestNewKeysAreMadeAfterAPowerCutThatAnotherNodeDoesNotSurvive(t *testing.T)
 		}
 		k.awaitOpen()
 		if time.Sleep(time.Minute); !k.write(k.machines[0], "new") {
+			t.Error("the new key was refused")
+		}
+	})
+}
+
+// Version 3 has no place for the record that a restart has lost nothing.
+func TestNewKeysAreMadeAfterARollingRestartAndAFailoverInMidUpgrade(t *testing.T) {
+	if testkit.KnownBug(t, "the new key was refused") {
+		return
+	}
+	onKeys(t, 5, func(t *testing.T, k *keyed) {
+		k.registry.update(func(record *catalog.Service) bool { record.State = catalog.Deleted; return true })
+		for _, m := range k.machines {
+			m.version = 3
+		}
+		k.blackOut()
+		time.Sleep(5 * time.Second)
+		k.deployAnew("")
+		k.restartInTurnAndFailOver()
+		if time.Sleep(time.Minute); !k.write(k.machines[3], "new") {
 			t.Error("the new key was refused")
 		}
 	})
