@@ -88,14 +88,18 @@ func (d *dialer) dial(ctx context.Context, protocol string, stagger time.Duratio
 	return d.dialPatiently(ctx, protocol, stagger, handshakeTimeout)
 }
 
-// dialPatiently is dial with another bound on the wait for a greeting.
+// dialPatiently is dial with another bound on the first attempt's wait for a greeting.
+// The others are there for a path that was broken, so none of them waits longer than usual, or ends that wait.
 func (d *dialer) dialPatiently(ctx context.Context, protocol string, stagger, greetingTimeout time.Duration) handshake {
 	running, decided := context.WithCancel(ctx)
 	defer decided()
 	var r race
 	results := make(chan handshake)
-	start := func(eager bool) {
-		h := d.attempt(running, protocol, &r, eager, greetingTimeout)
+	start := func(eager bool, timeout time.Duration) {
+		h := d.attempt(running, protocol, &r, eager, timeout)
+		if !eager && errors.Is(h.err, errNoGreeting) {
+			return
+		}
 		select {
 		case results <- h:
 		case <-running.Done():
@@ -104,7 +108,7 @@ func (d *dialer) dialPatiently(ctx context.Context, protocol string, stagger, gr
 			}
 		}
 	}
-	go start(true)
+	go start(true, greetingTimeout)
 	ticker := time.NewTicker(stagger)
 	defer ticker.Stop()
 	for {
@@ -121,7 +125,7 @@ func (d *dialer) dialPatiently(ctx context.Context, protocol string, stagger, gr
 				ticker.Reset(stagger)
 			}
 			if _, alone := r.standing(); !alone {
-				go start(false)
+				go start(false, handshakeTimeout)
 			}
 		}
 	}

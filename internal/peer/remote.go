@@ -84,9 +84,13 @@ func (m *Mesh) startSelf() *remote {
 
 // run keeps a session with the peer until ctx ends.
 func (r *remote) run(ctx context.Context) {
-	for {
+	for greetingTimeout := handshakeTimeout; ; {
 		pause := time.NewTimer(r.redialTime())
-		err := r.runSession(ctx)
+		err := r.runSession(ctx, greetingTimeout)
+		// The peer, or this node, may only be short of CPU. Each attempt that is given up would add to that.
+		if greetingTimeout = handshakeTimeout; errors.Is(err, errNoGreeting) {
+			greetingTimeout = busyTimeout
+		}
 		wasAlive := r.session.Swap(nil) != nil
 		if ctx.Err() == nil {
 			r.report(err, wasAlive)
@@ -104,7 +108,7 @@ func (r *remote) run(ctx context.Context) {
 func (r *remote) redialTime() time.Duration { return max(redialInterval, r.mesh.restTime()/8) }
 
 // runSession returns why the session ended, or why none could be had.
-func (r *remote) runSession(ctx context.Context) error {
+func (r *remote) runSession(ctx context.Context, greetingTimeout time.Duration) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	present := r.mesh.presence.Load().ctx
@@ -112,7 +116,7 @@ func (r *remote) runSession(ctx context.Context) error {
 		return err
 	}
 	defer context.AfterFunc(present, func() { end(context.Cause(present)) })()
-	heartbeats := r.dialer.dial(ctx, heartbeatProtocol, r.redialTime())
+	heartbeats := r.dialer.dialPatiently(ctx, heartbeatProtocol, r.redialTime(), greetingTimeout)
 	if heartbeats.err != nil {
 		return heartbeats.err
 	}

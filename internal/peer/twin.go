@@ -62,20 +62,23 @@ type twinQuestion struct {
 
 func (m *Mesh) answerTwinQuestion(ctx context.Context, from id.Node, q twinQuestion) (bool, error) {
 	r := m.remote(from)
-	switch {
-	case r == nil || r.dialer.addr != q.Addr: // An old address may lead to one that is itself to give way.
+	if r == nil || r.dialer.addr != q.Addr { // An old address may lead to one that is itself to give way.
 		return false, nil
-	case q.Dial:
-		ctx, cancel := context.WithTimeout(ctx, twinTimeout)
-		defer cancel()
-		conn, reached := m.dialAfresh(ctx, from, q.Addr)
-		return reached && answersAsAnother(conn, q.Boot), nil
-	case r.session.Load() != nil && r.boot.Load() != q.Boot:
-		r.rivalled.Store(true)
-		return true, nil
 	}
+	rival := r.session.Load() != nil && r.boot.Load() != q.Boot
+	if !q.Dial {
+		return rival || r.rivalled.Swap(false), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, twinTimeout)
+	defer cancel()
+	conn, reached := m.dialAfresh(ctx, from, q.Addr)
+	found := reached && answersAsAnother(conn, q.Boot)
 	// The session may be older than a change in where the address leads, so its own process is told too.
-	return r.rivalled.Swap(false), nil
+	// But not sooner, since it answers no rival's question while it asks its own.
+	if rival && !found {
+		r.rivalled.Store(true)
+	}
+	return found, nil
 }
 
 // dialAfresh makes a new connection, which lasts until ctx ends.
