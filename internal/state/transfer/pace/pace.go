@@ -12,6 +12,7 @@
 // A link with a short queue drops packets before it delays them much, and a connection that
 // loses some slows down far more than the transfer's many do. So the rate also has a ceiling,
 // which falls whenever other traffic from the same source has lost a packet, and rises slowly.
+// Losses that go on even at the least rate are not the transfer's doing, and as many are then borne for a while.
 //
 // The package starts no goroutines.
 package pace
@@ -59,6 +60,9 @@ const (
 	// A loss leaves lossShare of the rate. The ceiling then rises by ceilingGrowth a step, which
 	// across an ocean gives the connection that suffered about 10 s to recover.
 	lossShare, ceilingGrowth = 0.8, 0.01
+	// A ceiling under blamelessRate has only just left the least rate. Twice the losses of such a step
+	// are borne in each of the next stepsBorne, since the link may have become sound by then.
+	blamelessRate, stepsBorne = 1.05 * minBytesPerSecond, 100
 
 	// What is on its way may be this much more than the link holds. It covers the
 	// source's own delays, and bounds the queue while the rate is too high.
@@ -90,6 +94,8 @@ type Pacer struct {
 	ceiling      float64
 	lost         uint64 // by the end of the last step
 	lowered      bool   // the ceiling, at the end of the last step
+	borne        uint64 // losses in a step, for borneFor more steps
+	borneFor     int
 	// arrivals are the rates of the last steps, the latest first.
 	arrivals [stepsRemembered]float64
 
@@ -203,7 +209,7 @@ func (p *Pacer) observe(now time.Time, requestBytes int) {
 	got := float64(s.arrivedBytes) / length.Seconds()
 	p.arrivals[0] = min(got, p.rate)
 	asked := p.rate
-	p.moveCeiling()
+	p.moveCeiling(got)
 	p.noise = p.noise * noiseKeptPercent / 100
 	// A probe may fall behind one answer even on a link with time to spare.
 	switch queue := s.least - p.base; {
@@ -221,13 +227,19 @@ func (p *Pacer) observe(now time.Time, requestBytes int) {
 }
 
 // moveCeiling ignores the losses of the step after it has lowered the ceiling, which date from before.
-func (p *Pacer) moveCeiling() {
+func (p *Pacer) moveCeiling(got float64) {
+	if p.borneFor--; p.borneFor < 0 {
+		p.borne = 0
+	}
 	lost := p.losses()
-	if p.lowered = lost > p.lost && !p.lowered; p.lowered {
+	switch p.lowered = lost > p.lost+p.borne && !p.lowered; {
+	case !p.lowered:
+		p.ceiling *= 1 + ceilingGrowth
+	case p.ceiling < blamelessRate && got >= minBytesPerSecond*keptUpShare:
+		p.borne, p.borneFor, p.ceiling = 2*(lost-p.lost), stepsBorne, math.Inf(1)
+	default:
 		p.slowdowns.ForLoss++
 		p.ceiling = max(min(p.rate, p.ceiling)*lossShare, minBytesPerSecond)
-	} else {
-		p.ceiling *= 1 + ceilingGrowth
 	}
 	p.lost = lost
 }

@@ -238,9 +238,6 @@ func TestAWaitForTheWindowEndsWithItsContext(t *testing.T) {
 
 // The link drops a probe each second, however little it carries.
 func TestLossesAtRandomDoNotStarveATransfer(t *testing.T) {
-	if testkit.KnownBug(t, "want half of the link") {
-		return
-	}
 	l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond}
 	used := l.transfer(t, func(at time.Duration) time.Duration {
 		l.lostProbes.Store(uint64(at / time.Second))
@@ -248,5 +245,29 @@ func TestLossesAtRandomDoNotStarveATransfer(t *testing.T) {
 	})
 	if used < 0.5 {
 		t.Errorf("want half of the link, and got %.0f%%", 100*used)
+	}
+}
+
+func TestATransferGivesWayOnALinkThatDropsAtLittleMoreThanItsLeastRate(t *testing.T) {
+	for _, rate := range []float64{28e6, 32e6, 40e6} {
+		l := &link{bytesPerSecond: rate, rtt: 200 * time.Millisecond, maxQueue: 12 * time.Millisecond}
+		l.transfer(t, func(time.Duration) time.Duration { return 0 })
+		if lost := float64(l.lostProbes.Load()) / float64(len(l.delays)); lost > 0.15 {
+			t.Errorf("at %.0f MB/s, %.0f%% of probes were lost", rate/1e6, 100*lost)
+		}
+	}
+}
+
+func TestATransferStillHeedsItsOwnLossesAmongRandomOnes(t *testing.T) {
+	l := &link{bytesPerSecond: 125e6, rtt: 200 * time.Millisecond, maxQueue: 3 * time.Millisecond}
+	var random uint64
+	used := l.transfer(t, func(at time.Duration) time.Duration {
+		l.lostProbes.Add(uint64(at/time.Second) - random)
+		random = uint64(at / time.Second)
+		return 0
+	})
+	lost := float64(l.lostProbes.Load()-random) / float64(len(l.delays))
+	if t.Logf("%.0f%% used, %.0f%% of probes lost by that", 100*used, 100*lost); used < 0.5 || lost > 0.2 {
+		t.Error("want half of the link, and a fifth lost at most")
 	}
 }
