@@ -80,7 +80,7 @@ func (j *Judge) Health(now time.Duration) Health {
 	latest := j.latest(strainSeconds)
 	h := Health{Strain: windowOf(latest, stalls).share(), Why: j.Why(now)}
 	if h.Limps() {
-		lost := windowOf(latest, lossesExceptTo(worstSite(latest))).share()
+		lost := windowOf(latest, ownLosses(latest, "")).share()
 		h.Strain = max(h.Strain, strainPerLoss*lost)
 		// Sudden trouble counts in full as soon as it has brought a verdict.
 		h.Strain = min(max(h.Strain, j.own.Stalls[0].share(), strainPerLoss*j.own.Losses[0].share()), 1)

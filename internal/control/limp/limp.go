@@ -71,7 +71,7 @@ type Judge struct {
 // [Judge.Signs] and call [Judge.Compare].
 func (j *Judge) Observe(now time.Duration, second Second) (troubled bool) {
 	j.seconds = append(j.latest(windowSeconds[len(windowSeconds)-1]-1), second)
-	j.own = j.sumUp()
+	j.own = j.sumUp("")
 	j.notePeak()
 	j.theft.add(second)
 	for _, s := range symptoms {
@@ -90,18 +90,18 @@ func (j *Judge) Observe(now time.Duration, second Second) (troubled bool) {
 
 func (j *Judge) latest(n int) []Second { return j.seconds[max(0, len(j.seconds)-n):] }
 
-// sumUp leaves out the losses to one site, which may be that site's fault, or its link's.
-func (j *Judge) sumUp() Signs {
-	own := Signs{Stalls: windowsOf(j.seconds, stalls)}
+// sumUp is given no asker for the node's own view.
+func (j *Judge) sumUp(asker id.Site) (signs Signs) {
 	for i, length := range windowSeconds {
-		own.Losses[i] = windowOf(j.latest(length), lossesExceptTo(worstSite(j.latest(length))))
+		seconds := j.latest(length)
+		signs.Stalls[i], signs.Losses[i] = windowOf(seconds, stalls), windowOf(seconds, ownLosses(seconds, asker))
 	}
-	return own
+	return signs
 }
 
 // Signs describes this node to one at some site. The losses to that site are left out, being no fault of this node's.
 func (j *Judge) Signs(now time.Duration, asker id.Site) Signs {
-	signs := Signs{Stalls: windowsOf(j.seconds, stalls), Losses: windowsOf(j.seconds, lossesExceptTo(asker))}
+	signs := j.sumUp(asker)
 	if j.fled {
 		signs.LimpedAgo, signs.Hops = new(now-j.limpedAt), j.hops
 	}

@@ -175,3 +175,24 @@ func TestANodeThatIsMostlyStalledLimpsAmongNoisyPeers(t *testing.T) {
 		t.Errorf("%v limped", f.limped)
 	}
 }
+
+func TestTwoLossySitesDoNotHideEachOther(t *testing.T) {
+	for _, nodes := range []int{5, 7} {
+		f := newFleet(t, nodes)
+		f.lost = func(from, to int) float64 { return when(from < 2 || to < 2, 0.15) }
+		if f.run(15 * time.Second); !f.limped[0] || !f.limped[1] {
+			t.Errorf("among %d, only %v limp", nodes, f.limped)
+		}
+		if f.run(10 * time.Minute); len(f.limped) > 2 {
+			t.Errorf("among %d, %v have limped", nodes, f.limped)
+		}
+	}
+}
+
+func TestAPrimaryStaysOnTheSmallerSideOfALossyOcean(t *testing.T) {
+	f := newFleet(t, 5)
+	f.lost = func(from, to int) float64 { return when((from < 2) != (to < 2), 0.15) }
+	if f.run(10 * time.Minute); len(f.limped) > 0 {
+		t.Errorf("%v have limped", f.limped)
+	}
+}

@@ -1,6 +1,7 @@
 package limp
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -44,13 +45,6 @@ type Window struct {
 // Windows has one [Window] for each span, the shortest first.
 type Windows [len(windowSeconds)]Window
 
-func windowsOf(latestLast []Second, count func(Second) Count) (windows Windows) {
-	for i, length := range windowSeconds {
-		windows[i] = windowOf(latestLast[max(0, len(latestLast)-length):], count)
-	}
-	return windows
-}
-
 func windowOf(seconds []Second, count func(Second) Count) (w Window) {
 	for _, second := range seconds {
 		c := count(second)
@@ -64,31 +58,40 @@ func windowOf(seconds []Second, count func(Second) Count) (w Window) {
 
 func stalls(s Second) Count { return s.Stalls }
 
-func lossesExceptTo(ignored id.Site) func(Second) Count {
+// ownLosses counts those losses of some seconds that may be the node's own fault. Its trouble would show on all of its
+// links, so if some do much better than the rest, only those count. Otherwise all do, but for one site's. That is the
+// asker's, or if there is none, the one to which the most packets were lost.
+func ownLosses(seconds []Second, asker id.Site) func(Second) Count {
+	var all Count
+	bySite := map[id.Site]Count{}
+	for _, second := range seconds {
+		for site, c := range second.Losses {
+			if site != asker {
+				bySite[site], all = bySite[site].Plus(c), all.Plus(c)
+			}
+		}
+	}
+	var worst id.Site
+	better := map[id.Site]bool{}
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		c := bySite[site]
+		if c.Bad > bySite[worst].Bad {
+			worst = site
+		}
+		// Less evidence will do to spare this node than to blame the asker.
+		rest := Count{all.Bad - c.Bad, all.All - c.All}
+		if c.clearlyBetter(rest) || asker == "" && c.better(rest, leastEvidence/2) {
+			better[site] = true
+		}
+	}
 	return func(s Second) (sum Count) {
 		for site, c := range s.Losses {
-			if site != ignored {
+			if better[site] || len(better) == 0 && site != cmp.Or(asker, worst) {
 				sum = sum.Plus(c)
 			}
 		}
 		return sum
 	}
-}
-
-// worstSite returns the site to which the most packets were lost.
-func worstSite(seconds []Second) (worst id.Site) {
-	lost := map[id.Site]int64{}
-	for _, second := range seconds {
-		for site, c := range second.Losses {
-			lost[site] += c.Bad
-		}
-	}
-	for _, site := range slices.Sorted(maps.Keys(lost)) {
-		if lost[site] > lost[worst] {
-			worst = site
-		}
-	}
-	return worst
 }
 
 const (
@@ -100,7 +103,9 @@ const (
 
 // clearlyBetter reports whether c has much less trouble than worse, by more than luck could explain.
 // An idle node sends so few packets that it often loses none, even on a bad link.
-func (c Count) clearlyBetter(worse Count) bool {
+func (c Count) clearlyBetter(worse Count) bool { return c.better(worse, leastEvidence) }
+
+func (c Count) better(worse Count, least float64) bool {
 	common, evidence := c.Plus(worse).share(), 0.0
 	for _, side := range []Count{c, worse} {
 		if side.Bad > 0 {
@@ -108,5 +113,5 @@ func (c Count) clearlyBetter(worse Count) bool {
 		}
 	}
 	// Delays grow with the odds of a bad trial, and not with its chance.
-	return betterBy*c.share()*(1-worse.share()) <= worse.share()*(1-c.share()) && evidence >= leastEvidence
+	return betterBy*c.share()*(1-worse.share()) <= worse.share()*(1-c.share()) && evidence >= least
 }

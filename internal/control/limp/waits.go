@@ -16,6 +16,8 @@ const (
 	tollMemory = time.Minute
 	// Under leastRate requests a second, waits count for less, so that one slow request moves nothing.
 	leastRate = 5
+	// From overloadingStrain up, a host takes enough to cause an overload, and is blamed for its share of any wait.
+	overloadingStrain = 0.3
 )
 
 // Waits has running totals of what requests have waited at one primary. The app's own time is left out.
@@ -54,6 +56,9 @@ func (t *Toll) Observe(now time.Time, w Waits, commitTrip time.Duration, strain 
 		wait *= min(requests/(leastRate*span.length.Seconds()), 1)
 		// What the strain cannot explain is an overload or a slow voter, and would follow the primary.
 		span.wait = min(time.Duration(wait), PrimaryDelay(strain))
+		if strain >= overloadingStrain {
+			span.wait = max(span.wait, time.Duration(strain*wait))
+		}
 	}
 	if span.wait > 0 || len(t.spans) > 0 {
 		t.spans = append(t.spans, span)

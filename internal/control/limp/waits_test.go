@@ -23,6 +23,7 @@ func TestAPrimaryFleesOnceItsClientsHavePaidForTheMove(t *testing.T) {
 		"a burst":                       {1000, 0.45, 125 * ms, trip, trip, 8, never},
 		"strain that nobody feels":      {1000, 0.45, ms, trip + ms, 0, 600, never},
 		"an overload under mild strain": {1000, 0.1, time.Second, trip, trip, 600, never},
+		"a host that causes overload":   {1000, 0.33, 2 * time.Second, trip, ocean, 600, 2},
 		"one visitor":                   {1, 0.3, 100 * ms, trip, trip, 600, never},
 		"no requests":                   {0, 0.45, 0, 0, 0, 600, never},
 	} {
