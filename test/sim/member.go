@@ -290,6 +290,9 @@ func (m *member) suspend() error {
 	if !m.life.Idle() || m.follower.MidCut() || n.group == nil || !m.summary.HasCopy || !m.checkpointForGroup() || m.leader != nil && (!m.appliedAll() || !m.leader.StopIfIdle()) {
 		return lifecycle.ErrBusy
 	}
+	if n.member != m { // A clean stop has finished in that step, and ended the process.
+		return lifecycle.ErrBusy
+	}
 	m.w.note("suspended", "%s", n.name)
 	m.leader, m.suspendedAt = nil, n.mark
 	n.check(m.close())
