@@ -42,7 +42,7 @@ type memo struct {
 	restartedIn   id.Term   // the term of the last restart that a run knew of while it held that ID
 	restartAfter  id.Term
 	losslessAfter id.Term // the same, if that restart has undone nothing
-	runs          []Boot  // that have had this memo, oldest first
+	runs          []Boot  // that have had this memo and have spoken, oldest first
 	heard         map[id.Member]Boot
 	holders       []id.Node // of the proof that the last run with the ID left, if it did
 }
@@ -100,8 +100,7 @@ func (g *Group) loadMemo() {
 	if sound && decode(g.log.Memo(), &found) == nil {
 		m.heard = found.heard
 		if m.resuming = found.member != 0; m.resuming {
-			earlier := found.runs[max(len(found.runs)+1-maxMemoRuns, 0):]
-			m.member, m.restartedIn, m.runs = found.member, found.restartedIn, append(earlier, g.options.Boot)
+			m.member, m.restartedIn, m.runs = found.member, found.restartedIn, found.runs
 			m.holders, g.restartAfter = found.holders, found.restartAfter
 			if m.losslessAfter = found.losslessAfter; found.losslessAfter != found.restartAfter {
 				g.doubtfulAfter = found.restartAfter
@@ -109,6 +108,14 @@ func (g *Group) loadMemo() {
 		}
 	}
 	g.storeMemo()
+}
+
+// listRun precedes a run's first hello. One that never speaks takes no place, so a crash loop displaces no other.
+func (g *Group) listRun() {
+	if m := &g.memory; !slices.Contains(m.runs, g.options.Boot) {
+		m.runs = append(m.runs[max(len(m.runs)+1-maxMemoRuns, 0):], g.options.Boot)
+		g.storeMemo()
+	}
 }
 
 // storeMemo follows each change to the memo at once, so the change precedes any message or write that rests on it.
