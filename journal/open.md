@@ -12,7 +12,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 ### Former members
 
-- **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so.
+- **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so. Voters that have restarted [wait for it too](bugs/voters-wait-for-the-catalog.md).
 
 ### Recoveries and the catalog
 

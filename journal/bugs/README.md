@@ -725,3 +725,12 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A cut-off node had the last word on a deploy](a-cut-off-node-had-the-last-word-on-a-deploy.md)
 - [Floods that remain](floods-that-remain.md) (open)
 - [Leaks that remain](leaks-that-remain.md) (open)
+- [Starved nodes never finished their handshakes](a-late-greeting-was-never-awaited.md)
+- [A machine and its copy could keep each other from being found](twins-kept-each-other-from-answering.md)
+- [A copy slowed to 25 MB/s on a link that lost packets at random](random-losses-starved-a-copy.md)
+- [Two lossy sites hid each other](two-lossy-sites-hid-each-other.md)
+- [A primary stayed on a noisy host while its writes waited for seconds](an-overloaded-primary-stayed-on-a-noisy-host.md)
+- [A voter that was restarting dropped the proof that it had just been given](a-restarting-holder-dropped-a-new-proof.md)
+- [Seventeen crashes that no peer saw cost a vote](a-crash-loop-cost-a-vote.md)
+- [With f = 2, a rebooted voter was never taken back while a half-rebuilt one was down](a-rebooted-voter-was-never-taken-back.md)
+- [Without the catalog, restarted voters wait, and only f are replaced (open)](voters-wait-for-the-catalog.md)
