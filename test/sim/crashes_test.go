@@ -434,6 +434,47 @@ func TestAProofThatWasOffDuringAWordLetsNoOldDiskIn(t *testing.T) {
 	}
 }
 
+// No restart has been committed, so only the primary's log shows that the backup has voted since its stop.
+func TestAProofThatWasOffDuringAnElectionOnAWordLetsNoOldDiskIn(t *testing.T) {
+	t.Parallel()
+	restoreAfterAnElectionOnAWord(t, time.Second)
+}
+
+func TestAnElectionOnAWordLetsNoOldDiskInThoughItsLeaderReportsLate(t *testing.T) {
+	t.Parallel()
+	if !testkit.KnownBug(t, "has proved a clean stop after a crash, or with an old disk") {
+		restoreAfterAnElectionOnAWord(t, 10*time.Second)
+	}
+}
+
+func restoreAfterAnElectionOnAWord(t *testing.T, reportTakes time.Duration) {
+	s := newNearScene(t, 1)
+	old := s.leaveProofWithTheWitness()
+	s.witness.powerOff()
+	s.primary.powerOff()
+	s.wait(time.Second)
+	s.primary.boot()
+	s.backup.boot()
+	for before := s.checker.elected; s.checker.elected == before && s.now < patience; s.wait(time.Millisecond) {
+		_, _ = s.primary.vouch(s.witness), s.backup.vouch(s.witness)
+	}
+	if s.checker.leaders[s.checker.elected] != s.primary {
+		t.Fatal("the primary was not elected")
+	}
+	s.backup.powerOff()
+	s.wait(2 * group.WordLifetime)
+	s.primary.powerOff()
+	s.backup.disk, s.backup.harmed = old, true
+	s.connect(s.witness)
+	s.stall(s.primary, s.backup, reportTakes)
+	s.stall(s.primary, s.witness, reportTakes+2*time.Second) // so that it does not recover at once
+	for _, n := range s.nodes[:3] {
+		n.boot()
+	}
+	s.expectWritesAgain()
+	s.expect("resumed", 0)
+}
+
 func TestAVoterThatWasOffDuringAWordLetsNoOriginalIn(t *testing.T) {
 	t.Parallel()
 	s := newNearScene(t, 1)

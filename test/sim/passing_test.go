@@ -128,3 +128,19 @@ func TestWritesGoOnIfTheLeaderIsLostTooAsAVotePasses(t *testing.T) {
 	}
 	s.expectWritesAgain()
 }
+
+func TestWritesGoOnIfAThirdVoterCrashesAsAVotePasses(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the group did not take writes") {
+		return
+	}
+	s := newNearScene(t, 1)
+	to := s.addNeighbour(s.witness)
+	s.change(group.Change{Op: group.Promote, Node: to.name})
+	s.witness.powerOff()
+	to.powerOff()
+	s.backup.kill()
+	s.wait(2 * time.Second)
+	s.backup.boot()
+	s.expectWritesAgain()
+}
