@@ -52,3 +52,12 @@ Two proofs had covered too much. Former members must serve, but need not be eras
 | It makes every unknown `Location` get 503 | It holds only for services that are older than the damage. Nothing records which those are, and a wrong guess would say that a write will never run. | `TestALogThatWasSetAsideCastsNoDoubtOnALaterService` |
 
 Those four are expected failures. So is `TestSitesThatAreLongCutOffTakeAndDeliverAFreshWrite`, which makes the demand that `queue-expiry` made before [stamps](stamps.md).
+
+**A third look, at four of those proofs.** All hold, so their tests stay as they are.
+
+| Case | The history that looks the same, and must serve or wait | Verdict |
+|---|---|---|
+| The catalog and most machines are restored, or a machine with f = 0 runs beside its copy | A power cut from which the others have not returned, or a dead original | Holds. The tests cut the two sides off, and demand that a history stops once they meet. |
+| A cut-off quorum serves beside its recovery | The catalog and all other nodes are down (P51) | Holds. A lease from the catalog would end it, but would stop every service in such an outage. |
+| With a site down, a power cut at another needs an operator | B and C commit a write that A lacks. C is lost, and B is restored to before it | Holds. A cannot know that it missed nothing, since a commit needs only two. It could if B had reached it after C was lost, but C may only have been cut off from A. |
+| More than f disks go back together | A power cut at the moment of their snapshots | Holds while no disk that knows better is reached. Where one is, [its copy is quarantined](bugs/restored-members-writes-were-erased.md). |

@@ -13,6 +13,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 ### Former members
 
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so. Voters that have restarted [wait for it too](bugs/voters-wait-for-the-catalog.md).
+- [An old disk can still resume after an election on a word](bugs/an-old-disk-resumed-after-a-word.md), and [a crash can defeat a passing vote's rescue](bugs/a-crash-elsewhere-defeated-a-passing-votes-rescue.md).
 
 ### Recoveries and the catalog
 
@@ -287,6 +288,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - By reading: proofs of clean stops that come from consistent snapshots may count as lossless.
 - By reading: a slow store may leave [the end of a replaced state unarchived](bugs/an-outage-in-mid-restore-leaves-a-gap.md), since the last flush gets 5 s.
 - Seen once: `restore-finished` vanished from `events` after a power cut.
+- Seen in the simulation: a stopping voter gives up its wait for a holder whose hello comes before its node counts as up. After a reboot it would then lack its proof.
 - Seen twice: restoring the catalog just after `recover` delayed redundancy by a minute.
 - By reading: a `backup` that repairs an image may kill other apps without their grace.
 - Seen: a gRPC client that pauses for 36 s gets `INTERNAL`.

@@ -161,17 +161,32 @@ func TestARecordIsOfferedAgainWhenItBecomesReady(t *testing.T) {
 
 // b has an old record of the second service, which may have given up its host since.
 func TestARecordThatIsPassedOnTakesNoHost(t *testing.T) {
+	mirror, live, stale := passOnAStaleRecord(t)
+	wantHostHeldUntilTheRecordIsPast(t, mirror, live, stale)
+}
+
+func TestAHostIsServedThoughAStaleRecordClaimsIt(t *testing.T) {
+	if testkit.KnownBug(t, "the host is not served") {
+		return
+	}
+	mirror, live, _ := passOnAStaleRecord(t)
+	if record, err := mirror.Lookup("shop.example"); err != nil || record.ID != live.ID {
+		t.Errorf("the host is not served: %v", err)
+	}
+}
+
+func passOnAStaleRecord(t *testing.T) (mirror *catalog.Catalog, live, stale catalog.Service) {
 	const first, second id.Incarnation = 1 << 40, 1 << 41
 	f := startWithoutCatalog(t)
 	a := f.Nodes["a"].Catalog
-	live, stale := shopAt("b", second+1), shopAt("d", second, first)
+	live, stale = shopAt("b", second+1), shopAt("d", second, first)
 	live.ID.Name, live.Spec.Name = "store", "store"
 	live.Spec.Hosts, stale.Spec.Hosts = []string{"shop.example"}, []string{"shop.example"}
 	check(t, a.Learn(shopAt("a", first)))
 	check(t, a.Learn(live))
 	check(t, f.Nodes["b"].Catalog.Learn(stale))
 	await(t, "the first may not run", func() bool { record, _ := a.Service("shop"); return record.ID == stale.ID })
-	wantHostHeldUntilTheRecordIsPast(t, a, live, stale)
+	return a, live, stale
 }
 
 // wantHostHeldUntilTheRecordIsPast expects a stale record to cost a live service only the host that both claim, and

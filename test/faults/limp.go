@@ -1,12 +1,26 @@
 package faults
 
+import (
+	"time"
+
+	"github.com/driftwell/driftwell/internal/control/limp"
+)
+
 // signLimping does not wait for the verdict, which is put off if another node has just limped.
 const signLimping = `msg="the node is being stalled, or is losing packets" node=NODE\b`
 
 const signFoundToLimp = `node=NODE event=node-limping`
 
-// InAFreshCluster returns f for a cluster in which no node has limped, where a limp has bitten only with the verdict.
-func (f Fault) InAFreshCluster() Fault {
+// Calm is how long no node must have limped, if the verdict that f waits for is not to be put off.
+func (f Fault) Calm() time.Duration {
+	if f.sign == signFoundToLimp {
+		return limp.RecoverAfter + 10*time.Second
+	}
+	return 0
+}
+
+// InACalmCluster returns f for after its [Fault.Calm], when a limp has bitten only with the verdict.
+func (f Fault) InACalmCluster() Fault {
 	if f.sign == signLimping {
 		f.sign = signFoundToLimp
 	}

@@ -157,3 +157,24 @@ func TestALostReplicaIsReplacedBeforeItsLogFillsTheWitness(t *testing.T) {
 		}
 	})
 }
+
+// No disk can keep for ever what the lost copy has missed, and without that one more failure would lose it (I7).
+func TestWritesGoOnThoughNoNodeCanReplaceALostCopy(t *testing.T) {
+	if !*alone && testkit.KnownBug(t, "the write gives 503 .*log is full") {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
+		c.mustStore(primary, "30000")
+		time.Sleep(70 * time.Second)
+		witness.disk.SetCapacity(witness.disk.Used() + 155<<20)
+		c.powerOff(backup)
+		time.Sleep(70 * time.Second)
+		for range 40 {
+			c.mustStore(primary, "1000")
+			time.Sleep(time.Second)
+		}
+	})
+}

@@ -7,12 +7,16 @@ import (
 
 	"github.com/driftwell/driftwell/bench"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/days"
 	"github.com/driftwell/driftwell/test/placesim"
 )
 
 // trouble is when the faults begin. By then the primary is in Tokyo, and all five copies are whole.
 const trouble = 15 * time.Minute
+
+// writesPerSecond is the rate of an asianPeak.
+const writesPerSecond = 1180
 
 // asianPeak begins in Europe, which so keeps a second copy that is nearly idle.
 func asianPeak(starved func(machine int) bool, lasts time.Duration) placesim.HostedDay {
@@ -66,6 +70,15 @@ func TestAMildSpellAtTheNearCopyMovesNothing(t *testing.T) {
 	}
 }
 
+func TestAMildSpellAtTheNearCopyStarvesFewWrites(t *testing.T) {
+	if testkit.KnownBug(t, "writes waited for a starved voter") {
+		return
+	}
+	if o := playTrouble(t, spellAtTheNearCopy()); o.StarvedVoter > 3*writesPerSecond {
+		t.Errorf("%.0f writes waited for a starved voter", o.StarvedVoter)
+	}
+}
+
 // crippling turns the trouble of an asianPeak from 45% into 70%.
 func crippling(day placesim.HostedDay) placesim.HostedDay {
 	mild := day.Withholds
@@ -75,7 +88,6 @@ func crippling(day placesim.HostedDay) placesim.HostedDay {
 
 func TestACripplingSpellAtTheNearCopyMovesOnlyItsVote(t *testing.T) {
 	o := playTrouble(t, crippling(spellAtTheNearCopy()))
-	const writesPerSecond = 1180
 	if len(o.Steps) > 0 || o.StarvedVoter == 0 || o.StarvedVoter > 4*writesPerSecond {
 		t.Errorf("%.0f writes waited for a starved voter, and the steps were %v", o.StarvedVoter, o.Steps)
 	}
@@ -122,8 +134,8 @@ func TestABusyRegionsLostCopyIsReplacedWithinSeconds(t *testing.T) {
 	}
 }
 
-func TestMeasuringNoisyHostsShortensWaitsWithoutThrash(t *testing.T) {
-	var waits, starved, tails, moves, copies [2]float64
+// playNoisyDays returns sums for nodes that are blind to their hosts, and for those that are not.
+func playNoisyDays(t *testing.T) (waits, starved, tails, moves, copies [2]float64) {
 	for seed := range uint64(4) {
 		day := placesim.Noisy(days.Generate(days.Reference(), seed, 30*time.Minute))
 		day.Peak, day.WriteShare, day.StateBytes, day.Linearizable = 6000, 0.2, 8<<30, seed%2 == 0
@@ -140,6 +152,22 @@ func TestMeasuringNoisyHostsShortensWaitsWithoutThrash(t *testing.T) {
 			copies[i] += float64(len(o.Of(placement.AddCopy)))
 		}
 	}
+	return waits, starved, tails, moves, copies
+}
+
+func TestMeasuringNoisyHostsHalvesTheStarvedWrites(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "starved writes add up to") {
+		return
+	}
+	if _, starved, _, _, _ := playNoisyDays(t); starved[1] > starved[0]/2 {
+		t.Errorf("blind and not, starved writes add up to %.0f", starved)
+	}
+}
+
+func TestMeasuringNoisyHostsShortensWaitsWithoutThrash(t *testing.T) {
+	t.Parallel()
+	waits, starved, tails, moves, copies := playNoisyDays(t)
 	if tails[1] > 0.9*tails[0] || starved[1] > 0.75*starved[0] {
 		t.Errorf("blind and not, the days' p99s add up to %.3f s, and starved writes to %.0f", tails, starved)
 	}

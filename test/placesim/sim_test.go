@@ -9,6 +9,7 @@ import (
 
 	"github.com/driftwell/driftwell/bench"
 	"github.com/driftwell/driftwell/internal/control/placement"
+	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/days"
 	"github.com/driftwell/driftwell/test/placesim"
 )
@@ -186,6 +187,21 @@ func TestSwingsCauseNoThrash(t *testing.T) {
 					}
 				})
 			})
+		}
+	}
+}
+
+// A service's first copy begins only once demand has shifted, and the new region's first is then exempt.
+func TestAFleetBeginsOneCopyEachAsItsDemandFirstSwings(t *testing.T) {
+	if testkit.KnownBug(t, "2 copies were begun") {
+		return
+	}
+	const every = 2 * time.Minute
+	config := placesim.Config{World: days.Invent(16, seed), Length: 3 * every, Tick: 2 * time.Second}
+	config.Services = placesim.Fleet(config.World, 400, placesim.Swing(every), seed)
+	for _, o := range run(t, config).Outcomes {
+		if most := o.MostCopies(every, 10*time.Minute); most > 1 {
+			t.Errorf("%d copies were begun within 10 minutes", most)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/driftwell/driftwell/test/check"
 	"github.com/driftwell/driftwell/test/faults"
@@ -36,9 +37,9 @@ func roundWithSlowFaults(
 	nemesis := faults.New(service, clients, seed)
 	for struck := 0; struck < *perRound; {
 		// A storm is often over before such a fault has bitten, so each begins with one that has.
-		first := draw(random, slow...)
-		if struck == 0 {
-			first = first.InAFreshCluster()
+		first := draw(random, slow...).InACalmCluster()
+		if struck > 0 {
+			<-time.After(first.Calm())
 		}
 		struck += nemesis.StormAfter(first, slices.Concat(faults.All, slices.Repeat(slow, 4)))
 	}

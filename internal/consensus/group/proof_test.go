@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 const noLeaderAfterCleanStops = "there is no leader after clean stops"
@@ -82,6 +83,20 @@ func TestAStopThatNobodyHearsEnds(t *testing.T) {
 	b.step(func(g *Group) { g.Leave(c.now) })
 	if c.runFor(holdersTimeout, func() { b.sync() }); !b.group.Left() {
 		t.Error("it is still waiting")
+	}
+}
+
+func TestTheLastVoterStopsAtOnceThoughAMessageHasFollowedTheOthersNotice(t *testing.T) {
+	c, _ := twoOfThree(t)
+	last, b := c.node("a"), c.node("b").group.self
+	c.stop([]id.Node{"b"})
+	last.step(func(g *Group) {
+		late := encode(&message{from: b, to: g.self, term: g.term, body: &ack{}})
+		testkit.Check(t, g.Receive(c.now, "b", late))
+		g.Leave(c.now)
+	})
+	if last.sync(); !last.group.Left() {
+		t.Error("it waits for a voter that has stopped")
 	}
 }
 

@@ -71,6 +71,23 @@ func pair(t *testing.T) (cluster *controltest.Cluster, a, b catalog.Config, shop
 	return cluster, a, b, shop
 }
 
+// It cannot tell whether the missing node's mirror has that name.
+func TestARebuiltCatalogTakesADeployWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the seal stops a deploy") {
+		return
+	}
+	cluster, config, _, _ := pair(t)
+	cluster.Rebuild()
+	a, _ := follow(t, config)
+	awaitSealed(t, a, "b")
+	_, err := a.Create(t.Context(), "acme", declare("till", "till.example"), "", "a")
+	if errors.Is(err, catalog.ErrSealed) {
+		t.Fatal("the seal stops a deploy")
+	}
+	check(t, err)
+}
+
 func TestASealedCatalogServesWhatItHasAndCreatesEndsAndDeniesNothing(t *testing.T) {
 	t.Parallel()
 	cluster, aConfig, bConfig, shop := pair(t)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 // fleet simulates one node at each of some sites. The busy one stands for a primary, and moves on if it limps.
@@ -147,11 +148,15 @@ func TestNobodyLimpsUnlessAMoveWouldHelp(t *testing.T) {
 	}
 }
 
-func TestTroubleThatFollowsTheLoadMovesItEverMoreRarely(t *testing.T) {
+func troubledByLoad(t *testing.T) []*fleet {
 	lossy, stalled := newFleet(t, 5), newFleet(t, 5)
 	lossy.lost = func(from, _ int) float64 { return when(from == lossy.busy, 0.1) }
 	stalled.stalled = func(node int) float64 { return when(node == stalled.busy, 0.5) }
-	for _, f := range []*fleet{lossy, stalled} {
+	return []*fleet{lossy, stalled}
+}
+
+func TestTroubleThatFollowsTheLoadMovesItEverMoreRarely(t *testing.T) {
+	for _, f := range troubledByLoad(t) {
 		for i, until := range []time.Duration{time.Minute, 11 * time.Minute, 71 * time.Minute, 131 * time.Minute} {
 			if f.run(until - f.now); f.moves != i+1 {
 				t.Errorf("the load moved %d times in %v", f.moves, until)
@@ -194,5 +199,28 @@ func TestAPrimaryStaysOnTheSmallerSideOfALossyOcean(t *testing.T) {
 	f.lost = func(from, to int) float64 { return when((from < 2) != (to < 2), 0.15) }
 	if f.run(10 * time.Minute); len(f.limped) > 0 {
 		t.Errorf("%v have limped", f.limped)
+	}
+}
+
+// Lost acknowledgements cost its own packets nothing, so only its peers count any losses.
+func TestANodeThatLosesOnlyWhatIsSentToItLimps(t *testing.T) {
+	if testkit.KnownBug(t, "it does not limp") {
+		return
+	}
+	f := newFleet(t, 5)
+	f.lost = func(_, to int) float64 { return when(to == 0, 0.15) }
+	if f.run(2 * time.Minute); !f.limped[0] {
+		t.Error("it does not limp")
+	}
+}
+
+func TestTroubleThatFollowsTheLoadMovesItOnce(t *testing.T) {
+	if testkit.KnownBug(t, "the load moved 3 times") {
+		return
+	}
+	for _, f := range troubledByLoad(t) {
+		if f.run(20 * time.Minute); f.moves != 1 {
+			t.Errorf("the load moved %d times", f.moves)
+		}
 	}
 }

@@ -167,6 +167,26 @@ func TestAnExchangeNeverExceedsTheLimitOnCopies(t *testing.T) {
 	w.expect("a1:P b1:W d1:V e1:C")
 }
 
+func TestAMoveNeverExceedsTheLimitOnCopies(t *testing.T) {
+	w := newWorld(t, 1, "a1", "b1", "c1", "d1", "e1")
+	w.MaxCopies = 2
+	w.settle()
+	if _, err := w.Resolve(Request{Verb: MovePrimary, Site: "e"}); err == nil {
+		t.Error("a move may begin a third copy")
+	}
+	w.MaxCopies = 3
+	for _, site := range []id.Site{"e", "a", "c", "d", "b"} {
+		for w.ask(MovePrimary, site); w.step() != Rest; w.catchUp() {
+			if w.count(Node.isFull) > w.MaxCopies || len(w.steps) > 200 {
+				t.Fatalf("the group is %q", w.shape())
+			}
+		}
+		if w.at(w.Primary).Site != site {
+			t.Fatalf("the primary is at %s, and not %s", w.Primary, site)
+		}
+	}
+}
+
 func TestRepairRestoresTheQuorumFirstAndTheCopyLater(t *testing.T) {
 	w := newWorld(t, 1, "a1", "b1", "c1", "d1")
 	w.expect("a1:P b1:V c1:W")

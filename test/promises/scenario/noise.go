@@ -21,10 +21,10 @@ func noiseScenarios() []Scenario {
 		Service:  Service{F: 1, Level: record.Session, Readers: "live", Locks: true, More: map[string]any{"copies": 3}}}}
 }
 
-// stall withholds a node's processors for most of the time, which cripples it.
+// stall withholds a node's processors for half of the time.
 func (s *Stage) stall(node string) {
 	s.begin("noise", []string{node}, func() { s.Must(s.Dev("noise", "0", "--at", node)) })
-	s.Must(s.Dev("noise", "70", "--at", node))
+	s.Must(s.Dev("noise", "50", "--at", node))
 }
 
 func noisyHosts(s *Stage) {

@@ -1,0 +1,14 @@
+# Remedies for slow nodes come late, or go far (open)
+
+**Found by.** Reading, and restoring the bounds that tests had before e8f56169 and e3180255. Each test named here is expected to fail.
+
+**A failover goes far while the near copy has lent its vote** (`TestAFailoverGoesToTheNearCopyThoughItHasLentItsVote`). Only a voter can be elected.
+We tried letting no copy lend its vote. In a spell of two minutes at 70%, 141,600 simulated writes then waited for a starved voter, against under 4,720. On four noisy days, 17% more writes were starved.
+
+**A voter that is stalled for under half of the time keeps its vote** (`TestAMildSpellAtTheNearCopyStarvesFewWrites`, `TestMeasuringNoisyHostsHalvesTheStarvedWrites`).
+Measuring hosts spares 29% of the starved writes, and once spared half. Lending sooner is [the rule that was given up](../fleeing.md#what-lending-gained), since it makes the first bug common.
+
+**Trouble that follows the load moves it three times in 20 minutes** (`TestTroubleThatFollowsTheLoadMovesItOnce`). To bear it for ever [was the first rule](../limping.md#the-verdict), and left a second, unrelated fault unremedied.
+
+**Loss only towards a node gets no verdict** (`TestANodeThatLosesOnlyWhatIsSentToItLimps`). Only senders count losses, and a node asks its peers only while its own figures are bad.
+No cure has been built. To try: let gaps in what a node receives make it ask, and let each peer report its losses to the asker.
