@@ -319,3 +319,9 @@ func TestATmpfsOutsideTheStateIsNamed(t *testing.T) {
 		services: "web: {image: shop, ports: [80], volumes: [/data], tmpfs: ['/spool:uid=7']}", want: "tmpfs at /spool",
 	}})
 }
+
+func TestAPortForHTTPSDoesNotMakeADependencyTheApp(t *testing.T) {
+	try(t, map[string]example{"a login server": {want: "web: It is the app", services: `web:
+  {image: shop, volumes: [/data], ports: ['80:8080'], depends_on: [login]}
+login: {image: plain, ports: ['8081:8081', '8443:8443']}`}})
+}

@@ -13,14 +13,26 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
+const loaderWords = `seed(s|er)?|fixtures?|loaddata|populate|restore|reset|flush|createsuperuser`
+
 var (
-	namesJob = regexp.MustCompile(`(?i)(^|[^a-z])(seed(s|er)?|fixtures?|loaddata|populate|restore|reset|flush|` +
-		`createsuperuser|migrat(e|ions?|or)|init|setup|bootstrap)($|[^a-z])`)
+	namesLoader  = anyWord(loaderWords)
+	namesJob     = anyWord(loaderWords + `|migrat(e|ions?|or)|init|setup|bootstrap`)
+	camelHump    = regexp.MustCompile(`([a-z])([A-Z])`)
 	commandBreak = regexp.MustCompile(`&&|;|\n`)
 	// incidental matches what says nothing of a command's purpose: flags such as --init-file, and init programs.
 	incidental = regexp.MustCompile(`(^|\s)-\S*|\S*(dumb-|docker-|my_|sbin/)init(\s|$)|^/init(\s|$)`)
 	hostLike   = regexp.MustCompile(`[\w.-]+`)
 )
+
+func anyWord(words string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(^|[^a-z])(` + words + `)($|[^a-z])`)
+}
+
+// seemsLoader reports whether text names something that fills or empties a store.
+func seemsLoader(text string) bool {
+	return namesLoader.MatchString(text + " " + camelHump.ReplaceAllString(text, "$1 $2"))
+}
 
 // restartPolicy is empty if the file gives none.
 func (s *service) restartPolicy() string {
@@ -112,7 +124,9 @@ func (c *conversion) judgeJob(s *service) {
 	if s.converted.Run == spec.RunAlways && (hasPort || !s.neverRestarts()) {
 		return
 	}
-	if s.runsOnlyWhatIsKnown() || s.converted.Run != spec.RunOnce && (c.staysUp(s) || c.standsApart(s)) {
+	// An entrypoint can load data before it runs a known command, and a health check can report that a seed has ended.
+	seemsServer := s.converted.Run != spec.RunOnce && !seemsLoader(s.commandLine()) && (c.staysUp(s) || c.standsApart(s))
+	if !seemsLoader(s.Name) && (s.runsOnlyWhatIsKnown() || seemsServer) {
 		c.notef(s, "It runs at every start of the service, also after a failover or sleep, so it must be safe to repeat.")
 		return
 	}

@@ -67,3 +67,14 @@ func TestAHarmlessJobOfAProjectsOwnIsKept(t *testing.T) {
 	}
 	tryJobs(t, "", "image: plain, command: /warm-cache, depends_on: [web]")
 }
+
+func TestNothingVouchesForAJobThatIsNamedLikeASeed(t *testing.T) {
+	const checked = "healthcheck: {test: test -f /done}"
+	tryJobs(t, "only once", "image: plain, command: python3 /seed.py, "+checked)
+	try(t, map[string]example{
+		"a health check": {refusal: "only once", services: shop + "seed: {image: plain, command: /tables, " + checked + "}"},
+		"an entrypoint": {
+			refusal: "only once", services: shop + "dbSeed: {image: plain, entrypoint: /entrypoint.sh, command: echo done}",
+		},
+	})
+}

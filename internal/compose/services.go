@@ -135,10 +135,11 @@ func (c *conversion) chooseWeb() (err error) {
 		c.web, err = c.named(c.options.Web)
 		return err
 	}
+	servesHTTP := func(s *service) bool { return slices.ContainsFunc(s.published(), s.opensForHTTP) }
 	c.web = best(c.services,
 		func(s *service) bool { return !c.runsOnce(s) },
-		func(s *service) bool { return slices.ContainsFunc(s.published(), s.opensForHTTP) },
-		func(s *service) bool { return s.opens(otherHTTPSPort) },
+		servesHTTP,
+		func(s *service) bool { return servesHTTP(s) || s.opens(otherHTTPSPort) },
 		func(s *service) bool { return slices.ContainsFunc(s.published(), mayBeHTTP) },
 		func(s *service) bool { return len(s.ports()) == 0 || slices.ContainsFunc(s.ports(), mayBeHTTP) },
 		func(s *service) bool { return len(s.published()) > 0 },

@@ -685,6 +685,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`init --compose` gives a backup a frozen copy of a volume that is bound to a directory](init-splits-a-bound-volume-from-its-directory.md)
 - [`init --compose` ignored `COMPOSE_ENV_FILES`](init-ignored-compose-env-files.md)
 - [`init --compose` took a `.gitkeep` for data](init-took-a-gitkeep-for-data.md)
+- [`init --compose` kept a seed that had a health check](init-kept-a-seed-that-had-a-health-check.md)
+- [`init --compose` chose a login server as the app](init-chose-a-login-server-as-the-app.md)
 - [A job's time was skipped if a crashed primary was elected again](a-job-is-skipped-after-one-crash.md)
 - [A service stayed down if its app ended just as a job or a command started](a-stop-beside-a-starting-job-wedges-the-service.md)
 - [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md)
