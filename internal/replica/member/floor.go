@@ -24,7 +24,8 @@ func (m *Member) mayStartBelowFloor() bool {
 // takeTryAtTruncating reports whether the member's own log has the room that it lacks, and the group has the copies
 // with which to do without that log (I7). It says so once, until the disk has had room again.
 func (m *Member) takeTryAtTruncating(freeBytes int64) bool {
-	if m.triedTruncating.Load() || freeBytes+m.leftLogBytes.Load() < diskspace.FloorBytes {
+	logBytes := m.leftLogBytes.Load()
+	if m.triedTruncating.Load() || logBytes == 0 || freeBytes+logBytes < diskspace.FloorBytes {
 		return false
 	}
 	members, _ := m.askForMembers()
