@@ -20,6 +20,9 @@ var views atomic.Int64
 // decorate adds the noise that a read's query asks for.
 func decorate(w http.ResponseWriter, r *http.Request, text string) {
 	tip := strings.Repeat("tip ", int(views.Add(1)))
+	if noise := r.FormValue("noise"); noise == "joined" || noise == "id" {
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8") // net/http takes some random texts for fonts.
+	}
 	switch r.FormValue("noise") {
 	case "beside":
 		_, _ = fmt.Fprintf(w, "<p>%s</p><aside>%s</aside>", text, tip)
