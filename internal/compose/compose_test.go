@@ -325,3 +325,10 @@ func TestAPortForHTTPSDoesNotMakeADependencyTheApp(t *testing.T) {
   {image: shop, volumes: [/data], ports: ['80:8080'], depends_on: [login]}
 login: {image: plain, ports: ['8081:8081', '8443:8443']}`}})
 }
+
+func TestABoundVolumeWithOnlyDumpsStaysWritable(t *testing.T) {
+	try(t, map[string]example{"dumps": {
+		services: webWith("'one:/data'"), files: map[string]string{"dumps/monday.sql": "--"}, want: "/data begins as a copy",
+		rest: "volumes: {one: {driver_opts: {type: none, o: bind, device: ./dumps}}}",
+	}})
+}

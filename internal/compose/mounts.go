@@ -61,7 +61,8 @@ func (c *conversion) unwrapBinds(s *service) {
 			dir = filepath.Join(c.project.WorkingDir, dir)
 		}
 		s.Volumes[i].Type = types.VolumeTypeBind
-		s.Volumes[i].Source = filepath.Join(dir, cmp.Or(v.Volume, new(types.ServiceVolumeVolume)).Subpath)
+		s.Volumes[i].Volume = cmp.Or(v.Volume, new(types.ServiceVolumeVolume)) // which shows that it was a volume
+		s.Volumes[i].Source = filepath.Join(dir, s.Volumes[i].Volume.Subpath)
 	}
 }
 
@@ -121,6 +122,8 @@ func (c *conversion) sortMounts(s *service) {
 			c.notef(s, "The mount at %s is left out, since it belongs to the host. Set TZ in `env`.", m.target)
 		case s.mountsFile(v):
 			c.mountFile(s, m)
+		case bound && v.Volume != nil && !v.ReadOnly: // A volume is for data, whatever it holds so far.
+			s.kept = append(s.kept, m)
 		case bound:
 			c.mountDirectory(s, m)
 		default:

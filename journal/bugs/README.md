@@ -687,6 +687,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [`init --compose` took a `.gitkeep` for data](init-took-a-gitkeep-for-data.md)
 - [`init --compose` kept a seed that had a health check](init-kept-a-seed-that-had-a-health-check.md)
 - [`init --compose` chose a login server as the app](init-chose-a-login-server-as-the-app.md)
+- [`init --compose` made a bound volume read-only](init-made-a-bound-volume-read-only.md)
 - [A job's time was skipped if a crashed primary was elected again](a-job-is-skipped-after-one-crash.md)
 - [A service stayed down if its app ended just as a job or a command started](a-stop-beside-a-starting-job-wedges-the-service.md)
 - [A revoked token works for about a second at a node with two bad links](a-revoked-token-works-for-a-second.md)
