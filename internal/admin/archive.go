@@ -235,12 +235,18 @@ func (a archives) describe(m *restore.Moment, asked time.Time) Moment {
 	return described
 }
 
-// mayRehearse returns the live nodes at which a moment's data may be. The service's primary comes last.
+// mayRehearse returns the live nodes at which a moment's data may be, best first.
 func (a archives) mayRehearse(m *restore.Moment) []catalog.Node {
 	nodes := a.alive(usable(spec.Spec{Sites: m.Sites}, usable(m.Record.Spec, a.Catalog.Nodes())))
-	if i := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == m.Record.Primary }); i >= 0 {
+	return rankForRehearsal(nodes, m.Record.Primary)
+}
+
+// rankForRehearsal puts upgraded nodes first, since a client asks no other, and spares the primary if it can.
+func rankForRehearsal(nodes []catalog.Node, primary id.Node) []catalog.Node {
+	if i := slices.IndexFunc(nodes, func(n catalog.Node) bool { return n.Name == primary }); i >= 0 {
 		nodes = slices.Concat(nodes[i+1:], nodes[:i+1])
 	}
+	slices.SortStableFunc(nodes, func(a, b catalog.Node) int { return cmp.Compare(b.Protocol, a.Protocol) })
 	return nodes
 }
 

@@ -3,6 +3,7 @@ package spec
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"regexp"
 	"strings"
@@ -50,6 +51,21 @@ func (a *Archive) read(v value) {
 			at.failf("it describes the store that `to` names, so give that too")
 		}
 	}
+}
+
+// Value returns the value of the key `archive`, for [WithKeys].
+func (a Archive) Value() any {
+	if a == (Archive{}) {
+		return nil
+	} else if a.None {
+		return "none"
+	}
+	keys := map[string]string{"to": a.To, "endpoint": a.Endpoint, "region": a.Region}
+	maps.DeleteFunc(keys, func(_, text string) bool { return text == "" })
+	if a.Keep != 0 {
+		keys["keep"] = FormatDuration(a.Keep)
+	}
+	return keys
 }
 
 // ParseBucket reads the address of an archive in an S3-compatible store.

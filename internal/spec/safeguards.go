@@ -13,10 +13,27 @@ type Safeguards struct {
 	Private   bool      `json:"private,omitempty"`
 	Sites     []id.Site `json:"sites,omitempty"`
 	NoArchive bool      `json:"no_archive,omitempty"`
+	// Archive is the one that the spec asks for. Without it, Sites would end the archiving.
+	Archive Archive `json:"archive,omitzero"`
 }
 
 // Safeguards returns the spec's own.
-func (s Spec) Safeguards() Safeguards { return Safeguards{s.Private, s.Sites, s.Archive.None} }
+func (s Spec) Safeguards() Safeguards {
+	g := Safeguards{Private: s.Private, Sites: s.Sites, NoArchive: s.Archive.None}
+	if !g.NoArchive {
+		g.Archive = s.Archive
+	}
+	return g
+}
+
+// ArchiveWithin returns the `archive` that a spec with those sites needs to go on being archived as s is.
+// One with `sites` must ask for the archive that others get by default.
+func (s Spec) ArchiveWithin(sites []id.Site) Archive {
+	if len(sites) > 0 && len(s.Sites) == 0 && s.Archive == (Archive{}) {
+		return Archive{Wanted: true}
+	}
+	return s.Archive
+}
 
 // beyond returns the keys that s must be given to be as strict as g.
 func (g Safeguards) beyond(s Spec) map[string]any {
@@ -30,6 +47,8 @@ func (g Safeguards) beyond(s Spec) map[string]any {
 	}
 	if g.NoArchive && !s.Archive.None {
 		keys["archive"] = "none"
+	} else if len(g.Sites)+len(s.Sites) > 0 && s.Archive == (Archive{}) && g.Archive != s.Archive {
+		keys["archive"] = g.Archive.Value()
 	}
 	return keys
 }
@@ -38,6 +57,9 @@ func (g Safeguards) beyond(s Spec) map[string]any {
 func (g Safeguards) MissingIn(s Spec) string {
 	var missing []string
 	for key, value := range g.beyond(s) {
+		if _, isMapping := value.(map[string]string); isMapping {
+			value = "{...}"
+		}
 		missing = append(missing, fmt.Sprintf("`%s: %v`", key, value))
 	}
 	slices.Sort(missing)

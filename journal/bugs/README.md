@@ -648,6 +648,9 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A service that was deleted amid writes could not be restored](a-cut-after-the-tombstone-spoiled-the-archive.md)
 - [A time just after a restore gave the state that it had undone](a-time-after-a-restore-gave-the-undone-state.md)
 - [A restore that finished without its node could not be undone by its printed time](a-restore-without-its-node-could-not-be-undone.md)
+- [A restore turned the archive off](a-restore-turned-the-archive-off.md)
+- [A recovery archived a service that had `archive: none`](a-recovery-archived-what-was-not-to-be.md)
+- [In mid-upgrade, `archive check` went to an old node](archive-check-went-to-an-old-node.md)
 - [An outage of the store during a restore in place leaves a gap (open)](an-outage-in-mid-restore-leaves-a-gap.md)
 - [A command that reached an old node skipped the new checks](a-command-reached-an-old-node.md)
 - [A node that went back erased the writes that it took after a deletion](going-back-erased-late-writes.md)

@@ -8,8 +8,6 @@ import (
 	"errors"
 	"slices"
 
-	"go.yaml.in/yaml/v4"
-
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
@@ -107,32 +105,15 @@ func (m *Moment) WithSafeguards(earlier string) (string, error) {
 	if err := errors.Join(thenErr, nowErr); err != nil {
 		return "", err
 	}
-	var kept []string
+	kept := map[string]any{}
 	if len(now.Sites) > 0 && !slices.Equal(now.Sites, then.Sites) {
-		kept = append(kept, "sites")
+		kept["sites"] = now.Sites
 	}
 	if now.Private && !then.Private {
-		kept = append(kept, "private")
+		kept["private"] = true
 	}
-	if now.Archive != then.Archive {
-		kept = append(kept, "archive")
+	if declared := now.ArchiveWithin(then.Sites); declared != then.Archive {
+		kept["archive"] = declared.Value()
 	}
-	if len(kept) == 0 {
-		return earlier, nil
-	}
-	into, intoErr := spec.Mapping(earlier)
-	from, fromErr := spec.Mapping(latest)
-	if err := errors.Join(intoErr, fromErr); err != nil {
-		return "", err
-	}
-	if spec.DropKeys(into, kept...); now.Private {
-		spec.DropQueues(into)
-	}
-	for pair := range slices.Chunk(from.Content, 2) {
-		if slices.Contains(kept, pair[0].Value) {
-			into.Content = append(into.Content, pair...)
-		}
-	}
-	text, err := yaml.Marshal(into)
-	return string(text), err
+	return spec.WithKeys(earlier, kept), nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 // Recovery is how a service that has lost more than f members, or a release, can go on.
@@ -88,7 +89,7 @@ func (cl *Client) PlanRecoveryFrom(ctx context.Context, name string, from id.Nod
 // and final says that the logs add none.
 func undoneReleases(record catalog.Service, best Remains, reported id.Release, final bool) (string, error) {
 	has, last, declared := cmp.Or(best.Release, reported), record.Release, record.Spec
-	hasSafeguards := declared.Private || declared.Stopped || len(declared.Sites) > 0
+	hasSafeguards := declared.Private || declared.Stopped || len(declared.Sites) > 0 || declared.Archive != spec.Archive{}
 	var text string
 	switch {
 	case last == 0:
@@ -97,7 +98,8 @@ func undoneReleases(record catalog.Service, best Remains, reported id.Release, f
 		return "", nil
 	case best.Release == 0 && (hasSafeguards || declared.HasInstances()):
 		return "", fmt.Errorf("the copy at %s may lack release %d, and that node would undo what it says of `private`, "+
-			"`sites`, a stop or the instances; upgrade the node first, or choose another with --from", best.Node, last)
+			"`sites`, `archive`, a stop or the instances; upgrade the node first, or choose another with --from",
+			best.Node, last)
 	case has+1 == last:
 		text = fmt.Sprintf("Release %d would be undone", last)
 	default:
@@ -110,7 +112,7 @@ func undoneReleases(record catalog.Service, best Remains, reported id.Release, f
 		text += fmt.Sprintf(". The copy has the image, spec and secrets of release %d", has)
 	}
 	text += ", so repeat any later deploy or change of secrets. " +
-		"The service keeps its `sites`, and stays private or stopped if it is. "
+		"The service keeps its `sites` and `archive`, and stays private or stopped if it is. "
 	if declared.OnlyListsInstances(record.ID.Name) {
 		text += "Its instances keep their releases until the next deploy, but new ones begin with the copy's. "
 	}

@@ -85,6 +85,23 @@ func TestARecoveryPutsWhatItKeepsInTheSpecsText(t *testing.T) {
 	}
 }
 
+func TestARecoveryKeepsTheLastArchive(t *testing.T) {
+	specs := []string{
+		"", "archive: none", "archive: {keep: 90m}", "archive: {to: s3://own, keep: 90d}",
+		"sites: [a, b, c]", "sites: [a, b, c]\narchive: {}",
+	}
+	for _, own := range specs {
+		for _, last := range specs {
+			lost := deployText("2", last).Code.Spec
+			got := release.Found(deployText("1", own), now).Recover("again", 5, lost, now).Current()
+			written, err := spec.Parse("", []byte(got.Source))
+			if err != nil || !written.Equal(got.Spec) || written.Archive != lost.Archive {
+				t.Errorf("a copy with %q that missed %q has %+v (%v)", own, last, got.Spec.Archive, err)
+			}
+		}
+	}
+}
+
 func TestARecoveryKeepsTheRoomThatItsInstancesMayHaveTaken(t *testing.T) {
 	history := release.Found(deployText("1", "instances: {key: header X-Room, max: 3}"), now)
 	for last, want := range map[string]int{"1": 3, "6": 6} {

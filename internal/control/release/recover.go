@@ -11,7 +11,8 @@ import (
 
 // Recover returns the history of a copy that lacks later releases. The last of those had the spec lost, and that
 // number, or zero if it is not known. The copy's own code and secrets go on (I12), under a number that is past the
-// lost ones. But the service is no more public, nor at other sites, nor running, than its owner last said.
+// lost ones. But the service is no more public, nor at other sites, nor running, than its owner last said,
+// and it is archived as its owner last said.
 func (b History) Recover(request string, number id.Release, lost spec.Spec, now time.Time) History {
 	current := b.Current()
 	next := Release{
@@ -28,6 +29,11 @@ func (b History) Recover(request string, number id.Release, lost spec.Spec, now 
 		next.Spec.Sites, changes["sites"] = lost.Sites, lost.Sites
 	} else if len(lost.Sites) == 0 && len(next.Spec.Sites) > 0 && number != 0 {
 		next.Spec.Sites, changes["sites"] = nil, nil
+	}
+	if number != 0 || len(lost.Sites) > 0 || lost.Archive != (spec.Archive{}) {
+		if lost.Archive != next.Spec.Archive {
+			next.Spec.Archive, changes["archive"] = lost.Archive, lost.Archive.Value()
+		}
 	}
 	next.Source = spec.WithKeys(next.Source, changes)
 	b = b.Abandon("the service was recovered from a copy that had not seen it end")
