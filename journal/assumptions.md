@@ -40,6 +40,15 @@ Two proofs had covered too much. Former members must serve, but need not be eras
 | Under `hold: sync`, the app syncs before it shows | It holds. A reply beside unsynced bytes may be an acknowledgement, or a read beside another client's open transaction. To hold both is `hold: output`. Its test is the control that shows that the record can find a loss. |
 | Under `hold: sync`, a read can be stale | It does not hold. The app has kept its word, and a quorum's confirmation of each reply would cure it. That costs the round trip for each statement which this mode exists to save, so it is a trade and no proof. `TestADeposedPrimaryShowsNothingUnderHoldSync` demands the right result, as an expected failure. To try: confirm by [a lease](../docs/leases.md), where those are on. |
 
+**The same look, at [the sealed catalog](sealed-catalog.md),** by reading. Each test is an expected failure.
+
+| The argument | Verdict | The test that demands the right result |
+|---|---|---|
+| A rebuilt catalog waits for a node that is down | It holds for giving out or denying a name or a host: only that node may know its holder. For a deploy that claims nothing new, and for a certificate, it is a trade for one simple rule, and no proof. | `TestARebuiltCatalogTakesADeployWhileANodeIsDown` |
+| A restored service stops at its old tombstone | It holds for the two records alone. A deletion that a restore undid, and one that came after a restore and missed a machine, both give a live record beside a tombstone of another history. One must serve, and the other must not. Counting the members' logs told some cases apart, so beyond the records it is a trade. | `TestAServiceThatWasRestoredOutlivesItsOldTombstoneByItself` |
+| A catalog that is restored without notice is believed | It holds if a catalog that has only restarted must deploy with a node down, since the reachable disks are the same in both. To seal at every restart would cure it at that price. | `TestACatalogThatIsRestoredWithoutNoticeDeniesNoLaterService` |
+| A host that two records claim gets 503 | It does not hold. The records cannot settle it, since an older service can take a host from a newer one. But a peer may have the record that gave the host up, and could offer it. That was not built. | `TestAHostIsServedThoughAStaleRecordClaimsIt` |
+
 **A third look, at responses without a length and at the queue,** by reading and by the same rule.
 
 | The argument | Verdict | The test that demands the right result |

@@ -286,7 +286,6 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - By reading: a restore of a backup, which numbers its files anew, drops [the marks of a failed trial start's files](bugs/a-refused-release-passed-when-repeated.md).
 - By reading: more than f dead sites still seal a directory after a lossless restart.
 - By reading: proofs of clean stops that come from consistent snapshots may count as lossless.
-- By reading: a slow store may leave [the end of a replaced state unarchived](bugs/an-outage-in-mid-restore-leaves-a-gap.md), since the last flush gets 5 s.
 - Seen once: `restore-finished` vanished from `events` after a power cut.
 - Seen in the simulation: a stopping voter gives up its wait for a holder whose hello comes before its node counts as up. After a reboot it would then lack its proof.
 - Seen twice: restoring the catalog just after `recover` delayed redundancy by a minute.
@@ -296,7 +295,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 
 ## Code and tests
 
-- **Two tests are weaker than at 0b975d79.** The group's `followerB` sets `admitted`, which it used to assert. `TestAFileThatAlsoHasANameInScratchIsImported` no longer tries the tar that first failed.
+- **One test is weaker than at 0b975d79.** The group's `followerB` sets `admitted`, which it used to assert.
 - **DokuWiki's two cases with readers once failed `TestNotesSurviveAPowerLossAndAMove`,** with 60fc4d91's program too. No answer was wrong, but after the move the backup's reader stopped getting reads. Both have since passed two runs, so it is not traced.
 - **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
   `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.

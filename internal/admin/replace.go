@@ -12,6 +12,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/control/catalog"
+	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
@@ -26,11 +27,15 @@ func (x *restoration) replace(ctx context.Context) (Deployed, error) {
 	if err == nil {
 		err = settle(ctx, errTooFewUp, func() error { return x.checkDisks(ctx) })
 	}
+	stopsFirst := !x.Peers.Gate().Allows(version.Successors)
+	if err == nil && stopsFirst {
+		err = x.checkArchived(ctx)
+	}
 	if err != nil {
 		return Deployed{}, fmt.Errorf("nothing was changed: %w", err)
 	}
 	replace := x.succeed
-	if !x.Peers.Gate().Allows(version.Successors) {
+	if stopsFirst {
 		replace = x.stopAndReplace
 	}
 	record, history, err := replace(ctx)
@@ -103,7 +108,30 @@ func (x *restoration) checkStoppable(ctx context.Context) error {
 		return errorf(Unavailable, "%s has no primary that could confirm that it has stopped (%v); "+
 			"bring its members back, or use --force if they are gone for good", m.Name, err)
 	}
+	return x.checkArchived(ctx)
+}
+
+// checkArchived lets the archive catch up while the service still runs. Once it has stopped, that gets only seconds.
+func (x *restoration) checkArchived(ctx context.Context) error {
+	if old := x.moment.Record; !x.Force && !x.moment.IsStranded && x.fateOf(ctx, old).Store != "" {
+		return awaitFlush(ctx, old.ID, x.Restorer.Operator.FlushArchive)
+	}
 	return nil
+}
+
+func awaitFlush(
+	ctx context.Context, service id.Service, flush func(context.Context, id.Service, bool) (operator.Flushed, error),
+) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	flushed, err := flush(ctx, service, false)
+	if err != nil {
+		flushed.Problem = err.Error()
+	} else if flushed.Problem == "" {
+		return nil
+	}
+	return errorf(Unavailable, "the archive may lack the last writes of %s, and so could not undo this restore (%s); "+
+		"try again, or use --force to go on without them", service.Name, flushed.Problem)
 }
 
 // checkReplacing is the last look before the service is stopped. Building the volume may have taken hours.

@@ -8,6 +8,7 @@
 
 **Fix.** Whoever packs a directory leaves out what is in its scratch directories, also for an image and a seed.
 
-**Tests.** `TestAFileThatAlsoHasANameInScratchIsImported`.
+**Tests.** `TestAFileThatAlsoHasANameInScratchIsImported`. Its case with the whole tar, which only a client of 0.3.0 still sends, is expected to fail:
+the node would have to keep all scratch files until the stream ends, in case a link follows.
 
 **Cost.** None.

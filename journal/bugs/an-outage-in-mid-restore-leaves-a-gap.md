@@ -7,6 +7,10 @@
 
 **Cause.** A takeover goes on if the old group cannot flush within five seconds, and nothing archives a copy that has been set aside.
 
-**Fix.** None yet. The first flush comes while the service still runs, so its failure could call an unforced restore off.
+**Fix.** In part. After the rehearsal, and before it decides, an unforced restore gives the archive a minute to catch up, and is called off if it cannot.
+So the five seconds need cover only the last moment's writes. An outage that begins after that look still leaves the gap.
+To wait for the store then would keep the service down for as long as the store is. The cure is to archive a copy that has been set aside, which was not built.
 
-**Tests.** None yet.
+**Cost.** A service whose archive is failing needs `--force` to be restored in place, as it does to be deleted.
+
+**Tests.** `TestARestoreWaitsForASlowStoreAndIsCalledOffByOneThatFails`. `TestAnOutageAsARestoreStopsTheServiceLeavesNoGap` is expected to fail.

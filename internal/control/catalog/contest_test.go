@@ -72,6 +72,19 @@ func TestAServiceThatWasRestoredContestsItsOldTombstone(t *testing.T) {
 	}
 }
 
+func TestAServiceThatWasRestoredOutlivesItsOldTombstoneByItself(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "the service waits for an operator") {
+		return
+	}
+	_, records := deletion(t)
+	restored := records[0]
+	restored.Voting = afterRestart(restored.Voting, 99)
+	if merged := mirrorOf(t, restored, records[3]); merged.Contested() || !merged.Runs(restored.ID) {
+		t.Error("the service waits for an operator")
+	}
+}
+
 func TestAServiceThatWasRestoredContestsALaterOneOfItsName(t *testing.T) {
 	t.Parallel()
 	c, records := deletion(t)

@@ -225,14 +225,40 @@ func TestImportMakesParentsAndSkipsScratch(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsLargerThanItsTargetAllowsIsExported(t *testing.T) {
+	if testkit.KnownBug(t, "more than a file may have there") {
+		return
+	}
+	const most = 1 << 20
+	dir := t.TempDir()
+	var packed bytes.Buffer
+	check(os.WriteFile(dir+"/large", nil, 0o644), os.Truncate(dir+"/large", 2*most), PackDir(t.Context(), dir, &packed))
+	var limit unix.Rlimit // It stands for a filesystem's, which gives the same error.
+	check(unix.Getrlimit(unix.RLIMIT_FSIZE, &limit))
+	check(unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: most, Max: limit.Max}))
+	err := UnpackDir(t.Context(), &packed, t.TempDir())
+	if check(unix.Setrlimit(unix.RLIMIT_FSIZE, &limit)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestAFileThatAlsoHasANameInScratchIsImported(t *testing.T) {
+	t.Run("packed without scratch", func(t *testing.T) { importLinkFromScratch(t, "tmp") })
+	t.Run("packed whole", func(t *testing.T) { // as by the previous release's client
+		if !testkit.KnownBug(t, "it is a hard link to tmp/photo") {
+			importLinkFromScratch(t)
+		}
+	})
+}
+
+func importLinkFromScratch(t *testing.T, leftOut ...string) {
 	dir := t.TempDir()
 	check(os.Mkdir(dir+"/tmp", 0o755), os.Mkdir(dir+"/uploads", 0o755))
 	check(os.WriteFile(dir+"/tmp/photo", []byte("abc"), 0o644), os.Link(dir+"/tmp/photo", dir+"/uploads/photo"))
 	var packed bytes.Buffer
-	check(PackDir(t.Context(), dir, &packed, "tmp"))
+	check(PackDir(t.Context(), dir, &packed, leftOut...))
 	view := newView(volume.Options{})
-	check(Import(t.Context(), view, &packed, Options{Skip: []string{"tmp"}}))
+	testkit.Check(t, Import(t.Context(), view, &packed, Options{Skip: []string{"tmp"}}))
 	uploads := testkit.Must(view.Lookup(volume.RootInode, "uploads"))
 	if photo, err := view.Lookup(uploads.Inode, "photo"); err != nil || photo.Size != 3 {
 		t.Fatalf("the file has %d bytes (%v)", photo.Size, err)
