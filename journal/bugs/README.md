@@ -703,6 +703,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Files that were already stored could exhaust a node's memory](stored-files-could-end-a-node.md)
 - [One upload, or a job, filled the replicas' disks](one-upload-filled-the-replicas-disks.md)
 - [A witness with a full disk counted towards redundancy](a-full-witness-counted-as-redundancy.md)
+- [A file that was saved again in place was cut short for a replica's disk](a-rewrite-was-cut-short-for-a-replicas-disk.md)
+- [A service that has stopped growing is blamed for a replica's full disk](old-growth-is-blamed-for-a-replicas-disk.md) (open)
 - [A member never truncated the log that had filled its disk](a-member-never-truncated-the-log-that-filled-its-disk.md)
 - [After all members restart, a copy on an old disk answers before it has caught up](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)

@@ -31,7 +31,7 @@ type Growth struct {
 	// These are sizes of the state: when every copy last had room, when enough members last had, and at the last ask.
 	fittedBytes, roomyBytes, askedBytes int64
 	begun                               bool
-	// f is how many other copies the group needs, and uncrowdedBytes the app's files when enough last had room.
+	// f is how many other copies the group needs, and uncrowdedBytes the most for which enough have had room.
 	f              int
 	uncrowdedBytes int64
 }
@@ -76,7 +76,7 @@ func (g *Growth) crowded(stateBytes int64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.uncrowdedBytes == 0 || !g.lacksRoom(Demand{Class: Write, StateBytes: stateBytes}) {
-		g.uncrowdedBytes = stateBytes
+		g.uncrowdedBytes = max(g.uncrowdedBytes, stateBytes) // To save a file again in place is no growth.
 	}
 	return stateBytes-g.uncrowdedBytes >= 3*culpritBytes // Requests are refused at the first, and may take a second.
 }

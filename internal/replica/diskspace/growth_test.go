@@ -78,3 +78,19 @@ func TestAJobIsStoppedBeforeItFillsTheReplicasDisk(t *testing.T) {
 		t.Error("it is still stopped once it has shrunk")
 	}
 }
+
+func TestAFileCanBeSavedAgainInPlaceThoughAReplicasDiskHasFilled(t *testing.T) {
+	const fileBytes = 300 << 20
+	budget, witness := budgetOn(new(int64(8<<30))), Disk{RoomBytes: 560 << 20}
+	budget.Heard(1, []Disk{{RoomBytes: 8 << 30, HasCopy: true}, witness})
+	budget.Crowded(fileBytes)
+	budget.Heard(1, []Disk{{RoomBytes: fileBytes + 150<<20, HasCopy: true}, witness})
+	for stateBytes := int64(0); stateBytes <= fileBytes; stateBytes += 1 << 20 {
+		if budget.Crowded(stateBytes) {
+			t.Fatalf("it is stopped at %d MiB", stateBytes>>20)
+		}
+	}
+	if !budget.Crowded(2 * fileBytes) {
+		t.Error("it is not stopped once it has doubled")
+	}
+}
