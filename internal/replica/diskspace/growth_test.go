@@ -1,6 +1,10 @@
 package diskspace
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/testkit"
+)
 
 func TestAServiceStopsGrowingBeforeItFillsACopyThatItNeeds(t *testing.T) {
 	const mib, lastMiB = 1 << 20, 2000
@@ -92,5 +96,20 @@ func TestAFileCanBeSavedAgainInPlaceThoughAReplicasDiskHasFilled(t *testing.T) {
 	}
 	if !budget.Crowded(2 * fileBytes) {
 		t.Error("it is not stopped once it has doubled")
+	}
+}
+
+func TestGrowthForWhichThereWasRoomIsNotBlamedLater(t *testing.T) {
+	if testkit.KnownBug(t, "a replica's disk is full") {
+		return
+	}
+	const stateBytes = 50 << 20
+	var g Growth
+	g.hear(1, []Disk{{RoomBytes: 8 << 30, HasCopy: true}})
+	_, _ = g.ForWrite(Demand{Write, 0, stateBytes})
+	g.crowded(stateBytes)
+	g.hear(1, []Disk{{RoomBytes: stateBytes + 200<<20, HasCopy: true}})
+	if _, err := g.ForWrite(Demand{Write, stateBytes, 1}); err != nil {
+		t.Error(err)
 	}
 }
