@@ -4,7 +4,7 @@
 
 **Found by.** An independent test of the fixes at aeb25458.
 
-**Cause.** [The bound on a job's growth](one-upload-filled-the-replicas.md) counted from the last size at which the replicas had room. The truncation lowered that size, so the rewrite passed for growth.
+**Cause.** The bound on a job's growth counted from the last size at which the replicas had room. The truncation lowered that size, so the rewrite passed for growth.
 
 **Fix.** It counts from the largest size at which they have had room.
 
