@@ -101,7 +101,7 @@ func (n *notes) list(w http.ResponseWriter, _ *http.Request) {
 	defer n.mu.Unlock()
 	switch n.requests++; n.flaw {
 	case "noisy":
-		_, _ = fmt.Fprintf(w, "request %d, %s, at %s\n", n.requests, rand.Text(), time.Now().Format(time.RFC3339))
+		_, _ = fmt.Fprintf(w, "request %d, %s, at %s\n", n.requests, noise(), time.Now().Format(time.RFC3339))
 	case "counts-starts":
 		defer func() { _, _ = fmt.Fprintf(w, "start %d\n", n.starts) }()
 	case "shows-uptime":

@@ -17,24 +17,24 @@ const pagePath = "/data/page"
 
 var views atomic.Int64
 
+// noise never has "LP", since net/http takes a body with that at its 35th byte for a font.
+func noise() string { return strings.ReplaceAll(rand.Text(), "LP", "LQ") }
+
 // decorate adds the noise that a read's query asks for.
 func decorate(w http.ResponseWriter, r *http.Request, text string) {
 	tip := strings.Repeat("tip ", int(views.Add(1)))
-	if noise := r.FormValue("noise"); noise == "joined" || noise == "id" {
-		w.Header().Set("Content-Type", "text/plain; charset=utf-8") // net/http takes some random texts for fonts.
-	}
 	switch r.FormValue("noise") {
 	case "beside":
 		_, _ = fmt.Fprintf(w, "<p>%s</p><aside>%s</aside>", text, tip)
 	case "within":
 		_, _ = fmt.Fprintf(w, "<h1>Page</h1><p>%s %s</p>", text, tip)
 	case "joined":
-		_, _ = fmt.Fprintf(w, `{"page": "%x.%s"}`, text, rand.Text())
+		_, _ = fmt.Fprintf(w, `{"page": "%x.%s"}`, text, noise())
 	case "sum":
 		page, _ := os.ReadFile(pagePath)
 		_, _ = fmt.Fprintf(w, "%x", sha256.Sum256(append(page, text...)))
 	case "id":
-		_, _ = fmt.Fprintln(w, text, rand.Text())
+		_, _ = fmt.Fprintln(w, text, noise())
 	default:
 		_, _ = fmt.Fprint(w, text)
 	}
