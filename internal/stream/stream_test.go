@@ -117,8 +117,10 @@ func TestOnlyItsOwnSlownessCostsAClientItsStream(t *testing.T) {
 func TestAClientWithTenThousandIdleStreamsLosesOnlyItsOwn(t *testing.T) {
 	for name, set := range map[string]*Set{
 		"the service's limit": {Room: NewRoom(1 << 20), Limit: 500},
-		"the node's room":     {Room: &Room{streams: fair.NewPool(500), memory: fair.NewPool(1 << 20)}, Limit: MaxNodeStreams},
-		"its descriptors":     {Room: NewRoom(576), Limit: MaxNodeStreams},
+		"the node's room": {
+			Room: &Room{streams: fair.NewPool(500), memory: fair.NewPool(1 << 20)}, Limit: MaxNodeStreams,
+		},
+		"its descriptors": {Room: NewRoom(576), Limit: MaxNodeStreams},
 	} {
 		testkit.Bubble(t, func(t *testing.T) {
 			set.Gate, set.Holder = slowGate(0), func() fair.Holder { return fair.Holder{Service: "shop"} }

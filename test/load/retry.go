@@ -83,7 +83,7 @@ func mayRetry(q *request, o *outcome) bool {
 }
 
 // route prefers a healthy gateway at home, and then a healthy one anywhere.
-// If the generator has stood still, it waits until that gateway has been probed again. The wait counts as the request's.
+// If the generator has stood still, it waits until that gateway has been probed again. The wait is the request's.
 func (r *Run) route(home *site) *gateway {
 	for {
 		g := r.choose(home)

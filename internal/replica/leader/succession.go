@@ -60,7 +60,8 @@ func (l *Leader) startOf(r release.Release) (_ capture.Stats, known bool) {
 // markLeftovers must precede each primary's start.
 func (l *Leader) markLeftovers(head *volume.View) {
 	mayLeaveSome := l.onTrial != nil && l.onTrial.Calls && !l.onTrial.Release.HasAppOf(l.cfg.Store.Releases().Current)
-	if err := statecheck.LoadLeftovers(head).Mark(head, mayLeaveSome && l.cfg.Gate.Allows(version.MarkedLeftovers)); err != nil {
+	marks := mayLeaveSome && l.cfg.Gate.Allows(version.MarkedLeftovers)
+	if err := statecheck.LoadLeftovers(head).Mark(head, marks); err != nil {
 		l.cfg.Sandbox.Logger.Warn("the files of a failed release cannot be told from the data", "error", err)
 	}
 }

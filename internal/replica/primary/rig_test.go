@@ -154,7 +154,8 @@ func (r *rig) failOver() {
 		r.limits(&s.Limits)
 	}
 	r.primary, err = Start(Config{
-		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool, Streams: stream.NewRoom(1 << 20),
+		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool,
+		Streams: stream.NewRoom(1 << 20),
 		Unquiet: r.unquiet, Locks: r.lastLocks, Release: r.release, Suspects: &r.suspects, Proven: r.proven,
 		CallsOnTrial: r.callsOnTrial,
 		Launch: func() (App, error) {
