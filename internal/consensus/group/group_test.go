@@ -38,16 +38,16 @@ func configOfB(t *testing.T) Options {
 
 func fromA(term id.Term, b body) []byte { return encode(&message{from: 1, to: 2, term: term, body: b}) }
 
-// followerB returns member 2, which follows member 1 in term 2.
+// followerB returns member 2, which follows member 1 in term 2. It caught up in term 1, since a leader that has
+// committed nothing admits nobody.
 func followerB(t *testing.T) *Group {
 	g, err := Start(configOfB(t), 0)
-	if err == nil {
-		err = g.Receive(0, "a", fromA(2, &ping{commit: Origin, configuration: threeVoters}))
+	for term := Origin.Term; term <= 2 && err == nil; term++ {
+		err = g.Receive(0, "a", fromA(term, &ping{commit: Origin, configuration: threeVoters}))
 	}
-	if s := g.Summary(); err != nil || s.Leader != "a" {
+	if s := g.Summary(); err != nil || s.Leader != "a" || s.Term != 2 || !s.Admitted {
 		t.Fatalf("%+v: %v", s, err)
 	}
-	g.catchUp.admitted = true // as if under an earlier leader, since this one has committed nothing
 	g.Outbox()
 	return g
 }
