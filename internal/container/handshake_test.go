@@ -75,7 +75,9 @@ func TestAHandshakeWhoseLastPacketIsDroppedIsBegunAgain(t *testing.T) {
 
 func TestAHandshakeThatLosesAQueuesFirstOverflowIsBegunAgain(t *testing.T) {
 	if !testkit.KnownBug(t, "has no place") {
-		dialPastDroppedPackets(t, new(handshakes))
+		for range 10 { // A reply that is a millisecond late passes for an earlier overflow.
+			dialPastDroppedPackets(t, new(handshakes))
+		}
 	}
 }
 

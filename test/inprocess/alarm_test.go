@@ -59,13 +59,17 @@ func TestTheAlarmCommitsWithTheWriteThatRaisedIt(t *testing.T) {
 	if testkit.KnownBug(t, missed) {
 		return
 	}
-	inBubble(t, func(t *testing.T) {
-		c, first := litteredFor(t, 0)
-		c.powerOff(first)
-		if time.Sleep(time.Minute); c.count("files-lost") == 0 {
-			t.Error(missed)
-		}
-	})
+	for i := range 3 { // A listing may happen to fall within the write.
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
+				c, first := litteredFor(t, 0)
+				c.powerOff(first)
+				if time.Sleep(time.Minute); c.count("files-lost") == 0 {
+					t.Error(missed)
+				}
+			})
+		})
+	}
 }
 
 func TestAFileThatItsAppRemovedIsNotCalledLostByTheNextPrimary(t *testing.T) {
