@@ -3,12 +3,10 @@ package cluster
 import (
 	"bytes"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
-
-	"github.com/klauspost/compress/zstd"
 )
 
 // Files lists the regular files at or under a path. It passes over those that vanish meanwhile.
@@ -35,15 +33,14 @@ func Holding(root, text string) (paths []string) {
 // Unpacked returns the content of each Zstandard frame in a file.
 func Unpacked(path string) (content []byte) {
 	data, _ := os.ReadFile(path)
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
-	defer decoder.Close()
 	for {
 		at := bytes.Index(data, []byte{0x28, 0xb5, 0x2f, 0xfd})
 		if at < 0 {
 			return content
 		}
-		_ = decoder.Reset(bytes.NewReader(data[at:]))
-		frames, _ := io.ReadAll(decoder) // It fails at whatever follows them.
+		decoder := exec.Command("zstd", "--decompress", "--stdout")
+		decoder.Stdin = bytes.NewReader(data[at:])
+		frames, _ := decoder.Output() // It fails at whatever follows them.
 		content, data = append(content, frames...), data[at+1:]
 	}
 }
