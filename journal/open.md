@@ -166,8 +166,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 ## Failovers and moves
 
 - **Between sites 10 ms apart a handover stops writes for 94 to 169 ms, where the target is 70.** Most of that is the app's own stop and start ([figures](new-primary.md)). The rules for busy targets have not been measured under load, nor at 8 GiB.
-- **Two lossy sites of five get no [verdict](limping.md).** With 15% loss at the primary and its backup, nothing moved in 100 s. Each peer leaves out the asker's site, but not the other bad one.
-  If peers left that out too, a healthy node that sends mostly to those two sites would be blamed. By reasoning, loss only on the way to a node gets no verdict either, since each sender sees one bad link. `dev lose` cannot make such loss.
+- **Loss only on the way to a node gets no [verdict](limping.md),** since each sender sees one bad link: `TestANodeThatLosesOnlyWhatIsSentToItLimps`. `dev lose` cannot make such loss.
 - **The [rules for flights and lent votes](fleeing.md) have not run on real hosts.** The price of a flight is a constant, though an app that is slow to start costs more. A failover still goes far while a crippled copy has lent its vote.
 - **A move at the peak can overload a node.** On [one day](main-job.md#after-cheaper-deltas-and-the-rules-for-noisy-hosts), 4,198 attempts failed around moves. All three `overloaded` events followed the flights at 15 and 1,254 s.
   Two were at the old primary's node, within a second of the handover, so its reader may have been given more reads than a starved machine could take. Nodes refused 1,353 requests.

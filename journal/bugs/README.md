@@ -704,7 +704,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One upload, or a job, filled the replicas' disks](one-upload-filled-the-replicas-disks.md)
 - [A witness with a full disk counted towards redundancy](a-full-witness-counted-as-redundancy.md)
 - [A file that was saved again in place was cut short for a replica's disk](a-rewrite-was-cut-short-for-a-replicas-disk.md)
-- [A service that has stopped growing is blamed for a replica's full disk](old-growth-is-blamed-for-a-replicas-disk.md) (open)
+- [A service that has stopped growing is blamed for a replica's full disk (open)](old-growth-is-blamed-for-a-replicas-disk.md)
 - [A member never truncated the log that had filled its disk](a-member-never-truncated-the-log-that-filled-its-disk.md)
 - [After all members restart, a copy on an old disk answers before it has caught up](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)
@@ -731,8 +731,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A flood took every place that came free](a-flood-took-every-place-that-came-free.md)
 - [A stranger used up the catalog's connections](a-stranger-used-up-the-catalogs-connections.md)
 - [A cut-off node had the last word on a deploy](a-cut-off-node-had-the-last-word-on-a-deploy.md)
-- [Floods that remain](floods-that-remain.md) (open)
-- [Leaks that remain](leaks-that-remain.md) (open)
+- [Floods that remain (open)](floods-that-remain.md)
+- [Leaks that remain (open)](leaks-that-remain.md)
 - [Starved nodes never finished their handshakes](a-late-greeting-was-never-awaited.md)
 - [A machine and its copy could keep each other from being found](twins-kept-each-other-from-answering.md)
 - [A copy slowed to 25 MB/s on a link that lost packets at random](random-losses-starved-a-copy.md)

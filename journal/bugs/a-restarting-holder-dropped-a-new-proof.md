@@ -1,6 +1,6 @@
 # A voter that was restarting dropped the proof that it had just been given
 
-**How it showed.** One site of three was off. One process was killed, and started again while the other was stopping cleanly. The service stayed down, which breaks P93.
+**How it showed.** One site of three was off. One process was killed, and started again while the other was stopping cleanly. The service stayed down, which breaks P93. At f = 2, two overlapping clean restarts did the same.
 
 **Found by.** An independent test of the core at 6258d9af.
 
