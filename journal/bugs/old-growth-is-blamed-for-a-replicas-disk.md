@@ -7,3 +7,5 @@
 **Cause.** `Growth.ForWrite` notes the size at which the replicas had room only as a request arrives, before it runs. So all growth since the start of the last request counts as if it had come after they ran short. Refused requests never correct that.
 
 **Not fixed yet.** The size could also be noted whenever the members report room, and at the start of a term. Until then, make room at either node.
+
+**Test.** Expected to fail: `TestGrowthForWhichThereWasRoomIsNotBlamedLater`.
