@@ -120,3 +120,31 @@ The same benchmark, of 60fc4d91 against 450990a5, in turn, three runs each.
 | Driftwell's CPU, as a multiple of the app's | 1.37 (1.34-1.41) | 1.40 (1.38-1.41) |
 
 These are about 00e82e37's figures, so the times in the log and the other new fields show no cost of their own.
+
+### A two-minute day
+
+The main job at `linearizable`, with its power loss and its cut-off: 60fc4d91 against 19501d39, in turn, three runs each, on a machine of 32 cores that ran nothing else. A run has about 548,000 requests. Nothing was tuned.
+
+```sh
+go test -tags seccomp -count 1 ./bench -run '^$' -benchtime 1x -timeout 6m -length 2m -state-mib 256 -settled -bench 'MainJob/linearizable'
+```
+
+| First, second and third run | 60fc4d91 | 19501d39 |
+|---|---|---|
+| The mean wait, with the network's, in ms | 101.9, 94.3, 94.0 | 99.1, 88.9, 93.2 |
+| A write's p99 wait beyond the network's, in ms: Asia | 471, 334, 291 | 440, 324, 428 |
+| Europe | 575, 380, 424 | 472, 380, 438 |
+| America | 156, 136, 206 | 152, 130, 239 |
+| A read's p99 wait beyond the network's, in ms: Asia | 337, 251, 222 | 327, 226, 283 |
+| Europe | 299, 238, 196 | 250, 230, 242 |
+| America | 121, 61, 66 | 88, 78, 133 |
+| Writes answered with 409 `in-doubt` | 0, 6, 0 | 0, 0, 0 |
+| Writes without a key whose connection broke | 6, 1, 1 | 1, 1, 2 |
+| Other requests that ended refused or unanswered | 0, 0, 0 | 0, 0, 0 |
+| Broken promises | 0, 0, 0 | 0, 0, 0 |
+| The generator's p99 lateness, in ms | 3.81, 2.71, 1.67 | 2.05, 1.74, 1.91 |
+| The host withheld the processors, in s in all | 373, 70, 3 | 23, 29, 16 |
+
+No promise was broken, and every write that failed was due at the power loss.
+All the waits' ranges meet, so these runs show no cost, but they vary too much to rule one out: five of the six p99s have a higher median at 19501d39.
+The generator passed its limit of 2 ms in two runs of the old and one of the new, so by the benchmark's own rule those runs' waits do not count.
