@@ -159,7 +159,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - **Only keyed writes are counted exactly once in demand.** Other requests are [estimated from those](../docs/overload.md#demand-in-an-overload). Where clients send no keys, requests count where they
   are answered, and refused ones are left out. The counting is tested without a cluster.
 - An app that takes 100 ms or more for each request in turn is given 32 at first, and needs 10 to 30 s of its first overload to come down. The model's tests of overloads use seed 1.
-  The slow lock's p99 just misses its bound with one seed in six, and the very slow apps miss theirs with [one in four](bugs/an-overload-seemed-over-while-the-limit-doubled.md). Behind a lock of uneven times near 50 ms, chance gains take the limit to 90, and the p99 to 5 s.
+  The slow lock's p99 just misses its bound with one seed in six, and the very slow apps miss theirs with [many](bugs/an-overload-seemed-over-while-the-limit-doubled.md). Behind a lock of uneven times near 50 ms, chance gains take the limit to 90, and the p99 to 5 s.
 - A node that has handed over as it stops often logs `stopping without a handover`, because success ends the context first.
 - The bottlenecks `disk` and `link` are tested only with made-up counters. A slow disk at another member is reported as `link`.
 

@@ -6,7 +6,10 @@
 
 **Cause.** A limit that doubles takes in the whole queue, so the overload ended. While it was doubling, no growth of the queue counted either. Behind a slow lock, the limit took its first large step down only in the second round.
 
-**Fix.** After a refusal, a doubling neither ends an overload nor excuses growth. The limit takes its large step as soon as more requests gain nothing and take twice as long.
+**Fix, in part.** The limit takes its large step as soon as more requests gain nothing and take twice as long.
+
+**Undone.** We also let a doubling after a refusal neither end an overload nor excuse growth. Beside long polls, an overload then outlasted its cause:
+`TestReadsAreServedBesideLongPollsOnceAnOverloadHasEnded` failed five runs of eight. That is worse than this bug. The table was measured with that rule, and today's code has not been measured so.
 
 | Of 200 seeds, those that miss | A lock of 100 ms | Calls out for 1 s | A lock of 20 ms |
 |---|---|---|---|
@@ -21,6 +24,4 @@ Not falling while requests take as long as at a low load missed with 2, 27 and 1
 **What remains.** A limit of twice the app's workers doubles the time in the app, and only that experiment shows it to be too high. Behind the lock of 20 ms, 32 requests inside and half a second's work outside add up to just over the bound.
 To refuse sooner there would [refuse on busy hosts](a-busy-host-refused-what-it-could-serve.md).
 
-**Cost.** An overload can last one round longer.
-
-**Tests.** `TestVerySlowAppsSettleWithTheSeedsThatOnceFailed`. Expected to fail: `TestVerySlowAppsSettleWithEverySeed`, `TestASlowLockStaysQuickInItsFirstOverloadWithEverySeed`.
+**Tests.** Expected to fail: `TestVerySlowAppsSettleWithTheSeedsThatOnceFailed`, `TestVerySlowAppsSettleWithEverySeed`, `TestASlowLockStaysQuickInItsFirstOverloadWithEverySeed`.

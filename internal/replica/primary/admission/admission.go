@@ -156,8 +156,7 @@ func (c *Controller[T]) refusalAt() time.Duration {
 }
 
 func (c *Controller[T]) judge(now time.Duration) {
-	length, doubling, hasRefused := len(c.waiting), c.limit.doubling, now < c.slowdown.distrustedUntil
-	c.trend.update(now, length, doubling && !hasRefused, c.slowdown.explains(now, length), doubling && hasRefused)
+	c.trend.update(now, len(c.waiting), c.limit.doubling, c.slowdown.explains(now, len(c.waiting)))
 }
 
 // Finished notes that the app has answered a request.

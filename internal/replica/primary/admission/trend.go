@@ -57,15 +57,13 @@ func (a *abandonment) prevails(now time.Duration) bool {
 
 // update ends the present interval if it is time. excused says that the queue is not the app's fault.
 // passing says that its growth is likely to end in time, so that no overload begins.
-// hasNewRoom says that the limit has just doubled, which empties the queue for a moment even if the app gains nothing.
-func (t *trend) update(now time.Duration, length int, excused, passing, hasNewRoom bool) {
+func (t *trend) update(now time.Duration, length int, excused, passing bool) {
 	keptUp := (t.emptied || length == 0) && t.refused == 0
 	switch elapsed := now - t.began; {
 	case t.abandonment.prevails(now) && now >= t.excusedUntil:
 		t.growth, passing = overloadGrowth, false
 	case elapsed < interval, t.overloaded && t.served < leastSamples && elapsed < 10*interval:
 		return
-	case keptUp && t.overloaded && hasNewRoom:
 	case keptUp:
 		t.growth -= float64(elapsed) / float64(2*interval)
 	case t.served < leastSamples && length > 0:
