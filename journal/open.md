@@ -13,7 +13,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 ### Former members
 
 - **Without the catalog a group replaces at most f voters** ([why](former-members.md#the-choice)). `status` says so. Voters that have restarted [wait for it too](bugs/voters-wait-for-the-catalog.md).
-- [An old disk can still resume after an election on a word](bugs/an-old-disk-resumed-after-a-word.md), and [a crash can defeat a passing vote's rescue](bugs/a-crash-elsewhere-defeated-a-passing-votes-rescue.md).
+- [A crash can defeat a passing vote's rescue](bugs/a-crash-elsewhere-defeated-a-passing-votes-rescue.md).
 
 ### Recoveries and the catalog
 

@@ -64,6 +64,8 @@ var (
 	SharedComparisons = Feature{since: 4}
 	// Stopovers lets a handover within a site go by way of a voter at another site.
 	Stopovers = Feature{since: 4}
+	// StoredWords lets a voter store that another has gone on by an operator's word, and lets a claim rely on that.
+	StoredWords = Feature{since: 4}
 	// SupersededGroups lets a configuration list where its log's terms begin, and lets members test whether they are a
 	// quorum that their group has left behind.
 	SupersededGroups = Feature{since: 4}

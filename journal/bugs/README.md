@@ -743,7 +743,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [With f = 2, a rebooted voter was never taken back while a half-rebuilt one was down](a-rebooted-voter-was-never-taken-back.md)
 - [Without the catalog, restarted voters wait, and only f are replaced (open)](voters-wait-for-the-catalog.md)
 - [A crash of the third voter stops a service whose passing vote has lost its site (open)](a-crash-elsewhere-defeated-a-passing-votes-rescue.md)
-- [An old disk resumed by a proof that was off during an operator's word (partly open)](an-old-disk-resumed-after-a-word.md)
+- [An old disk resumed by a proof that was off during an operator's word](an-old-disk-resumed-after-a-word.md)
 - [The last node of a cluster could wait ten seconds for one that had stopped](the-last-node-waited-for-a-stopped-one.md)
 - [Remedies for slow nodes come late, or go far (open)](remedies-for-slow-nodes-come-late-or-go-far.md)
 - [Writes stop if no node can replace a lost copy (open)](writes-stop-without-room-for-a-lost-copy.md)

@@ -181,7 +181,7 @@ func (n *node) inquire() {
 				listed[named.name] = listed[named.name] || other.disk.listed == nil || slices.ContainsFunc(other.disk.listed, func(l *node) bool { return l.name == named.name })
 			}
 			saved, forked := group.Saved(other.log().State())
-			f.Forked = f.Forked || forked
+			f.Forked, f.WordIn = f.Forked || forked, max(f.WordIn, group.SavedWord(other.log().State()))
 			see(saved, append(votersOf(saved), other.name))
 			see(other.disk.mirror, membersOf(other.disk.mirror))
 		})

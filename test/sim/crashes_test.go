@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Random seeds seldom find a hole in the rules of group/memo.go and group/vouch.go. So each rule has a script here,
@@ -434,45 +436,72 @@ func TestAProofThatWasOffDuringAWordLetsNoOldDiskIn(t *testing.T) {
 	}
 }
 
-// No restart has been committed, so only the primary's log shows that the backup has voted since its stop.
+// No restart has been committed, so only the primary's disk shows that the backup has voted since its stop.
 func TestAProofThatWasOffDuringAnElectionOnAWordLetsNoOldDiskIn(t *testing.T) {
 	t.Parallel()
-	restoreAfterAnElectionOnAWord(t, time.Second)
+	restoreAfterAWord(t, time.Second, (*scene).electOnAWord)
 }
 
 func TestAnElectionOnAWordLetsNoOldDiskInThoughItsLeaderReportsLate(t *testing.T) {
 	t.Parallel()
-	if !testkit.KnownBug(t, "has proved a clean stop after a crash, or with an old disk") {
-		restoreAfterAnElectionOnAWord(t, 10*time.Second)
-	}
+	restoreAfterAWord(t, 10*time.Second, (*scene).electOnAWord)
 }
 
-func restoreAfterAnElectionOnAWord(t *testing.T, reportTakes time.Duration) {
-	s := newNearScene(t, 1)
-	old := s.leaveProofWithTheWitness()
-	s.witness.powerOff()
-	s.primary.powerOff()
-	s.wait(time.Second)
-	s.primary.boot()
-	s.backup.boot()
+// A vote may be on its way by then.
+func TestAWordLetsNoOldDiskInThoughNobodyWasElected(t *testing.T) {
+	t.Parallel()
+	restoreAfterAWord(t, time.Second, func(s *scene) {
+		for ; s.Counts["vouched"] == 0 && s.now < patience; s.wait(time.Millisecond) {
+			_ = s.backup.vouch(s.witness)
+		}
+		s.expect("vouched", 1)
+	})
+}
+
+func (s *scene) electOnAWord() {
 	for before := s.checker.elected; s.checker.elected == before && s.now < patience; s.wait(time.Millisecond) {
 		_, _ = s.primary.vouch(s.witness), s.backup.vouch(s.witness)
 	}
 	if s.checker.leaders[s.checker.elected] != s.primary {
-		t.Fatal("the primary was not elected")
+		s.t.Fatal("the primary was not elected")
 	}
-	s.backup.powerOff()
-	s.wait(2 * group.WordLifetime)
-	s.primary.powerOff()
-	s.backup.disk, s.backup.harmed = old, true
-	s.connect(s.witness)
-	s.stall(s.primary, s.backup, reportTakes)
-	s.stall(s.primary, s.witness, reportTakes+2*time.Second) // so that it does not recover at once
-	for _, n := range s.nodes[:3] {
-		n.boot()
+}
+
+// restoreAfterAWord takes the backup back to its clean stop, before, across and after the end of an upgrade.
+func restoreAfterAWord(t *testing.T, reportTakes time.Duration, giveWord func(*scene)) {
+	for _, at := range []struct{ word, restore version.Cluster }{
+		{version.Newest, version.Newest}, {version.Oldest, version.Newest}, {version.Oldest, version.Oldest},
+	} {
+		t.Run(fmt.Sprint(at), func(t *testing.T) {
+			s := newNearScene(t, 1)
+			s.version = version.NewGate(at.word)
+			for _, n := range s.nodes[:3] { // a run keeps the gate that it began with
+				n.kill()
+				n.boot()
+			}
+			s.expectWritesAgain()
+			old := s.leaveProofWithTheWitness()
+			s.witness.powerOff()
+			s.primary.powerOff()
+			s.wait(time.Second)
+			s.primary.boot()
+			s.backup.boot()
+			giveWord(s)
+			s.version.Raise(at.restore)
+			s.backup.powerOff()
+			s.wait(2 * group.WordLifetime)
+			s.primary.powerOff()
+			s.backup.disk, s.backup.harmed = old, true
+			s.connect(s.witness)
+			s.stall(s.primary, s.backup, reportTakes)
+			s.stall(s.primary, s.witness, reportTakes+2*time.Second) // so that it does not recover at once
+			for _, n := range s.nodes[:3] {
+				n.boot()
+			}
+			s.expectWritesAgain()
+			s.expect("resumed", 0)
+		})
 	}
-	s.expectWritesAgain()
-	s.expect("resumed", 0)
 }
 
 func TestAVoterThatWasOffDuringAWordLetsNoOriginalIn(t *testing.T) {

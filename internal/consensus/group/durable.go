@@ -34,7 +34,8 @@ type durable struct {
 	forked        bool // the group has two histories
 	claim         claim
 	proofs        []proof
-	machine       uint64 // the [Options.Machine] of the last run that held an ID
+	machine       uint64  // the [Options.Machine] of the last run that held an ID
+	wordIn        id.Term // the highest in which another voter was about to go on by an operator's word
 }
 
 func (d *durable) code(c wire.Codec) {
@@ -63,6 +64,8 @@ func (d *durable) code(c wire.Codec) {
 	c.TaggedFlag(1, &d.behind)
 	c.TaggedRecord(2, len(d.claim.idle) > 0, func(c wire.Codec) { codeRuns(c, &d.claim.idle) })
 	wire.TaggedNumber(c, 3, &d.machine)
+	wire.TaggedNumber(c, 4, &d.wordIn)
+	c.TaggedFlag(5, &d.claim.wordsAreStored)
 	c.EndTagged()
 }
 

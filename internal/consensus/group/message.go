@@ -300,7 +300,8 @@ type hello struct {
 	off  []id.Node // the voters without which it is about to go on, on an operator's word
 	// reporters answered its last round, so it may recover once they have answered this one.
 	reporters []reporter
-	idle      []Boot // of its claim
+	idle      []Boot  // of its claim
+	wordIn    id.Term // comes with off, for the receiver to store
 }
 
 // reporter is a run that has answered a hello.
@@ -320,6 +321,7 @@ func (b *hello) code(c wire.Codec) {
 		})
 	})
 	c.TaggedRecord(4, len(b.idle) > 0, func(c wire.Codec) { codeRuns(c, &b.idle) })
+	wire.TaggedNumber(c, 5, &b.wordIn)
 	c.EndTagged()
 }
 

@@ -30,6 +30,8 @@ type node struct {
 	rebuilt bool
 	// damagedCache has left its mirror without some records.
 	damagedCache bool
+	// saved is what its member of shop keeps beside its log.
+	saved string
 }
 
 func (n node) Service(string) (catalog.Service, bool) { return n.mirror, true }
@@ -58,8 +60,15 @@ func (n node) log() (*wal.WAL, error) {
 	if n.brokenLog {
 		return nil, syscall.EIO
 	}
-	return wal.Open(crashdisk.New(1), "wal", wal.Options{})
+	logs, err := wal.Open(crashdisk.New(1), "wal", wal.Options{})
+	if err == nil && n.saved != "" {
+		err = logs.Log(shop.String()).SetState([]byte(n.saved))
+	}
+	return logs, err
 }
+
+// wordInTerm7 is the state of a member that has stored an operator's word, and nothing else.
+const wordInTerm7 = "\x01\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x20\x07"
 
 func TestWhatAnInquiryFinds(t *testing.T) {
 	moved := catalog.Service{ID: shop, Members: []id.Node{"x"}, Voting: catalog.Voting{Voters: []id.Node{"x"}, Index: 9, Term: 2}}
@@ -95,6 +104,9 @@ func TestWhatAnInquiryFinds(t *testing.T) {
 		},
 		"another node's whole list will do": {
 			a: bereft, b: node{lists: []id.Node{"d"}}, c: damaged, want: group.Findings{CatalogRead: true, Silent: []id.Node{"d"}, Answered: 3},
+		},
+		"a word that one node has stored is reported": {
+			b: node{saved: wordInTerm7}, want: group.Findings{WordIn: 7, Answered: 3},
 		},
 		"a later incarnation outweighs any configuration": {
 			b: node{mirror: catalog.Service{ID: id.Service{Name: shop.Name, Incarnation: 2}}}, c: node{mirror: moved}, want: group.Findings{Ended: true, Answered: 3},
