@@ -37,6 +37,8 @@ type problem struct {
 	Key    string        `json:"key,omitempty"`
 
 	retrySeconds int
+	// mayStillSendBytes is set if the body was refused half way, for no fault of its own.
+	mayStillSendBytes int64
 }
 
 func newProblem(status int, code exchange.Code, detail string) *problem {

@@ -119,7 +119,12 @@ func (v *clientRequest) readBody(limitBytes int64, primary id.Node) (*exchange.B
 		return nil, newProblem(http.StatusRequestEntityTooLarge, codeBodyTooLarge,
 			fmt.Sprintf("The service takes bodies of up to %s at this node.", spec.FormatSize(limitBytes)))
 	case errors.Is(err, exchange.ErrSpoolFull):
-		return nil, refusal(exchange.Overloaded, "This node has no room for the request's body at present.")
+		p := refusal(exchange.Overloaded, "This node has no room for the request's body at present.")
+		if r.ProtoMajor == 1 {
+			w.Header().Set("Connection", "close")
+			p.mayStillSendBytes = limitBytes
+		}
+		return nil, p
 	default:
 		return nil, newProblem(http.StatusBadRequest, codeBadRequest, "The request's body is malformed or incomplete.")
 	}
@@ -147,6 +152,20 @@ func linger(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	if r.Close && r.ContentLength != 0 && control.Flush() == nil && control.SetReadDeadline(time.Now().Add(lingerTime)) == nil {
 		_, _ = io.Copy(io.Discard, r.Body)
+	}
+}
+
+// hearOut is [linger] for a client that has done nothing wrong, and may read only once it has sent its whole body.
+// It drops that for as long as it keeps coming, within bounds.
+func hearOut(w http.ResponseWriter, r *http.Request, limitBytes int64) {
+	control, until := http.NewResponseController(w), time.Now().Add(clientStallTimeout)
+	buffer := make([]byte, 32<<10)
+	for err := control.Flush(); err == nil && limitBytes > 0 && time.Now().Before(until); {
+		if err = control.SetReadDeadline(time.Now().Add(lingerTime)); err == nil {
+			var n int
+			n, err = r.Body.Read(buffer)
+			limitBytes -= int64(n)
+		}
 	}
 }
 
