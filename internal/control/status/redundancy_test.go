@@ -50,3 +50,23 @@ func TestAServiceIsRedundantOnlyIfAQuorumOutlivesAnySite(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberWhoseDiskIsOnlySlowIsStillRedundancy(t *testing.T) {
+	for unfit, want := range map[string]bool{SlowDisk: true, "the node's disk is full": false} {
+		c := Reports{Best: "a", Reports: map[id.Node]Report{}}
+		c.Record.Spec.F = 1
+		var members []driver.MemberStatus
+		for _, node := range []id.Node{"a", "b", "c"} {
+			m := group.Member{Node: node, Site: id.Site(node), Kind: driver.Full, Voter: true}
+			members = append(members, driver.MemberStatus{Member: m, CaughtUp: true})
+		}
+		for node, why := range map[id.Node]string{"a": "", "b": "", "c": unfit} {
+			r := Report{Running: true, Unfit: why}
+			r.Role, r.Group.Members, r.Group.Admitted, r.Group.HasCopy = RolePrimary, members, true, true
+			c.Reports[node] = r
+		}
+		if got := c.Status(); got.Redundant != want || len(got.Warnings) != 1 {
+			t.Errorf("if %s, redundant = %t, with the warnings %q", unfit, got.Redundant, got.Warnings)
+		}
+	}
+}

@@ -198,7 +198,8 @@ func (c *Reports) Status() Service {
 		keepsLog := m.CaughtUp && !m.Behind || member.Role == RoleCopying
 		votes := m.Voter && !m.Uninformed && c.Reports[m.Node].Group.Admitted
 		// One whose disk is full, or that keeps failing, would leave just when it was needed.
-		isSound := c.Reports[m.Node].Unfit == "" || c.Reports[m.Node].LacksImage
+		unfit := c.Reports[m.Node].Unfit
+		isSound := unfit == "" || unfit == SlowDisk || c.Reports[m.Node].LacksImage
 		if member.Up && votes && keepsLog && isSound {
 			voterSites[member.Site]++
 			if (member.Role == RolePrimary || member.Role == RoleBackup) && !c.Reports[m.Node].LacksImage {
