@@ -59,7 +59,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 ### Disks
 
 - While a node keeps [`queue.unread`](bugs/nobody-was-told-of-a-log-that-was-set-aside.md), every `Location` that no node knows answers 503, for any service. Only that node's log and its drain say why. A deleted service's writes stay in it, [even those that can be read](assumptions.md).
-- **[Old growth is blamed for a replica's full disk](bugs/old-growth-is-blamed-for-a-replicas-disk.md),** and writes are refused until there is room.
 - **A hung disk costs 10 to 13 s where [no early verdict](hung-disks.md#an-early-verdict) applies, and a very slow one about half a minute.** One file that hangs then costs 20 s or more. It always takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
 - **A member that has had to leave for a full disk [needs a primary's word to return](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** Nor can it catch up with a state that has shrunk.

@@ -703,8 +703,11 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [Files that were already stored could exhaust a node's memory](stored-files-could-end-a-node.md)
 - [One upload, or a job, filled the replicas' disks](one-upload-filled-the-replicas-disks.md)
 - [A witness with a full disk counted towards redundancy](a-full-witness-counted-as-redundancy.md)
+- [A member with a slow disk did not count towards redundancy](a-slow-disk-was-no-redundancy.md)
+- [An idle primary stayed on a full disk](an-idle-primary-stayed-on-a-full-disk.md)
+- [An upload for which there was no room got a reset, and not its 503](an-upload-without-room-was-reset.md)
 - [A file that was saved again in place was cut short for a replica's disk](a-rewrite-was-cut-short-for-a-replicas-disk.md)
-- [A service that has stopped growing is blamed for a replica's full disk (open)](old-growth-is-blamed-for-a-replicas-disk.md)
+- [A service that has stopped growing was blamed for a replica's full disk](old-growth-is-blamed-for-a-replicas-disk.md)
 - [A member never truncated the log that had filled its disk](a-member-never-truncated-the-log-that-filled-its-disk.md)
 - [After all members restart, a copy on an old disk answers before it has caught up](an-old-disk-answers-before-it-has-caught-up.md)
 - [A damaged entry in a running backup's log kept ending its member](a-damaged-log-keeps-ending-its-member.md)

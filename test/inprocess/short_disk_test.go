@@ -53,6 +53,34 @@ func TestAPrimaryLeavesADiskThatIsAboveTheReserveAndRefusesItsWrites(t *testing.
 	}
 }
 
+func TestAnIdlePrimaryLeavesAFullDiskBeforeItsNextWrite(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary := c.awaitRedundant()
+		time.Sleep(2 * time.Minute) // until nothing else is due
+		primary.disk.SetCapacity(primary.disk.Used() + 200<<20)
+		if time.Sleep(15 * time.Second); c.count("handover-started") != 1 {
+			t.Fatalf("there have been %d handovers", c.count("handover-started"))
+		}
+		c.book(primary, "afterwards")
+	})
+}
+
+func TestGrowthIsNotBlamedForADiskThatFillsAfterIt(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		c.create(awakeSpec(""))
+		primary, backup, witness := c.awaitRedundant(), c.machines[1], c.machines[2]
+		c.mustStore(primary, "33000")
+		time.Sleep(10 * time.Second)
+		backup.disk.SetCapacity(backup.disk.Used() + 200<<20)
+		witness.disk.SetCapacity(witness.disk.Used() + 250<<20)
+		time.Sleep(10 * time.Second)
+		c.mustStore(primary, "1")
+	})
+}
+
 func TestACopyThatTheStateOutgrowsIsReplacedAtASpareNode(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newClusterOn(t, 1, 4, byAlphabet)

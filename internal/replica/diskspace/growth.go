@@ -42,6 +42,23 @@ func (g *Growth) hear(f int, others []Disk) {
 	g.f, g.others = f, others
 }
 
+// NoteSize must precede new reports. Growth for which the last ones showed room is not to blame for what those show.
+func (g *Growth) NoteSize(stateBytes int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	d := g.usualWrite(stateBytes)
+	if short, _ := g.judge(d); len(short) == 0 {
+		g.fittedBytes = max(g.fittedBytes, stateBytes)
+	}
+	if !g.lacksRoom(d) {
+		g.roomyBytes = max(g.roomyBytes, stateBytes)
+	}
+}
+
+func (g *Growth) usualWrite(stateBytes int64) Demand {
+	return Demand{Write, stateBytes, min(g.last.BodyBytes, usualBodyBytes)}
+}
+
 // ForWrite returns why a request should be refused.
 // With ask, the state has grown so much that the members should be asked again.
 func (g *Growth) ForWrite(d Demand) (ask bool, err error) {
@@ -93,7 +110,7 @@ func (g *Growth) Outgrown(stateBytes int64) []id.Node {
 	if !g.begun || stateBytes-g.fittedBytes < culpritBytes {
 		return nil
 	}
-	short, _ := g.judge(Demand{Write, stateBytes, min(g.last.BodyBytes, usualBodyBytes)})
+	short, _ := g.judge(g.usualWrite(stateBytes))
 	return short
 }
 

@@ -1,10 +1,6 @@
 package diskspace
 
-import (
-	"testing"
-
-	"github.com/driftwell/driftwell/internal/testkit"
-)
+import "testing"
 
 func TestAServiceStopsGrowingBeforeItFillsACopyThatItNeeds(t *testing.T) {
 	const mib, lastMiB = 1 << 20, 2000
@@ -100,16 +96,17 @@ func TestAFileCanBeSavedAgainInPlaceThoughAReplicasDiskHasFilled(t *testing.T) {
 }
 
 func TestGrowthForWhichThereWasRoomIsNotBlamedLater(t *testing.T) {
-	if testkit.KnownBug(t, "a replica's disk is full") {
-		return
-	}
 	const stateBytes = 50 << 20
 	var g Growth
 	g.hear(1, []Disk{{RoomBytes: 8 << 30, HasCopy: true}})
 	_, _ = g.ForWrite(Demand{Write, 0, stateBytes})
-	g.crowded(stateBytes)
+	g.NoteSize(stateBytes)
 	g.hear(1, []Disk{{RoomBytes: stateBytes + 200<<20, HasCopy: true}})
-	if _, err := g.ForWrite(Demand{Write, stateBytes, 1}); err != nil {
-		t.Error(err)
+	if _, err := g.ForWrite(Demand{Write, stateBytes, 1}); err != nil || len(g.Outgrown(stateBytes)) > 0 {
+		t.Errorf("it gets %v, and has outgrown %d disks", err, len(g.Outgrown(stateBytes)))
+	}
+	g.NoteSize(2 * stateBytes)
+	if _, err := g.ForWrite(Demand{Write, 2 * stateBytes, 1}); err == nil {
+		t.Error("it may go on growing")
 	}
 }

@@ -155,7 +155,7 @@ func (r *Reconciler) RoomWarnings() (warnings []string) {
 	return warnings
 }
 
-// noteDisks takes the other members' reports, and returns whether their disks call for a look at the group.
+// noteDisks takes the other members' reports, and returns whether any disk calls for a look at the group.
 func (r *Reconciler) noteDisks(reports map[id.Node]status.Report) (look bool) {
 	votes := map[id.Node]bool{}
 	for _, m := range r.cfg.Group.Status().Members {
@@ -173,9 +173,12 @@ func (r *Reconciler) noteDisks(reports map[id.Node]status.Report) (look bool) {
 			out = append(out, node)
 		}
 	}
+	growth := &r.cfg.Space.Growth
+	growth.NoteSize(r.stateBytes())
 	r.cfg.Space.Heard(r.cfg.Spec().F, disks)
 	slices.Sort(out)
-	return !slices.Equal(*r.outOfDisk.Swap(&out), out) || len(r.cfg.Space.Growth.Outgrown(r.stateBytes())) > 0
+	changed := !slices.Equal(*r.outOfDisk.Swap(&out), out)
+	return changed || len(growth.Outgrown(r.stateBytes())) > 0 || r.cfg.Awake() && r.diskIsFull()
 }
 
 // noteMemories takes the other members' reports.
