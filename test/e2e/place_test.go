@@ -36,8 +36,22 @@ type followed struct {
 	crowd   atomic.Value
 }
 
-// readsNeedNoQuorum makes reads gain by a move, even if the primary's nearest voter stays at the site that it left.
-var readsNeedNoQuorum = rig.Spec{"consistency": "session", "readers": "none"}
+// atEachLevel runs a test of moves after which the primary's nearest voter is still at the site that it left.
+// Session reads gain by such a move, so their crowd draws the primary. Linearizable ones wait for that voter either
+// way, so the planner rightly stays: draw then pins the primary too.
+func atEachLevel(t *testing.T, test func(t *testing.T, level rig.Spec, draw func(f *followed, site string))) {
+	t.Run("session", func(t *testing.T) {
+		t.Parallel()
+		test(t, rig.Spec{"consistency": "session", "readers": "none"}, func(f *followed, site string) { f.crowd.Store(site) })
+	})
+	t.Run("linearizable", func(t *testing.T) {
+		t.Parallel()
+		test(t, rig.Spec{"consistency": "linearizable"}, func(f *followed, site string) {
+			f.crowd.Store(site)
+			f.Cluster.Run("placement", "pin", f.Name, "--primary", site)
+		})
+	})
+}
 
 func deployFollowed(c *rig.Cluster, changes rig.Spec, flags ...string) *followed {
 	f := &followed{Service: c.Deploy(rig.Quaystall().With(changes).With(rig.Spec{"placement": "auto"}), append(flags, "--primary", "east1")...)}
@@ -135,12 +149,16 @@ func TestAnOperatorsOrdersOutrankDemandAndOutliveThePrimary(t *testing.T) {
 
 func TestLosingTheCatalogStopsPlannedCopiesButNotMoves(t *testing.T) {
 	t.Parallel()
+	atEachLevel(t, loseTheCatalog)
+}
+
+func loseTheCatalog(t *testing.T, level rig.Spec, draw func(*followed, string)) {
 	c := rig.Up(t, eastAndWest())
-	f := deployFollowed(c, readsNeedNoQuorum)
+	f := deployFollowed(c, level)
 	c.Must(c.PowerOff(t.Context(), devcluster.Catalog))
-	f.crowd.Store("east2")
+	draw(f, "east2")
 	f.awaitPrimaryIn("east2")
-	f.crowd.Store("west1")
+	draw(f, "west1")
 	f.awaitWaiting(placement.AddCopy, "no permit")
 	if copies := f.events("planned-add-copy"); len(copies) > 0 {
 		t.Fatalf("copies were begun without a permit: %v", copies)
@@ -153,16 +171,20 @@ func TestLosingTheCatalogStopsPlannedCopiesButNotMoves(t *testing.T) {
 
 func TestServicesTakeTurnsOnALink(t *testing.T) {
 	t.Parallel()
+	atEachLevel(t, takeTurnsOnALink)
+}
+
+func takeTurnsOnALink(t *testing.T, level rig.Spec, draw func(*followed, string)) {
 	c := rig.Up(t, eastAndWest())
 	seed, _ := coldBlob(t)
 	var services []*followed
 	for i := range 3 {
 		// With only one site in the west, all the copies want the same link.
 		changes := rig.Spec{"name": fmt.Sprint("shop", i), "sites": []id.Site{"east1", "east2", "west1"}}
-		services = append(services, deployFollowed(c, changes.With(readsNeedNoQuorum), "--import", seed))
+		services = append(services, deployFollowed(c, changes.With(level), "--import", seed))
 	}
 	for _, f := range services {
-		f.crowd.Store("west1")
+		draw(f, "west1")
 	}
 	var steps []event.Event
 	for _, f := range services {
