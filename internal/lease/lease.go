@@ -3,10 +3,11 @@
 //
 // Each node has a [Keeper], which holds the node's lease for each service whose reads ask for one. A leader has a
 // [Holder], which checks its node's lease and that of a neighbour: another node at its site, which need not be a
-// member. Leases are renewed only by such checks, so a service without linearizable reads sends nothing.
+// member. Leases are renewed only by such checks, so an idle service sends nothing.
 // If either lease is missing, the read is confirmed as it would be without this package.
 //
-// A Keeper also reads its neighbours' clocks, for staleness bounds. That needs no declared hosts.
+// Without declared hosts, a Keeper still reads its neighbours' clocks for staleness bounds, and times a lease alone
+// for the ports that have `hold: sync`.
 //
 // There is a goroutine for each question to a voter or a neighbour, and none lasts longer than a lease.
 package lease
@@ -38,7 +39,7 @@ type Network interface {
 // Config joins a [Keeper] to its node.
 type Config struct {
 	Self id.Node
-	// Host names the node's physical machine. Without one the node times no lease, and only gives promises.
+	// Host names the node's physical machine. Without one the node's leases confirm no linearizable read.
 	Host    string
 	Network Network
 	// Clock is the boot clock, with all the time that it is known to have missed.
@@ -77,11 +78,22 @@ func NewKeeper(cfg Config, promise Promiser) *Keeper {
 	return k
 }
 
-// check says whether this node's lease confirms a claim, and renews the lease if that is due.
+// HoldsAlone reports whether this node's own lease confirms a claim, which may be nil. That rests on one machine's
+// clocks, so it is too little for a linearizable read.
+func (k *Keeper) HoldsAlone(service id.Service, claim *endorse.Claim) bool {
+	return k != nil && claim != nil && k.checkAndRenew(service, claim).Holds
+}
+
+// check is this node's half of the rule for two leases.
 func (k *Keeper) check(service id.Service, claim *endorse.Claim) endorse.Check {
 	if k.cfg.Host == "" {
 		return endorse.Check{}
 	}
+	return k.checkAndRenew(service, claim)
+}
+
+// checkAndRenew says whether this node's lease confirms a claim, and renews the lease if that is due.
+func (k *Keeper) checkAndRenew(service id.Service, claim *endorse.Claim) endorse.Check {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now := k.cfg.Clock()

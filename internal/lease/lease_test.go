@@ -30,6 +30,7 @@ type handler = func(context.Context, id.Node, []byte) ([]byte, error)
 // site is a primary on host "a", its neighbours, and a voter elsewhere.
 type site struct {
 	holder   *Holder
+	primary  *Keeper
 	gate     *version.Gate
 	handlers map[id.Node]map[string]handler
 	// silent has the nodes that get no message, though they seem to be up.
@@ -83,7 +84,8 @@ func testSite(t *testing.T, hosts map[id.Node]string, test func(*testing.T, *sit
 			neighbours = append(neighbours, node)
 		}
 		slices.Sort(neighbours)
-		s.holder = start("primary", "a").Holder(shop, func() *endorse.Claim {
+		s.primary = start("primary", "a")
+		s.holder = s.primary.Holder(shop, func() *endorse.Claim {
 			if s.resigned.Load() {
 				return nil
 			}
@@ -116,6 +118,44 @@ func TestReadsKeepBothLeasesWithFewQuestionsUntilTheVotersAreLost(t *testing.T) 
 		s.silent.Store(id.Node("voter"), true)
 		if s.read(endorse.LeaseDuration); s.read(time.Second) > 0 {
 			t.Error("a read was confirmed after the last promise had run out")
+		}
+	})
+}
+
+// leaseAlone takes the primary's host away, and returns once it has a lease.
+func (s *site) leaseAlone(t *testing.T) {
+	if s.primary.cfg.Host = ""; s.primary.HoldsAlone(shop, claim) {
+		t.Error("a lease held before any promise had come")
+	}
+	if <-time.After(3 * toVoter); !s.primary.HoldsAlone(shop, claim) {
+		t.Fatal("the voter's promise gave no lease")
+	}
+	s.silent.Store(id.Node("voter"), true)
+}
+
+func TestALeaseOnOneMachineNeedsAClaimAndRunsOut(t *testing.T) {
+	testSite(t, nil, func(t *testing.T, s *site) {
+		if s.leaseAlone(t); s.primary.HoldsAlone(shop, nil) {
+			t.Error("a leader that had given up kept its lease")
+		}
+		if <-time.After(endorse.LeaseDuration - 3*toVoter); s.primary.HoldsAlone(shop, claim) {
+			t.Error("the lease outlasted its promise")
+		}
+	})
+}
+
+func TestALeaseOnOneMachineRunsOutThoughItsClocksStop(t *testing.T) {
+	if testkit.KnownBug(t, "the lease outlasted its promise") {
+		return
+	}
+	testSite(t, nil, func(t *testing.T, s *site) {
+		var stopped atomic.Int64
+		running := s.primary.cfg.Clock
+		s.primary.cfg.Clock = func() time.Duration { return running() - time.Duration(stopped.Load()) }
+		s.leaseAlone(t)
+		<-time.After(time.Minute)
+		if stopped.Store(int64(time.Minute)); s.primary.HoldsAlone(shop, claim) {
+			t.Error("the lease outlasted its promise")
 		}
 	})
 }

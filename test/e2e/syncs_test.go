@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"strconv"
 	"sync"
 	"testing"
@@ -45,6 +46,9 @@ func TestAnIsolatedPrimaryShowsNothingThatItHasSynced(t *testing.T) {
 	owner.Deploy(specs[0].WithEnv("RELEASE", "2"))
 	add(ways[0], 3)
 
+	for _, client := range clients {
+		testkit.Must(client.say("count")) // for a lease, without which any reply would be held
+	}
 	c.Must(c.Isolate(t.Context(), "london-1", false))
 	var asking sync.WaitGroup
 	for way, client := range clients {
@@ -58,5 +62,33 @@ func TestAnIsolatedPrimaryShowsNothingThatItHasSynced(t *testing.T) {
 	c.Must(c.Heal(t.Context()))
 	for _, way := range ways {
 		add(way, 1)
+	}
+}
+
+func TestAPrimaryThatWasReplacedInAPauseAnswersNoReadUnderHoldSync(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "newyork", "tokyo"))
+	owner := c.Tenant("owner")
+	held := rig.Spec{"ports": []rig.Spec{{"name": "lines", "port": 7000, "hold": "sync"}}}
+	owner.DeployMany("london", jotterSpec("notes").With(held).WithEnv("SYNC", "fsync"))[0].AwaitRedundant()
+	near, far := owner.At("london-1").Proxy("notes", "lines"), owner.At("tokyo-1").Proxy("notes", "lines")
+	var old jotterClient
+	c.Eventually("a read at the first primary", func() (err error) {
+		old = dialJotter(c, near)
+		_, err = old.say("count")
+		return err
+	})
+
+	c.Must(c.Pause(t.Context(), "london-1"))
+	c.Must(c.Isolate(t.Context(), "london-1", false))
+	var notes string
+	c.Eventually("a note at the next primary", func() (err error) {
+		notes, err = jot(c, far, "add")
+		return err
+	})
+	testkit.Must(fmt.Fprintln(old, "count"))
+	c.Must(c.Resume(t.Context(), "london-1"))
+	if reply, err := old.replies.ReadString('\n'); err == nil {
+		t.Errorf("the old primary counted %q, after the next had counted %s", reply, notes)
 	}
 }

@@ -39,7 +39,7 @@ func TestNoTransactionIsLostOrUndone(t *testing.T) {
 		t.Run(db.name, func(t *testing.T) {
 			underBothHolds(t, usualRTT, func(c *rig.Cluster, hold string) {
 				v := db.recordFaults(c, database(c, db.name, publicPort(hold)))
-				if isStale := hold == "output" && v.stale > 0; isStale || v.wrongs != (wrongs{}) {
+				if v.stale > 0 || v.wrongs != (wrongs{}) {
 					c.T.Error("the record shows a broken promise")
 				}
 			})
@@ -49,7 +49,7 @@ func TestNoTransactionIsLostOrUndone(t *testing.T) {
 		t.Parallel()
 		c, command := threeSites(t), strings.Fields("/entrypoint postgres -c wal_sync_method=open_datasync")
 		spec := database(c, "postgres", publicPort("sync")).With(rig.Spec{"command": command})
-		if recordedDatabases[0].recordFaults(c, spec).wrongs != (wrongs{}) {
+		if v := recordedDatabases[0].recordFaults(c, spec); v.stale > 0 || v.wrongs != (wrongs{}) {
 			t.Error("the record shows a broken promise")
 		}
 	})

@@ -90,6 +90,7 @@ type rig struct {
 	untraced        atomic.Bool // its owner is not known
 	lockedForHealth atomic.Bool
 	deposed         atomic.Bool
+	unleased        atomic.Bool
 	slowConfirm     atomic.Bool // the next one is never answered
 	farQuorum       atomic.Bool // each takes farRoundTrip
 	launches        atomic.Int32
@@ -238,6 +239,8 @@ func (r *rig) Confirm(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (r *rig) IsLeased() bool { return !r.unleased.Load() }
 
 func (r *rig) Cut(_ context.Context, _ capture.Freezer, seal func() error) error {
 	if r.full.Load() || r.overQuota.Swap(false) {

@@ -136,9 +136,9 @@ func (g *syncGate) AwaitSync() error {
 // ExpectSyncedWrite implements [container.SyncHolder].
 func (g *syncGate) ExpectSyncedWrite(inode uint64) { g.p.cfg.Mount.ExpectSyncedWrite(inode) }
 
-// Hold implements [stream.Gate].
+// Hold implements [stream.Gate]. Without a lease there may be a later primary, whose writes these bytes would miss.
 func (g *syncGate) Hold() stream.Hold {
-	if !g.isHolding() {
+	if !g.isHolding() || !g.p.cfg.Group.IsLeased() {
 		return g.p.Hold()
 	}
 	return g.debt.Load()

@@ -113,14 +113,22 @@ func TestASyncWithNothingToSaveWaitsForAQuorum(t *testing.T) {
 }
 
 func TestADeposedPrimaryShowsNothingUnderHoldSync(t *testing.T) {
-	if testkit.KnownBug(t, `it passed, want "held"`) {
-		return
-	}
 	withRig(t, func(r *rig) {
 		db := r.startDatabase()
+		r.unleased.Store(true) // Nobody is elected before that.
 		r.deposed.Store(true)
-		defer r.deposed.Store(false)
-		db.expect(db.show(), "held")
+		db.expect(db.show(), "failed")
+	})
+}
+
+func TestWithoutALeaseBytesWaitForAQuorum(t *testing.T) {
+	withRig(t, func(r *rig) {
+		db := r.startWithUncommittedWrite()
+		r.unleased.Store(true)
+		shown := db.show()
+		db.expect(shown, "held")
+		r.releaseCommits()
+		db.expect(shown, "passed")
 	})
 }
 

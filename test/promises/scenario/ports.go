@@ -23,13 +23,12 @@ func portScenarios() []Scenario {
 			Env: map[string]string{"LINES": "9090", "SYNC": syncs}, More: map[string]any{"ports": []any{port}}}
 	}
 	syncing := service("sync", strings.Join(chain.SyncMeans, " "))
-	// A primary that has been replaced may send nothing under `hold: output`. Under `hold: sync` it may answer reads.
 	return []Scenario{{
 		Name: "storm-port", About: "every fault, with writes and reads on a TCP port with hold: output",
-		Nodes: 4, Service: service("output", ""), Play: func(s *Stage) { stormOfPort(s, record.Linearizable) },
+		Nodes: 4, Service: service("output", ""), Play: stormOfPort,
 	}, {
 		Name: "storm-sync", About: "the same with hold: sync, and an app that syncs by each means in turn",
-		Nodes: 4, Service: syncing, Play: func(s *Stage) { stormOfPort(s, record.Eventual) },
+		Nodes: 4, Service: syncing, Play: stormOfPort,
 	}, {
 		Name: "sync-isolated", About: "primaries with hold: sync are cut off, with clients at their own ports",
 		Nodes: 3, Service: syncing, Play: func(s *Stage) { isolatePorts(s, chain.SyncMeans) },
@@ -61,9 +60,9 @@ func isolatePorts(s *Stage, means []string) {
 	s.judgeConnections()
 }
 
-func stormOfPort(s *Stage, level string) {
+func stormOfPort(s *Stage) {
 	s.Murmur()
-	stop := s.Play(8, 100*ms, load.Dialer(s.Members().Ports[0].Addresses, level))
+	stop := s.Play(8, 100*ms, load.Dialer(s.Members().Ports[0].Addresses, record.Linearizable))
 	s.Storm(func() {})
 	stop()
 	s.judgeConnections()
