@@ -67,11 +67,11 @@ func TestAnIsolatedPrimaryShowsNothingThatItHasSynced(t *testing.T) {
 
 func TestAPrimaryThatWasReplacedInAPauseAnswersNoReadUnderHoldSync(t *testing.T) {
 	t.Parallel()
-	c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "newyork", "tokyo"))
-	owner := c.Tenant("owner")
-	held := rig.Spec{"ports": []rig.Spec{{"name": "lines", "port": 7000, "hold": "sync"}}}
-	owner.DeployMany("london", jotterSpec("notes").With(held).WithEnv("SYNC", "fsync"))[0].AwaitRedundant()
-	near, far := owner.At("london-1").Proxy("notes", "lines"), owner.At("tokyo-1").Proxy("notes", "lines")
+	c := rig.Up(t, rig.Sites(80*time.Millisecond, "london", "newyork", "tokyo"))
+	port := rig.Spec{"name": "lines", "port": 7000, "hold": "sync", "expose": "tcp", "public": 27000}
+	notesSpec := jotterSpec("notes").With(rig.Spec{"ports": []rig.Spec{port}}).WithEnv("SYNC", "fsync")
+	addresses := c.Deploy(notesSpec, "--primary", "london").AwaitRedundant().Ports[0].Addresses
+	near, far := addresses[0], addresses[2]
 	var old jotterClient
 	c.Eventually("a read at the first primary", func() (err error) {
 		old = dialJotter(c, near)
@@ -86,9 +86,9 @@ func TestAPrimaryThatWasReplacedInAPauseAnswersNoReadUnderHoldSync(t *testing.T)
 		notes, err = jot(c, far, "add")
 		return err
 	})
-	testkit.Must(fmt.Fprintln(old, "count"))
+	testkit.Must(fmt.Fprintln(old, "whence")) // which syncs nothing
 	c.Must(c.Resume(t.Context(), "london-1"))
 	if reply, err := old.replies.ReadString('\n'); err == nil {
-		t.Errorf("the old primary counted %q, after the next had counted %s", reply, notes)
+		t.Errorf("the old primary replied %q, after the next had saved note %s", reply, notes)
 	}
 }
