@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,12 +31,16 @@ var (
 	errNoRoom  = errors.New("the container may have no more connections for now")
 )
 
-// handshakes makes connections over loopback one at a time, in the order of the calls. The zero value is ready.
+// handshakes makes each port's connections one at a time, in the order of the calls. The zero value is ready.
 type handshakes struct {
-	once sync.Once
-	turn chan struct{}
-	// hasBeenFull belongs to whoever has the turn.
-	hasBeenFull bool
+	// turns has a channel for each port. One listener may serve all of a port's addresses.
+	turns       sync.Map
+	hasBeenFull atomic.Bool
+}
+
+func (h *handshakes) turnAt(port uint16) chan struct{} {
+	turn, _ := h.turns.LoadOrStore(port, make(chan struct{}, 1))
+	return turn.(chan struct{})
 }
 
 // dial returns a connection that has a place in the listener's queue. It makes its socket in a call of within,
@@ -43,10 +48,10 @@ type handshakes struct {
 func (h *handshakes) dial(
 	ctx context.Context, within func(func() error) error, from netip.Addr, to netip.AddrPort,
 ) (conn net.Conn, err error) {
-	h.once.Do(func() { h.turn = make(chan struct{}, 1) })
+	turn := h.turnAt(to.Port())
 	select {
-	case h.turn <- struct{}{}:
-		defer func() { <-h.turn }()
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -59,7 +64,7 @@ func (h *handshakes) dial(
 		}}
 		err = within(func() (err error) {
 			conn, err = dialer.DialContext(ctx, "tcp", to.String())
-			if err == nil && h.hasBeenFull && unplaced < maxUnplaced && lacksPlace(conn) {
+			if err == nil && h.hasBeenFull.Load() && unplaced < maxUnplaced && lacksPlace(conn) {
 				unplaced++
 				return errors.Join(errIgnored, conn.Close())
 			}
@@ -69,10 +74,11 @@ func (h *handshakes) dial(
 			if !notify.Sleep(ctx, wait) {
 				return nil, ctx.Err()
 			}
-		} else if !errors.Is(err, errIgnored) {
+		} else if errors.Is(err, errIgnored) {
+			h.hasBeenFull.Store(true)
+		} else {
 			return conn, err
 		}
-		h.hasBeenFull = h.hasBeenFull || errors.Is(err, errIgnored)
 	}
 }
 

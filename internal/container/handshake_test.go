@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -64,13 +65,39 @@ func TestNoConnectionCountsAsMadeThatAFullListenQueueHasDropped(t *testing.T) {
 	}
 }
 
+func TestADialThatWaitsAtOnePortHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	idle := netip.MustParseAddrPort(listener.Addr().String())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var h handshakes
+	var dialing sync.WaitGroup
+	defer dialing.Wait()
+	defer cancel()
+	waits, markWaiting := context.WithCancel(ctx)
+	defer markWaiting()
+	dialing.Go(func() {
+		isFull := func(func() error) error { markWaiting(); return errNoRoom } // It makes no socket.
+		_, _ = h.dial(ctx, isFull, idle.Addr(), netip.AddrPortFrom(idle.Addr(), idle.Port()+1))
+	})
+	<-waits.Done()
+	conn, err := h.dial(ctx, func(work func() error) error { return work() }, idle.Addr(), idle)
+	if err != nil {
+		t.Fatalf("the idle port gave %v", err)
+	}
+	testkit.Check(t, conn.Close())
+}
+
 func TestNoListenerDefersAccepting(t *testing.T) {
 	wantOutput(t, probe("defer-accept", ""), "0 <nil>")
 	wantOutput(t, of("alice", "defer-accept", ""), "0 <nil>")
 }
 
 func TestAHandshakeWhoseLastPacketIsDroppedIsBegunAgain(t *testing.T) {
-	dialPastDroppedPackets(t, &handshakes{hasBeenFull: true})
+	var h handshakes
+	h.hasBeenFull.Store(true)
+	dialPastDroppedPackets(t, &h)
 }
 
 func TestAHandshakeThatLosesAQueuesFirstOverflowIsBegunAgain(t *testing.T) {

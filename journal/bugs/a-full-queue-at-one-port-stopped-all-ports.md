@@ -9,4 +9,8 @@ server on a `forward` port, requests to the idle port took 4 to 6 s. With four c
 **Cause.** `handshakes.dial` in `internal/container/handshake.go` has one turn for the container's whole network. A dial keeps that turn
 while it waits for a place in its listener's queue, so dials to all other ports wait behind it. Only handshakes with the same listener need take turns.
 
-**Fix.** None yet.
+**Fix.** Each port has its own turn.
+
+**Cost.** One small allocation for each connection.
+
+**Test.** `TestADialThatWaitsAtOnePortHoldsUpNoOther`.
