@@ -105,9 +105,6 @@ func TestABurstOfUploadsThatAreHeldBackStopsNoOtherCall(t *testing.T) {
 }
 
 func TestAWriteIsAnsweredWithinTheDeadlineAndItsTimeout(t *testing.T) {
-	if testkit.KnownBug(t, "the write has waited for 5") {
-		return
-	}
 	testkit.Bubble(t, func(t *testing.T) {
 		w, began := newWorld(t), time.Now()
 		w.set("a", func(ctx context.Context, _ *exchange.Request) (*exchange.Answer, error) {
