@@ -38,7 +38,7 @@ Two proofs had covered too much. Former members must serve, but need not be eras
 | `readers: live` is true of the app | It holds. A sound app makes the same calls as the misleading one, and must get its live reader. Both tests demand the right answer of a snapshot. |
 | A crash-consistent backup will do | It holds. Unseen work looks like finished work, and every version with a later write has the half of one that never ends. That case could be refused, but any long poll would then prevent all backups, so the test demands the warning. |
 | Under `hold: sync`, the app syncs before it shows | It holds. A reply beside unsynced bytes may be an acknowledgement, or a read beside another client's open transaction. To hold both is `hold: output`. Its test is the control that shows that the record can find a loss. |
-| Under `hold: sync`, a read can be stale | It does not hold. The app has kept its word, and a quorum's confirmation of each reply would cure it. That costs the round trip for each statement which this mode exists to save, so it is a trade and no proof. `TestADeposedPrimaryShowsNothingUnderHoldSync` demands the right result, as an expected failure. To try: confirm by [a lease](../docs/leases.md), where those are on. |
+| Under `hold: sync`, a read can be stale | It does not hold. The app has kept its word, and a quorum's confirmation of each reply would cure it. That costs the round trip for each statement which this mode exists to save, so it is a trade and no proof. It has since been [fixed by a lease](bugs/a-replaced-primary-answered-reads-on-a-synced-port.md). |
 
 **The same look, at [the sealed catalog](sealed-catalog.md),** by reading. Each test is an expected failure.
 

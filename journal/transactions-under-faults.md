@@ -22,7 +22,7 @@ In one round, the primary loses power, is isolated, is paused, is cut off one wa
 | Redis, `output` | 9,676 | 4,978 | 0 | 0 | 0 |
 | Redis, `sync` | 7,043 | 3,513 | 0 | 0 | 0 |
 
-No transaction was torn or repeated. The stale reads are what [`hold: sync` gives up](../docs/databases.md#what-hold-sync-gives-up).
+No transaction was torn or repeated. The stale reads have since been [fixed](bugs/a-replaced-primary-answered-reads-on-a-synced-port.md), and the test allows none under either hold.
 
 ## That it can fail
 
