@@ -708,6 +708,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A witness with a full disk counted towards redundancy](a-full-witness-counted-as-redundancy.md)
 - [A member with a slow disk did not count towards redundancy](a-slow-disk-was-no-redundancy.md)
 - [An idle primary stayed on a full disk](an-idle-primary-stayed-on-a-full-disk.md)
+- [A primary that returned to a node told its app that the disk was full](a-returning-primary-told-its-app-that-the-disk-was-full.md)
 - [An upload for which there was no room got a reset, and not its 503](an-upload-without-room-was-reset.md)
 - [A file that was saved again in place was cut short for a replica's disk](a-rewrite-was-cut-short-for-a-replicas-disk.md)
 - [A service that has stopped growing was blamed for a replica's full disk](old-growth-is-blamed-for-a-replicas-disk.md)

@@ -6,7 +6,7 @@
 
 **Cause.** `Growth.ForWrite` noted the size at which the replicas had room only as a request arrives, before it runs. So all growth since the start of the last request counted as if it had come after they ran short. Refused requests never corrected that.
 
-**Fix.** Before the primary takes new reports from its members, it notes the present size if the last ones showed room for it. A term begins with no reports, so its first size is noted too.
+**Fix.** Before the primary takes new reports from its members, it notes the present size if the last ones showed room for it. Each term [begins afresh](a-returning-primary-told-its-app-that-the-disk-was-full.md).
 
 **Cost.** None measured. A service that is filling a replica's disk may add 32 MiB more in each new term, as it could before if a write came first.
 

@@ -94,6 +94,14 @@ type Budget struct {
 // At the second, the disk of a voter that the quorum needs is wholly used up.
 type pinnedLog struct{ fillingBytes, fullBytes int64 }
 
+// BeginTerm forgets what the others have said in an earlier term. The app's growth is counted from its present size,
+// since another primary has judged the rest.
+func (r *Budget) BeginTerm(stateBytes int64) {
+	r.Heard(0, nil)
+	r.roomyBytes.Store(stateBytes)
+	r.Growth.beginTerm(stateBytes)
+}
+
 // Heard takes what the other members that are running have told a primary. While fewer than f of them have a copy,
 // no log is truncated (I7), and their disks may fill before the log reaches its limit.
 func (r *Budget) Heard(f int, others []Disk) {

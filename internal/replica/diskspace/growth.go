@@ -42,6 +42,12 @@ func (g *Growth) hear(f int, others []Disk) {
 	g.f, g.others = f, others
 }
 
+func (g *Growth) beginTerm(stateBytes int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.uncrowdedBytes, g.begun = stateBytes, false
+}
+
 // NoteSize must precede new reports. Growth for which the last ones showed room is not to blame for what those show.
 func (g *Growth) NoteSize(stateBytes int64) {
 	g.mu.Lock()

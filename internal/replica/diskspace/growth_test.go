@@ -110,3 +110,24 @@ func TestGrowthForWhichThereWasRoomIsNotBlamedLater(t *testing.T) {
 		t.Error("it may go on growing")
 	}
 }
+
+func TestAPrimaryThatReturnsIsNotBlamedForWhatGrewElsewhere(t *testing.T) {
+	const stateBytes, roomyBytes, shortBytes = 300 << 20, 8 << 30, 100 << 20
+	for name, free := range map[string]struct{ own, replicas int64 }{
+		"a replica's disk": {roomyBytes, shortBytes}, "its own disk": {shortBytes, roomyBytes},
+	} {
+		ownBytes := int64(roomyBytes)
+		budget := budgetOn(&ownBytes)
+		budget.Crowded(1)
+		_, _ = budget.Growth.ForWrite(Demand{Write, 1, 1})
+		budget.BeginTerm(stateBytes)
+		ownBytes = free.own
+		budget.Heard(1, []Disk{{RoomBytes: stateBytes + free.replicas, HasCopy: true}})
+		if _, err := budget.Growth.ForWrite(Demand{Write, stateBytes, 1}); err != nil || budget.Crowded(stateBytes) {
+			t.Errorf("it is stopped for %s, though it has not grown, and its writes get %v", name, err)
+		}
+		if !budget.Crowded(2 * stateBytes) {
+			t.Errorf("it may go on filling %s", name)
+		}
+	}
+}
