@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -31,10 +30,8 @@ const (
 )
 
 // charged has the connections that may be ended for what they hold. Like the pool, it is one for the whole process.
-var charged = struct {
-	sync.Mutex
-	conns map[*Conn]charge
-}{conns: map[*Conn]charge{}}
+// It has no lock of its own: in a process that is short of CPU, closes would queue for that while more were opened.
+var charged sync.Map // of each *Conn's charge
 
 type charge struct {
 	holder any
@@ -43,17 +40,11 @@ type charge struct {
 
 // Charge counts what the kernel holds for c against holder, which must be comparable, until c is
 // closed. If [KeepWithinPool] finds that holder to have too much, it calls end, which must close c.
-func (c *Conn) Charge(holder any, end func()) {
-	charged.Lock()
-	defer charged.Unlock()
-	charged.conns[c] = charge{holder, end}
-}
+func (c *Conn) Charge(holder any, end func()) { charged.Store(c, charge{holder, end}) }
 
 // Close ends the connection, and its charge.
 func (c *Conn) Close() error {
-	charged.Lock()
-	delete(charged.conns, c)
-	charged.Unlock()
+	charged.Delete(c)
 	if closed := c.onClose.Swap(nil); closed != nil {
 		(*closed)()
 	}
@@ -113,13 +104,11 @@ func ShedOver(limitBytes int64) (ended int) {
 		// holderBytes is what its holder has in this connection and in all emptier ones.
 		bytes, holderBytes int64
 	}
-	charged.Lock()
-	conns := maps.Clone(charged.conns)
-	charged.Unlock()
 	var all []weighed
-	for conn, charge := range conns {
+	for key, value := range charged.Range {
+		conn := key.(*Conn)
 		if bytes := conn.HeldBytes(); bytes > 0 {
-			all = append(all, weighed{charge: charge, conn: conn, bytes: bytes})
+			all = append(all, weighed{charge: value.(charge), conn: conn, bytes: bytes})
 		}
 	}
 	slices.SortFunc(all, func(a, b weighed) int { return cmp.Compare(a.bytes, b.bytes) })

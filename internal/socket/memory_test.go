@@ -5,7 +5,11 @@ package socket
 import (
 	"errors"
 	"io"
+	"runtime"
+	"runtime/pprof"
 	"slices"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -45,8 +49,8 @@ func TestTheHolderWithTheMostUnreadBytesLosesItsConnections(t *testing.T) {
 		t.Fatalf("%d connections were ended with room to spare", ended)
 	}
 	ended, reset, heldBytes := ShedOver(limitBytes), 0, int64(0)
-	for conn := range charged.conns {
-		heldBytes += conn.HeldBytes()
+	for conn := range charged.Range {
+		heldBytes += conn.(*Conn).HeldBytes()
 	}
 	testkit.Await(t, "the stranger's connections that were ended are reset", func() bool { // One look may run out of time.
 		greedy = slices.DeleteFunc(greedy, isReset)
@@ -64,5 +68,32 @@ func TestTheUseOfThePoolIsRead(t *testing.T) {
 	}
 	if usedBytes := usedPoolBytes(); usedBytes < 1<<20 {
 		t.Errorf("%d bytes are in use", usedBytes)
+	}
+}
+
+// A mutex that is much waited for passes from hand to hand, once in each round of the scheduler.
+// In a process that is short of CPU, that is slower than connections are opened.
+func TestClosesDoNotQueueForEachOther(t *testing.T) {
+	defer runtime.SetMutexProfileFraction(runtime.SetMutexProfileFraction(1))
+	var closing sync.WaitGroup
+	for range 8 {
+		far, near, err := pair()
+		testkit.Check(t, err)
+		testkit.Check(t, errors.Join(far.Close(), near.Close()))
+		closing.Go(func() { closeAgainAndAgain(near) })
+	}
+	closing.Wait()
+	var profile strings.Builder
+	testkit.Check(t, pprof.Lookup("mutex").WriteTo(&profile, 1))
+	for wait := range strings.SplitSeq(profile.String(), "\n\n") {
+		if strings.Contains(wait, "closeAgainAndAgain") && strings.Contains(wait, "sync.(*Mutex).Unlock") {
+			t.Fatalf("a close has held up another:\n%s", wait)
+		}
+	}
+}
+
+func closeAgainAndAgain(c *Conn) {
+	for range 20_000 {
+		_ = c.Close()
 	}
 }

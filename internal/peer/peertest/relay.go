@@ -16,6 +16,9 @@ import (
 // chunksInFlight bounds what one direction of a connection holds back.
 const chunksInFlight = 4096
 
+// A connection's buffer grows with its use. Meshes that are short of CPU open many that carry nothing.
+const firstChunkBytes, maxChunkBytes = 4 << 10, 256 << 10
+
 // path is the network from one node to another, in that direction only.
 type path struct {
 	delay atomic.Int64
@@ -59,17 +62,20 @@ func (p *path) carry(ctx context.Context, dst io.Writer, src io.Reader) {
 		data []byte
 		due  time.Time
 	}
-	chunks := make(chan chunk, chunksInFlight)
+	chunks := make(chan *chunk, chunksInFlight)
 	go func() {
 		defer close(chunks)
-		buffer := make([]byte, 256<<10)
+		buffer := make([]byte, firstChunkBytes)
 		for err := error(nil); err == nil; {
 			var n int
 			n, err = src.Read(buffer)
 			select {
-			case chunks <- chunk{bytes.Clone(buffer[:n]), time.Now().Add(time.Duration(p.delay.Load()))}:
+			case chunks <- &chunk{bytes.Clone(buffer[:n]), time.Now().Add(time.Duration(p.delay.Load()))}:
 			case <-ctx.Done():
 				return
+			}
+			if n == len(buffer) && n < maxChunkBytes {
+				buffer = make([]byte, 2*n)
 			}
 		}
 	}()
