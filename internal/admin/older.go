@@ -91,14 +91,3 @@ func (c *Client) checkProgram(ctx context.Context, address, method, target strin
 		"command's checks and drop its new options. Upgrade that node, or repeat the command when it can reach an "+
 		"upgraded one", address)
 }
-
-// checkPrimaryTriesSecrets refuses a change of secrets that an older primary would install with no start at all.
-func (s *Server) checkPrimaryTriesSecrets(service catalog.Service, rollout Rollout) error {
-	isOlderPrimary := func(n catalog.Node) bool { return n.Name == service.Primary && n.Protocol < version.Newest }
-	if !service.Spec.Stopped || rollout.Force || !slices.ContainsFunc(s.Catalog.Nodes(), isOlderPrimary) {
-		return nil
-	}
-	return errorf(Conflict, "nothing was done: %s is stopped, and its primary at %s runs the previous release, which "+
-		"would not try the new secrets. Upgrade that node, start the service first, or use --force",
-		service.ID.Name, service.Primary)
-}

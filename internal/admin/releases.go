@@ -153,9 +153,6 @@ func (s *Server) changeSecrets(r *http.Request, progress func(operator.Progress)
 	if len(request.Unset) > release.MaxSecrets {
 		return Deployed{}, errorf(Invalid, "a service has at most %d secrets to unset", release.MaxSecrets)
 	}
-	if err := s.checkPrimaryTriesSecrets(service, request.Rollout); err != nil {
-		return Deployed{}, err
-	}
 	names := slices.Concat(slices.Sorted(maps.Keys(request.Secrets)), request.Unset)
 	change := release.Request{Reason: release.ReasonSecrets + strings.Join(names, ", "), Unset: request.Unset}
 	return s.roll(r.Context(), service, request.Rollout, change, progress)

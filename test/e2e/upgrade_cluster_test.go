@@ -20,7 +20,10 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
-var oldPrograms = flag.String("old-programs", "",
+// oldProgramsVariable takes the flag to the process of an expected failure.
+const oldProgramsVariable = "DRIFTWELL_OLD_PROGRAMS"
+
+var oldPrograms = flag.String("old-programs", os.Getenv(oldProgramsVariable),
 	"the programs of earlier releases, which `make upgrade` builds: the previous one first, with spaces between")
 
 func previousProgram() string { return strings.Fields(*oldPrograms)[0] }
