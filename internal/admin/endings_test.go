@@ -161,23 +161,36 @@ func TestARecordIsOfferedAgainWhenItBecomesReady(t *testing.T) {
 
 // b has an old record of the second service, which may have given up its host since.
 func TestARecordThatIsPassedOnTakesNoHost(t *testing.T) {
-	mirror, live, stale := passOnAStaleRecord(t)
-	wantHostHeldUntilTheRecordIsPast(t, mirror, live, stale)
+	f, live, stale := passOnAStaleRecord(t)
+	wantHostHeldUntilTheRecordIsPast(t, f.Nodes["a"].Catalog, live, stale)
 }
 
+func TestAPeerThatKnowsWhoGaveAHostUpSettlesItsDispute(t *testing.T) {
+	f, live, stale := passOnAStaleRecord(t)
+	mirror := f.Nodes["a"].Catalog
+	wantRefused(t, mirror, "shop.example")
+	stale.Spec.Hosts, stale.Release, stale.Revision = nil, stale.Release+1, stale.Revision+1
+	check(t, f.Nodes["d"].Catalog.Learn(stale))
+	await(t, "the host is served", func() bool {
+		record, err := mirror.Lookup("shop.example")
+		return err == nil && record.ID == live.ID
+	})
+}
+
+// No node that can be reached knows which of the two gave the host up.
 func TestAHostIsServedThoughAStaleRecordClaimsIt(t *testing.T) {
 	if testkit.KnownBug(t, "the host is not served") {
 		return
 	}
-	mirror, live, _ := passOnAStaleRecord(t)
-	if record, err := mirror.Lookup("shop.example"); err != nil || record.ID != live.ID {
+	f, live, _ := passOnAStaleRecord(t)
+	if record, err := f.Nodes["a"].Catalog.Lookup("shop.example"); err != nil || record.ID != live.ID {
 		t.Errorf("the host is not served: %v", err)
 	}
 }
 
-func passOnAStaleRecord(t *testing.T) (mirror *catalog.Catalog, live, stale catalog.Service) {
+func passOnAStaleRecord(t *testing.T) (f fixture, live, stale catalog.Service) {
 	const first, second id.Incarnation = 1 << 40, 1 << 41
-	f := startWithoutCatalog(t)
+	f = startWithoutCatalog(t)
 	a := f.Nodes["a"].Catalog
 	live, stale = shopAt("b", second+1), shopAt("d", second, first)
 	live.ID.Name, live.Spec.Name = "store", "store"
@@ -186,7 +199,7 @@ func passOnAStaleRecord(t *testing.T) (mirror *catalog.Catalog, live, stale cata
 	check(t, a.Learn(live))
 	check(t, f.Nodes["b"].Catalog.Learn(stale))
 	await(t, "the first may not run", func() bool { record, _ := a.Service("shop"); return record.ID == stale.ID })
-	return a, live, stale
+	return f, live, stale
 }
 
 // wantHostHeldUntilTheRecordIsPast expects a stale record to cost a live service only the host that both claim, and

@@ -28,6 +28,7 @@ func (s *Server) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { s.spreadEndings(ctx) })
+	background.Go(func() { s.settleDisputes(ctx) })
 	var heard map[id.Service]time.Time
 	var changed <-chan struct{}
 	var swept time.Time
