@@ -12,8 +12,10 @@ import (
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -100,6 +102,25 @@ func TestPlansThatAreNotYetCarriedOutSpreadOverTheNodes(t *testing.T) {
 	}
 	if len(plans) != len(f.Nodes) {
 		t.Errorf("the plans are %v", plans)
+	}
+}
+
+// Such a node has the fewest primaries, since they have left it.
+func TestNoFirstDeployIsPlannedAtAFullDisk(t *testing.T) {
+	f := startSteady(t)
+	for name := range f.Nodes {
+		peer.HandleJSON(f.Network.Mesh(name), "replica.vitals", func(context.Context, id.Node, struct{}) (any, error) {
+			free := placement.Resources{DiskBytes: 50 << 20}
+			if name == "c" {
+				free.DiskBytes = 1 << 40
+			}
+			return map[string]any{"Free": free}, nil
+		})
+	}
+	_, request := numberedDeployment(1)
+	plan := f.postRaw(f.Config.Token, "/v1/plans", fmt.Sprintf(`{"spec": %q}`, request.Spec))
+	if !strings.Contains(plan, `"name":"c"`) {
+		t.Errorf("the plan is %s", plan)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
@@ -17,6 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
+	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/threads"
 )
@@ -36,12 +38,16 @@ const (
 	foundingsPerCore = 16
 	// foundingSlack is how long a founding may take, beyond its app's start.
 	foundingSlack = 2 * time.Minute
+	// maxUnfit is how many founders are passed over for one request.
+	maxUnfit = 16
 )
 
 // founded is how an attempt to make an instance ended. Its record may be another founder's, and need not be ready.
 type founded struct {
 	Record     catalog.Service
 	Made, Busy bool
+	// Unfit says why this node cannot make it, where another might.
+	Unfit string `json:",omitempty"`
 }
 
 func (s *Service) handleFoundings() {
@@ -68,12 +74,10 @@ func (s *Service) create(name string) (founded, error) {
 	defer cancel()
 	// A second try follows a founding that another node has given up.
 	for range 2 {
-		founder, err := s.chooseFounder(parent, name)
-		if err != nil {
+		result, err := s.callFitFounder(ctx, parent, name)
+		if errors.Is(err, errNoFounder) {
 			return s.findWithoutFounder(ctx, name, err)
-		}
-		result, err := s.callFounder(ctx, founder, methodFound, name)
-		if result.Busy {
+		} else if result.Busy {
 			return s.findWithoutFounder(ctx, name, ErrBusy)
 		}
 		if err == nil && result.Record.State == catalog.Creating {
@@ -89,6 +93,25 @@ func (s *Service) create(name string) (founded, error) {
 		}
 	}
 	return founded{}, fmt.Errorf("%s could not be made, and `driftwell events %[1]s` says why", name)
+}
+
+var errNoFounder = errors.New("no node can make a new instance")
+
+// callFitFounder asks one founder after another, the nearest first, until one does not call itself unfit.
+func (s *Service) callFitFounder(ctx context.Context, parent catalog.Service, name string) (founded, error) {
+	for unfit, why := []id.Node{}, ""; ; {
+		founder, err := s.chooseFounder(parent, name, unfit)
+		if len(unfit) == maxUnfit || err != nil && len(unfit) > 0 {
+			return founded{}, fmt.Errorf("%w: %s", errNoFounder, why)
+		} else if err != nil {
+			return founded{}, fmt.Errorf("%w: %w", errNoFounder, err)
+		}
+		result, err := s.callFounder(ctx, founder, methodFound, name)
+		if result.Unfit == "" {
+			return result, err
+		}
+		unfit, why = append(unfit, founder), fmt.Sprintf("%s declines, since %s", founder, result.Unfit)
+	}
 }
 
 // findWithoutFounder returns why no instance can be made, unless there is one already.
@@ -112,7 +135,7 @@ func (s *Service) callFounder(
 
 // chooseFounder returns a node of the nearest site that may hold the service's data. Each key draws lots among
 // that site's nodes, so instances fill it evenly whichever gateway their clients use.
-func (s *Service) chooseFounder(parent catalog.Service, name string) (id.Node, error) {
+func (s *Service) chooseFounder(parent catalog.Service, name string, unfit []id.Node) (id.Node, error) {
 	sites := map[id.Site]bool{}
 	nodes := slices.DeleteFunc(s.Catalog.Nodes(), func(n catalog.Node) bool {
 		isUp := n.Name == s.self || s.Peers.Alive(n.Name)
@@ -120,7 +143,7 @@ func (s *Service) chooseFounder(parent catalog.Service, name string) (id.Node, e
 			return true
 		}
 		sites[n.Site] = true
-		return n.Name == s.self && s.Host.Limits.Reached() != ""
+		return slices.Contains(unfit, n.Name)
 	})
 	if len(sites) < parent.Spec.Voters() || len(nodes) == 0 {
 		return "", fmt.Errorf("a new instance needs %d sites, and %d can take one", parent.Spec.Voters(), len(sites))
@@ -175,6 +198,11 @@ func (s *Service) foundHere(name string) (founded, error) {
 		return s.awaitHere(ctx, name)
 	}
 	defer end()
+	if limit := s.Host.Limits.Reached(); limit != "" {
+		return founded{Unfit: limit}, nil
+	} else if diskspace.Room(diskspace.Write, s.Host.FreeBytes(), 0) < 0 {
+		return founded{Unfit: "its disk is full"}, nil
+	}
 
 	first, err := s.releaseOf(ctx, parent)
 	if err != nil {
@@ -199,13 +227,21 @@ func (s *Service) foundHere(name string) (founded, error) {
 		return founded{}, nil // The caller tries again.
 	} else if err != nil { // What the app has printed is for its tenant, and not for a client.
 		s.Host.Events.Record(name, "deploy-abandoned", err.Error())
-		_, err = s.Catalog.Withdraw(s.ctx, record.ID)
+		atFault := isDiskFault(err)
+		if _, err = s.Catalog.Withdraw(s.ctx, record.ID); err == nil && atFault {
+			return founded{Unfit: "its disk is full or has failed"}, nil
+		}
 		return founded{}, cmp.Or(err, fmt.Errorf("%s could not be started, and `driftwell events %[1]s` says why", name))
 	}
 	if record, err = s.Catalog.ActivateWith(s.ctx, record.ID, group); err == nil {
 		go s.tell(record.Members, record)
 	}
 	return founded{Record: record, Made: true}, err
+}
+
+func isDiskFault(err error) bool {
+	faults := []error{diskspace.ErrDiskFull, syscall.ENOSPC, syscall.EIO, syscall.EROFS}
+	return slices.ContainsFunc(faults, func(fault error) bool { return errors.Is(err, fault) })
 }
 
 var errGivenUp = errors.New("another node took this one for lost, and ended the making of the instance")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"sync"
 	"syscall"
@@ -40,12 +41,15 @@ func (l *Limits) Reached() string {
 	return l.reached
 }
 
-// LimitAt asks a node for [Limits.Reached]. It is empty if the node does not answer.
-func LimitAt(ctx context.Context, peers *peer.Mesh, node id.Node) string {
+// LimitAt asks a node for [Limits.Reached] and its free disk. A node that does not answer is at no limit.
+func LimitAt(ctx context.Context, peers *peer.Mesh, node id.Node) (reached string, freeDiskBytes int64) {
 	ctx, cancel := context.WithTimeout(ctx, topologyTimeout)
 	defer cancel()
-	v, _ := peer.CallJSON[vitals](ctx, peers, node, methodVitals, struct{}{})
-	return v.LimitReached
+	v, err := peer.CallJSON[vitals](ctx, peers, node, methodVitals, struct{}{})
+	if err != nil {
+		return "", math.MaxInt64
+	}
+	return v.LimitReached, v.Free.DiskBytes
 }
 
 func limitReached() string {
