@@ -46,8 +46,8 @@ Two proofs had covered too much. Former members must serve, but need not be eras
 |---|---|---|
 | A rebuilt catalog waits for a node that is down | It holds for giving out or denying a name or a host: only that node may know its holder. For a deploy that claims nothing new, and for a certificate, it is a trade for one simple rule, and no proof. | `TestARebuiltCatalogTakesADeployWhileANodeIsDown` |
 | A restored service stops at its old tombstone | It holds for the two records alone. A deletion that a restore undid, and one that came after a restore and missed a machine, both give a live record beside a tombstone of another history. One must serve, and the other must not. Counting the members' logs told some cases apart, so beyond the records it is a trade. | `TestAServiceThatWasRestoredOutlivesItsOldTombstoneByItself` |
-| A catalog that is restored without notice is believed | It holds if a catalog that has only restarted must deploy with a node down, since the reachable disks are the same in both. To seal at every restart would cure it at that price. | `TestACatalogThatIsRestoredWithoutNoticeDeniesNoLaterService` |
-| A host that two records claim gets 503 | It does not hold. The records cannot settle it, since an older service can take a host from a newer one. But a peer may have the record that gave the host up, and could offer it. That was not built. | `TestAHostIsServedThoughAStaleRecordClaimsIt` |
+| A catalog that is restored without notice is believed | It holds if a catalog that has only restarted must deploy with a node down, since the reachable disks are the same in both. To seal at every restart [cured it at that price](bugs/a-catalog-that-is-restored-without-notice.md). | `TestACatalogThatIsRestoredWithoutNoticeDeniesNoLaterService` |
+| A host that two records claim gets 503 | It does not hold. The records cannot settle it, since an older service can take a host from a newer one. But a peer may have the record that gave the host up, and [is now asked for it](bugs/a-stale-record-held-up-a-host.md). The argument holds where none has. | `TestAHostIsServedThoughAStaleRecordClaimsIt` |
 
 **A third look, at responses without a length and at the queue,** by reading and by the same rule.
 

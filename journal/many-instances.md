@@ -94,4 +94,4 @@ They do not. This is one run at 0bc94133, whose hosts withheld 5% on average. On
 | Retries | 0 | 6,269 | 86,055 | 200,076 |
 
 On 32 machines the nodes used only 15 of their 64 cores, so their CPU in all is not the limit. The falling median and the retries suggest that
-the busiest markets' machines are overloaded, and hold most of the clients. That was not traced.
+the busiest markets' machines are overloaded, and hold most of the clients. [The benchmark's own draws bear that out](bugs/busy-instances-crowd-one-machine.md).

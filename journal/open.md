@@ -19,9 +19,9 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 - **A restored catalog ends a node that 5eba9b2 had moved to another's site:** `TestARestoredCatalogUndoesNoChangeOfSiteByAnEarlierVersion`. [Nothing says whether the catalog or the node's disk has gone back](bugs/a-restored-catalog-ended-a-node-that-had-changed-its-site.md).
 - **A host gets 503 at a node that lacks the catalog, if a peer passes it a stale record that claims the host too.** [Nothing orders the records of two names](sealed-catalog.md).
-  It ends when the node has the stale record's successor: `TestARecordThatIsPassedOnTakesNoHost`. To try: offer peers the records that give up a host, as those that end a service are.
+  It [asks its peers for later records](bugs/a-stale-record-held-up-a-host.md), so this lasts only while none has one: `TestAHostIsServedThoughAStaleRecordClaimsIt`.
 - **A mirror from before a recovery brings back the record of a service whose tombstone ee1446f wrote without its ancestors:** `TestAnOldRecordDoesNotOutrankATombstoneThatHasLostItsAncestors`.
-  The name then gets 503 until it is deleted again. To let such a tombstone win would stop a service that a restore has brought back.
+  The name then gets 503 until it is deleted again. To let such a tombstone win [would stop a service that a restore has brought back](bugs/hearsay-outranked-a-tombstone.md).
 - A service that 5eba9b2 restored has no recorded sources, and [no upgrade supplies them](bugs/a-restored-service-forgot-its-source.md).
   Its source's forgotten keys can run again, since [they look like those that any service passes on](bugs/an-old-backup-forgot-a-recovery.md): `TestAServiceThatAnEarlierVersionRestoredInheritsItsSourcesKeys`. A trial found the source by its ledger's salt, but the ledger still took the key for new.
 
@@ -29,6 +29,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 
 - [After a power cut, one node that stays down stops all new keys](bugs/a-power-cut-and-a-lost-node-stop-new-keys.md).
   So did a failover after a power cut and then a rolling restart, in 2 of 15 runs in virtual time. Probably a hello that arrives in the new leader's term makes the next restart doubtful too.
+- [Busy instances stay on a machine that they saturate](bugs/busy-instances-crowd-one-machine.md): `TestSomeBusyInstancesLeaveAMachineThatTheyCrowd`. To try: let the node choose which one leaves.
 - A census can make ready a founding that had more than f voters and has since lost its quorum for good. That key gets 503 until `recover` or `delete --force`.
   Its survivors cannot show that it never answered. They could if every member saved the ready record before the first request, which would cost each new key a round trip and a sync.
 
@@ -297,6 +298,7 @@ Independent tests and reviews at 60fc4d91, and of the fixes since, left these. N
 - **DokuWiki's two cases with readers once failed `TestNotesSurviveAPowerLossAndAMove`,** with 60fc4d91's program too. No answer was wrong, but after the move the backup's reader stopped getting reads. Both have since passed two runs, so it is not traced.
 - **Two tests of package `admin` have failed at a load average of 150 to 300:** `TestASealedCatalogSaysWhomItWaitsFor` and
   `TestADrainDoesNotCallTheNodeWithTheLastCopyEmpty`. Their nodes no longer take each other for down, which is the likely cause. It was not reproduced: with twelve clusters on a core both passed before the change too, and with 64 no cluster formed.
+  [Eight of its tests at once need more than a third of a core](bugs/closes-queued-in-a-starved-process.md) under the race detector.
 - **`TestThePrimaryFollowsACrowdAndSaysWhy/session` once left 6 requests unanswered,** with three clusters and other tests on three cores. The checker passed, and the planner's steps were the usual ones. The clients' record was not kept, so the cause is unknown.
 - **`TestSoak` fails at seed 1740256700 on a busy machine,** where nodes with the race detector are too slow to be called redundant. [The cause is likely, and not proved](soak.md#the-runs-at-df8a52f8).
 - **The seeds in `TestTheSeedsThatOnceFailed` and `TestALoneVoterOutlivesForgettingThatTheOtherHasLeft` no longer meet their bugs,** since [reads send other messages now](bugs/a-lease-outlasted-a-stopped-clock.md). Scripted tests cover each of those fixes.

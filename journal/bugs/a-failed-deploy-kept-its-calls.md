@@ -15,3 +15,6 @@ With `calls_at_start`, with `--force`, and in a restart of the same app, each ca
 Nothing tells the writes on which a call rests from the others, so dropping any could bring the double charge back. `TestAFailedTrialStartThatHasCalledOutLeavesNoWrite` is an expected failure.
 
 **Tests:** `TestAFailedTrialStartHasToldNoOtherServiceAnything`, `TestACallThatATrialStartMayMakeWaitsForItsStateToCommit`, `TestAFailedTrialStartNamesTheServicesThatItCalled`.
+
+**Tried:** a permitted call left at once, with no cut. The expected failure passed. In `TestACallThatATrialStartMayMakeWaitsForItsStateToCommit` the callee then heard of an order that the old release would never find, which is the double charge.
+The two tests make the same writes and calls, and differ only in what the app means by them. So no rule passes both, and the change was not kept.

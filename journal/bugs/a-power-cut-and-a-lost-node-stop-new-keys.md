@@ -15,3 +15,7 @@ A mark in the catalog would be proof only if it came before each new key, which 
 `TestADirectoryOnOldDisksIsNotTakenForIntact` a used key answered empty. The running nodes have the same disks in both cases, so no rule of theirs can pass both.
 
 **Tests.** `TestNewKeysAreMadeAfterAPowerCutThatAnotherNodeDoesNotSurvive`, an expected failure.
+
+**In mid-upgrade** a rolling restart and a failover do the same, since no restart is recorded as lossless before version 4: `TestNewKeysAreMadeAfterARollingRestartAndAFailoverInMidUpgrade`.
+With that record written at version 3 too, the test passed. It was not kept. All of that test's nodes run the new program, while the record would also vouch for restarts of members of 0.3.0, which drop it from any configuration that they write.
+A wrong record lets a used key begin empty, and a missing one only refuses new keys until the node returns.

@@ -11,3 +11,6 @@
 **Cost:** such a deploy takes eight seconds longer, while the old release serves. No wait can catch every later crash: `TestASidecarThatFirstCrashesAfterAMinuteIsNotDeployed` is an expected failure.
 
 **Test:** `TestNewSidecarsAreOnProbationAndNoFailoverWaitsForThat`, `TestAnAppServesBetweenTheCrashesOfASidecarThatNeverSettles`.
+
+**Tried:** a probation of a minute. The release was then watched for 30 s and the test still failed, since a start may spend only half of `limits.start_timeout` on settling.
+It was not kept: each such deploy would take 20 s longer, and a sidecar that crashes later would pass as before.

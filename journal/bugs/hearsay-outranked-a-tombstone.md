@@ -12,3 +12,7 @@ and a deploy of the name failed, since that had no primary. The catalog was heal
 **Cost.** The returning node still lists the service, as it did before, and the others keep asking about it. If the name is deployed again, it can [seem to have been deployed twice](../open.md).
 
 **Test.** `TestHearsayDoesNotOutrankATombstoneThatHasLostItsAncestors`.
+
+**What remains.** An old mirror's record still outranks such a tombstone: `TestAnOldRecordDoesNotOutrankATombstoneThatHasLostItsAncestors`.
+A rule that the tombstone follows every counted incarnation with its key passed that test, and broke no other in the package. It was not kept.
+A cluster that is restored to before the recovery holds the very same record, of a service that is live, and one machine that was left out would then stop it. A 503 for a deleted name is the lesser harm.

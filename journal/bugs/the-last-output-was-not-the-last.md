@@ -11,3 +11,6 @@
 **Cost:** a flood of short lines holds a few more megabytes for half a second. Its middle is still dropped, with a note.
 
 **Test:** `TestTheLastLinesOfAFloodAreKept`, `TestABurstOfShortLinesIsKeptWhole`.
+
+**What remains:** `TestEveryLineOfAFloodIsKept` is an expected failure, and `TestAFloodsGapIsReportedWhereItIs` demands the note. With the cap at 100,000 lines the first passed.
+That only moves the limit, and lets each stream cost its node five times as much. To make the app wait instead would slow its requests for the sake of its log.
