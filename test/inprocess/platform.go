@@ -75,6 +75,8 @@ type platform struct {
 	lacksImages atomic.Bool
 	// cutShort counts its apps that were signalled or killed during a slow start.
 	cutShort atomic.Int32
+	// doubtedPorts counts the starts that would have searched the app's other ports.
+	doubtedPorts atomic.Int32
 	// breaksApps keeps every app from starting.
 	breaksApps atomic.Bool
 	// hasDamagedImage does that until the image is checked.
@@ -109,6 +111,9 @@ func (*platform) Standby(string, *volume.Volume, capture.Options) (*capture.Stan
 func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck.App, error) {
 	if p.breaksApps.Load() || p.hasDamagedImage.Load() || launcher.Spec.Env[onlineEnv] != "" && !launcher.Primary {
 		return nil, errKilled
+	}
+	if launcher.DoubtsPort() {
+		p.doubtedPorts.Add(1)
 	}
 	if greeting := launcher.Spec.Env[greetingEnv]; greeting != "" {
 		_, _ = fmt.Fprintln(launcher.Output, greeting) // It never fails.

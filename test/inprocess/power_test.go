@@ -19,6 +19,31 @@ func (c *cluster) changePower(power release.Power) operator.Deployed {
 	return testkit.Must(c.machines[0].operator.Deploy(c.t.Context(), serviceName, request, func(operator.Progress) {}))
 }
 
+func TestOnlyCodeThatHasNeverServedHasItsPortDoubted(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newCluster(t, 1, 3)
+		c.create(specWith("never", ""))
+		primary := c.awaitRedundant()
+		doubted := &primary.platform.doubtedPorts
+		deploy := func(request release.Request) {
+			request.ID = rand.Text()
+			testkit.Must(primary.operator.Deploy(t.Context(), serviceName, request, func(operator.Progress) {}))
+		}
+		doubted.Store(0)
+		for _, power := range []release.Power{release.Restart, release.Stop, release.Start} {
+			c.changePower(power)
+		}
+		deploy(release.Request{Set: testkit.Must(primary.host.Vault.Seal(serviceName, map[string]string{"KEY": "new"}))})
+		if doubted.Load() != 0 {
+			t.Errorf("%d starts of code that has served have doubted its port", doubted.Load())
+		}
+		deploy(release.Request{Code: &release.Code{Spec: specWith("never", ""), ImageDigest: "sha256:1"}})
+		if doubted.Load() == 0 {
+			t.Error("the port of a new image was not doubted")
+		}
+	})
+}
+
 func TestAStoppedServiceStaysStoppedAndRedundantUntilItIsStarted(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t, 1, 4)

@@ -59,8 +59,9 @@ type Launcher struct {
 	Reader bool
 	// Carry, if set, serves the primary's connections to the services that its spec uses.
 	Carry outbound.Carrier
-	// Untried says that the release has never served, so that its `port` may be wrong.
-	Untried bool
+	// Untried says that the release has never served. Its `port` may then be wrong, unless KeepsCode says that its
+	// image and spec are those of the current one.
+	Untried, KeepsCode bool
 	// Replaces says that this is the rehearsal of code or secrets that would take the place of others.
 	Replaces bool
 	// ChecksProtocol has a start fail if `port` does not speak HTTP. It slows the start, so no client should be waiting.
@@ -89,8 +90,10 @@ type App struct {
 	// rehearses is set if no client waits for the start.
 	rehearses bool
 	replaces  bool
-	protocol  protocolCheck
-	exits     *EarlyExits
+	// doubtsPort is set if its image and spec have never served.
+	doubtsPort bool
+	protocol   protocolCheck
+	exits      *EarlyExits
 	// healthy is set from the end of WaitHealthy until Close.
 	healthy atomic.Bool
 	work    work
@@ -117,6 +120,7 @@ func (l Launcher) launch(makeContainer func(container.Config) (*container.Contai
 	}
 	a := &App{Container: c, spec: l.Spec, outputs: outputs, untried: l.Untried, exits: l.EarlyExits, replaces: l.Replaces}
 	a.client, a.rehearses = l.newClient(c, l.Spec.Port, l.Parsers), l.Untried && !l.Primary
+	a.doubtsPort = l.DoubtsPort()
 	isShownByHealth := l.Spec.Health != ""
 	a.protocol.parser.dial, a.protocol.spec = a.client.dial, &a.spec
 	a.protocol.passed = !l.ChecksProtocol || !l.Spec.ServesHTTP() || isShownByHealth

@@ -20,6 +20,9 @@ const (
 	maxOtherPorts = 4
 )
 
+// DoubtsPort reports whether the start is to fail early if the spec's port seems to be wrong.
+func (l Launcher) DoubtsPort() bool { return l.Untried && !l.KeepsCode }
+
 // portSearch looks for the port that a starting app serves in place of its spec's.
 type portSearch struct {
 	app      *App
@@ -30,14 +33,15 @@ type portSearch struct {
 }
 
 // mistake returns an error once the spec's port seems to be wrong. An app may open
-// a port for metrics long before its main one, so this judges only a release that has
+// a port for metrics long before its main one, so this judges only code that has
 // never served, and only if its spec does not say how long a start takes.
 func (s *portSearch) mistake() error {
 	a := s.app
 	if !a.spec.ServesHTTP() {
 		return nil
 	}
-	if !a.untried || a.spec.Limits.StartTimeout != spec.Default().Limits.StartTimeout || time.Since(s.lookedAt) < portPoll {
+	if hasOwnTimeout := a.spec.Limits.StartTimeout != spec.Default().Limits.StartTimeout; !a.doubtsPort ||
+		hasOwnTimeout || time.Since(s.lookedAt) < portPoll {
 		return nil
 	}
 	s.lookedAt = time.Now()

@@ -91,7 +91,7 @@ func (r *Rollout) runPrivately(
 	code release.Release, output *app.Output, watch func(privateRun) error,
 ) (unhealthy, err error) {
 	box := r.cfg.Sandbox
-	launcher, err := box.Launcher(r.ctx, code, sandbox.Rehearsal)
+	launcher, err := r.cfg.Store.Launcher(r.ctx, code, sandbox.Rehearsal)
 	if err != nil {
 		return nil, err
 	}

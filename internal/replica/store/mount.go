@@ -8,6 +8,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/control/release"
+	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 	"github.com/driftwell/driftwell/internal/replica/standby"
@@ -22,6 +23,13 @@ const (
 	// After an import it fills it up to the machine's memory divided by importWarmShare.
 	importWarmShare = 3
 )
+
+// Launcher is [sandbox.Sandbox.Launcher] for a release that may follow the current one.
+func (s *Store) Launcher(ctx context.Context, r release.Release, kind string) (app.Launcher, error) {
+	launcher, err := s.cfg.Sandbox.Launcher(ctx, r, kind)
+	launcher.KeepsCode = r.State == release.Pending && r.Equal(s.Releases().Current.Code)
+	return launcher, err
+}
 
 // StandBy keeps a mount and a container ready for the current release's next primary, and returns
 // once they are, and a live reader has been tried. See [standby.Keeper.Prepare] and [reader.Reader.Prepare].
@@ -43,7 +51,7 @@ func (s *Store) StandByFor(ctx context.Context, pending release.Release, need st
 	if !need.Early {
 		return s.Standby.Prepare(ctx, s.mountOptions(pending.Spec), nil, need)
 	}
-	launcher, err := s.cfg.Sandbox.Launcher(ctx, pending, sandbox.Primary)
+	launcher, err := s.Launcher(ctx, pending, sandbox.Primary)
 	if err != nil {
 		return err
 	}
