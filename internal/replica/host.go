@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,6 +72,8 @@ type Host struct {
 	declined    rate.Sometimes
 	// hasMembers is set once it has all those that its cached records name.
 	hasMembers atomic.Bool
+	// joinFailed is set when the disk refuses a new member's files.
+	joinFailed atomic.Bool
 }
 
 // NewHost returns a Host that answers its peers. It must then be run.
@@ -312,6 +315,7 @@ func (h *Host) join(service id.Service, inTurn bool) *member.Member {
 		}
 		if err := errors.Join(h.Files(service).Make(), h.saveRecord(service)); err != nil {
 			h.Logger.Warn("saving an instance's record", "service", service, "error", err)
+			h.joinFailed.Store(true)
 			return nil
 		}
 	}
@@ -336,6 +340,17 @@ func (h *Host) declines(service id.Service) bool {
 		})
 	}
 	return limit != ""
+}
+
+// diskRefuses reports whether a member's directory could not be made, and still cannot.
+func (h *Host) diskRefuses() bool {
+	if !h.joinFailed.Load() {
+		return false
+	}
+	probe := filepath.Join(h.Dir, "join-probe")
+	refuses := errors.Join(h.Disk.MkdirAll(probe), h.Disk.RemoveAll(probe)) != nil
+	h.joinFailed.Store(refuses)
+	return refuses
 }
 
 // start runs m. The caller holds mu.

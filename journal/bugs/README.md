@@ -759,4 +759,6 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A catalog that is restored without notice denies a later service (open)](a-catalog-that-is-restored-without-notice.md)
 - [Busy instances stay on a machine that they saturate (open)](busy-instances-crowd-one-machine.md)
 - [In a process that was short of CPU, connections were opened faster than they were closed](closes-queued-in-a-starved-process.md)
-- [One full or failed disk refused its site's new keys](a-full-disk-refused-its-sites-new-keys.md)
+- [One full or failed disk refused its site's new keys](a-bad-disk-refused-a-sites-new-keys.md)
+- [One failed disk made new keys at sound sites wait for a minute](a-failed-disk-stalled-new-keys-everywhere.md)
+- [`start` called a port wrong that had served](start-called-a-port-wrong-that-had-served.md)

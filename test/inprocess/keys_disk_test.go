@@ -1,6 +1,7 @@
 package inprocess
 
 import (
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -24,4 +25,22 @@ func TestANewKeyIsMadeElsewhereIfTheNearestDiskIsUnfit(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The nearest site would get each key's second copy.
+func TestANewKeyDoesNotWaitForACopyOnAFailedDisk(t *testing.T) {
+	onKeys(t, 6, func(t *testing.T, k *keyed) {
+		neighbour := k.machines[4]
+		neighbour.disk.SetFault(func(crashdisk.Op, string) error { return syscall.EROFS })
+		for _, key := range []string{"ada", "bob"} {
+			if !k.write(k.machines[5], key) {
+				t.Errorf("the first write to %s was refused", key)
+			}
+		}
+		neighbour.disk.SetFault(nil)
+		k.mustWrite(k.machines[5], "eve")
+		if record, _ := k.machines[5].records.Service(serviceName + "/eve"); !slices.Contains(record.Members, neighbour.Name) {
+			t.Errorf("the disk has been mended, and a new key's members are %v", record.Members)
+		}
+	})
 }

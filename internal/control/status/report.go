@@ -116,7 +116,8 @@ type Report struct {
 	Health     limp.Health `json:",omitzero"`
 	// MissesImage is set if the node has no whole image of the current release, and no other has sent it one.
 	MissesImage bool `json:",omitempty"`
-	// Declines is set if the node is at its limit of open files or memory, or has a slow disk, and so takes no new members.
+	// Declines is set if the node is at its limit of open files or memory, or has a slow or failed disk, and so
+	// takes no new members.
 	Declines bool
 	// ReceivedBytes counts all that has arrived of the member's copy, from the list of its files on.
 	ReceivedBytes int64 `json:",omitempty"`

@@ -259,10 +259,12 @@ func (s *Surveyor) Survey(now time.Time, f Facts) mover.Group {
 func (s *Surveyor) nodes(now time.Time, f Facts) []mover.Node {
 	nodes := make([]mover.Node, 0, len(f.Nodes))
 	for _, m := range f.Members {
+		mayJoin := f.Peers.Alive(m.Node) && !s.reports[m.Node].Declines
 		nodes = append(nodes, mover.Node{
 			Name: m.Node, Site: m.Site, Down: s.downFor(now, m.Node, m.Up), Member: true, Voter: m.Voter || m.Returning,
 			Full: m.Kind == driver.Full, HasCopy: m.HasCopy && m.Kind == driver.Full, CaughtUp: m.Up && m.CaughtUp && !m.Returning,
-			Joining: m.Boot == 0 && f.Peers.Alive(m.Node), Returning: m.Returning, BehindFloor: m.Match < f.Floor, Draining: f.Revoked(m.Node), // it will not be back
+			Joining: m.Boot == 0 && mayJoin, Returning: m.Returning, BehindFloor: m.Match < f.Floor,
+			Draining: f.Revoked(m.Node), // it will not be back
 		})
 	}
 	for _, n := range f.Nodes {
