@@ -762,3 +762,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One full or failed disk refused its site's new keys](a-bad-disk-refused-a-sites-new-keys.md)
 - [One failed disk made new keys at sound sites wait for a minute](a-failed-disk-stalled-new-keys-everywhere.md)
 - [`start` called a port wrong that had served](start-called-a-port-wrong-that-had-served.md)
+- [The loss of one node left the keys that it was making stuck](a-census-made-a-half-made-key-ready.md)

@@ -3,6 +3,8 @@ package inprocess
 // A directory whose group restarts while a node is down.
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,6 +52,30 @@ func TestNewKeysAreMadeAfterRestartsThatLoseNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The next leader has restarted, and so takes a census. The foundings are lost at every stage.
+func TestKeysThatALostLeaderWasMakingAreMadeAgain(t *testing.T) {
+	onKeys(t, 4, func(t *testing.T, k *keyed) {
+		for _, m := range k.machines[1:] {
+			k.stopTogether([]*machine{m}, func(int) time.Duration { return 0 })
+			k.boot(m)
+			k.awaitRedundant()
+		}
+		leader := k.awaitRedundant()
+		k.mustWrite(leader, "ada")
+		const keys = 16
+		var making sync.WaitGroup
+		for i := range keys {
+			making.Go(func() { k.write(leader, fmt.Sprint("k", i)) })
+			time.Sleep(25 * time.Millisecond)
+		}
+		k.powerOff(leader)
+		making.Wait()
+		for i := range keys {
+			k.mustWrite(k.machines[3], fmt.Sprint("k", i))
+		}
+	})
 }
 
 func TestADirectoryOnOldDisksIsNotTakenForIntact(t *testing.T) {

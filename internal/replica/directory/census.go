@@ -148,6 +148,10 @@ func (d *Directory) takeCensus(h header) error {
 	var gap error
 	switch declared := d.current().Spec; {
 	case len(silent) <= declared.F && d.isIntact(h):
+		// It has lost no commit, so a row that is not ready has never served. Such a group may be too small to go on.
+		d.census.mu.Lock()
+		clear(d.census.unconfirmed)
+		d.census.mu.Unlock()
 		return d.endCensus(d.ctx, opening)
 	case len(silent) > 0:
 		gap = fmt.Errorf("the nodes at %v have not listed their instances; "+
