@@ -58,6 +58,7 @@ func TestNothingElseErasesACopy(t *testing.T) {
 		"diskspace/retained.go": 2, // copies that their group has dropped
 		"tombstones.go":         1, // records of deleted instances, once their service is deleted too
 		"store/files.go":        1, // a marker
+		"host.go":               1, // an empty probe of the disk
 	}
 	testkit.Check(t, filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || filepath.Ext(path) != ".go" || strings.HasSuffix(path, "_test.go") {
