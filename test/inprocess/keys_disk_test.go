@@ -39,7 +39,8 @@ func TestANewKeyDoesNotWaitForACopyOnAFailedDisk(t *testing.T) {
 		}
 		neighbour.disk.SetFault(nil)
 		k.mustWrite(k.machines[5], "eve")
-		if record, _ := k.machines[5].records.Service(serviceName + "/eve"); !slices.Contains(record.Members, neighbour.Name) {
+		record, _ := k.machines[5].records.Service(serviceName + "/eve")
+		if !slices.Contains(record.Members, neighbour.Name) {
 			t.Errorf("the disk has been mended, and a new key's members are %v", record.Members)
 		}
 	})
