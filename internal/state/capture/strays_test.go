@@ -164,6 +164,7 @@ func TestNothingThatTheAppReadsAfterAKilledWriteVanishes(t *testing.T) {
 		p.killAmid(r, call{Op: "open", Path: "f", Flags: os.O_RDWR}, call{Op: "write", Len: 8 << 10, Seed: r.Uint64()})
 		p.expectToKeepWhatWasRead(8 << 10)
 	}
+	t.Skip("no bytes have vanished, which proves nothing, since every kill may have missed its moment")
 }
 
 func TestACopyHasTheTimesOfADirectWriteThatSentNothing(t *testing.T) {
