@@ -30,9 +30,11 @@ func (t tracepoint) ofOpenFile(fields []byte) bool {
 	return binary.NativeEndian.Uint32(fields[t.flags:])&flagOFD != 0
 }
 
-// findTracepoint uses a mount of tracefs that is attached nowhere, as the
+var findTracepoint = sync.OnceValues(func() (tracepoint, error) { return readTracepoint("posix_lock_inode") })
+
+// readTracepoint uses a mount of tracefs that is attached nowhere, as the
 // machine may have none.
-var findTracepoint = sync.OnceValues(func() (tracepoint, error) {
+func readTracepoint(name string) (tracepoint, error) {
 	config, err := unix.Fsopen("tracefs", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return tracepoint{}, fmt.Errorf("open tracefs: %w", err)
@@ -46,12 +48,12 @@ var findTracepoint = sync.OnceValues(func() (tracepoint, error) {
 		return tracepoint{}, fmt.Errorf("mount tracefs: %w", err)
 	}
 	defer func() { _ = unix.Close(root) }()
-	format, err := os.ReadFile(fmt.Sprintf("/proc/self/fd/%d/events/filelock/posix_lock_inode/format", root))
+	format, err := os.ReadFile(fmt.Sprintf("/proc/self/fd/%d/events/filelock/%s/format", root, name))
 	if err != nil {
 		return tracepoint{}, err
 	}
 	return parseFormat(string(format))
-})
+}
 
 func parseFormat(format string) (t tracepoint, err error) {
 	find := func(pattern string) string {
