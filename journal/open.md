@@ -207,7 +207,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   With eight copies on one machine it was 65 to 250 ms, which was not traced. Next: time the logs' syncs there, while the volumes' checkpoints share their disk.
 - **9,000 requests a second leave nothing to spare.** An 8-core primary answered all of 8,750 at both levels, with a writes' p99 excess of up to 0.5 s. On a busy host, with all of 9,000 entering at
   its own gateway, it answered 8,000, and the clients, limited to 900 at a time, could not send the rest.
-- **At 64 GB, a failover 15 s after the import left 5,361 writes unanswered,** because both primaries were cold ([large.md](large.md)). The likely cause is fixed, and the run has not been repeated.
+- **At 64 GB, a failover 15 s after the import left 5,361 writes unanswered,** because both primaries were cold ([large.md](large.md)). The likely cause is fixed (`TestOnlyTheFilesThatTheAppOpensUseUpTheRoomForHotBlocks`), and the run has not been repeated.
 - A primary that wakes with no standby is warmed only if its volume's index tells of recent changes. If not, it takes some 25 s to catch up with the peak.
 - **Half of the linearizable reads still run on the primary's machine** at the peak, those that enter at its own site ([read-index.md](read-index.md)).
   They leave only once requests queue there. Next: a second copy at the primary's site, which would take them at no cost in time.

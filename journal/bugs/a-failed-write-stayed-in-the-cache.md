@@ -25,7 +25,7 @@ A refused write can put 128 KiB into the overdraft.
 So a write to a set-ID file that has no room now falls short at the file's end, and the mount keeps the part within it.
 Before the mount answers, it also has the kernel drop all that it has refused, which costs one notification (`TestNothingThatTheAppReadsAfterARefusedWriteVanishes`).
 
-**Left.** A killed write's bytes can still vanish: `TestNothingThatTheAppReadsAfterAKilledWriteVanishes`. The mount never gets a withdrawn request, and hears neither of a read from the cache nor of a dropped page,
+**Left.** A killed write's bytes can still vanish: `TestNothingThatTheAppReadsAfterAKilledWriteVanishes`, which needed at most 36 of its 3,000 kills in 20 runs, and skips itself if none meets its moment. The mount never gets a withdrawn request, and hears neither of a read from the cache nor of a dropped page,
 so it has no moment at which to act. Nor can it drop a last page that the writer may have locked.
 By reading, older kernels mark the pages as unread instead, which may undo an earlier cached write to the same page that no cut has covered yet.
 

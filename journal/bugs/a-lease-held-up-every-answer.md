@@ -20,7 +20,7 @@ But the view can only be wrong where the kernel has a zero and the view has none
 
 **Still open.** If there is such a byte, the cut waits as before, and nothing is lost. It takes a store that races the zeroing, or a zero that is written just as the cut asks.
 Of 400 such races, 97 put a block in doubt and 15 made the cut wait. Each cut had what the app saw.
-To believe the page could wipe out an acknowledged write, since one that was never filled may be all zeros. And to make the kernel drop it would bring back bytes that the app has seen zeroed.
+We built the cure that believes the page's zeros, and the cut then no longer waited. It was not kept, since by reading it could wipe out an acknowledged write: a page that was never filled may be all zeros, and the kernel does not say which it gives. And to make the kernel drop it would bring back bytes that the app has seen zeroed.
 
 **Tests.** `TestALeaseOnAFileHoldsUpNoAnswer`, `TestACutHasAllOfALeasedFileAtOnce`, `TestACutAsksAboutALeasedFileAtOnce`, `TestACutDoesNotWaitForALeaseThatAChildKeeps`, `TestACutHasAllOfAFileWhoseLeaseOnlyAMappingKeeps`,
 `TestAnAbortEndsTheWaitForALease`, `TestAReaderThatHoldsALeaseIsNotMovedUnderIt`, `TestOnlyTheOperatorsAppsHaveLeases`,

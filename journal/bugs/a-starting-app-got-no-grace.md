@@ -21,6 +21,19 @@ An app that keeps failing is handed over up to twice its grace later.
 **What is left.** A start is not waited for after a run has failed, or a deploy could not promptly replace an app that hangs. Nor is it beyond a shutdown's minute.
 An app that cannot save in the middle of its start then loses what it has consumed, as it would in a crash.
 
+**An attempt at that.** We built this in 37 lines: a primary takes no background cut until its app is healthy, and a shutdown that gives up on such a start drops it.
+A start that has written 384 KiB is cut as before, since a migration would otherwise become one cut of any size. We ended a start of three minutes in three ways, in virtual time. Without the change, each lost the save.
+
+| The start ends by | It has written almost nothing | It has written 1 MiB |
+|---|---|---|
+| a shutdown | kept | lost |
+| a power cut | kept | lost |
+| the app's own crash | lost | lost |
+
+So it cures only small starts, and the starts that outlast a shutdown's minute are unlikely to be small. After its own crash the app starts again on the same files, and to undo those would also undo a long recovery's progress.
+It also took the signal and the grace from a start that is cut short, which `TestAShutdownWaitsOnlyAMinuteForAStart` requires.
+By reading, it would change every start of every app: a crash would repeat all that the start had done outside, and not just its last 50 ms. It was not kept.
+
 **Tests.** `TestAPlannedStopLetsAnAppWithAGraceFinishStarting`, `TestAShutdownWaitsOnlyAMinuteForAStart`, `TestAnAppThatIsStillStartingKeepsAllOfItsGrace`,
 `TestAStopBetweenTwoRunsHoldsBackTheNext`, `TestStopSignalsTheSidecarsThatHaveStartedAndStartsNoOther` and `TestKioskKeepsItsSessionsThoughItsNodeStopsWhileItLoadsThem`.
-`TestSleepLetsAnAppWithAGraceFinishStarting` passed before the fix too.
+`TestSleepLetsAnAppWithAGraceFinishStarting` passed before the fix too. Expected to fail: `TestASaveOutlivesAStartThatIsCutShort`, `TestAShutdownCutsNoStartShort`.

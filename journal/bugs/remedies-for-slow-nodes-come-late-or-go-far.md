@@ -11,4 +11,5 @@ Measuring hosts spares 29% of the starved writes, and once spared half. Lending 
 **Trouble that follows the load moves it three times in 20 minutes** (`TestTroubleThatFollowsTheLoadMovesItOnce`). To bear it for ever [was the first rule](../limping.md#the-verdict), and left a second, unrelated fault unremedied.
 
 **Loss only towards a node gets no verdict** (`TestANodeThatLosesOnlyWhatIsSentToItLimps`). Only senders count losses, and a node asks its peers only while its own figures are bad.
-No cure has been built. To try: let gaps in what a node receives make it ask, and let each peer report its losses to the asker.
+We built a cure in the judge alone: each node asks every 10 s, each peer reports its losses to the asker, and a node limps if all of them lose clearly more to it than to others. The test then passed, and so did the package's others.
+It was not kept. It adds to the protocol, and has every sound node ask its peers for ever. And by reading, a verdict alone moves nothing, since a node's strain comes from its own losses, which are none. To try: have the peers' figures count as strain too, and ask only after gaps in what arrives.

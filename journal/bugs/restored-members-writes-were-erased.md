@@ -12,7 +12,8 @@
 **Cost.** About 150 bytes in a configuration, from cluster version 4. A voter that was paused while its group moved away stands still for 3 s before it leaves.
 
 **Left.** A restored leader and its quorum go on in their old term, stay short of every configuration that the group still dates, and restart before they hear of it. Their disks then look like any old ones.
-Only the entries' content differs, and the group has compacted those. To quarantine every copy that cannot be proved would leave one for each node that was down while it was replaced.
+Only the entries' content differs, and the group has compacted those. We built the other rule, which quarantines a removed member's copy whenever its last commit cannot be proved. The test then passed.
+But it also quarantined the copies of members that had only been down while they were replaced, in three cases of `TestOnlyACopyThatARestartHasNotKeptIsSetAside` and in the script `former_lone_member`. Each such repair would need an operator, so it was not kept.
 To try: have the configuration keep how far each departed member had acknowledged, and quarantine one whose log is shorter.
 
 **Tests.** `TestFormerMembersWhoseMemoryIsRestoredUnannouncedKeepTheirWrites`, `TestAVoterThatWasOnlyPausedWhileItsGroupMovedAwayIsRemoved`. No real machine was restored.

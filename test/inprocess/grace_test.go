@@ -86,6 +86,25 @@ func TestAShutdownCutsNoStartShort(t *testing.T) {
 	})
 }
 
+func TestASaveOutlivesAStartThatIsCutShort(t *testing.T) {
+	const lost = "the next start found no save"
+	if testkit.KnownBug(t, lost) {
+		return
+	}
+	inBubble(t, func(t *testing.T) {
+		c := newPolled(t, "stop_grace: 5s\nreaders: none\n")
+		c.spec.Env = map[string]string{startEnv: "20s", consumeEnv: "y"}
+		c.deploy("slow")
+		c.moveToBackup()
+		time.Sleep(10 * time.Second)
+		c.powerOff(c.backup)
+		c.await("the next start", func(s status.Service) bool { return s.Primary.Node == c.primary.Name })
+		if time.Sleep(30 * time.Second); c.primary.platform.lostSaves.Load() > 0 {
+			t.Error(lost)
+		}
+	})
+}
+
 func TestSleepLetsAnAppWithAGraceFinishStarting(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		c := &polled{cluster: newCluster(t, 1, 3), spec: testkit.Must(spec.Parse("market.yaml", []byte(marketSpec+"stop_grace: 5s\nreaders: none\n")))}

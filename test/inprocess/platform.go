@@ -60,6 +60,8 @@ const (
 	dumpEnv = "DUMP_KIB"
 	// numberDumpsEnv gives each dump a name of its own.
 	numberDumpsEnv = "NUMBER_DUMPS"
+	// consumeEnv has the app save as it stops, unless it is loading, and consume that save as it begins to load.
+	consumeEnv = "CONSUME"
 )
 
 var errKilled = errors.New("the app was killed")
@@ -77,6 +79,8 @@ type platform struct {
 	cutShort atomic.Int32
 	// doubtedPorts counts the starts that would have searched the app's other ports.
 	doubtedPorts atomic.Int32
+	// lostSaves counts its apps that found their save consumed already.
+	lostSaves atomic.Int32
 	// breaksApps keeps every app from starting.
 	breaksApps atomic.Bool
 	// hasDamagedImage does that until the image is checked.
@@ -126,6 +130,7 @@ func (p *platform) Start(launcher app.Launcher, state sandbox.Mount) (statecheck
 	started.cutShort, started.usesGrace = &p.cutShort, launcher.Spec.StopGrace > 0
 	started.dumpKiB, _ = strconv.Atoi(launcher.Spec.Env[dumpEnv])
 	started.numbersDumps = launcher.Spec.Env[numberDumpsEnv] != ""
+	started.consumes, started.lostSaves = launcher.Spec.Env[consumeEnv] != "", &p.lostSaves
 	started.alive, started.kill = context.WithCancelCause(context.Background())
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -221,6 +226,8 @@ type process struct {
 	startTime time.Duration
 	loading   atomic.Bool
 	cutShort  *atomic.Int32
+	consumes  bool
+	lostSaves *atomic.Int32
 
 	broken  bool
 	steady  bool
@@ -317,6 +324,9 @@ func (p *process) WaitHealthy(ctx context.Context) (err error) {
 	}
 	if p.startTime > 0 && p.handler == nil {
 		p.loading.Store(true)
+		if p.consumes && p.markSave('c') == 'c' {
+			p.lostSaves.Add(1)
+		}
 		if !notify.Sleep(p.alive, p.startTime) {
 			p.interrupt()
 		}
@@ -424,6 +434,16 @@ func (p *process) Close() error {
 func (p *process) Done() <-chan struct{} { return p.alive.Done() }
 func (p *process) Err() error            { return context.Cause(p.alive) }
 
+// markSave says whether the save is there or consumed, and returns the last mark. A fault kills the app.
+func (p *process) markSave(mark byte) byte {
+	last := []byte{0}
+	if f, err := p.open("save"); err == nil {
+		_, _ = f.ReadAt(last, 0)
+		_, _ = f.WriteAt([]byte{mark}, 0)
+	}
+	return last[0]
+}
+
 func (p *process) interrupt() {
 	if p.loading.Swap(false) {
 		p.cutShort.Add(1)
@@ -431,6 +451,9 @@ func (p *process) interrupt() {
 }
 
 func (p *process) Stop(ctx context.Context, grace time.Duration) error {
+	if p.consumes && !p.loading.Load() {
+		p.markSave('s')
+	}
 	p.interrupt()
 	if !p.usesGrace {
 		return p.Close()
