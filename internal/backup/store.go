@@ -61,7 +61,7 @@ func (d Directory) Save(_ context.Context, name string, write func(io.Writer) er
 	if err := os.MkdirAll(filepath.Dir(d.path(name)), 0o700); err != nil {
 		return err
 	}
-	return disk.Replace(d.path(name), func(out *os.File) error { return write(out) })
+	return disk.Replace(d.path(name), func(out *os.File) error { return write(disk.Paced(out)) })
 }
 
 func (d Directory) Open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
