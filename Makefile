@@ -164,6 +164,10 @@ soak-archive: can-run
 	@scripts/setup --examples
 	$(STORMS) -run TestRandomMomentsAreRestored -postgres -moments 200 -faults 18
 	$(STORMS) -run TestRandomMomentsAreRestored -slow-writes -moments 50 -faults 6
+	@# With these seeds, a moment just before a crash once lacked an acknowledged write.
+	for seed in 18255996962625087070 15499563857579821728; do \
+		SEED=$$seed $(STORMS) -run TestRandomMomentsAreRestored/PostgreSQL -postgres -moments 50 -faults 18 || exit; \
+	done
 
 ## soak-disks: storms in which disks also hang or are very slow
 soak-disks: can-run

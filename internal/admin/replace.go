@@ -216,6 +216,7 @@ func (x *restoration) nextHistory() (release.History, error) {
 	}
 	// A pending release may be the very deploy that is being undone.
 	history := x.history.Abandon("the service was restored to a time before it served")
+	history = history.WithOnlyImages(x.moment.Record.Brief().Images) // The nodes have pruned all others.
 	history, next, err := history.Begin(request, time.Now())
 	if err != nil {
 		return nil, err

@@ -6,30 +6,42 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-// safeguards returns those of a name's service, or of its last if that is deleted.
-func (s *Server) safeguards(r *http.Request) (spec.Safeguards, error) {
+// Safeguards are those of a name's service, or of its last if that is deleted.
+type Safeguards struct {
+	spec.Safeguards
+	// Follows lists the incarnations for which they are the last word. It is empty if that was not recorded.
+	Follows []id.Incarnation `json:"follows,omitempty"`
+}
+
+func (s *Server) safeguards(r *http.Request) (Safeguards, error) {
 	if err := spec.CheckTarget(r.PathValue("name")); err != nil {
-		return spec.Safeguards{}, errorf(Invalid, "%v", err)
+		return Safeguards{}, errorf(Invalid, "%v", err)
 	}
 	record, err := s.Catalog.FetchOnceOpen(r.Context(), id.ParentOf(r.PathValue("name")))
-	return record.Safeguards(), err
+	known := Safeguards{Safeguards: record.Safeguards()}
+	if record.State == catalog.Ready || record.LastServed().Last.Release != 0 {
+		known.Follows = archive.OwnerOf(record).Served()
+	}
+	return known, err
 }
 
 // Safeguards returns what the last service of a name has said of where its data may go. It returns none for a name
 // that was never used, or is another's, and if the node is too old to know.
-func (c *Client) Safeguards(ctx context.Context, name string) (spec.Safeguards, error) {
-	known, err := atAnyNode(ctx, c, func(address string) (spec.Safeguards, error) {
+func (c *Client) Safeguards(ctx context.Context, name string) (Safeguards, error) {
+	known, err := atAnyNode(ctx, c, func(address string) (Safeguards, error) {
 		if fitness, err := c.askFitness(ctx, address); err != nil || !fitness.isUpgraded() {
-			return spec.Safeguards{}, err
+			return Safeguards{}, err
 		}
-		return call[spec.Safeguards](ctx, c, address, "GET", servicePath(name)+"/safeguards", nil)
+		return call[Safeguards](ctx, c, address, "GET", servicePath(name)+"/safeguards", nil)
 	})
 	if isCode(err, NotFound) {
-		return spec.Safeguards{}, nil
+		return Safeguards{}, nil
 	}
 	return known, err
 }

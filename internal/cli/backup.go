@@ -246,6 +246,9 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 	request := admin.Deployment{
 		ImageDigest: r.ImageDigest, Primary: id.Site(r.primary), Tenant: *r.tenant, Restore: true, Sources: r.RestoredFrom(),
 	}
+	if err := r.keepLastArchive(cmd, client); err != nil {
+		return deployed, err
+	}
 	_, target, err := r.chooseGuarded(cmd, client, r.Service.Name, &request)
 	if err != nil {
 		return deployed, err

@@ -15,6 +15,23 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
+// keepLastArchive gives a backup's spec the `archive` that its service had last, as a restore to a time does.
+// A namesake in another cluster has no say in that.
+func (r *restoration) keepLastArchive(cmd *cobra.Command, client *admin.Client) error {
+	latest, err := client.Safeguards(cmd.Context(), id.ParentOf(r.Service.Name))
+	if err != nil || r.specPath != "" || r.isQuiet || !slices.Contains(latest.Follows, r.Service.Incarnation) {
+		return err
+	}
+	if text := latest.ArchivedAlike(r.Spec); text != r.Spec {
+		note(cmd, "%s has changed its `archive` since this backup, so the restored spec has the last one.",
+			printable(r.Service.Name))
+		if r.Spec = text; latest.Archive.To != "" {
+			note(cmd, "%s", spec.OwnStoreSecrets)
+		}
+	}
+	return nil
+}
+
 // chooseGuarded is [restoration.chooseTarget] with the safeguards that the source and the target last had. It adds
 // them to the restored spec, and asks before it uses a --spec that lacks them. It gives request its spec.
 func (r *restoration) chooseGuarded(

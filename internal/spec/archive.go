@@ -18,6 +18,10 @@ const (
 	ArchiveKeySecret   = "DRIFTWELL_ARCHIVE_SECRET_ACCESS_KEY"
 )
 
+// OwnStoreSecrets is for a user whose service keeps its own store, and may have lost the secrets for it.
+const OwnStoreSecrets = "Its store takes the secrets " + ArchiveKeyIDSecret + " and " + ArchiveKeySecret +
+	". Set those if it lacks their latest values, or nothing is archived."
+
 // Archive says where a service's history is kept, and for how long. The zero value leaves both to the cluster.
 type Archive struct {
 	None bool `json:"none,omitempty"`

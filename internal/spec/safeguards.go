@@ -35,6 +35,17 @@ func (s Spec) ArchiveWithin(sites []id.Site) Archive {
 	return s.Archive
 }
 
+// ArchivedAlike returns a spec's text with the `archive` by which it goes on being archived as g's service was.
+func (g Safeguards) ArchivedAlike(text string) string {
+	parsed, err := Parse("", []byte(text))
+	last := Spec{Sites: g.Sites, Archive: g.Archive}
+	last.Archive.None = g.NoArchive
+	if wanted := last.ArchiveWithin(parsed.Sites); err == nil && wanted != parsed.Archive {
+		return WithKeys(text, map[string]any{"archive": wanted.Value()})
+	}
+	return text
+}
+
 // beyond returns the keys that s must be given to be as strict as g.
 func (g Safeguards) beyond(s Spec) map[string]any {
 	keys := map[string]any{}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/test/rig"
 )
@@ -140,4 +141,31 @@ func postToAdmin(c *rig.Cluster, path string, body any) string {
 	c.Must(err)
 	defer response.Body.Close()
 	return string(testkit.Must(io.ReadAll(response.Body)))
+}
+
+func TestARestoreGoesOnWithTheLastArchiveAndOffersNoImageThatHasGone(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	first, file := opsSpec(rig.Spec{"archive": rig.Spec{"keep": "1h"}}), filepath.Join(t.TempDir(), "backup")
+	s := c.Deploy(first)
+	c.Run("backup", s.Name, file)
+	c.Deploy(c.Rebuilt(opsSpec(rig.Spec{"archive": rig.Spec{"keep": "90d"}}), "second"))
+	awaitArchived(s)
+	then := thisMoment()
+
+	c.Run("delete", s.Name)
+	c.Run("restore", file)
+	restored := s.Await("an archive", func(now status.Service) bool { return now.Archive != nil })
+	if keep := restored.Archive.Keep; keep != 90*24*time.Hour {
+		t.Errorf("the restored backup keeps its history for %v", keep)
+	}
+
+	c.Deploy(c.Rebuilt(first, "third"))
+	c.Deploy(c.Rebuilt(first, "fourth"))
+	awaitArchived(s)
+	later := thisMoment()
+	c.Run("restore", s.Name, "--at", then, "--yes")
+	c.Run("rollback", s.Name) // The replaced service had that image too.
+	c.Run("restore", s.Name, "--at", later, "--yes")
+	expectFailure(c, []string{"rollback", s.Name}, "release 2 was dropped")
 }

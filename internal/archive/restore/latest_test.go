@@ -43,3 +43,22 @@ func TestTheSitesThatABackupIsGivenDoNotEndItsArchiving(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupIsArchivedAsItsServiceLastWas(t *testing.T) {
+	const short, none = "archive: {keep: 1h}\n", "archive: none\n"
+	for _, c := range []struct{ then, latest, want string }{
+		{plain + short, plain, plain},
+		{plain + short, plain + ownStore, plain + ownStore},
+		{plain + ownStore, plain + short, plain + short},
+		{plain + none, plain + asks, plain + asks},
+		{plain + asks, plain + none, plain + none},
+		{confined, plain, confined + asks},
+		{confined + none, confined + asks, confined + asks},
+		{plain + asks, confined, confined},
+	} {
+		last := parse(c.latest).Safeguards()
+		if got := last.AddTo(last.ArchivedAlike(c.then)); !parse(got).Equal(parse(c.want)) {
+			t.Errorf("%q after %q gives %q", c.then, c.latest, got)
+		}
+	}
+}

@@ -113,6 +113,9 @@ func undoneReleases(record catalog.Service, best Remains, reported id.Release, f
 	}
 	text += ", so repeat any later deploy or change of secrets. " +
 		"The service keeps its `sites` and `archive`, and stays private or stopped if it is. "
+	if declared.Archive.To != "" {
+		text += spec.OwnStoreSecrets + " "
+	}
 	if declared.OnlyListsInstances(record.ID.Name) {
 		text += "Its instances keep their releases until the next deploy, but new ones begin with the copy's. "
 	}

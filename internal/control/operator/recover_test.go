@@ -7,7 +7,9 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
+	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 )
 
 func at(term id.Term, index id.Index) group.Position { return group.Position{Index: index, Term: term} }
@@ -124,5 +126,19 @@ func TestACopyBetweenTwoForksIsTakenOnlyAsFarAsTheSecond(t *testing.T) {
 	all[1].Log = logOf("early", at(2, 45), at(2, 50)).Log // so that only its configuration shows where it has left
 	if _, reach := chosen.Route(all); reach != fork {
 		t.Errorf("the copy is taken to %v, and the two histories that it could be of part at %v", reach, fork)
+	}
+}
+
+func TestAPlanNamesTheSecretsOfAStoreThatTheCopyMayLack(t *testing.T) {
+	var record catalog.Service
+	record.Release = 2
+	for _, to := range []string{"", "s3://own"} {
+		record.Spec.Archive.To = to
+		for has := range id.Release(2) {
+			text, err := undoneReleases(record, Remains{Release: has + 1}, 0, true)
+			if want := to != "" && has == 0; err != nil || strings.Contains(text, spec.ArchiveKeySecret) != want {
+				t.Errorf("a copy at release %d with the store %q gives %q, %v", has+1, to, text, err)
+			}
+		}
 	}
 }

@@ -66,6 +66,15 @@ func (b History) Replacing(other History, published spec.Spec) History {
 	return b
 }
 
+// WithOnlyImages returns a restored history in which no earlier release counts on an image that is not among those.
+func (b History) WithOnlyImages(kept []string) History {
+	b = slices.Clone(b)
+	for i, r := range b {
+		b[i].ImageDropped = r.ImageDropped || r.State == Superseded && !slices.Contains(kept, r.ImageDigest)
+	}
+	return b
+}
+
 // KeepingOrigin is for an instance's history that [History.Recover] has just made of another. If the instance runs just
 // what it ran then, it is still on that release of its service, which would otherwise ask for it again in vain.
 func (b History) KeepingOrigin(before History) History {

@@ -266,7 +266,8 @@ func (b History) RollbackTarget(number id.Release) (Release, error) {
 	case r.State == Failed || r.State == Pending:
 		return r, Refusef("release %d has never served; deploy its spec to try it again", number)
 	case !slices.Contains(b.Images(), r.ImageDigest):
-		return r, Refusef("the image of release %d was dropped, because the tenant's images were short of room; deploy it again", number)
+		return r, Refusef("the image of release %d was dropped, because the tenant's images were short of room, "+
+			"or before a restore; deploy it again", number)
 	}
 	return r, nil
 }
