@@ -165,7 +165,7 @@ func TestARestoreGoesOnWithTheLastArchiveAndOffersNoImageThatHasGone(t *testing.
 	awaitArchived(s)
 	later := thisMoment()
 	c.Run("restore", s.Name, "--at", then, "--yes")
-	c.Run("rollback", s.Name) // The replaced service had that image too.
+	c.Run("rollback", s.Name, "--to", "1") // The replaced service had that image too.
 	c.Run("restore", s.Name, "--at", later, "--yes")
-	expectFailure(c, []string{"rollback", s.Name}, "release 2 was dropped")
+	expectFailure(c, []string{"rollback", s.Name, "--to", "2"}, "release 2 was dropped")
 }

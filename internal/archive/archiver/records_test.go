@@ -268,6 +268,42 @@ func TestNowIsALostClustersLastStateUnlessARecordShowsMore(t *testing.T) {
 	}
 }
 
+func TestNowHasALostClustersLastAcknowledgedWrite(t *testing.T) {
+	if testkit.KnownBug(t, "the last write is lacking") {
+		return
+	}
+	r := newRig(t)
+	a := r.lead()
+	stored := r.shipped(a)[2]
+	last := r.unshipped(1)[0]
+	r.crash(a)
+	r.record = catalog.Service{ID: id.Service{Name: "shop"}, State: catalog.Deleted}
+	text, err := r.restoreDeleted(func(o *restore.Origin) (*restore.Moment, error) {
+		m, _, err := o.Now(t.Context(), r.now(), false)
+		return m, err
+	})
+	if r.must(err); text == stored.text {
+		t.Fatal("the last write is lacking")
+	} else if text != last.text {
+		t.Fatalf("got %q", text)
+	}
+}
+
+func TestAPrimarysWrongClockGivesNoOtherMomentsState(t *testing.T) {
+	if testkit.KnownBug(t, "another moment's state") {
+		return
+	}
+	const ahead = time.Minute
+	r := newRig(t)
+	a := r.lead()
+	r.shipped(a)
+	r.wall.Add(int64(ahead))
+	wanted := r.shipped(a)[1]
+	if text, err := r.restore(wanted.at.Add(-ahead)); err == nil && text != wanted.text {
+		t.Fatalf("the true time of %s gives another moment's state, %s", wanted.text, text)
+	}
+}
+
 func TestANewAccountDoesNotOwnTheArchivesOfALostOneOfItsName(t *testing.T) {
 	r := newRig(t)
 	r.record.Tenant, r.account = "acme", "first"

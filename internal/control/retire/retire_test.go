@@ -113,7 +113,7 @@ func TestAnOutageAsARestoreStopsTheServiceLeavesNoGap(t *testing.T) {
 	}
 	const lastFlush = 3
 	b := newBusyService(func(number int) error {
-		if number == lastFlush {
+		if number >= lastFlush {
 			return errors.New("the store is down")
 		}
 		return nil
