@@ -31,6 +31,9 @@ var (
 // quickClients are numbered from zero. Any other is slow.
 const quickClients = 4
 
+// linger is how long a slow client's write takes.
+const linger = "1500ms"
+
 // Clients write through failovers, moves and deploys. Each restore must then match their record.
 func TestRandomMomentsAreRestored(t *testing.T) {
 	t.Parallel()
@@ -52,6 +55,7 @@ func TestRandomMomentsAreRestored(t *testing.T) {
 // registration is one write, as its client saw it.
 type registration struct {
 	key         string
+	isSlow      bool
 	sent, ended time.Time
 	// number is the row's, or empty if the write is in doubt. build is the release that answered.
 	number, build string
@@ -119,6 +123,11 @@ func restoreRandomMoments(t *testing.T, spec rig.Spec) {
 			unquiet++
 		}
 	}
+	for i, crash := range r.crashes[:min(len(r.crashes), *moments/10)] { // Few random moments come this close.
+		for _, before := range []time.Duration{0, 50 * time.Millisecond} {
+			r.checkRestore(fmt.Sprint("crash-", i, "-", before.Milliseconds()), crash.Add(-before))
+		}
+	}
 	t.Logf("%d writes and %d upsets in %v; %d of %d restores were amid a write",
 		len(r.writes), *perRound, length.Round(time.Second), unquiet, *moments)
 }
@@ -127,15 +136,15 @@ func restoreRandomMoments(t *testing.T, spec rig.Spec) {
 func (r *registrar) write(ctx context.Context, client int, gateways []load.Gateway, rng *rand.Rand) {
 	sender := &http.Client{Timeout: 5 * time.Second}
 	for i := 0; notify.Sleep(ctx, time.Duration(rng.IntN(30))*time.Millisecond); i++ {
-		w := registration{key: fmt.Sprint(client, "-", i), sent: time.Now()}
+		w := registration{key: fmt.Sprint(client, "-", i), isSlow: client >= quickClients, sent: time.Now()}
 		for w.ended.IsZero() && notify.Sleep(r.Cluster.T.Context(), time.Millisecond) {
 			if ctx.Err() != nil && r.Cluster.T.Failed() {
 				return
 			}
 			request := testkit.Must(http.NewRequest("POST", gateways[rng.IntN(len(gateways))].URL, strings.NewReader(w.key)))
 			request.Host, request.Header = r.Name, http.Header{"Idempotency-Key": {w.key}}
-			if client >= quickClients {
-				request.Header.Set("Linger", "1500ms")
+			if w.isSlow {
+				request.Header.Set("Linger", linger)
 			}
 			response, err := sender.Do(request)
 			if err != nil {
@@ -208,14 +217,18 @@ func (r *registrar) checkRestore(name string, at time.Time) admin.Moment {
 	if found != len(rows) {
 		t.Fatalf("the restore to %v has %d rows that nobody wrote", at, len(rows)-found)
 	}
-	retry := func(outcome, key string) string {
-		return s.Expect(outcome, "rome-1", "POST /", key, "Idempotency-Key", key).Body
+	retry := func(outcome string, w registration) string {
+		header := []string{"Idempotency-Key", w.key}
+		if w.isSlow { // With other headers it would be another caller's request.
+			header = append(header, "Linger", linger)
+		}
+		return s.Expect(outcome, "rome-1", "POST /", w.key, header...).Body
 	}
-	if w := lastKept; w.key != "" && retry("200", w.key) != w.number {
+	if w := lastKept; w.key != "" && retry("200", w) != w.number {
 		t.Fatalf("%+v has run again", w)
 	}
 	if w := firstUndone; w.key != "" {
-		retry("409 rolled-back", w.key)
+		retry("409 rolled-back", w)
 	}
 	c.Run("delete", name)
 	c.Run("archive", "erase", name)
