@@ -81,4 +81,4 @@ increment, which only the unit tests and one test of a cluster reach.
 
 ## Not built
 
-Thinning old history to hourly points, which would about halve the store. Pacing a base, so that it leaves room on a narrow link.
+Thinning old history to hourly points, which would about halve the store. Pacing a base to a bucket, so that it leaves room on a narrow link.

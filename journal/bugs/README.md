@@ -654,6 +654,15 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A restore turned the archive off](a-restore-turned-the-archive-off.md)
 - [A recovery archived a service that had `archive: none`](a-recovery-archived-what-was-not-to-be.md)
 - [In mid-upgrade, `archive check` went to an old node](archive-check-went-to-an-old-node.md)
+- [Writes waited while a first base was archived to their disk](a-first-base-stalled-writes.md)
+- [A restored backup brought back its old `archive`](a-backup-brought-back-its-old-archive.md)
+- [A rollback after a restore found no image](a-rollback-after-a-restore-found-no-image.md)
+- [A recovery did not say that its store's secrets might be lost](a-recovery-did-not-name-its-stores-secrets.md)
+- [A restored app can fail only as the primary (open)](a-restored-app-fails-only-as-the-primary.md)
+- [A crash during the first base leaves a gap (open)](a-crash-during-the-first-base-leaves-a-gap.md)
+- [An export cannot pass its filesystem's limit (open)](an-export-cannot-pass-its-filesystems-limit.md)
+- [A lost cluster's last writes are not in its archive (open)](a-lost-clusters-last-writes-are-not-archived.md)
+- [A primary's wrong clock makes a restore choose another moment (open)](a-wrong-clock-chooses-another-moment.md)
 - [An outage of the store during a restore in place leaves a gap (open)](an-outage-in-mid-restore-leaves-a-gap.md)
 - [A command that reached an old node skipped the new checks](a-command-reached-an-old-node.md)
 - [A node that went back erased the writes that it took after a deletion](going-back-erased-late-writes.md)

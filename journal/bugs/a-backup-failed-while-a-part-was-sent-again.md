@@ -9,5 +9,6 @@
 **Fix.** Every pass does, and a part is tried ten times at a store that stalls.
 
 **Test.** `TestABackupIsReadOnWhileAPartIsSentAgain`, `TestAPartOutlastsAStoreThatStallsForTenMinutes`.
+On real processes at 73141ac5, SeaweedFS took nothing for seven minutes in the middle of a backup of 317 MiB. The command succeeded, and `restore --check` found the backup sound.
 
 **Cost.** The command then reads up to 128 MiB ahead.

@@ -9,7 +9,10 @@
 
 **Fix.** In part. After the rehearsal, and before it decides, an unforced restore gives the archive a minute to catch up, and is called off if it cannot.
 So the five seconds need cover only the last moment's writes. An outage that begins after that look still leaves the gap.
-To wait for the store then would keep the service down for as long as the store is. The cure is to archive a copy that has been set aside, which was not built.
+
+**Attempt.** The last flush was repeated for up to ten minutes. In virtual time, outages of 30 s and of 5 minutes then left no gap, and kept the service stopped for all of that time.
+One of an hour cost ten minutes, and still left the gap. That makes a store's outage the service's, to save moments that the quarantined copies have, so it was not kept.
+The cure is to archive a copy that has been set aside, which was not built. The test's outage now lasts, so that one more try does not pass it.
 
 **Cost.** A service whose archive is failing needs `--force` to be restored in place, as it does to be deleted.
 
