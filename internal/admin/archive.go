@@ -140,7 +140,7 @@ func (a archives) originUnder(ctx context.Context, parent catalog.Service, name 
 	if o, err = a.Restorer.Find(ctx, record); err != nil {
 		return nil, err
 	}
-	o.Safeguards = parent.Safeguards()
+	o.Guarding = parent
 	if o.Owner = archive.OwnerOf(parent).Instance(record); hasInstances(parent) {
 		o.Parent, err = a.Restorer.Find(ctx, parent)
 	}

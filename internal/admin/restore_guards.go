@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"github.com/driftwell/driftwell/internal/archive"
-	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 )
@@ -25,7 +24,7 @@ func (s *Server) safeguards(r *http.Request) (Safeguards, error) {
 	}
 	record, err := s.Catalog.FetchOnceOpen(r.Context(), id.ParentOf(r.PathValue("name")))
 	known := Safeguards{Safeguards: record.Safeguards()}
-	if record.State == catalog.Ready || record.LastServed().Last.Release != 0 {
+	if record.KnowsSafeguards() {
 		known.Follows = archive.OwnerOf(record).Served()
 	}
 	return known, err

@@ -121,7 +121,8 @@ func TestARestoreShowsNothingAndBringsBackNoSecretUnasked(t *testing.T) {
 	expectFailure(c, []string{"restore", s.Name, "--at", then}, "replaced a secret", "`private`")
 	withStdin(c, "PASSWORD=other", "restore", file, "--name", "renamed", "--secrets", "-")
 	(&rig.Service{Cluster: c, Name: "renamed"}).Expect("404 unknown-service", "paris-1", "GET /notes", "")
-	c.Run("restore", s.Name, "--at", then, "--yes")
+	expectFailure(c, []string{"restore", s.Name, "--at", then, "--yes"}, "lacks the last writes", "--force")
+	c.Run("restore", s.Name, "--at", then, "--yes", "--force")
 	s.Expect("404 unknown-service", "paris-1", "GET /notes", "")
 
 	c.Run("delete", s.Name)

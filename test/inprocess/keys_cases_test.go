@@ -2,6 +2,7 @@ package inprocess
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -297,6 +298,37 @@ func TestARecoveredInstanceOutlivesADirectoryAndMembersThatKnowNothingOfIt(t *te
 		k.isolate(f, false)
 		k.readEverywhere("ada")
 		k.awaitGroups(1)
+	})
+}
+
+func TestARecoveredInstanceIsArchivedAsItsServiceSays(t *testing.T) {
+	onKeys(t, 6, func(t *testing.T, k *keyed) {
+		const name = serviceName + "/ada"
+		f := k.machines[5]
+		k.mustWrite(f, "ada")
+		for _, m := range k.machines[3:5] {
+			k.powerOff(m)
+		}
+		testkit.Must(k.roll(requestFor("unarchived", specWith("3s", keyedSpec+"archive: none\n"), "NAME")))
+		k.insist("the catalog", func() error {
+			if record, _ := k.registry.Service(serviceName); !record.Spec.Archive.None {
+				return errors.New("the release is not published")
+			}
+			return nil
+		})
+		k.insist("a recovery", func() error {
+			plan, err := f.operator.PlanRecovery(t.Context(), name)
+			if err != nil {
+				return err
+			}
+			return f.operator.Recover(t.Context(), name, plan)
+		})
+		k.mustWrite(f, "ada")
+		// No sweep may be needed for that, since none follows a directory's own recovery.
+		history := testkit.Must(f.operator.Releases(t.Context(), name))
+		if len(history) < 2 || history[1].Reason != "recover" || !history[1].Spec.Archive.None {
+			t.Errorf("the instance went on with %+v", history)
+		}
 	})
 }
 

@@ -48,8 +48,12 @@ func (m *Moment) findLatest(ctx context.Context) (archive.Release, error) {
 		if r, err := t.LastRelease(ctx); err != nil {
 			return r, err
 		} else if m.sharesTenant(r) {
+			last := m.Guarding.Safeguards()
 			m.MayBeOutdated = !m.isLast(ctx, t, r)
-			r.Spec = m.Safeguards.AddTo(r.Spec)
+			if m.MayBeOutdated && m.Guarding.KnowsSafeguards() && m.Guarding.Tenant == r.Tenant {
+				r.Spec = last.ArchivedAlike(r.Spec) // It may have left this store.
+			}
+			r.Spec = last.AddTo(r.Spec)
 			return r, nil
 		}
 	}

@@ -49,8 +49,8 @@ type Origin struct {
 	Record catalog.Service
 	// Owner says which of the name's timelines are those of Record's tenant.
 	Owner archive.Owner
-	// Safeguards are the latest that the catalog has for the name, which it keeps for a deleted service too.
-	Safeguards spec.Safeguards
+	// Guarding is the record that has the name's latest safeguards: Record, or that of an instance's service.
+	Guarding catalog.Service
 	// Serving is the release that the service runs. Its number is zero if there is none, and Silence says why if
 	// there should be one.
 	Serving release.Release
@@ -73,7 +73,7 @@ type Origin struct {
 // Find asks the service that has a record's name, if there is one, what it runs.
 func (r *Restorer) Find(ctx context.Context, record catalog.Service) (o *Origin, err error) {
 	o = &Origin{Restorer: r, Name: record.ID.Name, Record: record, Owner: archive.OwnerOf(record)}
-	if o.Safeguards = record.Safeguards(); record.State != catalog.Ready {
+	if o.Guarding = record; record.State != catalog.Ready {
 		return o, nil
 	}
 	return o, o.askPrimary(ctx)

@@ -4,11 +4,13 @@ package member
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/id"
+	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -21,8 +23,12 @@ func historyOf(v *volume.Volume) (release.History, error) {
 // keepSafeguards commits [release.History.Recover] to a copy that has no group, if it lacks the recorded release.
 func (m *Member) keepSafeguards(v *volume.Volume, recorded catalog.Publication) error {
 	history, err := historyOf(v)
-	if err != nil || !lacks(history.Current(), recorded) {
+	if err != nil {
 		return err
+	}
+	isInstance, current := id.IsInstance(m.ID.Name), history.Current()
+	if !lacks(current, recorded) && (!isInstance || isGuardedAs(current.Spec, recorded.Spec)) {
+		return nil
 	}
 	head, err := v.Head()
 	if err != nil {
@@ -30,7 +36,7 @@ func (m *Member) keepSafeguards(v *volume.Volume, recorded catalog.Publication) 
 	}
 	request := fmt.Sprint("recover-", m.ID.Incarnation)
 	recovered := history.Recover(request, recorded.Release, recorded.Spec, time.Now())
-	if id.IsInstance(m.ID.Name) {
+	if isInstance {
 		recovered = recovered.KeepingOrigin(history)
 	}
 	if err := recovered.Store(head); err != nil {
@@ -43,6 +49,11 @@ func (m *Member) keepSafeguards(v *volume.Volume, recorded catalog.Publication) 
 	cut.Release()
 	_, _, mark := v.Committed()
 	return v.Commit(v.Stats().Newest, mark)
+}
+
+// isGuardedAs is for an instance, whose releases' numbers do not show whether it has missed one of its service's.
+func isGuardedAs(own, last spec.Spec) bool {
+	return (own.Private || !last.Private) && slices.Equal(own.Sites, last.Sites) && own.Archive == last.Archive
 }
 
 // lacks goes by what the record shows, if an earlier recovery has taken its number.
