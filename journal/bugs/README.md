@@ -311,6 +311,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A site that is cut off refused a browser's session reads](a-cut-off-site-refuses-a-browsers-session-reads.md)
 - [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
 - [A challenge, or a redirect from a read route, used a key up](a-challenge-used-a-key-up.md)
+- [A challenge missed a truncation](a-challenge-missed-a-truncation.md)
 - [A key runs again after a challenge, though the app has called another service](a-challenge-repeats-a-call.md)
 - [A service that was restored under another name refused the keys that its original passed on](a-restored-copy-refused-its-originals-keys.md)
 - [With `key: host`, requests pass by every rule that names a host](a-key-in-the-host-passed-by-the-rules-for-that-host.md)

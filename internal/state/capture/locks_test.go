@@ -337,14 +337,18 @@ func TestALockThatIsHandedFromFileToFileIsHeldAtEveryCut(t *testing.T) {
 }
 
 func TestAPrimaryCountsTruncationsAndChangesOfAttributes(t *testing.T) {
-	p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: true})
-	p.must(create(0, "f"))
-	for _, c := range []call{{Op: "truncate", Path: "f", Len: 9}, {Op: "chmod", Path: "f", Mode: 0o400}} {
-		p.commit()
-		before := p.Changes()
-		p.must(c)
-		if p.commit(); p.Changes() == before {
-			t.Errorf("%s was not counted", c.Op)
+	for _, followsLocks := range []bool{true, false} {
+		p := startPrimary(t, newVolume(t, volume.Options{}), Options{Locks: followsLocks})
+		p.must(create(0, "f"))
+		for _, c := range []call{
+			{Op: "truncate", Len: 9}, {Op: "utimes", Offset: 1e9}, {Op: "mtime", Offset: 2e9}, {Op: "chmod", Mode: 0o400},
+		} {
+			p.commit()
+			before := p.Changes()
+			c.Path = "f"
+			if p.must(c); testkit.Must(p.ChangesSoFar()) == before {
+				t.Errorf("%s was not counted, where following locks is %v", c.Op, followsLocks)
+			}
 		}
 	}
 }
