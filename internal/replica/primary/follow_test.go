@@ -102,6 +102,20 @@ func TestAMoveWaitsForAStreamedWriteWhileFilesChange(t *testing.T) {
 	}
 }
 
+// The write is busy with something other than its files, as with a call to another system.
+func TestAMoveWaitsForAStreamedWriteThatChangesNoFileForAWhile(t *testing.T) {
+	if testkit.KnownBug(t, "the move would stop it") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		s, began := r.subscribe(r.post("a", "/progress")), time.Now()
+		finish := time.AfterFunc(2*time.Minute, func() { _ = s.app.Close() })
+		if r.primary.AwaitLongWrites(r.t.Context()); finish.Stop() {
+			r.t.Errorf("the move would stop it after %v", time.Since(began))
+		}
+	})
+}
+
 func TestNoReaderIsShownHalfOfAGetThatSendsEventsForLongerThanAnyWrite(t *testing.T) {
 	if testkit.KnownBug(t, "the last cut is for snapshots") {
 		return

@@ -47,6 +47,7 @@ const (
 type rig struct {
 	sidecars int
 	ports    []spec.Port
+	uses     []spec.Use
 	// syncedWrite tells the primary of a write with O_DSYNC.
 	syncedWrite func()
 	// prompt makes the mount like one that has a write log.
@@ -150,7 +151,7 @@ func (r *rig) failOver() {
 	if r.keyLife != 0 {
 		s.Idempotency.Keys, s.Idempotency.Answers = r.keyLife, r.keyLife
 	}
-	s.Reads, s.Scratch = r.reads, r.scratch
+	s.Reads, s.Scratch, s.Uses = r.reads, r.scratch, r.uses
 	if r.limits != nil {
 		r.limits(&s.Limits)
 	}
