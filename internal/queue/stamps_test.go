@@ -109,34 +109,31 @@ func TestSitesWhoseProcessesAllRestartWhileCutOffKeepTheirStamps(t *testing.T) {
 	})
 }
 
-func TestSitesWhoseMachinesAllRestartWhileCutOffTakeWrites(t *testing.T) {
-	if testkit.KnownBug(t, "got 503, want 202") {
-		return
-	}
+// takeAWriteWhileCutOff demands that a write runs which came between two events, while the primary was out of reach.
+func takeAWriteWhileCutOff(t *testing.T, before, after func(*cluster)) {
 	inCluster(t, "ab", shortKeys, func(c *cluster) {
 		c.settle()
 		c.loseThePrimary()
-		c.restartMachines("a", "b")
+		before(c)
 		c.expect(202, "a", "one", "x")
+		after(c)
 		c.heal()
 		c.expectRuns("one", 1)
 	})
 }
 
+func TestSitesWhoseMachinesAllRestartWhileCutOffTakeWrites(t *testing.T) {
+	if !testkit.KnownBug(t, "got 503, want 202") {
+		takeAWriteWhileCutOff(t, func(c *cluster) { c.restartMachines("a", "b") }, func(*cluster) {})
+	}
+}
+
 // The ledger forgets keys during the cut. The write then waits for a moment, and one of its two holders is lost.
 func TestSitesThatAreLongCutOffTakeAndDeliverAFreshWrite(t *testing.T) {
-	if testkit.KnownBug(t, "got 503, want 202") {
-		return
+	if !testkit.KnownBug(t, "got 503, want 202") {
+		forgetKeys := func(c *cluster) { time.Sleep(c.service.Spec.Idempotency.Keys * 7 / 3) }
+		takeAWriteWhileCutOff(t, forgetKeys, func(c *cluster) { c.destroy("a") })
 	}
-	inCluster(t, "ab", shortKeys, func(c *cluster) {
-		c.settle()
-		c.loseThePrimary()
-		time.Sleep(c.service.Spec.Idempotency.Keys * 7 / 3)
-		c.expect(202, "a", "one", "x")
-		c.destroy("a")
-		c.heal()
-		c.expectRuns("one", 1)
-	})
 }
 
 // The recovery loses only the last milestone, and the write has waited for no time at all.

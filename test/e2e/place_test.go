@@ -83,6 +83,22 @@ func (f *followed) events(kind string) []event.Event {
 	return slices.DeleteFunc(f.Cluster.Events(f.Name), func(e event.Event) bool { return e.Kind != kind })
 }
 
+// unansweredAttempts lists what was tried for the ordinary requests that never succeeded.
+func unansweredAttempts(record *load.Record) string {
+	answered := map[uint32]bool{}
+	for _, a := range record.Attempts {
+		answered[a.Request] = answered[a.Request] || a.Traits.Has(load.Timed) && a.Succeeded()
+	}
+	var list strings.Builder
+	for _, a := range record.Attempts {
+		if a.Traits.Has(load.Timed) && !answered[a.Request] && list.Len() < 16<<10 {
+			fmt.Fprintf(&list, "%v %d, keyed %t, from %v to %v: %d %s %s\n",
+				a.Kind, a.Request, a.Traits.Has(load.Keyed), a.Sent, a.Done, a.Status, a.Code, a.Detail)
+		}
+	}
+	return list.String()
+}
+
 func TestThePrimaryFollowsACrowdAndSaysWhy(t *testing.T) {
 	t.Parallel()
 	for _, level := range []string{"linearizable", "session"} {
@@ -99,8 +115,8 @@ func TestThePrimaryFollowsACrowdAndSaysWhy(t *testing.T) {
 			report := f.clients.Check(check.Options{})
 			for _, waits := range report.Waits {
 				if waits.Unanswered > 0 {
-					t.Errorf("%d of the requests from %s got no answer:\n%v",
-						waits.Unanswered, waits.Site, report.Summary)
+					t.Errorf("%d of the requests from %s got no answer:\n%v\n%s",
+						waits.Unanswered, waits.Site, report.Summary, unansweredAttempts(f.clients.Record()))
 				}
 			}
 			copies, moves := f.events("planned-add-copy"), f.events("planned-move")
