@@ -56,8 +56,8 @@ Two proofs had covered too much. Former members must serve, but need not be eras
 | A response that was given up, relayed, or closed by a living child | It holds. A whole response has the same calls and bytes, and apps such as `php -S` must be served. | |
 | A killed worker without BPF | It does not hold. The kernel knows of the death, and three costly attempts are no proof. | `TestAWorkerThatWasNeverSeenAndIsKilledAtOnceCountsWithoutBPF` |
 | A write expires early after a stopped clock | It holds for a gateway that is cut off. That sees just what it would after a short cut, in which it must take writes. | |
-| It does after a recovery or a restore | It holds only because a write carries one stamp. One that also named an earlier milestone could be worth that, if the recovered ledger has it. That changes three formats, and was not built. | `TestAFreshWriteOutlivesARecoveryThatLosesItsStamp` |
-| A bad sector keeps a deleted service's writes | It holds only for that sector. Readable records beside it have a known owner. They could be overwritten, but one in the last frame would make a neighbour's records there look torn, and the disk is failing. That was not built. | `TestADeletionErasesQueuedWritesBesideASectorThatStillFails` |
+| It does after a recovery or a restore | It holds only because a write carries one stamp. One that also named an earlier milestone could be worth that, if the recovered ledger has it. That changes three formats. [A form without those](stamps.md#a-second-stamp) did not suffice. | `TestAFreshWriteOutlivesARecoveryThatLosesItsStamp` |
+| A bad sector keeps a deleted service's writes | It holds only for that sector. Readable records beside it have a known owner. They could be overwritten, but one in the last frame would make a neighbour's records there look torn, and the disk is failing. [An attempt](bugs/nobody-was-told-of-a-log-that-was-set-aside.md) showed that. | `TestADeletionErasesQueuedWritesBesideASectorThatStillFails` |
 | It makes every unknown `Location` get 503 | It holds only for services that are older than the damage. Nothing records which those are, and a wrong guess would say that a write will never run. | `TestALogThatWasSetAsideCastsNoDoubtOnALaterService` |
 
 Those four are expected failures. So is `TestSitesThatAreLongCutOffTakeAndDeliverAFreshWrite`, which makes the demand that `queue-expiry` made before [stamps](stamps.md).

@@ -68,6 +68,12 @@ is written in the old form everywhere, and a long one in the new, so no other wr
 The leap is gone because names make it needless: a stamp with an unknown name is worth only the age at which the milestones
 began. A ledger that had no milestones yet used to take any date at its word, and now takes none for more than its own age.
 
+## A second stamp
+
+We built a cure for `TestAFreshWriteOutlivesARecoveryThatLosesItsStamp` that changes no format. A holder remembers the stamp that its node had before the write's,
+and delivers with that if the ledger refuses the first. The test passed in 13 of 20 runs, and we did not trace the others. It failed in one run in which the holders restarted,
+as they do in a restore of all members. So it was not kept. A full cure must store and send both stamps.
+
 ## What it costs
 
 - After a restore of all members, or a recovery that loses the last milestone, waiting writes expire if the ledger has ever

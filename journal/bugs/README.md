@@ -317,6 +317,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [With `key: host`, requests pass by every rule that names a host](a-key-in-the-host-passed-by-the-rules-for-that-host.md)
 - [A move resets a slow WebSocket, which loses committed messages](a-move-reset-a-slow-websocket.md)
 - [A full listen queue at one port stopped all of a service's ports](a-full-queue-at-one-port-stopped-all-ports.md)
+- [A drain deadlocks with a write whose callee calls back](a-drain-deadlocked-with-a-call-back.md)
 - [A late attempt outlasted the promised time](a-late-attempt-outlasted-the-promised-time.md)
 - [With `hold: sync`, a replaced primary answered stale reads](a-replaced-primary-answered-reads-on-a-synced-port.md)
 - [With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes](a-replaced-primary-acknowledged-a-write-that-changed-nothing.md)

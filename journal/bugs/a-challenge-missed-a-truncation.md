@@ -10,5 +10,6 @@ A new mtime alone never counted.
 
 **Fix.** Every mount counts those changes. An mtime counts unless it is the kernel's late word on a write, which comes with a handle.
 A move's wait for a long streamed write, and a live reader's hold, go by the same count.
+A truncation to the same size still counts as no change, since lock files are opened so.
 
 **Test.** `TestAPrimaryCountsTruncationsAndChangesOfAttributes`.

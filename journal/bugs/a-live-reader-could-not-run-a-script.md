@@ -11,3 +11,7 @@
 **Left.** A script can still be busy while the primary's app holds an `fcntl` lock on it, and for the length of a move if the primary cannot trace locks.
 
 **Test.** `TestALiveReaderCanRunAScriptThatItHasOpen`.
+`TestALiveReaderCanRunAScriptThatThePrimaryHasLocked` is an expected failure.
+
+**Tried.** The node's copies of the primary's locks are read locks, so we opened those files only for reading. The expected failure passed. But a move takes write locks
+through the same descriptors, and failed with `EBADF`. A second descriptor for each file would be needed, and was not built.

@@ -11,6 +11,10 @@ If the write falls overdue while they are being held, they are let in again, and
 
 **What remains.** Until then they are held, and refused after ten seconds: `TestAMoveThatOverlappingWritesDelayRefusesNoOther` is an expected failure. With the gate always open, long writes that keep overlapping would hold off a move for ever.
 
+A write that changes no file for a whole timeout is still stopped: `TestAMoveWaitsForAStreamedWriteThatChangesNoFileForAWhile` is an expected failure.
+We built the plain cure, which waits for every streamed write. That test passed, and `TestAMoveWaitsForAStreamedWriteWhileFilesChange` failed, since an idle subscription by `POST`
+then holds up a move for five minutes (P41). The two make the same calls until the write goes on, so it was not kept.
+
 **Cost.** In a service with other writes, a subscription by `POST` can delay a move until it is five minutes old.
 
 **Tests.** `TestAMoveWaitsForAStreamedWriteWhileFilesChange`, `TestAMoveWaitsForAStreamedWriteThatFallsOverdueInItsDrain`.

@@ -19,5 +19,8 @@ By our reading, older kernels push entries out sooner on a machine with many pro
 **What remains.** On such a kernel a whole answer without a length is taken for cut short, if the app opens some 4,000 lasting connections while it runs. So is one whose read the kernel failed to note. That is the cost of not believing the others.
 A larger table only moves the bound. By reading, a connection that is forgotten and then read again has lost only its last writer, for which the reader stands in, as before Linux 6.3.
 
+**Tried.** For a forgotten connection we went by the processes that a search of `/proc` had found to hold it. The expected failure still failed. With two seconds for that search, the whole
+answer was still doubted, since the killed helper was its only holder by then. And a killed worker's answer passed for whole, since its wrapper held the connection too. It was not kept.
+
 **Tests.** `TestAWorkerThatIsKilledCountsAmidThousandsOfItsContainersOpenConnections`, `TestWithoutBTFAWorkersKillingCountsAndAHelpersDoesNot`, `TestAWorkerThatIsKilledCountsAmidThousandsOfConnectionsWithoutBTF`.
 Expected to fail: `TestAWholeAnswerIsNotDoubtedAmidThousandsOfConnectionsWithoutBTF`.

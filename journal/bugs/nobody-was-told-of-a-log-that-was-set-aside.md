@@ -28,3 +28,10 @@ A second review read the rule for when a log has caught up, with each way in whi
 
 **Later.** That the sector is kept is an assumption of [the fault model](../../docs/fault-model.md). [The proof does not cover the rest of the log](../assumptions.md), so that expected failure stays.
 Plain tests show what Driftwell does then: `TestADeletionLeavesQueuedWritesOnlyInALogWhoseSectorStillFails`.
+
+**Two cures were built for what remains.** Each made its expected failure pass, and broke no other test of the queue. Neither was kept.
+
+| Attempt | What a further test showed |
+|---|---|
+| Doubt only the services that the mirror listed once the log was set aside (`TestALogThatWasSetAsideCastsNoDoubtOnALaterService`) | With a mirror that lacked the service, the search was called complete, and the write then ran. That turns a 503 into a wrong answer. The list would also begin anew at each restart. |
+| At a purge, overwrite the service's readable records with zeros (`TestADeletionErasesQueuedWritesBesideASectorThatStillFails`) | A neighbour's record that shared the last frame was lost, since that frame then looks torn. To spare that frame was not built, and would still write to a failing disk beside a write's only copy. |
