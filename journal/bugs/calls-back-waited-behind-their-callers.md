@@ -1,0 +1,12 @@
+# Calls back waited behind the writes that caused them
+
+**How it showed.** A write at one service called a second, which posted a hook to the first and then answered. Both apps were threaded and nearly idle.
+Eight clients got 15 writes a second. 48 got 6, with a median of 5.7 s and waits of up to 19 s. Of their writes, 27 got 503, and 21 were left half done because an inner call was refused.
+With the hook sent to a third service, the same 48 got 76 a second, each within 0.9 s. An earlier run had waits of 13 s.
+
+**Found by.** An independent test of calls between services at 73141ac5.
+
+**Cause.** By reading: the outer writes take all the places under the limit on running writes, which begins at 32. Their hooks join the queue behind further outer writes,
+and those take the places that come free. A write that waits for another service's reply counts as running until it is unusually long.
+
+**Fix.** None yet.
