@@ -2,13 +2,29 @@ package primary
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/driftwell/driftwell/internal/exchange"
+	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
+
+func (r *rig) useAService() {
+	r.uses = []spec.Use{{Service: "pay", Port: spec.HTTPPortName}}
+	r.failOver()
+}
+
+// callBack sends a write as another service would.
+func (r *rig) callBack() *call {
+	hook := exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "hook"}
+	hook.Header = http.Header{"X-Forwarded-For": {exchange.InnerAddress.String()}}
+	return r.send(context.Background(), &hook)
+}
 
 // The order has called a service that answers only once its own write to this one has been answered.
 func TestADrainLetsInTheWriteThatARunningOneWaitsFor(t *testing.T) {
@@ -16,8 +32,7 @@ func TestADrainLetsInTheWriteThatARunningOneWaitsFor(t *testing.T) {
 		return
 	}
 	withRig(t, func(r *rig) {
-		r.uses = []spec.Use{{Service: "pay", Port: spec.HTTPPortName}}
-		r.failOver()
+		r.useAService()
 		order, drained := r.post("order", "/slow"), make(chan func(), 1)
 		r.expect(order, "held")
 		go func() {
@@ -27,14 +42,46 @@ func TestADrainLetsInTheWriteThatARunningOneWaitsFor(t *testing.T) {
 		r.expect(order, "held")
 		next := r.post("next", "/")
 		r.expect(next, "held")
-		hook := exchange.Request{Method: http.MethodPost, URI: "/", Write: true, Key: "hook"}
-		hook.Header = http.Header{"X-Forwarded-For": {exchange.InnerAddress.String()}}
-		r.expect(r.send(context.Background(), &hook), "2")
+		r.expect(r.callBack(), "2")
 		close(r.finishSlow)
 		r.expect(order, "1")
 		resume := <-drained
 		r.expect(next, "held")
 		resume()
 		r.expect(next, "3")
+	})
+}
+
+func TestACallBackDoesNotQueueBehindTheWritesThatWaitForIt(t *testing.T) {
+	if testkit.KnownBug(t, "the call back is held") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.useAService()
+		r.expect(r.get(), "0")
+		for i := range 48 {
+			r.post(fmt.Sprint(i), "/slow")
+		}
+		synctest.Wait()
+		hook := r.callBack()
+		if <-time.After(100 * time.Millisecond); !notify.Closed(hook.done) {
+			r.t.Error("the call back is held")
+		} else {
+			testkit.Check(r.t, hook.err)
+		}
+	})
+}
+
+// The app's call is still in its socket, where the relay has counted none of it.
+func TestAChallengeBesideACallOnItsWayUsesItsKeyUp(t *testing.T) {
+	if testkit.KnownBug(t, `want "key-reused"`) {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.useAService()
+		r.expect(r.sendKeyed("a", http.MethodPost, "/guarded"), "")
+		again := keyedWrite("a", http.Header{"Authorization": {"ada"}})
+		again.Method, again.URI = http.MethodPost, "/guarded"
+		r.expect(r.send(r.t.Context(), again), "key-reused")
 	})
 }
