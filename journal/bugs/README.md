@@ -311,6 +311,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A site that is cut off refused a browser's session reads](a-cut-off-site-refuses-a-browsers-session-reads.md)
 - [A client was refused for ever after a restore of the whole cluster](a-token-from-an-undone-future-was-refused.md)
 - [A challenge, or a redirect from a read route, used a key up](a-challenge-used-a-key-up.md)
+- [A challenge missed a call that was on its way](a-challenge-missed-a-call-on-its-way.md)
 - [A challenge missed a truncation](a-challenge-missed-a-truncation.md)
 - [A key runs again after a challenge, though the app has called another service](a-challenge-repeats-a-call.md)
 - [A service that was restored under another name refused the keys that its original passed on](a-restored-copy-refused-its-originals-keys.md)
@@ -318,6 +319,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A move resets a slow WebSocket, which loses committed messages](a-move-reset-a-slow-websocket.md)
 - [A full listen queue at one port stopped all of a service's ports](a-full-queue-at-one-port-stopped-all-ports.md)
 - [A drain deadlocks with a write whose callee calls back](a-drain-deadlocked-with-a-call-back.md)
+- [Calls back wait behind the writes that caused them](calls-back-waited-behind-their-callers.md)
+- [Requests went unanswered in two tests](requests-went-unanswered-in-two-tests.md)
 - [A late attempt outlasted the promised time](a-late-attempt-outlasted-the-promised-time.md)
 - [With `hold: sync`, a replaced primary answered stale reads](a-replaced-primary-answered-reads-on-a-synced-port.md)
 - [With `hold: sync`, a replaced primary acknowledges a write that changes none of its bytes](a-replaced-primary-acknowledged-a-write-that-changed-nothing.md)

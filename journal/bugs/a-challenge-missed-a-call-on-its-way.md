@@ -6,3 +6,5 @@ ran too, so the call was made twice. That breaks P24.
 **Found by.** An independent test of request IDs, at 73141ac5.
 
 **Cause.** `markChallenge` compares the bytes that the relay has read. Those that still wait in its socket, or on a connection that it has yet to accept, are not counted.
+
+**Test.** `TestAChallengeBesideACallOnItsWayUsesItsKeyUp`, an expected failure.
