@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"time"
 )
@@ -43,7 +42,7 @@ func (s *Spool) follow(source io.ReadCloser, size int64) *Body {
 	return body
 }
 
-func (a *arrival) fill(file *os.File, from io.Reader) {
+func (a *arrival) fill(file io.Writer, from io.Reader) {
 	defer a.abandon()
 	stalled := time.AfterFunc(arrivalTimeout, a.abandon)
 	defer stalled.Stop()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"os"
 	"sync/atomic"
 
 	"github.com/driftwell/driftwell/internal/fair"
@@ -21,10 +20,10 @@ type Body struct {
 
 // content is what a Body and those retained from it share.
 type content struct {
-	data    []byte   // if in memory
-	file    *os.File // if on disk; already unlinked
-	arrival *arrival // if the file may not be whole yet
-	passing *passing // if it is kept nowhere
+	data    []byte     // if in memory
+	file    *spoolFile // if on disk
+	arrival *arrival   // if the file may not be whole yet
+	passing *passing   // if it is kept nowhere
 	size    int64
 	charged *fair.Pool // what size counts against, if anything
 	owner   fair.Holder

@@ -34,7 +34,7 @@ var (
 
 // SpoolConfig sets a node's budget for bodies.
 type SpoolConfig struct {
-	// Dir holds large bodies, as unlinked files. It is created if need be.
+	// Dir holds large bodies, as unlinked and encrypted files. It is created if need be.
 	Dir string
 	// MemoryBytes bounds the small bodies in memory; past it they go to disk
 	// too, which is slower. It also holds large answers while the disk is full. Default 256 MiB.
@@ -219,12 +219,9 @@ func (s *Spool) spillUnlessTiny(r io.Reader, limitBytes int64) (*Body, error) {
 
 // newFile returns an empty body on disk.
 func (s *Spool) newFile() (*Body, error) {
-	file, err := os.CreateTemp(s.dir, "body-")
+	file, err := createSpoolFile(s.dir)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSpoolFull, err)
-	}
-	if err = os.Remove(file.Name()); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrSpoolFull, errors.Join(err, file.Close()))
 	}
 	return (&content{file: file, charged: s.disk, owner: s.Holder()}).hold(), nil
 }
