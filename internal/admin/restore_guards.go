@@ -9,6 +9,7 @@ import (
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Safeguards are those of a name's service, or of its last if that is deleted.
@@ -16,6 +17,8 @@ type Safeguards struct {
 	spec.Safeguards
 	// Follows lists the incarnations for which they are the last word. It is empty if that was not recorded.
 	Follows []id.Incarnation `json:"follows,omitempty"`
+	// Unknown says that the service was deleted with no record of them.
+	Unknown bool `json:"unknown,omitempty"`
 }
 
 func (s *Server) safeguards(r *http.Request) (Safeguards, error) {
@@ -23,7 +26,7 @@ func (s *Server) safeguards(r *http.Request) (Safeguards, error) {
 		return Safeguards{}, errorf(Invalid, "%v", err)
 	}
 	record, err := s.Catalog.FetchOnceOpen(r.Context(), id.ParentOf(r.PathValue("name")))
-	known := Safeguards{Safeguards: record.Safeguards()}
+	known := Safeguards{Safeguards: record.Safeguards(), Unknown: record.HasLostSafeguards()}
 	if record.KnowsSafeguards() {
 		known.Follows = archive.OwnerOf(record).Served()
 	}
@@ -54,6 +57,11 @@ func (s *Server) checkSafeguards(ctx context.Context, request Deployment, declar
 	if lacks := record.Safeguards().MissingIn(declared); lacks != "" && callerOf(ctx).is(record.Tenant) {
 		return errorf(Conflict, "nothing was changed: %s last had %s, and this spec does not; "+
 			"give the command again, with the latest driftwell", declared.Name, lacks)
+	}
+	// Until the upgrade is finished, a client of the previous release may delete and restore as it always has.
+	if record.HasLostSafeguards() && callerOf(ctx).is(record.Tenant) && s.Peers.Gate().Allows(version.LastInTombstone) {
+		return errorf(Conflict, "nothing was changed: %s was deleted with no record of its `private` or `sites`; "+
+			"give the command again, with the latest driftwell", declared.Name)
 	}
 	return err
 }

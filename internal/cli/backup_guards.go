@@ -33,13 +33,24 @@ func (r *restoration) keepLastArchive(cmd *cobra.Command, client *admin.Client) 
 }
 
 // chooseGuarded is [restoration.chooseTarget] with the safeguards that the source and the target last had. It adds
-// them to the restored spec, and asks before it uses a --spec that lacks them. It gives request its spec.
+// them to the restored spec, and asks before it uses a --spec that lacks them, or a backup if they are not known.
+// It gives request its spec.
 func (r *restoration) chooseGuarded(
 	cmd *cobra.Command, client *admin.Client, source string, request *admin.Deployment,
 ) (file specFile, target string, err error) {
+	unknown := map[string]bool{}
+	safeguardsOf := func(name string) (admin.Safeguards, error) {
+		latest, err := client.Safeguards(cmd.Context(), name)
+		if latest.Unknown && request.Restore && !unknown[name] { // An archive has its own account of them.
+			note(cmd, "Warning: %s was deleted before the upgrade was finished, so nothing says whether it had gained "+
+				"`private` or `sites` since this backup. If it had, give them with --spec.", printable(name))
+			unknown[name], request.Loosens = true, true
+		}
+		return latest, err
+	}
 	names := slices.Compact([]string{id.ParentOf(cmp.Or(r.name, source)), id.ParentOf(source)})
 	for _, name := range names {
-		latest, err := client.Safeguards(cmd.Context(), name)
+		latest, err := safeguardsOf(name)
 		if err != nil {
 			return file, "", err
 		}
@@ -53,6 +64,9 @@ func (r *restoration) chooseGuarded(
 		return file, "", err
 	}
 	if request.Spec, request.Key = file.text, id.KeyOf(target); r.specPath == "" {
+		if request.Loosens {
+			return file, target, r.confirm(cmd, target)
+		}
 		request.Loosens = r.isQuiet && r.keeps.public
 		return file, target, nil
 	}
@@ -63,7 +77,7 @@ func (r *restoration) chooseGuarded(
 		names = names[:1]
 	}
 	for _, name := range slices.Compact(names) {
-		latest, err := client.Safeguards(cmd.Context(), name)
+		latest, err := safeguardsOf(name)
 		if err != nil {
 			return file, "", err
 		}

@@ -105,3 +105,19 @@ func TestQueuedWritesAfterADeletionInMidUpgradeAreKeptWhicheverProgramHearsOfIt(
 	c.restartWith(newProgram(), "tokyo-1", "seoul-1", "osaka-1")
 	expectQuarantined()
 }
+
+func TestADeletionInMidUpgradeLetsNoBackupComeBackPublicUnasked(t *testing.T) {
+	c := mixedUp(t)
+	s, file := c.Deploy(opsSpec(nil), "--primary", "london"), filepath.Join(t.TempDir(), "backup")
+	c.Run("backup", s.Name, file)
+	c.Run(deployArgs(c.Cluster, opsSpec(rig.Spec{"private": true}))...)
+	c.Run("delete", s.Name, "--yes")
+	c.stopAllAndUpgrade()
+	expectFailure(c.Cluster, []string{"restore", file}, "`private`", "--yes")
+	c.finishUpgrade()
+	c.install(previousProgram())
+	expectFailure(c.Cluster, []string{"restore", file}, "no record of its `private`")
+	c.install(newProgram())
+	c.Run("restore", file, "--yes")
+	s.Expect("200", "paris-1", "GET /notes", "")
+}

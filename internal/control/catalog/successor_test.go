@@ -57,6 +57,9 @@ func TestWhatARestoreNeedsIsRecordedOnceTheClusterIsUpgraded(t *testing.T) {
 	c, _ := follow(t, config)
 	last := catalog.Last{Version: 9, Release: 2, Safeguards: spec.Safeguards{Private: true}}
 	sources := catalog.Sources{Incarnations: []id.Incarnation{7}}.Parting(7, 100)
+	if testkit.Must(c.FetchOnceOpen(t.Context(), "shop")).HasLostSafeguards() {
+		t.Error("a name that was never used has lost its safeguards")
+	}
 	for _, isUpgraded := range []bool{false, true} {
 		service := deploy(t, c, declare("shop")).ID
 		testkit.Check(t, c.RecordSources(t.Context(), service, sources))
@@ -68,23 +71,27 @@ func TestWhatARestoreNeedsIsRecordedOnceTheClusterIsUpgraded(t *testing.T) {
 			failed := testkit.Must(c.Create(t.Context(), "", declare("shop"), "sha256:0", "a"))
 			record = testkit.Must(c.Withdraw(t.Context(), failed.ID))
 		}
-		if record.Safeguards().Private != isUpgraded {
+		if record.Safeguards().Private != isUpgraded || record.HasLostSafeguards() == isUpgraded {
 			t.Errorf("at version %d the tombstone has %+v", gate.Version(), record.LastServed())
 		}
 		gate.Raise(version.Newest)
 	}
 }
 
-func TestADeletionInMidUpgradeRecordsThatTheServiceWasPrivate(t *testing.T) {
-	t.Parallel()
-	if testkit.KnownBug(t, "a backup would come back public") {
-		return
-	}
-	config := controltest.NewCluster(t, 1).Config(node("a"))
-	config.Self.Protocol, config.Version = version.Newest, heldBack{version.NewGate(version.Oldest)}
-	c, _ := follow(t, config)
-	retired := &catalog.Retired{Last: catalog.Last{Safeguards: spec.Safeguards{Private: true}}}
-	if !testkit.Must(c.DeleteDespite(t.Context(), deploy(t, c, declare("shop")).ID, retired)).Safeguards().Private {
-		t.Error("a backup would come back public")
+func TestOnlyANameThatHasServedCanHaveLostItsSafeguards(t *testing.T) {
+	served, unready := []catalog.Ending{{Incarnation: 1}}, []catalog.Ending{{Incarnation: 1, Unready: true}}
+	for name, c := range map[string]struct {
+		record catalog.Service
+		want   bool
+	}{
+		"unused":                 {catalog.Service{State: catalog.Deleted}, false},
+		"serving again":          {catalog.Service{State: catalog.Ready, Endings: served}, false},
+		"never ready":            {catalog.Service{State: catalog.Deleted, Endings: unready}, false},
+		"deleted by 0.3.0":       {catalog.Service{State: catalog.Deleted, Endings: served}, true},
+		"deleted with no ending": {catalog.Service{State: catalog.Deleted, ID: id.Service{Incarnation: 1}}, true},
+	} {
+		if got := c.record.HasLostSafeguards(); got != c.want {
+			t.Errorf("a name that is %s gives %v", name, got)
+		}
 	}
 }
