@@ -18,6 +18,9 @@ const shareFactor = 4
 // Allows reports whether a holder may have the amount held, given that the amount free would be left.
 func Allows(held, free int64) bool { return free >= 0 && held <= shareFactor*free }
 
+// FreeTo returns how much of free a holder that has held could still take, by [Allows]. It is negative past that.
+func FreeTo(held, free int64) int64 { return (shareFactor*free - held) / (shareFactor + 1) }
+
 // Spare returns how much must stay free for [Allows] to let a holder have held.
 func Spare(held int64) int64 { return (held + shareFactor - 1) / shareFactor }
 

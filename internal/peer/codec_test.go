@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/driftwell/driftwell/internal/testkit"
+	"github.com/driftwell/driftwell/internal/id"
 )
 
 func TestTopicsTakeTurns(t *testing.T) {
 	o := newOutbox()
 	for range 10 {
-		o.put("backlog", make([]byte, batchBytes))
+		o.put("", "backlog", make([]byte, batchBytes))
 	}
-	o.put("commit", []byte("x"))
+	o.put("", "commit", []byte("x"))
 	if got := o.take()[0].topic; got != "commit" {
 		t.Errorf("the first batch begins with %q", got)
 	}
@@ -22,15 +22,15 @@ func TestOutboxIsBounded(t *testing.T) {
 	o := newOutbox()
 	big := make([]byte, 1<<20)
 	for range 100 {
-		o.put("greedy", big)
+		o.put("", "greedy", big)
 	}
 	queued, dropped := o.stats()
-	o.put("modest", big)
+	o.put("", "modest", big)
 	if after, _ := o.stats(); queued > maxTopicQueueBytes || dropped == 0 || after == queued {
 		t.Errorf("one topic queued %d bytes and dropped %d messages; another then added %d", queued, dropped, after-queued)
 	}
 	for n := range 1000 {
-		o.put(fmt.Sprint(n), big)
+		o.put("", fmt.Sprint(n), big)
 	}
 	if queued, _ := o.stats(); queued > maxQueueBytes {
 		t.Errorf("%d bytes are queued", queued)
@@ -104,18 +104,27 @@ func FuzzDecodeCallFrame(f *testing.F) {
 }
 
 func TestOneTenantsServicesLeaveRoomInTheQueueToAPeer(t *testing.T) {
-	if testkit.KnownBug(t, "another's message is dropped") {
-		return
-	}
 	o, big := newOutbox(), make([]byte, 1<<20)
-	for service := range 10 {
-		for range 100 {
-			o.put(fmt.Sprint("mallory-", service), big)
+	fill := func() (queued int) {
+		for service := range 10 {
+			for range 100 {
+				o.put("mallory", fmt.Sprint("mallory-", service), big)
+			}
+		}
+		queued, _ = o.stats()
+		return queued
+	}
+	full := fill()
+	for _, other := range []id.Tenant{"alice", ""} {
+		queued, _ := o.stats()
+		o.put(other, "shop", make([]byte, 8<<20))
+		if after, _ := o.stats(); after == queued {
+			t.Errorf("ten services have filled the queue, and a message of tenant %q is dropped", other)
 		}
 	}
-	queued, _ := o.stats()
-	o.put("alice", big)
-	if after, _ := o.stats(); after == queued {
-		t.Error("ten services have filled the queue, and another's message is dropped")
+	o.take()
+	o.expire(0)
+	if again := fill(); again != full {
+		t.Errorf("the tenant could queue %d bytes, and once those have left, %d", full, again)
 	}
 }

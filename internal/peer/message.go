@@ -30,9 +30,12 @@ var errSuperseded = errors.New("a later session has taken over")
 // word of delivery. Messages are dropped when the node goes down, when it stays
 // down for a second, and when too many wait; those that arrive do so in the
 // order in which they were sent to their topic.
-func (m *Mesh) Send(to id.Node, topic string, msg []byte) {
+func (m *Mesh) Send(to id.Node, topic string, msg []byte) { m.SendFor("", to, topic, msg) }
+
+// SendFor is [Mesh.Send] for a tenant, all of whose topics together leave room for others' messages.
+func (m *Mesh) SendFor(tenant id.Tenant, to id.Node, topic string, msg []byte) {
 	if r := m.remote(to); r != nil {
-		r.outbox.put(topic, msg)
+		r.outbox.put(tenant, topic, msg)
 		r.interest.markActive()
 	}
 }

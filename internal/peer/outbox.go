@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/fair"
+	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 )
 
@@ -13,7 +14,7 @@ const (
 	// batchBytes is the size at which a batch takes no more messages.
 	batchBytes = 128 << 10
 	// maxTopicQueueBytes and maxQueueBytes bound what waits for one peer, and the
-	// second is shared fairly.
+	// second is shared fairly between tenants, and between the topics of each.
 	maxTopicQueueBytes = 64 << 20
 	maxQueueBytes      = 192 << 20
 	// overheadBytes is charged for each message, so that empty ones are bounded too.
@@ -23,6 +24,7 @@ const (
 
 type message struct {
 	topic  string
+	tenant id.Tenant // whose share it takes while it is queued
 	data   []byte
 	queued time.Time
 }
@@ -34,27 +36,42 @@ func (m message) cost() int { return len(m.topic) + len(m.data) + overheadBytes 
 type outbox struct {
 	filled chan struct{} // holds a token after a put
 
-	mu      sync.Mutex
-	queue   fair.Queue[message]
-	dropped uint64
+	mu    sync.Mutex
+	queue fair.Queue[message]
+	// tenantBytes leaves out the operator's messages.
+	tenantBytes map[id.Tenant]int
+	dropped     uint64
 }
 
 func newOutbox() *outbox {
-	return &outbox{filled: make(chan struct{}, 1)}
+	return &outbox{filled: make(chan struct{}, 1), tenantBytes: map[id.Tenant]int{}}
 }
 
 // put queues a message, or drops it if there is no room.
-func (o *outbox) put(topic string, data []byte) {
-	m := message{topic: topic, data: data, queued: time.Now()}
+func (o *outbox) put(tenant id.Tenant, topic string, data []byte) {
+	m := message{topic: topic, tenant: tenant, data: data, queued: time.Now()}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	held, free := o.queue.BytesOf(topic)+m.cost(), maxQueueBytes-o.queue.Bytes()-m.cost()
-	if len(data) > MaxMessageBytes || len(topic) > maxTopicBytes || held > maxTopicQueueBytes || !fair.Allows(int64(held), int64(free)) {
+	held, free := int64(o.queue.BytesOf(topic)+m.cost()), int64(maxQueueBytes-o.queue.Bytes()-m.cost())
+	if tenant != "" {
+		free = fair.FreeTo(int64(o.tenantBytes[tenant]+m.cost()), free)
+	}
+	if len(data) > MaxMessageBytes || len(topic) > maxTopicBytes || held > maxTopicQueueBytes || !fair.Allows(held, free) {
 		o.dropped++
 		return
 	}
 	o.queue.Push(topic, m, m.cost())
+	o.charge(tenant, m.cost())
 	notify.Wake(o.filled)
+}
+
+func (o *outbox) charge(tenant id.Tenant, bytes int) {
+	if tenant == "" {
+		return
+	}
+	if o.tenantBytes[tenant] += bytes; o.tenantBytes[tenant] == 0 {
+		delete(o.tenantBytes, tenant)
+	}
 }
 
 // next waits for messages and returns a batch of them, or nil once ctx ends.
@@ -76,6 +93,7 @@ func (o *outbox) take() (batch []message) {
 		if !ok {
 			break
 		}
+		o.charge(m.tenant, -m.cost())
 		batch = append(batch, m)
 		size += m.cost()
 	}
@@ -86,7 +104,13 @@ func (o *outbox) take() (batch []message) {
 func (o *outbox) expire(age time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.dropped += uint64(o.queue.DropWhile(func(m message) bool { return time.Since(m.queued) >= age }))
+	o.dropped += uint64(o.queue.DropWhile(func(m message) bool {
+		isOld := time.Since(m.queued) >= age
+		if isOld {
+			o.charge(m.tenant, -m.cost())
+		}
+		return isOld
+	}))
 }
 
 func (o *outbox) stats() (queuedBytes int, dropped uint64) {

@@ -209,7 +209,7 @@ func (n network) Alive(node id.Node) bool {
 	return n.Mesh.Alive(node) && !suspected
 }
 
-func (n network) Send(to id.Node, msg []byte) { n.Mesh.Send(to, n.topic, msg) }
+func (n network) Send(to id.Node, msg []byte) { n.SendFor(n.member.Sandbox.Tenant, to, n.topic, msg) }
 
 // Receive takes a message of the group's, and reports whether the member is running. It
 // drops entries for which the disk has no space, and the leader sends them again.
