@@ -114,6 +114,7 @@ func NewHost(cfg member.Config) (*Host, error) {
 func (h *Host) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	background.Go(func() { h.keepTime(ctx) })
+	background.Go(func() { h.keepRations(ctx) })
 	background.Go(func() { h.Health.Run(ctx) })
 	background.Go(func() { h.keepScrubbing(ctx) })
 	background.Go(func() { h.keepTendingUnread(ctx) })
@@ -150,6 +151,14 @@ func (h *Host) keepTime(ctx context.Context) {
 		h.Flaps.Look(time.Now(), h.Catalog.Nodes(), h.Peers.Alive)
 		if err := h.Logs.Reclaim(h.Unwanted()); err != nil {
 			h.Logger.Warn("reclaiming the log's space", "error", err)
+		}
+	}
+}
+
+func (h *Host) keepRations(ctx context.Context) {
+	for notify.Sleep(ctx, tickInterval) {
+		if err := h.SaveRations(); err != nil {
+			h.Logger.Debug("saving tenants' rations of the disk", "error", err) // A full disk has warnings of its own.
 		}
 	}
 }

@@ -22,6 +22,7 @@ type headrooms struct {
 	ofState int64
 	// outdatedBelow is the free disk at which these must be worked out again.
 	outdatedBelow int64
+	rations
 }
 
 // ShareDisk makes the disk look fuller to the members of tenants that have much of it, so that those give way first, however
@@ -58,6 +59,7 @@ func (n *Node) ShareDisk(members []*Member) {
 	if len(held) > 0 {
 		next.outdatedBelow = min(freeBytes-lookStepBytes, wantedBytes+watchedBytes)
 	}
+	next.rations = rations{Writes: n.writeLimits.rationed, Files: n.filesGrowth.rationed}
 	n.headrooms.Store(next)
 }
 

@@ -212,14 +212,38 @@ func TestATenantThatHasStoppedWritingIsNotPutBelowTheFloorByOthers(t *testing.T)
 }
 
 func TestARestartGivesATenantNoMoreOfAShortDisk(t *testing.T) {
-	if testkit.KnownBug(t, "it may write again") {
+	d := fillUntilRefused(500<<20, 0, 1)
+	d.FS, d.node.Dir = disk.OS{}, t.TempDir()
+	restart := func() (greedy, neighbour *Member) {
+		testkit.Check(t, d.node.SaveRations())
+		d.node = &Node{Config: d.node.Config}
+		d.node.loadRations()
+		greedy, neighbour = New(d.node, catalog.Service{Tenant: "mallory"}), New(d.node, catalog.Service{Tenant: "alice"})
+		greedy.volumeBytes, greedy.volumeMeasured, neighbour.volumeMeasured = d.greedy[0].volumeBytes, true, true
+		d.node.ShareDisk([]*Member{greedy, neighbour})
+		return greedy, neighbour
+	}
+	for range 2 {
+		if greedy, neighbour := restart(); takesWrites(greedy) || d.node.FileRoomOf("mallory") >= 0 {
+			t.Error("a tenant had used up its ration, and after a restart it may write again")
+		} else if !takesWrites(neighbour) {
+			t.Error("after a restart its neighbour may not write")
+		}
+	}
+	shortBytes := d.freeBytes
+	d.freeBytes = 8 << 30
+	restart()
+	d.freeBytes = shortBytes
+	if greedy, _ := restart(); !takesWrites(greedy) {
+		t.Error("a ration has outlasted a time at which the disk had room")
+	}
+}
+
+func TestATenantLeavesRoomOnASmallDiskForANeighboursLargeImage(t *testing.T) {
+	if testkit.KnownBug(t, "a neighbour's image") {
 		return
 	}
-	d := fillUntilRefused(500<<20, 0, 1)
-	restarted := &Node{Config: d.node.Config}
-	m := New(restarted, catalog.Service{Tenant: "mallory"})
-	m.volumeBytes, m.volumeMeasured = d.greedy[0].volumeBytes, true
-	if restarted.ShareDisk([]*Member{m}); takesWrites(m) {
-		t.Error("a tenant had used up its ration, and after a restart it may write again")
+	if room := fillUntilRefused(4<<30, 0, 1).node.FileRoomOf("alice"); room < 1<<30 {
+		t.Errorf("of a disk of 4 GiB, it leaves %d MiB for a neighbour's image", room>>20)
 	}
 }

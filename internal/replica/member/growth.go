@@ -24,17 +24,27 @@ const (
 )
 
 // growth knows what each tenant held when the disk last had room for it.
-type growth struct{ heldWithRoom map[id.Tenant]int64 }
+type growth struct {
+	heldWithRoom map[id.Tenant]int64
+	// rationed has the same for the tenants for which it is short. It is replaced, and never changed.
+	rationed map[id.Tenant]int64
+}
 
 // excess returns how far each tenant has passed its grace, since the disk last had as much free as it must leave.
 func (g *growth) excess(held map[id.Tenant]int64, freeBytes int64, wanted func(id.Tenant) int64) map[id.Tenant]int64 {
 	kept, excess := g.heldWithRoom, map[id.Tenant]int64{}
-	g.heldWithRoom = maps.Clone(held)
+	if kept == nil { // The node has just started.
+		kept = map[id.Tenant]int64{}
+		maps.Copy(kept, held)
+		maps.Copy(kept, g.rationed)
+	}
+	g.heldWithRoom, g.rationed = maps.Clone(held), map[id.Tenant]int64{}
 	for tenant, bytes := range held {
-		if kept == nil || freeBytes >= wanted(tenant) {
+		if freeBytes >= wanted(tenant) {
 			continue
 		}
 		g.heldWithRoom[tenant] = min(bytes, kept[tenant])
+		g.rationed[tenant] = g.heldWithRoom[tenant]
 		if added := bytes - kept[tenant]; added > graceBytes {
 			excess[tenant] = added - graceBytes
 		}
