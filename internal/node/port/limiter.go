@@ -3,6 +3,7 @@ package port
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"maps"
 	"net"
 	"net/http"
@@ -14,6 +15,8 @@ import (
 const (
 	// headGrowth is how many times its length a head of tiny fields takes when it is parsed.
 	headGrowth = 20
+	// http2Places is what an HTTP/2 connection takes more than another, in its buffers, tables and second goroutine.
+	http2Places = 1
 	// maxTrailers is how many trailers a request may announce. The server keeps a map of their names.
 	maxTrailers = 32
 	// Trailers arrive after a request has been weighed, so it is charged for the most that the server takes:
@@ -43,6 +46,9 @@ func newLimiter(server *http.Server, limits Limits) *limiter {
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		counted := tallyOf(conn)
+		if secure, ok := conn.(*tls.Conn); ok && state == http.StateActive && !counted.hasBegun.Swap(true) {
+			counted.noteProtocol(secure.ConnectionState().NegotiatedProtocol)
+		}
 		if counted.active.Store(state == http.StateActive || state == http.StateHijacked); state == http.StateIdle {
 			counted.setHeadBytes(0)
 		}
@@ -108,6 +114,9 @@ type tally struct {
 	active atomic.Bool
 	// headBytes is what has been read of the current request's head.
 	headBytes atomic.Int64
+	// hasBegun is set once a TLS connection has been active, and extraPlaces is what its protocol adds to its weight.
+	hasBegun    atomic.Bool
+	extraPlaces atomic.Int64
 }
 
 type countedKey struct{}
@@ -133,11 +142,23 @@ func (c *tally) countRead(bytes int) {
 }
 
 func (c *tally) setHeadBytes(bytes int64) {
-	weight := func(headBytes int64) int64 { return 1 + headBytes*headGrowth/fair.PlaceBytes }
-	if weight(c.headBytes.Swap(bytes)) != weight(bytes) {
-		c.place.Weigh(weight(bytes))
-		c.limiter.connections.ShedOver(c.limiter.limits.MemoryBytes / fair.PlaceBytes)
+	if headPlaces(c.headBytes.Swap(bytes)) != headPlaces(bytes) {
+		c.weigh(bytes)
 	}
+}
+
+func (c *tally) noteProtocol(protocol string) {
+	if protocol == "h2" {
+		c.extraPlaces.Store(http2Places)
+		c.weigh(c.headBytes.Load())
+	}
+}
+
+func headPlaces(headBytes int64) int64 { return headBytes * headGrowth / fair.PlaceBytes }
+
+func (c *tally) weigh(headBytes int64) {
+	c.place.Weigh(1 + c.extraPlaces.Load() + headPlaces(headBytes))
+	c.limiter.connections.ShedOver(c.limiter.limits.MemoryBytes / fair.PlaceBytes)
 }
 
 // refuseTrailers ends the connection of a request that announces too many, since the server keeps their names for as

@@ -53,6 +53,8 @@ func newLimited(t *testing.T, secure bool, limits Limits) *crowded {
 			<-c.finish
 		case "/weight":
 			w.Header().Set("Weight", fmt.Sprint(fair.PlaceOf(r.Context()).Weight()))
+		case "/connection":
+			w.Header().Set("Weight", fmt.Sprint(connOf(r).place.Weight()))
 		case "/upload":
 			_, _ = io.Copy(io.Discard, r.Body)
 		case "/endless":
