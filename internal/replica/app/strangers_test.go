@@ -1,7 +1,9 @@
 package app
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 	"time"
@@ -28,23 +30,47 @@ func TestFiftyAddressesCannotFillATenantsShareOfSockets(t *testing.T) {
 	}
 }
 
-func TestStalledDownloadsByPostLeaveRoomInTheSpool(t *testing.T) {
-	if testkit.KnownBug(t, "the stranger keeps") {
-		return
-	}
-	const limit, spoolBytes = 1 << 20, 8 << 20
-	download := "HTTP/1.1 200 OK\r\n\r\n" + string(testkit.Noise(2*limit))
-	c := serve(t, func(*http.Request) (string, bool) { return download, true })
-	c.spool = testkit.Must(exchange.NewSpool(exchange.SpoolConfig{Dir: t.TempDir(), DiskBytes: spoolBytes}))
-	c.maxBodyBytes = limit
-	for range spoolBytes / limit {
+// stallDownloadsByPost returns the responses that have found room in a spool of 8 MiB, and the client that has them.
+func stallDownloadsByPost(
+	t *testing.T, download []byte, count int, memoryBytes int64,
+) (c *client, kept []*exchange.Answer) {
+	response := "HTTP/1.1 200 OK\r\n\r\n" + string(download)
+	c = serve(t, func(*http.Request) (string, bool) { return response, true })
+	config := exchange.SpoolConfig{Dir: t.TempDir(), DiskBytes: 8 << 20, MemoryBytes: memoryBytes}
+	c.spool, c.maxBodyBytes = testkit.Must(exchange.NewSpool(config)), int64(len(download)/2)
+	for range count {
 		req := &exchange.Request{Method: http.MethodPost, Write: true, URI: "/"}
 		req.Header = http.Header{"X-Forwarded-For": {"stranger"}}
 		exchange.TakesStream.Set(req.Header)
-		answer, _ := c.open(t.Context(), req, time.Now().Add(time.Minute), true) // The last may find no room.
-		t.Cleanup(answer.Close)
+		if answer, err := c.open(t.Context(), req, time.Now().Add(time.Minute), true); err == nil {
+			t.Cleanup(answer.Close)
+			kept = append(kept, answer)
+		}
 	}
-	if held := c.spool.Stats().DiskBytes; held > spoolBytes*2/3 {
-		t.Errorf("the stranger keeps %d of the spool's %d KiB", held>>10, spoolBytes>>10)
+	return c, kept
+}
+
+func TestStalledDownloadsByPostLeaveRoomInTheSpool(t *testing.T) {
+	const count = 8
+	download := testkit.Noise(2 << 20)
+	c, kept := stallDownloadsByPost(t, download, count, 0)
+	if held := c.spool.Stats().DiskBytes; held > 8<<20*2/3 || len(kept) < count {
+		t.Errorf("the stranger keeps %d KiB of the spool, with %d downloads", held>>10, len(kept))
+	}
+	for i, answer := range kept {
+		if got, err := io.ReadAll(answer.Stream); err != nil || !bytes.Equal(got, download) {
+			t.Errorf("download %d has %d bytes: %v", i, len(got), err)
+		}
+	}
+}
+
+// The spool is a five-hundredth of a node's.
+func TestAThousandStalledDownloadsByPostLeaveRoomInTheSpool(t *testing.T) {
+	if testkit.KnownBug(t, "found no room") {
+		return
+	}
+	const count = 40
+	if _, kept := stallDownloadsByPost(t, testkit.Noise(2<<20), count, 512<<10); len(kept) < count {
+		t.Errorf("%d responses found no room", count-len(kept))
 	}
 }

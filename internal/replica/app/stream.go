@@ -56,6 +56,9 @@ type promptPart struct {
 	body      io.Reader
 	period    time.Duration
 	roomBytes int64
+	// isCrowded, if set, reports whether it should make do with shortBytes.
+	isCrowded func() bool
+	readBytes int64
 
 	periodEnds time.Time
 	// unfinished is set if body has more to come.
@@ -82,11 +85,14 @@ func (p *promptPart) beginPeriod() {
 }
 
 func (p *promptPart) Read(b []byte) (int, error) {
+	if p.isCrowded != nil && p.isCrowded() {
+		p.roomBytes = min(p.roomBytes, max(0, shortBytes-p.readBytes))
+	}
 	if p.unfinished = p.unfinished || p.roomBytes == 0; p.unfinished {
 		return 0, io.EOF
 	}
 	n, err := p.body.Read(b[:min(int64(len(b)), p.roomBytes)])
-	p.roomBytes -= int64(n)
+	p.roomBytes, p.readBytes = p.roomBytes-int64(n), p.readBytes+int64(n)
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return n, err
 	}
