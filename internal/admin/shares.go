@@ -29,6 +29,8 @@ const (
 	maxTokenCalls, maxTokenBodies = 64, 16
 	// maxTenantUnpacks is how many of a tenant's images are unpacked at once. The others wait.
 	maxTenantUnpacks = 2
+	// maxTenantScans is the same for its exports, backups and comparisons, each of which reads a whole state.
+	maxTenantScans = 4
 	// etcd keeps every revision of a record until it next compacts, which is minutes
 	// away. So each change is charged the size of the spec, against this allowance.
 	catalogBytesPerSecond, catalogBurstBytes = 16 << 10, 1 << 20
@@ -94,6 +96,21 @@ func serveKnown(w http.ResponseWriter, r *http.Request, handler http.Handler) {
 	watch(w, r, handler, usualPatience)
 }
 
+// scanning makes a tenant's call wait for its turn to read a whole state.
+func (s *Server) scanning(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if caller := callerOf(r.Context()); !caller.Operator {
+			scans := s.shares.of(caller.Tenant).scans
+			if scans.Acquire(r.Context(), 1) != nil {
+				writeError(w, context.Cause(r.Context()))
+				return
+			}
+			defer scans.Release(1)
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
 func refuse(err error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeError(w, err) })
 }
@@ -122,8 +139,8 @@ type shares struct {
 type running struct{ calls, bodies int }
 
 type tenantShare struct {
-	unpacks *semaphore.Weighted
-	catalog *rate.Limiter
+	unpacks, scans *semaphore.Weighted
+	catalog        *rate.Limiter
 }
 
 func (s *shares) begin(token string, call running) bool {
@@ -149,7 +166,10 @@ func (s *shares) of(name id.Tenant) *tenantShare {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.tenants[name] == nil {
-		s.tenants[name] = &tenantShare{semaphore.NewWeighted(maxTenantUnpacks), rate.NewLimiter(catalogBytesPerSecond, catalogBurstBytes)}
+		s.tenants[name] = &tenantShare{
+			unpacks: semaphore.NewWeighted(maxTenantUnpacks), scans: semaphore.NewWeighted(maxTenantScans),
+			catalog: rate.NewLimiter(catalogBytesPerSecond, catalogBurstBytes),
+		}
 	}
 	return s.tenants[name]
 }

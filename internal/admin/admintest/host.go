@@ -38,6 +38,8 @@ type State struct {
 	InPlace, Aside []id.Service
 	// Creating, if set, ends each Create.
 	Creating func(context.Context) error
+	// Exporting, if set, begins each Export.
+	Exporting func()
 	// Restarts are the group's, and Late has what is set aside though it was deleted.
 	Restarts lineage.Restarts
 	Late     []id.Service
@@ -156,6 +158,9 @@ func (h *Host) Status(context.Context, string) (status.Service, error) {
 
 // Export writes the tar.
 func (h *Host) Export(_ context.Context, _ string, tar io.Writer) error {
+	if exporting := h.State().Exporting; exporting != nil {
+		exporting()
+	}
 	if _, err := tar.Write(h.State().Tar); err != nil {
 		return err
 	}
