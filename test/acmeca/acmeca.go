@@ -41,6 +41,8 @@ type Config struct {
 	Lifetime time.Duration
 	// OrdersPerAccount is its rate limit. Zero is none.
 	OrdersPerAccount int64
+	// Orders is its limit for all accounts together, as for one domain. Zero is none.
+	Orders int64
 	// Accounts is how many may be registered. Zero is any number.
 	Accounts int64
 }
@@ -78,14 +80,14 @@ func Start(t testing.TB, config Config) *Authority {
 	front := wfe.New(quiet, store, validator, issuer, []string{"acme.test"}, false, false, 0, 0)
 	a, handler := &Authority{ServerRoots: x509.NewCertPool(), Roots: x509.NewCertPool()}, front.Handler()
 	var orders sync.Map
-	var accounts atomic.Int64
+	var accounts, allOrders atomic.Int64
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		limited := config.Accounts > 0 && r.URL.Path == "/sign-me-up" && accounts.Add(1) > config.Accounts
 		if config.OrdersPerAccount > 0 && r.URL.Path == "/order-plz" {
 			count, _ := orders.LoadOrStore(accountOf(r), new(atomic.Int64))
 			limited = count.(*atomic.Int64).Add(1) > config.OrdersPerAccount
 		}
-		if limited {
+		if limited || config.Orders > 0 && r.URL.Path == "/order-plz" && allOrders.Add(1) > config.Orders {
 			w.Header().Set("Content-Type", "application/problem+json")
 			w.WriteHeader(http.StatusTooManyRequests)
 			_, _ = io.WriteString(w, `{"type": "urn:ietf:params:acme:error:rateLimited"}`)

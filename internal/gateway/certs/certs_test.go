@@ -176,6 +176,18 @@ func TestATenantsHostsLeaveAnotherTenantItsCertificate(t *testing.T) {
 	}
 }
 
+func TestATenantCannotUseUpTheCertificatesOfTheClustersDomain(t *testing.T) {
+	t.Parallel()
+	if testkit.KnownBug(t, "another tenant has no certificate") {
+		return
+	}
+	handshake := serveTenants(t, acmeca.Config{Orders: 1}, map[string]id.Tenant{"a": "mallory", "alice": "alice"})
+	_ = handshake("a", time.Minute) // Only its order matters.
+	if err := handshake("alice", 3*time.Second); err != nil {
+		t.Errorf("another tenant has no certificate: %v", err)
+	}
+}
+
 func TestATenantThatIsRefusedAnAccountStillGetsItsCertificate(t *testing.T) {
 	t.Parallel()
 	handshake := serveTenants(t, acmeca.Config{Accounts: 1}, map[string]id.Tenant{"alice": "alice", "own": ""})

@@ -385,3 +385,35 @@ func TestAPrivateAddressCannotHaveTheAppRestartedForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientsQueuedWritesCannotHaveTheAppRestartedForEver(t *testing.T) {
+	if testkit.KnownBug(t, "one client had the app started") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.expectService(time.Second)
+		for i := range 6 {
+			<-r.send(r.t.Context(), &exchange.Request{
+				Method: http.MethodPost, URI: "/hang", Write: true, Key: fmt.Sprint("hang ", i), Queued: true,
+				Header: http.Header{"X-Forwarded-For": {stranger}},
+			}).done
+		}
+		if starts := r.launches.Load(); starts > 4 {
+			t.Errorf("one client had the app started %d times", starts)
+		}
+	})
+}
+
+func TestOneWriteThatHangsCostsOtherClientsNoRestart(t *testing.T) {
+	if testkit.KnownBug(t, "the app was restarted for all") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.expectService(time.Second)
+		<-r.sendFrom(r.t.Context(), stranger, http.MethodPost, "/hang", "hang").done
+		<-r.sendFrom(r.t.Context(), customer, http.MethodPost, "/", "later").done
+		if r.launches.Load() > 1 {
+			t.Error("the app was restarted for all")
+		}
+	})
+}
