@@ -99,7 +99,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - A public address that many share is barred for the hanging writes of any of them. Private addresses and queued writes are never barred, so they can have the app restarted once in each `request_timeout`.
   A write that waits for a lock which a stranger's `GET` holds [is still blamed for the restart](bugs/a-write-is-blamed-for-a-strangers-lock.md) if that `GET`'s client had left, and is barred beside any long poll: `TestAWriteThatHasWaitedForAStrangersGetRunsBesideALongPoll`.
 - An idle stream whose last burst exactly filled a read buffer keeps 32 KiB for it, uncharged. An app that echoes lets its client arrange that, for up to three buffers at the primary.
-- A streamed answer to a write is never ended for the room that it takes, since the app may still be working. So stalled clients of a large `POST` download without a length can use up their service's share of the spool.
+- A streamed answer to a write is never ended for the room that it takes, since the app may still be working. So [over a thousand](bugs/stalled-post-downloads-filled-the-spool.md) stalled clients of a large `POST` download without a length can use up their service's share of the spool.
 - **Tenants' shares of memory can be outrun.** Two or more tenants that allocate gigabytes within a tenth of a second, or one on a machine that is nearly full, make the kernel choose
   among all tenants' processes, and it kills the largest. This is by reasoning. Two tenants together can also use up the processes of all. The shares cannot be configured.
 - **A tenant can fill the kernel's pool of memory for TCP for a moment,** about once a minute at each node: until the node next looks, and for up to 3 s more if its app is stuck on its mount.
@@ -114,7 +114,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - Names that the kernel has cached for an app count as its memory, though they could be dropped.
 - **A tenant can still fill a disk until it is short.** [Each tenant may then add only 32 MiB](../docs/security.md#fair-shares), its logs included. A tenant that has nothing on the node yet may find only 72 MiB for its image.
   A tenant that is [held at its floor](bugs/a-tenants-burst-took-a-neighbours-room.md) still gains 8 MiB every 20 s. What its apps have written and no cut has logged is not limited by that floor.
-  All this needs a disk about as small as the tenant's terms, or one that others have nearly filled. The node looks only now and then, and forgets at a restart what each has added.
+  All this needs a disk about as small as the tenant's terms, or one that others have nearly filled. The node looks only now and then.
   Scratch does not count towards a tenant's earlier limit, and any tenant that fills a disk can get scratch beyond a sixteenth of it taken back from others. To try: scale the limit with the size of the disk.
 - **An app that is within all its limits can be stopped,** by reading. When all tenants pass their share of memory, sockets or scratch, the one with the most pays, and another can bring that about by holding a little less.
   For memory that takes a node whose other tenants hold over a quarter of it. An app with 97% of its memory in use is stopped if it rereads the other 3% within 2 s, even if it answers well enough.
@@ -125,13 +125,13 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
   It has been tested with a small limit, and never against a pool that was really full.
 - By reading, [the quarter of a disk's last room that a tenant's images and imports leave](bugs/a-tenant-took-the-last-room-for-deploys.md) may be too little for another's deploy. An image that a node fetches for a copy need not leave it.
 - By reading, tenants still share [an ACME authority's limit for one domain](bugs/a-tenant-used-up-the-acme-account.md), such as the cluster's, and a node's pace of about one new order a second.
-- **Some things are bounded and not shared fairly:** the bandwidth of exports and `verify`, and one service's requests between its clients. [docs/input-bounds.md](../docs/input-bounds.md)
-  lists them. To try: a `fair.Pool` for each.
-- **The queue to each peer, a link's bandwidth and the log's pace are shared by service, not by tenant.** On a congested link, several services of one tenant could fill
-  the queue, and others' messages would be dropped and sent again. This was found by reading. Strangers who flood the services of several tenants can still empty a pool.
+- **Some things are bounded and not shared fairly:** one service's requests between its clients. [docs/input-bounds.md](../docs/input-bounds.md)
+  lists them. A tenant's exports are [bounded by number, and not by bytes](bugs/a-tenants-exports-were-not-bounded.md).
+- **A link's bandwidth and the log's pace are shared by service, not by tenant,** so a tenant with more services gets more of them.
+  Strangers who flood the services of several tenants can still empty a pool.
 - A service that fills a pool leaves another of the same tenant, or of the operator, about 9% of it, where it left 16% before pools were shared by tenant.
   `TestAServiceThatFillsTheSpoolLeavesRoomForOthers` asks for an eighth, so it now uses two tenants.
-- An HTTP/2 connection counts as 32 KiB, though its buffers and an unfinished head can take several times that. A gateway bounds the long heads that it forwards, but a primary
+- By reading, an unfinished head on an HTTP/2 connection that has another stream open is not counted, though each such stream is. A gateway bounds the long heads that it forwards, but a primary
   does not weigh those that reach it from all gateways. A load balancer's connections are not closed for too many trailers or abandoned streams, so it must bound those itself.
 - Images that were sent before `--all-images` existed are not counted against it.
 - A tenant's share of a node's heap leaves out copies that are being fetched, old versions that readers hold, and what each service under a flood has [on its way](bounds.md#not-solved).

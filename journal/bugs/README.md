@@ -780,3 +780,10 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One failed disk made new keys at sound sites wait for a minute](a-failed-disk-stalled-new-keys-everywhere.md)
 - [`start` called a port wrong that had served](start-called-a-port-wrong-that-had-served.md)
 - [The loss of one node left the keys that it was making stuck](a-census-made-a-half-made-key-ready.md)
+- [A gateway outside a service's sites kept its bodies on disk](a-gateway-abroad-kept-bodies-on-its-disk.md)
+- [A backup came back public if its service was deleted before the upgrade](a-backup-came-back-public-after-the-upgrade.md)
+- [One tenant's services filled the queue to a peer](one-tenant-filled-the-queue-to-a-peer.md)
+- [A restart gave a tenant more of a short disk](a-restart-gave-a-tenant-more-of-a-short-disk.md)
+- [HTTP/2 connections were counted at half their size](http2-connections-were-counted-too-low.md)
+- [Stalled downloads by POST filled the spool](stalled-post-downloads-filled-the-spool.md)
+- [A tenant could run any number of exports at once](a-tenants-exports-were-not-bounded.md)

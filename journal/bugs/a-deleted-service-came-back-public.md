@@ -11,6 +11,8 @@ A restore exited 0 with no warning, and brought back a public service with the o
 the archive or from a backup keeps those three. It needs a confirmation if a `--spec` lacks one, or if the archive lacks
 the last release, and so perhaps a secret. A node refuses a backup whose client has not asked.
 
+A deletion before version 4 records none of that: see [the sequel](a-backup-came-back-public-after-the-upgrade.md).
+
 **Tests.** `TestARestoreShowsNothingAndBringsBackNoSecretUnasked`, `TestWhatARestoreNeedsIsRecordedOnceTheClusterIsUpgraded`.
 
 **Cost.** A field in the tombstone, at cluster version 4. The restore of a service whose deletion was forced, or not
