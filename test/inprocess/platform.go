@@ -75,6 +75,8 @@ type platform struct {
 	// graces counts those that its apps were given. They use all of each.
 	graces      atomic.Int32
 	lacksImages atomic.Bool
+	// isFullOfImages leaves it no room for any image but the first.
+	isFullOfImages atomic.Bool
 	// cutShort counts its apps that were signalled or killed during a slow start.
 	cutShort atomic.Int32
 	// doubtedPorts counts the starts that would have searched the app's other ports.
@@ -88,16 +90,23 @@ type platform struct {
 }
 
 func (p *platform) Get(digest string) (*image.Image, error) {
-	if p.lacksImages.Load() {
+	if p.lacksImages.Load() || p.isFullOfImages.Load() && digest != "sha256:0" {
 		return nil, image.ErrNotFound
 	}
 	return &image.Image{Root: "/nonexistent"}, nil
 }
-func (*platform) PutLeaving(string, io.Reader, int64) error { return errors.ErrUnsupported }
-func (*platform) TakesSpace(string) bool                    { return true }
-func (*platform) Open(string) (*os.File, error)             { return nil, errors.ErrUnsupported }
-func (*platform) Unpacked(string) *image.Image              { return nil }
-func (p *platform) Doubt(string) bool                       { return p.hasDamagedImage.Swap(false) }
+
+func (p *platform) PutLeaving(string, io.Reader, int64) error {
+	if p.isFullOfImages.Load() {
+		return image.ErrNoRoom
+	}
+	return errors.ErrUnsupported
+}
+
+func (*platform) TakesSpace(string) bool        { return true }
+func (*platform) Open(string) (*os.File, error) { return nil, errors.ErrUnsupported }
+func (*platform) Unpacked(string) *image.Image  { return nil }
+func (p *platform) Doubt(string) bool           { return p.hasDamagedImage.Swap(false) }
 
 func (p *platform) Mount(_ string, view *volume.View, _ capture.Options) (sandbox.Mount, error) {
 	p.mu.Lock()

@@ -77,12 +77,15 @@ const (
 	strictLookupBytes = 16 << 10
 )
 
+// ErrNoRoom says that the disk is down to its reserve.
+var ErrNoRoom = errors.New("the node's disk has no room for the image")
+
 // checkRoom returns an error if the disk that holds dir is down to its reserve.
 func (l Limits) checkRoom(dir string) error {
 	var stat unix.Statfs_t
 	known := l.ReserveBytes > 0 && unix.Statfs(dir, &stat) == nil
 	if known && (int64(stat.Bavail*uint64(stat.Bsize)) < l.ReserveBytes || stat.Ffree < stat.Files/20) {
-		return errors.New("the node's disk has no room for the image")
+		return ErrNoRoom
 	}
 	return nil
 }

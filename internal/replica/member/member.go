@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/placement"
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -104,6 +105,8 @@ type Member struct {
 	setbacks setbacks
 	// noImage is set while the copy cannot run the current release, and noRoom while the node's disk is below its floor.
 	noImage, noRoom atomic.Pointer[lack]
+	// noRoomToStage is set when the copy has had no room for a new release's image.
+	noRoomToStage atomic.Pointer[lack]
 	// wasSuccessor spares all other members a look at the catalog for each request.
 	wasSuccessor atomic.Bool
 	// hasRun is set once a run has joined the group.
@@ -404,6 +407,11 @@ func (m *Member) imageSources() []id.Node {
 func (m *Member) StageImage(ctx context.Context, digest string, from id.Node) error {
 	m.stagedImage.Store(&digest)
 	_, err := m.Sandbox.Image(ctx, digest, from)
+	if err == nil {
+		m.noRoomToStage.Store(nil)
+	} else if errors.Is(err, image.ErrNoRoom) && m.Report().Group.HasCopy {
+		m.noRoomToStage.Store(&lack{image.ErrNoRoom, m.node.Clock()})
+	}
 	return err
 }
 

@@ -20,6 +20,8 @@ const (
 	oneOutage   = 15 * time.Second
 	// It has stopped when the next is overdue by far.
 	overdueFactor, overdueSlack = 3, 10 * time.Second
+	// unfitToStageFor is time enough to replace a copy that has held up a deploy. The image may never be wanted again.
+	unfitToStageFor = 10 * time.Minute
 )
 
 // setbacks tells a member that keeps failing from one that has failed. The former comes back
@@ -112,6 +114,9 @@ func (m *Member) whyUnfit() string {
 	}
 	if l := m.noRoom.Load(); l != nil && now-l.since >= mover.ReplaceCopyAfter {
 		return l.err.Error()
+	}
+	if l := m.noRoomToStage.Load(); l != nil && now-l.since < unfitToStageFor {
+		return "it cannot take a new release: " + l.err.Error()
 	}
 	if err := m.setbacks.persistent(now); err != nil {
 		return "it keeps failing: " + err.Error()

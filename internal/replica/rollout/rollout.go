@@ -15,9 +15,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
@@ -283,6 +285,7 @@ func (r *Rollout) stage(next release.Release, from id.Node) error {
 	group, box := r.cfg.Group.Status(), r.cfg.Sandbox
 	members := group.Nodes()
 	var failures []error
+	var full []id.Node
 	copies, unable := 0, 0
 	for i, reply := range peer.CallAll[struct{}](ctx, box.Peers, members, MethodStage, StageRequest{box.Service, next.ImageDigest, from}) {
 		if reply.Err != nil {
@@ -291,8 +294,16 @@ func (r *Rollout) stage(next release.Release, from id.Node) error {
 		if m := group.Members[i]; m.HasCopy && reply.Err == nil {
 			copies++
 		} else if m.HasCopy && m.Up && box.Peers.Alive(m.Node) {
-			unable++
+			if unable++; strings.Contains(reply.Err.Error(), image.ErrNoRoom.Error()) {
+				full = append(full, m.Node)
+			}
 		}
+	}
+	// No other node could do better. But a sweep asks an instance again, and would take a refusal for a failure.
+	if len(full) > 0 && copies <= next.Spec.F && !id.IsInstance(box.Service.Name) {
+		return release.Refusef("the copies at %v have no room for the image, so the service could not fail over. They "+
+			"are being replaced, if another node has room: deploy again once `driftwell status %s` no longer lists them, "+
+			"or make room there", full, box.Service.Name)
 	}
 	if unable > 0 && copies <= next.Spec.F {
 		return fmt.Errorf("only %d full copies could fetch the image, so the service could not fail over: %w", copies, errors.Join(failures...))

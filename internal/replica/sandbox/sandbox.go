@@ -197,6 +197,8 @@ func (s *Sandbox) Image(ctx context.Context, digest string, likely ...id.Node) (
 		if err = s.fetchImage(ctx, source, digest); err == nil {
 			s.missed.Delete(digest)
 			return s.Images.Get(digest)
+		} else if errors.Is(err, image.ErrNoRoom) {
+			break
 		}
 	}
 	if ctx.Err() == nil {
