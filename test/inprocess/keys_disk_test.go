@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
+	"github.com/driftwell/driftwell/internal/testkit"
 )
 
 func TestANewKeyIsMadeElsewhereIfTheNearestDiskIsUnfit(t *testing.T) {
@@ -43,5 +44,19 @@ func TestANewKeyDoesNotWaitForACopyOnAFailedDisk(t *testing.T) {
 		if !slices.Contains(record.Members, neighbour.Name) {
 			t.Errorf("the disk has been mended, and a new key's members are %v", record.Members)
 		}
+	})
+}
+
+// A census finds an instance by any f+1 of the 2f+1 sites that it had before it first answered.
+func TestANewKeyIsMadeWhileOneOfThreeSitesIsDown(t *testing.T) {
+	if testkit.KnownBug(t, "the new key was refused") {
+		return
+	}
+	onKeys(t, 3, func(t *testing.T, k *keyed) {
+		k.powerOff(k.machines[2])
+		if time.Sleep(time.Minute); !k.write(k.machines[0], "new") {
+			t.Error("the new key was refused")
+		}
+		k.boot(k.machines[2])
 	})
 }
