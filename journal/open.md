@@ -63,7 +63,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 - While a node keeps [`queue.unread`](bugs/nobody-was-told-of-a-log-that-was-set-aside.md), every `Location` that no node knows answers 503, for any service. Only that node's log and its drain say why. A deleted service's writes stay in it, [even those that can be read](assumptions.md).
 - **A hung disk costs 10 to 13 s where [no early verdict](hung-disks.md#an-early-verdict) applies, and a very slow one about half a minute.** One file that hangs then costs 20 s or more. It always takes the whole node down. A node that has
   withdrawn forwards no requests. Next: measure probes on throttled volumes to shorten the timeout ([hung-disks.md](hung-disks.md)).
-- **A member that has had to leave for a full disk [needs a primary's word to return](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** Nor can it catch up with a state that has shrunk.
+- **A member that has had to leave for a full disk [returns only if its own log or a replaced copy has the room](bugs/a-member-never-truncated-the-log-that-filled-its-disk.md).** It cannot catch up with a state that has shrunk.
   A fast writer may still fill a replica's disk while its replacement is being copied. Images, spool and queue [still have fixed reserves](disk-account.md).
 - **The capture can still miss** [stray bytes that the kernel drops before the next cut](bugs/a-failed-write-stayed-in-the-cache.md): `TestNothingThatTheAppReadsAfterAKilledWriteVanishes`. A reader's write that a kill withdraws is not noticed as tampering either.
 - **Writes still stop if a copy is lost and no node can hold another**, once the log has filled the smallest disk. I7 leaves no way out; `status`

@@ -10,7 +10,7 @@
 
 **Cost.** A try that frees nothing takes 4 MiB of the 128 that are kept for checkpoints.
 
-**Left.** If the backup had crashed, it cannot vote until it has caught up, so there is no primary to ask. That is two faults.
-To try without asking would spend the one try while the backup was still away.
+**With no primary.** If the backup had crashed, it cannot vote until it has caught up, so there was no primary to ask, and the service stayed down. To try without asking would spend the one try while the backup was still away.
+So the member then asks the others, and has a second try of its own once more than f of them run with a copy. That can take another 4 MiB.
 
-**Tests.** `TestAWitnessWhoseLogHasFilledItsDiskReturnsOnceThatLogIsNotNeeded`. `TestAWitnessWhoseLogHasFilledItsDiskReturnsToAGroupWithNoPrimary` is an expected failure.
+**Tests.** `TestAWitnessWhoseLogHasFilledItsDiskReturnsOnceThatLogIsNotNeeded`, `TestAWitnessWhoseLogHasFilledItsDiskReturnsToAGroupWithNoPrimary`.

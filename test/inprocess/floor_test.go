@@ -62,9 +62,6 @@ func TestAWitnessWhoseLogHasFilledItsDiskReturnsOnceThatLogIsNotNeeded(t *testin
 }
 
 func TestAWitnessWhoseLogHasFilledItsDiskReturnsToAGroupWithNoPrimary(t *testing.T) {
-	if testkit.KnownBug(t, "members have left 1 times, and the witness has") {
-		return
-	}
 	expectWitnessBack(t, func(c *cluster, backup *machine, away bool) {
 		if away {
 			c.powerOff(backup)

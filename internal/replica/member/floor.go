@@ -22,15 +22,28 @@ func (m *Member) mayStartBelowFloor() bool {
 }
 
 // takeTryAtTruncating reports whether the member's own log has the room that it lacks, and the group has the copies
-// with which to do without that log (I7). It says so once, until the disk has had room again.
+// with which to do without that log (I7). It says so once with a primary and once without, until the disk
+// has had room again.
 func (m *Member) takeTryAtTruncating(freeBytes int64) bool {
 	logBytes := m.leftLogBytes.Load()
 	if m.triedTruncating.Load() || logBytes == 0 || freeBytes+logBytes < diskspace.FloorBytes {
 		return false
 	}
-	members, _ := m.askForMembers()
+	members, known := m.askForMembers()
+	if !known { // The copies may need its vote in order to catch up.
+		return !m.triedVoting.Load() && m.countRunningCopies() > m.Spec().F && !m.triedVoting.Swap(true)
+	}
 	lacksCopy := func(each driver.MemberStatus) bool { return !each.Up || !each.HasCopy || !each.CaughtUp }
 	return len(slices.DeleteFunc(members, lacksCopy)) > m.Spec().F && !m.triedTruncating.Swap(true)
+}
+
+func (m *Member) countRunningCopies() (copies int) {
+	for _, node := range m.record().Members {
+		if said, err := status.Ask(m.ctx, m.node.Peers, node, m.ID); err == nil && said.Running && said.Group.HasCopy {
+			copies++
+		}
+	}
+	return copies
 }
 
 // copyIsUnwanted asks the primary. The answer is only a reason to start: the group's log decides what is erased.

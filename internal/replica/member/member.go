@@ -112,8 +112,8 @@ type Member struct {
 	// hasRun is set once a run has joined the group.
 	hasRun atomic.Bool
 	// leftLogBytes is the size of its log when it last left for a full disk. See [Member.takeTryAtTruncating].
-	leftLogBytes    atomic.Int64
-	triedTruncating atomic.Bool
+	leftLogBytes                 atomic.Int64
+	triedTruncating, triedVoting atomic.Bool
 	// noMount is set from when a primary's mount has failed until any succeeds.
 	noMount atomic.Pointer[lack]
 	// noHeap is why no run may begin, if so. It and heapBytes are set by [Node.ShareHeap].

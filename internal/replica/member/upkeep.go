@@ -74,6 +74,7 @@ func (r *run) fitLogTo(freeBytes int64) {
 		r.fail(diskspace.ErrDiskFull)
 	} else if freeBytes >= diskspace.FloorBytes {
 		r.triedTruncating.Store(false)
+		r.triedVoting.Store(false)
 	}
 }
 
