@@ -198,6 +198,26 @@ while committed entries wait. So a replica whose copy was behind dated cuts when
 still dates them late. Only the primary's own time in each entry would remove that, and it needs a new form of entry.
 With the change, 70 moments of each store passed, in runs of 6 faults. That says little: 25 of PostgreSQL passed without it, and few moments fall just before a crash.
 
+## The archive with times in its log
+
+`make soak-archive` ran at its full size, on 32 cores whose load was often over 200. Every restore that was checked matched the clients' record.
+
+| | At | Moments | Writes and upsets | Result |
+|---|---|---|---|---|
+| SQLite | 73141ac5 | 200 | 8,501 and 18 | Passed |
+| PostgreSQL | 73141ac5 | 200 | 27,988 and 18 | Passed |
+| PostgreSQL, `SEED=18255996962625087070` | 73141ac5 | 50 | 28,868 and 18 | Passed |
+| PostgreSQL, `SEED=15499563857579821728` | 73141ac5 | 50 | 30,096 and 18 | Passed |
+| SQLite with slow writes, `SEED=9374395568965422142` | 73141ac5 | | | **Failed,** by the test's fault |
+| The same seed, and a new one | With the test mended | 50 and 4 more each | 2,903 and 2,635, with 6 each | Passed. 44 and 47 restores were amid a write. |
+| PostgreSQL | a546e1cb | 40 and 8 more | 16,109 and 12 | Passed |
+
+**The failure.** The test retried a slow client's write without that client's `Linger` header, and the restored service rightly answered 409 `caller-changed`. The retry now has the header.
+
+A quarter of the moments fall in the second before a crash of the primary. The further ones are new: the instant of a crash, and 50 ms before it.
+The two seeds are those that failed [before version 0.3.0](#before-version-030), and the target now runs them. A seed fixes the faults and the draws, and not the timing, so they do not repeat those very moments.
+Only the runs with slow writes restored any state that was cut amid a write.
+
 ## Separate machines
 
 Three machines of 4 cores ran one node and one member of the catalog each, set up as in
