@@ -9,4 +9,8 @@ With the hook sent to a third service, the same 48 got 76 a second, each within 
 **Cause.** By reading: the outer writes take all the places under the limit on running writes, which begins at 32. Their hooks join the queue behind further outer writes,
 and those take the places that come free. A write that waits for another service's reply counts as running until it is unusually long.
 
-**Fix.** None yet.
+**Tried.** Writes from other services took the lane that admission keeps for clients with many polls. The test below passed, and in one run on real processes
+the 48 clients got 104 writes a second, each within 0.5 s. It was not kept. It can double the writes that an app may be given at once, and shares that lane with the
+clients that it is meant to hold back. It has not been through the tests of overload.
+
+**Test.** `TestACallBackDoesNotQueueBehindTheWritesThatWaitForIt`, an expected failure.
