@@ -19,8 +19,9 @@ import (
 const maxResentBytes, resentPartBytes = 128 << 10, 4 << 10
 
 // turnedAway matches the text of errors that net/http does not export. With GetBody it would do the resending, but
-// also after a PROTOCOL_ERROR, which does not say that the call has not run.
-var turnedAway = regexp.MustCompile(`^http2: Transport: cannot retry err \[` +
+// also after a PROTOCOL_ERROR, which does not say that the call has not run. It tries to rewind a body only if the
+// connection was retired before the call's head was written.
+var turnedAway = regexp.MustCompile(`^net/http: cannot rewind body|^http2: Transport: cannot retry err \[` +
 	`(stream error: stream ID \d+; REFUSED_STREAM|http2: Transport received Server's graceful shutdown GOAWAY)`)
 
 var errTurnedAway = errors.New("its server has turned it away")

@@ -7,6 +7,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -51,6 +54,58 @@ func (a *choosyApp) serve(conn net.Conn) {
 	}
 }
 
+// tunnelTo returns a context for calls whose connections serve gets.
+func tunnelTo(t *testing.T, serve func(net.Conn)) context.Context {
+	listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			context.AfterFunc(t.Context(), func() { _ = conn.Close() })
+			go serve(conn)
+		}
+	}()
+	return context.WithValue(t.Context(), openerKey{}, opener(func(context.Context) (stream.Conn, error) {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			return nil, err
+		}
+		return conn.(*net.TCPConn), nil
+	}))
+}
+
+// retire sends a GOAWAY, and returns once the client has taken it in.
+func retire(conn net.Conn) error {
+	_, err := io.CopyN(io.Discard, conn, int64(len(http2.ClientPreface)))
+	f := http2.NewFramer(conn, conn)
+	err = errors.Join(err, f.WriteSettings(), f.WriteGoAway(0, http2.ErrCodeNo, nil), f.WritePing(false, [8]byte{}))
+	for isAnswered := false; err == nil && !isAnswered; {
+		var frame http2.Frame
+		frame, err = f.ReadFrame()
+		_, isAnswered = frame.(*http2.PingFrame)
+	}
+	return err
+}
+
+func TestACallIsSentAgainIfItsConnectionIsRetiredJustBeforeItsHead(t *testing.T) {
+	app, first := &choosyApp{taken: make(chan string, 2)}, make(chan net.Conn, 1)
+	app.hasTurned.Store(true)
+	var hasFirst atomic.Bool
+	ctx := tunnelTo(t, func(conn net.Conn) {
+		if hasFirst.Swap(true) {
+			app.serve(conn)
+		} else {
+			first <- conn
+		}
+	})
+	retireFirst := sync.OnceFunc(func() { testkit.Check(t, retire(<-first)) })
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { retireFirst() }})
+	body := io.NopCloser(strings.NewReader("order"))
+	response, err := newWorld(t).sendCall(testkit.Must(http.NewRequestWithContext(ctx, "POST", "http://app/", body)))
+	if testkit.Check(t, err); response.Body.Close() != nil || <-app.taken != "order" || len(app.taken) > 0 {
+		t.Error("the app has not taken the call once, and whole")
+	}
+}
+
 func TestACallIsSentAgainOnlyIfTheAppHasTurnedItAway(t *testing.T) {
 	reset := func(code http2.ErrCode) func(*http2.Framer, uint32) error {
 		return func(f *http2.Framer, call uint32) error { return f.WriteRSTStream(call, code) }
@@ -69,21 +124,7 @@ func TestACallIsSentAgainOnlyIfTheAppHasTurnedItAway(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			app := &choosyApp{readBytes: c.readBytes, turnAway: c.turnAway}
 			app.turned, app.taken = make(chan struct{}), make(chan string, 2)
-			listener := testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-			defer listener.Close()
-			go func() {
-				for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-					context.AfterFunc(t.Context(), func() { _ = conn.Close() })
-					go app.serve(conn)
-				}
-			}()
-			ctx := context.WithValue(t.Context(), openerKey{}, opener(func(context.Context) (stream.Conn, error) {
-				conn, err := net.Dial("tcp", listener.Addr().String())
-				if err != nil {
-					return nil, err
-				}
-				return conn.(*net.TCPConn), nil
-			}))
+			ctx := tunnelTo(t, app.serve)
 			sent := bytes.Repeat([]byte("0123456"), maxResentBytes)
 			body, client := io.Pipe()
 			defer body.Close()

@@ -9,4 +9,6 @@ At 0.5 s, 12 of 1,164 failed in one run and none of 4,565 in another. None of 4,
 **Cause.** By reading: net/http wants to try such a call on another connection, but finds its body closed or read, and has no `GetBody`.
 `turnedAway` in `internal/gateway/resend.go` does not match that error, so the gateway does not send its kept copy either.
 
-**Fix.** None yet.
+**Fix.** The gateway sends its copy after that error too. Over HTTP/2, net/http gives it only if the connection became unusable before the call's head was written.
+
+**Test.** `TestACallIsSentAgainIfItsConnectionIsRetiredJustBeforeItsHead`.
