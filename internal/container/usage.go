@@ -16,15 +16,11 @@ type Usage struct {
 
 // Usage may be called once [Container.Run] has returned.
 func (c *Container) Usage() Usage {
-	return Usage{CPU: c.cgroup.CPUTime(), OutboundBytes: c.OutboundBytes()}
-}
-
-// OutboundBytes is that part of [Container.Usage], and costs no system call.
-func (c *Container) OutboundBytes() int64 {
-	if c.relay == nil {
-		return 0
+	used := Usage{CPU: c.cgroup.CPUTime()}
+	if c.relay != nil {
+		used.OutboundBytes = c.relay.CarriedBytes()
 	}
-	return c.relay.CarriedBytes()
+	return used
 }
 
 // Program is a process that has executed one.

@@ -9,6 +9,6 @@
 
 **Fix.** The outbound relay must also have carried no byte meanwhile.
 
-**Tests.** `TestAChallengeAfterACallToAnotherServiceUsesItsKeyUp`.
+**Tests.** `TestAChallengeBesideACallOnItsWayUsesItsKeyUp`, since that count [missed some calls](a-challenge-missed-a-call-on-its-way.md).
 
 **Cost.** A challenge uses its key up, as at 60fc4d91, even if the call only read.

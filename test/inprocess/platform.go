@@ -498,7 +498,6 @@ func makeLinks(v *volume.View) (bytes int, err error) {
 	return bytes, err
 }
 
-func (*process) OutboundBytes() int64       { return 0 }
 func (*process) Working(bool) bool          { return false }
 func (*process) Responsive() bool           { return true }
 func (*process) Healthy(time.Duration) bool { return true }

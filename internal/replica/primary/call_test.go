@@ -74,9 +74,6 @@ func TestACallBackDoesNotQueueBehindTheWritesThatWaitForIt(t *testing.T) {
 
 // The app's call is still in its socket, where the relay has counted none of it.
 func TestAChallengeBesideACallOnItsWayUsesItsKeyUp(t *testing.T) {
-	if testkit.KnownBug(t, `want "key-reused"`) {
-		return
-	}
 	withRig(t, func(r *rig) {
 		r.useAService()
 		r.expect(r.sendKeyed("a", http.MethodPost, "/guarded"), "")

@@ -10,20 +10,15 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 )
 
-// effects counts what an app has done that can last.
-type effects struct {
-	fileChanges   uint64
-	outboundBytes int64
-}
-
 // markChallenge lets a key go on after a challenge, if the app has had no effect since before the request.
-func (p *Primary) markChallenge(current *run, req *exchange.Request, answer *exchange.Answer, before effects) {
+// That is never known of an app that may make calls, since one may still be in its sockets.
+func (p *Primary) markChallenge(req *exchange.Request, answer *exchange.Answer, changesBefore uint64) {
 	isChallenge := answer.Status == http.StatusUnauthorized && answer.Header["Www-Authenticate"] != nil
-	if !isChallenge || req.Header["Authorization"] != nil || p.ledgerKey(req.Key, "").Own {
+	mayCall := p.cfg.Spec.Outbound || len(p.cfg.Spec.Uses) > 0
+	if !isChallenge || mayCall || req.Header["Authorization"] != nil || p.ledgerKey(req.Key, "").Own {
 		return
 	}
-	changes, err := p.cfg.Mount.ChangesSoFar()
-	if err == nil && before == (effects{changes, current.OutboundBytes()}) {
+	if changes, err := p.cfg.Mount.ChangesSoFar(); err == nil && changes == changesBefore {
 		leadsElsewhere.Set(answer.Header)
 	}
 }

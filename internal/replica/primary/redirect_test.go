@@ -123,18 +123,6 @@ func TestAClientThatAnswersAChallengeMayKeepItsKey(t *testing.T) {
 	})
 }
 
-func TestAChallengeAfterACallToAnotherServiceUsesItsKeyUp(t *testing.T) {
-	withRig(t, func(r *rig) {
-		send := func(header http.Header) *call {
-			header.Set("Pass-On", "order")
-			req := &exchange.Request{Method: "POST", URI: "/guarded", Write: true, Key: "a", Header: header}
-			return r.send(r.t.Context(), req)
-		}
-		r.expect(send(http.Header{}), "")
-		r.expect(send(http.Header{"Authorization": {"ada"}}), "key-reused")
-	})
-}
-
 func TestAChainOfRedirectsKeepsItsKeyThroughARead(t *testing.T) {
 	withRig(t, func(r *rig) {
 		const write = "/redirect;303;/older"

@@ -287,7 +287,6 @@ type counter struct {
 	slowHealth    atomic.Bool
 	healthTime    atomic.Int64
 	exits         atomic.Uint64
-	outboundBytes atomic.Int64
 	exit          atomic.Pointer[container.ExitError]
 	nobody
 	view        *volume.View
@@ -319,11 +318,8 @@ func (c *counter) OpenWrite(req *exchange.Request, connected func() error) (*exc
 	if err := connected(); err != nil {
 		return nil, errors.Join(app.ErrNotSent, err)
 	}
-	c.outboundBytes.Add(int64(len(req.Header.Get("Pass-On"))))
 	return c.Open(context.Background(), req)
 }
-
-func (c *counter) OutboundBytes() int64 { return c.outboundBytes.Load() }
 
 func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.Answer, error) {
 	c.inApp.Add(1)
