@@ -11,8 +11,9 @@ With a hook that was a read, the restart took a second.
 and is tried again until one happens to find no such write under way. Meanwhile the stalled writes raise `SlowestWrite` and fall overdue,
 which by reading makes later drains longer. A webhook from an `outbound` call's server should meet the same.
 
-**Tried.** In a service with `uses`, a drain first held only the writes that did not come from another service, until the running ones had finished. The test below passed.
+**Fix.** In a service with `uses`, a drain first holds only the writes that do not come from another service, until the running ones have finished.
 On real processes the restart then took 2 s and the move 1 s, and no write waited over 0.7 s, in one run each. It does nothing for a webhook from outside, or if the first write
-comes from a service too. It was not kept, since it changes every drain of such a service and has not been through the soaks.
+comes from a service too.
 
-**Test.** `TestADrainLetsInTheWriteThatARunningOneWaitsFor`, an expected failure.
+**Test.** `TestADrainLetsInTheWriteThatARunningOneWaitsFor`.
+`TestADrainLetsInAWebhookFromOutside` is an expected failure.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/stream"
 )
@@ -13,6 +14,37 @@ import (
 func (p *Primary) HoldCall(app stream.Conn) stream.Conn {
 	return heldCall{app, p.streams.HoldAt(callGate{p}, app)}
 }
+
+// awaitCallers begins a drain. A running write may wait for another service's write to this one, so it holds only
+// other clients' new writes, until their running ones have finished. The caller must call shut once the gate is.
+func (p *Primary) awaitCallers(ctx context.Context) (shut func()) {
+	if len(p.cfg.Spec.Uses) == 0 {
+		return func() {}
+	}
+	p.awaitingCallers.Add(1)
+	for p.runsOuterWrite() && p.ctx.Err() == nil {
+		if !notify.Sleep(ctx, 5*time.Millisecond) {
+			break
+		}
+	}
+	return func() {
+		p.awaitingCallers.Add(-1)
+		p.progress.Broadcast()
+	}
+}
+
+func (p *Primary) runsOuterWrite() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for a := range p.running {
+		if !a.MayPoll && !isInner(a.Key.Client) {
+			return true
+		}
+	}
+	return false
+}
+
+func isInner(client string) bool { return client == exchange.InnerAddress.String() }
 
 type heldCall struct {
 	stream.Conn

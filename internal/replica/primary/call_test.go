@@ -28,9 +28,17 @@ func (r *rig) callBack() *call {
 
 // The order has called a service that answers only once its own write to this one has been answered.
 func TestADrainLetsInTheWriteThatARunningOneWaitsFor(t *testing.T) {
-	if testkit.KnownBug(t, `outcome "held" .* want "2"`) {
-		return
+	drainBesideAHook(t, (*rig).callBack)
+}
+
+// Nothing tells such a hook from any client's write.
+func TestADrainLetsInAWebhookFromOutside(t *testing.T) {
+	if !testkit.KnownBug(t, `outcome "held" .* want "2"`) {
+		drainBesideAHook(t, func(r *rig) *call { return r.post("hook", "/") })
 	}
+}
+
+func drainBesideAHook(t *testing.T, sendHook func(*rig) *call) {
 	withRig(t, func(r *rig) {
 		r.useAService()
 		order, drained := r.post("order", "/slow"), make(chan func(), 1)
@@ -42,7 +50,7 @@ func TestADrainLetsInTheWriteThatARunningOneWaitsFor(t *testing.T) {
 		r.expect(order, "held")
 		next := r.post("next", "/")
 		r.expect(next, "held")
-		r.expect(r.callBack(), "2")
+		r.expect(sendHook(r), "2")
 		close(r.finishSlow)
 		r.expect(order, "1")
 		resume := <-drained
