@@ -71,6 +71,8 @@ type Moment struct {
 	Keys []string `json:"keys,omitempty"`
 	// OwedKeys are those of them that an earlier restore had yet to bring back, with its time.
 	OwedKeys map[string]time.Time `json:"owed_keys,omitempty"`
+	// UnfoundKeys are owed too, but this archive lacks them.
+	UnfoundKeys []string `json:"unfound_keys,omitempty"`
 	// LaterKeys had none then, but have had one since.
 	LaterKeys []string `json:"later_keys,omitempty"`
 	// Node is one at which the moment's spec allows its data, for a rehearsal.
@@ -281,12 +283,14 @@ func (a archives) rehearse(r *http.Request, progress func(operator.Progress)) (M
 		return Moment{}, err
 	}
 	rebuilt := a.describe(m, asked)
+	owed := slices.Sorted(maps.Keys(m.Owed))
 	unlisted, later, err := m.OtherKeys(r.Context())
 	if err != nil {
 		return Moment{}, err
 	}
 	rebuilt.Keys = slices.Concat(m.Keys, unlisted, slices.Sorted(maps.Keys(m.Owed)))
 	rebuilt.OwedKeys, rebuilt.LaterKeys = m.Owed, later
+	rebuilt.UnfoundKeys = slices.DeleteFunc(owed, func(key string) bool { _, isFound := m.Owed[key]; return isFound })
 	err = m.ReadImage(r.Context(), func(pack io.Reader) error { return image.CheckPack(pack, m.Code.ImageDigest) })
 	return rebuilt, err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -84,7 +85,7 @@ func (s *Server) deployFirst(
 	r *http.Request, request Deployment, owner id.Tenant, first release.Request,
 	progress func(operator.Progress), supply supply,
 ) (Deployed, error) {
-	declared := first.Code.Spec
+	declared := first.Code.Spec.WithoutClaims(func(claim string) bool { return slices.Contains(request.lostClaims, claim) })
 	first, err := s.seal(declared.Name, request.Rollout, first)
 	if err != nil {
 		return Deployed{}, err

@@ -45,7 +45,8 @@ func (a instancesAPI) admit(
 // checkInstance refuses a spec with which an instance could not run beside the others, even for a moment.
 func checkInstance(key string, declared spec.Spec, parent catalog.Service) error {
 	now := parent.Spec
-	alike := declared.F == now.F && declared.Archive == now.Archive
+	archivedAlike := declared.Archive == now.Archive || declared.Archive == now.ArchiveWithin(declared.Sites)
+	alike := declared.F == now.F && archivedAlike
 	switch err := spec.CheckKey(key); {
 	case err != nil:
 		return errorf(Invalid, "%v", err)

@@ -168,7 +168,7 @@ func (x *restoration) tellNodes(
 	record, unaware := x.spread(ctx, record, number)
 	for _, host := range x.declared.Claims() {
 		if record.Release != 0 && !slices.Contains(record.Spec.Claims(), host) {
-			x.warn("It is not served at %s, which has passed to another service.", host)
+			x.warnPassed(host)
 		}
 	}
 	if history.MayBeUndercut(number) {

@@ -25,6 +25,7 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/spec"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Restoration asks for a service that begins at a moment of the history of the name in the path.
@@ -84,6 +85,10 @@ type restoration struct {
 
 func (x *restoration) warn(format string, args ...any) {
 	x.warnings = append(x.warnings, fmt.Sprintf(format, args...))
+}
+
+func (x *restoration) warnPassed(claim string) {
+	x.warn("It is not served at %s, which has passed to another service.", claim)
 }
 
 func (a archives) restore(r *http.Request, progress func(operator.Progress)) (Restored, error) {
@@ -267,6 +272,14 @@ func (x *restoration) create(context.Context) (Deployed, error) {
 	}
 	// No request may make an empty instance for a key before its own has been restored.
 	first.Code.Spec.Stopped = x.declared.HasInstances()
+	if !x.Fork && x.Deployment.Key == "" && x.declared.Name == former.Spec.Name {
+		for _, claim := range x.declared.Claims() {
+			if slices.Contains(former.Spec.Claims(), claim) && x.Catalog.LeadsElsewhere(claim, x.declared.Name) {
+				x.Deployment.lostClaims = append(x.Deployment.lostClaims, claim)
+				x.warnPassed(claim)
+			}
+		}
+	}
 	return x.deployFirst(x.r, x.Deployment, x.owner, first, x.progress,
 		func(ctx context.Context, service catalog.Service) (founding.Material, error) {
 			if x.Fork {
@@ -317,7 +330,8 @@ func (a archives) planRestoration(r *http.Request, request Restoration) (plan, e
 	}
 	site := request.Deployment.Primary
 	for _, node := range a.alive(usable(declared, a.Catalog.Nodes())) {
-		if request.Replaces != 0 && node.Name == existing.Primary {
+		// In the middle of an upgrade, only an upgraded node carries out a restore.
+		if request.Replaces != 0 && node.Name == existing.Primary && node.Protocol >= version.Newest {
 			site = cmp.Or(site, node.Site)
 		}
 	}

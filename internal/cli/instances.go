@@ -124,8 +124,8 @@ func (r *restoration) withInstances(
 		}
 	}()
 	if err != nil {
-		return fmt.Errorf("%w\nNot every instance is back. Run `driftwell restore %s --at %s --missing`, "+
-			"and then `driftwell start %[2]s` if it is stopped", err, name, chosen.Asked.UTC().Format(time.RFC3339Nano))
+		return fmt.Errorf("%w\nNot every instance is back. Repeat the command with `--at %s --missing` and its other "+
+			"flags, and then run `driftwell start %s` if it is stopped", err, resumeAt(request.Moment, chosen), name)
 	}
 	if r.missing {
 		progress.close()
@@ -141,6 +141,14 @@ func (r *restoration) withInstances(
 	progress.close()
 	note(cmd, "Restored %d instances.", count)
 	return printResult(cmd, admin.Restored{Deployed: deployed, From: chosen}, printRestored)
+}
+
+// resumeAt returns the time that a repeat of a restore must be given to choose the same states.
+func resumeAt(request admin.MomentRequest, chosen admin.Moment) string {
+	if isNow := request.Ago != nil && *request.Ago == 0; isNow && request.Key != "" {
+		return "now" // No time stands for the last state that a lost cluster stored.
+	}
+	return chosen.Asked.UTC().Format(time.RFC3339Nano)
 }
 
 // restoreMissing restores each key that had an instance at a moment, and has none now. It goes on after a failure.
@@ -161,6 +169,10 @@ func restoreMissing(
 	exists := map[string]bool{}
 	for _, instance := range present {
 		exists[instance.Key] = instance.State == catalog.Ready
+	}
+	for _, key := range slices.DeleteFunc(rebuilt.UnfoundKeys, func(key string) bool { return exists[key] }) {
+		*notes = append(*notes, id.InstanceOf(name, key)+": Warning: an earlier restore has yet to bring it back, and this "+
+			"archive lacks it. Unless it was erased, repeat the command with that restore's --key and --from.")
 	}
 	keys := slices.DeleteFunc(rebuilt.Keys, func(key string) bool { return exists[key] })
 	count = len(keys)

@@ -791,3 +791,8 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [One replica's short disk blocked every new image](a-replicas-short-disk-blocked-every-new-image.md)
 - [A power cut that has healed can make a later failover stop new keys (open)](a-healed-power-cut-stopped-new-keys-later.md)
 - [With only 2f+1 sites, one that is down refuses every new key (open)](one-site-down-of-three-refused-new-keys.md)
+- [An export is imported as an empty store if the service has had several directories](an-export-of-a-nested-volume-imported-as-empty.md)
+- [No instance can be restored to a time with `sites` that its service has since dropped](an-instance-could-not-go-back-to-a-time-with-sites.md)
+- [The interrupted restore of a lost cluster's instances cannot be resumed as it advises](a-lost-clusters-restore-could-not-be-resumed.md)
+- [A deleted service cannot be restored once one of its hosts has passed to another](a-deleted-service-was-refused-for-a-host-that-had-passed.md)
+- [In mid-upgrade a restore in place is refused while its primary's node is old](a-restore-in-mid-upgrade-chose-an-old-node.md)

@@ -81,6 +81,25 @@ func TestARestoreStrandsNoInstanceAndForgetsNoLaterOnesWrites(t *testing.T) {
 	expectKeys(s, "ada")
 }
 
+func TestADeletedServiceComesBackWithoutAHostThatHasPassedToAnother(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s := c.Deploy(opsSpec(rig.Spec{"hosts": []string{"passed.example", "kept.example"}}))
+	opsNote(s, "paris-1", "kept")
+	awaitArchived(s)
+	c.Run("delete", s.Name)
+	c.Deploy(opsSpec(rig.Spec{"name": "heir", "hosts": []string{"passed.example"}}))
+	var restored admin.Restored
+	c.Must(c.TryJSON(&restored, "restore", s.Name, "--at", "now", "--yes"))
+	if !strings.Contains(restored.Warning, "not served at passed.example") {
+		t.Errorf("the restore warned of %q", restored.Warning)
+	}
+	c.Run("restart", s.Name)
+	expectNotes(s, "kept")
+	expectNotes(&rig.Service{Cluster: c, Name: "kept.example"}, "kept")
+	expectNotes(&rig.Service{Cluster: c, Name: "passed.example"})
+}
+
 func TestARestoreWithoutRoomLeavesTheServiceRunning(t *testing.T) {
 	t.Parallel()
 	c := opsUp(t)

@@ -10,6 +10,7 @@ package layout
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -61,7 +62,7 @@ func Populate(ctx context.Context, head *volume.View, c Contents) error {
 		if err := tarball.Import(ctx, head, c.Stream, tarball.Options{Skip: c.Spec.Scratch, Now: t.now}); err != nil {
 			return err
 		}
-		if err := t.checkForStrays(volume.RootInode, "."); err != nil {
+		if err := cmp.Or(t.checkForStrays(volume.RootInode, "."), t.checkNotNested()); err != nil {
 			return err
 		}
 	}
@@ -369,4 +370,27 @@ func (t tree) checkForStrays(inode volume.Inode, name string) error {
 		}
 	}
 	return nil
+}
+
+// checkNotNested refuses the tree of several directories as the content of a lone one, where the app would not find
+// its files.
+func (t tree) checkNotNested() error {
+	if !t.spec.SingleDirectory() {
+		return nil
+	}
+	entries, err := t.view.ReadDir(volume.RootInode, "", 0)
+	isOwn := func(entry volume.Entry) bool { return entry.Name != "app" && entry.Name != "sidecars" }
+	if err != nil || slices.ContainsFunc(entries, isOwn) {
+		return err
+	}
+	nested, dir := spec.NestedPath("", t.spec.State[0]), volume.Attr{Inode: volume.RootInode}
+	for element := range strings.SplitSeq(nested, "/") {
+		if dir, err = t.view.Lookup(dir.Inode, element); errors.Is(err, fs.ErrNotExist) || err == nil && !dir.IsDir() {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the import is laid out like the export of a service that has had several directories, so the "+
+		"app would not find its files: import its %s, or if the app expects this tree, put any file beside app", nested)
 }

@@ -149,6 +149,27 @@ func TestLinksMayNotPutOneStateDirectoryInAnother(t *testing.T) {
 	}
 }
 
+func TestAnExportOfSeveralDirectoriesIsNotTakenForALoneOne(t *testing.T) {
+	importing := func(text string, names ...string) error {
+		_, err := populated(t, Contents{Spec: specWith(text), Stream: streamOf(t, names...)})
+		return err
+	}
+	for _, other := range []string{"app/cache/page", "sidecars/db/db/table"} {
+		err := importing("state: /data", "app/data/shop.db", other)
+		if err == nil || !strings.Contains(err.Error(), "import its app/data") {
+			t.Errorf("beside %s: got %v", other, err)
+		}
+	}
+	for _, names := range [][]string{{"app/data/shop.db", "notes"}, {"app/other/shop.db"}, {"app/data"}, {}} {
+		if err := importing("state: /data", names...); err != nil {
+			t.Errorf("%v: got %v", names, err)
+		}
+	}
+	if err := importing("state: /data\nnested_state: true", "app/data/shop.db"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnImportThatNoContainerWouldSeeIsRefused(t *testing.T) {
 	for _, stray := range []string{"shop.db", "app/dta/shop.db"} {
 		c := Contents{Spec: specWith("state: /data" + withDatabase), Stream: streamOf(t, stray)}
