@@ -12,4 +12,4 @@ owner's file reads it as one. Neither command mentions the layout. The restore o
 
 **Fix.** An import into a lone directory is refused if it holds nothing but `app` and `sidecars`, with that directory's path under `app`. The message names the directory to import. The tree's shape is the only evidence, since an export holds nothing but the app's files. An app whose own data has just that shape must put any file beside `app`.
 
-**Test.** `TestAnExportOfSeveralDirectoriesIsNotTakenForALoneOne`.
+**Test.** `TestAnExportOfSeveralDirectoriesIsNotTakenForALoneOne`. An independent test of releases met the same after a rollback to one directory.
