@@ -85,7 +85,8 @@ func (s *Server) deployFirst(
 	r *http.Request, request Deployment, owner id.Tenant, first release.Request,
 	progress func(operator.Progress), supply supply,
 ) (Deployed, error) {
-	declared := first.Code.Spec.WithoutClaims(func(claim string) bool { return slices.Contains(request.lostClaims, claim) })
+	isLost := func(claim string) bool { return slices.Contains(request.lostClaims, claim) }
+	declared := first.Code.Spec.WithoutClaims(isLost)
 	first, err := s.seal(declared.Name, request.Rollout, first)
 	if err != nil {
 		return Deployed{}, err
