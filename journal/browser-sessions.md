@@ -22,6 +22,7 @@ No cookie can mend the last row, since the browser drops that response's token. 
 
 ## What the prototype had, and this has not
 
+- **Every session read linearizable.** `TestASessionCoversWhatItsBrowserSawWithoutCookies` passed, but no read was near any longer, which is what the level is for.
 - **A floor at each gateway,** raised by every write that came without cookies. It made the last row right at one gateway and not across two. It also let any stranger's write make every browser wait for the copy, or be refused at a site that is cut off.
 - **A redirect from HTTP to HTTPS.** A node behind a proxy cannot tell whether that proxy has HTTPS at all. None is needed: a token that is set over HTTP is sent over HTTPS too. Only the stream's marker has a fixed name, which HTTP could not
   replace once it was `Secure`, so each scheme now has its own.

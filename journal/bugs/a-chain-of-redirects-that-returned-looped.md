@@ -16,4 +16,7 @@ By reading, a detour that sets a cookie, as a login does, ends in 409 `caller-ch
 
 **Why it is open.** A client that retries the whole chain sends the same request at the same point, so to run it could run a write twice.
 
+**Tried.** A request became a new hop if the chain's last saved redirect led to it. The test below passed. But a client that had lost that redirect and began
+its chain again then had its first write run twice, so it was not kept.
+
 **Test.** `TestAChainOfRedirectsMayReturnToAURL`, which is expected to fail.

@@ -19,6 +19,9 @@ By reading, it is the same for a message on a TCP port.
 
 A TCP port or a WebSocket does not show which messages get a reply, so one-way traffic would hide every cut. That stays open: `TestNoReaderIsShownHalfOfWhatAPortsMessageBegan`.
 
+We built the same rule for ports: no cut is quiet from a client's bytes until the app's next. That test passed, as did the package's others. But its steps are also
+those of a heartbeat that gets no reply, so one such connection would keep every state from readers and backups. It was not kept.
+
 **Cost.** Calls that only read hide cuts too. While calls overlap, readers lag by up to ten seconds, and new calls wait for up to one.
 
 **Tests.** `TestNoReaderIsShownHalfOfACall`.

@@ -10,4 +10,6 @@
 
 **Left.** A copy that is alone at its site, or that is paused together with its neighbour. If it is cut off, no fix is possible. Otherwise only a trip to another site for each read would help, and that is what `linearizable` costs.
 
+**Tried.** We built that trip for a copy with no neighbour. The expected failure passed, but a read then waited for the primary's reply, and `TestFreshnessRunsFromTheAskAndNoLonger` hung. It was not kept.
+
 **Tests.** `TestAStalenessBoundRunsOutWhileAllOfAMachinesClocksAreStopped`, `TestAClockIsReadAfterEachCallerHasAsked`. No real guest was paused. Expected to fail: `TestAStalenessBoundRunsOutAtALoneNodeThatReachesItsPrimary`.
