@@ -272,6 +272,16 @@ func TestADirectoryOnOldDisksFindsEveryInstance(t *testing.T) {
 	}
 }
 
+func (k *keyed) recoverAt(at *machine, name string) {
+	k.insist("a recovery", func() error {
+		plan, err := at.operator.PlanRecovery(k.t.Context(), name)
+		if err != nil {
+			return err
+		}
+		return at.operator.Recover(k.t.Context(), name, plan)
+	})
+}
+
 func TestARecoveredInstanceOutlivesADirectoryAndMembersThatKnowNothingOfIt(t *testing.T) {
 	onKeys(t, 6, func(t *testing.T, k *keyed) {
 		const name = serviceName + "/ada"
@@ -281,13 +291,7 @@ func TestARecoveredInstanceOutlivesADirectoryAndMembersThatKnowNothingOfIt(t *te
 		for _, m := range lost {
 			k.powerOff(m)
 		}
-		k.insist("a recovery", func() error {
-			plan, err := f.operator.PlanRecovery(t.Context(), name)
-			if err != nil {
-				return err
-			}
-			return f.operator.Recover(t.Context(), name, plan)
-		})
+		k.recoverAt(f, name)
 		k.mustWrite(f, "ada")
 		k.restoreDirectory(a, saved)
 		k.isolate(f, true)
@@ -316,13 +320,7 @@ func TestARecoveredInstanceIsArchivedAsItsServiceSays(t *testing.T) {
 			}
 			return nil
 		})
-		k.insist("a recovery", func() error {
-			plan, err := f.operator.PlanRecovery(t.Context(), name)
-			if err != nil {
-				return err
-			}
-			return f.operator.Recover(t.Context(), name, plan)
-		})
+		k.recoverAt(f, name)
 		k.mustWrite(f, "ada")
 		// No sweep may be needed for that, since none follows a directory's own recovery.
 		history := testkit.Must(f.operator.Releases(t.Context(), name))

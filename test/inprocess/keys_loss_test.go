@@ -174,13 +174,7 @@ func TestAKeyIsFreeIfItsUnfinishedFoundingHasLostItsQuorum(t *testing.T) {
 		if time.Sleep(10 * time.Second); k.write(a, "ada") {
 			return
 		}
-		k.insist("a recovery", func() error {
-			plan, err := e.operator.PlanRecovery(t.Context(), name)
-			if err != nil {
-				return err
-			}
-			return e.operator.Recover(t.Context(), name, plan)
-		})
+		k.recoverAt(e, name)
 		k.mustWrite(a, "ada")
 		t.Error("the key needed a recovery")
 	})

@@ -372,30 +372,24 @@ func TestLongWritesCannotTakeALedgerPastTwiceItsDisk(t *testing.T) {
 }
 
 func TestAPrivateAddressCannotHaveTheAppRestartedForEver(t *testing.T) {
-	if testkit.KnownBug(t, "one client had the app started") {
-		return
+	if !testkit.KnownBug(t, "one client had the app started") {
+		hangAgainAndAgain(t, "10.0.0.66", false)
 	}
-	withRig(t, func(r *rig) {
-		r.expectService(time.Second)
-		for i := range 6 {
-			<-r.sendFrom(r.t.Context(), "10.0.0.66", http.MethodPost, "/hang", fmt.Sprint("hang ", i)).done
-		}
-		if starts := r.launches.Load(); starts > 4 {
-			t.Errorf("one client had the app started %d times", starts)
-		}
-	})
 }
 
 func TestAClientsQueuedWritesCannotHaveTheAppRestartedForEver(t *testing.T) {
-	if testkit.KnownBug(t, "one client had the app started") {
-		return
+	if !testkit.KnownBug(t, "one client had the app started") {
+		hangAgainAndAgain(t, stranger, true)
 	}
+}
+
+func hangAgainAndAgain(t *testing.T, client string, isQueued bool) {
 	withRig(t, func(r *rig) {
 		r.expectService(time.Second)
 		for i := range 6 {
 			<-r.send(r.t.Context(), &exchange.Request{
-				Method: http.MethodPost, URI: "/hang", Write: true, Key: fmt.Sprint("hang ", i), Queued: true,
-				Header: http.Header{"X-Forwarded-For": {stranger}},
+				Method: http.MethodPost, URI: "/hang", Write: true, Key: fmt.Sprint("hang ", i), Queued: isQueued,
+				Header: http.Header{"X-Forwarded-For": {client}},
 			}).done
 		}
 		if starts := r.launches.Load(); starts > 4 {
