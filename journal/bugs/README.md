@@ -319,6 +319,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A move resets a slow WebSocket, which loses committed messages](a-move-reset-a-slow-websocket.md)
 - [A full listen queue at one port stopped all of a service's ports](a-full-queue-at-one-port-stopped-all-ports.md)
 - [A drain deadlocks with a write whose callee calls back](a-drain-deadlocked-with-a-call-back.md)
+- [A drain waited for a whole backlog, if the spec had `uses`](a-drain-waited-for-a-whole-backlog.md)
 - [Calls back wait behind the writes that caused them (open)](calls-back-waited-behind-their-callers.md)
 - [Requests went unanswered in two tests (not proved)](requests-went-unanswered-in-two-tests.md)
 - [A gRPC call could fail at its server's graceful GOAWAY](a-grpc-call-failed-at-a-graceful-goaway.md)

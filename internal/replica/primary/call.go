@@ -6,6 +6,7 @@ import (
 
 	"github.com/driftwell/driftwell/internal/exchange"
 	"github.com/driftwell/driftwell/internal/notify"
+	"github.com/driftwell/driftwell/internal/replica/primary/admission"
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
@@ -17,12 +18,14 @@ func (p *Primary) HoldCall(app stream.Conn) stream.Conn {
 
 // awaitCallers begins a drain. A running write may wait for another service's write to this one, so it holds only
 // other clients' new writes, until their running ones have finished. The caller must call shut once the gate is.
+//
+// The open gate also lets in the writes that were queued already, so it does not wait if those are a backlog.
 func (p *Primary) awaitCallers(ctx context.Context) (shut func()) {
 	if len(p.cfg.Spec.Uses) == 0 {
 		return func() {}
 	}
 	p.awaitingCallers.Add(1)
-	for p.runsOuterWrite() && p.ctx.Err() == nil {
+	for began := p.now(); p.runsOuterWrite() && !p.hasBacklogFrom(began) && p.ctx.Err() == nil; {
 		if !notify.Sleep(ctx, 5*time.Millisecond) {
 			break
 		}
@@ -42,6 +45,12 @@ func (p *Primary) runsOuterWrite() bool {
 		}
 	}
 	return false
+}
+
+func (p *Primary) hasBacklogFrom(before time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pipeline.QueuedSince() <= min(before, p.now()-admission.OverloadWait)
 }
 
 func isInner(client string) bool { return client == exchange.InnerAddress.String() }

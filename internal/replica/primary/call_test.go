@@ -60,6 +60,34 @@ func drainBesideAHook(t *testing.T, sendHook func(*rig) *call) {
 	})
 }
 
+func TestADrainOfAServiceThatMayCallLeavesItsBacklogQueued(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.useAService()
+		r.expect(r.get(), "0")
+		for i := range 200 {
+			r.post(fmt.Sprint(i), "/slow")
+		}
+		time.Sleep(300 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(r.t.Context(), 2*time.Second)
+		defer cancel()
+		drained := make(chan error, 1)
+		go func() {
+			_, err := r.primary.Drain(ctx)
+			drained <- err
+		}()
+		synctest.Wait()
+		r.primary.mu.Lock()
+		inApp := len(r.primary.running)
+		r.primary.mu.Unlock()
+		for range inApp {
+			r.finishSlow <- struct{}{}
+		}
+		err := <-drained
+		close(r.finishSlow)
+		testkit.Check(r.t, err)
+	})
+}
+
 func TestACallBackDoesNotQueueBehindTheWritesThatWaitForIt(t *testing.T) {
 	if testkit.KnownBug(t, "the call back is held") {
 		return

@@ -220,6 +220,14 @@ func (c *Controller[T]) Overloaded(now time.Duration) bool {
 // Waiting returns the length of the queue.
 func (c *Controller[T]) Waiting() int { return len(c.waiting) }
 
+// WaitingSince returns when the oldest request in the queue arrived, or [Never].
+func (c *Controller[T]) WaitingSince() time.Duration {
+	if len(c.waiting) == 0 {
+		return Never
+	}
+	return c.waiting[0].Arrived
+}
+
 // Running returns the requests that are inside the app, oldest first. It is valid until the next call.
 func (c *Controller[T]) Running() []*Ticket[T] { return c.limit.running }
 
