@@ -797,3 +797,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [The interrupted restore of a lost cluster's instances cannot be resumed as it advises](a-lost-clusters-restore-could-not-be-resumed.md)
 - [A deleted service cannot be restored once one of its hosts has passed to another](a-deleted-service-was-refused-for-a-host-that-had-passed.md)
 - [In mid-upgrade a restore in place is refused while its primary's node is old](a-restore-in-mid-upgrade-chose-an-old-node.md)
+- [A copy stayed unfit after room had been made for an image](a-copy-stayed-unfit-after-room-was-made.md)

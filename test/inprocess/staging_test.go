@@ -32,3 +32,31 @@ func TestACopyWithNoRoomForANewImageIsNamedAndReplaced(t *testing.T) {
 		testkit.Check(t, deploy())
 	})
 }
+
+func TestACopyIsFitAgainOnceRoomHasBeenMadeForAnImage(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c := newClusterOn(t, 1, 3, byAlphabet)
+		declared := awakeSpec("")
+		c.create(declared)
+		primary, backup := c.awaitRedundant(), c.machines[1]
+		for _, m := range c.machines[1:] {
+			m.disk.SetCapacity(m.disk.Used() + 300<<20)
+		}
+		backup.platform.isFullOfImages.Store(true)
+		request := release.Request{ID: rand.Text(), Code: &release.Code{Spec: declared, ImageDigest: "sha256:1"}}
+		if _, err := primary.operator.Deploy(t.Context(), serviceName, request, func(operator.Progress) {}); err == nil {
+			t.Fatal("the deploy has succeeded")
+		}
+		expectRedundant := func(want bool) {
+			t.Helper()
+			time.Sleep(10 * time.Second)
+			s, err := primary.operator.Status(t.Context(), serviceName)
+			if testkit.Check(t, err); s.Redundant != want {
+				t.Fatalf("redundant: %v, with the warnings %q", s.Redundant, s.Warnings)
+			}
+		}
+		expectRedundant(false)
+		backup.disk.SetCapacity(backup.disk.Used() + 2<<30)
+		expectRedundant(true)
+	})
+}

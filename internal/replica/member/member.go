@@ -106,7 +106,7 @@ type Member struct {
 	// noImage is set while the copy cannot run the current release, and noRoom while the node's disk is below its floor.
 	noImage, noRoom atomic.Pointer[lack]
 	// noRoomToStage is set when the copy has had no room for a new release's image.
-	noRoomToStage atomic.Pointer[lack]
+	noRoomToStage atomic.Pointer[shortage]
 	// wasSuccessor spares all other members a look at the catalog for each request.
 	wasSuccessor atomic.Bool
 	// hasRun is set once a run has joined the group.
@@ -410,7 +410,7 @@ func (m *Member) StageImage(ctx context.Context, digest string, from id.Node) er
 	if err == nil {
 		m.noRoomToStage.Store(nil)
 	} else if errors.Is(err, image.ErrNoRoom) && m.Report().Group.HasCopy {
-		m.noRoomToStage.Store(&lack{image.ErrNoRoom, m.node.Clock()})
+		m.noRoomToStage.Store(&shortage{m.node.Clock(), m.node.FreeBytes()})
 	}
 	return err
 }

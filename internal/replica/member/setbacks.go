@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/container/image"
 	"github.com/driftwell/driftwell/internal/control/mover"
 	"github.com/driftwell/driftwell/internal/replica/diskspace"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
@@ -22,6 +23,8 @@ const (
 	overdueFactor, overdueSlack = 3, 10 * time.Second
 	// unfitToStageFor is time enough to replace a copy that has held up a deploy. The image may never be wanted again.
 	unfitToStageFor = 10 * time.Minute
+	// roomMadeBytes is more than a disk's free space varies by in ordinary use.
+	roomMadeBytes = 64 << 20
 )
 
 // setbacks tells a member that keeps failing from one that has failed. The former comes back
@@ -62,6 +65,18 @@ func (s *setbacks) persistent(now time.Duration) error {
 type lack struct {
 	err   error
 	since time.Duration
+}
+
+// shortage is when a disk had no room for an image, and how much of it was free then.
+type shortage struct {
+	at        time.Duration
+	freeBytes int64
+}
+
+// lasts reports whether it is recent, and no room has been made since. Only another try can tell if that is enough.
+func (s *shortage) lasts(n *Node) bool {
+	return s != nil && n.Clock()-s.at < unfitToStageFor &&
+		n.FreeBytes() < max(s.freeBytes, diskspace.ImageReserveBytes)+roomMadeBytes
 }
 
 // notePrepared is [store.Config.OnPrepared].
@@ -115,8 +130,8 @@ func (m *Member) whyUnfit() string {
 	if l := m.noRoom.Load(); l != nil && now-l.since >= mover.ReplaceCopyAfter {
 		return l.err.Error()
 	}
-	if l := m.noRoomToStage.Load(); l != nil && now-l.since < unfitToStageFor {
-		return "it cannot take a new release: " + l.err.Error()
+	if m.noRoomToStage.Load().lasts(m.node) {
+		return "it cannot take a new release: " + image.ErrNoRoom.Error()
 	}
 	if err := m.setbacks.persistent(now); err != nil {
 		return "it keeps failing: " + err.Error()
