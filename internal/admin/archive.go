@@ -80,6 +80,8 @@ type Moment struct {
 	// Existing is the service that has the name now, if any. Silent is set if it has no primary that answers.
 	Existing *Summary `json:"existing,omitempty"`
 	Silent   bool     `json:"silent,omitempty"`
+	// InService is set for an instance whose service exists, even if the instance does not.
+	InService bool `json:"in_service,omitempty"`
 }
 
 // ArchiveFate says what becomes of a service's archive when the service is deleted.
@@ -88,6 +90,8 @@ type ArchiveFate struct {
 	Store string        `json:"store,omitempty"`
 	Own   bool          `json:"own,omitempty"`
 	Keep  time.Duration `json:"keep_ns,omitempty"`
+	// Endpoint is the server of its own store, if its spec names one.
+	Endpoint string `json:"endpoint,omitempty"`
 	// Problem says why the archive is behind, if it is.
 	Problem string `json:"problem,omitempty"`
 }
@@ -220,7 +224,7 @@ func (a archives) describe(m *restore.Moment, asked time.Time) Moment {
 	described := Moment{
 		Point: m.Point, Asked: asked, Tenant: m.Code.Tenant, Spec: m.Spec, ImageDigest: m.Code.ImageDigest,
 		Secrets: slices.Sorted(maps.Keys(m.Secrets())), Silent: m.Silence != nil && !m.IsStranded,
-		MayBeOutdated: m.MayBeOutdated && !m.IsStranded,
+		MayBeOutdated: m.MayBeOutdated && !m.IsStranded, InService: m.Parent != nil,
 	}
 	if m.Plan != nil {
 		described.MayBeShort, described.Bytes, described.Undated = m.MayBeShort, m.Plan.Bytes, m.Plan.Undated
@@ -360,7 +364,7 @@ func (a archives) fateOf(ctx context.Context, service catalog.Service) (fate Arc
 		fate.Problem = now.Archive.Problem
 	}
 	if stores := a.Restorer.Stores; declared.To != "" {
-		fate.Store, fate.Own, fate.Keep = declared.To, true, 0
+		fate.Store, fate.Endpoint, fate.Own, fate.Keep = declared.To, declared.Endpoint, true, 0
 	} else if stores.Archives(service.Spec) {
 		fate.Store, fate.Keep = stores.Cluster.String(), stores.KeepOf(service.Tenant, declared)
 	}

@@ -187,8 +187,13 @@ func describeArchive(a status.Archive) string {
 // describeFate says what has become of a deleted service's archive.
 func describeFate(cmd *cobra.Command, name string, fate admin.ArchiveFate) {
 	if store := printable(fate.Store); fate.Own {
-		note(cmd, "Its archive stays in %s, and is no longer pruned. `driftwell restore %s --at now --from %[1]s` "+
-			"brings the service back, and `driftwell archive erase %[2]s --from %[1]s` erases the archive.", store, name)
+		flags := "--from " + store
+		if fate.Endpoint != "" {
+			flags += " --endpoint " + printable(fate.Endpoint)
+		}
+		note(cmd, "Its archive stays in %s, and is no longer pruned. `driftwell restore %s --at now %s` brings the "+
+			"service back, and `driftwell archive erase %[2]s %[3]s` erases the archive. "+
+			"Give either command the store's credentials with --secrets, if the service had those.", store, name, flags)
 	} else if store != "" {
 		note(cmd, "Its archive is kept for %s, and then erased. `driftwell restore %s --at now` brings the service back, "+
 			"and `driftwell archive erase %[2]s` erases the archive at once.", spec.FormatDuration(fate.Keep), name)

@@ -233,7 +233,7 @@ func (r *restoration) deploy(cmd *cobra.Command, progress *display) (deployed ad
 	}
 	defer client.Close()
 	if r.makesCopyOf(r.Service.Name) {
-		_, err := client.Status(cmd.Context(), r.Service.Name)
+		_, err := client.Status(cmd.Context(), id.ParentOf(r.Service.Name))
 		refusal, _ := errors.AsType[*admin.Error](err)
 		if r.isQuiet = refusal == nil || refusal.Code != admin.NotFound; r.isQuiet {
 			defer func() {
@@ -282,7 +282,7 @@ func (r *restoration) makesCopyOf(source string) bool {
 
 func (r *restoration) noteQuiet(cmd *cobra.Command, source string) {
 	note(cmd, "%s still exists, so %s is like a fork: by default it is private, and has no schedule, `outbound`, `uses` "+
-		"or archive. A deploy gives it any of those, and --live keeps them all.", printable(source), r.name)
+		"or archive. A deploy gives it any of those, and --live keeps them all.", printable(id.ParentOf(source)), r.name)
 }
 
 // chooseTarget returns the spec and the name of what is to be made from the data of source.

@@ -93,7 +93,7 @@ func (r *restoration) fromArchive(cmd *cobra.Command, client *admin.Client, args
 	if r.checkOnly {
 		return rehearse(cmd, client, name, request.Moment.ArchiveSource, chosen)
 	}
-	r.Spec, r.isQuiet = chosen.Spec, chosen.Existing != nil && r.makesCopyOf(name)
+	r.Spec, r.isQuiet = chosen.Spec, (chosen.Existing != nil || chosen.InService) && r.makesCopyOf(name)
 	file, target, err := r.chooseGuarded(cmd, client, name, &request.Deployment)
 	if err != nil {
 		return err

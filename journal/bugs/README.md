@@ -798,3 +798,5 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A deleted service cannot be restored once one of its hosts has passed to another](a-deleted-service-was-refused-for-a-host-that-had-passed.md)
 - [In mid-upgrade a restore in place is refused while its primary's node is old](a-restore-in-mid-upgrade-chose-an-old-node.md)
 - [A copy stayed unfit after room had been made for an image](a-copy-stayed-unfit-after-room-was-made.md)
+- [A deleted instance's copy was public, and had its service's secrets](a-deleted-instances-copy-was-public.md)
+- [A deletion's advice named the wrong server](a-deletions-advice-named-the-wrong-server.md)

@@ -81,6 +81,24 @@ func TestARestoreStrandsNoInstanceAndForgetsNoLaterOnesWrites(t *testing.T) {
 	expectKeys(s, "ada")
 }
 
+func TestADeletedInstancesCopyIsAForkWhileItsServiceExists(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, threeSites())
+	s, file := withInstances(c, nil), filepath.Join(t.TempDir(), "backup")
+	withStdin(c, "stolen", "secrets", "set", s.Name, "PASSWORD")
+	opsNote(atKey(s, "ada"), "paris-1", "kept")
+	awaitArchived(instance(s, "ada"))
+	c.Run("backup", "notes/ada", file)
+	c.Run("delete", "notes/ada")
+	c.Run("restore", "notes/ada", "--at", "now", "--name", "past", "--public")
+	expectNotes(&rig.Service{Cluster: c, Name: "past"}, "kept")
+	if secrets := c.Run("secrets", "list", "past"); len(secrets) > 0 {
+		t.Errorf("the copy has the secrets %s", secrets)
+	}
+	withStdin(c, "PASSWORD=other", "restore", file, "--name", "saved", "--secrets", "-")
+	(&rig.Service{Cluster: c, Name: "saved"}).Expect("404 unknown-service", "paris-1", "GET /notes", "")
+}
+
 func TestADeletedServiceComesBackWithoutAHostThatHasPassedToAnother(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, threeSites())
