@@ -1,4 +1,4 @@
-# A deleted service cannot be restored once one of its hosts has passed to another (open)
+# A deleted service cannot be restored once one of its hosts has passed to another
 
 **How it showed.** A service with `hosts` was deleted, and another took its host. `restore --at now`, which `delete` had
 printed, exited 1: "the host belongs to the service". It named no way on. `docs/archive.md` says that such a host stays

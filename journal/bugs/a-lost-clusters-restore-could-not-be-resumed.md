@@ -1,4 +1,4 @@
-# The interrupted restore of a lost cluster's instances cannot be resumed as it advises (open)
+# The interrupted restore of a lost cluster's instances cannot be resumed as it advises
 
 **How it showed.** `restore shop --at now --key FILE` in a new cluster was interrupted. It printed `restore shop --at
 TIME --missing`. That exited 1 with "not in the archive", and with `--key` added, with "its cluster may have gone on".

@@ -1,4 +1,4 @@
-# In mid-upgrade a restore in place is refused while its primary's node is old (open)
+# In mid-upgrade a restore in place is refused while its primary's node is old
 
 **How it showed.** With two of three nodes upgraded, `restore --at` exited 4 each time, and advised repeating it when it
 could reach an upgraded node. `--primary` with an upgraded site works, but neither the message nor the docs say so for a

@@ -1,4 +1,4 @@
-# An export is imported as an empty store if the service has had several directories (open)
+# An export is imported as an empty store if the service has had several directories
 
 **How it showed.** A service went from two directories to one. It was exported, deleted, and deployed with `--import`
 and the same spec file. That exited 0, and the app served an empty store. Its files lay in `/data/app/data`.

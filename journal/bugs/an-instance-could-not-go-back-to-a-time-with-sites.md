@@ -1,4 +1,4 @@
-# No instance can be restored to a time with `sites` that its service has since dropped (open)
+# No instance can be restored to a time with `sites` that its service has since dropped
 
 **How it showed.** A service with instances dropped `sites` and `archive: {}`. `restore shop/ada --at` to an earlier
 time exited 1: "that spec differs from the one of shop". So did `--missing`, which then advised the same command again.
