@@ -788,6 +788,7 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [A restart gave a tenant more of a short disk](a-restart-gave-a-tenant-more-of-a-short-disk.md)
 - [HTTP/2 connections were counted at half their size](http2-connections-were-counted-too-low.md)
 - [Stalled downloads by POST filled the spool](stalled-post-downloads-filled-the-spool.md)
+- [A crowded spool cut the downloads of clients that paused](a-crowded-spool-cut-paused-downloads.md)
 - [A tenant could run any number of exports at once](a-tenants-exports-were-not-bounded.md)
 - [One replica's short disk blocked every new image](a-replicas-short-disk-blocked-every-new-image.md)
 - [A power cut that has healed can make a later failover stop new keys (open)](a-healed-power-cut-stopped-new-keys-later.md)

@@ -64,6 +64,21 @@ func TestStalledDownloadsByPostLeaveRoomInTheSpool(t *testing.T) {
 	}
 }
 
+func TestADownloadIsStillOneInACrowdedSpool(t *testing.T) {
+	download := testkit.Noise(4 * downloadBytes)
+	began := time.Now()
+	_, kept := stallDownloadsByPost(t, download, 4, 0)
+	if time.Since(began) >= streamAfter {
+		t.Skip("the machine is so slow that a response may have become a stream by its time")
+	}
+	for i, answer := range kept {
+		// The last are cut short long before they have brought downloadBytes.
+		if !exchange.Download.In(answer.Header) {
+			t.Errorf("response %d is no download, so a pause of its client would end it", i)
+		}
+	}
+}
+
 // The spool is a five-hundredth of a node's.
 func TestAThousandStalledDownloadsByPostLeaveRoomInTheSpool(t *testing.T) {
 	if testkit.KnownBug(t, "found no room") {
