@@ -218,6 +218,21 @@ A quarter of the moments fall in the second before a crash of the primary. The f
 The two seeds are those that failed [before version 0.3.0](#before-version-030), and the target now runs them. A seed fixes the faults and the draws, and not the timing, so they do not repeat those very moments.
 Only the runs with slow writes restored any state that was cut amid a write.
 
+## Before version 0.4.0
+
+These had new seeds, on 32 cores whose load was often over 100.
+
+| | At | Ran | Result |
+|---|---|---|---|
+| `TestSoak`, with `DRIFTWELL_WRITE_LOG=compare` | 73141ac5 | 40 of 40 rounds: 1,063 faults, 372,928 writes and 1,552,128 reads | Passed |
+| Impatient clients, likewise | 73141ac5 | 16 of 16: 264 faults, 61,219 writes and 251,863 reads | Passed |
+| The service's simulation | 81d42868 | 100,000 seeds | Passed |
+| The former members' | 81d42868 | 27,500 of 100,000 | Passed |
+| Old and copied disks | 81d42868 | 5,000 of 20,000 | Passed |
+| The other simulations of `make soak` | 81d42868 | 1,500 of 10,000 | Passed |
+
+The code of `internal/consensus` has not changed since 81d42868.
+
 ## Separate machines
 
 Three machines of 4 cores ran one node and one member of the catalog each, set up as in
