@@ -226,6 +226,9 @@ These had new seeds, on 32 cores whose load was often over 100.
 |---|---|---|---|
 | `TestSoak`, with `DRIFTWELL_WRITE_LOG=compare` | 73141ac5 | 40 of 40 rounds: 1,063 faults, 372,928 writes and 1,552,128 reads | Passed |
 | Impatient clients, likewise | 73141ac5 | 16 of 16: 264 faults, 61,219 writes and 251,863 reads | Passed |
+| `soak-deploys`, `soak-disks`, `soak-streams` | 86fb9a08 | 16 of 16 rounds each: 792 faults, 213,773 writes and 892,842 reads | Passed |
+| `soak-instances` | 86fb9a08 | In full | Passed |
+| `test-examples` | 9f3baf04 | In full | Passed |
 | The service's simulation | 81d42868 | 100,000 seeds | Passed |
 | The former members' | 81d42868 | 27,500 of 100,000 | Passed |
 | Old and copied disks | 81d42868 | 5,000 of 20,000 | Passed |
