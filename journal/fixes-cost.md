@@ -148,3 +148,72 @@ go test -tags seccomp -count 1 ./bench -run '^$' -benchtime 1x -timeout 6m -leng
 No promise was broken, and every write that failed was due at the power loss.
 All the waits' ranges meet, so these runs show no cost, but they vary too much to rule one out: five of the six p99s have a higher median at 19501d39.
 The generator passed its limit of 2 ms in two runs of the old and one of the new, so by the benchmark's own rule those runs' waits do not count.
+
+### A flash crowd and a swing
+
+Both at `linearizable` and the full request rate, with 1 GiB and no faults: 60fc4d91 against 9f3baf04, in turn, three runs each, on a machine of 32 cores that ran nothing else. Nothing was tuned.
+
+```sh
+go test -tags seccomp -count 1 ./bench -run '^$' -benchtime 1x -timeout 4m -state-mib 1024 -length 20s -bench 'FlashCrowd/linearizable'
+go test -tags seccomp -count 1 ./bench -run '^$' -benchtime 1x -timeout 6m -state-mib 1024 -length 3m -bench 'Swing/linearizable'
+```
+
+| First, second and third run | 60fc4d91 | 9f3baf04 |
+|---|---|---|
+| **The flash crowd**, of 404,000 to 424,000 requests | | |
+| Broken promises | 0, 0, 0 | 0, 0, 0 |
+| Requests that ended refused, in doubt or unanswered | 0, 0, 0 | 0, 0, 0 |
+| From the crowd to the start of its copy, in s | 4.5, 4.5, 4.5 | 5.6, 4.5, 5.8 |
+| The copy, in s | 14.2, 14.1, 14.1 | 14.2, 14.1, 14.1 |
+| From the copy's end to the primary's arrival, in s | 4.6, 4.4, 4.1 | 5.0, 3.9, 4.6 |
+| From a crowd beside a copy to the primary's arrival, in s | 7.7, 7.6, 7.2 | 8.7, 7.3, 7.7 |
+| The longer stop of writes in its two moves, in ms | 391, 292, 301 | 291, 355, 453 |
+| The generator's p99 lateness, in ms | 2.08, 1.71, 1.65 | 1.68, 1.70, 1.65 |
+| **The swing**, of about 1,045,000 requests | | |
+| Broken promises | 0, 0, 0 | 0, 0, 0 |
+| Requests that ended refused, in doubt or unanswered | 0, 0, 0 | 0, 0, 0 |
+| The mean wait, with the network's, in ms | 56.6, 57.5, 56.9 | 56.8, 57.3, 56.6 |
+| Copies begun before the swing | 2, 2, 2 | 2, 2, 2 |
+| Copies begun after it | 1, 1, 1 | 1, 1, 1 |
+| The stop of writes in its one move, in ms | 337, 370, 334 | 312, 249, 353 |
+| The generator's p99 lateness, in ms | 1.51, 1.60, 1.46 | 1.48, 1.48, 1.59 |
+| **In both**, the host withheld the processors, in s in all | 117, 97, 19 | 58, 21, 60 |
+
+No move failed an attempt. Every run met its benchmark's aims but the old commit's first flash crowd, whose generator was late.
+All the ranges meet, though in two runs of 9f3baf04 the crowd's copy began about a second later. The cause was not looked for.
+
+`make bench-crowds` has 8 GiB and both levels. Its crowd stays for a minute, where this one stayed for 20 s, and its swing lasts 12 minutes.
+Three minutes hold only one change of continent, so these runs do not test the limit of one copy in 10 minutes.
+
+### A three-minute day at `session`
+
+The `session` leg of `make bench-short`, with its power loss and its cut-off: 60fc4d91 against 86fb9a08, in turn, three runs each, on a machine of 32 cores that ran nothing else. A run has about 823,000 requests. Nothing was tuned.
+
+```sh
+go test -tags seccomp -count 1 ./bench -run '^$' -benchtime 1x -timeout 6m -length 3m -state-mib 256 -settled -bench 'MainJob/session'
+```
+
+| First, second and third run | 60fc4d91 | 86fb9a08 |
+|---|---|---|
+| The mean wait, with the network's, in ms | 33.9, 33.5, 32.6 | 104.7, 32.7, 33.2 |
+| A write's p99 wait beyond the network's, in ms: Asia | 475, 267, 281 | 11,308, 222, 277 |
+| Europe | 137, 141, 116 | 1,265, 93, 183 |
+| America | 78, 46, 70 | 1,152, 30, 78 |
+| A read's p99 wait beyond the network's, in ms: Asia | 69, 73, 64 | 392, 58, 64 |
+| Europe | 12, 12, 11 | 78, 10, 13 |
+| America | 80, 80, 80 | 82, 80, 80 |
+| Writes resume everywhere after the power loss, in ms | 957, 1,031, 924 | 1,441, 1,109, 915 |
+| After the cut-off, in ms | 787, 755, 684 | 721, 769, 663 |
+| The longest stop of writes in three moves, in ms | 238, 435, 257 | 371, 279, 306 |
+| Writes answered with 409 `in-doubt` | 0, 0, 0 | 0, 0, 0 |
+| Writes without a key whose connection broke | 1, 4, 1 | 3, 1, 2 |
+| Other requests that ended refused or unanswered | 0, 0, 0 | 0, 0, 0 |
+| Broken promises | 0, 0, 0 | 0, 0, 0 |
+| The generator's p99 lateness, in ms | 1.35, 1.41, 1.43 | 32.65, 1.41, 1.52 |
+| The host withheld the processors, in s in all | 19, 19, 12 | 956, 13, 28 |
+
+No promise was broken, no move failed an attempt, and every write that failed was due at the power loss.
+The first run of 86fb9a08 was far slower. Its host withheld the processors for 956 s and its generator was late, so by the benchmark's own rule its waits do not count. It was not repeated.
+The other two show no clear cost, but two runs cannot rule one out. In every run the worst p99 is over 200 ms, far from the main job's target.
+
+The full job lasts 30 minutes, has 8 GiB and makes its own copies. The bare and `linearizable` legs were not run here, so there is no score against the bare container.
