@@ -229,12 +229,14 @@ These had new seeds, on 32 cores whose load was often over 100.
 | `soak-deploys`, `soak-disks`, `soak-streams` | 86fb9a08 | 16 of 16 rounds each: 792 faults, 213,773 writes and 892,842 reads | Passed |
 | `soak-instances` | 86fb9a08 | In full | Passed |
 | `test-examples` | 9f3baf04 | In full | Passed |
+| `promises` | 2672a4a6 | All 182 scenarios | Held |
 | The service's simulation | 81d42868 | 100,000 seeds | Passed |
 | The former members' | 81d42868 | 27,500 of 100,000 | Passed |
 | Old and copied disks | 81d42868 | 5,000 of 20,000 | Passed |
 | The other simulations of `make soak` | 81d42868 | 1,500 of 10,000 | Passed |
 
 The code of `internal/consensus` has not changed since 81d42868.
+Not run at these commits: `soak-former`, `soak-limps`, `soak-lasting`, `soak-queue`, `soak-continent`, `moves` and `stock-kernels`.
 
 ## Separate machines
 
