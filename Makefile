@@ -6,7 +6,7 @@ TAGS := -tags seccomp
 # A cluster keeps about three cores busy, and a package under the race detector twice that.
 AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 # The commit of the last release.
-RELEASED := 60fc4d91
+RELEASED := d08790f1
 LINT := .cache/bin/golangci-lint
 NFPM := .cache/bin/nfpm
 GO_TEST := go test $(TAGS) -count 1
@@ -109,7 +109,7 @@ promises-short: can-test build
 .PHONY: promises test-examples upgrade moves soak soak-archive soak-instances soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
 # The releases before the last, whose data must still open.
-OLDER := 5eba9b2 ee1446f eb61d048
+OLDER := 5eba9b2 ee1446f eb61d048 60fc4d91
 
 ## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour and a half in series; SCENARIOS chooses some)
 JOBS ?= $(AT_ONCE)

@@ -3,9 +3,9 @@ package version
 // The cluster versions that this program works at. A release that adds a feature to the table raises Newest.
 const (
 	// Oldest is the version of the previous release. Its nodes can run beside this program's.
-	Oldest Cluster = 3
+	Oldest Cluster = 4
 	// Newest is this release's version. A new cluster starts at it.
-	Newest Cluster = 4
+	Newest Cluster = 5
 )
 
 // This table has a row for each thing that an earlier release would misread or drop: on the wire, in the catalog, in
