@@ -175,32 +175,3 @@ func TestWritesGoOnThoughNoNodeCanReplaceALostCopy(t *testing.T) {
 		}
 	})
 }
-
-// A claim from version 3 may be older than an operator's word, which no disk would show.
-func TestTwoVotersGoOnAfterACleanRebootBesideAFullOneInMidUpgrade(t *testing.T) {
-	if !*alone && testkit.KnownBug(t, "the write gives 503.*no-quorum") {
-		return
-	}
-	inBubble(t, func(t *testing.T) {
-		c := newClusterOn(t, 1, 3, byAlphabet)
-		for _, m := range c.machines {
-			c.powerOff(m)
-			m.version = 3
-			c.boot(m)
-		}
-		c.create(awakeSpec(""))
-		primary, sound, witness := c.awaitRedundant(), c.machines[:2], c.machines[2]
-		c.powerOff(witness)
-		witness.disk.SetCapacity(witness.disk.Used() + 30<<20)
-		c.boot(witness)
-		time.Sleep(10 * time.Second)
-		c.mustStore(primary, "1")
-		c.stopTogether(sound, noDrain)
-		for _, m := range sound {
-			c.powerOff(m)
-			c.boot(m)
-		}
-		time.Sleep(time.Minute)
-		c.mustStore(primary, "1")
-	})
-}

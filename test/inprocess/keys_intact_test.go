@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
@@ -116,26 +115,6 @@ func TestNewKeysAreMadeAfterAPowerCutThatAnotherNodeDoesNotSurvive(t *testing.T)
 		}
 		k.awaitOpen()
 		if time.Sleep(time.Minute); !k.write(k.machines[0], "new") {
-			t.Error("the new key was refused")
-		}
-	})
-}
-
-// Version 3 has no place for the record that a restart has lost nothing.
-func TestNewKeysAreMadeAfterARollingRestartAndAFailoverInMidUpgrade(t *testing.T) {
-	if testkit.KnownBug(t, "the new key was refused") {
-		return
-	}
-	onKeys(t, 5, func(t *testing.T, k *keyed) {
-		k.registry.update(func(record *catalog.Service) bool { record.State = catalog.Deleted; return true })
-		for _, m := range k.machines {
-			m.version = 3
-		}
-		k.blackOut()
-		time.Sleep(5 * time.Second)
-		k.deployAnew("")
-		k.restartInTurnAndFailOver()
-		if time.Sleep(time.Minute); !k.write(k.machines[3], "new") {
 			t.Error("the new key was refused")
 		}
 	})

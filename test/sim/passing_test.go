@@ -7,7 +7,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // addNeighbour returns a new copy without a vote, at a voter's site.
@@ -61,26 +60,23 @@ func TestWritesGoOnWheneverASiteIsLostAsAVotePassesWithinIt(t *testing.T) {
 
 func TestAHandoverWithinASiteStartsNoPrimaryElsewhere(t *testing.T) {
 	t.Parallel()
-	for at, handovers := range map[version.Cluster]int{version.Oldest: 1, version.Newest: 2} {
-		s := newNearScene(t, 1)
-		s.version = version.NewGate(at)
-		s.bounce(s.primary) // for its gate
-		s.until("lead", s.staffed)
-		s.handOver(s.leader(), s.primary.name, group.Swap{})
-		s.until("lead again", func() bool { return s.primary.leading != 0 })
-		to := s.addNeighbour(s.primary)
-		clear(s.Counts)
-		term := s.primary.leading
-		s.handOver(s.primary, to.name, group.Swap{In: to.name, Out: s.primary.name})
-		for done := false; !done; s.wait(time.Millisecond) {
-			var err error
-			if done, err = s.primary.group.HandedOver(term, to.name); err != nil || s.backup.leading != 0 {
-				t.Fatalf("at version %d the error is %v, and the backup leads in term %d", at, err, s.backup.leading)
-			}
+	s := newNearScene(t, 1)
+	s.bounce(s.primary)
+	s.until("lead", s.staffed)
+	s.handOver(s.leader(), s.primary.name, group.Swap{})
+	s.until("lead again", func() bool { return s.primary.leading != 0 })
+	to := s.addNeighbour(s.primary)
+	clear(s.Counts)
+	term := s.primary.leading
+	s.handOver(s.primary, to.name, group.Swap{In: to.name, Out: s.primary.name})
+	for done := false; !done; s.wait(time.Millisecond) {
+		var err error
+		if done, err = s.primary.group.HandedOver(term, to.name); err != nil || s.backup.leading != 0 {
+			t.Fatalf("the error is %v, and the backup leads in term %d", err, s.backup.leading)
 		}
-		s.expect("handover", handovers)
-		s.expectWritesAgain()
 	}
+	s.expect("handover", 2)
+	s.expectWritesAgain()
 }
 
 func TestAStopoverBecomesThePrimaryIfTheHandoverCannotGoOn(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -49,7 +48,7 @@ func (g *Group) compareLogs() (found comparison, reporters []reporter) {
 // comparisonFor returns the one by which this run has recovered, if the sender's run was part of it.
 func (g *Group) comparisonFor(run Boot) comparison {
 	tookPart := slices.Contains(g.comparedWith, reporter{g.sender.node, run})
-	if !tookPart || !g.options.Version.Allows(version.SharedComparisons) {
+	if !tookPart {
 		return comparison{}
 	}
 	return g.compared

@@ -5,7 +5,6 @@ package group
 // none. The configuration records which it was, for those who must guard against lost commits in other ways.
 
 import (
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -35,7 +34,7 @@ func (g *Group) oweDoubtfulRestart() {
 // mayCallLossless reports whether the next restart may be recorded as one that has undone nothing.
 func (g *Group) mayCallLossless() bool {
 	isDoubtful := g.doubtfulAfter != 0 && !g.hasRestartedSince(g.doubtfulAfter)
-	return !isDoubtful && g.options.Version.Allows(version.LosslessRestarts)
+	return !isDoubtful
 }
 
 // losslessAfterRestart returns what the configuration that adds the next restart is to say.

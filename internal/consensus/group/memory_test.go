@@ -8,7 +8,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // newTrio always makes the same group, so a second one is a snapshot of the first, memory and all.
@@ -173,7 +172,8 @@ type revival struct {
 	writes   int
 	restarts bool // before they hear of the group
 	byNotice bool // they hear of it from a member, and not from the catalog
-	version  *version.Gate
+	// lacksTerms leaves the terms out of the group's record, as in one that 0.3.0 has stored.
+	lacksTerms bool
 }
 
 // expectQuarantine checks that they end with their copies as they were, and that the group goes on.
@@ -197,13 +197,14 @@ func (v revival) expectQuarantine(t *testing.T) {
 		c.crash(v.nodes)
 		c.start(v.nodes, "")
 	}
-	if !v.version.Allows(version.SupersededGroups) {
+	if v.lacksTerms {
 		recorded = recorded.clone()
 		recorded.TermsAt = nil
 	}
 	for _, name := range v.nodes {
 		n := c.node(name)
-		if n.mayFail, n.group.options.Version = true, v.version; v.byNotice || v.restarts {
+		n.mayFail = true
+		if v.byNotice || v.restarts {
 			c.deliver([]envelope{{"d", d.group.packet(contact{node: name}, &configurationNotice{recorded})}})
 		} else {
 			n.hearOf(recorded)
@@ -230,7 +231,7 @@ func TestFormerMembersWhoseMemoryIsRestoredUnannouncedKeepTheirWrites(t *testing
 		{nodes: inOldTerm, writes: 1, byNotice: true},
 		{nodes: inOldTerm, writes: 10, restarts: true},
 		{nodes: inOldTerm, writes: 40, restarts: true},
-		{nodes: inNewTerm, writes: 10, restarts: true, version: version.NewGate(version.Oldest)},
+		{nodes: inNewTerm, writes: 10, restarts: true, lacksTerms: true},
 	} {
 		v.expectQuarantine(t)
 	}

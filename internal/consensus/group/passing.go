@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -101,7 +100,7 @@ type stopover struct {
 func (g *Group) planStopover(to *Member, swap Swap) {
 	l, own := g.lead, g.configuration.member(g.self)
 	withinSite := !to.Voter && to.Site == own.Site && swap == Swap{In: to.Node, Out: own.Node}
-	if !withinSite || g.configuration.F == 0 || !g.options.Version.Allows(version.Stopovers) {
+	if !withinSite || g.configuration.F == 0 {
 		return
 	}
 	if _, err := g.plan(l.swap[0]); err != nil {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/consensus/lineage"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // maxTermsAt bounds [Configuration.TermsAt].
@@ -24,9 +23,6 @@ const maxTermsAt = 32
 
 // placeTerms gives the next configuration the terms that have begun since the present one.
 func (g *Group) placeTerms(next *Configuration) {
-	if next.TermsAt = nil; !g.options.Version.Allows(version.SupersededGroups) {
-		return
-	}
 	at, terms := g.configuration.At, slices.Clone(g.configuration.TermsAt)
 	if len(terms) == 0 {
 		terms = append(terms, at)
@@ -76,7 +72,7 @@ func (g *Group) hasCommittedDataAt(index id.Index) bool {
 func (g *Group) mayBeSuperseded(by lineage.Lineage, members []id.Node) bool {
 	hasLeft := func(m *Member) bool { return !slices.Contains(members, m.Node) }
 	works := g.leader.id != 0 && g.configuration.isVoter(g.self)
-	if !works || g.holds(Position{by.Index, by.Term}) || !g.options.Version.Allows(version.SupersededGroups) {
+	if !works || g.holds(Position{by.Index, by.Term}) {
 		return false
 	}
 	if !slices.Contains(members, g.options.Self) && g.configuration.hasQuorum(hasLeft) {

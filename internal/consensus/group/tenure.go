@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // keepsVote reports whether a node's member votes in this configuration, in a later one, and in all between them.
@@ -61,9 +60,6 @@ func (g *Group) endTenures(next *Configuration) {
 	}
 	if old.changesVote(g.options.Self, next) {
 		g.forgetOthers()
-	}
-	if !old.sameVoters(next) && !g.options.Version.Allows(version.LastingProofs) {
-		g.proofs = nil // The previous release does not check that its holders still vote.
 	}
 	for i := range old.Members {
 		if m := &old.Members[i]; next.member(m.ID) == nil {
