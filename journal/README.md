@@ -100,6 +100,7 @@ The reviewers and testers that these pages mention were language models that had
 | [Running a command](exec.md) | How does a shell in the primary show only what is saved? |
 | [Scheduled jobs](schedule.md) | How does a job run at most once for each time, in a service that sleeps? |
 | [Extended attributes and times](file-metadata.md) | How can a mount have attributes without a round trip for each write? |
+| [A volume as an overlay's upper directory](overlay-upper.md) | What does the kernel need of it, and what do temporary files do to cuts? |
 | [`stop`, `start` and `restart`](stop-and-start.md) | Where is it recorded that a service is stopped? |
 | [Logs](logs.md) | How does what an app printed outlive its primary? |
 | [Stopping an app](stopping.md) | Whom does a planned stop wait for, and what tells a job from an idle server? |

@@ -24,6 +24,8 @@ var (
 	HistoryPages = Feature{since: 4}
 	// KeptAlarms lets a primary commit what it has seen its app write outside `state`.
 	KeptAlarms = Feature{since: 4}
+	// Layers lets a volume hold what each container writes outside `state`, with an overlay's whiteouts.
+	Layers = Feature{since: 5}
 	// LogStamps puts the primary's time in each entry that ends a cut.
 	LogStamps = Feature{since: 4}
 	// LoneStarts lets a sweep start an instance on a release of its own, which keeps its origin.

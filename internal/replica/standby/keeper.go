@@ -107,7 +107,8 @@ type mount struct {
 
 // suits compares the options that come from a release's spec.
 func (m *mount) suits(options capture.Options) bool {
-	return m.options.Locks == options.Locks && slices.Equal(m.options.Disposable, options.Disposable)
+	return m.options.Locks == options.Locks && m.options.LayersDir == options.LayersDir &&
+		slices.Equal(m.options.Disposable, options.Disposable)
 }
 
 // NewKeeper returns a Keeper that is not standing by. It must be closed before the volume is.

@@ -128,6 +128,11 @@ func (p puppet) do(c call, o *outcome) (err error) {
 		return err
 	case "setxattr", "getxattr", "listxattr", "removexattr", "born", "makeInOrder":
 		return p.metadata(c, o)
+	case "overlay": // enters an overlay of the image in Path
+		return enterOverlay(c.Path)
+	case "linkSlot":
+		from := fmt.Sprint("/proc/self/fd/", p.fds[c.Slot])
+		return unix.Linkat(unix.AT_FDCWD, from, unix.AT_FDCWD, c.To, unix.AT_SYMLINK_FOLLOW)
 	case "chdir":
 		return unix.Chdir(c.Path)
 	case "apart": // a thread of its own enters Path, or opens it if there are Flags

@@ -125,7 +125,10 @@ func (fs *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, ou
 }
 
 func (fs *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	if kind := in.Mode & syscall.S_IFMT; kind == syscall.S_IFCHR || kind == syscall.S_IFBLK {
+	kind := in.Mode & syscall.S_IFMT
+	isDevice := kind == syscall.S_IFCHR || kind == syscall.S_IFBLK
+	isWhiteout := kind == volume.WhiteoutMode && in.Rdev == 0 && fs.isInLayers(volume.Inode(in.NodeId))
+	if isDevice && !isWhiteout {
 		return fuse.EPERM
 	}
 	return fs.create(&in.InHeader, name, volume.NewFile{Mode: in.Mode}, out)
@@ -145,7 +148,11 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fu
 
 func (fs *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return fs.change(func(now int64) error {
-		attr, err := fs.view.Link(volume.Inode(in.Oldnodeid), volume.Inode(in.NodeId), name, now)
+		link := fs.view.Link
+		if n, _ := fs.nodes.get(volume.Inode(in.Oldnodeid)); n.bornUnnamed && !n.orphan {
+			link = fs.view.LinkUnnamed
+		}
+		attr, err := link(volume.Inode(in.Oldnodeid), volume.Inode(in.NodeId), name, now)
 		if err != nil {
 			return err
 		}
@@ -178,7 +185,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, from, to stri
 	return fs.change(func(now int64) error {
 		defer fs.outdateAttrs(toDir)
 		return fs.displace(in.Pid, fromDir, from, func() error {
-			return fs.displace(in.Pid, toDir, to, func() error { return fs.view.Rename(fromDir, from, toDir, to, in.Flags, now) })
+			return fs.displace(in.Pid, toDir, to, func() error { return fs.rename(in, from, to, now) })
 		})
 	})
 }

@@ -49,6 +49,9 @@ func fitInto(out []byte, text string) (uint32, fuse.Status) {
 }
 
 func (fs *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	if fs.isOverlayOrigin(volume.Inode(in.NodeId), name) {
+		value = nil
+	}
 	return fs.editXattrs(&in.InHeader, name, func(all map[string]string) error {
 		switch _, exists := all[name]; {
 		case exists && in.Flags&unix.XATTR_CREATE != 0:

@@ -32,6 +32,7 @@ type node struct {
 	orphan  bool
 	scan    scan
 
+	bornUnnamed bool // made with O_TMPFILE
 	syncsWrites bool // see [fileSystem.expectSyncedWrites]
 
 	dir       volume.Inode // in which it was last found,

@@ -234,6 +234,8 @@ func (t *diskTree) create(e entry) (err error) {
 		return err
 	}
 	switch {
+	case e.whiteout:
+		return errDevice
 	case e.is(syscall.S_IFLNK):
 		return t.at(e.place, func(dir int) error { return unix.Symlinkat(e.target, dir, e.name) })
 	case e.is(syscall.S_IFIFO):

@@ -28,6 +28,7 @@ type entry struct {
 	size           int64
 	storedBytes    int64  // less than size if there are holes
 	target         string // of a symbolic link
+	whiteout       bool   // it is the character device 0:0
 	xattrs         map[string]string
 	// identity is the same for all names of a file, and zero if it has only one.
 	identity [2]uint64
@@ -114,6 +115,8 @@ func (p *packer) add(ctx context.Context, e entry, data contents) error {
 		h.Typeflag, h.Linkname = tar.TypeSymlink, e.target
 	case e.is(syscall.S_IFIFO):
 		h.Typeflag = tar.TypeFifo
+	case e.whiteout:
+		h.Typeflag = tar.TypeChar
 	case !e.is(syscall.S_IFREG):
 		return errDevice
 	case e.size-e.storedBytes >= minHoleBytes:

@@ -5,7 +5,7 @@
 // Directories, files, hard and symbolic links and named pipes are carried, with
 // their modes, owners and modification times, the root's included. Runs of zeros
 // arrive as holes, except on a disk if they were reserved. Sockets mean nothing without their process and are left out;
-// devices are an error.
+// devices are an error. A volume's whiteouts travel as the character device 0:0, which releases before 0.5.0 refuse.
 //
 // A stream is not trusted. No entry can name anything outside the root, whether
 // by "..", an absolute path or a symbolic link, and none replaces a file that is

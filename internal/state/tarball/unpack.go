@@ -225,6 +225,11 @@ func describe(at place, h *tar.Header) (e entry, err error) {
 		e.mode, e.target = e.mode|syscall.S_IFLNK, h.Linkname
 	case tar.TypeFifo:
 		e.mode |= syscall.S_IFIFO
+	case tar.TypeChar:
+		e.mode, e.whiteout = e.mode|volume.WhiteoutMode, true
+		if h.Devmajor != 0 || h.Devminor != 0 {
+			err = errDevice
+		}
 	case tar.TypeReg, tar.TypeGNUSparse:
 		e.mode, e.size = e.mode|syscall.S_IFREG, h.Size
 		if size, ok := h.PAXRecords[sizeRecord]; ok {

@@ -19,13 +19,16 @@ type Options struct {
 	Into volume.Inode
 	// Skip lists directories, relative to the root, whose contents are left out.
 	Skip []string
+	// LayersDir, if set, names the directory in the root below which the stream may have whiteouts.
+	// Set it only once the cluster's version allows layers.
+	LayersDir string
 	// Now, in Unix nanoseconds, becomes every file's time of last status change.
 	Now int64
 }
 
 // Import adds a stream's files to a view's tree.
 func Import(ctx context.Context, view *volume.View, r io.Reader, o Options) error {
-	t := &volumeTree{view: view, now: o.Now, root: cmp.Or(o.Into, volume.RootInode)}
+	t := &volumeTree{view: view, now: o.Now, root: cmp.Or(o.Into, volume.RootInode), layersDir: o.LayersDir}
 	if err := unpack(ctx, r, t, o.Skip); err != nil {
 		return fmt.Errorf("import: %w", err)
 	}
@@ -70,6 +73,13 @@ type volumeTree struct {
 	view          *volume.View
 	now           int64
 	root, current volume.Inode
+	layersDir     string
+}
+
+// allowsWhiteoutsIn reports whether a directory is the one for layers, or lies below it.
+func (t *volumeTree) allowsWhiteoutsIn(d *directory) bool {
+	layers, err := t.view.Lookup(volume.RootInode, t.layersDir)
+	return err == nil && t.view.IsWithin(t.inodeOf(d), layers.Inode)
 }
 
 func (t *volumeTree) inodeOf(d *directory) volume.Inode { return cmp.Or(d.inode, t.root) }
@@ -93,6 +103,9 @@ func (t *volumeTree) makeDir(d *directory) error {
 }
 
 func (t *volumeTree) create(e entry) error {
+	if e.whiteout && !t.allowsWhiteoutsIn(e.dir) {
+		return errDevice
+	}
 	// A string from a tar header shares its memory with the whole header, which may have a megabyte.
 	attr, err := t.view.Create(t.inodeOf(e.dir), e.name, volume.NewFile{Mode: e.mode, Target: strings.Clone(e.target)}, t.now)
 	if err != nil || !attr.IsRegular() {
@@ -115,6 +128,9 @@ func (t *volumeTree) reserve(offset, length int64) error {
 
 func (t *volumeTree) link(from, to place) error {
 	attr, err := t.lookup(from)
+	if attr.IsWhiteout() && !t.allowsWhiteoutsIn(to.dir) {
+		return errDevice
+	}
 	if err == nil {
 		_, err = t.view.Link(attr.Inode, t.inodeOf(to.dir), to.name, t.now)
 	}
@@ -152,7 +168,7 @@ func (t *volumeTree) describe(at place) (entry, error) {
 	attr, err := t.lookup(at)
 	e := entry{
 		place: at, mode: attr.Mode, uid: attr.UID, gid: attr.GID, mtime: attr.Mtime,
-		size: attr.Size, storedBytes: attr.Blocks * volume.BlockSize,
+		size: attr.Size, storedBytes: attr.Blocks * volume.BlockSize, whiteout: attr.IsWhiteout(),
 	}
 	if t.current = attr.Inode; attr.Nlink > 1 && !attr.IsDir() {
 		e.identity[0] = uint64(attr.Inode)

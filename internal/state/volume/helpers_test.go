@@ -196,6 +196,7 @@ type operation struct {
 	offset, length int64
 	data           []byte
 	flags          uint32
+	leavesWhiteout bool
 }
 
 func (op operation) String() string {
@@ -276,6 +277,9 @@ func (op operation) onView(w *View, root Inode, now int64) error {
 		if err != nil {
 			return err
 		}
+		if op.leavesWhiteout {
+			return w.RenameLeaving(NewFile{Mode: WhiteoutMode}, dir, name, otherDir, path.Base(op.other), op.flags, now)
+		}
 		return w.Rename(dir, name, otherDir, path.Base(op.other), op.flags, now)
 	}
 	attr, err := w.Lookup(dir, name)
@@ -307,7 +311,9 @@ func (op operation) onInode(w *View, root, ino Inode, now int64) (err error) {
 // scribble makes random calls, and returns the first error that is not a refusal.
 func scribble(rng *rand.Rand, w *View, count int) error {
 	for range count {
-		err := randomOperation(rng).onView(w, pick(rng, RootInode, RootInode, RootInode, SystemInode), rng.Int64())
+		op := randomOperation(rng)
+		op.leavesWhiteout = op.flags != RenameExchange && op.offset%BlockSize == 1
+		err := op.onView(w, pick(rng, RootInode, RootInode, RootInode, SystemInode), rng.Int64())
 		if _, refused := err.(syscall.Errno); err != nil && !refused { //nolint:errorlint // A refusal is bare.
 			return err
 		}

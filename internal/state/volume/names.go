@@ -15,7 +15,7 @@ const (
 // NewFile describes a file to be made.
 type NewFile struct {
 	// Mode has the permissions and a type: a regular file (also if there is no
-	// type), directory, symbolic link, named pipe or socket.
+	// type), directory, symbolic link, named pipe, socket or whiteout.
 	Mode     uint32
 	UID, GID uint32
 	Target   string // of a symbolic link
@@ -113,14 +113,45 @@ func (w *View) Create(dir Inode, name string, spec NewFile, now int64) (Attr, er
 	if err := w.checkVacant(dir, name); err != nil {
 		return Attr{}, err
 	}
-	m, err := newMeta(spec, dir, w.draft.file(dir), cmp.Or(spec.Born, now))
+	m, err := newMeta(spec, dir, w.draft.file(dir), now)
 	if err != nil {
 		return Attr{}, err
 	}
 	if err := w.checkMetaQuota(dir, m.cost()+entryCost(name, dir)); err != nil {
 		return Attr{}, err
 	}
-	m.btime = spec.Born
+	ino := w.add(dir, m)
+	w.bind(dir, name, ino, now)
+	return w.draft.file(ino).attr(ino), nil
+}
+
+// CreateUnnamed makes a regular file that has no name, as O_TMPFILE does. The caller gets one [View.Hold] of it,
+// and may name it with [View.LinkUnnamed].
+func (w *View) CreateUnnamed(dir Inode, spec NewFile, now int64) (Attr, error) {
+	w.lock()
+	defer w.unlock()
+	parent, err := w.directory(dir)
+	if err != nil {
+		return Attr{}, err
+	}
+	m, err := newMeta(spec, dir, parent, now)
+	if err != nil {
+		return Attr{}, err
+	}
+	if !m.is(syscall.S_IFREG) {
+		return Attr{}, syscall.EINVAL
+	}
+	if err := w.checkMetaQuota(dir, m.cost()); err != nil {
+		return Attr{}, err
+	}
+	m.nlink = 0
+	ino := w.add(dir, m)
+	w.hold(ino)
+	return w.draft.file(ino).attr(ino), nil
+}
+
+// add gives a new file its number, in the tree that holds dir.
+func (w *View) add(dir Inode, m meta) Inode {
 	serial := &w.privateSerial
 	if w.isWriter {
 		serial = &w.draft.lastSerial
@@ -128,12 +159,13 @@ func (w *View) Create(dir Inode, name string, spec NewFile, now int64) (Attr, er
 	*serial++
 	ino := Inode(2*(*serial+1)) + Inode(dir.tree())
 	w.draft.setMeta(ino, m)
-	w.bind(dir, name, ino, now)
-	return w.draft.file(ino).attr(ino), nil
+	return ino
 }
 
 func newMeta(spec NewFile, dir Inode, parent *file, now int64) (meta, error) {
+	now = cmp.Or(spec.Born, now)
 	m := meta{mode: spec.Mode, uid: spec.UID, gid: spec.GID, nlink: 1, atime: now, mtime: now, ctime: now}
+	m.btime = spec.Born
 	if m.is(0) {
 		m.mode |= syscall.S_IFREG
 	}
@@ -202,6 +234,15 @@ func (w *View) unlinked(ino Inode, now int64) {
 
 // Link gives a file another name.
 func (w *View) Link(ino, dir Inode, name string, now int64) (Attr, error) {
+	return w.link(ino, dir, name, 1, now)
+}
+
+// LinkUnnamed is [View.Link] for a file from [View.CreateUnnamed], which need not have a name yet.
+func (w *View) LinkUnnamed(ino, dir Inode, name string, now int64) (Attr, error) {
+	return w.link(ino, dir, name, 0, now)
+}
+
+func (w *View) link(ino, dir Inode, name string, minLinks uint32, now int64) (Attr, error) {
 	w.lock()
 	defer w.unlock()
 	f, err := w.existing(ino)
@@ -215,7 +256,7 @@ func (w *View) Link(ino, dir Inode, name string, now int64) (Attr, error) {
 		return Attr{}, syscall.EXDEV
 	case f.isDir():
 		return Attr{}, syscall.EPERM
-	case f.nlink == 0:
+	case f.nlink < minLinks:
 		return Attr{}, syscall.ENOENT
 	case f.nlink >= maxLinks:
 		return Attr{}, syscall.EMLINK
@@ -272,6 +313,37 @@ func checkRemovable(f *file, wantDir bool) error {
 func (w *View) Rename(fromDir Inode, from string, toDir Inode, to string, flags uint32, now int64) error {
 	w.lock()
 	defer w.unlock()
+	return w.rename(fromDir, from, toDir, to, flags, now)
+}
+
+// RenameLeaving is [View.Rename] with RENAME_WHITEOUT: in the same step, the old name goes to a new whiteout.
+func (w *View) RenameLeaving(
+	whiteout NewFile, fromDir Inode, from string, toDir Inode, to string, flags uint32, now int64,
+) error {
+	w.lock()
+	defer w.unlock()
+	parent, err := w.directory(fromDir)
+	if err != nil {
+		return err
+	}
+	m, err := newMeta(whiteout, fromDir, parent, now)
+	if err != nil || !m.is(WhiteoutMode) || flags&RenameExchange != 0 {
+		return syscall.EINVAL
+	}
+	if err := w.checkMetaQuota(fromDir, m.cost()+entryCost(to, fromDir)); err != nil {
+		return err
+	}
+	if err := w.rename(fromDir, from, toDir, to, flags, now); err != nil {
+		return err
+	}
+	// A rename between two names of one file does nothing.
+	if w.draft.file(fromDir).entries.get(from) == 0 {
+		w.bind(fromDir, from, w.add(fromDir, m), now)
+	}
+	return nil
+}
+
+func (w *View) rename(fromDir Inode, from string, toDir Inode, to string, flags uint32, now int64) error {
 	source, _, err := w.existingChild(fromDir, from)
 	if err != nil {
 		return err
@@ -318,6 +390,13 @@ func (w *View) checkRename(fromDir, source, toDir, target Inode, flags uint32) e
 		return syscall.ENOTEMPTY
 	}
 	return checkRemovable(w.draft.file(target), w.draft.file(source).isDir())
+}
+
+// IsWithin reports whether a directory is ancestor or lies below it.
+func (w *View) IsWithin(dir, ancestor Inode) bool {
+	w.mu.RLock()
+	defer w.mu.RUnlock()
+	return w.draft.file(dir).isDir() && w.isWithin(dir, ancestor)
 }
 
 // isWithin reports whether dir is ancestor or lies below it.

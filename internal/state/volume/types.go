@@ -89,6 +89,14 @@ func (a Attr) IsRegular() bool { return a.Mode&syscall.S_IFMT == syscall.S_IFREG
 // IsSymlink reports whether the file is a symbolic link.
 func (a Attr) IsSymlink() bool { return a.Mode&syscall.S_IFMT == syscall.S_IFLNK }
 
+// WhiteoutMode is the type of a whiteout: the character device 0:0, by which an overlay's upper directory hides
+// a file of the image. Releases before 0.5.0 refuse a state that has one, so callers make none until the cluster's
+// version allows layers.
+const WhiteoutMode = syscall.S_IFCHR
+
+// IsWhiteout reports whether the file is a whiteout.
+func (a Attr) IsWhiteout() bool { return a.Mode&syscall.S_IFMT == WhiteoutMode }
+
 // Entry is one name in a directory.
 type Entry struct {
 	Name  string
@@ -101,11 +109,11 @@ type Range struct{ First, Count int64 }
 
 const permissionBits = 0o7777
 
-// validMode reports whether a file may have the mode. Devices are left out,
-// because they name things that differ between machines.
+// validMode reports whether a file may have the mode. Devices are left out, because they name things
+// that differ between machines. A character device here is always a whiteout, which names nothing.
 func validMode(mode uint32) bool {
 	switch mode &^ permissionBits {
-	case syscall.S_IFREG, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO, syscall.S_IFSOCK:
+	case syscall.S_IFREG, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO, syscall.S_IFSOCK, WhiteoutMode:
 		return true
 	}
 	return false

@@ -36,7 +36,7 @@ func TestMisuseIsRefused(t *testing.T) {
 	expectError(t, "committing the future", v.Commit(2, nil), ErrVersion)
 	expectError(t, "committing the past", v.Commit(0, nil), ErrVersion)
 	expectError(t, "viewing the future", errorOf(v.ViewAt(2)), ErrVersion)
-	expectError(t, "a device", errorOf(head.Create(RootInode, "tty", NewFile{Mode: syscall.S_IFCHR}, 1)), syscall.EPERM)
+	expectError(t, "a device", errorOf(head.Create(RootInode, "sda", NewFile{Mode: syscall.S_IFBLK}, 1)), syscall.EPERM)
 	expectError(t, "a slash", errorOf(head.Create(RootInode, "a/b", NewFile{}, 1)), syscall.EINVAL)
 	expectError(t, "a long name", errorOf(head.Lookup(RootInode, string(filled('x', 1)))), syscall.ENAMETOOLONG)
 	expectError(t, "a huge file", errorOf(head.WriteAt(ino, []byte{1}, MaxFileBytes, 1)), syscall.EFBIG)

@@ -31,7 +31,7 @@ var opNames = [...]string{
 	opUnlink: "unlink", 11: "rmdir", opRename: "rename", 13: "link", OpOpen: "open", opRead: "read", OpWrite: "write",
 	17: "statfs", 18: "release", 25: "flush", 27: "opendir", OpReadDir: "readdir", 29: "releasedir", OpSetLk: "setlk",
 	OpSetLkw: "setlkw", opCreate: "create", 42: "batch_forget", OpFallocate: "fallocate", OpReadDirPlus: "readdirplus", 45: "rename2",
-	21: "setxattr", 22: "getxattr", OpListXattr: "listxattr", 24: "removexattr", OpStatx: "statx",
+	21: "setxattr", 22: "getxattr", OpListXattr: "listxattr", 24: "removexattr", 51: "tmpfile", OpStatx: "statx",
 }
 
 type opCounts [len(opNames)]atomic.Uint64
