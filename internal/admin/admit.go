@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // namesPerService bounds the names that a tenant can hold by having used them.
@@ -49,21 +48,7 @@ func (s *Server) admitGiven(ctx context.Context, request Deployment, lookUp look
 	if err != nil {
 		return declared, "", err
 	}
-	if declared.CallsAtStart && !s.Peers.Gate().Allows(version.CallsAtStart) {
-		return declared, "", errorf(Conflict, "the previous release cannot read `calls_at_start`; "+
-			"deploy this spec after `driftwell upgrade finish`, or without that key and with --force")
-	}
-	if declared.NestedState && !s.Peers.Gate().Allows(version.NestedState) {
-		return declared, "", errorf(Conflict, "the previous release cannot read `nested_state`; "+
-			"deploy this spec after `driftwell upgrade finish`")
-	}
-	if declared.MakesDirectories() && !s.Peers.Gate().Allows(version.MadeDirectories) {
-		return declared, "", errorf(Conflict, "the previous release cannot read `directories`; "+
-			"deploy this spec after `driftwell upgrade finish`, or have the image make them")
-	}
-	if s.Peers.Gate().Allows(version.NamesAtEth0) {
-		declared = declared.WithNamesAtEth0()
-	}
+	declared = declared.WithNamesAtEth0()
 	if request.ImageDigest != "" && !digestPattern.MatchString(request.ImageDigest) { // a plan needs none
 		return declared, "", errorf(Invalid, "the image's digest must be sha256: and 64 hexadecimal digits")
 	}

@@ -1,45 +1,27 @@
 package admin_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/operator"
-	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
-func TestDirectoriesAndNamesAtEth0WaitForTheUpgrade(t *testing.T) {
+func TestADeployGivesContainersTheirNamesAtEth0(t *testing.T) {
 	t.Parallel()
 	const sidecars = shop + "sidecars: {api: {image: x, port: 9000}, db: {image: x, port: 5432}}\n"
-	f := fixtureOf(t, admintest.NewAt(t, version.Oldest, "a", "b", "c"))
-	deploy := func(text string, namedAtEth0 ...string) {
-		t.Helper()
+	f := fixtureOf(t, admintest.New(t, "a", "b", "c"))
+	for _, text := range []string{sidecars, sidecars + "directories: [/cache]"} {
 		_, err := f.deploy(t.Context(), text, "", nil)
 		check(t, err)
 		stored := f.Host.State().History.Current().Spec
 		for _, c := range stored.Containers() {
-			if got := stored.IsNamedAtEth0(c); got != slices.Contains(namedAtEth0, c.Name) {
+			if got := stored.IsNamedAtEth0(c); got != (c.Name != "db") {
 				t.Errorf("for the container %q got %v", c.Name, got)
 			}
-		}
-	}
-	_, err := f.deploy(t.Context(), sidecars+"directories: [/cache]", "", nil)
-	wantError(t, err, admin.Conflict, "`directories`")
-	deploy(sidecars)
-	for name := range f.Nodes {
-		f.Network.Mesh(name).Gate().Raise(version.Newest)
-	}
-	deploy(sidecars, "", "api")
-	deploy(sidecars+"directories: [/cache]", "", "api")
-
-	for to, want := range map[id.Release]bool{1: false, 2: true} {
-		_, err = f.client.RollBack(t.Context(), "shop", admin.Rollback{To: to}, func(operator.Progress) {})
-		if check(t, err); f.Host.State().History.Current().Spec.NamesAtEth0 != want {
-			t.Errorf("after a rollback, the names do not lead where they did in release %d", to)
 		}
 	}
 }
@@ -52,6 +34,7 @@ func TestAnOlderReleasesNamesLeaveTheLoopbackAtTheUpgrade(t *testing.T) {
 	f := fixtureOf(t, admintest.NewAt(t, version.Oldest, "a", "b", "c"))
 	_, err := f.deploy(t.Context(), shop+"sidecars: {proxy: {image: x, port: 9000}}", "", nil)
 	check(t, err)
+	f.Host.Edit(func(s *admintest.State) { s.History[0].Spec.NamesAtEth0 = false }) // as 0.3.0 stored it
 	for name := range f.Nodes {
 		f.Network.Mesh(name).Gate().Raise(version.Newest)
 	}

@@ -56,8 +56,6 @@ type Moment struct {
 	MayBeOutdated bool `json:"may_be_outdated,omitempty"`
 	// Unproven says why a moment that was chosen by force may lack writes.
 	Unproven string `json:"unproven,omitempty"`
-	// PassedOver counts the later cuts that a node of the previous release has left out, since a write ran at each.
-	PassedOver uint64 `json:"passed_over,omitempty"`
 	// Undated is as in [archive.Plan].
 	Undated uint64 `json:"undated,omitempty"`
 	// Bytes is how much of the archive must be read.

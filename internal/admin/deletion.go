@@ -70,7 +70,7 @@ func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force
 		return done, fmt.Errorf("%w; try again, or use --force if they are off", err)
 	}
 	request := retire.Request{Service: service, Archived: archives{s}.fateOf(ctx, service).Store != "", Force: force}
-	request.Directory = instancesAPI{s}.closer()
+	request.Directory = s.Instances
 	stopped, err := retire.Stop(ctx, groups{s}, request)
 	if err != nil {
 		return done, errorf(Unavailable, "%v", err)
@@ -78,12 +78,10 @@ func (s *Server) deleteReady(ctx context.Context, service catalog.Service, force
 	if stopped.Unarchived != nil {
 		done.Unarchived = stopped.Unarchived.Error()
 	}
-	return done, s.eraseStopped(context.WithoutCancel(ctx), service, stopped.Reported, force)
+	return done, s.eraseStopped(context.WithoutCancel(ctx), service, stopped.Reported)
 }
 
-func (s *Server) eraseStopped(
-	ctx context.Context, service catalog.Service, reported *catalog.Retired, force bool,
-) error {
+func (s *Server) eraseStopped(ctx context.Context, service catalog.Service, reported *catalog.Retired) error {
 	name := service.ID.Name
 	tombstone, err := s.Catalog.DeleteDespite(ctx, service.ID, reported)
 	if errors.Is(err, catalog.ErrConflict) {
@@ -91,14 +89,7 @@ func (s *Server) eraseStopped(
 	} else if err != nil {
 		return fmt.Errorf("%s has stopped, but its name is not free yet, so delete it again: %w", name, err)
 	}
-	aware := s.announceDeletion(ctx, tombstone)
-	s.purges.finishDeletion(ctx, service, aware)
-	if instancesStopped := (instancesAPI{s}).closer() != nil; instancesStopped || force {
-		return nil
-	}
-	if err := (instancesAPI{s}).checkNoQuorumAmong(ctx, s.nodesOtherThan(aware), service); err != nil {
-		return fmt.Errorf("%s is deleted, but %w", name, err)
-	}
+	s.purges.finishDeletion(ctx, service, s.announceDeletion(ctx, tombstone))
 	return nil
 }
 

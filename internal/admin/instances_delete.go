@@ -5,19 +5,8 @@ import (
 	"slices"
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/control/retire"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/version"
 )
-
-// closer returns nil while a directory's leader may be of the previous release. Instances without an archive then
-// confirm no deletion of their service, and stop only as their nodes hear of it.
-func (a instancesAPI) closer() retire.Directory {
-	if !a.Peers.Gate().Allows(version.ClosedDirectories) {
-		return nil
-	}
-	return a.Instances
-}
 
 // checkNoQuorumAmong returns an error if some nodes could go on running an instance of a service by themselves.
 // One that has kept an earlier release may be at sites which the service has given up.

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/driftwell/driftwell/internal/control/catalog"
-	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -50,24 +48,9 @@ func (c *Client) askFitness(ctx context.Context, address string) (Fitness, error
 	return fitness, err
 }
 
-// fitsOlderNode marks the context of a request that needs no upgraded node.
+// fitsOlderNode marks the context of a first deploy that has been planned. An older node may found that service, since
+// the plan has refused whatever such a node would drop.
 type fitsOlderNode struct{}
-
-// fitFor lets an older node found a service that an upgraded one has admitted, if it would drop nothing of it.
-// The spec then spells out the default that has changed.
-func fitFor(ctx context.Context, founder catalog.Node, request Deployment) (context.Context, Deployment) {
-	declared, err := request.parseSpec()
-	isPlain := err == nil && !request.Import && !declared.HasInstances() && !declared.WantsEarlyStart()
-	if founder.Protocol != version.Oldest || !isPlain || slices.ContainsFunc(declared.Containers(), hasSeeds) {
-		return ctx, request
-	}
-	if declared.ProxyAddress == "" {
-		request.Spec = spec.WithKeys(request.Spec, map[string]any{"proxy_address": string(spec.ProxyReserved)})
-	}
-	return context.WithValue(ctx, fitsOlderNode{}, true), request
-}
-
-func hasSeeds(container spec.Sidecar) bool { return len(container.Seeds) > 0 }
 
 // checkProgram returns an error if a node's program is too old for a request, which must then not be sent.
 func (c *Client) checkProgram(ctx context.Context, address, method, target string) error {

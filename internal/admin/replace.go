@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/archive"
+	"github.com/driftwell/driftwell/internal/archive/restore"
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/founding"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // replace has the service go on from the volume.
@@ -27,18 +27,10 @@ func (x *restoration) replace(ctx context.Context) (Deployed, error) {
 	if err == nil {
 		err = settle(ctx, errTooFewUp, func() error { return x.checkDisks(ctx) })
 	}
-	stopsFirst := !x.Peers.Gate().Allows(version.Successors)
-	if err == nil && stopsFirst {
-		err = x.checkArchived(ctx)
-	}
 	if err != nil {
 		return Deployed{}, fmt.Errorf("nothing was changed: %w", err)
 	}
-	replace := x.succeed
-	if stopsFirst {
-		replace = x.stopAndReplace
-	}
-	record, history, err := replace(ctx)
+	record, history, err := x.succeed(ctx)
 	if record.ID.Incarnation == 0 {
 		return Deployed{}, err
 	}
@@ -109,6 +101,15 @@ func (x *restoration) checkStoppable(ctx context.Context) error {
 			"bring its members back, or use --force if they are gone for good", m.Name, err)
 	}
 	return x.checkArchived(ctx)
+}
+
+// isStranded reports whether a service is what an interrupted restore has left: a group that has taken no write and
+// never will, after one whose every write is in the archive. It then has nothing to confirm, and no keys to give.
+func (a archives) isStranded(ctx context.Context, m *restore.Moment) bool {
+	if m.Silence == nil || m.Plan == nil {
+		return false
+	}
+	return status.IsStranded(ctx, a.Peers, m.Record, catalog.Names(a.Catalog.Nodes())) && m.HasPredecessorsEnd(ctx)
 }
 
 // checkArchived lets the archive catch up while the service still runs. Once it has stopped, that gets only seconds.

@@ -9,7 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // Safeguards are those of a name's service, or of its last if that is deleted.
@@ -58,8 +57,7 @@ func (s *Server) checkSafeguards(ctx context.Context, request Deployment, declar
 		return errorf(Conflict, "nothing was changed: %s last had %s, and this spec does not; "+
 			"give the command again, with the latest driftwell", declared.Name, lacks)
 	}
-	// Until the upgrade is finished, a client of the previous release may delete and restore as it always has.
-	if record.HasLostSafeguards() && callerOf(ctx).is(record.Tenant) && s.Peers.Gate().Allows(version.LastInTombstone) {
+	if record.HasLostSafeguards() && callerOf(ctx).is(record.Tenant) {
 		return errorf(Conflict, "nothing was changed: %s was deleted with no record of its `private` or `sites`; "+
 			"give the command again, with the latest driftwell", declared.Name)
 	}

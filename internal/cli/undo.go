@@ -58,7 +58,6 @@ func caveatsOf(m admin.Moment) (caveats []string) {
 	add(m.Unproven != "", "Warning: "+m.Unproven+".")
 	add(m.Unproven == "" && m.MayBeShort,
 		"It is the last that its cluster stored. Any writes that were acknowledged after it may be missing.")
-	add(m.PassedOver > 0, fmt.Sprint(m.PassedOver, " later versions are passed over, since a write was running at each."))
 	add(m.Undated > 0,
 		fmt.Sprintf("The next %d versions have no time in the archive, and may be from before then too.", m.Undated))
 	add(m.MayBeOutdated, "Warning: "+restore.Outdated+".")

@@ -104,7 +104,7 @@ func (b *Body) takeAhead(to id.Node) *aheadStream {
 // serveAhead succeeds without a reply if it has no room for the body.
 func (e *endpoint) serveAhead(ctx context.Context, node id.Node, stream io.ReadWriter) error {
 	from := sender{node: node}
-	moving, stopReports := reportProgress(ctx, e.mesh.Gate(), stream)
+	moving, stopReports := reportProgress(ctx, stream)
 	defer stopReports()
 	req, err := readSentAhead(e.spool, progressReader{stream, notify.Progress(moving)}, &from)
 	if errors.Is(err, ErrSpoolFull) || errors.Is(err, ErrTooLarge) {

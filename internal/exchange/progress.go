@@ -10,16 +10,12 @@ import (
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const progressInterval = time.Second
 
 // reportProgress returns a context whose [notify.Progress] is passed on to the sender, until stop has returned.
-func reportProgress(ctx context.Context, gate *version.Gate, sender io.Writer) (_ context.Context, stop func()) {
-	if !gate.Allows(version.ProgressReports) {
-		return ctx, func() {}
-	}
+func reportProgress(ctx context.Context, sender io.Writer) (_ context.Context, stop func()) {
 	reporting, cancel := context.WithCancel(ctx)
 	moved, stopped := make(chan struct{}, 1), make(chan struct{})
 	go func() {

@@ -104,7 +104,7 @@ func (e *endpoint) serveCall(ctx context.Context, from sender, data []byte, reca
 
 func (e *endpoint) serveUpload(ctx context.Context, node id.Node, stream io.ReadWriter) error {
 	from := sender{node: node}
-	moving, stopReports := reportProgress(ctx, e.mesh.Gate(), stream)
+	moving, stopReports := reportProgress(ctx, stream)
 	defer stopReports()
 	req, err := readUpload(e.spool, progressReader{stream, notify.Progress(moving)}, &from)
 	var answer *Answer

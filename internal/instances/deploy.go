@@ -23,7 +23,7 @@ const methodDeploy = "instances.deploy"
 type deployment struct {
 	Instance catalog.Service
 	Request  release.Request
-	// TakesWarnings is unset by a node of version 0.3.0.
+	// TakesWarnings is always set, since a node of 0.4.0 returns none otherwise.
 	TakesWarnings bool
 }
 
@@ -74,8 +74,6 @@ func (s *Service) deployFromHere(ctx context.Context, _ id.Node, d deployment) (
 	_, failed := errors.AsType[*operator.AppError](err)
 	if _, refused := errors.AsType[release.Refusal](err); failed || refused {
 		return err.Error(), nil
-	} else if d.TakesWarnings {
-		return outcome.Warnings, err
 	}
-	return "", err
+	return outcome.Warnings, err
 }

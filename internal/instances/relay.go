@@ -13,7 +13,7 @@ import (
 	"github.com/driftwell/driftwell/internal/peer"
 )
 
-// methodRelay gives a node a [relayed] call, and returns its reply. A node of the previous release refuses it.
+// methodRelay gives a node a [relayed] call, and returns its reply.
 const methodRelay = "instances.relay"
 
 type relayed struct {

@@ -16,7 +16,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/directory"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -80,7 +79,7 @@ func (s *Service) Run(ctx context.Context) {
 			compareAt = time.Time{}
 		default:
 		}
-		if now := directory.DisksOf(s.Catalog); s.Peers.Gate().Allows(version.DirectoryDisks) && !maps.Equal(now, disks) {
+		if now := directory.DisksOf(s.Catalog); !maps.Equal(now, disks) {
 			disks, compareAt = now, time.Time{} // A directory that is asked stores the new list.
 		}
 		if time.Now().After(compareAt) && s.compare(ctx) {

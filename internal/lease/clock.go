@@ -11,7 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
-// methodClock takes nothing, and returns a [Reading]. The previous release does not handle it, and so is passed over.
+// methodClock takes nothing, and returns a [Reading].
 const methodClock = "lease.clock"
 
 // A Clock is that of one process. The zero value is none.

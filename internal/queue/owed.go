@@ -5,7 +5,6 @@ package queue
 
 import (
 	"github.com/driftwell/driftwell/internal/consensus/wal"
-	"github.com/driftwell/driftwell/internal/version"
 	"github.com/driftwell/driftwell/internal/wire"
 )
 
@@ -70,10 +69,8 @@ func (c *clearings) read() map[clearing]*owedClearing {
 // The remaining methods need c.mu.
 
 func (c *clearings) store(request ID, owed *owedClearing) {
-	if c.cfg.Gate.Allows(version.OwedClearings) {
-		owed.index = c.log.Last() + 1
-		_ = c.log.Append([]wal.Entry{{Index: owed.index, Data: encode(&storedClearing{*owed, request, c.cfg.Boot})}})
-	}
+	owed.index = c.log.Last() + 1
+	_ = c.log.Append([]wal.Entry{{Index: owed.index, Data: encode(&storedClearing{*owed, request, c.cfg.Boot})}})
 }
 
 // settle ends the duty to repeat a clearing, if there is one.

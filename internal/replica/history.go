@@ -9,10 +9,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/member"
 )
 
-func releaseHistory(l *member.Lead, ctx context.Context) (operator.HistoryReply, error) {
-	return confirmHistory(ctx, l, l.Store.Releases().History)
-}
-
 func (h *Host) historyPage(ctx context.Context, r operator.HistoryRequest) (operator.HistoryPage, error) {
 	return asLeader(h, r.Service, func(l *member.Lead) (operator.HistoryPage, error) {
 		releases := l.Store.Releases()

@@ -9,10 +9,8 @@ import (
 
 	"github.com/driftwell/driftwell/internal/archive"
 	"github.com/driftwell/driftwell/internal/archive/archiver"
-	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/operator"
 	"github.com/driftwell/driftwell/internal/id"
-	"github.com/driftwell/driftwell/internal/replica/founding"
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/member"
@@ -70,34 +68,6 @@ func sendKeys(_ context.Context, l *member.Lead, w io.Writer) error {
 	view := l.Store.Volume.View()
 	defer view.Close()
 	return ledger.WriteKeys(view, w)
-}
-
-// Replace has a service go on from a finished volume, as a new incarnation that this node founds. The old one's copies
-// stay where they are until the new one has all its voters, and are then set aside. It calls replaced with the new
-// record, and returns when the app is healthy and the group has full redundancy, or serves with sites down.
-func (h *Host) Replace(
-	ctx context.Context, old id.Service, with *founding.Staged,
-	replaced func(catalog.Service), progress func(operator.Progress),
-) error {
-	var record catalog.Service
-	m, err := h.found(old.Name, func() (_ *member.Member, err error) {
-		// If the change to the catalog were cut short, its outcome would be unknown.
-		if record, err = h.Catalog.Reincarnate(context.WithoutCancel(ctx), old, h.Self); err != nil {
-			return nil, err
-		}
-		m := member.New(h.Node, record)
-		return m, m.Adopt(with)
-	})
-	if err != nil {
-		return err
-	}
-	defer m.Engage()()
-	replaced(record)
-	progress(operator.Progress{Phase: "starting the app", Node: h.Self})
-	if err := m.AwaitHealthy(ctx); err != nil {
-		return err
-	}
-	return h.awaitRedundant(ctx, m, true, progress)
 }
 
 // sitesUp counts those at which a member's service may be, and a node answers.

@@ -28,6 +28,11 @@ var oldPrograms = flag.String("old-programs", os.Getenv(oldProgramsVariable),
 
 func previousProgram() string { return strings.Fields(*oldPrograms)[0] }
 
+// programAt returns the program of one of the earlier releases.
+func programAt(commit string) string {
+	return filepath.Join(filepath.Dir(previousProgram()), "driftwell-"+commit)
+}
+
 func newProgram() string { return testkit.Must(rig.Binary()) }
 
 // mixedCluster begins with an old program at every node. Commands run whichever program is installed.

@@ -106,8 +106,9 @@ func TestQueuedWritesAfterADeletionInMidUpgradeAreKeptWhicheverProgramHearsOfIt(
 	expectQuarantined()
 }
 
-func TestADeletionInMidUpgradeLetsNoBackupComeBackPublicUnasked(t *testing.T) {
-	c := mixedUp(t)
+// The tombstones of 0.3.0 do not say whether the service was private.
+func TestADeletionBeforeAnUpgradeLetsNoBackupComeBackPublicUnasked(t *testing.T) {
+	c := upOn(t, programAt("60fc4d91"), 4*time.Millisecond, "london", "paris", "rome")
 	s, file := c.Deploy(opsSpec(nil), "--primary", "london"), filepath.Join(t.TempDir(), "backup")
 	c.Run("backup", s.Name, file)
 	c.Run(deployArgs(c.Cluster, opsSpec(rig.Spec{"private": true}))...)
@@ -115,7 +116,7 @@ func TestADeletionInMidUpgradeLetsNoBackupComeBackPublicUnasked(t *testing.T) {
 	c.stopAllAndUpgrade()
 	expectFailure(c.Cluster, []string{"restore", file}, "`private`", "--yes")
 	c.finishUpgrade()
-	c.install(previousProgram())
+	c.install(programAt("60fc4d91"))
 	expectFailure(c.Cluster, []string{"restore", file}, "no record of its `private`")
 	c.install(newProgram())
 	c.Run("restore", file, "--yes")

@@ -158,8 +158,7 @@ func TestTokensOutliveARestoreOfABackupFromBeforeAnUpgrade(t *testing.T) {
 // The operator upgrades one node, and is told to stop all. Until then the others go on.
 func TestANodeThatIsTooOldForAnUpgradeNodeByNodeIsRefused(t *testing.T) {
 	t.Parallel()
-	programs := strings.Fields(*oldPrograms)
-	for _, program := range []string{programs[1], programs[len(programs)-1]} {
+	for _, program := range []string{programAt("5eba9b2"), programAt("eb61d048"), programAt("60fc4d91")} {
 		t.Run(filepath.Base(program), func(t *testing.T) {
 			c := upOn(t, program, 4*time.Millisecond, "london", "paris", "rome")
 			s := c.Deploy(kioskSpec("kiosk"), "--primary", "paris")

@@ -4,6 +4,7 @@ package inprocess
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -14,8 +15,8 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/disk/crashdisk"
 	"github.com/driftwell/driftwell/internal/replica/founding"
+	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 func (k *keyed) awaitProven() {
@@ -180,25 +181,18 @@ func TestAKeyIsFreeIfItsUnfinishedFoundingHasLostItsQuorum(t *testing.T) {
 	})
 }
 
+// Up to 0.3.0, a directory stored no list of the nodes' disks.
 func TestADirectoryFromBeforeTheUpgradeProvesNothingOnceItIsRestored(t *testing.T) {
-	onKeys(t, 3, func(_ *testing.T, k *keyed) {
+	onKeys(t, 3, func(t *testing.T, k *keyed) {
 		a := k.machines[0]
-		k.registry.update(func(record *catalog.Service) bool { record.State = catalog.Deleted; return true })
-		restartAt := func(v version.Cluster) {
-			for _, m := range k.machines {
-				m.version = v
-			}
-			k.blackOut()
-			time.Sleep(5 * time.Second)
-		}
-		restartAt(3)
-		k.deployAnew("")
-		saved := k.saveDirectory(a)
-		k.restoreDirectory(a, saved)
 		k.mustWrite(a, "ada")
-		restartAt(4)
+		saved := k.saveDirectory(a)
 		k.mustWrite(a, "bob")
-		k.restoreDirectory(a, saved)
+		k.restoreDirectory(a, saved, func(head *volume.View) {
+			record, _ := k.registry.Service(serviceName)
+			folder := testkit.Must(head.Lookup(volume.SystemInode, fmt.Sprint("instances-", record.DeployedAs)))
+			testkit.Check(t, head.Unlink(folder.Inode, "disks", 0))
+		})
 		k.mustWrite(a, "bob")
 		k.blackOut()
 		k.awaitOpen()

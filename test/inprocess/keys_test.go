@@ -23,6 +23,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
 	"github.com/driftwell/driftwell/internal/replica/founding"
+	"github.com/driftwell/driftwell/internal/state/volume"
 	"github.com/driftwell/driftwell/internal/testkit"
 )
 
@@ -220,7 +221,7 @@ func (k *keyed) saveDirectory(at *machine) (saved []byte) {
 }
 
 // restoreDirectory does what `driftwell restore --force` does to the service's own group.
-func (k *keyed) restoreDirectory(at *machine, saved []byte) {
+func (k *keyed) restoreDirectory(at *machine, saved []byte, edits ...func(head *volume.View)) {
 	k.t.Helper()
 	ctx := k.t.Context()
 	old, _ := k.registry.Service(serviceName)
@@ -231,10 +232,14 @@ func (k *keyed) restoreDirectory(at *machine, saved []byte) {
 	apply := func(r io.Reader) error { return archive.ApplyLeap(r, staged.Volume) }
 	testkit.Check(k.t, archive.Decompress(bytes.NewReader(saved), apply))
 	staged.Head = testkit.Must(staged.Volume.Head())
-	testkit.Check(k.t, staged.Finish(history))
-	k.insist("stopping the directory", func() error { _, err := at.operator.Retire(ctx, old.ID); return err })
+	for _, edit := range edits {
+		edit(staged.Head)
+	}
 	k.note(at.Name, "RESTORE", "the directory goes back")
-	testkit.Check(k.t, at.host.Replace(ctx, old.ID, staged, func(catalog.Service) {}, func(operator.Progress) {}))
+	_, err := at.host.Succeed(ctx, founding.Succession{
+		Old: old.ID, Staged: staged, History: history, Force: true, Confirm: func(context.Context) error { return nil },
+	}, func(operator.Progress) {})
+	testkit.Check(k.t, err)
 }
 
 // judge fails the test if the clients' record breaks a promise.

@@ -36,9 +36,6 @@ type Restorer struct {
 	Directory func(head *volume.View, present catalog.Service, at time.Time) (founding.Listing, error)
 	// Succeed has a service go on from a staged volume.
 	Succeed func(context.Context, founding.Succession, func(operator.Progress)) (catalog.Service, error)
-	// Replace stands in for that in mid-upgrade, for a stopped service. It calls replaced once the catalog says so.
-	Replace func(ctx context.Context, old id.Service, with *founding.Staged,
-		replaced func(catalog.Service), progress func(operator.Progress)) error
 }
 
 // Origin is a name whose history is wanted.

@@ -8,7 +8,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 func TestASuccessorEitherTakesOverOrIsDropped(t *testing.T) {
@@ -45,36 +44,26 @@ func TestASuccessorEitherTakesOverOrIsDropped(t *testing.T) {
 	}
 }
 
-// heldBack is a node's version that a new etcd does not raise.
-type heldBack struct{ *version.Gate }
-
-func (heldBack) Learn(version.Cluster) error { return nil }
-
-func TestWhatARestoreNeedsIsRecordedOnceTheClusterIsUpgraded(t *testing.T) {
+func TestWhatARestoreNeedsIsRecorded(t *testing.T) {
 	t.Parallel()
-	gate, config := version.NewGate(version.Oldest), controltest.NewCluster(t, 1).Config(node("a"))
-	config.Self.Protocol, config.Version = version.Newest, heldBack{gate}
-	c, _ := follow(t, config)
+	c, _ := follow(t, controltest.NewCluster(t, 1).Config(node("a")))
 	last := catalog.Last{Version: 9, Release: 2, Safeguards: spec.Safeguards{Private: true}}
 	sources := catalog.Sources{Incarnations: []id.Incarnation{7}}.Parting(7, 100)
 	if testkit.Must(c.FetchOnceOpen(t.Context(), "shop")).HasLostSafeguards() {
 		t.Error("a name that was never used has lost its safeguards")
 	}
-	for _, isUpgraded := range []bool{false, true} {
-		service := deploy(t, c, declare("shop")).ID
-		testkit.Check(t, c.RecordSources(t.Context(), service, sources))
-		if record, _ := c.Service("shop"); (record.AsSource().PartedAt[7] == 100) != isUpgraded {
-			t.Errorf("at version %d the sources are %+v", gate.Version(), record.AsSource())
-		}
-		record := testkit.Must(c.DeleteDespite(t.Context(), service, &catalog.Retired{Last: last}))
-		for range 40 {
-			failed := testkit.Must(c.Create(t.Context(), "", declare("shop"), "sha256:0", "a"))
-			record = testkit.Must(c.Withdraw(t.Context(), failed.ID))
-		}
-		if record.Safeguards().Private != isUpgraded || record.HasLostSafeguards() == isUpgraded {
-			t.Errorf("at version %d the tombstone has %+v", gate.Version(), record.LastServed())
-		}
-		gate.Raise(version.Newest)
+	service := deploy(t, c, declare("shop")).ID
+	testkit.Check(t, c.RecordSources(t.Context(), service, sources))
+	if record, _ := c.Service("shop"); record.AsSource().PartedAt[7] != 100 {
+		t.Errorf("the sources are %+v", record.AsSource())
+	}
+	record := testkit.Must(c.DeleteDespite(t.Context(), service, &catalog.Retired{Last: last}))
+	for range 40 {
+		failed := testkit.Must(c.Create(t.Context(), "", declare("shop"), "sha256:0", "a"))
+		record = testkit.Must(c.Withdraw(t.Context(), failed.ID))
+	}
+	if !record.Safeguards().Private || record.HasLostSafeguards() {
+		t.Errorf("the tombstone has %+v", record.LastServed())
 	}
 }
 

@@ -22,10 +22,6 @@ type VersionKeeper interface {
 	Learn(version.Cluster) error
 }
 
-func (c *Catalog) allows(feature version.Feature) bool {
-	return c.config.Version == nil || c.config.Version.Version().Allows(feature)
-}
-
 // exchangeVersion leaves etcd and this node at the higher of their versions. It comes before the node registers.
 func (c *Catalog) exchangeVersion(ctx context.Context, kv clientv3.KV) error {
 	keeper := c.config.Version

@@ -72,12 +72,8 @@ func (cl *Client) Deploy(ctx context.Context, name string, request release.Reque
 		if recordedIn = c.Record.ID; current != 0 {
 			accepted.Refusal = release.Refusal(status.WentBack(name, current, c.Record.Release))
 			return err
-		} else if err == nil {
-			err = cl.checkJudges(ctx, c.Record, primary, request)
 		}
-		if errors.As(err, &accepted.Refusal) {
-			return nil
-		} else if err == nil {
+		if err == nil {
 			accepted, err = peer.CallJSON[ReleaseReply](ctx, cl.Peers, primary, MethodRelease, ReleaseRequest{recordedIn, request, cl.Self, ticket})
 		}
 		return err

@@ -11,7 +11,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/status"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // historyPageBytes ends a page. It leaves room for the release that passes it.
@@ -64,9 +63,6 @@ func joinPages(read func(skip int) (HistoryPage, error)) (HistoryReply, error) {
 }
 
 func (cl *Client) historyAt(ctx context.Context, primary id.Node, service id.Service) (HistoryReply, error) {
-	if !cl.Peers.Gate().Allows(version.HistoryPages) {
-		return peer.CallJSON[HistoryReply](ctx, cl.Peers, primary, MethodHistory, service)
-	}
 	for {
 		reply, err := joinPages(func(skip int) (HistoryPage, error) {
 			return peer.CallJSON[HistoryPage](ctx, cl.Peers, primary, MethodHistoryPage, HistoryRequest{service, skip})

@@ -25,7 +25,7 @@ type Remains struct {
 	// Copy is where its copy stands in the log, or zero if it has no sound one.
 	Copy    group.Position
 	Version id.Version
-	// Release is that copy's, or zero if its node is of version 0.3.0 or cannot tell.
+	// Release is that copy's, or zero if its node cannot tell.
 	Release id.Release `json:",omitempty"`
 	// DeadEnd is where a recovery has found that the logs' next entry does not fit the copy.
 	DeadEnd group.Position

@@ -22,7 +22,6 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/peer"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const (
@@ -252,9 +251,6 @@ func (d *Directory) endCensus(ctx context.Context, opening stretch) error {
 // saveAt puts a promotion on the members' disks. The directory may have abandoned that founding in a history which it
 // has lost, and could go back to that. The instance would have answered by then, and only its members could say so.
 func (d *Directory) saveAt(ctx context.Context, holders []id.Node, ready catalog.Service) error {
-	if !d.allows(version.SavedPromotions) {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, heldTimeout)
 	defer cancel()
 	listed := catalog.Names(d.cfg.Catalog.Nodes())

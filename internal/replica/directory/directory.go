@@ -22,7 +22,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/replica/primary"
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 var (
@@ -107,8 +106,6 @@ func (d *Directory) Run() {
 }
 
 func (d *Directory) current() release.Release { return d.cfg.Store.Releases().Current }
-
-func (d *Directory) allows(f version.Feature) bool { return d.cfg.Sandbox.Peers.Gate().Allows(f) }
 
 func (d *Directory) check() error {
 	if d.cfg.Store.Retired() || !d.parent.Runs(d.cfg.Sandbox.Service) {

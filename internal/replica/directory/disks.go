@@ -11,7 +11,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 const disksName = "disks"
@@ -66,8 +65,8 @@ func (t table) disks() (stored Disks, _ error) {
 // lostSites returns those at which a disk may have been lost since the directory last had every row.
 func (d *Directory) lostSites(t table, h header) ([]id.Site, error) {
 	stored, err := t.disks()
-	// Every directory lacks the list just after an upgrade. A mere restart must not then need an operator.
-	if err != nil || stored == nil && (d.hasOnlyRestarted(h) || !d.allows(version.DirectoryDisks)) {
+	// A directory that 0.3.0 has stored lacks the list. A mere restart must not then need an operator.
+	if err != nil || stored == nil && d.hasOnlyRestarted(h) {
 		return nil, err
 	}
 	return DisksOf(d.cfg.Catalog).lostSince(stored), nil
@@ -92,7 +91,7 @@ func (d *Directory) storeDisks() error {
 	var stored Disks
 	now := DisksOf(d.cfg.Catalog)
 	err := d.peek(func(t table) (err error) { stored, err = t.disks(); return err })
-	if err != nil || !d.allows(version.DirectoryDisks) || len(now.lostSince(stored)) == 0 {
+	if err != nil || len(now.lostSince(stored)) == 0 {
 		return err
 	}
 	if !d.cfg.Catalog.ListsNodesFor(d.parent.ID) {

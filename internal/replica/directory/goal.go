@@ -7,7 +7,6 @@ import (
 
 	"github.com/driftwell/driftwell/internal/control/catalog"
 	"github.com/driftwell/driftwell/internal/control/release"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // A sweep halts once more than one instance in failureShare has failed, or more than maxFailures have.
@@ -76,14 +75,6 @@ type task struct {
 
 // awaitsFounding reports whether there is nothing to ask yet, because the instance is being made.
 func (t task) awaitsFounding() bool { return t.request.ID == "" }
-
-// requestAt returns the request in a form that every node of a cluster carries out.
-func (t task) requestAt(v version.Cluster) release.Request {
-	if t.request.Power == release.Start && !v.Allows(version.LoneStarts) {
-		t.request.Alone = false // The instance then loses its origin, but is behind under either.
-	}
-	return t.request
-}
 
 // taskFor returns what is due for a ready instance, by what it has published.
 func (g goal) taskFor(key string, has catalog.Publication) (_ task, due bool) {

@@ -12,7 +12,6 @@ import (
 	"github.com/driftwell/driftwell/internal/control/release"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/testkit"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // family is the histories of a service and its instances, with no apps or nodes.
@@ -137,13 +136,10 @@ func TestAFailureHaltsNoSweepThatWasOnceDone(t *testing.T) {
 	}
 }
 
-// That release refuses to start an instance alone.
-func TestInMidUpgradeAStartIsOneThatThePreviousReleaseTakes(t *testing.T) {
+func TestAHaltedSweepStartsAnInstanceAlone(t *testing.T) {
 	halted := goal{sweep: sweep{Origin: "start", Halted: true}, wanted: release.Release{Request: "start"}}
 	next, _ := halted.taskFor("ada", catalog.Publication{Origin: "older", Spec: spec.Spec{Stopped: true}})
-	for v, alone := range map[version.Cluster]bool{3: false, 4: true} {
-		if request := next.requestAt(v); request.Power != release.Start || request.Alone != alone || request.Code != nil {
-			t.Errorf("at version %d, the request is %+v", v, request)
-		}
+	if request := next.request; request.Power != release.Start || !request.Alone || request.Code != nil {
+		t.Errorf("the request is %+v", request)
 	}
 }

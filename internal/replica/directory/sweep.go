@@ -282,7 +282,7 @@ func (p *pass) carryOut(next task) {
 	err := p.peek(func(t table) (err error) { record, err = t.get(name); return err })
 	isAsSurveyed := next.awaitsFounding() == (record.State == catalog.Creating)
 	if err == nil && isAsSurveyed {
-		warnings, err = p.cfg.Deploy(p.ctx, record, next.requestAt(p.cfg.Sandbox.Peers.Gate().Version()))
+		warnings, err = p.cfg.Deploy(p.ctx, record, next.request)
 	}
 	_, failed := errors.AsType[*operator.AppError](err)
 	ended := err == nil || failed

@@ -31,7 +31,7 @@ const (
 type header struct {
 	// OpenIn is the stretch of the group's life in which the directory is known to have every instance that can answer.
 	OpenIn stretch `json:"open_in,omitzero"`
-	// Unproven says that it may still lack one that has answered. The previous release drops it, and takes no such care.
+	// Unproven says that it may still lack one that has answered.
 	Unproven bool    `json:"unproven,omitempty"`
 	Closing  closing `json:"closing,omitzero"`
 	Sweep    sweep   `json:"sweep,omitzero"`

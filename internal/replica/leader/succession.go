@@ -5,7 +5,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/statecheck"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // start is what a release's app did with its state until it was healthy.
@@ -60,8 +59,7 @@ func (l *Leader) startOf(r release.Release) (_ capture.Stats, known bool) {
 // markLeftovers must precede each primary's start.
 func (l *Leader) markLeftovers(head *volume.View) {
 	mayLeaveSome := l.onTrial != nil && l.onTrial.Calls && !l.onTrial.Release.HasAppOf(l.cfg.Store.Releases().Current)
-	marks := mayLeaveSome && l.cfg.Gate.Allows(version.MarkedLeftovers)
-	if err := statecheck.LoadLeftovers(head).Mark(head, marks); err != nil {
+	if err := statecheck.LoadLeftovers(head).Mark(head, mayLeaveSome); err != nil {
 		l.cfg.Sandbox.Logger.Warn("the files of a failed release cannot be told from the data", "error", err)
 	}
 }

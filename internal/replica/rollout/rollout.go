@@ -28,7 +28,6 @@ import (
 	"github.com/driftwell/driftwell/internal/replica/leader"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/volume"
-	"github.com/driftwell/driftwell/internal/version"
 )
 
 // MethodStage gives a member a [StageRequest].
@@ -137,10 +136,6 @@ func (r *Rollout) Accept(request release.Request, imageAt id.Node) (release.Rele
 	if err != nil || len(intended) == len(history) {
 		return next, err
 	}
-	if next.Spec.NestedState && !r.cfg.Sandbox.Peers.Gate().Allows(version.NestedState) {
-		return next, release.Refusef("%s cannot go back to a single directory before `driftwell upgrade finish`; "+
-			"keep %s in the spec", next.Spec.Name, history.Current().Spec.Replicated())
-	}
 	// A release that allows other sites may be just what the group needs in order to grow. Any other waits for that.
 	addsSites := history.Current().Spec.IsWidenedBy(next.Spec)
 	if thin := r.cfg.CheckSpread(); thin != nil && !addsSites {
@@ -231,7 +226,7 @@ func (r *Rollout) Publish(ctx context.Context) error {
 	// A change of secrets claims nothing, not even a host that has passed to another service.
 	if pending, _ := history.Pending(); !pending.Equal(history.Current().Code) {
 		published.ReservedHosts = pending.Spec.Claims()
-		if pending.Spec.OnlyListsInstances(service.Name) && r.cfg.Sandbox.Peers.Gate().Allows(version.ReservedInstances) {
+		if pending.Spec.OnlyListsInstances(service.Name) {
 			published.ReservedInstances = pending.Spec.Instances
 		}
 	}
