@@ -3,8 +3,6 @@ export CGO_ENABLED := 1
 SHELL := bash
 
 TAGS := -tags seccomp
-# A cluster keeps about three cores busy, and a package under the race detector twice that.
-AT_ONCE ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 # The commit of the last release.
 RELEASED := d08790f1
 LINT := .cache/bin/golangci-lint
@@ -57,7 +55,7 @@ help:
 	@sed -n 's/^### \(.*\)/\n\1/p; s/^## /  /p' Makefile
 
 ### Tests
-.PHONY: quick quick-unit quick-e2e test lint unit e2e compare promises-short
+.PHONY: quick quick-unit quick-e2e test test-costs lint unit threads e2e upgrade compare promises-short
 
 ## quick: lint, the unit tests but for the slowest packages, and one cluster under faults (3 minutes on 32 cores)
 quick: can-test $(LINT)
@@ -69,10 +67,14 @@ quick-unit:
 quick-e2e:
 	go test $(TAGS) ./test/e2e -run BookingsSurvive
 
-## test: all that CI runs: lint, unit, upgrade, e2e, compare and promises-short (about 45 minutes on 32 cores)
-# They take turns, because each is sized for the whole machine, and a starved cluster rightly refuses requests.
+## test: all that CI runs, side by side: lint and the stages below (ONLY is a pattern that chooses among the jobs)
+SUITE = go run ./test/cmd/suite -only '$(ONLY)'
 test: can-test $(LINT)
-	@$(MAKE) --no-print-directory --keep-going --jobs 1 lint unit upgrade e2e compare promises-short
+	@$(SUITE)
+
+## test-costs: the same, and record what each job takes, which decides their order. Run it on a quiet machine.
+test-costs: can-test $(LINT)
+	@$(SUITE) -record
 
 ## lint: formatting and static checks, and at most 120 columns in the lines that are new since the last release
 lint: setup $(LINT)
@@ -82,37 +84,22 @@ lint: setup $(LINT)
 		$$(go list -deps -f "{{if and .Module .Module.Main}}{{.Dir}}{{end}}" ./cmd/driftwell)'
 
 ## unit: every package but the cluster tests, under the race detector
-# The slowest packages go first. A few tests take minutes each under that detector, and are left to e2e, which runs
-# them without it, and to soak.
-SLOW_UNDER_RACE := TestASecondGroupThatKeepsRestarting|TestACopyThatIsTooOldToPlace|TestAnInstanceFaresAs|ThatTheStateOutgrows
-unit: can-test
-	all=$$(go list ./...) && \
-		go test $(TAGS) -race -p $$((($(AT_ONCE) + 1) / 2)) -parallel 8 -timeout 30m -skip '$(SLOW_UNDER_RACE)' \
-		./test/inprocess ./test/sim ./internal/state/capture $$(grep -Ev "/test/(e2e|soak)" <<<"$$all")
-
-## e2e: clusters of real processes, with every kind of fault, and the hosts in one process again, on many threads
-# Those hosts take prompt cuts here, and in unit they do not.
-e2e: can-test
-	DRIFTWELL_WRITE_LOG=on $(GO_TEST) -p 2 -parallel $(AT_ONCE) -timeout 1h ./test/e2e/... ./test/inprocess ./test/soak
-
-## compare: short storms in which every cut checks the write log against the kernel's cache (about a minute)
-compare: can-test
-	DRIFTWELL_WRITE_LOG=compare $(GO_TEST) -parallel $(AT_ONCE) ./test/soak -run TestSoak -rounds 4
-
-## promises-short: twelve scenarios of the black-box check, for losses and wrong answers (about two minutes on 32 cores)
-# A scenario belongs here only if a slow machine cannot change its verdict. The longest go first.
-promises-short: can-test build
-	test/promises/run -jobs $$((($(AT_ONCE) + 1) / 2)) bin/driftwell crashes-old-disk directories event-writes crashing-app \
-		recover recover-witness restore new-route spellings sloppy-server broken-answers cookies
+## threads: the hosts in one process again, on many threads and with prompt cuts
+## e2e: clusters of real processes, with every kind of fault
+## upgrade: node by node from the last release, under load and faults, and by a full stop from older ones (needs the git history)
+## compare: short storms in which every cut checks the write log against the kernel's cache
+## promises-short: twelve scenarios of the black-box check, for losses and wrong answers
+unit threads e2e upgrade compare promises-short: can-test
+	@$(SUITE) $@
 
 ### Longer trials
-.PHONY: promises test-examples upgrade moves soak soak-archive soak-instances soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
+.PHONY: promises test-examples old-programs moves soak soak-archive soak-instances soak-deploys soak-placement soak-former soak-disks soak-streams soak-queue soak-continent large-bodies fuzz placesim placesim-days
 
 # The releases before the last, whose data must still open.
 OLDER := 5eba9b2 ee1446f eb61d048 60fc4d91
 
 ## promises: the black-box check of docs/promises.md, with JOBS clusters side by side (an hour and a half in series; SCENARIOS chooses some)
-JOBS ?= $(AT_ONCE)
+JOBS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 promises: can-run build $(CURDIR)/build/driftwell-$(RELEASED)
 	test/promises/run -jobs $(JOBS) -old build/driftwell-$(RELEASED) bin/driftwell $(SCENARIOS)
 
@@ -120,12 +107,13 @@ promises: can-run build $(CURDIR)/build/driftwell-$(RELEASED)
 test-examples: example-images
 	go test $(TAGS),examples -count 1 -timeout 1h -parallel $$((($$(nproc) + 7) / 8)) ./test/examples $(if $(TENANT),-tenant)
 
-## upgrade: node by node from the last release, under load and faults, and by a full stop from the OLDER ones (needs the git history)
+# old-programs prints their paths, the last release's first.
 OLD_PROGRAMS := $(addprefix $(CURDIR)/build/driftwell-,$(RELEASED) $(OLDER))
-upgrade: can-run $(OLD_PROGRAMS)
-	go test $(TAGS),upgrade -count 1 -timeout 1h -parallel $$((($(AT_ONCE) + 2) / 3)) ./test/e2e -run Upgrade -old-programs '$(OLD_PROGRAMS)'
+old-programs: $(OLD_PROGRAMS)
+	@echo $^
 
-# Their sources stay outside this tree, whose packages other targets list meanwhile.
+# Their sources stay outside this tree, whose packages other targets list meanwhile. With -trimpath, Go's cache serves
+# any later build of the same commit.
 $(OLD_PROGRAMS): $(CURDIR)/build/driftwell-%: | can-run
 	src=$$(mktemp -d) && trap 'rm -rf $$src' EXIT && git archive -o $$src/tar $* && tar -x -f $$src/tar -C $$src && \
 		go build -C $$src $(TAGS) -trimpath -buildvcs=false -o $@ ./cmd/driftwell
@@ -153,7 +141,7 @@ soak: can-run build
 	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestServiceKeepsItsPromises$$|TestFormerMembers' -seeds 100000
 	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestNoOldOrCopiedDisk' -seeds 20000
 	$(GO_TEST) -v -timeout 0 ./test/sim -run 'TestASecondGroupNeeds|TestTwoGroups|LostForGood|WhileReadsFail|WhileVotesPass' -seeds 10000
-	$(GO_TEST) -race -timeout 0 ./test/inprocess -run '$(SLOW_UNDER_RACE)'
+	$(GO_TEST) -race -timeout 0 ./test/inprocess
 
 ## soak-deploys: the same storms with deploys, good and ruinous, among them (about 5 minutes on 8 cores)
 soak-deploys: can-run
