@@ -197,3 +197,43 @@ func TestASessionsDownloadOutlivesItsPrimaryBesideWrites(t *testing.T) {
 	}()
 	w.do(request("GET", "/file", ""))
 }
+
+func TestAResumedDownloadHasTheHeadOfItsBody(t *testing.T) {
+	const strong, weak = `"1"`, `W/"1"`
+	for _, c := range []struct {
+		field, etag string
+		goesOn      bool
+	}{
+		{"Date", "", true},
+		{"Keep-Alive", "", true},
+		{"X-Total-Count", "", false},
+		{"X-Total-Count", weak, false},
+		{"X-Total-Count", strong, false},
+		{"Link", "", false},
+		{"Set-Cookie", "", false},
+		{"Set-Cookie", weak, false},
+		{"Set-Cookie", strong, true},
+		{"X-Request-Id", "", false},
+		{"X-Request-Id", strong, true},
+		{"Content-Security-Policy", "", false},
+		{"Content-Security-Policy", strong, true},
+	} {
+		t.Run(c.field+" "+c.etag, func(t *testing.T) {
+			head := func(value string) []string {
+				if c.etag == "" {
+					return []string{c.field, value}
+				}
+				return []string{c.field, value, "Etag", c.etag}
+			}
+			w := newWorld(t)
+			first := downloading("0123", errors.New("the primary has moved"), head("20")...)
+			w.set("a", inTurn(first, downloading("0123456789", io.EOF, head("21")...)))
+			defer func() {
+				if wentOn := recover() == nil; wentOn != c.goesOn {
+					t.Errorf("that the download went on is %v", wentOn)
+				}
+			}()
+			w.do(request("GET", "/export", ""))
+		})
+	}
+}

@@ -1,8 +1,8 @@
 package gateway
 
 // A download that is a stream ends with the app that sends it. If it answers a read, the gateway repeats that, and
-// passes over what the client has. It goes on only if those bytes are the same, so the client gets exactly the body of
-// one response. That needs nothing of the app, which may not support Range.
+// passes over what the client has. It goes on only if those bytes and the head are the same, so the client gets
+// exactly one response. That needs nothing of the app, which may not support Range. Trailers are never relayed.
 
 import (
 	"context"
@@ -109,17 +109,34 @@ func (v *clientRequest) readAgain() *exchange.Answer {
 
 // mayContinue reports whether the head that the client has is true of a later response's body too.
 func (v *clientRequest) mayContinue(first, again *exchange.Answer) bool {
-	aboutBody := func(a *exchange.Answer) http.Header {
-		header := maps.Clone(a.Header)
-		maps.DeleteFunc(header, func(name string, _ []string) bool {
-			isValidator := name == "Etag" || name == "Last-Modified" || strings.HasSuffix(name, "Digest")
-			isPolicy := strings.HasPrefix(name, "Content-Security-") // which may have a nonce
-			return !isValidator && (isPolicy || !strings.HasPrefix(name, "Content-"))
-		})
-		return header
-	}
+	hasSameHead := again.Status == first.Status && maps.EqualFunc(aboutBody(first), aboutBody(again), slices.Equal)
 	// The session's mark may have been dropped while no stream was open, so the rest must show nothing new.
 	isUnchanged := again.Version <= first.Version || first.Header["Etag"] != nil || first.Header["Last-Modified"] != nil
-	return again.Status == first.Status && maps.EqualFunc(aboutBody(first), aboutBody(again), slices.Equal) &&
-		(isUnchanged || !v.svc.Spec.HasSessionReads())
+	return hasSameHead && (isUnchanged || !v.svc.Spec.HasSessionReads())
+}
+
+// aboutBody returns the app's fields that may describe a response's body. Any field may: a count, a cursor in a
+// cookie, or a nonce that the body repeats. An unchanged version proves nothing, since a read may be random. Only a
+// strong ETag says that two bodies are the same, and then the fields that are new in each response can be left out.
+func aboutBody(a *exchange.Answer) http.Header {
+	header := make(http.Header, len(a.Header))
+	copyAppHeader(header, a.Header)
+	delete(header, "Date")
+	if strings.HasPrefix(header.Get("Etag"), `"`) {
+		maps.DeleteFunc(header, func(name string, _ []string) bool { return isNewInEachResponse(name) })
+	}
+	return header
+}
+
+func isNewInEachResponse(field string) bool {
+	switch field {
+	case "Age", "Expires", "Server-Timing", "Set-Cookie", "Traceparent", "X-Response-Time", "X-Runtime":
+		return true
+	}
+	for _, part := range [...]string{"Content-Security-", "Correlation-Id", "Ratelimit", "Request-Id", "Trace-Id"} {
+		if strings.Contains(field, part) {
+			return true
+		}
+	}
+	return false
 }
