@@ -305,7 +305,10 @@ func (f fixture) impostor(token string, handler http.HandlerFunc) *admin.Client 
 		context.AfterFunc(ctx, func() { _ = server.Close() })
 		_ = server.ServeTLS(listener, "", "") // it ends only by being closed
 	})
-	client := admin.NewClient(credentials.ClientConfig{Endpoints: []credentials.Endpoint{{Address: listener.Addr().String()}}, CA: f.Config.CA, Token: token})
+	client := admin.NewClient(credentials.ClientConfig{
+		Endpoints: []credentials.Endpoint{{Address: listener.Addr().String()}}, CA: f.Config.CA, Token: token,
+		KnowsRevocations: true, // which is wrong
+	})
 	f.t.Cleanup(client.Close)
 	return client
 }

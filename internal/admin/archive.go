@@ -373,12 +373,12 @@ func (a archives) key(*http.Request) (string, error) {
 	return archive.DeriveKey(a.Credentials.SecretsKey).Text(), nil
 }
 
-// vouchedFor is [Client.checkVouched] for a request that may carry secrets.
+// vouchedFor is [Client.checkVouchedForSecrets] for a request that may carry secrets.
 func (c *Client) vouchedFor(ctx context.Context, source ArchiveSource) error {
 	if source.Key == "" && len(source.StoreSecrets) == 0 {
 		return nil
 	}
-	return c.checkVouched(ctx)
+	return c.checkVouchedForSecrets(ctx)
 }
 
 // askArchive makes a request about a name's archive that is safe to repeat.

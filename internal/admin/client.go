@@ -76,7 +76,8 @@ func (e *lostError) Unwrap() []error { return []error{&Error{Code: Unavailable},
 // pick returns the first upgraded node to say that it is fit, or else the best of those
 // that answer at all. Dead, paused and isolated nodes cost almost no time.
 func (c *Client) pick(ctx context.Context, except []string) (string, error) {
-	if err := c.surveyRevocations(ctx, false); err != nil {
+	err := c.checkVouched(ctx)
+	if err != nil {
 		return "", err
 	}
 	race, cancel := context.WithTimeout(ctx, raceTimeout+time.Duration(len(c.config.Endpoints))*raceStagger)

@@ -60,7 +60,7 @@ func (w flushingWriter) Write(p []byte) (int, error) {
 // Exec runs a command in the service's primary, at most once, and returns its exit status.
 // Once a node has taken the call, any error is an [*execution.Failure].
 func (c *Client) Exec(ctx context.Context, name string, request execution.Request, stdio execution.Stdio) (status int, err error) {
-	if err := c.checkVouched(ctx); err != nil {
+	if err := c.checkVouchedForSecrets(ctx); err != nil {
 		return 0, err
 	}
 	address, err := c.pick(ctx, nil)

@@ -42,7 +42,7 @@ type Proxy struct {
 func (c *Client) Proxy(ctx context.Context, name, port string) (*Proxy, error) {
 	p := &Proxy{client: c, ctx: ctx}
 	p.trunks.Connect = func(address string) (io.ReadWriteCloser, error) {
-		if err := c.checkVouched(ctx); err != nil {
+		if err := c.checkVouchedForSecrets(ctx); err != nil {
 			return nil, err
 		}
 		body, input := io.Pipe()

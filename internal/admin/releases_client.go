@@ -40,7 +40,7 @@ func (c *Client) RollBack(ctx context.Context, name string, request Rollback, pr
 // ChangeSecrets returns once a release with the changed secrets is serving.
 func (c *Client) ChangeSecrets(ctx context.Context, name string, request SecretsChange, progress func(operator.Progress)) (Deployed, error) {
 	if len(request.Secrets) > 0 {
-		if err := c.checkVouched(ctx); err != nil {
+		if err := c.checkVouchedForSecrets(ctx); err != nil {
 			return Deployed{}, err
 		}
 	}

@@ -294,7 +294,7 @@ func (x *restoration) create(context.Context) (Deployed, error) {
 func (c *Client) Restore(
 	ctx context.Context, name string, chosen Moment, request Restoration, progress func(operator.Progress),
 ) (Restored, error) {
-	if err := c.checkVouched(ctx); err != nil {
+	if err := c.checkVouchedForSecrets(ctx); err != nil {
 		return Restored{}, err
 	}
 	request.Moment.At, request.Moment.Ago, request.Version = chosen.Asked, nil, chosen.Version

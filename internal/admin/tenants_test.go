@@ -30,6 +30,9 @@ func (f fixture) asTenant(name id.Tenant, terms tenant.Terms) (fixture, admin.Is
 	check(f.t, err)
 	token, config, err := f.client.CreateToken(f.t.Context(), name, admin.TokenRequest{})
 	check(f.t, err)
+	if len(config.Endpoints) == 1 {
+		config.Trusted = []id.Node{config.Endpoints[0].Node}
+	}
 	f.client = admin.NewClient(config)
 	f.t.Cleanup(f.client.Close)
 	return f, token

@@ -18,12 +18,12 @@ import (
 	"github.com/driftwell/driftwell/internal/peer/pki"
 )
 
-// A revoked machine still has a valid certificate, and will not admit to being
-// revoked. So before a client calls any node, it asks several for the
-// revocations that they know. If only that machine answers, the client learns nothing. So a call
-// that carries secrets is made only once most of the endpoints have answered.
+// A revoked machine still has a valid certificate, and will not admit to being revoked. So before a client calls any
+// node, it asks its endpoints for the revocations that they know. One machine's word shows nothing, so the client
+// goes on only once most of them have answered, and at least two. It needs fewer if the user names nodes to trust, or
+// the authority's own record is at hand.
 const (
-	// surveySize is how many nodes it hears, or a majority of its endpoints if that is less.
+	// surveySize is how many nodes it then hears, or a majority of its endpoints if that is less.
 	surveySize = 3
 	// surveyGrace is how long it waits for the others once one has answered.
 	surveyGrace = 2 * time.Second
@@ -69,15 +69,26 @@ func withToken(request *http.Request, token string) *http.Request {
 	}}))
 }
 
-// checkVouched comes before a call that carries secrets. It fails unless most nodes have said who is revoked, or the
-// user has named the nodes to trust.
+// checkVouched comes before every call. It fails unless revoked machines can be ruled out.
 func (c *Client) checkVouched(ctx context.Context) error {
-	return c.surveyRevocations(ctx, len(c.config.Trusted) == 0)
+	return c.surveyRevocations(ctx, c.needsMost())
 }
 
-// Revoked asks the nodes which machines have been revoked. With an error, it returns those that it already knew.
+// checkVouchedForSecrets comes before a call that carries secrets. For those, the authority's record is not enough
+// while there are other nodes to ask.
+func (c *Client) checkVouchedForSecrets(ctx context.Context) error {
+	hasOthers := len(c.config.Endpoints) > 1 && len(c.config.Trusted) == 0
+	return c.surveyRevocations(ctx, hasOthers || c.needsMost())
+}
+
+func (c *Client) needsMost() bool { return len(c.config.Trusted) == 0 && !c.config.KnowsRevocations }
+
+// Revoked returns the machines that have been revoked. It fails if there may be more.
 func (c *Client) Revoked(ctx context.Context) ([]id.Node, error) {
-	err := c.surveyRevocations(ctx, false)
+	err := c.checkVouched(ctx)
+	if !c.needsMost() { // The nodes need not be up.
+		err = ctx.Err()
+	}
 	return c.trust.Load().revoked, err
 }
 
@@ -103,14 +114,24 @@ func (c *Client) surveyRevocations(ctx context.Context, needsMost bool) error {
 		}
 	}
 	if needsMost && !areMost(heard, endpoints, config.Revoked) {
-		return errorf(Unavailable, "this command can carry secrets, and was not sent: of the %d nodes in its "+
-			"configuration only %v answer, which is too few to rule out a machine that has been revoked. Try again, "+
-			"or add --trust NODE for a node that you know to be yours", len(endpoints), heard)
+		return unvouched(heard, endpoints)
 	}
 	return nil
 }
 
-// areMost reports whether the nodes that were heard are a majority of the endpoints, leaving out the revoked.
+func unvouched(heard []id.Node, endpoints []credentials.Endpoint) error {
+	if len(endpoints) == 1 {
+		return errorf(Unavailable, "this command was not sent: its configuration lists only the node %s, and no other "+
+			"can say whether that machine has been revoked. Add more nodes to `endpoints`. If you know it to be yours, "+
+			"add --trust %[1]s, or put `trusted: [%[1]s]` in the file", heard[0])
+	}
+	return errorf(Unavailable, "this command was not sent: of the %d nodes in its configuration only %v answer, "+
+		"which is too few to rule out a machine that has been revoked. Try again, or add --trust NODE for a node that "+
+		"you know to be yours", len(endpoints), heard)
+}
+
+// areMost reports whether the nodes that were heard are a majority of the endpoints, and at least two,
+// leaving out the revoked.
 func areMost(heard []id.Node, endpoints []credentials.Endpoint, revoked []id.Node) bool {
 	listed, unnamed := map[id.Node]bool{}, 0
 	for _, endpoint := range endpoints {
@@ -129,7 +150,7 @@ func areMost(heard []id.Node, endpoints []credentials.Endpoint, revoked []id.Nod
 			strangers++
 		}
 	}
-	return named+min(strangers, unnamed) > (len(listed)+unnamed)/2
+	return named+min(strangers, unnamed) > max(1, (len(listed)+unnamed)/2)
 }
 
 // survey returns the nodes that have answered, and the revoked nodes that t does not list.

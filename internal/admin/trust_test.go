@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -112,33 +113,72 @@ func TestACommandTellsARevokedMachineNothingThoughNoOtherAnswers(t *testing.T) {
 	}
 }
 
-func TestARecoveryNeedsOnlyOneNodeToAnswer(t *testing.T) {
+func TestARecoveryNeedsOnlyOneTrustedNodeToAnswer(t *testing.T) {
 	f := start(t)
 	var told atomic.Int32
 	config, down := f.Config, hangsUp(t)
+	config.KnowsRevocations, config.Trusted = false, []id.Node{"x"}
 	config.Endpoints = []credentials.Endpoint{
 		{Node: "x", Address: f.agreeable("x", &told)}, {Node: "y", Address: down}, {Node: "z", Address: down},
 	}
 	client := admin.NewClient(config)
 	defer client.Close()
-	if _, err := client.Recover(t.Context(), "shop", operator.Recovery{}); told.Load() != 1 {
+	_, err := client.Recover(t.Context(), "shop", operator.Recovery{})
+	if told.Load() != 1 {
 		t.Errorf("it was not sent: %v", err)
 	}
 }
 
 func TestARevokedMachineIsNotBelievedThoughNoOtherAnswers(t *testing.T) {
-	if testkit.KnownBug(t, "its answer was believed") {
-		return
-	}
 	f := start(t)
-	config := f.Config
-	config.Endpoints = []credentials.Endpoint{
-		{Node: "x", Address: f.agreeable("x", new(atomic.Int32))}, {Node: "y", Address: hangsUp(t)},
+	var told atomic.Int32
+	x := credentials.Endpoint{Node: "x", Address: f.agreeable("x", &told)}
+	y := credentials.Endpoint{Node: "y", Address: hangsUp(t)}
+	authority := f.Config.Authority
+	isBelieved := func(config credentials.ClientConfig) bool {
+		path := filepath.Join(t.TempDir(), "config.yaml")
+		config.Token, config.CA = f.Config.Token, f.Config.CA
+		err := config.Save(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		client := admin.NewClient(testkit.Must(credentials.LoadClientConfig(path)))
+		defer client.Close()
+		_, err = client.Status(t.Context(), "shop")
+		if err == nil {
+			return true
+		}
+		for _, give := range commandsWithSecrets(t.Context()) {
+			_ = give(client)
+		}
+		return told.Swap(0) > 0
 	}
-	testkit.Must(f.Etcd.Authority.Issuer.Revoke("x"))
-	client := admin.NewClient(config)
-	defer client.Close()
-	if _, err := client.Status(t.Context(), "shop"); err == nil {
-		t.Error("its answer was believed")
+	alone, both := []credentials.Endpoint{x}, []credentials.Endpoint{x, y}
+	development := credentials.ClientConfig{Endpoints: both, Authority: authority, Development: true}
+	files := map[string]struct {
+		credentials.ClientConfig
+		before, after bool
+	}{
+		"of two nodes":             {ClientConfig: credentials.ClientConfig{Endpoints: both}},
+		"of one node":              {ClientConfig: credentials.ClientConfig{Endpoints: alone}},
+		"of two, of the operator":  {ClientConfig: credentials.ClientConfig{Endpoints: both, Authority: authority}},
+		"of one, of the operator":  {credentials.ClientConfig{Endpoints: alone, Authority: authority}, true, false},
+		"of a development cluster": {development, true, false},
+		"whose authority is gone":  {ClientConfig: credentials.ClientConfig{Endpoints: alone, Authority: t.TempDir()}},
+		"that trusts the node":     {credentials.ClientConfig{Endpoints: alone, Trusted: []id.Node{"x"}}, true, true},
+	}
+	for name, file := range files {
+		if isBelieved(file.ClientConfig) != file.before {
+			t.Errorf("with a file %s, that a lone node is believed is not %v", name, file.before)
+		}
+	}
+	err := f.Etcd.Authority.NoteRevoked("x")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, file := range files {
+		if isBelieved(file.ClientConfig) != file.after {
+			t.Errorf("with a file %s, that a revoked machine is believed is not %v", name, file.after)
+		}
 	}
 }

@@ -162,7 +162,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().String("config", "", "the cluster's configuration `file` (default $"+configEnv+")")
 	root.PersistentFlags().StringSlice("trust", nil,
-		"speak only to this `node`, and send it secrets even if most others do not answer; may be repeated")
+		"speak only to this `node`, and believe it even if most others do not answer; may be repeated")
 
 	addGroup(root, "Services:",
 		newInitCommand(), newValidateCommand(), newCheckCommand(), newDeployCommand(), newReleasesCommand(), newRollbackCommand(), newSecretsCommand(),
@@ -238,19 +238,6 @@ func connect(cmd *cobra.Command) (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	trusted, err := cmd.Flags().GetStringSlice("trust")
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range trusted {
-		if err := spec.CheckName(name); err != nil {
-			return nil, usagef("--trust: %v", err)
-		}
-		config.Trusted = append(config.Trusted, id.Node(name))
-	}
-	if cmd.Flags().Changed("trust") && len(trusted) == 0 {
-		return nil, usagef("--trust needs the name of a node")
-	}
 	client := admin.NewClient(config)
 	client.OnInstances = noteScope(cmd)
 	client.OnRevoked = func(nodes []id.Node) {
@@ -269,5 +256,26 @@ func loadConfig(cmd *cobra.Command) (path string, config credentials.ClientConfi
 	if config, err = credentials.LoadClientConfig(path); err != nil {
 		return path, config, usageError{err}
 	}
-	return path, config, nil
+	if cmd.Flags().Changed("trust") {
+		config.Trusted, err = trustedNodes(cmd)
+	}
+	return path, config, err
+}
+
+func trustedNodes(cmd *cobra.Command) (nodes []id.Node, err error) {
+	names, err := cmd.Flags().GetStringSlice("trust")
+	if err != nil {
+		return nil, err
+	}
+	if len(names) == 0 {
+		return nil, usagef("--trust needs the name of a node")
+	}
+	for _, name := range names {
+		err := spec.CheckName(name)
+		if err != nil {
+			return nil, usagef("--trust: %v", err)
+		}
+		nodes = append(nodes, id.Node(name))
+	}
+	return nodes, nil
 }

@@ -27,7 +27,7 @@ const (
 // What is in the operator's directory of credentials.
 const (
 	configFile   = "config.yaml"
-	authorityDir = "authority"
+	authorityDir = credentials.AuthorityDirName
 	dirUsage     = "the `directory` of the cluster's credentials"
 )
 
@@ -129,7 +129,7 @@ func issueCredentials(cmd *cobra.Command, dir string, added []credentials.Endpoi
 		endpoints = append(endpoints, endpoint)
 	}
 	updated := authority.ClientConfig(endpoints)
-	updated.Revoked = config.Revoked
+	updated.Revoked, updated.Development = config.Revoked, config.Development
 	if err := updated.Save(configPath); err != nil {
 		return err
 	}

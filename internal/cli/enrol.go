@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -43,7 +41,8 @@ func asIssuer(cmd *cobra.Command, run func(*cobra.Command, issuer, id.Node) erro
 		if o.path, o.config, err = loadConfig(cmd); err != nil {
 			return err
 		}
-		if o.authority, err = credentials.LoadAuthority(cmp.Or(*dir, o.authorityPath())); err != nil {
+		o.authority, err = credentials.LoadAuthority(cmp.Or(*dir, o.config.AuthorityDir(o.path)))
+		if err != nil {
 			return usagef("this needs the directory that `driftwell credentials` made as DIR/authority; pass --authority (%v)", err)
 		}
 		if o.authority.ClientConfig(nil).CA != o.config.CA {
@@ -51,15 +50,6 @@ func asIssuer(cmd *cobra.Command, run func(*cobra.Command, issuer, id.Node) erro
 		}
 		return run(cmd, o, id.Node(args[0]))
 	}
-}
-
-// authorityPath looks beside the configuration first, in case the two have moved together.
-func (o issuer) authorityPath() string {
-	beside := filepath.Join(filepath.Dir(o.path), authorityDir)
-	if _, err := os.Stat(beside); err == nil {
-		return beside
-	}
-	return cmp.Or(o.config.Authority, beside)
 }
 
 func checkUnrevoked(config credentials.ClientConfig, node id.Node) error {
@@ -88,8 +78,9 @@ func newInviteCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		if o.config.Revoked, err = client.Revoked(cmd.Context()); err != nil {
-			note(cmd, "No node answers, so this invitation avoids only the revoked machines that %s lists.", o.path)
+		o.config.Revoked, err = client.Revoked(cmd.Context())
+		if err != nil {
+			return err
 		}
 		if err := checkUnrevoked(o.config, node); err != nil {
 			return err
@@ -99,9 +90,7 @@ func newInviteCommand() *cobra.Command {
 			addresses = append(addresses, withPort(address, adminPort))
 		}
 		if addresses == nil {
-			for _, i := range rand.Perm(len(o.config.Endpoints)) {
-				addresses = append(addresses, o.config.Endpoints[i].Address)
-			}
+			addresses = o.invitingAddresses()
 		}
 		expires := time.Now().Add(*ttl).Truncate(time.Second)
 		token, err := enrol.Invite(o.authority.Issuer, node, id.Site(*site), expires, addresses)
@@ -116,6 +105,17 @@ func newInviteCommand() *cobra.Command {
 		return printLine(cmd, "driftwell join %s", token)
 	})
 	return cmd
+}
+
+// invitingAddresses are those of the endpoints that may be shown an invitation, in random order.
+func (o issuer) invitingAddresses() (addresses []string) {
+	for _, i := range rand.Perm(len(o.config.Endpoints)) {
+		endpoint := o.config.Endpoints[i]
+		if len(o.config.Trusted) == 0 || slices.Contains(o.config.Trusted, endpoint.Node) {
+			addresses = append(addresses, endpoint.Address)
+		}
+	}
+	return addresses
 }
 
 func newJoinCommand() *cobra.Command {
@@ -225,6 +225,9 @@ func (o issuer) revoke(cmd *cobra.Command, node id.Node) error {
 	if len(config.Endpoints) == 0 {
 		return usagef("%s is the only endpoint in %s: add another node's first", node, o.path)
 	}
+	if len(config.Endpoints) == 1 { // There is no second node to ask, and this is the machine that revokes.
+		config.KnowsRevocations = true
+	}
 	client := admin.NewClient(config)
 	defer client.Close()
 	reach, err := client.Revoke(cmd.Context(), revocation)
@@ -238,8 +241,9 @@ func (o issuer) revoke(cmd *cobra.Command, node id.Node) error {
 	if !reach.Catalog {
 		note(cmd, "The catalog could not be told, and will hear it from the first node that reaches it.")
 	}
-	if err := config.Save(o.path); err != nil {
-		return errors.Join(fmt.Errorf("%s still trusts %s: list it there under `revoked`", o.path, node), err)
+	err = errors.Join(o.authority.NoteRevoked(node), credentials.RecordRevoked(o.path, []id.Node{node}))
+	if err != nil {
+		return errors.Join(fmt.Errorf("list %s under `revoked` in %s and its copies", node, o.path), err)
 	}
 	return nil
 }

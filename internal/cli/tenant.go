@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/control/tenant"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/spec"
@@ -183,6 +184,7 @@ func newTokenCreateCommand() *cobra.Command {
 			return err
 		}
 		if *output != "" {
+			config.Trusted = loneNode(cmd, client, config)
 			if err := config.Save(*output); err != nil {
 				return fmt.Errorf("the token %s was created but not saved, so revoke it: %w", issued.ID, err)
 			}
@@ -198,6 +200,20 @@ func newTokenCreateCommand() *cobra.Command {
 		return nil
 	})
 	return cmd
+}
+
+// loneNode returns the node that a tenant's configuration must trust, if the cluster has no other to vouch for it.
+func loneNode(cmd *cobra.Command, client *admin.Client, config credentials.ClientConfig) []id.Node {
+	if len(config.Endpoints) > 1 {
+		return nil
+	}
+	nodes, err := client.Nodes(cmd.Context())
+	if err != nil || len(nodes) != 1 {
+		note(cmd, "The file lists only one node. Add others to its `endpoints`, or its commands will need --trust.")
+		return nil
+	}
+	note(cmd, "The file trusts the cluster's only node. Issue a new one when the cluster has grown.")
+	return []id.Node{nodes[0].Name}
 }
 
 func newTokenListCommand() *cobra.Command {

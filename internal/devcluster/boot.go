@@ -61,6 +61,7 @@ func (s *supervisor) boot(ctx context.Context) error {
 // awaitReady waits until m is healthy and in touch with every other node.
 func (s *supervisor) awaitReady(ctx context.Context, m *machine, config credentials.ClientConfig) error {
 	config.Endpoints = []credentials.Endpoint{{Node: id.Node(m.name), Address: m.admin}}
+	config.Trusted = []id.Node{id.Node(m.name)}
 	client := admin.NewClient(config)
 	defer client.Close()
 	return m.await(ctx, func() error {

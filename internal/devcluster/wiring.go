@@ -261,7 +261,9 @@ func (s *supervisor) issueCredentials() error {
 		}
 		endpoints = append(endpoints, credentials.Endpoint{Node: id.Node(m.name), Address: m.admin})
 	}
-	return authority.ClientConfig(endpoints).Save(s.dir.config())
+	config := authority.ClientConfig(endpoints)
+	config.Development = true
+	return config.Save(s.dir.config())
 }
 
 // EnvArchive tells a node which store is the development cluster's own, and so on the machine that has every site.

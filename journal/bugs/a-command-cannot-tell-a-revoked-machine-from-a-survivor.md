@@ -24,3 +24,12 @@ A second one looked for forgery, replay and downgrade in the proofs, and found n
 
 **A second fix.** The argument above covers `status` and `recover`, which carry no secret. `deploy`, `restore`, `secrets set`, `exec` and `token create` need not work through a lone survivor. They now wait for a majority of the nodes in their configuration to say who is revoked, counted by certificate, and otherwise need `--trust NODE` (`TestACommandTellsARevokedMachineNothingThoughNoOtherAnswers`).
 The majority is of the file and not of the cluster, since only the suspect could say how large that is. So a file that lists one node trusts that node.
+
+**A third fix.** The command cannot tell, so it no longer guesses. Every command needs a majority of its file's nodes and at least two, or `--trust`; so does `node invite`, which used to go on in silence
+(`TestARevokedMachineIsNotBelievedThoughNoOtherAnswers`). That alone would stop every command of a one-node cluster. But one party does know without asking: the authority, which signs each revocation, and now records it in its directory.
+We thought of taking that record for whole wherever it is at hand, which would spare operators the flag in a disaster. A second operator's copy of the directory would then miss revocations, so it suffices only for a development
+cluster, and for a file of one node, where there is nobody else to ask. A tenant of a one-node cluster has neither, so its file says `trusted`.
+
+**What that leaves.** A file that says `trusted` believes its node after the cluster has grown and revoked it: the bytes that it receives are the same. So does a file of one node beside an authority whose copy did the revoking.
+
+**What it costs.** One more flag while most nodes are down. Each command opens a connection to every node in its file, and waits for the median one, where it used to wait for the third nearest. That was not timed.

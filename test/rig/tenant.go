@@ -23,6 +23,11 @@ func (c *Cluster) At(node string) *Cluster {
 	c.T.Helper()
 	config, err := credentials.LoadClientConfig(c.config)
 	c.Must(err)
+	if config.Authority == "" { // A tenant must say that it believes a lone node.
+		for _, endpoint := range config.Endpoints {
+			config.Trusted = append(config.Trusted, endpoint.Node)
+		}
+	}
 	config.Endpoints = slices.DeleteFunc(config.Endpoints, func(e credentials.Endpoint) bool { return string(e.Node) != node })
 	seen := *c
 	seen.config = filepath.Join(c.T.TempDir(), node+".yaml")

@@ -84,6 +84,7 @@ func newOn(t testing.TB, network *peertest.Cluster, silence func(id.Node), names
 		Host: &Host{tickets: operator.NewTickets(id.Service{})}, Metrics: prometheus.NewRegistry(), Nodes: make(map[id.Node]*Node),
 	}
 	c.Config = c.Etcd.Authority.ClientConfig(nil)
+	c.Config.KnowsRevocations = true // as in a development cluster
 	for _, name := range names {
 		c.start(t, name)
 	}

@@ -21,7 +21,7 @@ import (
 // ClientConfig is the file by which commands find a cluster and prove that
 // they may use it.
 type ClientConfig struct {
-	// Endpoints need not list every node, but one of them must be reachable.
+	// Endpoints need not list every node, but most of them must be reachable.
 	Endpoints []Endpoint `yaml:"endpoints"`
 	Token     string     `yaml:"token"`
 	// CA is the cluster's authority, in PEM.
@@ -31,8 +31,12 @@ type ClientConfig struct {
 	Authority string `yaml:"authority,omitempty"`
 	// Revoked nodes are never shown the token, wherever they turn up.
 	Revoked []id.Node `yaml:"revoked,omitempty"`
-	// Trusted, if it names any, are the only nodes that are spoken to. It is the user's word for one command.
-	Trusted []id.Node `yaml:"-"`
+	// Trusted, if it names any, are the only nodes that are spoken to. It is the user's word that they are not revoked.
+	Trusted []id.Node `yaml:"trusted,omitempty"`
+	// Development says that the whole cluster is on this machine, so that its authority has no copy elsewhere.
+	Development bool `yaml:"development,omitempty"`
+	// KnowsRevocations is set if Revoked is whole, so that no node need be asked. See [ClientConfig.readRevoked].
+	KnowsRevocations bool `yaml:"-"`
 }
 
 // Endpoint is one node's admin API.
@@ -55,6 +59,7 @@ func LoadClientConfig(path string) (ClientConfig, error) {
 	if err != nil {
 		return ClientConfig{}, fmt.Errorf("%s is not a cluster's configuration: %w", path, err)
 	}
+	config.readRevoked(config.AuthorityDir(path))
 	return config, nil
 }
 
@@ -100,7 +105,7 @@ func (c ClientConfig) TLS() *tls.Config {
 				return fmt.Errorf("%s %w", server, pki.ErrRevoked)
 			}
 			if len(c.Trusted) > 0 && !slices.Contains(c.Trusted, id.Node(server.Name)) {
-				return fmt.Errorf("--trust does not name %s", server.Name)
+				return fmt.Errorf("neither --trust nor `trusted` in the configuration names %s", server.Name)
 			}
 			return nil
 		},
@@ -110,9 +115,7 @@ func (c ClientConfig) TLS() *tls.Config {
 // Without returns the configuration as it must be once a node is revoked.
 func (c ClientConfig) Without(node id.Node) ClientConfig {
 	c.Endpoints = slices.DeleteFunc(slices.Clone(c.Endpoints), func(e Endpoint) bool { return e.Node == node })
-	if !slices.Contains(c.Revoked, node) {
-		c.Revoked = append(slices.Clone(c.Revoked), node)
-	}
+	c.addRevoked(node)
 	return c
 }
 

@@ -17,6 +17,7 @@ func TestAReopenedAuthorityIssuesForTheSameCluster(t *testing.T) {
 	if err := config.Save(path); err != nil {
 		t.Fatal(err)
 	}
+	config.KnowsRevocations = true // It lists one node, and the authority is at hand.
 	if loaded := testkit.Must(credentials.LoadClientConfig(path)); !reflect.DeepEqual(loaded, config) {
 		t.Errorf("loaded %+v, saved %+v", loaded, config)
 	}

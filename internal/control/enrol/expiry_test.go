@@ -38,7 +38,9 @@ func TestAClusterOutlivesItsAuthoritysCertificate(t *testing.T) {
 	dir := t.TempDir()
 	testkit.Must(enrol.Join(t.Context(), invite(etcd, "new", time.Hour, signer.admin), dir, credentials.Settings{}))
 	meet(t, signer, newMachine(t, dir).start(t, etcd))
-	client := admin.NewClient(etcd.Authority.ClientConfig([]credentials.Endpoint{{Node: "signer", Address: signer.admin}}))
+	config := etcd.Authority.ClientConfig([]credentials.Endpoint{{Node: "signer", Address: signer.admin}})
+	config.KnowsRevocations = true
+	client := admin.NewClient(config)
 	defer client.Close()
 	testkit.Must(client.List(t.Context()))
 }
