@@ -94,8 +94,10 @@ type Finding struct {
 // Report is what a trial found.
 type Report struct {
 	Findings []Finding `json:"findings"`
-	// Readers is the kind to put in the spec.
+	// Readers is the kind to put in the spec. It is never live.
 	Readers spec.Readers `json:"recommended_readers"`
+	// LiveMayStay says that the trial found no reason to take `readers: live` from a spec that has it.
+	LiveMayStay bool `json:"-"`
 	// Disposable, if set, must go into the spec with it. The findings are about the spec as it is.
 	Disposable []string `json:"recommended_disposable,omitempty"`
 	// Reads are routes that the spec could add. One without a level is to have the service's.
@@ -206,6 +208,7 @@ func tryRequests(ctx context.Context, cfg Config) (*Report, error) {
 	})
 	if lostNothing && again.Readers != spec.ReadersNone {
 		t.Readers, t.Disposable, t.Reads = again.Readers, cfg.Spec.Disposable, again.Reads
+		t.LiveMayStay = again.LiveMayStay
 		*t.Finding(PureReads) = *again.Finding(PureReads) // No data is at stake in what reads do to those files.
 	}
 	return &t.Report, nil
@@ -264,7 +267,7 @@ func hold(ctx context.Context, cfg Config) (_ *trial, err error) {
 	}); err != nil {
 		return nil, err
 	}
-	t.Readers = t.recommend()
+	t.recommend()
 	return t, nil
 }
 

@@ -21,6 +21,10 @@ const (
 	eventPatience = 10 * time.Second
 )
 
+const whoCanVouch = "Samples can refute `readers: live`, but never prove it: the app may cache what they do not " +
+	"reach, such as its permissions. Only somebody who knows its code can vouch that it caches nothing. " +
+	"Its authors may say that several processes can share its files."
+
 // readLive brings the live reader up to date and asks it the reads. It returns
 // no answers once the app has been found unfit for one.
 func (t *trial) readLive(ctx context.Context) ([]*answer, error) {
@@ -138,9 +142,10 @@ func (t *trial) concludeLive(ctx context.Context) error {
 	case t.gap() != "":
 		t.find(LiveReaders, Untested, t.gap())
 	case t.live.Stats().Restarts > 0:
-		t.find(LiveReaders, Warned, "Its answers were right, but it may be no faster than a snapshot: "+t.whyLiveEnded(reader.EventRestarted)+".")
+		t.find(LiveReaders, Warned, "It answered the samples as the primary did, but may be no faster than a snapshot: "+
+			t.whyLiveEnded(reader.EventRestarted)+". "+whoCanVouch)
 	default:
-		t.find(LiveReaders, Passed, "One reader followed every write, and answered as the primary did.")
+		t.find(LiveReaders, Passed, "One reader followed the sample writes, and answered as the primary did. "+whoCanVouch)
 	}
 	return nil
 }
@@ -168,7 +173,8 @@ func (t *trial) tryBlanking(ctx context.Context) error {
 		noticed = noticed || n.differ(before[i], after[i]) != nil
 	}
 	if noticed {
-		t.find(LiveReaders, Untested, "A live reader ran, and nothing spoke against it, but a cache can be ruled out only with sample writes that the sample reads show.")
+		t.find(LiveReaders, Untested, "A live reader ran, but finding a cache takes sample writes that the sample reads "+
+			"show. "+whoCanVouch)
 	} else {
 		t.find(LiveReaders, Failed, "When all of its files were blanked beneath a live reader, no answer changed. Either the app keeps a cache, "+
 			"or no sample read shows stored data. Give it sample reads and writes that do.")

@@ -98,14 +98,13 @@ func (t *trial) concludeSnapshots(context.Context) error {
 	return nil
 }
 
-// recommend returns the freshest kind of reader that has passed.
-func (r *Report) recommend() spec.Readers {
+// recommend never chooses live readers. They are wrong for an app that caches anything at all, such as its
+// permissions, and samples reach only a part of an app. A snapshot reader is a new process, and so has no old cache.
+func (r *Report) recommend() {
 	unsafe := r.MayLoseData() || r.Finding(PureReads).Outcome.worseThan(Warned)
-	switch {
-	case unsafe || r.Finding(SnapshotReaders).Outcome != Passed:
-		return spec.ReadersNone
-	case r.Finding(LiveReaders).Outcome != Passed:
-		return spec.ReadersSnapshot
+	if unsafe || r.Finding(SnapshotReaders).Outcome != Passed {
+		r.Readers = spec.ReadersNone
+		return
 	}
-	return spec.ReadersLive
+	r.Readers, r.LiveMayStay = spec.ReadersSnapshot, r.Finding(LiveReaders).Outcome == Passed
 }

@@ -80,13 +80,18 @@ func (want findings) check(t *testing.T, report *appcheck.Report) {
 		}
 	}
 	readers := spec.ReadersNone
-	if len(want) == 0 {
-		readers = spec.ReadersLive
-	} else if len(want) == 1 && want[live] != "" {
+	if len(want) == 0 || len(want) == 1 && want[live] != "" {
 		readers = spec.ReadersSnapshot
 	}
-	if report.Readers != readers {
-		t.Errorf("it recommends `readers: %s`, want %s", report.Readers, readers)
+	if report.Readers != readers || report.LiveMayStay != (len(want) == 0) {
+		t.Errorf("it recommends `readers: %s`, want %s; live may stay: %v", report.Readers, readers, report.LiveMayStay)
+	}
+}
+
+func TestLiveReadersAreNotRecommendedForACacheThatNoSampleReaches(t *testing.T) {
+	report := tryPages(t, "{request: POST /notes, body: '{n}'}, {request: GET /notes}") // GET /page has the cache
+	if report.Readers != spec.ReadersSnapshot || !strings.Contains(report.Finding(live).Detail, "can vouch") {
+		t.Errorf("got %+v", report)
 	}
 }
 
@@ -217,14 +222,14 @@ func TestDisposableFilesAreOfferedOnlyIfTheyHoldNoData(t *testing.T) {
 	declare := func(names ...string) func(*spec.Spec) { return func(s *spec.Spec) { s.Disposable = names } }
 	t.Run("none is declared", func(t *testing.T) {
 		report := testkit.Must(tryWith(t, declare(), images.Quaystall, "serve", "/healthz", samples))
-		if !report.Any(appcheck.Failed) || report.Readers != spec.ReadersLive || !slices.Equal(report.Disposable, []string{"quaystall.db-shm"}) {
+		if !report.Any(appcheck.Failed) || !report.LiveMayStay || !slices.Equal(report.Disposable, []string{"quaystall.db-shm"}) {
 			t.Errorf("got %+v", report)
 		}
 	})
 	t.Run("the database is opened for each request", func(t *testing.T) {
 		env := []string{apps.EnvReopens + "=yes", apps.EnvJournalMode + "=WAL"}
 		report := testkit.Must(tryWith(t, declare(), images.Hostile, "journal", "/healthz", samples, env...))
-		if report.Readers != spec.ReadersLive || !slices.Equal(report.Disposable, []string{"market.db-shm"}) {
+		if !report.LiveMayStay || !slices.Equal(report.Disposable, []string{"market.db-shm"}) {
 			t.Errorf("got %+v", report)
 		}
 	})

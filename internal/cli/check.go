@@ -38,7 +38,8 @@ func newCheckCommand() *cobra.Command {
 		Long: "Run the app that a spec declares against sample requests, and say whether it keeps its data under `state`,\n" +
 			"writes before it answers, survives kill -9, changes files on reads, and which kind of reader it can have.\n" +
 			"It needs root, but no cluster. It exits 1 if anything that the spec relies on fails or is untested.\n" +
-			"It recommends readers, static routes and keep_alive, and --write puts those in the spec.\n\n" +
+			"It recommends snapshot readers, static routes and keep_alive, and --write puts those in the spec.\n" +
+			"It can refute live readers, but only somebody who knows the app's code can vouch for them.\n\n" +
 			"The samples are a YAML list, with some writes and some reads that show them. {n} is a new number each time:\n\n" +
 			"  - {request: POST /notes, headers: {Content-Type: text/plain}, body: \"note {n}\"}\n" +
 			"  - {request: GET /notes}\n\n" +
@@ -171,8 +172,7 @@ func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *appcheck.
 	}
 	var text strings.Builder
 	for _, finding := range report.Findings {
-		answer := map[appcheck.Outcome]string{appcheck.Passed: "Yes.", appcheck.Failed: "NO.", appcheck.Warned: "Not quite.", appcheck.Untested: "Untested."}
-		fmt.Fprintf(&text, "%s %s", finding.Title, answer[finding.Outcome])
+		fmt.Fprintf(&text, "%s %s", finding.Title, shortAnswer(finding))
 		if !finding.Required {
 			text.WriteString(" The spec does not ask for that.")
 		}
@@ -182,6 +182,9 @@ func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *appcheck.
 		text.WriteString(wrap(remark, "") + "\n")
 	}
 	fmt.Fprintf(&text, "Recommended: `readers: %s`.\n", report.Readers)
+	if report.LiveMayStay && report.Finding(appcheck.LiveReaders).Required {
+		text.WriteString("The spec's live readers rest on your own word, so --write leaves them.\n")
+	}
 	if len(offered.Content) > 0 {
 		lines, err := yamlOf(offered.Node)
 		if err != nil {
@@ -198,6 +201,15 @@ func (f *checkFlags) conclude(cmd *cobra.Command, name string, report *appcheck.
 	}
 	_, err := io.WriteString(cmd.OutOrStdout(), text.String())
 	return errors.Join(err, verdict)
+}
+
+func shortAnswer(f appcheck.Finding) string {
+	if f.Question == appcheck.LiveReaders && f.Outcome == appcheck.Passed {
+		return "Not refuted."
+	}
+	return map[appcheck.Outcome]string{
+		appcheck.Passed: "Yes.", appcheck.Failed: "NO.", appcheck.Warned: "Not quite.", appcheck.Untested: "Untested.",
+	}[f.Outcome]
 }
 
 // wrap returns text as whole lines, each with that indent.

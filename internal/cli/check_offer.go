@@ -24,8 +24,8 @@ func newOffer(file specFile, report *appcheck.Report) offer {
 		return o
 	}
 	readers := report.Readers
-	asksForLess := file.Readers == spec.ReadersNone || readers == spec.ReadersLive
-	if asksForLess && valueOf(stated, "readers") != nil {
+	isSound := file.Readers == spec.ReadersNone || report.LiveMayStay
+	if isSound && valueOf(stated, "readers") != nil {
 		readers = file.Readers
 	}
 	if readers != spec.ReadersNone && valueOf(stated, "consistency") == nil {

@@ -25,6 +25,8 @@ func TestWhatCheckWritesIntoASpec(t *testing.T) {
 			Readers: readers, KeepAlive: true, Reads: []spec.Read{{Match: "GET /static/", Consistency: consistency.Static}},
 		}
 	}
+	unrefuted := report(appcheck.Passed, spec.ReadersSnapshot)
+	unrefuted.LiveMayStay = true
 	levelAt := func(pattern string) string {
 		return chosen + "reads:\n  - {match: " + pattern + ", consistency: linearizable} # never static\n"
 	}
@@ -33,12 +35,15 @@ func TestWhatCheckWritesIntoASpec(t *testing.T) {
 		lines, want string
 	}{
 		"all": {
-			report(appcheck.Passed, spec.ReadersLive), "reads: [GET /]\n",
+			unrefuted, "reads: [GET /]\n",
 			static + "consistency: session # each client sees its own writes at once, and those of others soon\n" +
-				"readers: live\nkeep_alive: true\n",
+				"readers: snapshot\nkeep_alive: true\n",
+		},
+		"but live readers that were vouched for": {
+			unrefuted, chosen + "readers: live\nreads: [GET /]\n", chosen + "readers: live\n" + static,
 		},
 		"but what was chosen": {
-			report(appcheck.Passed, spec.ReadersLive), chosen + "readers: none\nreads: [GET /, GET /static/]\n",
+			unrefuted, chosen + "readers: none\nreads: [GET /, GET /static/]\n",
 			chosen + "readers: none\n" + static,
 		},
 		"but unfit readers": {
