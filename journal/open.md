@@ -256,7 +256,7 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 ## Sidecars, Compose files and commands
 
 - [A job is known to be safe to repeat only by signs](bugs/a-one-off-job-ran-at-every-start.md), and a database [only by its port](bugs/a-proxy-called-from-the-loopback.md).
-- `check` tries `early_start` for a bounded time. If an app writes by itself, a read's change of data is seen only in its response. Telling them apart needs the thread behind each change.
+- `check` tries `early_start` for a bounded time.
 - With sidecars, a release whose app always exits is refused only after `start_timeout`.
 - Each release stores all of a service's images again. Sidecars have no `scratch`, and no secrets of their own.
 - Two containers of a service cannot listen on one port, so `init --compose` [refuses such a file](compose.md#what-is-left). The converter was never run against a registry.

@@ -71,9 +71,6 @@ func TestAWriteThatIsDoneOnlyAfterItsAnswerIsNeverPassed(t *testing.T) {
 }
 
 func TestAReadThatWritesIsFoundBesideATimer(t *testing.T) {
-	if testkit.KnownBug(t, `it got only a warning`) {
-		return
-	}
 	report := testkit.Must(try(t, notesApp, "ticks-and-counts", "", []appcheck.Sample{{Request: "GET /notes"}}))
 	if f := report.Finding(pure); f.Outcome != appcheck.Failed {
 		t.Errorf("it got only a %s: %s", f.Outcome, f.Detail)

@@ -35,18 +35,16 @@ func (t *trial) tryReads(ctx context.Context) error {
 			return err
 		}
 		atStart := t.changed
-		change, err := t.changeDuring(next, func() { notify.Sleep(ctx, idleWatch) }) // Run sees the end of ctx
-		if change != nil {
-			t.changed = nil // A job's work is data, whether or not a sample shows it.
-			t.find(PureReads, Warned, fmt.Sprintf("With no request at all, the app %s. That hides what reads do. %s", change, remedy(t.cfg.Spec, change)))
-			t.find(SnapshotReaders, Failed, fmt.Sprintf("With no request at all, a second instance %s. A reader may not answer from data "+
-				"that it has changed itself, so readers would be replaced over and over.", change))
-		} else if len(atStart) > 0 { // Otherwise that may only have been the job's first turn.
+		idle, err := next.changesDuring(func() { notify.Sleep(ctx, idleWatch) }) // Run sees the end of ctx
+		if err != nil {
+			return err
+		}
+		if len(idle) > 0 {
+			return t.tryReadsBesideJob(next, idle)
+		}
+		if len(atStart) > 0 { // Beside a job, that may only have been its first turn.
 			t.find(SnapshotReaders, Failed, fmt.Sprintf("As it started, a second instance %s. A reader may change only "+
 				"the files that the spec calls `disposable`, so it would never answer.", atStart[0]))
-		}
-		if change != nil || err != nil {
-			return err
 		}
 		outside, err := next.Written(statecheck.NamedLikeLog)
 		if err != nil {
@@ -55,7 +53,7 @@ func (t *trial) tryReads(ctx context.Context) error {
 		hasReads := slices.ContainsFunc(t.reads, func(s Sample) bool { return !s.health })
 		t.readsArePure = hasReads && t.unasked == nil && !t.hasSpentRead
 		if t.unasked != nil {
-			t.find(PureReads, Warned, fmt.Sprintf("Soon after a start, and with no request at all, the app %s. "+
+			t.find(PureReads, t.ifReadsAreHidden(), fmt.Sprintf("Soon after a start, and with no request at all, the app %s. "+
 				"That hides what a read does the first time.", t.unasked))
 		}
 		for _, read := range slices.Concat(t.reads, t.onceGets) {
@@ -96,14 +94,18 @@ func (t *trial) tryRead(next *successor, read Sample) error {
 		t.find(SnapshotReaders, Failed,
 			fmt.Sprintf("On %s a second instance %s, so a reader could not answer it.", read.Request, change))
 		if len(t.cfg.Spec.Reads) > 0 { // otherwise the spec calls it a write
-			t.find(PureReads, Failed, fmt.Sprintf("On %s the app %s, and such a change may be lost or repeated. "+
-				"List the request under `writes`. %s", read.Request, change, remedy(t.cfg.Spec, change)))
+			t.reportImpure(read, change)
 		}
 	case changes[0] != nil && len(t.cfg.Spec.Reads) > 0:
 		t.find(PureReads, Untested, fmt.Sprintf("On its first %s each process %s, which hides whether that read also "+
 			"changes data. If it was opening its store, make `health` a path that does so.", read.Request, changes[0]))
 	}
 	return nil
+}
+
+func (t *trial) reportImpure(read Sample, change *capture.Tampering) {
+	t.find(PureReads, Failed, fmt.Sprintf("On %s the app %s, and such a change may be lost or repeated. "+
+		"List the request under `writes`. %s", read.Request, change, remedy(t.cfg.Spec, change)))
 }
 
 func (t *trial) reportSpent(read Sample, s sighting) {

@@ -114,10 +114,10 @@ func TestEachFlawIsFoundAndNoOther(t *testing.T) {
 		"rewrites-and-forgets": {recovers: "failed: as it did before any write", snapshot: "untested", live: "any"},
 		"counts-reads":         {pure: "failed: in a directory of its own", snapshot: "failed: could not answer it", live: `failed: "hits"`},
 		"makes-sessions":       {pure: `failed: made "session-`, snapshot: "failed: could not answer it", live: "failed: could not stay up"},
-		"ticks":                {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: tick"},
+		"ticks":                {pure: "untested: no request at all", snapshot: "failed: no request at all", live: "failed: tick"},
 		// A live reader's move may undo the temporary file, so the reason can also be that the app exited.
-		"ticks-by-renaming":    {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
-		"ticks-from-the-start": {pure: "warning: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
+		"ticks-by-renaming":    {pure: "untested: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
+		"ticks-from-the-start": {pure: "untested: no request at all", snapshot: "failed: no request at all", live: "failed: could not stay up"},
 
 		"half-in-memory": {
 			inside: "failed: only in memory", first: "untested", recovers: "untested", snapshot: "untested", live: "untested",
@@ -174,7 +174,7 @@ func TestSessionsOutsideTheStateRuleOutReaders(t *testing.T) {
 func TestABackgroundWriterThroughMmapRulesOutReaders(t *testing.T) {
 	t.Parallel()
 	samples := []appcheck.Sample{{Request: "POST /stalls/1/bookings", Body: `{"customer": "Ada"}`}, {Request: "GET /stalls/1"}}
-	want := findings{pure: "warning: mmap", snapshot: `failed: stored through mmap into "ticks"`, live: "failed"}
+	want := findings{pure: "untested: mmap", snapshot: `failed: stored through mmap into "ticks"`, live: "failed"}
 	for _, period := range []string{"5ms", "2s"} {
 		t.Run(period, func(t *testing.T) {
 			want.check(t, testkit.Must(try(t, images.Hostile, "mmap", "/healthz", samples, apps.EnvTicker+"=mapped "+period)))

@@ -804,3 +804,4 @@ A bug is marked "(open)" here if none of it is fixed. Many others have a part le
 - [In mid-upgrade, a reboot of all voters needs even one whose disk is full (open)](a-reboot-in-mid-upgrade-needs-a-full-voter.md)
 - [A resumed download mixed two responses](a-resumed-download-mixed-two-responses.md)
 - [`check` recommended live readers for an app that caches](check-recommended-live-readers-for-a-cache.md)
+- [An app's timer hid a read that writes from `check`](a-timer-hid-a-read-that-writes.md)
