@@ -39,6 +39,8 @@ type Config struct {
 	State func() (archive io.Reader, done func())
 	// EarlyWait is for how long an app with `early_start` must wait for its state.
 	EarlyWait time.Duration
+	// KillTime is how long to go on starting it from moments amid writes. Zero means [DefaultKillTime].
+	KillTime time.Duration
 	// Dir is an empty directory for the trial alone, on a local filesystem.
 	Dir string
 }
@@ -171,6 +173,9 @@ type trial struct {
 	excused []bool
 	// first is what the reads showed before any write.
 	first []*answer
+	// firstRuns have the moments of each write's first run, and moments counts all that the trial has met.
+	firstRuns []firstRun
+	moments   momentCount
 	// changed has what a second instance changed as it started, or in order to read.
 	changed []capture.Tampering
 	// onceGets are the samples with `once` that are reads, or that `GET /` would make so.

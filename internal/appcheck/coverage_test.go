@@ -79,14 +79,23 @@ func TestAReadThatWritesIsFoundBesideATimer(t *testing.T) {
 
 func TestAMomentOfLossThatNoRandomKillMeetsIsFound(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, `the moment was missed`) {
-		return
+	const notes = "{request: POST /notes, body: '{n}'}, {request: GET /notes}, {request: GET /store}, "
+	const signUp = "{request: POST /store, body: ada, once: true}, "
+	for name, samples := range map[string]string{
+		"in a write that runs once": signUp + "{request: POST /store, body: bob, once: true}",
+		"between two write calls":   "{request: 'POST /store?briefly=1', body: ' note-{n}'}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			if f := tryPages(t, notes+samples).Finding(recovers); f.Outcome != appcheck.Failed {
+				t.Errorf("the moment was missed: %+v", f)
+			}
+		})
 	}
-	t.Run("in a write that runs once", func(t *testing.T) {
-		const once = "{request: POST /store, body: ada, once: true}, {request: POST /store, body: bob, once: true}, "
-		report := tryPages(t, once+"{request: GET /store}, {request: POST /notes, body: '{n}'}, {request: GET /notes}")
-		if f := report.Finding(recovers); f.Outcome != appcheck.Failed {
-			t.Errorf("the moment was missed: %+v", f)
-		}
-	})
+}
+
+func TestMomentsThatThereWasNoTimeForAreUntested(t *testing.T) {
+	samples := []appcheck.Sample{{Request: "POST /notes", Body: "{n}"}, {Request: "GET /notes"}}
+	hurry := func(cfg *appcheck.Config) { cfg.KillTime = 1 }
+	report := testkit.Must(tryConfigured(t, hurry, notesApp, "none", "", samples))
+	findings{recovers: "untested: --kill-time"}.checkOutcomes(t, report)
 }

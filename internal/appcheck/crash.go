@@ -1,11 +1,9 @@
 package appcheck
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,27 +11,126 @@ import (
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
+// DefaultKillTime is how long a trial may spend on starting the app from moments amid writes.
+const DefaultKillTime = 5 * time.Minute
+
 const (
-	// crashes is how many moments are tried. If the app is so slow to start that they would take longer than
-	// crashBudget, it may be as few as minCrashes.
-	crashes, minCrashes = 40, 8
-	crashBudget         = 20 * time.Second
-	// maxCrashGap is the most that the app runs from one moment to the next.
-	maxCrashGap = 5 * time.Millisecond
+	// maxMoments bounds the versions that are kept. Any more are counted as untried.
+	maxMoments = 4096
+	// afterglow is how long the app is still followed after the last write, for work that it does after answering.
+	afterglow = 100 * time.Millisecond
 
 	midWrite = "in the middle of a write"
 )
 
-// span has the primary's answers to the reads on each side of one write.
+// span has the answers to the reads on each side of one write.
 type span struct{ before, after []*answer }
 
 // moment has the files as kill -9 would have left them in some span.
 type moment struct {
 	*volume.View
 	*span
+	// live has a live reader's answers on those files, if it was asked.
+	live []*answer
 }
 
-// tryCrashes starts the app on what kill -9 leaves while it is writing.
+// firstRun is a write's first run, which may make what later ones only change. A sample with `once` has no other.
+// Reads would have disturbed the trial then, so its span comes later, from fresh processes.
+type firstRun struct {
+	before, after *volume.View
+	moments       []moment
+}
+
+// momentCount says how many moments there were, and from how many the app has been started.
+type momentCount struct{ found, kept, tried int }
+
+// record runs work, and returns the files as they were after each file operation, in the span that was current then.
+// They stay open until the trial ends.
+func (t *trial) record(
+	ctx context.Context, work func(), current func() *span, asksLive bool,
+) (moments []moment, err error) {
+	last := t.head.Version()
+	err = t.stepThrough(ctx, work, func() error {
+		// If the writer moves on meanwhile, the files are still as at the start of its next span.
+		m := moment{span: current()}
+		view, err := t.cut(ctx, asksLive) // A cut in the middle of a background job would count as quiet too.
+		if err != nil {
+			return err
+		}
+		defer view.Close()
+		if view.Version() == last {
+			return nil
+		}
+		last = view.Version()
+		t.moments.found++
+		if t.moments.kept == maxMoments {
+			return nil
+		}
+		t.moments.kept++
+		if asksLive {
+			changes := t.mount.Changes()
+			m.live = t.readLiveAmidWrites()
+			if t.mount.Changes() != changes { // The reader was so slow that the freezer's watchdog thawed the app.
+				t.moments.found++
+			}
+		}
+		m.View, err = t.keep(view)
+		moments = append(moments, m)
+		return err
+	})
+	return moments, err
+}
+
+// keep returns a view of the same version that stays open until the trial ends.
+func (s *stage) keep(view *volume.View) (*volume.View, error) {
+	kept, err := s.volume.ViewAt(view.Version())
+	if err == nil {
+		s.closers = append(s.closers, func() error { kept.Close(); return nil })
+	}
+	return kept, err
+}
+
+// submitFirst sends a write for the first time, and saves its moments for [trial.tryCrashes].
+func (t *trial) submitFirst(ctx context.Context, write Sample) (reply *answer, err error) {
+	snapshot := func() (*volume.View, error) {
+		now, err := t.cut(ctx, true)
+		if err != nil {
+			return nil, err
+		}
+		defer now.Close()
+		return t.keep(now)
+	}
+	var run firstRun
+	if run.before, err = snapshot(); err != nil {
+		return nil, err
+	}
+	submit := func() { reply = t.client.submit(t.primary, write, 1) }
+	if run.moments, err = t.record(ctx, submit, func() *span { return nil }, false); err != nil {
+		return nil, err
+	}
+	if run.after, err = snapshot(); err == nil && len(run.moments) > 0 {
+		t.firstRuns = append(t.firstRuns, run)
+	}
+	return reply, err
+}
+
+// recordRound sends each write once more, with the reads between them.
+func (t *trial) recordRound(ctx context.Context) ([]moment, error) {
+	var current atomic.Pointer[span]
+	current.Store(&span{before: t.readAll(t.primary)})
+	sender := t.client.clone()
+	return t.record(ctx, func() {
+		for _, write := range t.writes {
+			sender.submit(t.primary, write, t.round+1)
+			now := t.readAll(t.primary)
+			current.Swap(&span{before: now}).after = now
+		}
+		notify.Sleep(ctx, afterglow) // Run sees the end of ctx
+		current.Load().after = t.readAll(t.primary)
+	}, current.Load, true)
+}
+
+// tryCrashes starts the app on what kill -9 leaves after each file operation of a write.
 func (t *trial) tryCrashes(ctx context.Context) error {
 	const needWrites = "It started again after kill -9 between requests. To be killed in mid-write it needs " +
 		"sample writes that a sample read shows, and that change its files each time, as by using {n}."
@@ -44,77 +141,70 @@ func (t *trial) tryCrashes(ctx context.Context) error {
 		t.find(Recovers, Untested, needWholeFiles)
 		return nil
 	}
-	var live [][]*answer
-	moments, err := t.interruptWrites(ctx, func() { live = append(live, t.readLiveAmidWrites()) })
-	for _, m := range moments {
-		defer m.Close()
-	}
+	moments, err := t.recordRound(ctx)
 	if err != nil {
 		return err
 	}
-	ended, tried, noises := time.Now(), 0, make([]noise, len(t.reads))
-	marks := t.newLandmarks(ctx, ended)
-	for ; tried < len(moments) && (tried < minCrashes || time.Since(ended) < crashBudget); tried++ {
-		if err := t.withSuccessor(ctx, moments[tried].View, midWrite, func(next *successor) error {
-			answers := t.readAll(next.App)
-			if err := t.judgeMoment(ctx, next, moments[tried], answers, marks); err != nil {
-				return err
-			}
-			return t.compareLiveAmidWrites(ctx, next, answers, live[tried], noises)
-		}); err != nil {
+	killTime, ended := cmp.Or(t.cfg.KillTime, DefaultKillTime), time.Now()
+	deadline := ended.Add(killTime)
+	if err := t.tryMoments(ctx, moments, t.newLandmarks(ctx, ended), deadline); err != nil {
+		return err
+	}
+	for _, run := range t.firstRuns {
+		if err := t.tryFirstRun(ctx, run, deadline); err != nil {
 			return err
 		}
 	}
-	if tried <= 1 {
+	switch count := t.moments; {
+	case len(moments) == 0:
 		t.find(Recovers, Untested, needWrites)
+	case count.tried < count.kept:
+		t.find(Recovers, Untested, fmt.Sprintf("The sample writes made %d file operations, and %v was time enough to "+
+			"start it again after only %d of them. Give it longer with --kill-time.", count.found, killTime, count.tried))
+	case count.tried < count.found:
+		t.find(Recovers, Untested, fmt.Sprintf("The sample writes made at least %d file operations, and its files could "+
+			"be kept after only %d of them. List fewer or smaller writes.", count.found, count.kept))
 	}
-	t.pass(Recovers,
-		fmt.Sprintf("It started again from each of %d moments amid writes, with all that it had answered.", tried))
+	t.pass(Recovers, fmt.Sprintf("It started again after each of %d file operations of the sample writes, "+
+		"with all that it had answered.", t.moments.tried))
 	return nil
 }
 
-// interruptWrites cuts at random moments in a stream of writes. The app is frozen
-// first, because a cut left to itself waits for a lull. It is still frozen during atEach.
-func (t *trial) interruptWrites(ctx context.Context, atEach func()) (moments []moment, err error) {
-	var current atomic.Pointer[span]
-	current.Store(&span{before: t.readAll(t.primary)})
-	writing, stop := context.WithCancel(ctx)
-	var writer sync.WaitGroup
-	defer writer.Wait()
-	defer stop()
-	sender := t.client.clone()
-	writer.Go(func() {
-		for n := t.round + 1; writing.Err() == nil; n++ {
-			for _, write := range t.writes {
-				sender.submit(t.primary, write, n)
-				now := t.readAll(t.primary)
-				current.Swap(&span{before: now}).after = now
-			}
-		}
-		last := current.Load()
-		last.after = last.before
-	})
-	for deadline := time.Now().Add(crashBudget); len(moments) < crashes && time.Now().Before(deadline); {
-		if !notify.Sleep(ctx, rand.N(maxCrashGap)) {
-			return moments, ctx.Err()
-		}
-		if err := t.primary.Freeze(); err != nil {
-			return moments, errors.Join(t.primary.Err(), err)
-		}
-		// If the writer moves on meanwhile, the files are still as at the start of its next span.
-		during := current.Load()
-		view, err := t.cut(ctx, true) // as a cut in the middle of a background job would be
-		switch {
-		case err != nil:
-		case len(moments) > 0 && moments[len(moments)-1].Version() == view.Version():
-			view.Close()
-		default:
-			moments = append(moments, moment{view, during})
-			atEach()
-		}
-		if err := errors.Join(err, t.primary.Thaw()); err != nil {
-			return moments, err
-		}
+func (t *trial) tryFirstRun(ctx context.Context, run firstRun, deadline time.Time) (err error) {
+	if time.Now().After(deadline) {
+		return nil
 	}
-	return moments, nil
+	var around span
+	if around.before, err = t.readFresh(ctx, run.before, afterAnswer); err != nil {
+		return err
+	}
+	if around.after, err = t.readFresh(ctx, run.after, afterAnswer); err != nil {
+		return err
+	}
+	for i := range run.moments {
+		run.moments[i].span = &around
+	}
+	marks := t.newLandmarks(ctx, time.Time{})
+	marks.settled = func() []*answer { return nil } // The primary has gone on to other writes.
+	return t.tryMoments(ctx, run.moments, marks, deadline)
+}
+
+func (t *trial) tryMoments(ctx context.Context, moments []moment, marks *landmarks, deadline time.Time) error {
+	noises := make([]noise, len(t.reads))
+	for _, m := range moments {
+		if time.Now().After(deadline) {
+			break
+		}
+		if err := t.withSuccessor(ctx, m.View, midWrite, func(next *successor) error {
+			answers := t.readAll(next.App)
+			if err := t.judgeMoment(ctx, next, m, answers, marks); err != nil {
+				return err
+			}
+			return t.compareLiveAmidWrites(ctx, next, answers, m.live, noises)
+		}); err != nil {
+			return err
+		}
+		t.moments.tried++
+	}
+	return nil
 }

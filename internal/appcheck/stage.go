@@ -34,6 +34,7 @@ type stage struct {
 	mount    *capture.Mount
 	primary  *app.App
 	client   client
+	stepper  stepper
 
 	live *reader.Reader
 	// liveEvents holds the first few things that the live reader told its tenant.
@@ -72,6 +73,7 @@ func (s *stage) openRuntime(context.Context) error {
 	s.closers = append(s.closers, runtime.Close)
 	s.launcher = app.Launcher{Runtime: runtime, Image: s.cfg.Image, Spec: s.cfg.Spec.WithNamesAtEth0(), Spool: spool}
 	s.launcher.Spec.Readers = spec.ReadersLive
+	s.launcher.HeldFor = s.stepper.heldFor
 	if s.cfg.Spec.HasInstances() {
 		s.launcher.Secrets = map[string]string{spec.InstanceVariable: spec.TrialKey}
 	}
@@ -97,7 +99,9 @@ func (s *stage) openVolume(ctx context.Context) (err error) {
 }
 
 func (s *stage) startPrimary(ctx context.Context, syncs *syncTrap) (err error) {
-	if s.mount, err = capture.New(filepath.Join(s.cfg.Dir, "primary"), s.head, capture.Options{Locks: true}); err != nil {
+	options := capture.Options{Locks: true, OnChange: s.stepper.onChange}
+	s.mount, err = capture.New(filepath.Join(s.cfg.Dir, "primary"), s.head, options)
+	if err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.mount.Close)

@@ -41,6 +41,13 @@ func try(t *testing.T, a images.App, argument, health string, samples []appcheck
 }
 
 func tryWith(t *testing.T, change func(*spec.Spec), a images.App, argument, health string, samples []appcheck.Sample, env ...string) (*appcheck.Report, error) {
+	return tryConfigured(t, func(cfg *appcheck.Config) { change(&cfg.Spec) }, a, argument, health, samples, env...)
+}
+
+func tryConfigured(
+	t *testing.T, change func(*appcheck.Config), a images.App, argument, health string, samples []appcheck.Sample,
+	env ...string,
+) (*appcheck.Report, error) {
 	t.Parallel()
 	trialsAtOnce <- struct{}{}
 	defer func() { <-trialsAtOnce }()
@@ -55,12 +62,15 @@ func tryWith(t *testing.T, change func(*spec.Spec), a images.App, argument, heal
 	s := spec.Default()
 	s.Name, s.Port, s.State, s.Health, s.Readers = "test", 8080, spec.Paths{"/data"}, health, spec.ReadersLive
 	s.Reads = []spec.Read{{Match: "GET /", Consistency: s.Consistency}}
-	if change(&s); samples == nil {
-		samples = appcheck.Derive(s)
+	cfg := appcheck.Config{
+		Spec: s, Image: &image.Image{Root: root, Entrypoint: []string{"/app", argument}, Env: env},
+		Samples: samples, Dir: t.TempDir(),
 	}
-	return appcheck.Run(t.Context(), appcheck.Config{
-		Spec: s, Image: &image.Image{Root: root, Entrypoint: []string{"/app", argument}, Env: env}, Samples: samples, Dir: t.TempDir(),
-	})
+	change(&cfg)
+	if samples == nil {
+		cfg.Samples = appcheck.Derive(cfg.Spec)
+	}
+	return appcheck.Run(t.Context(), cfg)
 }
 
 const (
@@ -71,7 +81,7 @@ const (
 // findings gives "outcome: some words of the detail" for each question that is not to pass.
 type findings map[appcheck.Question]string
 
-func (want findings) check(t *testing.T, report *appcheck.Report) {
+func (want findings) checkOutcomes(t *testing.T, report *appcheck.Report) {
 	t.Helper()
 	for _, f := range report.Findings {
 		outcome, words, _ := strings.Cut(cmp.Or(want[f.Question], "passed"), ": ")
@@ -79,6 +89,11 @@ func (want findings) check(t *testing.T, report *appcheck.Report) {
 			t.Errorf("%s: got %s: %s\nwant %s: ...%s...", f.Question, f.Outcome, f.Detail, outcome, words)
 		}
 	}
+}
+
+func (want findings) check(t *testing.T, report *appcheck.Report) {
+	t.Helper()
+	want.checkOutcomes(t, report)
 	readers := spec.ReadersNone
 	if len(want) == 0 || len(want) == 1 && want[live] != "" {
 		readers = spec.ReadersSnapshot

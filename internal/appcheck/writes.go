@@ -87,7 +87,11 @@ func (t *trial) sendOnce(ctx context.Context) (map[string]container.Stamp, error
 				return nil, err
 			}
 		}
-		if err := t.noteReply(sample, t.client.submit(t.primary, sample, 1)); err != nil {
+		reply, err := t.submitFirst(ctx, sample)
+		if err != nil {
+			return nil, err
+		}
+		if err := t.noteReply(sample, reply); err != nil {
 			return nil, err
 		}
 	}
@@ -108,7 +112,12 @@ func (t *trial) tryWrite(ctx context.Context, w int) error {
 	}
 	defer before.Close()
 	clientBefore := t.client.clone()
-	reply := t.client.submit(t.primary, write, t.round)
+	var reply *answer
+	if t.round > 1 {
+		reply = t.client.submit(t.primary, write, t.round)
+	} else if reply, err = t.submitFirst(ctx, write); err != nil {
+		return err
+	}
 	after, err := t.cut(ctx, true)
 	if err != nil {
 		return err

@@ -27,7 +27,7 @@ const reportColumns = 100
 type checkFlags struct {
 	requests, importDir   string
 	strict, write, asJSON bool
-	earlyWait             time.Duration
+	earlyWait, killTime   time.Duration
 }
 
 func newCheckCommand() *cobra.Command {
@@ -58,6 +58,8 @@ func newCheckCommand() *cobra.Command {
 	cmd.Flags().StringVar(&f.importDir, "import", "", "start from a copy of the files in this `directory`")
 	cmd.Flags().DurationVar(&f.earlyWait, "early-wait", appcheck.DefaultEarlyWait,
 		"with early_start, how long the app must wait for its state")
+	cmd.Flags().DurationVar(&f.killTime, "kill-time", appcheck.DefaultKillTime,
+		"how long to go on restarting the app, after each file operation of the sample writes")
 	cmd.Flags().BoolVar(&f.strict, "strict", false, "also fail if anything that the spec relies on has a warning")
 	cmd.Flags().BoolVar(&f.write, "write", false, "put what is recommended into the spec's file")
 	cmd.Flags().BoolVar(&f.asJSON, "json", false, "print JSON")
@@ -73,8 +75,8 @@ func (f *checkFlags) run(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return usageError{err}
 	}
-	if f.earlyWait <= 0 {
-		return usagef("--early-wait must be more than zero")
+	if f.earlyWait <= 0 || f.killTime <= 0 {
+		return usagef("--early-wait and --kill-time must be more than zero")
 	}
 	if err := checkImportDir(f.importDir); err != nil {
 		return err
@@ -127,7 +129,9 @@ func (f *checkFlags) try(ctx context.Context, file specFile, samples []appcheck.
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	config := appcheck.Config{Spec: file.Spec, Samples: samples, EarlyWait: f.earlyWait, Dir: filepath.Join(dir, "trial")}
+	config := appcheck.Config{
+		Spec: file.Spec, Samples: samples, EarlyWait: f.earlyWait, KillTime: f.killTime, Dir: filepath.Join(dir, "trial"),
+	}
 	if config.Image, err = unpackImage(ctx, file, dir); err != nil {
 		return nil, file.unusableImage(err)
 	}

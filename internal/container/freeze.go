@@ -25,13 +25,17 @@ type freezer struct {
 //
 // A watchdog thaws it after five seconds, so a caller must not conclude from
 // Freeze alone that nothing has changed since.
-func (c *Container) Freeze() error {
+func (c *Container) Freeze() error { return c.FreezeAndNotify(func() {}) }
+
+// FreezeAndNotify is Freeze, and calls begun, perhaps several times, once no process can get past its present call.
+func (c *Container) FreezeAndNotify(begun func()) error {
 	c.freezer.mu.Lock()
 	defer c.freezer.mu.Unlock()
 	if c.freezer.watchdog != nil {
 		return errors.New("freeze container: it is frozen already")
 	}
-	if err := c.cgroup.FreezeUntil(freezeTimeout, c.onlySyncsRun); err != nil {
+	stillEnough := func() bool { begun(); return c.onlySyncsRun() }
+	if err := c.cgroup.FreezeUntil(freezeTimeout, stillEnough); err != nil {
 		return fmt.Errorf("freeze container: %w", errors.Join(err, c.cgroup.Thaw()))
 	}
 	var watchdog *time.Timer

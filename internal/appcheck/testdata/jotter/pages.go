@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
@@ -72,6 +73,7 @@ func serveFragileStore() {
 	const path = "/data/store"
 	var mu sync.Mutex
 	data, _ := os.ReadFile(path)
+	data, _, _ = bytes.Cut(data, []byte{0})
 	http.HandleFunc("POST /store", func(_ http.ResponseWriter, r *http.Request) {
 		item, _ := io.ReadAll(r.Body)
 		mu.Lock()
@@ -79,8 +81,12 @@ func serveFragileStore() {
 		if data = append(data, item...); r.FormValue("only") != "" {
 			data = item
 		}
-		must(os.WriteFile(path, nil, 0o644))
-		time.Sleep(10 * time.Millisecond)
+		if r.FormValue("briefly") != "" {
+			spoilBriefly(path)
+		} else {
+			must(os.WriteFile(path, nil, 0o644))
+			time.Sleep(10 * time.Millisecond)
+		}
 		replace(path, data)
 	})
 	http.HandleFunc("GET /store", func(w http.ResponseWriter, r *http.Request) {
@@ -95,4 +101,19 @@ func serveFragileStore() {
 			decorate(w, r, text)
 		}
 	})
+}
+
+// spoilBriefly makes a store look empty from one write call to the next, with no pause, sync or close between them.
+func spoilBriefly(path string) {
+	old, _ := os.ReadFile(path)
+	if len(old) == 0 {
+		return
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	must(err)
+	for _, first := range []byte{0, old[0]} {
+		_, err = file.WriteAt([]byte{first}, 0)
+		must(err)
+	}
+	must(file.Close())
 }
