@@ -32,7 +32,12 @@ var rules = []struct {
 	{"internal/replica/rollout", "a deploy does not depend on the group's shape", parts("reconcile", "member")},
 	{"internal/replica/reconcile", "the group's shape does not depend on deploys", parts("rollout", "member")},
 	{"internal/replica/primary", "a primary knows its group only by an interface", []string{"internal/consensus", "internal/control"}},
-	{"internal/replica/primary/", "the pipeline and admission are pure, so that they can be simulated", []string{"internal/replica/primary ", "internal/replica/app", "internal/state/capture", "internal/container"}},
+	{"internal/replica/primary/", "its parts are pure, so that they can be simulated", []string{
+		"internal/replica/primary ", "internal/replica/app", "internal/state/capture", "internal/container",
+	}},
+	{"internal/replica/primary/admit", "admission knows cuts only by their gate", parts("primary/commit", "ledger")},
+	{"internal/replica/primary/visibility", "a verdict rests on facts alone", parts("primary/", "entry")},
+	{"internal/replica/primary/drain", "a drain only names its steps", parts("primary/commit", "primary/visibility")},
 	{"internal/replica/reader", "a reader is only shown committed versions", []string{"internal/consensus", "internal/control"}},
 	{"internal/container", "a container knows nothing of what replicates it", []string{"internal/state", "internal/consensus", "internal/replica", "internal/control"}},
 	{"internal/container/entrance", "each start of a container initializes all that it imports", []string{

@@ -10,6 +10,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
+	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
@@ -346,18 +347,42 @@ func (m *member) performAsLeader(l *lifecycle.Leader, a lifecycle.Action) {
 
 // drain is the body of a Sleep or a Deploy.
 func (m *member) drain(l *lifecycle.Leader, finish func()) {
-	p, deadline := m.primary, m.w.now+drainTimeout
+	p := m.primary
 	if p == nil {
 		finish()
 		return
 	}
+	course := drain.Begin(p.now(), drain.Plan{Purpose: drain.Deploy, Hold: drainTimeout})
+	var next func(error)
+	next = func(failure error) {
+		switch step := course.Next(p.now(), drain.Facts{Err: failure, Ended: m.primary != p}); step.Kind {
+		case drain.AwaitWrites: // No write here is long.
+			next(nil)
+		case drain.Hold:
+			m.holdWrites(p, step.Timeout, next)
+		case drain.Done:
+			if step.Err != nil || !l.Drained() {
+				p.later(time.Microsecond, func() error { p.pipeline.Resume(p.now()); return nil })
+			}
+			finish()
+		default:
+			m.w.failf("%s is to take the step %+v in a drain that has nothing to wait for", m.n.name, step)
+		}
+	}
+	next(nil)
+}
+
+// holdWrites shuts a primary's gate, and waits for its last cut to be applied.
+func (m *member) holdWrites(p *primary, timeout time.Duration, then func(error)) {
+	deadline := m.w.now + timeout
 	p.later(0, func() error { p.pipeline.Drain(p.now()); return nil })
 	drained := func() bool { return m.primary == p && p.pipeline.Drained() && m.appliedAll() }
 	m.await(func() bool { return drained() || m.w.now >= deadline || m.primary != p }, func() {
-		if !drained() || !l.Drained() {
-			p.later(time.Microsecond, func() error { p.pipeline.Resume(p.now()); return nil })
+		if drained() {
+			then(nil)
+		} else {
+			then(drain.ErrUndrained)
 		}
-		finish()
 	})
 }
 

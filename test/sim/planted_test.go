@@ -25,7 +25,7 @@ type mutation struct {
 }
 
 const (
-	pipelineDir  = "internal/replica/primary/pipeline/"
+	pipelineDir  = "internal/replica/primary/commit/"
 	lifecycleDir = "internal/replica/lifecycle/"
 )
 
@@ -58,7 +58,10 @@ var mutations = map[string]mutation{
 		file: pipelineDir + "cut.go", old: "if a.needsListing() {", new: "if false {", want: "I3",
 	},
 	"the gate is open while a cut is sealed": {
-		file: pipelineDir + "gate.go", old: "case p.phase != open, p.drains > 0", new: "case p.drains > 0", want: "I3",
+		file: pipelineDir + "gate.go", old: "p.phase != open || p.drains > 0", new: "p.drains > 0", want: "I3",
+	},
+	"readers are shown a cut although a write is running": {
+		file: "internal/replica/primary/visibility/cut.go", old: "noWrites && ", want: "half of a write",
 	},
 	"a retry runs again": {
 		file: pipelineDir + "pipeline.go", old: "case ledger.Absent:", new: "case ledger.Absent, ledger.Answered:", want: "at most once",

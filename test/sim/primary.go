@@ -1,28 +1,36 @@
 package sim
 
 import (
+	"net/http"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/consensus/group"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/entry"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
-	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
+	"github.com/driftwell/driftwell/internal/replica/primary/admit"
+	"github.com/driftwell/driftwell/internal/replica/primary/commit"
+	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
 
 const confirmPoll = 30 * time.Millisecond
 
-// primary does what the real commit pipeline says, as package replica/primary does
+// primary does what the real admit, commit, visibility and drain say, as package replica/primary does
 // in production, but with events in place of goroutines. It makes no decision of its own.
 type primary struct {
-	r        *replica
-	n        *node
-	w        *world
-	head     *volume.View
-	app      *app
-	ledger   *ledger.Ledger
-	pipeline *pipeline.Pipeline
+	r         *replica
+	n         *node
+	w         *world
+	head      *volume.View
+	app       *app
+	ledger    *ledger.Ledger
+	pipeline  *commit.Pipeline
+	admission *admit.Controller
+	judge     *visibility.Judge
+	// doubts is that of the app's one run, and halfDone counts the writes that it has begun and not finished.
+	doubts   visibility.Run
+	halfDone int
 	started  time.Duration
 	term     id.Term
 
@@ -36,7 +44,7 @@ type primary struct {
 // attempt is one arrival of a request at a primary.
 type attempt struct {
 	*request
-	state pipeline.Attempt
+	state commit.Attempt
 	// floor is how many effects had been shown to any client when it was sent.
 	floor int
 	saw   effect
@@ -48,9 +56,12 @@ func newPrimary(r *replica) (*primary, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &primary{r: r, n: r.n, w: r.w, term: r.n.member.term, head: head, started: r.n.now(), alarmAt: pipeline.Never}
+	p := &primary{r: r, n: r.n, w: r.w, term: r.n.member.term, head: head, started: r.n.now(), alarmAt: commit.Never}
 	// A short deadline makes for a low limit, so that requests queue.
-	p.pipeline = pipeline.New(pipeline.Config{Committed: head.Version(), RequestTimeout: pick(r.w, time.Second, time.Minute), HasReaders: r.w.oneIn(2)})
+	p.admission = admit.New(pick(r.w, time.Second, time.Minute))
+	hasReaders := r.w.oneIn(2)
+	p.pipeline = commit.New(commit.Config{Admission: p.admission, Committed: head.Version(), HasReaders: hasReaders})
+	p.judge = visibility.New(visibility.Config{HasReaders: hasReaders, Last: visibility.Verdict{Quiet: true}})
 	options := r.w.service.ledgerOptions
 	options.Random = noise{r.rng}
 	if p.ledger, err = ledger.Open(head, options); err != nil {
@@ -92,7 +103,7 @@ func (p *primary) after(err error) error {
 		p.alarmAt = at
 		p.later(time.Duration(float64(at-p.now())/p.n.rate)+time.Microsecond, func() error {
 			if p.alarmAt == at {
-				p.alarmAt = pipeline.Never
+				p.alarmAt = commit.Never
 				p.pipeline.Tick(p.now())
 			}
 			return nil
@@ -102,12 +113,16 @@ func (p *primary) after(err error) error {
 }
 
 func (p *primary) serve(a *attempt) error {
-	a.state = pipeline.Attempt{Write: a.write, Key: a.key, Fingerprint: a.fingerprint()}
-	a.state.Tell = func(step pipeline.Step) { p.steps = append(p.steps, func() error { return p.take(a, step) }) }
-	p.pipeline.Arrive(p.now(), &a.state)
+	a.state = commit.Attempt{Key: a.key, Fingerprint: a.fingerprint()}
+	a.state.Tell = func(step commit.Step) { p.steps = append(p.steps, func() error { return p.take(a, step) }) }
+	if a.write {
+		p.pipeline.Arrive(p.now(), &a.state)
+	} else {
+		p.admission.Arrive(p.now(), a.state.AsRead())
+	}
 	if p.w.oneIn(4) { // The client hangs up.
 		p.later(p.w.upTo(300*time.Millisecond), func() error {
-			if p.pipeline.Cancel(p.now(), &a.state) {
+			if p.cancel(a) {
 				p.w.Counts["cancelled"]++
 			}
 			return nil
@@ -116,20 +131,27 @@ func (p *primary) serve(a *attempt) error {
 	return p.after(nil)
 }
 
+func (p *primary) cancel(a *attempt) bool {
+	if a.write {
+		return p.pipeline.Cancel(p.now(), &a.state)
+	}
+	return p.admission.Cancel(p.now(), &a.state.Ticket)
+}
+
 // take does one step of an attempt. A client that is refused will try again.
-func (p *primary) take(a *attempt, step pipeline.Step) error {
+func (p *primary) take(a *attempt, step commit.Step) error {
 	switch step {
-	case pipeline.LookUp:
+	case commit.LookUp:
 		return p.lookUp(a)
-	case pipeline.Run:
+	case commit.Run:
 		return p.run(a)
-	case pipeline.Release:
+	case commit.Release:
 		p.w.service.answered(a)
-	case pipeline.Confirm:
+	case commit.Confirm:
 		p.confirm(a)
-	case pipeline.Replay:
+	case commit.Replay:
 		p.w.service.replayed(a)
-	case pipeline.Refuse:
+	case commit.Refuse:
 		p.w.service.refused(a)
 	}
 	return nil
@@ -152,15 +174,20 @@ func (p *primary) lookUp(a *attempt) (err error) {
 func (p *primary) run(a *attempt) (err error) {
 	if !a.write {
 		a.saw, err = p.app.read()
-		p.pipeline.Finished(p.now(), &a.state, ledger.Record{})
+		p.admission.Leave(p.now(), &a.state.Ticket, true)
+		p.pipeline.Hold(&a.state)
 		return err
 	}
+	p.judge.BeginWrite(0)
+	p.halfDone++
 	a.saw, err = p.app.begin(a.number)
 	p.later(p.w.upTo(a.takes), func() error {
 		record := ledger.Record{State: ledger.Answered, Answer: a.saw.encode()}
 		if p.w.oneIn(20) {
 			record = ledger.Record{State: ledger.AnswerGone}
 		}
+		p.halfDone--
+		p.judge.EndWrite(p.now(), &p.doubts, http.StatusOK)
 		p.pipeline.Finished(p.now(), &a.state, record)
 		return p.app.finish(a.saw, a.large)
 	})
@@ -175,23 +202,31 @@ func (p *primary) wantCut() {
 }
 
 // perform does a task towards a cut. A seal takes time, as a flush does, and the app goes on meanwhile.
-func (p *primary) perform(task pipeline.Task) error {
-	if task.Kind == pipeline.Seal {
+func (p *primary) perform(task commit.Task) error {
+	if task.Kind == commit.Seal {
 		p.cutting = true
-		p.later(p.w.upTo(pick(p.w, time.Millisecond, time.Millisecond, 10*time.Millisecond)), func() error { return p.seal(task.Quiet) })
-	} else if task.Kind != pipeline.WriteLedger {
+		judged := p.judge.BeginCut(p.now(), &p.doubts, true, task.Quiet)
+		takes := p.w.upTo(pick(p.w, time.Millisecond, time.Millisecond, 10*time.Millisecond))
+		p.later(takes, func() error { return p.seal(judged) })
+	} else if task.Kind != commit.WriteLedger {
 		return nil
 	}
 	return task.WriteTo(p.ledger, p.now()*ledgerSpeed, p.head.Version()+1)
 }
 
-func (p *primary) seal(quiet bool) error {
+func (p *primary) seal(judged *visibility.Cut) error {
 	cut, err := p.head.Seal()
 	if err != nil {
 		return err
 	}
 	p.cutting = false
-	p.pipeline.Sealed(p.now(), pipeline.Sealing{Version: p.head.Version(), Empty: cut == nil, Ships: cut != nil})
+	p.judge.Sealed(p.now(), judged, visibility.Sighting{Serving: true, Reported: cut != nil})
+	p.judge.EndCut(p.now(), judged)
+	quiet := judged.Verdict.Quiet
+	if quiet && p.halfDone > 0 {
+		p.w.failf("readers may be shown half of a write at version %d", p.head.Version())
+	}
+	p.pipeline.Sealed(p.now(), commit.Sealing{Version: p.head.Version(), Empty: cut == nil, Ships: cut != nil})
 	if cut == nil {
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
-	"github.com/driftwell/driftwell/internal/replica/primary/pipeline"
+	"github.com/driftwell/driftwell/internal/replica/primary/commit"
 	"github.com/driftwell/driftwell/internal/state/patch"
 	"github.com/driftwell/driftwell/internal/state/volume"
 )
@@ -201,7 +201,7 @@ func (s *service) replayed(a *attempt) {
 func (s *service) refused(a *attempt) {
 	if (a.saw != effect{}) {
 		s.w.failf("request %d was refused after it had reached the app", a.number)
-	} else if errors.Is(a.state.Refusal, pipeline.ErrStaleKey) {
+	} else if errors.Is(a.state.Refusal, commit.ErrStaleKey) {
 		s.w.Counts["stale key"]++
 		s.settle(a.request)
 	}

@@ -14,21 +14,17 @@ import (
 	"github.com/driftwell/driftwell/internal/consensus/driver"
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/app"
 	"github.com/driftwell/driftwell/internal/replica/lifecycle"
 	"github.com/driftwell/driftwell/internal/replica/primary"
-	"github.com/driftwell/driftwell/internal/replica/primary/admission"
+	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 	"github.com/driftwell/driftwell/internal/replica/sandbox"
 )
 
 // DrainTimeouts are how long successive attempts hold new writes for the sake of
 // running ones. Either is longer for an app whose writes are known to be slower.
-var DrainTimeouts = [...]time.Duration{2 * time.Second, longestDrain}
+var DrainTimeouts = [...]time.Duration{2 * time.Second, drain.LongestHold}
 
 const (
-	longestDrain = 3 * time.Second
-	// slowDrain bounds the wait for slow writes. It must end before the writes that are held would be refused.
-	slowDrain = admission.MaxWait - 2*time.Second
 	// offerTimeout bounds the rest of a handover: one commit and one election.
 	offerTimeout = 3 * time.Second
 	// logPatience bounds the wait for each entry of the last cut to reach the next primary.
@@ -41,10 +37,7 @@ const (
 )
 
 // ErrUndrained means that a command did nothing, because writes were still running.
-var ErrUndrained = errors.New("the running writes did not finish")
-
-// errGaveWay is the same, for one that could have waited longer.
-var errGaveWay = errors.New("something more urgent cannot wait for the app's start or its long writes")
+var ErrUndrained = drain.ErrUndrained
 
 // inTurn runs a command when it is the only one.
 func (l *Leader) inTurn(ctx context.Context, kind lifecycle.Kind, run func() error) (err error) {
@@ -59,57 +52,14 @@ func (l *Leader) inTurn(ctx context.Context, kind lifecycle.Kind, run func() err
 	return run()
 }
 
-// drain holds p's new writes and waits for its running ones. The caller must call resume.
-func drain(ctx context.Context, p *primary.Primary, timeout time.Duration) (resume func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, max(timeout, min(2*p.SlowestWrite(), slowDrain)))
-	defer cancel()
-	if resume, err = p.Drain(ctx); err != nil {
-		err = fmt.Errorf("%w: %w", ErrUndrained, err)
-	}
-	return resume, err
-}
-
-// drainStreamed is drain for a command that must go ahead although writes are streaming their answers, or look
-// like long polls. They may be half done, so it waits for as long as they may take, past ctx's deadline. It returns the context to go on with.
-//
-// It first waits for those that are running with the gate open, so that one long write costs other clients nothing.
-// It waits likewise for an app with a stop_grace to finish starting, and for nothing once patience has ended.
-func (l *Leader) drainStreamed(ctx, patience context.Context, p *primary.Primary, timeout time.Duration) (_ context.Context, resume func(), err error) {
-	awaitLongWrites := func() (waited bool) {
-		waiting, stop := notify.Either(patience, l.ctx)
-		defer stop()
-		waited = p.AwaitStart(waiting)
-		waited = p.AwaitLongWrites(waiting) || waited
-		if l.cfg.Shutdown.Begun() { // A move can be tried again later, but a stop would kill a slow write.
-			waiting, stop := notify.Either(waiting, l.cfg.Shutdown.halfway)
-			defer stop()
-			waited = p.AwaitRunningWrites(waiting) || waited
-		}
-		if _, hurried := ctx.Deadline(); waited && hurried {
-			ctx = l.ctx
-		}
-		return waited
-	}
-	gaveWay := func() bool { return patience.Err() != nil && (p.Stats().LongWrites > 0 || p.TooEarlyToFinish()) }
-	// A write that has fallen overdue in the drain is waited for with the gate open again.
-	for began := time.Now(); ; resume() {
-		if awaitLongWrites(); gaveWay() {
-			return ctx, func() {}, errGaveWay
-		}
-		resume, err = drain(ctx, p, timeout)
-		for err != nil && awaitLongWrites() { // The gate stays shut, so they run out.
-			earlier := resume
-			resume, err = drain(ctx, p, timeout)
-			earlier()
-		}
-		if err != nil && gaveWay() {
-			err = errGaveWay
-		}
-		mustEnd := cmp.Or(err, patience.Err(), l.ctx.Err(), p.Err()) != nil || time.Since(began) > app.LongestWrite
-		if mustEnd || !p.HasOverdueWrite() {
-			return ctx, resume, err
-		}
-	}
+// drain is [primary.Primary.Drain] within this term. It waits for long writes until patience ends.
+func (l *Leader) drain(
+	ctx, patience context.Context, p *primary.Primary, plan drain.Plan,
+) (_ context.Context, resume func(), err error) {
+	stop := l.cfg.Shutdown
+	return p.Drain(ctx, primary.DrainOrder{
+		Plan: plan, Term: l.ctx, Patience: patience, NodeStopping: stop.begun, Halfway: stop.halfway,
+	})
 }
 
 // finish has the app of a drained primary stop in order. The caller must call the resume
@@ -166,7 +116,7 @@ func (l *Leader) Retreat(ctx, patience context.Context, why error, fits func(id.
 }
 
 func (l *Leader) stepDown(ctx, patience context.Context, h handover, fits func(id.Node) bool) (err error) {
-	h.drainTimeout = longestDrain
+	h.drainTimeout = drain.LongestHold
 	if h.to, err = l.nearestCopy(fits); err != nil {
 		return err
 	}
@@ -192,7 +142,7 @@ func (l *Leader) stepDownAfter(failure error) error {
 	if err != nil {
 		return err
 	}
-	h := handover{to: to, why: fmt.Sprintf("the primary keeps failing here: %v", failure), drainTimeout: longestDrain}
+	h := handover{to: to, why: fmt.Sprintf("the primary keeps failing here: %v", failure), drainTimeout: drain.LongestHold}
 	// A handover that succeeds may end the context before it returns.
 	if err = l.handOver(l.ctx, l.cfg.Shutdown.begun, h); err == nil || l.ctx.Err() != nil {
 		l.cfg.Memory.steppedDownAt = time.Now()
@@ -232,14 +182,8 @@ func (l *Leader) handOver(ctx, patience context.Context, h handover) error {
 		var resume func()
 		var err error
 		var woundDown bool
-		ctx, resume, err = l.drainStreamed(ctx, patience, p, h.drainTimeout)
-		if err == nil && h.sparesJobs && p.RunsJob() {
-			err = errGaveWay
-		}
-		if l.cfg.Shutdown.Begun() && !errors.Is(err, errGaveWay) {
-			ctx = l.ctx // the caller's deadline does not allow for the backlog
-			resume, err = l.drainBacklog(p, resume, err)
-		}
+		plan := drain.Plan{Purpose: drain.Handover, Hold: h.drainTimeout, SparesJobs: h.sparesJobs}
+		ctx, resume, err = l.drain(ctx, patience, p, plan)
 		defer func() {
 			switch {
 			case l.cfg.Group.Status().Leader != l.cfg.Self:
@@ -329,13 +273,7 @@ func (l *Leader) stopApp(patience context.Context) (resume func(), err error) {
 		p.AwaitStart(starting)
 		cancel()
 	}
-	_, resume, err = l.drainStreamed(l.ctx, patience, p, longestDrain)
-	if errors.Is(err, errGaveWay) { // The other writes can still finish.
-		earlier := resume
-		resume, err = drain(l.ctx, p, longestDrain)
-		earlier()
-	}
-	resume, err = l.drainBacklog(p, resume, err)
+	_, resume, err = l.drain(l.ctx, patience, p, drain.Plan{Purpose: drain.Stop, Hold: drain.LongestHold})
 	l.listAtRisk()()
 	if p.HasStopGrace() { // The app goes in any case, so a write that is still running must not cost it its grace.
 		return l.finish(p, resume)
@@ -359,7 +297,7 @@ func (l *Leader) Pause(ctx context.Context) error {
 		if p == nil { // so no write is running
 			return nil
 		}
-		resume, err := drain(ctx, p, longestDrain)
+		_, resume, err := l.drain(ctx, ctx, p, drain.Plan{Purpose: drain.Pause, Hold: drain.LongestHold})
 		if err == nil {
 			p.CutUntilQuiet(ctx)
 		}
@@ -372,13 +310,13 @@ func (l *Leader) Pause(ctx context.Context) error {
 // From that cut on the primary is drained, so a write that comes too late has not run
 // (I3) and a read gets no answer (I2). Both are refused, and then wake the next primary.
 func (l *Leader) sleep() error {
-	return l.drainAndStop(l.ctx, longestDrain, nil, func(*primary.Primary) error {
+	return l.drainAndStop(l.ctx, drain.LongestHold, nil, func(*primary.Primary) error {
 		if l.OutsideState().Found() || l.Doubt(0).Found() {
 			l.cfg.KeepAwake() // stopping the app would erase that data
 		} else if l.hasOutdatedAlarm() {
 			l.cfg.KeepAwake() // the next primary would call those files lost
 		}
-		ctx, cancel := context.WithTimeout(l.ctx, longestDrain)
+		ctx, cancel := context.WithTimeout(l.ctx, drain.LongestHold)
 		defer cancel()
 		for !l.appliedAll() {
 			if l.cfg.Awake() || !notify.Sleep(ctx, lastCutPoll) {
@@ -412,12 +350,12 @@ func (l *Leader) drainAndStop(ctx context.Context, timeout time.Duration, next *
 	var err error
 	if next != nil {
 		draining, stop := notify.Either(ctx, l.cfg.Shutdown.begun)
-		_, resume, err = l.drainStreamed(draining, l.cfg.Shutdown.begun, p, timeout)
+		_, resume, err = l.drain(draining, l.cfg.Shutdown.begun, p, drain.Plan{Purpose: drain.Deploy, Hold: timeout})
 		stop()
-	} else if p.Stats().LongWrites > 0 || p.TooEarlyToFinish() { // Sleep can wait.
+	} else if p.IsBusy() { // Sleep can wait.
 		return ErrUndrained
 	} else {
-		resume, err = drain(ctx, p, timeout)
+		_, resume, err = l.drain(ctx, ctx, p, drain.Plan{Purpose: drain.Pause, Hold: timeout})
 	}
 	defer func() { resume() }()
 	if err == nil {

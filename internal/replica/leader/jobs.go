@@ -8,6 +8,7 @@ import (
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/primary"
+	"github.com/driftwell/driftwell/internal/replica/primary/drain"
 )
 
 // A move waits for so long for commands and scheduled jobs to end, and looks so often.
@@ -28,7 +29,7 @@ func (l *Leader) SparesJobs(to id.Node) bool {
 func (l *Leader) awaitJobs(patience context.Context, p *primary.Primary) error {
 	for began := time.Now(); p.RunsJob(); {
 		if !notify.Sleep(patience, jobPoll) {
-			return errGaveWay
+			return drain.ErrGaveWay
 		} else if time.Since(began) > jobPatience {
 			l.waitedInVainAt.Store(new(time.Now()))
 			return ErrRunsJob

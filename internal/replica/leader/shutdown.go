@@ -1,14 +1,12 @@
 package leader
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"time"
 
 	"github.com/driftwell/driftwell/internal/notify"
-	"github.com/driftwell/driftwell/internal/replica/primary"
 )
 
 // ShutdownPatience is how long a stopping node waits for long writes, in all of its tries together. Whoever
@@ -56,21 +54,6 @@ func (l *Leader) Leave(ctx context.Context, why error) error {
 		return errors.New("an earlier handover has failed, after the app had been stopped for it")
 	}
 	return l.stepDown(ctx, l.cfg.Shutdown.overdue, handover{why: why.Error()}, nil)
-}
-
-// drainBacklog takes the outcome of a drain on a node that is stopping, and returns it anew once the cuts so far have committed.
-// They may hold writes that the app has answered, and on a narrow link they take far longer than a drain may.
-func (l *Leader) drainBacklog(p *primary.Primary, resume func(), undrained error) (func(), error) {
-	// One more drain cuts what a stall has held back, and the next finds that committed. An app that never rests gets no more.
-	for drainsLeft := 2; ; drainsLeft-- {
-		heldUp, err := p.AwaitBacklog()
-		if undrained == nil || !heldUp || drainsLeft == 0 {
-			return resume, cmp.Or(err, undrained)
-		}
-		earlier := resume
-		resume, undrained = drain(l.ctx, p, longestDrain)
-		earlier()
-	}
 }
 
 // untilStuck returns a context that ends after a period in which no entry has committed, unless the app is then stopping in order.

@@ -44,7 +44,7 @@ func drainBesideAHook(t *testing.T, sendHook func(*rig) *call) {
 		order, drained := r.post("order", "/slow"), make(chan func(), 1)
 		r.expect(order, "held")
 		go func() {
-			resume, _ := r.primary.Drain(context.Background()) // The outcomes show a failure.
+			resume, _ := r.primary.drains.hold(context.Background()) // The outcomes show a failure.
 			drained <- resume
 		}()
 		r.expect(order, "held")
@@ -72,13 +72,12 @@ func TestADrainOfAServiceThatMayCallLeavesItsBacklogQueued(t *testing.T) {
 		defer cancel()
 		drained := make(chan error, 1)
 		go func() {
-			_, err := r.primary.Drain(ctx)
+			_, err := r.primary.drains.hold(ctx)
 			drained <- err
 		}()
 		synctest.Wait()
-		r.primary.mu.Lock()
-		inApp := len(r.primary.running)
-		r.primary.mu.Unlock()
+		var inApp int
+		r.primary.drains.tell(func() { inApp = r.primary.drains.writes.Running() })
 		for range inApp {
 			r.finishSlow <- struct{}{}
 		}

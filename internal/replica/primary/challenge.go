@@ -12,20 +12,20 @@ import (
 
 // markChallenge lets a key go on after a challenge, if the app has had no effect since before the request.
 // That is never known of an app that may make calls, since one may still be in its sockets.
-func (p *Primary) markChallenge(req *exchange.Request, answer *exchange.Answer, changesBefore uint64) {
-	isChallenge := answer.Status == http.StatusUnauthorized && answer.Header["Www-Authenticate"] != nil
+func (p *Primary) markChallenge(req *exchange.Request, response *exchange.Answer, changesBefore uint64) {
+	isChallenge := response.Status == http.StatusUnauthorized && response.Header["Www-Authenticate"] != nil
 	mayCall := p.cfg.Spec.Outbound || len(p.cfg.Spec.Uses) > 0
 	if !isChallenge || mayCall || req.Header["Authorization"] != nil || p.ledgerKey(req.Key, "").Own {
 		return
 	}
 	if changes, err := p.cfg.Mount.ChangesSoFar(); err == nil && changes == changesBefore {
-		leadsElsewhere.Set(answer.Header)
+		leadsElsewhere.Set(response.Header)
 	}
 }
 
 // meetsChallenge reports whether a request is the one that got a marked 401, now with credentials.
-func (p *Primary) meetsChallenge(req *exchange.Request, answer *exchange.Answer, challenged ledger.Fingerprint) bool {
-	if answer.Status != http.StatusUnauthorized || req.Header["Authorization"] == nil {
+func (p *Primary) meetsChallenge(req *exchange.Request, response *exchange.Answer, challenged ledger.Fingerprint) bool {
+	if response.Status != http.StatusUnauthorized || req.Header["Authorization"] == nil {
 		return false
 	}
 	first := *req

@@ -20,7 +20,7 @@ func (p *Primary) Connect(ctx context.Context, request tunnel.Request) (stream.C
 		return nil, err
 	}
 	current := p.app.current()
-	if current == nil || p.await(ctx, p.proven.Load) != nil || p.isDrained() { // No reply could leave.
+	if current == nil || p.commits.await(ctx, p.proven.Load) != nil || p.drains.isDrained() { // No reply could leave.
 		return nil, p.refuse(exchange.Starting, errStarting)
 	}
 	isForCalls := port.Name == tunnel.CallsPort
@@ -34,7 +34,7 @@ func (p *Primary) Connect(ctx context.Context, request tunnel.Request) (stream.C
 		return nil, p.readFailed(current, fmt.Errorf("nothing accepts connections on port %d: %w", port.Port, err))
 	}
 	p.sockets.Add(1)
-	current.doubts.webSocket.Store(true)
+	p.viewer.tell(current.doubts.OpenedSocket)
 	if isForCalls { // Like a WebSocket, it keeps the service awake, and its session's reads at the primary.
 		return &drainedConn{p.streams.Add(current.streams, p.watchCalls(app), request.Client, true), p}, nil
 	}
@@ -48,19 +48,6 @@ func (p *Primary) Connect(ctx context.Context, request tunnel.Request) (stream.C
 // Connections returns how many are open to the spec's ports.
 func (p *Primary) Connections() int { return p.streams.Connections() }
 
-// isDrained reports whether a drain has taken its last cut.
-func (p *Primary) isDrained() bool {
-	if p.work.drains.Load() == 0 {
-		return false
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.isPastLastCut()
-}
-
-// isPastLastCut is isDrained for a caller that holds p.mu.
-func (p *Primary) isPastLastCut() bool { return p.pipeline.Drained() || p.inLastWords.Load() > 0 }
-
 // drainedConn gives the app nothing after the last cut of a drain, since its reply could no longer leave.
 // To stop any sooner could keep a lock held that a running write is waiting for.
 type drainedConn struct {
@@ -71,8 +58,8 @@ type drainedConn struct {
 func (c *drainedConn) Unwrap() stream.Conn { return c.Conn }
 
 func (c *drainedConn) Write(data []byte) (int, error) {
-	if p := c.p; p.isDrained() {
-		if err := p.await(context.Background(), func() bool { return !p.isPastLastCut() }); err != nil {
+	if p := c.p; p.drains.isDrained() {
+		if err := p.commits.await(context.Background(), func() bool { return !p.drains.isPastLastCut() }); err != nil {
 			return 0, err
 		}
 	}

@@ -61,7 +61,7 @@ func TestADrainedPrimaryGivesItsAppNoMoreBytesOrConnections(t *testing.T) {
 	withRig(t, func(r *rig) {
 		s, conn := r.connect()
 		heard := r.listenTo(s.app, nil, func() {})
-		resume := testkit.Must(r.primary.Drain(r.t.Context()))
+		resume := testkit.Must(r.primary.drains.hold(r.t.Context()))
 		go func() { _, _ = io.WriteString(conn, "query") }()
 		heard.expect("held")
 		if _, err := r.primary.Connect(r.t.Context(), tunnel.Request{Port: rigPort}); err == nil {

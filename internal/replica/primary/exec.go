@@ -37,8 +37,7 @@ func (p *Primary) Exec(ctx context.Context, caller string, transport io.ReadWrit
 	if err := ready(); err != nil {
 		return err
 	}
-	p.beginWork(1)
-	defer p.endCommand()
+	defer p.viewer.beginCommand()()
 	return execution.Serve(ctx, transport, execution.Runner{
 		Gate: func(source io.ReadCloser) io.ReadCloser { return p.streams.Hold(source) },
 		Start: func(request execution.Request, stdout, stderr io.Writer) (execution.Process, error) {
@@ -52,16 +51,17 @@ func (p *Primary) Exec(ctx context.Context, caller string, transport io.ReadWrit
 				return nil, err
 			}
 			p.cfg.Report("exec", describeCommand(caller, request))
-			return watchedCommand{process, current}, nil
+			return watchedCommand{process, current, p.viewer}, nil
 		},
 	})
 }
 
-// watchedCommand bars live readers if it is killed. Its locks then go in the middle of its
-// work, and whatever it had asked of the app goes on unseen, as after a write with no answer.
+// watchedCommand puts a hold on live reads if it is killed. Its locks then go in the middle of its
+// work, and whatever it had asked of the app goes on unseen, as after a write with no response.
 type watchedCommand struct {
 	execution.Process
-	in *run
+	in     *run
+	viewer *viewer
 }
 
 func (c watchedCommand) Wait(ctx context.Context) (status int, err error) {
@@ -69,7 +69,7 @@ func (c watchedCommand) Wait(ctx context.Context) (status int, err error) {
 	if errors.Is(err, reaper.ErrUnstarted) {
 		return 0, &execution.Failure{Reason: err.Error()}
 	} else if err != nil || status > container.SignalStatus {
-		c.in.doubts.lasting.CompareAndSwap(nil, &errKilled)
+		c.viewer.tell(c.in.doubts.CommandKilled)
 	}
 	return status, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
 )
 
 // lastCommitTimeout bounds the wait for each entry of what an app wrote as it stopped.
@@ -22,7 +23,7 @@ func (p *Primary) HasStopGrace() bool { return p.cfg.Spec.Grace() > 0 && !p.cfg.
 // Working is [App.Working] for the run that is healthy, if there is one. A write whose client has left counts too.
 func (p *Primary) Working(due bool) bool {
 	current := p.app.current()
-	return current != nil && current.Working(due) || p.hasLingeringWork()
+	return current != nil && current.Working(due) || p.viewer.isLingering()
 }
 
 // TooEarlyToFinish reports whether an app with a stop_grace is starting. It may have consumed what it saved as it
@@ -59,14 +60,14 @@ func (p *Primary) Finish() (restart func(), err error) {
 	p.cfg.Mount.MakeRoom() // for what a full app saves as it stops
 	stopping, cancel := context.WithTimeout(p.ctx, p.cfg.Spec.StopTime())
 	defer cancel()
-	p.setInGrace(true)
+	p.commits.setInGrace(true)
 	restart = p.app.stop(stopping, grace)
-	p.setInGrace(false)
+	p.commits.setInGrace(false)
 
-	p.update(p.pipeline.CutAgain)
+	p.commits.update(p.commits.pipeline.CutAgain)
 	for {
-		before := p.entries.Load()
-		if err := p.awaitLastCut(); err == nil || p.entries.Load() == before {
+		before := p.commits.entries.Load()
+		if err := p.awaitLastCut(); err == nil || p.commits.entries.Load() == before {
 			return restart, err
 		}
 	}
@@ -77,15 +78,27 @@ func (p *Primary) Finish() (restart func(), err error) {
 // An app that was killed or has failed may have left half of its work, which stays hidden.
 func (p *Primary) LeaveToSnapshots() error {
 	last := p.app.recovered.Load()
-	if !p.hasLiveReaders() || last == nil || !notify.Closed(last.Done()) || !p.isUnquiet() {
+	if !p.viewer.cfg.Live || last == nil || !notify.Closed(last.Done()) || !p.viewer.isHiding() {
 		return nil
 	}
 	if exit, exited := errors.AsType[*container.ExitError](last.Err()); !exited || !isOrderly(exit) {
 		return nil
 	}
-	last.isAsleep.Store(true)
-	p.update(p.pipeline.CutAgain)
+	p.viewer.setAsleep(last, true)
+	p.commits.update(p.commits.pipeline.CutAgain)
 	return p.awaitLastCut()
+}
+
+// CutUntilQuiet has a drained Primary go on cutting, for a short while, if its last cut was kept from live readers.
+// That is so of each write's cut if `health` itself changes a file, and a backup takes no such cut either.
+func (p *Primary) CutUntilQuiet(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, visibility.HealthPatience)
+	defer cancel()
+	for p.viewer.cfg.Live && p.viewer.isHiding() && notify.Sleep(ctx, backgroundDelay) {
+		if p.commits.cutAgain(ctx) != nil {
+			return
+		}
+	}
 }
 
 // isOrderly allows for the status with which Java and shells report that they have obeyed SIGTERM.
@@ -96,7 +109,7 @@ func isOrderly(exit *container.ExitError) bool {
 func (p *Primary) awaitLastCut() error {
 	ctx, cancel := context.WithTimeout(p.ctx, lastCommitTimeout)
 	defer cancel()
-	if err := p.await(ctx, p.pipeline.Drained); err != nil {
+	if err := p.commits.await(ctx, p.commits.pipeline.Drained); err != nil {
 		return err
 	}
 	return p.AwaitCommits(ctx)

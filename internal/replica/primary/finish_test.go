@@ -35,7 +35,7 @@ func TestTheLastSidecarSavesThoughAllOthersUseUpTheirGrace(t *testing.T) {
 		r.sidecars = 3
 		r.failOver()
 		r.expect(r.post("a", "/"), "1")
-		resume := testkit.Must(r.primary.Drain(context.Background()))
+		resume := testkit.Must(r.primary.drains.hold(context.Background()))
 		testkit.Must(r.primary.Finish())()
 		resume()
 		r.expect(r.post("b", "/"), "3") // after the farewell
@@ -56,7 +56,7 @@ func TestWhatAnAppWroteAsItStoppedIsAwaitedWhileEntriesCommit(t *testing.T) {
 	for _, progresses := range []bool{true, false} {
 		withRig(t, func(r *rig) {
 			r.expect(r.post("a", "/"), "1")
-			defer testkit.Must(r.primary.Drain(context.Background()))()
+			defer testkit.Must(r.primary.drains.hold(context.Background()))()
 			r.holdCommits()
 			finished := make(chan error, 1)
 			go func() {
@@ -80,7 +80,7 @@ func TestWhatAnAppWroteAsItStoppedIsAwaitedWhileEntriesCommit(t *testing.T) {
 func TestAnAppThatHasFinishedStaysStoppedUntilTheStopIsCalledOff(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.expect(r.post("a", "/"), "1")
-		resume := testkit.Must(r.primary.Drain(context.Background()))
+		resume := testkit.Must(r.primary.drains.hold(context.Background()))
 		before := r.volume.Stats().Version
 		r.holdCommits()
 		var restart func()
@@ -155,7 +155,7 @@ func TestAStallDoesNotHoldAnAppDuringItsGrace(t *testing.T) {
 		r.holdCommits()
 		r.expect(r.post("b", "/"), "held")
 		<-time.After(3 * time.Second)
-		defer testkit.Must(r.primary.Drain(context.Background()))()
+		defer testkit.Must(r.primary.drains.hold(context.Background()))()
 		expectHolds := func(when string, want int32) {
 			if <-time.After(time.Second); r.holds.Load() != want {
 				r.t.Errorf("%s the grace, the mount has %d holds", when, r.holds.Load())
@@ -178,13 +178,13 @@ func TestABacklogThatDoesNotCommitIsAwaitedOnlyOnce(t *testing.T) {
 		r.expect(r.post("a", "/"), "held")
 		began := time.Now()
 		for range 3 {
-			if _, err := r.primary.AwaitBacklog(); err == nil || time.Since(began) != EntryPatience {
+			if _, err := r.primary.drains.awaitBacklog(); err == nil || time.Since(began) != EntryPatience {
 				r.t.Errorf("after %v: %v", time.Since(began), err)
 			}
 		}
 		r.releaseCommits()
 		<-time.After(time.Second)
-		_, err := r.primary.AwaitBacklog()
+		_, err := r.primary.drains.awaitBacklog()
 		testkit.Check(r.t, err)
 	})
 }

@@ -44,7 +44,8 @@ func newFloodWatch(head *volume.View) *floodWatch {
 func (w *floodWatch) stepped() bool {
 	used, quota, _ := w.head.Usage()
 	grown := w.steppedInCut || used-w.stepBytes >= floodStepBytes
-	if w.steppedInCut = false; grown {
+	w.steppedInCut = false
+	if grown {
 		w.stepBytes = used
 	}
 	return grown && quota > 0 && quota-used < floodRoomBytes

@@ -18,7 +18,7 @@ import (
 // followedWrite owns a write whose answer has become a stream, and reads that whether or not the client is still there.
 //
 // The write is overdue after its request timeout, which means only that no other write is held for it. It is settled in
-// the ledger when its answer ends or its limit passes. Past the limit it goes on for as long as it has a client.
+// the ledger when its response ends or its limit passes. Past the limit it goes on for as long as it has a client.
 // A spec that allows no long writes has it settled once it is overdue, so that no retry waits for longer.
 type followedWrite struct {
 	*attempt
@@ -28,15 +28,15 @@ type followedWrite struct {
 	settling    sync.Once
 	settled     context.Context
 	markSettled context.CancelFunc
-	// hasLeft is closed once the answer's end may go to the client.
+	// hasLeft is closed once the response's end may go to the client.
 	hasLeft chan struct{}
 }
 
-// followWrite takes over an answer's stream, and returns the end for its client.
-func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, answer *exchange.Answer) stream.Conn {
+// followWrite takes over a response's stream, and returns the end for its client.
+func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, response *exchange.Answer) stream.Conn {
 	w := &followedWrite{
 		attempt: a, timeout: req.Timeout(p.cfg.Spec.Limits.RequestTimeout),
-		head: exchange.Answer{Status: answer.Status, Header: answer.Header.Clone()}, hasLeft: make(chan struct{}),
+		head: exchange.Answer{Status: response.Status, Header: response.Header.Clone()}, hasLeft: make(chan struct{}),
 	}
 	w.settled, w.markSettled = context.WithCancel(current.streams)
 	untilOverdue := a.began + w.timeout - p.now()
@@ -46,11 +46,11 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 	// A subscription is not meant to end, so its client's leaving is its only end. It may also be a job that reports its
 	// progress, so it is kept from readers for as long as any write may take.
 	untilLimit, endWork := untilOverdue, func() {}
-	isSubscription := answer.IsSubscription(req.Method)
+	isSubscription := response.IsSubscription(req.Method)
 	if !isSubscription {
-		untilLimit, endWork = max(untilOverdue, a.began+app.LongestWrite-p.now()), p.beginLingeringWork()
+		untilLimit, endWork = max(untilOverdue, a.began+app.LongestWrite-p.now()), p.viewer.linger()
 	} else if p.cfg.Spec.ReaderKind() != spec.ReadersNone {
-		endWork = p.lingerFor(a.began + app.LongestWrite - p.now())
+		endWork = p.viewer.lingerFor(a.began + app.LongestWrite - p.now())
 	}
 	releaseDrain := sync.OnceFunc(func() { p.endStream(a) })
 	changesBefore := p.cfg.Mount.Changes()
@@ -66,7 +66,7 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 	limit := time.AfterFunc(untilLimit, func() { w.settle(ledger.Record{State: ledger.Running}); markOver() })
 
 	fromApp, toClient := io.Pipe()
-	rest := &relayedBody{source: answer.Stream, client: toClient}
+	rest := &relayedBody{source: response.Stream, client: toClient}
 	passedOn, markPassedOn := context.WithCancel(p.ctx)
 	go func() {
 		defer close(w.hasLeft)
@@ -78,20 +78,20 @@ func (p *Primary) followWrite(a *attempt, current *run, req *exchange.Request, a
 		w.settle(record) // before the end is passed on, so that it waits for this record's cut
 		markOver()
 		_ = toClient.CloseWithError(rest.err)
-		// The end must leave before a drain is over, or a whole answer would look broken.
+		// The end must leave before a drain is over, or a whole response would look broken.
 		<-passedOn.Done()
 		_ = p.Hold().Wait(p.ctx) // if it fails, so does the client's
 	}()
-	return &followedConn{Conn: answer.Stream, fromApp: fromApp, over: over, markPassedOn: markPassedOn}
+	return &followedConn{Conn: response.Stream, fromApp: fromApp, over: over, markPassedOn: markPassedOn}
 }
 
-// followOverdue has [Primary.AwaitLongWrites] wait for a write until it is settled, or until no file has changed for
+// followOverdue has [drainer.awaitLong] wait for a write until it is settled, or until no file has changed for
 // a whole request timeout. Without that test, each idle subscription by POST would hold up a move for minutes.
 func (p *Primary) followOverdue(w *followedWrite, changes uint64) {
-	p.overdueAtWork.Add(1)
+	p.drains.tell(p.drains.writes.BeginOverdue)
 	go func() {
-		defer p.progress.Broadcast()
-		defer p.overdueAtWork.Add(-1)
+		defer p.commits.progress.Broadcast()
+		defer p.drains.tell(p.drains.writes.EndOverdue)
 		for isAtWork := true; isAtWork; {
 			before := changes
 			changes = p.cfg.Mount.Changes()
@@ -105,17 +105,6 @@ func (p *Primary) followOverdue(w *followedWrite, changes uint64) {
 	}()
 }
 
-// lingerFor is [Primary.beginLingeringWork] for a limited time.
-func (p *Primary) lingerFor(limit time.Duration) (end func()) {
-	endWork := sync.OnceFunc(p.beginLingeringWork())
-	timer := time.AfterFunc(limit, func() { endWork(); p.wantCut(0) })
-	return func() {
-		timer.Stop()
-		endWork()
-		p.wantCut(backgroundDelay)
-	}
-}
-
 func (w *followedWrite) readToEnd(rest *relayedBody) ledger.Record {
 	record := w.p.recordOf(w.head, rest)
 	if record.State == ledger.Running && w.settled.Err() == nil && w.run.mayBeWorkingAfter(rest.err) {
@@ -127,17 +116,17 @@ func (w *followedWrite) readToEnd(rest *relayedBody) ledger.Record {
 func (w *followedWrite) settle(record ledger.Record) {
 	w.settling.Do(func() {
 		if record.State == ledger.Running {
-			w.p.doubt(w.run, 0)
+			w.p.viewer.endWrite(w.run, 0)
 		} else {
-			w.p.doubt(w.run, w.head.Status)
+			w.p.viewer.endWrite(w.run, w.head.Status)
 		}
 		w.finish(record)
 		w.markSettled()
 	})
 }
 
-// recordOf reads the rest of an answer, and returns what the ledger is to say of its write.
-func (p *Primary) recordOf(answer exchange.Answer, rest *relayedBody) ledger.Record {
+// recordOf reads the rest of a response, and returns what the ledger is to say of its write.
+func (p *Primary) recordOf(response exchange.Answer, rest *relayedBody) ledger.Record {
 	limitBytes := p.cfg.Spec.Limits.SavedAnswerBytes
 	body, err := p.cfg.Spool.Read(rest, limitBytes)
 	if err == nil {
@@ -148,8 +137,9 @@ func (p *Primary) recordOf(answer exchange.Answer, rest *relayedBody) ledger.Rec
 	if !errors.Is(rest.err, io.EOF) {
 		return ledger.Record{State: ledger.Running}
 	}
-	if answer.Body = body; err == nil {
-		if saved, ok := encodeAnswer(&answer, limitBytes); ok {
+	response.Body = body
+	if err == nil {
+		if saved, ok := encodeResponse(&response, limitBytes); ok {
 			return ledger.Record{State: ledger.Answered, Answer: saved}
 		}
 	}
@@ -173,8 +163,8 @@ func (b *relayedBody) Read(p []byte) (n int, _ error) {
 	return n, b.err
 }
 
-// followedConn is the client's end of an unfinished write's answer.
-// Closing it hangs up on the app only once the answer has ended, or the limit has passed.
+// followedConn is the client's end of an unfinished write's response.
+// Closing it hangs up on the app only once the response has ended, or the limit has passed.
 type followedConn struct {
 	stream.Conn
 	fromApp      *io.PipeReader

@@ -22,9 +22,9 @@ func TestAStreamedWriteThatEndsWithinTheLimitIsReplayedWhateverItsClientDoes(t *
 			<-time.After(pause())
 			close(r.finishSlow)
 			r.expect(first, "")
-			defer first.answer.Close()
-			defer time.AfterFunc(pause()*time.Duration(random.IntN(rows+1)), first.answer.Close).Stop()
-			go func() { _, _ = io.Copy(io.Discard, first.answer.Stream) }()
+			defer first.response.Close()
+			defer time.AfterFunc(pause()*time.Duration(random.IntN(rows+1)), first.response.Close).Stop()
+			go func() { _, _ = io.Copy(io.Discard, first.response.Stream) }()
 			app := <-r.appEnds
 			for range rows {
 				<-time.After(pause())
@@ -42,9 +42,7 @@ func TestAStreamedWriteThatEndsWithinTheLimitIsReplayedWhateverItsClientDoes(t *
 func TestNoCutIsQuietUntilAStreamedWriteHasEnded(t *testing.T) {
 	withRig(t, func(r *rig) {
 		isQuiet := func() bool {
-			r.primary.owners.mu.Lock()
-			defer r.primary.owners.mu.Unlock()
-			return !r.primary.cfg.Unquiet
+			return !r.primary.viewer.isHiding()
 		}
 		s := r.subscribe(r.post("a", "/progress"))
 		for _, key := range []string{"2", "3"} {
@@ -86,7 +84,7 @@ func TestAMoveWaitsForAStreamedWriteWhileFilesChange(t *testing.T) {
 	for _, isAtWork := range []bool{true, false} {
 		withRig(t, func(r *rig) {
 			s, awaited := r.subscribe(r.post("a", "/progress")), make(chan struct{})
-			go func() { r.primary.AwaitLongWrites(r.t.Context()); close(awaited) }()
+			go func() { r.primary.drains.awaitLong(r.t.Context()); close(awaited) }()
 			for range 6 {
 				if <-time.After(20 * time.Second); isAtWork {
 					r.changes.Add(1)
@@ -110,7 +108,8 @@ func TestAMoveWaitsForAStreamedWriteThatChangesNoFileForAWhile(t *testing.T) {
 	withRig(t, func(r *rig) {
 		s, began := r.subscribe(r.post("a", "/progress")), time.Now()
 		finish := time.AfterFunc(2*time.Minute, func() { _ = s.app.Close() })
-		if r.primary.AwaitLongWrites(r.t.Context()); finish.Stop() {
+		r.primary.drains.awaitLong(r.t.Context())
+		if finish.Stop() {
 			r.t.Errorf("the move would stop it after %v", time.Since(began))
 		}
 	})

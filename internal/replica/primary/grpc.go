@@ -34,7 +34,8 @@ func (s *frameScanner) scan(data []byte, found func(http2.FrameHeader)) {
 	for len(data) > s.skipBytes {
 		data, s.skipBytes = data[s.skipBytes:], 0
 		n := copy(s.head[s.headBytes:], data)
-		if data, s.headBytes = data[n:], s.headBytes+n; s.headBytes == len(s.head) {
+		data, s.headBytes = data[n:], s.headBytes+n
+		if s.headBytes == len(s.head) {
 			s.skipBytes, s.headBytes = int(binary.BigEndian.Uint32(s.head[:])>>8), 0
 			found(http2.FrameHeader{
 				Length: uint32(s.skipBytes), Type: http2.FrameType(s.head[3]), Flags: http2.Flags(s.head[4]),
@@ -100,8 +101,8 @@ func (c *watchedCalls) noteRequest(frame http2.FrameHeader) {
 	case frame.Type == http2.FrameHeaders && !isOpen:
 		c.atWork[frame.StreamID] = nil
 	case frame.Type == http2.FrameData && isOpen && end == nil:
-		c.atWork[frame.StreamID] = c.p.lingerFor(app.LongestWrite)
-		c.p.beginWork(0)
+		c.atWork[frame.StreamID] = c.p.viewer.lingerFor(app.LongestWrite)
+		c.p.viewer.beginWrite()
 	case frame.Type == http2.FrameRSTStream:
 		c.abandon(frame.StreamID)
 	}
@@ -139,9 +140,10 @@ func (p *Primary) pauseCalls() {
 	if began < pauses.dueAt {
 		return
 	}
-	for p.isUnquiet() && p.now()-began < callPause && notify.Sleep(p.ctx, callPausePoll) {
+	for p.viewer.isHiding() && p.now()-began < callPause && notify.Sleep(p.ctx, callPausePoll) {
 	}
-	if pauses.dueAt = p.now() + callPauseInterval; p.isUnquiet() {
+	pauses.dueAt = p.now() + callPauseInterval
+	if p.viewer.isHiding() {
 		pauses.dueAt = p.now() + vainPauseInterval
 	}
 }

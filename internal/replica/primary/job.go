@@ -58,12 +58,12 @@ func (p *Primary) RunJob(ctx context.Context, claim func() (container.Command, e
 		return 0, err
 	}
 	if p.cfg.Spec.F > 0 { // Otherwise no other member can take over.
-		if command.Lease, err = p.jobLease(ctx); err != nil {
+		command.Lease, err = p.jobLease(ctx)
+		if err != nil {
 			return 0, err
 		}
 	}
-	p.beginWork(1)
-	defer p.endCommand()
+	defer p.viewer.beginCommand()()
 	process, err := current.Exec(command)
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrNotStarted, err)
@@ -74,7 +74,7 @@ func (p *Primary) RunJob(ctx context.Context, claim func() (container.Command, e
 		defer func() { stop(); renewing.Wait() }()
 		renewing.Go(func() { p.keepRenewing(ctx, process.Renew) })
 	}
-	status, err = watchedCommand{process, current}.Wait(ctx)
+	status, err = watchedCommand{process, current, p.viewer}.Wait(ctx)
 	if failure, ok := errors.AsType[*execution.Failure](err); ok && !failure.MayHaveRun {
 		err = fmt.Errorf("%w: %s", ErrNotStarted, failure.Reason)
 	}

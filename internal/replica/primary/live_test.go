@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
 	"github.com/driftwell/driftwell/internal/spec"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 	"github.com/driftwell/driftwell/internal/state/volume"
@@ -51,7 +52,7 @@ func (r *rig) expectShown(want string) {
 func (r *rig) changeUnasked(name string) {
 	testkit.Must(r.primary.cfg.Head.Create(volume.RootInode, name, volume.NewFile{Mode: syscall.S_IFREG}, 0))
 	r.changes.Add(1)
-	r.primary.wantCut(0)
+	r.primary.commits.wantCut(0)
 }
 
 func (r *rig) changeDuringWrite(name string, locked bool) {
@@ -141,7 +142,8 @@ func TestAJobThatHoldsNoLockBarsLiveReadersForItsRelease(t *testing.T) {
 		r.expectShown(toSnapshots)
 		r.failOver()
 		<-time.After(2 * slowStart)
-		if r.expectShown(toSnapshots); !errors.Is(r.primary.Stats().NoLiveReaders, errBackground) {
+		r.expectShown(toSnapshots)
+		if !errors.Is(r.primary.Stats().NoLiveReaders, visibility.ErrBackground) {
 			r.t.Error("the next primary has forgotten the job")
 		}
 		r.release = 2
@@ -271,7 +273,8 @@ func TestALockThatOutlastsTheStartIsDoubtedIfItsOwnerIsNotKnown(t *testing.T) {
 		<-time.After(2 * slowStart)
 		r.locked.Store(false)
 		r.changeUnasked("half")
-		if r.expectShown(toSnapshots); !errors.Is(r.primary.Stats().NoLiveReaders, errOwnerGone) {
+		r.expectShown(toSnapshots)
+		if !errors.Is(r.primary.Stats().NoLiveReaders, visibility.ErrOwnerGone) {
 			t.Errorf("the reason is: %v", r.primary.Stats().NoLiveReaders)
 		}
 	})
@@ -325,7 +328,7 @@ func TestACutIsNotShownIfFilesChangeInTheCacheBeforeHealthAnswers(t *testing.T) 
 // expectCutHidden calls change while `health` is being asked about a cut, which live readers must then not be shown.
 func expectCutHidden(t *testing.T, change func(*rig)) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
-		const takes = healthPatience / 2
+		const takes = visibility.HealthPatience / 2
 		r.primary.app.current().App.(*counter).healthTime.Store(int64(takes))
 		time.AfterFunc(takes/2, func() {
 			r.tookLock.Store(true)
@@ -378,16 +381,16 @@ func TestASlowHealthTakesLittleOfTheWritesTime(t *testing.T) {
 			if waited > 200*usual*12/10 || shown == 0 {
 				t.Errorf("with a `health` of %v, writes of %v took %v each, and readers were up to date for %v", takes, usual, waited/200, shown)
 			}
-			<-time.After(healthShare * takes)
+			<-time.After(visibility.HealthShare * takes)
 			r.expectShown(toAll)
 
-			<-time.After(healthSavings)
+			<-time.After(visibility.HealthSavings)
 			app.unhealthy.Store(true)
 			if took := write(); took >= usual+takes {
 				t.Errorf("a lone write took %v", took)
 			}
 			r.expectShown(toNone)
-			<-time.After(healthShare * takes)
+			<-time.After(visibility.HealthShare * takes)
 			r.expectShown(toNone)
 		})
 	}
@@ -396,11 +399,11 @@ func TestASlowHealthTakesLittleOfTheWritesTime(t *testing.T) {
 // A backup drains the primary to get one quiet cut.
 func TestADrainEndsInAQuietCutThoughHealthIsSlow(t *testing.T) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
-		r.primary.app.current().App.(*counter).healthTime.Store(int64(healthPatience / 2))
+		r.primary.app.current().App.(*counter).healthTime.Store(int64(visibility.HealthPatience / 2))
 		r.changeDuringWrite("first", true)
 		r.changeDuringWrite("second", true)
 		r.expectShown(toNone)
-		defer testkit.Must(r.primary.Drain(r.t.Context()))()
+		defer testkit.Must(r.primary.drains.hold(r.t.Context()))()
 		r.expectShown(toAll)
 	})
 }
@@ -411,11 +414,11 @@ func TestAPauseEndsInAQuietCutThoughHealthChangesAFile(t *testing.T) {
 		app := r.primary.app.current().App.(*counter)
 		app.healthLocks.Store(true)
 		app.healthChanges.Store(true)
-		app.startTime = healthPatience / 2 // which is also how long it takes to be healthy again
-		app.healthTime.Store(int64(healthPatience / 2))
+		app.startTime = visibility.HealthPatience / 2 // which is also how long it takes to be healthy again
+		app.healthTime.Store(int64(visibility.HealthPatience / 2))
 		r.changeDuringWrite("first", true)
 		r.changeDuringWrite("second", true)
-		defer testkit.Must(r.primary.Drain(r.t.Context()))()
+		defer testkit.Must(r.primary.drains.hold(r.t.Context()))()
 		r.expectShown(toNone)
 		r.primary.CutUntilQuiet(r.t.Context())
 		r.expectShown(toAll)
@@ -426,9 +429,10 @@ func TestAPauseDoesNotWaitLongForAnAppThatStaysUnhealthy(t *testing.T) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
 		r.primary.app.current().App.(*counter).unhealthy.Store(true)
 		r.changeDuringWrite("half", true)
-		defer testkit.Must(r.primary.Drain(r.t.Context()))()
+		defer testkit.Must(r.primary.drains.hold(r.t.Context()))()
 		began := time.Now()
-		if r.primary.CutUntilQuiet(r.t.Context()); time.Since(began) > healthPatience {
+		r.primary.CutUntilQuiet(r.t.Context())
+		if time.Since(began) > visibility.HealthPatience {
 			t.Errorf("it took %v", time.Since(began))
 		}
 		r.expectShown(toNone)
@@ -438,14 +442,14 @@ func TestAPauseDoesNotWaitLongForAnAppThatStaysUnhealthy(t *testing.T) {
 // Each drain asks out of turn, which must not add up to a wait that outlasts the last write by minutes.
 func TestReadersCatchUpSoonAfterManyDrainsThoughHealthIsSlow(t *testing.T) {
 	withLiveReaders(t, "/healthz", func(r *rig) {
-		const takes = healthPatience / 2
+		const takes = visibility.HealthPatience / 2
 		r.primary.app.current().App.(*counter).healthTime.Store(int64(takes))
 		for i := range 20 {
 			r.changeDuringWrite(fmt.Sprint("file", i), true)
-			testkit.Must(r.primary.Drain(r.t.Context()))()
+			testkit.Must(r.primary.drains.hold(r.t.Context()))()
 		}
 		r.changeDuringWrite("last", true)
-		<-time.After((healthShare + 1) * takes)
+		<-time.After((visibility.HealthShare + 1) * takes)
 		r.expectShown(toAll)
 	})
 }

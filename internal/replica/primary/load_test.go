@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/replica/primary/admission"
+	"github.com/driftwell/driftwell/internal/replica/primary/admit/lane"
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
@@ -17,7 +17,7 @@ func TestADrainedPrimaryProposesNothingUntilItResumes(t *testing.T) {
 		r.holdCommits()
 		last := r.post("a", "/")
 		r.expect(last, "held")
-		resume, err := r.primary.Drain(context.Background())
+		resume, err := r.primary.drains.hold(context.Background())
 		if err != nil {
 			r.t.Fatal(err)
 		}
@@ -38,7 +38,7 @@ func TestADrainGivesUpOnASlowWrite(t *testing.T) {
 		r.expect(slow, "held")
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
-		resume, err := r.primary.Drain(ctx)
+		resume, err := r.primary.drains.hold(ctx)
 		if !errors.Is(err, context.DeadlineExceeded) {
 			r.t.Fatalf("the drain ended with %v", err)
 		}
@@ -92,7 +92,7 @@ func TestASlowAppIsGivenNoMoreWritesThanItCanFinishInTime(t *testing.T) {
 	withRig(t, func(r *rig) {
 		const each = 5 * patience / 2
 		var backlog []*call
-		for i := range admission.MaxRunning {
+		for i := range lane.MaxRunning {
 			backlog = append(backlog, r.post(fmt.Sprint(i), "/slow"))
 		}
 		most := 0

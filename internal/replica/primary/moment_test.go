@@ -15,7 +15,7 @@ func TestAnInheritedUnquietVersionIsReportedQuietOnce(t *testing.T) {
 		r := newRig(t)
 		r.primary.Stop()
 		cfg := r.primary.cfg
-		cfg.Unquiet = true
+		cfg.Last.Quiet = false
 		p, err := Start(cfg)
 		if err != nil {
 			t.Fatal(err)
@@ -61,7 +61,7 @@ func TestLiveReadersAreShownNoHalfWriteUntilTheAppHasRecovered(t *testing.T) {
 			r.unquiet = true
 			r.failOver()
 			r.holdCommits()
-			r.primary.wantCut(0)
+			r.primary.commits.wantCut(0)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

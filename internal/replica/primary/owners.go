@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
 
@@ -18,14 +19,13 @@ type lockOwners struct {
 	// gone is set if one has ended, until that has been told. The mount had counted changes at that report.
 	gone    bool
 	changes uint64
-	// isMidWork is what [run.isAtWorkUnderLock] said of the last report.
-	isMidWork bool
 }
 
 // diedAtWork takes every cut, and says whether files have changed under a lock that may have gone with its process.
 // It waits for one that could be shown and has no lock held, since a lock may be held for longer than the process that took it lives. The caller holds o.mu.
-func (o *lockOwners) diedAtWork(current *run, seen sighting, showable bool) bool {
-	if o.recent.Merge(seen.owners); !showable || seen.held {
+func (o *lockOwners) diedAtWork(current *run, takers locks.Owners, seen visibility.Sighting) bool {
+	o.recent.Merge(takers)
+	if !seen.Reported || !seen.Serving || seen.LockHeld {
 		return false
 	}
 	lostRecent := o.recent.Prune()
@@ -33,8 +33,8 @@ func (o *lockOwners) diedAtWork(current *run, seen sighting, showable bool) bool
 	lostSharer := (o.earlier.Shared() || o.recent.Shared()) && (!counted || exits != current.exits[0])
 	current.exits = [2]uint64{current.exits[1], exits}
 	o.gone = o.gone || lostRecent || lostSharer || o.earlier.Prune()
-	died := o.gone && seen.changes != o.changes
-	o.earlier, o.recent, o.gone, o.changes = o.recent, locks.Owners{}, o.gone && !died, seen.changes
+	died := o.gone && seen.Changes != o.changes
+	o.earlier, o.recent, o.gone, o.changes = o.recent, locks.Owners{}, o.gone && !died, seen.Changes
 	return died
 }
 
@@ -46,26 +46,27 @@ func (r *run) isAtWorkUnderLock(report locks.Report) bool {
 }
 
 // endStart takes a run that has just become healthy, and has been given no request.
-func (p *Primary) endStart(started *run) {
-	if p.cfg.Spec.WatchesLocks() {
-		started.lifelong.Held = p.cfg.Mount.HeldLocks()
-		p.forgetTheDead(started)
+func (v *viewer) endStart(started *run) {
+	if v.watchesLocks {
+		started.lifelong.Held = v.mount.HeldLocks()
+		v.forgetTheDead(started)
 	}
 }
 
 // forgetTheDead is for an app that has just started, and has no `health` by which to answer for them.
 // Some may have been seen by no cut yet. While a lock is held none is forgotten, since one that seems dead or
 // is not known may be the only trace of its holder.
-func (p *Primary) forgetTheDead(started *run) {
-	if p.cfg.Spec.Health != "" {
+func (v *viewer) forgetTheDead(started *run) {
+	if v.cfg.HasHealth {
 		return
 	}
-	o := &p.owners
+	o := &v.owners
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	exits, _ := started.Exits()
-	owners, held := p.cfg.Mount.LockOwnersSoFar()
-	if o.recent.Merge(owners); !held {
+	owners, held := v.mount.LockOwnersSoFar()
+	o.recent.Merge(owners)
+	if !held {
 		o.earlier.Prune()
 		o.recent.Prune()
 		o.gone, started.exits = false, [2]uint64{exits, exits}

@@ -35,7 +35,7 @@ func TestWhatAnAppSavesAsItFallsAsleepIsShownToSnapshots(t *testing.T) {
 	for code, want := range map[int]string{0: toSnapshots, -1: toNone} {
 		withLiveReaders(t, "/healthz", func(r *rig) {
 			r.database().app.exit.Store(&container.ExitError{Code: code})
-			resume := testkit.Must(r.primary.Drain(r.t.Context()))
+			resume := testkit.Must(r.primary.drains.hold(r.t.Context()))
 			restart := testkit.Must(r.primary.Finish())
 			r.expectShown(toNone)
 			testkit.Check(r.t, r.primary.LeaveToSnapshots())
@@ -60,14 +60,16 @@ func TestReadersKeepHearingThatCutsAreHiddenFromThem(t *testing.T) {
 		withLiveReaders(t, "/healthz", func(r *rig) {
 			hide(r)
 			<-time.After(11 * time.Second)
-			before := r.primary.entries.Load()
+			before := r.primary.commits.entries.Load()
 			soon := map[string]uint64{"a lock": 1}[name] // Without a lock, the primary could show half of the write.
-			if <-time.After(10 * time.Second); r.primary.entries.Load() != before+soon {
-				t.Errorf("beside %s, readers got %d more reports", name, r.primary.entries.Load()-before)
+			<-time.After(10 * time.Second)
+			if r.primary.commits.entries.Load() != before+soon {
+				t.Errorf("beside %s, readers got %d more reports", name, r.primary.commits.entries.Load()-before)
 			}
 			<-time.After(6 * time.Minute)
-			before = r.primary.entries.Load()
-			if <-time.After(5 * time.Minute); r.primary.entries.Load() == before {
+			before = r.primary.commits.entries.Load()
+			<-time.After(5 * time.Minute)
+			if r.primary.commits.entries.Load() == before {
 				t.Errorf("beside %s, readers get no more reports", name)
 			}
 		})

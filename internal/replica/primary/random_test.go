@@ -56,7 +56,7 @@ func (h *history) step() {
 	case n < 50:
 		h.write(max(0, len(h.uris)-1-h.rng.IntN(12)))
 	case n < 53:
-		h.primary.update(h.primary.pipeline.NoteBurst)
+		h.primary.commits.update(h.primary.commits.pipeline.NoteBurst)
 	case n < 60:
 		h.watch("", h.get)
 	case n < 64:
@@ -108,12 +108,12 @@ func (h *history) watch(key string, send func() *call) {
 		if a.err != nil {
 			return
 		}
-		body, _ := a.answer.Body.Bytes()
+		body, _ := a.response.Body.Bytes()
 		count, _ := strconv.Atoi(string(body))
 		switch {
 		case count > len(effects) || key != "" && effects[count] != key:
 			h.t.Errorf("I2: key %q was answered %d, and the committed effects are %v", key, count, effects)
-		case count < floor && !a.answer.Replayed:
+		case count < floor && !a.response.Replayed:
 			h.t.Errorf("key %q was answered %d after %d had been shown", key, count, floor)
 		}
 		h.shown = max(h.shown, count)

@@ -97,8 +97,8 @@ func TestOnlyWhatAClientWouldSendNextFollowsARedirect(t *testing.T) {
 		{303, "", "GET", "/", false},
 		{304, "/done", "GET", "/done", false},
 	} {
-		answer := &exchange.Answer{Status: c.status, Header: http.Header{"Location": {c.location}}}
-		if got := follows(&exchange.Request{Method: c.method, URI: c.uri}, answer); got != c.want {
+		response := &exchange.Answer{Status: c.status, Header: http.Header{"Location": {c.location}}}
+		if got := follows(&exchange.Request{Method: c.method, URI: c.uri}, response); got != c.want {
 			t.Errorf("%s %s after %d to %q: got %v", c.method, c.uri, c.status, c.location, got)
 		}
 	}

@@ -35,7 +35,7 @@ import (
 )
 
 const (
-	largeAnswerBytes = 100
+	largeResponseBytes = 100
 	// turnTime is how long a request for /turn has the app to itself.
 	turnTime = 150 * time.Millisecond
 	// These are the pipeline's wait for a running write, and admission's first limit.
@@ -146,7 +146,7 @@ func (r *rig) failOver() {
 	s.Name, s.Hosts, s.Readers = "shop", r.hosts, cmp.Or(r.readers, spec.ReadersNone)
 	s.Health, s.Sidecars = r.health, make([]spec.Sidecar, r.sidecars)
 	s.Idempotency.Caller, s.Queues = r.callers[len(r.callers)-1], r.queues
-	s.Limits.SavedAnswerBytes, s.Resources.Files = largeAnswerBytes-1, r.files
+	s.Limits.SavedAnswerBytes, s.Resources.Files = largeResponseBytes-1, r.files
 	s.Resources.DiskBytes, s.Port, s.Ports = r.diskBytes, 80, append([]spec.Port{rigPort}, r.ports...)
 	if r.keyLife != 0 {
 		s.Idempotency.Keys, s.Idempotency.Answers = r.keyLife, r.keyLife
@@ -158,7 +158,8 @@ func (r *rig) failOver() {
 	r.primary, err = Start(Config{
 		Service: r.service, Spec: s, Callers: r.callers, Group: r, Head: head, Mount: r, Encoder: r, Spool: r.spool,
 		Streams: stream.NewRoom(1 << 20),
-		Unquiet: r.unquiet, Locks: r.lastLocks, Release: r.release, Suspects: &r.suspects, Proven: r.proven,
+		Last:    entry.Moment{Quiet: !r.unquiet, Locks: r.lastLocks},
+		Release: r.release, Suspects: &r.suspects, Proven: r.proven,
 		CallsOnTrial: r.callsOnTrial,
 		Launch: func() (App, error) {
 			r.launches.Add(1)
@@ -425,7 +426,7 @@ func (c *counter) Open(ctx context.Context, req *exchange.Request) (*exchange.An
 		<-c.finishSlow
 		count = strings.Repeat("x", 200<<10)
 	case "/large":
-		count = strings.Repeat(count, largeAnswerBytes)
+		count = strings.Repeat(count, largeResponseBytes)
 	}
 	<-time.After(time.Millisecond)
 	return &exchange.Answer{Status: http.StatusOK, Body: exchange.NewBody([]byte(count))}, nil

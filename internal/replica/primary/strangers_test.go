@@ -129,7 +129,7 @@ func TestOneClientsPollsAndStreamsLeaveTheAppSomeFiles(t *testing.T) {
 			c := r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/stream", "")
 			defer (<-r.appEnds).Close()
 			<-c.done
-			defer c.answer.Close()
+			defer c.response.Close()
 		}
 		for range files {
 			r.sendFrom(r.t.Context(), stranger, http.MethodGet, "/slow", "")

@@ -31,7 +31,7 @@ type subscriber struct {
 func (r *rig) subscribe(c *call) *subscriber {
 	r.t.Helper()
 	r.expect(c, "")
-	return r.listenTo(c.answer.Stream, <-r.appEnds, c.answer.Close)
+	return r.listenTo(c.response.Stream, <-r.appEnds, c.response.Close)
 }
 
 func (r *rig) listenTo(from io.Reader, app net.Conn, done func()) *subscriber {
@@ -117,14 +117,14 @@ func TestWhatHasCommittedIsSentAfterThePrimaryHasStopped(t *testing.T) {
 	withRig(t, func(r *rig) {
 		c := r.getAt("/stream")
 		r.expect(c, "")
-		defer c.answer.Close()
+		defer c.response.Close()
 		app := <-r.appEnds
 		testkit.Must(io.WriteString(app, "saved"))
 		r.expect(r.post("a", "/"), "1")
-		testkit.Must(r.primary.Drain(r.t.Context()))
+		testkit.Must(r.primary.drains.hold(r.t.Context()))
 		testkit.Must(io.WriteString(app, "too late"))
 		r.primary.Stop()
-		if got, err := io.ReadAll(c.answer.Stream); string(got) != "saved" || err == nil {
+		if got, err := io.ReadAll(c.response.Stream); string(got) != "saved" || err == nil {
 			r.t.Errorf("the stream gave %q and %v", got, err)
 		}
 	})
@@ -147,7 +147,7 @@ func TestStreamsShareAWaitAndHoldNoPlace(t *testing.T) {
 		if after, confirms := r.primary.Stats(), r.confirms.Load()-confirmed; after.Cuts != before.Cuts || after.UnquietCuts > 0 || confirms > 2 {
 			r.t.Errorf("the messages took %d confirmations, and the figures went from %+v to %+v", confirms, before, after)
 		}
-		testkit.Must(r.primary.Drain(r.t.Context()))
+		testkit.Must(r.primary.drains.hold(r.t.Context()))
 		r.failOver()
 		r.expect(r.post("0", "/socket"), "answer-gone")
 	})
@@ -180,7 +180,7 @@ func TestTheCommitOfAStreamedWriteReleasesAPieceThatIsStillBeingConfirmed(t *tes
 		s.say("half")
 		s.expect("held")
 		testkit.Check(r.t, s.app.Close())
-		testkit.Must(r.primary.Drain(r.t.Context()))
+		testkit.Must(r.primary.drains.hold(r.t.Context()))
 		r.primary.Stop()
 		s.expect("half")
 		s.expect("end")
@@ -202,7 +202,8 @@ func TestAMessageThatWaitsForAQuorumIsSentBeforeAHandover(t *testing.T) {
 		time.AfterFunc(3*farRoundTrip/2, func() { s.say("too late") })
 		time.AfterFunc(farRoundTrip, r.releaseCommits)
 		began := time.Now()
-		if testkit.Must(r.primary.Drain(r.t.Context())); time.Since(began) > 2*farRoundTrip {
+		testkit.Must(r.primary.drains.hold(r.t.Context()))
+		if time.Since(began) > 2*farRoundTrip {
 			r.t.Errorf("the drain took %v", time.Since(began))
 		}
 		testkit.Check(r.t, r.primary.AwaitCommits(r.t.Context()))
@@ -220,7 +221,8 @@ func TestADrainDoesNotWaitLongForAMessageThatIsNotConfirmed(t *testing.T) {
 		s.say("unconfirmed")
 		s.expect("held")
 		began := time.Now()
-		if testkit.Must(r.primary.Drain(r.t.Context())); time.Since(began) > time.Second {
+		testkit.Must(r.primary.drains.hold(r.t.Context()))
+		if time.Since(began) > time.Second {
 			r.t.Errorf("the drain took %v", time.Since(began))
 		}
 		r.primary.Stop()
@@ -235,7 +237,7 @@ func TestADrainWaitsForAStreamedWriteAndReleasesItsEnd(t *testing.T) {
 			s.say("half")
 			s.expect("half")
 			drained := make(chan struct{})
-			go func() { defer close(drained); testkit.Must(r.primary.Drain(r.t.Context())) }()
+			go func() { defer close(drained); testkit.Must(r.primary.drains.hold(r.t.Context())) }()
 			if <-time.After(10 * time.Second); notify.Closed(drained) {
 				r.t.Fatalf("the drain did not wait for %s", uri)
 			}
@@ -252,7 +254,7 @@ func TestOnlyWritesThatAskForEventsWaitWhileStreamedOnesRunOut(t *testing.T) {
 	withRig(t, func(r *rig) {
 		s := r.subscribe(r.post("a", "/stream"))
 		waited := make(chan bool)
-		go func() { waited <- r.primary.AwaitLongWrites(r.t.Context()) }()
+		go func() { waited <- r.primary.drains.awaitLong(r.t.Context()) }()
 		<-time.After(time.Second)
 		r.expect(r.post("b", "/"), "2")
 		asking := &exchange.Request{Method: http.MethodGet, URI: "/stream", Write: true, Key: "c", Header: http.Header{"Accept": {"text/event-stream"}}}
@@ -274,12 +276,13 @@ func TestAWriteAnsweredWithEventsThatAFailoverCutsShortIsInDoubt(t *testing.T) {
 
 func TestAStreamedWriteGoesOnWithoutItsClient(t *testing.T) {
 	withRig(t, func(r *rig) {
-		for answer, want := range map[string]string{"done": "replayed done", strings.Repeat("x", largeAnswerBytes): "answer-gone"} {
+		large := strings.Repeat("x", largeResponseBytes)
+		for response, want := range map[string]string{"done": "replayed done", large: "answer-gone"} {
 			first := r.post(want, "/progress")
 			r.expect(first, "")
-			first.answer.Close()
+			first.response.Close()
 			app := <-r.appEnds
-			testkit.Must(io.WriteString(app, answer))
+			testkit.Must(io.WriteString(app, response))
 			testkit.Check(r.t, app.Close())
 			r.expect(r.post(want, "/progress"), want)
 		}
@@ -296,7 +299,8 @@ func TestAStreamedWriteThatDoesNotEndIsInDoubt(t *testing.T) {
 
 		moved := r.subscribe(r.post("b", "/progress"))
 		began := time.Now()
-		if testkit.Must(r.primary.Drain(r.t.Context())); time.Since(began) < r.primary.cfg.Spec.Limits.RequestTimeout-time.Second {
+		testkit.Must(r.primary.drains.hold(r.t.Context()))
+		if time.Since(began) < r.primary.cfg.Spec.Limits.RequestTimeout-time.Second {
 			r.t.Errorf("the drain gave the write only %v", time.Since(began))
 		}
 		r.failOver()
@@ -336,7 +340,8 @@ func TestALongPollOnAReadRouteBlocksNoDrain(t *testing.T) {
 		r.expect(r.poll(""), "held")
 		ctx, cancel := context.WithTimeout(r.t.Context(), time.Second)
 		defer cancel()
-		if testkit.Must(r.primary.Drain(ctx)); r.primary.AwaitLongWrites(ctx) {
+		testkit.Must(r.primary.drains.hold(ctx))
+		if r.primary.drains.awaitLong(ctx) {
 			r.t.Error("it was waited for")
 		}
 	})
@@ -358,7 +363,7 @@ func TestADrainWaitsForASlowGetOnAWriteRoute(t *testing.T) {
 		slow := r.poll("a")
 		<-time.After(2 * time.Second)
 		drained := make(chan struct{})
-		go func() { defer close(drained); testkit.Must(r.primary.Drain(r.t.Context())) }()
+		go func() { defer close(drained); testkit.Must(r.primary.drains.hold(r.t.Context())) }()
 		if <-time.After(10 * time.Second); notify.Closed(drained) {
 			r.t.Fatal("the drain did not wait")
 		}
@@ -378,7 +383,7 @@ func TestALongPollOnAWriteRouteIsAwaitedUntilItsDeadlineAndNotRenewed(t *testing
 		first := get("a", "/hang")
 		<-time.After(2 * time.Second)
 		waited := make(chan bool)
-		go func() { waited <- r.primary.AwaitLongWrites(r.t.Context()) }()
+		go func() { waited <- r.primary.drains.awaitLong(r.t.Context()) }()
 		<-time.After(time.Second)
 		r.expect(get("b", "/"), "2")
 		r.expect(get("c", "/hang?again"), "refused starting")
@@ -388,7 +393,8 @@ func TestALongPollOnAWriteRouteIsAwaitedUntilItsDeadlineAndNotRenewed(t *testing
 		r.expect(first, "no-answer")
 		ctx, cancel := context.WithTimeout(r.t.Context(), time.Second)
 		defer cancel()
-		if testkit.Must(r.primary.Drain(ctx)); r.primary.Stats().LongWrites > 0 {
+		testkit.Must(r.primary.drains.hold(ctx))
+		if r.primary.Stats().LongWrites > 0 {
 			r.t.Error("it still counts as running")
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/driftwell/driftwell/internal/container"
 	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/replica/app"
+	"github.com/driftwell/driftwell/internal/replica/primary/visibility"
 	"github.com/driftwell/driftwell/internal/state/capture"
 	"github.com/driftwell/driftwell/internal/state/capture/locks"
 )
@@ -46,15 +47,14 @@ type run struct {
 	syncs      *syncGate
 	// restarted is set, under the supervisor's lock, if the run is stopped in order. See [supervisor.stop].
 	restarted chan struct{}
-	// writing counts the writes that may still get an answer, and wrote is broadcast when it falls to zero.
+	// writing counts the writes that may still get a response, and wrote is broadcast when it falls to zero.
 	writing atomic.Int32
 	wrote   notify.Signal
-	// isAsleep is set from [Primary.LeaveToSnapshots] until another run is launched.
-	isAsleep atomic.Bool
 	// overdue is set once a write has missed its deadline.
 	overdue    atomic.Bool
 	unanswered unanswered
-	doubts     doubts
+	// doubts is guarded by the viewer's lock.
+	doubts visibility.Run
 	// exits is what Exits said at the last two reports with no write lock held, the earlier first. See [lockOwners], whose lock guards it.
 	exits [2]uint64
 	// lifelong has the locks that the run has held ever since it became healthy. The same lock guards it.
@@ -80,7 +80,7 @@ func (r *run) kill(why error) {
 }
 
 // mayBeWorkingAfter reports whether a write is to count as running until the app is dead, given how it failed.
-// An app that has begun its answer, or has closed the connection and lives on, is spared. See [unanswered].
+// An app that has begun its response, or has closed the connection and lives on, is spared. See [unanswered].
 func (r *run) mayBeWorkingAfter(err error) bool {
 	if timedOut := errors.Is(err, app.ErrTimeout); timedOut || errors.Is(err, app.ErrUnfinished) {
 		return timedOut
@@ -113,10 +113,10 @@ type supervisor struct {
 	fail func(error)
 	// lendRoom is [capture.Mount.Starting].
 	lendRoom func() (done func())
-	// As each run becomes healthy, endStart is called before any cut can know that, and started after.
-	endStart func(*run)
-	started  func()
-	syncs    *syncAccount
+	// started is called as each run becomes healthy, once cuts can know that.
+	started func()
+	viewer  *viewer
+	syncs   *syncAccount
 
 	// launching is held while a container comes or goes and during a cut, so
 	// that a cut never has to freeze a container that it does not know.
@@ -175,7 +175,7 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 	endLoan := sync.OnceFunc(s.lendRoom())
 	defer endLoan()
 	if last := s.recovered.Load(); last != nil { // Sleep may have been called off.
-		last.isAsleep.Store(false)
+		s.viewer.setAsleep(last, false)
 	}
 	s.launching.Lock()
 	started, err := s.launch()
@@ -209,9 +209,10 @@ func (s *supervisor) runOnce(ctx context.Context) (err error) {
 		return err
 	}
 	endLoan()
-	s.endStart(current)
+	s.viewer.endStart(current)
 	s.recovered.Store(current)
 	s.started()
+	s.viewer.started(current)
 	current.syncs.beginHolding()
 	s.setHealthy(current)
 	select {
@@ -260,7 +261,8 @@ func (s *supervisor) setHealthy(current *run) {
 	if current != nil && current.restarted != nil {
 		return
 	}
-	if s.starting, s.healthy = nil, current; current != nil {
+	s.starting, s.healthy = nil, current
+	if current != nil {
 		s.lastErr = nil
 	}
 	s.changed.Broadcast()

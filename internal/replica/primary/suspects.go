@@ -44,7 +44,8 @@ func (s *Suspects) note(key string, timesUndone int) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if delete(s.undone, key); timesUndone == 0 {
+	delete(s.undone, key)
+	if timesUndone == 0 {
 		return
 	}
 	if s.undone == nil || len(s.undone) >= maxSuspects {

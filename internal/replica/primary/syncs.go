@@ -8,12 +8,10 @@ package primary
 // writes that sync by themselves, which hold a lock that a cut needs. See journal/hold-sync.md.
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/notify"
 	"github.com/driftwell/driftwell/internal/stream"
 )
 
@@ -33,7 +31,7 @@ func (w *commitWait) Wait(ctx context.Context) error {
 		return nil
 	}
 	if w.hold.Wait(ctx) != nil {
-		if err := w.hold.p.confirmAtLast(ctx); err != nil {
+		if err := w.hold.c.confirmAtLast(ctx); err != nil {
 			return err
 		}
 	}
@@ -41,22 +39,10 @@ func (w *commitWait) Wait(ctx context.Context) error {
 	return nil
 }
 
-// confirmAtLast asks until a quorum confirms the Primary, or it or ctx ends.
-func (p *Primary) confirmAtLast(ctx context.Context) error {
-	ctx, cancel := notify.Either(ctx, p.ctx)
-	defer cancel()
-	for notify.Sleep(ctx, confirmRetry) && p.Err() == nil && ctx.Err() == nil {
-		if p.cfg.Group.Confirm(ctx) == nil {
-			return nil
-		}
-	}
-	return cmp.Or(p.Err(), context.Cause(ctx))
-}
-
 // syncAccount is what the runs of one Primary have synced.
 type syncAccount struct {
 	p *Primary
-	// latest is guarded by the Primary's mu.
+	// latest is guarded by the committer's lock.
 	latest *commitWait
 	// debt covers every sync that has returned early. It is stored only under that lock, so it never goes back.
 	debt atomic.Pointer[commitWait]
@@ -72,17 +58,18 @@ func newSyncAccount(p *Primary) *syncAccount {
 	return a
 }
 
-// nextCommit returns the wait for a cut that has not begun. The caller is within [Primary.update].
+// nextCommit returns the wait for a cut that has not begun. The caller is within [committer.update].
 func (a *syncAccount) nextCommit() *commitWait {
-	h := a.p.joinNextHold()
-	if a.p.pipeline.Hurry(&h.Attempt); a.latest == nil || a.latest.hold != h {
+	h := a.p.commits.joinNextHold()
+	a.p.commits.pipeline.Hurry(&h.Attempt)
+	if a.latest == nil || a.latest.hold != h {
 		a.latest = &commitWait{hold: h}
 	}
 	return a.latest
 }
 
 // owe makes later bytes wait until all that has been written by now has committed.
-func (a *syncAccount) owe() { a.p.update(func(time.Duration) { a.debt.Store(a.nextCommit()) }) }
+func (a *syncAccount) owe() { a.p.commits.update(func(time.Duration) { a.debt.Store(a.nextCommit()) }) }
 
 // syncGate holds one run's syncs, and is the [stream.Gate] of its ports with `hold: sync`. It is nil without those.
 type syncGate struct {
@@ -107,7 +94,7 @@ func (a *syncAccount) watch(launched App) *syncGate {
 // beginHolding pays with one commit for all the syncs of the start, and for what an earlier run wrote and never synced.
 func (g *syncGate) beginHolding() {
 	if g != nil {
-		g.p.update(func(time.Duration) { // No cut begins between the two.
+		g.p.commits.update(func(time.Duration) { // No cut begins between the two.
 			g.debt.Store(g.nextCommit())
 			g.started.Store(true)
 		})
@@ -127,7 +114,7 @@ func (g *syncGate) isHolding() bool { return g.started.Load() && g.running.Err()
 func (g *syncGate) AwaitSync() error {
 	if g.isHolding() {
 		var w *commitWait
-		g.p.update(func(time.Duration) { w = g.nextCommit() })
+		g.p.commits.update(func(time.Duration) { w = g.nextCommit() })
 		_ = w.Wait(g.running) // It fails only if the run is stopping, or the Primary has ended.
 	}
 	return g.p.Err()

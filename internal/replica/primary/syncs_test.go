@@ -159,11 +159,11 @@ func TestSyncsWithNothingToSaveTakeNoEntry(t *testing.T) {
 	withRig(t, func(r *rig) {
 		db := r.startDatabase()
 		db.write()
-		before := r.primary.entries.Load()
+		before := r.primary.commits.entries.Load()
 		for range 300 {
 			testkit.Check(t, <-db.sync())
 		}
-		if entries := r.primary.entries.Load() - before; entries != 1 || r.confirms.Load() < 299 {
+		if entries := r.primary.commits.entries.Load() - before; entries != 1 || r.confirms.Load() < 299 {
 			t.Errorf("300 syncs after one write took %d entries and %d confirmations", entries, r.confirms.Load())
 		}
 	})
@@ -230,7 +230,7 @@ func TestBytesWaitForWhatAnEarlierRunNeverSynced(t *testing.T) {
 func TestAStoppingAppsSyncsReturnAndItsBytesWait(t *testing.T) {
 	withRig(t, func(r *rig) {
 		db := r.startDatabase()
-		defer testkit.Must(r.primary.Drain(r.t.Context()))()
+		defer testkit.Must(r.primary.drains.hold(r.t.Context()))()
 		db.write()
 		waiting := db.sync()
 		db.expect(waiting, "held")

@@ -24,7 +24,8 @@ type UnprovenError struct{ Err error }
 func (e *UnprovenError) Error() string { return e.Err.Error() }
 
 // awaitTrial holds back the first cut until the app's first run is healthy.
-func (p *Primary) awaitTrial() error {
+func (p *Primary) awaitTrial() (err error) {
+	defer func() { p.proven.Store(err == nil) }()
 	if p.cfg.Proven == nil {
 		return nil
 	}
@@ -37,7 +38,7 @@ func (p *Primary) awaitTrial() error {
 			return p.withCalls(&UnprovenError{failure})
 		}
 	}
-	defer p.wantCut(0)
+	defer p.commits.wantCut(0)
 	return p.withCalls(p.cfg.Proven())
 }
 
@@ -49,7 +50,7 @@ func (p *Primary) cutForCalls() (failure, err error) {
 			return over || p.trialCall.Load() != nil
 		})
 		if !over && err == nil {
-			err = p.doTasks(p.trialCall.Swap(nil).isUncut)
+			err = p.commits.doTasks(p.trialCall.Swap(nil).isUncut)
 		}
 	}
 	return failure, err
@@ -69,7 +70,8 @@ func (p *Primary) withCalls(err error) error {
 		hosts = append(hosts, host.(string))
 	}
 	failure, failed := errors.AsType[*UnprovenError](err)
-	if slices.Sort(hosts); !failed || len(hosts) == 0 {
+	slices.Sort(hosts)
+	if !failed || len(hosts) == 0 {
 		return err
 	}
 	outcome := CallsWait
@@ -82,14 +84,14 @@ func (p *Primary) withCalls(err error) error {
 // Amend lets edit change files that the app does not see, and returns nil once
 // that is committed. A cut may be sealed at any point of edit, but [Config.Proven] never runs beside it.
 func (p *Primary) Amend(ctx context.Context, edit func(head *volume.View) error) error {
-	if err := p.await(ctx, p.proven.Load); err != nil {
+	if err := p.commits.await(ctx, p.proven.Load); err != nil {
 		return err
 	}
 	if err := edit(p.cfg.Head); err != nil {
 		return err
 	}
 	a := p.newAttempt()
-	p.update(func(time.Duration) { p.pipeline.Hold(&a.Attempt) })
+	p.commits.update(func(time.Duration) { p.commits.pipeline.Hold(&a.Attempt) })
 	_, err := a.next(ctx)
 	return err
 }
@@ -97,7 +99,7 @@ func (p *Primary) Amend(ctx context.Context, edit func(head *volume.View) error)
 // AwaitCommits returns nil once no cut is waiting to commit. That is sure to
 // come only while the Primary is drained.
 func (p *Primary) AwaitCommits(ctx context.Context) error {
-	return p.await(ctx, func() bool { return !p.pipeline.Status(p.now()).Committing })
+	return p.commits.awaitCommits(ctx)
 }
 
 // AwaitFirstRun returns once the app has been healthy or has failed, if it is meant to run.

@@ -18,7 +18,7 @@ import (
 	"github.com/driftwell/driftwell/internal/spec"
 )
 
-// maxUnanswered bounds the keys that a run remembers. Past it, any write without an answer may be one of them.
+// maxUnanswered bounds the keys that a run remembers. Past it, any write without a response may be one of them.
 const maxUnanswered = 1 << 16
 
 var unansweredSeed = maphash.MakeSeed()
@@ -59,7 +59,7 @@ func (p *Primary) fateOfUnanswered(ctx context.Context, key string, version id.V
 		return &exchange.Final{Code: exchange.NoAnswer, Version: version}
 	}
 	if p.leftUnanswered.Load() { // A copy must show whatever the dead run wrote last, to a read that follows.
-		hold := p.nextHold()
+		hold := p.commits.nextHold()
 		if err := hold.Wait(ctx); err != nil {
 			return p.refuse(exchange.NoQuorum, err)
 		}
@@ -74,10 +74,10 @@ func (p *Primary) hideIfAbandoned(current *run, err error) {
 	if !is || p.cfg.Spec.ReaderKind() == spec.ReadersNone {
 		return
 	}
-	endWork := p.beginLingeringWork()
+	endWork := p.viewer.linger()
 	go func() {
 		notify.Await(current.streams, abandoned.Left)
 		endWork()
-		p.wantCut(0)
+		p.commits.wantCut(0)
 	}()
 }

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/driftwell/driftwell/internal/replica/primary/admission"
+	"github.com/driftwell/driftwell/internal/replica/primary/admit/lane"
 )
 
 // A gate is blocked once a read has run for blockedAfter, and none has been answered meanwhile. Those inside
@@ -24,16 +24,16 @@ type gate struct {
 	born time.Time
 
 	mu         sync.Mutex
-	controller *admission.Controller[chan error]
+	controller *lane.Lane[chan error]
 	timer      *time.Timer
 	timerAt    time.Duration
 }
 
 // ticket's channel receives nil if the read is admitted, and otherwise why not.
-type ticket = admission.Ticket[chan error]
+type ticket = lane.Ticket[chan error]
 
 func newGate(deadline time.Duration) *gate {
-	return &gate{born: time.Now(), controller: admission.New[chan error](deadline), timerAt: admission.Never}
+	return &gate{born: time.Now(), controller: lane.New[chan error](deadline), timerAt: lane.Never}
 }
 
 // update gives the controller an input, and passes on what it then decides.
@@ -53,7 +53,7 @@ func (g *gate) update(input func(now time.Duration)) {
 		if g.timer != nil {
 			g.timer.Stop()
 		}
-		g.timerAt, g.timer = at, time.AfterFunc(at-now, func() { g.update(func(time.Duration) { g.timerAt = admission.Never }) })
+		g.timerAt, g.timer = at, time.AfterFunc(at-now, func() { g.update(func(time.Duration) { g.timerAt = lane.Never }) })
 	}
 }
 

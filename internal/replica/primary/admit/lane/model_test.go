@@ -1,4 +1,4 @@
-package admission
+package lane
 
 import (
 	"container/heap"
@@ -45,7 +45,7 @@ type request struct {
 
 type model struct {
 	app
-	c      *Controller[*request]
+	c      *Lane[*request]
 	rng    *rand.Rand
 	now    time.Duration
 	events queue[func()]

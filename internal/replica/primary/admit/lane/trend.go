@@ -1,4 +1,4 @@
-package admission
+package lane
 
 import "time"
 
@@ -48,7 +48,8 @@ func (a *abandonment) prevails(now time.Duration) bool {
 	if now-a.began < time.Second {
 		return false
 	}
-	if a.seconds++; a.left < max(2*a.served, leastSamples) || now-a.began > 2*time.Second {
+	a.seconds++
+	if a.left < max(2*a.served, leastSamples) || now-a.began > 2*time.Second {
 		a.seconds = 0
 	}
 	a.began, a.left, a.served = now, 0, 0

@@ -1,4 +1,4 @@
-package admission
+package lane
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ const (
 	// An app that is full and finishes nothing is given one more request after a time between these.
 	minProbeGap, maxProbeGap = 200 * time.Millisecond, 2 * time.Second
 
-	// A round has this many answers, the limit changes by this factor, and it rests for this many rounds.
+	// A round has this many responses, the limit changes by this factor, and it rests for this many rounds.
 	roundAnswers = 128
 	step         = 1.5
 	restRounds   = 8
@@ -51,7 +51,7 @@ type limit[T any] struct {
 	running []*Ticket[T] // oldest first
 	// Requests that were admitted before outliersBefore are outliers.
 	outliersBefore time.Duration
-	// usualTime and usualGap are moving averages of the time in the app, and between answers.
+	// usualTime and usualGap are moving averages of the time in the app, and between responses.
 	usualTime, usualGap time.Duration
 	answers             int
 	// busySince is when the app last finished a request or was given its only one.
@@ -64,10 +64,10 @@ type limit[T any] struct {
 
 // round measures the app under one limit.
 type round struct {
-	// settling is how many answers are still to be ignored, because their requests ran under the last limit.
+	// settling is how many responses are still to be ignored, because their requests ran under the last limit.
 	settling int
 	answers  int
-	// busy is the time that the app took for those answers, and work is the time
+	// busy is the time that the app took for those responses, and work is the time
 	// that each request spent in the app meanwhile, added up.
 	busy, work time.Duration
 	fastest    time.Duration
@@ -79,7 +79,7 @@ func (r round) meanTime() time.Duration { return r.work / time.Duration(r.answer
 func (r round) throughput() float64     { return float64(r.answers) / r.busy.Seconds() }
 func (r round) concurrency() float64    { return float64(r.work) / float64(r.busy) }
 
-// complete reports whether a round has measured enough. A slow app is judged on fewer answers.
+// complete reports whether a round has measured enough. A slow app is judged on fewer responses.
 // Those of an app that runs many at once come in waves, and a round must span two.
 func (r round) complete(allowed int) bool {
 	waves := 1 + min(float64(allowed)/(2*usualLimit), 1)
@@ -120,7 +120,7 @@ func (l *limit[T]) remove(t *Ticket[T]) {
 // overtakenBy is how much later than an outlier the request that overtakes it was admitted.
 func (l *limit[T]) overtakenBy() time.Duration { return 4*l.usualTime + interval }
 
-// passed notes an answer, whether or not its request counted.
+// passed notes a response, whether or not its request counted.
 func (l *limit[T]) passed(now time.Duration, t *Ticket[T]) {
 	l.finishedAt, l.outliersBefore = now, max(l.outliersBefore, t.AdmittedAt-l.overtakenBy())
 }
@@ -134,7 +134,8 @@ func (l *limit[T]) finished(now time.Duration, t *Ticket[T], bearableTime time.D
 	l.usualGap += (gap - l.usualGap) / leastSamples
 
 	r := &l.round
-	if r.fastest = min(cmp.Or(r.fastest, Never), now-t.AdmittedAt+1); r.settling > 0 {
+	r.fastest = min(cmp.Or(r.fastest, Never), now-t.AdmittedAt+1)
+	if r.settling > 0 {
 		r.settling--
 		return
 	}
@@ -142,7 +143,8 @@ func (l *limit[T]) finished(now time.Duration, t *Ticket[T], bearableTime time.D
 	if r.complete(l.allowed) {
 		before := l.allowed
 		l.adjust(bearableTime)
-		if l.round, l.lastRound = (round{}), l.round; l.allowed != before {
+		l.round, l.lastRound = (round{}), l.round
+		if l.allowed != before {
 			l.round.settling = before
 		}
 	}
@@ -166,7 +168,8 @@ func (l *limit[T]) adjust(bearableTime time.Duration) {
 	case gains && fell:
 		next, l.fellTooFar, l.bestTime = step*next, true, min(meanTime, 2*l.bestTime)
 	case !gains || meanTime > 2*l.bestTime: // The second keeps chance gains from adding up.
-		if next /= step; !gains && (fell || meanTime > 2*l.bestTime) && !l.parallel {
+		next /= step
+		if !gains && (fell || meanTime > 2*l.bestTime) && !l.parallel {
 			next = max(next/step/step, min(next, r.throughput()*OverloadWait.Seconds()))
 		}
 		if next <= least || l.fellTooFar {

@@ -1,4 +1,4 @@
-package pipeline
+package commit
 
 import (
 	"math"
@@ -72,7 +72,8 @@ func (p *Pipeline) progress(now time.Duration) {
 	for len(p.pending) > 0 && p.pending[0].version <= p.committed {
 		c := p.pending[0]
 		p.pending[0], p.pending = nil, p.pending[1:]
-		if p.writtenBytes -= c.writtenBytes; !c.empty {
+		p.writtenBytes -= c.writtenBytes
+		if !c.empty {
 			p.commitTime += (now - c.sealedAt - p.commitTime) / 8
 		}
 		if !c.prompt {
@@ -81,11 +82,12 @@ func (p *Pipeline) progress(now time.Duration) {
 		p.release(c)
 	}
 	if p.phase == stalled && p.withinBounds(now) {
-		if p.phase, p.stalledFor = p.lastSealed.interrupted, p.stalledFor+now-p.stalledAt; !p.lastSealed.prompt {
+		p.phase, p.stalledFor = p.lastSealed.interrupted, p.stalledFor+now-p.stalledAt
+		if !p.lastSealed.prompt {
 			p.phase, p.openedAt = open, now
 		}
 		p.Tick(now)
-	} else if p.writesAlone.Waiting() > 0 || p.alone != nil {
+	} else if p.alone != nil || p.admission.Load().AloneWaiting > 0 {
 		p.Tick(now)
 	}
 	if p.alone != nil && p.hasCommitted(p.alone.recordedIn) {
@@ -127,8 +129,6 @@ type Status struct {
 	Stalled      bool
 	StalledFor   time.Duration
 	SlowestWrite time.Duration
-	// Waiting counts the queued requests.
-	Waiting int
 }
 
 // Status returns the pipeline's present state.
@@ -136,9 +136,6 @@ func (p *Pipeline) Status(now time.Duration) Status {
 	s := Status{
 		Committed: p.committed, Committing: len(p.pending) > 0, CommitTime: p.commitTime, SlowestWrite: p.slowestWrite(now),
 		Stalled: p.phase == stalled, StalledFor: p.stalledFor,
-	}
-	for _, lane := range p.lanes() {
-		s.Waiting += lane.Waiting()
 	}
 	if s.Stalled {
 		s.StalledFor += now - p.stalledAt

@@ -1,10 +1,10 @@
-package pipeline
+package commit
 
 import "time"
 
 // A mount with a write log has nothing to flush, so its cuts are short and come more often. It can also be cut while
 // the app is writing. Such a prompt cut is taken during a burst, like a database's checkpoint, so that the burst is
-// encoded as the app goes. No reader can be shown it, so it releases no answer either: every linearizable read would
+// encoded as the app goes. No reader can be shown it, so it releases no response either: every linearizable read would
 // then have to wait for the burst to end. See journal/write-log.md.
 const (
 	// promptInterval is the least time from any cut to a prompt one.
@@ -52,7 +52,8 @@ func (p *Pipeline) openTime() time.Duration {
 
 // countBacklog is called as the gate shuts for a usual cut.
 func (p *Pipeline) countBacklog() {
-	if p.backlogCuts++; !p.hasBacklog() {
+	p.backlogCuts++
+	if !p.hasBacklog() {
 		p.backlogCuts = 0
 	}
 }

@@ -1,4 +1,4 @@
-package pipeline
+package commit
 
 import (
 	"fmt"
@@ -8,13 +8,15 @@ import (
 
 	"github.com/driftwell/driftwell/internal/id"
 	"github.com/driftwell/driftwell/internal/replica/ledger"
+	"github.com/driftwell/driftwell/internal/replica/primary/admit"
 )
 
 // play runs a script. Each line is an input, and after "->" all that the pipeline then says.
 // An attempt named a or a2 is a write with the key a, unless it was begun with "read".
 func play(t *testing.T, script string) {
 	t.Helper()
-	s := &scene{Pipeline: New(Config{RequestTimeout: time.Minute, HasReaders: true}), attempts: map[string]*Attempt{}}
+	cfg := Config{Admission: admit.New(time.Minute), HasReaders: true}
+	s := &scene{Pipeline: New(cfg), attempts: map[string]*Attempt{}}
 	for line := range strings.Lines(strings.TrimSpace(script)) {
 		input, want, _ := strings.Cut(line, "->")
 		verb, arg, _ := strings.Cut(strings.TrimSpace(input), " ")
@@ -38,12 +40,16 @@ type scene struct {
 func (s *scene) do(verb, arg string) {
 	switch a := s.attempts[arg]; verb {
 	case "write", "read":
-		a = &Attempt{Write: verb == "write", Key: ledger.Key{Text: arg[:1]}}
+		a = &Attempt{Key: ledger.Key{Text: arg[:1]}}
 		a.Tell = func(step Step) {
 			s.said = append(s.said, [...]string{"look up", "run", "release", "confirm", "replay", "refuse"}[step]+" "+arg)
 		}
 		s.attempts[arg] = a
-		s.Arrive(s.now, a)
+		if verb == "write" {
+			s.Arrive(s.now, a)
+		} else {
+			s.admission.Arrive(s.now, a.AsRead())
+		}
 	case "unsent":
 		a.Unsent = true
 	case "send":
@@ -51,7 +57,12 @@ func (s *scene) do(verb, arg string) {
 	case "absent", "known", "stale":
 		s.LookedUp(s.now, a, map[string]ledger.State{"known": ledger.Answered, "stale": ledger.Stale}[verb])
 	case "finish":
-		s.Finished(s.now, a, ledger.Record{State: ledger.Answered})
+		if a.Ticket.Write {
+			s.Finished(s.now, a, ledger.Record{State: ledger.Answered})
+		} else {
+			s.admission.Leave(s.now, &a.Ticket, true)
+			s.Hold(a)
+		}
 	case "cancel":
 		s.said = append(s.said, fmt.Sprint(s.Cancel(s.now, a)))
 	case "turn-back":

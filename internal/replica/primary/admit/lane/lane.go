@@ -1,6 +1,6 @@
-// Package admission decides when a request may enter an app, and when it is refused.
+// Package lane decides when a request may enter an app, and when it is refused.
 //
-// A [Controller] serves one kind of request, in the order of arrival. It answers two questions.
+// A [Lane] serves one kind of request, in the order of arrival. It answers two questions.
 //
 // How many may be inside the app? As many as raise its throughput, and no more.
 // A request that waits here can still be cancelled, refused or sent to the next
@@ -12,7 +12,7 @@
 // See trend.go. A queue that grows only because the app is slow for a while is a backlog too. See slowdown.go.
 //
 // The package is pure: it reads no clock and starts no goroutine. Times are on any monotonic clock.
-package admission
+package lane
 
 import (
 	"container/heap"
@@ -45,8 +45,8 @@ type Ticket[T any] struct {
 	index  int    // in the queue
 }
 
-// Controller is a queue in front of an app. It is not safe for concurrent use.
-type Controller[T any] struct {
+// Lane is a queue in front of an app. It is not safe for concurrent use.
+type Lane[T any] struct {
 	waiting  queue[T]
 	newest   *Ticket[T] // the last to be enqueued, if it still waits
 	serial   uint64
@@ -57,13 +57,13 @@ type Controller[T any] struct {
 	refusalsDue float64
 }
 
-// New returns a controller for an app that must answer each request within deadline.
-func New[T any](deadline time.Duration) *Controller[T] {
-	return &Controller[T]{limit: newLimit[T](deadline)}
+// New returns a lane for an app that must answer each request within deadline.
+func New[T any](deadline time.Duration) *Lane[T] {
+	return &Lane[T]{limit: newLimit[T](deadline)}
 }
 
 // Enqueue adds a request, and reports false if it is refused instead.
-func (c *Controller[T]) Enqueue(now time.Duration, t *Ticket[T]) bool {
+func (c *Lane[T]) Enqueue(now time.Duration, t *Ticket[T]) bool {
 	c.judge(now)
 	c.slowdown.arrive(now, len(c.waiting))
 	if len(c.waiting) >= MaxWaiting || c.refusesEarly(now) {
@@ -76,13 +76,13 @@ func (c *Controller[T]) Enqueue(now time.Duration, t *Ticket[T]) bool {
 	return true
 }
 
-func (c *Controller[T]) noteRefusal(now time.Duration) {
+func (c *Lane[T]) noteRefusal(now time.Duration) {
 	c.trend.refused++
 	c.slowdown.refuse(now)
 }
 
 // refusesEarly spreads refusals evenly, which tells gateways to slow down before the queue is too long.
-func (c *Controller[T]) refusesEarly(now time.Duration) bool {
+func (c *Lane[T]) refusesEarly(now time.Duration) bool {
 	if !c.trend.overloaded || len(c.waiting) == 0 {
 		return false
 	}
@@ -95,13 +95,14 @@ func (c *Controller[T]) refusesEarly(now time.Duration) bool {
 }
 
 // Dequeue takes back a request that is still waiting, because its client has left.
-func (c *Controller[T]) Dequeue(t *Ticket[T]) {
+func (c *Lane[T]) Dequeue(t *Ticket[T]) {
 	c.trend.abandonment.left++
 	c.remove(t)
 }
 
-func (c *Controller[T]) remove(t *Ticket[T]) {
-	if heap.Remove(&c.waiting, t.index); c.newest == t {
+func (c *Lane[T]) remove(t *Ticket[T]) {
+	heap.Remove(&c.waiting, t.index)
+	if c.newest == t {
 		c.newest = nil
 	}
 	c.trend.emptied = c.trend.emptied || len(c.waiting) == 0
@@ -109,8 +110,8 @@ func (c *Controller[T]) remove(t *Ticket[T]) {
 
 // Next returns a request that is now admitted or refused, or nil if there is none.
 // Only if open is set are any admitted. The caller must later call
-// [Controller.Finished] or [Controller.Withdraw] for each that is.
-func (c *Controller[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitted bool) {
+// [Lane.Finished] or [Lane.Withdraw] for each that is.
+func (c *Lane[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitted bool) {
 	if len(c.waiting) == 0 {
 		return nil, false
 	}
@@ -137,8 +138,8 @@ func (c *Controller[T]) Next(now time.Duration, open bool) (t *Ticket[T], admitt
 	return t, true
 }
 
-// NextAt returns when [Controller.Next] will have another request, if nothing else happens.
-func (c *Controller[T]) NextAt(open bool) time.Duration {
+// NextAt returns when [Lane.Next] will have another request, if nothing else happens.
+func (c *Lane[T]) NextAt(open bool) time.Duration {
 	switch {
 	case len(c.waiting) == 0:
 		return Never
@@ -148,19 +149,19 @@ func (c *Controller[T]) NextAt(open bool) time.Duration {
 	return c.refusalAt()
 }
 
-func (c *Controller[T]) refusalAt() time.Duration {
+func (c *Lane[T]) refusalAt() time.Duration {
 	if c.trend.overloaded {
 		return c.waiting[0].Arrived + OverloadWait
 	}
 	return c.waiting[0].Arrived + MaxWait
 }
 
-func (c *Controller[T]) judge(now time.Duration) {
+func (c *Lane[T]) judge(now time.Duration) {
 	c.trend.update(now, len(c.waiting), c.limit.doubling, c.slowdown.explains(now, len(c.waiting)))
 }
 
 // Finished notes that the app has answered a request.
-func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) {
+func (c *Lane[T]) Finished(now time.Duration, t *Ticket[T]) {
 	c.limit.finished(now, t, c.bearableTime(now))
 	isFarBehind := len(c.waiting) > 0 && now-c.waiting[0].Arrived > slowdownTimeInApp
 	if isFarBehind && !c.trend.overloaded && c.slowdown.explains(now, len(c.waiting)) {
@@ -170,7 +171,7 @@ func (c *Controller[T]) Finished(now time.Duration, t *Ticket[T]) {
 
 // bearableTime is how long requests may take in the app, before it is given fewer than the usual number.
 // Outside an overload, throughput follows the demand and the host, so it does not show that fewer would do.
-func (c *Controller[T]) bearableTime(now time.Duration) time.Duration {
+func (c *Lane[T]) bearableTime(now time.Duration) time.Duration {
 	switch {
 	case c.trend.overloaded:
 		return 0
@@ -181,47 +182,50 @@ func (c *Controller[T]) bearableTime(now time.Duration) time.Duration {
 }
 
 // Withdraw ends an admitted request that says nothing of the app's speed.
-func (c *Controller[T]) Withdraw(t *Ticket[T]) { c.limit.remove(t) }
+func (c *Lane[T]) Withdraw(t *Ticket[T]) { c.limit.remove(t) }
 
-// FinishedAside notes that the app has answered a request which had been withdrawn, since it was a long poll.
-func (c *Controller[T]) FinishedAside(now time.Duration, t *Ticket[T]) { c.limit.passed(now, t) }
+// FinishedParked notes that the app has answered a request which had been withdrawn, since it was a long poll.
+func (c *Lane[T]) FinishedParked(now time.Duration, t *Ticket[T]) { c.limit.passed(now, t) }
 
 // Overtaken reports whether a request is an outlier: a much later one has been answered before it.
-func (c *Controller[T]) Overtaken(t *Ticket[T]) bool { return t.AdmittedAt < c.limit.outliersBefore }
+func (c *Lane[T]) Overtaken(t *Ticket[T]) bool { return t.AdmittedAt < c.limit.outliersBefore }
 
 // QuietFor returns for how long the app has answered nothing.
-func (c *Controller[T]) QuietFor(now time.Duration) time.Duration { return now - c.limit.finishedAt }
+func (c *Lane[T]) QuietFor(now time.Duration) time.Duration { return now - c.limit.finishedAt }
 
 // MissedDeadline notes that the app is being restarted because it was too slow.
 // The next run starts with one request at a time, or the same backlog would end it too.
-func (c *Controller[T]) MissedDeadline() { c.limit.restart() }
+func (c *Lane[T]) MissedDeadline() { c.limit.restart() }
 
 // ExpectBacklog notes that the app has stood still and may be cold, so that
 // for a while a queue that grows is no sign of an overload.
-func (c *Controller[T]) ExpectBacklog(now time.Duration) {
+func (c *Lane[T]) ExpectBacklog(now time.Duration) {
 	c.trend.excuse(now)
 	c.slowdown = slowdown{trial: span{began: now}, behind: span{began: now}}
 }
 
 // Backlogged reports whether requests are queued while a backlog is expected.
-func (c *Controller[T]) Backlogged(now time.Duration) bool {
+func (c *Lane[T]) Backlogged(now time.Duration) bool {
 	return len(c.waiting) > 0 && c.BacklogExpected(now)
 }
 
-// BacklogExpected reports whether the last [Controller.ExpectBacklog] still holds.
-func (c *Controller[T]) BacklogExpected(now time.Duration) bool { return now < c.trend.excusedUntil }
+// BacklogExpected reports whether the last [Lane.ExpectBacklog] still holds.
+func (c *Lane[T]) BacklogExpected(now time.Duration) bool { return now < c.trend.excusedUntil }
 
 // Overloaded reports whether requests arrive faster than the app can ever serve them.
-func (c *Controller[T]) Overloaded(now time.Duration) bool {
+func (c *Lane[T]) Overloaded(now time.Duration) bool {
 	c.judge(now)
 	return c.trend.overloaded
 }
 
+// ServiceTime returns a moving average of the time in the app.
+func (c *Lane[T]) ServiceTime() time.Duration { return c.limit.usualTime }
+
 // Waiting returns the length of the queue.
-func (c *Controller[T]) Waiting() int { return len(c.waiting) }
+func (c *Lane[T]) Waiting() int { return len(c.waiting) }
 
 // WaitingSince returns when the oldest request in the queue arrived, or [Never].
-func (c *Controller[T]) WaitingSince() time.Duration {
+func (c *Lane[T]) WaitingSince() time.Duration {
 	if len(c.waiting) == 0 {
 		return Never
 	}
@@ -229,7 +233,7 @@ func (c *Controller[T]) WaitingSince() time.Duration {
 }
 
 // Running returns the requests that are inside the app, oldest first. It is valid until the next call.
-func (c *Controller[T]) Running() []*Ticket[T] { return c.limit.running }
+func (c *Lane[T]) Running() []*Ticket[T] { return c.limit.running }
 
 // queue is a heap, ordered by arrival.
 type queue[T any] []*Ticket[T]

@@ -1,4 +1,4 @@
-package pipeline
+package commit
 
 import (
 	"cmp"
@@ -11,7 +11,7 @@ import (
 
 const (
 	// cutInterval is the least time from one cut to the next. Each costs a flush,
-	// an entry and a sync at every voter, so under load answers share one.
+	// an entry and a sync at every voter, so under load responses share one.
 	cutInterval = 2 * time.Millisecond
 	// busyInterval takes its place while writes queue for the app or cuts for the
 	// encoder. Both get more done with fewer and larger cuts.
@@ -33,7 +33,7 @@ const (
 // cut is one seal of the volume, and the attempts that wait for it to commit.
 type cut struct {
 	held []*Attempt
-	// blocksApp says that the app itself is waiting for it. See [Pipeline.HoldSync].
+	// blocksApp says that the app itself is waiting for it. See [Pipeline.Hurry].
 	blocksApp bool
 	// A prompt cut holds no attempt, and returns to the phase that it interrupted.
 	prompt      bool
@@ -70,10 +70,10 @@ type cutter struct {
 	// sealTime is a moving average of how long a seal takes. The last began at sealAt.
 	sealTime, sealAt time.Duration
 
-	// firstAnswer is a moving average of how long the app takes to answer a write, counted
+	// firstResponse is a moving average of how long the app takes to answer a write, counted
 	// from idleUntil, when it last had none. It is sampled once each time.
-	firstAnswer, idleUntil, finishedAt time.Duration
-	sampled                            bool
+	firstResponse, idleUntil, finishedAt time.Duration
+	sampled                              bool
 
 	// slowest is the time in the app of a write that was answered at slowestAt.
 	slowest, slowestAt time.Duration
@@ -109,7 +109,7 @@ type Task struct {
 	Records []Record
 	// Finished counts the records that are results or long polls, which come first.
 	Finished int
-	// Quiet says of a Seal that no write is running, even one that is set aside.
+	// Quiet says of a Seal that no write is running, even one that is parked.
 	Quiet bool
 	// Prompt says that the Seal must not wait for a pause in the app's writes. It is never Quiet.
 	Prompt bool
@@ -188,7 +188,9 @@ func (p *Pipeline) cutAt() time.Duration {
 }
 
 // hasBacklog reports, while the gate is open, whether writes queue for the app.
-func (p *Pipeline) hasBacklog() bool { return len(p.writing) > 0 && p.writes.Waiting() > 0 }
+func (p *Pipeline) hasBacklog() bool {
+	return len(p.writing) > 0 && p.admission.Load().WritesWaiting > 0
+}
 
 // slack is added to the waits around a cut when seals are slow, as they are on a machine that
 // is out of CPU. Fewer cuts then leave more for the app, and late writes are not the app's doing.
@@ -219,19 +221,19 @@ func (p *Pipeline) patientUntil() time.Duration {
 		return 0 // A write that an earlier cut has waited for in vain holds up no other.
 	}
 	patience := patience + 2*p.slack()
-	if p.firstAnswer >= p.quickAnswer() {
-		return running[len(running)-1].ticket.AdmittedAt + patience
+	if p.firstResponse >= p.quickResponse() {
+		return running[len(running)-1].admittedAt + patience
 	}
-	patience += 2 * p.firstAnswer
-	slow := running[len(running)-1].ticket.AdmittedAt + patience
+	patience += 2 * p.firstResponse
+	slow := running[len(running)-1].admittedAt + patience
 	// A stall of the whole app is likelier than that several writes are slow.
 	stall := p.finishedAt + patience*time.Duration(min(len(running), 2))
 	return max(slow, min(stall, p.shutAt+maxSettle+patience))
 }
 
-// quickAnswer returns how soon an app must answer to count as quick. A quiet cut is worth more to one
+// quickResponse returns how soon an app must answer to count as quick. A quiet cut is worth more to one
 // with readers: without it their reads come to the primary, and make its writes slower still.
-func (p *Pipeline) quickAnswer() time.Duration {
+func (p *Pipeline) quickResponse() time.Duration {
 	if p.hasReaders {
 		return 3*patience + 2*p.slack()
 	}
@@ -239,7 +241,8 @@ func (p *Pipeline) quickAnswer() time.Duration {
 }
 
 func (p *Pipeline) beganWrite(now time.Duration, a *Attempt) {
-	if p.writing = append(p.writing, a); len(p.writing) == 1 {
+	a.admittedAt, p.writing = now, append(p.writing, a)
+	if len(p.writing) == 1 {
 		p.idleUntil, p.sampled = now, false
 	}
 	p.flushDue = !p.flushed && p.dueAt > now
@@ -247,7 +250,7 @@ func (p *Pipeline) beganWrite(now time.Duration, a *Attempt) {
 
 // stopAwaiting takes an attempt from the writes that cuts wait for, if it is among them.
 func (p *Pipeline) stopAwaiting(a *Attempt) {
-	if a.Write && !a.aside {
+	if !a.parked {
 		i := slices.Index(p.writing, a)
 		p.writing = slices.Delete(p.writing, i, i+1)
 	}
@@ -258,14 +261,15 @@ func (p *Pipeline) wrote(now time.Duration, a *Attempt, record ledger.Record) {
 	record.Fingerprint = a.Fingerprint
 	p.results, a.recordedIn = append(p.results, Record{a.Key, record}), cmp.Or(a.recordedIn, p.next)
 	p.lastWrite, p.unwritten = p.next, p.unwritten+1
-	if a.aside {
+	if a.parked {
 		return // Its time says nothing of the app's speed.
 	}
-	if took := now - a.ticket.AdmittedAt; record.State != ledger.Running && took >= p.slowestWrite(now) {
+	if took := now - a.admittedAt; record.State != ledger.Running && took >= p.slowestWrite(now) {
 		p.slowest, p.slowestAt = took, now
 	}
-	if p.finishedAt = now; !p.sampled {
-		p.firstAnswer += (min(now-p.idleUntil, 2*p.quickAnswer()) - p.firstAnswer) / 4
+	p.finishedAt = now
+	if !p.sampled {
+		p.firstResponse += (min(now-p.idleUntil, 2*p.quickResponse()) - p.firstResponse) / 4
 		p.sampled = true
 	}
 }
@@ -276,7 +280,8 @@ func (p *Pipeline) slowestWrite(now time.Duration) time.Duration {
 }
 
 func (p *Pipeline) takeResults(kind TaskKind) Task {
-	task := Task{Kind: kind, Records: p.results, Finished: len(p.results), Quiet: len(p.writing) == 0 && p.asideWrites == 0}
+	quiet := len(p.writing) == 0 && p.parkedWrites == 0
+	task := Task{Kind: kind, Records: p.results, Finished: len(p.results), Quiet: quiet}
 	p.results, p.unwritten = nil, 0
 	return task
 }
@@ -290,7 +295,7 @@ func (p *Pipeline) beginSeal(now time.Duration, prompt bool) Task {
 		a.listedPromptly = prompt && (a.listedPromptly || a.needsListing())
 		if a.needsListing() {
 			a.recordedIn = p.sealing
-			task.Records = append(task.Records, Record{a.Key, ledger.Record{State: ledger.Running, Fingerprint: a.Fingerprint}})
+			task.Records = append(task.Records, a.asRunning())
 		}
 	}
 	if prompt {
@@ -302,7 +307,7 @@ func (p *Pipeline) beginSeal(now time.Duration, prompt bool) Task {
 		return task
 	}
 	p.dueAt = Never
-	settled := len(p.writing) == 0 // A pause does not wait for the writes that are set aside.
+	settled := len(p.writing) == 0 // A pause does not wait for the writes that are parked.
 	p.halted = settled && !p.hasLongWrites() && p.drains > 0
 	p.planPause(now, settled)
 	return task
@@ -319,7 +324,7 @@ func (p *Pipeline) planPause(now time.Duration, quiet bool) {
 	case p.overlapSince == 0:
 		p.overlapSince = now
 	case now < p.nextPause:
-	case p.writing[0].ticket.AdmittedAt > max(p.overlapSince, now-maxPause): // An older write would probably outlast the pause.
+	case p.writing[0].admittedAt > max(p.overlapSince, now-maxPause): // An older write would probably outlast the pause.
 		p.pausedUntil, p.nextPause = now+maxPause, now+pauseShare*maxPause
 	}
 }
@@ -354,13 +359,11 @@ func (p *Pipeline) Sealed(now time.Duration, s Sealing) {
 // and then none until [Pipeline.Resume]. Queued writes stay, to follow the next primary.
 func (p *Pipeline) Drain(now time.Duration) {
 	p.drains++
-	p.writes.ExpectBacklog(now)
+	p.admission.DrainBegan(now)
 }
 
-// QueuedSince returns when the oldest write that waits for the app arrived, or [Never].
-func (p *Pipeline) QueuedSince() time.Duration {
-	return min(p.writes.WaitingSince(), p.writesApart.WaitingSince(), p.writesAlone.WaitingSince())
-}
+// IsDraining reports whether any call of Drain is in force.
+func (p *Pipeline) IsDraining() bool { return p.drains > 0 }
 
 // Drained reports whether the last cut of a drain has been proposed.
 func (p *Pipeline) Drained() bool { return p.halted && p.phase != sealing && p.unshipped == 0 }
