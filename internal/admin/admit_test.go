@@ -6,7 +6,6 @@ import (
 	"github.com/driftwell/driftwell/internal/admin"
 	"github.com/driftwell/driftwell/internal/admin/admintest"
 	"github.com/driftwell/driftwell/internal/control/operator"
-	"github.com/driftwell/driftwell/internal/testkit"
 	"github.com/driftwell/driftwell/internal/version"
 )
 
@@ -26,21 +25,29 @@ func TestADeployGivesContainersTheirNamesAtEth0(t *testing.T) {
 	}
 }
 
-func TestAnOlderReleasesNamesLeaveTheLoopbackAtTheUpgrade(t *testing.T) {
+func TestAnOlderReleasesNamesTakeTheDetourAfterARollbackToo(t *testing.T) {
 	t.Parallel()
-	if testkit.KnownBug(t, "still leads to the loopback") {
-		return
-	}
+	const proxied = shop + "sidecars: {proxy: {image: x, port: 9000}}\n"
 	f := fixtureOf(t, admintest.NewAt(t, version.Oldest, "a", "b", "c"))
-	_, err := f.deploy(t.Context(), shop+"sidecars: {proxy: {image: x, port: 9000}}", "", nil)
+	expectDetour := func(want bool) {
+		t.Helper()
+		stored := f.Host.State().History.Current().Spec
+		app := stored.Container("")
+		if stored.IsNamedAtDetour(app) != want || stored.IsNamedAtEth0(app) == want {
+			t.Errorf("the app's name leads astray in %+v", stored)
+		}
+	}
+	_, err := f.deploy(t.Context(), proxied, "", nil)
 	check(t, err)
 	f.Host.Edit(func(s *admintest.State) { s.History[0].Spec.NamesAtEth0 = false }) // as 0.3.0 stored it
-	for name := range f.Nodes {
-		f.Network.Mesh(name).Gate().Raise(version.Newest)
-	}
-	if !f.Host.State().History.Current().Spec.NamesAtEth0 {
-		t.Error("the app's name still leads to the loopback")
-	}
+	expectDetour(true)
+
+	_, err = f.deploy(t.Context(), proxied, "", nil)
+	check(t, err)
+	expectDetour(false)
+	_, err = f.client.RollBack(t.Context(), "shop", admin.Rollback{To: 1}, func(operator.Progress) {})
+	check(t, err)
+	expectDetour(true)
 }
 
 func TestARollbackThatCannotBringBackAnOldDefaultSaysSo(t *testing.T) {

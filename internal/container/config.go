@@ -63,6 +63,8 @@ type Config struct {
 	Aliases []string
 	// NamedAtEth0 has its name lead to eth0, so that calls by that name do not come from the loopback.
 	NamedAtEth0 bool
+	// NamedAtDetour does the same for other containers' calls, and they still arrive at the loopback.
+	NamedAtDetour bool
 	// HealthCheck, if it has a command, must pass before the next container starts.
 	HealthCheck HealthCheck
 	// Files are files and directories of FileSource that the container sees read-only.

@@ -52,7 +52,8 @@ func (c *Container) setUpNetwork() error {
 	}
 	own := &netlink.Addr{IPNet: netlink.NewIPNet(outbound.Self.AsSlice())}
 	return errors.Join(
-		netlink.AddrAdd(pair, own), routeToNode(c.nodeAddresses()), routeToNode(reservedNode4, reservedNode6))
+		netlink.AddrAdd(pair, own), routeToNode(c.nodeAddresses()), routeToNode(reservedNode4, reservedNode6),
+		c.setUpDetour())
 }
 
 // routeToNode lets the calling thread's network answer those addresses, without giving them to any interface.

@@ -257,6 +257,16 @@ func TestWithoutAliasesACallByNameDoesNotComeFromTheLoopback(t *testing.T) {
 	expectCallFrom(t, outbound.Self, ":7001", func(c *Config) { c.Sidecars[0].NamedAtEth0 = true })
 }
 
+func TestADetourReachesEveryServerThatTheLoopbackDoesButComesFromEth0(t *testing.T) {
+	for _, listens := range []string{":7001", "127.0.0.1:7001", "shop:7001"} {
+		for _, hasOutbound := range []bool{false, true} {
+			expectCallFrom(t, outbound.Self, listens, func(c *Config) {
+				c.Sidecars[0].NamedAtDetour, c.Outbound = true, hasOutbound
+			})
+		}
+	}
+}
+
 func TestAnyOtherNameReachesAServerOnTheLoopbackAlone(t *testing.T) {
 	expectCallFrom(t, netip.MustParseAddr("127.0.0.1"), "127.0.0.1:7001", func(*Config) {})
 }

@@ -44,11 +44,19 @@ func (s Spec) WithNamesAtEth0() Spec {
 
 // IsNamedAtEth0 reports whether calls by a container's name must not come from the loopback. Many apps trust that,
 // and the caller may be a proxy. A database is left out, since many are installed to let in nothing else.
-func (s Spec) IsNamedAtEth0(c Sidecar) bool {
+func (s Spec) IsNamedAtEth0(c Sidecar) bool { return s.NamesAtEth0 && s.mayTrustLoopback(c) }
+
+// IsNamedAtDetour is [Spec.IsNamedAtEth0] for an older release. Its servers may listen on the loopback alone,
+// so calls must still arrive there.
+func (s Spec) IsNamedAtDetour(c Sidecar) bool {
+	return !s.NamesAtEth0 && len(s.Sidecars) > 0 && s.mayTrustLoopback(c)
+}
+
+func (s Spec) mayTrustLoopback(c Sidecar) bool {
 	if c.Name == "" {
 		c.Port = s.AppPort()
 	}
-	return s.NamesAtEth0 && !IsUsuallyRaw(c.Port)
+	return !IsUsuallyRaw(c.Port)
 }
 
 // Paths holds clean, absolute paths in one container, none inside another.

@@ -42,7 +42,7 @@ type Spec struct {
 	// NestedState keeps a lone directory where a volume with several has it. See [Spec.InVolumeOf].
 	NestedState bool `json:"nested_state,omitempty"`
 	// NamesAtEth0 is set for a spec with sidecars as it is deployed. No spec's text has it. A release that is older
-	// goes on with names that lead to the loopback, where its servers may listen alone.
+	// has servers that may listen on the loopback alone. See [Spec.IsNamedAtDetour].
 	NamesAtEth0 bool `json:"names_at_eth0,omitempty"`
 	// Schedule has the jobs that run at set times.
 	Schedule []Job `json:"schedule,omitempty"`

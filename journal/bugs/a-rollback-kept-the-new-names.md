@@ -8,6 +8,6 @@
 
 **Fix.** A rollback takes that setting from its target.
 
-**Tests.** `TestDirectoriesAndNamesAtEth0WaitForTheUpgrade`.
+**Tests.** `TestAnOlderReleasesNamesTakeTheDetourAfterARollbackToo`.
 
-**Cost.** After such a rollback, a sidecar's proxy reaches the app from the loopback again, as it did in that release.
+**Cost.** After such a rollback, a sidecar's proxy reached the app from the loopback again, until such releases got [a detour](a-proxy-called-from-the-loopback.md).

@@ -53,7 +53,7 @@ func (l Launcher) describe(c spec.Sidecar) (container.Config, error) {
 		Name: c.Name, Aliases: c.Aliases, Image: img, FileSource: l.Image.Files(),
 		Command: c.Command, User: &user, WorkingDir: c.WorkingDir, Init: c.Init, Env: map[string]string{},
 		StopSignal: c.StopSignal, HealthCheck: container.HealthCheck(c.HealthCheck), MadeDirs: l.Spec.MadeInRoot(c),
-		NamedAtEth0: l.Spec.IsNamedAtEth0(c),
+		NamedAtEth0: l.Spec.IsNamedAtEth0(c), NamedAtDetour: l.Spec.IsNamedAtDetour(c),
 	}
 	maps.Copy(config.Env, c.Env)
 	maps.Copy(config.Env, l.Secrets)

@@ -17,3 +17,13 @@ func TestAContainerGetsItsNamesAddressAndTheDirectoriesOutsideItsState(t *testin
 		t.Errorf("got %+v", config)
 	}
 }
+
+func TestAnOlderReleasesNamesTakeTheDetourUnlessTheyAreADatabases(t *testing.T) {
+	const text = "{name: a, image: a, port: 80, state: /data, sidecars: {db: {image: a, port: 5432}}}"
+	l := Launcher{Spec: testkit.Must(spec.Parse("", []byte(text))), Image: &image.Image{}}
+	for name, want := range map[string]bool{"": true, "db": false} {
+		if config := testkit.Must(l.describe(l.Spec.Container(name))); config.NamedAtDetour != want {
+			t.Errorf("for the container %q got %+v", name, config)
+		}
+	}
+}
