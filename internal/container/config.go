@@ -211,7 +211,7 @@ func (c *Container) isolation(config Config) (*configs.Config, error) {
 		CgroupsPath:       filepath.Join(c.runtime.cgroupPath, c.ownGroup),
 		RootfsPropagation: "rprivate",
 		Resources:         &specs.LinuxResources{},
-		Seccomp:           syscallFilter(config),
+		Seccomp:           c.runtime.keepingAffinity(syscallFilter(config)),
 		Sysctl:            map[string]string{"net.ipv4.ip_unprivileged_port_start": "0", "net.ipv4.tcp_max_tw_buckets": maxTimeWaits},
 		Namespaces: []specs.LinuxNamespace{
 			{Type: specs.PIDNamespace}, {Type: specs.MountNamespace}, {Type: specs.NetworkNamespace},

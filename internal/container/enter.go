@@ -40,7 +40,7 @@ func (c *Container) startProcess(process *libcontainer.Process) error {
 	if err != nil {
 		return err
 	} else if len(steps.Intercepted) == 0 {
-		return c.inner.Start(process)
+		return c.startOnNodesCPUs(process)
 	}
 	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -53,7 +53,7 @@ func (c *Container) startProcess(process *libcontainer.Process) error {
 		return os.NewSyscallError("write", err)
 	}
 	process.ExtraFiles = append([]*os.File{theirs}, process.ExtraFiles...)
-	if err := c.inner.Start(process); err != nil {
+	if err := c.startOnNodesCPUs(process); err != nil {
 		return err
 	}
 	listener, err := receiveFile(sockets[0], "listener for system calls")

@@ -77,6 +77,8 @@ type Runtime struct {
 	limits      bool  // whether the kernel lets us set any
 	unconfined  error // why a tenant's container would not be kept from the machine and its neighbours
 
+	pinsProcesses bool // the node is confined to some CPUs, and has no cpuset to confine its containers with
+
 	starting, releasing sync.WaitGroup
 	mu                  sync.Mutex
 	closed              bool
@@ -133,6 +135,10 @@ func NewRuntime(dir string, logger *slog.Logger) (*Runtime, error) {
 	}
 	if err := rt.cgroup.MatchCaller(); err != nil {
 		logger.Warn("containers may get too little of a busy machine", "reason", err)
+	}
+	if err := rt.cgroup.KeepToAffinity(); err != nil {
+		logger.Info("containers are pinned to the node's CPUs, and cannot choose among them", "reason", err)
+		rt.pinsProcesses = true
 	}
 	noUsers := CheckUserNamespaces(dir)
 	rt.namespaced, rt.unconfined = noUsers == nil, whyUnconfined(CheckLimits(), noUsers)

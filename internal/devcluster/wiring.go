@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/driftwell/driftwell/internal/container/cgroup"
 	"github.com/driftwell/driftwell/internal/control/credentials"
 	"github.com/driftwell/driftwell/internal/devcluster/loopdisk"
 	"github.com/driftwell/driftwell/internal/devcluster/relay"
@@ -149,10 +150,7 @@ func addrPort(address unix.Sockaddr) netip.AddrPort {
 }
 
 func (s *supervisor) wireNodes(catalog string) error {
-	cpus, err := usableCPUs()
-	if err != nil {
-		return err
-	}
+	cpus := cgroup.CPUs()
 	advertised, err := s.wirePeers()
 	if err != nil {
 		return err
@@ -202,18 +200,6 @@ func (s *supervisor) wirePeers() (advertised map[string]string, err error) {
 		advertised[name] = address.String()
 	}
 	return advertised, err
-}
-
-// usableCPUs lists those on which this process may run.
-func usableCPUs() (cpus []int, err error) {
-	var set unix.CPUSet
-	err = unix.SchedGetaffinity(0, &set)
-	for cpu := 0; len(cpus) < set.Count(); cpu++ {
-		if set.IsSet(cpu) {
-			cpus = append(cpus, cpu)
-		}
-	}
-	return cpus, err
 }
 
 // relayedAddress returns an address for m to listen on, and the one that leads there through the network.

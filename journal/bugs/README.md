@@ -5,6 +5,7 @@ One file for each bug that has been found since 5eba9b2: how it showed, who foun
 A bug is marked "(open)" here if none of it is fixed. Many others have a part left, which their files and that list describe.
 [fixes-cost.md](../fixes-cost.md) has what the fixes cost in speed, all together.
 
+- [Containers escaped their node's CPU affinity](containers-escaped-taskset.md)
 - [Clients got each other's answers and passwords](clients-got-each-others-answers.md)
 - [An old disk voted on a former member's word](an-old-disk-voted-on-a-former-members-word.md)
 - [A clean restart on a slow network stopped a service](a-clean-restart-on-a-slow-network-stopped-a-service.md)

@@ -116,7 +116,8 @@ func Vacate() (limits bool, err error) {
 			return false, err
 		}
 	}
-	return write(home, "cgroup.subtree_control", controllers) == nil, nil
+	limits = passControllers(home) == nil
+	return limits, PassAffinity(os.Getpid())
 }
 
 // Child returns the group called name directly beneath g.
@@ -177,14 +178,22 @@ func OwnID() (uint64, error) {
 	return id, nil
 }
 
-// Add moves a process into g, which it creates if need be.
+// Add moves a process into g, which it creates if need be. The process keeps to the caller's [Affinity].
 func (g Group) Add(pid int) error {
+	Affinity() // before the move, which may be the caller's own
+	if err := g.move(pid); err != nil {
+		return err
+	}
+	return PassAffinity(pid)
+}
+
+func (g Group) move(pid int) error {
 	if cgroups.IsCgroup2UnifiedMode() {
 		if err := os.MkdirAll(g[unified], 0o755); err != nil {
 			return err
 		}
 		// Where this is refused, Vacate reports that there can be no limits.
-		_ = write(filepath.Dir(g[unified]), "cgroup.subtree_control", controllers)
+		_ = passControllers(filepath.Dir(g[unified]))
 		return cgroups.WriteCgroupProc(g[unified], pid)
 	}
 	m, err := manager.NewWithPaths(&cgroups.Cgroup{Resources: &cgroups.Resources{SkipDevices: g["devices"] == ""}}, g)
@@ -254,24 +263,6 @@ func (g Group) MatchCaller() error {
 		return err
 	}
 	return g.Weigh(busyThreads)
-}
-
-// Confine lets g's processes, and those of groups made beneath it later, run only on those CPUs.
-func (g Group) Confine(cpus []int) error {
-	dir := g.Dir("cpuset")
-	if cgroups.IsCgroup2UnifiedMode() {
-		// Each ancestor has to pass the controller down. If one cannot, the last write fails.
-		for i := len(fs2.UnifiedMountpoint); i < len(dir); i++ {
-			if dir[i] == '/' {
-				_ = write(dir[:i], "cgroup.subtree_control", "+cpuset")
-			}
-		}
-	}
-	var list []string
-	for _, cpu := range cpus {
-		list = append(list, strconv.Itoa(cpu))
-	}
-	return write(dir, "cpuset.cpus", strings.Join(list, ","))
 }
 
 // freezer returns the directory through which g is frozen. That of v2 is

@@ -38,6 +38,7 @@ var obtain = sync.OnceValue(func() error {
 	if !cgroups.IsCgroup2UnifiedMode() {
 		return nil
 	}
+	Affinity() // before any move
 	unfit := checkHome()
 	if _, err := os.Stat(systemdDir); err != nil || os.Getpid() == 1 {
 		return unfit

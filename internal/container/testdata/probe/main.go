@@ -116,6 +116,8 @@ func run(verb, arg string) {
 			}
 		}
 		fmt.Println(open)
+	case "cpus":
+		printCPUs()
 	case "become":
 		check(syscall.Setuid(number))
 	case "read":
