@@ -269,6 +269,12 @@ func (s *Server) roll(ctx context.Context, service catalog.Service, rollout Roll
 		}
 		outcome.Warnings = append(outcome.Warnings, warnings...)
 	}
+	if request.Code != nil {
+		err := departure{&s.Config, service, now}.await(ctx, progress)
+		if err != nil {
+			return Deployed{}, err
+		}
+	}
 	deployed := Deployed{Summary: s.summarize(service), Unchanged: outcome.Unchanged}
 	deployed.Warnings = slices.Concat(outcome.Warnings, exposure{&s.Config}.warnings(ctx, &service))
 	deployed.Release, deployed.Image, deployed.Stopped = now.Number, now.ImageDigest, now.Spec.Stopped

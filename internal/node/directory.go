@@ -109,6 +109,15 @@ func (d directory) resolve(host string) error {
 	}
 }
 
+// sitesOf returns the sites to which the service of a host is confined.
+func (d directory) sitesOf(host string) []id.Site {
+	target, err := d.tlsPortAt(host)()
+	if err == nil {
+		return target.Sites
+	}
+	return d.mirror.SitesOf(host)
+}
+
 // mayBePublic reports whether DNS would not deny a claimed host.
 func (d directory) mayBePublic(host string) bool {
 	_, err := d.Lookup(host)

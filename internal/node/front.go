@@ -195,6 +195,7 @@ func (n *node) serveFront(ctx context.Context, parts *errgroup.Group) {
 		responder := geodns.New(geodns.Config{
 			Site: n.Site, Domain: n.Domain, TTL: n.DNS.TTL, Locator: n.DNS.Locator, Nodes: n.directory().gateways, Lookup: n.directory().resolve,
 			RTT: n.peers.RTT, Observe: n.metrics.observeDNS, Challenge: challenge, Logger: n.Logger,
+			Sites: n.directory().sitesOf,
 		})
 		parts.Go(func() error { return responder.Serve(ctx, f.dnsUDP, f.dnsTCP) })
 	}

@@ -87,6 +87,23 @@ func TestANameAboveAPublicHostExists(t *testing.T) {
 	}
 }
 
+func TestDNSKnowsAServicesSitesFromTheStartOfItsDeploy(t *testing.T) {
+	t.Parallel()
+	c := catalog.Open(controltest.NewCluster(t, 1).Config(catalog.Node{Name: "a", Site: "london"}))
+	testkit.Run(t, c.Run)
+	declared := spec.Default()
+	declared.Name, declared.Hosts, declared.Sites = "shop", []string{"eu.apps.example"}, []id.Site{"paris"}
+	created := testkit.Must(c.Create(t.Context(), "", declared, "sha256:0", "a"))
+	for _, state := range []string{"creating", "ready"} {
+		for _, host := range []string{"shop." + c.Domain(), "eu.apps.example"} {
+			if sites := inTouchWithAll(c).sitesOf(host); len(sites) != 1 {
+				t.Errorf("while it is %s, %s is at %v", state, host, sites)
+			}
+		}
+		testkit.Must(c.Activate(t.Context(), created.ID))
+	}
+}
+
 func TestANodeThatWasAwayDeniesNothingUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	cluster := controltest.NewCluster(t, 1)

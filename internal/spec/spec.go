@@ -308,15 +308,15 @@ func (i *Idempotency) stateCaller(names []string) {
 }
 
 // MayUndercut reports whether a site that still goes by s could answer, without
-// the primary, a request that next treats differently, or could serve a host that next gives up.
+// the primary, a request that next treats differently, or could serve a host or a site that next gives up.
 func (s Spec) MayUndercut(next Spec) bool {
 	alike := slices.Equal(s.Reads, next.Reads) && slices.Equal(s.Writes, next.Writes) && s.Staleness <= next.Staleness
 	losesHost := slices.ContainsFunc(s.Hosts, func(host string) bool { return !slices.Contains(next.Hosts, host) })
 	losesHost = losesHost || next.Private && !s.Private
-	losesSite := len(next.Sites) > 0 && (len(s.Sites) == 0 || slices.ContainsFunc(s.Sites, func(site id.Site) bool { return !next.AllowsSite(site) }))
-	queuesAlike := alike && !losesSite && maps.Equal(s.Queues, next.Queues) && slices.Equal(s.Idempotency.Caller, next.Idempotency.Caller)
+	losesSite := next.IsWidenedBy(s)
+	queuesAlike := alike && maps.Equal(s.Queues, next.Queues) && slices.Equal(s.Idempotency.Caller, next.Idempotency.Caller)
 	readsDiffer := !alike || s.movesHome(&next)
-	return losesHost || !s.Instances.findsAs(next.Instances) || s.AnswersAlone() && readsDiffer ||
+	return losesHost || losesSite || !s.Instances.findsAs(next.Instances) || s.AnswersAlone() && readsDiffer ||
 		len(s.Queues) > 0 && !queuesAlike
 }
 

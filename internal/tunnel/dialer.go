@@ -37,6 +37,8 @@ type Target struct {
 	Port    spec.Port
 	// Public is as in a [Request].
 	Public bool
+	// Sites, unless empty, are the only ones at which a public connection may enter.
+	Sites []id.Site
 	// ThroughGateway is set for the HTTP port, whose requests must pass the ledger as any others do.
 	ThroughGateway bool
 	// FromApp is set for a call by one of this node's apps.

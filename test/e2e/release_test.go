@@ -177,13 +177,13 @@ func TestConcurrentDeploysAreOrderedOrRefused(t *testing.T) {
 func TestAGatewayThatHasNotHeardOfAReleaseGivesNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(10*time.Millisecond, "london", "paris", "rome", "oslo"))
-	lax := rig.Hostile("cached").With(rig.Spec{"consistency": "eventual", "sites": []string{"london", "paris", "rome"}})
-	s := c.Deploy(lax, "--primary", "london")
+	lax := rig.Hostile("cached").With(rig.Spec{"consistency": "eventual"})
+	s := c.DeployWithin([]string{"london", "paris", "rome"}, lax, "--primary", "london")
 	s.Expect("200", "oslo-1", "GET /visit", "")
 
 	strict := lax.With(rig.Spec{"consistency": "linearizable", "writes": []string{"GET /visit"}})
 	c.Must(c.Isolate(t.Context(), "oslo-1", false))
-	expectFailure(c, deployArgs(c, strict), "release 2 is serving", "oslo-1")
+	expectFailure(c, deployArgs(c, strict), "release 3 is serving", "oslo-1")
 	c.Must(c.PowerOff(t.Context(), devcluster.Catalog))
 	c.Must(c.Heal(t.Context()))
 
@@ -200,6 +200,9 @@ func TestAGatewayThatHasNotHeardOfAReleaseGivesNoWrongAnswer(t *testing.T) {
 	moved := strict.With(rig.Spec{"hosts": []string{"shop.example"}, "sites": []string{"paris", "rome", "oslo"}})
 	c.Eventually("a deploy with the catalog back", func() error { _, err := c.Try(deployArgs(c, moved)...); return err })
 	(&rig.Service{Cluster: c, Name: "shop.example"}).Expect("200", "rome-1", "GET /audit", "")
+	if left := s.Await("a status", func(status.Service) bool { return true }); memberAt(left, "london-1").Role != "" {
+		t.Errorf("the deploy has returned, and london is still a member: %+v", left.Members)
+	}
 	s.Await("the service to leave london", func(status status.Service) bool { return status.Redundant && memberAt(status, "london-1").Role == "" })
 	other := c.Deploy(rig.Hostile("mmap"))
 	expectFailure(c, deployArgs(c, other.Spec.With(rig.Spec{"hosts": moved["hosts"]})), "belongs to")

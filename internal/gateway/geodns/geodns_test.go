@@ -203,3 +203,18 @@ func FuzzQueries(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyGatewaysWithinAServicesSitesAreNamed(t *testing.T) {
+	for down, want := range map[string]string{
+		"": "NOERROR 192.0.2.3", "paris": "NOERROR 192.0.2.5", "paris tokyo": "SERVFAIL",
+	} {
+		r := inLondon(t, strings.Fields(down)...)
+		r.config.Sites = func(host string) []id.Site {
+			return map[string][]id.Site{"shop.apps.example": {"tokyo", "paris"}}[host]
+		}
+		reply, _ := r.answer(query("A sHop.apps.example"), netip.MustParseAddr("100.64.0.1"))
+		if describe(reply) != want {
+			t.Errorf("with %q down: got %s, want %s", down, describe(reply), want)
+		}
+	}
+}

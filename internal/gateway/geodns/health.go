@@ -121,6 +121,17 @@ func (v *view) server(name id.Node) (Node, error) {
 	return Node{}, ErrUnknownService
 }
 
+// within returns the view with only those sites left healthy, or all of it if none is named.
+func (v *view) within(sites []id.Site) *view {
+	if len(sites) == 0 {
+		return v
+	}
+	narrowed := *v
+	isOutside := func(p place) bool { return !slices.Contains(sites, p.site) }
+	narrowed.healthy = slices.DeleteFunc(slices.Clone(v.healthy), isOutside)
+	return &narrowed
+}
+
 // nearest goes by the sites that are named for the client, then by distance on the
 // globe, and then by round trips from here. A client of whom nothing is known is
 // taken to be at this site: resolvers favour the name server that answers soonest.

@@ -1,7 +1,8 @@
 // Package geodns is the name server of a cluster's domain. It answers for each
-// service with the addresses of one site: the healthy one nearest to the client.
+// service with the addresses of one site: the healthy one nearest to the client,
+// among those that the service's spec allows.
 //
-// Any gateway serves any request, so a poor choice costs time and nothing else.
+// Any of those serves any request, so a poor choice costs time and nothing else.
 // The package promises that:
 //   - it gives out only gateways that passed their last health check. If it knows
 //     of none it fails the query, so that the resolver asks another name server;
@@ -73,6 +74,8 @@ type Config struct {
 	// Lookup returns nil for a service's host, and an error other than
 	// [ErrUnknownService] if it cannot tell.
 	Lookup func(host string) error
+	// Sites, if set, returns those to which a host's service is confined, or none if it may be at any.
+	Sites func(host string) []id.Site
 	// Challenge, if set, returns the text of ACME's record, if there is one. It may wait briefly.
 	Challenge func() string
 	// Observe is told of each answer: its code, and the site if it names one.
@@ -196,7 +199,8 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 		}
 		if err == nil && (question.Qtype == dns.TypeA || question.Qtype == dns.TypeAAAA) {
 			var nearest place
-			nearest, err = view.nearest(r.config.Locator.locate(client), r.config.Site, question.Qtype == dns.TypeA)
+			allowed := view.within(r.sitesOf(strings.TrimSuffix(name, ".")))
+			nearest, err = allowed.nearest(r.config.Locator.locate(client), r.config.Site, question.Qtype == dns.TypeA)
 			site, reply.Answer = nearest.site, addresses(question.Name, question.Qtype, r.config.TTL, nearest.ips)
 		}
 	}
@@ -211,6 +215,13 @@ func (r *Responder) fill(reply *dns.Msg, client netip.Addr) (site id.Site) {
 		reply.Ns = []dns.RR{r.soa(view)}
 	}
 	return site
+}
+
+func (r *Responder) sitesOf(host string) []id.Site {
+	if r.config.Sites == nil {
+		return nil
+	}
+	return r.config.Sites(host)
 }
 
 func (r *Responder) challenge(question dns.Question) []dns.RR {

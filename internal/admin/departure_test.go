@@ -1,0 +1,48 @@
+package admin_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/driftwell/driftwell/internal/admin"
+	"github.com/driftwell/driftwell/internal/admin/admintest"
+	"github.com/driftwell/driftwell/internal/control/operator"
+	"github.com/driftwell/driftwell/internal/id"
+)
+
+func TestADeployReturnsOnlyOnceMembersHaveLeftTheSitesThatItGivesUp(t *testing.T) {
+	f := start(t)
+	f.mustDeploy("a")
+	f.Host.Edit(func(s *admintest.State) { s.Members = []id.Node{"a", "b", "d"} })
+	f.publish("shop", nil, nil)
+	hasLeft := false
+	leave := func(p operator.Progress) {
+		if strings.HasPrefix(p.Phase, "leaving the sites") {
+			f.Host.Edit(func(s *admintest.State) { s.Members = []id.Node{"a", "b", "c"} })
+			hasLeft = true
+		}
+	}
+	request := admin.Deployment{Spec: shop + "sites: [a, b, c]", ImageDigest: digest}
+	image := io.NewSectionReader(strings.NewReader(packed), 0, int64(len(packed)))
+	_, err := f.client.Deploy(t.Context(), "shop", request, image, nil, leave)
+	if err != nil || !hasLeft {
+		t.Errorf("the deploy gave %v, and that the member had left is %v", err, hasLeft)
+	}
+}
+
+func TestADeployNamesTheNodesThatMayStillServeThePublic(t *testing.T) {
+	for _, change := range []string{"private: true", "sites: [a, b, c]"} {
+		t.Run(change, func(t *testing.T) {
+			f := start(t)
+			f.mustDeploy("a")
+			f.Nodes["d"].Kill()
+			f.Network.Await("a", "d", false)
+			f.publish("shop", nil, nil)
+			for range 2 { // A repeat changes nothing, and must say the same.
+				err := f.deployNamed("shop", change)
+				wantError(t, err, admin.Unavailable, "these nodes have not heard of it: [d]")
+			}
+		})
+	}
+}
