@@ -18,7 +18,7 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		unit, err := packaging.Files.ReadFile(name)
 		path := filepath.Join(t.TempDir(), filepath.Base(name))
 		if err == nil { // the program must exist, and need not be installed here
-			err = os.WriteFile(path, []byte(strings.ReplaceAll(string(unit), "ExecStart=driftwell", "ExecStart=true")), 0o644)
+			err = os.WriteFile(path, []byte(strings.ReplaceAll(string(unit), "=driftwell ", "=true ")), 0o644)
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -26,7 +26,8 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		args = append(args, path)
 	}
 	// A setting that it does not know only gets a warning.
-	if out, err := exec.Command("systemd-analyze", args...).CombinedOutput(); err != nil || strings.Contains(string(out), "driftwell") || len(names) != 2 {
+	out, err := exec.Command("systemd-analyze", args...).CombinedOutput()
+	if err != nil || strings.Contains(string(out), "driftwell") || len(names) != 3 {
 		t.Errorf("%v: %v\n%s", names, err, out)
 	}
 }

@@ -124,7 +124,7 @@ func newNodeCommand() *cobra.Command {
 	})
 	flags.Float64Var(&f.Capacity, "capacity", 0, "its `share` of its site's services, against the other nodes there (default: its number of CPUs)")
 	flags.StringVar(&f.Dir, "dir", defaultNodeDir, "the `directory` for all that the node stores")
-	flags.StringVar(&f.RuntimeDir, "runtime-dir", cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/run/driftwell-node"),
+	flags.StringVar(&f.RuntimeDir, "runtime-dir", defaultRuntimeDir(),
 		"a `directory` on a tmpfs, by which the node keeps its votes through a crash")
 	flags.BoolVar(&f.TrustMemory, "trust-memory", os.Getenv("DRIFTWELL_TRUST_MEMORY") == "true",
 		"vouch that this machine is never restored with its memory, if the node cannot rule that out")
@@ -155,7 +155,7 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&f.CertificateLifetime, "certificate-lifetime", enrol.DefaultLifetime, "at a signer, how long the certificates that it gives to nodes last")
 	f.front.register(cmd, &f.Config)
 	f.log.register(cmd)
-	cmd.AddCommand(newNodeSubcommands()...)
+	cmd.AddCommand(append(newNodeSubcommands(), newPrepareRebootCommand())...)
 	return cmd
 }
 

@@ -115,6 +115,7 @@ func (m *machine) perform(ctx context.Context, req request) error {
 	case verbStop:
 		return m.stop(ctx)
 	case verbPowerOff:
+		m.finishShutdown(ctx)
 		return errors.Join(m.powerOff(), os.RemoveAll(m.runtimeDir))
 	case verbPause:
 		return m.pause()
@@ -302,6 +303,20 @@ func (m *machine) kill() error {
 	err := m.disk.Remount()
 	m.diskFailed = err != nil
 	return err
+}
+
+// finishShutdown does for a node that has stopped cleanly what the packaged units do before their machine goes off.
+func (m *machine) finishShutdown(ctx context.Context) {
+	last := m.run.Load()
+	stoppedCleanly := last != nil && notify.Closed(last.ended) && last.err == nil
+	if !m.isNode() || !stoppedCleanly {
+		return
+	}
+	m.thawDisk()
+	out, err := exec.CommandContext(ctx, m.binary, "node", "prepare-reboot", "--runtime-dir", m.runtimeDir).CombinedOutput()
+	if err != nil { // Its disk may be full or broken, or its program an earlier release.
+		m.logger.Warn("the clean stop was not stored", "machine", m.name, "error", err, "output", string(out))
+	}
 }
 
 // powerOff silences the node before its disk stops, so that it can tell nobody,

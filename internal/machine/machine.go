@@ -26,10 +26,8 @@ func idOf(root fs.FS) uint64 {
 	return 0
 }
 
-// IsShuttingDown reports whether systemd was stopping the whole machine at the time of the first call.
-var IsShuttingDown = sync.OnceValue(isShuttingDown)
-
-func isShuttingDown() bool {
+// IsShuttingDown reports whether systemd is stopping the whole machine.
+func IsShuttingDown() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	state, _ := exec.CommandContext(ctx, "systemctl", "is-system-running").Output() // It fails unless all is well.

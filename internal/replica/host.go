@@ -135,7 +135,11 @@ func (h *Host) Run(ctx context.Context) error {
 	background.Wait()
 	h.Inquiries.Stop()
 	h.SetAside.Stop()
-	return h.Logs.Close()
+	var prepared error
+	if h.IsMachineStopping != nil && h.IsMachineStopping() {
+		prepared = h.Logs.PrepareReboot()
+	}
+	return errors.Join(prepared, h.Logs.Close())
 }
 
 func (h *Host) keepTime(ctx context.Context) {

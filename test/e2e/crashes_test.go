@@ -11,6 +11,32 @@ import (
 	"github.com/driftwell/driftwell/test/rig"
 )
 
+func TestCleanStopsAndRebootsNeedNoOperatorThoughASiteStaysDown(t *testing.T) {
+	t.Parallel()
+	c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c"))
+	service := c.Deploy(rig.Quaystall(), "--primary", "a")
+	clients := service.Load(load.Config{Rate: 100})
+	clients.Writes(20)
+	// Only c-1 is left to hold the proof of b-1's stop.
+	for _, node := range []string{"a-1", "b-1", "c-1"} {
+		c.Must(c.Stop(t.Context(), node))
+	}
+	c.Must(c.Start(t.Context(), "a-1"))
+	c.Must(c.Start(t.Context(), "b-1"))
+	clients.Writes(100)
+
+	// The machine of a node that has stopped runs `node prepare-reboot` as it goes off.
+	c.Must(c.Stop(t.Context(), "b-1"))
+	c.Must(c.PowerOff(t.Context(), "b-1"))
+	c.Must(c.Start(t.Context(), "b-1"))
+	clients.Writes(100)
+
+	c.Must(c.Start(t.Context(), "c-1"))
+	service.AwaitRedundant()
+	clients.Check(check.Options{})
+	service.Verify()
+}
+
 func TestCrashesNeedNoOperatorWhileASiteIsDown(t *testing.T) {
 	t.Parallel()
 	c := rig.Up(t, rig.Sites(10*time.Millisecond, "a", "b", "c"))

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -49,7 +50,7 @@ func TestAMemoLeavesNoProofUnused(t *testing.T) {
 	t.Parallel()
 	s := newNearScene(t, 1)
 	s.link(s.backup, false, s.primary)
-	s.stop(s.backup, s.backup.kill)
+	s.stopForAReboot(s.backup)
 	old := s.backup.disk.clone()
 	s.cutOff(s.witness)
 	s.link(s.backup, true, s.primary)
@@ -62,4 +63,56 @@ func TestAMemoLeavesNoProofUnused(t *testing.T) {
 	s.backup.boot()
 	s.wait(10 * time.Second)
 	s.expect("continued", 0)
+}
+
+// Whoever stops first holds no proof of the later ones, and may be the only voter that they meet again.
+func TestAfterACleanStopOfAllVotersAnyMajorityGoesOn(t *testing.T) {
+	t.Parallel()
+	for f := 1; f <= 2; f++ {
+		for firstAway := range 2*f + 1 {
+			for _, gap := range []time.Duration{0, 4 * time.Millisecond, 12 * time.Millisecond, 2 * time.Second} {
+				t.Run(fmt.Sprintf("f=%d/n%d stays away/%v apart", f, firstAway, gap), func(t *testing.T) {
+					t.Parallel()
+					s := newNearScene(t, f)
+					voters := s.nodes[:2*f+1]
+					for _, n := range voters {
+						s.beginStop(n, n.kill)
+						s.wait(gap)
+					}
+					for _, n := range voters {
+						s.until("stop", func() bool { return !n.up })
+					}
+					for i := f; i < len(voters); i++ {
+						voters[(firstAway+i)%len(voters)].boot()
+					}
+					s.expectWritesAgain()
+				})
+			}
+		}
+	}
+}
+
+// The backup's proof is with the witness, and stays unused while the backup goes on with the primary.
+func TestASnapshotOfAStoppedMembersDiskHasNoClaim(t *testing.T) {
+	t.Parallel()
+	s := newNearScene(t, 1)
+	s.link(s.backup, false, s.primary)
+	s.stop(s.backup, s.backup.kill)
+	old := s.backup.disk.clone()
+	s.cutOff(s.witness)
+	s.link(s.backup, true, s.primary)
+	s.backup.boot()
+	s.writeWithout(s.witness)
+	s.primary.powerOff()
+	s.backup.powerOff()
+	s.backup.disk, s.backup.harmed = old, true
+	s.expectNoID(s.backup)
+}
+
+// stopForAReboot puts the claim on the disk of a machine that then runs on after all.
+func (s *scene) stopForAReboot(n *node) {
+	s.stop(n, func() {
+		n.prepareReboot()
+		n.kill()
+	})
 }

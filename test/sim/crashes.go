@@ -77,12 +77,35 @@ func (w *world) dieAgain(*node) {
 	}
 }
 
-// stopProcess is a clean stop on a machine that runs on.
+// stopProcess is a clean stop on a machine that mostly runs on.
 func (w *world) stopProcess(n *node) {
-	if n.group != nil && !n.paused && n.whenLeft == nil {
-		w.checker.leaving(n)
-		n.whenLeft = func() { w.die(n) }
-		n.step(func(g *group.Group) { g.Leave(n.now()) })
+	if n.group == nil || n.paused || n.whenLeft != nil {
+		return
+	}
+	w.checker.leaving(n)
+	n.whenLeft = func() {
+		switch w.rng.IntN(6) {
+		case 0: // The power fails, or no shutdown unit is installed.
+			w.crash(n)
+		case 1:
+			w.note("reboot called off", "%s", n.name)
+			n.prepareReboot()
+			w.die(n)
+		default:
+			w.die(n)
+		}
+	}
+	n.step(func(g *group.Group) { g.Leave(n.now()) })
+}
+
+func (w *world) stopAllProcesses(*node) {
+	within := pick(w, 20*time.Millisecond, 2*time.Second)
+	for _, n := range w.nodes {
+		w.after(w.upTo(within), func() {
+			if w.storm && !w.spareDisks {
+				w.stopProcess(n)
+			}
+		})
 	}
 }
 

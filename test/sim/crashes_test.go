@@ -207,7 +207,7 @@ func TestAnOriginalDoesNotResumeAfterItsCopyHasProvedACleanStop(t *testing.T) {
 	t.Parallel()
 	s := newNearScene(t, 1)
 	s.cutOff(s.witness)
-	s.stop(s.backup, s.backup.kill)
+	s.stopForAReboot(s.backup)
 	s.backup.moveAway()
 	s.backup.boot()
 	s.writeWithout(s.witness)
@@ -362,7 +362,7 @@ func TestAWordIsRefusedForAnEmptyLog(t *testing.T) {
 // leaveProofWithTheWitness stops the backup cleanly, and returns a copy of its disk, which has the claim.
 func (s *scene) leaveProofWithTheWitness() medium {
 	s.link(s.backup, false, s.primary)
-	s.stop(s.backup, s.backup.powerOff)
+	s.stop(s.backup, s.backup.halt)
 	s.link(s.backup, true, s.primary)
 	return s.backup.disk.clone()
 }
@@ -409,7 +409,7 @@ func TestAProofThatWasOffDuringAWordLetsNoOldDiskIn(t *testing.T) {
 			s.wait(time.Second)
 			s.connect(s.witness)
 			s.wait(2 * time.Second)
-			s.stop(s.witness, s.witness.powerOff)
+			s.stop(s.witness, s.witness.halt)
 			if s.wait(time.Second); c.primaryRestarts {
 				s.primary.powerOff()
 				s.primary.boot()

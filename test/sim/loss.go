@@ -64,7 +64,7 @@ func (w *world) restartWithLateNetwork(n *node) {
 	w.note("late network", "%s", n.name)
 	w.checker.leaving(n)
 	n.whenLeft = func() {
-		n.powerOff()
+		n.halt()
 		late := w.outage()
 		for _, other := range w.nodes {
 			w.cut(n, other, late)
@@ -88,7 +88,7 @@ func (w *world) restartAwkwardly(n *node) {
 	stop := func() {
 		if n.group != nil {
 			w.checker.leaving(n)
-			n.whenLeft = n.powerOff
+			n.whenLeft = n.halt
 			n.step(func(g *group.Group) { g.Leave(n.now()) })
 			w.runUntil("stop", func() bool { return !n.up })
 		}

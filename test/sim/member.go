@@ -258,7 +258,7 @@ func (m *member) exit(removed bool) {
 	n := m.n
 	if !removed {
 		m.w.note("shut down", "%s", n.name)
-		n.powerOff()
+		n.halt()
 		m.w.whileDown(n)
 	} else if n.mark = nil; n.check(m.erase()) {
 		m.w.note("exited", "%s", n.name)

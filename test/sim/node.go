@@ -209,6 +209,22 @@ func (n *node) powerOff() {
 	n.memory = nil
 }
 
+// halt is a shutdown of the machine, whose member has stopped.
+func (n *node) halt() {
+	n.prepareReboot()
+	n.powerOff()
+}
+
+// prepareReboot does what the shutdown unit does.
+func (n *node) prepareReboot() {
+	if !n.up {
+		return
+	}
+	if err := group.PrepareReboot(n.wal); err != nil && !n.failing {
+		n.w.failf("%s: %w", n.name, err)
+	}
+}
+
 // kill loses the process. What it had not synced can be read, and may yet be lost.
 func (n *node) kill() {
 	n.up, n.paused, n.failing, n.backlog, n.wal, n.machine = false, false, false, nil, nil, nil

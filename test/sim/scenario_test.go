@@ -287,7 +287,7 @@ func TestAProofOfACleanStopWorksOnce(t *testing.T) {
 	s := newScene(t, 1)
 	n := s.backup
 	s.checker.leaving(n)
-	n.whenLeft = n.powerOff
+	n.whenLeft = n.halt
 	n.step(func(g *group.Group) { g.Leave(n.now()) })
 	s.until("stop", func() bool { return !n.up })
 	s.copyDisk(n)

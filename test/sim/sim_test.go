@@ -155,7 +155,7 @@ func TestNoFormerMemberResumesAmidCleanRestarts(t *testing.T) {
 
 func TestNoOldOrCopiedDiskResumesAmidCrashes(t *testing.T) {
 	t.Parallel()
-	goals := []string{"continued", "vouched", "old disk", "empty disk", "original returns"}
+	goals := []string{"continued", "vouched", "old disk", "empty disk", "original returns", "reboot called off"}
 	for name, config := range map[string]Config{
 		"group":     {GroupOnly: true},
 		"restarts":  {GroupOnly: true, Restarts: true, LosesForGood: true},
@@ -243,7 +243,7 @@ func claimOutlivesItsVoters(t *testing.T) {
 	s.network.link(voter, holder).delay, s.network.link(holder, voter).delay = time.Millisecond, time.Millisecond
 	s.wait(time.Second)
 	s.checker.leaving(voter)
-	voter.whenLeft = voter.powerOff
+	voter.whenLeft = voter.halt
 	voter.step(func(g *group.Group) { g.Leave(voter.now()) })
 	s.wait(time.Second)
 	voterDisk, holderDisk := voter.disk.clone(), holder.disk.clone()

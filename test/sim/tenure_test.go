@@ -31,7 +31,7 @@ func TestAnyVoterMayRestartAtAnyStageOfALostOnesReplacement(t *testing.T) {
 	t.Parallel()
 	restarts := map[string]func(*scene, *node){
 		"crashes": (*scene).bounce,
-		"reboots": func(s *scene, n *node) { s.stop(n, n.powerOff); n.boot() },
+		"reboots": func(s *scene, n *node) { s.stop(n, n.halt); n.boot() },
 	}
 	try := func(t *testing.T, f, who int, restart func(*scene, *node), after time.Duration) {
 		s := newNearScene(t, f)
@@ -156,8 +156,8 @@ func (s *scene) shutDown() {
 	n := s.witness
 	s.network.link(n, s.primary).delay = ocean
 	s.checker.leaving(n)
-	n.whenLeft = n.powerOff
-	n.step(func(g *group.Group) { g.LeaveForShutdown(n.now()) })
+	n.whenLeft = n.halt
+	n.step(func(g *group.Group) { g.Leave(n.now()) })
 	s.until("stop", func() bool { return !n.up })
 }
 

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -24,6 +25,7 @@ type cluster struct {
 	savedDisks map[string]storedDisk
 	boots      Boot
 	version    *version.Gate
+	hasMemos   bool // its nodes keep memos, which outlive a crash
 
 	output []string
 	quiet  bool // messages are left out of the output
@@ -47,6 +49,7 @@ type node struct {
 	cluster   *cluster
 	name      id.Node
 	disk      storedDisk
+	memory    *crashdisk.Disk
 	wal       *wal.WAL
 	group     *Group // nil while it is down
 	suspects  map[id.Node]bool
@@ -188,11 +191,19 @@ func (c *cluster) runFor(d time.Duration, between func()) {
 	}
 }
 
+func (n *node) openLog() {
+	options := wal.Options{Salt: 1}
+	if n.cluster.hasMemos {
+		n.memory = cmp.Or(n.memory, crashdisk.New(1))
+		options.Memos = &wal.MemoFile{FS: n.memory, Path: "memos"}
+	}
+	n.wal = testkit.Must(wal.Open(n.disk.files, "wal", options))
+}
+
 func (n *node) run(begin func(Options) (*Group, error)) {
 	c := n.cluster
 	var err error
-	n.wal, err = wal.Open(n.disk.files, "wal", wal.Options{Salt: 1})
-	testkit.Check(c.t, err)
+	n.openLog()
 	c.boots++
 	n.suspects = map[id.Node]bool{}
 	n.group, err = begin(Options{

@@ -12,8 +12,7 @@ package group
 // other member, for as long as tenure.go allows. The member resumes once f other voters say that its memo
 // lists that run. For an old disk to pass, those f would have to be old too. A voter that has forgotten says no.
 //
-// After a clean stop, the f must be holders of its proof. Only they would have heard from a copy that had used
-// the proof. And by answering they use it up, so that no copy can use it later.
+// A clean stop changes none of that, for as long as its claim is in the memo and not on the disk: see claim.go.
 //
 // A copy that never had the ID may still have answered another member, and the original would not know of that. So a
 // run that may recover tells all voters which runs have answered it, and a run that resumes drops its unused proofs,
@@ -44,8 +43,14 @@ type memo struct {
 	losslessAfter id.Term // the same, if that restart has undone nothing
 	runs          []Boot  // that have had this memo and have spoken, oldest first
 	heard         map[id.Member]Boot
-	holders       []id.Node // of the proof that the last run with the ID left, if it did
+	claim         claim // of the last clean stop, until a run takes it
+	// holders is set only in a memo of 0.4.0 or earlier, which left a claim on the disk beside it. A copy of that disk
+	// may have used the proof, and only its holders would know. So no other voter's recognition counts.
+	holders []id.Node
 }
+
+// giveUpID keeps the next run from resuming by this memo.
+func (m *memo) giveUpID() { m.member, m.claim, m.holders = 0, claim{}, nil }
 
 func (m *memo) code(c wire.Codec) {
 	wire.Number(c, &m.member)
@@ -62,6 +67,7 @@ func (m *memo) code(c wire.Codec) {
 	})
 	codeTaggedNodes(c, 1, &m.holders)
 	wire.TaggedNumber(c, 2, &m.losslessAfter)
+	c.TaggedRecord(3, m.claim.boot != 0, m.claim.code)
 	c.EndTagged()
 }
 
@@ -101,7 +107,7 @@ func (g *Group) loadMemo() {
 		m.heard = found.heard
 		if m.resuming = found.member != 0; m.resuming {
 			m.member, m.restartedIn, m.runs = found.member, found.restartedIn, found.runs
-			m.holders, g.restartAfter = found.holders, found.restartAfter
+			m.claim, m.holders, g.restartAfter = found.claim, found.holders, found.restartAfter
 			if m.losslessAfter = found.losslessAfter; found.losslessAfter != found.restartAfter {
 				g.doubtfulAfter = found.restartAfter
 			}
@@ -138,13 +144,8 @@ func (g *Group) endMemo() {
 		g.rejoin.resend.reset() // to ask for a new ID
 		g.rejoin.previous = nil // This round's hellos have named no reporters.
 	}
-	m.member, m.soundAt, m.holders = 0, 0, nil
-	g.storeMemo()
-}
-
-// noteHolders names the voters that must recognise the next run.
-func (g *Group) noteHolders(holders []id.Node) {
-	g.memory.holders = slices.Clone(holders)
+	m.giveUpID()
+	m.soundAt = 0
 	g.storeMemo()
 }
 

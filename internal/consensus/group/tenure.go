@@ -68,10 +68,14 @@ func (g *Group) endTenures(next *Configuration) {
 		}
 	}
 	leaves := func(holder id.Node) bool { return !old.keepsVote(holder, next) }
-	for _, c := range []*claim{&g.claim, &g.rejoin.claim} {
+	hadClaimInMemo := g.memory.claim.boot != 0
+	for _, c := range []*claim{&g.claim, &g.memory.claim, &g.rejoin.claim} {
 		if next.member(c.member) == nil || slices.ContainsFunc(c.holders, leaves) {
 			*c = claim{}
 		}
+	}
+	if hadClaimInMemo {
+		g.storeMemo()
 	}
 	if d := g.stopping; d != nil && !d.done {
 		d.claim.holders = slices.DeleteFunc(d.claim.holders, leaves)

@@ -137,6 +137,18 @@ func (k *Logs) Remove(name string) error {
 	return errors.Join(logs.Remove(name), logs.Sync())
 }
 
+// LogDir returns where a node with that directory keeps its members' log.
+func LogDir(nodeDir string) string { return filepath.Join(nodeDir, "log") }
+
+// PrepareReboot is [group.PrepareReboot]. All members must have stopped.
+func (k *Logs) PrepareReboot() error {
+	logs, err := k.Get()
+	if err != nil {
+		return err
+	}
+	return group.PrepareReboot(logs)
+}
+
 // Close closes the log, if it is open.
 func (k *Logs) Close() error {
 	k.mu.Lock()

@@ -125,7 +125,6 @@ func (r *run) join(s *store.Store, found bool) (err error) {
 		Contacts: r.contacts, ListedSite: r.node.listedSite, RetainBytes: r.retainedBytes, OnEvent: r.Record, OnChange: r.observer.Raise, Logger: r.logger,
 	}
 	config.MachineID = machine.ID()
-	config.ShuttingDown = func() bool { return r.node.Shutdown.Begun() && machine.IsShuttingDown() }
 	if s != nil {
 		config.Mark = s.Mark()
 	}
