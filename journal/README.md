@@ -40,6 +40,7 @@ The reviewers and testers that these pages mention were language models that had
 | [The log](log.md) | How do thousands of groups share one disk's syncs? |
 | [Witnesses](witnesses.md) | How much log must a member with no state keep? |
 | [Rejoining](rejoin.md) | What may a member believe after a crash? |
+| [Clean stops](clean-stops.md) | Why is the record of a clean stop kept in memory until the machine shuts down? |
 | [Going on after a crash](crashes.md) | How does a majority with sound disks go on, with no trust in an old disk? |
 | [Former members](former-members.md) | How do members that have all restarted know that they are still the group? |
 | [Erasing](erasing.md) | What may a node erase when it learns of a deletion late? |

@@ -72,7 +72,6 @@ What no fix could cover is not listed here. [The fault model](../docs/fault-mode
 ### Nodes and apps
 
 - **A reboot needs every holder of its proof:** `TestARebootOutlivesTheLossOfItsProofsHolder`. [Any cure lets an old disk vote](bugs/a-clean-restart-needed-its-one-holder.md), as does one for [a node that is cut off as it stops](bugs/a-clean-restart-left-no-proof.md#what-remains).
-- **In mid-upgrade, a reboot of all voters needs even one whose disk is full:** `TestTwoVotersGoOnAfterACleanRebootBesideAFullOneInMidUpgrade`. [Version 3 stores no operator's word](bugs/a-reboot-in-mid-upgrade-needs-a-full-voter.md).
 - **Some writes of former members that were restored with their memory [are still erased](bugs/restored-members-writes-were-erased.md).**
 - **A write that hangs in the app still costs a restart,** and other clients wait for a second and the app's start ([why](abuse.md#one-client-against-the-others)). One address can cause three,
   and then one in five minutes. If its request stops the whole app, or takes all of its workers, nobody is blamed and there is no such limit. A new primary forgets who was.

@@ -16,6 +16,8 @@ const (
 var (
 	// ArchiveRecords are the objects that state a timeline's beginning, its end, and what was pruned.
 	ArchiveRecords = Feature{since: 4}
+	// ClaimsInMemos lets the holder of a proof store that the stopped member has no claim on its disk beside a memo.
+	ClaimsInMemos = Feature{since: 5}
 	// KeptAlarms lets a primary commit what it has seen its app write outside `state`.
 	KeptAlarms = Feature{since: 4}
 	// Layers lets a volume hold what each container writes outside `state`, with an overlay's whiteouts.

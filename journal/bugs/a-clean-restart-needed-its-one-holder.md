@@ -17,3 +17,5 @@ W and B have the same state in both. If they go on in the first, they lose the w
 **Cost.** A stop waits for the farthest voter. A node that is stopped by hand and then rebooted needs all its holders, so the loss of any voter meanwhile takes `node vouch`. Before, only the nearest one's did.
 
 **Tests.** `TestACleanRestartOutlivesTheLossOfAnyVoterMeanwhile`, `TestARebootOutlivesTheLossOfAVoterThatHoldsNoProof`. No real systemd was shut down. Expected to fail: `TestARebootOutlivesTheLossOfItsProofsHolder`.
+
+**Later.** That fix failed when a voter had stopped first, and [was replaced](../clean-stops.md).

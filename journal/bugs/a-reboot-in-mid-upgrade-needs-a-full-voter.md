@@ -10,4 +10,4 @@
 
 **Seen beside it.** When only the processes were stopped together, some services stayed down in some runs, at version 4 too, as they did with 60fc4d91. The cause was not traced.
 
-**Test.** `TestTwoVotersGoOnAfterACleanRebootBesideAFullOneInMidUpgrade`, an expected failure.
+**Later.** No node runs at version 3 any more. The stop of all processes [was traced and fixed](../clean-stops.md).

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/driftwell/driftwell/internal/consensus/group"
+	"github.com/driftwell/driftwell/internal/version"
 )
 
 // A clean stop leaves a proof, and keeps the memo. These scripts are for the rules by which the two go together.
@@ -48,21 +51,22 @@ func TestCleanRestartsOfAllThatAreLeftNeedNoOperator(t *testing.T) {
 // The copy with the claim is an old disk once the original has run, so the original must use up the proof first.
 func TestAMemoLeavesNoProofUnused(t *testing.T) {
 	t.Parallel()
-	s := newNearScene(t, 1)
-	s.link(s.backup, false, s.primary)
-	s.stopForAReboot(s.backup)
-	old := s.backup.disk.clone()
-	s.cutOff(s.witness)
-	s.link(s.backup, true, s.primary)
-	s.backup.boot()
-	s.wait(10 * time.Second)
-	s.primary.powerOff()
-	s.backup.powerOff()
-	s.backup.disk, s.backup.harmed = old, true
-	s.connect(s.witness)
-	s.backup.boot()
-	s.wait(10 * time.Second)
-	s.expect("continued", 0)
+	withEachClaimOnADisk(t, func(s *scene, stop func(*node)) {
+		s.link(s.backup, false, s.primary)
+		stop(s.backup)
+		old := s.backup.disk.clone()
+		s.cutOff(s.witness)
+		s.link(s.backup, true, s.primary)
+		s.backup.boot()
+		s.wait(10 * time.Second)
+		s.primary.powerOff()
+		s.backup.powerOff()
+		s.backup.disk, s.backup.harmed = old, true
+		s.connect(s.witness)
+		s.backup.boot()
+		s.wait(10 * time.Second)
+		s.expect("continued", 0)
+	})
 }
 
 // Whoever stops first holds no proof of the later ones, and may be the only voter that they meet again.
@@ -109,10 +113,39 @@ func TestASnapshotOfAStoppedMembersDiskHasNoClaim(t *testing.T) {
 	s.expectNoID(s.backup)
 }
 
-// stopForAReboot puts the claim on the disk of a machine that then runs on after all.
-func (s *scene) stopForAReboot(n *node) {
-	s.stop(n, func() {
-		n.prepareReboot()
-		n.kill()
+func TestAStoppedMemberIsRecognisedByAVoterThatHasRestartedMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := newNearScene(t, 1)
+	s.stop(s.witness, s.witness.kill)
+	s.stop(s.backup, s.backup.kill)
+	s.backup.boot()
+	s.expectWritesAgain()
+	s.primary.powerOff()
+	s.wait(time.Second)
+	s.witness.boot()
+	s.expectWritesAgain()
+}
+
+// withEachClaimOnADisk runs a script for each way in which a claim gets to the disk of a machine that then runs on.
+func withEachClaimOnADisk(t *testing.T, script func(s *scene, stop func(*node))) {
+	t.Run("a reboot is called off", func(t *testing.T) {
+		s := newNearScene(t, 1)
+		script(s, func(n *node) { s.stop(n, func() { n.prepareReboot(); n.kill() }) })
+	})
+	t.Run("0.4.0 stops", func(t *testing.T) {
+		s := newNearScene(t, 1)
+		s.version = version.NewGate(version.Oldest)
+		for _, n := range s.nodes[:3] { // A run keeps the gate that it began with.
+			n.kill()
+			n.boot()
+		}
+		s.expectWritesAgain()
+		if s.leader() != s.primary {
+			s.handOver(s.leader(), s.primary.name, group.Swap{})
+		}
+		s.wait(2 * time.Second)
+		clear(s.Counts)
+		script(s, func(n *node) { s.stop(n, func() { n.stopAsVersion4(); n.kill() }) })
+		s.expect("stop of version 4", 1)
 	})
 }

@@ -205,17 +205,18 @@ func TestAnOriginalDoesNotResumeAfterItsCopyHasHadANewID(t *testing.T) {
 
 func TestAnOriginalDoesNotResumeAfterItsCopyHasProvedACleanStop(t *testing.T) {
 	t.Parallel()
-	s := newNearScene(t, 1)
-	s.cutOff(s.witness)
-	s.stopForAReboot(s.backup)
-	s.backup.moveAway()
-	s.backup.boot()
-	s.writeWithout(s.witness)
-	s.expect("resumed", 1)
-	s.primary.powerOff()
-	s.backup.powerOff()
-	s.backup.comeHome()
-	s.expectNoID(s.backup)
+	withEachClaimOnADisk(t, func(s *scene, stop func(*node)) {
+		s.cutOff(s.witness)
+		stop(s.backup)
+		s.backup.moveAway()
+		s.backup.boot()
+		s.writeWithout(s.witness)
+		s.expect("resumed", 1)
+		s.primary.powerOff()
+		s.backup.powerOff()
+		s.backup.comeHome()
+		s.expectNoID(s.backup)
+	})
 }
 
 // The witness is cut off and loses its vote, so a recovery does not ask it. The original has that change in its log,

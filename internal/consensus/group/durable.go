@@ -66,6 +66,11 @@ func (d *durable) code(c wire.Codec) {
 	wire.TaggedNumber(c, 3, &d.machine)
 	wire.TaggedNumber(c, 4, &d.wordIn)
 	c.TaggedFlag(5, &d.claim.wordsAreStored)
+	c.TaggedRecord(6, slices.ContainsFunc(d.proofs, func(p proof) bool { return p.excludesMemo }), func(c wire.Codec) {
+		for i := range d.proofs {
+			c.Flags(&d.proofs[i].excludesMemo)
+		}
+	})
 	c.EndTagged()
 }
 

@@ -15,8 +15,8 @@ package group
 // A clean stop changes none of that, for as long as its claim is in the memo and not on the disk: see claim.go.
 //
 // A copy that never had the ID may still have answered another member, and the original would not know of that. So a
-// run that may recover tells all voters which runs have answered it, and a run that resumes drops its unused proofs,
-// and forgets the runs that left them.
+// run that may recover tells all voters which runs have answered it, and a run that resumes drops its unused proofs.
+// It forgets the runs that left them too, if those may have a claim on their disks beside their memos.
 
 import (
 	"maps"
